@@ -55,6 +55,9 @@ paths:
       operationId: showRequest
       x-role: view
       summary: Ask after a request.
+      description: >
+        An `accept` or a `return` is answered with its own last attempt. If the payment has had only
+        the other of the two, the answer is `conflict`, with that one as `error.request`.
       parameters:
         - {name: operation, in: query, required: true, schema: {$ref: "#/components/schemas/Operation"}}
         - {name: ref, in: query, required: true, schema: {type: string}}
@@ -299,9 +302,12 @@ paths:
           content:
             application/json:
               schema:
-                required: [entries, next_before]
+                required: [entries, for_you, next_before]
                 properties:
                   entries: &entries {type: array, items: {$ref: "#/components/schemas/Entry"}}
+                  for_you:
+                    description: By `sequence`, what the party's own acceptances among them mean for the caller.
+                    additionalProperties: {properties: {wire: {$ref: "#/components/schemas/Wire"}}}
                   next_before: {type: [integer, "null"]}
         default: *error
   /v1/events:
@@ -495,10 +501,11 @@ paths:
     post:
       operationId: acceptPayments
       x-role: enter
-      summary: As a bank, accept payments. Pay the money out only once a request has committed.
+      summary: As a bank, accept payments. Wire only those whose `wire.by` is `you`.
       description: >
         Each becomes a request for the payment's amount, so the rule on approvals applies. Sending it
-        again is safe. If any is unknown, decided otherwise or over its line, none is entered.
+        again is safe. If any is unknown, decided otherwise or over its line, none is entered. But a call
+        that repeats some and has nothing new to enter is answered for each payment.
       parameters:
         - $ref: "#/components/parameters/wait"
       requestBody: &payment-ids
@@ -1427,6 +1434,7 @@ paths:
                 face_value: {$ref: "#/components/schemas/Amount"}
                 max_bids: {type: integer, minimum: 1, maximum: 1000}
                 try_again: {type: boolean, description: Ask afresh after a refusal or a rejection.}
+                after_receipt: *after-receipt
       responses:
         "200":
           description: It is listed.
@@ -1471,6 +1479,7 @@ paths:
               properties:
                 rate: {type: string, description: "In percent, such as 4.25."}
                 try_again: {type: boolean, description: Ask afresh after a refusal or a rejection.}
+                after_receipt: *after-receipt
       responses:
         "200":
           description: The bid has committed.
@@ -1497,6 +1506,7 @@ paths:
               properties:
                 winner: {type: [string, "null"]}
                 try_again: {type: boolean, description: Ask afresh after a refusal or a rejection.}
+                after_receipt: *after-receipt
       responses:
         "200":
           description: It is closed.
@@ -1705,6 +1715,7 @@ components:
           type: boolean
         payment: {$ref: "#/components/schemas/PaymentNow"}
         undone: {$ref: "#/components/schemas/Undone"}
+        wire: {$ref: "#/components/schemas/Wire"}
         reason: {anyOf: [{$ref: "#/components/schemas/Reason"}, {type: "null"}]}
         receipt: {anyOf: [{$ref: "#/components/schemas/Receipt"}, {type: "null"}]}
     Request:
@@ -1719,6 +1730,15 @@ components:
         reason: &reason {anyOf: [{$ref: "#/components/schemas/Reason"}, {type: "null"}]}
         payment: {$ref: "#/components/schemas/PaymentNow"}
         undone: {$ref: "#/components/schemas/Undone"}
+        wire: {$ref: "#/components/schemas/Wire"}
+    Wire:
+      description: >
+        Who wires the real money. An acceptance has it when it is entered or asked after. It is `nobody`
+        unless the acceptance has committed. Pass one that is `unknown` to an administrator.
+      required: [by, message]
+      properties:
+        by: {enum: [you, another, unknown, nobody]}
+        message: {type: string}
     PaymentNow:
       description: >
         Where a committed payment to a bank stands. The entries of its acceptance or return have it
@@ -1789,7 +1809,7 @@ components:
         repeat: {type: boolean, description: It had been entered before.}
         conflict:
           type: boolean
-          description: Another copy of the wallet used the reference first, and this is its request.
+          description: Another request used the reference first, and this is that one.
     LineAmounts:
       required: [limit, paid_out, awaiting, cut, available, opening_limit]
       properties:
@@ -1810,10 +1830,11 @@ components:
         stopped: {type: boolean}
       unevaluatedProperties: false
     Payment:
-      required: [id, from, to, ref, amount, time, status, reason, decided_at, decided_by, answer]
+      required: [id, from, from_role, to, ref, amount, time, status, reason, decided_at, decided_by, answer]
       properties:
         id: {type: string, description: "Its place in the ledger, such as P1042-0. Both sides have the same."}
         from: {type: string}
+        from_role: {enum: [bank, exporter]}
         to: {type: string}
         ref: {type: [string, "null"], description: Null if it was received before the ledger's format 2.}
         amount: {$ref: "#/components/schemas/Amount"}
@@ -1878,7 +1899,7 @@ components:
         releases_not_kept: *count
         accepted_by_others:
           <<: *count
-          description: Acceptances that another clerk than the uploader made first, and wires.
+          description: Acceptances that another clerk than the caller made first, and wires.
     Member:
       type: object
       required: [name, role, suspended, locked, retired]

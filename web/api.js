@@ -110,9 +110,17 @@ export function get(path, query, unwanted) {
   return call("GET", withQuery(path, query), undefined, unwanted);
 }
 
-// Every answer that comes later has a higher one in the history. It is -1 if there is no entry.
-export async function newestSequence() {
-  return (await get("/v1/history", { limit: 1 })).entries[0]?.sequence ?? -1;
+// The history's end. Every answer that comes later has a higher sequence and a later receipt.
+export async function newestEntry() {
+  const [entry] = (await get("/v1/history", { limit: 1 })).entries;
+  return { sequence: entry?.sequence ?? -1, position: entry?.receipt.position };
+}
+
+// A page of the history, in which each entry has what it means for the clerk who is signed in.
+export async function getHistory(query) {
+  const page = await get("/v1/history", query);
+  const entries = page.entries.map((entry) => ({ ...entry, ...page.for_you[entry.sequence] }));
+  return { ...page, entries };
 }
 
 export function pause(ms) {

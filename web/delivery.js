@@ -12,6 +12,7 @@ async function find(operation, ref, wait = 0) {
   try {
     return await get("/v1/requests", { operation, ref, wait });
   } catch (error) {
+    if (error.code === "conflict") return { ...error.details.request, status: "conflict" };
     if (error.code !== "not_found") throw error;
     return null;
   }

@@ -1,5 +1,5 @@
 // Searching the history, and the requests that have no answer yet. The results stay current.
-import { get, keepFresh, newestSequence } from "./api.js";
+import { get, keepFresh, newestEntry } from "./api.js";
 import { column, moneyColumn } from "./columns.js";
 import { button, field, h, hint, input, live, problemBox, show, table } from "./dom.js";
 import { anyOf, filterForm, memberField } from "./filters.js";
@@ -46,7 +46,7 @@ function historyFinder(query, signal) {
   const read = (bounds, most) =>
     get("/v1/history", { ...query, ...bounds, limit: Math.min(most, maxAtOnce) }, signal);
   return async (wanted) => {
-    const newest = await newestSequence();
+    const { sequence: newest } = await newestEntry();
     if (newest > readTo) {
       const undecided = entries.filter(awaitsBank).at(-1);
       const settledTo = undecided ? undecided.sequence - 1 : readTo;

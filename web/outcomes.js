@@ -1,6 +1,6 @@
 // What a clerk's decisions on this visit came to, since the ledger may still refuse one. They are
 // followed in the history, so a whole file costs a call for each thousand rows.
-import { get, newestSequence } from "./api.js";
+import { getHistory, newestEntry } from "./api.js";
 import { answersPayment, column, contentOf } from "./columns.js";
 import { button, card, h, hint, live, table } from "./dom.js";
 import { count } from "./format.js";
@@ -21,18 +21,30 @@ async function entriesAfter(sequence) {
   const entries = [];
   for (let before; before !== null; ) {
     const after = sequence < 0 ? undefined : sequence;
-    const page = await get("/v1/history", { after, before, limit: maxAtOnce });
+    const page = await getHistory({ after, before, limit: maxAtOnce });
     entries.push(...page.entries);
     before = page.next_before;
   }
   return entries.reverse();
 }
 
+// `decider` is the clerk whose entry this one stands for. The request may by now be another's.
 function settle(request, entry) {
   const isSame = JSON.stringify(contentOf(entry)) === JSON.stringify(contentOf(request));
-  const reason = { message: "Another copy of the wallet used this reference first." };
-  const repeat = request.repeat || Boolean(request.entered_by && request.entered_by !== entry.entered_by);
-  Object.assign(request, isSame ? { ...entry, repeat } : { status: "conflict", reason });
+  const reason = { message: "Another request used this reference first." };
+  const repeat = entry.entered_by !== request.decider;
+  const outcome = isSame ? { ...entry, repeat } : { status: "conflict", reason, wire: undefined };
+  Object.assign(request, outcome);
+}
+
+// Until a payment is decided for good, another round may follow the one that failed.
+function mayChange(request) {
+  if (answersPayment(request)) return request.status !== "committed";
+  return isOpen(request) || awaitsBank(request);
+}
+
+function wasDecidedBefore({ repeat, status }) {
+  return repeat && status === "committed";
 }
 
 function summarise(requests, wanted) {
@@ -62,12 +74,7 @@ function drawOwn(title, { counts, shown, all }, showMore) {
 function drawRepeats(repeats) {
   return card(
     "Decided before",
-    h(
-      "p",
-      { class: "notice" },
-      "Your decision changed nothing for these. Do not wire them: " +
-        "that is for the clerk who decided first.",
-    ),
+    h("p", { class: "notice" }, "Your decision changed nothing for these. Do not wire them."),
     table(columns, repeats),
   );
 }
@@ -91,17 +98,23 @@ export function outcomesCard(title) {
   );
   const draw = () =>
     list.update({
-      own: summarise(requests.filter(({ repeat }) => !repeat), wanted),
-      repeats: requests.filter(({ repeat }) => repeat),
+      own: summarise(requests.filter((each) => !wasDecidedBefore(each)), wanted),
+      repeats: requests.filter(wasDecidedBefore),
     });
 
-  // `decide()` makes the call and gives its requests, which this returns too.
+  // `decide(position)` makes the call and gives its requests, which this returns too. It gets the
+  // receipt of the wallet's newest answer. A request has one row, however often it is decided.
   const watch = async (decide) => {
-    const since = await newestSequence();
-    const decided = await decide();
-    for (const request of decided.filter(isOpen)) followed.set(keyOf(request), { request, since });
+    const { sequence: since, position } = await newestEntry();
+    const decided = await decide(position);
+    for (const request of decided) {
+      request.decider ??= request.entered_by;
+      followed.delete(keyOf(request));
+      if (mayChange(request)) followed.set(keyOf(request), { request, since });
+    }
     unreadAfter = Math.min(unreadAfter, since);
-    requests = decided.concat(requests);
+    const keys = new Set(decided.map(keyOf));
+    requests = decided.concat(requests.filter((each) => !keys.has(keyOf(each))));
     draw();
     list.element.scrollIntoView({ block: "nearest" });
     return decided;
@@ -111,9 +124,11 @@ export function outcomesCard(title) {
     const key = isBanksAnswer ? `pay ${entry.payment?.ref}` : !entry.received && keyOf(entry);
     const { request, since } = followed.get(key) ?? {};
     if (!request || entry.sequence <= since) return;
+    // A failed return takes nothing from an acceptance, nor the reverse.
+    if (!isBanksAnswer && entry.operation !== request.operation && hasFailed(entry)) return;
     if (!isBanksAnswer) settle(request, entry);
     else if (entry.payment.id === request.payment?.id) request.payment = entry.payment;
-    if (!isOpen(request) && !awaitsBank(request)) followed.delete(key);
+    if (!mayChange(request)) followed.delete(key);
   };
   // A decision that is made while it reads lowers `unreadAfter` again, and so misses no entry.
   const follow = async () => {

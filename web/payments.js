@@ -1,4 +1,5 @@
 // Payments to banks: where each stands, and the bank's decision on those that await it.
+import { acceptedCard } from "./accepted.js";
 import { download, get, keepFresh, sendDecision, withQuery } from "./api.js";
 import { column } from "./columns.js";
 import { ask } from "./dialog.js";
@@ -25,9 +26,17 @@ const pageSize = 50;
 const maxShown = 1000;
 const reasons = { over_line: "Over the line", stopped: "The line was stopped" };
 const effects = {
-  accept: "The bank then owes the money. Wire it only once it shows as accepted by you.",
+  accept: "The bank then owes the money. Wire it only once it shows under Accepted by you.",
   return: "The borrower gets its cash back, and no money is wired.",
 };
+
+const betweenBanks =
+  "Between banks this wire is also how a loan is paid back. So never wire a repayment before you " +
+  "have accepted the lender's payment.";
+
+function isFromBank(payment) {
+  return payment.from_role === "bank";
+}
 
 function standing({ status, reason, answer, decided_at: decided, decided_by: clerk }) {
   const underWay =
@@ -96,11 +105,16 @@ export function paymentsScreen(session, signal) {
   const send = async (decision, payments) => {
     show(done);
     await problem.attempt(async () => {
-      // An earlier decision that an approver rejected must not stand in for this one.
-      const body = { ids: payments.map(({ id }) => id), try_again: true };
-      const decided = await outcomes.watch(async () => {
+      const decided = await outcomes.watch(async (position) => {
+        // An earlier decision that an approver rejected must not stand in for this one.
+        const body = { ids: payments.map(({ id }) => id), try_again: true, after_receipt: position };
         const { requests } = await sendDecision(`/v1/payments/${decision}`, body);
-        return requests.map((request, index) => ({ ...request, payment: payments[index] }));
+        return requests.map((request, index) => ({
+          ...request,
+          payment: payments[index],
+          decider: session.name,
+          repeat: request.entered_by !== session.name,
+        }));
       });
       chosen.untick(payments);
       const own = payments.filter((_payment, index) => !decided[index].repeat);
@@ -112,8 +126,10 @@ export function paymentsScreen(session, signal) {
     Object.keys(effects).map((decision) => {
       const verb = capitalise(decision);
       const question = `${verb} ${summarise(payments)}?`;
-      const onclick = () =>
-        ask(question, verb, () => send(decision, payments), hint(effects[decision]));
+      const onclick = () => {
+        const warning = decision === "accept" && payments.some(isFromBank) && hint(betweenBanks);
+        ask(question, verb, () => send(decision, payments), hint(effects[decision]), warning);
+      };
       return button(`${verb} ${which}`.trim(), onclick, { "aria-label": `${verb} ${name}` });
     });
   const nameOf = ({ ref, id }) => ref ?? id;
@@ -177,8 +193,8 @@ export function paymentsScreen(session, signal) {
     const page = await getUnlessMistyped("/v1/payments", { ...query, limit: wanted }, none);
     for (const payment of page.payments) payment.decided_by = page.decided_by[payment.id];
     list.update({ ...page, isReceived: query.direction === "received" });
-    await outcomes.follow();
   });
+  keepFresh(signal, outcomes.follow);
   return [
     h(
       "section",
@@ -190,6 +206,7 @@ export function paymentsScreen(session, signal) {
       done,
     ),
     outcomes.element,
+    isBank && session.roles.includes("enter") && acceptedCard(session, signal),
     card(
       "Paid back",
       hint("What a line has paid out is its accepted payments less these."),

@@ -42,14 +42,19 @@ export function earlierEntryOf({ entered_by: clerk, entered_at: time }) {
 
 // `kind` is the class that colours the label.
 export function standingOf(request) {
-  const { status, undone, reason, receipt } = request;
+  const { status, undone, reason, receipt, wire } = request;
   const paid = paymentStatusOf(request);
   const detail = undone?.message ?? reason?.message ?? (receipt && `Receipt ${receipt.position}`);
   const label =
     paymentLabels[paid] ??
     (undone ? (undoneLabels[undone.code] ?? capitalise(undone.code)) : capitalise(status));
-  if (reason?.code === "accepted_by_another") {
-    return { kind: "repeat", label: "Already entered", detail };
+  // Only the wallet says who wires an acceptance.
+  if (wire && wire.by !== "nobody") {
+    if (wire.by !== "you" && (request.repeat || reason)) {
+      const entry = request.repeat ? `It was entered ${earlierEntryOf(request)}. ` : "";
+      return { kind: "repeat", label: "Already entered", detail: entry + wire.message };
+    }
+    return { kind: status, label, detail: `${detail}. ${wire.message}` };
   }
   if (!request.repeat || hasFailed(request)) {
     return { kind: undone ? "undone" : (paid ?? status), label, detail };

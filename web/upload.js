@@ -20,7 +20,7 @@ export function uploadScreen(session, signal) {
     problem.attempt(async () => {
       const upload = await call("POST", withQuery("/v1/imports", query), content);
       file = undefined;
-      const wiring = upload.acceptances ? " That clerk wires the money." : "";
+      const wiring = upload.acceptances ? " Your own result says which rows you wire." : "";
       const [kind, words] = upload.repeat
         ? ["notice", `was entered before, by ${upload.entered_by}, and counts once.${wiring}`]
         : ["said", "is entered, and its outcome is below. You may leave this page."];

@@ -106,6 +106,12 @@ class RunningWallet final : public Wallet, Host {
           return record ? std::optional(record->state()) : std::nullopt;
         });
   }
+  Result<std::optional<RequestState>> find_last_of(Operation operation,
+                                                   std::string_view ref) const override {
+    if (!is_ready_) return catching_up();
+    return notes::normalise_ref(ref).and_then(
+        [&](const std::string& normal) { return book_.find_last_of(operation, normal); });
+  }
   Result<> when_final(const Request& request, Duration patience,
                       Callback<const Answer&> done) override {
     if (!is_ready_) return catching_up();

@@ -104,6 +104,10 @@ class Wallet {
 
   virtual Result<std::optional<RequestState>> find(Operation operation,
                                                    std::string_view ref) const = 0;
+  // Where two operations share their references, `find` gives the newest round of either. This
+  // gives that of `operation` itself.
+  virtual Result<std::optional<RequestState>> find_last_of(Operation operation,
+                                                           std::string_view ref) const = 0;
   // Waits for the outcome of a request that an answer or `find` gave. When patience runs out,
   // `done` gets the request as it stands.
   virtual Result<> when_final(const Request& request, Duration patience,

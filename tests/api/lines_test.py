@@ -207,7 +207,7 @@ class LinesTest(unittest.TestCase):
         wallet(self.bank, *stop)
         wallet(self.bank, *stop)
         wallet(self.bank, "resume", "GO", "--to", MILL)
-        wallet(self.bank, *stop, exits=1)
+        self.assertIn("UNDONE", wallet(self.bank, *stop, exits=2))
         wallet(self.bank, "show", "stop", "STOP", exits=2)
         error = self.bank.refusal("enterRequest",
                                   {"operation": "stop", "ref": "STOP", "counterparty": MILL})
@@ -216,7 +216,7 @@ class LinesTest(unittest.TestCase):
 
         wallet(self.bank, *stop, "--try-again")
         self.assertEqual(self.line("stopped"), [True])
-        wallet(self.bank, "resume", "GO", "--to", MILL, exits=1)
+        wallet(self.bank, "resume", "GO", "--to", MILL, exits=2)
 
     def test_the_command_succeeds_only_for_the_clerk_who_accepted(self) -> None:
         payment = self.ask_for("INV-1", "100")
@@ -251,7 +251,7 @@ class LinesTest(unittest.TestCase):
         upload(own, exits=0)
         upload(own, exits=0)
         bea("beginImport", sheet(third))
-        self.assertIn("bea uploaded these acceptances first", upload(third, exits=1))
+        self.assertIn("bea accepted it first", upload(third, exits=2))
 
     def test_a_search_among_many_payments_comes_in_pages(self) -> None:
         rows = "".join(f"N-{number:04},pay,0.01,bank-01\n" for number in range(1100))

@@ -188,10 +188,13 @@ Result<> prove_receipt(Context& context, const Call::Ptr& call, const wallet::Re
 
 Result<> make_receipt(Context& context, const Call::Ptr& call) {
   Input input = body_of(*call);
-  const auto found = read_name(context, input).and_then([&](const RequestName& name) {
-    return context.wallet.find(name.first, name.second);
-  });
+  const auto name = read_name(context, input);
+  PLEDGER_TRY(name);
+  const auto found = find_answer(context, *name);
   PLEDGER_TRY(found);
+  if (*found && (*found)->request.operation != name->first) {
+    return fail(held_by_another_operation(context, **found));
+  }
   if (*found && !pool::is_pools((*found)->request.operation)) {
     return fail("bad_operation", "only the pool's requests have receipts");
   }

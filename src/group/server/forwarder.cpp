@@ -19,6 +19,8 @@ void send_error(service::Channel& channel, const Error& error) {
   channel.send(service::guarded(service::error_reply(error)));
 }
 
+bool is_refusal(const Reply& reply) { return reply.status >= 400 && reply.status < 500; }
+
 const Error kNoLeader{"no_leader",
                       "this member of the wallet's group has no leader: try again, or try another"};
 const Error kNoAnswer{"no_answer",
@@ -148,6 +150,8 @@ void Forwarder::receive(NodeId from, Parcel parcel) {
   std::visit(
       Overloaded{[&](Reply& reply) {
                    if (call.is_streaming) return remove(id).channel->end_stream(/*is_whole=*/true);
+                   // A refusal says that nothing was entered, which holds for this try alone.
+                   if (call.may_have_acted && is_refusal(reply)) return give_up(remove(id));
                    remove(id).channel->send(
                        {reply.status, from_wire(std::move(reply.headers)), std::move(parcel.body)});
                  },

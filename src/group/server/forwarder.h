@@ -14,8 +14,9 @@ struct Leader {
 };
 
 // A call waits out an election. One that was with a leader when it fell is made again if that is
-// safe, and otherwise gets `no_answer`, since it may have taken effect. A stream breaks off.
-// The leader is told what the client has taken, and writes no faster. Used from one loop.
+// safe. If it is not, or the next leader refuses it, it gets `no_answer`, since it may have taken
+// effect. A stream breaks off. The leader is told what the client has taken, and writes no faster.
+// Used from one loop.
 class Forwarder {
  public:
   // None of these may call back.

@@ -90,6 +90,31 @@ TEST_F(ForwarderTest, ACallThatMayBeRepeatedOutlastsEachWayOfLosingItsLeader) {
   EXPECT_EQ(clerk.reply.value().status, 200);
 }
 
+TEST_F(ForwarderTest, ACallThatMayHaveTakenEffectIsNeverRefused) {
+  order::Term term = 1;
+  for (const uint16_t status : {401, 409}) {
+    post(true);
+    elect(Leader{1, ++term});
+    forwarder.receive(1, {tries.back().id, Reply{status, {}}});
+    ASSERT_EQ(clerk.reply.value().status, 500);
+    EXPECT_EQ(clerk.error(), "no_answer");
+  }
+}
+
+TEST_F(ForwarderTest, ARefusalStandsIfNoEarlierTryCanHaveTakenEffect) {
+  post(true);
+  forwarder.receive(1, {tries.back().id, NotTaken{}});
+  elect(Leader{2, 2});
+  forwarder.receive(2, {tries.back().id, Reply{409, {}}});
+  EXPECT_EQ(clerk.reply.value().status, 409);
+
+  forwarder.take({.method = "GET", .target = "/v1/requests"}, true,
+                 std::make_unique<ClerkChannel>(clerk));
+  elect(Leader{1, 3});
+  forwarder.receive(1, {tries.back().id, Reply{404, {}}});
+  EXPECT_EQ(clerk.reply.value().status, 404);
+}
+
 TEST_F(ForwarderTest, NoTwoCallsShareAHeaderWhateverTheirClientsSend) {
   post(true, {{"pledger-call", "mine"}});
   post(true, {{"pledger-call", "mine"}});

@@ -20,6 +20,24 @@ Result<uint32_t> label_for(const std::optional<std::string>& status) {
   return fail("bad_request", "`status` is committed, refused or rejected");
 }
 
+// What the entries mean for the caller, by their sequence numbers. It stands apart from them, since
+// they are the same for every clerk.
+json for_caller(const Context& context, const Call& call, std::span<const HistoryEntry> entries) {
+  json all = json::object();
+  for (const HistoryEntry& entry : entries) {
+    const auto* own = std::get_if<wallet::Decision>(&entry.what);
+    if (own == nullptr) continue;
+    const RequestState state{own->request, entry.clerk, entry.unix_time_ms, own->outcome,
+                             entry.position};
+    json added;
+    for (const auto& plugin : context.plugins.all()) {
+      plugin->add_for_caller(context, call.clerk, state, added);
+    }
+    if (!added.is_null()) all[std::to_string(entry.sequence)] = std::move(added);
+  }
+  return all;
+}
+
 // Reads from the store until it has a page of the entries that the search names.
 struct Reading {
   Context& context;
@@ -51,7 +69,8 @@ struct Reading {
 
   void reply() && {
     const size_t count = std::min(limit, found.size());
-    json rest{{"next_before", found.size() > limit ? json(found[count - 1].sequence) : json()}};
+    json rest{{"next_before", found.size() > limit ? json(found[count - 1].sequence) : json()},
+              {"for_you", for_caller(context, *call, std::span(found).first(count))}};
     context.reply_with_list(
         call, "entries", count,
         [views = context.views(), found = std::move(found)](size_t index) {

@@ -70,12 +70,39 @@ Result<wallet::Request> read_request(const Context& context, Input& input) {
   return request;
 }
 
+Result<std::optional<RequestState>> find_answer(const Context& context, const RequestName& name) {
+  auto own = context.wallet.find_last_of(name.first, name.second);
+  return !own || *own ? own : context.approvals.find(name);
+}
+
+Error held_by_another_operation(const Context& context, const RequestState& holder) {
+  return {"conflict",
+          fmt::format("there is no such request: {} has a `{}` instead", holder.request.ref,
+                      context.wallet.catalogue().name_of(holder.request.operation))};
+}
+
+nlohmann::json view_for(const Context& context, const Call& call, const RequestState& state) {
+  nlohmann::json view = context.views().state(state);
+  for (const auto& plugin : context.plugins.all()) {
+    plugin->add_for_caller(context, call.clerk, state, view);
+  }
+  return view;
+}
+
 Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,
                         bool try_again, Duration patience, Callback<const wallet::Answer&> done) {
   const std::string& clerk = call.clerk.name;
   const auto known = context.approvals.find(name_of(request));
   PLEDGER_TRY(known);
   if (!*known || try_again) PLEDGER_TRY(context.restore.check_confirmed());
+  if (*known && !try_again && (*known)->request.operation != request.operation) {
+    const auto own = find_answer(context, name_of(request));
+    PLEDGER_TRY(own);
+    if (same_content(own->value().request, request)) {
+      done({wallet::Novelty::repeat, **own});
+      return {};
+    }
+  }
   const Bytes name = encode(request.operation, request.ref);
   if (*known && context.recent_calls.has_entered(call, name)) {
     auto as_first_try = [clerk, done = std::move(done)](wallet::Answer answer) mutable {
@@ -111,7 +138,7 @@ Result<> enter_all(Context& context, const Call::Ptr& call,
   const auto gathered = std::make_shared<Gathered>(nlohmann::json::array(), requests.size());
   for (size_t index = 0; index < requests.size(); ++index) {
     const auto take = [&context, call, gathered, index, shape](const wallet::Answer& answer) {
-      nlohmann::json& view = gathered->views[index] = context.views().state(answer.state);
+      nlohmann::json& view = gathered->views[index] = view_for(context, *call, answer.state);
       view["repeat"] = answer.novelty == wallet::Novelty::repeat;
       view["conflict"] = answer.is_conflict();
       gathered->least = std::min(gathered->least, status_of(answer.state));
@@ -131,7 +158,7 @@ Result<> enter_all(Context& context, const Call::Ptr& call,
 }
 
 void reply_with_answer(const Context& context, Call& call, const wallet::Answer& answer) {
-  nlohmann::json view = context.views().state(answer.state);
+  nlohmann::json view = view_for(context, call, answer.state);
   if (answer.is_conflict()) {
     return call.send_error(
         {"conflict", "this reference was already used for another amount or counterparty"},

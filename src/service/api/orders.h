@@ -29,6 +29,16 @@ Result<RequestName> read_name(const Context& context, Input& input);
 // The same, with `amount`, `counterparty` and `details`.
 Result<wallet::Request> read_request(const Context& context, Input& input);
 
+// The request that answers for this name. Where two operations share their references, that is the
+// last round of the one named, and only if it has had none, whatever holds the reference.
+Result<std::optional<RequestState>> find_answer(const Context& context, const RequestName& name);
+
+// The `conflict` for asking after an operation that never had this reference.
+Error held_by_another_operation(const Context& context, const RequestState& holder);
+
+// A request as the call's clerk sees it.
+nlohmann::json view_for(const Context& context, const Call& call, const RequestState& state);
+
 // Enters a request in the name of the call's clerk. `done` gets it once it is final or awaits
 // approval, or else as it stands after `patience`. It is saved by then.
 Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,

@@ -51,6 +51,11 @@ class Plugin {
                            nlohmann::json& /*view*/) const {}
   virtual void add_present(const wallet::Wallet& /*wallet*/, const wallet::RequestState& /*state*/,
                            nlohmann::json& /*view*/) const {}
+  // Adds what a request means for the clerk who asks. Events and statements are the same for every
+  // clerk, and so have none of it.
+  virtual void add_for_caller(const Context& /*context*/, const Clerk& /*caller*/,
+                              const wallet::RequestState& /*state*/,
+                              nlohmann::json& /*view*/) const {}
   virtual void on_hold_ended(const wallet::RequestState& /*state*/) {}
   virtual void on_outcome(const wallet::RequestState& /*state*/) {}
 };

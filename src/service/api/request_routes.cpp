@@ -13,7 +13,7 @@ void reply_once_presentable(Context& context, const Call::Ptr& call, const walle
                    [&context, call, answer](const Result<>& holds) {
                      if (holds) return reply_with_answer(context, *call, answer);
                      call->send_error(holds.error(),
-                                      {{"request", context.views().state(answer.state)}});
+                                      {{"request", view_for(context, *call, answer.state)}});
                    });
 }
 
@@ -25,11 +25,23 @@ Result<> enter(Context& context, const Call::Ptr& call) {
   const Retry retry = read_retry(body);
   const auto request = read_request(context, body);
   PLEDGER_TRY(request);
-  const auto earlier = retry.is_asked ? context.approvals.find(name_of(*request)) : std::nullopt;
+  const auto earlier = retry.is_asked ? find_answer(context, name_of(*request)) : std::nullopt;
   PLEDGER_TRY(earlier);
   return enter_and_wait(context, *call, *request,
                         retry.is_asked && retry.starts_afresh(context, *earlier), wait,
                         std::bind_front(reply_once_presentable, std::ref(context), call));
+}
+
+// Another copy of the wallet may give the reference to the other operation while the call waits.
+void reply_if_asked_for(Context& context, const Call::Ptr& call, wallet::Operation asked,
+                        const RequestState& state) {
+  if (state.request.operation != asked) {
+    return call->send_error(held_by_another_operation(context, state),
+                            {{"request", context.views().state(state)}});
+  }
+  when_presentable(context, state, /*is_repeat=*/false, [&context, call, state](const Result<>&) {
+    call->reply(view_for(context, *call, state));
+  });
 }
 
 Result<> show(Context& context, const Call::Ptr& call) {
@@ -37,16 +49,17 @@ Result<> show(Context& context, const Call::Ptr& call) {
   const Duration wait = read_wait(query);
   const auto name = read_name(context, query);
   PLEDGER_TRY(name);
-  const auto found = context.approvals.find(*name);
+  const auto found = find_answer(context, *name);
   PLEDGER_TRY(found);
   if (!*found) return fail("not_found", "no request has this operation and reference");
-  return context.wallet.when_final(
-      (*found)->request, wait, [&context, call](const wallet::Answer& answer) {
-        when_presentable(context, answer.state, /*is_repeat=*/false,
-                         [&context, call, state = answer.state](const Result<>&) {
-                           call->reply(context.views().state(state));
-                         });
-      });
+  const auto reply = std::bind_front(reply_if_asked_for, std::ref(context), call, name->first);
+  if ((*found)->outcome) {
+    reply(**found);
+    return {};
+  }
+  return context.wallet.when_final((*found)->request,
+                                   (*found)->request.operation == name->first ? wait : Duration{},
+                                   [reply](const wallet::Answer& answer) { reply(answer.state); });
 }
 
 Result<> list_pending(Context& context, const Call::Ptr& call) {

@@ -1,6 +1,7 @@
 #include "service/cli/request_verbs.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 namespace pledger::cli {
 namespace {
@@ -15,6 +16,37 @@ Result<> enter(const Caller& caller, const Order& order) {
 
 void add_ref(CLI::App& verb, Order& order) {
   verb.add_option("ref", order.ref, "Your own name for it, such as an invoice number")->required();
+}
+
+// Whoever sees an acceptance succeed wires the money. A wallet of an earlier release does not say
+// who that is, so it succeeds for nobody there.
+bool is_not_callers_to_wire(const json& request) {
+  return request["operation"] == "accept" && request["status"] == "committed" &&
+         request.value(json::json_pointer("/wire/by"), "") != "you";
+}
+
+// Every verb for requests ends here, with the code of the first that is no success.
+Result<> conclude(const std::vector<json>& requests) {
+  std::vector<std::string> taken;
+  for (const json& request : requests) {
+    const std::string ref = text_of(request, "ref");
+    if (request.value("conflict", false)) return fail("conflict", ref + " was decided otherwise");
+    if (!is_not_callers_to_wire(request)) continue;
+    const std::string clerk = text_of(request, "entered_by");
+    taken.push_back(ref + " by " + (clerk.empty() ? "another copy of the wallet" : clerk));
+  }
+  if (!taken.empty()) {
+    return fail("conflict", fmt::format("the wallet does not name you to wire the acceptance of {}",
+                                        fmt::join(taken, ", ")));
+  }
+  for (const json& request : requests) {
+    const std::string status = text_of(request, "status");
+    if (status == "refused" || status == "rejected" || request.contains("undone")) {
+      throw CLI::RuntimeError(kExitRefused);
+    }
+    if (status != "committed") throw CLI::RuntimeError(kExitNotFinal);
+  }
+  return {};
 }
 
 }  // namespace
@@ -35,18 +67,15 @@ Result<json> post_and_wait(const Caller& caller, const std::string& path, const 
 }
 
 Result<> report(const Caller& caller, const Result<json>& request) {
-  PLEDGER_TRY(
-      caller.print(request, [](const json& shown) { fmt::print("{}\n", describe(shown)); }));
-  exit_unless_committed(*request);
-  return {};
+  PLEDGER_TRY(request);
+  return report_all(caller, *request, std::vector<json>(1, *request));
 }
 
-void exit_unless_committed(const json& request) {
-  const std::string status = text_of(request, "status");
-  if (status == "refused" || status == "rejected" || request.contains("undone")) {
-    throw CLI::RuntimeError(kExitRefused);
-  }
-  if (status != "committed") throw CLI::RuntimeError(kExitNotFinal);
+Result<> report_all(const Caller& caller, const json& reply, const std::vector<json>& requests) {
+  PLEDGER_TRY(caller.print(reply, [&](const json&) {
+    for (const json& request : requests) fmt::print("{}\n", describe(request));
+  }));
+  return conclude(requests);
 }
 
 void add_content(CLI::App& verb, Order& order) {

@@ -25,10 +25,12 @@ void add_try_again(CLI::App& verb, bool& try_again);
 Result<nlohmann::json> post_and_wait(const Caller& caller, const std::string& path,
                                      const nlohmann::json& body);
 
-// A request that has been undone does not count as committed.
-void exit_unless_committed(const nlohmann::json& request);
-// Prints a request. Unless it has committed, the program exits with a code that says why.
+// Prints a request. Unless it has committed and has not been undone, the program exits with a code
+// that says why. An acceptance that is not the caller's to wire is an error.
 Result<> report(const Caller& caller, const Result<nlohmann::json>& request);
+// The same for the requests that one `reply` holds.
+Result<> report_all(const Caller& caller, const nlohmann::json& reply,
+                    const std::vector<nlohmann::json>& requests);
 
 // Adds the verb `operation` to `parent`. It enters a request, and waits for its answer.
 void add_entry(CLI::App& parent, const char* operation, const char* help, bool has_counterparty,

@@ -17,16 +17,36 @@ constexpr std::chrono::milliseconds kPause{250};
 // A proxy in front of a group hangs up on its callers while the group changes its leader.
 constexpr std::chrono::seconds kPatienceToConnect{10};
 
-// Whether each request of a call was a repeat, by its place in the answer.
-using Repeats = std::map<std::string, json>;
+// The rounds that a call has itself begun, each as its place in the answer and its entry.
+using Begun = std::set<json>;
 
-// Asking again while a request is pending is not the clerk's repeat, so the first answer counts.
-void keep_first(Repeats& repeats, json& answer) {
+// Asking again while a request is pending is not the clerk's repeat. But the answer may by then be
+// another round's, or another copy's.
+void unmark_own_repeats(Begun& begun, json& answer) {
   const json values = answer.flatten();
-  for (const auto& [pointer, value] : values.items()) {
+  for (const auto& [pointer, is_repeat] : values.items()) {
     if (!pointer.ends_with("/repeat")) continue;
-    answer[json::json_pointer(pointer)] = repeats.try_emplace(pointer, value).first->second;
+    json& request = answer[json::json_pointer(pointer).parent_pointer()];
+    const json round = json::array({pointer, request["entered_by"], request["entered_at"]});
+    if (is_repeat == false) begun.insert(round);
+    request["repeat"] = !begun.contains(round);
   }
+}
+
+// Some routes answer with an error for a request that came to nothing, and enclose that request.
+Result<json> read_answer(const net::HttpResponse& response) {
+  Result<json> answer = read_response(response);
+  if (answer || is_passing(answer.error()) || answer.error().code == "conflict" ||
+      answer.error().code == "bad_response") {
+    return answer;
+  }
+  json request = json::parse(response.body)["error"]["request"];
+  return request.is_object() ? request : answer;
+}
+
+Error with_doubt(Error error) {
+  if (error.code != "conflict") error.message += ". An earlier try may have been entered";
+  return error;
 }
 
 }  // namespace
@@ -81,21 +101,36 @@ Result<net::HttpResponse> ApiClient::send_json(const std::string& method, const 
   return send(std::move(request));
 }
 
+// The history has every answer that the wallet has given, so any later one has a later receipt.
+Result<> ApiClient::bind_retry(json& order) const {
+  if (!order.value("try_again", false) || order.contains("after_receipt")) return {};
+  return get("/v1/history?limit=1").map([&](const json& newest) {
+    const json::json_pointer receipt("/entries/0/receipt/position");
+    if (newest.contains(receipt)) {
+      order["after_receipt"] = newest.at(receipt);
+    } else {
+      order.erase("try_again");
+    }
+  });
+}
+
 Result<json> ApiClient::enter(const json& order,
                               const std::function<void(std::string_view)>& on_delay,
                               const std::string& path) const {
   json sent = order;
-  Repeats repeats;
+  Begun begun;
   const auto give_up_at = std::chrono::steady_clock::now() + kPatienceToConnect;
   for (bool reached = false;;) {
-    auto answer = call("POST", path + "?wait=5", sent);
-    if (answer) keep_first(repeats, *answer);
-    if (answer && answer->at("status") != "pending") return answer;
-    if (!answer && !is_passing(answer.error())) return answer;
+    auto answer = bind_retry(sent)
+                      .and_then([&] { return send_json("POST", path + "?wait=5", sent); })
+                      .and_then(read_answer);
+    if (answer) unmark_own_repeats(begun, *answer);
+    if (answer && answer->value("status", "") != "pending") return answer;
+    if (!answer && !is_passing(answer.error())) {
+      return reached ? answer.map_error(with_doubt) : answer;
+    }
     reached = reached || answer || answer.error().code != "unreachable";
     if (!reached && std::chrono::steady_clock::now() >= give_up_at) return answer;
-    // Sent again after a second refusal, it would start a third round.
-    if (answer) sent.erase("try_again");
     if (on_delay) on_delay(answer ? "waiting for the ledger" : answer.error().message);
     if (!answer) std::this_thread::sleep_for(kPause);
   }

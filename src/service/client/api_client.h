@@ -27,8 +27,8 @@ class ApiClient {
   // Enters {operation, ref, amount, counterparty, try_again} and returns the request once it is
   // committed, refused or awaiting approval. It outlasts timeouts and restarts of the wallet, and
   // tells `on_delay` why it is still waiting. It gives up only if it has not reached the wallet
-  // once in its first seconds. Another `path` enters several requests, and has one `status` for
-  // all.
+  // once in its first seconds. However often it sends `try_again`, that asks afresh at most once.
+  // Another `path` may enter several requests, and then has one `status` for all.
   Result<nlohmann::json> enter(const nlohmann::json& order,
                                const std::function<void(std::string_view)>& on_delay = {},
                                const std::string& path = "/v1/requests") const;
@@ -37,6 +37,8 @@ class ApiClient {
   ApiClient(Login login, net::Tls tls) : login_(std::move(login)), tls_(std::move(tls)) {}
   Result<net::HttpResponse> send_json(const std::string& method, const std::string& target,
                                       const nlohmann::json& body) const;
+  // Gives an order with `try_again` its `after_receipt`, unless it has one.
+  Result<> bind_retry(nlohmann::json& order) const;
 
   Login login_;
   net::Tls tls_;

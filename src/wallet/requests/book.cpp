@@ -12,6 +12,8 @@ namespace pledger::wallet {
 namespace {
 
 constexpr std::string_view kLeavesTable = "attempt_leaves.1";  // By ticket.
+// By operation and ref: the last round that failed, of an operation that shares its references.
+constexpr std::string_view kFailuresTable = "shared_failures.1";
 
 }  // namespace
 
@@ -64,6 +66,21 @@ Result<SharedRecord> Book::find_exactly(Operation operation, const std::string& 
   return decode_versioned<RequestState>(kAnswerVersion, **row).map([](RequestState&& state) {
     return std::make_shared<RequestRecord>(RequestRecord{.saved = {.state = std::move(state)}});
   });
+}
+
+Result<std::optional<RequestState>> Book::find_last_of(Operation operation,
+                                                       const std::string& ref) const {
+  const auto newest = find(operation, ref);
+  PLEDGER_TRY(newest);
+  if (!*newest) return std::nullopt;
+  Request round = (*newest)->request();
+  if (round.operation == operation) return (*newest)->state();
+  while (round.round-- > 0) {
+    const SharedRecord record = find_unsealed(round);
+    if (!record) break;
+    if (record->request().operation == operation) return record->state();
+  }
+  return store_.get_as<RequestState>(kFailuresTable, encode(operation, round.ref));
 }
 
 SharedRecord Book::add(RequestState state, FileId file) {
@@ -134,6 +151,9 @@ RequestState Book::archive(const Decision& decision, const ledger::TreeHash& lea
   }
   store_.put(kAnswersTable, encode(catalogue_.refs_of(request.operation), request.ref),
              encode_versioned(kAnswerVersion, record->state()));
+  if (decision.outcome != Outcome::committed && catalogue_.shares_refs(request.operation)) {
+    store_.put(kFailuresTable, encode(request.operation, request.ref), encode(record->state()));
+  }
   return record->state();
 }
 

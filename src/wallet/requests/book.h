@@ -29,6 +29,9 @@ class Book {
   // reference, one with the same plain form will do.
   Result<SharedRecord> find(Operation operation, const std::string& ref) const;
   Result<SharedRecord> find_exactly(Operation operation, const std::string& ref) const;
+  // As `find`, but it passes over the rounds of another operation that shares the references.
+  Result<std::optional<RequestState>> find_last_of(Operation operation,
+                                                   const std::string& ref) const;
   SharedRecord find_unsealed(Operation operation, const std::string& ref) const;
   // The one with this request's identity, unless its outcome is sealed.
   SharedRecord find_unsealed(const Request& request) const;

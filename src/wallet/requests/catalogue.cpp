@@ -32,6 +32,13 @@ const Vocabulary& Catalogue::contract_of(Operation operation) const {
   return *vocabularies_[index_of_contract(operation)];
 }
 
+bool Catalogue::shares_refs(Operation operation) const {
+  const auto has_same_refs = [refs = refs_of(operation)](const std::optional<Entry>& entry) {
+    return entry && entry->refs == refs;
+  };
+  return std::ranges::count_if(entries_, has_same_refs) > 1;
+}
+
 Operation Catalogue::refs_of(Operation operation) const {
   return knows(operation) ? entry_of(operation).refs : operation;
 }

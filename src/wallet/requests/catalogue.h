@@ -45,6 +45,8 @@ class Catalogue {
   std::string_view name_of(Operation operation) const { return entry_of(operation).name; }
   // The operation whose references this one uses. Most use their own, as do those not known.
   Operation refs_of(Operation operation) const;
+  // Whether another operation has the same references.
+  bool shares_refs(Operation operation) const;
   bool clerk_acts_on(Operation operation) const {
     return knows(operation) && entry_of(operation).clerk_acts_on_it;
   }

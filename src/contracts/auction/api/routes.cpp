@@ -89,11 +89,14 @@ void answer_move(Context& context, const Call::Ptr& call, const wallet::Answer& 
 // Enters the request that `make_move(head)` gives, and answers the call. `body` is read by then.
 template <class MakeMove>
 Result<> play(Context& context, const Call::Ptr& call, Input& body, MakeMove make_move) {
-  const bool try_again = body.flag("try_again");
+  const Retry retry = read_retry(body);
   PLEDGER_TRY(body.check());
   return with_fresh_seal(context, call, [=, &context](const SealView& head) -> Result<> {
     const Result<wallet::Request> move = make_move(head);
     PLEDGER_TRY(move);
+    const auto earlier = find_answer(context, name_of(*move));
+    PLEDGER_TRY(earlier);
+    const bool try_again = retry.is_asked && retry.starts_afresh(context, *earlier);
     Result<> entered = enter_and_wait(context, *call, *move, try_again, kPatience,
                                       std::bind_front(answer_move, std::ref(context), call));
     if (entered || entered.error().code != "no_change") return entered;

@@ -3,7 +3,7 @@
 
 #include "contracts/list.h"
 #include "net/http.h"
-#include "service/cli/wallet_calls.h"
+#include "service/cli/request_verbs.h"
 
 namespace pledger::cli {
 namespace {
@@ -21,17 +21,9 @@ struct Options {
   std::string path(const char* rest = "") const {
     return "/v1/auctions/" + net::percent_encode(id) + rest;
   }
-  Result<json> move(const service::ApiClient& api, const std::string& target, json body) const {
-    if (try_again) body["try_again"] = true;
-    return api.call("POST", target, body);
-  }
 };
 
 void print_auction(const json& auction) {
-  if (auction.contains("status")) {
-    return fmt::print("The move is saved, and is {}.\n",
-                      auction["status"] == "pending" ? "pending" : "awaiting approval");
-  }
   const std::string state = auction["closed"] == true ? "closed"
                                                       : fmt::format("open, with {} of {} bids",
                                                                     text_of(auction, "bid_count"),
@@ -43,6 +35,14 @@ void print_auction(const json& auction) {
   if (const json& award = auction["award"]; !award.is_null()) {
     fmt::print("  awarded to {} at {}%\n", text_of(award, "bank"), text_of(award, "rate"));
   }
+}
+
+// A move that has committed is answered with its auction, and any other with its request.
+Result<> play(const Caller& caller, const Options& options, const std::string& path, json body) {
+  body["try_again"] = options.try_again;
+  const Result<json> answer = post_and_wait(caller, path, body);
+  if (answer && answer->contains("status")) return report(caller, answer);
+  return caller.print(answer, print_auction);
 }
 
 void print_auctions(const json& answer) {
@@ -68,39 +68,37 @@ void add_auction_verb(CLI::App& app) {
     const json lot{{"invoice", options->invoice},
                    {"face_value", options->amount},
                    {"max_bids", options->max_bids}};
-    return caller.print(options->move(caller.api, "/v1/auctions", lot), print_auction);
+    return play(caller, *options, "/v1/auctions", lot);
   });
 
   const auto add = [&](const char* name, const char* help, auto call) -> CLI::App& {
     CLI::App& verb = *auction.add_subcommand(name, help);
     verb.add_option("id", options->id, "The auction's id")->required();
-    on_call(verb, [=](const Caller& caller) {
-      return caller.print(call(caller.api, *options), print_auction);
-    });
+    on_call(verb, [=](const Caller& caller) { return call(caller, *options); });
     return verb;
   };
-  using Api = const service::ApiClient&;
   add("show", "Show one auction, with the bids that you can read",
-      [](Api api, const Options& given) { return api.get(given.path()); });
+      [](const Caller& caller, const Options& given) {
+        return caller.print(caller.api.get(given.path()), print_auction);
+      });
   add("bid", "As a bank, bid a rate that only the seller reads",
-      [](Api api, const Options& given) {
-        return given.move(api, given.path("/bids"), {{"rate", given.amount}});
+      [](const Caller& caller, const Options& given) {
+        return play(caller, given, given.path("/bids"), {{"rate", given.amount}});
       })
       .add_option("rate", options->amount, "In percent, such as 4.25")
       ->required();
   add("award", "As the seller, award the invoice and close the auction",
-      [](Api api, const Options& given) {
-        return given.move(api, given.path("/close"), {{"winner", given.winner}});
+      [](const Caller& caller, const Options& given) {
+        return play(caller, given, given.path("/close"), {{"winner", given.winner}});
       })
       .add_option("bank", options->winner, "The winner")
       ->required();
   add("withdraw", "As the seller, close the auction with no winner",
-      [](Api api, const Options& given) {
-        return given.move(api, given.path("/close"), {{"winner", nullptr}});
+      [](const Caller& caller, const Options& given) {
+        return play(caller, given, given.path("/close"), {{"winner", nullptr}});
       });
   for (const char* move : {"sell", "bid", "award", "withdraw"}) {
-    auction.get_subcommand(move)->add_flag("--try-again", options->try_again,
-                                           "Ask afresh after a refusal or a rejection");
+    add_try_again(*auction.get_subcommand(move), options->try_again);
   }
 }
 

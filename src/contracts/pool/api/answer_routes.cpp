@@ -20,40 +20,67 @@ struct Answers {
   Duration wait{};
 };
 
-// Whether an earlier answer that came to nothing is to be asked afresh.
-Result<bool> check_open_to(const Context& context, const pool::Payment& payment,
-                           const wallet::Request& request, const Retry& retry) {
-  PLEDGER_TRY(check_answer(engine_of(context).book(), request));
-  const auto earlier = context.approvals.find(name_of(request));
-  PLEDGER_TRY(earlier);
-  const bool has_failed =
-      *earlier && (*earlier)->outcome && status_of(**earlier) != Status::committed;
-  const bool is_same = *earlier && (*earlier)->request.operation == request.operation;
-  if (is_same && !retry.starts_afresh(context, *earlier)) return false;
+// What a call would do about one payment.
+struct Step {
+  bool is_new = false;           // It starts a round.
+  bool is_repeat = false;        // It gets an earlier round's answer.
+  bool has_holder = false;       // Some request has the payment's id.
+  std::optional<Error> refusal;  // It can do neither.
+};
+
+std::optional<Error> refusal_of(const pool::Payment& payment, const wallet::Request& request,
+                                const std::optional<RequestState>& holder) {
   const bool is_accepting = request.operation == to_wallet(Operation::accept);
   if (is_accepting && payment.objection) {
-    return fail("over_line",
-                request.ref + " cannot be accepted: " +
-                    (payment.objection == pool::Objection::stopped ? "its line was stopped"
-                                                                   : "it is over its line"));
+    return Error{"over_line",
+                 request.ref + " cannot be accepted: " +
+                     (payment.objection == pool::Objection::stopped ? "its line was stopped"
+                                                                    : "it is over its line")};
   }
-  if (!*earlier || has_failed) return true;
-  const std::string by = (*earlier)->clerk.empty() ? "" : " by " + (*earlier)->clerk;
-  return fail("conflict", request.ref + ((*earlier)->outcome ? " was already " : " is being ") +
-                              (is_accepting ? "returned" : "accepted") + by);
+  if (!holder || status_of(*holder) > Status::committed) return std::nullopt;
+  const std::string by = holder->clerk.empty() ? "" : " by " + holder->clerk;
+  return Error{"conflict", request.ref + (holder->outcome ? " was already " : " is being ") +
+                               (is_accepting ? "returned" : "accepted") + by};
+}
+
+Result<Step> step_for(const Context& context, const pool::Payment& payment,
+                      const wallet::Request& request, const Retry& retry) {
+  PLEDGER_TRY(check_answer(engine_of(context).book(), request));
+  const auto holder = context.approvals.find(name_of(request));
+  const auto own = context.wallet.find_last_of(request.operation, request.ref);
+  PLEDGER_TRY(holder);
+  PLEDGER_TRY(own);
+  if (!retry.starts_afresh(context, *own)) return Step{.is_repeat = true, .has_holder = true};
+  std::optional<Error> refusal = refusal_of(payment, request, *holder);
+  return Step{.is_new = !refusal, .has_holder = holder->has_value(), .refusal = std::move(refusal)};
+}
+
+// A refusal says that none was entered. A call that enters nothing, and repeats some, may be the
+// second sending of one that entered them all. So it is answered for each payment instead.
+Result<> check_all_or_none(std::span<const Step> steps) {
+  const auto refused =
+      std::ranges::find_if(steps, [](const Step& step) { return step.refusal.has_value(); });
+  if (refused == steps.end()) return {};
+  const bool is_sent_again = std::ranges::any_of(steps, &Step::is_repeat) &&
+                             std::ranges::none_of(steps, &Step::is_new) &&
+                             std::ranges::all_of(steps, &Step::has_holder);
+  return is_sent_again ? Result<>() : fail(refused->refusal.value());
 }
 
 Result<> enter_answers(Context& context, const Call::Ptr& call, const Answers& answers) {
   std::vector<wallet::Request> requests;
+  std::vector<Step> steps;
   std::vector<bool> try_again;
   for (const std::string& id : answers.ids) {
     const auto payment = received_payment(engine_of(context).book(), absl::AsciiStrToUpper(id));
     PLEDGER_TRY(payment);
     requests.push_back(answer_to(*payment, answers.operation));
-    const auto is_afresh = check_open_to(context, *payment, requests.back(), answers.retry);
-    PLEDGER_TRY(is_afresh);
-    try_again.push_back(*is_afresh);
+    const auto step = step_for(context, *payment, requests.back(), answers.retry);
+    PLEDGER_TRY(step);
+    steps.push_back(*step);
+    try_again.push_back(step->is_new);
   }
+  PLEDGER_TRY(check_all_or_none(steps));
   return enter_all(context, call, requests, try_again, answers.wait,
                    [](const json& views) -> json { return {{"requests", views}}; });
 }

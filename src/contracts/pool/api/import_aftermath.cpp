@@ -17,12 +17,6 @@ size_t hash_of(wallet::Operation operation, const std::string& ref) {
 
 }  // namespace
 
-bool is_anothers_acceptance(std::string_view uploader, const sheets::Row& row,
-                            const RequestState& state) {
-  return row.request.operation == pool::Operation::accept && state.clerk != uploader &&
-         ending_of(row.request, state) == Ending::committed;
-}
-
 bool ImportAftermath::concerns(const Import& import) {
   return std::ranges::any_of(import.sums, has_aftermath, &sheets::Sum::operation);
 }
@@ -30,7 +24,7 @@ bool ImportAftermath::concerns(const Import& import) {
 void ImportAftermath::count(const Call::Ptr& call, const Import& import,
                             Callback<const Counts&> done) {
   if (!concerns(import)) return done(Counts{});
-  File& file = files_.try_emplace(import.id, import.id, import.clerk).first->second;
+  File& file = files_.try_emplace(import.id, import.id).first->second;
   const Result<> begun =
       refresh(call, file, 0, [&file, done = std::move(done)]() mutable { done(file.counts); });
   if (!begun) call->send_error(begun.error());
@@ -138,7 +132,7 @@ std::optional<ImportAftermath::Followed> ImportAftermath::judge(File& file, cons
                     .is_stale = !had_committed.has_value()};
   }
   if (row.request.operation == pool::Operation::accept) {
-    if (is_anothers_acceptance(file.uploader, row, *state)) ++file.counts.accepted_by_others;
+    ++file.counts.acceptances_by_clerk[state->clerk];
     return std::nullopt;
   }
   // The book has yet to read it.

@@ -1,5 +1,5 @@
 // Counts the committed rows of a file that are not plain successes: its payments and releases, by
-// what the banks have made of them, and the acceptances that were another clerk's.
+// what the banks have made of them, and its acceptances, by their clerks.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -9,10 +9,6 @@
 #include "contracts/pool/wallet/engine.h"
 
 namespace pledger::service {
-
-// Whoever accepts a payment wires the money, so such a row is no success for the file's uploader.
-bool is_anothers_acceptance(std::string_view uploader, const sheets::Row& row,
-                            const RequestState& state);
 
 // A bank may answer weeks later, so the counts are worked out from the wallet's book and never
 // saved. A file's rows are read when it is first asked about. From then on only those that can
@@ -24,7 +20,7 @@ class ImportAftermath {
     size_t accepted = 0;
     size_t returned = 0;  // With those that are on their way back.
     size_t releases_not_kept = 0;
-    size_t accepted_by_others = 0;
+    std::map<std::string, size_t> acceptances_by_clerk;
   };
 
   ImportAftermath(Context& context, Imports& imports) : context_(context), imports_(imports) {}
@@ -44,7 +40,6 @@ class ImportAftermath {
   };
   struct File {
     ImportId id;
-    std::string uploader;
     uint32_t rows_read = 0;
     Counts counts;
     absl::btree_map<uint32_t, Followed> followed;   // By the row's index.

@@ -1,5 +1,6 @@
 #include "contracts/pool/api/import_replies.h"
 
+#include "contracts/pool/api/wiring.h"
 #include "contracts/pool/wallet/codes.h"
 
 namespace pledger::service {
@@ -27,12 +28,16 @@ json import_json(const Context& context, const Import& import) {
   return view;
 }
 
-json with_counts(json view, const ImportAftermath::Counts& counts) {
+json with_counts(json view, const ImportAftermath::Counts& counts, const Call& call) {
+  size_t by_others = 0;
+  for (const auto& [clerk, count] : counts.acceptances_by_clerk) {
+    if (who_wires(call.clerk.name, clerk) != Wirer::you) by_others += count;
+  }
   view.update({{"payments_awaiting", counts.awaiting},
                {"payments_accepted", counts.accepted},
                {"payments_returned", counts.returned},
                {"releases_not_kept", counts.releases_not_kept},
-               {"accepted_by_others", counts.accepted_by_others}});
+               {"accepted_by_others", by_others}});
   return view;
 }
 
@@ -53,7 +58,8 @@ void count_from(const std::shared_ptr<Showing>& showing, size_t index) {
   if (index == showing->imports.size()) return showing->answer(std::move(showing->views));
   pool_of(context).import_aftermath->count(
       showing->call, showing->imports[index], [&context, showing, index](const auto& counts) {
-        showing->views[index] = with_counts(std::move(showing->views[index]), counts);
+        showing->views[index] =
+            with_counts(std::move(showing->views[index]), counts, *showing->call);
         context.in_next_slice(showing->call, [showing, index] {
           count_from(showing, index + 1);
           return Result<>();
@@ -73,7 +79,7 @@ void show_imports(Context& context, const Call::Ptr& call, std::vector<Import> i
                   std::function<void(json)> answer) {
   json views = json::array();
   for (const Import& import : imports)
-    views.push_back(with_counts(import_json(context, import), {}));
+    views.push_back(with_counts(import_json(context, import), {}, *call));
   const auto showing = std::make_shared<Showing>(
       Showing{context, call, std::move(imports), std::move(views), std::move(answer)});
   when_payments_are_known(context, showing->imports, [showing] { count_from(showing, 0); });
@@ -125,7 +131,7 @@ void begin_once(Context& context, const Call::Ptr& call, const Import& import,
         if (!earlier) return call->send_error(earlier.error());
         if (!*earlier) {
           context.recent_calls.note(*call, encode(import.id));
-          return answer(with_counts(import_json(context, import), {}),
+          return answer(with_counts(import_json(context, import), {}, *call),
                         false);  // No row is counted yet.
         }
         const bool is_repeat = !context.recent_calls.has_entered(*call, encode(import.id));

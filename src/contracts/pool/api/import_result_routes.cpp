@@ -3,6 +3,7 @@
 
 #include "contracts/pool/api/import_replies.h"
 #include "contracts/pool/api/import_result_file.h"
+#include "contracts/pool/api/wiring.h"
 #include "crypto/hash.h"
 #include "service/api/input.h"
 
@@ -62,40 +63,41 @@ Result<> show_import(Context& context, const Call::Ptr& call) {
   });
 }
 
-std::string why_not_to_wire(const std::string& clerk) {
-  if (clerk == wallet::kUnknownClerk) {
-    return "Do not wire it. The wallet cannot tell who accepted it, so ask an administrator.";
-  }
-  return "Do not wire it. " + (clerk.empty() ? "A clerk of another copy of the wallet" : clerk) +
-         " accepted it first, and wires it.";
+// Whoever accepts a payment wires the money, so such a row is no success for any other caller.
+bool is_anothers_acceptance(const Call& call, const sheets::Row& row, const RequestState& state) {
+  return row.request.operation == pool::Operation::accept &&
+         ending_of(row.request, state) == Ending::committed &&
+         who_wires(call.clerk.name, state.clerk) != Wirer::you;
 }
 
-json result_of(const Context& context, const Import& import, const sheets::Row& row,
+json result_of(const Context& context, const Call& call, const sheets::Row& row,
                const MaybeState& state) {
   json view = row_json(context, row, state, "pending");
-  if (!state || !is_anothers_acceptance(import.clerk, row, *state)) return view;
-  view["reason"] = {{"code", "accepted_by_another"}, {"message", why_not_to_wire(state->clerk)}};
+  if (!state || !is_anothers_acceptance(call, row, *state)) return view;
+  add_wiring(context, call.clerk.name, *state, view);
+  view["reason"] = {{"code", "accepted_by_another"}, {"message", view["wire"]["message"]}};
   return view;
 }
 
 // A stop that was resumed since did what its row was for.
-bool is_setback(const Context& context, const Import& import, const sheets::Row& row,
-                const RequestState& state) {
+bool is_setback(const Context& context, const Call& call, const Import& /*import*/,
+                const sheets::Row& row, const RequestState& state) {
   if (ending_of(row.request, state).value_or(Ending::committed) != Ending::committed) return true;
-  if (is_anothers_acceptance(import.clerk, row, state)) return true;
+  if (is_anothers_acceptance(call, row, state)) return true;
   return !is_switch(row.request.operation) && engine_of(context).undoing_of(state);
 }
 
 // A decision on one clerk's file must not reach a request that a colleague had entered first.
-bool awaits_approval(const Context& /*context*/, const Import& import, const sheets::Row& row,
-                     const RequestState& state) {
+bool awaits_approval(const Context& /*context*/, const Call& /*call*/, const Import& import,
+                     const sheets::Row& row, const RequestState& state) {
   return state.is_held && state.clerk == import.clerk && !ending_of(row.request, state);
 }
 
 struct RowList {
   const Context& context;
+  Call::Ptr caller;
   JsonDownload download;
-  bool (*is_wanted)(const Context&, const Import&, const sheets::Row&,
+  bool (*is_wanted)(const Context&, const Call&, const Import&, const sheets::Row&,
                     const RequestState&) = nullptr;
   uint64_t after = 0;
   uint64_t limit = 0;
@@ -105,10 +107,11 @@ struct RowList {
   bool visit(const Import& import, const sheets::Row& row, const MaybeState& state) {
     // A page never parts a draw from its payment, since the next one starts after their number.
     if (listed >= limit && row.number != last_number) return false;
-    if (row.number <= after || !state || !is_wanted(context, import, row, *state)) return true;
+    if (row.number <= after || !state || !is_wanted(context, *caller, import, row, *state))
+      return true;
     last_number = row.number;
     ++listed;
-    download.add(result_of(context, import, row, state));
+    download.add(result_of(context, *caller, row, state));
     return true;
   }
 
@@ -122,6 +125,7 @@ template <auto kIsWanted>
 Result<> list_rows(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   RowList list{context,
+               call,
                {call, "rows"},
                kIsWanted,
                query.number("after", 0, UINT32_MAX).value_or(0),
@@ -132,13 +136,14 @@ Result<> list_rows(Context& context, const Call::Ptr& call) {
 
 struct ResultRows {
   Context& context;
+  Call::Ptr caller;
   std::vector<sheets::BadRow> left_out;
   ResultFile file;
   size_t left_out_added = 0;
 
-  bool visit(const Import& import, const sheets::Row& row, const MaybeState& state) {
+  bool visit(const Import& /*import*/, const sheets::Row& row, const MaybeState& state) {
     add_left_out_before(row.number);
-    json view = result_of(context, import, row, state);
+    json view = result_of(context, *caller, row, state);
     if (view.contains("undone")) view["reason"] = view["undone"];
     file.add(view);
     return true;
@@ -180,7 +185,7 @@ Result<> download(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(slot);
   ResultFile file(call, import->name, is_workbook, *slot);
   return answer_from_rows(context, call,
-                          ResultRows{context, std::move(source->left_out), std::move(file)});
+                          ResultRows{context, call, std::move(source->left_out), std::move(file)});
 }
 
 // The name by which a retry asks for the row, if the row can be asked afresh at all.

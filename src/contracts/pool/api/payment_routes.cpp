@@ -22,6 +22,7 @@ json payment_json(const Context& context, const Payment& payment) {
   const std::string id = to_string(payment.place);
   json view{{"id", id},
             {"from", members.at(payment.line.borrower).name},
+            {"from_role", to_string(members.at(payment.line.borrower).role)},
             {"to", members.at(payment.line.lender).name},
             {"ref", payment.ref.empty() ? json() : json(payment.ref)},
             {"amount", to_string(payment.amount)},

@@ -2,6 +2,7 @@
 
 #include "contracts/list.h"
 #include "contracts/pool/api/aftermath.h"
+#include "contracts/pool/api/wiring.h"
 #include "contracts/pool/wallet/line_rules.h"
 
 namespace pledger::service {
@@ -82,6 +83,11 @@ void PoolPlugin::add_present(const wallet::Wallet& wallet, const RequestState& s
                              nlohmann::json& view) const {
   add_aftermath(wallet.contract<pool::Engine>(), state, view);
   explain_refused_draw(wallet, view);
+}
+
+void PoolPlugin::add_for_caller(const Context& context, const Clerk& caller,
+                                const RequestState& state, nlohmann::json& view) const {
+  add_wiring(context, caller.name, state, view);
 }
 
 Result<> with_book(Context& context, const Call::Ptr& call,

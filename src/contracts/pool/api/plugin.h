@@ -24,6 +24,8 @@ class PoolPlugin final : public Plugin {
                    nlohmann::json& view) const override;
   void add_present(const wallet::Wallet& wallet, const RequestState& state,
                    nlohmann::json& view) const override;
+  void add_for_caller(const Context& context, const Clerk& caller, const RequestState& state,
+                      nlohmann::json& view) const override;
   void on_hold_ended(const wallet::RequestState& state) override { imports->on_hold_ended(state); }
   void on_outcome(const wallet::RequestState& state) override;
 

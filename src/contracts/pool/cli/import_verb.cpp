@@ -149,16 +149,6 @@ Result<> save_result(const Caller& caller, const json& import, const std::string
   return write_file(file, response->body, Access::owner_only);
 }
 
-// The counts are those of whoever uploaded these rows first, and that clerk wires the money.
-Result<> check_acceptances_are_callers(const Caller& caller, const json& import) {
-  if (import["repeat"] != true || !import.contains("acceptances")) return {};
-  const auto session = caller.api.get("/v1/session");
-  PLEDGER_TRY(session);
-  if (import["entered_by"] == (*session)["name"]) return {};
-  return fail("conflict", text_of(import, "entered_by") +
-                              " uploaded these acceptances first, and wires the money");
-}
-
 Result<> report(const Caller& caller, const json& import) {
   if (!is_success(import)) {
     const auto setbacks = caller.api.get(path_of(import) + "/setbacks");
@@ -173,7 +163,6 @@ Result<> report(const Caller& caller, const json& import) {
     }
     fmt::print("{}\n", progress_line(shown));
   }));
-  PLEDGER_TRY(check_acceptances_are_callers(caller, import));
   if (is_success(import)) return {};
   throw CLI::RuntimeError(import["awaiting_approval"] == 0 ? kExitRefused : kExitNotFinal);
 }

@@ -1,6 +1,5 @@
 // `pledger wallet lines` and `payments`, and the verbs that answer a payment or change a line.
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include "contracts/pool/cli/verbs.h"
 #include "service/cli/request_verbs.h"
@@ -96,42 +95,6 @@ void add_payments(CLI::App& wallet) {
   });
 }
 
-// Whoever sees an acceptance succeed wires the money, so it may succeed for one clerk only.
-Result<> check_accepted_by_caller(const Caller& caller, const std::vector<json>& requests) {
-  const auto is_repeat = [](const json& request) {
-    return request["operation"] == "accept" && request["status"] == "committed" &&
-           request.value("repeat", false);
-  };
-  if (std::ranges::none_of(requests, is_repeat)) return {};
-  const auto session = caller.api.get("/v1/session");
-  PLEDGER_TRY(session);
-  std::vector<std::string> taken;
-  for (const json& request : requests) {
-    const std::string clerk = text_of(request, "entered_by");
-    if (!is_repeat(request) || clerk == text_of(*session, "name")) continue;
-    taken.push_back(fmt::format("{} by {}", text_of(request, "ref"),
-                                clerk.empty() ? "a clerk of another copy of the wallet" : clerk));
-  }
-  if (taken.empty()) return {};
-  return fail("conflict",
-              fmt::format("someone else accepted, and may have wired, {}", fmt::join(taken, ", ")));
-}
-
-// Exits as a verb for one request does, with the code of the first that did not commit.
-Result<> report_all(const Caller& caller, const json& reply, const std::vector<json>& requests) {
-  PLEDGER_TRY(caller.print(reply, [&](const json&) {
-    for (const json& request : requests) fmt::print("{}\n", describe(request));
-  }));
-  for (const json& request : requests) {
-    if (request.value("conflict", false)) {
-      return fail("conflict", text_of(request, "ref") + " was decided otherwise meanwhile");
-    }
-  }
-  PLEDGER_TRY(check_accepted_by_caller(caller, requests));
-  for (const json& request : requests) exit_unless_committed(request);
-  return {};
-}
-
 void add_answer(CLI::App& wallet, const std::string& name, const char* help) {
   auto body = std::make_shared<std::pair<std::vector<std::string>, bool>>();
   CLI::App* verb = wallet.add_subcommand(name, help);
@@ -170,7 +133,7 @@ void add_line_verbs(CLI::App& wallet) {
   add_draw_and_pay(wallet);
   add_lines(wallet);
   add_payments(wallet);
-  add_answer(wallet, "accept", "As a bank, accept payments; pay the money out only afterwards");
+  add_answer(wallet, "accept", "As a bank, accept payments; wire only those that it tells you to");
   add_answer(wallet, "return", "As a bank, send payments back");
   add_entry(wallet, "stop", "As a bank, return every payment on a member's line", true, false);
   add_entry(wallet, "resume", "As a bank, end a stop", true, false);

@@ -1,0 +1,150 @@
+"""Clerks who decide a bank's payments on the page get one true instruction, which lasts."""
+
+import os
+import signal
+import tempfile
+import unittest
+from contextlib import closing
+from pathlib import Path
+
+from bank_clerks import BANK, Clerk, ask_for, second_copy, sheet_of
+from browser import Browser
+from clerk_case import ClerkCase
+from described import Client
+from local_cluster import LocalCluster, await_leader, eventually, group_status
+
+# With `loseAnswer`, the next decision reaches the wallet and its answer is lost. With `isStale`,
+# the list of payments stays as it was, so that its buttons can be pressed again.
+NETWORK = """
+    const direct = window.fetch;
+    window.fetch = async (target, request = {}) => {
+      if (window.isStale && target.startsWith("/v1/payments?")) throw new TypeError("offline");
+      if (request.method !== "POST" || !window.loseAnswer) return direct(target, request);
+      window.loseAnswer = false;
+      await direct(`${target}?wait=30`, request);
+      throw new TypeError("lost");
+    };"""
+
+
+class WiringPageTest(ClerkCase):
+    """The bank's wallet is a group, and the page's clerk is `admin`."""
+
+    bank: Client
+    boris: Clerk
+    olga: Clerk
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cluster = LocalCluster(1, validators=1, options=[f"--group={BANK}"])
+        cls.cluster = cls.enterClassContext(closing(cluster))
+        cluster.run("start")
+        cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        cls.page = Browser(cls.folder)
+        cls.addClassCleanup(cls.page.driver.quit)
+        cls.bank = Client(cluster.login_file(BANK))
+        cls.boris, cls.olga = Clerk(cls.bank, "boris"), Clerk(cls.bank, "olga", "approve")
+
+    def setUp(self) -> None:
+        self.start_as(BANK)
+        self.page.go("Payments")
+        self.page.driver.execute_script(NETWORK)
+
+    def ask_for(self, ref: str, *others: Client) -> str:
+        payment = ask_for(self.cluster, ref, self.bank, *others)
+        self.page.expect(ref, "#payments")
+        return payment
+
+    def switch_on(self, *names: str) -> None:
+        for name in names:
+            self.page.driver.execute_script("window[arguments[0]] = true", name)
+
+    def accept(self, ref: str) -> None:
+        self.page.click(f"Accept {ref}")
+        self.page.agree()
+
+    def expect_own(self, ref: str) -> None:
+        self.page.expect(rf"(?s){ref}.*Committed.*you wire 100\.00", "#outcomes")
+        self.page.expect(ref, "#accepted")
+        self.assertEqual(self.page.text("#outcomes").count(ref), 1)
+        self.assertNotRegex(self.page.text("main"), "Do not wire|Pending|Already entered")
+
+    def replace_leader(self) -> None:
+        authority = self.bank.login_file.with_name("authority.pem")
+        eventually(lambda: group_status(self.bank.address, authority).get("may_fail"), "the group")
+        leader = await_leader(lambda: group_status(self.bank.address, authority))
+        name = BANK + (f"@{leader}" if leader else "")
+        pid = (self.cluster.folder / "wallets" / name / "pid").read_text().split()[0]
+        os.kill(int(pid), signal.SIGKILL)
+        self.cluster.run("stop", "--only", f"wallets/{name}")
+        self.cluster.run("start", "--only", f"wallets/{name}")
+
+    def test_a_clerk_who_accepts_again_after_a_lost_answer_wires(self) -> None:
+        self.ask_for("LOST")
+        self.switch_on("isStale", "loseAnswer")
+        self.accept("LOST")
+        self.page.expect("may have saved this decision")
+        self.accept("LOST")
+        self.expect_own("LOST")
+
+    def test_a_clerk_who_accepts_again_while_it_is_pending_wires(self) -> None:
+        self.ask_for("SLOW")
+        self.switch_on("isStale")
+        self.cluster.run("stop", "--only", "validators/00")
+        self.addCleanup(self.cluster.run, "start")
+        for _ in range(2):
+            self.accept("SLOW")
+            self.page.expect("Entered: accept SLOW")
+        self.page.expect("Pending", "#outcomes")
+        self.cluster.run("start")
+        self.expect_own("SLOW")
+
+    def test_several_clerks_by_every_way_wire_each_accepted_payment_once(self) -> None:
+        """It runs last, since it leaves an approval amount."""
+        page, boris, olga = self.page, self.boris, self.olga
+        copy, gate = self.enterContext(second_copy(self.cluster))
+        carl, dana = Clerk(copy, "carl"), Clerk(self.bank, "dana")
+        retried, filed, elsewhere, called = (
+            self.ask_for(ref, copy) for ref in ("RETRIED", "FILED", "ELSEWHERE", "CALLED"))
+        everything = (retried, filed, elsewhere, called)
+        self.bank("setPolicy", {"approval_above": "99.99"})
+
+        # A colleague's acceptance is under way, and is rejected. The page's clerk then gets hers.
+        self.switch_on("isStale")
+        boris.run("wallet", "accept", retried, exits=3)
+        self.accept("RETRIED")
+        page.expect("(?s)RETRIED.*Already entered.*by boris", "#outcomes")
+        olga.decide("reject", "accept", retried)
+        self.accept("RETRIED")
+        page.expect("Entered: accept RETRIED")
+        boris("acceptPayments", {"ids": [called, elsewhere]})
+        upload = dana("beginImport", sheet_of(*everything))["id"]
+        eventually(lambda: dana("showImport", id=upload)["awaiting_approval"] == 4, "the file")
+        self.replace_leader()
+        carl.run("wallet", "accept", elsewhere)
+        with gate.shut():
+            for payment in (retried, filed, called):
+                olga.decide("approve", "accept", payment)
+        self.expect_own("RETRIED")
+        self.accept("CALLED")
+        page.expect("(?s)Do not wire.*CALLED.*boris accepted it first", "#outcomes")
+        page.look("who-wires")
+
+        page.driver.refresh()
+        page.expect("RETRIED", "#accepted")
+        told = {"page": [one for one in everything if one in page.text("#accepted")],
+                "file": dana.to_wire_by_result(upload),
+                "call": [one["ref"] for one in boris("acceptPayments", {"ids": list(everything)},
+                                                     wait=60)["requests"]
+                         if one["wire"]["by"] == "you"],
+                "command": []}
+        for payment in everything:
+            with carl.begin("wallet", "accept", payment) as command:
+                command.communicate()
+            told["command"] += [payment] * (command.returncode == 0)
+        self.assertEqual(told, {"page": [retried], "file": [filed], "call": [called],
+                                "command": [elsewhere]})
+        self.assertEqual(boris.to_wire_by_result(upload), [called])
+
+
+if __name__ == "__main__":
+    unittest.main()
