@@ -116,5 +116,43 @@ TEST_F(ArchiveTest, IsReadAndSyncedWhileItGrows) {
   for (const auto& seal : history_.seals) EXPECT_TRUE(archive->put(seal.files));
 }
 
+TEST_F(ArchiveTest, SealsThatAreDurableAtAStartOutlastAPowerCutDespiteAFailedSync) {
+  for (const uint64_t seed : test_seeds(0, 19)) {
+    MemoryFileSystem disk;
+    fill_and_check(disk);
+    const ledger::SealNumber segment = list_numbers(disk, kIndexPrefix)->back();
+    const std::string name = numbered_name(kIndexPrefix, segment);
+    const Bytes entries = read_whole(disk, name).value();
+    const auto index = disk.open(name, Open::create).value();
+    ASSERT_TRUE(index->write(0, entries));
+    disk.fail_syncs(seed);
+    ASSERT_FALSE(index->sync());
+    disk.fail_syncs({});
+
+    ASSERT_EQ(open(disk)->durable(), kSeals);
+    disk.cut_power(seed);
+    EXPECT_EQ(open(disk)->durable(), kSeals);
+  }
+}
+
+TEST_F(ArchiveTest, ABadSectorInTheNewestIndexIsRepairedToo) {
+  MemoryFileSystem disk;
+  fill_and_check(disk);
+  disk.ruin_first_sector(disk.list(kIndexPrefix)->back());
+  ASSERT_TRUE(Archive::open(disk));
+  fill_and_check(disk);
+}
+
+TEST_F(ArchiveTest, BeginsAgainAtTheFirstSealOnceALostOldestIndexIsMended) {
+  MemoryFileSystem disk;
+  fill_and_check(disk);
+  ASSERT_TRUE(disk.remove(disk.list(kIndexPrefix)->front()));
+  const auto archive = open(disk);
+  ASSERT_GT(archive->first(), 1);
+  for (const auto& seal : history_.seals) ASSERT_TRUE(archive->put(seal.files));
+  EXPECT_EQ(archive->first(), 1);
+  EXPECT_EQ(open(disk)->first(), 1);
+}
+
 }  // namespace
 }  // namespace pledger::store

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "store/checked_file.h"
 #include "store/memory_file_system.h"
 #include "store/names.h"
 #include "testing/seeds.h"
@@ -143,6 +144,79 @@ TEST(Log, AMissingSegmentIsDamage) {
   for (size_t number = 0; number < 9; ++number) ASSERT_TRUE(write_group(*written.log, number));
   ASSERT_TRUE(disk.remove(disk.list(kLogPrefix)->at(1)));
   EXPECT_EQ(Opened(disk).log.error().code, kDamaged);
+}
+
+TEST(Log, ARestartAfterAFailedSyncBuildsOnNothingThatIsOnlyInMemory) {
+  for (const uint64_t seed : test_seeds(0, 19)) {
+    for (size_t failing = 0; failing < kGroups - 1; ++failing) {
+      MemoryFileSystem disk;
+      Opened before(disk);
+      for (size_t number = 0; number < failing; ++number)
+        ASSERT_TRUE(write_group(*before.log, number));
+      disk.fail_syncs(seed);
+      ASSERT_FALSE(write_group(*before.log, failing));
+      disk.fail_syncs({});
+
+      Opened restarted(disk);
+      const size_t next = held_groups(restarted).second;
+      ASSERT_TRUE(write_group(restarted.log.value(), next));
+      disk.cut_power(seed);
+      const Opened after(disk);
+      ASSERT_TRUE(after.log) << after.log.error().message;
+      EXPECT_EQ(held_groups(after).second, next + 1);
+    }
+  }
+}
+
+TEST(Log, LosingTheNewestSegmentsOrAllIsDamage) {
+  MemoryFileSystem disk;
+  ASSERT_EQ(write_until_failure(Opened(disk).log.value(), 0), kGroups);
+  while (!disk.list(kLogPrefix)->empty()) {
+    ASSERT_TRUE(disk.remove(disk.list(kLogPrefix)->back()));
+    const Opened opened(disk);
+    ASSERT_FALSE(opened.log);
+    EXPECT_EQ(opened.log.error().code, kDamaged);
+  }
+}
+
+// An earlier release keeps no mark, and leaves alone one that it finds.
+TEST(Log, AnEarlierReleasesLogOpensWholeAndIsGuardedFromThenOn) {
+  for (const bool has_old_mark : {false, true}) {
+    MemoryFileSystem disk;
+    ASSERT_EQ(write_until_failure(Opened(disk).log.value(), 0), kGroups);
+    ASSERT_TRUE(remove_all(disk, kNewestLogPrefix));
+    if (has_old_mark) ASSERT_TRUE(disk.open(numbered_name(kNewestLogPrefix, 1), Open::create));
+    EXPECT_EQ(held_groups(Opened(disk)).second, kGroups);
+    ASSERT_TRUE(disk.remove(disk.list(kLogPrefix)->back()));
+    EXPECT_FALSE(Opened(disk).log);
+  }
+}
+
+TEST(Log, AFailedWriteAndThenARestartIsNeverTakenForDamage) {
+  for (uint64_t first = 0; first < 40; ++first) {
+    for (uint64_t second = 0; second < 12; ++second) {
+      MemoryFileSystem disk;
+      Opened opened(disk);
+      disk.fail_after(first);
+      size_t acknowledged = write_until_failure(opened.log.value(), 0);
+      disk.fail_after(second);
+      acknowledged = write_until_failure(*opened.log, acknowledged);
+      disk.cut_power(first + second);
+      const Opened after(disk);
+      ASSERT_TRUE(after.log) << first << " and " << second << ": " << after.log.error().message;
+      EXPECT_GE(held_groups(after).second, acknowledged);
+    }
+  }
+}
+
+TEST(Log, ASpareWithABadSectorIsGivenUp) {
+  MemoryFileSystem disk;
+  Opened opened(disk);
+  for (size_t number = 0; number < 6; ++number) ASSERT_TRUE(write_group(*opened.log, number));
+  ASSERT_TRUE(opened.log->drop_before(2));
+  disk.ruin_first_sector(disk.list(kSparePrefix)->at(0));
+  EXPECT_FALSE(write_group(*opened.log, 6));
+  EXPECT_EQ(write_until_failure(*opened.log, 6), kGroups);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 #include <random>
+#include <utility>
 
 namespace pledger::store {
 namespace {
@@ -23,8 +24,17 @@ struct Inode {
   Bytes content;
   size_t synced_size = 0;
   std::vector<Overwritten> unsynced;
+  bool has_bad_sector = false;
+  // Sectors that a failed sync left only in memory, by their offsets, with what the disk has.
+  std::map<uint64_t, Bytes> forgotten;
 
+  // Any write to a forgotten sector makes all of it unsynced again.
   void write(uint64_t offset, ByteView bytes) {
+    auto sector = forgotten.lower_bound(offset - offset % kSectorBytes);
+    for (; sector != forgotten.end() && sector->first < offset + bytes.size();
+         sector = forgotten.erase(sector)) {
+      unsynced.push_back({sector->first, sector->second.size(), std::move(sector->second)});
+    }
     const auto from = content.begin() + std::min<size_t>(offset, content.size());
     const auto to = content.begin() + std::min<size_t>(offset + bytes.size(), content.size());
     unsynced.push_back({offset, bytes.size(), Bytes(from, to)});
@@ -37,9 +47,29 @@ struct Inode {
     synced_size = content.size();
   }
 
+  void fail_sync(std::minstd_rand& random) {
+    const Bytes in_memory = content;
+    undo_unsynced(random() % 2 == 0 ? 2 : 4, random);
+    for (uint64_t at = 0; at < content.size(); at += kSectorBytes) {
+      const size_t size = std::min(kSectorBytes, content.size() - at);
+      const ByteView on_disk = ByteView(content).subspan(at, size);
+      if (!std::ranges::equal(on_disk, ByteView(in_memory).subspan(at, size))) {
+        forgotten[at] = to_bytes(on_disk);
+      }
+    }
+    content = in_memory;
+  }
+
+  void undo_unsynced(unsigned lost_quarters, std::minstd_rand& random) {
+    for (; !unsynced.empty(); unsynced.pop_back()) undo(unsynced.back(), lost_quarters, random);
+  }
+
   void cut_power(std::minstd_rand& random) {
     const unsigned lost_quarters = std::array{0, 1, 3, 4, 4}[random() % 5];
-    for (; !unsynced.empty(); unsynced.pop_back()) undo(unsynced.back(), lost_quarters, random);
+    undo_unsynced(lost_quarters, random);
+    for (const auto& [offset, on_disk] : std::exchange(forgotten, {})) {
+      std::ranges::copy(on_disk, content.begin() + offset);
+    }
     const size_t grown = content.size() - synced_size;
     if (lost_quarters == 4) content.resize(synced_size);
     if (lost_quarters == 3) content.resize(synced_size + random() % (grown + 1));
@@ -64,6 +94,7 @@ struct Image {
   std::vector<Names> earlier_names;  // Before each change that is not yet synced.
   uint64_t capacity = kUnlimited;
   uint64_t changes_left = kUnlimited;
+  std::optional<std::minstd_rand> failing_syncs;
 
   Image clone() const {
     Image copy = *this;
@@ -128,6 +159,7 @@ class MemoryFileSystem::Handle final : public File {
     const std::lock_guard lock(disk_->mutex);
     PLEDGER_TRY(require_open());
     if (offset + size > inode_->content.size()) return fail(kDamaged, "a file is cut short");
+    if (inode_->has_bad_sector && offset < kSectorBytes) return fail(kDamaged, "a bad sector");
     return to_bytes(ByteView(inode_->content).subspan(offset, size));
   }
 
@@ -135,6 +167,7 @@ class MemoryFileSystem::Handle final : public File {
     const std::lock_guard lock(disk_->mutex);
     PLEDGER_TRY(require_open());
     PLEDGER_TRY(disk_->image.begin_change());
+    if (inode_->has_bad_sector && offset < kSectorBytes) return fail(kIoError, "a bad sector");
     const uint64_t size = inode_->content.size();
     const uint64_t limit = size + std::min(disk_->image.free_bytes(), kUnlimited - size);
     if (offset < limit) inode_->write(offset, bytes.first(std::min(bytes.size(), limit - offset)));
@@ -145,7 +178,13 @@ class MemoryFileSystem::Handle final : public File {
   Result<> sync() override {
     const std::lock_guard lock(disk_->mutex);
     PLEDGER_TRY(require_open());
-    return disk_->image.begin_change().map([&] { inode_->sync(); });
+    PLEDGER_TRY(disk_->image.begin_change());
+    if (auto& random = disk_->image.failing_syncs; random && !inode_->unsynced.empty()) {
+      inode_->fail_sync(*random);
+      return fail(kDiskFull, "the volume under the disk is full");
+    }
+    inode_->sync();
+    return {};
   }
 
  private:
@@ -238,6 +277,12 @@ void MemoryFileSystem::fail_after(uint64_t changes) {
   disk_->image.changes_left = changes;
 }
 
+void MemoryFileSystem::fail_syncs(std::optional<uint64_t> seed) {
+  const std::lock_guard lock(disk_->mutex);
+  disk_->image.failing_syncs.reset();
+  if (seed) disk_->image.failing_syncs.emplace(*seed).discard(2);
+}
+
 void MemoryFileSystem::set_capacity(uint64_t bytes) {
   const std::lock_guard lock(disk_->mutex);
   disk_->image.capacity = bytes;
@@ -246,6 +291,11 @@ void MemoryFileSystem::set_capacity(uint64_t bytes) {
 uint64_t MemoryFileSystem::used_bytes() const {
   const std::lock_guard lock(disk_->mutex);
   return disk_->image.used_bytes();
+}
+
+void MemoryFileSystem::ruin_first_sector(const std::string& name) {
+  const std::lock_guard lock(disk_->mutex);
+  disk_->image.names.at(name)->has_bad_sector = true;
 }
 
 bool MemoryFileSystem::damage(uint64_t seed, std::string_view prefix) {

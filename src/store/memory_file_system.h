@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "store/file_system.h"
 
 namespace pledger::store {
@@ -26,9 +28,14 @@ class MemoryFileSystem final : public FileSystem {
   void cut_power(uint64_t seed);
   // After this many more writes, syncs and changes of names, they all fail with kIoError.
   void fail_after(uint64_t changes);
+  // Until it is called with no seed, each sync that has something to write fails as on Linux: what
+  // was written can still be read, but no later sync saves it, so a power cut loses some or all.
+  void fail_syncs(std::optional<uint64_t> seed);
   // Writes that would take the files past this many bytes in all fail with kDiskFull.
   void set_capacity(uint64_t bytes);
   uint64_t used_bytes() const;
+  // That part of that file can never be read or written again.
+  void ruin_first_sector(const std::string& name);
   // Flips one bit in one of the files whose names start with `prefix`. False if all are empty.
   bool damage(uint64_t seed, std::string_view prefix = "");
 

@@ -10,6 +10,8 @@ inline constexpr const char* kAddressName = "address";
 
 // A number follows each of these.
 inline constexpr const char* kLogPrefix = "log-";
+inline constexpr const char* kNewestLogPrefix = "newest-log-";
+inline constexpr const char* kSetAsidePrefix = "damaged-";  // The file's old name follows that.
 inline constexpr const char* kSparePrefix = "spare-";
 inline constexpr const char* kSealsPrefix = "seals-";
 inline constexpr const char* kIndexPrefix = "index-";

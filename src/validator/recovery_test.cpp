@@ -190,6 +190,25 @@ TEST(Recovery, DamageAnywhereIsRepairedFromPeers) {
   }
 }
 
+TEST(Recovery, ALostOldestIndexIsFetchedAgainThoughNobodyReadsItsSeals) {
+  Story story(3);
+  ASSERT_TRUE(story.fill_seals(0, 90));
+  const ValidatorId damaged = story.follower();
+  story.cluster.kill(damaged);
+  store::MemoryFileSystem& disk = story.cluster.disk(damaged);
+  for (int lost = 0; lost < 2; ++lost) ASSERT_TRUE(disk.remove(disk.list("index-")->front()));
+  story.cluster.set_network([&](ValidatorId, ValidatorId, ByteView bytes) {
+    return is_a<SealsWanted>(bytes) ? std::nullopt : std::optional(1ms);
+  });
+  story.cluster.start(damaged);
+  ASSERT_TRUE(story.loop.run_until([&] { return story.status(damaged).serving; }, 10s));
+  EXPECT_FALSE(story.status(damaged).ready);
+
+  story.cluster.heal();
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.status(damaged).history.whole_from, 1);
+}
+
 TEST(Recovery, ADamagedRecentSealIsFetchedAndTheNullifiersAreKept) {
   Story story(3);
   ASSERT_TRUE(story.fill_seals(0, 20));

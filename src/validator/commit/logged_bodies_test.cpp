@@ -5,6 +5,7 @@
 #include <random>
 
 #include "crypto/hash.h"
+#include "store/checked_file.h"
 #include "store/identity.h"
 #include "store/memory_file_system.h"
 #include "testing/seeds.h"
@@ -90,6 +91,39 @@ TEST(OrderLog, ADamagedLogStaysBlankUntilTheCoreSaysOtherwise) {
   EXPECT_EQ(contents.saved.hard_state, (order::HardState{.term = 2, .blank = true}));
   reopen_and_write({.term = 3});
   EXPECT_EQ(contents.saved.hard_state, (order::HardState{.term = 3}));
+}
+
+// An entry in the first of three segments, and only terms in the others.
+store::MemoryFileSystem disk_with_three_segments() {
+  store::MemoryFileSystem disk;
+  EXPECT_TRUE(store::init_disk(disk, kLedger));
+  LogContents contents;
+  store::OrderLog log = open_log(disk, kLedger, 1, contents).value();
+  for (const order::Write& write : {order::Write{.first = 1, .entries = {{1, order::Noop{}}}},
+                                    order::Write{.hard_state = {{.term = 2}}, .first = 2},
+                                    order::Write{.hard_state = {{.term = 3}}, .first = 2}}) {
+    const store::LogChange change{write};
+    EXPECT_TRUE(log.write({&change, 1}));
+  }
+  return disk;
+}
+
+TEST(OrderLog, LosingAnySegmentMakesTheDiskBlankAndTheOthersAreSetAside) {
+  store::MemoryFileSystem sound = disk_with_three_segments();
+  const std::vector<std::string> segments = sound.list("log-").value();
+  ASSERT_EQ(segments.size(), 3);
+  for (const std::string& lost : segments) {
+    store::MemoryFileSystem disk = sound;
+    ASSERT_TRUE(disk.remove(lost));
+    LogContents contents;
+    ASSERT_TRUE(open_log(disk, kLedger, 1, contents));
+    EXPECT_EQ(contents.saved, (order::Saved{.hard_state = {.blank = true}})) << lost;
+    for (const std::string& name : segments) {
+      if (name == lost) continue;
+      EXPECT_EQ(store::read_whole(disk, "damaged-000000000001-" + name),
+                store::read_whole(sound, name));
+    }
+  }
 }
 
 }  // namespace
