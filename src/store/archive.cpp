@@ -30,7 +30,17 @@ Result<std::unique_ptr<Archive>> Archive::open(FileSystem& disk, uint64_t segmen
   PLEDGER_TRY(segments);
   archive->segments_ = std::move(*segments);
   PLEDGER_TRY(archive->find_last());
+  archive->find_first();
   return archive;
+}
+
+void Archive::find_first() {
+  for (SealNumber next = first(); disk_.open(numbered_name(kRepairPrefix, next - 1), Open::read);
+       next = first()) {
+    const std::lock_guard lock(mutex_);
+    if (segments_.empty()) return;
+    if (segments_.front() - mended_ == next) ++mended_;
+  }
 }
 
 Result<> Archive::find_last() {
@@ -43,7 +53,7 @@ Result<> Archive::find_last() {
 
 SealNumber Archive::first() const {
   const std::lock_guard lock(mutex_);
-  return segments_.empty() ? durable_ + 1 : segments_.front();
+  return segments_.empty() ? durable_ + 1 : segments_.front() - mended_;
 }
 
 SealNumber Archive::last() const {
@@ -168,7 +178,9 @@ Result<> Archive::repair(SealNumber number, const SealFiles& files) {
   if (held) return fail("diverged", "the archive holds a different " + seal_name(number));
   if (held.error().code == kNotFound) return fail(held.error());
   // A file of its own: the segment may be shared by hard links, or lie on a bad sector.
-  return save_checked(disk_, numbered_name(kRepairPrefix, number), kRepairVersion, files);
+  PLEDGER_TRY(save_checked(disk_, numbered_name(kRepairPrefix, number), kRepairVersion, files));
+  find_first();
+  return {};
 }
 
 Result<Archive::Unsynced> Archive::append(SealNumber number, const SealFiles& files) {
@@ -223,6 +235,7 @@ Result<> Archive::drop_through(SealNumber number) {
   const auto after = std::ranges::upper_bound(segments_, number + 1);
   if (after == segments_.begin()) return {};
   const SealNumber first = *segments_.erase(segments_.begin(), std::prev(after));
+  mended_ = 0;
   lock.unlock();
   return remove_before(first);
 }
@@ -231,6 +244,7 @@ Result<> Archive::restart_after(SealNumber number) {
   PLEDGER_TRY(sync());
   PLEDGER_TRY(remove_before(UINT64_MAX));
   segments_.clear();
+  mended_ = 0;
   tail_.reset();
   durable_ = number;
   return disk_.sync_names();

@@ -13,11 +13,12 @@ class Archive {
  public:
   static constexpr uint64_t kSegmentBytes = 256 << 20;
 
-  // Reads only the list of files and the last index, and changes nothing. `disk` must outlive it.
+  // Reads only the list of files and the last index, which it makes durable. `disk` must outlive
+  // it.
   static Result<std::unique_ptr<Archive>> open(FileSystem& disk,
                                                uint64_t segment_bytes = kSegmentBytes);
 
-  ledger::SealNumber first() const;    // The oldest that has not been dropped.
+  ledger::SealNumber first() const;    // The oldest that was neither dropped nor lost.
   ledger::SealNumber last() const;     // The newest seal that can be read; 0 if there is none.
   ledger::SealNumber durable() const;  // The newest that survives a crash.
 
@@ -58,6 +59,7 @@ class Archive {
 
   Archive(FileSystem& disk, uint64_t segment_bytes) : disk_(disk), segment_bytes_(segment_bytes) {}
   Result<> find_last();
+  void find_first();
   Result<Place> locate(ledger::SealNumber number) const;
   Result<Bytes> read_in_place(ledger::SealNumber number, size_t part) const;
   std::shared_ptr<const ledger::SealFiles> find_held(ledger::SealNumber number) const;
@@ -80,6 +82,8 @@ class Archive {
 
   mutable std::mutex mutex_;  // Never held over I/O.
   std::vector<ledger::SealNumber> segments_;
+  // Those just before the first segment that have been repaired, since their index was lost.
+  ledger::SealNumber mended_ = 0;
   ledger::SealNumber durable_ = 0;
   std::deque<Unsynced> unsynced_;  // From durable_ + 1. An index lists only synced seals.
   std::deque<std::shared_ptr<const ledger::SealFiles>> held_;  // After those.

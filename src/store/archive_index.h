@@ -18,8 +18,8 @@ class ArchiveIndex {
   // A segment is named for its first seal.
   ArchiveIndex(FileSystem& disk, ledger::SealNumber segment);
 
-  // How many seals it lists, which it makes durable: a killed process may have left entries that
-  // are only in the kernel's memory.
+  // How many seals it lists. Unless the disk is a view, it writes those entries again and syncs
+  // them: a kill or a failed sync may have left some only in the kernel's memory.
   Result<size_t> recover() const;
   Result<SealSlot> read(ledger::SealNumber number) const;
   // Lists the seals from `first` on, durably.

@@ -34,6 +34,8 @@ class File {
     }
     return {};
   }
+  // After a failure the bytes may be only in memory, and a later sync succeeds without them. So
+  // they count as durable only once they have been written again.
   virtual Result<> sync() = 0;
 };
 
@@ -56,6 +58,7 @@ class FileSystem {
   // Makes every earlier creation, renaming and removal durable.
   virtual Result<> sync_names() = 0;
   virtual Result<uint64_t> free_bytes() = 0;
+  virtual bool is_view() const { return false; }  // Whether it refuses every change.
 };
 
 // Makes the folder if need be, and locks it for as long as the result lives: a second caller gets

@@ -1,5 +1,7 @@
 #include "store/identity.h"
 
+#include <spdlog/spdlog.h>
+
 #include "store/checked_file.h"
 #include "store/names.h"
 
@@ -24,6 +26,9 @@ Result<> init_disk(FileSystem& disk, const ledger::LedgerId& ledger) {
 Result<Identity> load_identity(FileSystem& disk, const ledger::LedgerId& ledger) {
   auto identity = load_checked<Identity>(disk, kIdentityName, kIdentityVersion);
   if (!identity && is_lost(identity.error())) {
+    if (identity.error().code == kDamaged) {
+      spdlog::error("{}; this node is blank until it has caught up", identity.error().message);
+    }
     identity = Identity{.ledger = ledger, .blank = true};
     PLEDGER_TRY(save_identity(disk, *identity));
   }

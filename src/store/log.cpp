@@ -1,5 +1,8 @@
 // A segment is a header and then frames, one for each group. A frame is written only once the one
 // before it is durable, so a bad frame with any frame after it is damage, and not a torn write.
+//
+// An empty file, the mark, is named for the newest segment, whose loss would otherwise leave what
+// looks like a whole, earlier log. It never runs ahead of the segments, and needs no space.
 #include "store/log.h"
 
 #include <algorithm>
@@ -60,15 +63,34 @@ bool has_frame_after(ByteView segment, uint64_t salt, uint64_t offset) {
   return as_text(segment).find(as_text(encode(salt)), offset + 1) != std::string_view::npos;
 }
 
-// Returns where the whole frames end.
-uint64_t visit_frames(ByteView segment, uint64_t salt, const std::function<void(ByteView)>& visit) {
-  uint64_t offset = kHeaderBytes;
+struct Frame {
+  uint64_t start = kHeaderBytes;
+  uint64_t end = kHeaderBytes;
+};
+
+// Returns the last whole frame.
+Frame visit_frames(ByteView segment, uint64_t salt, const std::function<void(ByteView)>& visit) {
+  Frame last;
   Bytes record;
-  while (const auto records = frame_at(segment, salt, offset)) {
+  while (const auto records = frame_at(segment, salt, last.end)) {
     for (Decoder decoder(*records); decoder.read(record);) visit(record);
-    offset += kFramePrefixBytes + records->size() + sizeof(Checksum);
+    last = {last.end, last.end + kFramePrefixBytes + records->size() + sizeof(Checksum)};
   }
-  return offset;
+  return last;
+}
+
+// Durable. A log with no segment has no mark.
+Result<> mark_newest(FileSystem& disk, SegmentNumber number) {
+  if (number == 0) return remove_all(disk, kNewestLogPrefix);
+  const std::string name = numbered_name(kNewestLogPrefix, number);
+  const auto marks = disk.list(kNewestLogPrefix);
+  PLEDGER_TRY(marks);
+  if (marks->empty()) {
+    PLEDGER_TRY(disk.open(name, Open::create));
+  } else if (marks->back() != name) {
+    PLEDGER_TRY(disk.rename(marks->back(), name));
+  }
+  return disk.sync_names();
 }
 
 Result<SegmentHeader> read_header(FileSystem& disk, SegmentNumber number) {
@@ -87,6 +109,12 @@ Result<Log> Log::open(FileSystem& disk, const Visitor& visit) {
   PLEDGER_TRY(numbers);
   // A killed process may have left changes that are only in the kernel's memory.
   PLEDGER_TRY(disk.sync_names());
+  // An earlier release keeps no mark, so one that is missing or behind is no fault.
+  const auto marks = list_numbers(disk, kNewestLogPrefix);
+  PLEDGER_TRY(marks);
+  if (!marks->empty() && (numbers->empty() || numbers->back() < marks->back())) {
+    return fail(kDamaged, numbered_name(kLogPrefix, marks->back()) + " is missing");
+  }
   Log log(disk);
   if (numbers->empty()) return log;
   log.oldest_ = numbers->front();
@@ -96,7 +124,9 @@ Result<Log> Log::open(FileSystem& disk, const Visitor& visit) {
   for (const SegmentNumber number : *numbers) {
     PLEDGER_TRY(log.replay(number, number == numbers->back(), visit));
   }
-  PLEDGER_TRY(log.current_.file->sync());
+  // Only a disk with no room even for a name does without, until the next segment.
+  const auto marked = mark_newest(disk, log.segment());
+  if (!marked && marked.error().code != kDiskFull) return fail(marked.error());
   return log;
 }
 
@@ -109,7 +139,7 @@ Result<> Log::replay(SegmentNumber number, bool is_last, const Visitor& visit) {
                                  return read_range(*disk_, name, 0, next.previous_size);
                                });
   PLEDGER_TRY(bytes);
-  const uint64_t end =
+  const auto [last_frame, end] =
       visit_frames(*bytes, header->salt, [&](ByteView record) { visit(number, record); });
   // A segment gets its name only once its first frame is durable.
   const bool ends_early = is_last
@@ -118,16 +148,30 @@ Result<> Log::replay(SegmentNumber number, bool is_last, const Visitor& visit) {
   if (ends_early) return damaged(name);
   auto file = disk_->open(name, Open::update);
   PLEDGER_TRY(file);
+  if (is_last) {
+    // Its sync may have failed before this start.
+    PLEDGER_TRY((*file)->write(last_frame, ByteView(*bytes).subspan(last_frame, end - last_frame)));
+    PLEDGER_TRY((*file)->sync());
+  }
   current_ = {number, header->salt, end, std::move(*file)};
   return {};
 }
 
-Result<> Log::erase(FileSystem& disk) {
+Result<> Log::set_aside(FileSystem& disk) {
+  const auto earlier = disk.list(kSetAsidePrefix);
+  PLEDGER_TRY(earlier);
+  std::string prefix;
+  const auto has_prefix = [&](const std::string& name) { return name.starts_with(prefix); };
+  for (uint64_t number = 1; prefix.empty() || std::ranges::any_of(*earlier, has_prefix); ++number) {
+    prefix = numbered_name(kSetAsidePrefix, number) + "-";
+  }
   // Newest first: if this is interrupted, what is left is a log as it once was.
   const auto names = disk.list(kLogPrefix);
   PLEDGER_TRY(names);
-  for (auto name = names->rbegin(); name != names->rend(); ++name) PLEDGER_TRY(disk.remove(*name));
-  return disk.sync_names();
+  for (auto name = names->rbegin(); name != names->rend(); ++name) {
+    PLEDGER_TRY(disk.rename(*name, prefix + *name));
+  }
+  return mark_newest(disk, 0);
 }
 
 Result<> Log::write(std::span<const ByteView> records) {
@@ -142,28 +186,38 @@ Result<> Log::write(std::span<const ByteView> records) {
 
 Result<> Log::write_in_new_segment(std::span<const ByteView> records) {
   PLEDGER_TRY(settle_doubt());
-  const SegmentNumber number = current_.number + 1;
   const auto spares = disk_->list(kSparePrefix);
   PLEDGER_TRY(spares);
   const std::string spare = spares->empty() ? numbered_name(kSparePrefix, 0) : spares->front();
-  auto file = disk_->open(spare, spares->empty() ? Open::create : Open::update);
-  PLEDGER_TRY(file);
+  auto next = fill_spare(spare, spares->empty() ? Open::create : Open::update, records);
+  // It may lie on a bad sector, so the next try takes another file.
+  if (!next && next.error().code != kDiskFull) std::ignore = disk_->remove(spare);
+  PLEDGER_TRY(next);
+  names_in_doubt_ = true;
+  PLEDGER_TRY(disk_->rename(spare, numbered_name(kLogPrefix, next->number)));
+  PLEDGER_TRY(disk_->sync_names());
+  PLEDGER_TRY(mark_newest(*disk_, next->number));
+  names_in_doubt_ = false;
+  current_ = std::move(*next);
+  return {};
+}
 
+Result<Log::Segment> Log::fill_spare(const std::string& name, Open mode,
+                                     std::span<const ByteView> records) {
+  auto file = disk_->open(name, mode);
+  PLEDGER_TRY(file);
+  const SegmentNumber number = current_.number + 1;
   const SegmentHeader header{crypto::random<uint64_t>(), current_.size};
   PLEDGER_TRY((*file)->write(0, with_checksum(encode_versioned(kLogVersion, header), number)));
   const auto end = write_frame(**file, header.salt, kHeaderBytes, records);
   PLEDGER_TRY(end);
   PLEDGER_TRY((*file)->sync());
-  names_in_doubt_ = true;
-  PLEDGER_TRY(disk_->rename(spare, numbered_name(kLogPrefix, number)));
-  PLEDGER_TRY(disk_->sync_names());
-  names_in_doubt_ = false;
-  current_ = {number, header.salt, *end, std::move(*file)};
-  return {};
+  return Segment{number, header.salt, *end, std::move(*file)};
 }
 
 Result<> Log::settle_doubt() {
   if (!names_in_doubt_) return {};
+  PLEDGER_TRY(mark_newest(*disk_, current_.number));
   PLEDGER_TRY(disk_->remove(numbered_name(kLogPrefix, current_.number + 1)));
   PLEDGER_TRY(disk_->sync_names());
   names_in_doubt_ = false;

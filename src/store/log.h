@@ -17,9 +17,10 @@ class Log {
 
   // Visits every kept record in order, and makes them durable. A torn last group is left out.
   // Anything else that is wrong gives kDamaged, perhaps after some visits: mark the disk blank,
-  // `erase` the log and open it again.
+  // `set_aside` the log and open it again. The caller must notice if the oldest segments are lost.
   static Result<Log> open(FileSystem& disk, const Visitor& visit);
-  static Result<> erase(FileSystem& disk);
+  // Renames the segments, so that the log is empty and nothing that they hold is lost.
+  static Result<> set_aside(FileSystem& disk);
 
   // Appends the records and syncs: after a crash the log has all of them or none. After a failure
   // the log is still usable; the failed group may survive a crash only until a later write works.
@@ -44,6 +45,7 @@ class Log {
 
   explicit Log(FileSystem& disk) : disk_(&disk) {}
   Result<> replay(SegmentNumber number, bool is_last, const Visitor& visit);
+  Result<Segment> fill_spare(const std::string& name, Open mode, std::span<const ByteView> records);
   Result<> settle_doubt();
 
   FileSystem* disk_;

@@ -132,7 +132,7 @@ TEST(Log, DamageIsReportedUnlessItLooksLikeATornLastGroup) {
     }
     ++reported;
     EXPECT_EQ(opened.log.error().code, kDamaged);
-    ASSERT_TRUE(Log::erase(disk));
+    ASSERT_TRUE(Log::set_aside(disk));
     EXPECT_EQ(Opened(disk).log.value().segment(), 0);
   }
   EXPECT_GT(reported, 400);
@@ -170,7 +170,8 @@ TEST(Log, ARestartAfterAFailedSyncBuildsOnNothingThatIsOnlyInMemory) {
 
 TEST(Log, LosingTheNewestSegmentsOrAllIsDamage) {
   MemoryFileSystem disk;
-  ASSERT_EQ(write_until_failure(Opened(disk).log.value(), 0), kGroups);
+  Opened written(disk);
+  ASSERT_EQ(write_until_failure(written.log.value(), 0), kGroups);
   while (!disk.list(kLogPrefix)->empty()) {
     ASSERT_TRUE(disk.remove(disk.list(kLogPrefix)->back()));
     const Opened opened(disk);
@@ -183,9 +184,12 @@ TEST(Log, LosingTheNewestSegmentsOrAllIsDamage) {
 TEST(Log, AnEarlierReleasesLogOpensWholeAndIsGuardedFromThenOn) {
   for (const bool has_old_mark : {false, true}) {
     MemoryFileSystem disk;
-    ASSERT_EQ(write_until_failure(Opened(disk).log.value(), 0), kGroups);
+    Opened written(disk);
+    ASSERT_EQ(write_until_failure(written.log.value(), 0), kGroups);
     ASSERT_TRUE(remove_all(disk, kNewestLogPrefix));
-    if (has_old_mark) ASSERT_TRUE(disk.open(numbered_name(kNewestLogPrefix, 1), Open::create));
+    if (has_old_mark) {
+      ASSERT_TRUE(disk.open(numbered_name(kNewestLogPrefix, 1), Open::create));
+    }
     EXPECT_EQ(held_groups(Opened(disk)).second, kGroups);
     ASSERT_TRUE(disk.remove(disk.list(kLogPrefix)->back()));
     EXPECT_FALSE(Opened(disk).log);

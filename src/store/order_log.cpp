@@ -56,17 +56,17 @@ class OrderLog::Reader {
     if (write.first == 0) return;
     entries_.erase(entries_.lower_bound(write.first), entries_.end());
     for (order::Entry& entry : write.entries) entries_[write.first++] = std::move(entry);
+    end_ = write.first;
   }
 
   Result<Summary> finish(order::Saved& saved) {
     if (error_) return fail(*error_);
     saved = {summary_.hard_state, summary_.base, {}, summary_.base_membership};
     for (auto& [index, entry] : entries_) {
-      if (index <= saved.base.index) continue;
-      if (index != saved.base.index + saved.entries.size() + 1) {
-        return fail(kDamaged, "the consensus log lacks some entries");
-      }
-      saved.entries.push_back(std::move(entry));
+      if (index > saved.base.index) saved.entries.push_back(std::move(entry));
+    }
+    if (saved.base.index + saved.entries.size() + 1 < end_) {
+      return fail(kDamaged, "the consensus log lacks some entries");
     }
     return std::move(summary_);
   }
@@ -75,6 +75,7 @@ class OrderLog::Reader {
   const ReadBodies& read_bodies_;
   Summary summary_;
   std::map<order::Index, order::Entry> entries_;
+  order::Index end_ = 0;  // Just after the last entry, as of the last write.
   std::optional<Error> error_;
 };
 
@@ -111,9 +112,10 @@ Result<OrderLog> OrderLog::open(FileSystem& disk, const ledger::LedgerId& ledger
   };
   auto log = read();
   if (log || log.error().code != kDamaged) return log;
-  spdlog::error("{}; this node is blank until it has caught up", log.error().message);
+  spdlog::error("{}; the log is set aside, and this node is blank until it has caught up",
+                log.error().message);
   PLEDGER_TRY(save_identity(disk, {ledger, true}));
-  PLEDGER_TRY(Log::erase(disk));
+  PLEDGER_TRY(Log::set_aside(disk));
   return read();
 }
 

@@ -24,7 +24,7 @@ using ReadBodies = std::function<bool(Decoder&)>;
 // The consensus core's state on disk. Blocking, and for one thread at a time.
 class OrderLog {
  public:
-  // A damaged log is erased, once the disk is marked blank.
+  // A log that is damaged or lacks a segment is set aside, once the disk is marked blank.
   static Result<OrderLog> open(FileSystem& disk, const ledger::LedgerId& ledger,
                                uint64_t segment_bytes, order::Saved& saved,
                                const ReadBodies& read_bodies = {});

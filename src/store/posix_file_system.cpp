@@ -167,6 +167,8 @@ class PosixFileSystem final : public FileSystem {
     return uint64_t{status.f_bavail} * status.f_frsize;
   }
 
+  bool is_view() const override { return !writable_; }
+
   Result<> lock() {
     if (::flock(folder_.get(), LOCK_EX | LOCK_NB) == 0) return {};
     if (errno != EWOULDBLOCK) return failure("lock", path_);

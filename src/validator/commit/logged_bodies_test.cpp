@@ -121,7 +121,7 @@ TEST(OrderLog, LosingAnySegmentMakesTheDiskBlankAndTheOthersAreSetAside) {
     for (const std::string& name : segments) {
       if (name == lost) continue;
       EXPECT_EQ(store::read_whole(disk, "damaged-000000000001-" + name),
-                store::read_whole(sound, name));
+                store::read_whole(sound, name).value());
     }
   }
 }

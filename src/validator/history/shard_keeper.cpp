@@ -29,9 +29,7 @@ ShardKeeper::ShardKeeper(Context& context, const Cadence& cadence,
       alarm_(context.threads.loop, [this] { work(); }) {}
 
 bool ShardKeeper::holds_all() const {
-  const ledger::CodedHistory& checked = inventory_.checked();
-  return inventory_.lost() == 0 && (checked.segments == recorded_.segments ||
-                                    stored_->archive().first() <= checked.through + 1);
+  return inventory_.lost() == 0 && stored_->archive().first() <= inventory_.checked().through + 1;
 }
 
 bool ShardKeeper::has_work() const {

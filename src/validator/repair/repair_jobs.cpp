@@ -40,8 +40,20 @@ void RepairJobs::progressed(const Progress& progress) {
   catch_up_.progressed(progress);
 }
 
+// Every seal that is not coded must be here whole, and no scrub reads before the archive's first.
+void RepairJobs::report_lost_oldest_seals() {
+  if (catch_up_.is_behind() || !awaited_seals_.empty()) return;
+  const ledger::SealNumber first = stored_->archive().first();
+  const ledger::SealNumber coded = commits_.replay.head().coded.through;
+  for (auto number = first - 1; number > coded && first - number <= SealRepair::kMaxDamaged;
+       --number) {
+    seal_repair_.report(number);
+  }
+}
+
 void RepairJobs::tick() {
   catch_up_.tick();
+  report_lost_oldest_seals();
   seal_repair_.tick();
   agreement_.tick();
 }

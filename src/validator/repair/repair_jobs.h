@@ -45,6 +45,7 @@ class RepairJobs {
   bool awaits_seal(ledger::SealNumber number) const;
   void repaired(ledger::SealNumber number);
   void give_up_awaited_seal();
+  void report_lost_oldest_seals();
 
   Context& context_;
   std::shared_ptr<store::StoredLedger> stored_;

@@ -7,7 +7,6 @@
 namespace pledger::validator {
 namespace {
 
-constexpr size_t kMaxDamaged = 16;  // Further ones are reported again by their next reader.
 constexpr Duration kAskGap = 500ms;
 
 Result<> repair(store::Archive& archive, SealCopies copies, const ledger::Charter& charter) {

@@ -13,6 +13,9 @@ class SealRepair {
              Callback<ledger::SealNumber> on_repaired)
       : context_(context), archive_(std::move(archive)), on_repaired_(std::move(on_repaired)) {}
 
+  // Further ones are reported again by their next reader.
+  static constexpr size_t kMaxDamaged = 16;
+
   void report(ledger::SealNumber number);
   bool awaits(const SealCopies& copies) const { return damaged_.contains(copies.first); }
   void receive(SealCopies copies);
