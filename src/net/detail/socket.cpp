@@ -5,6 +5,7 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 
+#include "net/detail/name_cache.h"
 #include "net/detail/reactor.h"
 #include "net/lookup.h"
 
@@ -46,8 +47,24 @@ struct Socket::State {
                         });
   }
 
+  // It polls, since the lookup's thread may outlive this loop and so cannot post to it.
+  void connect(NameLookup lookup, uint16_t port, Duration pause, Callback<Result<>> done) {
+    constexpr Duration kLongestPause = std::chrono::milliseconds(20);
+    AsioTimer& timer = lookup_timer.emplace(socket.get_executor(), pause);
+    timer.async_wait([=, this, done = std::move(done)](ErrorCode) mutable {
+      if (closed) return done(fail(describe(asio::error::operation_aborted)));
+      const auto answer = lookup.answer();
+      if (!answer)
+        return connect(lookup, port, std::min(2 * pause, kLongestPause), std::move(done));
+      if (!*answer) return done(fail(answer->error()));
+      std::vector<tcp::endpoint> endpoints;
+      for (const asio::ip::address& address : **answer) endpoints.emplace_back(address, port);
+      connect(endpoints, std::move(done));
+    });
+  }
+
   TcpSocket socket;
-  std::optional<Resolver> resolver;
+  std::optional<AsioTimer> lookup_timer;
   uint32_t bytes_per_s = 0;
   bool closed = false;
 };
@@ -72,14 +89,8 @@ void Socket::connect(const Address& address, Callback<Result<>> done) {
   if (!not_numeric) {
     return state_->connect(std::array{tcp::endpoint(numeric, address.port)}, std::move(done));
   }
-  state_->resolver.emplace(state_->socket.get_executor())
-      .async_resolve(address.host, std::to_string(address.port), Resolver::numeric_service,
-                     [state = state_.get(), done = std::move(done)](
-                         ErrorCode error, const Resolver::results_type& endpoints) mutable {
-                       if (state->closed) error = asio::error::operation_aborted;
-                       if (error) return done(fail(describe(error)));
-                       state->connect(endpoints, std::move(done));
-                     });
+  constexpr Duration kFirstPause = std::chrono::microseconds(250);
+  state_->connect(NameLookup(address.host), address.port, kFirstPause, std::move(done));
 }
 
 void Socket::read_some(std::span<uint8_t> into, Callback<Result<size_t>> done) {
@@ -116,7 +127,7 @@ void Socket::end_sending() {
 void Socket::close() {
   ErrorCode ignored;
   state_->closed = true;
-  if (state_->resolver) state_->resolver->cancel();
+  if (state_->lookup_timer) state_->lookup_timer->cancel();
   state_->socket.close(ignored);
 }
 

@@ -1,0 +1,117 @@
+// Connections by host name while the resolver hangs, is slow or fails.
+#include <dlfcn.h>
+#include <gtest/gtest.h>
+#include <netdb.h>
+
+#include <deque>
+
+#include "net/detail/socket.h"
+#include "testing/eventually.h"
+
+namespace {
+
+// A lookup of a name under this zone waits while the zone is silent. Names under the next do not.
+constexpr std::string_view kEast = ".east.test";
+constexpr std::string_view kWest = ".west.test";
+std::atomic<bool> is_east_silent = false;
+std::atomic<bool> is_east_failing = false;
+std::atomic<const char*> east_address = "127.0.0.1";
+std::atomic<int> east_answers = 0;
+
+}  // namespace
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): libc's names are reserved.
+extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints,
+                           addrinfo** found) {
+  static const auto kUsual =
+      reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  const std::string_view name = host == nullptr ? "" : host;
+  if (name.ends_with(kWest)) return kUsual("127.0.0.1", port, hints, found);
+  if (!name.ends_with(kEast)) return kUsual(host, port, hints, found);
+  while (is_east_silent) std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  const int status = is_east_failing ? EAI_AGAIN : kUsual(east_address, port, hints, found);
+  ++east_answers;
+  return status;
+}
+
+namespace pledger::net {
+namespace {
+
+class SlowNames : public ::testing::Test {
+ protected:
+  struct Dial {
+    explicit Dial(EventLoop& loop) : socket(loop) {}
+    Socket socket;
+    std::atomic<bool> has_ended = false;
+    std::atomic<bool> is_connected = false;
+  };
+
+  SlowNames() {
+    loop.call([&] {
+      listener.emplace(Listener::open(loop, {"127.0.0.1", 0}, [](Descriptor) {}).value());
+    });
+  }
+  ~SlowNames() override {
+    is_east_silent = is_east_failing = false;
+    east_address = "127.0.0.1";
+    loop.call([&] { listener.reset(); });
+    loop.stop();
+  }
+
+  Dial& dial(const std::string& host) {
+    Dial& made = dials.emplace_back(loop);
+    loop.call([&] {
+      made.socket.connect({host, listener->port()}, [&made](const Result<>& result) {
+        made.is_connected = result.has_value();
+        made.has_ended = true;
+      });
+    });
+    return made;
+  }
+  static bool connects(Dial& one) {
+    return testing::eventually([&] { return one.has_ended.load(); }, std::chrono::seconds(20)) &&
+           one.is_connected;
+  }
+
+  EventLoop loop{"names"};
+  std::optional<Listener> listener;
+  std::deque<Dial> dials;
+};
+
+TEST_F(SlowNames, ANameThatIsNotAnsweredHoldsUpNoOther) {
+  is_east_silent = true;
+  const Dial& lost = dial("a.east.test");
+  EXPECT_TRUE(connects(dial("a.west.test")));
+  EXPECT_FALSE(lost.has_ended);
+}
+
+TEST_F(SlowNames, AnAnswerThatCameTooLateServesTheNextTry) {
+  is_east_silent = true;
+  const int answers = east_answers;
+  Dial& impatient = dial("b.east.test");
+  loop.call([&] { impatient.socket.close(); });
+  is_east_silent = false;
+  EXPECT_FALSE(connects(impatient));
+  ASSERT_TRUE(testing::eventually([&] { return east_answers > answers; }));
+  is_east_silent = true;
+  EXPECT_TRUE(connects(dial("b.east.test")));
+}
+
+TEST_F(SlowNames, TheLastAddressOutlastsAFailureOfTheResolver) {
+  is_east_failing = true;
+  EXPECT_FALSE(connects(dial("c.east.test")));
+  is_east_failing = false;
+  EXPECT_TRUE(connects(dial("c.east.test")));
+  is_east_failing = true;
+  EXPECT_TRUE(connects(dial("c.east.test")));
+}
+
+TEST_F(SlowNames, ANameThatMovesIsFollowed) {
+  east_address = "127.0.0.2";  // Nothing listens there.
+  EXPECT_FALSE(connects(dial("d.east.test")));
+  east_address = "127.0.0.1";
+  EXPECT_TRUE(testing::eventually([&] { return connects(dial("d.east.test")); }));
+}
+
+}  // namespace
+}  // namespace pledger::net
