@@ -10,7 +10,7 @@ namespace {
 using protocol::Answer;
 
 // Further Confirms that a quiet wallet sends in search of a quicker validator.
-constexpr uint32_t kMostSearches = 2;
+constexpr uint32_t kMostSearches = 3;
 
 bool is_final(CallKind kind, Answer answer) {
   if (kind == CallKind::confirm) return answer == Answer::confirmed;

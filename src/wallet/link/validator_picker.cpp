@@ -13,7 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kAvoidedAfterDeclining = 300ms;
-constexpr size_t kEnoughToCompare = 3;
+constexpr size_t kEnoughToCompare = 4;
 // A busy wallet tries other validators before it gives one more than this at once.
 constexpr uint32_t kFairShare = 4;
 
