@@ -249,12 +249,15 @@ Result<> Imports::feed(Open& open) {
 
 Result<> Imports::enter(const Import& import, std::span<const sheets::Row> rows) {
   std::vector<wallet::Request> requests;
+  std::vector<wallet::Request> payments;
   for (size_t index = 0; index < rows.size(); ++index) {
     requests.push_back(to_wallet(rows[index].request));
-    if (!sheets::begins_pair(rows, index)) continue;
-    wallet_.contract<pool::Engine>().pair(to_wallet(rows[index + 1].request));
+    if (sheets::begins_pair(rows, index)) payments.push_back(to_wallet(rows[index + 1].request));
   }
-  return context_.approvals.enter_many(requests, import.clerk, file_of(import.id), import.is_retry);
+  return wallet_.contract<pool::Engine>().enter_pairs(wallet_, payments, [&] {
+    return context_.approvals.enter_many(requests, import.clerk, file_of(import.id),
+                                         import.is_retry);
+  });
 }
 
 // Counts the row if it has ended, and otherwise waits for that.

@@ -108,6 +108,18 @@ std::string why_not_taken(const pool::Engine& engine, notes::MemberId bank) {
          (left < line.available() ? ", after the payments that are pending or await approval" : "");
 }
 
+// An attempt has two receipts, and the caller may name either.
+Retry for_both_halves(const Context& context, Retry retry, const std::optional<RequestState>& draw,
+                      const std::optional<RequestState>& pay) {
+  if (!draw || !pay || status_of(*draw) <= Status::committed) return retry;
+  const auto pair = engine_of(context).pairs().pair_of(pay->request).value_or(std::nullopt);
+  if (pair && pair->draw == draw->request && pay->outcome &&
+      std::min(draw->position, pay->position) <= retry.after_receipt) {
+    retry.after_receipt = std::max(draw->position, pay->position);
+  }
+  return retry;
+}
+
 // For each request to enter, whether it is new. Nothing is drawn for a payment that could not be
 // made. After a payment was returned its cash is still there, so only the payment is new.
 Result<std::vector<bool>> check_pair(const Context& context, const DrawAndPay& asked) {
@@ -115,8 +127,9 @@ Result<std::vector<bool>> check_pair(const Context& context, const DrawAndPay& a
   const auto pay = context.approvals.find(name_of(asked.pay));
   PLEDGER_TRY(draw);
   PLEDGER_TRY(pay);
-  const bool is_new_draw = asked.retry.starts_afresh(context, *draw);
-  const bool is_new_pay = asked.retry.starts_afresh(context, *pay);
+  const Retry retry = for_both_halves(context, asked.retry, *draw, *pay);
+  const bool is_new_draw = retry.starts_afresh(context, *draw);
+  const bool is_new_pay = retry.starts_afresh(context, *pay);
   if ((!is_new_draw && !same_content((*draw)->request, asked.draw)) ||
       (!is_new_pay && !same_content((*pay)->request, asked.pay))) {
     return fail("conflict", "this reference was already used for another amount or counterparty");
@@ -137,12 +150,14 @@ Result<std::vector<bool>> check_pair(const Context& context, const DrawAndPay& a
 Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& asked) {
   const Result<std::vector<bool>> is_new = check_pair(context, asked);
   PLEDGER_TRY(is_new);
-  if (is_new->front()) context.wallet.contract<pool::Engine>().pair(asked.pay);
   const std::array both{asked.draw, asked.pay};
-  return enter_all(context, call, std::span(both).first(is_new->size()), *is_new, asked.wait,
-                   [](const json& views) -> json {
-                     return {{"draw", views[0]}, {"pay", views.size() > 1 ? views[1] : json()}};
-                   });
+  const auto shape = [](const json& views) -> json {
+    return {{"draw", views[0]}, {"pay", views.size() > 1 ? views[1] : json()}};
+  };
+  return context.wallet.contract<pool::Engine>().enter_pairs(context.wallet, {&asked.pay, 1}, [&] {
+    return enter_all(context, call, std::span(both).first(is_new->size()), *is_new, asked.wait,
+                     shape);
+  });
 }
 
 Result<> draw_and_pay(Context& context, const Call::Ptr& call) {

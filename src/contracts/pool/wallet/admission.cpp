@@ -7,44 +7,11 @@ namespace {
 
 using wallet::Ticket;
 
-constexpr std::string_view kPairsTable = "paired_payments.1";  // By reference.
-
 bool is_undecided(const wallet::RequestRecord& record) {
   return !record.saved.ruling && !record.state().outcome;
 }
 
 }  // namespace
-
-Result<> Admission::load() {
-  const auto saved = host_.store().list_as<wallet::Request>(kPairsTable);
-  PLEDGER_TRY(saved);
-  for (const wallet::Request& pay : *saved) {
-    pairs_[pay.ref] = pay;
-    forget_pair_unless_pending(pay.ref);
-  }
-  return {};
-}
-
-void Admission::pair(const wallet::Request& pay) {
-  const std::string ref = notes::plain_ref(pay.ref);
-  // A repeat changes nothing about a pair that is under way.
-  if (host_.find_unsealed(pay.operation, ref)) return;
-  pairs_[ref] = {pay.operation, ref, pay.amount, pay.to};
-  host_.store().put(kPairsTable, encode(ref), encode(pairs_[ref]));
-  host_.loop().post(lifetime_.guard([this, ref] { forget_pair_unless_pending(ref); }));
-}
-
-std::optional<MemberId> Admission::paired_bank(const wallet::Request& request) const {
-  const auto pair = pairs_.find(request.ref);
-  if (pair == pairs_.end() || pair->second.amount != request.amount) return std::nullopt;
-  return pair->second.to;
-}
-
-void Admission::forget_pair_unless_pending(const std::string& ref) {
-  if (!pairs_.contains(ref) || host_.find_unsealed(to_wallet(Operation::pay), ref)) return;
-  host_.store().erase(kPairsTable, encode(ref));
-  pairs_.erase(ref);
-}
 
 void Admission::on_entered(const wallet::RecordView& record, bool was_sent) {
   // The last of a line's stops and resumptions decides, so one whose turn has come goes first.
@@ -52,15 +19,16 @@ void Admission::on_entered(const wallet::RecordView& record, bool was_sent) {
   const Ticket ticket = record->ticket();
   dequeue(ticket);
   LineQueue::Item item{from_wallet(record->request()), record->saved.file};
-  const Operation operation = item.request.operation;
-  if (operation == Operation::draw) item.request.to = paired_bank(record->request());
-  if (operation == Operation::pay && record->saved.ruling) withdraw_held_draw(*record);
+  if (item.request.operation == Operation::draw) item.request.to = bank_of(ticket);
+  const Pairs::Link* link = pairs_.link_of(ticket);
+  const bool is_behind_draw = link != nullptr && link->stage == Pairs::Stage::drawing;
+  if (is_behind_draw && record->saved.ruling) withdraw_held_draw(*link);
   if (!is_undecided(*record) || !item.request.to) return admit_(record, false);
 
-  if (operation == Operation::pay && waits_for_draw(record)) {
+  if (is_behind_draw) {
     item.stage = Stage::behind_draw;
   } else {
-    item.is_promised = operation == Operation::pay && paired_bank(record->request());
+    item.is_promised = link != nullptr && link->bank.has_value();
     item.stage = record->state().is_held ? Stage::held : was_sent ? Stage::going : Stage::waiting;
   }
   const MemberId other = *item.request.to;
@@ -78,13 +46,18 @@ void Admission::on_entered(const wallet::RecordView& record, bool was_sent) {
 
 void Admission::on_settled(const wallet::RequestRecord& record) {
   dequeue(record.ticket());
-  forget_pair_unless_pending(record.request().ref);
-  const auto behind = behind_draws_.extract(record.ticket());
-  if (!behind || !is_undecided(*behind.mapped())) return;
-  const wallet::RecordView& pay = behind.mapped();
-  const bool is_drawn = record.state().outcome == wallet::Outcome::committed &&
-                        record.request().amount == pay->request().amount;
-  is_drawn ? on_entered(pay) : refuse(pay, Outcome::withdrawn);
+  for (const Pairs::Link& link : pairs_.links_to(record.ticket())) {
+    const auto queued = queued_.find(link.pay);
+    if (queued == queued_.end() || !is_undecided(*queued->second.record)) continue;
+    const wallet::RecordView pay = queued->second.record;
+    if (record.state().outcome != wallet::Outcome::committed ||
+        record.request().amount != pay->request().amount) {
+      refuse(pay, Outcome::withdrawn);
+      continue;
+    }
+    pairs_.on_drawn(*pay);
+    on_entered(pay);
+  }
 }
 
 void Admission::advance() {
@@ -143,23 +116,38 @@ void Admission::withdraw_held_answer(const std::string& id) {
   if (answer && answer->state().is_held) refuse(answer, Outcome::withdrawn);
 }
 
-// The draw of a pair has no purpose once its payment has been turned down.
-void Admission::withdraw_held_draw(const wallet::RequestRecord& pay) {
-  const auto draw = host_.find_unsealed(to_wallet(Operation::draw), pay.request().ref);
-  if (draw && draw->state().is_held && draw->ticket() < pay.ticket() &&
-      paired_bank(draw->request())) {
-    refuse(draw, Outcome::withdrawn);
+std::optional<MemberId> Admission::bank_of(Ticket draw) const {
+  const std::vector<Pairs::Link> links = pairs_.links_to(draw);
+  return links.empty() ? std::nullopt : links.front().bank;
+}
+
+// A draw that was entered for a payment has no purpose once that has been turned down.
+void Admission::withdraw_held_draw(const Pairs::Link& link) {
+  const auto draw = queued_.find(link.draw);
+  if (link.bank && draw != queued_.end() && draw->second.record->state().is_held) {
+    refuse(wallet::RecordView(draw->second.record), Outcome::withdrawn);
   }
 }
 
-bool Admission::waits_for_draw(const wallet::RecordView& pay) {
-  if (pay->saved.file != 0 && !paired_bank(pay->request())) return false;
-  const auto draw = host_.find_unsealed(to_wallet(Operation::draw), pay->request().ref);
-  if (!draw || draw->ticket() > pay->ticket() || draw->request().amount != pay->request().amount) {
-    return false;
+// A payment that awaits approval holds no cash, or single requests would wait for its approver.
+plan::Cash Admission::cash_of(Ticket ticket) const {
+  const Pairs::Link* link = pairs_.link_of(ticket);
+  if (link == nullptr) {
+    const auto is_due = [this](const Pairs::Link& each) {
+      return is_queued_and_approved(each.pay);
+    };
+    return std::ranges::any_of(pairs_.links_to(ticket), is_due) ? plan::Cash::for_payment
+                                                                : plan::Cash::common;
   }
-  behind_draws_[draw->ticket()] = pay;
-  return true;
+  if (!is_queued_and_approved(ticket) || link->stage == Pairs::Stage::drawn) {
+    return plan::Cash::common;
+  }
+  return link->stage == Pairs::Stage::drawing ? plan::Cash::awaited : plan::Cash::funded;
+}
+
+bool Admission::is_queued_and_approved(Ticket ticket) const {
+  const auto queued = queued_.find(ticket);
+  return queued != queued_.end() && !queued->second.record->state().is_held;
 }
 
 bool Admission::must_fit(Ticket ticket) const {

@@ -4,12 +4,12 @@
 // the draw of a draw-and-pay must also fit the line. They are planned as soon as they seem to, so
 // that proving hides the wait for a quorum, and are judged again before their transaction is sent.
 //
-// A payment waits for its draw, and is withdrawn if the draw fails. Its draw is the one that it was
-// paired with or, for a single payment, a pending one of the same reference and amount.
+// A payment waits for the draw that Pairs links it to, and is withdrawn if that fails.
 #pragma once
 
 #include "contracts/pool/wallet/line_queue.h"
-#include "wallet/contract.h"
+#include "contracts/pool/wallet/pairs.h"
+#include "contracts/pool/wallet/plan/job.h"
 
 namespace pledger::pool {
 
@@ -20,12 +20,9 @@ class Admission {
   // it.
   using Admit = Callback<const wallet::RecordView&, bool /*is_kept_back*/>;
 
-  Admission(wallet::Host& host, const LineBook& book, Admit admit)
-      : host_(host), book_(book), admit_(std::move(admit)) {}
-  Result<> load();
+  Admission(wallet::Host& host, const LineBook& book, Pairs& pairs, Admit admit)
+      : host_(host), book_(book), pairs_(pairs), admit_(std::move(admit)) {}
 
-  // As Engine::pair.
-  void pair(const wallet::Request& pay);
   // One that `was_sent` before a restart has had its turn.
   void on_entered(const wallet::RecordView& record, bool was_sent = false);
   void on_settled(const wallet::RequestRecord& record);
@@ -44,6 +41,7 @@ class Admission {
   // The request must be in no job.
   void refuse(const wallet::RecordView& record, Outcome outcome);
 
+  plan::Cash cash_of(wallet::Ticket ticket) const;
   // The sum of the payments to a member that are in no seal yet.
   Amount paying(MemberId to) const;
   // Whether a stop or resumption after `ticket`, which is in no seal yet, reverses this one.
@@ -59,19 +57,17 @@ class Admission {
     Doubt doubt = Doubt::none;
   };
 
-  std::optional<MemberId> paired_bank(const wallet::Request& request) const;
-  void forget_pair_unless_pending(const std::string& ref);
-  void withdraw_held_draw(const wallet::RequestRecord& pay);
-  bool waits_for_draw(const wallet::RecordView& pay);
+  std::optional<MemberId> bank_of(wallet::Ticket draw) const;
+  void withdraw_held_draw(const Pairs::Link& link);
+  bool is_queued_and_approved(wallet::Ticket ticket) const;
   void set_stage(wallet::Ticket ticket, Stage stage);
   void take_turn(wallet::Ticket ticket);
   void dequeue(wallet::Ticket ticket);
 
   wallet::Host& host_;
   const LineBook& book_;
+  Pairs& pairs_;
   Admit admit_;
-  std::map<std::string, wallet::Request> pairs_;  // Payments by reference, until they are sealed.
-  std::map<wallet::Ticket, wallet::RecordView> behind_draws_;  // By the draw's ticket.
   std::map<wallet::Ticket, Queued> queued_;
   std::map<MemberId, LineQueue> queues_;
   std::set<MemberId> with_waiting_;  // Queues that may have a request waiting.

@@ -22,15 +22,10 @@ class DrawAndPay : public ::testing::Test {
   std::vector<Order> pair(const std::string& ref, int64_t cents, bool needs_approval = false) {
     std::vector both{draw(ref, cents), send(Operation::pay, ref, cents, kBirch)};
     for (Order& order : both) order.needs_approval = needs_approval;
-    mill->contract<Engine>().pair(both[1].request());
     return both;
   }
-  void enter(const std::vector<Order>& orders) {
-    for (const Order& order : orders) mill.enter(order);
-  }
-  void enter_rows(std::vector<Order> orders) {
-    ASSERT_TRUE(mill->enter_file(std::move(orders), {}, {}, 1));
-  }
+  void enter(const std::vector<Order>& orders) { enter_pair(mill, orders); }
+  void enter_rows(const std::vector<Order>& orders) { enter_pair(mill, orders, 1); }
   void approve(Operation operation, std::string_view ref) {
     const wallet::Request request = mill.state_of(operation, ref).request;
     ASSERT_TRUE(mill->approve({&request, 1}, "approver"));
@@ -89,6 +84,118 @@ TEST_F(DrawAndPay, RejectingThePaymentWithdrawsADrawThatStillAwaitsApproval) {
   ASSERT_TRUE(mill->decline({&pay, 1}, wallet::Outcome::rejected, "approver"));
   rest();
   EXPECT_EQ(outcomes("A"), Outcomes(withdrawn, rejected));
+}
+
+TEST_F(DrawAndPay, OneThatIsTriedAgainBeforeItsSealIsJudgedAsEntered) {
+  const std::vector first = pair("A", 20'000);
+  enter(first);
+  ASSERT_TRUE(world.loop.run_until([&] { return outcomes("A").second.has_value(); }, 15s));
+  ASSERT_EQ(outcomes("A"), Outcomes(no_room, withdrawn));
+  std::vector second = pair("A", 15'000, true);
+  for (Order& order : second) order.try_again = true;
+  enter(second);
+  rest();
+  approve_both("A");
+  ASSERT_TRUE(world.loop.run_until([&] { return outcomes("A").second.has_value(); }, 15s));
+  ASSERT_EQ(outcomes("A"), Outcomes(no_room, withdrawn));
+  second[1].to = consortium::kAlder;
+  enter(second);
+  rest();
+  mill.cut_power_and_restart();
+  mill.wait_until_ready();
+  approve_both("A");
+  rest();
+  EXPECT_EQ(outcomes("A"), Outcomes(committed, committed));
+}
+
+// The mill has 30,000 of older cash, and each later request is a cent more than that.
+TEST_F(DrawAndPay, NoOtherRequestTakesItsCash) {
+  world.ledger.commit(kMill, {Operation::draw, "DEBT", {20'000}});
+  world.ledger.commit(kMill, {Operation::pay, "SPENT", {20'000}, consortium::kAlder});
+  rest();
+  for (int step = 0; step < 32; ++step) {
+    SCOPED_TRACE(step);
+    const std::string ref = std::to_string(step);
+    enter_pair(mill, pair(ref, 100), step % 2);
+    world.loop.run_for(step / 4 * 200ms);
+    Order other = step % 4 < 2 ? repay("X" + ref, 30'001)
+                               : send(Operation::pay, "X" + ref, 30'001, consortium::kAlder);
+    mill.enter(other);
+    world.loop.run_for(10ms);
+    if (step % 3 == 2) mill.cut_power_and_restart();
+    rest();
+    ASSERT_EQ(outcomes(ref), Outcomes(committed, committed));
+    ASSERT_EQ(outcome_of(mill.state_of(from_wallet(other.operation), other.ref)), no_cash);
+  }
+}
+
+TEST_F(DrawAndPay, AStreamOfThemDoesNotKeepARefusalWaiting) {
+  SharedTold told;
+  for (int step = 0; step < 400; ++step, world.loop.run_for(50ms)) {
+    enter(pair(std::to_string(step), 10));
+    if (step == 100) told = mill.enter(send(Operation::pay, "X", 30'001, consortium::kAlder));
+  }
+  EXPECT_EQ(told->outcome(), no_cash);
+  mill.settle();
+  EXPECT_EQ(book_of(mill).borrowed_from(kBirch).awaiting, Amount{4'000});
+}
+
+TEST_F(DrawAndPay, APaymentThatAwaitsApprovalHoldsNoCash) {
+  enter(pair("A", 5'000, true));
+  approve(Operation::draw, "A");
+  rest();
+  EXPECT_EQ(mill.ask(repay("ALL", 35'000)).outcome(), committed);
+  approve(Operation::pay, "A");
+  rest();
+  EXPECT_EQ(outcomes("A"), Outcomes(committed, no_cash));
+}
+
+TEST_F(DrawAndPay, APaymentStaysBehindItsOwnDrawWhenThatIsRejectedAndTriedAgain) {
+  std::vector both = pair("A", 5'000, true);
+  enter(both);
+  const wallet::Request rejected_draw = both[0].request();
+  ASSERT_TRUE(mill->decline({&rejected_draw, 1}, wallet::Outcome::rejected, "approver"));
+  ASSERT_TRUE(world.loop.run_until([&] { return outcomes("A").first.has_value(); }, 15s));
+  both[0].try_again = true;
+  mill.enter(both[0]);
+  approve(Operation::pay, "A");
+  rest();
+  EXPECT_EQ(outcomes("A"), Outcomes(std::nullopt, withdrawn));
+}
+
+TEST_F(DrawAndPay, WithdrawingOneLeavesADrawThatAColleagueHadEntered) {
+  std::vector both = pair("A", 5'000, true);
+  mill.enter(both[0]);
+  both[0].clerk = both[1].clerk = "bob";
+  enter_rows(both);
+  const wallet::Request pay = both[1].request();
+  ASSERT_TRUE(mill->decline({&pay, 1}, wallet::Outcome::withdrawn, "bob"));
+  rest();
+  EXPECT_EQ(outcomes("A"), Outcomes(std::nullopt, withdrawn));
+}
+
+TEST_F(DrawAndPay, HalfOfOneIsWithdrawnIfTheOtherHalfsReferenceIsTaken) {
+  mill.ask(send(Operation::pay, "PAID", 1, kBirch));
+  mill.ask(draw("DRAWN", 1));
+  enter_rows(pair("PAID", 500));
+  enter_rows(pair("DRAWN", 500));
+  rest();
+  EXPECT_EQ(outcomes("PAID").first, withdrawn);
+  EXPECT_EQ(outcomes("DRAWN").second, withdrawn);
+}
+
+// Release 0.3 kept only the payment, by its reference.
+TEST_F(DrawAndPay, OneFromBeforeTheUpgradeIsStillJudgedOnItsLine) {
+  std::vector both = pair("A", 20'000, true);
+  both[1].clerk = both[0].clerk;
+  ASSERT_TRUE(mill->enter_file(both, {}, {}));
+  mill->store().put("paired_payments.1", encode(both[1].ref), encode(both[1].request()));
+  rest();
+  mill.cut_power_and_restart();
+  mill.wait_until_ready();
+  approve_both("A");
+  rest();
+  EXPECT_EQ(outcomes("A"), Outcomes(no_room, withdrawn));
 }
 
 TEST_F(DrawAndPay, AFilesRowsTakeTheLineInOrder) {

@@ -69,8 +69,8 @@ Result<> Engine::open(wallet::Host& host) {
     PLEDGER_TRY(
         read_old_dealings(host.store()).map([&](auto read) { old_dealings_ = std::move(read); }));
   }
-  admission_.emplace(host, *book_, std::bind_front(&Engine::admit, this));
-  PLEDGER_TRY(admission_->load());
+  PLEDGER_TRY(pairs_.emplace(host).load());
+  admission_.emplace(host, *book_, *pairs_, std::bind_front(&Engine::admit, this));
   PLEDGER_TRY(overtakers_.emplace(host.store()).load());
   const auto started = places_.emplace(host.store()).load();
   PLEDGER_TRY(started);
@@ -126,7 +126,22 @@ std::optional<wallet::Undoing> Engine::undoing_of(const wallet::RequestState& st
   return holds ? std::nullopt : std::optional(undoing_of_switch(request.operation));
 }
 
+// No request is judged before the links are known, and they are saved with it.
+Result<> Engine::enter_pairs(const wallet::Wallet& wallet,
+                             std::span<const wallet::Request> payments,
+                             absl::FunctionRef<Result<>()> enter) {
+  unpaired_.emplace();
+  Result<> entered = enter();
+  const std::vector<wallet::RecordView> fresh = std::exchange(unpaired_, std::nullopt).value();
+  pairs_->join(wallet, payments, fresh);
+  for (const wallet::RecordView& record : fresh) on_entered(record);
+  return entered;
+}
+
 void Engine::on_entered(const wallet::RecordView& record) {
+  if (unpaired_) return unpaired_->push_back(record);
+  const bool is_payment = record->request().operation == to_wallet(Operation::pay);
+  if (is_payment && !records_.contains(record->ticket())) pairs_->follow_pending_draw(*record);
   admission_->on_entered(record, overtakers_->lead_of(*record) != plan::Lead::none);
 }
 
@@ -148,9 +163,20 @@ void Engine::admit(const wallet::RecordView& record, bool is_kept_back) {
                   .ruling = ruling ? std::optional(from_wallet(*ruling)) : std::nullopt,
                   .reserved = reserved_for(*book_, request),
                   .note = note != released_.end() ? std::optional(note->second) : std::nullopt,
+                  .cash = admission_->cash_of(ticket),
                   .lead = ruling ? plan::Lead::none : overtakers_->lead_of(*record),
                   .place = is_resumed ? std::optional(places_->of(*record)) : std::nullopt});
+  if (const auto draw = draw_awaited_by(ticket))
+    planner_.set_cash(*draw, admission_->cash_of(*draw));
   host_->wake();
+}
+
+std::optional<wallet::Ticket> Engine::draw_awaited_by(wallet::Ticket pay) const {
+  const Pairs::Link* link = pairs_->link_of(pay);
+  // A payment that has been turned down keeps its link as it was.
+  const bool is_awaited =
+      link != nullptr && link->stage == Pairs::Stage::drawing && records_.contains(link->draw);
+  return is_awaited ? std::optional(link->draw) : std::nullopt;
 }
 
 // A release may have been entered before the cut that it serves was read.
@@ -178,6 +204,9 @@ void Engine::on_settled(const wallet::RequestRecord& record) {
   overtakers_->on_settled(record.ticket());
   places_->on_settled(record.ticket());
   admission_->on_settled(record);
+  const std::optional<wallet::Ticket> draw = draw_awaited_by(record.ticket());
+  pairs_->on_settled(record.ticket());
+  if (draw) planner_.set_cash(*draw, admission_->cash_of(*draw));
 }
 
 std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& head,

@@ -2,6 +2,8 @@
 // and the lines.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 
 #include "contracts/pool/wallet/admission.h"
@@ -40,9 +42,11 @@ class Engine final : public wallet::Contract {
   const LineBook& book() const { return current_book(); }
   // The largest payment that the bank's line would take, after those that are pending or held.
   Amount left_on_line(MemberId bank) const;
-  // Makes a draw-and-pay of this payment and the draw of the same reference and amount. Enter both
-  // in this task, the draw first. The draw is refused if the line would not take the payment.
-  void pair(const wallet::Request& pay) { admission_->pair(pay); }
+  // Runs `enter`, and makes a draw-and-pay of each of these payments and the draw of its reference
+  // and amount, which comes before it. That draw is refused if the line would not take the payment.
+  Result<> enter_pairs(const wallet::Wallet& wallet, std::span<const wallet::Request> payments,
+                       absl::FunctionRef<Result<>()> enter);
+  const Pairs& pairs() const { return *pairs_; }
 
   // Whether the request is a payment to a bank that has committed.
   bool is_payment_to_a_bank(const wallet::RequestState& state) const;
@@ -73,6 +77,7 @@ class Engine final : public wallet::Contract {
   plan::Planner& planner() const;
   LineBook& current_book() const;
   void admit(const wallet::RecordView& record, bool is_kept_back);
+  std::optional<wallet::Ticket> draw_awaited_by(wallet::Ticket pay) const;
   void share_reserve();
   bool is_releasing_to(MemberId bank) const;
   void confirm(const plan::Job& job);
@@ -90,6 +95,8 @@ class Engine final : public wallet::Contract {
   std::optional<Holdings> holdings_;
   mutable std::optional<LineBook> book_;  // It begins at the first look that knows the member.
   mutable std::vector<wallet::HistoryEntry> old_dealings_;  // Until then.
+  std::optional<Pairs> pairs_;
+  std::optional<std::vector<wallet::RecordView>> unpaired_;  // What `enter_pairs` has entered.
   std::optional<Admission> admission_;
   std::optional<Overtakers> overtakers_;
   std::optional<Places> places_;

@@ -15,6 +15,15 @@ inline std::vector<Payment> payments_of(TestParty& party, bool is_received) {
   return all;
 }
 
+// Enters a draw and its payment as one, singly or as a row of a file.
+inline void enter_pair(TestParty& party, const std::vector<Order>& both, wallet::FileId file = 0) {
+  const wallet::Request pay = both.at(1).request();
+  EXPECT_TRUE(party->contract<Engine>().enter_pairs(*party.operator->(), {&pay, 1}, [&] {
+    if (file != 0) return party->enter_file(both, {}, {}, file);
+    return party->enter(both[0], {}).and_then([&] { return party->enter(both[1], {}); });
+  }));
+}
+
 inline Order answer(Operation operation, const Payment& payment) {
   Order order = wallet::order_of(answer_to(payment, operation), "bea");
   order.try_again = true;

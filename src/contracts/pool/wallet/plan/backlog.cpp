@@ -14,19 +14,19 @@ constexpr std::array<Outcome, Sums::kParts> kReasons{Outcome::no_room, Outcome::
 // The part of the reserve that the entry may take: none if the whole balance lacks the amount.
 Sums share_of_reserve(const Entry& entry, const Sums& balance, const Sums& reserve) {
   const Sums wanted = Sums::of(entry.want.reserved);
-  const bool is_covered = (balance + reserve).can_take(entry.change_of_notes());
+  const bool is_covered = (balance + reserve).can_take(entry.change_with_reserve());
   return is_covered ? wanted - (wanted - reserve).gains() : Sums{};
 }
 
 void draw_on_reserve(Entry& entry, const Sums& balance, const Sums& reserve) {
-  const Sums change = entry.change_of_notes();
+  const Sums change = entry.change_with_reserve();
   entry.from_reserve = share_of_reserve(entry, balance, reserve);
   entry.change = change + entry.from_reserve;
 }
 
 // The entry is judged with its whole share of the reserve, which earlier requests have yet to take.
 std::bitset<Sums::kParts> lacking(const Entry& entry, const Sums& balance, const Sums& reserve) {
-  const Sums change = entry.change_of_notes() + share_of_reserve(entry, balance, reserve);
+  const Sums change = entry.change_with_reserve() + share_of_reserve(entry, balance, reserve);
   std::bitset<Sums::kParts> parts;
   for (size_t part = 0; part < Sums::kParts; ++part) {
     parts[part] = change[part] < 0 && balance[part] + change[part] < 0;
@@ -112,6 +112,14 @@ void Backlog::erase(Ticket ticket) {
   sent_.erase(ticket);
 }
 
+void Backlog::set_cash(Ticket draw, Cash cash) {
+  Entry& entry = at(draw);
+  if (entry.is_in_flight) count_in_flight(entry, false);
+  entry.want.cash = cash;
+  entry.change = entry.want.change();
+  if (entry.is_in_flight) count_in_flight(entry, true);
+}
+
 void Backlog::assign(const Job& job) {
   for (const auto& [ticket, outcome] : job.items) {
     Entry& entry = entries_.at(ticket);
@@ -134,24 +142,31 @@ void Backlog::release(const Job& job) {
 void Backlog::set_carried(Entry& entry, Outcome outcome, bool is_carried) {
   entry.is_carried = is_carried;
   const bool is_in_flight = is_carried && outcome == Outcome::committed;
-  if (std::exchange(entry.is_in_flight, is_in_flight) == is_in_flight) return;
-  const auto count = [&](Sums& sum, const Sums& part) { is_in_flight ? sum += part : sum -= part; };
+  if (std::exchange(entry.is_in_flight, is_in_flight) != is_in_flight)
+    count_in_flight(entry, is_in_flight);
+}
+
+void Backlog::count_in_flight(const Entry& entry, bool is_added) {
+  const auto count = [&](Sums& sum, const Sums& part) { is_added ? sum += part : sum -= part; };
   count(in_flight_.change, entry.change);
   count(in_flight_.gains, entry.change.gains());
   count(in_flight_.losses, entry.change.losses());
   count(in_flight_.from_reserve, entry.from_reserve);
+  count(in_flight_.earmarked, entry.want.earmark().gains());
 }
 
 // What the entries ahead leave for the next one in the line.
 struct Backlog::Ahead {
   Sums sealed;
   Sums reserve;
+  Sums funds;
   Sums balance;
   Sums reserve_left;
-  Sums needed;                  // By those that may commit and are not in flight.
-  Sums in_turn;                 // As `balance`, without the later entries that are in flight.
-  Sums owed;                    // To the entries that were sent, of those that are still to come.
-  bool waits_for_sent = false;  // Some entry does, so those that were sent must not wait for it.
+  Sums needed;                   // By those that may commit and are not in flight.
+  Sums in_turn;                  // As `balance`, without the later entries that are in flight.
+  Sums owed;                     // To the entries that were sent, of those that are still to come.
+  bool waits_for_sent = false;   // Some entry does, so those that were sent must not wait for it.
+  bool waits_for_funds = false;  // A refusal will be true once the funded payments are sealed.
 };
 
 // What the earlier rows of a file leave for its next one.
@@ -171,20 +186,20 @@ struct Backlog::File {
 // What a transaction from before a restart may take for this entry, and no job of this run counts.
 void Backlog::count_owed(const Entry& entry, bool is_added, Ahead& ahead, File& file) {
   if (entry.is_in_flight) return;
-  const Sums losses = parts_with_reserve(entry.change_of_notes().losses(), ahead.reserve);
+  const Sums losses = parts_with_reserve(entry.change_with_reserve().losses(), ahead.reserve);
   const Sums owed = is_added ? losses : Sums{} - losses;
   ahead.owed += owed;
   if (entry.want.in_file && entry.want.lead == Lead::in_run) file.owed_to_runs += owed;
 }
 
-void Backlog::judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
+void Backlog::judge(const Sums& sealed, const Sums& reserve, const Sums& funds, const Bar& bar,
                     std::vector<Job::Item>& rulings) {
   in_order_.clear();
   for (auto& [ticket, entry] : entries_) in_order_.push_back(&entry);
   if (!std::ranges::is_sorted(in_order_, {}, &Entry::rank)) {
     std::ranges::stable_sort(in_order_, {}, &Entry::rank);
   }
-  Ahead ahead{sealed, reserve, sealed + in_flight_.change,
+  Ahead ahead{sealed, reserve, funds, sealed + in_flight_.change,
               (reserve - in_flight_.from_reserve).gains()};
   ahead.in_turn = sealed;
   absl::flat_hash_map<uint64_t, File> files;
@@ -237,7 +252,8 @@ void Backlog::judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, Fi
   if (want.reserved != Balances{} || entry.from_reserve != Sums{}) {
     draw_on_reserve(entry, ahead.balance, ahead.reserve_left);
   }
-  if (entry.mark <= confirmed_) entry.has_lacked |= lacking(entry, ahead.sealed, ahead.reserve);
+  if (entry.mark <= confirmed_)
+    entry.has_lacked |= lacking(entry, ahead.sealed + ahead.funds, ahead.reserve);
   entry.outcome = fixed.value_or(entry.outcome_against(ahead.balance));
   if (want.ruling) return;
   // A bar may be lifted before its refusal commits, and the row is then judged afresh.
@@ -257,6 +273,10 @@ void Backlog::judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, Fi
   entry.needs_run = want.in_file && !file.unsealed.can_decide(entry, ahead.in_turn - file.change);
   entry.is_ready = !entry.needs_run;
   if (!entry.commits()) return judge_refusal(entry, ahead);
+  // A stream of pairs would otherwise keep that refusal from ever being true.
+  if (ahead.waits_for_funds && want.cash == Cash::for_payment) {
+    entry.is_ready = entry.may_join_run = false;
+  }
   entry.needs = entry.change.losses();
   ahead.balance += entry.change;
   ahead.reserve_left -= entry.from_reserve;
@@ -280,14 +300,18 @@ void Backlog::keep_refusal(Entry& entry, const Ahead& ahead) {
 
 // A refusal that turns out false takes its whole job with it. So before it is certain, it joins
 // other requests only if nothing but another member's payment can make it so.
-void Backlog::judge_refusal(Entry& entry, const Ahead& ahead) const {
+void Backlog::judge_refusal(Entry& entry, Ahead& ahead) const {
   if (!entry.needs_run && entry.has_been_true()) {
     entry.is_certain = true;
     entry.want.ruling = entry.outcome;
     return;
   }
-  entry.is_ready &=
-      lacking(entry, ahead.sealed + in_flight_.gains, ahead.reserve)[part_of(*entry.outcome)];
+  const auto lacks = [&](const Sums& balance) {
+    return bool(lacking(entry, balance, ahead.reserve)[part_of(*entry.outcome)]);
+  };
+  ahead.waits_for_funds |=
+      !entry.has_been_true() && lacks(ahead.sealed) && !lacks(ahead.sealed + ahead.funds);
+  entry.is_ready &= lacks(ahead.sealed + ahead.funds + in_flight_.gains + in_flight_.earmarked);
   entry.needs = parts_with_reserve(entry.change.losses(), ahead.reserve);
 }
 

@@ -66,7 +66,8 @@ struct Entry {
   std::bitset<Sums::kParts> has_lacked;
 
   std::pair<Place, Ticket> rank() const { return {*want.place, want.ticket}; }
-  Sums change_of_notes() const { return change - from_reserve; }
+  Sums change_with_reserve() const { return change - from_reserve; }
+  Sums change_of_notes() const { return change_with_reserve() + want.earmark(); }
   bool is_waiting() const { return outcome && !job; }
   bool commits() const { return outcome == Outcome::committed; }
   bool is_refused() const { return outcome && !commits(); }
@@ -106,12 +107,14 @@ class Backlog {
     Sums gains;
     Sums losses;
     Sums from_reserve;
+    Sums earmarked;  // By the draws.
   };
   using ByTicket = absl::btree_map<Ticket, Entry>;
 
   void enter(Entry entry);
   void erase(Ticket ticket);  // It must have no job.
   Entry& at(Ticket ticket) { return entries_.at(ticket); }
+  void set_cash(Ticket draw, Cash cash);  // It may be in a job.
   void assign(const Job& job);
   // The job will never be sent, but keeps its requests until it is released.
   void discount(const Job& job);
@@ -120,8 +123,9 @@ class Backlog {
   void on_confirmed(Mark mark) { confirmed_ = std::max(confirmed_, mark); }
 
   // Appends the refusals for want of money that have just become certain to `rulings`.
-  // `sealed` is the balance beyond the reserve, which is below zero if the reserve is not met.
-  void judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
+  // `sealed` is the balance beyond the reserve and the `funds` of payments. It is below zero if the
+  // reserve is not met.
+  void judge(const Sums& sealed, const Sums& reserve, const Sums& funds, const Bar& bar,
              std::vector<Job::Item>& rulings);
 
   const ByTicket& entries() const { return entries_; }
@@ -133,10 +137,11 @@ class Backlog {
   struct Ahead;
   struct File;
 
+  void count_in_flight(const Entry& entry, bool is_added);
   void set_carried(Entry& entry, Outcome outcome, bool is_carried);
   void judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, File& file) const;
   static void keep_refusal(Entry& entry, const Ahead& ahead);
-  void judge_refusal(Entry& entry, const Ahead& ahead) const;
+  void judge_refusal(Entry& entry, Ahead& ahead) const;
   static void count_owed(const Entry& entry, bool is_added, Ahead& ahead, File& file);
 
   ByTicket entries_;

@@ -53,7 +53,7 @@ void Basket::add(const Entry& entry) {
   space_.add({entry.want.request, *entry.outcome});
   if (!entry.commits()) return;
   change_ += entry.change;
-  from_reserve_ += entry.from_reserve;
+  change_of_notes_ += entry.change_of_notes();
   least_ -= entry.change.losses();
 }
 

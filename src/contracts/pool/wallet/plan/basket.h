@@ -41,7 +41,7 @@ class Basket {
 
   const Entries& entries() const { return entries_; }
   Sums balance() const { return expected_ + change_; }  // Once it and those in flight commit.
-  Sums change_of_notes() const { return change_ - from_reserve_; }
+  Sums change_of_notes() const { return change_of_notes_; }
   bool is_full() const { return entries_.size() == most_requests_; }
   // How many notes the transaction can make for the member.
   size_t outputs() const { return ledger::kNotesPerTx - (space_.sends() ? 1 : 0); }
@@ -56,7 +56,7 @@ class Basket {
   Batch space_;
   size_t most_requests_;
   Sums change_;
-  Sums from_reserve_;
+  Sums change_of_notes_;
   Entries entries_;
 };
 

@@ -37,7 +37,7 @@ void Gate::enter(Want want, Backlog& line) {
       !lane.due.empty() || !lane.rows.empty() || lane.singles.size() >= kMaxRequestsPerTx;
   if (want.is_held || want.in_file || (is_flooded && !has_gone_ahead)) {
     const Ticket ticket = want.ticket;
-    const bool cannot_wait = want.was_sent() && !want.is_held;
+    const bool cannot_wait = (want.was_sent() || want.cash == Cash::funded) && !want.is_held;
     keep(std::move(want), line);
     if (cannot_wait) pass(lane, ticket, line);
     return;
@@ -106,6 +106,13 @@ void Gate::set_reserved(Ticket ticket, const Balances& reserved, Backlog& line) 
   Want& want = kept ? *kept : line.at(ticket).want;
   PLEDGER_CHECK(want.request.operation == Operation::release);
   want.reserved = reserved;
+}
+
+void Gate::set_cash(Ticket draw, Cash cash, Backlog& line) {
+  if (!kept_in_.contains(draw)) return line.set_cash(draw, cash);
+  Want want = take_out(draw, line);
+  want.cash = cash;
+  keep(std::move(want), line);
 }
 
 Want* Gate::find_kept(Ticket ticket) {

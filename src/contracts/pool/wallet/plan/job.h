@@ -39,6 +39,14 @@ enum class Lead : uint8_t {
   alone,
 };
 
+// The cash of a draw that has a payment is no part of the balance against which others are judged.
+enum class Cash : uint8_t {
+  common,
+  for_payment,  // Of such a draw.
+  awaited,      // Of its payment, which is held until the draw is sealed.
+  funded,       // Of the payment from then on.
+};
+
 // A request that needs an outcome.
 struct Want {
   Ticket ticket = 0;
@@ -49,12 +57,20 @@ struct Want {
   std::optional<Outcome> ruling;  // An outcome that is already fixed. Never `committed`.
   Balances reserved{};            // The part of the reserve that is kept for this request.
   std::optional<Piece> note{};    // One that was set aside, which it must spend, alone.
-  Lead lead{};                    // From before a restart. That transaction may still commit.
+  Cash cash{};
+  Lead lead{};  // From before a restart. That transaction may still commit.
   // For a request from before a restart. The planner gives any other one a place.
   std::optional<Place> place{};
 
   bool was_sent() const { return lead != Lead::none; }
-  Sums change() const { return Sums::of(change_for_sender(request.operation, request.amount)); }
+  // What it adds to the cash that is kept for payments, and to the rest of the balance.
+  Sums earmark() const {
+    const Sums amount = Sums::of({.cash = cash == Cash::common ? Amount{} : request.amount});
+    return cash == Cash::for_payment ? amount : Sums{} - amount;
+  }
+  Sums change() const {
+    return Sums::of(change_for_sender(request.operation, request.amount)) - earmark();
+  }
 };
 
 // One transaction. With no requests it only merges notes.

@@ -79,6 +79,7 @@ void Planner::settle(Ticket ticket) {
   const auto found = backlog_.entries().find(ticket);
   if (found != backlog_.entries().end() && found->second.job) forget(*found->second.job);
   gate_.erase(ticket, backlog_);
+  unfund(ticket);
   std::erase_if(rulings_, [&](const Job::Item& ruling) { return ruling.ticket == ticket; });
   is_judged_ = false;
 }
@@ -90,6 +91,11 @@ void Planner::set_reserve(const Balances& reserve) {
 
 void Planner::set_reserved(Ticket ticket, const Balances& reserved) {
   gate_.set_reserved(ticket, reserved, backlog_);
+  is_judged_ = false;
+}
+
+void Planner::set_cash(Ticket draw, Cash cash) {
+  gate_.set_cash(draw, cash, backlog_);
   is_judged_ = false;
 }
 
@@ -106,8 +112,29 @@ void Planner::set_bar(Bar bar) {
 void Planner::enter(Want want) {
   if (want.note) set_aside_.at(want.note->id) = want.ticket;
   calls_until_dormant_ = kCallsUntilDormant;
+  unfund(want.ticket);
+  if (want.cash == Cash::funded) {
+    funded_.emplace(want.ticket, want);
+    funds_ -= want.earmark();
+  }
   gate_.enter(std::move(want), backlog_);
   is_judged_ = false;
+}
+
+void Planner::unfund(Ticket ticket) {
+  if (const auto payment = funded_.extract(ticket)) funds_ += payment.mapped().earmark();
+}
+
+// The cash may be gone, to another copy of the wallet or to a request that started before the
+// payment was approved. Payments are then judged like any others.
+void Planner::check_funds() {
+  if (!(unreserved() + backlog_.in_flight().change).losses().overlaps(funds_)) return;
+  for (auto [ticket, payment] : std::map(funded_)) {
+    const auto found = backlog_.entries().find(ticket);
+    if (found != backlog_.entries().end() && found->second.job) continue;
+    payment.cash = Cash::common;
+    enter(std::move(payment));
+  }
 }
 
 Mark Planner::mark() {
@@ -133,17 +160,19 @@ Backlog::Totals Planner::totals() {
   const auto shared = [share](Sums::Cents cents) {
     return Sums::Cents(share * (long double)(cents));
   };
-  Backlog::Totals all{change, amounts + shared(kept.amounts)};
+  Backlog::Totals all{change - funds_, amounts + shared(kept.amounts)};
   for (size_t part = 0; part < Sums::kParts; ++part)
     all.change.parts[part] += shared(kept.change[part]);
   return all;
 }
 
 void Planner::judge() {
-  if (std::exchange(is_judged_, true)) return;
+  if (is_judged_) return;
+  check_funds();
+  is_judged_ = true;
   gate_.let_in(backlog_);
   for (bool has_moved = true; std::exchange(has_moved, false);) {
-    backlog_.judge(unreserved(), reserve_, bar_, rulings_);
+    backlog_.judge(unreserved(), reserve_, funds_, bar_, rulings_);
     for (Entry* entry : backlog_.in_order()) {
       if (entry->refusal != Refusal::rescued) continue;
       gate_.send_to_back(*entry, backlog_);
@@ -297,7 +326,7 @@ std::optional<Job> Planner::compose_without(std::span<const JobId> ids, const Ca
   Backlog line = backlog_;
   line.release({.items = items});
   std::vector<Job::Item> rulings;
-  line.judge(unreserved(), reserve_, bar_, rulings);
+  line.judge(unreserved(), reserve_, funds_, bar_, rulings);
   for (const Piece& input : inputs) free_.add(input);
   std::optional<Job> job = compose(line, capacity, cores, ids);
   for (const Piece& input : inputs) free_.remove(input);

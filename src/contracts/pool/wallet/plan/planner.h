@@ -43,6 +43,8 @@ class Planner {
   void set_reserve(const Balances& reserve);
   // Changes Want::reserved, even of a request that is in a job.
   void set_reserved(Ticket ticket, const Balances& reserved);
+  // Changes Want::cash of a draw, even in a job.
+  void set_cash(Ticket draw, Cash cash);
   // Keeps a note that was just added for the request that will name it, and that one alone.
   void set_aside(const Piece& piece);
   void set_bar(Bar bar);
@@ -104,11 +106,13 @@ class Planner {
   };
 
   void judge();
+  void unfund(Ticket ticket);
+  void check_funds();
   bool is_void(const Job& job) const;
   bool is_certain(const Job& job) const;
   void doom_followers_of(JobId id);
   std::set<JobId> jobs_with_rows_of(uint64_t file) const;
-  Sums unreserved() const { return sealed_ - reserve_; }
+  Sums unreserved() const { return sealed_ - reserve_ - funds_; }
   std::optional<Job> spend_note_set_aside() const;
   std::optional<Job> compose(const Backlog& line, const Capacity& capacity, size_t cores,
                              std::span<const JobId> without = {}) const;
@@ -127,6 +131,8 @@ class Planner {
   Stock free_;
   Sums sealed_;  // Of all notes, free or not.
   Sums reserve_;
+  std::map<Ticket, Want> funded_;
+  Sums funds_;                                                 // What those will take.
   std::map<notes::PieceId, std::optional<Ticket>> set_aside_;  // These are never in `free_`.
   std::map<JobId, Open> jobs_;
   std::deque<JobId> failed_;

@@ -1,0 +1,151 @@
+#include "contracts/pool/wallet/pairs.h"
+
+#include "contracts/pool/wallet/codes.h"
+#include "notes/ref.h"
+
+namespace pledger::pool {
+namespace {
+
+using wallet::RecordView;
+using wallet::RequestRecord;
+using wallet::Ticket;
+
+constexpr std::string_view kLinksTable = "payment_links.1";  // By the payment's ticket.
+constexpr std::string_view kHalvesTable = "pairs.1";         // By reference, operation and round.
+// Release 0.3 kept the payment of each pair that was under way, by its reference.
+constexpr std::string_view kOldPairsTable = "paired_payments.1";
+
+Bytes key_of(const wallet::Request& half) { return encode(half.ref, half.operation, half.round); }
+
+bool can_pay_for(const wallet::RequestState& draw, const wallet::Request& pay) {
+  return draw.request.amount == pay.amount &&
+         draw.outcome.value_or(wallet::Outcome::committed) == wallet::Outcome::committed;
+}
+
+}  // namespace
+
+Result<> Pairs::load() {
+  const auto links = host_.store().list_as<Link>(kLinksTable);
+  PLEDGER_TRY(links);
+  for (const Link& link : *links) remember(link);
+  return convert_old_pairs();
+}
+
+// Such a row could be left from an earlier try, or name a colleague's draw.
+Result<> Pairs::convert_old_pairs() {
+  const auto rows = host_.store().list_as<wallet::Request>(kOldPairsTable);
+  PLEDGER_TRY(rows);
+  for (const wallet::Request& row : *rows) {
+    host_.store().erase(kOldPairsTable, encode(row.ref));
+    const RecordView draw = host_.find_unsealed(to_wallet(Operation::draw), row.ref);
+    const RecordView pay = host_.find_unsealed(row.operation, row.ref);
+    if (!pay) continue;
+    if (!draw) {
+      save({.pay = pay->ticket(), .bank = pay->request().to, .stage = Stage::drawn});
+    } else if (draw->ticket() < pay->ticket() && can_pay_for(draw->state(), pay->request())) {
+      const bool is_own = draw->state().clerk == pay->state().clerk;
+      is_own ? join(*draw, *pay) : save({pay->ticket(), draw->ticket()});
+    }
+  }
+  return {};
+}
+
+void Pairs::join(const wallet::Wallet& wallet, std::span<const wallet::Request> payments,
+                 std::span<const RecordView> fresh) {
+  std::map<std::pair<wallet::Operation, std::string>, RecordView> by_name;
+  for (const RecordView& record : fresh) {
+    by_name[{record->request().operation, notes::plain_ref(record->request().ref)}] = record;
+  }
+  for (const wallet::Request& payment : payments) {
+    const std::string ref = notes::plain_ref(payment.ref);
+    const RecordView draw = by_name[{to_wallet(Operation::draw), ref}];
+    const RecordView pay = by_name[{payment.operation, ref}];
+    if (draw && pay) {
+      join(*draw, *pay);
+    } else if (pay) {
+      join_earlier_draw(wallet, *pay);
+    } else if (draw) {
+      host_.rule(*draw, wallet::Outcome::withdrawn);
+    }
+  }
+}
+
+void Pairs::join(const RequestRecord& draw, const RequestRecord& pay) {
+  save({pay.ticket(), draw.ticket(), pay.request().to});
+  const Pair pair{draw.request(), pay.request()};
+  save(pair.draw, pair);
+  save(pair.pay, pair);
+}
+
+void Pairs::join_earlier_draw(const wallet::Wallet& wallet, const RequestRecord& pay) {
+  const auto draw =
+      wallet.find(to_wallet(Operation::draw), pay.request().ref).value_or(std::nullopt);
+  if (!draw || !can_pay_for(*draw, pay.request())) {
+    return host_.rule(pay, wallet::Outcome::withdrawn);
+  }
+  const RecordView unsealed = host_.find_unsealed(draw->request.operation, draw->request.ref);
+  if (unsealed) save({pay.ticket(), unsealed->ticket()});
+  save(pay.request(), {draw->request, pay.request()});
+}
+
+// A file's plain payment gets the outcome of the file's order, whatever became of a draw before it.
+void Pairs::follow_pending_draw(const RequestRecord& pay) {
+  if (pay.saved.file != 0 || links_.contains(pay.ticket())) return;
+  const RecordView draw = host_.find_unsealed(to_wallet(Operation::draw), pay.request().ref);
+  if (draw && draw->ticket() < pay.ticket() && can_pay_for(draw->state(), pay.request())) {
+    save({pay.ticket(), draw->ticket()});
+  }
+}
+
+void Pairs::on_drawn(const RequestRecord& pay) {
+  Link link = links_.at(pay.ticket());
+  link.stage = pay.state().is_held ? Stage::drawn : Stage::funded;
+  save(link);
+}
+
+void Pairs::on_settled(Ticket ticket) {
+  const auto link = links_.extract(ticket);
+  if (!link) return;
+  drawing_.erase({link.mapped().draw, ticket});
+  host_.store().erase(kLinksTable, wallet::ordered_key(ticket));
+}
+
+const Pairs::Link* Pairs::link_of(Ticket pay) const {
+  const auto found = links_.find(pay);
+  return found != links_.end() ? &found->second : nullptr;
+}
+
+std::vector<Pairs::Link> Pairs::links_to(Ticket draw) const {
+  std::vector<Link> links;
+  for (auto next = drawing_.lower_bound({draw, 0}); next != drawing_.end() && next->first == draw;
+       ++next) {
+    links.push_back(links_.at(next->second));
+  }
+  return links;
+}
+
+Result<std::optional<Pair>> Pairs::pair_of(const wallet::Request& half) const {
+  const Operation operation = from_wallet(half.operation);
+  if (operation != Operation::draw && operation != Operation::pay) return std::nullopt;
+  auto pair = host_.store().get_as<Pair>(kHalvesTable, key_of(half));
+  // Another copy of the wallet may have given the round other content.
+  if (pair && *pair && (*pair)->draw != half && (*pair)->pay != half) return std::nullopt;
+  return pair;
+}
+
+void Pairs::remember(const Link& link) {
+  links_[link.pay] = link;
+  link.stage == Stage::drawing ? void(drawing_.emplace(link.draw, link.pay))
+                               : void(drawing_.erase({link.draw, link.pay}));
+}
+
+void Pairs::save(const Link& link) {
+  remember(link);
+  host_.store().put(kLinksTable, wallet::ordered_key(link.pay), encode(link));
+}
+
+void Pairs::save(const wallet::Request& half, const Pair& pair) {
+  host_.store().put(kHalvesTable, key_of(half), encode(pair));
+}
+
+}  // namespace pledger::pool
