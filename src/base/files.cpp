@@ -38,6 +38,15 @@ Result<> write_parts(const std::filesystem::path& path, std::FILE* file, const N
   }
 }
 
+// A new folder is only as durable as its entry in the folder above.
+Result<> make_folders(const std::filesystem::path& folder) {
+  std::error_code reported_by_open;
+  if (std::filesystem::exists(folder, reported_by_open) || !folder.has_relative_path()) return {};
+  PLEDGER_TRY(make_folders(folder.parent_path()));
+  if (!std::filesystem::create_directory(folder, reported_by_open)) return {};
+  return sync_folder_of(folder);
+}
+
 }  // namespace
 
 Result<Bytes> read_file(const std::filesystem::path& path) {
@@ -62,9 +71,7 @@ Result<> write_file(const std::filesystem::path& path, ByteView content, Access 
 
 Result<> write_file_in_parts(const std::filesystem::path& path, const NextPart& next,
                              Access access) {
-  const auto folder = std::filesystem::absolute(path).parent_path();
-  std::error_code reported_by_open;
-  std::filesystem::create_directories(folder, reported_by_open);
+  PLEDGER_TRY(make_folders(std::filesystem::absolute(path).parent_path()));
   const auto draft = path.string() + ".draft";
   ::unlink(draft.c_str());  // A leftover would keep its old permissions.
   const int mode = access == Access::owner_only ? 0600 : 0644;
@@ -72,8 +79,10 @@ Result<> write_file_in_parts(const std::filesystem::path& path, const NextPart& 
   if (descriptor < 0) return io_error("write", path);
   const File file(::fdopen(descriptor, "wb"));
   if (!file) return io_error("write", path);
-  PLEDGER_TRY(write_parts(path, file.get(), next));
-  return rename_durably(draft, path);
+  Result<> written =
+      write_parts(path, file.get(), next).and_then([&] { return rename_durably(draft, path); });
+  if (!written) ::unlink(draft.c_str());  // It may be what fills the disk.
+  return written;
 }
 
 Result<> copy_large_file(const std::filesystem::path& from, const std::filesystem::path& to,
@@ -92,7 +101,11 @@ Result<> copy_large_file(const std::filesystem::path& from, const std::filesyste
 
 Result<> rename_durably(const std::filesystem::path& from, const std::filesystem::path& to) {
   if (::rename(from.c_str(), to.c_str()) != 0) return io_error("write", to);
-  const auto folder = std::filesystem::absolute(to).parent_path();
+  return sync_folder_of(to);
+}
+
+Result<> sync_folder_of(const std::filesystem::path& path) {
+  const auto folder = std::filesystem::absolute(path).parent_path();
   const File parent(std::fopen(folder.c_str(), "re"));
   if (!parent || ::fsync(::fileno(parent.get())) != 0) return io_error("sync", folder);
   return {};

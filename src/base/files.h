@@ -32,4 +32,7 @@ Result<> copy_large_file(const std::filesystem::path& from, const std::filesyste
 // Renames a file or folder within its folder, durably.
 Result<> rename_durably(const std::filesystem::path& from, const std::filesystem::path& to);
 
+// Makes it durable that a file or folder is at `path`, or that it is gone.
+Result<> sync_folder_of(const std::filesystem::path& path);
+
 }  // namespace pledger

@@ -1,9 +1,12 @@
 #include "service/folder/store_file.h"
 
+#include <spdlog/spdlog.h>
+
 #include "crypto/hash.h"
 #include "service/clerks/provenance.h"
 #include "service/folder/seed_file.h"
 #include "wallet/store/database.h"
+#include "wallet/store/leftover_log.h"
 #include "wallet/upgrade/old_rows.h"
 
 namespace pledger::service {
@@ -17,13 +20,27 @@ bool looks_like_a_backup(const fs::path& data) {
   constexpr std::chrono::minutes kLongestBackup{10};
   const fs::path store = data / kStoreFile;
   std::error_code missing;
-  if (fs::exists(fs::path(store).concat("-wal"), missing)) return false;
+  if (fs::exists(wallet::log_of(store), missing)) return false;
   if (fs::status(store, missing).permissions() !=
       (fs::perms::owner_read | fs::perms::owner_write)) {
     return false;
   }
   const auto seed_time = fs::last_write_time(data / kSeedFile, missing);
   return !missing && fs::last_write_time(store, missing) < seed_time + kLongestBackup;
+}
+
+crypto::Key store_key(const notes::Seed& seed) {
+  return crypto::Key(crypto::hash<crypto::KeyBytes>("pledger.wallet.store", seed.reveal()));
+}
+
+// Opening the store removes the signs of the loss. A generation far ahead of the store's shows it
+// even if a crash comes before the store has recorded it.
+void record_lost_writes(const fs::path& data) {
+  constexpr uint64_t kFarAhead = 1'000'000;
+  if (const Result<> written = write_generation(data, read_generation(data) + kFarAhead);
+      !written) {
+    spdlog::warn("{}", written.error().message);
+  }
 }
 
 }  // namespace
@@ -33,11 +50,14 @@ bool is_in_group(const fs::path& data) {
   return fs::exists(data / kMemberFile, missing);
 }
 
-Result<std::shared_ptr<wallet::Storage>> open_store_file(const fs::path& folder,
-                                                         const notes::Seed& seed) {
+Result<std::shared_ptr<wallet::Storage>> open_store_file(
+    const fs::path& folder, const notes::Seed& seed, const std::function<void()>& on_lost_writes) {
   PLEDGER_TRY(check_generation_is_readable(folder));
-  const crypto::Key key(crypto::hash<crypto::KeyBytes>("pledger.wallet.store", seed.reveal()));
-  return wallet::open_database(folder / kStoreFile, key);
+  return wallet::open_database(folder / kStoreFile, store_key(seed), on_lost_writes);
+}
+
+Result<> check_store_copy(const fs::path& file, const notes::Seed& seed) {
+  return wallet::check_database(file, store_key(seed));
 }
 
 Result<std::shared_ptr<wallet::Storage>> open_storage(const fs::path& data,
@@ -47,14 +67,19 @@ Result<std::shared_ptr<wallet::Storage>> open_storage(const fs::path& data,
                 "this wallet is a member of a group, whose stores change only together");
   }
   const bool was_written_once = looks_like_a_backup(data);  // Opening it would hide that.
-  auto storage = open_store_file(data, seed);
+  bool has_lost_writes = false;
+  auto storage = open_store_file(data, seed, [&] {
+    has_lost_writes = true;
+    record_lost_writes(data);
+  });
   PLEDGER_TRY(storage);
   auto provenance = Provenance::load(**storage);
   PLEDGER_TRY(provenance);
   const uint64_t expected = read_generation(data);
-  if (provenance->generation < expected || (provenance->generation == 0 && was_written_once)) {
+  if (has_lost_writes || provenance->generation < expected ||
+      (provenance->generation == 0 && was_written_once)) {
     provenance->note_put_back();
-    provenance->generation = expected + 1;
+    provenance->generation = std::max(provenance->generation, expected) + 1;
     PLEDGER_TRY(provenance->save(**storage));
   }
   // Only now, since a crash during this long step must not hide that the store was put back.
@@ -70,18 +95,25 @@ Result<> check_store_is_there(const fs::path& data) {
 }
 
 Error lost_store(const fs::path& data) {
-  return {"no_store", "the wallet's store, " + (data / kStoreFile).string() +
-                          ", is missing or empty. Put a backup in its place, or run `pledger "
-                          "wallet reset-admin` to rebuild it from the seed and the ledger"};
+  return {"no_store",
+          "the wallet's store, " + (data / kStoreFile).string() +
+              ", is missing or empty. Put a backup in its place, with no wallet.db-wal beside it, "
+              "or run `pledger wallet reset-admin` to rebuild it from the seed and the ledger"};
 }
 
 Result<> mark_as_backup(const fs::path& folder, const notes::Seed& seed) {
-  const auto storage = open_store_file(folder, seed);
+  auto storage = open_store_file(folder, seed);
   PLEDGER_TRY(storage);
   auto provenance = Provenance::load(**storage);
   PLEDGER_TRY(provenance);
   provenance->note_put_back();
-  return provenance->save(**storage);
+  PLEDGER_TRY(provenance->save(**storage));
+  // Closing moves the mark into the main file, which alone is kept. If that fails, the log stays.
+  storage->reset();
+  if (std::error_code error; fs::exists(wallet::log_of(folder / kStoreFile), error) || error) {
+    return fail("storage", "cannot write " + (folder / kStoreFile).string());
+  }
+  return {};
 }
 
 }  // namespace pledger::service

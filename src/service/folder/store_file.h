@@ -13,14 +13,19 @@ inline constexpr const char* kMemberFile = "group.member";
 bool is_in_group(const std::filesystem::path& data);
 
 // Opens the store in `data`, or makes an empty one. It records any sign that the store was put
-// back, and rewrites the rows of release 0.1. Fails with `in_use` while the wallet runs, and with
-// `in_group` for a member of a group.
+// back or has lost writes, and rewrites the rows of release 0.1. Fails with `in_use` while the
+// wallet runs, and with `in_group` for a member of a group.
 Result<std::shared_ptr<wallet::Storage>> open_storage(const std::filesystem::path& data,
                                                       const notes::Seed& seed);
 
-// The same with no check and no change, for a member of a group.
-Result<std::shared_ptr<wallet::Storage>> open_store_file(const std::filesystem::path& data,
-                                                         const notes::Seed& seed);
+// The same with no change to its rows, for a member of a group. `open_database` says when it calls
+// `on_lost_writes`.
+Result<std::shared_ptr<wallet::Storage>> open_store_file(
+    const std::filesystem::path& data, const notes::Seed& seed,
+    const std::function<void()>& on_lost_writes = {});
+
+// Reads every page of a copy of the store, and fails if it is missing, empty or damaged.
+Result<> check_store_copy(const std::filesystem::path& file, const notes::Seed& seed);
 
 // Fails with `no_store` if the store's file is missing or empty. It opens nothing.
 Result<> check_store_is_there(const std::filesystem::path& data);

@@ -1,12 +1,15 @@
 #include "wallet/store/database.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <deque>
 #include <mutex>
 
 #include "base/files.h"
+#include "wallet/store/file_guard.h"
 #include "wallet/store/history_table.h"
+#include "wallet/store/leftover_log.h"
 
 namespace pledger::wallet {
 namespace {
@@ -31,16 +34,82 @@ constexpr const char* kSettings = R"(
   PRAGMA temp_store = MEMORY;
   PRAGMA cache_size = 512;
   PRAGMA journal_size_limit = 4194304;)";
-constexpr const char* kCheckpointsOn = "PRAGMA wal_autocheckpoint = 500";
+constexpr int kLogPagesPerCheckpoint = 500;
 // Without the defaults, a REPLACE might fail on a null. SQLite would then keep a copy of each page
 // that it touches, and SQLCipher would encrypt every copy, which makes a write eight times as dear.
 constexpr const char* kRowsSchema = R"(
   CREATE TABLE rows(name BLOB DEFAULT x'', key BLOB DEFAULT x'', value BLOB,
                     PRIMARY KEY(name, key)) WITHOUT ROWID;)";
+
+Result<> result_of(int status) {
+  if (status != SQLITE_OK) return fail(sql::Connection::error_of(status));
+  return {};
+}
+
+// Reads an open file as it is, with no check of its pages.
+Result<NextPart> parts_of(sqlite3_file* layered, int64_t part_bytes = 64 << 10) {
+  sqlite3_file* file = sql::FileLayer::beneath(layered).below;
+  sqlite3_int64 size = 0;
+  PLEDGER_TRY(result_of(file->pMethods->xFileSize(file, &size)));
+  return [=, part = Bytes(part_bytes), at = int64_t{0}]() mutable -> Result<ByteView> {
+    const auto length = static_cast<int>(std::min<int64_t>(part_bytes, size - at));
+    if (length > 0) PLEDGER_TRY(result_of(file->pMethods->xRead(file, part.data(), length, at)));
+    at += length;
+    return ByteView(part).first(length);
+  };
+}
+
+Result<> set_up(sql::Connection& connection, const crypto::Key& key) {
+  // A key in this form is used as it is, without the slow stretching that a password needs.
+  PLEDGER_TRY(connection.script("PRAGMA key = \"x'" + to_hex(key.reveal()) + "'\""));
+  PLEDGER_TRY(connection.script(kCipher));
+  PLEDGER_TRY(connection.script(kSettings));
+  const auto version = connection.number("PRAGMA user_version");
+  if (!version) return fail(version.error());
+  if (*version == 0U) {
+    return connection.script(fmt::format("BEGIN; {} {} PRAGMA user_version = {}; COMMIT;",
+                                         kRowsSchema, history_table::kSchema, kFormatVersion));
+  }
+  if (*version == kFormatVersion) return connection.script(history_table::kSchema);
+  return fail("unknown_version", "the wallet's store was written by a later release");
+}
+
 class Database final : public Storage {
  public:
-  explicit Database(sql::Connection connection)
-      : connection_(std::move(connection)), log_(connection_.log_file()) {}
+  explicit Database(const crypto::Key& key) : key_(key.reveal()), guard_(key) {}
+
+  Result<> open(const std::filesystem::path& file, const std::function<void()>& on_lost_writes) {
+    auto connection = sql::Connection::open(file, guard_.name());
+    PLEDGER_TRY(connection);
+    connection_ = std::move(*connection);
+    connection_.count_log_pages(log_pages_);
+    guard_.take_salt_from(connection_.main_file());
+    const auto verdict = judge_leftover_log(log_of(file));
+    PLEDGER_TRY(verdict);
+    if (verdict->has_lost_writes) {
+      spdlog::warn("{} is damaged or was not written for this store, which lacks the last writes",
+                   log_of(file).string());
+      if (on_lost_writes) on_lost_writes();
+    }
+    if (!verdict->may_be_replayed)
+      PLEDGER_TRY(rename_durably(log_of(file), log_of(file).concat(".set-aside")));
+    PLEDGER_TRY(set_up(connection_, key_));
+    log_ = connection_.log_file();
+    if (verdict->has_lost_writes) PLEDGER_TRY(check_pages());
+    PLEDGER_TRY(write_log_again());
+    PLEDGER_TRY(sync_folder_of(file));
+    return begin_new_log();
+  }
+
+  Result<> check_pages() {
+    bool is_sound = false;
+    const auto take = [&](sql::Columns row) {
+      is_sound = as_text(row.bytes(0)) == "ok";
+      return false;
+    };
+    if (!connection_.query("PRAGMA quick_check(1)", take) || !is_sound) guard_.note_damage();
+    return guard_.check_can_write();
+  }
 
   Result<> apply(const WriteBatch& batch) override {
     return in_transaction([&] { return write(batch); });
@@ -52,9 +121,7 @@ class Database final : public Storage {
   }
 
   Result<> sync() override {
-    const int status = log_->pMethods->xSync(log_, SQLITE_SYNC_NORMAL);
-    if (status != SQLITE_OK) return fail(sql::Connection::error_of(status));
-    return {};
+    return explained(result_of(log_->pMethods->xSync(log_, SQLITE_SYNC_NORMAL)));
   }
 
   Result<std::optional<Bytes>> get(std::string_view table, ByteView key) override {
@@ -64,8 +131,8 @@ class Database final : public Storage {
       return false;
     };
     const auto lock = take_turn();
-    PLEDGER_TRY(connection_.query("SELECT value FROM rows WHERE name = ? AND key = ?", take,
-                                  as_bytes(table), key));
+    PLEDGER_TRY(noting_damage(connection_.query("SELECT value FROM rows WHERE name = ? AND key = ?",
+                                                take, as_bytes(table), key)));
     return value;
   }
 
@@ -77,9 +144,9 @@ class Database final : public Storage {
       return true;
     };
     const auto lock = take_turn();
-    PLEDGER_TRY(
+    PLEDGER_TRY(noting_damage(
         connection_.query("SELECT key, value FROM rows WHERE name = ? AND key >= ? ORDER BY key",
-                          take, as_bytes(table), prefix));
+                          take, as_bytes(table), prefix)));
     return rows;
   }
 
@@ -90,14 +157,15 @@ class Database final : public Storage {
       return keys.size() < most;
     };
     const auto lock = take_turn();
-    PLEDGER_TRY(connection_.query("SELECT key FROM rows WHERE name = ? AND key >= ? ORDER BY key",
-                                  take, as_bytes(table), first));
+    PLEDGER_TRY(noting_damage(
+        connection_.query("SELECT key FROM rows WHERE name = ? AND key >= ? ORDER BY key", take,
+                          as_bytes(table), first)));
     return keys;
   }
 
   Result<std::vector<HistoryRow>> history(const HistoryQuery& query) override {
     auto left = in_turn([&] { return history_table::bounds_of(connection_, query); });
-    PLEDGER_TRY(left);
+    PLEDGER_TRY(noting_damage(left));
     std::vector<HistoryRow> rows;
     std::deque<history_table::Span> spans;
     while (rows.size() < query.limit && !(spans.empty() && left->empty())) {
@@ -105,10 +173,11 @@ class Database final : public Storage {
       const auto lock = take_turn();
       if (spans.empty()) {
         const auto next = history_table::next_spans(connection_, query, *left);
-        PLEDGER_TRY(next);
+        PLEDGER_TRY(noting_damage(next));
         spans.assign(next->begin(), next->end());
       } else {
-        PLEDGER_TRY(history_table::read_some(connection_, query, spans.front(), rows));
+        PLEDGER_TRY(
+            noting_damage(history_table::read_some(connection_, query, spans.front(), rows)));
       }
       while (!spans.empty() && spans.front().empty()) spans.pop_front();
     }
@@ -118,12 +187,18 @@ class Database final : public Storage {
   // Only a checkpoint changes the main file, so with those paused it is a consistent copy.
   Result<> back_up(const std::filesystem::path& file) override {
     const std::scoped_lock one_at_a_time(backup_mutex_);
-    Result<> copied =
-        locked_script("PRAGMA wal_checkpoint; PRAGMA wal_autocheckpoint = 0").and_then([&] {
-          return copy_main_file(file);
-        });
-    PLEDGER_TRY(locked_script(kCheckpointsOn));
-    return copied;
+    const auto parts = in_turn([&] {
+      is_copying_ = true;
+      return checkpoint().and_then([&] { return parts_of(connection_.main_file()); });
+    });
+    const Result<> copied = parts.and_then(
+        [&](const NextPart& next) { return write_file_in_parts(file, next, Access::owner_only); });
+    in_turn([&] { is_copying_ = false; });
+    return copied.and_then([&] { return check_copy(file); });
+  }
+
+  std::optional<Error> damage() const override {
+    return guard_.is_damaged() ? std::optional(damaged_store()) : std::nullopt;
   }
 
  private:
@@ -139,16 +214,89 @@ class Database final : public Storage {
     return use();
   }
 
-  Result<> locked_script(const char* text) {
-    return in_turn([&] { return connection_.script(text); });
+  template <class T>
+  Result<> noting_damage(const Result<T>& read) {
+    if (read) return {};
+    guard_.note_damage();
+    return fail(damaged_store());
+  }
+
+  // SQLite has only "disk I/O error" for what the guard refuses.
+  Result<> explained(const Result<>& written) const {
+    if (!written) PLEDGER_TRY(guard_.check_can_write());
+    return written;
+  }
+
+  // It holds the store's lock meanwhile, since the log of a running wallet changes as it is read.
+  Result<LogVerdict> judge_leftover_log(const std::filesystem::path& log) {
+    if (std::error_code error; !std::filesystem::exists(log, error) && !error) return LogVerdict{};
+    sqlite3_file* file = connection_.main_file();
+    for (const int level : {SQLITE_LOCK_SHARED, SQLITE_LOCK_RESERVED, SQLITE_LOCK_EXCLUSIVE}) {
+      PLEDGER_TRY(result_of(file->pMethods->xLock(file, level)));
+    }
+    const auto pages = parts_of(file, kPageBytes);
+    const auto first_page = pages.and_then([](const NextPart& next) { return next(); });
+    const auto content = read_file(log);
+    PLEDGER_TRY(result_of(file->pMethods->xUnlock(file, SQLITE_LOCK_NONE)));
+    PLEDGER_TRY(first_page);
+    PLEDGER_TRY(content);
+    return judge_log(*content, *first_page, key_);
+  }
+
+  // After a failed sync the kernel keeps the pages as if they had been written. So what an earlier
+  // process left may be readable and not on the disk, where no sync alone would put it.
+  Result<> write_log_again() {
+    const auto next = parts_of(log_);
+    PLEDGER_TRY(next);
+    for (int64_t at = 0;;) {
+      const Result<ByteView> part = (*next)();
+      PLEDGER_TRY(part);
+      if (part->empty()) return sync();
+      const auto size = static_cast<int>(part->size());
+      PLEDGER_TRY(result_of(log_->pMethods->xWrite(log_, part->data(), size, at)));
+      at += size;
+    }
+  }
+
+  // An empty log has no torn frames from before. On a full disk the old one goes on.
+  Result<> begin_new_log() {
+    constexpr const char* kEmptyLog = "PRAGMA wal_checkpoint(TRUNCATE)";
+    const auto stamp = connection_.number("PRAGMA application_id");
+    PLEDGER_TRY(stamp);
+    stamp_ = static_cast<uint32_t>(**stamp);
+    // Every store of an earlier release has the stamp 0, so no requests go in the log after it.
+    if (checkpoint(kEmptyLog) && stamp_ == 0 && apply({})) (void)checkpoint(kEmptyLog);
+    return guard_.check_can_write();
+  }
+
+  Result<> checkpoint(const char* how = "PRAGMA wal_checkpoint") {
+    PLEDGER_TRY(guard_.check_can_write());
+    PLEDGER_TRY(explained(connection_.script(how)));
+    log_pages_ = 0;
+    needs_stamp_ = true;
+    return {};
   }
 
   Result<> in_transaction(const std::function<Result<>()>& change) {
     const auto lock = take_turn();
-    Result<> written = connection_.run("BEGIN").and_then(change).and_then(
+    // If the main file has no room, the log grows. The guard keeps any worse failure.
+    if (log_pages_ >= kLogPagesPerCheckpoint && !is_copying_) (void)checkpoint();
+    PLEDGER_TRY(guard_.check_can_write());
+    const uint32_t stamp = needs_stamp_ ? stamp_after(stamp_) : stamp_;
+    const auto put_stamp = [&]() -> Result<> {
+      if (!needs_stamp_) return {};
+      return connection_.script(
+          fmt::format("PRAGMA application_id = {}", static_cast<int32_t>(stamp)));
+    };
+    const Result<> written = connection_.run("BEGIN").and_then(put_stamp).and_then(change).and_then(
         [&] { return connection_.run("COMMIT"); });
-    if (!written) (void)connection_.script("ROLLBACK");  // Some errors have already done so.
-    return written;
+    if (!written) {
+      (void)connection_.script("ROLLBACK");  // Some errors have already done so.
+      return explained(written);
+    }
+    stamp_ = stamp;
+    needs_stamp_ = false;
+    return {};
   }
 
   Result<> write(const WriteBatch& batch) {
@@ -163,60 +311,49 @@ class Database final : public Storage {
     return history_table::append(connection_, batch.history);
   }
 
-  Result<> copy_main_file(const std::filesystem::path& to) {
-    constexpr int64_t kChunkBytes = 64 << 10;
-    auto lock = take_turn();
-    sqlite3_file* file = connection_.main_file();
-    sqlite3_int64 size = 0;
-    int status = file->pMethods->xFileSize(file, &size);
-    lock.unlock();
-    Bytes chunk(kChunkBytes);
-    int64_t at = 0;
-    const auto next = [&]() -> Result<ByteView> {
-      const auto length = static_cast<int>(std::min<int64_t>(kChunkBytes, size - at));
-      if (status == SQLITE_OK && length > 0)
-        status = file->pMethods->xRead(file, chunk.data(), length, at);
-      if (status != SQLITE_OK) return fail(sql::Connection::error_of(status));
-      at += length;
-      return ByteView(chunk).first(length);
-    };
-    return write_file_in_parts(to, next, Access::owner_only);
+  // The copy has this store's very bytes, so its damage is this store's.
+  Result<> check_copy(const std::filesystem::path& file) {
+    std::error_code ignored;
+    std::filesystem::remove(log_of(file), ignored);
+    Database copy(key_);
+    if (const Result<> checked = copy.open(file, {}).and_then([&] { return copy.check_pages(); });
+        !checked) {
+      std::filesystem::remove(file, ignored);
+      if (copy.damage()) return noting_damage(checked);
+      return checked;
+    }
+    return {};
   }
 
+  const crypto::Key key_;
   std::mutex turnstile_;
   std::mutex mutex_;
   std::mutex backup_mutex_;
+  FileGuard guard_;
+  int log_pages_ = 0;
+  uint32_t stamp_ = 0;
+  bool needs_stamp_ = false;
+  bool is_copying_ = false;
   sql::Connection connection_;
-  sqlite3_file* log_;
+  sqlite3_file* log_ = nullptr;
 };
-
-Result<> set_up(sql::Connection& connection, const crypto::Key& key) {
-  // A key in this form is used as it is, without the slow stretching that a password needs.
-  PLEDGER_TRY(connection.script("PRAGMA key = \"x'" + to_hex(key.reveal()) + "'\""));
-  PLEDGER_TRY(connection.script(kCipher));
-  PLEDGER_TRY(connection.script(kSettings));
-  PLEDGER_TRY(connection.script(kCheckpointsOn));
-  const auto version = connection.number("PRAGMA user_version");
-  if (!version) return fail(version.error());
-  if (*version == 0U) {
-    return connection.script(fmt::format("BEGIN; {} {} PRAGMA user_version = {}; COMMIT;",
-                                         kRowsSchema, history_table::kSchema, kFormatVersion));
-  }
-  if (*version == kFormatVersion) return connection.script(history_table::kSchema);
-  return fail("unknown_version", "the wallet's store was written by a later release");
-}
 
 }  // namespace
 
 Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file,
-                                               const crypto::Key& key) {
-  auto connection = sql::Connection::open(file);
-  if (!connection) return fail(connection.error());
-  PLEDGER_TRY(set_up(*connection, key));
-  auto database = std::make_shared<Database>(std::move(*connection));
-  // A killed process may have left commits that can be read but were never synced.
-  PLEDGER_TRY(database->sync());
+                                               const crypto::Key& key,
+                                               const std::function<void()>& on_lost_writes) {
+  auto database = std::make_shared<Database>(key);
+  PLEDGER_TRY(database->open(file, on_lost_writes));
   return database;
+}
+
+Result<> check_database(const std::filesystem::path& file, const crypto::Key& key) {
+  if (std::error_code missing; std::filesystem::file_size(file, missing) == 0 || missing) {
+    return fail("storage", file.string() + " is missing or empty");
+  }
+  Database database(key);
+  return database.open(file, {}).and_then([&] { return database.check_pages(); });
 }
 
 }  // namespace pledger::wallet

@@ -8,8 +8,14 @@
 namespace pledger::wallet {
 
 // Storage in one SQLCipher file and its write-ahead log, made if absent, with every page encrypted.
+// All that it shows is durable. If the log is damaged, or was written for another file, the store
+// opens as of an earlier moment, and `on_lost_writes` runs first, while the signs are still there.
 // Errors: `wrong_key`, `in_use` by another wallet, `unknown_version`, `storage`.
 Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file,
-                                               const crypto::Key& key);
+                                               const crypto::Key& key,
+                                               const std::function<void()>& on_lost_writes = {});
+
+// Reads every page in use of a store that is not open. Fails if it is missing, empty or damaged.
+Result<> check_database(const std::filesystem::path& file, const crypto::Key& key);
 
 }  // namespace pledger::wallet

@@ -21,6 +21,7 @@ WriteBatch MemoryStorage::Contents::apply(const WriteBatch& batch) {
 
 Result<> MemoryStorage::apply(const WriteBatch& batch) {
   const std::scoped_lock lock(mutex_);
+  if (has_met_damage_) return fail(damaged_store());
   if (full_) return fail("storage", "the disk is full");
   size_t rows = batch.history.size();
   for (const auto& [name, table] : batch.tables) rows += table.size();
@@ -57,6 +58,10 @@ Result<> MemoryStorage::reencode_history(std::span<const HistoryRow> rows) {
 Result<std::optional<Bytes>> MemoryStorage::get(std::string_view table, ByteView key) {
   const std::scoped_lock lock(mutex_);
   ++work_.gets;
+  if (damaged_table_ == table) {
+    has_met_damage_ = true;
+    return fail(damaged_store());
+  }
   const auto& rows = contents_.tables[std::string(table)];
   const auto row = rows.find(to_bytes(key));
   if (row == rows.end()) return std::nullopt;
@@ -114,6 +119,16 @@ std::shared_ptr<MemoryStorage> MemoryStorage::after_power_cut() const {
   survivor->contents_.history.resize(synced_history_);
   survivor->synced_history_ = synced_history_;
   return survivor;
+}
+
+std::optional<Error> MemoryStorage::damage() const {
+  const std::scoped_lock lock(mutex_);
+  return has_met_damage_ ? std::optional(damaged_store()) : std::nullopt;
+}
+
+void MemoryStorage::damage_table(std::string table) {
+  const std::scoped_lock lock(mutex_);
+  damaged_table_ = std::move(table);
 }
 
 void MemoryStorage::set_full(bool full) {

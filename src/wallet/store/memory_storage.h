@@ -17,11 +17,14 @@ class MemoryStorage final : public Storage {
   Result<std::vector<Bytes>> keys(std::string_view table, ByteView first, size_t most) override;
   Result<std::vector<HistoryRow>> history(const HistoryQuery& query) override;
   Result<> back_up(const std::filesystem::path& file) override;
+  std::optional<Error> damage() const override;
 
   // What a restart after a power cut at this instant would find. It also serves as a backup.
   std::shared_ptr<MemoryStorage> after_power_cut() const;
   // While it is full, `apply` fails.
   void set_full(bool full);
+  // From now on `get` fails for this table, as if its pages were damaged.
+  void damage_table(std::string table);
   // The power fails just before the sync after these many more. Later syncs fail.
   void cut_power_after(size_t syncs);
   bool has_power() const;
@@ -55,6 +58,8 @@ class MemoryStorage final : public Storage {
   size_t last_sync_ = std::numeric_limits<size_t>::max();
   bool has_power_ = true;
   bool full_ = false;
+  std::optional<std::string> damaged_table_;
+  bool has_met_damage_ = false;
 };
 
 }  // namespace pledger::wallet

@@ -1,18 +1,16 @@
 #include "wallet/store/sql.h"
 
-#include <mutex>
+#include "wallet/store/file_layer.h"
+#include "wallet/store/storage.h"
 
 namespace pledger::wallet::sql {
 
-Result<Connection> Connection::open(const std::filesystem::path& file) {
-  // Counting memory takes one lock for the whole process on every allocation.
-  static std::once_flag configured;
-  std::call_once(configured, [] { sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0); });
-
+Result<Connection> Connection::open(const std::filesystem::path& file, const char* layer) {
+  configure_library();
   sqlite3* handle = nullptr;
   const int status =
       sqlite3_open_v2(file.c_str(), &handle,
-                      SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
+                      SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, layer);
   Connection connection;
   connection.handle_.reset(handle);
   if (status != SQLITE_OK) return fail(error_of(status));
@@ -25,6 +23,14 @@ Result<> Connection::script(const std::string& text) {
   return {};
 }
 
+void Connection::count_log_pages(int& pages) {
+  const auto note = [](void* count, sqlite3*, const char*, int length) {
+    *static_cast<int*>(count) = length;
+    return SQLITE_OK;
+  };
+  sqlite3_wal_hook(handle_.get(), note, &pages);
+}
+
 // SQLite's longer messages may quote a statement, and one of them holds the key.
 Error Connection::error_of(int status) {
   switch (status) {
@@ -32,6 +38,8 @@ Error Connection::error_of(int status) {
       return {"wrong_key", "the wallet's store is damaged, or was written under another key"};
     case SQLITE_BUSY:
       return {"in_use", "another wallet has this store open; stop it first"};
+    case SQLITE_CORRUPT:
+      return damaged_store();
     default:
       return {"storage", std::string("the wallet's store failed: ") + sqlite3_errstr(status)};
   }

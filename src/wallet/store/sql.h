@@ -29,7 +29,8 @@ class Columns {
 
 class Connection {
  public:
-  static Result<Connection> open(const std::filesystem::path& file);
+  // `layer` names a FileLayer.
+  static Result<Connection> open(const std::filesystem::path& file, const char* layer = nullptr);
 
   // Runs any number of statements that take no values.
   Result<> script(const std::string& text);
@@ -64,6 +65,10 @@ class Connection {
     PLEDGER_TRY(query(text, take, values...));
     return found;
   }
+
+  // Keeps `pages` at the length of the write-ahead log as of the last commit. This takes the place
+  // of SQLite's automatic checkpoints.
+  void count_log_pages(int& pages);
 
   // The open files. Opening and closing the database's a second time would drop its lock.
   sqlite3_file* main_file() const { return file(SQLITE_FCNTL_FILE_POINTER); }

@@ -6,6 +6,11 @@
 
 namespace pledger::wallet {
 
+Error damaged_store() {
+  return {"storage",
+          "the wallet's store is damaged. Restore a backup, unless this is a member of a group"};
+}
+
 bool HistoryQuery::accepts(uint32_t labels, std::string_view text) const {
   const auto is_in_text = [&](const Spellings& spellings) { return has_one_of(spellings, text); };
   return (labels & with_labels) == with_labels && std::ranges::all_of(containing, is_in_text);

@@ -63,6 +63,8 @@ struct WriteBatch {
   bool empty() const { return tables.empty() && history.empty(); }
 };
 
+Error damaged_store();
+
 // Blocking and thread-safe, with one `apply` or `sync` at a time. Reads do not wait for `sync`.
 class Storage {
  public:
@@ -70,7 +72,8 @@ class Storage {
 
   // Reads see the batch at once. After an error nothing has changed, and it may be tried again.
   virtual Result<> apply(const WriteBatch& batch) = 0;
-  // Makes all that was applied survive a power cut.
+  // Makes all that was applied survive a power cut. Once one has failed, so does every later
+  // write and sync, since the kernel may have dropped the data and reports that only once.
   virtual Result<> sync() = 0;
   // Both, for a tool that changes the storage of a wallet that is not running.
   Result<> apply_and_sync(const WriteBatch& batch) {
@@ -87,8 +90,13 @@ class Storage {
   virtual Result<std::vector<Bytes>> keys(std::string_view table, ByteView first, size_t most) = 0;
   virtual Result<std::vector<HistoryRow>> history(const HistoryQuery& query) = 0;
 
-  // Writes a consistent copy under the same key, while reads and writes go on.
+  // Writes a consistent copy under the same key, while reads and writes go on. It reads every page
+  // of the copy back, and leaves no copy that is damaged.
   virtual Result<> back_up(const std::filesystem::path& file) = 0;
+
+  // Set for good once a read or a copy has met a page that is damaged or cannot be read. Writes
+  // fail from then on. It does not block.
+  virtual std::optional<Error> damage() const = 0;
 };
 
 }  // namespace pledger::wallet

@@ -94,7 +94,10 @@ class Store {
 
   // Why writes are not reaching the disk. A failed write is tried again; a failed sync needs a
   // restart; a write may also hang. Take no new work meanwhile: unsaved writes stay in memory.
+  // Damage counts too, since nothing is saved once a read has failed.
   std::optional<Error> failure() const;
+  // As in Storage. Any thread may ask.
+  std::optional<Error> damage() const { return storage_->damage(); }
 
  private:
   static constexpr size_t kFullBytes = 128 << 10;

@@ -1,0 +1,235 @@
+// The store on a disk that fails as real ones do under Linux.
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "base/files.h"
+#include "base/temp_dir.h"
+#include "wallet/store/database.h"
+#include "wallet/store/file_layer.h"
+#include "wallet/store/leftover_log.h"
+#include "wallet/store/pages.h"
+
+namespace pledger::wallet {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The real files play the page cache, and this keeps what has reached the disk beneath one store.
+// While it is full, a sync of new blocks fails once and marks them clean.
+class ThinVolume final : public sql::FileLayer {
+ public:
+  ThinVolume() { sqlite3_vfs_register(sqlite3_vfs_find(name()), /*makeDflt=*/1); }
+  ~ThinVolume() override { sqlite3_vfs_register(sqlite3_vfs_find("unix"), /*makeDflt=*/1); }
+
+  int write(File file, ByteView content, int64_t offset) override {
+    images_[file.kind].dirty.emplace_back(offset, to_bytes(content));
+    return FileLayer::write(file, content, offset);
+  }
+  int truncate(File file, int64_t size) override {
+    Bytes& stored = images_[file.kind].stored;
+    stored.resize(std::min<size_t>(stored.size(), size));
+    return FileLayer::truncate(file, size);
+  }
+  int sync(File file, int) override {
+    Image& image = images_[file.kind];
+    int status = SQLITE_OK;
+    for (const auto& [offset, content] : std::exchange(image.dirty, {})) {
+      if (is_full && offset + content.size() > image.stored.size()) {
+        status = SQLITE_IOERR_FSYNC;
+        continue;
+      }
+      image.stored.resize(std::max(image.stored.size(), offset + content.size()));
+      std::ranges::copy(content, image.stored.data() + offset);
+    }
+    return status;
+  }
+
+  void write_what_a_power_cut_leaves(const fs::path& file) {
+    ASSERT_TRUE(write_file(file, images_[Kind::main].stored));
+    ASSERT_TRUE(write_file(log_of(file), images_[Kind::log].stored));
+  }
+
+  bool is_full = false;
+
+ private:
+  struct Image {
+    Bytes stored;
+    std::vector<std::pair<size_t, Bytes>> dirty;
+  };
+  std::map<Kind, Image> images_;
+};
+
+class DatabaseFaults : public ::testing::Test {
+ protected:
+  std::shared_ptr<Storage> open(const fs::path& path) {
+    has_lost_writes = false;
+    return open_database(path, key, [this] { has_lost_writes = true; }).value();
+  }
+  // Returns whether a wallet would have acknowledged it.
+  bool save(Storage& storage, size_t value_bytes = 100) {
+    const Bytes name = to_bytes(as_bytes(std::to_string(++tried)));
+    return storage.apply_and_sync({.tables = {{"table", {{name, Bytes(value_bytes, 7)}}}}})
+        .has_value();
+  }
+  void save_many(Storage& storage, int count) {
+    for (int done = 0; done < count; ++done) ASSERT_TRUE(save(storage));
+  }
+  static size_t rows_in(Storage& storage) { return storage.list("table", {}).value().size(); }
+  // Returns a store as a kill of the running one would leave it.
+  fs::path killed() {
+    fs::path copy = folder.path() / ("killed-" + std::to_string(++kills));
+    fs::copy_file(file, copy);
+    fs::copy_file(log_of(file), log_of(copy));
+    return copy;
+  }
+  static void change(const fs::path& path, const std::function<void(Bytes&)>& edit) {
+    Bytes content = read_file(path).value();
+    edit(content);
+    ASSERT_TRUE(write_file(path, content));
+  }
+
+  TempDir folder;
+  fs::path file = folder.path() / "wallet.db";
+  fs::path other = folder.path() / "other.db";
+  crypto::Key key = crypto::random_key();
+  bool has_lost_writes = false;
+  size_t tried = 0;
+  size_t kills = 0;
+};
+
+TEST_F(DatabaseFaults, NothingIsAcknowledgedAfterASyncThatFailedInACheckpoint) {
+  size_t acknowledged = 0;
+  {
+    ThinVolume volume;
+    const auto database = open(file);
+    save_many(*database, 600);  // The log has been used again, so it needs no new blocks for now.
+    volume.is_full = true;
+    while (tried < 3000 && save(*database, 3000)) acknowledged = tried;
+    EXPECT_LT(tried, 3000);
+    volume.is_full = false;
+    EXPECT_FALSE(save(*database));
+    EXPECT_FALSE(database->sync());
+    volume.write_what_a_power_cut_leaves(other);
+  }
+  EXPECT_GE(rows_in(*open(other)), acknowledged);
+}
+
+TEST_F(DatabaseFaults, ABackupDoesNotUseUpTheReportOfAFailedSync) {
+  ThinVolume volume;
+  const auto database = open(file);
+  ASSERT_TRUE(save(*database));
+  volume.is_full = true;
+  ASSERT_TRUE(database->apply({.history = {{1, 1, 0, "", Bytes(100'000)}}}));
+  EXPECT_FALSE(database->back_up(other));
+  EXPECT_FALSE(database->sync());
+}
+
+TEST_F(DatabaseFaults, ARestartAfterAFailedSyncBuildsOnlyOnWhatIsOnTheDisk) {
+  {
+    ThinVolume volume;
+    auto database = open(file);
+    save_many(*database, 5);
+    volume.is_full = true;
+    EXPECT_FALSE(save(*database, 100'000));
+    const fs::path cache = killed();
+    database.reset();
+    fs::rename(cache, file);
+    fs::rename(log_of(cache), log_of(file));
+
+    volume.is_full = false;
+    database = open(file);
+    save_many(*database, 20);
+    volume.write_what_a_power_cut_leaves(other);
+  }
+  EXPECT_EQ(rows_in(*open(other)), tried);
+  EXPECT_FALSE(has_lost_writes);
+}
+
+TEST_F(DatabaseFaults, AKillAtAnyMomentIsNotTakenForALoss) {
+  const auto database = open(file);
+  for (int round = 0; round < 40; ++round) {
+    ASSERT_TRUE(save(*database, round % 2 == 0 ? 300'000 : 10));
+    if (round % 13 == 0) {
+      ASSERT_TRUE(database->back_up(other));
+    }
+    EXPECT_EQ(rows_in(*open(killed())), tried);
+    EXPECT_FALSE(has_lost_writes) << round;
+  }
+}
+
+TEST_F(DatabaseFaults, ATornLastCommitIsNotTakenForALoss) {
+  const auto database = open(file);
+  save_many(*database, 5);
+  const size_t synced = fs::file_size(log_of(file));
+  ASSERT_TRUE(save(*database, 50'000));
+  const fs::path torn = killed();
+  change(log_of(torn), [&](Bytes& log) { std::fill_n(&log[synced + 5000], 4096, 0); });
+  EXPECT_EQ(rows_in(*open(torn)), 5);
+  EXPECT_FALSE(has_lost_writes);
+}
+
+TEST_F(DatabaseFaults, ABadBitInTheLogIsReportedAsLostWrites) {
+  const auto database = open(file);
+  save_many(*database, 20);
+  for (const size_t place : {0, 17, 30, 42, 5000, 30'000}) {
+    const fs::path damaged = killed();
+    change(log_of(damaged), [&](Bytes& log) { log.at(place) ^= 1; });
+    EXPECT_LT(rows_in(*open(damaged)), tried);
+    EXPECT_TRUE(has_lost_writes) << place;
+  }
+}
+
+TEST_F(DatabaseFaults, APartOfALogIsNotReplayedOverItsOwnCheckpoint) {
+  const auto database = open(file);
+  save_many(*database, 100);
+  ASSERT_TRUE(database->back_up(other));
+  const fs::path damaged = killed();
+  change(log_of(damaged), [&](Bytes& log) { log.at(30'000) ^= 1; });
+  EXPECT_EQ(rows_in(*open(damaged)), tried);
+}
+
+TEST_F(DatabaseFaults, ALogIsNotReplayedOverAnOlderCopyOfItsStore) {
+  auto database = open(file);
+  save_many(*database, 100);
+  ASSERT_TRUE(database->back_up(other));
+  save_many(*database, 100);
+  database.reset();
+  database = open(file);
+  save_many(*database, 3);
+  const fs::path mixed = killed();
+  fs::rename(other, mixed);
+  EXPECT_EQ(rows_in(*open(mixed)), 100);
+  EXPECT_TRUE(has_lost_writes);
+}
+
+// SQLCipher alone would read the last page of a long value as zeros, with no error.
+TEST_F(DatabaseFaults, NoDamagedPageGivesAWrongValueOrPassesForABackup) {
+  ASSERT_TRUE(save(*open(file), 20'000));
+  const Bytes sound = read_file(file).value();
+  ASSERT_TRUE(check_database(file, key));
+  size_t failed_reads = 0;
+  for (size_t at = kPageBytes; at < sound.size(); at += kPageBytes) {
+    for (const bool is_zeroed : {false, true}) {
+      Bytes content = sound;
+      content[at + 1000] ^= 1;
+      if (is_zeroed) std::fill_n(&content[at], kPageBytes, 0);
+      ASSERT_TRUE(write_file(file, content));
+      EXPECT_FALSE(check_database(file, key)) << at;
+
+      const auto database = open(file);
+      const auto value = database->get("table", as_bytes("1"));
+      EXPECT_TRUE(!value || *value == Bytes(20'000, 7)) << at;
+      EXPECT_EQ(database->damage().has_value(), !value);
+      failed_reads += value ? 0 : 1;
+      EXPECT_FALSE(database->back_up(other));
+      EXPECT_FALSE(fs::exists(other));
+      EXPECT_TRUE(database->damage());
+      EXPECT_FALSE(save(*database));
+    }
+  }
+  EXPECT_GE(failed_reads, 10);
+}
+
+}  // namespace
+}  // namespace pledger::wallet

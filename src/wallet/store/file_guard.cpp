@@ -1,0 +1,54 @@
+#include "wallet/store/file_guard.h"
+
+#include <algorithm>
+
+#include "wallet/store/leftover_log.h"
+#include "wallet/store/storage.h"
+
+namespace pledger::wallet {
+
+Result<> FileGuard::check_can_write() const {
+  if (is_damaged_) return fail(damaged_store());
+  if (!has_failed_sync_) return {};
+  return fail("storage",
+              "the wallet's store could not be synced. Mend its disk or give it room, and then "
+              "restart the wallet");
+}
+
+int FileGuard::read(File file, std::span<uint8_t> out, int64_t offset) {
+  const int status = FileLayer::read(file, out, offset);
+  if (file.kind == Kind::other || out.size() != kPageBytes) return status;
+  if (status == SQLITE_OK && is_sound(file, out, offset)) return SQLITE_OK;
+  note_damage();
+  // SQLCipher decrypts the page in any case, and would put an error of its own in place of this.
+  std::ranges::fill(out, 0);
+  return file.kind == Kind::main && offset == 0 ? SQLITE_NOTADB : SQLITE_CORRUPT;
+}
+
+bool FileGuard::is_sound(File file, ByteView page, int64_t offset) {
+  std::array<uint8_t, kPageSaltBytes> start{};
+  if (!keys_) {
+    if (FileLayer::read(main_, start, 0) != SQLITE_OK) return false;
+    keys_.emplace(key_, start);
+  }
+  if (file.kind == Kind::main) return keys_->is_sound(page, offset / kPageBytes + 1);
+  return FileLayer::read(file, start, offset - int64_t{kFrameHeaderBytes}) == SQLITE_OK &&
+         keys_->is_sound(page, big_endian_at(start, 0));
+}
+
+int FileGuard::write(File file, ByteView content, int64_t offset) {
+  return check_can_write() ? FileLayer::write(file, content, offset) : SQLITE_IOERR_WRITE;
+}
+
+int FileGuard::truncate(File file, int64_t size) {
+  return check_can_write() ? FileLayer::truncate(file, size) : SQLITE_IOERR_TRUNCATE;
+}
+
+// One at a time, or a second could succeed while the first is on its way with the only report.
+int FileGuard::sync(File file, int flags) {
+  const std::scoped_lock lock(sync_mutex_);
+  if (!has_failed_sync_ && FileLayer::sync(file, flags) != SQLITE_OK) has_failed_sync_ = true;
+  return has_failed_sync_ ? SQLITE_IOERR_FSYNC : SQLITE_OK;
+}
+
+}  // namespace pledger::wallet

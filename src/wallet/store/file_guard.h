@@ -1,0 +1,44 @@
+// Stands between one store and its files, and remembers the faults that the libraries hide.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "base/result.h"
+#include "wallet/store/file_layer.h"
+#include "wallet/store/pages.h"
+
+namespace pledger::wallet {
+
+// Linux reports a failed sync once, to whoever asks first, and SQLite drops some of those reports.
+// SQLCipher reads a damaged page as zeros, which may pass for the end of a long value. So this sees
+// every sync and checks every page, and after either fault lets nothing more be written.
+class FileGuard final : public sql::FileLayer {
+ public:
+  explicit FileGuard(const crypto::Key& key) : key_(key.reveal()) {}
+
+  // Pages are checked under the salt of this file, which must be given before any is read.
+  void take_salt_from(sqlite3_file* main_file) { main_ = beneath(main_file); }
+
+  // Any thread may use these three.
+  void note_damage() { is_damaged_ = true; }
+  bool is_damaged() const { return is_damaged_; }
+  Result<> check_can_write() const;
+
+  int read(File file, std::span<uint8_t> out, int64_t offset) override;
+  int write(File file, ByteView content, int64_t offset) override;
+  int truncate(File file, int64_t size) override;
+  int sync(File file, int flags) override;
+
+ private:
+  bool is_sound(File file, ByteView page, int64_t offset);
+
+  const crypto::Key key_;
+  File main_{};
+  std::optional<PageKeys> keys_;
+  std::mutex sync_mutex_;
+  std::atomic<bool> has_failed_sync_ = false;
+  std::atomic<bool> is_damaged_ = false;
+};
+
+}  // namespace pledger::wallet

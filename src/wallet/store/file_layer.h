@@ -1,0 +1,48 @@
+// A layer between SQLite and its files: what SQLite calls a VFS.
+#pragma once
+
+#include <sqlite3.h>
+
+#include <string>
+
+#include "base/bytes.h"
+
+namespace pledger::wallet::sql {
+
+// Call this before any other use of SQLite.
+void configure_library();
+
+// Passes every call on to the layer that was the default when it was made, unless a subclass steps
+// in. Results are SQLite's codes. It offers no shared memory, so a write-ahead log needs the
+// exclusive locking mode. It must outlive the connections that use it.
+class FileLayer {
+ public:
+  enum class Kind { main, log, other };
+  struct File {
+    sqlite3_file* below;
+    Kind kind;
+  };
+
+  FileLayer();
+  FileLayer(const FileLayer&) = delete;
+  FileLayer& operator=(const FileLayer&) = delete;
+  virtual ~FileLayer();
+
+  const char* name() const { return name_.c_str(); }
+  // What lies beneath a file that was opened through a layer.
+  static File beneath(sqlite3_file* file);
+
+  virtual int read(File file, std::span<uint8_t> out, int64_t offset);
+  virtual int write(File file, ByteView content, int64_t offset);
+  virtual int truncate(File file, int64_t size);
+  virtual int sync(File file, int flags);
+
+ private:
+  static int open(sqlite3_vfs* vfs, const char* path, sqlite3_file* file, int flags, int* given);
+
+  sqlite3_vfs* below_;
+  std::string name_;
+  sqlite3_vfs vfs_;
+};
+
+}  // namespace pledger::wallet::sql
