@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include <fstream>
+
 #include "base/release.h"
 #include "cli/verbs.h"
 #include "contracts/list.h"
@@ -17,6 +19,15 @@ void raise_open_file_limit() {
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// A core file would hold seeds, keys and requests in the clear. The kernel passes over a limit of 0
+// if it pipes cores to a program, but takes 1 for a refusal. The filter leaves out all memory, for
+// where the hard limit is 0 already.
+void forbid_core_files() {
+  const rlimit none{1, 1};
+  setrlimit(RLIMIT_CORE, &none);
+  std::ofstream("/proc/self/coredump_filter") << "0";
 }
 
 // Standard output is for results, so the log goes to standard error.
@@ -56,6 +67,7 @@ int run_program(int argc, char** argv, const std::function<void(CLI::App&)>& add
   app.set_version_flag("--version", "pledger " + std::string(release()));
   app.require_subcommand(1);
   raise_open_file_limit();
+  forbid_core_files();
   add_logging(app);
   add_verbs(app, std::move(before_wallet));
   add_lab_verbs(app);

@@ -1,9 +1,12 @@
 #include "sheets/writer.h"
 
 #include <absl/strings/numbers.h>
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <re2/re2.h>
 #include <sys/mman.h>
+#include <sys/vfs.h>
 #include <xlsxwriter.h>
 
 #include "base/codec.h"
@@ -60,6 +63,13 @@ Result<size_t> count_rows(ByteView file) {
   return rows;
 }
 
+// If the library cannot make a file in the folder that it is given, it quietly takes one on a disk.
+bool takes_files_in_memory(const std::string& folder) {
+  const Descriptor file(::open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  struct statfs kind{};
+  return file.get() >= 0 && ::fstatfs(file.get(), &kind) == 0 && kind.f_type == TMPFS_MAGIC;
+}
+
 auto unwritten(std::string_view why) {
   return fail("storage", fmt::format("the workbook could not be written ({}): ask for CSV, or give "
                                      "the wallet more room in /dev/shm",
@@ -75,10 +85,11 @@ void WorkbookWriter::add(const std::vector<Cell>& row) {
 
 // The library writes only to files. All of them are kept in memory and have no lasting name, since
 // a party's requests may reach a disk only in encrypted form.
-Result<Bytes> WorkbookWriter::finish(const std::function<bool()>& is_abandoned) const {
+Result<Bytes> WorkbookWriter::finish(const std::function<bool()>& is_abandoned,
+                                     std::string scratch) const {
+  if (!takes_files_in_memory(scratch)) return unwritten("no file could be made in memory");
   const Descriptor file(::memfd_create("workbook", MFD_CLOEXEC));
   const std::string path = fmt::format("/proc/self/fd/{}", file.get());
-  std::string scratch = "/dev/shm";
   lxw_workbook_options options{.constant_memory = LXW_TRUE, .tmpdir = scratch.data()};
   lxw_workbook* book = file.get() < 0 ? nullptr : workbook_new_opt(path.c_str(), &options);
   lxw_worksheet* sheet = book == nullptr ? nullptr : workbook_add_worksheet(book, nullptr);

@@ -31,7 +31,9 @@ class WorkbookWriter {
   // Takes a cell for each heading.
   void add(const std::vector<Cell>& row);
   // It may take seconds, so keep it off the loop. It gives up once `is_abandoned` says so.
-  Result<Bytes> finish(const std::function<bool()>& is_abandoned = {}) const;
+  // It fails unless the folder `scratch` is in memory and takes files.
+  Result<Bytes> finish(const std::function<bool()>& is_abandoned = {},
+                       std::string scratch = "/dev/shm") const;
 
  private:
   std::vector<Heading> headings_;

@@ -105,9 +105,9 @@ Result<> write_folder(const Source& source, const NewMember& target, const Membe
   for (const config::Setting& setting : settings_of(config)) {
     auto* const* path = std::get_if<fs::path*>(&setting.value);
     if (path == nullptr || !(*path)->is_absolute()) continue;
-    fs::path inside = (*path)->lexically_relative(source.folder);
-    if (*inside.begin() == "..") {
-      std::error_code missing;
+    std::error_code missing;
+    fs::path inside = fs::relative(**path, source.folder, missing);  // It resolves links and `..`.
+    if (inside.empty() || *inside.begin() == "..") {
       if (*path == &config.passphrase_file || !fs::is_regular_file(**path, missing)) continue;
       inside = fs::path(setting.key).replace_extension((*path)->extension());
     }
