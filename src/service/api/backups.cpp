@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
+#include <thread>
+
 #include "base/check.h"
 
 namespace pledger::service {
@@ -12,11 +15,29 @@ using namespace std::chrono_literals;
 
 constexpr Duration kBetweenScheduleChecks = 500ms;
 constexpr Duration kBeforeRetry = 1min;
+constexpr Duration kLeastPatience = 30s;  // With one try, which otherwise has its interval.
 constexpr const char* kStagingFolder = "backup-under-way";
 
 void discard(const fs::path& folder) {
   std::error_code ignored;
   fs::remove_all(folder, ignored);
+}
+
+// A thread that waits on a hung mount can be neither stopped nor joined. So `work` gets one of its
+// own, which is left behind if it does not end soon after `stop`. It must own all that it uses.
+std::optional<Backups::Status> unless_it_hangs(std::packaged_task<Backups::Status()> work,
+                                               const std::stop_token& stop) {
+  std::future<Backups::Status> status = work.get_future();
+  std::thread thread(std::move(work));
+  for (bool is_last_wait = false; !is_last_wait;) {
+    is_last_wait = stop.stop_requested();
+    if (status.wait_for(1s) == std::future_status::ready) {
+      thread.join();
+      return status.get();
+    }
+  }
+  thread.detach();
+  return std::nullopt;
 }
 
 }  // namespace
@@ -65,27 +86,32 @@ std::optional<Duration> Backups::age() const {
 
 void Backups::watch() {
   if (is_due()) make_scheduled();
+  const Duration patience = std::max<Duration>(schedule().interval, kLeastPatience);
+  if (working_since_ && loop_.now() - *working_since_ > patience) {
+    working_since_ = loop_.now();
+    status_.problem = {"storage", "the backup has not ended in time: check that " +
+                                      schedule().folder.string() + " answers"};
+    spdlog::warn("{}", status_.problem->message);
+  }
   loop_.after(kBetweenScheduleChecks, lifetime_.guard([this] { watch(); }));
 }
 
 // A restored wallet makes none until it is confirmed, or its store would become the newest backup
 // and push the good ones out. It may learn that it was restored only as it catches up.
 bool Backups::is_due() const {
-  if (is_working_ || loop_.now() < retry_at_) return false;
+  if (working_since_ || loop_.now() < retry_at_) return false;
   if (!wallet_.ready() || restore_.is_unconfirmed()) return false;
   const bool was_clock_set_back = status_.newest_ms > loop_.unix_time_ms();
   return !age() || *age() >= schedule().interval || was_clock_set_back;
 }
 
 void Backups::make_scheduled() {
-  is_working_ = true;
+  working_since_ = loop_.now();
   const fs::path staging = data_ / kStagingFolder;
   make(staging, [this, staging, time_ms = loop_.unix_time_ms()](const Result<>& made) {
     if (!made) return on_failure(made.error());
     update_after([=, kept = schedule().kept, stop = setup_.stop](const BackupFolder& place) {
-      Result<> added = place.add(staging, time_ms, kept, stop);
-      discard(staging);
-      return added;
+      return place.add(staging, time_ms, kept, stop);
     });
   });
 }
@@ -93,7 +119,7 @@ void Backups::make_scheduled() {
 // Does `work` in the second place, and then reads the status from what is really there.
 template <class Work>
 void Backups::update_after(Work work) {
-  is_working_ = true;
+  working_since_ = loop_.now();
   auto look = [place = BackupFolder(schedule().folder, data_), work = std::move(work),
                now_ms = loop_.unix_time_ms()] {
     Status status;
@@ -107,12 +133,17 @@ void Backups::update_after(Work work) {
     status.shares_disk = place.shares_the_wallets_disk();
     return status;
   };
-  offload(*setup_.worker, loop_, std::move(look), lifetime_.guard([this](Status status) {
+  auto finish = [look = std::move(look), stop = setup_.stop, staging = data_ / kStagingFolder] {
+    const auto status = unless_it_hangs(std::packaged_task<Status()>(look), stop);
+    discard(staging);
+    return status.value_or(Status());
+  };
+  offload(*setup_.worker, loop_, std::move(finish), lifetime_.guard([this](Status status) {
     if (status.shares_disk && !status_.shares_disk) {
       spdlog::warn("backup_folder is on the wallet's own disk, and would be lost with it");
     }
     status_ = std::move(status);
-    is_working_ = false;
+    working_since_.reset();
     if (status_.problem) on_failure(*status_.problem);
   }));
 }
@@ -120,7 +151,7 @@ void Backups::update_after(Work work) {
 void Backups::on_failure(Error error) {
   spdlog::warn("the scheduled backup failed: {}", error.message);
   status_.problem = std::move(error);
-  is_working_ = false;
+  working_since_.reset();
   retry_at_ = loop_.now() + std::min<Duration>(schedule().interval, kBeforeRetry);
 }
 

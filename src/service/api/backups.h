@@ -14,7 +14,7 @@ class Backups {
  public:
   struct Setup {
     BackupSchedule schedule;
-    Workers* worker = nullptr;  // One thread, which may wait for ever on the second place.
+    Workers* worker = nullptr;  // One thread, which waits on the second place until `stop`.
     std::stop_token stop;       // Cuts a copy short, so that the wallet can end.
   };
 
@@ -51,7 +51,7 @@ class Backups {
   const std::filesystem::path data_;
   const Setup setup_;
   Status status_;
-  bool is_working_ = false;
+  std::optional<Instant> working_since_;
   Instant retry_at_ = Instant::min();
   Lifetime lifetime_;
 };

@@ -43,6 +43,20 @@ Result<> copy_files(const fs::path& from, const fs::path& to, const std::stop_to
   return {};
 }
 
+// A restore takes the last name, so that must be the backup which was made last, whatever a clock
+// once said. `times` are those of the earlier backups, in order, and stay so.
+Result<> date_before(const fs::path& place, std::vector<uint64_t>& times, uint64_t newest_ms) {
+  uint64_t free_ms = newest_ms;
+  for (auto time = times.rbegin(); time != times.rend() && *time > newest_ms; ++time) {
+    std::error_code reported_by_rename;
+    while (fs::exists(place / backup_name(free_ms), reported_by_rename)) --free_ms;
+    PLEDGER_TRY(rename_durably(place / backup_name(*time), place / backup_name(free_ms)));
+    *time = free_ms;
+  }
+  std::ranges::sort(times);
+  return {};
+}
+
 }  // namespace
 
 std::string backup_name(uint64_t unix_time_ms) {
@@ -92,10 +106,10 @@ Result<> BackupFolder::add(const fs::path& source, uint64_t unix_time_ms, size_t
                            const std::stop_token& stop) const {
   const auto names = own_names();
   PLEDGER_TRY(names);
-  std::vector<std::string> others;
+  std::vector<uint64_t> others;
   for (const std::string& name : *names) {
     if (name.starts_with(kPartialPrefix)) PLEDGER_TRY(remove_folder(place_ / name));
-    if (time_of(name)) others.push_back(name);
+    if (const auto time = time_of(name)) others.push_back(*time);
   }
 
   const std::string name = backup_name(unix_time_ms);
@@ -107,8 +121,9 @@ Result<> BackupFolder::add(const fs::path& source, uint64_t unix_time_ms, size_t
     (void)remove_folder(partial);  // Otherwise the next backup does.
     return added;
   }
+  PLEDGER_TRY(date_before(place_, others, unix_time_ms));
   for (size_t oldest = 0; oldest < others.size() && others.size() - oldest >= kept; ++oldest) {
-    PLEDGER_TRY(remove_folder(place_ / others[oldest]));
+    PLEDGER_TRY(remove_folder(place_ / backup_name(others[oldest])));
   }
   return {};
 }

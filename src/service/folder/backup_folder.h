@@ -23,8 +23,8 @@ class BackupFolder {
   // The times of the complete backups, oldest first. The place is never created, since a missing
   // one is probably a disk that is not mounted.
   Result<std::vector<uint64_t>> times() const;
-  // Copies the backup in `source`, which gets its name only once it is whole. Then it removes the
-  // oldest of the others until `kept` are left.
+  // Copies the backup in `source`, which gets its name only once it is whole. Then it renames any
+  // that are dated later to just before it, and removes the oldest until `kept` are left.
   Result<> add(const std::filesystem::path& source, uint64_t unix_time_ms, size_t kept,
                const std::stop_token& stop) const;
   bool shares_the_wallets_disk() const;

@@ -35,8 +35,21 @@ TEST_F(BackupFolderTest, KeepsTheNewestAndAlwaysTheOneJustMade) {
     ASSERT_TRUE(folder.add(data, time, 2, {}));
   EXPECT_THAT(folder.times().value(), ElementsAre(kNoon + 1, kNoon + 2));
   ASSERT_TRUE(folder.add(data, kNoon - 1, 2, {}));  // The clock was set back.
-  EXPECT_THAT(folder.times().value(), ElementsAre(kNoon - 1, kNoon + 2));
+  EXPECT_THAT(folder.times().value(), ElementsAre(kNoon - 2, kNoon - 1));
   EXPECT_TRUE(read_file(place / backup_name(kNoon - 1) / kStoreFile).value() == store);
+}
+
+TEST_F(BackupFolderTest, TheLastNameIsTheLastMadeThoughTheClockWasOnceAhead) {
+  const std::array times{kNoon, kNoon + 9'000, kNoon + 9'001, kNoon + 10};
+  for (uint8_t made = 0; const uint64_t time : times) {
+    ASSERT_TRUE(write_file(data / kStoreFile, Bytes{made++}));
+    ASSERT_TRUE(folder.add(data, time, 3, {}));
+  }
+  Bytes in_order_of_name;
+  for (const auto kept = folder.times(); const uint64_t time : kept.value()) {
+    in_order_of_name.push_back(read_file(place / backup_name(time) / kStoreFile).value().at(0));
+  }
+  EXPECT_THAT(in_order_of_name, ElementsAre(1, 2, 3));
 }
 
 TEST_F(BackupFolderTest, ACopyThatFailsOrIsStoppedLeavesNothingAndRemovesNothing) {
