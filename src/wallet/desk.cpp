@@ -117,7 +117,8 @@ Result<> Desk::when_final(const Request& request, Duration patience, Callback<co
   PLEDGER_TRY(check_can_wait_for(*record));
   // Whoever is told that it is pending may rely on that, and the call that entered it may not have
   // had it saved yet.
-  if (!(*record)->state().outcome && !parts_.store.failure()) {
+  if (!(*record)->state().outcome) {
+    if (parts_.store.failure() && patience == Duration{}) return fail(*parts_.store.failure());
     reply_once_saved({request, *record}, {.final = std::move(done), .patience = patience});
     return {};
   }

@@ -83,7 +83,7 @@ json policy_json(Context& context) {
 }
 
 Result<> show_policy(Context& context, const Call::Ptr& call) {
-  call->reply(policy_json(context));
+  context.reply_when_durable(call, policy_json(context));
   return {};
 }
 

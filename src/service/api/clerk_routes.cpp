@@ -95,7 +95,8 @@ Result<> prepare(Context& context, const Call::Ptr& call, const Change& change, 
 Result<> list(Context& context, const Call::Ptr& call) {
   json clerks = json::array();
   for (const auto& [name, clerk] : context.staff.all()) clerks.push_back(clerk_json(clerk));
-  call->reply({{"clerks", std::move(clerks)}, {"recorded", context.marks.are_recorded()}});
+  context.reply_when_durable(
+      call, {{"clerks", std::move(clerks)}, {"recorded", context.marks.are_recorded()}});
   return {};
 }
 
@@ -217,8 +218,9 @@ Result<> list_audit_trail(Context& context, const Call::Ptr& call) {
                        {"action", entry.action}});
   }
   const bool has_older = !found->empty() && found->back().number > 1;
-  call->reply({{"entries", std::move(entries)},
-               {"next_before", has_older ? json(found->back().number) : json()}});
+  context.reply_when_durable(call,
+                             {{"entries", std::move(entries)},
+                              {"next_before", has_older ? json(found->back().number) : json()}});
   return {};
 }
 

@@ -1,4 +1,4 @@
-// Answers the calls that wait for a disk which is not taking writes.
+// Answers the calls that wait for a disk which is not taking writes, or meet one that is damaged.
 #pragma once
 
 #include "base/alarm.h"
@@ -30,5 +30,10 @@ class DiskWatch {
   std::vector<Watched> watched_;
   Alarm alarm_;
 };
+
+// Once a read of the store has failed, any reply may lack what that read would have shown. The
+// channel that this returns then sends an error in its place, or breaks its stream off.
+std::unique_ptr<Channel> unless_damaged(std::unique_ptr<Channel> channel,
+                                        const wallet::Store& store, bool may_change_something);
 
 }  // namespace pledger::service

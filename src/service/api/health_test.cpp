@@ -142,6 +142,39 @@ TEST_F(Readiness, ARequestThatWasSavedBeforeTheDiskFilledGetsItsOwnAnswer) {
   EXPECT_EQ(answer->status, 202);
 }
 
+TEST_F(Readiness, NoViewShowsWhatAFullDiskHasNotSaved) {
+  EXPECT_EQ(enter(draw("saved", "1")).json()["status"], "committed");
+  loop.run_for(5s);
+  storage->set_full(true);
+  begin(request_by("enterer", "POST /v1/requests?wait=9", draw("a", "1").dump()));
+  begin(request_by("administrator", "PUT /v1/policy", R"({"approval_above": "5"})"));
+  const std::array views{"/v1/requests?operation=draw&ref=a", "/v1/requests/pending", "/v1/policy",
+                         "/v1/audit-trail"};
+  std::vector<std::shared_ptr<Response>> before_the_failure;
+  for (const std::string view : views) {
+    before_the_failure.push_back(begin(request_by("almighty", "GET " + view)));
+  }
+  loop.run_for(6s);
+  for (const auto& response : before_the_failure) EXPECT_EQ(response->code(), "storage");
+  for (const std::string view : views) {
+    EXPECT_EQ(call("almighty", "GET " + view).code(), "storage") << view;
+  }
+  EXPECT_EQ(status_of_draw("saved"), "committed");
+}
+
+TEST_F(Readiness, ARowThatCannotBeReadIsNotShownAsADefault) {
+  const Response file = send(request_by("enterer", "POST /v1/imports?bad_rows=leave_out",
+                                        "reference,operation,amount\na,draw,1\nb,draw,much\n"));
+  loop.run_for(20s);
+  const std::string show = "GET /v1/imports/" + file.json().at("id").get<std::string>();
+  ASSERT_EQ(call("viewer", show).json()["left_out"], 1);
+  storage->damage_table("import_sources.1");
+  EXPECT_EQ(call("viewer", show).code(), "storage");
+  expect_said(503, "storage");
+  EXPECT_EQ(enter(draw("b", "1")).code(), "storage");
+  EXPECT_EQ(call("administrator", "GET /v1/backups").status, 200);
+}
+
 TEST_F(Readiness, AFullDiskIsNamedAndNoCallHangs) {
   storage->set_full(true);
   begin(request_by("enterer", "POST /v1/requests", draw("a", "1").dump()));

@@ -55,13 +55,19 @@ struct Listing {
     });
   }
 
+  // Whoever sees a request here may rely on it, so it must be saved.
   void reply(json next_after) {
-    const size_t count = listed.size();
-    context.reply_with_list(call, "requests", count,
-                            [views = context.views(), listed = std::move(listed)](size_t index) {
-                              return views.state(listed[index]);
-                            },
-                            {{"count", requests.size()}, {"next_after", std::move(next_after)}});
+    json rest{{"count", requests.size()}, {"next_after", std::move(next_after)}};
+    context.wallet.store().when_durable([&context = context, call = call,
+                                         listed = std::move(listed),
+                                         rest = std::move(rest)]() mutable {
+      if (call->is_answered()) return;
+      const size_t count = listed.size();
+      auto view = [views = context.views(), listed = std::move(listed)](size_t index) {
+        return views.state(listed[index]);
+      };
+      context.reply_with_list(call, "requests", count, std::move(view), std::move(rest));
+    });
   }
 };
 

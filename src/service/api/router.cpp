@@ -43,6 +43,21 @@ bool needs_disk(const Route& route) {
   return route.method != "GET" && role != nullptr && *role != Role::view;
 }
 
+// The others show how the wallet itself is, which its administrator needs most when it fails.
+bool uses_the_store(const net::HttpRequest& request) {
+  const auto path = request.path();
+  return path.starts_with("/v1/") &&
+         (request.method != "GET" || (path != "/v1/backups" && path != "/v1/session"));
+}
+
+// Memory then holds changes that a restart would undo. One request is shown if it has an outcome.
+Result<> check_can_show(Context& context, const net::HttpRequest& request) {
+  if (request.method != "GET" || !uses_the_store(request) || request.path() == "/v1/requests")
+    return {};
+  if (const auto failure = context.wallet.store().failure()) return fail(*failure);
+  return {};
+}
+
 // Until it has caught up, a wallet cannot tell whether its store was put back, and so whether the
 // caller is still a clerk. Only its own housekeeping goes on, so that a clerk can always be
 // removed.
@@ -81,6 +96,7 @@ Result<> admit(Context& context, const Route& route, Call& call) {
     return fail("body_too_large", fmt::format("the body is over {} KiB", body_limit(route) >> 10));
   }
   PLEDGER_TRY(check_can_change(context, route));
+  PLEDGER_TRY(check_can_show(context, call.request));
   return check_knows_caller(context, route);
 }
 
@@ -133,7 +149,12 @@ bool Router::may_repeat(const net::HttpRequest& request) const {
   return route != nullptr && route->is_repeatable;
 }
 
-void Router::dispatch(Context& context, const Call::Ptr& call) const {
+void Router::dispatch(Context& context, net::HttpRequest request,
+                      std::unique_ptr<Channel> channel) const {
+  if (uses_the_store(request)) {
+    channel = unless_damaged(std::move(channel), context.wallet.store(), request.method != "GET");
+  }
+  const auto call = std::make_shared<Call>(std::move(request), std::move(channel));
   const Route* route = route_of(call->request);
   if (route == nullptr) return call->send(reply_to_unknown(call->request));
   call->parameter = *match(route->path, call->request.path());

@@ -21,7 +21,7 @@ class Router {
   // Whether the call may be made again when nobody knows what became of it. Thread-safe.
   bool may_repeat(const net::HttpRequest& request) const;
 
-  void dispatch(Context& context, const Call::Ptr& call) const;
+  void dispatch(Context& context, net::HttpRequest request, std::unique_ptr<Channel> channel) const;
 
  private:
   const Route* route_of(const net::HttpRequest& request) const;

@@ -44,7 +44,7 @@ std::optional<net::HttpReply> Service::screen(const net::HttpRequest& head) cons
 }
 
 void Service::handle(net::HttpRequest request, std::unique_ptr<Channel> channel) {
-  router_.dispatch(*context_, std::make_shared<Call>(std::move(request), std::move(channel)));
+  router_.dispatch(*context_, std::move(request), std::move(channel));
   context_->handover.save();
 }
 

@@ -107,7 +107,7 @@ void Store::back_up(std::filesystem::path file, Callback<Result<>> done) {
 }
 
 std::optional<Error> Store::failure() const {
-  if (auto damaged = damage()) return damaged;
+  if (auto damaged = storage_->damage()) return damaged;
   if (failure_ || !writing_ || loop_.now() - writing_since_ < kLongestWrite) return failure_;
   return Error{"storage", "a write has not ended in 30 seconds"};
 }
@@ -147,7 +147,7 @@ void Store::write_next() {
   writing_since_ = loop_.now();
   if (writing_->empty()) {
     on_written({});
-  } else if (const auto damaged = damage()) {
+  } else if (const auto damaged = storage_->damage()) {
     // The batch may follow from a row that could not be read.
     on_written({fail(*damaged)});
   } else if (replication_ != nullptr) {

@@ -96,8 +96,8 @@ class Store {
   // restart; a write may also hang. Take no new work meanwhile: unsaved writes stay in memory.
   // Damage counts too, since nothing is saved once a read has failed.
   std::optional<Error> failure() const;
-  // As in Storage. Any thread may ask.
-  std::optional<Error> damage() const { return storage_->damage(); }
+  // For those who ask after its damage from another thread.
+  std::shared_ptr<const Storage> storage() const { return storage_; }
 
  private:
   static constexpr size_t kFullBytes = 128 << 10;
