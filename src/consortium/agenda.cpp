@@ -68,6 +68,14 @@ std::optional<Proposal> proposal_in(const std::map<uint8_t, Bytes>& parts,
   return std::move(*proposal);
 }
 
+// A bank that has locked itself is still a governor, but whatever its key signed may be a thief's.
+bool is_unlocked_governor(const PublicView& view, const crypto::SignerKey& key) {
+  const Bytes* name = view.fields.find({ledger::kSystem, ledger::kGovernorsField, encode(key)});
+  const notes::Member* bank =
+      name != nullptr ? view.pool->registry().find(as_text(*name)) : nullptr;
+  return bank != nullptr && !bank->locked;
+}
+
 }  // namespace
 
 ProposalHash hash_of(const Proposal& proposal) {
@@ -97,7 +105,7 @@ std::vector<ledger::Endorsement> endorsements_of(const PublicView& view, const O
   if (!motion) return valid;
   const ledger::RecordId id = ledger::id_of(open.proposal.ledger, *motion);
   for (const ledger::Endorsement& one : open.unchecked_endorsements) {
-    if (view.fields.contains(ledger::kSystem, ledger::kGovernorsField, one.governor) &&
+    if (is_unlocked_governor(view, one.governor) &&
         std::ranges::count(valid, one.governor, &ledger::Endorsement::governor) == 0 &&
         crypto::is_signed_by(one.governor, id, one.signature)) {
       valid.push_back(one);

@@ -21,7 +21,8 @@ struct OpenProposal {
 // Those that are posted whole and may still be enacted, the first to expire first. What a bank has
 // posted lapses when it is locked, is retired or gets a new key, so a thief's posts do not last.
 std::vector<OpenProposal> agenda_of(const PublicView& view);
-// The valid ones, of distinct governors. This builds the act, which takes milliseconds.
+// The valid ones, of distinct governors that are not locked. This builds the act, which takes
+// milliseconds.
 std::vector<ledger::Endorsement> endorsements_of(const PublicView& view, const OpenProposal& open);
 
 // What a bank posts to put a proposal on the agenda. Fails with `too_large`.

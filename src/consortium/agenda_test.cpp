@@ -4,6 +4,7 @@
 
 #include "consortium/member_keys.h"
 #include "consortium/testing/test_ledger.h"
+#include "contracts/pool/rules/key_control.h"
 
 namespace pledger::consortium {
 namespace {
@@ -57,6 +58,23 @@ TEST_F(Agenda, ShowsAProposalOfManyPartsWithOnlyItsTrueSignatures) {
   EXPECT_EQ(endorsements_of(ledger.view(), agenda_of(ledger.view()).at(0)), std::vector{real});
   ledger.enact(proposal);
   EXPECT_TRUE(agenda_of(ledger.view()).empty());
+}
+
+TEST_F(Agenda, ASignatureLapsesWhenItsBankLocksItself) {
+  const Proposal proposal = proposed(SetFrozen{true});
+  ASSERT_TRUE(post(kAlder, parts_of(kAlder, proposal)));
+  const ledger::Endorsement sound = endorse(ledger.view(), proposal, ledger.key(kAlder)).value();
+  const ledger::Endorsement stolen = endorse(ledger.view(), proposal, ledger.key(kCedar)).value();
+  ASSERT_TRUE(
+      post(kBirch, {post_of(hash_of(proposal), sound), post_of(hash_of(proposal), stolen)}));
+  ASSERT_TRUE(post(kCedar, {post_of(hash_of(proposal), stolen)}));
+  ASSERT_EQ(endorsements_of(ledger.view(), agenda_of(ledger.view()).at(0)).size(), 2U);
+
+  const auto lock = pool::build_lock(ledger.state(), ledger.key(kCedar), ledger.anchor()).value();
+  ASSERT_EQ(ledger.submit(pool::prove(ledger.prover(), *ledger.state(), lock).value())->verdict,
+            ledger::Verdict::committed);
+  ledger.seal();
+  EXPECT_EQ(endorsements_of(ledger.view(), agenda_of(ledger.view()).at(0)), std::vector{sound});
 }
 
 TEST_F(Agenda, ABankHasOnlyItsSlotsAndGetsThemBack) {

@@ -41,6 +41,7 @@ void Applier::adopt_copy() {
 void Applier::next() {
   if (is_busy_ || has_failed_sync_) return;
   if (is_adopting_) return replace_store();
+  if (is_damaged()) return;
   if (std::exchange(wants_sync_, false) && synced_ < applied_.point.index) return sync_store();
   if (applying_ || !waiting_.empty()) apply_waiting();
 }
@@ -64,6 +65,8 @@ void Applier::run(Work work, Done done) {
             if (result) {
               failure_.reset();
               done(std::move(*result));
+            } else if (is_damaged()) {
+              failure_.reset();  // Its log is sound, so the member goes on voting.
             } else {
               if (!failure_) spdlog::error("cannot write the store: {}", result.error().message);
               failure_ = result.error();

@@ -34,6 +34,8 @@ class Applier {
   order::Index synced() const { return synced_; }
   // When the job that the disk has now began.
   std::optional<Instant> busy_since() const { return job_began_; }
+  // The store has met a damaged page. Nothing more is applied until a copy has replaced it.
+  bool is_damaged() const { return !job_began_ && storage_ && storage_->damage(); }
   bool is_adopting() const { return is_adopting_; }
   // Null for a moment while it adopts a copy.
   const std::shared_ptr<wallet::Storage>& storage() const { return storage_; }

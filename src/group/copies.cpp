@@ -48,12 +48,13 @@ Result<uint64_t> write_copy(Disk& disk, wallet::Storage& storage) {
   });
 }
 
-Result<> write_part(store::FileSystem& folder, const CopyPart& part) {
+Result<> write_part(Disk& disk, const CopyPart& part) {
   const auto file =
-      folder.open(kCopyTaken, part.offset == 0 ? store::Open::create : store::Open::update);
+      disk.folder().open(kCopyTaken, part.offset == 0 ? store::Open::create : store::Open::update);
   PLEDGER_TRY(file);
   PLEDGER_TRY((*file)->write(part.offset, part.bytes));
-  return (*file)->sync();
+  PLEDGER_TRY((*file)->sync());
+  return part.offset + part.bytes.size() == part.size ? disk.check_copy_taken() : Result<>{};
 }
 
 NodeId next_after(NodeId member, NodeId self) {
@@ -72,7 +73,9 @@ void CopyGiver::on_wanted(NodeId taker, const CopyWanted& wanted) {
   wanted_at_ = ports_.loop.now();
   if (is_making_ || wanted_at_ < paused_until_) return;
   if (!copy_ || copy_->reaches < wanted.needed) {
-    if (ports_.applier.applied().index >= wanted.needed && !ports_.applier.is_adopting()) make();
+    const Applier& applier = ports_.applier;
+    if (applier.applied().index >= wanted.needed && !applier.is_adopting() && !applier.is_damaged())
+      make();
     return;
   }
   CopyPart part = *copy_;
@@ -151,7 +154,7 @@ void CopyTaker::ask() {
   if (!is_needed()) return;
   alarm_.ring_by(ports_.loop.now() + kAskAgain);
   if (is_writing_ || ports_.applier.is_adopting()) return;
-  ports_.send(giver_, CopyWanted{needed_, copy_, offset_});
+  ports_.send(giver_, CopyWanted{least_reach(), copy_, offset_});
 }
 
 void CopyTaker::on_silence() {
@@ -165,7 +168,7 @@ void CopyTaker::on_silence() {
 
 void CopyTaker::on_part(NodeId giver, CopyPart part) {
   const uint64_t expected = part.copy == copy_ ? offset_ : 0;
-  if (giver != giver_ || part.offset != expected || part.reaches < needed_ || !is_needed() ||
+  if (giver != giver_ || part.offset != expected || part.reaches < least_reach() || !is_needed() ||
       is_writing_ || ports_.applier.is_adopting()) {
     return;
   }
@@ -177,12 +180,15 @@ void CopyTaker::on_part(NodeId giver, CopyPart part) {
     is_writing_ = false;
     offset_ = written && end < size ? end : 0;
     if (!written) return spdlog::error("cannot save a copy: {}", written.error().message);
-    if (end == size && reaches > ports_.applier.received()) ports_.applier.adopt_copy();
+    Applier& applier = ports_.applier;
+    const bool is_better =
+        applier.is_damaged() ? reaches >= applier.applied().index : reaches > applier.received();
+    if (end == size && is_better) applier.adopt_copy();
     ask();
   };
   offload(
       ports_.thread, ports_.loop,
-      [&folder = ports_.disk.folder(), part = std::move(part)] { return write_part(folder, part); },
+      [&disk = ports_.disk, part = std::move(part)] { return write_part(disk, part); },
       lifetime_.guard(on_written));
 }
 

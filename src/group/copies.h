@@ -50,9 +50,12 @@ class CopyTaker {
   // Asks this leader from now on, if it needs a copy.
   void turn_to(std::optional<NodeId> leader);
   void on_part(NodeId giver, CopyPart part);
-  bool is_needed() const { return needed_ > ports_.applier.received(); }
+  bool is_needed() const {
+    return needed_ > ports_.applier.received() || ports_.applier.is_damaged();
+  }
 
  private:
+  order::Index least_reach() const { return std::max(needed_, ports_.applier.applied().index); }
   void ask();
   void on_silence();
 

@@ -25,6 +25,8 @@ class Disk {
   virtual Result<uint64_t> store_bytes() = 0;
   // Writes kCopyToGive, encrypted, while `storage` is in use.
   virtual Result<> write_copy(wallet::Storage& storage) = 0;
+  // Reads every page of kCopyTaken.
+  virtual Result<> check_copy_taken() = 0;
   // Puts kCopyTaken in the place of the store, which is closed. If that file has gone, an earlier
   // call did so.
   virtual Result<> adopt_copy() = 0;

@@ -127,6 +127,7 @@ order::Core& Replica::tell() {
 void Replica::drain() {
   const Instant now = ports_.loop.now();
   const bool has_stalled = now - kStall > wake_at_;
+  notice_damage();
   core_.set_host_busy_since(busy_since());
   order::Output output = core_.drain(now);
   wake_at_ = output.wake_at;
@@ -161,7 +162,17 @@ void Replica::report_disk() {
                                    : tell().synced(logged_, ports_.loop.now());
 }
 
+// Any thread that reads the store may meet the damage, so each drain looks for it.
+void Replica::notice_damage() {
+  const bool is_damaged = applier_.is_damaged();
+  if (std::exchange(was_damaged_, is_damaged) || !is_damaged) return;
+  spdlog::error("this member's store is damaged, so it asks for a copy");
+  if (runs_wallet_) resign();
+  taker_.turn_to(core_.leader());
+}
+
 std::optional<Instant> Replica::busy_since() const {
+  if (was_damaged_) return Instant::min();
   if (!wallet_alive_at_) return applier_.busy_since();
   const Instant wallet = *wallet_alive_at_ + kLongestWalletTask;
   return std::min(wallet, applier_.busy_since().value_or(wallet));
@@ -176,7 +187,7 @@ void Replica::on_applied() {
   if (commit_ && commit_->last <= applied.index) std::exchange(commit_, std::nullopt)->done();
   // An entry of its own term follows all that earlier leaders committed.
   if (!runs_wallet_ && core_.leader() == setup_.self && applied.term == core_.term() &&
-      !applier_.is_adopting()) {
+      !applier_.is_adopting() && !applier_.is_damaged()) {
     runs_wallet_ = true;
     events_.on_lead(applier_.storage());
   }

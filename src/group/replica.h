@@ -72,6 +72,7 @@ class Replica {
   void on_logged(std::optional<uint64_t> sequence);
   void on_applied();
   void report_disk();
+  void notice_damage();
   std::optional<Instant> busy_since() const;
   bool has_news_of_leader() const;
   void notice_leader();
@@ -91,6 +92,7 @@ class Replica {
 
   uint64_t logged_ = 0;
   bool log_fails_ = false;
+  bool was_damaged_ = false;
   std::pair<order::Term, std::optional<NodeId>> known_leader_;
   Instant wake_at_ = Instant::max();
   std::optional<Instant> election_began_;  // Until there is a leader.

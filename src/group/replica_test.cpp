@@ -261,6 +261,23 @@ TEST_F(GroupTest, ALeaderWhoseStoreHangsMakesWay) {
   EXPECT_FALSE(machines[first].replica->status().is_stuck);
 }
 
+TEST_F(GroupTest, ALeaderWhoseStoreIsDamagedMakesWayAndTakesACopy) {
+  const NodeId first = settled_leader();
+  ASSERT_TRUE(commit(first, row("a")));
+  // With the third one gone, the successor needs the damaged member's vote.
+  stop((first + 2) % kMembers);
+  machines[first].disk->storage().damage_table("t");
+  ASSERT_FALSE(machines[first].disk->storage().get("t", as_bytes("a")));
+  loop.run_for(100ms);
+  EXPECT_FALSE(machines[first].leads);
+
+  ASSERT_TRUE(commit(leader().value(), row("b")));
+  loop.run_for(10s);
+  EXPECT_EQ(machines[first].disk->copies_adopted(), 1U);
+  EXPECT_TRUE(has(first, "a") && has(first, "b"));
+  EXPECT_FALSE(machines[first].replica->status().is_stuck);
+}
+
 TEST_F(GroupTest, ALeaderWhoseWalletFallsSilentMakesWay) {
   const NodeId first = settled_leader();
   for (int beat = 0; beat < 4; ++beat) {

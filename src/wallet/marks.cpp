@@ -9,6 +9,7 @@ namespace pledger::wallet {
 namespace {
 
 constexpr const char* kTable = "marks.1";
+constexpr const char* kOthersTable = "other_stores.1";  // By id.
 const Bytes kOnlyRow = {0};
 
 struct Mark {
@@ -63,6 +64,9 @@ std::optional<Mark> mark_in(const notes::SpendingKey& key, const ledger::Salt& s
 
 Result<> Marks::open(Host& host) {
   host_ = &host;
+  const auto others = host.store().list_as<uint32_t>(kOthersTable);
+  PLEDGER_TRY(others);
+  others_.insert(others->begin(), others->end());
   return host.store().get_as<Saved>(kTable, kOnlyRow).map([&](const std::optional<Saved>& saved) {
     saved_ = saved.value_or(Saved());
     if (saved_.store == 0) become_another_store();
@@ -117,7 +121,9 @@ std::optional<std::vector<HistoryLine>> Marks::read(const SealView&, const Findi
   const std::optional<Mark> mark = mark_in(host_->key(), finding.scan->delivery.salt);
   if (!mark) return std::nullopt;
   if (mark->store != saved_.store) {
-    observer_.on_foreign();
+    const bool was_met = !others_.insert(mark->store).second;
+    if (!was_met) host_->store().put(kOthersTable, encode(mark->store), encode(mark->store));
+    observer_.on_foreign(was_met);
   } else if (mark->number > saved_.drafted) {
     observer_.on_lost();
   } else {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "wallet/contract.h"
 
@@ -21,8 +22,9 @@ class Marks final : public Contract {
                                        const ledger::Salt&);
   // Both run while the seal is being read, so their writes are atomic with it.
   struct Observer {
-    Task on_lost = [] {};     // This store made a mark, and has forgotten it.
-    Task on_foreign = [] {};  // Another store of the same member made one.
+    Task on_lost = [] {};  // This store made a mark, and has forgotten it.
+    // Another store of the same member made one. It is told whether that store was met before.
+    Callback<bool> on_foreign = [](bool) {};
   };
 
   Marks(const ledger::ContractId& borrowed, BuildBlank build_blank)
@@ -77,6 +79,7 @@ class Marks final : public Contract {
   Observer observer_;
   Host* host_ = nullptr;
   Saved saved_;
+  std::set<uint32_t> others_;  // The other stores whose marks it has read.
   bool is_in_flight_ = false;
   std::map<uint64_t, Waiter> waiters_;
   uint64_t next_waiter_ = 0;

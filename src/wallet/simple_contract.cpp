@@ -1,10 +1,13 @@
 #include "wallet/simple_contract.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "crypto/random.h"
 #include "notes/decline.h"
 #include "notes/earlier_keys.h"
+#include "notes/ref.h"
 
 namespace pledger::wallet {
 namespace {
@@ -90,6 +93,28 @@ void SimpleContract::on_dropped(Draft::Id draft) {
   on_entered(started_.extract(draft).mapped().record);
 }
 
+namespace {
+
+std::optional<Decision> decision_in(ByteView memo, const Vocabulary& vocabulary,
+                                    const notes::Registry& registry) {
+  auto decision = decode_versioned<Decision>(kMemoVersion, memo);
+  if (!decision) return std::nullopt;
+  const auto& [request, outcome] = *decision;
+  const bool has_known_outcome =
+      outcome == Outcome::committed || outcome == Outcome::rejected ||
+      outcome == Outcome::withdrawn ||
+      std::ranges::count(vocabulary.refusals, outcome, &Vocabulary::Reason::code) > 0;
+  const bool has_known_operation = std::ranges::count(vocabulary.operations, request.operation,
+                                                      &Vocabulary::OperationName::code) > 0;
+  if (!has_known_outcome || !has_known_operation || !notes::normalise_ref(request.ref) ||
+      (request.to && registry.find(*request.to) == nullptr)) {
+    return std::nullopt;
+  }
+  return std::move(*decision);
+}
+
+}  // namespace
+
 std::optional<std::vector<HistoryLine>> SimpleContract::read(const SealView& seal,
                                                              const Finding& finding,
                                                              std::optional<Draft::Id> draft) {
@@ -110,12 +135,17 @@ std::optional<std::vector<HistoryLine>> SimpleContract::read(const SealView& sea
   if (!own) return std::nullopt;
   // A transaction with no memo answers no request.
   if (!own->record.memo.empty()) {
-    auto decision = decode_versioned<Decision>(kMemoVersion, own->record.memo);
-    if (!decision || std::ranges::count(vocabulary().operations, decision->request.operation,
-                                        &Vocabulary::OperationName::code) == 0) {
+    if (auto decision = decision_in(own->record.memo, vocabulary(), seal.registry())) {
+      lines.push_back({std::move(*decision)});
+    } else if (notes::address_of(*finding.key) == notes::address_of(viewing_key_)) {
       return std::nullopt;
+    } else {
+      // The relation leaves the memo free, so a thief of that key could write anything there.
+      spdlog::warn(
+          "history leaves out the transaction at position {}, which a replaced key made "
+          "and which names no request",
+          finding.position);
     }
-    lines.push_back({std::move(*decision)});
   }
   on_sent(seal, finding.position, *own);
   return lines;

@@ -38,6 +38,9 @@ class LeakedSeedTest(unittest.TestCase):
         if not start_first:
             world.make_wallet(new)
         world.ask(new, "govern", "show")
+        if start_first:  # It must not take the old key's requests for a second copy's.
+            eventually(lambda: "was restored" in world.refusal(new, "wallet", "draw", "EARLY", "1"),
+                       "the new wallet to count as restored")
         world.confirm_restore(new)
 
     def test_a_member_locks_itself_and_carries_on_under_new_keys(self) -> None:

@@ -41,6 +41,10 @@ class MemberDisk final : public Disk {
     return storage.back_up(data_ / kLogFolder / kCopyToGive);
   }
 
+  Result<> check_copy_taken() override {
+    return service::check_store_copy(data_ / kLogFolder / kCopyTaken, seed_);
+  }
+
   // A crash may undo the renaming. The store is then behind the log, and takes another copy.
   Result<> adopt_copy() override {
     const fs::path copy = data_ / kLogFolder / kCopyTaken;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/files.h"
 #include "base/temp_dir.h"
 #include "service/folder/store_file.h"
 #include "wallet/testing/old_draws.h"
@@ -27,6 +28,23 @@ TEST(MemberDisk, ACopyFromAMemberOfAnOlderReleaseHasItsOldRowsRewritten) {
                          .and_then(wallet::from_rows);
   ASSERT_EQ(found.value().size(), 1);
   EXPECT_EQ(found->front().approver, "bo");
+}
+
+TEST(MemberDisk, ACopyWithADamagedPageFailsItsCheck) {
+  const TempDir giver;
+  const TempDir taker;
+  const notes::Seed seed = notes::random_seed();
+  const auto disk = open_member_disk(taker.path(), seed).value();
+  const auto given = service::open_store_file(giver.path(), seed).value();
+  ASSERT_TRUE(given->apply_and_sync(wallet::old_draws(300)));
+  const auto copy = taker.path() / kLogFolder / kCopyTaken;
+  ASSERT_TRUE(given->back_up(copy));
+  EXPECT_TRUE(disk->check_copy_taken());
+
+  Bytes bytes = read_file(copy).value();
+  bytes[bytes.size() / 2] ^= 1;
+  ASSERT_TRUE(write_file(copy, bytes));
+  EXPECT_FALSE(disk->check_copy_taken());
 }
 
 }  // namespace

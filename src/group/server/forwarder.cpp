@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLookAgain = 10ms;
 constexpr Duration kBetweenSweeps = 250ms;
+// A leader that has resigned is still named by the others until their timers run out.
+constexpr Duration kLongestAfterDecline = 5s;
 constexpr unsigned kMostTries = 5;
 constexpr size_t kMostHeldBytes = 256 << 20;
 
@@ -47,7 +49,6 @@ void Forwarder::take(net::HttpRequest request, bool may_repeat,
   // It goes first, so that it counts in place of any that the client sent.
   request.headers.emplace(request.headers.begin(), service::kCallHeader,
                           std::to_string(crypto::random<uint64_t>()));
-  request.headers.emplace_back(kPacedHeader, "1");
   wait({{0, std::move(request.method), std::move(request.target), to_wire(request.headers),
          std::move(request.client_host)},
         net::share(std::move(request.body)),
@@ -75,8 +76,14 @@ void Forwarder::send_waiting() {
   const std::optional<Leader> leader = find_leader_();
   if (!leader && expects_leader_()) return alarm_.ring_by(loop_.now() + kLookAgain);
   for (Call& call : std::exchange(waiting_, {})) {
+    const bool has_declined = call.declined_at && call.sent_to == leader;
+    if (has_declined && loop_.now() - *call.declined_at < kLongestAfterDecline) {
+      waiting_.push_back(std::move(call));
+      alarm_.ring_by(loop_.now() + kLookAgain);
+      continue;
+    }
     // A client that has gone may have sent its next call elsewhere, which this one must not follow.
-    if (!leader || (call.tries > 0 && !call.channel->is_open())) {
+    if (!leader || has_declined || (call.tries > 0 && !call.channel->is_open())) {
       held_bytes_ -= call.body->size();
       give_up(call);
       continue;
@@ -85,6 +92,7 @@ void Forwarder::send_waiting() {
     const CallId id = next_id_++;
     ++call.tries;
     call.sent_to = leader;
+    call.declined_at.reset();
     call.request.term = leader->term;
     send_(leader->member, {id, call.request, {call.body}});
     sent_.emplace(id, std::move(call));
@@ -157,19 +165,21 @@ void Forwarder::receive(NodeId from, Parcel parcel) {
                  },
                  [&](StreamBegins& stream) {
                    call.is_streaming = true;
-                   call.is_paced = take_paced_header(stream.headers);
                    call.channel->begin_stream(from_wire(std::move(stream.headers)));
                  },
                  [&](StreamData&) { on_stream_data(call, std::move(parcel.body)); },
-                 [&](Ended&) { lose(id); }, [&](NotTaken&) { wait(remove(id)); }, [](auto&) {}},
+                 [&](Ended&) { lose(id); },
+                 [&](NotTaken&) {
+                   call.declined_at = loop_.now();
+                   wait(remove(id));
+                 },
+                 [](auto&) {}},
       parcel.head);
 }
 
 void Forwarder::on_stream_data(Call& call, std::vector<net::SharedBytes> chunks) {
-  if (call.is_paced) {
-    call.untaken.emplace_back(chunks.empty() ? nullptr : chunks.back());
-    pacing_.ring_by(loop_.now() + kLookAgain);
-  }
+  call.untaken.emplace_back(chunks.empty() ? nullptr : chunks.back());
+  pacing_.ring_by(loop_.now() + kLookAgain);
   for (net::SharedBytes& chunk : chunks) call.channel->write(std::move(chunk));
 }
 

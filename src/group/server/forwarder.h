@@ -39,9 +39,9 @@ class Forwarder {
     bool may_repeat = false;
     bool may_have_acted = false;
     std::optional<Leader> sent_to;
+    std::optional<Instant> declined_at;  // By that one, which no longer leads.
     unsigned tries = 0;
     bool is_streaming = false;
-    bool is_paced = false;
     std::deque<std::weak_ptr<const Bytes>> untaken{};  // The last chunk of each StreamData.
   };
   using Calls = std::map<CallId, Call>;

@@ -115,6 +115,21 @@ TEST_F(ForwarderTest, ARefusalStandsIfNoEarlierTryCanHaveTakenEffect) {
   EXPECT_EQ(clerk.reply.value().status, 404);
 }
 
+TEST_F(ForwarderTest, ACallThatAResignedLeaderDidNotTakeWaitsForTheNextButNotForEver) {
+  const auto decline_all_for = [&](Duration span) {
+    for (const Instant end = loop.now() + span; loop.now() < end; loop.run_for(10ms)) {
+      forwarder.receive(leader->member, {tries.back().id, NotTaken{}});
+    }
+  };
+  post(false);
+  decline_all_for(1s);
+  ASSERT_FALSE(clerk.reply);
+  elect(Leader{2, 2});
+  ASSERT_EQ(tries.back().to, 2);
+  decline_all_for(6s);
+  EXPECT_EQ(clerk.error(), "no_leader");
+}
+
 TEST_F(ForwarderTest, NoTwoCallsShareAHeaderWhateverTheirClientsSend) {
   post(true, {{"pledger-call", "mine"}});
   post(true, {{"pledger-call", "mine"}});
@@ -176,9 +191,9 @@ class ForwardedStream : public ::testing::Test {
  protected:
   static constexpr NodeId kLeader = 1;
 
-  void begin(std::vector<Header> headers) {
+  void begin() {
     forwarder.take({}, true, std::make_unique<ToClient>(client));
-    from_leader(StreamBegins{std::move(headers)});
+    from_leader(StreamBegins{});
     for (const char* text : {"one", "two"}) from_leader(StreamData{}, {net::share(text)});
   }
   void from_leader(Head head, std::vector<net::SharedBytes> body = {}) {
@@ -198,8 +213,7 @@ class ForwardedStream : public ::testing::Test {
 };
 
 TEST_F(ForwardedStream, TheLeaderHearsOfEachChunkOnceTheClientHasTakenIt) {
-  begin({{kPacedHeader, "1"}});
-  EXPECT_TRUE(client.headers.empty());
+  begin();
   EXPECT_EQ(reported_taken(), 0);
   client.unread.erase(client.unread.begin());
   EXPECT_EQ(reported_taken(), 1);
@@ -208,15 +222,9 @@ TEST_F(ForwardedStream, TheLeaderHearsOfEachChunkOnceTheClientHasTakenIt) {
 }
 
 TEST_F(ForwardedStream, ItBreaksOffIfTheLeaderFalls) {
-  begin({{kPacedHeader, "1"}});
+  begin();
   from_leader(Ended{});
   EXPECT_FALSE(client.is_whole);
-}
-
-TEST_F(ForwardedStream, AnOlderLeaderIsSentNothingThatItCannotRead) {
-  begin({});
-  client.unread.clear();
-  EXPECT_EQ(reported_taken(), 0);
 }
 
 }  // namespace

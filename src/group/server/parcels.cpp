@@ -20,11 +20,6 @@ net::Headers from_wire(std::vector<Header> headers) {
   return plain;
 }
 
-bool take_paced_header(std::vector<Header>& headers) {
-  return std::erase_if(headers, [](const Header& header) { return header.name == kPacedHeader; }) >
-         0;
-}
-
 ParcelLink::ParcelLink(Loop& loop, std::function<bool(const Slice&)> send)
     : loop_(loop), send_(std::move(send)), alarm_(loop, [this] { pump(); }) {}
 

@@ -30,12 +30,6 @@ struct Request {
 struct ClientGone {};
 struct Taken {};  // The client's socket has taken one more StreamData.
 
-// A member puts this header on its Requests, and the leader on StreamBegins, to say that it knows
-// of Taken and that a Reply ends a stream. Release 0.2 does not.
-inline constexpr const char* kPacedHeader = "Pledger-Paced";
-// Removes that header, and returns whether it was there.
-bool take_paced_header(std::vector<Header>& headers);
-
 // From the leader.
 struct Reply {  // After StreamBegins it is empty, and says that the stream is whole.
   uint32_t status = 0;

@@ -11,8 +11,9 @@ constexpr unsigned kOk = 200;
 constexpr unsigned kUnavailable = 503;
 
 std::string_view state_of(const Replica& replica, const order::Status& status) {
-  if (status.write_failed || status.is_stuck) return "cannot_write";
+  if (status.write_failed) return "cannot_write";
   if (replica.needs_copy()) return "copying";
+  if (status.is_stuck) return "cannot_write";
   return status.standing == order::Standing::trusted ? "trusted" : "recovering";
 }
 

@@ -29,7 +29,7 @@ net::HttpRequest to_http(Request head, const std::vector<net::SharedBytes>& body
 class Tenure::Channel final : public service::Channel {
  public:
   Channel(Tenure& tenure, CallId id, const Call& call)
-      : tenure_(tenure), id_(id), is_wanted_(call.is_wanted), is_paced_(call.is_paced) {}
+      : tenure_(tenure), id_(id), is_wanted_(call.is_wanted) {}
   ~Channel() override {
     if (!has_replied_) pass({id_, Ended{}});
   }
@@ -38,22 +38,10 @@ class Tenure::Channel final : public service::Channel {
     has_replied_ = true;
     pass({id_, Reply{reply.status, to_wire(reply.headers)}, std::move(reply.body)});
   }
-  void begin_stream(net::Headers headers) override {
-    // A member of release 0.2 would pass a broken download off as whole, so it gets one reply.
-    if (!is_paced_ && net::find_header(headers, "Content-Type") != "text/event-stream") {
-      gathered_ = {.headers = std::move(headers)};
-      return;
-    }
-    if (is_paced_) headers.emplace_back(kPacedHeader, "1");
-    pass({id_, StreamBegins{to_wire(headers)}});
-  }
-  void write(net::SharedBytes chunk) override {
-    if (gathered_) return gathered_->body.push_back(net::share(*chunk));
-    pass({id_, StreamData{}, {std::move(chunk)}});
-  }
+  void begin_stream(net::Headers headers) override { pass({id_, StreamBegins{to_wire(headers)}}); }
+  void write(net::SharedBytes chunk) override { pass({id_, StreamData{}, {std::move(chunk)}}); }
   void end_stream(bool is_whole) override {
-    if (is_whole && (is_paced_ || gathered_))
-      return send(std::move(gathered_).value_or(net::HttpReply{}));
+    if (is_whole) return send({});
     has_replied_ = true;
     pass({id_, Ended{}});
   }
@@ -70,8 +58,6 @@ class Tenure::Channel final : public service::Channel {
   Tenure& tenure_;
   const CallId id_;
   const IsWanted is_wanted_;
-  const bool is_paced_;
-  std::optional<net::HttpReply> gathered_;
   bool has_replied_ = false;
 };
 
@@ -130,7 +116,7 @@ void Tenure::take(NodeId from, Parcel parcel) {
   }
   auto* head = std::get_if<Request>(&parcel.head);
   if (head == nullptr) return forget(id);
-  calls_[id] = {from, std::make_shared<std::atomic<bool>>(true), take_paced_header(head->headers)};
+  calls_[id] = {from, std::make_shared<std::atomic<bool>>(true)};
   net::HttpRequest request = to_http(std::move(*head), parcel.body);
   // Nothing comes of a request until the group has saved it, which a deposed leader cannot do.
   const bool is_harmless = request.method == "GET" || request.path() == "/v1/requests";
@@ -164,7 +150,7 @@ void Tenure::answer(Parcel parcel) {
   const auto call = calls_.find(parcel.call);
   if (call == calls_.end()) return;
   const NodeId to = call->second.from;
-  if (call->second.is_paced && std::holds_alternative<StreamData>(parcel.head)) {
+  if (std::holds_alternative<StreamData>(parcel.head)) {
     call->second.untaken.push_back(parcel.body.back());
     // The forwarder may be this member's own, and it waits for the last owner to let go.
     parcel.body.back() = net::share(*parcel.body.back());

@@ -42,7 +42,6 @@ class Tenure final : wallet::Replication {
   struct Call {
     NodeId from = 0;
     IsWanted is_wanted;
-    bool is_paced = false;
     std::deque<net::SharedBytes> untaken{};  // Held, so that their writer waits for the client.
   };
 

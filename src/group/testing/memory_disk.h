@@ -26,6 +26,7 @@ class MemoryDisk final : public Disk {
   Result<std::shared_ptr<wallet::Storage>> open_store() override;
   Result<uint64_t> store_bytes() override;
   Result<> write_copy(wallet::Storage& storage) override;
+  Result<> check_copy_taken() override { return {}; }  // A copy here has no pages.
   Result<> adopt_copy() override;
 
   wallet::MemoryStorage& storage() { return *now_.storage; }

@@ -52,6 +52,7 @@ Result<Clerk> named(const Context& context, const Call& call) {
 Result<> check_consent(Context& context, const Call& call, const Clerk& before,
                        const Clerk& after) {
   if (!context.approvals.threshold()) return {};
+  PLEDGER_TRY(context.staff.check_update(after));  // A call that fails must use up no consent.
   return context.consents.require(call.clerk.name, before, after);
 }
 
@@ -108,6 +109,7 @@ Result<> add(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(name);
   return prepare(context, call, *change, [&context, call, name](auto apply) -> Result<> {
     const Clerk clerk = apply(Clerk{.name = *name});
+    PLEDGER_TRY(context.staff.check_add(*name));
     PLEDGER_TRY(check_consent(context, *call, {.name = *name}, clerk));
     PLEDGER_TRY(context.staff.add(clerk));
     context.reply_to_change_of_access(

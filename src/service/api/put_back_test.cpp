@@ -21,6 +21,18 @@ class PutBack : public Story {
     wait_until_ready();
     return call("", "GET /readyz").text == "restored\n";
   }
+  // The store as if it had been running while the others made their marks.
+  Image after_meeting_other_copies(const Image& image) {
+    const Provenance with_copies{.has_met_other_copy = true};
+    EXPECT_TRUE(with_copies.save(*image));
+    start_on(image);
+    wait_until_ready();
+    Image met = take_image();
+    EXPECT_TRUE(with_copies.save(*met));
+    EXPECT_TRUE(Staff::install(
+        *met, {"administrator", {Role::administer}, "", hash_token("administrator")}));
+    return met;
+  }
   Response administer(std::string_view line, const json& body = {}) {
     return call("administrator", line, body);
   }
@@ -115,16 +127,30 @@ TEST_F(PutBack, ACrashAtAnyMomentOfAChangeIsNoRestore) {
 
 TEST_F(PutBack, AWalletWithASecondCopyMissesItsOwnChangesAndNotTheOthers) {
   Image first = take_image();
-  ASSERT_TRUE(Provenance{.has_met_other_copy = true}.save(*first));
-  const Image second = std::make_shared<wallet::MemoryStorage>();
+  Image second = std::make_shared<wallet::MemoryStorage>();
   ASSERT_TRUE(Staff::install(*second, {"other", {Role::administer}, "", hash_token("other")}));
   ASSERT_FALSE(is_restored_on(second));
   ASSERT_EQ(call("other", "POST /v1/clerks", {{"name", "joiner"}}).status, 201);
+  second = take_image();
+  first = after_meeting_other_copies(first);
 
+  ASSERT_FALSE(is_restored_on(second));
+  ASSERT_EQ(call("other", "POST /v1/clerks", {{"name", "another"}}).status, 201);
   EXPECT_FALSE(is_restored_on(first));
   first = take_image();
-  ASSERT_EQ(administer("DELETE /v1/clerks/enterer").status, 200);
+  ASSERT_EQ(administer("POST /v1/clerks", {{"name", "third"}}).status, 201);
   EXPECT_TRUE(is_restored_on(first));
+}
+
+TEST_F(PutBack, AnImageFromBeforeARestoreIsNoticedAtAPartyWithTwoCopies) {
+  const Image image = take_image();
+  ASSERT_TRUE(Provenance{.has_met_other_copy = true}.save(*image));
+  put_back(image->after_power_cut());
+  wait_until_ready();
+  ASSERT_EQ(call("admin", "DELETE /v1/clerks/enterer").status, 200);
+
+  EXPECT_TRUE(is_restored_on(image));
+  EXPECT_EQ(enter(draw("a", "1")).code(), "not_signed_in");
 }
 
 TEST_F(PutBack, AMarkLooksLikeADrawAndIsInNoHistory) {

@@ -28,10 +28,19 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
   PLEDGER_TRY(context_->staff.load());
   PLEDGER_TRY(context_->restore.load());
   PLEDGER_TRY(context_->handover.load(!context_->restore.is_unconfirmed()));
-  wallet_->when_ready([this] { context_->restore.on_caught_up(); });
+  await_catching_up();
   PLEDGER_TRY(context_->approvals.load());
   for (const auto& plugin : plugins_.all()) PLEDGER_TRY(plugin->open(*context_));
   return {};
+}
+
+// A key that is no member's yet may turn out to replace one, and then has a whole past to read.
+void Service::await_catching_up() {
+  static constexpr std::chrono::milliseconds kBetweenLooks(250);
+  wallet_->when_ready([this] {
+    if (wallet_->follower().self() != nullptr) return context_->restore.on_caught_up();
+    context_->loop.after(kBetweenLooks, context_->lifetime.guard([this] { await_catching_up(); }));
+  });
 }
 
 void Service::on_outcome(const wallet::RequestState& state) {

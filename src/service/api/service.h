@@ -26,6 +26,7 @@ class Service {
 
   Result<> start(Setup setup, wallet::Ports ports);
   Result<> make_once(const Repair& repair);
+  void await_catching_up();
   void on_outcome(const wallet::RequestState& state);
 
   Plugins plugins_;

@@ -11,6 +11,29 @@ namespace {
 // Administering counts, since an approver with a second such account could consent to itself.
 constexpr std::array kPowers = {Role::enter, Role::approve, Role::administer};
 
+bool has_power(const Clerk& clerk) {
+  return std::ranges::any_of(kPowers, [&](Role role) { return clerk.may(role); });
+}
+
+bool has_new_credentials(const Clerk& before, const Clerk& after) {
+  return after.password_hash != before.password_hash ||
+         (after.token && after.token != before.token);
+}
+
+// Every change that gives a clerk something starts with these words.
+std::string giving_to(const std::string& name) { return fmt::format("give {} ", name); }
+
+// A clerk who can only view gets credentials with no consent, so the first power must name them.
+std::string kept_credentials(const Clerk& before, const Clerk& after) {
+  std::vector<std::string_view> kept;
+  if (!after.password_hash.empty() && after.password_hash == before.password_hash) {
+    kept.emplace_back("password");
+  }
+  if (after.token && after.token == before.token) kept.emplace_back("token");
+  if (has_power(before) || kept.empty()) return "";
+  return fmt::format(", keeping the {} that an administrator may hold", fmt::join(kept, " and "));
+}
+
 std::vector<std::string> gains(const Clerk& before, const Clerk& after, bool is_own_account) {
   std::vector<std::string> gains;
   for (const Role role : kPowers) {
@@ -18,8 +41,7 @@ std::vector<std::string> gains(const Clerk& before, const Clerk& after, bool is_
       gains.push_back(fmt::format("the role {}", to_string(role)));
     }
   }
-  const auto may = [&](Role role) { return after.may(role); };
-  if (is_own_account || std::ranges::none_of(kPowers, may)) return gains;
+  if (is_own_account || !has_power(after)) return gains;
   if (after.password_hash != before.password_hash) gains.emplace_back("a new password");
   if (after.token && after.token != before.token) gains.emplace_back("a new token");
   return gains;
@@ -42,7 +64,15 @@ Result<> Consents::require(const std::string& administrator, const std::string& 
   note_change();
   const auto found = find(administrator, change);
   if (found == asked_.end()) {
-    if (asked_.size() == kMaxAsked) asked_.pop_front();
+    if (asked_.size() >= kMaxAsked) {
+      std::erase_if(asked_, [](const Asked& one) { return !one.declined_by.empty(); });
+    }
+    if (asked_.size() >= kMaxAsked) {
+      return fail("too_many_pending",
+                  fmt::format("{} changes await a consent or its use: make those that have one, or "
+                              "have an approver decline some",
+                              kMaxAsked));
+    }
     asked_.push_back({administrator, change, loop_.now()});
   } else if (found->has_consent) {
     asked_.erase(found);
@@ -62,8 +92,15 @@ Result<> Consents::require(const std::string& administrator, const std::string& 
 Result<> Consents::require(const std::string& administrator, const Clerk& before,
                            const Clerk& after) {
   std::vector<std::string> changes;
-  if (const auto gained = gains(before, after, after.name == administrator); !gained.empty()) {
-    changes.push_back(fmt::format("give {} {}", after.name, fmt::join(gained, " and ")));
+  const bool is_own_account = after.name == administrator;
+  if (const auto gained = gains(before, after, is_own_account); !gained.empty()) {
+    changes.push_back(fmt::format("{}{}{}", giving_to(after.name), fmt::join(gained, " and "),
+                                  is_own_account ? "" : kept_credentials(before, after)));
+  } else if (has_new_credentials(before, after)) {
+    // An approver who consents to a clerk's role means the person who holds the account then.
+    note_change();
+    std::erase_if(asked_,
+                  [&](const Asked& one) { return one.change.starts_with(giving_to(after.name)); });
   }
   // With nobody left to ask, the administrator could then do anything.
   if (before.name != administrator && before.can_act_as(Role::approve) &&
@@ -81,7 +118,7 @@ Result<> Consents::give(const std::string& approver, const std::string& administ
   if (approver == administrator) {
     return fail("own_request", "you asked for this change, so another clerk must consent");
   }
-  found->has_consent = true;
+  if (!std::exchange(found->has_consent, true)) found->at = loop_.now();
   note_change();
   return {};
 }
@@ -102,7 +139,7 @@ const std::deque<Consents::Asked>& Consents::asked() {
 }
 
 void Consents::forget_old() {
-  while (!asked_.empty() && loop_.now() - asked_.front().at > kLifetime) asked_.pop_front();
+  std::erase_if(asked_, [&](const Asked& one) { return loop_.now() - one.at > kLifetime; });
 }
 
 std::deque<Consents::Asked>::iterator Consents::find(const std::string& administrator,

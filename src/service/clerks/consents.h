@@ -13,8 +13,8 @@ namespace pledger::service {
 // succeeds once. If the approver declines, the next such call is told so.
 class Consents final : public HandoverPart {
  public:
-  static constexpr size_t kMaxAsked = 100;  // One more drops the oldest.
-  static constexpr std::chrono::hours kLifetime{24};
+  static constexpr size_t kMaxAsked = 1000;
+  static constexpr std::chrono::hours kLifetime{24};  // Of a question, and again of its consent.
 
   struct Asked {
     std::string administrator;

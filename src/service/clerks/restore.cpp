@@ -23,7 +23,7 @@ Result<> Restore::load() {
   if (provenance_.stage == put_back) end_credentials();
   advance_generation();
   marks_.observe({.on_lost = [this] { on_put_back("a change of clerks or policy"); },
-                  .on_foreign = [this] { on_other_store(); }});
+                  .on_foreign = std::bind_front(&Restore::on_others_mark, this)});
   return {};
 }
 
@@ -34,6 +34,16 @@ void Restore::on_other_store() {
     return provenance_.save(store_);
   }
   on_put_back("a transaction of this party");
+}
+
+// A store that first marked while this one was away may be its successor. This one keeps its id, or
+// two copies that run in turn would each be new to the other for ever.
+void Restore::on_others_mark(bool was_met) {
+  if (!provenance_.has_met_other_copy) return on_other_store();
+  if (was_met || has_caught_up_ || is_unconfirmed()) return;
+  spdlog::warn("the ledger shows a store of this party that this one has never met");
+  suspend_clerks();
+  advance_generation();
 }
 
 void Restore::on_put_back(std::string_view sign) {
@@ -87,12 +97,16 @@ Result<> Restore::confirm() {
 }
 
 void Restore::end_credentials() {
+  suspend_clerks();
+  marks_.become_another_store();
+}
+
+void Restore::suspend_clerks() {
   const std::string_view kept = provenance_.has_new_administrator ? kFirstAdministrator : "";
   for (const std::string& name : staff_.suspend_all_but(kept)) {
     sessions_.end_all_of(name, "the wallet was restored");
   }
   provenance_.stage = unconfirmed;
-  marks_.become_another_store();
 }
 
 }  // namespace pledger::service

@@ -36,8 +36,10 @@ class Restore {
   Result<> confirm();
 
  private:
+  void on_others_mark(bool was_met);
   void on_put_back(std::string_view sign);
   void end_credentials();
+  void suspend_clerks();
   void advance_generation();
 
   wallet::Store& store_;

@@ -37,17 +37,22 @@ const Clerk* Staff::find(const TokenHash& token) const {
   return found == names_by_token_.end() ? nullptr : find(found->second);
 }
 
-Result<> Staff::add(const Clerk& clerk) {
-  if (clerks_.contains(clerk.name)) return fail("name_taken", "a clerk already has this name");
+Result<> Staff::check_add(const std::string& name) const {
+  if (clerks_.contains(name)) return fail("name_taken", "a clerk already has this name");
   if (clerks_.size() >= kMaxClerks) return fail("too_large", "a wallet has at most 10,000 clerks");
-  save(clerk);
   return {};
 }
 
+Result<> Staff::check_update(const Clerk& clerk) const {
+  return clerk.can_act_as(Role::administer) ? Result<>{} : check_another_administers(clerk.name);
+}
+
+Result<> Staff::add(const Clerk& clerk) {
+  return check_add(clerk.name).map([&] { save(clerk); });
+}
+
 Result<> Staff::update(const Clerk& clerk) {
-  if (!clerk.can_act_as(Role::administer)) PLEDGER_TRY(check_another_administers(clerk.name));
-  save(clerk);
-  return {};
+  return check_update(clerk).map([&] { save(clerk); });
 }
 
 Result<> Staff::remove(const std::string& name) {

@@ -35,6 +35,10 @@ class Staff {
     return clerk != nullptr ? std::optional(*clerk) : std::nullopt;
   }
 
+  // Whether the changes below would succeed. A clerk who is removed is left with no roles.
+  Result<> check_add(const std::string& name) const;
+  Result<> check_update(const Clerk& clerk) const;
+
   Result<> add(const Clerk& clerk);
   Result<> update(const Clerk& clerk);
   Result<> remove(const std::string& name);

@@ -1,6 +1,7 @@
 // What clerks see of auctions, with the pool in the same wallets.
 #include "contracts/auction/wallet/auctioneer.h"
 
+#include "consortium/member_keys.h"
 #include "contracts/auction/rules/relation.h"
 #include "contracts/pool/wallet/test_party.h"
 
@@ -140,6 +141,46 @@ TEST_F(Auctions, AMoveThatMisstatesWhatIsAtStakeIsNotEntered) {
   EXPECT_EQ(error_of(alder, bid_request(lot, {100'01})), "bad_amount");
   EXPECT_EQ(error_of(alder, close_request(lot, std::nullopt)), "not_allowed");
   EXPECT_EQ(error_of(mill, close_request(lot, kAlder)), "not_found");
+}
+
+TEST_F(Auctions, NoMemoOfAStolenKeyStopsTheWalletOfTheNewOne) {
+  consortium::TestLedger& ledger = world.ledger;
+  const auto memo_of = [&](const auto& alter) {
+    wallet::Decision decision{list_request(lot), Outcome::committed};
+    alter(decision);
+    return encode_versioned(1, decision);
+  };
+  const std::vector<Bytes> memos = {
+      {0xFF},
+      memo_of([](auto& one) { one.request.to = 4000; }),
+      memo_of([](auto& one) { one.request.ref = "\xFF\n"; }),
+      memo_of([](auto& one) { one.request.operation = pool::draw("A", 1).operation; }),
+      memo_of([](auto& one) { one.outcome = last_value(Outcome{}); })};
+  for (const Bytes& memo : memos) {
+    lot.invoice += "X";
+    auto witness = make_witness(ledger.state()->registry(), ledger.key(kMill), lot, List{}).value();
+    witness.memo = memo;
+    const auto statement = witness.statement(ledger.id(), ledger.anchor()).value();
+    const auto proof = ledger.prover().prove(ledger.id(), statement, witness).value();
+    ASSERT_EQ(ledger.submit(ledger::Transaction{statement, proof})->verdict,
+              ledger::Verdict::committed);
+    ledger.seal();
+  }
+
+  const notes::Seed seed = notes::random_seed();
+  consortium::NewKey change = consortium::new_key_of(
+      "mill", notes::Role::exporter, spending_key(seed), viewing_key(ledger.key(kMill)));
+  const auto consent = consent_to(ledger.view(), change, ledger.key(kMill)).value();
+  change.consent = pool::prove(ledger.prover(), *ledger.state(), consent).value();
+  ledger.enact(change);
+  ledger.add_seed(seed);
+
+  TestParty renewed = open(ledger.genesis().seeds.size() - 1);
+  world.loop.run_for(10s);
+  ASSERT_FALSE(renewed->fault()) << renewed->fault()->message;
+  EXPECT_TRUE(renewed.ask(pool::draw("A", 400)).final->is_committed());
+  EXPECT_FALSE(renewed->find(kList, list_request({kMill, "INV-9", {1}, 1}).ref).value());
+  EXPECT_EQ(ask(renewed, close_request(lot, std::nullopt)), Outcome::committed);
 }
 
 }  // namespace

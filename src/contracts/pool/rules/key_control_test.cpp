@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 
 #include "consortium/testing/test_ledger.h"
+#include "contracts/pool/rules/memo.h"
 #include "contracts/pool/rules/receipt.h"
 #include "contracts/pool/rules/relation.h"
+#include "notes/decline.h"
 #include "notes/scanner.h"
 
 namespace pledger::pool {
@@ -167,6 +169,20 @@ TEST_F(KeyControl, TransactionsAddToTheSumThatTheTermsName) {
   ledger.commit(kMill, {draw, "D", {1}});
   EXPECT_EQ(to_bytes(ledger.fields().value(contract(), kOutstandingField)), first_sum);
   EXPECT_FALSE(ledger.fields().value(contract(), terms.sum_field).empty());
+}
+
+TEST_F(KeyControl, ADeclineCannotRecordARequestOfThePool) {
+  const Decision repayment{{repay, "ALL OF IT", {30'000}}};
+  const auto can_prove_under = [&](const ledger::ContractId& id) {
+    const notes::DeclineWitness witness(id, {.key = ledger.key(kMill),
+                                             .sender = ledger.state()->registry().membership(kMill),
+                                             .memo = pack_own_memo({.decisions = {repayment}})});
+    const auto framed =
+        notes::assemble({ledger.id(), id}, witness.frame, ledger.anchor(), witness.transcript());
+    return ledger.prover().prove(ledger.id(), framed.value().statement, witness).has_value();
+  };
+  EXPECT_FALSE(can_prove_under(contract()));
+  EXPECT_TRUE(can_prove_under(proof::contract_id("another/1")));
 }
 
 }  // namespace

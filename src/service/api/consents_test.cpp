@@ -1,0 +1,118 @@
+// What one administrator can and cannot get with the consents that an approver gives.
+#include <random>
+
+#include "service/testing/story.h"
+#include "testing/seeds.h"
+
+namespace pledger::service {
+namespace {
+
+using ::testing::HasSubstr;
+
+class ConsentOffice : public TestService {
+ public:
+  ConsentOffice() {
+    EXPECT_EQ(administer("PUT /v1/policy", {{"approval_above", "100"}}).status, 200);
+  }
+
+  Response administer(std::string_view line, const json& body = {}) {
+    return call("administrator", line, body);
+  }
+  json asked() { return call("approver", "GET /v1/consents").json()["changes"]; }
+  // Returns the words that the approver agreed to.
+  std::string consent_to(const json& change) {
+    EXPECT_EQ(call("approver", "POST /v1/consents", change).status, 200);
+    return change["change"];
+  }
+};
+
+class Consenting : public ::testing::Test, public ConsentOffice {};
+
+TEST_F(Consenting, AConsentToARoleDoesNotOutlastNewCredentials) {
+  const json promotion = {{"roles", {"approve"}}};
+  ASSERT_EQ(administer("PATCH /v1/clerks/enterer", promotion).code(), "needs_consent");
+  consent_to(asked().back());
+  ASSERT_EQ(administer("PATCH /v1/clerks/enterer", {{"roles", {"view"}}}).status, 200);
+  ASSERT_EQ(administer("POST /v1/clerks/enterer/token").status, 200);
+
+  const Response refused = administer("PATCH /v1/clerks/enterer", promotion);
+  ASSERT_EQ(refused.code(), "needs_consent");
+  EXPECT_THAT(consent_to(asked().back()), HasSubstr("keeping the token that an administrator"));
+  ASSERT_EQ(administer("POST /v1/clerks/enterer/token").status, 200);
+  EXPECT_EQ(administer("PATCH /v1/clerks/enterer", promotion).code(), "needs_consent");
+}
+
+TEST(ConsentsAlone, AConsentLastsADayFromWhenItWasGiven) {
+  testing::VirtualLoop loop;
+  wallet::Store store(loop, loop, std::make_shared<wallet::MemoryStorage>());
+  Staff staff(store);
+  ASSERT_TRUE(staff.add({"olga", {Role::approve}, "", hash_token("olga")}));
+  Consents consents(loop, staff);
+  for (const auto& [delay, holds] : {std::pair(23h, true), std::pair(25h, false)}) {
+    ASSERT_FALSE(consents.require("ada", "remove the approval amount"));
+    loop.run_for(22h);
+    ASSERT_TRUE(consents.give("olga", "ada", "remove the approval amount"));
+    loop.run_for(delay);
+    EXPECT_EQ(consents.require("ada", "remove the approval amount").has_value(), holds);
+  }
+}
+
+TEST_F(Consenting, ACallThatIsRefusedUsesUpNoConsent) {
+  const json joiner = {{"name", "joiner"}, {"roles", {"enter"}}};
+  ASSERT_EQ(administer("POST /v1/clerks", joiner).code(), "needs_consent");
+  consent_to(asked().back());
+  ASSERT_EQ(administer("POST /v1/clerks", {{"name", "joiner"}}).status, 201);
+  ASSERT_EQ(administer("POST /v1/clerks", joiner).code(), "name_taken");
+  ASSERT_EQ(administer("DELETE /v1/clerks/joiner").status, 200);
+  EXPECT_EQ(administer("POST /v1/clerks", joiner).status, 201);
+}
+
+TEST_F(Consenting, FurtherQuestionsNeverPushOutAConsent) {
+  const auto add = [&](size_t number) {
+    return administer("POST /v1/clerks",
+                      {{"name", "joiner-" + std::to_string(number)}, {"roles", {"enter"}}});
+  };
+  ASSERT_EQ(add(0).code(), "needs_consent");
+  consent_to(asked().back());
+  for (size_t number = 1; number < Consents::kMaxAsked; ++number) {
+    ASSERT_EQ(add(number).code(), "needs_consent");
+  }
+  EXPECT_EQ(add(Consents::kMaxAsked).code(), "too_many_pending");
+  EXPECT_EQ(add(0).status, 201);
+  EXPECT_EQ(add(Consents::kMaxAsked).code(), "needs_consent");
+}
+
+// The approver consents to anything about the colleague, unless it mentions a token.
+TEST(ConsentingAtRandom, NoOrderOfChangesGivesAnAdministratorAColleaguesPower) {
+  const std::vector<json> role_lists = {{"view"}, {"enter"}, {"approve"}, {"enter", "approve"}};
+  for (const uint32_t seed : test_seeds(1, 12)) {
+    std::mt19937 dice(seed);
+    ConsentOffice office;
+    std::vector<std::string> tokens;
+    for (int step = 0; step < 40; ++step) {
+      const json roles = role_lists[dice() % role_lists.size()];
+      const uint32_t move = dice() % 10;
+      if (move < 4) {
+        office.administer("PATCH /v1/clerks/enterer", {{"roles", roles}});
+      } else if (move < 6) {
+        const Response issued = office.administer("POST /v1/clerks/enterer/token");
+        if (issued.status == 200) tokens.push_back(issued.json()["token"]);
+      } else if (move == 6) {
+        office.administer("DELETE /v1/clerks/enterer");
+        office.administer("POST /v1/clerks", {{"name", "enterer"}, {"roles", roles}});
+      } else {
+        for (const json& change : office.asked()) {
+          const std::string words = change["change"];
+          if (words.find("token") == std::string::npos) office.consent_to(change);
+        }
+      }
+      if (tokens.empty()) continue;
+      const Response session = office.call(tokens.back(), "GET /v1/session");
+      if (session.status != 200) continue;
+      ASSERT_EQ(session.json()["roles"], json({"view"})) << "seed " << seed << ", step " << step;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace pledger::service
