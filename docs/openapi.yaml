@@ -552,6 +552,12 @@ paths:
         - {name: decimal, in: query, schema: {enum: [point, comma]}}
         - {name: operation, in: query, description: That of every row., schema: {type: string}}
         - {name: bad_rows, in: query, schema: {enum: [refuse, leave_out], default: refuse}}
+        - name: different_rows
+          in: query
+          description: >-
+            Rows such as `4,7-9` that are new requests, although each has the operation and amount
+            of another whose reference is like its own, or is in another of its cells.
+          schema: {type: string}
         - {name: reference_column, in: query, schema: {type: string}}
         - {name: operation_column, in: query, schema: {type: string}}
         - {name: amount_column, in: query, schema: {type: string}}
@@ -570,16 +576,17 @@ paths:
                 allOf: [{$ref: "#/components/schemas/Totals"}]
                 required: [rows, encoding, sheet, ref_to_check, decimal, ignored_columns, remembered,
                            first_rows, new, new_totals, entered_before, conflicts, need_approval,
-                           left_out, earlier]
+                           skipped_rows, left_out, earlier]
                 properties:
                   rows: *count
                   encoding: {type: string, description: "`xlsx` for a workbook."}
                   sheet: {type: [string, "null"]}
                   ignored_columns: {type: array, items: {type: string}}
+                  skipped_rows: {type: integer, description: Those taken for titles or remarks.}
                   remembered:
                     description: >-
-                      If no column or word was stated: those last used with the same headings, by
-                      their parameters' names.
+                      The columns and words that were not stated, and were last used with the same
+                      headings, by their parameters' names.
                     type: [object, "null"]
                   left_out:
                     type: array
@@ -1677,6 +1684,9 @@ components:
                     items: {type: string}
                   bad_rows: *count
                   may_leave_out: {type: boolean, description: "`bad_rows=leave_out` would take the rest."}
+                  lookalikes:
+                    description: The bad rows that `different_rows` would let in, in its form.
+                    type: string
                   headings: {type: array, items: {type: string}}
                 additionalProperties: false
 

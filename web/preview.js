@@ -18,6 +18,11 @@ export function drawReadError(error, leaveOut) {
     rows.length > 0 && drawBadRows(rows),
     all > rows.length && hint(`These are the first ${count(rows.length)} of ${count(all)}.`),
     error.may_leave_out && button(`Leave out ${count(all, "row")} and preview the rest`, leaveOut),
+    error.lookalikes &&
+      hint(
+        `These rows look like other requests: ${error.lookalikes}. ` +
+          "If you are sure that any is new, list it above, under How to read the file.",
+      ),
   ];
 }
 
@@ -56,6 +61,7 @@ function drawReading(preview) {
       : `Read as ${preview.encoding}, with a decimal ${preview.decimal}. `,
     preview.remembered && "The settings above are those last used with these headings. ",
     ignored.length > 0 && `Ignored columns: ${ignored.join(", ")}. `,
+    preview.skipped_rows > 0 && `Taken for titles or remarks: ${count(preview.skipped_rows, "row")}. `,
     preview.need_approval > 0 && `${count(preview.need_approval, "row")} will need approval.`,
   ]);
 }

@@ -38,7 +38,7 @@ const operations = [
 ];
 
 // Two files with the same columns may differ in these, and a wrong one can misread every amount.
-const ofOneFile = ["decimal", "encoding", "sheet"];
+const ofOneFile = ["decimal", "encoding", "sheet", "different_rows"];
 
 export function readingSettings(onchange) {
   const headings = h("datalist", { id: "headings" });
@@ -58,6 +58,7 @@ export function readingSettings(onchange) {
     field("Number format", select("decimal", formats)),
     field("Encoding", select("encoding", [["", "Work it out"], ...encodings.map((e) => [e, e])])),
     field("Sheet of a workbook", input("sheet")),
+    field("Rows that only look like other requests", input("different_rows", { placeholder: "4,7-9" })),
     headings,
   );
   const element = h("details", {}, h("summary", {}, "How to read the file"), form);

@@ -50,7 +50,7 @@ export function uploadScreen(session, signal) {
     } catch ({ details }) {
       if (turn !== previews) return;
       settings.suggest(details.headings);
-      settings.element.open ||= /unclear|unreadable_text/.test(details.code);
+      settings.element.open ||= /unclear|unreadable_text/.test(details.code) || !!details.lookalikes;
       const leaveOut = () => preview({ ...confirmed, bad_rows: "leave_out" });
       reveal(result, h("h3", {}, name), drawReadError(details, leaveOut));
     }

@@ -65,7 +65,14 @@ class Parser {
 // tried only on a record that the strict ones refuse, and only on its first line.
 void read_records(std::string_view text, char separator, const TakeRecord& take) {
   std::optional<Parser> strict(std::in_place, separator, CSV_STRICT);
+  // Files that were joined keep their byte-order marks, and old programs end one with Ctrl-Z.
+  const auto skip = [&](std::string_view mark) {
+    if (text.starts_with(mark)) text.remove_prefix(mark.size());
+  };
   for (Record record; !text.empty();) {
+    skip("\x1A");
+    skip("\uFEFF");
+    if (text.empty()) return;
     ++record.row;
     record.misquoted = false;
     const std::string_view start = text;

@@ -1,6 +1,8 @@
 #include "sheets/doubt.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <re2/re2.h>
 #include <unicode/ucnv.h>
 #include <unicode/unistr.h>
 
@@ -9,6 +11,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "sheets/csv.h"
 
 namespace pledger::sheets {
 namespace {
@@ -38,9 +41,69 @@ bool reads_alike(std::string_view cell, UConverter* guess, UConverter* rival) {
   return U_SUCCESS(status) && icu::UnicodeString(bytes.data(), size, rival, status) == text;
 }
 
+// Some Chinese characters in GBK are also valid UTF-8, of two bytes each. They then give signs,
+// rare letters or a mix of alphabets, which no reference has.
+bool is_garbled(const std::string& ref) {
+  static const RE2 kLong(R"([^\x00-\x{7FF}])");
+  static const RE2 kRare(
+      R"([^\x00-\x7F\x{A0}§«°·ºª»À-žƠơƯưȘ-țƏə\x{300}-\x{323}Ά-ώЀ-џҐ-ғҚқҢңҮ-ұҺһӘәӨөԱ-ֆא-ת،-۹]|^\pM)");
+  static const std::array<RE2, 6> kAlphabets = {R"([À-ž])",        R"(\p{Greek})",
+                                                R"(\p{Cyrillic})", R"(\p{Armenian})",
+                                                R"(\p{Hebrew})",   R"(\p{Arabic})"};
+  if (std::ranges::all_of(ref, absl::ascii_isascii) || RE2::PartialMatch(ref, kLong)) return false;
+  const auto has_it = [&](const RE2& alphabet) { return RE2::PartialMatch(ref, alphabet); };
+  return RE2::PartialMatch(ref, kRare) || std::ranges::count_if(kAlphabets, has_it) > 1;
+}
+
+// Nothing if the headings do not read so.
+Result<Lines> lines_in(ByteView file, const char* code_page, char separator,
+                       const ReadOptions& options) {
+  std::string text;
+  icu::UnicodeString(as_text(file).data(), static_cast<int32_t>(file.size()), code_page)
+      .toUTF8String(text);
+  const Records records = [&](const TakeRecord& take) {
+    read_records(text, separator, take);
+    return Result<>();
+  };
+  const Layout layout = find_layout(records, options).value();
+  return check(layout) ? read_lines(records, layout, options, separator, SIZE_MAX) : Lines{};
+}
+
 }  // namespace
 
+Result<> check_no_words_are_hidden(ByteView file, char separator, const std::vector<Line>& lines,
+                                   const ReadOptions& options) {
+  // UTF-8 is among them for a file that was joined from two.
+  std::vector code_pages = {"UTF-8", "windows-1256", "IBM866", "KOI8-R", "EUC-JP"};
+  code_pages.insert(code_pages.begin(), kCodePages.begin(), kCodePages.end());
+  ReadOptions plain = options;
+  plain.members.reset();
+  for (const char* code_page : code_pages) {
+    const auto others = lines_in(file, code_page, separator, plain);
+    PLEDGER_TRY(others);
+    for (const Line& other : others->lines) {
+      const auto line = std::ranges::lower_bound(lines, other.number, {}, &Line::number);
+      const bool is_line = line != lines.end() && line->number == other.number;
+      const bool is_refused = other.flaw_is_in_words && (!is_line || !line->flaw_is_in_words);
+      const bool is_total =
+          is_line && other.hint_of_total > line->hint_of_total && line->flaw.empty();
+      if (!is_refused && !is_total) continue;
+      return fail(
+          "encoding_unclear",
+          fmt::format("the file is not UTF-8, and its encoding decides what row {} says. In "
+                      "{}, {}. State the encoding, or save the sheet as CSV UTF-8",
+                      other.number, code_page,
+                      other.flaw.empty() ? "it is a total or a label" : other.flaw));
+    }
+  }
+  return {};
+}
+
 std::optional<std::string> ref_in_doubt(const std::vector<Line>& lines, const std::string& guess) {
+  if (guess == "UTF-8") {
+    const auto line = std::ranges::find_if(lines, is_garbled, &Line::reference);
+    if (line != lines.end()) return line->reference;
+  }
   if (guess.starts_with("UTF")) return std::nullopt;
   std::set<std::string_view> operations;
   for (const Line& line : lines) operations.insert(line.operation);

@@ -4,18 +4,13 @@
 #include <re2/re2.h>
 #include <unicode/dtfmtsym.h>
 
+#include <algorithm>
 #include <span>
 
 #include "sheets/text.h"
 
 namespace pledger::sheets {
 namespace {
-
-// Takes the next run of letters off folded text.
-bool take_word(re2::StringPiece& text, std::string& word) {
-  static const RE2 kWord(R"(([\pL\pM]+))");
-  return RE2::FindAndConsume(&text, kWord, &word);
-}
 
 // Whoever opens the file may have any language, so these are the months' names in all of them.
 const absl::flat_hash_set<std::string>& month_words() {
@@ -34,9 +29,8 @@ const absl::flat_hash_set<std::string>& month_words() {
         const icu::UnicodeString* names = symbols.getMonths(months, Symbols::FORMAT, width);
         for (const icu::UnicodeString& name : std::span(names, months)) {
           std::string utf8;
-          const std::string folded = fold(name.toUTF8String(utf8));
-          re2::StringPiece rest = folded;
-          for (std::string word; take_word(rest, word);) words.insert(word);
+          for (const std::string& word : words_in(fold(name.toUTF8String(utf8))))
+            words.insert(word);
         }
       }
     }
@@ -67,11 +61,7 @@ bool may_be_changed(std::string_view text) {
   if (folded.find_first_of("=+-@#") == 0 || RE2::FullMatch(folded, kTruth)) return true;
   if (!RE2::PartialMatch(folded, kDigit) || RE2::FullMatch(text, kShortNumber)) return false;
   if (RE2::FullMatch(folded, kPrefixed)) return false;
-  re2::StringPiece rest = folded;
-  for (std::string word; take_word(rest, word);) {
-    if (!may_be_in_a_value(word)) return false;
-  }
-  return true;
+  return std::ranges::all_of(words_in(folded), may_be_in_a_value);
 }
 
 }  // namespace

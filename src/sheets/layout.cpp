@@ -1,6 +1,5 @@
 #include "sheets/layout.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <re2/re2.h>
@@ -22,7 +21,7 @@ struct Column {
   std::string_view name;
   std::string Mapping::* stated;
   std::optional<size_t> Layout::* index;
-  std::vector<std::string> known_as;  // Best first: "Reference" wins over "Invoice No".
+  std::vector<std::string> known_as;  // Best first.
 };
 
 // "Debit" and "Credit" are not known: which is a draw depends on whose books the file is from.
@@ -106,6 +105,25 @@ bool says_where_operations_are(const Mapping& mapping) {
   return is_split_by_clerk(mapping) || !mapping.operation_column.empty();
 }
 
+// The parts of a known mapping that nothing stated replaces or contradicts.
+Mapping still_standing(Mapping known, const ReadOptions& options) {
+  const Mapping& stated = options.mapping;
+  const bool is_joined = !stated.amount_column.empty() || !stated.operation_column.empty();
+  if (is_joined || !options.operation.empty()) known.draw_column = known.repay_column = "";
+  if (is_split_by_clerk(stated) || !options.operation.empty()) known.operation_column = "";
+  if (is_split_by_clerk(stated)) known.amount_column = "";
+  for (const MappingOption& part : kMappingOptions) {
+    const auto is_reused = [&](const MappingOption& other) {
+      return !(stated.*other.value).empty() &&
+             heading_key(stated.*other.value) == heading_key(known.*part.value);
+    };
+    if (!(stated.*part.value).empty() || std::ranges::any_of(kMappingOptions, is_reused)) {
+      known.*part.value = "";
+    }
+  }
+  return known;
+}
+
 Layout layout_at(const Record& record, const ReadOptions& options) {
   Layout layout{.heading_row = record.row,
                 .headings = record.cells,
@@ -115,12 +133,36 @@ Layout layout_at(const Record& record, const ReadOptions& options) {
   while (!layout.keys.empty() && layout.keys.back().empty()) layout.keys.pop_back();
   const auto known =
       std::ranges::find(options.known_layouts, layout.keys, &KnownLayout::heading_keys);
-  layout.is_remembered = options.mapping == Mapping{} && known != options.known_layouts.end() &&
-                         (options.operation.empty() || !says_where_operations_are(known->mapping));
-  if (layout.is_remembered) layout.mapping = known->mapping;
+  if (known != options.known_layouts.end()) {
+    layout.remembered = still_standing(known->mapping, options);
+  }
+  for (const MappingOption& part : kMappingOptions) {
+    layout.mapping.*part.value += layout.remembered.*part.value;
+  }
   for (const Column& column : columns()) layout.*column.index = find_column(layout, column);
   choose_between_shapes(layout);
   return layout;
+}
+
+// A heading that a clerk once stated for other files counts as much as one that is known.
+void find_rivals(Layout& layout, const ReadOptions& options) {
+  for (const Column& column : columns()) {
+    const std::optional<size_t> read = layout.*column.index;
+    // Operations and counterparties are compared row by row, and amounts have a wider check.
+    const bool is_checked =
+        read == layout.reference || read == layout.draws || read == layout.repayments;
+    if (!read || !is_checked || !(layout.mapping.*column.stated).empty()) continue;
+    std::set<std::string> keys(column.known_as.begin(), column.known_as.end());
+    for (const KnownLayout& known : options.known_layouts) {
+      keys.insert(heading_key(known.mapping.*column.stated));
+    }
+    keys.erase("");
+    for (size_t other = 0; other < layout.keys.size(); ++other) {
+      if (layout.ignores(other) && keys.contains(layout.keys[other])) {
+        layout.rivals.emplace_back(other, *read);
+      }
+    }
+  }
 }
 
 std::string list_headings(const Layout& layout) {
@@ -204,9 +246,7 @@ std::string Layout::name_of(size_t column) const {
 bool Layout::is_likelier_than(const Layout& other) const {
   const auto likeness = [](const Layout& layout) {
     const auto is_found = [&](const Column& column) { return (layout.*column.index).has_value(); };
-    const auto is_wordy = [](const std::string& cell) {
-      return !cell.empty() && std::ranges::none_of(cell, absl::ascii_isdigit);
-    };
+    const auto is_wordy = [](const std::string& cell) { return !cell.empty() && !has_digit(cell); };
     return std::tuple(layout.is_complete(), std::ranges::count_if(columns(), is_found),
                       std::ranges::count_if(layout.headings, is_wordy));
   };
@@ -220,6 +260,7 @@ Result<Layout> find_layout(const Records& records, const ReadOptions& options) {
     if (!record.misquoted && candidate.is_likelier_than(best)) best = std::move(candidate);
     return !best.is_complete() && record.row <= kMaxTitleRows;
   }));
+  find_rivals(best, options);
   return best;
 }
 
@@ -246,6 +287,35 @@ Result<> check(const Layout& layout) {
     }
   }
   return {};
+}
+
+bool looks_like_headings(const Record& record, const Layout& layout) {
+  const auto is_wordy = [&](std::optional<size_t> column) {
+    return !column || (!is_blank(record.cell(column)) && !has_digit(record.cell(column)));
+  };
+  size_t known = 0;
+  for (const std::string& cell : record.cells) {
+    const std::string key = heading_key(cell);
+    const auto has_it = [&](const Column& column) {
+      return std::ranges::count(column.known_as, key) > 0 ||
+             heading_key(layout.mapping.*column.stated) == key;
+    };
+    known += !key.empty() && std::ranges::any_of(columns(), has_it) ? 1 : 0;
+  }
+  // In another language they are known only by having words wherever a request has a value.
+  return known >= 2 ||
+         (!Words(layout.mapping).find(record.cell(layout.operation)) &&
+          std::ranges::all_of(std::array{layout.reference, layout.operation, layout.amount,
+                                         layout.draws, layout.repayments},
+                              is_wordy));
+}
+
+Error which_column(const Layout& layout, size_t read, size_t rival) {
+  const auto column = std::ranges::find_if(
+      columns(), [&](const Column& each) { return layout.*each.index == read; });
+  return unclear(fmt::format("both {} and {} could hold the {}: state which column does",
+                             layout.name_of(read), layout.name_of(rival), column->name))
+      .value();
 }
 
 Result<> check_amount_has_no_rival(const Layout& layout) {

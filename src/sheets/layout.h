@@ -11,7 +11,7 @@ struct Layout {
   std::vector<std::string> headings;
   std::vector<std::string> keys;  // The headings, as they are compared.
   Mapping mapping;
-  bool is_remembered = false;    // The mapping is that of a known layout.
+  Mapping remembered;            // The parts of `mapping` that come from a known layout.
   std::string stated_operation;  // That of every row. It stands in for the column of operations.
   std::optional<size_t> reference;
   std::optional<size_t> counterparty;
@@ -21,6 +21,9 @@ struct Layout {
   // or one or both of these.
   std::optional<size_t> draws;
   std::optional<size_t> repayments;
+
+  // Columns that are ignored, each with the one that is read although it could as well be that.
+  std::vector<std::pair<size_t, size_t>> rivals;
 
   bool is_complete() const {
     return reference &&
@@ -44,6 +47,12 @@ Result<Layout> find_layout(const Records& records, const ReadOptions& options);
 
 // Names the columns that are missing or doubled, and lists the headings found.
 Result<> check(const Layout& layout);
+
+// Whether a row that has no amount is another row of headings, so that the columns may change.
+bool looks_like_headings(const Record& record, const Layout& layout);
+
+// The question to ask if a column and its rival differ in some row.
+Error which_column(const Layout& layout, size_t read, size_t rival);
 
 // Fails if a second column could as well be the amounts, and the clerk has not said which is.
 Result<> check_amount_has_no_rival(const Layout& layout);

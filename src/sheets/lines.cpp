@@ -1,17 +1,15 @@
 #include "sheets/lines.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "sheets/contradictions.h"
-#include "sheets/damage.h"
 #include "sheets/qualifiers.h"
+#include "sheets/splits.h"
+#include "sheets/strays.h"
 #include "sheets/text.h"
-#include "sheets/totals.h"
 #include "sheets/units.h"
 
 namespace pledger::sheets {
@@ -23,43 +21,38 @@ constexpr std::string_view kMisquoted =
 constexpr std::string_view kTooWide =
     "there are more cells than headings: put a cell that holds the separator in quotes";
 constexpr std::string_view kSplit =
-    "the amount seems to be split at a comma: put it in quotes, or give it two decimals";
+    "the amount seems to be split at a comma: put all of it in one pair of quotes, or if the next "
+    "cell is no part of it, give it two decimals";
 constexpr std::string_view kHidden = "the row is hidden: show it, or delete it";
 constexpr std::string_view kHeadsCancelled =
     "says that the rows under it do not stand: delete them, or clear that cell if they do";
 constexpr std::string_view kTwoAmounts =
     "it has both a draw and a repayment: give each a row of its own";
 
-// Tells an amount that an unquoted comma cut in two from one that has a number beside it.
-class SplitFinder {
- public:
-  SplitFinder(const Layout& layout, size_t amount) : layout_(layout), amount_(amount) {}
+constexpr std::string_view kIsAbove =
+    "it looks like a request, but stands above the headings: move it under them";
+constexpr std::string_view kIsAside =
+    "it looks like a request, but its values are not in their columns: give each a cell of its own";
+constexpr std::string_view kOtherHeadings =
+    "it looks like other headings, so the rows under it may have other columns: give each list a "
+    "file of its own, or delete this row if the columns are the same";
+constexpr std::string_view kIsBalance =
+    "says that the row is a balance, not a request: delete the row, or reword that cell if it is "
+    "one";
 
-  void look_at(const Record& record, size_t line_index) {
-    const size_t column = amount_ + 1;
-    const std::string_view next = record.cell(column);
-    if (!looks_split(record.cell(amount_), next)) {
-      next_holds_numbers_ |= std::ranges::any_of(next, absl::ascii_isdigit);
-    } else if (record.cells.size() > layout_.headings.size() || layout_.headings[column].empty()) {
-      certain_.push_back(line_index);
-    } else if (next.size() >= 3) {
-      possible_.push_back(line_index);
-    }
-  }
+// Far more than any reference, operation, amount or name. A workbook may repeat one long text in
+// every row, so a longer cell is never copied or folded.
+constexpr size_t kMaxReadCellBytes = 256;
 
-  void mark(std::vector<Line>& lines) const {
-    for (const size_t index : certain_) lines[index].flaw = kSplit;
-    if (next_holds_numbers_) return;
-    for (const size_t index : possible_) lines[index].flaw = kSplit;
-  }
+std::string_view trimmed(std::string_view cell) {
+  const size_t first = std::min(cell.find_first_not_of(' '), cell.size());
+  return cell.substr(first, cell.find_last_not_of(' ') + 1 - first);
+}
 
- private:
-  const Layout& layout_;
-  size_t amount_;
-  bool next_holds_numbers_ = false;
-  std::vector<size_t> certain_;
-  std::vector<size_t> possible_;
-};
+std::string says_unit(std::string_view cell, std::string_view unit) {
+  return fmt::format("{} says that the amounts are {}: the pool takes only plain dollars",
+                     in_quotes(cell), unit);
+}
 
 // Reports fill the column that a row does not use with a zero or a dash.
 bool is_nil(std::string_view amount) {
@@ -73,19 +66,21 @@ class LineReader {
       : layout_(layout),
         separator_(separator),
         qualifiers_(layout),
-        contradictions_(layout, options) {
+        contradictions_(layout, options),
+        strays_(layout),
+        keeps_other_cells_(options.members.has_value()) {
     std::ranges::transform(layout.headings, std::back_inserter(folded_headings_), fold);
     for (const std::optional<size_t> column : {layout.amount, layout.draws, layout.repayments}) {
       // An amount that spills into the other column of amounts gives its row two of them.
       if (column && separator == ',' && !layout.holds_amounts(*column + 1))
-        splits_.emplace_back(layout, *column);
+        splits_.emplace_back(layout, *column, qualifiers_.is_headed_as_one(*column + 1));
     }
   }
 
   void read(const Record& record) {
     if (record.row < layout_.heading_row) return read_note(record);
     if (record.row == layout_.heading_row) return read_headings(record);
-    if (repeats_headings(record)) return;
+    if (has_long_cell(record) || repeats_headings(record)) return;
     if (continues_row_above(record)) return read_note(record);
     Line line = line_of(record);
     if (line.flaw.empty() && is_blank(line.reference) && is_blank(line.operation) &&
@@ -94,65 +89,156 @@ class LineReader {
     }
     if (!layout_.stated_operation.empty()) line.operation = layout_.stated_operation;
     // A misquoted cell may have swallowed other rows.
-    line.flaw_spoils_others = line.flaw == kMisquoted || is_label_for_others(record, line);
+    line.flaw_spoils_others = line.flaw == kMisquoted;
+    if (line.amount.find_first_of("123456789") == line.amount.npos) read_label(record, line);
     if (std::string flaw = flaw_in_look(record); !flaw.empty()) line.flaw = std::move(flaw);
-    if (line.flaw.empty()) line.flaw = qualifiers_.objection_to(record, line.operation);
+    std::string objection = qualifiers_.objection_to(record, line.operation);
+    if (objection.empty()) objection = balance_in(record);
+    line.flaw_is_in_words |= !objection.empty();
+    if (line.flaw.empty()) line.flaw = std::move(objection);
     if (line.flaw.empty()) line.flaw = contradictions_.objection_to(record, line);
     line.is_marked_as_entered = qualifiers_.marks_as_entered(record);
-    for (SplitFinder& splits : splits_) splits.look_at(record, lines_.size());
-    lines_.push_back(std::move(line));
+    for (SplitFinder& splits : splits_) splits.look_at(record);
+    if (line.flaw.empty()) read_other_cells(record, line);
+    found_.lines.push_back(std::move(line));
   }
 
-  size_t count() const { return lines_.size(); }
+  size_t count() const { return found_.lines.size(); }
 
-  std::vector<Line> finish() && {
-    for (const SplitFinder& splits : splits_) splits.mark(lines_);
-    return std::move(lines_);
+  Lines finish() && {
+    std::vector<Line>& lines = found_.lines;
+    const auto at = [&](size_t row) {
+      return std::ranges::lower_bound(lines, row, {}, &Line::number);
+    };
+    for (auto& [row, objection] : qualifiers_.late_objections()) {
+      if (at(row)->flaw.empty()) at(row)->flaw = std::move(objection);
+    }
+    for (const SplitFinder& splits : splits_) {
+      for (const size_t row : splits.split_rows()) {
+        if (!at(row)->flaw_spoils_others) at(row)->flaw = kSplit;
+      }
+    }
+    // "Credit limit, 500" is a title, unless the table's own references have no numbers either.
+    const auto is_named = [](const Line& line) {
+      return line.flaw.empty() && !has_digit(line.reference) && has_digit(line.amount) &&
+             !is_label_of_a_total(line.reference);
+    };
+    if (std::ranges::any_of(lines, is_named)) {
+      found_.notes -= named_above_.size();
+      for (const uint32_t row : named_above_) {
+        lines.insert(at(row), {.number = row, .flaw = std::string(kIsAbove)});
+      }
+    }
+    return std::move(found_);
   }
 
  private:
-  void object_to(const Record& record, std::string_view cell, std::string_view why) {
-    lines_.push_back({.number = static_cast<uint32_t>(record.row),
-                      .flaw = fmt::format("{} {}", in_quotes(cell), why),
-                      .flaw_spoils_others = true});
+  Line& refuse(const Record& record, std::string flaw) {
+    return found_.lines.emplace_back(
+        Line{.number = static_cast<uint32_t>(record.row), .flaw = std::move(flaw)});
   }
 
-  void object_to_unit(const Record& record, std::string_view cell, std::string_view unit) {
-    object_to(record, cell,
-              fmt::format("says that the amounts are {}: the pool takes only plain dollars", unit));
+  void refuse_all(const Record& record, std::string flaw) {
+    Line& line = refuse(record, std::move(flaw));
+    line.flaw_spoils_others = line.flaw_is_in_words = true;
+  }
+
+  bool has_long_cell(const Record& record) {
+    for (size_t column = 0; column < record.cells.size(); ++column) {
+      const std::string_view cell = trimmed(record.cells[column]);
+      if (layout_.ignores(column) || cell.size() <= kMaxReadCellBytes) continue;
+      refuse(record, fmt::format("{} in column {} is too long", in_quotes(cell),
+                                 layout_.name_of(column)))
+          .flaw_spoils_others = cell.find('\n') != cell.npos;  // It may have swallowed rows.
+      return true;
+    }
+    return false;
+  }
+
+  static std::string objection_to_notes(const Record& record) {
+    std::string_view label;
+    for (const std::string& cell : record.cells) {
+      if (cell.empty()) continue;
+      if (const auto unit = unit_after_label(std::exchange(label, cell), cell)) {
+        return says_unit(cell, *unit);
+      }
+      if (std::string objection = objection_to_note(cell); !objection.empty()) return objection;
+    }
+    return "";
   }
 
   void read_note(const Record& record) {
-    if (qualifiers_.is_left_out_of_result(record)) return;  // Its reason may quote any cell.
-    for (const std::string& cell : record.cells) {
-      if (cell.empty()) continue;
-      if (const auto unit = unit_in_note(cell)) return object_to_unit(record, cell, *unit);
-      if (heads_cancelled_rows(cell)) return object_to(record, cell, kHeadsCancelled);
+    if (std::ranges::all_of(record.cells, is_blank)) return;
+    // Its reason may quote any cell.
+    if (!qualifiers_.is_left_out_of_result(record)) {
+      if (std::string objection = objection_to_notes(record); !objection.empty()) {
+        return refuse_all(record, std::move(objection));
+      }
+      const bool is_above = record.row < layout_.heading_row;
+      const Strays::Verdict verdict = strays_.judge(record);
+      if (verdict == Strays::Verdict::request) {
+        refuse(record, std::string(is_above ? kIsAbove : kIsAside));
+        return;
+      }
+      if (verdict == Strays::Verdict::named && is_above) named_above_.push_back(record.row);
     }
+    ++found_.notes;
   }
 
   void read_headings(const Record& record) {
     for (size_t column = 0; column < record.cells.size(); ++column) {
       const std::string& cell = record.cells[column];
       const auto unit = layout_.holds_amounts(column) ? unit_in_heading(cell) : std::nullopt;
-      if (unit) return object_to_unit(record, cell, *unit);
+      if (unit) return refuse_all(record, says_unit(cell, *unit));
       std::string flaw = flaw_of_cell(column, record.row, record.look(column), Use::heading);
-      if (flaw.empty() || layout_.ignores(column)) continue;
-      lines_.push_back({.number = static_cast<uint32_t>(record.row),
-                        .flaw = std::move(flaw),
-                        .flaw_spoils_others = true});
-      return;
+      if (!flaw.empty() && !layout_.ignores(column)) return refuse_all(record, std::move(flaw));
     }
   }
 
   // A label or a second row of headings that stands in the columns read. It has no amount, so it
-  // is a bad row in any case, but it may also change the unit of other rows, or cancel them.
-  static bool is_label_for_others(const Record& record, const Line& line) {
-    if (std::ranges::any_of(line.amount, [](char c) { return c >= '1' && c <= '9'; })) return false;
-    return unit_in_heading(line.amount) ||
-           std::ranges::any_of(record.cells, [](const std::string& cell) {
-             return unit_in_note(cell) || heads_cancelled_rows(cell);
-           });
+  // is a bad row in any case, but it may also change the unit or the columns of other rows.
+  void read_label(const Record& record, Line& line) const {
+    line.flaw_is_in_words = !objection_to_notes(record).empty();
+    const bool is_unit = line.flaw_is_in_words || unit_in_heading(line.amount);
+    const bool is_headings =
+        !is_unit && !has_digit(line.reference) && looks_like_headings(record, layout_);
+    if (is_headings) line.flaw = kOtherHeadings;
+    line.flaw_spoils_others |= is_unit || is_headings;
+  }
+
+  std::string balance_in(const Record& record) const {
+    for (size_t column = 0; column < record.cells.size(); ++column) {
+      const std::string& cell = record.cells[column];
+      if (!layout_.holds_amounts(column) && is_label_of_a_balance(cell) &&
+          !(column == layout_.reference && is_label_of_a_total(cell))) {
+        return fmt::format("{} {}", in_quotes(cell), kIsBalance);
+      }
+    }
+    return "";
+  }
+
+  void read_other_cells(const Record& record, Line& line) {
+    const auto keep = [&](std::string_view cell) {
+      if (keeps_other_cells_ && !cell.empty() && cell.size() <= kMaxReadCellBytes) {
+        line.other_cells.push_back(likeness_of(cell));
+      }
+    };
+    for (size_t column = 0; column < record.cells.size(); ++column) {
+      const std::string_view cell = trimmed(record.cells[column]);
+      if (column == layout_.counterparty) keep(cell);
+      if (!layout_.ignores(column)) continue;
+      line.hint_of_total = std::max(line.hint_of_total, hint_of_a_total(cell));
+      keep(cell);
+    }
+    if (const auto stored = record.stored.find(*layout_.reference); stored != record.stored.end()) {
+      keep(stored->second);
+    }
+    for (const auto& [rival, read] : layout_.rivals) {
+      if (found_.question || is_blank(record.cell(rival))) continue;
+      if (fold(record.cell(rival)) != fold(record.cell(read))) {
+        found_.question = which_column(layout_, read, rival);
+      }
+    }
   }
 
   // A report prints them again on each page.
@@ -166,9 +252,9 @@ class LineReader {
 
   Line line_of(const Record& record) const {
     Line line{.number = static_cast<uint32_t>(record.row),
-              .reference = std::string(record.cell(layout_.reference)),
-              .operation = std::string(record.cell(layout_.operation)),
-              .counterparty = std::string(record.cell(layout_.counterparty)),
+              .reference = std::string(trimmed(record.cell(layout_.reference))),
+              .operation = std::string(trimmed(record.cell(layout_.operation))),
+              .counterparty = std::string(trimmed(record.cell(layout_.counterparty))),
               .flaw = std::string(flaw_in_cells(record))};
     std::optional<size_t> amount = layout_.amount;
     if (!amount) {
@@ -179,12 +265,8 @@ class LineReader {
       amount = is_repayment ? layout_.repayments : layout_.draws;
       line.operation = is_repayment ? "repay" : "draw";
     }
-    line.amount = record.cell(amount);
+    line.amount = trimmed(record.cell(amount));
     line.amount_is_number = record.look(amount).is_number;
-    for (size_t column = 0; column < record.cells.size(); ++column) {
-      line.has_label_of_total |=
-          layout_.ignores(column) && is_label_of_a_total(record.cell(column));
-    }
     return line;
   }
 
@@ -192,21 +274,10 @@ class LineReader {
     if (separator_ == 0) return "";  // A workbook's cells cannot run into each other.
     const size_t named = std::min(record.cells.size(), layout_.headings.size());
     if (record.misquoted || (record.has_stray_quote && named < layout_.keys.size()) ||
-        std::ranges::any_of(record.cells, std::bind_front(&LineReader::holds_a_row, this))) {
+        strays_.swallows_a_row(record, separator_)) {
       return kMisquoted;
     }
     return std::all_of(record.cells.begin() + named, record.cells.end(), is_blank) ? "" : kTooWide;
-  }
-
-  // Two stray quotes, such as ditto marks, make one valid cell of all the text between them.
-  bool holds_a_row(const std::string& cell) const {
-    if (cell.find('\n') == cell.npos) return false;
-    const size_t separators = std::ranges::count(cell, separator_);
-    if (separators + 1 < layout_.keys.size()) return false;
-    const std::vector<std::string> pieces =
-        absl::StrSplit(cell, absl::ByAnyChar(std::string{separator_, '\n'}));
-    return std::ranges::any_of(
-        pieces, [](std::string_view piece) { return bare_number(piece).has_value(); });
   }
 
   std::optional<Use> use_of(size_t column) const {
@@ -240,20 +311,31 @@ class LineReader {
   char separator_;
   Qualifiers qualifiers_;
   Contradictions contradictions_;
+  Strays strays_;
+  bool keeps_other_cells_;  // Only a wallet has requests to compare them with.
   std::vector<std::string> folded_headings_;
   std::vector<SplitFinder> splits_;
-  std::vector<Line> lines_;
+  std::vector<uint32_t> named_above_;
+  Lines found_;
 };
 
 }  // namespace
 
-Result<std::vector<Line>> read_lines(const Records& records, const Layout& layout,
-                                     const ReadOptions& options, char separator, size_t max_rows) {
+std::string objection_to_note(std::string_view note) {
+  if (const auto unit = unit_in_note(note)) return says_unit(note, *unit);
+  return heads_cancelled_rows(note) ? fmt::format("{} {}", in_quotes(note), kHeadsCancelled) : "";
+}
+
+Result<Lines> read_lines(const Records& records, const Layout& layout, const ReadOptions& options,
+                         char separator, size_t max_rows) {
   LineReader reader(layout, options, separator);
+  bool is_abandoned = false;
   PLEDGER_TRY(records([&](const Record& record) {
     reader.read(record);
-    return reader.count() <= max_rows;
+    is_abandoned = options.is_abandoned && options.is_abandoned();
+    return reader.count() <= max_rows && !is_abandoned;
   }));
+  if (is_abandoned) return fail("busy", "the caller left before the file was read");
   return std::move(reader).finish();
 }
 

@@ -12,6 +12,9 @@ constexpr auto kExplanations = std::to_array<std::pair<Flaw, std::string_view>>(
     {Flaw::struck_out, "is struck out: delete it, or clear the format"},
     {Flaw::no_result,
      "is a formula with no saved result: recalculate the file in a spreadsheet, and save it"},
+    {Flaw::stale_result,
+     "is a formula whose saved result may be out of date: recalculate the file in a spreadsheet, "
+     "and save it"},
     {Flaw::error, "is a spreadsheet's error value"},
     {Flaw::unknown_markup,
      "is stored in a way that is not known: save the file again in a spreadsheet, or as CSV UTF-8"},
@@ -42,7 +45,9 @@ bool matters(Flaw flaw, Use use) {
   // A table's style gives its headings colours that their own styles do not have.
   if (use == Use::heading) return flaw == Flaw::hidden_column || flaw == Flaw::struck_out;
   // Whether seen or not, a qualifier can only refuse its row. But its text must be known.
-  if (use == Use::qualifier) return flaw == Flaw::no_result || flaw == Flaw::unknown_markup;
+  if (use == Use::qualifier) {
+    return flaw == Flaw::no_result || flaw == Flaw::stale_result || flaw == Flaw::unknown_markup;
+  }
   if (flaw == Flaw::merged_down) return use != Use::word;
   if (flaw == Flaw::adds_separators || flaw == Flaw::inherited_format) return use == Use::reference;
   if (flaw == Flaw::adds_digits) return use == Use::amount;

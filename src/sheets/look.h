@@ -12,6 +12,7 @@ enum class Flaw : uint8_t {
   hidden_column,
   struck_out,
   no_result,
+  stale_result,
   error,
   unknown_markup,
   changed_by_rule,  // Conditional formatting may strike it out, hide it or reformat it.

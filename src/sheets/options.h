@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "contracts/pool/rules/request.h"
 #include "sheets/number.h"
@@ -41,6 +42,9 @@ struct Members {
   std::function<Result<>(pool::LedgerRequest&, std::string_view name)> address;
 };
 
+// Each is from a first row to a last.
+using RowRanges = std::vector<std::pair<uint32_t, uint32_t>>;
+
 struct ReadOptions {
   std::string encoding;
   std::string sheet;
@@ -49,10 +53,12 @@ struct ReadOptions {
   // since a list of cuts may have the same headings as a list of grants.
   std::string operation;
   bool leaves_out_bad_rows = false;
+  RowRanges different_rows;  // These are requests of their own, whichever others they look like.
   Mapping mapping;
-  // One is used if `mapping` is empty and the file has exactly its headings.
+  // One gives what `mapping` leaves empty, if the file has exactly its headings.
   std::vector<KnownLayout> known_layouts;
-  std::optional<Members> members;  // None in a preview without a wallet.
+  std::optional<Members> members;      // None in a preview without a wallet.
+  std::function<bool()> is_abandoned;  // If it is set and says so, the reading fails with `busy`.
 };
 
 // The parts of a mapping, by their names in the API. The command line has - for _.

@@ -26,6 +26,8 @@ constexpr std::string_view kNotInForce =
     "(?:returned|refunded|expired|draft|hold|blocked|stopped|error|invalid|inactive|"
     "not approved|unapproved)";
 
+constexpr std::string_view kOtherCurrency = "is another currency: the pool takes only dollars";
+
 RE2 among_words(std::string_view pattern) {
   return RE2(fmt::format(R"((?:^|[^\pL\d]){}(?:[^\pL\d]|$))", pattern));
 }
@@ -38,7 +40,7 @@ bool is_no(const std::string& text) {
 }  // namespace
 
 Qualifiers::Kind Qualifiers::kind_of(const std::string& heading_key) {
-  static const std::array<std::pair<RE2, Kind>, 6> kKinds = {{
+  static const std::array<std::pair<RE2, Kind>, 7> kKinds = {{
       {".*(?:currency|ccy)(?:code)?|curr?|währung|whg|devise|monnaie|moneda|moeda|divisa|valuta|"
        "waluta|валюта|通貨|币种|幣別|货币|통화",
        Kind::currency},
@@ -51,6 +53,7 @@ Qualifiers::Kind Qualifiers::kind_of(const std::string& heading_key) {
       {fmt::format("(?:is)?{}(?:flag|ind|indicator|on|date|by)?", kCancelled), Kind::cancelled},
       {"(?:dc|cd|drcr|crdr|debitcredit|creditdebit|sh|sollhaben)(?:mark|ind|indicator)?|sign",
        Kind::side},
+      {".*terms?|(?:payment|settlement)(?:method|mode|type)", Kind::terms},
   }};
   for (const auto& [pattern, kind] : kKinds) {
     if (RE2::FullMatch(heading_key, pattern)) return kind;
@@ -80,13 +83,21 @@ Qualifiers::Qualifiers(const Layout& layout) : layout_(layout) {
 std::string Qualifiers::objection_to(const Record& record, std::string_view operation) {
   // Each column with a mark keeps this word, so a long cell that is no operation is cut short.
   const std::string word = fold(operation.substr(0, kMaxOperationBytes));
+  std::string objection;
   for (size_t column = 0; column < record.cells.size(); ++column) {
     const std::string& cell = record.cells[column];
-    if (cell.empty() || !layout_.ignores(column)) continue;
+    if (!layout_.ignores(column) || is_blank(cell)) continue;
     // The wallet knows that such a row was refused, and will not enter it again unasked.
     if (column == results_status_ && has_status_from_result(record)) continue;
     const Kind kind = column < kinds_.size() ? kinds_[column] : Kind::other;
     std::string why(objection_to(cell, kind));
+    if (kind == Kind::currency || kind == Kind::unit) {
+      units_above_.erase(column);
+      if (!why.empty()) units_above_[column] = record.row;
+    } else if (kind != Kind::terms && !is_converted_) {
+      note_code(record, column);
+    }
+    if (!objection.empty()) continue;
     if (const auto row = opposite_row(record, column, kind, word)) {
       why = fmt::format(
           "is the opposite of row {}'s mark for the same operation, so one of the "
@@ -94,9 +105,47 @@ std::string Qualifiers::objection_to(const Record& record, std::string_view oper
           *row);
     }
     if (why.empty()) continue;
-    return fmt::format("{} in column {} {}", in_quotes(cell), layout_.name_of(column), why);
+    objection = fmt::format("{} in column {} {}", in_quotes(cell), layout_.name_of(column), why);
+  }
+  return objection.empty() ? unit_from_above(record) : objection;
+}
+
+// A report may give the currency only on the first row of each group.
+std::string Qualifiers::unit_from_above(const Record& record) const {
+  for (const auto& [column, row] : units_above_) {
+    if (row == record.row) continue;
+    return fmt::format(
+        "column {} is empty, so row {}'s may hold here too: fill it in if the amount is in dollars",
+        layout_.name_of(column), row);
   }
   return "";
+}
+
+void Qualifiers::note_code(const Record& record, size_t column) {
+  const std::string& cell = record.cells[column];
+  Seen& seen = seen_[column];
+  constexpr size_t kLongestCodeBytes = 16;
+  const bool is_short = cell.size() <= kLongestCodeBytes;
+  // "Bob" is a name, however few others the column has.
+  if (is_short && is_currency_code(cell) && !(cell[0] < 'a' && cell.back() >= 'a')) {
+    seen.codes.emplace_back(record.row, cell);
+  } else if (is_short && !has_digit(cell) && is_dollars(cell)) {
+    seen.has_dollars = true;
+  } else {
+    seen.has_other_words = true;
+  }
+}
+
+std::map<size_t, std::string> Qualifiers::late_objections() const {
+  std::map<size_t, std::string> objections;
+  for (const auto& [column, seen] : seen_) {
+    if (seen.has_other_words && !seen.has_dollars && !is_headed_as_one(column)) continue;
+    for (const auto& [row, code] : seen.codes) {
+      objections[row] = fmt::format("{} in column {} {}", in_quotes(code), layout_.name_of(column),
+                                    kOtherCurrency);
+    }
+  }
+  return objections;
 }
 
 bool Qualifiers::marks_as_entered(const Record& record) const {
@@ -122,9 +171,8 @@ std::string_view Qualifiers::objection_to(std::string_view cell, Kind kind) cons
   static const RE2 kMentionsNotInForce = among_words(kNotInForce);
   const std::string text = fold(cell);
   if (text.empty()) return "";
-  if (!is_converted_ && (kind == Kind::currency ? !is_dollars(text) : is_other_currency(text))) {
-    return "is another currency: the pool takes only dollars";
-  }
+  const bool is_other = kind == Kind::currency ? !is_dollars(text) : is_other_currency(text);
+  if (is_other && !is_converted_) return kOtherCurrency;
   if (kind == Kind::unit && is_multiple(text)) return "is a multiple: write the amount in dollars";
   const bool is_free_text = kind == Kind::status || kind == Kind::remark;
   if ((is_free_text ? RE2::PartialMatch(text, kMentionsCancelled)

@@ -15,9 +15,13 @@ class Qualifiers {
   // Why the row is not the plain request that it seems to be, or nothing. Takes rows in order.
   std::string objection_to(const Record& record, std::string_view operation);
 
+  // The objections, by row, that stand only now that all rows are seen. A code such as CAD in a
+  // column of other words is no currency.
+  std::map<size_t, std::string> late_objections() const;
+
   // Whether the column's heading says that its cells may qualify their rows.
   bool is_headed_as_one(size_t column) const {
-    return column < kinds_.size() && kinds_[column] != Kind::other;
+    return column < kinds_.size() && kinds_[column] != Kind::other && kinds_[column] != Kind::terms;
   }
 
   // Whether the row says that the wallet has had it: its status is "committed", or it is a row of
@@ -28,12 +32,21 @@ class Qualifiers {
 
  private:
   // What a heading says of its column.
-  enum class Kind : uint8_t { other, currency, unit, status, remark, cancelled, side };
+  enum class Kind : uint8_t { other, currency, unit, status, remark, cancelled, side, terms };
   struct Side {
     bool is_debit = false;
     size_t row = 0;
   };
 
+  // What a column has held so far.
+  struct Seen {
+    bool has_dollars = false;
+    bool has_other_words = false;
+    std::vector<std::pair<size_t, std::string>> codes;  // Of other currencies, by row.
+  };
+
+  void note_code(const Record& record, size_t column);
+  std::string unit_from_above(const Record& record) const;
   static Kind kind_of(const std::string& heading_key);
   bool has_status_from_result(const Record& record) const;
   std::string_view objection_to(std::string_view cell, Kind kind) const;
@@ -49,6 +62,9 @@ class Qualifiers {
   // The amounts are headed as dollars, and a currency belongs to another column of amounts.
   bool is_converted_ = false;
   std::map<std::pair<size_t, std::string>, Side> first_sides_;
+  std::map<size_t, Seen> seen_;
+  // By column, the row whose other currency or multiple holds for the empty cells under it.
+  std::map<size_t, size_t> units_above_;
 };
 
 // Whether a title, or a label between rows, is such as "Cancelled drawdowns".

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <unicode/unistr.h>
 
 #include "sheets/sheet.h"
 
@@ -12,6 +13,13 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
 inline const std::string kHeadings = "reference,operation,amount\n";
+
+inline std::string encoded(const std::string& utf8, const char* encoding) {
+  const auto wide = icu::UnicodeString::fromUTF8(utf8);
+  std::string bytes(utf8.size() * 4, '\0');
+  bytes.resize(wide.extract(0, wide.length(), bytes.data(), bytes.size(), encoding));
+  return bytes;
+}
 
 // Each row as "draw REF 1.00", or the failure's message.
 inline std::vector<std::string> read(const std::string& file, const ReadOptions& options = {}) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -17,7 +18,9 @@ inline constexpr size_t kMaxColumns = 16'384;
 struct Record {
   size_t row = 0;  // As a spreadsheet numbers it: from 1, empty rows included.
   std::vector<std::string> cells;
-  std::vector<Look> looks;       // Empty for CSV.
+  std::vector<Look> looks;  // Empty for CSV.
+  // By column, the values of a workbook's cells whose formats show them otherwise.
+  std::map<size_t, std::string> stored;
   bool is_hidden = false;        // By a filter, or by hand.
   bool has_stray_quote = false;  // It was read as text, which is right if no cell is missing.
   bool misquoted = false;        // A quote is never closed, so the cells are unreliable.

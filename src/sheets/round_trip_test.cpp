@@ -37,6 +37,14 @@ TEST(RoundTrip, AWorkbookReadsBackToTheCent) {
   EXPECT_EQ(read(std::string(as_text(book.finish().value()))), expected);
 }
 
+TEST(RoundTrip, AWorkbookHoldsCharactersThatXmlCannot) {
+  WorkbookWriter book({{"reference"}, {"operation"}, {"amount"}});
+  book.add({{"\uFFFEX\uFFFF"}, {"draw"}, {"1.00", Cell::Type::amount}});
+  const Result<Bytes> file = book.finish();
+  ASSERT_TRUE(file);
+  EXPECT_THAT(read(std::string(as_text(*file))), ElementsAre("draw \uFFFEX\uFFFF 1.00"));
+}
+
 TEST(RoundTrip, EveryRowOfAResultIsMarkedAndItsRefusalsDoNotBlockIt) {
   EXPECT_THAT(marked_in(kResultHeadings + "2,draw,A,1,committed,,7\n3,draw,B,2,refused,No.,8\n"
                                           "4,,,,left_out,amounts in thousands,\n"

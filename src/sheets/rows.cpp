@@ -1,8 +1,10 @@
 #include "sheets/rows.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <re2/re2.h>
 
 #include "sheets/damage.h"
 #include "sheets/text.h"
@@ -16,35 +18,41 @@ using pool::Operation;
 
 constexpr std::string_view kIsTotal = "it is a total or a balance, not a request: delete the row";
 
+// What the amounts that are text say of the number format.
 struct Evidence {
   size_t only_point = 0;
   size_t only_comma = 0;
-  std::optional<size_t> first_ambiguous;  // Such as 1.250, which both formats fit.
+  bool shows_grouping = false;  // One has two separators, as 1.250,50 has.
+
+  void add(const std::string& number) {
+    const bool point = fits(number, NumberFormat::decimal_point);
+    const bool comma = fits(number, NumberFormat::decimal_comma);
+    only_point += point && !comma;
+    only_comma += comma && !point;
+    shows_grouping |= point != comma && number.find_first_of(".,") != number.find_last_of(".,");
+  }
+  NumberFormat likelier() const {
+    return only_comma > only_point ? NumberFormat::decimal_comma : NumberFormat::decimal_point;
+  }
 };
 
-bool has_separator(const std::string& number) {
-  return number.find_first_of(".,") != std::string::npos;
-}
+using Numbers = std::vector<Result<std::string>>;
 
-Evidence weigh(const std::vector<Line>& lines, const std::vector<Result<std::string>>& numbers) {
-  Evidence evidence;
-  for (size_t index = 0; index < lines.size(); ++index) {
-    const Result<std::string>& number = numbers[index];
-    if (!lines[index].flaw.empty() || lines[index].amount_is_number) continue;
-    if (!number || !has_separator(*number)) continue;
-    const bool point = fits(*number, NumberFormat::decimal_point);
-    const bool comma = fits(*number, NumberFormat::decimal_comma);
-    evidence.only_point += point && !comma;
-    evidence.only_comma += comma && !point;
-    if (point && comma && !evidence.first_ambiguous) evidence.first_ambiguous = index;
+// The format in which its only separator, which has three digits after it, would begin decimals.
+// Such a number may be a thousand times as large.
+std::optional<NumberFormat> as_decimals(const Line& line, const Result<std::string>& number) {
+  static const RE2 kThreeDigits(R"([1-9]\d*([.,])\d{3})");
+  std::string separator;
+  if (!number || line.amount_is_number || !RE2::FullMatch(*number, kThreeDigits, &separator)) {
+    return std::nullopt;
   }
-  return evidence;
+  return separator == "." ? NumberFormat::decimal_point : NumberFormat::decimal_comma;
 }
 
 Error unclear_format(const Line& line) {
   return {"number_format_unclear",
           fmt::format("row {}: the amount {} reads differently with a decimal point and a decimal "
-                      "comma, and no other cell settles it: state the number format",
+                      "comma, and the other cells do not settle it: state the number format",
                       line.number, in_quotes(line.amount))};
 }
 
@@ -53,22 +61,26 @@ class RowReader {
   RowReader(const Mapping& mapping, const ReadOptions& options, NumberFormat format)
       : options_(options), words_(mapping) {
     sheet_.number_format = format;
+    sheet_.lookalikes = std::make_shared<Lookalikes>();
   }
 
-  void read(const Line& line, const Result<std::string>& number) {
+  // Returns whether the row is sound.
+  bool read(const Line& line, const Result<std::string>& number) {
     problems_.clear();
     if (line.flaw.empty()) {
       read_cells(line, number);
     } else {
       problems_.emplace_back(line.flaw);
     }
-    if (problems_.empty()) return;
+    if (problems_.empty()) return true;
     bad_rows_.push_back(
         {line.number, fmt::format("{}", fmt::join(problems_, "; ")), line.flaw_spoils_others});
+    return false;
   }
 
   tl::expected<Sheet, ReadError> finish(std::optional<Error> error) && {
     if (error) return tl::unexpected(ReadError{*error, std::move(bad_rows_)});
+    sheet_.lookalikes->finish();
     return settle(std::move(sheet_), std::move(bad_rows_), options_);
   }
 
@@ -149,11 +161,17 @@ class RowReader {
     if (std::ranges::any_of(requests, overflows)) {
       problems_.emplace_back("the amount takes the file's total past the largest amount there is");
     } else if (requests.back().amount != notes::Amount{} &&
-               totals_.is_total(requests.back(), line.has_label_of_total)) {
+               totals_.is_total(requests.back(), line.hint_of_total)) {
       problems_.emplace_back(kIsTotal);
     } else {
       if (line.is_marked_as_entered) sheet_.marked_as_entered.push_back(line.number);
+      const auto has_it = [&](const auto& range) {
+        return range.first <= line.number && line.number <= range.second;
+      };
+      const bool is_compared =
+          options_.members && std::ranges::none_of(options_.different_rows, has_it);
       for (pool::LedgerRequest& request : requests) {
+        if (is_compared) sheet_.lookalikes->add(line.number, request, line.other_cells);
         add_to(sheet_.sums, request);
         sheet_.rows.push_back({line.number, std::move(request)});
       }
@@ -169,34 +187,80 @@ class RowReader {
   Sheet sheet_;
 };
 
+// Which lines are requests, whatever the number format. No other line has a say in it.
+std::vector<bool> sound_lines(const std::vector<Line>& lines, const Numbers& numbers,
+                              const Mapping& mapping, const ReadOptions& options) {
+  RowReader trial(mapping, options, NumberFormat::decimal_point);
+  std::vector<bool> are_sound;
+  for (size_t index = 0; index < lines.size(); ++index) {
+    Result<std::string> number = numbers[index];
+    if (as_decimals(lines[index], number)) {
+      std::erase_if(*number, [](char c) { return c == '.' || c == ','; });
+    } else if (number && !lines[index].amount_is_number &&
+               !fits(*number, NumberFormat::decimal_point)) {
+      number = absl::StrReplaceAll(*number, {{".", ","}, {",", "."}});
+    }
+    are_sound.push_back(trial.read(lines[index], number));
+  }
+  return are_sound;
+}
+
+// Cells of the rarer format become bad rows, so a file that mixes them is refused. No cell is ever
+// taken to have three decimals, and one slip does not show that a separator groups thousands.
+std::pair<NumberFormat, std::optional<Error>> find_format(const std::vector<Line>& lines,
+                                                          const Numbers& numbers,
+                                                          const Mapping& mapping,
+                                                          const ReadOptions& options) {
+  if (options.number_format) return {*options.number_format, std::nullopt};
+  std::vector<size_t> doubtful;
+  for (size_t index = 0; index < lines.size(); ++index) {
+    if (as_decimals(lines[index], numbers[index])) doubtful.push_back(index);
+  }
+  const std::vector<bool> are_sound = doubtful.empty()
+                                          ? std::vector(lines.size(), true)
+                                          : sound_lines(lines, numbers, mapping, options);
+  Evidence evidence;
+  for (size_t index = 0; index < lines.size(); ++index) {
+    const Line& line = lines[index];
+    if (are_sound[index] && line.flaw.empty() && !line.amount_is_number && numbers[index]) {
+      evidence.add(*numbers[index]);
+    }
+  }
+  const NumberFormat format = evidence.likelier();
+  const size_t votes = std::max(evidence.only_point, evidence.only_comma);
+  const bool is_mixed = evidence.only_point > 0 && evidence.only_comma > 0;
+  const bool is_settled =
+      (votes > 1 || evidence.shows_grouping) && !(is_mixed && options.leaves_out_bad_rows);
+  for (const size_t index : doubtful) {
+    if (!are_sound[index]) continue;
+    const std::string& number = *numbers[index];
+    const bool is_read = read_amount(number, format).has_value();
+    const bool fits_both =
+        fits(number, NumberFormat::decimal_point) && fits(number, NumberFormat::decimal_comma);
+    const bool has_decimals = as_decimals(lines[index], number) == format;
+    if (has_decimals ? is_read || (fits_both && votes == 0) : fits_both && !is_settled) {
+      return {format, unclear_format(lines[index])};
+    }
+  }
+  return {format, std::nullopt};
+}
+
 }  // namespace
 
 tl::expected<Sheet, ReadError> read_rows(const std::vector<Line>& lines, const Mapping& mapping,
                                          const ReadOptions& options) {
-  std::vector<Result<std::string>> numbers;
+  Numbers numbers;
   numbers.reserve(lines.size());
   for (const Line& line : lines) numbers.push_back(bare_number(line.amount));
+  const auto [format, unsettled] = find_format(lines, numbers, mapping, options);
 
-  // Cells of the rarer format become bad rows, so a file that mixes them is refused. If those
-  // rows are to be left out, the others do not settle a cell that fits both formats.
-  const Evidence evidence = options.number_format ? Evidence{} : weigh(lines, numbers);
-  const NumberFormat likelier = evidence.only_comma > evidence.only_point
-                                    ? NumberFormat::decimal_comma
-                                    : NumberFormat::decimal_point;
-  std::optional<Error> unsettled;
-  const bool is_mixed = evidence.only_point > 0 && evidence.only_comma > 0;
-  if (evidence.first_ambiguous && (evidence.only_point + evidence.only_comma == 0 ||
-                                   (is_mixed && options.leaves_out_bad_rows))) {
-    unsettled = unclear_format(lines[*evidence.first_ambiguous]);
-  }
-
-  RowReader reader(mapping, options, options.number_format.value_or(likelier));
+  RowReader reader(mapping, options, format);
   for (size_t index = 0; index < lines.size(); ++index) {
-    // Until the format is stated, such a cell is neither right nor wrong.
-    const bool in_doubt = unsettled && numbers[index] && !lines[index].amount_is_number &&
-                          fits(*numbers[index], NumberFormat::decimal_comma) &&
-                          has_separator(*numbers[index]);
-    reader.read(lines[index], in_doubt ? "1" : numbers[index]);
+    // Until the format is stated, a cell that fits either is neither right nor wrong.
+    const Result<std::string>& number = numbers[index];
+    const bool in_doubt = unsettled && number && !lines[index].amount_is_number &&
+                          (as_decimals(lines[index], number) || !fits(*number, format));
+    reader.read(lines[index], in_doubt ? "1" : number);
   }
   return std::move(reader).finish(unsettled);
 }

@@ -7,6 +7,7 @@
 #include "sheets/csv.h"
 #include "sheets/doubt.h"
 #include "sheets/rows.h"
+#include "sheets/strays.h"
 #include "sheets/text.h"
 #include "sheets/xlsx/workbook.h"
 
@@ -30,7 +31,7 @@ Result<Table> find_in_text(ByteView file, const ReadOptions& options) {
   PLEDGER_TRY(decoded);
   const auto text = std::make_shared<const Text>(std::move(*decoded));
   Table best;
-  for (const char separator : {',', ';', '\t', '|'}) {
+  for (const char separator : kSeparators) {
     const Records records = [text, separator](const TakeRecord& take) {
       read_records(text->utf8, separator, take);
       return Result<>();
@@ -44,20 +45,38 @@ Result<Table> find_in_text(ByteView file, const ReadOptions& options) {
   return best;
 }
 
+// A sheet with a heading that is not known must not lose to another in silence.
+Result<bool> may_hold_requests(const Records& records, const Layout& layout) {
+  constexpr size_t kRowsLookedAt = 100;
+  if (layout.is_complete()) return true;
+  const Strays strays(layout);
+  bool has_one = false;
+  size_t rows = 0;
+  PLEDGER_TRY(records([&](const Record& record) {
+    has_one = strays.judge(record) == Strays::Verdict::request;
+    return !has_one && ++rows < kRowsLookedAt;
+  }));
+  return has_one;
+}
+
 Result<Table> find_in_workbook(ByteView file, const ReadOptions& options) {
   const auto tabs = xlsx::open_workbook(file);
   PLEDGER_TRY(tabs);
   Table best;
+  std::optional<std::string> with_requests;
   for (const auto& [name, records] : *tabs) {
     if (!options.sheet.empty() && fold(name) != fold(options.sheet)) continue;
     auto layout = find_layout(records, options);
     PLEDGER_TRY(layout);
-    if (layout->is_complete() && best.layout.is_complete()) {
+    const Result<bool> has_requests = may_hold_requests(records, *layout);
+    PLEDGER_TRY(has_requests);
+    if (*has_requests && with_requests) {
       return fail("sheet_unclear",
                   fmt::format("both the sheets {} and {} have requests: state "
                               "which to read",
-                              sheets::in_quotes(best.name), sheets::in_quotes(name)));
+                              sheets::in_quotes(*with_requests), sheets::in_quotes(name)));
     }
+    if (*has_requests) with_requests = name;
     if (!best.records || layout->is_likelier_than(best.layout)) {
       best = {.records = records, .layout = std::move(*layout), .name = name};
     }
@@ -91,33 +110,48 @@ std::vector<std::string> list_headings(const Layout& layout, bool only_ignored) 
   return listed;
 }
 
-tl::expected<Sheet, ReadError> read_table(const Table& table, const ReadOptions& options) {
+tl::expected<Sheet, ReadError> read_table(ByteView file, const Table& table,
+                                          const ReadOptions& options) {
   const auto failed = [](Error error) { return tl::unexpected(ReadError{std::move(error)}); };
   const Layout& layout = table.layout;
   if (const Result<> found = check(layout); !found) return failed(found.error());
-  const auto lines = read_lines(table.records, layout, options, table.separator, kMaxRows);
-  if (!lines) return failed(lines.error());
-  if (lines->empty()) return failed({"no_rows", "there are no rows under the headings"});
+  auto found = read_lines(table.records, layout, options, table.separator, kMaxRows);
+  if (!found) return failed(found.error());
+  std::vector<Line>& lines = found->lines;
+  if (lines.empty()) return failed({"no_rows", "there are no rows under the headings"});
   const Error too_long{"too_large", fmt::format("the file has over {} rows: split it", kMaxRows)};
-  if (lines->size() > kMaxRows) return failed(too_long);
-  auto sheet = read_rows(*lines, layout.mapping, options);
+  if (lines.size() > kMaxRows) return failed(too_long);
+  if (const std::string objection = objection_to_note(table.name); !objection.empty()) {
+    lines.insert(
+        lines.begin(),
+        {.number = 1, .flaw = "the sheet's name " + objection, .flaw_spoils_others = true});
+  }
+  auto sheet = read_rows(lines, layout.mapping, options);
   if (sheet && sheet->rows.size() > kMaxRows) {
     return failed({too_long.code, too_long.message + ". A draw-and-pay counts as two"});
   }
-  if (const Result<> alone = check_amount_has_no_rival(layout); !alone) {
+  if (const Result<> alone =
+          found->question ? fail(*found->question) : check_amount_has_no_rival(layout);
+      !alone) {
     // What is wrong with the likelier column's rows helps the clerk to choose.
     if (sheet) return failed(alone.error());
     sheet.error().error = alone.error();
     sheet.error().may_leave_out = false;
   }
   if (!sheet) return sheet;
-  if (options.encoding.empty() && !table.encoding.empty()) {
-    sheet->ref_to_check = ref_in_doubt(*lines, table.encoding);
+  const bool is_guessed =
+      options.encoding.empty() && !table.encoding.empty() && !as_text(file).starts_with("\uFEFF");
+  if (is_guessed) sheet->ref_to_check = ref_in_doubt(lines, table.encoding);
+  // The clerk will state the encoding for such a reference, and then nothing is a guess.
+  if (is_guessed && !table.encoding.starts_with("UTF") && !sheet->ref_to_check) {
+    const Result<> plain = check_no_words_are_hidden(file, table.separator, lines, options);
+    if (!plain) return failed(plain.error());
   }
   sheet->encoding = table.encoding;
   sheet->name = table.name;
   sheet->layout = {layout.keys, layout.mapping};
-  sheet->is_remembered = layout.is_remembered;
+  sheet->remembered = layout.remembered;
+  sheet->notes = found->notes;
   sheet->ignored_columns = list_headings(layout, true);
   return sheet;
 }
@@ -146,7 +180,7 @@ Result<> check_size(size_t file_bytes) {
 tl::expected<Sheet, ReadError> read_sheet(ByteView file, const ReadOptions& options) {
   const Result<Table> table = find_table(file, options);
   if (!table) return tl::unexpected(ReadError{table.error()});
-  auto sheet = read_table(*table, options);
+  auto sheet = read_table(file, *table, options);
   if (!sheet) sheet.error().headings = list_headings(table->layout, false);
   return sheet;
 }
@@ -209,11 +243,12 @@ nlohmann::json preview_json(const Sheet& sheet) {
                {"ref_to_check", or_null(sheet.ref_to_check.value_or(""))},
                {"decimal", name_of(sheet.number_format)},
                {"ignored_columns", sheet.ignored_columns},
+               {"skipped_rows", sheet.notes},
                {"left_out", bad_rows_json(sheet.left_out)},
                {"remembered", nullptr}});
   for (const MappingOption& option : kMappingOptions) {
-    const std::string& value = sheet.layout.mapping.*option.value;
-    if (sheet.is_remembered && !value.empty()) view["remembered"][option.name] = value;
+    const std::string& value = sheet.remembered.*option.value;
+    if (!value.empty()) view["remembered"][option.name] = value;
   }
   return view;
 }
@@ -223,6 +258,7 @@ nlohmann::json read_error_json(const ReadError& error, size_t most_rows) {
   return {{"rows", bad_rows_json(rows.first(std::min(rows.size(), most_rows)))},
           {"bad_rows", rows.size()},
           {"may_leave_out", error.may_leave_out},
+          {"lookalikes", list_rows(error.lookalikes)},
           {"headings", error.headings}};
 }
 

@@ -1,6 +1,7 @@
 // Reading a clerk's spreadsheet of requests, as CSV or .xlsx. No row is left out unasked.
 #pragma once
 
+#include <memory>
 #include <nlohmann/json_fwd.hpp>
 
 #include "base/bytes.h"
@@ -39,6 +40,8 @@ struct BadRow {
   bool spoils_others = false;  // So leaving it out would not make the file sound.
 };
 
+class Lookalikes;
+
 struct Sheet {
   std::string encoding;  // Empty for a workbook.
   std::string name;      // Of the workbook's sheet that was read.
@@ -52,17 +55,20 @@ struct Sheet {
   std::vector<uint32_t> marked_as_entered;
   std::vector<BadRow> left_out;
   KnownLayout layout;
-  bool is_remembered = false;  // The layout is one of the known ones.
+  Mapping remembered;  // The parts of the layout that come from a known one.
+  size_t notes = 0;    // Rows such as titles, which have text and cannot be requests.
+  std::shared_ptr<Lookalikes> lookalikes;  // For a wallet to compare with its requests.
   std::vector<std::string> ignored_columns;
 };
 
 // The codes are too_large, unreadable_text, unreadable_workbook, sheet_unclear, columns_unclear,
-// no_rows, number_format_unclear and bad_rows.
+// no_rows, number_format_unclear, encoding_unclear and bad_rows.
 struct ReadError {
   Error error;
   std::vector<BadRow> bad_rows;       // Every one, in order.
   std::vector<std::string> headings;  // The first few.
   bool may_leave_out = false;         // The other rows can be entered without the bad ones.
+  std::vector<uint32_t> lookalikes;   // The bad rows that the clerk may state to be different ones.
 };
 
 tl::expected<Sheet, ReadError> read_sheet(ByteView file, const ReadOptions& options);

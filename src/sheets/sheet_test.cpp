@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
-#include <unicode/unistr.h>
 
 #include "sheets/csv.h"
 #include "sheets/guard.h"
@@ -11,13 +10,6 @@
 
 namespace pledger::sheets {
 namespace {
-
-std::string encoded(const std::string& utf8, const char* encoding) {
-  const auto wide = icu::UnicodeString::fromUTF8(utf8);
-  std::string bytes(utf8.size() * 4, '\0');
-  bytes.resize(wide.extract(0, wide.length(), bytes.data(), bytes.size(), encoding));
-  return bytes;
-}
 
 TEST(Sheet, ReadsCurrencyFormatsQuotesAndEmptyRowsUnderATitle) {
   EXPECT_THAT(read("\xEF\xBB\xBFQuarter 4,,\r\n\r\nBuyer,Amount (USD),Type,Ref. No,\r\n"

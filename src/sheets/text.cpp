@@ -3,22 +3,28 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
+#include <re2/re2.h>
 #include <unicode/normalizer2.h>
 #include <unicode/ucnv.h>
 #include <unicode/ucsdet.h>
 #include <unicode/utf8.h>
 
+#include <algorithm>
+
 #include "base/check.h"
+#include "notes/utf8.h"
 
 namespace pledger::sheets {
 namespace {
 
 constexpr size_t kMaxQuotedBytes = 72;
 
-std::string detect_encoding(icu::StringPiece bytes) {
+std::string detect_encoding(std::string_view bytes) {
+  // ICU's detector ranks English in Latin-1 above UTF-8 with few accents. A zero byte is UTF-16's.
+  if (notes::is_utf8(bytes) && bytes.find('\0') == bytes.npos) return "UTF-8";
   UErrorCode status = U_ZERO_ERROR;
   const icu::LocalUCharsetDetectorPointer detector(ucsdet_open(&status));
-  ucsdet_setText(detector.getAlias(), bytes.data(), bytes.size(), &status);
+  ucsdet_setText(detector.getAlias(), bytes.data(), static_cast<int32_t>(bytes.size()), &status);
   const UCharsetMatch* match = ucsdet_detect(detector.getAlias(), &status);
   return match == nullptr ? "" : ucsdet_getName(match, &status);
 }
@@ -42,7 +48,7 @@ int32_t size_to_fold_at_once(std::string_view utf8, const icu::Normalizer2& fold
 
 Result<Text> decode_text(ByteView bytes, const std::string& encoding) {
   const icu::StringPiece raw(as_text(bytes));
-  Text text{.encoding = encoding.empty() ? detect_encoding(raw) : encoding};
+  Text text{.encoding = encoding.empty() ? detect_encoding(as_text(bytes)) : encoding};
   if (text.encoding.empty()) {
     return fail("unreadable_text",
                 "the file's encoding is not recognised: state it, or save the sheet as CSV UTF-8");
@@ -83,6 +89,16 @@ std::string fold(std::string_view utf8) {
 }
 
 bool is_blank(std::string_view utf8) { return utf8.empty() || fold(utf8).empty(); }
+
+bool has_digit(std::string_view utf8) { return std::ranges::any_of(utf8, absl::ascii_isdigit); }
+
+std::vector<std::string> words_in(const std::string& utf8) {
+  static const RE2 kWord(R"(([\pL\pM]+))");
+  std::vector<std::string> words;
+  re2::StringPiece rest = utf8;
+  for (std::string word; RE2::FindAndConsume(&rest, kWord, &word);) words.push_back(word);
+  return words;
+}
 
 std::string heading_key(std::string_view utf8) {
   std::string key = fold(utf8);

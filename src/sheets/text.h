@@ -1,6 +1,8 @@
 // Turning a spreadsheet's bytes into text, and showing that text in messages.
 #pragma once
 
+#include <vector>
+
 #include "base/bytes.h"
 #include "base/result.h"
 
@@ -11,13 +13,17 @@ struct Text {
   std::string encoding;  // What the bytes were read as.
 };
 
-// An empty `encoding` has it detected.
+// With an empty `encoding`, valid UTF-8 is UTF-8, and ICU guesses for any other bytes.
 Result<Text> decode_text(ByteView bytes, const std::string& encoding);
 
 // The form in which words are compared: any case, width and surrounding space are the same.
 std::string fold(std::string_view utf8);
 
 bool is_blank(std::string_view utf8);
+bool has_digit(std::string_view utf8);
+
+// Its runs of letters.
+std::vector<std::string> words_in(const std::string& utf8);
 
 // The form in which headings are compared: "Ref. No" and "ref_no" are the same.
 std::string heading_key(std::string_view utf8);

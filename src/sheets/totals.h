@@ -15,12 +15,21 @@ bool mentions_a_total(std::string_view cell);
 // The same for a reference with no number in it. "Total 4417" may be an invoice.
 bool is_label_of_a_total(std::string_view reference);
 
+// Whether a cell in any column is such as "Balance brought forward". Such a row is the sum of no
+// rows in the file.
+bool is_label_of_a_balance(std::string_view cell);
+
+// How surely a cell that is not read calls its row a total. "Total 40 cartons" and "Balance" may
+// also describe an invoice.
+enum class Hint : uint8_t { none, weak, strong };
+Hint hint_of_a_total(std::string_view cell);
+
 // Finds the totals that their label alone does not give away. Such a row's amount is the sum of
 // the rows just before it, and it either mentions a total or is the first without a number.
 class TotalFinder {
  public:
-  // Takes rows in order, with their total in range. `has_label` is about the other columns.
-  bool is_total(const pool::LedgerRequest& request, bool has_label);
+  // Takes rows in order, with their total in range. `hint` is from the other columns.
+  bool is_total(const pool::LedgerRequest& request, Hint hint);
 
  private:
   struct Run {

@@ -1,39 +1,139 @@
 #include "sheets/units.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 #include <fmt/format.h>
 #include <re2/re2.h>
 
+#include <algorithm>
+
+#include "sheets/currencies.h"
 #include "sheets/text.h"
 
 namespace pledger::sheets {
 namespace {
 
-// All patterns are for folded text. Codes that are also common words, such as ALL, are left out.
-constexpr std::string_view kCurrencies =
-    "(?:eur|gbp|jpy|cny|cnh|rmb|chf|cad|aud|nzd|hkd|sgd|twd|krw|inr|idr|myr|thb|vnd|php|pkr|bdt|"
-    "lkr|aed|sar|qar|kwd|ils|egp|ngn|kes|zar|sek|nok|dkk|pln|czk|huf|rub|uah|kzt|brl|mxn|clp|ars|"
-    "euros?|yen|yuan|sterling|rupees?|francs?|pesos?)";
-constexpr std::string_view kSigns = R"((?:[^\P{Sc}$]|\b(?:a|au|c|ca|hk|nt|nz|r|s)\$|円|元|원))";
+// All patterns are for folded text. These are what people write, and ICU's data does not have.
+constexpr std::string_view kShortNames =
+    "(?:euros?|yen|yuan|rmb|cnh|renminbi|(?:pounds? )?sterling|rupees?|francs?|pesos?|руб|рублях)";
+constexpr std::string_view kSigns =
+    R"((?:[^\P{Sc}$]|\b(?:a|au|c|ca|can|cdn|ec|hk|mx|mex|nt|nz|r|s|sg)\$|\$ ?(?:ca|cdn|au)\b|円|元|원))";
+constexpr std::string_view kPlainCodes = "(?:eur|gbp|jpy|cny|chf|inr)";
+constexpr std::string_view kCurrencyLabel =
+    "(?:currency|ccy|währung|devise|monnaie|moneda|moeda|divisa|valuta|waluta|валюта|通貨|币种|"
+    "幣別|货币|통화)(?: code)?";
 constexpr std::string_view kMultiples =
     R"((?:thousands?|millions?|billions?|lakhs?|crores?|cents|0{3}s?|1[,.]?000s?|tsd|tausend|mio|)"
     R"(millionen|mrd|milliers|miles|millones|migliaia|milioni|milhares|duizenden|mln|mn|bn|)"
     R"([kt](?:usd|eur)|usd[km]))";
 constexpr std::string_view kMultipleSigns =
-    R"((?:\$ ?(?:k|mm?)\b|\b[km] ?\$|[千万萬億亿]|тыс|млн))";
+    R"((?:\$ ?(?:k|mm?)\b|\b[km] ?\$|[千万萬億亿]|(?:천|백만)원|тыс|млн))";
 
 constexpr std::string_view kInOtherCurrency = "in another currency than dollars";
 constexpr std::string_view kInMultiples = "in thousands, millions or another multiple";
 
+std::string as_name(const std::string& folded) { return absl::StrJoin(words_in(folded), " "); }
+
+// Where a word stands in a title or a heading.
+struct Setting {
+  bool is_led = false;       // After a word such as "in", in brackets, or alone.
+  bool ends_phrase = false;  // No other word follows it.
+  bool has_number = false;   // It goes with a number of its own, or is part of a rate.
+};
+
+Setting setting_of(const std::string& text, size_t start, size_t end) {
+  constexpr size_t kReach = 32;
+  static const RE2 kLead(
+      R"((?:\(|\b(?:in|en|em|currency|ccy|units?|amounts?|figures|values)\b ?:?|(?:^| )в|[単单]位:?) *$)");
+  static const RE2 kNumberBefore(R"((?:[.,]\d+ *|\b\d{1,3} *|/)$)");
+  static const RE2 kNumberAfter(R"(^(?: *(?:\d{1,3}|\d{5,})\b| *\d+[.,]\d|/))");
+  static const RE2 kEnd(R"(^ *(?:$|[^\pL\d ]|(?:unless|only|and|except|for|as|at)\b))");
+  const std::string before = text.substr(start - std::min(start, kReach), std::min(start, kReach));
+  const std::string after = text.substr(end, kReach);
+  const bool is_led = RE2::PartialMatch(before, kLead);
+  const bool ends_phrase = RE2::PartialMatch(after, kEnd);
+  return {is_led || (start <= 1 && end + 1 >= text.size()), ends_phrase,
+          RE2::PartialMatch(before, kNumberBefore) || RE2::PartialMatch(after, kNumberAfter)};
+}
+
+// Whether the text says that its amounts are in a currency that it gives by code or by name.
+bool names_currency(std::string_view original, const std::string& text, bool is_heading) {
+  static const RE2 kWord(R"(([\pL\pM]+))");
+  static const RE2 kShortName(std::string{kShortNames});
+  static const RE2 kPlainCode(std::string{kPlainCodes});
+  static const RE2 kAlsoWords("bam|bob|cop|cup|gel|mad|mop|pen|ron|sos|try");
+  static const RE2 kOfCompanies("amd|bhd|sar");
+  static const RE2 kOfMoney(
+      "amount|draw|repay|account|facilit|loan|ledger|statement|report|figure|value|invoice|payment|"
+      "limit|denominated|export|list");
+  const Currencies& all = currencies();
+  const bool is_of_money = is_heading || RE2::PartialMatch(text, kOfMoney);
+  const std::vector<std::string> spellings = words_in(std::string(original));
+  const absl::flat_hash_set<std::string> as_written(spellings.begin(), spellings.end());
+  std::vector<std::pair<size_t, std::string>> words;
+  re2::StringPiece rest = text;
+  for (re2::StringPiece word; RE2::FindAndConsume(&rest, kWord, &word);) {
+    words.emplace_back(word.data() - text.data(), word);
+  }
+  const auto counts = [&](const std::string& name, size_t start, size_t end) {
+    const bool is_code = all.codes.contains(name) && name != "all" && name != "top";
+    const bool is_short = RE2::FullMatch(name, kShortName);
+    if (!is_code && !is_short && !all.names.contains(name) && !all.nouns.contains(name)) {
+      return false;
+    }
+    const Setting setting = setting_of(text, start, end);
+    if (setting.has_number && !is_heading) return false;
+    if (is_short) return is_heading || setting.is_led;
+    if (all.names.contains(name)) return true;
+    if (!is_code) return setting.ends_phrase && (is_heading || (setting.is_led && start > 1));
+    const bool is_in_capitals = as_written.contains(absl::AsciiStrToUpper(name));
+    if (RE2::FullMatch(name, kAlsoWords) && !is_in_capitals) return false;
+    if (is_heading || setting.is_led) return true;
+    return is_in_capitals && !RE2::FullMatch(name, kOfCompanies) &&
+           (is_of_money || RE2::FullMatch(name, kPlainCode));
+  };
+  for (size_t first = 0; first < words.size(); ++first) {
+    std::string name;
+    for (size_t last = first; last < std::min(first + all.most_words, words.size()); ++last) {
+      const auto& [start, word] = words[last];
+      name += (name.empty() ? "" : " ") + word;
+      if (counts(name, words[first].first, start + word.size())) return true;
+    }
+  }
+  return false;
+}
+
+// Whether the text that follows "Currency:" is anything but dollars.
+bool is_not_dollars(const std::string& text) {
+  static const RE2 kFirst(R"(([^-–,;|(:]*).*)");
+  std::string first;
+  RE2::FullMatch(text, kFirst, &first);
+  const std::vector<std::string> words = words_in(first);
+  const bool begins_so = !words.empty() && (words[0] == "usd" || words[0] == "us");
+  return !first.empty() && !begins_so && !is_dollars(first) && !is_dollars(text);
+}
+
 }  // namespace
 
 bool is_dollars(std::string_view cell) {
-  static const RE2 kDollars(R"(usd|840|(?:u\.?s\.?[ -]?)?(?:\$|dollars?)|米ドル|美元)");
-  return RE2::FullMatch(fold(cell), kDollars);
+  static const RE2 kDollars(
+      R"(usd(?: ?\(?\$\)?)?|840|(?:(?:u\.?s\.?|united states|american)[ -]?)?(?:\$|dollars?)|\$ ?usd?)");
+  const std::string text = fold(cell);
+  return RE2::FullMatch(text, kDollars) || currencies().names_of_us_dollar.contains(as_name(text));
 }
 
 bool is_other_currency(std::string_view cell) {
-  static const RE2 kCurrency(fmt::format("{}|{}", kCurrencies, kSigns));
-  return RE2::FullMatch(fold(cell), kCurrency);
+  constexpr size_t kLongestNameBytes = 100;
+  static const RE2 kCurrency(fmt::format("{}|{}|{}", kPlainCodes, kShortNames, kSigns));
+  if (cell.size() > kLongestNameBytes) return false;
+  const std::string text = fold(cell);
+  return RE2::FullMatch(text, kCurrency) ||
+         (!has_digit(text) && currencies().names.contains(as_name(text)));
+}
+
+bool is_currency_code(std::string_view cell) {
+  const std::string text = fold(cell);
+  return text != "all" && text != "top" && currencies().codes.contains(text);
 }
 
 bool is_multiple(std::string_view cell) {
@@ -43,12 +143,14 @@ bool is_multiple(std::string_view cell) {
 }
 
 std::optional<std::string_view> unit_in_heading(std::string_view heading) {
-  static const RE2 kCurrency(fmt::format(R"((?:^|\PL){}(?:\PL|$)|{})", kCurrencies, kSigns));
+  static const RE2 kSign(std::string{kSigns});
   static const RE2 kMultiple(
       fmt::format(R"((?:^|\PL|x|usd)(?:{}|k|mm?)(?:\PL|$)|{})", kMultiples, kMultipleSigns));
   const std::string text = fold(heading);
   if (RE2::PartialMatch(text, kMultiple)) return kInMultiples;
-  if (RE2::PartialMatch(text, kCurrency)) return kInOtherCurrency;
+  if (currencies().names_of_us_dollar.contains(as_name(text))) return std::nullopt;
+  if (RE2::PartialMatch(text, kSign) || names_currency(heading, text, true))
+    return kInOtherCurrency;
   return std::nullopt;
 }
 
@@ -56,25 +158,38 @@ std::optional<std::string_view> unit_in_note(std::string_view note) {
   // The unit follows a word such as "in", or is all that the cell says.
   const auto phrase = [](std::string_view unit) {
     return fmt::format(
-        R"((?:\(|\b(?:in|en|em|currency|ccy|units?|amounts?|figures)\b:?|währung:?|[単单]位:?) *)"
+        R"((?:\(|\b(?:in|en|em|currency|ccy|units?|amounts?|figures)\b:?|währung:?|(?:[単单單]位|단위) ?:?) *)"
         R"({0} *(?:$|[^\d ])|^\PL*{0}[^\pL\d]*$)",
         unit);
   };
-  static const RE2 kCurrency(phrase(fmt::format(
-      R"((?:(?:japanese|chinese|swiss|indian|pounds) )?(?:{}\b|{}))", kCurrencies, kSigns)));
+  static const RE2 kSign(phrase(kSigns));
+  static const RE2 kLabelled(fmt::format(R"({} ?[:=] *(\S.*))", kCurrencyLabel));
   static const RE2 kMultiple(phrase(fmt::format(R"((?:usd ?|us\$ ?|\$ ?|百)?(?:['’]?{}\b|{}))",
                                                 kMultiples, kMultipleSigns)) +
-                             R"(|(?:^|\D)['’$]000s?\b|\b(?:thousands|millions) of\b)");
-  // These count anywhere, unless they go with a number of their own or are part of a rate.
-  static const RE2 kMajorCode(R"(\b(?:EUR|GBP|JPY|CNY|CHF|INR)\b *(?:$|[^\d /]))");
+                             R"(|(?:^|\D)['’$]000s?\b|\b(?:thousands|millions) of\b|)"
+                             R"((?:^|[^\d ]) *(?:тыс|млн)(?:\PL|яч))");
   static const RE2 kBareNumber(R"(-?[\d.,'$ ]*(?:[1-9]|0[.,]0)[\d.,'$ ]*)");
   const std::string text = fold(note);
   if (RE2::FullMatch(text, kBareNumber)) return std::nullopt;
   if (RE2::PartialMatch(text, kMultiple)) return kInMultiples;
-  if (RE2::PartialMatch(text, kCurrency) || RE2::PartialMatch(std::string(note), kMajorCode)) {
+  std::string labelled;
+  if ((RE2::PartialMatch(text, kLabelled, &labelled) && is_not_dollars(labelled)) ||
+      RE2::PartialMatch(text, kSign) || names_currency(note, text, false)) {
     return kInOtherCurrency;
   }
   return std::nullopt;
+}
+
+std::optional<std::string_view> unit_after_label(std::string_view label, std::string_view cell) {
+  static const RE2 kLabel(fmt::format(R"((?:\pL+ )?{} ?(:?))", kCurrencyLabel));
+  std::string colon;
+  if (!RE2::FullMatch(fold(label), kLabel, &colon)) return std::nullopt;
+  // Without a colon, the two may be headings of a block above the table.
+  const std::string text = fold(cell);
+  const bool is_other = colon.empty()
+                            ? currencies().codes.contains(text) || currencies().nouns.contains(text)
+                            : is_not_dollars(text);
+  return is_other ? std::optional(kInOtherCurrency) : std::nullopt;
 }
 
 }  // namespace pledger::sheets

@@ -1,6 +1,7 @@
 #include "sheets/writer.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
@@ -25,6 +26,8 @@ std::string stored_form(std::string text) {
   // The format takes _x0041_ for an escape, and the library does not escape it in turn.
   static const RE2 kEscape("_(x[[:xdigit:]]{4})");
   RE2::GlobalReplace(&text, kEscape, R"(_x005F_\1)");
+  // XML cannot hold these two.
+  absl::StrReplaceAll({{"\uFFFE", "_xFFFE_"}, {"\uFFFF", "_xFFFF_"}}, &text);
   // An upload would refuse such text as a spreadsheet's damage, unless it has a guard.
   return damage_to(text) ? "'" + text : text;
 }

@@ -119,6 +119,7 @@ class RunningWallet final : public Wallet, Host {
   }
   const Book::ByTicket& held() const override { return book_.held(); }
   const Book::ByTicket& pending() const override { return book_.pending(); }
+  std::vector<SharedRecord> unsealed() const override { return book_.unsealed(); }
 
   void when_current(Callback<Result<>> done) override {
     // Whichever comes first takes the callback: the seal, or the end of patience.

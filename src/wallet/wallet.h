@@ -115,6 +115,8 @@ class Wallet {
   // Requests with no outcome, in order of entry: those that await approval, and all the others.
   virtual const RecordsByTicket& held() const = 0;
   virtual const RecordsByTicket& pending() const = 0;
+  // Every request that the history does not have yet, with or without an outcome.
+  virtual std::vector<SharedRecord> unsealed() const = 0;
 
   // An outcome comes on its receipt, up to a seal before the contracts have read it. This waits
   // until they have read every outcome given before the call, or fails with `catching_up` after

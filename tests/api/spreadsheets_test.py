@@ -30,7 +30,7 @@ class SpreadsheetsTest(unittest.TestCase):
 
     @classmethod
     def setUpClass(cls) -> None:
-        cls.cluster = cls.enterClassContext(running_cluster(exporters=5))
+        cls.cluster = cls.enterClassContext(running_cluster(exporters=6))
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
 
     def become(self, party: str) -> None:
@@ -106,6 +106,26 @@ class SpreadsheetsTest(unittest.TestCase):
         self.assertEqual([(row["row"], row["status"]) for row in rows_in(result)],
                          [("2", "left_out"), ("3", "committed")])
         self.assertEqual(self.drawn(), "6.00")
+
+    def test_an_export_that_was_saved_again_is_not_drawn_again(self) -> None:
+        self.become("exporter-0006")
+        export = self.write("export.csv", "Ref,Type,Amount\n000417,draw,1\n2027.10,draw,2\n")
+        self.run_as_clerk("import", export)
+        saved = self.saved_again(export, "csv")
+        self.assertIn("--different-rows 2-3", self.run_as_clerk("import", saved, exits=1))
+        self.run_as_clerk("import", saved, "--different-rows=3", "--leave-out-bad-rows", exits=2)
+        self.assertEqual(self.drawn(), "5.00")
+
+    def test_a_workbooks_reference_is_also_known_by_what_it_stores(self) -> None:
+        self.become("exporter-0005")
+        self.run_as_clerk("wallet", "draw", "A17", "5")
+        book = openpyxl.Workbook()
+        for row in (["Ref", "Type", "Amount"], ["A17", "draw", 5]):
+            book.worksheets[0].append(row)
+        book.worksheets[0]["A2"].number_format = '"INV-"@'
+        book.save(self.folder / "shown.xlsx")
+        self.assertIn('may repeat the draw "A17"',
+                      self.run_as_clerk("import", self.folder / "shown.xlsx", exits=1))
 
     def test_a_banks_list_of_borrowers_grants_and_never_draws(self) -> None:
         self.become("bank-01")

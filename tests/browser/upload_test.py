@@ -60,6 +60,18 @@ class UploadTest(ClerkCase):
         page.click("Enter 1 request")
         eventually(lambda: self.balances()["drawn"] == "651.50", "the new row")
 
+    def test_a_row_that_looks_like_another_request_waits_for_the_clerks_word(self) -> None:
+        page = self.page
+        self.start_as("exporter-0001")
+        self.command("wallet", "draw", "000417", "5")
+        page.go("Upload")
+        page.choose_file(self.write("may.csv", "May\nRef,Type,Amount\n417,draw,5\n"))
+        page.expect('(?s)Row 3: it may repeat the draw "000417".*requests: 3', "#preview")
+        page.find("[name=different_rows]").send_keys("3\t")
+        page.expect("titles or remarks: 1 row", "#preview")
+        page.click("Enter 1 request")
+        eventually(lambda: self.balances()["drawn"] == "10.00", "the new row")
+
     def test_refused_rows_are_retried_together_and_the_result_follows(self) -> None:
         page = self.page
         self.start_as("exporter-0004")

@@ -31,9 +31,10 @@ Then StoredCell::on_start(const Element& element) {
   if (element.parent == "v") {
     value_ = unknown();
   } else if (element.parent != "c") {
-    return text_.on_start(element);
+    return text_.on_start(element, book_.palette);
   } else if (element.name == "f") {
-    has_formula_ = true;
+    formula_ = "";
+    if (book_.awaits_calculation) return Then::enter;
   } else if ((element.name == "v" && !value_) || (element.name == "is" && !has_inline_text_)) {
     has_inline_text_ |= element.name == "is";
     return Then::enter;
@@ -45,6 +46,7 @@ Then StoredCell::on_start(const Element& element) {
 
 void StoredCell::on_end(std::string_view name, const std::string& text) {
   text_.on_end(name, text);
+  if (name == "f") formula_ = text;
   if (name == "v" && !value_) value_ = text;
 }
 
@@ -54,7 +56,7 @@ std::string StoredCell::unknown() {
 }
 
 bool StoredCell::lacks_result() const {
-  if (!has_formula_ || has_inline_text_) return false;
+  if (!formula_ || has_inline_text_) return false;
   // A program that does not run formulas saves nothing for them, or a zero in the result's place.
   if (!value_ || (book_.awaits_calculation && is_among(*value_, {"", "0"}))) return true;
   return value_->empty() && type_ != "str";
@@ -78,7 +80,7 @@ std::variant<std::string, double> StoredCell::take_value() {
   if (const auto index = index_in(stored); type_ == "s" && index && *index < book_.strings.size()) {
     const RichText& shared = book_.strings[*index];
     text_.flaws.add(shared.flaws);
-    text_.has_white_run = shared.has_white_run;
+    text_.colours = shared.colours;
     return shared.text;
   }
   double number = 0;
@@ -101,9 +103,10 @@ Cell StoredCell::finish() && {
   }
   cell.shown.flaws.add(text_.flaws);
   cell.shown.flaws.add(style_->font.flaws);
-  const std::string_view colour =
-      text_.has_white_run ? kWhite : std::string_view(style_->font.colour);
-  cell.shown.flaws.add(Flaw::unseen, !colour.empty() && colour == style_->fill);
+  const auto is_lost = [&](const std::string& colour) { return is_lost_on(colour, style_->fill); };
+  cell.shown.flaws.add(Flaw::unseen,
+                       is_lost(style_->font.colour) || std::ranges::any_of(text_.colours, is_lost));
+  if (book_.awaits_calculation) cell.formula_to_run = std::move(formula_);
   return cell;
 }
 

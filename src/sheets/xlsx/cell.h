@@ -13,6 +13,7 @@ struct Book {
   // A sheet is read once for its survey and again for its cells, and each has its own limit.
   Package for_surveys;
   Package for_cells;
+  Palette palette;
   Styles styles;
   std::vector<RichText> strings;
   bool awaits_calculation = false;  // Its writer left the formulas for a spreadsheet to work out.
@@ -26,6 +27,7 @@ struct Cell {
   const Style* style = nullptr;
   std::variant<std::string, double> value;  // Before the format is applied.
   Shown shown;
+  std::optional<std::string> formula_to_run;  // If the workbook awaits calculation.
 
   Shown shown_by(const ShownAs& format) const {
     return std::visit([&](const auto& held) { return format.show(held); }, value);
@@ -56,7 +58,7 @@ class StoredCell {
   const Style* style_;
   bool is_style_inherited_;
   std::string type_;
-  bool has_formula_ = false;
+  std::optional<std::string> formula_;
   bool has_inline_text_ = false;
   std::optional<std::string> value_;
   RichText text_;

@@ -77,7 +77,7 @@ bool would_change(const Overlay& overlay, const Cell& cell) {
   const Style& style = *cell.style;
   const std::string& colour = overlay.font.colour.empty() ? style.font.colour : overlay.font.colour;
   const std::string& fill = overlay.fill.empty() ? style.fill : overlay.fill;
-  if (!overlay.font.flaws.is_empty() || (!colour.empty() && colour == fill)) return true;
+  if (!overlay.font.flaws.is_empty() || is_lost_on(colour, fill)) return true;
   if (!overlay.shown_as) return false;
   const Shown shown = cell.shown_by(*overlay.shown_as);
   return shown.text != cell.shown.text || !cell.shown.flaws.has_all(shown.flaws);

@@ -5,12 +5,14 @@
 
 namespace pledger::sheets::xlsx {
 
-Then RichText::on_start(const Element& element) {
+Then RichText::on_start(const Element& element, const Palette& palette) {
+  constexpr size_t kMaxColours = 8;
   if (element.parent == "rPr") {
     Font font;
-    font.read(element);
+    font.read(element, palette);
     flaws.add(font.flaws);
-    has_white_run |= font.colour == kWhite;
+    const bool is_new = !font.colour.empty() && std::ranges::count(colours, font.colour) == 0;
+    if (is_new && colours.size() < kMaxColours) colours.push_back(font.colour);
     return Then::pass_over;
   }
   if (is_among(element.name, {"t", "r", "rPr"}) && element.parent != "t") return Then::enter;
@@ -23,19 +25,20 @@ void RichText::on_end(std::string_view name, const std::string& run) {
   if (name == "t" && text.size() <= kMaxRowBytes) text += unescaped(run);
 }
 
-Result<std::vector<RichText>> read_shared_strings(Package& package, const std::string& part) {
+Result<std::vector<RichText>> read_shared_strings(Package& package, const std::string& part,
+                                                  const Palette& palette) {
   std::vector<RichText> strings;
   RichText string;
   size_t bytes = 0;
   const auto on_start = [&](const Element& element) {
     if (element.parent.empty()) return Then::enter;
     if (element.parent == "sst") return element.name == "si" ? Then::enter : Then::pass_over;
-    return string.on_start(element);
+    return string.on_start(element, palette);
   };
   const auto on_end = [&](std::string_view name, const std::string& text) {
     string.on_end(name, text);
     if (name == "si") {
-      bytes += sizeof string + string.text.size();
+      bytes += sizeof string + string.text.size() + (string.colours.size() * sizeof(std::string));
       strings.push_back(std::exchange(string, {}));
     }
     return bytes <= kMaxSharedBytes;

@@ -21,6 +21,8 @@ const Item* named_by(std::string_view attribute, const std::vector<Item>& items)
 // The lists that a style refers to come before the styles, so each is resolved as it is read.
 class StylesReader {
  public:
+  explicit StylesReader(const Palette& palette) : palette_(palette) {}
+
   Then on_start(const Element& element) {
     if (element.parent.empty()) return Then::enter;
     if (element.name == "numFmt") code_bytes_ += element["formatCode"].size() + 1;
@@ -88,9 +90,9 @@ class StylesReader {
 
   void read_detail(const Element& element) {
     if (list_ == "fonts") {
-      fonts_.back().read(element);
+      fonts_.back().read(element, palette_);
     } else if (list_ == "dxfs") {
-      overlays_.back().read(element);
+      overlays_.back().read(element, palette_);
     } else if (list_ == "borders" && element.name == "diagonal") {
       Border& border = borders_.back();
       border.crosses_out = border.has_diagonal && !is_among(element["style"], {"", "none"});
@@ -98,7 +100,7 @@ class StylesReader {
       Fill& fill = fills_.back();
       if (element.name == "patternFill") fill.is_solid = element["patternType"] == "solid";
       if (element.name == "gradientFill") fill.colour.clear();
-      if (element.name == "fgColor" && fill.is_solid) fill.colour = colour_of(element);
+      if (element.name == "fgColor" && fill.is_solid) fill.colour = palette_.colour_of(element);
     }
   }
 
@@ -118,6 +120,7 @@ class StylesReader {
     return style;
   }
 
+  const Palette& palette_;
   std::string list_;
   size_t code_bytes_ = 0;
   std::map<size_t, std::shared_ptr<const ShownAs>> formats_;
@@ -130,13 +133,13 @@ class StylesReader {
 
 }  // namespace
 
-void Overlay::read(const Element& element) {
+void Overlay::read(const Element& element, const Palette& palette) {
   if (element.parent == "font") {
-    font.read(element);
+    font.read(element, palette);
   } else if (element.name == "numFmt") {
     shown_as = std::make_shared<ShownAs>(element["formatCode"]);
   } else if (element.name == "bgColor") {  // Unlike a cell's solid fill, which has a `fgColor`.
-    fill = colour_of(element);
+    fill = palette.colour_of(element);
   } else if (element.parent == "dxf") {
     font.flaws.add(
         Flaw::unknown_markup,
@@ -148,11 +151,11 @@ bool Styles::may_be_changed_by(const Overlay& overlay) const {
   const std::string& colour = overlay.font.colour;
   if (!overlay.font.flaws.is_empty() || overlay.shown_as) return true;
   if (colour.empty()) return !overlay.fill.empty() && font_colours.contains(overlay.fill);
-  return overlay.fill.empty() ? fills.contains(colour) : overlay.fill == colour;
+  return overlay.fill.empty() ? fills.contains(colour) : is_lost_on(colour, overlay.fill);
 }
 
-Result<Styles> read_styles(Package& package, const std::string& part) {
-  StylesReader reader;
+Result<Styles> read_styles(Package& package, const std::string& part, const Palette& palette) {
+  StylesReader reader(palette);
   PLEDGER_TRY(package.read(part, {std::bind_front(&StylesReader::on_start, &reader),
                                   std::bind_front(&StylesReader::on_end, &reader)}));
   return std::move(reader).finish();

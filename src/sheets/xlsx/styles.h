@@ -22,7 +22,7 @@ struct Overlay {
   std::shared_ptr<const ShownAs> shown_as;
 
   // Takes each element inside a `dxf`.
-  void read(const Element& element);
+  void read(const Element& element, const Palette& palette);
 };
 
 struct Styles {
@@ -36,6 +36,6 @@ struct Styles {
   bool may_be_changed_by(const Overlay& overlay) const;
 };
 
-Result<Styles> read_styles(Package& package, const std::string& part);
+Result<Styles> read_styles(Package& package, const std::string& part, const Palette& palette);
 
 }  // namespace pledger::sheets::xlsx

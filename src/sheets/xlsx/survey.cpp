@@ -131,7 +131,7 @@ class Surveyor {
     Overlay& overlay = rules_.back().overlay;
     if (element.parent != "cfRule") {
       book_.survey_bytes += kBytesPerByteOfFormatCode * (element["formatCode"].size() + 1);
-      overlay.read(element);
+      overlay.read(element, book_.palette);
     } else if (is_among(element.name, {"dataBar", "iconSet"})) {
       overlay.font.flaws.add(Flaw::unseen, !element.is_set("showValue", true));
     } else if (!is_among(element.name, {"formula", "f", "dxf", "colorScale", "extLst"})) {

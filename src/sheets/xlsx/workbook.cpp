@@ -48,13 +48,17 @@ std::optional<std::string> part_of_type(const std::map<std::string, Relation>& r
 Result<std::shared_ptr<Book>> read_book(Package& package,
                                         const std::map<std::string, Relation>& relations) {
   auto book = std::make_shared<Book>(Book{package, package});
+  if (const auto part = part_of_type(relations, "theme"); part && package.has(*part)) {
+    PLEDGER_TRY(book->palette.read_theme(package, *part));
+  }
   if (const auto part = part_of_type(relations, "styles"); part && package.has(*part)) {
-    auto styles = read_styles(package, *part);
+    PLEDGER_TRY(book->palette.read_indexed(package, *part));
+    auto styles = read_styles(package, *part, book->palette);
     PLEDGER_TRY(styles);
     book->styles = std::move(*styles);
   }
   if (const auto part = part_of_type(relations, "sharedStrings"); part && package.has(*part)) {
-    auto strings = read_shared_strings(package, *part);
+    auto strings = read_shared_strings(package, *part, book->palette);
     PLEDGER_TRY(strings);
     book->strings = std::move(*strings);
   }
@@ -78,7 +82,8 @@ Result<std::vector<Tab>> open_workbook(ByteView file) {
   std::vector<Tab> tabs;
   const auto on_start = [&](const Element& element) {
     if (element.name == "calcPr") (*book)->awaits_calculation = element.is_set("fullCalcOnLoad");
-    if (element.name != "sheet" || !is_among(element["state"], {"", "visible"})) return Then::enter;
+    if (element.name != "sheet" || !is_among(element["state"], {"", "visible", "show"}))
+      return Then::enter;
     const auto relation = relations->extract(std::string(element["id"]));
     if (relation && relation.mapped().type == "worksheet") {
       tabs.push_back({std::string(element["name"]), records_of(*book, relation.mapped().part)});

@@ -276,6 +276,64 @@ TEST(Workbook, TwoSheetsOfRequestsAreNeverChosenBetweenInSilence) {
   EXPECT_THAT(read(both, {.sheet = "april"}), ElementsAre("draw B 2.00"));
 }
 
+TEST(Workbook, ASheetWithAnUnknownHeadingDoesNotLoseToAnExample) {
+  const std::string example = kTop + draw(text("A-1"), number("1"));
+  const std::string top = absl::StrReplaceAll(kTop, {{"Ref", "Voucher"}});
+  EXPECT_EQ(failure(workbook(example, {top + draw(text("B-1"), number("2"))})).error.code,
+            "sheet_unclear");
+  const std::string summary = "<row>" + text("draw") + number("1") + number("1") + "</row>";
+  EXPECT_THAT(read(workbook(example, {summary})), ElementsAre("draw A-1 1.00"));
+}
+
+TEST(Workbook, ASheetsNameMayGiveItsUnit) {
+  auto parts = parts_of(kTop + draw(text("A"), number("1")), {});
+  absl::StrReplaceAll({{"March", "EUR thousands"}}, &parts["xl/w.xml"]);
+  EXPECT_THAT(failure(zipped(parts)).bad_rows, ElementsAre(is_bad(1, "sheet's name")));
+}
+
+TEST(Workbook, ARowThatWasPastedIntoOneCellIsNamed) {
+  const std::string top = absl::StrReplaceAll(kTop, {{"<row>", "<row>" + text("Date")}});
+  EXPECT_THAT(failure(workbook(top + draw(text("") + text("A"), number("1")) + "<row>" +
+                               text("3 May,B,draw,2") + "</row>"))
+                  .bad_rows,
+              ElementsAre(is_bad(3, "not in their columns")));
+}
+
+TEST(Workbook, AResultCountsInAWorkbookToBeRecalculatedOnlyIfItIsCurrent) {
+  const auto with = [](const std::string& formula, const std::string& settings) {
+    return outcome(draw(text("A"), "<c><f>" + formula + "</f><v>800</v></c>" + number("1000")),
+                   {.settings = settings});
+  };
+  const std::string recalculate = R"(<calcPr fullCalcOnLoad="1"/>)";
+  for (const char* formula : {"D2*0.8", "$D2-D2/5", "100+700"}) {
+    EXPECT_EQ(with(formula, recalculate), "draw A 800.00") << formula;
+  }
+  for (const char* formula : {"D2*0.9", "D3*0.8", "C2", "ROUND(D2*0.8,2)", "D2*0.8%", ""}) {
+    EXPECT_THAT(with(formula, recalculate), HasSubstr("C2 is a formula whose")) << formula;
+    EXPECT_EQ(with(formula, ""), "draw A 800.00") << formula;
+  }
+}
+
+TEST(Workbook, AColourHidesTextHoweverEachIsNamed) {
+  const auto on = [](const std::string& colour, const std::string& fill) {
+    auto parts = parts_of(kTop + draw(text("A"), number("1", kZeros)), {});
+    absl::StrReplaceAll({{"<r>", R"(<r><Relationship Id="9" Type="x/theme" Target="theme.xml"/>)"}},
+                        &parts["xl/_rels/w.xml.rels"]);
+    parts["xl/theme.xml"] = R"(<t><a:accent1><a:srgbClr val="4472C4"/></a:accent1></t>)";
+    parts["xl/styles.xml"] = fmt::format(
+        R"(<s><fonts><font/><font><color {}/></font></fonts><fills><fill/><fill>
+        <patternFill patternType="solid"><fgColor {}/></patternFill></fill></fills>
+        <cellXfs><xf/><xf fontId="1" fillId="1"/></cellXfs></s>)",
+        colour, fill);
+    return failure(zipped(parts)).bad_rows;
+  };
+  const auto hidden = ElementsAre(is_bad(2, "C2 is hidden"));
+  EXPECT_THAT(on(R"(theme="4")", R"(rgb="FF4472C4")"), hidden);
+  EXPECT_THAT(on(R"(rgb="FFB4C6E7")", R"(theme="4" tint="0.6")"), hidden);
+  EXPECT_THAT(on(R"(indexed="22")", R"(theme="0" tint="-0.25")"), hidden);
+  EXPECT_THAT(on(R"(theme="4")", R"(theme="4" tint="0.6")"), ElementsAre());
+}
+
 TEST(Workbook, OneThatUnpacksPastTheLimitsIsRefused) {
   EXPECT_EQ(failure(workbook(kTop + draw(text(std::string(2 << 20, 'x')), ""))).error.code,
             "too_large");

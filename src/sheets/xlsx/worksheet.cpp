@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "sheets/xlsx/formula.h"
 #include "sheets/xlsx/survey.h"
 
 namespace pledger::sheets::xlsx {
@@ -95,7 +96,7 @@ class SheetReader {
   void finish_cell() {
     Cell cell = std::move(*stored_).finish();
     stored_.reset();
-    row_bytes_ += cell.shown.text.size();
+    row_bytes_ += cell.shown.text.size() + cell.formula_to_run.value_or("").size();
     if (row_bytes_ > kMaxRowBytes) outcome_ = too_large();
     if (spend(cell.shown.text.size())) cells_.push_back(std::move(cell));
   }
@@ -110,9 +111,14 @@ class SheetReader {
       const auto changes = [&](const RuledRange* rule) { return rule->may_change(cell, cells_); };
       Look look{std::holds_alternative<double>(cell.value), cell.shown.flaws};
       look.flaws.add(Flaw::changed_by_rule, std::ranges::any_of(rules, changes));
+      look.flaws.add(Flaw::stale_result,
+                     cell.formula_to_run && !has_current_result(cell, record_.row, cells_));
       look.flaws.add(Flaw::hidden_column, survey_.column(cell.column).is_hidden);
       look.flaws.add(Flaw::unknown_markup, survey_.has_unknown_markup);
       put(cell.column, cell.shown.text, look);
+      std::string stored = look.is_number ? fmt::format("{:.15g}", std::get<double>(cell.value))
+                                          : std::get<std::string>(cell.value);
+      if (stored != cell.shown.text) record_.stored[cell.column] = std::move(stored);
     }
     for (const Merge* merge : merges) {
       if (outcome_) apply(*merge);

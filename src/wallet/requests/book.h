@@ -38,6 +38,7 @@ class Book {
   // Requests with no outcome: those that await approval, and all the others.
   const ByTicket& held() const { return held_; }
   const ByTicket& pending() const { return pending_; }
+  std::vector<SharedRecord> unsealed() const { return {unsealed_.begin(), unsealed_.end()}; }
   Ticket next_ticket() const { return next_ticket_; }
 
   SharedRecord add(RequestState state, FileId file);

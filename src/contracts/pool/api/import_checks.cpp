@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "contracts/pool/api/import_lookalikes.h"
 #include "contracts/pool/wallet/line_rules.h"
 #include "sheets/text.h"
 
@@ -18,7 +19,9 @@ bool is_a_switch(const sheets::Row& row) { return is_switch(row.request.operatio
 class Checks {
  public:
   Checks(const pool::Engine& engine, const sheets::Sheet& sheet)
-      : engine_(engine), marked_as_entered_(sheet.marked_as_entered) {}
+      : engine_(engine),
+        marked_as_entered_(sheet.marked_as_entered),
+        lookalikes_(sheet.lookalikes) {}
 
   std::vector<sheets::Row> rows_of_concern(std::span<const sheets::Row> rows) const {
     std::vector<sheets::Row> chosen;
@@ -26,7 +29,8 @@ class Checks {
       const sheets::Row& row = rows[index];
       const bool is_paired =
           sheets::begins_pair(rows, index) || (index > 0 && sheets::begins_pair(rows, index - 1));
-      if (is_paired || is_marked(row) || is_answer(row.request.operation) || is_a_switch(row)) {
+      if (is_paired || is_marked(row) || is_answer(row.request.operation) || is_a_switch(row) ||
+          !lookalikes_->problem_at({row.number, row.request.operation}).empty()) {
         chosen.push_back(row);
       }
     }
@@ -37,22 +41,29 @@ class Checks {
     std::string problem = problem_with(row, state);
     if (problem.empty() && row.number == previous_.number) problem = problem_with_pair(state);
     if (!problem.empty()) problems_.try_emplace(row.number, std::move(problem));
+    if (!state) note_new(row);
     if (is_a_switch(row)) note_switch(row, state);
     previous_ = row;
     previous_state_ = state;
   }
 
-  std::vector<sheets::BadRow> finish() {
+  Objections finish() {
     for (const auto& [borrower, line] : switched_) {
       if (!line.empty_repeat) continue;
       problems_.try_emplace(*line.empty_repeat,
                             "this was entered before and the line has been switched back since, so "
                             "it would change nothing: give it a new reference");
     }
-    std::vector<sheets::BadRow> bad_rows;
-    bad_rows.reserve(problems_.size());
-    for (auto& [number, problem] : problems_) bad_rows.push_back({number, std::move(problem)});
-    return bad_rows;
+    Objections objections;
+    for (auto& [number, problem] : alike_) {
+      if (problems_.try_emplace(number, std::move(problem)).second) {
+        objections.lookalikes.push_back(number);
+      }
+    }
+    for (auto& [number, problem] : problems_) {
+      objections.bad_rows.push_back({number, std::move(problem)});
+    }
+    return objections;
   }
 
  private:
@@ -77,6 +88,11 @@ class Checks {
     if (!is_answer(row.request.operation)) return "";
     const Result<> fits = check_answer(engine_.book(), to_wallet(row.request));
     return fits ? "" : fits.error().message;
+  }
+
+  void note_new(const sheets::Row& row) {
+    std::string problem = lookalikes_->problem_at({row.number, row.request.operation});
+    if (!problem.empty()) alike_.try_emplace(row.number, std::move(problem));
   }
 
   // Half of a draw-and-pay may be new only if it pays out a draw that stands.
@@ -104,16 +120,16 @@ class Checks {
 
   const pool::Engine& engine_;
   std::vector<uint32_t> marked_as_entered_;
+  std::shared_ptr<const sheets::Lookalikes> lookalikes_;
   sheets::Row previous_;
   MaybeState previous_state_;
   std::map<notes::MemberId, Switched> switched_;
   std::map<uint32_t, std::string> problems_;
+  std::map<uint32_t, std::string> alike_;
 };
 
-}  // namespace
-
-void check_against_wallet(Context& context, const Call::Ptr& call, const sheets::Sheet& sheet,
-                          absl::AnyInvocable<Result<>(std::vector<sheets::BadRow>)> done) {
+void check_each_row(Context& context, const Call::Ptr& call, const sheets::Sheet& sheet,
+                    absl::AnyInvocable<Result<>(Objections)> done) {
   const auto checks = std::make_shared<Checks>(engine_of(context), sheet);
   auto walk = [&context, call, checks, rows = checks->rows_of_concern(sheet.rows),
                done = std::move(done)]() mutable {
@@ -131,6 +147,17 @@ void check_against_wallet(Context& context, const Call::Ptr& call, const sheets:
   context.fresh_seal.await(
       kPatienceForQuorum,
       [walk = std::move(walk)](const Result<uint64_t>& /*read*/) mutable { walk(); });
+}
+
+}  // namespace
+
+void check_against_wallet(Context& context, const Call::Ptr& call, const sheets::Sheet& sheet,
+                          absl::AnyInvocable<Result<>(Objections)> done) {
+  compare_with_requests(context, call, sheet.lookalikes,
+                        [&context, call, &sheet, done = std::move(done)]() mutable {
+                          check_each_row(context, call, sheet, std::move(done));
+                          return Result<>();
+                        });
 }
 
 }  // namespace pledger::service

@@ -5,8 +5,13 @@
 
 namespace pledger::service {
 
-// Gives the bad rows in order. An error from `done` becomes the reply.
+struct Objections {
+  std::vector<sheets::BadRow> bad_rows;  // In order.
+  std::vector<uint32_t> lookalikes;      // Those of them that only look like other requests.
+};
+
+// `done` must keep the sheet alive. An error from `done` becomes the reply.
 void check_against_wallet(Context& context, const Call::Ptr& call, const sheets::Sheet& sheet,
-                          absl::AnyInvocable<Result<>(std::vector<sheets::BadRow>)> done);
+                          absl::AnyInvocable<Result<>(Objections)> done);
 
 }  // namespace pledger::service

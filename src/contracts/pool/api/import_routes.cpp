@@ -4,6 +4,7 @@
 #include "contracts/pool/wallet/state_of.h"
 #include "service/api/member_names.h"
 #include "service/api/orders.h"
+#include "sheets/lookalikes.h"
 
 namespace pledger::service {
 namespace {
@@ -51,7 +52,10 @@ Result<sheets::ReadOptions> read_options(Context& context, Input& query) {
   }
   const std::optional<std::string> decimal = query.optional_text("decimal");
   const std::string bad_rows = query.optional_text("bad_rows").value_or("refuse");
+  const auto different = sheets::parse_rows(query.optional_text("different_rows").value_or(""));
   PLEDGER_TRY(query.check());
+  if (!different) return fail("bad_request", "`different_rows` lists rows, as in 4,7-9");
+  options.different_rows = *different;
   options.leaves_out_bad_rows = bad_rows == "leave_out";
   if (!options.leaves_out_bad_rows && bad_rows != "refuse") {
     return fail("bad_request", "`bad_rows` is refuse or leave_out");
@@ -75,10 +79,11 @@ void send_read_error(Call& call, const sheets::ReadError& failure) {
 
 // Leaves out the rows that the wallet objects to, if the clerk chose that. Otherwise any of them
 // refuses the file, and this answers the call.
-std::optional<Upload> without(std::vector<sheets::BadRow> bad_rows, Upload upload, Call& call,
+std::optional<Upload> without(Objections objections, Upload upload, Call& call,
                               const sheets::ReadOptions& options) {
-  auto rest = sheets::settle(std::move(upload.sheet), std::move(bad_rows), options);
+  auto rest = sheets::settle(std::move(upload.sheet), std::move(objections.bad_rows), options);
   if (!rest) {
+    rest.error().lookalikes = std::move(objections.lookalikes);
     send_read_error(call, rest.error());
     return std::nullopt;
   }
@@ -91,8 +96,9 @@ template <auto kThen>
 Result<> with_upload(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   const std::string name = query.optional_text("name").value_or("");
-  const auto options = read_options(context, query);
+  auto options = read_options(context, query);
   PLEDGER_TRY(options);
+  options->is_abandoned = [call] { return !call->is_wanted(); };
   if (name.size() > kMaxNameBytes) return fail("bad_request", "`name` is over 255 bytes");
   const auto read = [call, name, options = *options]() -> std::optional<Upload> {
     if (!call->is_wanted()) return std::nullopt;
@@ -109,15 +115,16 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
     const auto slot = imports_of(context).check_slots.take();
     PLEDGER_TRY(slot);
     const auto upload = std::make_shared<Upload>(std::move(*read));
-    check_against_wallet(context, call, upload->sheet, [=, &context, held = *slot](auto bad_rows) {
-      if (bad_rows.empty()) return kThen(context, call, std::move(*upload));
-      return context.offload(
-          context.setup.workers, pool_of(context).upload_slots, call,
-          [=] { return without(bad_rows, std::move(*upload), *call, options); },
-          [&context, call](std::optional<Upload> sound) {
-            return sound ? kThen(context, call, std::move(*sound)) : Result<>();
-          });
-    });
+    check_against_wallet(
+        context, call, upload->sheet, [=, &context, held = *slot](Objections found) {
+          if (found.bad_rows.empty()) return kThen(context, call, std::move(*upload));
+          return context.offload(
+              context.setup.workers, pool_of(context).upload_slots, call,
+              [=] { return without(found, std::move(*upload), *call, options); },
+              [&context, call](std::optional<Upload> sound) {
+                return sound ? kThen(context, call, std::move(*sound)) : Result<>();
+              });
+        });
     return {};
   };
   return context.offload(context.setup.workers, pool_of(context).upload_slots, call, read, go_on);

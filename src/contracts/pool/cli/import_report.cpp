@@ -44,6 +44,12 @@ Error report_unread(Error error, const json& refusal) {
   if (refusal.value("may_leave_out", false)) {
     error.message += " (--leave-out-bad-rows enters the others)";
   }
+  if (const std::string rows = refusal.value("lookalikes", ""); !rows.empty()) {
+    error.message += fmt::format(
+        " (--different-rows {} enters those that look like others, if you are sure that they are "
+        "new)",
+        rows);
+  }
   return with_hint(std::move(error));
 }
 
@@ -60,6 +66,9 @@ void print_reading(std::FILE* out, const json& preview) {
   }
   if (const std::vector<std::string> ignored = preview["ignored_columns"]; !ignored.empty()) {
     fmt::print(out, "Ignored columns: {:?}.\n", fmt::join(ignored, ", "));
+  }
+  if (preview.value("skipped_rows", 0) != 0) {
+    fmt::print(out, "Rows taken for titles or remarks: {}.\n", text_of(preview, "skipped_rows"));
   }
   for (const json& row : preview.value("left_out", json::array())) {
     fmt::print(out, "Left out row {}: {}\n", text_of(row, "row"), text_of(row, "problem"));

@@ -10,6 +10,7 @@
 #include "contracts/pool/cli/import_report.h"
 #include "contracts/pool/cli/verbs.h"
 #include "service/cli/wallet_calls.h"
+#include "sheets/lookalikes.h"
 #include "sheets/sheet.h"
 
 namespace pledger::cli {
@@ -28,6 +29,7 @@ struct ImportOptions {
   std::vector<std::string> rows_to_try = {"refused", "corrected", "returned"};
   std::string result_file;
   std::string decimal;
+  std::string different_rows;
   sheets::ReadOptions read;
   CallerOptions caller;
 };
@@ -47,6 +49,7 @@ Result<net::HttpResponse> send_file(const Caller& caller, std::string path,
       {"encoding", options.read.encoding},
       {"operation", options.read.operation},
       {"bad_rows", options.read.leaves_out_bad_rows ? "leave_out" : ""},
+      {"different_rows", options.different_rows},
       {"sheet", options.read.sheet}};
   for (const auto& option : sheets::kMappingOptions) {
     query.emplace_back(option.name, options.read.mapping.*option.value);
@@ -200,6 +203,11 @@ void add_import_verb(CLI::App& app) {
   verb.add_flag("--preview", options->only_preview, "Only show its totals. This needs no wallet");
   verb.add_flag("--leave-out-bad-rows", options->read.leaves_out_bad_rows,
                 "Enter the other rows, and list the bad ones");
+  verb.add_option("--different-rows", options->different_rows,
+                  "Rows that only look like other requests and are new, as in 4,7-9")
+      ->check([](const std::string& rows) {
+        return sheets::parse_rows(rows) ? "" : "give the rows' numbers, as in 4,7-9";
+      });
   CLI::Option* again =
       verb.add_flag("--try-again", options->try_again,
                     "Ask afresh for the rows that were refused, corrected or returned");

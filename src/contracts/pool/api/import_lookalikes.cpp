@@ -1,0 +1,102 @@
+#include "contracts/pool/api/import_lookalikes.h"
+
+namespace pledger::service {
+namespace {
+
+// A request moves from a saved file to the desk, and from there to the history. They are read in
+// that order, so none can slip past while the reading takes turns with other work.
+class Comparison : public std::enable_shared_from_this<Comparison> {
+ public:
+  Comparison(Context& context, Call::Ptr call, std::shared_ptr<sheets::Lookalikes> rows,
+             Context::Slice done)
+      : context_(context), call_(std::move(call)), rows_(std::move(rows)), done_(std::move(done)) {}
+
+  Result<> begin() {
+    const auto imports = imports_of(context_).tables().all();
+    PLEDGER_TRY(imports);
+    for (const Import& import : *imports) {
+      if (!import.finished()) open_files_.push_back(import.id);
+    }
+    return read_open_files(0);
+  }
+
+ private:
+  using Entries = std::vector<wallet::HistoryEntry>;
+
+  static constexpr size_t kEntriesAtOnce = 2'000;
+
+  template <class Work>
+  Result<> later(Work work) {
+    context_.in_next_slice(call_, [self = shared_from_this(), work]() mutable { return work(); });
+    return {};
+  }
+
+  void compare(const wallet::Request& request) {
+    if (pool::is_pools(request.operation)) rows_->compare(pool::from_wallet(request));
+  }
+
+  Result<> read_open_files(size_t first) {
+    if (open_files_.empty()) return read_desk();
+    const auto slice = imports_of(context_).tables().slice(open_files_.back(), first);
+    PLEDGER_TRY(slice);
+    for (const sheets::Row& row : *slice) rows_->compare(row.request);
+    if (slice->empty()) open_files_.pop_back();
+    return later([this, next = slice->empty() ? 0 : first + slice->size()] {
+      return read_open_files(next);
+    });
+  }
+
+  Result<> read_desk() {
+    on_desk_ = context_.wallet.unsealed();
+    return read_some_of_desk();
+  }
+
+  Result<> read_some_of_desk() {
+    for (size_t count = 0; count < kEntriesAtOnce && !on_desk_.empty(); ++count) {
+      compare(on_desk_.back()->request());
+      on_desk_.pop_back();
+    }
+    if (!on_desk_.empty()) return later([this] { return read_some_of_desk(); });
+    return ask_for_page(0);
+  }
+
+  // It waits for no seal, so a file is taken even while the ledger is out of reach.
+  Result<> ask_for_page(uint64_t first) {
+    const auto on_page = [self = shared_from_this()](const Result<Entries>& page) {
+      const Result<> read = page.and_then([&](const Entries& all) { return self->read_page(all); });
+      if (!read) self->call_->send_error(read.error());
+    };
+    context_.wallet.more_history(
+        {.from_sequence = first, .newest_first = false, .limit = kEntriesAtOnce},
+        context_.lifetime.guard(on_page));
+    return {};
+  }
+
+  Result<> read_page(const Entries& entries) {
+    for (const wallet::HistoryEntry& entry : entries) {
+      if (const auto* own = std::get_if<wallet::Decision>(&entry.what)) compare(own->request);
+    }
+    if (entries.size() < kEntriesAtOnce) return done_();
+    return later([this, next = entries.back().sequence + 1] { return ask_for_page(next); });
+  }
+
+  Context& context_;
+  Call::Ptr call_;
+  std::shared_ptr<sheets::Lookalikes> rows_;
+  Context::Slice done_;
+  std::vector<ImportId> open_files_;
+  std::vector<wallet::SharedRecord> on_desk_;
+};
+
+}  // namespace
+
+void compare_with_requests(Context& context, const Call::Ptr& call,
+                           std::shared_ptr<sheets::Lookalikes> rows, Context::Slice done) {
+  const Result<> begun =
+      rows->is_empty()
+          ? done()
+          : std::make_shared<Comparison>(context, call, std::move(rows), std::move(done))->begin();
+  if (!begun) call->send_error(begun.error());
+}
+
+}  // namespace pledger::service

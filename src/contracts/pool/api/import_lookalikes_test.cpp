@@ -1,0 +1,81 @@
+#include <fmt/format.h>
+
+#include "service/testing/story.h"
+
+namespace pledger::service {
+namespace {
+
+class Lookalike : public Story {
+ protected:
+  Response send_file(const std::string& file, const std::string& query = "") {
+    return send(request_by("enterer", "POST /v1/imports" + query, file));
+  }
+  // The rows that a preview takes for known requests.
+  std::string alike_in(const std::string& rows) {
+    const std::string file = "reference,operation,amount,other\n" + rows;
+    const json reply = send(request_by("enterer", "POST /v1/import-previews", file)).json();
+    return reply.contains("error") ? reply["error"].value("lookalikes", "?") : "";
+  }
+};
+
+TEST_F(Lookalike, AReferenceThatWasRespeltIsNotDrawnAgain) {
+  const std::vector<std::pair<std::string, std::string>> spellings = {
+      {"000417", "417"},  {"418", "000418"},     {"2027.10", "2027.1"},
+      {"4417", "4417.0"}, {"\"5,417\"", "5417"}, {"INV-0042", "inv 42"},
+      {"SO-0900", "900"}, {"支票-77", "?\?-77"}, {"123456789012345678", "123456789012345000"}};
+  std::string before;
+  std::string after;
+  for (const auto& [first, second] : spellings) {
+    before += first + ",draw,1\n";
+    after += second + ",draw,1\n";
+  }
+  upload(before);
+  ASSERT_EQ(drawn(), "309.00");
+  EXPECT_EQ(alike_in(after), "2-10");
+  EXPECT_EQ(upload(after).code(), "bad_rows");
+  EXPECT_EQ(drawn(), "309.00");
+}
+
+TEST_F(Lookalike, AnotherAmountOperationOrNumberIsNoRepeat) {
+  upload("000417,draw,1\n1-11,draw,1\n2027.01,draw,1\nINV-900,draw,1\n123456789012345678,draw,1\n");
+  ASSERT_EQ(drawn(), "305.00");
+  EXPECT_EQ(alike_in("417,draw,2\n417,repay,1\n11-1,draw,1\n2027.10,draw,1\nSO-900,draw,1,900\n"
+                     "123456789012345679,draw,1\nINV-900,draw,1,000417\n"),
+            "");
+}
+
+TEST_F(Lookalike, AKnownReferenceInAnotherColumnWaitsForTheClerksWord) {
+  upload("I-1,draw,1\nI-2,draw,2\n");
+  const std::string file =
+      "Document,Ref,Type,Amount\nI-1,PO-1,draw,1\nI-2,PO-2,draw,2\nI-3,PO-3,draw,4\n";
+  EXPECT_EQ(send_file(file).json()["error"]["lookalikes"], "2-3");
+  EXPECT_EQ(send_file(file, "?different_rows=3").json()["error"]["lookalikes"], "2");
+  EXPECT_EQ(send_file(file, "?different_rows=3-2").code(), "bad_request");
+  EXPECT_EQ(drawn(), "303.00");
+  send_file(file, "?different_rows=3&bad_rows=leave_out");
+  EXPECT_EQ(drawn(), "309.00");
+}
+
+TEST_F(Lookalike, ListsThatWerePastedTogetherAreComparedUntilBothAreEntered) {
+  const std::string file = "ref,type,amount\n007,draw,1\n7,draw,1\n";
+  EXPECT_EQ(send_file(file).json()["error"]["lookalikes"], "3");
+  send_file(file, "?different_rows=3");
+  EXPECT_EQ(send_file(file).json()["repeat"], true);
+  EXPECT_EQ(drawn(), "302.00");
+}
+
+TEST_F(Lookalike, ARequestCountsAtEachStageOfItsLife) {
+  require_approval_above("10");
+  enter(draw("0001", "20"));
+  std::string rows;
+  for (int row = 0; row < 7'000; ++row) rows += fmt::format("r{},draw,0.01\n", row);
+  upload(rows);
+  const std::string again = "1,draw,20\nr-0,draw,0.01\nr-6999,draw,0.01\n";
+  EXPECT_EQ(alike_in(again), "2-4");
+  loop.run_for(60s);
+  ASSERT_EQ(drawn(), "370.00");
+  EXPECT_EQ(alike_in(again), "2-4");
+}
+
+}  // namespace
+}  // namespace pledger::service

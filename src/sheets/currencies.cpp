@@ -1,0 +1,74 @@
+#include "sheets/currencies.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <unicode/ucurr.h>
+#include <unicode/unistr.h>
+
+#include <array>
+
+#include "base/check.h"
+#include "sheets/text.h"
+
+namespace pledger::sheets {
+namespace {
+
+// The languages whose words for totals and cancelled rows are known too.
+constexpr std::array kLanguages = {"en", "de", "fr", "es", "pt", "it",      "nl", "pl",
+                                   "tr", "ru", "ja", "ko", "zh", "zh_Hant", "vi", "id"};
+
+// Its name as a title, and for one, a few and many of it.
+std::vector<std::string> names_of(const char* code, const char* language) {
+  icu::UnicodeString wide_code(code, -1, US_INV);
+  std::vector<std::string> names;
+  for (const std::string count : {"", "one", "few", "many", "other"}) {
+    UErrorCode status = U_ZERO_ERROR;
+    int32_t size = 0;
+    const char16_t* iso = wide_code.getTerminatedBuffer();
+    const char16_t* name =
+        count.empty() ? ucurr_getName(iso, language, UCURR_LONG_NAME, nullptr, &size, &status)
+                      : ucurr_getPluralName(iso, language, nullptr, count.c_str(), &size, &status);
+    // A language that has no name for it gives the code.
+    if (U_FAILURE(status) || icu::UnicodeString(name, size) == wide_code) continue;
+    icu::UnicodeString(name, size).toUTF8String(names.emplace_back());
+  }
+  return names;
+}
+
+void add_names(Currencies& all, const char* code, std::string_view language) {
+  const bool is_dollar = std::string_view(code) == "USD";
+  for (const std::string& name : names_of(code, language.data())) {
+    const std::vector<std::string> words = words_in(fold(name));
+    if (words.empty()) continue;
+    all.most_words = std::max(all.most_words, words.size());
+    // A name of one word, such as "kina" or "real", may as well be something else.
+    const bool is_noun = words.size() == 1 && absl::ascii_isalpha(name[0]);
+    (is_dollar ? all.names_of_us_dollar
+     : is_noun ? all.nouns
+               : all.names)
+        .insert(absl::StrJoin(words, " "));
+    if (language == "en") all.nouns.insert(words.back());
+  }
+}
+
+}  // namespace
+
+const Currencies& currencies() {
+  static const Currencies kAll = [] {
+    Currencies all;
+    UErrorCode status = U_ZERO_ERROR;
+    const icu::LocalUEnumerationPointer codes(
+        ucurr_openISOCurrencies(UCURR_COMMON | UCURR_NON_DEPRECATED, &status));
+    while (const char* code = uenum_next(codes.getAlias(), nullptr, &status)) {
+      all.codes.insert(fold(code));
+      for (const char* language : kLanguages) add_names(all, code, language);
+    }
+    PLEDGER_CHECK(U_SUCCESS(status));
+    all.codes.erase("usd");
+    for (const char* ours : {"dollar", "dollars"}) all.nouns.erase(ours);
+    return all;
+  }();
+  return kAll;
+}
+
+}  // namespace pledger::sheets

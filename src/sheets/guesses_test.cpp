@@ -1,0 +1,232 @@
+// No row passes for a note, and no guess decides what is entered. Each test also has the ordinary
+// files that are most like its doubtful ones.
+#include <nlohmann/json.hpp>
+
+#include "sheets/reading_test.h"
+
+namespace pledger::sheets {
+namespace {
+
+const ReadOptions kLeavingOut{.leaves_out_bad_rows = true};
+
+std::string code_of(const std::string& file, const ReadOptions& options = {}) {
+  return failure(file, options).error.code;
+}
+
+TEST(Columns, TwoThatCouldHoldTheReferencesAreAskedAboutIfTheyDiffer) {
+  const std::string top = "Invoice No,Ref,Type,Amount\n";
+  EXPECT_THAT(read(top + "I-1,PO-7,draw,5"), ElementsAre(HasSubstr(R"("Ref" and "Invoice No")")));
+  EXPECT_THAT(read(top + "I-1,PO-7,draw,5", {.mapping = {.reference_column = "Invoice No"}}),
+              ElementsAre("draw I-1 5.00"));
+  EXPECT_EQ(read(top + "I-1,I-1,draw,5\n,I-2,draw,6").size(), 2);
+  EXPECT_EQ(code_of("Ref,Drawdown,Drawdown amount,Repayment\nA,1,900,"), "columns_unclear");
+}
+
+TEST(Columns, AStatedOneOutlastsAnotherStatementAndAnotherHeading) {
+  const std::string top = "Document,Reference,Type,Amount";
+  ReadOptions options{.mapping = {.reference_column = "Document"}};
+  options = {.known_layouts = {read_sheet(as_bytes(top + "\nD-1,P-1,draw,5"), options)->layout}};
+  EXPECT_EQ(code_of(top + ",Notes\nD-2,P-2,draw,5,", options), "columns_unclear");
+  options.mapping.draw_word = "Advance";
+  EXPECT_THAT(read(top + "\nD-2,P-2,Advance,5", options), ElementsAre("draw D-2 5.00"));
+}
+
+TEST(References, DatesAndTimesAreKnownInEachFormThatSpreadsheetsSave) {
+  for (const std::string ref : {"11/04/27", "4/3/27", "24.03.27", "3/4/2027 0:00", "12:30:00 PM",
+                                "05.янв", "05/fev", "2027年3月", "03월 04일"}) {
+    EXPECT_THAT(failure(kHeadings + ref + ",draw,1").bad_rows, ElementsAre(is_bad(2, "a date")))
+        << ref;
+  }
+  for (const std::string ref : {"1.2.10", "45/17/27", "11/4", "12:30", "'11/04/27"}) {
+    EXPECT_EQ(code_of(kHeadings + ref + ",draw,1"), "accepted") << ref;
+  }
+}
+
+TEST(Strays, ARowOutsideItsColumnsIsNamed) {
+  for (const std::string row : {"3 May;B-2;draw;700", "3 May\tB\trepay\t7", "3 May B-2 draw 700",
+                                R"("3 May,B-2,draw,""1,250.00""")", "3 May|B|stop||mill"}) {
+    EXPECT_THAT(failure("date,ref,type,amount\n,A,draw,1\n" + row).bad_rows,
+                ElementsAre(is_bad(3, "not in their columns")))
+        << row;
+  }
+  EXPECT_THAT(failure("date,ref,draw,repay\n,A-1,1,\n3 May;B-2;;700").bad_rows,
+              ElementsAre(is_bad(3, "not in their columns")));
+}
+
+TEST(Strays, ARowAboveTheHeadingsIsNamed) {
+  for (const std::string& file :
+       {"A-1,draw,1\n" + kHeadings + "S-1,draw,2", "5,draw,417\n" + kHeadings + "S-1,draw,2",
+        "A-1,Advance,1\n" + kHeadings + "S-1,draw,2", std::string("A-1,,1\nref,draw,repay\nS-1,2,"),
+        std::string("Alpha,1,\nref,draw,repay\nSigma,2,")}) {
+    EXPECT_THAT(failure(file).bad_rows, ElementsAre(is_bad(1, "above the headings"))) << file;
+  }
+}
+
+TEST(Strays, TitlesAndNotesAreCounted) {
+  const std::string titles =
+      "Drawdown report,March 2027\n\"Limit $1,250,000\"\nCredit limit,500000\nAccount 7:,12\n"
+      "draw,3,1250.00\nCurrency:,USD\n\n";
+  for (const std::string table :
+       {"ref,type,amount,note\nA-1,draw,5,\n", "ref,draw,repay,note\nA-1,5,,\n"}) {
+    const auto sheet = read_sheet(as_bytes(titles + table + ",,,Checked 3 May\n,,,\n"), {});
+    ASSERT_TRUE(sheet) << table;
+    EXPECT_EQ(preview_json(*sheet)["skipped_rows"], 7);
+  }
+}
+
+TEST(Strays, QuotesMayHoldLinesButNotRows) {
+  for (const char* file : {"ref,type,amount,goods,notes\nA,draw,1,\"\nB,draw,2,\"\n",
+                           "ref,type,amount,goods,notes\nA,draw,1,\"Pipe\nB,draw,2,Rod 8\"\n",
+                           "ref,goods,draw,repay,notes\nA,\",1,\nB,\",2,\n",
+                           "ref,goods,draw,repay,notes\nA-1,\"Pipe,1,\nB-1,Rod 8\",2,\n"}) {
+    EXPECT_THAT(failure(file, kLeavingOut).bad_rows, ElementsAre(is_bad(2, "quotation"))) << file;
+  }
+  EXPECT_THAT(read("ref,type,amount,address\nA-1,draw,1,\"Unit 4, 12, Mill Road,\nPort Alder\""),
+              ElementsAre("draw A-1 1.00"));
+}
+
+TEST(Strays, FilesThatWereJoinedAreOneList) {
+  const std::string top = "\uFEFF\"Ref\",\"Type\",\"Amount\"\r\n";
+  EXPECT_EQ(read(top + "A,draw,1\r\n\x1A" + top + "B,draw,2\r\n\x1A").size(), 2);
+}
+
+TEST(Amounts, NoOneCellChangesTheOthersAThousandfold) {
+  const std::string list = "ref;type;amount\nA;draw;12,500\nB;draw;48,000\n";
+  for (const std::string rest :
+       {"C;draw;1250,000", "Rate;;4,25", "C;draw;4,25\nD;draw;1,50", "C;draw;4.25",
+        "Rate;;4.25\nFee;;1,000.50", "Total;draw;60,500.00"}) {
+    EXPECT_EQ(code_of(list + rest, kLeavingOut), "number_format_unclear") << rest;
+  }
+  EXPECT_EQ(code_of("ref;type;amount\nA;draw;900\nB;draw;1250,000"), "number_format_unclear");
+  for (const std::string rest :
+       {"C;draw;1,250,000", "C;draw;1,250.50", "C;draw;4.25\nD;draw;1.5"}) {
+    EXPECT_THAT(read(list + rest), testing::Contains("draw A 12500.00")) << rest;
+  }
+}
+
+TEST(Amounts, ATailIsExplainedOnlyByNumbersLikeItInItsColumn) {
+  for (const std::string table :
+       {"memo\nA,draw,900,order 4471\nB,draw,12,500.00", "order\nA,draw,900,4471\nB,draw,12,500.00",
+        "fee\nA,draw,900.00,4.50\nB,draw,12,500.00", "days\nA,draw,900,60\nB,draw,12,000",
+        "memo\nA,draw,900,\nB,draw,12,50"}) {
+    EXPECT_THAT(failure("ref,type,amount," + table).bad_rows, ElementsAre(is_bad(3, "split")))
+        << table;
+  }
+  EXPECT_EQ(read("ref,type,amount,days\nA,draw,9000,90\nB,draw,12500,120\nC,draw,400,180").size(),
+            3);
+}
+
+TEST(Amounts, OtherHeadingsPutTheRowsUnderThemInDoubt) {
+  const std::string first = "ref,type,amount,fee\nA,draw,9000.00,45.00\n";
+  for (const std::string top :
+       {"ref,type,fee,amount", "Beleg,Art,Gebühr,Betrag", "ref,type,,amount"}) {
+    EXPECT_EQ(code_of(first + top + "\nB,draw,60.00,12000.00", kLeavingOut), "bad_rows") << top;
+  }
+  EXPECT_EQ(code_of(first + "April,,,\nB,draw,tbd,\nC,draw,6.00,", kLeavingOut), "accepted");
+}
+
+TEST(Encodings, ValidUtf8IsUtf8) {
+  std::string file = "Amounts in €\nref,type,amount,description\n";
+  for (int row = 0; row < 12; ++row) {
+    file += fmt::format("A{},draw,1,Spare parts and the cost of sending them to the port\n", row);
+  }
+  EXPECT_THAT(failure(file).bad_rows, ElementsAre(is_bad(1, "another currency")));
+}
+
+TEST(Encodings, AGuessHidesNoWordThatWouldRefuseARow) {
+  const auto status = [](const std::string& heading, const std::string& cell) {
+    return fmt::format("ref,type,amount,{}\nA,draw,1,\nB,draw,2,{}\n", heading, cell);
+  };
+  const std::string row = "\n" + kHeadings + "A,draw,1";
+  for (const auto& [text, encoding] : std::vector<std::pair<std::string, const char*>>{
+           {status("Status", "取消"), "Shift_JIS"},
+           {"単位：千円" + row, "Shift_JIS"},
+           {status("状态", "已作废"), "GB18030"},
+           {status("Status", "취소"), "EUC-KR"},
+           {status("Status", "отменено"), "windows-1251"},
+           {"тыс. руб." + row, "windows-1251"},
+           {status("Status", "annulée"), "macintosh"},
+           {status("Währung", "Mark"), "IBM850"}}) {
+    const std::string file = encoded(text, encoding);
+    EXPECT_NE(code_of(file), "accepted") << text;
+    EXPECT_EQ(code_of(file, {.encoding = encoding}), "bad_rows") << text;
+  }
+  EXPECT_EQ(
+      code_of(encoded("Müller & Söhne, März\n" + status("Käufer", "Café Größe"), "windows-1252")),
+      "accepted");
+}
+
+TEST(Encodings, ChineseThatHappensToBeValidUtf8IsNotEnteredUnasked) {
+  const auto is_sure = [](const std::string& file) {
+    return check_encoding_is_sure(read_sheet(as_bytes(file), {}).value()).has_value();
+  };
+  for (const std::string ref : {"支票-1", "鲁A-1", "豫B-1"}) {
+    EXPECT_FALSE(is_sure(encoded(kHeadings + ref + ",draw,1", "GB18030"))) << ref;
+  }
+  for (const std::string ref : {"支票-1", "N°1", "Счёт-1", "ŘEČ-1", "ΤΙΜ-1", "HĐ-1"}) {
+    EXPECT_TRUE(is_sure(kHeadings + ref + ",draw,1")) << ref;
+  }
+}
+
+TEST(Currencies, ATitleMayNameAnyOfThem) {
+  const std::string table = "\n" + kHeadings + "A,draw,1";
+  for (const std::string title :
+       {"All amounts in Canadian dollars", "Hong Kong Dollar facility", "Amounts in Mexican pesos",
+        "Amounts in pounds", "Amounts in South African rand", "Currency: TRY", "Currency:,COP",
+        "Currency,MAD", "AUD drawdowns March", "Drawdowns 2027 CAD", "Drawdowns (XOF)",
+        "Currency: shillings", "Montants en dollars canadiens", "Beträge in Schweizer Franken",
+        "Amounts in MX$", "amounts in nzd", "Figures in naira"}) {
+    EXPECT_THAT(failure(title + table).bad_rows, ElementsAre(is_bad(1, "another currency")))
+        << title;
+  }
+  for (const std::string title :
+       {"ALL DRAWDOWNS", "Branch:,ALL", "MILL SDN BHD DRAWDOWNS", "Drawdowns in real time",
+        "Amounts in US dollars", "Amounts in dollars", "Currency: United States Dollar",
+        "Currency: USD - Page 1", "Prepared by,Bob", "Rate: 1.35 Canadian dollars", "Rand Mills",
+        "Beträge in US-Dollar", "单位：美元", "Prepared by KMF"}) {
+    EXPECT_EQ(code_of(title + table), "accepted") << title;
+  }
+}
+
+TEST(Currencies, ACodeCountsUnlessItsColumnIsOfOtherWords) {
+  const auto column = [](const char* heading, const char* first, const char* second) {
+    return code_of(
+        fmt::format("ref,type,amount,{}\nA,draw,1,{}\nB,draw,2,{}", heading, first, second));
+  };
+  EXPECT_EQ(column("In", "USD", "COP"), "bad_rows");
+  EXPECT_EQ(column("Notes", "urgent", "CAD"), "bad_rows");
+  EXPECT_EQ(column("Paid by", "LC", "CAD"), "accepted");
+  EXPECT_EQ(column("Payment terms", "CAD", "CAD"), "accepted");
+  EXPECT_EQ(column("Clerk", "Bob", "Ron"), "accepted");
+}
+
+TEST(Currencies, OneOnAGroupsFirstRowHoldsForTheGroup) {
+  EXPECT_THAT(read("currency,ref,type,amount\nEUR,A,draw,1\n,B,draw,2\nUSD,C,draw,3\n,D,draw,4",
+                   kLeavingOut),
+              ElementsAre("draw C 3.00", "draw D 4.00"));
+}
+
+TEST(Balances, OneThatIsBroughtForwardIsNamedInAnyCell) {
+  const std::string top = "ref,description,draw,repay\n";
+  for (const std::string row : {"Balance b/f 28 Feb,", "JV-1,Balance brought forward", "0,B/F",
+                                "JV-1,March opening balance", "1,Saldovortrag", "1,前月繰越"}) {
+    EXPECT_THAT(failure(top + row + ",520.00,\nA-1,,9.00,").bad_rows,
+                ElementsAre(is_bad(2, "balance")))
+        << row;
+  }
+  EXPECT_THAT(failure(top + "A-1,,9.00,\nA-2,,5.00,\n2,Total for 1 March,14.00,").bad_rows,
+              ElementsAre(is_bad(4, "total")));
+  for (const std::string words : {"Balance payment", "Balance", "Total 40 cartons", "C/F Hamburg",
+                                  "Shipment brought forward", "Repayment of opening balance"}) {
+    EXPECT_EQ(code_of(top + "A-1,,5.00,\nA-2," + words + ",5.00,"), "accepted") << words;
+  }
+}
+
+TEST(Cells, ALongOneIsRefusedBeforeItIsRead) {
+  EXPECT_THAT(failure(kHeadings + "A,draw," + std::string(300, '1')).bad_rows,
+              ElementsAre(is_bad(2, "too long")));
+  EXPECT_EQ(code_of(kHeadings + "A,draw,\"" + std::string(300, ' ') + "1\""), "accepted");
+}
+
+}  // namespace
+}  // namespace pledger::sheets

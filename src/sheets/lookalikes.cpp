@@ -1,0 +1,157 @@
+#include "sheets/lookalikes.h"
+
+#include <absl/hash/hash.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <re2/re2.h>
+
+#include <algorithm>
+
+#include "sheets/text.h"
+
+namespace pledger::sheets {
+namespace {
+
+constexpr size_t kDigitsThatSpreadsheetsKeep = 15;
+constexpr std::string_view kPutItRight =
+    "put its reference right, or state that the row is a different request";
+
+// Runs of digits stay apart, so that 1-11 is not like 11-1.
+std::string skeleton_of(const std::string& folded) {
+  static const RE2 kDecimal(R"([^\pL\d]*0*(\d+)[.,](\d*?)0*[^\pL\d]*)");
+  std::string kept;
+  if (std::string decimals; RE2::FullMatch(folded, kDecimal, &kept, &decimals)) {
+    return decimals.empty() ? kept : kept + "," + decimals;
+  }
+  bool is_in_number = false;
+  for (size_t at = 0; at < folded.size(); ++at) {
+    const char next = folded[at];
+    if (!absl::ascii_isdigit(next)) {
+      is_in_number = false;
+      if (absl::ascii_isalpha(next)) kept += next;
+    } else if (is_in_number || next != '0' || !absl::ascii_isdigit(folded[at + 1])) {
+      if (!is_in_number && !kept.empty() && absl::ascii_isdigit(kept.back())) kept += '.';
+      is_in_number = true;
+      kept += next;
+    }
+  }
+  return kept.empty() ? folded : kept;
+}
+
+// What else a spreadsheet may make of a reference. Different references may have the same remains,
+// so these are compared only with whole references.
+std::vector<Likeness> remains_of(const std::string& ref) {
+  static const RE2 kGrouped(R"(\d{1,3}(?:[,. ']\d{3})+)");
+  static const RE2 kPrefixed(R"(\D+(\d{3,}))");  // A cell's format may have added the prefix.
+  static const RE2 kWhole(R"(0*(\d+))");
+  std::string digits;
+  if (RE2::FullMatch(ref, kGrouped)) {
+    std::ranges::copy_if(ref, std::back_inserter(digits), absl::ascii_isdigit);
+    return {likeness_of(digits)};
+  }
+  if (RE2::FullMatch(ref, kPrefixed, &digits)) return {likeness_of(digits)};
+  if (!RE2::FullMatch(ref, kWhole, &digits) || digits.size() <= kDigitsThatSpreadsheetsKeep) {
+    return {};
+  }
+  // Excel cuts a long number off, and LibreOffice rounds it.
+  const std::string zeros(digits.size() - kDigitsThatSpreadsheetsKeep, '0');
+  const uint64_t kept = std::stoull(digits.substr(0, kDigitsThatSpreadsheetsKeep));
+  const uint64_t rounded = kept + (digits[kDigitsThatSpreadsheetsKeep] >= '5' ? 1 : 0);
+  return {likeness_of(std::to_string(kept) + zeros), likeness_of(std::to_string(rounded) + zeros)};
+}
+
+uint64_t content_of(const pool::LedgerRequest& request) {
+  return absl::HashOf(request.operation, request.amount.cents, request.to);
+}
+
+}  // namespace
+
+Likeness likeness_of(std::string_view text) { return absl::HashOf(skeleton_of(fold(text))); }
+
+void Lookalikes::add(uint32_t row, const pool::LedgerRequest& request,
+                     std::span<const Likeness> other_cells) {
+  // Doing any other twice moves nothing.
+  if (!has_amount(request.operation) || is_answer(request.operation)) return;
+  const Place place{row, request.operation};
+  const uint64_t content = content_of(request);
+  const auto mark = [&](Role role, uint64_t text) {
+    marks_.emplace_back(absl::HashOf(content, role, text), place);
+  };
+  const std::string ref = notes::plain_ref(request.ref);
+  const Likeness likeness = likeness_of(ref);
+  contents_.insert(content);
+  mark(Role::exact, absl::HashOf(ref));
+  mark(Role::reference, likeness);
+  for (const Likeness other : remains_of(ref)) mark(Role::other, other);
+  for (const Likeness other : other_cells) mark(Role::other, other);
+
+  // A list may have been pasted under itself, after a spreadsheet had dropped its zeros.
+  if (ref.find_first_not_of("0123456789.,") != ref.npos) return;
+  const auto [first, is_new] =
+      first_numbers_.try_emplace(absl::HashOf(content, likeness), row, ref);
+  if (is_new) return;
+  problems_[place] = fmt::format("it may repeat row {}, which has {} and the same amount: {}",
+                                 first->second.first, in_quotes(first->second.second), kPutItRight);
+}
+
+void Lookalikes::finish() {
+  std::ranges::sort(marks_);
+  first_numbers_.clear();
+}
+
+std::span<const Lookalikes::Mark> Lookalikes::find(const pool::LedgerRequest& request, Role role,
+                                                   uint64_t text) const {
+  return std::ranges::equal_range(marks_, absl::HashOf(content_of(request), role, text), {},
+                                  &Mark::first);
+}
+
+void Lookalikes::compare(const pool::LedgerRequest& known) {
+  if (!contents_.contains(content_of(known))) return;
+  const std::string ref = notes::plain_ref(known.ref);
+  for (const auto& [key, place] : find(known, Role::exact, absl::HashOf(ref)))
+    problems_[place] = "";
+  const auto object = [&](Role role, Likeness likeness) {
+    for (const auto& [key, place] : find(known, role, likeness)) {
+      if (problems_.contains(place)) continue;
+      problems_[place] =
+          fmt::format("it may repeat the {} {}, which was entered before with the same amount: {}",
+                      to_string(known.operation), in_quotes(ref), kPutItRight);
+    }
+  };
+  const Likeness likeness = likeness_of(ref);
+  object(Role::reference, likeness);
+  object(Role::other, likeness);
+  for (const Likeness other : remains_of(ref)) object(Role::reference, other);
+}
+
+std::string Lookalikes::problem_at(Place place) const {
+  const auto found = problems_.find(place);
+  return found != problems_.end() ? found->second : "";
+}
+
+std::optional<RowRanges> parse_rows(std::string_view text) {
+  static const RE2 kRange(R"( *(\d+) *- *(\d+) *)");
+  static const RE2 kOne(R"( *((\d+)) *)");
+  RowRanges ranges;
+  const std::vector<std::string> parts = absl::StrSplit(std::string(text), ',', absl::SkipEmpty());
+  for (const std::string& part : parts) {
+    auto& [first, last] = ranges.emplace_back();
+    const bool is_read =
+        RE2::FullMatch(part, kRange, &first, &last) || RE2::FullMatch(part, kOne, &first, &last);
+    if (!is_read || first > last) return std::nullopt;
+  }
+  return ranges;
+}
+
+std::string list_rows(std::span<const uint32_t> ascending) {
+  std::string text;
+  for (size_t first = 0, last = 0; first < ascending.size(); first = ++last) {
+    while (last + 1 < ascending.size() && ascending[last + 1] == ascending[last] + 1) ++last;
+    text += fmt::format("{}{}", text.empty() ? "" : ",", ascending[first]);
+    if (last > first) text += fmt::format("-{}", ascending[last]);
+  }
+  return text;
+}
+
+}  // namespace pledger::sheets

@@ -1,0 +1,33 @@
+// Requests where none is expected: above the headings, all in one cell, inside another row's cell,
+// or on another sheet. None may pass for a note.
+#pragma once
+
+#include "sheets/layout.h"
+#include "sheets/words.h"
+
+namespace pledger::sheets {
+
+class Strays {
+ public:
+  // A row that is `named` would be a request but for having no number in its reference.
+  enum class Verdict : uint8_t { note, named, request };
+
+  // The layout must outlive it, and need not be complete.
+  explicit Strays(const Layout& layout) : layout_(layout), words_(layout.mapping) {}
+
+  // For a row that is not read as a request.
+  Verdict judge(const Record& record) const;
+
+  // Two stray quotes, such as ditto marks, make one valid cell of all the text between them.
+  bool swallows_a_row(const Record& record, char separator) const;
+
+ private:
+  Verdict judge_in_place(const Record& record) const;
+  bool has_operation_and_amount(const std::string& text) const;
+  bool reads_as_a_sentence(const std::string& text) const;
+
+  const Layout& layout_;
+  Words words_;
+};
+
+}  // namespace pledger::sheets

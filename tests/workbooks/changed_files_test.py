@@ -1,0 +1,162 @@
+"""A list is uploaded, changed as people and spreadsheets change lists, and uploaded again. Each row
+is entered once with its true amount, or the second file gets a message that names the cause.
+
+To try more:
+
+    SEEDS=100:400 PLEDGER=build/pledger PYTHONPATH=tests/api:tests /usr/bin/python3 \\
+        tests/workbooks/changed_files_test.py
+"""
+import csv
+import io
+import os
+import random
+import re
+import subprocess
+import tempfile
+import unittest
+from collections import Counter
+from collections.abc import Callable
+from decimal import Decimal
+from pathlib import Path
+
+from described import Client
+from libreoffice import convert
+from local_cluster import eventually, pledger, running_cluster
+from promises.program import PATIENCE_S, PLEDGER
+
+SEEDS = range(*map(int, os.environ.get("SEEDS", "0:26").split(":")))
+REFERENCES = ["INV-{}", "{:08}", "{}", "2027.{}0", "MÜ-{}", "支票-{}"]
+
+
+class Export:
+    """No two rows have the same amount, in any export, so an amount tells which row was drawn."""
+
+    def __init__(self, seed: int) -> None:
+        self.dice = dice = random.Random(seed)
+        style = dice.choice(REFERENCES)
+        self.true_amounts = [Decimal(100_000 + seed * 1000 + row * 101) / 100 for row in range(6)]
+        self.headings = ["Date", dice.choice(["Reference", "Invoice No"]), "Operation", "Amount",
+                         "Fee", "Buyer"]
+        self.rows = [["2027-03-01", style.format(1000 + seed * 10 + row), "draw", f"{amount:.2f}",
+                      "4.50", dice.choice(["Mill", "Forge, Inc.", "Café Nord"])]
+                     for row, amount in enumerate(self.true_amounts)]
+        self.table = [self.headings, *self.rows[:3]]
+        self.separator, self.encoding, self.saved_as = ",", "utf-8", ""
+
+    def write(self, file: Path) -> Path:
+        text = io.StringIO()
+        csv.writer(text, delimiter=self.separator).writerows(self.table)
+        file.write_bytes(text.getvalue().encode(self.encoding, "replace"))
+        return file
+
+    def grow(self) -> None:
+        self.table += self.rows[3:]
+
+    def add_a_title(self) -> None:
+        self.table = [["Drawdown report", "March 2027"], [], *self.table]
+
+    def add_notes(self) -> None:
+        for row in self.table:
+            row.append("Notes" if row is self.headings else self.dice.choice(["", "order 4471"]))
+
+    def move_columns(self) -> None:
+        order = self.dice.sample(range(len(self.headings)), len(self.headings))
+        self.table = [[row[column] for column in order] for row in self.table]
+
+    def use_semicolons(self) -> None:
+        self.separator = ";"
+        for row in self.rows:
+            row[3] = row[3].replace(".", ",")
+
+    def paste_with_the_same_headings(self) -> None:
+        self.table.insert(4, self.headings)
+
+    def add_another_reference(self) -> None:
+        self.headings[1] = self.dice.choice(["Invoice No", "Document"])
+        for number, row in enumerate(self.table):
+            row.append(f"PO-{row[3]}-{number}" if number else "Ref")
+
+    def sort_the_headings_in(self) -> None:
+        self.table.sort(key=lambda row: row[1])
+
+    def paste_with_other_headings(self) -> None:
+        self.table[4:] = [[*row[:3], row[4], row[3], row[5]]
+                          for row in [self.headings, *self.table[4:]]]
+
+    def paste_into_one_cell(self) -> None:
+        self.table[-1] = [self.dice.choice(";\t|").join(self.table[-1])]
+
+    def save_as_csv(self) -> None:
+        self.saved_as = "csv"
+
+    def save_as_workbook(self) -> None:
+        self.saved_as = "xlsx"
+
+    def change_the_encoding(self) -> None:
+        self.encoding = self.dice.choice(["cp1252", "gbk", "mac-roman", "utf-16"])
+
+    def leave_an_amount_unquoted(self) -> None:
+        self.headings[4:] = ["Memo"]
+        for row in self.rows:
+            row[4:] = ["order 4471"]
+        self.rows[-1][3:] = f"{self.true_amounts[-1]:,.2f}".split(",")
+
+
+# Each change, with the words that a refusal must have. The first few may not be refused at all.
+CHANGES: list[tuple[Callable[[Export], None], str | None]] = [
+    (Export.add_a_title, None), (Export.add_notes, None), (Export.move_columns, None),
+    (Export.use_semicolons, None), (Export.paste_with_the_same_headings, None),
+    (Export.add_another_reference, "could hold the reference|may repeat"),
+    (Export.sort_the_headings_in, "above the headings|no rows under"),
+    (Export.paste_with_other_headings, "other headings"),
+    (Export.paste_into_one_cell, "not in their columns"),
+    (Export.save_as_csv, "may repeat|encoding"), (Export.save_as_workbook, "may repeat"),
+    (Export.change_the_encoding, "encoding|may repeat"),
+    (Export.leave_an_amount_unquoted, "split at a comma")]
+
+
+class ChangedFilesTest(unittest.TestCase):
+    def test_each_row_is_entered_once_or_the_cause_is_named(self) -> None:
+        cluster = self.enterContext(running_cluster(exporters=1, proving_ms=0))
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        login = cluster.login_file("exporter-0001")
+        clerk = Client(login)
+        Client(cluster.login_file("bank-01"))(
+            "enterRequest", {"operation": "grant", "ref": "more", "amount": "50000000",
+                             "counterparty": "exporter-0001"}, wait=60)
+        expected: Counter[Decimal] = Counter()
+        for seed in SEEDS:
+            export = Export(seed)
+            pledger("import", export.write(folder / "first.csv"), "--login", login)
+            change, causes = CHANGES[seed % len(CHANGES)]
+            export.grow()
+            change(export)
+            file = export.write(folder / "second.csv")
+            if export.saved_as:
+                file, = convert([file], export.saved_as, folder / "saved")
+            # A clerk takes the offer to leave rows out, so the rest must be right too.
+            done = subprocess.run([PLEDGER, "import", file, "--leave-out-bad-rows", "--login",
+                                   login], capture_output=True, text=True, timeout=PATIENCE_S)
+            said = f"seed {seed}, {change.__name__}: {done.stdout}{done.stderr}"
+            if done.returncode != 0:
+                self.assertIsNotNone(causes, said)
+                self.assertRegex(said, str(causes))
+            left_out = {cell for number in re.findall(r"Left out row (\d+)", said)
+                        for cell in export.table[int(number) - 1]}
+            expected.update(export.true_amounts[:3])
+            if done.returncode != 1:
+                expected.update(amount for amount, row in zip(export.true_amounts[3:],
+                                                              export.rows[3:])
+                                if not any(row[1] in cell for cell in left_out))
+            self.assertEqual(Decimal(clerk("showBalances")["drawn"]),
+                             sum(expected.elements()), said)
+        eventually(lambda: self.draws(clerk) == expected, "each row once in the history")
+
+    @staticmethod
+    def draws(clerk: Client) -> Counter[Decimal]:
+        return Counter(Decimal(entry["amount"]) for entry in clerk("showStatement")["entries"]
+                       if entry["operation"] == "draw")
+
+
+if __name__ == "__main__":
+    unittest.main()
