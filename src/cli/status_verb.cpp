@@ -12,6 +12,8 @@
 namespace pledger::cli {
 namespace {
 
+constexpr const char* kNeverThere = "never_a_validator";  // Waiting would not change that.
+
 struct StatusOptions {
   std::filesystem::path config = "/etc/pledger/status.toml";
   uint32_t may_fail = 0;
@@ -55,6 +57,11 @@ Result<> judge(const status::Survey& survey, const StatusOptions& options) {
   if (awaited && !(survey.validators[*awaited] && survey.validators[*awaited]->ready)) {
     return fail("not_ready", fmt::format("{} is not ready", options.ready));
   }
+  const auto is_leaver = [&](const ledger::Joiner& one) { return one.info.name == options.gone; };
+  if (!options.gone.empty() && std::ranges::none_of(survey.set->ever(), is_leaver)) {
+    return fail(kNeverThere,
+                fmt::format("the ledger has never had a validator named '{}'", options.gone));
+  }
   if (!options.gone.empty() && find_member(*survey.set, options.gone)) {
     return fail("not_gone", fmt::format("{} has not been removed yet", options.gone));
   }
@@ -77,7 +84,8 @@ Result<> run_status(const StatusOptions& options) {
     const auto survey = survey_newest(*config, set);
     PLEDGER_TRY(survey);
     Result<> verdict = judge(*survey, options);
-    if (!verdict && std::chrono::steady_clock::now() < deadline) continue;
+    const bool may_change = !verdict && verdict.error().code != kNeverThere;
+    if (may_change && std::chrono::steady_clock::now() < deadline) continue;
     fmt::print("{}", options.json ? to_json(*survey).dump(2) + "\n" : to_text(*survey));
     return verdict;
   }
@@ -92,8 +100,14 @@ void add_status_verb(CLI::App& app) {
   verb->footer("Exits 0 if the cluster can commit and what the options ask for holds.");
   verb->add_option("--config", options->config, "Names the validators")->capture_default_str();
   verb->add_option("--may-fail", options->may_fail, "At least this many more may fail");
-  verb->add_option("--ready", options->ready, "The validator of this name is ready");
-  verb->add_option("--gone", options->gone, "No validator has this name any more");
+  // An unset variable in a script must not turn a guard off.
+  const auto is_named = [](const std::string& name) {
+    return std::string(name.empty() ? "give a validator's name" : "");
+  };
+  verb->add_option("--ready", options->ready, "The validator of this name is ready")
+      ->check(is_named);
+  verb->add_option("--gone", options->gone, "The validator of this name has been removed")
+      ->check(is_named);
   verb->add_flag("--settled", options->settled, "No change of the validators is under way");
   verb->add_option("--wait", options->wait_s, "Wait up to this many seconds for it to hold");
   verb->add_flag("--json", options->json, "Print JSON");

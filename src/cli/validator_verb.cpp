@@ -66,7 +66,8 @@ void add_max_old_disks(CLI::App& parent) {
         if (!*accepted) {
           return fail("risk_not_accepted",
                       fmt::format("if more than {} of the running validators have a disk that was "
-                                  "restored or replaced, confirmed transactions may be lost for "
+                                  "put back from a copy, or made again with `init`, confirmed "
+                                  "transactions may be lost for "
                                   "good; add --accept-risk once you have checked",
                                   *count));
         }
@@ -74,7 +75,8 @@ void add_max_old_disks(CLI::App& parent) {
           fmt::print("Done. It holds for this restart only. Run it on every running validator.\n");
         });
       });
-  verb.add_option("count", *count, "The most disks that may be old or empty")->required();
+  verb.add_option("count", *count, "The most disks that may be old. Blank ones are added to it")
+      ->required();
   verb.add_flag("--accept-risk", *accepted, "If the count is too low, commits may be lost");
 }
 

@@ -28,6 +28,8 @@ struct Config {
   // A node whose log write, or whose host's work on commits, has made no progress for this long is
   // stuck. It counts in no margin, and leaves the lead to others.
   Duration stuck_after = std::chrono::seconds(3);
+  // A start that another has superseded halts, until no leader has heard that one for this long.
+  Duration halt_after_supersession = std::chrono::seconds(3);
   // Broadcasts are this far apart for each voter, which bounds the leader's work on messages.
   Duration pace_per_voter = std::chrono::microseconds(100);
 

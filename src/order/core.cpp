@@ -43,6 +43,24 @@ struct Core::Parts {
     election.withdraw(now);
   }
 
+  // Two copies of one node could each make a majority, with different peers.
+  void halt(Instant now) {
+    stand_down(now);
+    follower.reset();
+    local.outbox.clear();
+    local.recovery.start_again(local.log);
+    halted_until = now + local.config.halt_after_supersession;
+  }
+
+  // Whatever the leader has lately heard of this node came from its other copy.
+  void listen_while_halted(const Message& message, Instant now) {
+    const auto* append = std::get_if<Append>(&message.body);
+    if (append != nullptr &&
+        std::chrono::milliseconds(append->contact_age_ms) < local.config.quorum_timeout) {
+      halted_until = now + local.config.halt_after_supersession;
+    }
+  }
+
   void raise_term(Term term, Instant now) {
     leader.reset();
     follower.reset();
@@ -75,6 +93,9 @@ struct Core::Parts {
 
   void advance(Instant now, Output& output) {
     if (follower) follower->advance();
+    output.was_superseded = local.recovery.is_superseded(local.log, local.config.self);
+    if (output.was_superseded) return halt(now);
+    if (!local.may_lead && (leader || election.is_campaigning())) stand_down(now);
     if (!leader) run_election(now);
     if (leader && !leader->advance(now)) stand_down(now);
     local.recovery.advance(local.log, local.commit);
@@ -109,6 +130,7 @@ struct Core::Parts {
   std::optional<Following> follower;  // Kept while its leader is silent, until the term ends.
   bool leader_is_live = false;
   bool write_failed = false;
+  Instant halted_until = Instant::min();
   Index handed_out = 0;  // Below the log's base while the host lacks seals.
   ReadId read_handed_out = 0;
   std::map<NodeId, Instant> heard_at;
@@ -125,7 +147,7 @@ Core::~Core() = default;
 Output Core::drain(Instant now) {
   parts_->drained_at = now;
   Output output{.wake_at = now + parts_->local.config.election_timeout};
-  if (!parts_->write_failed) parts_->advance(now, output);
+  if (!parts_->write_failed && now >= parts_->halted_until) parts_->advance(now, output);
   // Even after a failed write: the host holds an entry's bodies only until it is given the entry.
   output.write = parts_->local.log.take_write(now);
   parts_->hand_out(output);
@@ -138,6 +160,7 @@ void Core::receive(NodeId from, Message message, Instant now) {
   const bool is_known =
       local.log.has_named(from) || std::ranges::binary_search(local.learners, from);
   if (!is_known || from == local.config.self || parts.write_failed) return;
+  if (now < parts.halted_until) return parts.listen_while_halted(message, now);
   const bool is_request = std::holds_alternative<RequestVote>(message.body) ||
                           std::holds_alternative<Append>(message.body) ||
                           std::holds_alternative<Ping>(message.body);
@@ -220,6 +243,8 @@ void Core::timer_was_late(Duration lag) {
 void Core::set_host_busy_since(std::optional<Instant> since) {
   parts_->local.host_busy_since = since;
 }
+
+void Core::set_may_lead(bool may_lead) { parts_->local.may_lead = may_lead; }
 
 void Core::set_unix_time(uint64_t unix_time_ms) { parts_->local.unix_time_ms = unix_time_ms; }
 
@@ -306,6 +331,7 @@ Status Core::status(Instant now) const {
                 .in_quorum = parts.is_recent(local.quorum_contact_at, now),
                 .write_failed = parts.write_failed,
                 .is_stuck = local.is_host_stuck(now) || local.is_log_stuck(now),
+                .is_superseded = now < parts.halted_until,
                 .commits_are_stuck = parts.leader && parts.leader->commits_are_stuck(),
                 .base = local.log.base().index,
                 .commit = local.commit,

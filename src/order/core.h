@@ -22,7 +22,8 @@ struct Status {
   Membership membership;   // The newest in this node's log.
   bool in_quorum = false;  // Lately in two-way contact with a leader that had a quorum.
   bool write_failed = false;
-  bool is_stuck = false;  // See Config::stuck_after.
+  bool is_stuck = false;       // See Config::stuck_after.
+  bool is_superseded = false;  // See Config::halt_after_supersession.
   // It leads, but an entry has waited for `stuck_after` without committing.
   bool commits_are_stuck = false;
   Index base = 0;
@@ -47,6 +48,7 @@ struct Output {
   // to here, and call `restore`. It is repeated with each heartbeat while it holds.
   std::optional<Point> fetch_seals;
   bool waiting_for_bodies = false;  // See `missing`.
+  bool was_superseded = false;      // Just now. See Config::halt_after_supersession.
   Instant wake_at;
 };
 
@@ -85,6 +87,9 @@ class Core {
   // Since when the host has had commits to apply and has finished none, if so. A leader whose host
   // is stuck resigns, and then campaigns only once the others have had their turns.
   void set_host_busy_since(std::optional<Instant> since);
+  // While this is false the node votes and follows, but neither leads nor campaigns. It is for a
+  // host that knows of a committed entry which the log lacks.
+  void set_may_lead(bool may_lead);
   // This node's calendar. The core only passes it on, and times nothing by it.
   void set_unix_time(uint64_t unix_time_ms);
   // Starts a linearizable read. The core keeps asking, across leaders, until `Output::read`
@@ -109,8 +114,9 @@ class Core {
   // `membership` is as of that point, and none stands for the founders.
   void restore(Point point, const std::optional<Membership>& membership = {});
 
-  // The operator's promise that at most `count` disks are old or empty. If it is false, commits
-  // may be lost. Give it to every running node; it lapses once a trusted majority is back.
+  // The operator's promise that at most `count` disks are old, besides those that are blank. If it
+  // is false, commits may be lost. Give it to every running node; it lapses once a trusted majority
+  // is back.
   void lower_max_old_disks(NodeId count);
 
   std::optional<NodeId> leader() const;

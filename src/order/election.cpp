@@ -38,6 +38,7 @@ Election::Election(Local& local, Instant now)
 // entry need its vote and cannot get it, so it campaigns until it knows that the entry has
 // committed.
 bool Election::may_campaign() const {
+  if (!local_.may_lead) return false;
   const Index changed_at = local_.log.membership_index();
   return local_.is_voter() || (local_.commit < changed_at &&
                                local_.log.membership_at(changed_at - 1).has(local_.config.self));
@@ -160,7 +161,7 @@ bool Election::cast_vote(const Sender& from, const RequestVote& request, Instant
 
 void Election::on_vote_reply(const Sender& from, const VoteReply& reply) {
   if (reply.stage != stage_ || !reply.granted) return;
-  if (stage_ == Stage::vote && from.standing != Standing::trusted) {
+  if (stage_ == Stage::vote && local_.standing_of(from) != Standing::trusted) {
     // A node that restarted during the election may have forgotten a commit made during it.
     const auto earlier = pre_voters_.find(from.id);
     if (earlier == pre_voters_.end() || earlier->second.voter.nonce != from.nonce) return;
@@ -189,7 +190,8 @@ bool Election::has_quorum() {
   supporters_[self.id] = {self, local_.log.last()};
   return local_.quorum().is_met_by([&](NodeId id) {
     const auto found = supporters_.find(id);
-    return found == supporters_.end() ? std::nullopt : std::optional(found->second.voter.standing);
+    return found == supporters_.end() ? std::nullopt
+                                      : std::optional(local_.standing_of(found->second.voter));
   });
 }
 

@@ -42,7 +42,8 @@ void Following::on_append(Append append, bool is_for_this_start, Instant now) {
   const bool fits = accept(append.previous, std::move(append.entries));
   if (has(append.commit)) leader_commit_ = std::max(leader_commit_, append.commit.index);
   if (is_for_this_start) {
-    local_.recovery.rejoin_committed_at(append.rejoined_at);
+    if (rejoined_at_ == 0) rejoined_at_ = append.rejoined_at;
+    if (append.rejoined_at == kSuperseded) local_.recovery.rejoin_committed_at(kSuperseded);
     local_.confirm(append.read);
   }
   is_appointed_ |= append.hands_over;
@@ -112,6 +113,8 @@ bool Following::admit(Entry& entry) {
 
 void Following::advance() {
   verified_ < local_.log.base().index ? log_replaced() : admit_pending();
+  // Seals from another history could reach that index too, so the log must be the leader's.
+  if (verified_ >= rejoined_at_) local_.recovery.rejoin_committed_at(rejoined_at_);
   for (; !contacts_.empty() && contacts_.front().commit <= local_.commit; contacts_.pop_front()) {
     local_.current_at = std::max(local_.current_at, std::optional(contacts_.front().at));
   }

@@ -55,6 +55,7 @@ class Following {
   std::deque<Entry> pending_;  // From the leader, next after `verified_`, waiting for bodies.
   bool may_admit_ = false;
   Index leader_commit_ = 0;
+  Index rejoined_at_ = 0;         // By the leader's word.
   std::deque<Contact> contacts_;  // Recent ones whose commit point this node has not reached.
   std::optional<Point> seals_wanted_;
   std::optional<LatencyProbe> probe_;

@@ -98,11 +98,24 @@ std::optional<Nonce> Leader::trusted_nonce(NodeId id, Instant now) const {
 void Leader::meet(const Sender& sender) {
   Progress& voter = peers_.at(sender.id);
   voter.nonce = sender.nonce;
-  if (voter.standing != Standing::trusted) voter.standing = sender.standing;
+  if (voter.standing == Standing::trusted || voter.rejoin == kSuperseded) return;
+  voter.standing = local_.standing_of(sender);
+  if (local_.is_superseded(sender)) voter.rejoin = kSuperseded;
   if (voter.standing == Standing::trusted || voter.rejoin != 0) return;
   const Rejoin rejoin{sender.id, sender.nonce};
   voter.rejoin = local_.log.find(rejoin);
-  if (voter.rejoin == 0) voter.rejoin = append(rejoin).index;
+  if (voter.rejoin != 0) return;
+  voter.rejoin = append(rejoin).index;
+  repeat_rejoins(local_.commit);  // It may skip those by fetching seals.
+}
+
+// Seals hold no rejoins, so the log must go on saying which start of each node is the newest.
+void Leader::repeat_rejoins(Index through) {
+  for (const auto& [id, starts] : local_.log.starts()) {
+    if (peers_.contains(id) && !starts.empty() && starts.rbegin()->first <= through) {
+      append(Rejoin{id, starts.rbegin()->second});
+    }
+  }
 }
 
 void Leader::on_ack(const Sender& from, const Ack& ack, Instant now) {
@@ -142,6 +155,7 @@ bool Leader::advance(Instant now) {
   if (now - *local_.quorum_contact_at >= local_.config.step_down_timeout) return false;
   if (now < heartbeat_at_) return true;
   track_peers(now);
+  repeat_rejoins(local_.log.base().index);
   note_overdue(now);
   check_contact(now);
   local_.majority_time_ms = majority_time_ms(now);
@@ -247,7 +261,7 @@ bool Leader::hand_over(Instant now) {
 }
 
 Index Leader::committed_rejoin(const Progress& voter) const {
-  return voter.rejoin <= local_.commit ? voter.rejoin : 0;
+  return voter.rejoin <= local_.commit || voter.rejoin == kSuperseded ? voter.rejoin : 0;
 }
 
 bool Leader::has_news(const Progress& voter, Instant now) const {

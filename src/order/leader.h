@@ -35,6 +35,7 @@ class Leader {
   Progress& self() { return peers_.at(local_.config.self); }
   Point append(Payload payload);
   void meet(const Sender& voter);
+  void repeat_rejoins(Index through);
   void ask_read(Progress& voter, ReadId read);
   template <class SupportOf>
   uint64_t highest_supported(SupportOf support_of);

@@ -9,6 +9,13 @@
 
 namespace pledger::order {
 
+// Who sent a message of the present term.
+struct Sender {
+  NodeId id = 0;
+  Nonce nonce = 0;
+  Standing standing = Standing::blank;
+};
+
 struct Local {
   Local(const Config& given, Saved saved, Nonce nonce)
       : config(given),
@@ -22,6 +29,16 @@ struct Local {
     return {log.membership(), config.max_old_disks, promised_old_disks};
   }
   bool is_voter() const { return log.membership().has(config.self); }
+  // A start that another has superseded may still believe that it is trusted.
+  bool is_superseded(const Sender& voter) const {
+    const Rejoin start{voter.id, voter.nonce};
+    return log.has_other_start(start) &&
+           (voter.standing == Standing::trusted || log.find(start) != 0);
+  }
+  Standing standing_of(const Sender& voter) const {
+    const bool is_mistaken = voter.standing == Standing::trusted && is_superseded(voter);
+    return is_mistaken ? Standing::recovering : voter.standing;
+  }
   // The operator's promise about old disks lapses once a trusted majority is back.
   void note_margin(std::optional<NodeId> trusted_margin) {
     may_fail = trusted_margin;
@@ -62,6 +79,7 @@ struct Local {
   std::optional<Instant> host_busy_since;  // See Core::set_host_busy_since.
   unsigned stuck_resignations = 0;         // Lately.
   Instant resigned_stuck_at;
+  bool may_lead = true;  // See Core::set_may_lead.
   ReadId last_read = 0;
   ConfirmedRead confirmed_read;
   std::optional<Instant> quorum_contact_at;
@@ -73,13 +91,6 @@ struct Local {
   uint64_t unix_time_ms = 0;      // This node's own clock.
   uint64_t majority_time_ms = 0;  // As the leader last worked it out.
   std::vector<Outgoing> outbox;
-};
-
-// Who sent a message of the present term.
-struct Sender {
-  NodeId id = 0;
-  Nonce nonce = 0;
-  Standing standing = Standing::blank;
 };
 
 }  // namespace pledger::order

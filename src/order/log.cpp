@@ -19,8 +19,7 @@ Log::Log(Saved saved, NodeId founders)
       hard_state_changed_(hard_state_.blank),
       written_index_(last().index),
       synced_index_(last().index) {
-  for (Index index = base_.index + 1; index <= last().index; ++index)
-    note_membership(index, at(index));
+  for (Index index = base_.index + 1; index <= last().index; ++index) note_entry(index, at(index));
   if (hard_state_.term < last().term) {
     set_hard_state({.term = last().term, .blank = hard_state_.blank});
   }
@@ -64,7 +63,16 @@ bool Log::has_named(NodeId id) const {
   return std::ranges::any_of(memberships_, [&](const auto& one) { return one.second.has(id); });
 }
 
-void Log::note_membership(Index index, const Entry& entry) {
+bool Log::has_other_start(const Rejoin& start) const {
+  const auto found = starts_.find(start.node);
+  return found != starts_.end() && !found->second.empty() &&
+         found->second.rbegin()->second != start.nonce;
+}
+
+void Log::note_entry(Index index, const Entry& entry) {
+  if (const auto* rejoin = std::get_if<Rejoin>(&entry.payload)) {
+    starts_[rejoin->node][index] = rejoin->nonce;
+  }
   const auto* membership = std::get_if<Membership>(&entry.payload);
   if (membership == nullptr) return;
   memberships_[index] = *membership;
@@ -72,7 +80,7 @@ void Log::note_membership(Index index, const Entry& entry) {
 }
 
 void Log::append(Entry entry) {
-  note_membership(last().index + 1, entry);
+  note_entry(last().index + 1, entry);
   entries_.push_back(std::move(entry));
   entries_changed_ = true;
 }
@@ -82,6 +90,7 @@ void Log::truncate_from(Index index) {
   entries_.resize(index - base_.index - 1);
   memberships_.erase(memberships_.lower_bound(index), memberships_.end());
   all_voters_ = membership().all();
+  for (auto& [node, starts] : starts_) starts.erase(starts.lower_bound(index), starts.end());
   rewrite_from(index);
 }
 
@@ -90,6 +99,10 @@ void Log::compact(Index index) {
   const Point base = point_at(index);
   entries_.erase(entries_.begin(), entries_.begin() + (index - base_.index));
   set_base(base, membership_at(index));
+  for (auto& [node, starts] : starts_) {
+    const auto kept = starts.upper_bound(index);
+    if (kept != starts.begin()) starts.erase(starts.begin(), std::prev(kept));
+  }
 }
 
 void Log::set_base(Point base, Membership membership) {
@@ -102,6 +115,7 @@ void Log::set_base(Point base, Membership membership) {
 void Log::reset(Point base, const std::optional<Membership>& membership) {
   entries_.clear();
   memberships_.clear();
+  starts_.clear();
   set_base(base, membership.value_or(founders_));
   all_voters_ = this->membership().all();
   rewrite_from(base.index + 1);

@@ -31,6 +31,12 @@ class Log {
   Point latest_within(Point limit) const;
   // Zero if the log lacks it.
   Index find(const Rejoin& rejoin) const;
+  // Each node's rejoins by their indexes: those in the log, and the last that was compacted away.
+  // Entries that this start never held are not known.
+  using Starts = std::map<Index, Nonce>;
+  const std::map<NodeId, Starts>& starts() const { return starts_; }
+  // Whether the node's newest known rejoin is of another start than this one.
+  bool has_other_start(const Rejoin& start) const;
 
   // The newest in the log, committed or not, and the index of its entry or else of the base.
   const Membership& membership() const { return memberships_.rbegin()->second; }
@@ -66,7 +72,7 @@ class Log {
 
   void rewrite_from(Index index);
   void set_base(Point base, Membership membership);
-  void note_membership(Index index, const Entry& entry);
+  void note_entry(Index index, const Entry& entry);
 
   HardState hard_state_;
   Point base_;
@@ -74,6 +80,7 @@ class Log {
   Membership founders_;
   std::map<Index, Membership> memberships_;  // At the base, and at each entry that changes it.
   NodeIds all_voters_;
+  std::map<NodeId, Starts> starts_;
 
   bool hard_state_changed_;
   bool base_changed_ = false;

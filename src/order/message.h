@@ -32,6 +32,9 @@ struct ConfirmedRead {
   bool operator==(const ConfirmedRead&) const = default;
 };
 
+// In place of the index of a rejoin: a later start of that node has rejoined.
+inline constexpr Index kSuperseded = UINT64_MAX;
+
 // Entries, a heartbeat, a commit notice and the answer to reads, in any mix.
 struct Append {
   uint64_t serial = 0;  // Rises through a term, so an Ack that echoes it is known to be later.
@@ -46,7 +49,7 @@ struct Append {
   uint64_t majority_time_ms = 0;  // See Core::majority_time_ms.
   bool hands_over = false;        // The leader has resigned, and the receiver should campaign.
   // These two hold only for the start of the receiver that `Message::to_nonce` names.
-  Index rejoined_at = 0;  // Where its rejoin has committed, or zero.
+  Index rejoined_at = 0;  // Where its rejoin has committed, or zero, or kSuperseded.
   ConfirmedRead read;
 };
 

@@ -14,10 +14,14 @@ void Tally::add(Standing standing) {
   blank += standing == Standing::blank;
 }
 
+size_t Quorum::doubtful(const Tally& tally) const {
+  const size_t promised = promised_old_disks.value_or(max_old_disks) + tally.blank;
+  return std::max(tally.blank, std::min(max_old_disks, promised));
+}
+
 bool Quorum::is_met_by(const Tally& tally) const {
   if (tally.trusted >= majority()) return true;
-  const size_t doubtful = std::max(max_old_disks, tally.blank);
-  return tally.all >= majority() && tally.all > voters - majority() + doubtful;
+  return tally.all >= majority() && tally.all > voters - majority() + doubtful(tally);
 }
 
 uint64_t Quorum::highest_supported(std::span<Support> supports) const {
@@ -39,8 +43,7 @@ JointQuorum::JointQuorum(const Membership& membership, std::optional<NodeId> usu
   for (const NodeIds* voters : {&membership.voters, &membership.next}) {
     if (voters->empty()) continue;
     const NodeId usual = usual_old_disks.value_or((voters->size() - 1) / 2);
-    sets_.push_back(
-        {voters, {voters->size(), std::min(usual, promised_old_disks.value_or(usual))}});
+    sets_.push_back({voters, {voters->size(), usual, promised_old_disks}});
   }
   PLEDGER_CHECK(!sets_.empty());
 }

@@ -30,7 +30,12 @@ struct Support {
 struct Quorum {
   size_t voters;
   size_t max_old_disks;
+  // The operators' count of old disks. They cannot know of every disk that has made itself blank,
+  // so those are added to it.
+  std::optional<size_t> promised_old_disks;
 
+  // How many of these voters may have forgotten a promise.
+  size_t doubtful(const Tally& tally) const;
   size_t majority() const { return voters / 2 + 1; }
 
   // A majority of trusted voters, or so many that every majority has an intact disk among them.
@@ -57,7 +62,7 @@ class JointQuorum {
   // How many of the voters that `counts` could be lost, with a majority of each set left. Nothing
   // if they are no majority now.
   std::optional<NodeId> margin(absl::FunctionRef<bool(NodeId)> counts) const;
-  NodeId max_old_disks() const { return sets_.front().quorum.max_old_disks; }
+  NodeId max_old_disks() const { return sets_.front().quorum.doubtful({}); }
 
  private:
   struct Set {

@@ -17,6 +17,11 @@ class Recovery {
   // Trusts the node once its disk holds everything up to its committed rejoin.
   void advance(Log& log, Index commit);
 
+  // Whether another start of this node has rejoined since this one did.
+  bool is_superseded(const Log& log, NodeId self) const;
+  // As a restart would: under a new nonce, and no longer trusted.
+  void start_again(const Log& log);
+
  private:
   Nonce nonce_;
   Standing standing_;

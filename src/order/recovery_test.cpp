@@ -149,6 +149,94 @@ TEST(Recovery, TheOperatorCanRestartWithoutTheMissingMachines) {
   for (const NodeId id : back) EXPECT_EQ(cluster.status(id).max_old_disks, 2);
 }
 
+TEST(Recovery, ADiskThatMadeItselfBlankIsAddedToTheOperatorsCount) {
+  Running cluster(5);
+  const Nodes nodes = cluster.leader_and_next(4);
+  const Nodes holders(nodes.begin(), nodes.begin() + 3);
+  const Disk image = cluster.node(holders[1]).disk;
+  cluster.isolate(holders);
+  ASSERT_TRUE(cluster.commits_on(holders));
+  for (const NodeId id : nodes) cluster.crash(id);
+  cluster.heal();
+
+  const Nodes back = cluster.all_but({holders[0]});
+  cluster.restart(holders[1], image);
+  cluster.wipe(holders[2]);
+  for (const NodeId id : back) {
+    cluster.start(id);
+    cluster.touch(id).lower_max_old_disks(1);
+  }
+  EXPECT_FALSE(cluster.commits_on(back));
+  cluster.start(holders[0]);
+  EXPECT_TRUE(cluster.commits_on(nodes));
+}
+
+enum class Since : uint8_t { nothing, compaction, restarts };
+
+// The frozen copy wakes with one peer, while the new copy has gone on with the other.
+void expect_only_the_new_copy_to_count(size_t copied_turn, Since since) {
+  Running cluster(3);
+  const NodeId copied = cluster.leader_and_next(2)[copied_turn];
+  const Nodes peers = cluster.all_but({copied});
+  cluster.replace_frozen(copied);
+  ASSERT_TRUE(cluster.commits_on(cluster.all()));
+  for (const NodeId peer : peers) {
+    if (since == Since::nothing) break;
+    for (const NodeId id : cluster.all()) cluster.compact(id);
+    if (since == Since::restarts) cluster.restart(peer);
+    ASSERT_TRUE(cluster.commits_on(cluster.all()));
+  }
+  cluster.isolate({peers[0]});
+  ASSERT_TRUE(cluster.commits_on({copied, peers[1]}));
+
+  cluster.heal();
+  cluster.isolate({peers[1]});
+  cluster.swap_copies(copied);
+  EXPECT_FALSE(cluster.commits_on({peers[0]}, 8s));
+
+  cluster.heal();
+  cluster.swap_copies(copied);
+  EXPECT_TRUE(cluster.commits_on(cluster.all(), 10s));
+}
+
+TEST(Recovery, AFrozenMachineThatWasReplacedCountsForNothingWhenItWakes) {
+  for (const Since since : {Since::nothing, Since::compaction, Since::restarts}) {
+    for (const size_t turn : {0, 1, 2}) {
+      SCOPED_TRACE(::testing::Message() << "turn " << turn << ", since " << int(since));
+      expect_only_the_new_copy_to_count(turn, since);
+    }
+  }
+}
+
+TEST(Recovery, AnOlderCopyHaltsForAsLongAsTheNewerOneAnswers) {
+  Solo old(3);
+  const auto hear = [&](Append append) { old.hear({1}, 1, std::move(append)); };
+  hear(
+      {.serial = 1, .entries = {{1, Rejoin{0, Solo::kNonce}}}, .commit = {1, 1}, .rejoined_at = 1});
+  ASSERT_EQ(old.status().standing, Standing::trusted);
+
+  old.sent.clear();
+  hear({.serial = 2, .previous = {1, 1}, .entries = {{1, Rejoin{0, 5}}}});
+  for (int second = 0; second < 20; ++second, old.wait(1s)) {
+    hear({.serial = 3, .previous = {2, 1}, .wants_ack = true});
+  }
+  EXPECT_THAT(old.sent, ::testing::IsEmpty());
+
+  for (int second = 0; second < 5; ++second, old.wait(1s)) {
+    hear({.serial = 4, .previous = {2, 1}, .wants_ack = true, .contact_age_ms = 60'000});
+  }
+  ASSERT_FALSE(old.sent.empty());
+  EXPECT_EQ(old.sent.back().message.standing, Standing::recovering);
+  EXPECT_NE(old.sent.back().message.nonce, Solo::kNonce);
+}
+
+TEST(Recovery, SealsOfAnotherHistoryDoNotStandInForTheRejoin) {
+  Solo node(3, {.hard_state = {.blank = true}});
+  node.core.restore({50, 1});
+  node.hear({1}, 2, Append{.serial = 1, .previous = {9, 2}, .commit = {9, 2}, .rejoined_at = 9});
+  EXPECT_EQ(node.status().standing, Standing::blank);
+}
+
 TEST(Recovery, ARejoinThatWasCompactedAwayStillEndsInTrust) {
   Running cluster(3);
   const Nodes nodes = cluster.leader_and_next(2);

@@ -31,6 +31,13 @@ TEST(Storm, ChangesOfVotersKeepEveryPromise) {
   EXPECT_GT(changes, 120);
 }
 
+TEST(Storm, SecondCopiesOfANodeKeepEveryPromise) {
+  for (const uint64_t seed : test_seeds(1, 300)) {
+    const StormReport report = run_storm(3, seed, 0, Copies::two);
+    EXPECT_THAT(report.broken, ::testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
 TEST(Storm, SixtyVotersKeepEveryPromise) { expect_promises_kept(60, 2); }
 
 TEST(Storm, ASeedReplays) {

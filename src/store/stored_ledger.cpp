@@ -127,7 +127,10 @@ Bytes StoredLedger::state_of(const ledger::LedgerId& id, const ledger::Checkpoin
 }
 
 Result<ledger::Snapshot> StoredLedger::snapshot() const {
+  ledger::Position offered = snapshot_end_;
   auto snapshot = load_snapshot(disk_);
+  // Unless a new one has been saved meanwhile.
+  if (!snapshot && is_lost(snapshot.error())) snapshot_end_.compare_exchange_strong(offered, 0);
   if (snapshot && snapshot->checkpoint.header.number > saved_seal_) {
     return fail(kNotFound, "the snapshot's nullifiers are not saved yet");
   }

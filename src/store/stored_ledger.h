@@ -63,7 +63,7 @@ class StoredLedger {
   ledger::SealNumber unneeded_through() const { return ledger::before_window(saved_seal_); }
   // The newest whose nullifiers are all saved, so that they can be exported.
   Result<ledger::Snapshot> snapshot() const;
-  ledger::Position snapshot_end() const { return snapshot_end_; }  // 0 if there is none.
+  ledger::Position snapshot_end() const { return snapshot_end_; }  // 0 if none can be read.
 
   // What a NullifierImport must finish with, for `open` to start from this checkpoint.
   static Bytes state_of(const ledger::LedgerId& id, const ledger::Checkpoint& checkpoint);
@@ -101,7 +101,7 @@ class StoredLedger {
   bool has_lost_filler_ = false;
   Cut cut_;  // The last. It changes only while the nullifiers have nothing frozen.
   std::atomic<ledger::SealNumber> saved_seal_ = 0;
-  std::atomic<ledger::Position> snapshot_end_ = 0;
+  mutable std::atomic<ledger::Position> snapshot_end_ = 0;
 };
 
 }  // namespace pledger::store

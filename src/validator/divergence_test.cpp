@@ -4,6 +4,7 @@
 #include "ledger/sample.h"
 #include "protocol/routes.h"
 #include "validator/messages.h"
+#include "validator/operator_command.h"
 #include "validator/testing/story.h"
 
 namespace pledger::validator::testing {
@@ -63,6 +64,94 @@ TEST(Divergence, AValidatorThatDiffersIsFoundOutThoughItsPeersHaveMovedOn) {
   story.cluster.set_network([](ValidatorId, ValidatorId, ByteView) { return std::optional(1ms); });
   EXPECT_TRUE(story.settle());
   EXPECT_EQ(story.metric(odd, "restarts_total"), 1);
+}
+
+// Validator 0 is down, and holds a long history that an override with a false count has lost. The
+// majority that ends the list has gone on with a short one.
+void fork(Story& story) {
+  Cluster& cluster = story.cluster;
+  const ValidatorId rolled_back = cluster.size() / 2;
+  const store::MemoryFileSystem image = cluster.disk(rolled_back);
+  for (ValidatorId id = rolled_back + 1; id < cluster.size(); ++id) cluster.kill(id);
+  ASSERT_TRUE(story.settle());
+  ASSERT_TRUE(story.fill_seals(0, 30));
+  story.loop.run_for(1s);
+  for (ValidatorId id = 0; id <= rolled_back; ++id) cluster.kill(id);
+  cluster.disk(rolled_back) = image;
+  for (ValidatorId id = rolled_back; id < cluster.size(); ++id) {
+    cluster.start(id);
+    story.loop.run_for(100ms);
+    const net::HttpRequest promise =
+        lower_max_old_disks_request(cluster.ledger(), crypto::Signer(cluster.secrets(id).signer),
+                                    story.status(id).challenge, 0);
+    ASSERT_EQ(story.request(id, promise).status, 200);
+  }
+  ASSERT_TRUE(story.settle());
+  ASSERT_TRUE(story.fill_seals(rolled_back, 3));
+}
+
+TEST(Divergence, AValidatorThatDiffersAndIsAheadTakesTheMajoritysLedger) {
+  Story story(3);
+  ASSERT_NO_FATAL_FAILURE(fork(story));
+  const ledger::SealHash majoritys = story.status(2).seal_hash;
+  story.cluster.start(0);
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.status(0).seal_hash, majoritys);
+  EXPECT_TRUE(story.fill_seals(0, 2));
+}
+
+TEST(Divergence, ABlankValidatorThatCopiesAWrongHistoryServesNoneOfIt) {
+  Story story(5);
+  ASSERT_NO_FATAL_FAILURE(fork(story));
+  const ValidatorId leader = story.leader();
+  story.cluster.disk(1) = {};
+  story.cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {
+    const auto [low, high] = std::minmax(from, to);
+    const bool is_linked = low > 1 || high == 1 || (low == 1 && high == leader);
+    const bool is_sound_copy = to == 1 && from != 0 && is_a<SealCopies>(bytes);
+    return is_linked && !is_sound_copy ? std::optional(1ms) : std::nullopt;
+  });
+  for (const ValidatorId id : {0, 1}) story.cluster.start(id);
+  story.loop.run_for(15s);
+  ASSERT_EQ(story.status(1).seal_hash, story.status(0).seal_hash);
+  for (const ValidatorId id : {0, 1}) {
+    EXPECT_EQ(story.get(id, protocol::feed_path({2})).status, 503);
+  }
+  story.cluster.heal();
+  EXPECT_TRUE(story.settle());
+}
+
+TEST(Divergence, ASealThatWasFetchedFromOneThatDiffersIsNoSecondOpinion) {
+  const FixedVerdict credulous(true);
+  Story story(5, ledger::kEveryValidatorVerifies);
+  const ValidatorId odd = story.follower();
+  const ValidatorId late = story.follower(1);
+  story.restart_with(odd, credulous);
+  const ledger::SealNumber next = story.status(late).seal + 1;
+  const auto is_hidden = [&](ValidatorId from, ValidatorId to, ByteView bytes) {
+    return is_a<SealClaim>(bytes) || (to == late && from != odd && is_a<SealCopies>(bytes));
+  };
+  story.cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {
+    const bool is_lost = from == late || to == late || is_hidden(from, to, bytes);
+    return is_lost ? std::nullopt : std::optional(1ms);
+  });
+  ledger::Transaction forged = story.transaction();
+  forged.proof = story.transaction().proof;
+  story.cluster.call(odd, forged, [](protocol::Reply) {});
+  ASSERT_TRUE(story.fill_seals(story.leader(), 8));
+
+  story.cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {
+    return is_hidden(from, to, bytes) ? std::nullopt : std::optional(1ms);
+  });
+  story.loop.run_for(15s);
+  ASSERT_EQ(story.status(late).seal_hash, story.status(odd).seal_hash);
+  ASSERT_NE(story.status(late).seal_hash, story.status(story.leader()).seal_hash);
+  for (const ValidatorId id : {odd, late}) {
+    EXPECT_NE(story.get(id, protocol::feed_path({next})).status, 200);
+    EXPECT_FALSE(story.status(id).serving);
+  }
+  story.cluster.heal();
+  EXPECT_TRUE(story.settle());
 }
 
 TEST(Divergence, AValidatorThatDiffersGivesNoReceiptSealOrConfirmationOfItsOwn) {

@@ -57,7 +57,8 @@ struct Node::Parts {
     if (!count) return net::error_reply(403, count.error().code, count.error().message);
     if (supervisor.replica() == nullptr) return readiness();
     challenge = crypto::random<uint64_t>();
-    spdlog::warn("the operator promises that at most {} disks are old or empty", *count);
+    spdlog::warn("the operator promises that at most {} disks are old, besides the blank ones",
+                 *count);
     supervisor.replica()->lower_max_old_disks(*count);
     return status_reply();
   }

@@ -165,7 +165,7 @@ Status Replica::status() const {
 
 // The core trusts this node once its rejoin has committed, which is cross-checked a little later.
 bool Replica::is_trusted() const {
-  return !has_ended_ && commit_when_trusted_ &&
+  return !has_ended_ && commit_when_trusted_ && !commits_.cross_check.awaits_witness() &&
          commits_.cross_check.through() >= *commit_when_trusted_;
 }
 
@@ -200,8 +200,10 @@ void Replica::progressed(Result<Progress> progress) {
 
 void Replica::release_cross_checked() {
   if (has_ended_) return;
+  if (commits_.cross_check.awaits_witness())
+    update_state();  // The feed closes before it has those seals.
   commits_.held_results.release_cross_checked();
-  intake_.confirmations.answer_due();
+  if (!commits_.cross_check.awaits_witness()) intake_.confirmations.answer_due();
   update_state();
 }
 

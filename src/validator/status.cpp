@@ -18,6 +18,7 @@ nlohmann::ordered_json or_null(const std::optional<T>& value) {
 
 std::optional<std::string> problem_of(const Status& status) {
   if (status.order.write_failed) return "it cannot write its log";
+  if (status.order.is_superseded) return "a later copy of this validator has started; turn one off";
   if (status.problem || !status.order.is_stuck) return status.problem;
   return "its disk is full, hangs or is very slow";
 }

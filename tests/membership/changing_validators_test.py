@@ -4,6 +4,7 @@ import shutil
 import tomllib
 import unittest
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
@@ -82,6 +83,43 @@ class ChangingValidatorsTest(unittest.TestCase):
         config.write_text(pledger("config", "status", "charter=charter",
                                   f"validators={founders}").stdout)
         pledger("status", "--config", config, "--gone=validator-02", "--settled", "--wait=120")
+        for slip in ("validator-2", "Validator-01", "newcomer"):
+            refusal = pledger("status", "--config", config, "--gone", slip, "--wait=600", exits=1)
+            self.assertIn("has never had a validator named", refusal.stderr)
+        for guard in ("--gone", "--ready"):
+            refusal = pledger("status", "--config", config, guard, "", exits=105)
+            self.assertIn("give a validator's name", refusal.stderr)
+
+    def test_founders_on_data_from_before_a_change_wait_for_the_joiners(self) -> None:
+        self.start(3)
+        founders, joiners = ([validator_name(one) for one in ids] for ids in ((0, 1, 2), (3, 4)))
+        self.cluster.run("stop", "--only", *founders)
+        folders = [self.cluster.folder / name for name in founders]
+        for folder in folders[1:]:
+            shutil.copytree(folder / "data", folder / "image")
+        self.cluster.run("start", "--only", *founders)
+        self.cluster.run("stop", "--only", founders[0])
+        for _ in joiners:
+            self.cluster.run("add-validator")
+        receipt = ask(self.cluster, CLERK, "draw", "KEPT-1", "1.00")["receipt"]
+
+        self.cluster.run("stop")
+        for folder in folders[1:]:
+            shutil.rmtree(folder / "data")
+            (folder / "image").rename(folder / "data")
+        with ThreadPoolExecutor(1) as pool:
+            starting = pool.submit(self.cluster.run, "start", "--only", *founders)
+            eventually(lambda: starting.done() or all(
+                "will not lead" in (folder / "log").read_text() for folder in folders[1:]),
+                "the founders to start")
+            self.assertFalse(starting.done())
+            self.cluster.run("start", "--only", *joiners)
+            starting.result()
+        self.cluster.run("start")
+        self.await_margin(2)
+        self.assertEqual(ask(self.cluster, CLERK, "draw", "KEPT-1", "1.00")["receipt"], receipt)
+        self.cluster.run("stop")
+        self.check_audit(range(5))
 
     def test_a_joiner_needs_addresses_of_its_own(self) -> None:
         self.start(3)

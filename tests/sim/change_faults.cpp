@@ -43,4 +43,26 @@ void Faults::strike_change(ValidatorId leader, const ValidatorIds& voters) {
   });
 }
 
+// Three founders become five while one is down. The other two then go back to their first disks,
+// so that the founders are a quorum of the set that all their logs name.
+void Faults::await_growth(const std::map<ValidatorId, DiskImage>& first_images) {
+  if (world_.is_calm) return;
+  const auto has_grown = [&](ValidatorId id) {
+    if (!validators_.is_up(id)) return false;
+    const validator::Status status = validators_.status(id);
+    return status.ready && status.order.membership == order::Membership{{0, 1, 2, 3, 4}};
+  };
+  if (!std::ranges::all_of(std::array{0, 1, 3, 4}, has_grown) || !spoiled_.empty()) {
+    return world_.scheduler.after(50ms, [=, this] { await_growth(first_images); });
+  }
+  ++world_.report[Count::faults];
+  for (const ValidatorId id : {0, 1}) {
+    validators_.keep_known_set(id);
+    disk_images_[id] = first_images.at(id);
+    spoil(id, Spoiling::roll_back);
+  }
+  for (const ValidatorId id : {3, 4}) take_down(id, true);
+  validators_.start(2);
+}
+
 }  // namespace pledger::sim

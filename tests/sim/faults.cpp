@@ -21,7 +21,8 @@ void Faults::schedule(Duration span) {
                                    &Faults::lose_relay,     &Faults::replay_envelopes,
                                    &Faults::crash_wallet,   &Faults::restore_wallet,
                                    &Faults::hinder_wallet,  &Faults::slow_link,
-                                   &Faults::crash,          &Faults::crash_wallet_while_saving};
+                                   &Faults::crash,          &Faults::crash_wallet_while_saving,
+                                   &Faults::fail_syncs};
   // A few kinds, met often, go deeper than all kinds met now and then.
   std::vector<Fault> kinds(2 + dice_.below(10));
   for (Fault& kind : kinds) kind = dice_.pick(kAll);
@@ -38,6 +39,12 @@ void Faults::schedule(Duration span) {
   if (world_.founding.changes_validators()) await_change(0);
   if (span >= kWindowSpan) schedule_late_proofs();
   back_up();
+  if (world_.founding.founders() == 3 && world_.founding.voter_sets.contains({0, 1, 2, 3, 4}) &&
+      dice_.one_in(2)) {
+    validators_.stop(2, false);
+    undos_.after(span, [this] { validators_.start(2); });
+    await_growth(disk_images_);
+  }
   for (size_t count = 0; count < kBackups; ++count) {
     world_.scheduler.after(dice_.up_to(span), [this] { back_up(); });
   }
@@ -78,6 +85,7 @@ void Faults::calm() {
   world_.trace("calm");
   world_.is_calm = true;
   undos_.run_all();
+  check_sound_disks();
   for (Office& office : offices_) office.start();
 }
 

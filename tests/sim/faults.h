@@ -26,7 +26,7 @@ class Faults {
 
  private:
   using Fault = void (Faults::*)();
-  enum class Spoiling : uint8_t { wipe, roll_back, damage };
+  enum class Spoiling : uint8_t { wipe, roll_back, damage, lose_file };
   struct DiskImage {
     store::MemoryFileSystem disk;
     bool has_damaged_seals = false;
@@ -40,6 +40,7 @@ class Faults {
   void cut_one_way();
   void spoil_disks();
   void fill_disk();
+  void fail_syncs();
   void slow_machine();
   void slow_link();
   void jump_calendar();
@@ -60,6 +61,8 @@ class Faults {
   void at_next_commit(ledger::Position told_end, Fault fault);
   void await_change(uint64_t struck_version);
   void strike_change(ValidatorId leader, const ValidatorIds& voters);
+  void await_growth(const std::map<ValidatorId, DiskImage>& first_images);
+  void check_sound_disks();
   void spoil(ValidatorId id, Spoiling kind);
   bool may_spoil(ValidatorId id);
   void back_up();

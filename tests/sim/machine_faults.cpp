@@ -1,6 +1,8 @@
 // The faults of validators' processes and disks.
 #include "sim/faults.h"
 #include "store/identity.h"
+#include "store/log.h"
+#include "store/names.h"
 
 namespace pledger::sim {
 namespace {
@@ -62,7 +64,7 @@ bool Faults::may_spoil(ValidatorId id) {
 
 void Faults::spoil_disks() {
   for (const ValidatorId id : victims((validators_.size() - 1) / 2)) {
-    may_spoil(id) ? spoil(id, Spoiling(dice_.below(3))) : take_down(id, true);
+    may_spoil(id) ? spoil(id, Spoiling(dice_.below(4))) : take_down(id, true);
   }
 }
 
@@ -72,17 +74,26 @@ void Faults::spoil(ValidatorId id, Spoiling kind) {
   take_down(id, true);
   Machine& machine = validators_[id];
   ++machine.spoilings;
-  world_.trace("{} the disk of v{}", std::array{"wipe", "roll back", "damage"}[size_t(kind)], id);
+  world_.trace("{} the disk of v{}",
+               std::array{"wipe", "roll back", "damage", "lose a file from"}[size_t(kind)], id);
   if (kind == Spoiling::damage) {
     machine.has_damaged_seals = true;
     for (uint64_t bits = 1 + dice_.below(3); bits > 0; --bits)
       validators_.disk(id).damage(dice_.next());
     return;
   }
+  if (kind == Spoiling::lose_file) {
+    machine.has_damaged_seals = true;
+    store::MemoryFileSystem& disk = validators_.disk(id);
+    const std::vector<std::string> names = disk.list("").value();
+    if (!names.empty()) PLEDGER_CHECK(disk.remove(dice_.pick(names)) && disk.sync_names());
+    return;
+  }
   const DiskImage image = kind == Spoiling::wipe ? DiskImage{} : disk_images_.at(id);
   validators_.disk(id) = image.disk;
   validators_.disk(id).cut_power(dice_.next());
   validators_.disk(id).set_capacity(kAmpleBytes);
+  validators_.disk(id).fail_syncs({});
   machine.has_damaged_seals = image.has_damaged_seals;
 }
 
@@ -93,6 +104,33 @@ void Faults::fill_disk() {
     store::MemoryFileSystem& disk = validators_.disk(id);
     disk.set_capacity(disk.used_bytes() + spare);
     undo_later([&disk] { disk.set_capacity(kAmpleBytes); });
+  }
+}
+
+// As on a thin volume that has filled. A restart then finds in memory what the disk lacks.
+void Faults::fail_syncs() {
+  for (const ValidatorId id : dice_.one_in(3) ? validators_.all() : victims(1)) {
+    world_.trace("fail the syncs of v{}", id);
+    validators_.disk(id).fail_syncs(dice_.next());
+    undo_later([this, id, restarts = !dice_.one_in(4)] {
+      validators_.disk(id).fail_syncs({});
+      if (!restarts || !validators_.is_up(id)) return;
+      validators_.stop(id, false);
+      validators_.start(id);
+    });
+  }
+}
+
+// Crashes and failed writes must never leave a log that a power cut would show as damaged.
+void Faults::check_sound_disks() {
+  for (const ValidatorId id : validators_.all()) {
+    if (validators_[id].spoilings > 0) continue;
+    store::MemoryFileSystem after_crash = validators_.disk(id);
+    after_crash.cut_power(0);
+    const bool is_sound = store::Log::open(after_crash, [](auto, auto) {}).has_value() &&
+                          after_crash.list(store::kSetAsidePrefix)->empty();
+    world_.report.require(is_sound, Promise::commit_survives,
+                          fmt::format("the log of v{} is damaged, though its disk is sound", id));
   }
 }
 

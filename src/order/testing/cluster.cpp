@@ -61,6 +61,13 @@ void Cluster::restart(NodeId id, std::optional<Disk> disk) {
 
 void Cluster::wipe(NodeId id) { restart(id, Disk{.log = {.hard_state = {.blank = true}}}); }
 
+void Cluster::replace_frozen(NodeId id) {
+  frozen_[id] = std::exchange(nodes_[id], {});
+  wipe(id);
+}
+
+void Cluster::swap_copies(NodeId id) { std::swap(nodes_[id], frozen_.at(id)); }
+
 void Cluster::pause(NodeId id, Duration span) { nodes_[id].paused_until = now() + span; }
 
 void Cluster::cut(const Nodes& from, const Nodes& to) {

@@ -69,6 +69,12 @@ class Cluster {
   void crash(NodeId id);  // Unsynced writes are lost from some point on.
   void restart(NodeId id, std::optional<Disk> disk = std::nullopt);
   void wipe(NodeId id);
+  // Freezes the node's machine, and starts a second copy of the node on a blank disk.
+  void replace_frozen(NodeId id);
+  // Freezes the copy that runs, and wakes the other.
+  void swap_copies(NodeId id);
+  void destroy_frozen(NodeId id) { frozen_.erase(id); }
+  bool has_frozen(NodeId id) const { return frozen_.contains(id); }
   void pause(NodeId id, Duration span);
   void cut(const Nodes& from, const Nodes& to);  // One way.
   void isolate(const Nodes& side);
@@ -102,6 +108,7 @@ class Cluster {
 
  private:
   void later(NodeId id, Duration delay, Task task);
+  void later(NodeId id, Nonce start, Duration delay, Task task);
   void drain(NodeId id);
   void send(NodeId from, Outgoing outgoing);
   void sync(NodeId id);
@@ -117,6 +124,7 @@ class Cluster {
   pledger::testing::VirtualLoop loop_;
   Promises promises_;
   std::deque<Node> nodes_;
+  std::map<NodeId, Node> frozen_;
   std::set<std::pair<NodeId, NodeId>> cuts_;
   uint64_t commands_ = 0;
   size_t messages_sent_ = 0;

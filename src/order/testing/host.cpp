@@ -5,11 +5,18 @@
 
 namespace pledger::order::testing {
 
-// Runs `task` unless the node has crashed by then, and not while it is paused.
+// Runs `task` unless the node has crashed by then, and not while it is paused or frozen.
 void Cluster::later(NodeId id, Duration delay, Task task) {
-  loop_.after(delay, [this, id, nonce = nodes_[id].nonce, task = std::move(task)]() mutable {
+  later(id, nodes_[id].nonce, delay, std::move(task));
+}
+
+void Cluster::later(NodeId id, Nonce start, Duration delay, Task task) {
+  loop_.after(delay, [this, id, start, task = std::move(task)]() mutable {
+    if (has_frozen(id) && frozen_.at(id).core && frozen_.at(id).nonce == start) {
+      return later(id, start, 20ms, std::move(task));
+    }
     const Node& node = nodes_[id];
-    if (!node.core || node.nonce != nonce) return;
+    if (!node.core || node.nonce != start) return;
     if (node.paused_until > now()) return later(id, node.paused_until - now(), std::move(task));
     task();
   });

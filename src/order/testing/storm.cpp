@@ -9,6 +9,7 @@ namespace {
 
 constexpr int kFaults = 30;
 constexpr size_t kKinds = 14;
+constexpr size_t kSecondCopy = kKinds;
 
 // Small windows make short runs reach the limits.
 Config config_for(NodeId voters, uint64_t seed) {
@@ -18,7 +19,7 @@ Config config_for(NodeId voters, uint64_t seed) {
 
 class Storm {
  public:
-  Storm(NodeId voters, uint64_t seed, NodeId spares)
+  Storm(NodeId voters, uint64_t seed, NodeId spares, Copies copies)
       : voters_(voters + spares),
         next_spare_(voters),
         changes_voters_(spares > 0),
@@ -27,6 +28,7 @@ class Storm {
     for (const NodeId id : cluster_.all()) backups_.push_back({cluster_.node(id).disk});
     // A few kinds of fault, met often, go deeper than all kinds met now and then.
     for (size_t count = 2 + random(8); count > 0; --count) favourites_.push_back(random(kKinds));
+    if (copies == Copies::two) favourites_.insert(favourites_.end(), {kSecondCopy, kSecondCopy, 3});
     change_conditions();
   }
 
@@ -76,6 +78,9 @@ class Storm {
       }
       if (random(10) == 0) back_up(id);
       if (changes_voters_ && random(12) == 0) change_voters();
+      for (const NodeId copied : copied_) {
+        if (cluster_.has_frozen(copied) && random(8) == 0) swap_copies(copied);
+      }
       cluster_.run_for(std::min(Duration(random(30'000) + 1), span));
     }
   }
@@ -109,9 +114,34 @@ class Storm {
       case 12:
         mend();
         return cluster_.isolate({cluster_.leader().value_or(0)});
+      case kSecondCopy:
+        return replace_frozen(victim());
       default:
         return mend();
     }
+  }
+
+  // Either copy's disk may be old from then on.
+  void replace_frozen(NodeId id) {
+    forget_mended_disks();
+    Spoiled with = spoiled_;
+    with[id] = 0;
+    if (std::ranges::count(destroyed_, id) > 0 || !is_allowed(with)) return;
+    spoiled_ = with;
+    copied_.insert(id);
+    cluster_.replace_frozen(id);
+  }
+
+  // Each copy often has a side of its own.
+  void swap_copies(NodeId id) {
+    cluster_.swap_copies(id);
+    if (random(2) == 0) return;
+    cluster_.heal();
+    cluster_.isolate(cluster_.all_but([&] {
+      Nodes side{id};
+      while (side.size() <= voters_ / 2U) side.push_back(anyone());
+      return side;
+    }()));
   }
 
   void kill(NodeId id) {
@@ -168,7 +198,8 @@ class Storm {
   void forget_mended_disks() {
     std::erase_if(spoiled_, [&](const auto& one) {
       const NodeId id = one.first;
-      return is_up(id) && cluster_.status(id).standing == Standing::trusted &&
+      return !copied_.contains(id) && is_up(id) &&
+             cluster_.status(id).standing == Standing::trusted &&
              !cluster_.node(id).disk.log.hard_state.blank;
     });
   }
@@ -231,6 +262,7 @@ class Storm {
   }
 
   void calm() {
+    for (const NodeId id : copied_) cluster_.destroy_frozen(id);
     mend();
     cluster_.conditions = {};
     Promises& promises = cluster_.promises();
@@ -254,13 +286,14 @@ class Storm {
   std::vector<Backup> backups_;
   Spoiled spoiled_;
   Nodes destroyed_;
+  std::set<NodeId> copied_;
   std::vector<size_t> favourites_{kKinds - 1};
 };
 
 }  // namespace
 
-StormReport run_storm(NodeId voters, uint64_t seed, NodeId spares) {
-  return Storm(voters, seed, spares).run();
+StormReport run_storm(NodeId voters, uint64_t seed, NodeId spares, Copies copies) {
+  return Storm(voters, seed, spares, copies).run();
 }
 
 }  // namespace pledger::order::testing

@@ -7,6 +7,9 @@
 
 namespace pledger::order::testing {
 
+// Whether a machine may be replaced while it is only frozen, so that a node runs twice.
+enum class Copies : uint8_t { one, two };
+
 struct StormReport {
   std::set<std::string> broken;
   size_t commits = 0;
@@ -17,6 +20,6 @@ struct StormReport {
 
 // Puts a cluster through the faults that `seed` draws, and then a calm in which it must recover.
 // With `spares`, the voters are changed among the faults.
-StormReport run_storm(NodeId voters, uint64_t seed, NodeId spares = 0);
+StormReport run_storm(NodeId voters, uint64_t seed, NodeId spares = 0, Copies copies = Copies::one);
 
 }  // namespace pledger::order::testing

@@ -1,4 +1,5 @@
-// order_sim VOTERS FIRST_SEED LAST_SEED [SPARES]: long runs of the consensus core's own simulator.
+// order_sim VOTERS FIRST_SEED LAST_SEED [SPARES] [copies]: long runs of the consensus core's own
+// simulator. With `copies`, frozen machines are replaced and then wake.
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
@@ -9,16 +10,19 @@ int main(int argc, char** argv) {
   uint64_t first = 0;
   uint64_t last = 0;
   uint32_t spares = 0;
+  using pledger::order::testing::Copies;
+  const Copies copies = std::string_view(argv[argc - 1]) == "copies" ? Copies::two : Copies::one;
+  if (copies == Copies::two) --argc;
   if (argc < 4 || argc > 5 || (argc == 5 && !absl::SimpleAtoi(argv[4], &spares)) || spares > 1000 ||
       !absl::SimpleAtoi(argv[1], &voters) || voters < 1 || voters > 1000 ||
       !absl::SimpleAtoi(argv[2], &first) || !absl::SimpleAtoi(argv[3], &last)) {
-    fmt::print(stderr, "usage: order_sim VOTERS FIRST_SEED LAST_SEED [SPARES]\n");
+    fmt::print(stderr, "usage: order_sim VOTERS FIRST_SEED LAST_SEED [SPARES] [copies]\n");
     return 2;
   }
   pledger::order::testing::StormReport total;
   size_t failed = 0;
   for (uint64_t seed = first; seed <= last; ++seed) {
-    const auto report = pledger::order::testing::run_storm(voters, seed, spares);
+    const auto report = pledger::order::testing::run_storm(voters, seed, spares, copies);
     for (const auto& promise : report.broken) fmt::print("seed {} broke: {}\n", seed, promise);
     failed += !report.broken.empty();
     total.commits += report.commits;

@@ -31,8 +31,13 @@ void CrossCheck::progressed(const Progress& progress) {
     own_[mark.index] = mark;
     if (own_.size() > kMaxMarks) own_.erase(own_.begin());
   }
+  if (progress.absorbed) {
+    unwitnessed_ = {progress.absorbed_from, progress.head.seal.closed_at.index};
+    if (may_witness(progress.absorbed_from)) unwitnessed_.reset();
+    if (unwitnessed_) alarm_.ring_by(context_.now() + kLate);
+  }
   if (leads()) volunteer(progress);
-  std::erase_if(asked_, [&](const auto& asked) { return reply(asked.first, asked.second); });
+  answer_asked();
   if (context_.size() == 1) return advance_to(progress.head.applied);
   // A fetched seal is a peer's own result, and follows from every seal before it.
   if (progress.absorbed) {
@@ -40,9 +45,31 @@ void CrossCheck::progressed(const Progress& progress) {
     advance_to(progress.head.seal.closed_at.index);
   }
   while (!early_.empty() && early_.begin()->first <= progress.head.applied) {
-    const Mark early = early_.extract(early_.begin()).mapped();
-    if (early.index > through_ && agrees(early)) accept(early);
+    const auto [from, mark] = early_.extract(early_.begin()).mapped();
+    compare(from, mark);
   }
+}
+
+// A copy agrees with its source whether or not that one is right. But the rest of a bare majority
+// may all have copied from one, and then the leader must take somebody's word or give its own.
+bool CrossCheck::may_witness(ValidatorId peer) const {
+  return !unwitnessed_ || peer != unwitnessed_->source || peer == leader_() || leads();
+}
+
+void CrossCheck::compare(ValidatorId from, const Mark& mark) {
+  if (!may_witness(from) || !agrees(mark)) return;
+  const bool is_witness = unwitnessed_ && mark.index >= unwitnessed_->closed_at;
+  if (is_witness) unwitnessed_.reset();
+  if (mark.index > through_) {
+    accept(mark);
+  } else if (is_witness) {
+    on_advance_();
+  }
+  if (is_witness) answer_asked();
+}
+
+void CrossCheck::answer_asked() {
+  std::erase_if(asked_, [&](const auto& asked) { return reply(asked.first, asked.second); });
 }
 
 void CrossCheck::volunteer(const Progress& progress) const {
@@ -60,11 +87,11 @@ void CrossCheck::volunteer(const Progress& progress) const {
 
 void CrossCheck::receive(ValidatorId from, const Mark& mark) {
   if (mark.index > own_.rbegin()->first) {
-    early_[mark.index] = mark;
+    if (may_witness(from)) early_[mark.index] = {from, mark};
     if (early_.size() > kMaxMarks) early_.erase(std::prev(early_.end()));
-  } else if (mark.index > through_ && agrees(mark)) {
-    if (from != leader_()) quickest_ = from;
-    accept(mark);
+  } else {
+    if (from != leader_() && mark.index > through_ && agrees(mark)) quickest_ = from;
+    compare(from, mark);
   }
 }
 
@@ -75,7 +102,7 @@ void CrossCheck::receive(ValidatorId from, const MarkWanted& wanted) {
 // A mark that it has skipped or forgotten is covered by a later one.
 bool CrossCheck::reply(ValidatorId to, const MarkWanted& wanted) const {
   const order::Index newest = own_.rbegin()->first;
-  if (newest < wanted.first) return false;
+  if (unwitnessed_ || newest < wanted.first) return false;
   context_.send(to, own_.lower_bound(std::min(wanted.last, newest))->second);
   return true;
 }
@@ -127,8 +154,15 @@ void CrossCheck::ask() {
 
 // The longer the wait, the less often it asks.
 void CrossCheck::ask_if_late() {
-  if (wanted_.empty()) return;
   const Instant now = context_.now();
+  if (unwitnessed_) {
+    std::vector<ValidatorId> peers = context_.reachable_peers();
+    std::erase_if(peers, [&](ValidatorId peer) { return !may_witness(peer); });
+    const order::Index index = std::max(unwitnessed_->closed_at, own_.begin()->first);
+    if (!peers.empty()) context_.send(any_of(peers), MarkWanted{index, index});
+    alarm_.ring_by(now + 2 * kLate);
+  }
+  if (wanted_.empty()) return;
   const Duration waited = now - wanted_.begin()->second;
   if (waited < kLate) return alarm_.ring_by(now + kLate - waited);
   ask();

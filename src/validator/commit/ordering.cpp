@@ -25,6 +25,22 @@ order::Saved load_bodies(LogContents contents, BodyStore& bodies, Instant now) {
   return std::move(contents.saved);
 }
 
+// Of the validators' set, after the last update that these entries record. Zero if there is none.
+uint64_t version_after(std::span<const order::Entry> entries) {
+  uint64_t version = 0;
+  for (const order::Entry& entry : entries) {
+    const Command command = command_of(entry.payload);
+    const auto* record = std::get_if<RecordUpdate>(&command);
+    if (record != nullptr) version = record->update.update.number + 1;
+  }
+  return version;
+}
+
+// A disk that has seen no term is new, or else blank, and so known to have forgotten.
+Duration listening_time(const Context& context, const order::Saved& saved) {
+  return saved.hard_state.term > 0 ? context.setup.policy.listens_before_leading : Duration{};
+}
+
 }  // namespace
 
 Ordering::Ordering(Context& context, const Cadence& cadence, BodyStore& bodies,
@@ -35,6 +51,9 @@ Ordering::Ordering(Context& context, const Cadence& cadence, BodyStore& bodies,
       bodies_(bodies),
       replay_(replay),
       events_(std::move(events)),
+      listens_until_(context.now() + listening_time(context, contents.saved)),
+      log_base_(contents.saved.base.index),
+      logged_version_(version_after(contents.saved.entries)),
       core_(config_of(context), load_bodies(std::move(contents), bodies, context.now()),
             crypto::random<order::Nonce>(), std::bind_front(&Ordering::admits, this),
             context.now()),
@@ -53,6 +72,11 @@ Ordering::Ordering(Context& context, const Cadence& cadence, BodyStore& bodies,
 
 void Ordering::start() {
   started_ = true;
+  if (lacks_known_update()) {
+    spdlog::info(
+        "the log lacks a change of the validators, so this one will not lead before it has caught "
+        "up");
+  }
   drain_alarm_.ring_soon();
 }
 
@@ -66,7 +90,22 @@ order::Core& Ordering::tell() {
 }
 
 void Ordering::receive(ValidatorId from, order::Message message) {
-  if (started_) tell().receive(from, std::move(message), context_.now());
+  if (!started_) return;
+  // The candidate may lack that update too, and must hear of it before it counts this vote.
+  if (std::holds_alternative<order::RequestVote>(message.body) && lacks_known_update()) {
+    context_.send(from, context_.news_since(0));
+  }
+  tell().receive(from, std::move(message), context_.now());
+}
+
+// An update is passed on only once it has committed. A log without it is behind, or is an image
+// from before the change, whose quorums are those of an earlier set. While the seals before the
+// log are missing, nothing can be told.
+bool Ordering::lacks_known_update() const {
+  const Head& head = replay_.head();
+  return head.seal.closed_at.index >= log_base_ &&
+         context_.validators()->version() >
+             std::max(logged_version_, head.validators->set->version());
 }
 
 void Ordering::unblock() {
@@ -86,6 +125,7 @@ void Ordering::drain() {
   events_.before_output(now);
   core_.set_pace(cadence_.broadcast_gap_per_voter());
   core_.set_host_busy_since(replay_.busy_since());
+  core_.set_may_lead(now >= listens_until_ && !lacks_known_update());
   core_.set_unix_time(context_.threads.loop.unix_time_ms());
   order::Output output = core_.drain(now);
   wake_alarm_.ring_by(output.wake_at);
@@ -96,6 +136,9 @@ void Ordering::drain() {
   // Only now is every body that the core counted on named, and so safe from being forgotten.
   bodies_.forget_old(now);
   notice_leader();
+  if (output.was_superseded) {
+    spdlog::error("halted: a later copy of this validator has started; turn one of them off");
+  }
   if (output.read) events_.read_confirmed(*output.read);
   if (output.fetch_seals) events_.seals_wanted(output.fetch_seals->index);
 }
@@ -112,7 +155,8 @@ void Ordering::write(order::Write write) {
     }
     bodies_.name(index++, std::move(ids));
   }
-  if (write.base) bodies_.drop_through(write.base->index);
+  logged_version_ = std::max(logged_version_, version_after(write.entries));
+  if (write.base) bodies_.drop_through(log_base_ = write.base->index);
   writer_.write(with_bodies(std::move(write), std::move(logged)));
 }
 

@@ -45,6 +45,7 @@ class Ordering {
 
  private:
   bool admits(ByteView bytes) const;
+  bool lacks_known_update() const;
   void drain();
   void write(order::Write write);
   void hand_to_replay(const std::vector<order::Committed>& committed);
@@ -57,6 +58,9 @@ class Ordering {
   BodyStore& bodies_;
   Replay& replay_;
   Events events_;
+  const Instant listens_until_;
+  order::Index log_base_;
+  uint64_t logged_version_;  // The newest of the validators' set that an entry has recorded.
   order::Core core_;
   store::LogWriter writer_;
   MissingBodies missing_;

@@ -130,6 +130,7 @@ class Replay::Runner {
       return {};
     }
     progress_.absorbed = progress_.closed_seal = true;
+    progress_.absorbed_from = fetched.source;
     progress_.marks.push_back({{fetched.seal.header.closed_at.index}});
     return keep({fetched.seal.header, std::move(fetched.files)});
   }

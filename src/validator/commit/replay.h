@@ -20,6 +20,7 @@ struct CommittedEntry {
 struct FetchedSeal {
   ledger::Seal seal;
   ledger::SealFiles files;
+  ValidatorId source = 0;
 };
 
 // How far the ledger has come.
@@ -55,7 +56,8 @@ struct Progress {
   std::vector<MarkedEntry> marks;  // One for each entry replayed or seal absorbed.
   bool closed_seal = false;        // A CloseSeal ran, even if it found nothing to seal.
   bool absorbed = false;           // Entries were skipped, and their receipts with them.
-  bool mismatched = false;         // A peer's seal did not follow this ledger's last.
+  ValidatorId absorbed_from = 0;
+  bool mismatched = false;  // A peer's seal did not follow this ledger's last.
 };
 
 // Runs the ledger on the replay thread, and reports to the loop. After an error it runs no more.

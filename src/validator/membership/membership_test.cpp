@@ -80,6 +80,37 @@ TEST(ChangingValidators, TwoJoinAndThenAnyTwoOfFiveMayFail) {
   EXPECT_TRUE(story.fill_seals(4, 2));
 }
 
+TEST(ChangingValidators, TwoDisksOfFiveFromBeforeTheChangeReverseNothing) {
+  for (const bool first_hears_gossip : {true, false}) {
+    Story story(3);
+    Cluster& cluster = story.cluster;
+    Changes changes(story);
+    const std::array images{cluster.disk(1), cluster.disk(2)};
+    cluster.kill(0);
+    ASSERT_TRUE(story.settle());
+    changes.start(changes.order(2, {}));
+    ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
+    const ledger::Transaction spend = story.transaction();
+    const protocol::Reply first = story.call(1, spend);
+    ASSERT_TRUE(is_committed(first));
+
+    for (const ValidatorId id : {1, 2, 3, 4}) cluster.kill(id);
+    for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id - 1];
+    cluster.set_network([&](ValidatorId, ValidatorId to, ByteView bytes) {
+      const bool is_gossip =
+          is_a<SetNews>(bytes) && std::get<SetNews>(*decode_message(bytes)).updates.empty();
+      return to == 0 && is_gossip && !first_hears_gossip ? std::nullopt : std::optional(1ms);
+    });
+    cluster.policy().listens_before_leading = 1s;
+    changes.start(cluster.all());
+    story.loop.run_for(5s);
+    cluster.heal();
+    ASSERT_TRUE(story.settle());
+    ASSERT_TRUE(story.fill_seals(0, 1));
+    EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
+  }
+}
+
 TEST(ChangingValidators, ADeadOneAndTheLeaderLeave) {
   Story story(5);
   Changes changes(story);

@@ -31,12 +31,16 @@ void Agreement::progressed(const Progress& progress) {
 void Agreement::receive(ValidatorId from, const SealClaim& claim) {
   newest_claimed_ = std::max(newest_claimed_, claim.number);
   if (const auto own = recent_.find(claim.number); own != recent_.end()) {
-    if (claim.wants_reply) context_.send(from, SealClaim{claim.number, own->second});
-    if (claim.hash != own->second) poll(claim.number, own->second);
-  } else if (claim.wants_reply && claim.number < recent_.begin()->first) {
-    reply_for_old_seal(from, claim.number);
+    compare(from, claim, own->second);
+  } else if (claim.number < recent_.begin()->first) {
+    compare_old_seal(from, claim);
   }
   count(from, claim);
+}
+
+void Agreement::compare(ValidatorId from, const SealClaim& claim, const ledger::SealHash& own) {
+  if (claim.wants_reply) context_.send(from, SealClaim{claim.number, own});
+  if (claim.hash != own) poll(claim.number, own);
 }
 
 void Agreement::tick() {
@@ -44,8 +48,9 @@ void Agreement::tick() {
   tell_at_ = context_.now() + kTellGap;
   last_told_ = context_.member_after(last_told_);
   if (last_told_ == context_.self()) return;
-  // Peers compare only their recent seals unasked. A validator that differs finds every new root
-  // false, so it stands still and would soon be too far behind to be compared at all.
+  // Peers compare no coded seal unasked, and reply only if asked. A validator that differs finds
+  // every new root false, so it stands still and would soon be too far behind to be compared at
+  // all.
   const Head& head = replay_.head();
   const bool stands_still = std::exchange(told_seal_, head.seal.number) == head.seal.number;
   const bool is_left_behind = stands_still && newest_claimed_ > head.seal.number;
@@ -70,14 +75,17 @@ void Agreement::count(ValidatorId from, const SealClaim& claim) {
   }
 }
 
-void Agreement::reply_for_old_seal(ValidatorId to, ledger::SealNumber number) {
+// A validator that is ahead may be the one that differs. A coded seal is dear to read, so it is
+// compared only on request.
+void Agreement::compare_old_seal(ValidatorId from, const SealClaim& claim) {
+  if (!claim.wants_reply && claim.number <= replay_.head().coded.through) return;
   if (std::exchange(reading_, true)) return;
-  read_({number, 1, ledger::Part::scan},
-        lifetime_.guard([this, to](const std::vector<ledger::SealFiles>& seals) {
+  read_({claim.number, 1, ledger::Part::scan},
+        lifetime_.guard([this, from, claim](const std::vector<ledger::SealFiles>& seals) {
           reading_ = false;
           if (seals.empty()) return;
           const auto header = ledger::read_header(seals.front()[index_of(ledger::Part::scan)]);
-          if (header) context_.send(to, SealClaim{header->number, ledger::hash_of(*header)});
+          if (header) compare(from, claim, ledger::hash_of(*header));
         }));
 }
 

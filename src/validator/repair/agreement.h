@@ -29,7 +29,8 @@ class Agreement {
 
   void poll(ledger::SealNumber number, const ledger::SealHash& own);
   void count(ValidatorId from, const SealClaim& claim);
-  void reply_for_old_seal(ValidatorId to, ledger::SealNumber number);
+  void compare(ValidatorId from, const SealClaim& claim, const ledger::SealHash& own);
+  void compare_old_seal(ValidatorId from, const SealClaim& claim);
 
   Context& context_;
   const Replay& replay_;

@@ -110,6 +110,7 @@ void CatchUp::accept(ValidatorId from, ledger::SealNumber first,
   for (FetchedSeal& fetched : *seals) {
     const size_t size = ledger::size_of(fetched.files);
     bytes += size;
+    fetched.source = from;
     const ledger::SealNumber number = fetched.seal.header.number;
     if (arrived_.try_emplace(number, std::move(fetched)).second) arrived_bytes_ += size;
   }

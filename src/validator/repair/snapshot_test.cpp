@@ -57,6 +57,19 @@ TEST(Snapshot, OneThatTheSealsDoNotVouchForIsNeverUsed) {
   EXPECT_TRUE(story.settle_coding());
 }
 
+TEST(Snapshot, OneThatIsDamagedIsOfferedNoMore) {
+  CodedStory story;
+  ASSERT_TRUE(story.grow_old());
+  ASSERT_TRUE(story.settle_coding());
+  const ValidatorId blank = story.follower();
+  const ValidatorId leader = story.leader();
+  for (ValidatorId id = 0; id < 7; ++id) {
+    ASSERT_TRUE(id == leader || story.cluster.disk(id).damage(1, store::kSnapshotName));
+  }
+  story.wipe(blank);
+  EXPECT_TRUE(story.loop.run_until([&] { return story.status(blank).ready; }, 60s));
+}
+
 TEST(Snapshot, APowerCutAtAnyPointOfFetchingOneCostsOnlyTime) {
   CodedStory story;
   const ledger::Transaction oldest = story.transaction();

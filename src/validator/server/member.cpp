@@ -18,6 +18,9 @@ namespace {
 constexpr double kCrowd = 16;
 constexpr Duration kRestInCrowd = std::chrono::milliseconds(8);
 
+// A peer that is up dials again several times within this.
+constexpr Duration kListening = std::chrono::seconds(1);
+
 constexpr int kTriesToJoin = 10;
 constexpr Duration kBetweenTries = std::chrono::milliseconds(500);
 
@@ -80,7 +83,11 @@ Result<Member> load_member(const Config& config) {
   PLEDGER_TRY(genesis);
   const auto keys = read_keys(config.keys);
   PLEDGER_TRY(keys);
-  ledger::SharedSet validators = discovery::load_set(genesis->charter, config.data / kSetFile);
+  ledger::SharedSet validators;
+  for (const std::filesystem::path& file : set_files(config)) {
+    ledger::SharedSet saved = discovery::load_set(genesis->charter, file);
+    if (!validators || saved->version() > validators->version()) validators = std::move(saved);
+  }
   const auto self = find_self(config, keys->secrets, validators);
   PLEDGER_TRY(self);
   if (const size_t count = genesis->charter.validators.size(); config.peers.size() < count) {
@@ -93,7 +100,9 @@ Result<Member> load_member(const Config& config) {
   PLEDGER_TRY(net::check_current(keys->certificate.certificate_pem,
                                  (config.keys / kCertificateFile).string()));
   Member member{{std::make_shared<const ledger::Genesis>(std::move(*genesis)), *self, keys->secrets,
-                 Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20}, *expiry, validators},
+                 Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20,
+                        .listens_before_leading = kListening},
+                 *expiry, validators},
                 keys->certificate};
   member.setup.addresses.peers = config.peers;
   if (config.join.size() == config.peers.size()) member.setup.addresses.clients = config.join;

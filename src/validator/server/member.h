@@ -18,6 +18,11 @@ struct Member {
 // In the data folder: the updates of the validators' set, so that a start knows its peers.
 inline constexpr const char* kSetFile = "validator-set";
 
+// The copy beside the keys outlasts a data folder that is put back from before a change.
+inline std::array<std::filesystem::path, 2> set_files(const Config& config) {
+  return {config.keys / kSetFile, config.data / kSetFile};
+}
+
 // Checks that the genesis, the keys and the addresses belong together, and changes nothing.
 Result<Member> load_member(const Config& config);
 

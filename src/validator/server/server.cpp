@@ -142,12 +142,12 @@ class RunningServer final : public Server, public Transport {
   uint32_t version_for(ValidatorId peer) const override { return mesh_->version_for(peer); }
   size_t queued_bytes(ValidatorId peer) const override { return mesh_->queued_bytes(peer); }
 
-  // If the file is not written, the ledger, the peers or `join` say the same at the next start.
+  // If no file is written, the ledger, the peers or `join` say the same at the next start.
   void follow(const ledger::SharedSet& validators) override {
     mesh_->set_peers(peers_of(*validators, config_.peers, self_),
                      ledger::encode_updates(validators->updates_from(0)));
-    threads_.archive.run([validators, file = config_.data / kSetFile] {
-      std::ignore = discovery::save_set(*validators, file);
+    threads_.archive.run([validators, files = set_files(config_)] {
+      for (const auto& file : files) std::ignore = discovery::save_set(*validators, file);
     });
   }
 

@@ -36,6 +36,9 @@ class Machines {
   // For its next start. Every validator begins with a MockVerifier that costs nothing.
   void set_verifier(ValidatorId id, const proof::Verifier& verifier);
 
+  // Its later starts know the validators that it knows now, as from the file beside its keys.
+  void keep_known_set(ValidatorId id) { machines_[id].validators = status(id).validators; }
+
   Policy& policy() { return policy_; }  // For every later start.
 
   // Of those that think they lead, the one in the highest term.
