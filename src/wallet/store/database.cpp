@@ -316,7 +316,7 @@ class Database final : public Storage {
     std::error_code ignored;
     std::filesystem::remove(log_of(file), ignored);
     Database copy(key_);
-    if (const Result<> checked = copy.open(file, {}).and_then([&] { return copy.check_pages(); });
+    if (Result<> checked = copy.open(file, {}).and_then([&] { return copy.check_pages(); });
         !checked) {
       std::filesystem::remove(file, ignored);
       if (copy.damage()) return noting_damage(checked);
