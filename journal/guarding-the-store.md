@@ -24,3 +24,9 @@ so it read as zeros with no error. The guard therefore checks the HMAC itself, w
 
 A new stamp must follow every checkpoint, so the wallet now runs them itself, before the write that finds 500 pages in the log. A store of an earlier release gets its first stamp, and a checkpoint, when it is opened.
 Otherwise its first log would fit every backup from before the upgrade.
+
+## On a real disk
+
+A wallet on ext4 over a thin volume took 5,185 requests across 90 rounds of load, some with a backup under way. In 57 rounds its syncs were failing. Each round ended with a stop, a kill,
+a power cut, a remount or a drop of the store's cached pages. No acknowledged request was lost, and no start was taken for a restore.
+In many of those rounds ext4 itself had turned read-only or could not read the failed blocks. The wallet then refuses to start until the volume is mounted again.
