@@ -36,7 +36,7 @@ std::vector<std::string> names_of(const char* code, const char* language) {
 }
 
 void add_names(Currencies& all, const char* code, std::string_view language) {
-  const bool is_dollar = std::string_view(code) == "USD";
+  const bool is_dollar = std::string_view(code).starts_with("US");
   for (const std::string& name : names_of(code, language.data())) {
     const std::vector<std::string> words = words_in(fold(name));
     if (words.empty()) continue;
@@ -47,7 +47,13 @@ void add_names(Currencies& all, const char* code, std::string_view language) {
      : is_noun ? all.nouns
                : all.names)
         .insert(absl::StrJoin(words, " "));
-    if (language == "en") all.nouns.insert(words.back());
+    if (language != "en" || is_dollar) continue;
+    all.nouns.insert(words.back());
+    if (words.size() < 2 || !words.back().starts_with("dollar")) continue;
+    // People also write "NZ dollars", "Taiwan dollars" and "dollars (Canadian)".
+    const std::string& owner = words.at(words.size() - 2);
+    all.names.insert({fold(code).substr(0, 2) + " " + words.back(), owner + " " + words.back(),
+                      words.back() + " " + owner});
   }
 }
 

@@ -1,5 +1,6 @@
 #include "sheets/doubt.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <re2/re2.h>
@@ -55,14 +56,45 @@ bool is_garbled(const std::string& ref) {
   return RE2::PartialMatch(ref, kRare) || std::ranges::count_if(kAlphabets, has_it) > 1;
 }
 
+// The rows, as bytes, that another code page could read otherwise than one before them.
+std::vector<Record> telling_rows(ByteView file, char separator, size_t heading_row,
+                                 const std::vector<Line>& lines) {
+  const auto is_ascii = [](std::string_view text) {
+    return std::ranges::all_of(text, absl::ascii_isascii);
+  };
+  std::vector<Record> rows;
+  Record headings;
+  absl::flat_hash_set<std::pair<size_t, std::string>> seen;
+  read_records(as_text(file), separator, [&](const Record& record) {
+    if (record.row == heading_row) headings = record;
+    const auto line = std::ranges::lower_bound(lines, record.row, {}, &Line::number);
+    const bool is_sound = line != lines.end() && line->number == record.row && line->flaw.empty();
+    bool is_telling = record.row <= heading_row;
+    for (size_t column = 0; column < record.cells.size(); ++column) {
+      const std::string& cell = record.cells[column];
+      if (is_ascii(cell) && is_ascii(headings.cell(column))) continue;
+      is_telling |= !is_sound || seen.emplace(column, cell).second;
+    }
+    if (is_telling) rows.push_back(record);
+    return true;
+  });
+  return rows;
+}
+
 // Nothing if the headings do not read so.
-Result<Lines> lines_in(ByteView file, const char* code_page, char separator,
+Result<Lines> lines_in(const std::vector<Record>& rows, const char* code_page, char separator,
                        const ReadOptions& options) {
-  std::string text;
-  icu::UnicodeString(as_text(file).data(), static_cast<int32_t>(file.size()), code_page)
-      .toUTF8String(text);
+  const auto converter = converter_for(code_page);
   const Records records = [&](const TakeRecord& take) {
-    read_records(text, separator, take);
+    for (Record record : rows) {
+      for (std::string& cell : record.cells) {
+        UErrorCode status = U_ZERO_ERROR;
+        const icu::UnicodeString text(cell.data(), static_cast<int32_t>(cell.size()),
+                                      converter.getAlias(), status);
+        text.toUTF8String(cell.erase());
+      }
+      if (!take(record)) break;
+    }
     return Result<>();
   };
   const Layout layout = find_layout(records, options).value();
@@ -71,15 +103,16 @@ Result<Lines> lines_in(ByteView file, const char* code_page, char separator,
 
 }  // namespace
 
-Result<> check_no_words_are_hidden(ByteView file, char separator, const std::vector<Line>& lines,
-                                   const ReadOptions& options) {
+Result<> check_no_words_are_hidden(ByteView file, char separator, size_t heading_row,
+                                   const std::vector<Line>& lines, const ReadOptions& options) {
   // UTF-8 is among them for a file that was joined from two.
   std::vector code_pages = {"UTF-8", "windows-1256", "IBM866", "KOI8-R", "EUC-JP"};
   code_pages.insert(code_pages.begin(), kCodePages.begin(), kCodePages.end());
   ReadOptions plain = options;
   plain.members.reset();
+  const std::vector<Record> rows = telling_rows(file, separator, heading_row, lines);
   for (const char* code_page : code_pages) {
-    const auto others = lines_in(file, code_page, separator, plain);
+    const auto others = lines_in(rows, code_page, separator, plain);
     PLEDGER_TRY(others);
     for (const Line& other : others->lines) {
       const auto line = std::ranges::lower_bound(lines, other.number, {}, &Line::number);

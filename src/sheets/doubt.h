@@ -14,7 +14,7 @@ namespace pledger::sheets {
 std::optional<std::string> ref_in_doubt(const std::vector<Line>& lines, const std::string& guess);
 
 // Fails with `encoding_unclear` if, in another code page, words would refuse one of these lines.
-Result<> check_no_words_are_hidden(ByteView file, char separator, const std::vector<Line>& lines,
-                                   const ReadOptions& options);
+Result<> check_no_words_are_hidden(ByteView file, char separator, size_t heading_row,
+                                   const std::vector<Line>& lines, const ReadOptions& options);
 
 }  // namespace pledger::sheets

@@ -43,8 +43,9 @@ TEST(References, DatesAndTimesAreKnownInEachFormThatSpreadsheetsSave) {
 }
 
 TEST(Strays, ARowOutsideItsColumnsIsNamed) {
-  for (const std::string row : {"3 May;B-2;draw;700", "3 May\tB\trepay\t7", "3 May B-2 draw 700",
-                                R"("3 May,B-2,draw,""1,250.00""")", "3 May|B|stop||mill"}) {
+  for (const std::string row :
+       {"3 May;B-2;draw;700", "3 May\tB\trepay\t7", "3 May B-2 draw 700",
+        R"("3 May,B-2,draw,""1,250.00""")", "3 May|B|stop||mill", "3 May;B;draw;-700"}) {
     EXPECT_THAT(failure("date,ref,type,amount\n,A,draw,1\n" + row).bad_rows,
                 ElementsAre(is_bad(3, "not in their columns")))
         << row;
@@ -116,13 +117,21 @@ TEST(Amounts, ATailIsExplainedOnlyByNumbersLikeItInItsColumn) {
             3);
 }
 
+TEST(Amounts, SmallCodesBesideWholeAmountsAreNoCents) {
+  for (const std::string table :
+       {"status\nA,draw,900,10\nB,draw,12,20", "memo\nA,draw,900,rush\nB,draw,12,5",
+        "order\nA,draw,900,X-12\nB,draw,80,4471\nC,draw,12,50"}) {
+    EXPECT_EQ(code_of("ref,type,amount," + table), "accepted") << table;
+  }
+}
+
 TEST(Amounts, OtherHeadingsPutTheRowsUnderThemInDoubt) {
   const std::string first = "ref,type,amount,fee\nA,draw,9000.00,45.00\n";
-  for (const std::string top :
-       {"ref,type,fee,amount", "Beleg,Art,Gebühr,Betrag", "ref,type,,amount"}) {
+  for (const std::string top : {"ref,type,fee,amount", "Beleg,Art,Gebühr,Betrag",
+                                "ref,type,,amount", "ref,type,fee 2027,amount"}) {
     EXPECT_EQ(code_of(first + top + "\nB,draw,60.00,12000.00", kLeavingOut), "bad_rows") << top;
   }
-  EXPECT_EQ(code_of(first + "April,,,\nB,draw,tbd,\nC,draw,6.00,", kLeavingOut), "accepted");
+  EXPECT_EQ(code_of(first + "April,,,\nB,draw,tbd,USD\nC,draw,6.00,", kLeavingOut), "accepted");
 }
 
 TEST(Encodings, ValidUtf8IsUtf8) {
@@ -170,12 +179,30 @@ TEST(Encodings, ChineseThatHappensToBeValidUtf8IsNotEnteredUnasked) {
 
 TEST(Currencies, ATitleMayNameAnyOfThem) {
   const std::string table = "\n" + kHeadings + "A,draw,1";
-  for (const std::string title :
-       {"All amounts in Canadian dollars", "Hong Kong Dollar facility", "Amounts in Mexican pesos",
-        "Amounts in pounds", "Amounts in South African rand", "Currency: TRY", "Currency:,COP",
-        "Currency,MAD", "AUD drawdowns March", "Drawdowns 2027 CAD", "Drawdowns (XOF)",
-        "Currency: shillings", "Montants en dollars canadiens", "Beträge in Schweizer Franken",
-        "Amounts in MX$", "amounts in nzd", "Figures in naira"}) {
+  for (const std::string title : {"All amounts in Canadian dollars",
+                                  "Hong Kong Dollar facility",
+                                  "Amounts in Mexican pesos",
+                                  "Amounts in pounds",
+                                  "Amounts in South African rand",
+                                  "Currency: TRY",
+                                  "Currency:,COP",
+                                  "Currency,MAD",
+                                  "AUD drawdowns March",
+                                  "Drawdowns 2027 CAD",
+                                  "Drawdowns (XOF)",
+                                  "Currency: shillings",
+                                  "Montants en dollars canadiens",
+                                  "Beträge in Schweizer Franken",
+                                  "Amounts in MX$",
+                                  "amounts in nzd",
+                                  "Figures in naira",
+                                  "Drawdowns in CAD 1 March 2027",
+                                  "Week 12 AUD drawdowns",
+                                  "Amounts in NZ dollars",
+                                  "Canadian $",
+                                  "In dollars (Canadian)",
+                                  "Amounts in Taiwan dollars",
+                                  "AUD 01/03/2027 drawdowns"}) {
     EXPECT_THAT(failure(title + table).bad_rows, ElementsAre(is_bad(1, "another currency")))
         << title;
   }
@@ -183,8 +210,23 @@ TEST(Currencies, ATitleMayNameAnyOfThem) {
        {"ALL DRAWDOWNS", "Branch:,ALL", "MILL SDN BHD DRAWDOWNS", "Drawdowns in real time",
         "Amounts in US dollars", "Amounts in dollars", "Currency: United States Dollar",
         "Currency: USD - Page 1", "Prepared by,Bob", "Rate: 1.35 Canadian dollars", "Rand Mills",
-        "Beträge in US-Dollar", "单位：美元", "Prepared by KMF"}) {
+        "Beträge in US-Dollar", "单位：美元", "Prepared by KMF", "Amounts in US$", "EUR/USD 1.08",
+        "Amounts in $", "Fee of EUR 25 waived", "Drawdowns in Singapore"}) {
     EXPECT_EQ(code_of(title + table), "accepted") << title;
+  }
+}
+
+TEST(Currencies, AHeadingOfAmountsMayNameAnyOfThem) {
+  const auto under = [](const std::string& heading) {
+    return code_of("ref,type," + heading + "\nA,draw,1", {.mapping = {.amount_column = heading}});
+  };
+  for (const char* heading :
+       {"Amount (COP)", "Amount in rand", "Amount Canadian $", "amount_ngn"}) {
+    EXPECT_EQ(under(heading), "bad_rows") << heading;
+  }
+  for (const char* heading :
+       {"Som", "Sum", "Amount in dollars", "Amount (US$)", "Betrag US-Dollar", "Top up"}) {
+    EXPECT_EQ(under(heading), "accepted") << heading;
   }
 }
 

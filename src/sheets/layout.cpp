@@ -293,6 +293,7 @@ bool looks_like_headings(const Record& record, const Layout& layout) {
   const auto is_wordy = [&](std::optional<size_t> column) {
     return !column || (!is_blank(record.cell(column)) && !has_digit(record.cell(column)));
   };
+  if (Words(layout.mapping).find(record.cell(layout.operation))) return false;
   size_t known = 0;
   for (const std::string& cell : record.cells) {
     const std::string key = heading_key(cell);
@@ -303,11 +304,9 @@ bool looks_like_headings(const Record& record, const Layout& layout) {
     known += !key.empty() && std::ranges::any_of(columns(), has_it) ? 1 : 0;
   }
   // In another language they are known only by having words wherever a request has a value.
-  return known >= 2 ||
-         (!Words(layout.mapping).find(record.cell(layout.operation)) &&
-          std::ranges::all_of(std::array{layout.reference, layout.operation, layout.amount,
-                                         layout.draws, layout.repayments},
-                              is_wordy));
+  const std::array values{layout.reference, layout.operation, layout.amount, layout.draws,
+                          layout.repayments};
+  return known >= 2 || std::ranges::all_of(values, is_wordy);
 }
 
 Error which_column(const Layout& layout, size_t read, size_t rival) {

@@ -73,7 +73,7 @@ class LineReader {
     for (const std::optional<size_t> column : {layout.amount, layout.draws, layout.repayments}) {
       // An amount that spills into the other column of amounts gives its row two of them.
       if (column && separator == ',' && !layout.holds_amounts(*column + 1))
-        splits_.emplace_back(layout, *column, qualifiers_.is_headed_as_one(*column + 1));
+        splits_.emplace_back(layout, *column, qualifiers_.holds_remarks(*column + 1));
     }
   }
 
@@ -91,13 +91,18 @@ class LineReader {
     // A misquoted cell may have swallowed other rows.
     line.flaw_spoils_others = line.flaw == kMisquoted;
     if (line.amount.find_first_of("123456789") == line.amount.npos) read_label(record, line);
+    if (!line.flaw_spoils_others && !bare_number(line.amount) &&
+        looks_like_headings(record, layout_)) {
+      line.flaw = kOtherHeadings;
+      line.flaw_spoils_others = true;
+    }
     if (std::string flaw = flaw_in_look(record); !flaw.empty()) line.flaw = std::move(flaw);
     std::string objection = qualifiers_.objection_to(record, line.operation);
-    if (objection.empty()) objection = balance_in(record);
+    line.is_marked_as_entered = qualifiers_.marks_as_entered(record);
+    if (objection.empty() && !line.is_marked_as_entered) objection = balance_in(record);
     line.flaw_is_in_words |= !objection.empty();
     if (line.flaw.empty()) line.flaw = std::move(objection);
     if (line.flaw.empty()) line.flaw = contradictions_.objection_to(record, line);
-    line.is_marked_as_entered = qualifiers_.marks_as_entered(record);
     for (SplitFinder& splits : splits_) splits.look_at(record);
     if (line.flaw.empty()) read_other_cells(record, line);
     found_.lines.push_back(std::move(line));
@@ -196,14 +201,10 @@ class LineReader {
   }
 
   // A label or a second row of headings that stands in the columns read. It has no amount, so it
-  // is a bad row in any case, but it may also change the unit or the columns of other rows.
+  // is a bad row in any case, but it may also change the unit of other rows, or cancel them.
   void read_label(const Record& record, Line& line) const {
     line.flaw_is_in_words = !objection_to_notes(record).empty();
-    const bool is_unit = line.flaw_is_in_words || unit_in_heading(line.amount);
-    const bool is_headings =
-        !is_unit && !has_digit(line.reference) && looks_like_headings(record, layout_);
-    if (is_headings) line.flaw = kOtherHeadings;
-    line.flaw_spoils_others |= is_unit || is_headings;
+    line.flaw_spoils_others |= line.flaw_is_in_words || unit_in_heading(line.amount);
   }
 
   std::string balance_in(const Record& record) const {

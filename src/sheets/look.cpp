@@ -35,6 +35,9 @@ constexpr auto kExplanations = std::to_array<std::pair<Flaw, std::string_view>>(
     {Flaw::adds_separators,
      "is a number whose format adds separators or decimals: format the column as text and enter "
      "it again"},
+    {Flaw::fine_decimals,
+     "is a number with decimals that may not be shown: format the column as text and enter it "
+     "again"},
     {Flaw::inherited_format,
      "lacks the format of its row or column, so spreadsheets show it differently: format the cell "
      "itself"},
@@ -49,7 +52,10 @@ bool matters(Flaw flaw, Use use) {
     return flaw == Flaw::no_result || flaw == Flaw::stale_result || flaw == Flaw::unknown_markup;
   }
   if (flaw == Flaw::merged_down) return use != Use::word;
-  if (flaw == Flaw::adds_separators || flaw == Flaw::inherited_format) return use == Use::reference;
+  if (flaw == Flaw::adds_separators || flaw == Flaw::fine_decimals ||
+      flaw == Flaw::inherited_format) {
+    return use == Use::reference;
+  }
   if (flaw == Flaw::adds_digits) return use == Use::amount;
   return true;
 }

@@ -26,6 +26,7 @@ enum class Flaw : uint8_t {
   merged_across,     // A merged cell from the left covers it, so it has no text.
   merged_down,       // A merged cell from above covers it, and it has that cell's text.
   adds_separators,   // As in 4,417 and 2027.10, which other countries' spreadsheets show otherwise.
+  fine_decimals,     // As in 2027.000001, which as an amount would be the noise of a subtraction.
   inherited_format,  // Its row or column has a format that only some spreadsheets apply to it.
   adds_digits,       // The format's own text has digits or a point.
 };

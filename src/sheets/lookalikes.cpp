@@ -86,10 +86,11 @@ void Lookalikes::add(uint32_t row, const pool::LedgerRequest& request,
   for (const Likeness other : remains_of(ref)) mark(Role::other, other);
   for (const Likeness other : other_cells) mark(Role::other, other);
 
-  // A list may have been pasted under itself, after a spreadsheet had dropped its zeros.
-  if (ref.find_first_not_of("0123456789.,") != ref.npos) return;
-  const auto [first, is_new] =
-      first_numbers_.try_emplace(absl::HashOf(content, likeness), row, ref);
+  // A list may have been pasted under itself, after a spreadsheet had dropped its zeros. One file
+  // has one encoding, so here a letter or a sign that differs is meant to.
+  static const RE2 kPlain(R"([\d.,]+|[A-Z][-A-Z\d./ _]*\d)");
+  if (!RE2::FullMatch(ref, kPlain)) return;
+  const auto [first, is_new] = firsts_.try_emplace(absl::HashOf(content, likeness), row, ref);
   if (is_new) return;
   problems_[place] = fmt::format("it may repeat row {}, which has {} and the same amount: {}",
                                  first->second.first, in_quotes(first->second.second), kPutItRight);
@@ -97,7 +98,7 @@ void Lookalikes::add(uint32_t row, const pool::LedgerRequest& request,
 
 void Lookalikes::finish() {
   std::ranges::sort(marks_);
-  first_numbers_.clear();
+  firsts_.clear();
 }
 
 std::span<const Lookalikes::Mark> Lookalikes::find(const pool::LedgerRequest& request, Role role,

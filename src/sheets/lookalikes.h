@@ -40,7 +40,7 @@ class Lookalikes {
 
   std::vector<Mark> marks_;
   absl::flat_hash_set<uint64_t> contents_;
-  std::map<uint64_t, std::pair<uint32_t, std::string>> first_numbers_;
+  std::map<uint64_t, std::pair<uint32_t, std::string>> firsts_;
   std::map<Place, std::string> problems_;  // Empty for one that is known by its own reference.
 };
 

@@ -54,6 +54,12 @@ TEST(RoundTrip, EveryRowOfAResultIsMarkedAndItsRefusalsDoNotBlockIt) {
               ElementsAre(is_bad(2, "does not stand")));
 }
 
+TEST(RoundTrip, ARowThatWasEnteredIsNoTotalWhateverItsReference) {
+  EXPECT_THAT(marked_in(kResultHeadings + "2,draw,OPENING BALANCE 1,1,committed,,7\n"
+                                          "3,draw,TOTAL,1,committed,,8\n"),
+              ElementsAre(2, 3));
+}
+
 TEST(RoundTrip, InOtherFilesOnlyCommittedOrAStatementsReceiptIsAMark) {
   EXPECT_THAT(marked_in("ref,type,amount,Status,Receipt\nA,draw,1,Committed,\nB,draw,2,Pending,9"),
               ElementsAre(2));

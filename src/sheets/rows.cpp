@@ -91,7 +91,9 @@ class RowReader {
   }
 
   void read_cells(const Line& line, const Result<std::string>& number) {
-    if (is_label_of_a_total(line.reference) || is_label_of_a_total(line.operation)) {
+    // A row that is marked as entered is refused later unless the wallet has it.
+    if (!line.is_marked_as_entered &&
+        (is_label_of_a_total(line.reference) || is_label_of_a_total(line.operation))) {
       problems_.emplace_back(kIsTotal);
       return;
     }
@@ -161,7 +163,8 @@ class RowReader {
     if (std::ranges::any_of(requests, overflows)) {
       problems_.emplace_back("the amount takes the file's total past the largest amount there is");
     } else if (requests.back().amount != notes::Amount{} &&
-               totals_.is_total(requests.back(), line.hint_of_total)) {
+               totals_.is_total(requests.back(), line.hint_of_total) &&
+               !line.is_marked_as_entered) {
       problems_.emplace_back(kIsTotal);
     } else {
       if (line.is_marked_as_entered) sheet_.marked_as_entered.push_back(line.number);

@@ -144,7 +144,8 @@ tl::expected<Sheet, ReadError> read_table(ByteView file, const Table& table,
   if (is_guessed) sheet->ref_to_check = ref_in_doubt(lines, table.encoding);
   // The clerk will state the encoding for such a reference, and then nothing is a guess.
   if (is_guessed && !table.encoding.starts_with("UTF") && !sheet->ref_to_check) {
-    const Result<> plain = check_no_words_are_hidden(file, table.separator, lines, options);
+    const Result<> plain =
+        check_no_words_are_hidden(file, table.separator, layout.heading_row, lines, options);
     if (!plain) return failed(plain.error());
   }
   sheet->encoding = table.encoding;

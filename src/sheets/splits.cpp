@@ -25,7 +25,7 @@ void SplitFinder::look_at(const Record& record) {
   const bool is_certain = may_be_split && (record.cells.size() > layout_.headings.size() ||
                                            layout_.headings[column].empty());
   const bool is_grouped = RE2::FullMatch(amount, kFirstGroup) || shape != Shape::whole;
-  if (is_certain || (may_be_split && (is_short || is_grouped))) {
+  if (is_certain || (may_be_split && (is_short ? next.size() > 1 : is_grouped))) {
     suspects_.push_back({record.row, shape, is_short, is_certain});
     if (!is_short) return;
   } else if (has_digit(amount)) {
@@ -33,6 +33,7 @@ void SplitFinder::look_at(const Record& record) {
   }
   if (RE2::FullMatch(next, kNumber)) {
     shapes_.insert(shape);
+    has_longer_numbers_ |= !is_short;
   } else if (has_digit(next) || next.size() > 3) {  // "-" and "n/a" stand in for numbers too.
     next_is_text_ = true;
   }
@@ -43,8 +44,8 @@ std::vector<size_t> SplitFinder::split_rows() const {
   std::vector<size_t> rows;
   for (const Suspect& suspect : suspects_) {
     const bool is_explained =
-        !next_is_text_ &&
-        (suspect.is_short || (shapes_.contains(suspect.shape) && !all_have_cents));
+        suspect.is_short ? !next_is_text_ || has_longer_numbers_
+                         : !next_is_text_ && shapes_.contains(suspect.shape) && !all_have_cents;
     if (suspect.is_certain || !is_explained) rows.push_back(suspect.row);
   }
   return rows;

@@ -23,7 +23,7 @@ class SplitFinder {
   struct Suspect {
     size_t row = 0;
     Shape shape{};
-    bool is_short = false;    // As in 980,5. Days and quantities look the same.
+    bool is_short = false;    // As in 980,50. Days and quantities look the same.
     bool is_certain = false;  // The row has a cell too many.
   };
 
@@ -33,6 +33,7 @@ class SplitFinder {
   std::vector<Suspect> suspects_;
   // These are from the other rows.
   std::set<Shape> shapes_;
+  bool has_longer_numbers_ = false;
   bool some_have_cents_ = false;
   bool some_lack_cents_ = false;
 };

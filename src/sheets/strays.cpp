@@ -1,6 +1,7 @@
 #include "sheets/strays.h"
 
 #include <absl/strings/str_split.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 
@@ -12,10 +13,19 @@
 namespace pledger::sheets {
 namespace {
 
-bool is_a_number(std::string_view cell) { return has_digit(cell) && bare_number(cell).has_value(); }
+// A text that holds rows shows them well before this.
+constexpr size_t kMaxBytesLookedAt = 16 << 10;
+
+// One with a sign or another currency counts too, since its row must be refused by name.
+bool is_a_number(std::string_view cell) {
+  static const RE2 kNumber(R"([^\pL\d]*\d[\d.,' ]*[^\pL\d]*)");
+  return has_digit(cell) &&
+         (RE2::FullMatch({cell.data(), cell.size()}, kNumber) || bare_number(cell).has_value());
+}
 
 std::vector<std::string> pieces_of(const std::string& text, const char* separators) {
-  return absl::StrSplit(text, absl::ByAnyChar(separators), absl::SkipWhitespace());
+  return absl::StrSplit(text.substr(0, kMaxBytesLookedAt), absl::ByAnyChar(separators),
+                        absl::SkipWhitespace());
 }
 
 }  // namespace
@@ -25,7 +35,9 @@ Strays::Verdict Strays::judge(const Record& record) const {
   std::string all;
   for (size_t column = 0; column < record.cells.size(); ++column) {
     const bool is_from_above = record.look(column).flaws.has(Flaw::merged_down);
-    all += own.cells.emplace_back(is_from_above ? "" : record.cells[column]) + '\n';
+    all += own.cells.emplace_back(
+               is_from_above ? "" : record.cells[column].substr(0, kMaxBytesLookedAt)) +
+           '\n';
   }
   const bool is_below = record.row > layout_.heading_row;
   if (has_operation_and_amount(all) || (is_below && reads_as_a_sentence(all))) {
@@ -39,6 +51,11 @@ Strays::Verdict Strays::judge(const Record& record) const {
         // As in the title "Limit $1,250,000".
         const bool is_prose = separator == ',' && !is_below && cell.find(' ') != cell.npos;
         if (!is_prose && judge_in_place(inside) == Verdict::request) verdict = Verdict::request;
+        // With no word to go by, a reference beside a number is all that a row needs.
+        const bool is_bare = is_below && !layout_.operation && separator != ',' &&
+                             std::ranges::count_if(inside.cells, has_digit) > 1 &&
+                             std::ranges::any_of(inside.cells, is_a_number);
+        if (is_bare) verdict = Verdict::request;
         return true;
       });
     }

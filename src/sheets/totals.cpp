@@ -31,12 +31,12 @@ bool is_label_of_a_balance(std::string_view cell) {
   // A bare "c/f" is also a term of trade, and a shipment too may be brought forward.
   static const RE2 kBalance(
       R"((?:^|\PL)(?:(?:opening|closing|previous|prior|beginning|starting|ending|initial|open\.?) bal(?:ance)?|)"
-      R"((?:bal(?:ance)?\.?|amount|total) (?:[bc]/?(?:f|d|fwd)|(?:brought|carried) \pL+|forward|fwd|as (?:at|of))|)"
+      R"((?:bal(?:ance)?\.?|amount|total) (?:[bc]/?(?:f|d|fwd)|(?:brought|carried) \pL+|forward|fwd|(?:as )?at|as of)|)"
       R"(saldovortrag|(?:anfangs|eröffnungs|end)(?:saldo|bestand)|alter saldo|report à nouveau|)"
       R"(solde (?:initial|reporté|précédent|d.ouverture)|ancien solde|beginsaldo|)"
       R"(saldo (?:inicial|anterior|iniziale|precedente|początkowe)|входящ\pL+ (?:остаток|сальдо))(?:\PL|$)|)"
-      R"(^\PL*(?:b/(?:f|fwd)|(?:brought|carried) (?:forward|fwd|down|over)|übertrag|vortrag)(?:\PL|$)|)"
-      R"(^\PL*c/(?:f|fwd)\PL*$|繰越|期初[余餘]额?|上[期月年]结转|이월)");
+      R"(^\PL*(?:b/(?:f|d|fwd)|(?:brought|carried) (?:forward|fwd|down|over)|übertrag|vortrag)(?:\PL|$)|)"
+      R"(^\PL*(?:c/(?:f|d|fwd)|opening)\PL*$|繰越|期初[余餘]额?|上[期月年]结转|이월)");
   // As in "Repayment of opening balance".
   static const RE2 kOfARequest(
       R"(\b(?:of|against|towards?|on|repay\pL*|settle\pL*) (?:the )?\pL+ bal)");

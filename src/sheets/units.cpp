@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <re2/re2.h>
 
@@ -41,23 +42,30 @@ struct Setting {
   bool has_number = false;   // It goes with a number of its own, or is part of a rate.
 };
 
-Setting setting_of(const std::string& text, size_t start, size_t end) {
+Setting setting_of(const std::string& text, size_t start, size_t end, bool is_of_rates) {
   constexpr size_t kReach = 32;
   static const RE2 kLead(
-      R"((?:\(|\b(?:in|en|em|currency|ccy|units?|amounts?|figures|values)\b ?:?|(?:^| )в|[単单]位:?) *$)");
-  static const RE2 kNumberBefore(R"((?:[.,]\d+ *|\b\d{1,3} *|/)$)");
-  static const RE2 kNumberAfter(R"(^(?: *(?:\d{1,3}|\d{5,})\b| *\d+[.,]\d|/))");
+      R"((?:\b(?:in|en|em|currency|ccy|units?|amounts?|figures|values)\b ?:?|(?:^| )в|[単单]位:?) *$)");
+  static const RE2 kBracket(R"(\( *$)");
+  static const RE2 kNumberBefore(R"(\d *$)");
+  // A year, or the day in "in CAD 1 March", is no sum of money.
+  static const RE2 kNumberAfter(R"(^ *(?:\d{1,3}|\d{5,})(?:$|[^\d/.-]|\.\d+(?:$|[^\d.])))");
   static const RE2 kEnd(R"(^ *(?:$|[^\pL\d ]|(?:unless|only|and|except|for|as|at)\b))");
   const std::string before = text.substr(start - std::min(start, kReach), std::min(start, kReach));
   const std::string after = text.substr(end, kReach);
-  const bool is_led = RE2::PartialMatch(before, kLead);
-  const bool ends_phrase = RE2::PartialMatch(after, kEnd);
-  return {is_led || (start <= 1 && end + 1 >= text.size()), ends_phrase,
-          RE2::PartialMatch(before, kNumberBefore) || RE2::PartialMatch(after, kNumberAfter)};
+  const bool follows_lead = RE2::PartialMatch(before, kLead);
+  const bool is_alone = start <= 1 && end + 1 >= text.size();
+  const bool is_in_rate = before.ends_with('/') || after.starts_with('/') ||
+                          (is_of_rates && RE2::PartialMatch(before, kNumberBefore));
+  return {follows_lead || is_alone || RE2::PartialMatch(before, kBracket),
+          RE2::PartialMatch(after, kEnd),
+          !follows_lead && (is_in_rate || RE2::PartialMatch(after, kNumberAfter))};
 }
 
 // Whether the text says that its amounts are in a currency that it gives by code or by name.
-bool names_currency(std::string_view original, const std::string& text, bool is_heading) {
+bool names_currency(std::string_view whole, bool is_heading) {
+  constexpr size_t kLongestTitleBytes = 4'096;
+  static const RE2 kOfRates(R"(\b(?:rate|fx|taux|equivalent)|kurs|=)");
   static const RE2 kWord(R"(([\pL\pM]+))");
   static const RE2 kShortName(std::string{kShortNames});
   static const RE2 kPlainCode(std::string{kPlainCodes});
@@ -67,8 +75,11 @@ bool names_currency(std::string_view original, const std::string& text, bool is_
       "amount|draw|repay|account|facilit|loan|ledger|statement|report|figure|value|invoice|payment|"
       "limit|denominated|export|list");
   const Currencies& all = currencies();
+  const std::string original(whole.substr(0, kLongestTitleBytes));
+  const std::string text = absl::StrReplaceAll(fold(original), {{"$", " dollars "}});
+  const bool is_of_rates = RE2::PartialMatch(text, kOfRates);
   const bool is_of_money = is_heading || RE2::PartialMatch(text, kOfMoney);
-  const std::vector<std::string> spellings = words_in(std::string(original));
+  const std::vector<std::string> spellings = words_in(original);
   const absl::flat_hash_set<std::string> as_written(spellings.begin(), spellings.end());
   std::vector<std::pair<size_t, std::string>> words;
   re2::StringPiece rest = text;
@@ -81,11 +92,11 @@ bool names_currency(std::string_view original, const std::string& text, bool is_
     if (!is_code && !is_short && !all.names.contains(name) && !all.nouns.contains(name)) {
       return false;
     }
-    const Setting setting = setting_of(text, start, end);
+    const Setting setting = setting_of(text, start, end, is_of_rates);
     if (setting.has_number && !is_heading) return false;
     if (is_short) return is_heading || setting.is_led;
     if (all.names.contains(name)) return true;
-    if (!is_code) return setting.ends_phrase && (is_heading || (setting.is_led && start > 1));
+    if (!is_code) return setting.ends_phrase && (is_heading || setting.is_led) && start > 1;
     const bool is_in_capitals = as_written.contains(absl::AsciiStrToUpper(name));
     if (RE2::FullMatch(name, kAlsoWords) && !is_in_capitals) return false;
     if (is_heading || setting.is_led) return true;
@@ -149,8 +160,7 @@ std::optional<std::string_view> unit_in_heading(std::string_view heading) {
   const std::string text = fold(heading);
   if (RE2::PartialMatch(text, kMultiple)) return kInMultiples;
   if (currencies().names_of_us_dollar.contains(as_name(text))) return std::nullopt;
-  if (RE2::PartialMatch(text, kSign) || names_currency(heading, text, true))
-    return kInOtherCurrency;
+  if (RE2::PartialMatch(text, kSign) || names_currency(heading, true)) return kInOtherCurrency;
   return std::nullopt;
 }
 
@@ -174,7 +184,7 @@ std::optional<std::string_view> unit_in_note(std::string_view note) {
   if (RE2::PartialMatch(text, kMultiple)) return kInMultiples;
   std::string labelled;
   if ((RE2::PartialMatch(text, kLabelled, &labelled) && is_not_dollars(labelled)) ||
-      RE2::PartialMatch(text, kSign) || names_currency(note, text, false)) {
+      RE2::PartialMatch(text, kSign) || names_currency(note, false)) {
     return kInOtherCurrency;
   }
   return std::nullopt;

@@ -44,7 +44,9 @@ Shown show_general(const Section& section, double value) {
                                  ? fmt::format("{:0>1}{}{}", cents.whole,
                                                cents.decimals.empty() ? "" : ".", cents.decimals)
                                  : plain(value);
-  return {section.texts.front() + number + section.texts.back(), section.flaws};
+  Shown shown{section.texts.front() + number + section.texts.back(), section.flaws};
+  shown.flaws.add(Flaw::fine_decimals, number != plain(value));
+  return shown;
 }
 
 Shown show_in_places(const Section& section, double value) {

@@ -334,6 +334,11 @@ TEST(Workbook, AColourHidesTextHoweverEachIsNamed) {
   EXPECT_THAT(on(R"(theme="4")", R"(theme="4" tint="0.6")"), ElementsAre());
 }
 
+TEST(Workbook, AReferenceIsNotRoundedAsAnAmountIs) {
+  EXPECT_THAT(reference_shown("2027.000001", "General"), HasSubstr("A2 is a number with decimals"));
+  EXPECT_EQ(amount_shown("2027.000001", "General"), "draw A 2027.00");
+}
+
 TEST(Workbook, OneThatUnpacksPastTheLimitsIsRefused) {
   EXPECT_EQ(failure(workbook(kTop + draw(text(std::string(2 << 20, 'x')), ""))).error.code,
             "too_large");

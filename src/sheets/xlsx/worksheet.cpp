@@ -4,12 +4,14 @@
 
 #include <map>
 
+#include "sheets/text.h"
 #include "sheets/xlsx/formula.h"
 #include "sheets/xlsx/survey.h"
 
 namespace pledger::sheets::xlsx {
 namespace {
 
+constexpr size_t kLongestShortText = 64;
 constexpr size_t kBytesPerStep = 4;
 constexpr size_t kBytesPerRuleTried = 32;
 
@@ -98,7 +100,10 @@ class SheetReader {
     stored_.reset();
     row_bytes_ += cell.shown.text.size() + cell.formula_to_run.value_or("").size();
     if (row_bytes_ > kMaxRowBytes) outcome_ = too_large();
-    if (spend(cell.shown.text.size())) cells_.push_back(std::move(cell));
+    // Cells are compared in their folded form, which may be many times as long.
+    const std::string& text = cell.shown.text;
+    const size_t folded = text.size() > kLongestShortText ? fold(text).size() : 0;
+    if (spend(std::max(text.size(), folded))) cells_.push_back(std::move(cell));
   }
 
   void finish_row() {
