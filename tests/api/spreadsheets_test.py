@@ -127,6 +127,13 @@ class SpreadsheetsTest(unittest.TestCase):
         self.assertIn('may repeat the draw "A17"',
                       self.run_as_clerk("import", self.folder / "shown.xlsx", exits=1))
 
+    @unittest.expectedFailure
+    def test_the_result_of_the_longest_file_can_be_read(self) -> None:
+        rows = "".join(f'"{row}","draw","R{row:035}","","1.00","committed","","{row}","",""\r\n'
+                       for row in range(2, 200_002))
+        top = "row,operation,reference,counterparty,amount,status,reason,receipt,payment,payment id"
+        pledger("import", "--preview", self.write("long-result.csv", f"{top}\r\n{rows}"))
+
     def test_a_banks_list_of_borrowers_grants_and_never_draws(self) -> None:
         self.become("bank-01")
         file = self.write("loans.csv", "Reference,Operation,Borrower,Amount\n"
