@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include <deque>
 #include <map>
 
 #include "crypto/hash.h"
@@ -137,14 +138,20 @@ Result<std::optional<NextPost>> next_post(const PublicView& view, notes::MemberI
                                           std::span<const Bytes> wanted) {
   const std::vector<OpenProposal> agenda = agenda_of(view);
   std::vector<Bytes> missing(wanted.begin(), wanted.end());
-  std::vector<uint8_t> free_slots;
+  std::deque<uint8_t> free_slots;
+  const auto is_of_wanted = [&](const Post& post) {
+    return decode_post(wanted.front()).map([&](const Post& first) { return first.proposal; }) ==
+           post.proposal;
+  };
   for (uint8_t slot = 0; slot < pool::kPostSlots; ++slot) {
     const Bytes* content =
         view.fields.find({pool::contract(), pool::kPostsField, encode(pool::PostSlot{bank, slot})});
     if (content != nullptr && std::erase(missing, *content) > 0) continue;
     const Result<Post> post = decode_post(content != nullptr ? *content : Bytes{});
-    if (!post || std::ranges::count(agenda, post->proposal, &OpenProposal::hash) == 0)
-      free_slots.push_back(slot);
+    if (post && std::ranges::count(agenda, post->proposal, &OpenProposal::hash) > 0) continue;
+    // Parts that an earlier key posted go first, or they would be read in place of the new ones.
+    post && !wanted.empty() && is_of_wanted(*post) ? free_slots.push_front(slot)
+                                                   : free_slots.push_back(slot);
   }
   if (missing.empty()) return std::nullopt;
   if (free_slots.size() < missing.size()) {

@@ -77,6 +77,37 @@ TEST_F(Agenda, ASignatureLapsesWhenItsBankLocksItself) {
   EXPECT_EQ(endorsements_of(ledger.view(), agenda_of(ledger.view()).at(0)), std::vector{sound});
 }
 
+TEST_F(Agenda, ABankWithANewKeyCanPostItsLapsedProposalAgain) {
+  const Proposal lapsing = proposed(Deploy{"a/1"});
+  ASSERT_TRUE(post(kCedar, parts_of(kCedar, proposed(SetFrozen{}))));
+  ASSERT_TRUE(post(kCedar, parts_of(kCedar, lapsing)));
+  ledger.enact(SetFrozen{});
+
+  const notes::SpendingKey key = spending_key(notes::random_seed());
+  NewKey change = new_key_of("cedar", notes::Role::bank, key, viewing_key(ledger.key(kCedar)));
+  const pool::Unproved consent = consent_to(ledger.view(), change, ledger.key(kCedar)).value();
+  change.consent = pool::prove(ledger.prover(), *ledger.state(), consent).value();
+  ledger.enact(change);
+  ASSERT_TRUE(agenda_of(ledger.view()).empty());
+
+  const NextPost next = next_post(ledger.view(), kCedar, parts_of(kCedar, lapsing)).value().value();
+  const auto built = build_post(ledger.state(), key, ledger.anchor(), next.slot, next.content);
+  ASSERT_TRUE(ledger.submit(pool::prove(ledger.prover(), *ledger.state(), built.value()).value()));
+  ledger.seal();
+  EXPECT_EQ(agenda_of(ledger.view()).size(), 1U);
+}
+
+TEST_F(Agenda, AnAdmissionThatNoActCouldHoldIsRefusedWhenItIsProposed) {
+  Admit admit;
+  for (int i = 0; i < 1000; ++i) {
+    admit.members.push_back(enrolment_of(std::string(55, 'b') + std::to_string(2222 + i * 1111),
+                                         notes::Role::bank, spending_key(notes::random_seed())));
+  }
+  const Result<Proposal> refused = propose(ledger.view(), admit);
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, "too_large") << refused.error().message;
+}
+
 TEST_F(Agenda, ABankHasOnlyItsSlotsAndGetsThemBack) {
   EXPECT_FALSE(proved(kMill, 0, {}));
   EXPECT_FALSE(proved(kAlder, pool::kPostSlots, {}));

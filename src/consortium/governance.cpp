@@ -46,6 +46,15 @@ Result<std::optional<notes::Amount>> share_in(const Raise& raise, const pool::St
   return std::nullopt;
 }
 
+// With every bank's signature, since no relay or validator takes a larger act.
+Result<> check_fits_an_act(const PublicView& view, const ledger::Motion& motion) {
+  const ledger::Act act{motion, std::vector<ledger::Endorsement>(governors_of(view.fields).size())};
+  if (encoded_size(act) <= ledger::kMaxActBytes) return {};
+  return fail("too_large",
+              fmt::format("this would make an act of over {} KiB: split it into several",
+                          ledger::kMaxActBytes >> 10));
+}
+
 }  // namespace
 
 std::vector<Governor> governors_of(const ledger::Fields& fields) {
@@ -106,7 +115,11 @@ Result<Proposal> propose(const PublicView& view, Measure measure, uint64_t expir
   }
   const uint64_t version = version_of(view.fields, measure);
   Proposal proposal{view.pool->scope().ledger, id, std::move(measure), version, expires_unix_ms};
-  return check_open(view, proposal).map([&] { return std::move(proposal); });
+  PLEDGER_TRY(check_open(view, proposal));
+  if (std::holds_alternative<Admit>(proposal.measure)) {  // No other measure comes near that size.
+    PLEDGER_TRY(motion_of(view, proposal).and_then(std::bind_front(check_fits_an_act, view)));
+  }
+  return proposal;
 }
 
 Result<ledger::Motion> motion_of(const PublicView& view, const Proposal& proposal) {
@@ -126,6 +139,7 @@ Result<Review> review(const PublicView& view, const Proposal& proposal,
                       const notes::ViewingKey& key) {
   Result<ledger::Motion> motion = motion_of(view, proposal);
   PLEDGER_TRY(motion);
+  PLEDGER_TRY(check_fits_an_act(view, *motion));
   PLEDGER_TRY(check_names(view, proposal.measure));
   PLEDGER_TRY(check_notices(view, proposal.measure, view.unix_time_ms));
   const Raise* raise = std::get_if<Raise>(&proposal.measure);
@@ -162,6 +176,7 @@ Result<ledger::Act> act_of(const PublicView& view, const Proposal& proposal,
   PLEDGER_TRY(motion);
   const ledger::RecordId id = ledger::id_of(proposal.ledger, *motion);
   const std::vector<Governor> governors = governors_of(view.fields);
+  PLEDGER_TRY(check_fits_an_act(view, *motion));
   ledger::Act act{std::move(*motion)};
   std::set<crypto::SignerKey> signers;
   for (const ledger::Endorsement& endorsement : endorsements) {

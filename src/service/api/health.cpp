@@ -14,6 +14,7 @@ constexpr Duration kBetweenIdleProbes = 30s;
 constexpr Duration kPatience = 3s;  // Longer than an election, which costs clerks only time.
 // A proof is good for less than this, so a transaction that waits so long has been wasted.
 constexpr Duration kLongestCommit = 20s;
+constexpr Duration kLongestLag = 10s;  // Behind a confirmed position.
 constexpr Duration kBetweenReminders = 1min;
 
 }  // namespace
@@ -33,12 +34,17 @@ std::optional<Error> Health::problem() const {
   }
   if (!has_heard || !is_ledger_reachable()) {
     if (auto obstacle = wallet_.client().obstacle()) return obstacle;
+    // Validators with no room refuse only the probe, so the client may see no outage.
+    if (has_heard && wallet_.client().counts().busy > busy_before_probe_) return wallet::all_busy();
     if (has_heard) return Error{"no_quorum", "no quorum of validators answers"};
     return Error{"catching_up", "waiting for a quorum of validators"};
   }
   if (!wallet_.ready()) {
     return Error{"catching_up", fmt::format("catching up: {} of {} records read", progress.reached,
                                             progress.confirmed)};
+  }
+  if (progress.reached < awaited_ && loop_.now() - awaited_since_ > kLongestLag) {
+    return Error{"catching_up", "validators answer, but the relays' feed of seals is far behind"};
   }
   if (wallet_.client().longest_wait() > kLongestCommit) {
     return Error{"no_commits", "validators answer, but do not commit this wallet's transactions"};
@@ -70,7 +76,14 @@ void Health::probe_if_older_than(Duration age) {
   if (!wallet_.ready() || is_probing_ || loop_.now() - probed_at_ < age) return;
   is_probing_ = true;
   probed_at_ = loop_.now();
-  const auto on_confirmed = [this](const protocol::Reply&) {
+  busy_before_probe_ = wallet_.client().counts().busy;
+  const auto on_confirmed = [this](const protocol::Reply& reply) {
+    // One validator's word may be false, so a later and lower one replaces it.
+    if (wallet_.follower().progress().reached >= awaited_) {
+      awaited_ = reply.receipt.position;
+      awaited_since_ = loop_.now();
+    }
+    awaited_ = std::min(awaited_, reply.receipt.position);
     is_probing_ = false;
     probed_at_ = loop_.now();
     release_waiters();

@@ -32,6 +32,10 @@ class Health {
   const Restore& restore_;
   Instant probed_at_;  // When the last probe was sent or, once it has an answer, answered.
   bool is_probing_ = false;
+  uint64_t busy_before_probe_ = 0;  // The client's count of such answers.
+  // A position that a probe confirmed, and when. It is renewed once the wallet has read that far.
+  ledger::Position awaited_ = 0;
+  Instant awaited_since_;
   std::vector<Task> waiters_;
   std::string logged_;
   Instant logged_at_;

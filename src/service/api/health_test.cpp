@@ -53,6 +53,25 @@ TEST_F(Readiness, AWalletWhoseTransactionsAreNotTakenIsNotReady) {
   expect_said(200, "ready");
 }
 
+TEST_F(Readiness, AWalletWhoseFeedHasStoppedIsNotReady) {
+  for (auto& relay : network.relays) relay.stuck_at = ledger.seals().size();
+  ASSERT_EQ(enter(draw("a", "1")).status, 200);
+  loop.run_for(45s);
+  expect_said(503, "catching_up");
+  for (auto& relay : network.relays) relay.stuck_at.reset();
+  loop.run_for(10s);
+  expect_said(200, "ready");
+}
+
+TEST_F(Readiness, ValidatorsWithNoRoomAreCalledBusyThoughTheyAnswerOtherCalls) {
+  set_validators(Validator::short_of_room);
+  for (int asked = 0; asked < 20; ++asked) {
+    loop.run_for(1100ms);
+    call("viewer", "POST /v1/disclosure/statements", json::object());
+    ASSERT_EQ(call("", "GET /readyz").text, "busy\n");
+  }
+}
+
 class Metrics : public Story {
  protected:
   double value_of(const std::string& name) {

@@ -40,7 +40,7 @@ void Obstacles::on_failure(const Response& response, Instant now) {
 void Obstacles::on_declined(protocol::Answer answer, Instant now) {
   note(Stage::quorum,
        answer == protocol::Answer::busy
-           ? Error{"busy", "the validators are too busy to take calls"}
+           ? all_busy()
            : Error{"no_quorum", "validators answer, but are waiting for a quorum"},
        now);
 }

@@ -8,6 +8,8 @@
 
 namespace pledger::wallet {
 
+inline Error all_busy() { return {"busy", "the validators are too busy to take calls"}; }
+
 // Copies of a call fail in different ways at once, as when one relay is down and the other bars the
 // member. This keeps the recent failure that got furthest, since that is the one to mend. Most are
 // only a relay's word, so they change what is logged and nothing else.

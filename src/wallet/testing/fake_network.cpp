@@ -120,6 +120,11 @@ void FakeNetwork::take_call(uint32_t validator, const Bytes& envelope, const Pen
 protocol::Reply FakeNetwork::answer(Health health, const Result<protocol::Call>& call) {
   if (health == Health::unavailable) return {Answer::unavailable};
   if (health == Health::busy) return {Answer::busy};
+  if (const auto* confirm = std::get_if<protocol::Confirm>(&call.value());
+      health == Health::short_of_room &&
+      (confirm == nullptr || confirm->wanted_seal == protocol::kConfirmWithRoom.wanted_seal)) {
+    return {Answer::busy};
+  }
   committed_ = std::max(committed_, ledger_.seals().back().header.end);
   const auto* record = std::get_if<ledger::Record>(&call.value());
   if (record == nullptr) {

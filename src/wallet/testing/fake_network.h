@@ -19,6 +19,7 @@ class FakeNetwork final : public Transport {
     unavailable,     // It says so, in an encrypted reply.
     busy,            // Likewise.
     losing_replies,  // Records are judged, and then nothing comes back.
+    short_of_room,   // It is busy for records and for a probe of its room, and confirms otherwise.
   };
   struct Validator {
     Health health = Health::up;

@@ -45,8 +45,10 @@ Result<> check_rules(const MoveWitness& witness) {
   if (!sending) return {};
   PLEDGER_TRY(
       allow(sending->offer.lot == id_of(witness.lot), "the winning bid must be for this invoice"));
-  return allow(witness.receiver && witness.receiver->member.id == sending->receiver,
-               "a bid goes to the seller, and an award to the bidder");
+  PLEDGER_TRY(allow(witness.receiver && witness.receiver->member.id == sending->receiver,
+                    "a bid goes to the seller, and an award to the bidder"));
+  return allow(!is_seller || witness.receiver->member.may_start_business(),
+               "a bank that is suspended or retired cannot win an auction");
 }
 
 notes::Frame frame_of(const MoveWitness& witness) {

@@ -27,6 +27,8 @@ std::optional<wallet::Outcome> Auctioneer::refusal(const SealView& head, const n
     return same_content(*earlier, request) ? kMadeBefore : kOtherMadeBefore;
   }
   if (!self.may_start_business()) return kSuspended;
+  if (request.to && !head.registry().find(*request.to)->may_start_business())
+    return kWinnerSuspended;
   if (request.operation != kBid) return std::nullopt;
   const Listing listing = find_listing(head.fields, id_of(lot)).value();
   if (listing.closed) return kClosed;

@@ -143,6 +143,25 @@ TEST_F(Auctions, AMoveThatMisstatesWhatIsAtStakeIsNotEntered) {
   EXPECT_EQ(error_of(mill, close_request(lot, kAlder)), "not_found");
 }
 
+TEST_F(Auctions, ABankThatWasSuspendedAfterItsBidCannotWin) {
+  TestParty mill = open(kMill);
+  TestParty alder = open(kAlder);
+  TestParty birch = open(kBirch);
+  ASSERT_EQ(ask(mill, list_request(lot)), Outcome::committed);
+  ASSERT_EQ(ask(alder, bid_request(lot, {425})), Outcome::committed);
+  ASSERT_EQ(ask(birch, bid_request(lot, {450})), Outcome::committed);
+  world.ledger.enact(consortium::SetSuspended{"alder", true});
+  world.loop.run_for(2s);
+
+  const auto bid = mill->contract<Auctioneer>().book().bid_of(id_of(lot), kAlder).value();
+  const Close award{world.ledger.input(bid.event.received.value(), bid.position, 0)};
+  EXPECT_FALSE(make_witness(world.ledger.state()->registry(), world.ledger.key(kMill), lot, award));
+  const auto refused = mill->enter(order_of(close_request(lot, kAlder), "ana"), {});
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, "not_allowed");
+  EXPECT_EQ(ask(mill, close_request(lot, kBirch)), Outcome::committed);
+}
+
 TEST_F(Auctions, NoMemoOfAStolenKeyStopsTheWalletOfTheNewOne) {
   consortium::TestLedger& ledger = world.ledger;
   const auto memo_of = [&](const auto& alter) {

@@ -25,6 +25,8 @@ const wallet::Vocabulary& vocabulary() {
       {{kClosed, "auction_closed", "The seller has closed this auction."},
        {kFull, "auction_full", "This auction has all the bids that it takes."},
        {kSuspended, "not_allowed", "A suspended member takes no part in auctions."},
+       {kWinnerSuspended, "not_allowed",
+        "A bank that is suspended or retired cannot win an auction."},
        {kMadeBefore, "no_change", "This party has made this move before."},
        {kOtherMadeBefore, "conflict",
         "This party has made this move before, with other terms, another rate or another "

@@ -18,6 +18,7 @@ inline constexpr wallet::Outcome kSuspended{3};
 // Version 1 of the wallet made all its moves that way.
 inline constexpr wallet::Outcome kMadeBefore{4};
 inline constexpr wallet::Outcome kOtherMadeBefore{5};
+inline constexpr wallet::Outcome kWinnerSuspended{8};
 
 const wallet::Vocabulary& vocabulary();
 
