@@ -13,6 +13,7 @@ namespace {
 // A lookup of a name under this zone waits while the zone is silent. Names under the next do not.
 constexpr std::string_view kEast = ".east.test";
 constexpr std::string_view kWest = ".west.test";
+constexpr std::string_view kTwoAddresses = "two.test";
 std::atomic<bool> is_east_silent = false;
 std::atomic<bool> is_east_failing = false;
 std::atomic<const char*> east_address = "127.0.0.1";
@@ -26,6 +27,10 @@ extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* h
   static const auto kUsual =
       reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
   const std::string_view name = host == nullptr ? "" : host;
+  if (name == kTwoAddresses) {
+    const int status = kUsual("127.0.0.3", port, hints, found);
+    return status != 0 ? status : kUsual("127.0.0.1", port, hints, &(*found)->ai_next);
+  }
   if (name.ends_with(kWest)) return kUsual("127.0.0.1", port, hints, found);
   if (!name.ends_with(kEast)) return kUsual(host, port, hints, found);
   while (is_east_silent) std::this_thread::sleep_for(std::chrono::milliseconds(5));
@@ -104,6 +109,26 @@ TEST_F(SlowNames, TheLastAddressOutlastsAFailureOfTheResolver) {
   EXPECT_TRUE(connects(dial("c.east.test")));
   is_east_failing = true;
   EXPECT_TRUE(connects(dial("c.east.test")));
+}
+
+TEST_F(SlowNames, AnAddressThatNeverAnswersDoesNotHideTheNext) {
+  // With its queue full, this listener drops every further attempt to connect.
+  const sockaddr_in first{AF_INET, htons(listener->port()), {htonl(INADDR_LOOPBACK + 2)}};
+  const auto* place = reinterpret_cast<const sockaddr*>(&first);
+  const Descriptor silent(::socket(AF_INET, SOCK_STREAM, 0));
+  const Descriptor filler(::socket(AF_INET, SOCK_STREAM, 0));
+  ASSERT_EQ(::bind(silent.get(), place, sizeof first), 0);
+  ASSERT_EQ(::listen(silent.get(), 0), 0);
+  ASSERT_EQ(::connect(filler.get(), place, sizeof first), 0);
+
+  const auto connects_in_a_second = [&] {
+    Dial& one = dial(std::string(kTwoAddresses));
+    testing::eventually([&] { return one.has_ended.load(); }, std::chrono::seconds(1));
+    loop.call([&] { one.socket.close(); });
+    return one.is_connected.load();
+  };
+  EXPECT_FALSE(connects_in_a_second());
+  EXPECT_TRUE(testing::eventually(connects_in_a_second, std::chrono::seconds(20)));
 }
 
 TEST_F(SlowNames, ANameThatMovesIsFollowed) {

@@ -198,7 +198,7 @@ void Leader::confirm_reads() {
 // has gone silent does not count, or clocks that were wrong one after another could add up.
 uint64_t Leader::majority_time_ms(Instant now) {
   return highest_supported([&](const Progress& voter) {
-    const bool counts = voter.is_responsive(local_.config, now);
+    const bool counts = voter.unix_time_ms != 0 && voter.is_responsive(local_.config, now);
     const uint64_t since_ms = (now - voter.heard_at) / std::chrono::milliseconds(1);
     return Support{Standing::trusted, 0, counts ? voter.unix_time_ms + since_ms : 0};
   });

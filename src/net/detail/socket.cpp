@@ -59,7 +59,10 @@ struct Socket::State {
       if (!*answer) return done(fail(answer->error()));
       std::vector<tcp::endpoint> endpoints;
       for (const asio::ip::address& address : **answer) endpoints.emplace_back(address, port);
-      connect(endpoints, std::move(done));
+      connect(endpoints, [this, lookup, done = std::move(done)](Result<> connected) mutable {
+        if (!connected && closed) lookup.on_silence();
+        done(std::move(connected));
+      });
     });
   }
 

@@ -80,6 +80,12 @@ void BodyStore::forget_old(Instant now) {
   }
 }
 
+void BodyStore::keep(const BodyId& id, Instant now) {
+  if (!is_loose(id) || now - held_.at(id).loose_since < kLooseLifetime / 2) return;
+  held_.at(id).loose_since = now;
+  loosened_.emplace_back(now, id);
+}
+
 void BodyStore::loosen(const BodyId& id, Instant now) {
   Held& held = held_.at(id);
   held.loose_since = now;

@@ -40,6 +40,8 @@ class BodyStore {
   CommittedBody take(const BodyId& id);
 
   void forget_old(Instant now);
+  // Puts that off for a body that is held, since an entry which waits for other bodies names it.
+  void keep(const BodyId& id, Instant now);
 
  private:
   struct Held {

@@ -201,7 +201,10 @@ void Ordering::fetch_missing_bodies() {
       if (!std::exchange(halt_, command.error().message)) spdlog::error("halted: {}", *halt_);
       break;
     }
+    // Or the next entry would lose one old body after another, and never have them all at once.
+    const bool is_next = ids.empty();
     for (const BodyId& id : bodies_of(std::move(*command))) {
+      if (is_next) bodies_.keep(id, context_.now());
       if (!bodies_.holds(id) && ids.size() < kMaxIdsInMessage) ids.push_back(id);
     }
   }

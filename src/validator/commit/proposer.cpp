@@ -72,7 +72,10 @@ void Proposer::propose_if_due(Instant now) {
 
 bool Proposer::propose(const std::vector<BodyId>& ids, Instant now) {
   order::Core& core = ordering_.tell();
-  const auto point = core.propose(encode_command(OrderBodies{ids, core.majority_time_ms(now)}));
+  // A new leader has heard no clock yet, and an act's expiry is judged by this time.
+  const uint64_t time_ms = core.majority_time_ms(now);
+  if (time_ms == 0) return false;
+  const auto point = core.propose(encode_command(OrderBodies{ids, time_ms}));
   if (!point) return false;
   uncommitted_.emplace_back(point->index, now);
   return true;

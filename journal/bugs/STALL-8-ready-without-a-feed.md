@@ -1,0 +1,11 @@
+# STALL-8: a wallet said `ready` with no feed, and `no_quorum` for `busy`
+
+**Found by** the tester of the path between wallets and validators, and the tester of the operator's tools.
+
+**How it showed.** A relay that reached one validator passed calls and no seals. Requests stayed pending, and `/readyz` said `ready`. With every validator below its reserve, a third of its answers said `no_quorum`.
+
+**Cause.** Once a wallet had caught up, its health rested on calls alone. Validators with no room refuse only the probe, and any other answered call cleared what the client had seen.
+
+**Fix.** Each probe's position must be read within ten seconds, or the word is `catching_up`. A probe that is unanswered while validators have said `busy` gives `busy`.
+
+**Tests.** `Readiness.AWalletWhoseFeedHasStoppedIsNotReady` and `ValidatorsWithNoRoomAreCalledBusyThoughTheyAnswerOtherCalls` failed before.
