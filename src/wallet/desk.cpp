@@ -163,6 +163,7 @@ Result<> Desk::check_room(std::span<const Checked> orders) const {
     PLEDGER_TRY(check_can_wait_for(earlier));
     if (starts_a_round(order, earlier)) ++(order.needs_approval ? more_held : more_pending);
   }
+  if (more_held + more_pending > 0) PLEDGER_TRY(parts_.check_may_act());
   if (more_held > 0 && parts_.book.held().size() + more_held > parts_.max_pending) {
     return fail("too_many_pending", "too many requests await approval: approve or reject some");
   }
@@ -213,6 +214,7 @@ void Desk::wait(Entered entered, std::optional<Duration> patience, Callback<cons
 
 Result<Book::ByTicket> Desk::find_held(std::span<const Request> requests) const {
   if (parts_.store.failure()) return fail(*parts_.store.failure());
+  PLEDGER_TRY(parts_.check_may_act());
   Book::ByTicket held;
   for (const Request& request : requests) {
     const SharedRecord record = parts_.book.find_unsealed(request.operation, request.ref);

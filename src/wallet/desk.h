@@ -17,6 +17,7 @@ class Desk {
     const Catalogue& catalogue;
     Counters& counters;
     size_t max_pending;
+    std::function<Result<>()> check_may_act;
     std::function<Result<>(const Request&)> check;  // The contract's check.
     std::function<void(const SharedRecord&)> on_entered;
   };

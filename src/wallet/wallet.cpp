@@ -35,7 +35,7 @@ class RunningWallet final : public Wallet, Host {
             ports_.loop, store_, catalogue_,
             [this](SharedRecord record) { announce(std::move(record)); }, observers_.on_hold_ended),
         desk_({ports_.loop, store_, book_, contracts_, catalogue_, counters_, options.max_pending,
-               std::bind_front(&RunningWallet::check, this),
+               options.check_may_act, std::bind_front(&RunningWallet::check, this),
                std::bind_front(&RunningWallet::on_entered, this)}),
         reader_({ports_.loop, contracts_, catalogue_, store_, book_, observers_}) {}
 

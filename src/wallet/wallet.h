@@ -25,6 +25,8 @@ struct Ports {
 
 struct Options {
   size_t max_pending = 250'000;  // And as many again that await approval.
+  // While it fails, no request is made, approved or declined. Repeats are still answered.
+  std::function<Result<>()> check_may_act = [] { return Result<>{}; };
 };
 
 // None of these is private, apart from showing how busy the party is.

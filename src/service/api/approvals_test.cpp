@@ -126,6 +126,9 @@ TEST_F(Approval, ARejectionAfterARestoreSaysSoIfTheEarlierApprovalWins) {
   put_back(backup);
   wait_until_ready();
   for (auto& validator : network.validators) validator.extra_delay = 2s;
+  const auto confirmation = begin(confirmation_of_restore());
+  loop.run_for(10ms);  // It is in force before its mark commits.
+  ASSERT_EQ(call("admin", "GET /v1/approvals").json()["count"], 1);
   const Response rejection = decide("admin", "reject", draw("a", "200"));
   EXPECT_EQ(rejection.code(), "not_awaiting_approval");
   EXPECT_EQ(rejection.json()["error"]["request"]["status"], "committed");

@@ -94,7 +94,6 @@ Result<> enter_and_wait(Context& context, const Call& call, const wallet::Reques
   const std::string& clerk = call.clerk.name;
   const auto known = context.approvals.find(name_of(request));
   PLEDGER_TRY(known);
-  if (!*known || try_again) PLEDGER_TRY(context.restore.check_confirmed());
   if (*known && !try_again && (*known)->request.operation != request.operation) {
     const auto own = find_answer(context, name_of(request));
     PLEDGER_TRY(own);

@@ -24,8 +24,8 @@ struct Route {
   // Answers the call, now or later, or else returns the error to reply with.
   Result<> (*handle)(Context&, const Call::Ptr&);
   size_t max_body_bytes = kMaxJsonBytes;
-  // The route stays open while a restore is unconfirmed, and its handler refuses any new request.
-  bool answers_repeats = false;
+  // While a restore is unconfirmed. The wallet itself still refuses any new request.
+  bool is_open_while_restored = false;
   bool is_repeatable = false;
 };
 using Routes = std::vector<Route>;

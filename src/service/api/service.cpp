@@ -13,7 +13,8 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
   wallet::Proving& proving = ports.proving;
   for (const auto& plugin : plugins_.all()) plugin->add_to(ports);
   auto wallet = wallet::Wallet::open(
-      setup.seed, setup.validators, plugins_.make_contracts(), std::move(ports), {},
+      setup.seed, setup.validators, plugins_.make_contracts(), std::move(ports),
+      {.check_may_act = [this] { return context_->restore.check_confirmed(); }},
       {.on_outcome = [this](const wallet::RequestState& state) { on_outcome(state); },
        .on_hold_ended =
            [this](const wallet::RequestState& state) {

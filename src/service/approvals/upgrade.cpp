@@ -46,8 +46,12 @@ Result<> move_all(wallet::Wallet& wallet) {
 void move_or_try_later(Loop& loop, wallet::Wallet& wallet, const Lifetime& lifetime) {
   const Result<> moved = move_all(wallet);
   if (moved) return;
-  spdlog::error("could not take over the requests that await approval: {}", moved.error().message);
-  loop.after(std::chrono::seconds(10),
+  const bool awaits_confirmation = moved.error().code == "restored";
+  if (!awaits_confirmation) {
+    spdlog::error("could not take over the requests that await approval: {}",
+                  moved.error().message);
+  }
+  loop.after(std::chrono::milliseconds(awaits_confirmation ? 100 : 10'000),
              lifetime.guard([&] { move_or_try_later(loop, wallet, lifetime); }));
 }
 
