@@ -22,7 +22,8 @@ references, with and without a buyer's name in the same language, and compared t
 | EUC-KR | 12 | 0, 2, 10 | 5, 7, 0 |
 
 Neither is good on a short file in a local code page; a few letters are not enough. ICU is worse there,
-but never wrong on the two encodings that we expect nearly all files to have, and we already link it.
+but was right here on the two encodings that we expect nearly all files to have, and we already link it.
+(It does take some UTF-8 for windows-1252: see [FILE-5](bugs/FILE-5-guessed-encodings.md).)
 We took ICU, and the preview now shows a reference that depends on the guess.
 
 That left a real gap: a clerk who ignored that line could enter a garbled reference, and then the same
@@ -40,9 +41,9 @@ reference, and missed a Cyrillic `Я` misread as `ß`, which in capitals is `SS`
   `Steel pipe 8" x 40`. Now a record that the strict rules refuse is read again leniently, as one line, and
   counts only if it still has a cell for every heading. We had believed that strict rules could not lose
   a row, and were wrong: two ditto marks on successive rows are one valid quoted cell. So a cell with a
-  line break and a row's worth of separators is refused too.
+  line break that [seems to hold a row](bugs/FILE-3-rows-dropped-in-silence.md) is refused too.
 - **The separator does not settle the number format.** Semicolons suggest a decimal comma, but a wrong
-  guess is a factor of a thousand. Only a cell that fits one format alone settles it.
+  guess is a factor of a thousand. Only [cells that fit one format alone](bugs/FILE-4-wrong-amounts.md) settle it.
 - **An unquoted `12,500.00`** does not always make a row too wide: the extra cell may be empty, or fill
   a column that the row had left out. So we also look at whether the next cell looks like the tail of a
   number in a column that otherwise holds none.

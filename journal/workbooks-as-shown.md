@@ -42,4 +42,4 @@ section, which LibreOffice shows differently. We had assumed that sections stand
   the format is in it and the cell is refused.
 
 No file from Excel or Google Sheets itself was tried. A unit test imitates the markup around their rows.
-Colours are compared by name, so a theme's colour on the same colour given as RGB is not noticed.
+Colours were first compared by name, which [missed some](bugs/FILE-7-colours-and-stale-results.md).

@@ -270,5 +270,13 @@ TEST(Cells, ALongOneIsRefusedBeforeItIsRead) {
   EXPECT_EQ(code_of(kHeadings + "A,draw,\"" + std::string(300, ' ') + "1\""), "accepted");
 }
 
+TEST(Cells, ReadingStopsWhenTheCallerLeaves) {
+  int rows = 0;
+  EXPECT_EQ(code_of(kHeadings + "A,draw,1\nB,draw,2\nC,draw,3",
+                    {.is_abandoned = [&] { return ++rows >= 2; }}),
+            "busy");
+  EXPECT_EQ(rows, 2);
+}
+
 }  // namespace
 }  // namespace pledger::sheets
