@@ -121,7 +121,9 @@ class Database final : public Storage {
   }
 
   Result<> sync() override {
-    return explained(result_of(log_->pMethods->xSync(log_, SQLITE_SYNC_NORMAL)));
+    PLEDGER_TRY(explained(result_of(log_->pMethods->xSync(log_, SQLITE_SYNC_NORMAL))));
+    in_turn([&] { note_sync(); });
+    return {};
   }
 
   Result<std::optional<Bytes>> get(std::string_view table, ByteView key) override {
@@ -256,6 +258,16 @@ class Database final : public Storage {
       PLEDGER_TRY(result_of(log_->pMethods->xWrite(log_, part->data(), size, at)));
       at += size;
     }
+  }
+
+  // The note only helps to tell damage from a torn write, so it needs no sync and may fail.
+  void note_sync() {
+    std::array<uint8_t, kLogHeaderBytes> header{};
+    if (log_pages_ == 0 ||
+        log_->pMethods->xRead(log_, header.data(), header.size(), 0) != SQLITE_OK)
+      return;
+    const auto [offset, bytes] = sync_note(header, log_pages_);
+    log_->pMethods->xWrite(log_, bytes.data(), static_cast<int>(bytes.size()), offset);
   }
 
   // An empty log has no torn frames from before. On a full disk the old one goes on.

@@ -162,17 +162,24 @@ TEST_F(DatabaseFaults, ATornLastCommitIsNotTakenForALoss) {
   const auto database = open(file);
   save_many(*database, 5);
   const size_t synced = fs::file_size(log_of(file));
-  ASSERT_TRUE(save(*database, 50'000));
-  const fs::path torn = killed();
-  change(log_of(torn), [&](Bytes& log) { std::fill_n(&log[synced + 5000], 4096, 0); });
-  EXPECT_EQ(rows_in(*open(torn)), 5);
-  EXPECT_FALSE(has_lost_writes);
+  const Bytes before = read_file(log_of(file)).value();
+  ASSERT_TRUE(database->apply({.history = {{1, 1, 0, "", Bytes(50'000)}}}));
+  const std::vector<std::function<void(Bytes&)>> tears{
+      [&](Bytes& log) { std::fill_n(&log[synced + 5000], 4096, 0); },
+      [&](Bytes& log) { std::ranges::copy(before, log.begin()); }};
+  for (const auto& tear : tears) {
+    const fs::path torn = killed();
+    change(log_of(torn), tear);
+    EXPECT_EQ(rows_in(*open(torn)), 5);
+    EXPECT_FALSE(has_lost_writes);
+  }
 }
 
 TEST_F(DatabaseFaults, ABadBitInTheLogIsReportedAsLostWrites) {
   const auto database = open(file);
   save_many(*database, 20);
-  for (const size_t place : {0, 17, 30, 42, 5000, 30'000}) {
+  const size_t in_last_commit = fs::file_size(log_of(file)) - 100;
+  for (const size_t place : std::vector<size_t>{0, 17, 30, 42, 5000, 30'000, in_last_commit}) {
     const fs::path damaged = killed();
     change(log_of(damaged), [&](Bytes& log) { log.at(place) ^= 1; });
     EXPECT_LT(rows_in(*open(damaged)), tried);

@@ -8,7 +8,6 @@
 namespace pledger::wallet {
 namespace {
 
-constexpr size_t kLogHeaderBytes = 32;
 constexpr size_t kFrameBytes = kFrameHeaderBytes + kPageBytes;
 constexpr uint32_t kLogMagic = 0x377f0682;  // With its last bit set, checksums are big-endian.
 constexpr uint32_t kHalf = 0xffff;
@@ -42,6 +41,7 @@ struct LogContents {
   bool has_commits = false;  // Before any bad frame.
   ByteView first_page;       // As the last of those leaves it, if any wrote it.
   size_t commits_left_out = 0;
+  bool was_synced_after_break = false;
 };
 
 LogContents read_log(ByteView log) {
@@ -52,7 +52,12 @@ LogContents read_log(ByteView log) {
   const bool has_header = (big_endian_at(log, 0) & ~1U) == kLogMagic && sum.is_at(log, 24);
   bool is_unbroken = has_header;
   ByteView first_page;
-  for (size_t at = kLogHeaderBytes; at + kFrameBytes <= log.size(); at += kFrameBytes) {
+  const Bytes note = sync_note(log, 0).bytes;
+  for (size_t at = kLogHeaderBytes; at + kFrameHeaderBytes <= log.size(); at += kFrameBytes) {
+    if (!is_unbroken && std::ranges::equal(log.subspan(at, kFrameHeaderBytes), note)) {
+      contents.was_synced_after_break = true;
+    }
+    if (at + kFrameBytes > log.size()) break;
     const ByteView frame = log.subspan(at, kFrameBytes);
     const ByteView page = frame.subspan(kFrameHeaderBytes);
     const bool is_commit = big_endian_at(frame, 4) != 0;
@@ -88,12 +93,20 @@ uint32_t stamp_after(uint32_t stamp) {
   return before << 16 | ((before + crypto::random_below(kHalf - 1)) % kHalf + 1);
 }
 
+SyncNote sync_note(ByteView log_header, int frames) {
+  Bytes bytes(8);
+  const ByteView salts_and_checksum = log_header.subspan(16, 16);
+  bytes.insert(bytes.end(), salts_and_checksum.begin(), salts_and_checksum.end());
+  return {static_cast<int64_t>(kLogHeaderBytes + frames * kFrameBytes), std::move(bytes)};
+}
+
 LogVerdict judge_log(ByteView log, ByteView first_page, const crypto::Key& key) {
   constexpr LogVerdict kUnusable{.has_lost_writes = true, .may_be_replayed = false};
   const LogContents contents = read_log(log);
   if (first_page.empty()) return contents.has_commits ? kUnusable : LogVerdict{};
   // A power cut may tear the last commit, which nobody was told of.
-  const LogVerdict verdict{.has_lost_writes = contents.commits_left_out > 1};
+  const LogVerdict verdict{.has_lost_writes =
+                               contents.was_synced_after_break || contents.commits_left_out > 1};
   const std::optional<uint32_t> logs = stamp_in(contents.first_page, key);
   const std::optional<uint32_t> stores = stamp_in(first_page, key);
   if (!logs || !stores) return verdict;

@@ -9,6 +9,7 @@
 
 namespace pledger::wallet {
 
+inline constexpr size_t kLogHeaderBytes = 32;
 inline constexpr size_t kFrameHeaderBytes = 24;  // They begin with the number of the frame's page.
 
 std::filesystem::path log_of(const std::filesystem::path& store);
@@ -18,13 +19,21 @@ std::filesystem::path log_of(const std::filesystem::path& store);
 // A store of release 0.3 or earlier has 0.
 uint32_t stamp_after(uint32_t stamp);
 
+// Written after each sync where the next frame will go, to say that the frames before it were
+// durable. It is the header of a frame for page 0, which SQLite takes for the end of the log.
+struct SyncNote {
+  int64_t offset;
+  Bytes bytes;
+};
+SyncNote sync_note(ByteView log_header, int frames);
+
 struct LogVerdict {
   bool has_lost_writes = false;  // It has commits that will not be in the store.
   bool may_be_replayed = true;
 };
 
-// `first_page` is that of the store's own file. Commits after a bad frame count as lost writes,
-// which is true if each commit was synced before the next was written.
+// `first_page` is that of the store's own file. A bad frame means lost writes if a note of a sync
+// follows it, or two commits, since a wallet syncs each before it writes the next.
 LogVerdict judge_log(ByteView log, ByteView first_page, const crypto::Key& key);
 
 }  // namespace pledger::wallet
