@@ -45,8 +45,18 @@ void Faults::strike_change(ValidatorId leader, const ValidatorIds& voters) {
 
 // Three founders become five while one is down. The other two then go back to their first disks,
 // so that the founders are a quorum of the set that all their logs name.
+void Faults::strike_growth(Duration span) {
+  validators_.stop(2, false);
+  validators_[2].is_kept_down = true;
+  undos_.after(span, [this] {
+    validators_[2].is_kept_down = false;
+    validators_.start(2);
+  });
+  await_growth(disk_images_);
+}
+
 void Faults::await_growth(const std::map<ValidatorId, DiskImage>& first_images) {
-  if (world_.is_calm) return;
+  if (!validators_[2].is_kept_down) return;
   const auto has_grown = [&](ValidatorId id) {
     if (!validators_.is_up(id)) return false;
     const validator::Status status = validators_.status(id);
@@ -61,8 +71,12 @@ void Faults::await_growth(const std::map<ValidatorId, DiskImage>& first_images) 
     disk_images_[id] = first_images.at(id);
     spoil(id, Spoiling::roll_back);
   }
-  for (const ValidatorId id : {3, 4}) take_down(id, true);
-  validators_.start(2);
+  validators_[2].is_kept_down = false;
+  for (const ValidatorId id : {0, 1, 2}) validators_.start(id);
+  for (const ValidatorId id : {3, 4}) {
+    validators_.stop(id, true);
+    undos_.after(dice_.up_to(5s), [this, id] { validators_.start(id); });
+  }
 }
 
 }  // namespace pledger::sim

@@ -41,9 +41,7 @@ void Faults::schedule(Duration span) {
   back_up();
   if (world_.founding.founders() == 3 && world_.founding.voter_sets.contains({0, 1, 2, 3, 4}) &&
       dice_.one_in(2)) {
-    validators_.stop(2, false);
-    undos_.after(span, [this] { validators_.start(2); });
-    await_growth(disk_images_);
+    strike_growth(span);
   }
   for (size_t count = 0; count < kBackups; ++count) {
     world_.scheduler.after(dice_.up_to(span), [this] { back_up(); });

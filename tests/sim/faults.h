@@ -61,6 +61,7 @@ class Faults {
   void at_next_commit(ledger::Position told_end, Fault fault);
   void await_change(uint64_t struck_version);
   void strike_change(ValidatorId leader, const ValidatorIds& voters);
+  void strike_growth(Duration span);
   void await_growth(const std::map<ValidatorId, DiskImage>& first_images);
   void check_sound_disks();
   void spoil(ValidatorId id, Spoiling kind);

@@ -69,8 +69,8 @@ bool Validators::reaches(ValidatorId from, ValidatorId to) const {
 }
 
 void Validators::start(ValidatorId id) {
-  if (is_up(id)) return;
   Machine& machine = machines_[id];
+  if (is_up(id) || machine.is_kept_down) return;
   if (!can_start(id)) {
     if (std::exchange(machine.awaits_admission, true)) return;
     return world_.scheduler.after(world_.dice.up_to(1s), [this, id] {

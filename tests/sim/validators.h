@@ -19,6 +19,7 @@ struct Machine {
   size_t spoilings = 0;            // Times that its disk was wiped, rolled back or damaged.
   bool has_damaged_seals = false;  // Perhaps: nothing notices until they are read.
   bool awaits_admission = false;
+  bool is_kept_down = false;   // The end of another fault does not start it.
   Process* process = nullptr;  // While it is up.
 };
 
