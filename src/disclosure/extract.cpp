@@ -170,6 +170,7 @@ Result<std::variant<Json, Excess>> make_extract(LedgerReader& reader, const proo
 Result<> check_extract(LedgerReader& reader, const proof::Verifier& verifier,
                        const Json& document) {
   const Error untrue{"false_receipt", "the ledger does not hold what this extract says"};
+  if (!document.is_object()) return fail("bad_document", document::kPlainObjectExpected);
   const auto found = read_positions(document).and_then(
       [&](const auto& positions) { return locate_all(reader, nobodys_key(), positions); });
   PLEDGER_TRY(found);

@@ -132,7 +132,7 @@ Result<FullStatement> make_statement(LedgerReader& reader, const notes::ViewingK
   StatementBuilder statement(std::move(take_part));
   wallet::HistoryBuilder entries;
   ledger::SealHeader last;
-  const auto newest = reader.read(key, [&](const wallet::SharedSeal& seal, auto findings) {
+  const auto take = [&](const wallet::SharedSeal& seal, auto findings) {
     const bool is_covered = !through || seal->header.number <= *through;
     if (is_covered) last = seal->header;
     for (const wallet::Finding& finding : findings) {
@@ -140,7 +140,8 @@ Result<FullStatement> make_statement(LedgerReader& reader, const notes::ViewingK
         statement.add(entry, is_covered, seal->registry());
       }
     }
-  });
+  };
+  const auto newest = reader.read(key, take, /*hides_member=*/true, through.value_or(0));
   PLEDGER_TRY(newest);
   if (through && last.number != *through) return no_such_seal();
   return statement.finish(key, **newest, last);

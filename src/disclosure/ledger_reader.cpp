@@ -25,7 +25,7 @@ LedgerReader::~LedgerReader() {
 }
 
 Result<wallet::SharedSeal> LedgerReader::read(const notes::ViewingKey& key, OnSeal on_seal,
-                                              bool hides_member) {
+                                              bool hides_member, ledger::SealNumber at_least) {
   Result<> going;
   loop_.call([&] {
     on_seal_ = std::move(on_seal);
@@ -34,7 +34,10 @@ Result<wallet::SharedSeal> LedgerReader::read(const notes::ViewingKey& key, OnSe
                                    client_.validators().ledger, key, {this})
                 .map([&](std::unique_ptr<wallet::Follower>&& follower) {
                   follower_ = std::move(follower);
-                  follower_->catch_up([this] { on_seal_ = nullptr; });
+                  follower_->catch_up([this, at_least] {
+                    end_ = at_least;
+                    end_if_read();
+                  });
                 });
   });
   PLEDGER_TRY(going);
@@ -56,6 +59,11 @@ void LedgerReader::on_seal(const wallet::SealView&, std::span<const wallet::Find
   if (!on_seal_) return;
   last_ = follower_->head();
   on_seal_(last_, findings);
+  end_if_read();
+}
+
+void LedgerReader::end_if_read() {
+  if (end_ && last_ && last_->header.number >= *end_) on_seal_ = nullptr;
 }
 
 Result<> LedgerReader::wait_until(const std::function<bool()>& is_done) {

@@ -28,9 +28,10 @@ class LedgerReader final : private wallet::Listener {
   ~LedgerReader() override;
 
   // Reads as far as a quorum confirms after the call, and returns the last seal. It may leave
-  // `hides_member` out only for the caller's own key, or for nobody's.
+  // `hides_member` out only for the caller's own key, or for nobody's. What a quorum confirms is a
+  // position, so it goes on through any empty seals to `at_least`, which must exist.
   Result<wallet::SharedSeal> read(const notes::ViewingKey& key, OnSeal on_seal,
-                                  bool hides_member = true);
+                                  bool hides_member = true, ledger::SealNumber at_least = 0);
   // Fetches one seal that exists, trusting a validator's signature. The relay sees which seal it
   // is.
   Result<wallet::FetchedSeal> fetch(ledger::SealNumber number);
@@ -39,6 +40,7 @@ class LedgerReader final : private wallet::Listener {
  private:
   bool made(const ledger::ScanRow&) const override { return false; }
   void on_seal(const wallet::SealView& seal, std::span<const wallet::Finding> findings) override;
+  void end_if_read();
   // `is_done` runs on the reader's thread.
   Result<> wait_until(const std::function<bool()>& is_done);
 
@@ -48,7 +50,8 @@ class LedgerReader final : private wallet::Listener {
   std::unique_ptr<wallet::Transport> transport_;
   wallet::Client client_;
   wallet::Store store_;
-  OnSeal on_seal_;  // Empty once the reading is over.
+  OnSeal on_seal_;                         // Empty once the reading is over.
+  std::optional<ledger::SealNumber> end_;  // Known once it has caught up.
   wallet::SharedSeal last_;
   std::unique_ptr<wallet::Follower> follower_;
   std::optional<wallet::SealFetch> fetch_;

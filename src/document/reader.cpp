@@ -9,30 +9,58 @@
 
 namespace pledger::document {
 
+namespace {
+
+// Keeps nothing, and stops at the first thing that `parse_untrusted` does not allow.
+class PlainnessCheck final : public Json::json_sax_t {
+ public:
+  explicit PlainnessCheck(size_t most_values) : values_left_(most_values) {}
+
+  bool null() override { return count(); }
+  bool boolean(bool) override { return count(); }
+  bool number_integer(number_integer_t) override { return count(); }
+  bool number_unsigned(number_unsigned_t) override { return count(); }
+  bool number_float(number_float_t, const string_t&) override { return count(); }
+  bool string(string_t&) override { return count(); }
+  bool binary(binary_t&) override { return count(); }
+  bool start_object(size_t) override { return open(); }
+  bool key(string_t& name) override { return names_.back().insert(name).second; }
+  bool end_object() override { return close(); }
+  bool start_array(size_t) override { return open(); }
+  bool end_array() override { return close(); }
+  bool parse_error(size_t, const std::string&, const Json::exception&) override { return false; }
+
+ private:
+  static constexpr size_t kMaxDepth = 16;
+
+  bool count() { return values_left_-- > 0 && names_.size() <= kMaxDepth; }
+  bool open() {
+    const bool is_allowed = count();
+    names_.emplace_back();
+    return is_allowed;
+  }
+  bool close() {
+    names_.pop_back();
+    return true;
+  }
+
+  size_t values_left_;
+  std::vector<std::set<std::string>> names_;  // Of each open object or list.
+};
+
+}  // namespace
+
 Json parse_untrusted(std::string_view text, const Json::parser_callback_t& keep) {
-  constexpr int kMaxDepth = 16;
-  std::vector<std::set<std::string>> names;  // Of each open object or list.
-  bool is_plain = true;
-  const auto watch = [&](int depth, Json::parse_event_t event, const Json& parsed) {
-    using enum Json::parse_event_t;
-    is_plain = is_plain && depth <= kMaxDepth;
-    if (is_plain && (event == object_start || event == array_start)) {
-      names.resize(depth);
-      names.emplace_back();
-    } else if (is_plain && event == key) {
-      is_plain = names[depth - 1].insert(parsed.get<std::string>()).second;
-    }
-    return false;  // Keeping values while watching would take time quadratic in a list's length.
-  };
-  std::ignore = Json::parse(text, watch, false);
-  Json value = is_plain ? Json::parse(text, keep, false) : Json();
+  constexpr size_t kMaxValues = 500'000;  // The longest extract has under 200,000.
+  PlainnessCheck check(keep ? SIZE_MAX : kMaxValues);
+  Json value = Json::sax_parse(text, &check) ? Json::parse(text, keep, false) : Json();
   return value.is_discarded() ? Json() : std::move(value);
 }
 
 Reader::Reader(Json object, std::string code) : unread_(std::move(object)), code_(std::move(code)) {
   if (unread_.is_object()) return;
   unread_ = Json::object();
-  complaint_ = "a JSON object in UTF-8 was expected, with no name twice";
+  complaint_ = kPlainObjectExpected;
 }
 
 std::optional<std::string> Reader::optional_text(const std::string& name) {

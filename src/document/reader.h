@@ -12,8 +12,11 @@ using Json = nlohmann::json;
 
 // Null unless `text` is JSON that is safe to use: no name twice in an object, since a proxy or a
 // log might read the other value, and not deep, since copying and printing recurse.
-// With `keep`, only the values that it accepts are kept.
+// With `keep`, only the values that it accepts are kept. Without, their number is bounded, since
+// each takes many times the memory of its text.
 Json parse_untrusted(std::string_view text, const Json::parser_callback_t& keep = nullptr);
+inline constexpr const char* kPlainObjectExpected =
+    "a JSON object in UTF-8 was expected, with no name twice and at most 500,000 values";
 
 // The named values of one object. Read them all, and then call `check` or `finish` before using
 // any: a value that is missing or ill-formed reads as an empty one, and the first is reported then.

@@ -27,7 +27,10 @@ void EventLoop::run(Duration rest) {
 }
 
 Instant EventLoop::now() const {
-  return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);  // The steady clock stands still while the machine sleeps.
+  return Instant(std::chrono::seconds(time.tv_sec) +
+                 std::chrono::duration_cast<Duration>(std::chrono::nanoseconds(time.tv_nsec)));
 }
 
 uint64_t EventLoop::unix_time_ms() const { return wall_clock_ms(); }

@@ -36,11 +36,15 @@ Result<> read_ledger(Context& context, const Call::Ptr& call, Work work) {
   if (!context.setup.endpoints)
     return fail("ledger_unreachable", "this wallet has no way to read the ledger again");
   const disclosure::Source source{context.setup.validators, context.setup.endpoints};
-  return context.slow_calls.run(call,
-                                [source, work = std::move(work)](std::stop_token stop) mutable {
-                                  LedgerReader reader(source, std::move(stop));
-                                  return work(reader);
-                                });
+  auto read = [source, work = std::move(work)](std::stop_token stop) mutable {
+    LedgerReader reader(source, std::move(stop));
+    return work(reader);
+  };
+  // In an outage a reader would hold its thread for a minute.
+  return with_fresh_seal(context, call,
+                         [&context, call, read = std::move(read)](const wallet::SealView&) mutable {
+                           return context.slow_calls.run(call, std::move(read));
+                         });
 }
 
 // A callback for the end of a wait. It runs `step`, and an error from either becomes the reply.

@@ -101,8 +101,10 @@ TEST_F(Access, GuessingIsSlowedForKnownAndUnknownNamesAlike) {
       EXPECT_EQ(sign_in(name, "a wrong guess").code(), "bad_credentials");
     }
     EXPECT_EQ(sign_in(name, kPassword).code(), "throttled");
+    loop.run_for(2s);
+    EXPECT_EQ(sign_in(name, kPassword).status, name == std::string("enterer") ? 200 : 401);
   }
-  loop.run_for(2s);
+  loop.run_for(4s);
   EXPECT_EQ(sign_in("enterer", kPassword).status, 200);
 }
 

@@ -1,6 +1,7 @@
 #include "service/api/authenticator.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
@@ -72,18 +73,27 @@ net::Headers Authenticator::set_cookie(std::string_view secret) const {
                                      secret.empty() ? "; Max-Age=0" : "")}};
 }
 
-net::Headers::value_type Authenticator::mark_familiar(const std::string& name) const {
-  return {"Set-Cookie", fmt::format("{}-seen={}; {}; Max-Age={}", cookie_name_, mark_of(name),
-                                    kCookieRules, kMarkLifetime.count())};
+net::Headers::value_type Authenticator::mark_familiar(const std::string& name,
+                                                      uint64_t sign_in) const {
+  return {"Set-Cookie", fmt::format("{}-seen={}; {}; Max-Age={}", cookie_name_,
+                                    mark_of(name, sign_in), kCookieRules, kMarkLifetime.count())};
 }
 
-bool Authenticator::is_familiar(const net::HttpRequest& request, const std::string& name) const {
-  return hash_token(cookie(request, cookie_name_ + "-seen").value_or("")) ==
-         hash_token(mark_of(name));
+std::optional<uint64_t> Authenticator::earlier_sign_in(const net::HttpRequest& request,
+                                                       const std::string& name) const {
+  const std::string mark = cookie(request, cookie_name_ + "-seen").value_or("");
+  uint64_t sign_in = 0;
+  if (!absl::SimpleAtoi(mark.substr(0, mark.find('.')), &sign_in) ||
+      hash_token(mark) != hash_token(mark_of(name, sign_in))) {
+    return std::nullopt;
+  }
+  return sign_in;
 }
 
-std::string Authenticator::mark_of(const std::string& name) const {
-  return to_hex(crypto::hash<TokenHash>("pledger.familiar", seed_.reveal(), name));
+std::string Authenticator::mark_of(const std::string& name, uint64_t sign_in) const {
+  return fmt::format(
+      "{}.{}", sign_in,
+      to_hex(crypto::hash<TokenHash>("pledger.familiar", seed_.reveal(), name, sign_in)));
 }
 
 }  // namespace pledger::service

@@ -20,12 +20,13 @@ class Authenticator {
   net::Headers set_cookie(std::string_view secret) const;
 
   // A lasting cookie tells a browser that has signed in under a name from one that only guesses.
-  // It gives no access.
-  net::Headers::value_type mark_familiar(const std::string& name) const;
-  bool is_familiar(const net::HttpRequest& request, const std::string& name) const;
+  // It has the number of that sign-in, and gives no access.
+  net::Headers::value_type mark_familiar(const std::string& name, uint64_t sign_in) const;
+  std::optional<uint64_t> earlier_sign_in(const net::HttpRequest& request,
+                                          const std::string& name) const;
 
  private:
-  std::string mark_of(const std::string& name) const;
+  std::string mark_of(const std::string& name, uint64_t sign_in) const;
 
   const Staff& staff_;
   Sessions& sessions_;

@@ -40,9 +40,10 @@ json session_json(const Context& context, const Clerk& clerk,
 template <class Then>
 Result<> with_password(Context& context, const Call::Ptr& call, const std::string& name,
                        std::string password, std::optional<std::string> new_password, Then then) {
-  const bool is_familiar =
-      call->clerk.name == name || context.authenticator.is_familiar(call->request, name);
-  const std::string source(is_familiar ? Throttle::kFamiliar : call->request.client_host);
+  const auto earlier = context.authenticator.earlier_sign_in(call->request, name);
+  const bool is_familiar = earlier || call->clerk.name == name;
+  std::string source(is_familiar ? Throttle::kFamiliar : call->request.client_host);
+  if (earlier) source = context.throttle.source_of_browser(name, *earlier);
   const Slots& slots = is_familiar ? context.password_slots : context.stranger_password_slots;
   PLEDGER_TRY(slots.take());  // An attempt that cannot be checked is not counted.
   if (const auto pause = context.throttle.admit(name, source); pause.count() > 0) {
@@ -62,6 +63,7 @@ Result<> with_password(Context& context, const Call::Ptr& call, const std::strin
         // The clerk may have been removed, or given another password, while it was checked.
         const Clerk* clerk = context.staff.find(name);
         if (!new_hash || !clerk || clerk->password_hash != hash) {
+          context.throttle.on_failure(name, source);
           PLEDGER_TRY(context.restore.check_confirmed());
           return fail(kWrongPassword);
         }
@@ -85,7 +87,8 @@ Result<> sign_in(Context& context, const Call::Ptr& call) {
                        [&context, call](const Clerk& clerk, const std::string&) {
                          const std::string secret = context.sessions.begin(clerk.name);
                          net::Headers cookies = context.authenticator.set_cookie(secret);
-                         cookies.push_back(context.authenticator.mark_familiar(clerk.name));
+                         cookies.push_back(context.authenticator.mark_familiar(
+                             clerk.name, context.throttle.number_sign_in(clerk.name)));
                          context.reply_when_handed_over(call, session_json(context, clerk, secret),
                                                         cookies);
                          return Result<>();

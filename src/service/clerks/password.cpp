@@ -1,6 +1,9 @@
 #include "service/clerks/password.h"
 
 #include <sodium.h>
+#include <unicode/utf8.h>
+
+#include <algorithm>
 
 #include "base/check.h"
 
@@ -11,13 +14,15 @@ namespace {
 constexpr unsigned kPasses = 3;
 constexpr size_t kMemoryBytes = 32 << 20;
 
-constexpr size_t kMinPasswordBytes = 12;
-constexpr size_t kMaxPasswordBytes = 256;
+constexpr size_t kMinPasswordCharacters = 12;
+constexpr size_t kMaxPasswordCharacters = 256;
 
 }  // namespace
 
 Result<> check_new_password(std::string_view password) {
-  if (password.size() >= kMinPasswordBytes && password.size() <= kMaxPasswordBytes) return {};
+  const size_t length =
+      std::ranges::count_if(password, [](char byte) { return !U8_IS_TRAIL(byte); });
+  if (length >= kMinPasswordCharacters && length <= kMaxPasswordCharacters) return {};
   return fail("weak_password", "a password has 12 to 256 characters");
 }
 

@@ -9,7 +9,8 @@ Result<json> read_json(const std::filesystem::path& file) {
   PLEDGER_TRY(bytes);
   json document = document::parse_untrusted(as_text(*bytes));
   if (!document.is_object()) {
-    return fail("bad_document", file.string() + " is not one of pledger's JSON files");
+    return fail("bad_document", file.string() + " is not one of pledger's JSON files: " +
+                                    document::kPlainObjectExpected);
   }
   return document;
 }
