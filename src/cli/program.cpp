@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/release.h"
+#include "cli/arguments.h"
 #include "cli/verbs.h"
 #include "contracts/list.h"
 
@@ -71,7 +72,13 @@ int run_program(int argc, char** argv, const std::function<void(CLI::App&)>& add
   add_logging(app);
   add_verbs(app, std::move(before_wallet));
   add_lab_verbs(app);
-  CLI11_PARSE(app, argc, argv);
+  read_counts_as_decimals(app);
+  try {
+    refuse_empty_arguments({argv + 1, argv + argc});
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
   return 0;
 }
 

@@ -100,14 +100,8 @@ void add_status_verb(CLI::App& app) {
   verb->footer("Exits 0 if the cluster can commit and what the options ask for holds.");
   verb->add_option("--config", options->config, "Names the validators")->capture_default_str();
   verb->add_option("--may-fail", options->may_fail, "At least this many more may fail");
-  // An unset variable in a script must not turn a guard off.
-  const auto is_named = [](const std::string& name) {
-    return std::string(name.empty() ? "give a validator's name" : "");
-  };
-  verb->add_option("--ready", options->ready, "The validator of this name is ready")
-      ->check(is_named);
-  verb->add_option("--gone", options->gone, "The validator of this name has been removed")
-      ->check(is_named);
+  verb->add_option("--ready", options->ready, "The validator of this name is ready");
+  verb->add_option("--gone", options->gone, "The validator of this name has been removed");
   verb->add_flag("--settled", options->settled, "No change of the validators is under way");
   verb->add_option("--wait", options->wait_s, "Wait up to this many seconds for it to hold");
   verb->add_flag("--json", options->json, "Print JSON");

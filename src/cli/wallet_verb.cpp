@@ -100,7 +100,9 @@ Result<> run(const fs::path& file, const BeforeWallet& before_wallet) {
 
 void report_repair(bool is_made) {
   if (is_made) return fmt::print("The group has made the change.\n");
-  fmt::print("The change is not made yet. It will be once this member runs and has a leader.\n");
+  fmt::print(
+      "The change is not made yet. Start all three members: the group makes it before it "
+      "serves.\n");
   throw CLI::RuntimeError(kExitNotFinal);
 }
 
@@ -115,7 +117,9 @@ Result<> reset_admin(const fs::path& file, bool is_restore) {
 Result<> end_approvals(const fs::path& file) {
   const auto config = config::load<Config>(file);
   PLEDGER_TRY(config);
-  if (service::is_in_group(config->data)) return group::end_approvals(file).map(report_repair);
+  if (service::is_in_group(config->data)) {
+    return group::end_approvals(file).map([] { report_repair(true); });
+  }
   const auto storage = service::load_seed(*config).and_then(
       [&](const notes::Seed& seed) { return service::open_storage(config->data, seed); });
   PLEDGER_TRY(storage);
@@ -155,13 +159,14 @@ void add_wallet_verb(CLI::App& app, BeforeWallet before_wallet) {
   auto is_restore = std::make_shared<bool>();
   add_configured(
       wallet, "reset-admin",
-      "While it is stopped, or on a member of a group, write new credentials to admin.toml",
+      "While it is stopped, or on a running member of a group, write new credentials to admin.toml",
       [is_restore](const fs::path& file) { return reset_admin(file, *is_restore); })
       .add_flag("--restored", *is_restore,
                 "The data is an older copy, such as a machine's snapshot");
-  add_configured(wallet, "end-approvals",
-                 "While it is stopped, or on a member of a group, remove the approval amount",
-                 end_approvals);
+  add_configured(
+      wallet, "end-approvals",
+      "While it is stopped, or on a running member of a group, remove the approval amount",
+      end_approvals);
   add_configured(wallet, "renew", "Renew the certificate that clerks see, for the next start",
                  service::renew_certificate);
   on_call(*wallet.add_subcommand("backup", "Copy the running wallet's data, and print where to"),

@@ -38,7 +38,8 @@ Runtime::~Runtime() {
 }
 
 Result<> Runtime::open(const Materials& materials, Plugins plugins,
-                       std::shared_ptr<wallet::Storage> storage, wallet::Replication* replication) {
+                       std::shared_ptr<wallet::Storage> storage, wallet::Replication* replication,
+                       std::vector<Repair> restores) {
   const auto endpoints = std::make_shared<const wallet::Endpoints>(materials.endpoints);
   transport_ = wallet::open_https_transport(loop_, endpoints);
   wallet::Ports ports{loop_, disk_, scanning_, proving_, *transport_, std::move(storage)};
@@ -52,7 +53,8 @@ Result<> Runtime::open(const Materials& materials, Plugins plugins,
                             hashing_,
                             workers_,
                             endpoints,
-                            {config_.backups, &backing_up_, stopping_.get_token()}},
+                            {config_.backups, &backing_up_, stopping_.get_token()},
+                            std::move(restores)},
                            std::move(plugins), std::move(ports))
                  .map([&](std::unique_ptr<Service> service) { service_ = std::move(service); });
   });

@@ -19,7 +19,7 @@ class Runtime {
   // It waits for the loop, unless it is called from there.
   Result<> open(const Materials& materials, Plugins plugins,
                 std::shared_ptr<wallet::Storage> storage,
-                wallet::Replication* replication = nullptr);
+                wallet::Replication* replication = nullptr, std::vector<Repair> restores = {});
 
   net::EventLoop& loop() { return loop_; }
   Service& service() { return *service_; }  // Once it is open.

@@ -1,14 +1,18 @@
 """A wallet on three machines, as its clerks and its operator use it."""
 
+import fcntl
 import json
 import os
 import shutil
 import signal
 import ssl
+import subprocess
 import sys
+import time
 import tomllib
 import unittest
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from functools import partial
 from http.client import HTTPSConnection
 from pathlib import Path
@@ -17,7 +21,7 @@ from typing import Any
 from described import Client
 from local_cluster import (SOURCE, LocalCluster, eventually, group_status, is_ready, pledger,
                            reserve_address, reserve_two_addresses, validator_name)
-from promises.program import configure, run_exiting
+from promises.program import PATIENCE_S, PLEDGER, configure, run_exiting
 from taps import Taps
 
 PARTY = "exporter-0001"
@@ -220,8 +224,8 @@ class WalletGroupTest(unittest.TestCase):
         go_alone: list[str | Path] = ["wallet", "group", "go-alone", "--config", config]
         self.assertIn("running", pledger(*go_alone, "--accept-loss", exits=1).stderr)
         self.cluster.run("stop", "--only", *(f"wallets/{name}" for name in self.names))
-        self.assertIn("not made yet",
-                      pledger("wallet", "end-approvals", "--config", config, exits=3).stdout)
+        self.assertIn("not made yet", pledger("wallet", "reset-admin", "--restored", "--config",
+                                              config, exits=3).stdout)
         self.assertIn("answered 202", pledger(*go_alone, exits=1).stdout)
 
         pledger(*go_alone, "--accept-loss")
@@ -295,22 +299,74 @@ class WalletGroupTest(unittest.TestCase):
         self.strike(first, signal.SIGKILL)
         self.assertIn("committed", self.wallet("draw", "A", "1.00"))
 
-    def test_a_repair_on_a_stopped_member_is_made_once(self) -> None:
+    def test_a_repair_lapses_with_its_command_and_is_made_once(self) -> None:
         self.start()
         self.wallet("policy", "--approval-above", "100")
         member, only = self.folders[2], f"--only=wallets/{self.names[2]}"
-        repair = member / "data/group.repair"
+        repair, config = member / "data/group.repair", member / "wallet.toml"
         self.cluster.run("stop", only)
-        pledger("wallet", "end-approvals", "--config", member / "wallet.toml", exits=3)
-        asked = repair.read_bytes()
-        self.cluster.run("start", only)
-        eventually(lambda: not repair.exists(), "the repair")
-        self.assertIn("No request needs approval", self.wallet("policy"))
+        login = (member / "admin.toml").read_text()
+        for verb in ("end-approvals", "reset-admin"):
+            self.assertIn("is stopped", pledger("wallet", verb, "--config", config, exits=1).stderr)
+        self.assertEqual((member / "admin.toml").read_text(), login)
+        self.start()
 
+        def ask_a_paused_member() -> subprocess.Popen[bytes]:
+            repair.unlink(missing_ok=True)
+            os.kill(pid, signal.SIGSTOP)
+            eventually(partial(has_stopped, pid), "the member to stop")
+            command = subprocess.Popen([PLEDGER, "wallet", "end-approvals", "--config", config])
+            eventually(repair.exists, "the command to ask")
+            return command
+        pid = self.cluster.status()["wallets"][2]["pid"]
+        with ask_a_paused_member() as interrupted:
+            interrupted.kill()
+        os.kill(pid, signal.SIGCONT)
+        self.await_whole()
+        pledger("wallet", "reset-admin", "--config", config)  # It would join one that still waited.
+        self.login = member / "admin.toml"
+        self.assertIn("100.00", self.wallet("policy"))
+
+        with ask_a_paused_member() as patient:
+            asked = repair.read_bytes()
+            os.kill(pid, signal.SIGCONT)
+        self.assertEqual(patient.returncode, 0)
+        self.assertIn("No request needs approval", self.wallet("policy"))
         self.wallet("policy", "--approval-above", "200")
-        repair.write_bytes(asked)
-        eventually(lambda: not repair.exists(), "the repair to be sent again")
+        with repair.open("wb") as again:
+            again.write(asked)
+            again.flush()
+            fcntl.flock(again, fcntl.LOCK_EX)
+            eventually(lambda: not repair.exists(), "the repair to be sent again")
         self.assertIn("200.00", self.wallet("policy"))
+
+    def test_a_group_that_is_declared_restored_never_takes_an_old_token(self) -> None:
+        self.start()
+        self.wallet("clerks", "add", "leaver", "--roles=enter")
+        leaver = {"Authorization": "Bearer " + self.wallet("clerks", "token", "leaver").strip()}
+        self.cluster.run("stop", "--only", *(f"wallets/{name}" for name in self.names))
+        pledger("wallet", "reset-admin", "--restored", "--config", self.folders[2] / "wallet.toml",
+                exits=3)
+        self.login = self.folders[2] / "admin.toml"
+        tls = ssl.create_default_context(cafile=self.authority)
+
+        def first_answer(member: int) -> int:
+            deadline = time.monotonic() + PATIENCE_S
+            while time.monotonic() < deadline:
+                with suppress(OSError), closing(
+                        HTTPSConnection(self.addresses[member], context=tls)) as connection:
+                    connection.request("GET", "/v1/session", headers=leaver)
+                    if (status := connection.getresponse().status) < 500:
+                        return status
+                time.sleep(0.005)
+            return 0
+        with ThreadPoolExecutor() as pool:
+            answers = pool.map(first_answer, range(3))
+            self.start()
+        self.assertEqual(list(answers), [401] * 3)
+        self.wallet("confirm-restore", "--yes")
+        self.strike(self.leader(), signal.SIGKILL)
+        self.assertIn("committed", self.wallet("draw", "A", "1.00"))
 
     def test_a_member_that_has_lost_only_its_store_catches_up(self) -> None:
         self.start()

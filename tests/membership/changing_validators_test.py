@@ -88,7 +88,7 @@ class ChangingValidatorsTest(unittest.TestCase):
             self.assertIn("has never had a validator named", refusal.stderr)
         for guard in ("--gone", "--ready"):
             refusal = pledger("status", "--config", config, guard, "", exits=105)
-            self.assertIn("give a validator's name", refusal.stderr)
+            self.assertIn(f"after {guard} is empty", refusal.stderr)
 
     def test_founders_on_data_from_before_a_change_wait_for_the_joiners(self) -> None:
         self.start(3)

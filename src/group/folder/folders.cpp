@@ -164,17 +164,28 @@ Result<std::shared_ptr<wallet::Storage>> open_for_forming(const Source& source) 
   return fail("restored", "this wallet was restored: run it and confirm its clerks first");
 }
 
+// Whether the leader has made it. Only word of a restore is left waiting.
 Result<bool> repair(const Source& source, const service::Repair& repair) {
   using namespace std::chrono_literals;
-  const RepairFile file(source.config.data, source.seed);
-  PLEDGER_TRY(file.add(repair));
-  const bool is_running = !open_member_disk(source.config.data, source.seed);
-  const auto give_up_at = std::chrono::steady_clock::now() + (is_running ? 30s : 0s);
-  for (;; std::this_thread::sleep_for(50ms)) {
-    const auto waiting = file.load();
-    PLEDGER_TRY(waiting);
-    if (!*waiting || std::chrono::steady_clock::now() >= give_up_at) return !*waiting;
+  const auto disk = open_member_disk(source.config.data, source.seed).map([](const auto&) {});
+  const bool is_running = !disk && disk.error().code == "in_use";
+  if (!is_running) PLEDGER_TRY(disk);
+  if (!is_running && !repair.is_restore) {
+    return fail("stopped",
+                "this member is stopped, so nothing was changed. Only a group that serves can make "
+                "the change: run this on a member that is running");
   }
+  const RepairFile file(source.config.data, source.seed);
+  const auto asked = file.add(repair);
+  PLEDGER_TRY(asked);
+  const auto give_up_at = std::chrono::steady_clock::now() + (is_running ? 30s : 0s);
+  while (file.is_there() && std::chrono::steady_clock::now() < give_up_at) {
+    std::this_thread::sleep_for(50ms);
+  }
+  if (const bool is_made = !file.is_there(); is_made || repair.is_restore) return is_made;
+  return fail("no_leader",
+              "no leader has confirmed the change, and this member will not ask again. Run this "
+              "again once the group serves");
 }
 
 }  // namespace
@@ -239,14 +250,17 @@ Result<bool> reset_administrator(const fs::path& config_file, bool is_restore) {
   const auto member = MemberFile(source->config.data, source->seed).load();
   PLEDGER_TRY(member);
   const auto administrator = service::NewAdministrator::of(source->config);
+  const auto is_made =
+      repair(*source, {.administrator = administrator.clerk, .is_restore = is_restore});
+  PLEDGER_TRY(is_made);
   PLEDGER_TRY(administrator.write_login(source->folder));
   PLEDGER_TRY(write_login(source->folder, source->folder, *member));
-  return repair(*source, {.administrator = administrator.clerk, .is_restore = is_restore});
+  return is_made;
 }
 
-Result<bool> end_approvals(const fs::path& config_file) {
+Result<> end_approvals(const fs::path& config_file) {
   return Source::open(config_file).and_then([](const Source& source) {
-    return repair(source, {.ends_approvals = true});
+    return repair(source, {.ends_approvals = true}).map([](bool) {});
   });
 }
 

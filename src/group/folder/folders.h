@@ -25,11 +25,11 @@ Result<> form(const std::filesystem::path& config_file, const NewGroup& group);
 // running, then shuts the old machine out and tells the third member.
 Result<> replace(const std::filesystem::path& config_file, NodeId id, const NewMember& member);
 
-// As `reset-admin` and `end-approvals` on one machine, but the member may be running, and the
-// leader makes the change. Each returns whether it has, and otherwise the change waits in this
-// member's folder until the member runs and has a leader.
+// As `reset-admin` and `end-approvals` on one machine, but the member must be running, and the
+// leader makes the change. A restore may also be declared on a stopped member. The first then
+// returns false, and the next leader makes the change before it serves.
 Result<bool> reset_administrator(const std::filesystem::path& config_file, bool is_restore);
-Result<bool> end_approvals(const std::filesystem::path& config_file);
+Result<> end_approvals(const std::filesystem::path& config_file);
 
 // Makes a stopped member a wallet on one machine. It counts as restored, since the other two may
 // have committed more. Returns when the newest change that it holds was made, or 0.

@@ -1,5 +1,8 @@
 #include "group/folder/repair_file.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include "base/codec.h"
 #include "base/files.h"
 #include "crypto/random.h"
@@ -13,15 +16,34 @@ using service::Repair;
 RepairFile::RepairFile(const std::filesystem::path& data, const notes::Seed& seed)
     : path_(data / kRepairFile), key_(key_of_group(seed)) {}
 
+Descriptor RepairFile::open() const {
+  return Descriptor(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+bool RepairFile::is_there() const {
+  std::error_code error;
+  return std::filesystem::exists(path_, error) || error;
+}
+
+// The lock is tried first, so that a new command's lock never vouches for the file before it.
 Result<std::optional<Repair>> RepairFile::load() const {
+  const bool is_awaited = ::flock(open().get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  return read().map([&](std::optional<Repair> repair) -> std::optional<Repair> {
+    if (is_awaited || !repair) return repair;
+    if (!repair->is_restore) return std::nullopt;
+    repair->ends_approvals = false;
+    return repair;
+  });
+}
+
+Result<std::optional<Repair>> RepairFile::read() const {
   const Result<Bytes> encrypted = read_file(path_);
-  std::error_code missing;
-  if (!encrypted && !std::filesystem::exists(path_, missing)) return std::nullopt;
+  if (!encrypted && !is_there()) return std::nullopt;
   return encrypted.and_then([&](const Bytes& bytes) { return decrypt(key_, bytes); })
       .and_then(decode<Repair>);
 }
 
-Result<> RepairFile::add(Repair repair) const {
+Result<RepairFile::Asked> RepairFile::add(Repair repair) const {
   const auto waiting = load();
   PLEDGER_TRY(waiting);
   if (const std::optional<Repair>& earlier = *waiting) {
@@ -30,11 +52,16 @@ Result<> RepairFile::add(Repair repair) const {
     repair.ends_approvals |= earlier->ends_approvals;
   }
   repair.id = crypto::random<decltype(repair.id)>();
-  return write_file(path_, encrypt(key_, encode(repair)), Access::owner_only);
+  PLEDGER_TRY(write_file(path_, encrypt(key_, encode(repair)), Access::owner_only));
+  Descriptor lock = open();
+  if (::flock(lock.get(), LOCK_EX) != 0 && is_there()) {
+    return fail("storage", "cannot lock " + path_.string());
+  }
+  return Asked{std::move(repair), std::move(lock)};
 }
 
 Result<> RepairFile::remove(const Repair& made) const {
-  const auto waiting = load();
+  const auto waiting = read();
   PLEDGER_TRY(waiting);
   std::error_code error;
   if (*waiting && (*waiting)->id == made.id) std::filesystem::remove(path_, error);

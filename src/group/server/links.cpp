@@ -47,12 +47,25 @@ Result<> Links::open() {
   for (const Seat& seat : member_.roster.seats) {
     options.peers.push_back({seat.peer(), seat.authority_pem});
   }
-  // The roster goes first, so a peer has dropped a replaced member before it hears anything else.
   return net::Mesh::open(loop_, std::move(options),
                          {.on_frame = std::bind_front(&Links::on_frame, this),
-                          .on_connected = [this](NodeId peer) { send_frame(peer, member_.roster); },
+                          .on_connected = std::bind_front(&Links::on_connected, this),
                           .on_closed = std::bind_front(&Links::on_closed, this)})
       .map([this](std::unique_ptr<net::Mesh> mesh) { mesh_ = std::move(mesh); });
+}
+
+// The roster goes first, so a peer has dropped a replaced member before it hears anything else.
+void Links::on_connected(NodeId peer) {
+  send_frame(peer, member_.roster);
+  for (const service::Repair& restore : restores_) send_frame(peer, restore);
+}
+
+void Links::spread(const service::Repair& restore) {
+  if (std::ranges::count(restores_, restore.id, &service::Repair::id) > 0) return;
+  restores_.emplace_back(restore).ends_approvals = false;  // That lapses with its command.
+  for (NodeId peer = 0; peer < kMembers; ++peer) {
+    if (peer != member_.self) send_frame(peer, restores_.back());
+  }
 }
 
 bool Links::can_reach(NodeId member) const {
@@ -85,6 +98,7 @@ void Links::on_frame(NodeId from, ByteView bytes) {
                           if (parcel) handlers_.on_parcel(from, std::move(*parcel));
                         },
                         [&](Roster& roster) { adopt(roster); },
+                        [&](service::Repair& restore) { spread(restore); },
                         [&](ReachMessage& message) { handlers_.on_reach(from, message); }},
              *frame);
 }

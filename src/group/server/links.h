@@ -5,6 +5,7 @@
 #include "group/server/parcels.h"
 #include "group/server/reach.h"
 #include "net/mesh.h"
+#include "service/clerks/repair.h"
 
 namespace pledger::group {
 
@@ -31,11 +32,17 @@ class Links {
   bool can_reach(NodeId member) const;
   const Roster& roster() const { return member_.roster; }
 
+  // Word of a restore goes ahead of all else on each link. A group that was put back elects nobody
+  // until all three have met, so its first leader has heard it.
+  void spread(const service::Repair& restore);
+  const std::vector<service::Repair>& restores() const { return restores_; }
+
  private:
-  using Frame = std::variant<Message, Slice, Roster, ReachMessage>;
+  using Frame = std::variant<Message, Slice, Roster, ReachMessage, service::Repair>;
 
   bool send_frame(NodeId to, const Frame& frame);
   void on_frame(NodeId from, ByteView bytes);
+  void on_connected(NodeId peer);
   void on_closed(NodeId peer);
   void adopt(const Roster& roster);
   void watch_file();
@@ -47,6 +54,7 @@ class Links {
   const std::string listen_host_;
   Handlers handlers_;
   std::deque<ParcelLink> parcels_;  // By member.
+  std::vector<service::Repair> restores_;
   std::unique_ptr<net::Mesh> mesh_;
   bool is_outdated_ = false;  // The mesh still trusts a member that has been replaced.
 };

@@ -30,8 +30,8 @@ class Repairs::Channel final : public service::Channel {
   const service::Repair repair_;
 };
 
-Repairs::Repairs(Loop& loop, RepairFile file, Forwarder& forwarder)
-    : loop_(loop), file_(std::move(file)), forwarder_(forwarder) {
+Repairs::Repairs(Loop& loop, RepairFile file, Forwarder& forwarder, Links& links)
+    : loop_(loop), file_(std::move(file)), forwarder_(forwarder), links_(links) {
   look_later();
 }
 
@@ -39,6 +39,7 @@ void Repairs::look() {
   const auto waiting = file_.load();
   if (!waiting) complain(waiting.error());
   if (!waiting || !*waiting) return look_later();
+  if ((*waiting)->is_restore) links_.spread(**waiting);
   forwarder_.take({.method = kRepairMethod, .target = "/", .body = encode(**waiting)},
                   /*may_repeat=*/false, std::make_unique<Channel>(*this, **waiting));
 }

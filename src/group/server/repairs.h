@@ -3,16 +3,17 @@
 
 #include "group/folder/repair_file.h"
 #include "group/server/forwarder.h"
+#include "group/server/links.h"
 
 namespace pledger::group {
 
 // A repair travels as a forwarded call. HTTP has no method with a space, so no clerk can send one.
 inline constexpr const char* kRepairMethod = "operator's repair";
 
-// It tries again until the leader has saved the repair. Used from one loop.
+// It tries again until the leader has saved the repair, or it has lapsed. Used from one loop.
 class Repairs {
  public:
-  Repairs(Loop& loop, RepairFile file, Forwarder& forwarder);
+  Repairs(Loop& loop, RepairFile file, Forwarder& forwarder, Links& links);
 
  private:
   class Channel;
@@ -24,6 +25,7 @@ class Repairs {
   Loop& loop_;
   const RepairFile file_;
   Forwarder& forwarder_;
+  Links& links_;
   std::string complaint_;
 };
 

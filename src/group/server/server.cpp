@@ -83,9 +83,13 @@ class Process final : public service::Server {
                                    std::bind_front(&Process::on_parcel, this),
                                    std::bind_front(&Reach::receive, &*reach_),
                                    std::bind_front(&Process::on_closed, this)});
+    const RepairFile repair_file(config_.data, materials_.seed);
+    const auto waiting = repair_file.load();
+    PLEDGER_TRY(waiting);
+    if (*waiting && (*waiting)->is_restore) links_->spread(**waiting);
     PLEDGER_TRY(links_->open());
     note_generation_later();
-    repairs_.emplace(loop_, RepairFile(config_.data, materials_.seed), forwarder_);
+    repairs_.emplace(loop_, repair_file, forwarder_, *links_);
     return {};
   }
 
@@ -149,7 +153,7 @@ class Process final : public service::Server {
     tenure_ = std::make_unique<Tenure>(
         Tenure::Parts{loop_, *replica_, key_of_group(materials_.seed), config_, materials_,
                       std::bind_front(&Process::send_parcel, this),
-                      [this] { reach_->on_ledger_late(); }},
+                      [this] { reach_->on_ledger_late(); }, links_->restores()},
         make_plugins_(), std::move(storage));
     judge_early_calls();
   }

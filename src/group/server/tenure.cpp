@@ -78,7 +78,8 @@ void Tenure::post(Task task) {
 void Tenure::open(service::Plugins plugins, std::shared_ptr<wallet::Storage> storage) {
   net::EventLoop& loop = runtime_.loop();
   const Instant began = loop.now();
-  const auto opened = runtime_.open(parts_.materials, std::move(plugins), std::move(storage), this);
+  const auto opened = runtime_.open(parts_.materials, std::move(plugins), std::move(storage), this,
+                                    parts_.restores);
   if (!opened) {
     spdlog::error("this member cannot open the wallet, so it resigns: {}", opened.error().message);
     return loop.after(kBeforeResigning, [this] { post([this] { parts_.replica.resign(); }); });

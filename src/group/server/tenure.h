@@ -26,6 +26,7 @@ class Tenure final : wallet::Replication {
     const service::Materials& materials;
     std::function<void(NodeId, Parcel)> send;
     std::function<void()> on_ledger_late;
+    std::vector<service::Repair> restores;
   };
 
   Tenure(Parts parts, service::Plugins plugins, std::shared_ptr<wallet::Storage> storage);

@@ -11,6 +11,7 @@
 #include "service/approvals/approvals.h"
 #include "service/clerks/audit_trail.h"
 #include "service/clerks/handover.h"
+#include "service/clerks/repair.h"
 #include "wallet/link/https_transport.h"
 #include "wallet/sync/fresh_seal.h"
 
@@ -27,6 +28,8 @@ struct Setup {
   // For reading the ledger again on connections of its own. Without it, disclosure is refused.
   std::shared_ptr<const wallet::Endpoints> endpoints;
   Backups::Setup backups;
+  // What the operator has said of a group that was put back. It is in force from the first call.
+  std::vector<Repair> restores{};
 };
 
 // All that routes work with. Used from `loop`.
