@@ -245,7 +245,7 @@ paths:
                     description: The sum of the pending requests that are covered.
                   reserved_room:
                     $ref: "#/components/schemas/Amount"
-                    description: Kept from draws and grants, because a bank has cut it or it is to be returned.
+                    description: Kept from draws and grants, because a bank has cut it from the unused part of its line, or it is to be returned.
                   reserved_cash:
                     $ref: "#/components/schemas/Amount"
                     description: The cash of payments that this bank has not decided.

@@ -18,7 +18,7 @@ bool is_short(const Moment& moment, MemberId member, const pool::Decision& refus
   Balances kept =
       moment.lines.reserved_by(member) + Balances{.room = moment.lines.cut_from(member)};
   if (request.operation == Operation::release) {
-    const Amount cut = moment.lines.of(*request.to, member).cut;
+    const Amount cut = moment.lines.of(*request.to, member).kept_for_cut();
     kept.room = request.amount <= cut ? Amount{} : kept.room - cut;
   }
   if (is_answer(request.operation)) kept = {};

@@ -120,7 +120,7 @@ pool::Balances Lines::reserved_by(MemberId bank) const {
 
 Amount Lines::cut_from(MemberId borrower) const {
   Amount sum;
-  for (const auto& lent : lines_) sum += lent[borrower].cut;
+  for (const auto& lent : lines_) sum += lent[borrower].kept_for_cut();
   return sum;
 }
 

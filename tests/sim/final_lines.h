@@ -19,6 +19,7 @@ struct Line {
   bool is_stopped = false;
   bool operator==(const Line&) const = default;
 
+  Amount kept_for_cut() const { return std::min(cut, releasable()); }
   Amount releasable() const {
     return std::max(Amount{}, limit - std::max(Amount{}, paid_out + awaiting));
   }

@@ -51,6 +51,27 @@ TEST_F(PacerTest, APaceMakesTransactionsFewerAndFullerUntilItEnds) {
   EXPECT_GE(transactions_of(party), 60U);
 }
 
+// Thousands of wallets may wake together, before any pace can reach them.
+TEST_F(PacerTest, ThinTransactionsStartSlowlyUntilSomeHaveCommitted) {
+  const PooledProving proving(loop, loop, ledger.prover(), 32, 1s);
+  Pacer pacer(proving);
+  const auto starts_in_a_proofs_time = [&] {
+    size_t starts = 0;
+    for (int step = 0; step < 20; ++step) {
+      if (pacer.wait(loop.now(), {}, false) == Duration{})
+        starts = pacer.on_start(loop.now(), false);
+      loop.run_for(50ms);
+    }
+    for (size_t ended = 0; ended < starts; ++ended) pacer.on_end();
+    return starts;
+  };
+  EXPECT_LE(starts_in_a_proofs_time(), 6U);
+  for (int commits = 0; commits < 25; ++commits) pacer.on_commit(loop.now());
+  EXPECT_EQ(starts_in_a_proofs_time(), 20U);
+  loop.run_for(20s);
+  EXPECT_LE(starts_in_a_proofs_time(), 6U);
+}
+
 TEST_F(PacerTest, NoPaceKeepsFullTransactionsFromALedgerThatTakesThem) {
   PacedParty party(loop, network, merge, waits, kBank);
   publish(protocol::kSlowestPace);

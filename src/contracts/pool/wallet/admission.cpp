@@ -11,6 +11,11 @@ bool is_undecided(const wallet::RequestRecord& record) {
   return !record.saved.ruling && !record.state().outcome;
 }
 
+bool is_bank(const wallet::Follower& follower, MemberId id) {
+  const notes::Member* member = follower.head()->registry().find(id);
+  return member == nullptr || member->role == notes::Role::bank;
+}
+
 }  // namespace
 
 void Admission::on_entered(const wallet::RecordView& record, bool was_sent) {
@@ -32,6 +37,7 @@ void Admission::on_entered(const wallet::RecordView& record, bool was_sent) {
     item.stage = record->state().is_held ? Stage::held : was_sent ? Stage::going : Stage::waiting;
   }
   const MemberId other = *item.request.to;
+  item.is_to_bank = is_bank(host_.follower(), other);
   queued_[ticket] = {record, other};
   queues_[other].put(book_, ticket, item);
   // Just after a start the book may be far behind, and the other saved requests are still to come.
@@ -111,9 +117,15 @@ void Admission::dequeue(Ticket ticket) {
   if (queue->second.is_empty()) queues_.erase(queue);
 }
 
-void Admission::withdraw_held_answer(const std::string& id) {
-  const wallet::RecordView answer = host_.find_unsealed(to_wallet(Operation::accept), id);
-  if (answer && answer->state().is_held) refuse(answer, Outcome::withdrawn);
+// An acceptance that the planner has may be waiting there for the approval of an earlier row.
+void Admission::make_way_for_return(const wallet::RecordView& answer) {
+  if (answer->state().is_held) return refuse(answer, Outcome::withdrawn);
+  const Ticket ticket = answer->ticket();
+  if (!is_undecided(*answer) || !must_fit(ticket) || !refusal_of(ticket)) return;
+  set_stage(ticket, Stage::waiting);
+  with_waiting_.insert(queued_.at(ticket).other);
+  admit_(answer, true);
+  take_turn(ticket);
 }
 
 std::optional<MemberId> Admission::bank_of(Ticket draw) const {

@@ -30,8 +30,8 @@ class Admission {
   void on_book_changed() { outdated_ = with_waiting_; }
   // Lets through or refuses the waiting requests whose turn has come. Call it before planning.
   void advance();
-  // Withdraws an answer to this payment or release that awaits approval, if there is one.
-  void withdraw_held_answer(const std::string& id);
+  // Ends an answer that would keep the wallet from returning its payment. It must be in no job.
+  void make_way_for_return(const wallet::RecordView& answer);
 
   // Whether a request that was let through must still fit its line when it is sent.
   bool must_fit(wallet::Ticket ticket) const;

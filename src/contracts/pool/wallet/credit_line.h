@@ -43,6 +43,9 @@ struct CreditLine {
   Amount releasable() const {
     return std::max(Amount{}, limit - std::max(Amount{}, paid_out + awaiting));
   }
+  // The room that the borrower keeps for the cut. What is paid out has no room yet, and reserving
+  // for it would take the room of other lines.
+  Amount reserved() const { return std::min(cut, releasable()); }
   std::string ref_of_due_release() const { return "CUT " + to_string(cut_since); }
   Amount cuttable() const { return std::max(Amount{}, limit - cut); }
   Amount exposure() const { return std::max(Amount{}, paid_out - written_off); }

@@ -55,7 +55,7 @@ plan::Planner& Engine::planner() const {
   if (follower.self() != nullptr && std::exchange(judged_under_, state) != state) {
     planner_.set_bar([frozen = state->terms().frozen, self = *follower.self()](
                          Operation operation) { return bar(frozen, self, operation); });
-    planner_.set_reserve(book().reserve());
+    planner_.set_reserve(book().reserve(), book().excess_room());
   }
   return planner_;
 }
@@ -181,7 +181,7 @@ std::optional<wallet::Ticket> Engine::draw_awaited_by(wallet::Ticket pay) const 
 
 // A release may have been entered before the cut that it serves was read.
 void Engine::share_reserve() {
-  planner_.set_reserve(book_->reserve());
+  planner_.set_reserve(book_->reserve(), book_->excess_room());
   for (const wallet::Ticket ticket : releases_) {
     planner_.set_reserved(ticket,
                           reserved_for(*book_, from_wallet(records_.at(ticket)->request())));
@@ -299,8 +299,12 @@ void Engine::enter_unasked(size_t slices_left) {
   size_t entered = 0;
   for (const wallet::Request& request :
        unasked_requests(book(), holdings_->total(), kMostUnaskedAtOnce)) {
-    if (is_answer(from_wallet(request.operation))) admission_->withdraw_held_answer(request.ref);
-    if (host_->find_unsealed(request.operation, request.ref)) continue;
+    if (const wallet::RecordView rival = host_->find_unsealed(request.operation, request.ref)) {
+      if (is_answer(from_wallet(request.operation)) && !planner_.has_job(rival->ticket())) {
+        admission_->make_way_for_return(rival);
+      }
+      continue;
+    }
     // A clerk's release that is on its way pays the cut off too.
     if (request.operation == to_wallet(Operation::release) && is_releasing_to(*request.to))
       continue;

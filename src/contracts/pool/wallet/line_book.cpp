@@ -57,10 +57,15 @@ Result<Amount> LineBook::not_kept(ledger::Position position, const std::string& 
 }
 
 Balances LineBook::reserve() const {
-  Balances reserve{.cash = reserved_cash_};
-  for (const auto& [position, excess] : excesses_) reserve.room += excess.amount;
-  for (const LineId& id : cut_lines_) reserve.room += lines_.at(id).cut;
+  Balances reserve{.room = excess_room(), .cash = reserved_cash_};
+  for (const LineId& id : cut_lines_) reserve.room += lines_.at(id).reserved();
   return reserve;
+}
+
+Amount LineBook::excess_room() const {
+  Amount room;
+  for (const auto& [position, excess] : excesses_) room += excess.amount;
+  return room;
 }
 
 // A line exists from its first change, so a stranger's payment that is returned leaves none.

@@ -60,6 +60,7 @@ class LineBook {
   const std::set<LineId>& cut_lines() const { return cut_lines_; }
   // The cash of undecided payments, and the room that is to go back.
   Balances reserve() const;
+  Amount excess_room() const;  // The part of it that is in `room_to_return`.
 
  private:
   // A committed request from one member to another.

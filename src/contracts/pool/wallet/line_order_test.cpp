@@ -156,6 +156,24 @@ TEST_F(LineOrder, AStopIsNotHeldUpByAFileThatAwaitsApproval) {
   EXPECT_EQ(alder.ask(send(stop, "S", 0, kMill)).outcome(), committed);
 }
 
+TEST_F(LineOrder, TheLastOfSeveralStopsAndResumptionsHolds) {
+  delay_calls(3s);
+  alder.enter(send(stop, "0", 0, kMill));
+  world.loop.run_for(50ms);
+  alder.enter(send(resume, "1", 0, kMill));
+  world.loop.run_for(970ms);
+  delay_calls({});
+  alder.enter(send(stop, "2", 0, kMill));
+  alder.settle();
+  std::vector<std::string> order;
+  for (const HistoryEntry& entry : alder.history()) {
+    if (const auto* own = std::get_if<wallet::Decision>(&entry.what))
+      order.push_back(own->request.ref);
+  }
+  EXPECT_THAT(order, ElementsAre("0", "1", "2"));
+  EXPECT_TRUE(line().is_stopped);
+}
+
 TEST_F(LineOrder, AStopDoesNotOvertakeTheResumptionBeforeIt) {
   delay_calls(3s);
   alder.enter(send(resume, "SLOW", 0, kMill));
@@ -180,6 +198,95 @@ TEST_F(LineOrder, OfAFilesPaymentsThatDoNotBothFitTheLaterIsReturned) {
   ASSERT_EQ(sent.size(), 2U);
   EXPECT_EQ(std::pair(sent[0].ref, sent[0].status),
             std::pair(std::string("FIRST"), PaymentStatus::awaiting));
+}
+
+TEST_F(LineOrder, BetweenBanksAPairWaitsForTheAcceptanceThatSetsItOff) {
+  world.ledger.commit(kAlder, {grant, "G", {5'000}, kBirch});
+  world.ledger.commit(kBirch, {Operation::draw, "LOAN", {1'000}});
+  world.ledger.commit(kBirch, {pay, "LOAN", {1'000}, kAlder});
+  rest();
+  constexpr wallet::FileId kFile = 7;
+  const std::vector pair{pool::draw("BACK", 600), send(pay, "BACK", 600, kBirch)};
+  ASSERT_TRUE(alder->enter_file({answer(accept, payments_of(alder, true).at(0))}, {}, {}, kFile));
+  enter_pair(alder, pair, kFile);
+  rest();
+  EXPECT_THAT(outcomes(alder, pair), Each(committed));
+}
+
+TEST_F(LineOrder, TheCutOfAUsedLineLeavesTheRoomOfAnotherBank) {
+  TestParty mill(world, kMill);
+  world.ledger.commit(kMill, {Operation::draw, "REST", {70'000}});
+  alder.ask(answer(accept, paid("ALL", 100'000)));
+  world.ledger.commit(kBirch, {grant, "G", {40'000}, kMill});
+  world.ledger.commit(kAlder, {cut, "C", {40'000}, kMill});
+  rest();
+  const std::vector pair{pool::draw("INV", 40'000), send(pay, "INV", 40'000, kBirch)};
+  enter_pair(mill, pair);
+  rest();
+  EXPECT_THAT(outcomes(mill, pair), Each(committed));
+
+  // The room that a payback frees is the first bank's.
+  world.ledger.commit(kAlder, {pay, "BACK", {10'000}, kMill});
+  rest();
+  EXPECT_THAT(run_file(mill, {pool::repay("BACK", 10'000), pool::draw("AGAIN", 1)}),
+              ElementsAre(committed, no_room));
+}
+
+TEST_F(LineOrder, TwoReleasesToOneBankLeaveTheRoomOfAnothersCut) {
+  TestParty mill(world, kMill);
+  world.ledger.commit(kBirch, {grant, "G", {5'000}, kMill});
+  world.ledger.commit(kMill, {Operation::draw, "REST", {75'000}});
+  for (const MemberId bank : {kAlder, kBirch}) world.ledger.commit(bank, {cut, "C", {600}, kMill});
+  rest();
+  EXPECT_THAT(run_file(mill, {pool::repay("P", 1'200), send(release, "1", 600, kAlder),
+                              send(release, "2", 600, kAlder)}),
+              ElementsAre(committed, committed, no_room));
+  EXPECT_EQ(book_of(mill).borrowed_from(kBirch).cut, Amount{});
+}
+
+TEST_F(LineOrder, AReleaseDoesNotCountOnRoomThatIsToBeReturned) {
+  world.ledger.commit(kBirch, {grant, "G", {1'000}, kAlder});
+  world.ledger.commit(kAlder, {Operation::draw, "D", alder.on_ledger().room - Amount{600}});
+  world.ledger.commit(kBirch, {cut, "C", {1'000}, kAlder});
+  rest();
+  world.ledger.commit(kPress, {release, "ON NO LINE", {500}, kAlder});
+  ASSERT_TRUE(world.loop.run_until([&] { return !book_of(alder).room_to_return().empty(); }, 5s));
+  const SharedTold told = alder.enter(send(release, "R", 1'000, kBirch));
+  rest();
+  EXPECT_EQ(told->outcome(), no_room);
+  EXPECT_EQ(alder.on_ledger().room, Amount{600});
+}
+
+TEST_F(LineOrder, AReturnIsNotHeldUpByAnAcceptanceBehindARowThatAwaitsApproval) {
+  const std::vector rows{held(send(pay, "BACK", 5'000, kPress)), answer(accept, paid("A", 500))};
+  run_file(alder, rows);
+  alder.ask(send(stop, "S", 0, kMill));
+  rest();
+  EXPECT_EQ(payments_of(alder, true).at(0).status, PaymentStatus::returned);
+  EXPECT_EQ(alder->held().size(), 1U);
+  EXPECT_TRUE(alder->pending().empty());
+}
+
+TEST_F(LineOrder, AStopIsNotHeldUpByAResumptionAtTheEndOfALongFileThatAwaitsApproval) {
+  std::vector rows{held(pool::draw("FUND", 30'000))};
+  while (rows.size() < 2'200) rows.push_back(send(pay, std::to_string(rows.size()), 1, kPress));
+  rows.push_back(send(resume, "R", 0, kMill));
+  ASSERT_TRUE(alder->enter_file(rows, {}, {}));
+  rest();
+  EXPECT_EQ(alder.ask(send(stop, "S", 0, kMill)).outcome(), committed);
+}
+
+TEST_F(LineOrder, AStreamOfReleasesToReturnDoesNotStopABanksClerks) {
+  TestWorld one_core(consortium::sample_consortium(), 1);
+  TestParty birch(one_core, kBirch);
+  SharedTold told;
+  for (int count = 0; count < 40; ++count) {
+    one_core.ledger.commit(kMill, {release, std::to_string(count), {1}, kBirch});
+    one_core.loop.run_for(500ms);
+    if (count == 20) told = birch.enter(send(grant, "G", 500, kPress));
+  }
+  EXPECT_EQ(told->outcome(), committed);
+  EXPECT_LT(told->wait, 4s);
 }
 
 // The parameter is how long the transaction from before the restart is on its way.

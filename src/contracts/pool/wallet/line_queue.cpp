@@ -21,8 +21,10 @@ Amount claim_of(const LineBook& book, const LedgerRequest& request) {
   return request.amount <= line.available() ? request.amount : Amount{};
 }
 
-// Whether what `one` does to a line that the member gives depends on whether `other` came first.
-bool reads(Operation one, Operation other, const CreditLine& lent) {
+// Whether what `one` does to a line depends on whether `other` came first.
+bool reads(Operation one, Operation other, const CreditLine& lent, bool is_to_bank) {
+  // What a bank pays out to another is set off against what it has borrowed there.
+  if (is_to_bank && claims(one)) return other == accept;
   if (is_switch(one)) return is_switch(other);
   if (one == accept) return other == stop || other == cut;
   if (one == cut) return other == cut || other == grant || other == pay || answers_a_payment(other);
@@ -103,7 +105,8 @@ bool LineQueue::follows_in_its_lane(const CreditLine& lent, Ticket ticket) const
   return std::ranges::any_of(lanes_.at(item.file).rows, [&](const auto& rows) {
     const auto& [other, tally] = rows;
     return tally.has_before(ticket) &&
-           (reads(own, other, lent) || (item.file != 0 && reads(other, own, lent)));
+           (reads(own, other, lent, item.is_to_bank) ||
+            (item.file != 0 && reads(other, own, lent, item.is_to_bank)));
   });
 }
 

@@ -26,6 +26,7 @@ class LineQueue {
     LedgerRequest request;  // For the draw of a draw-and-pay, `to` is the bank.
     wallet::FileId file = 0;
     Stage stage{};
+    bool is_to_bank = false;
     // For a payment whose draw was let through on the strength of the line. Its place there is
     // kept.
     bool is_promised = false;

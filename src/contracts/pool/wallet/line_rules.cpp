@@ -57,14 +57,15 @@ std::optional<Outcome> refusal_on_line(const LineBook& book, const LedgerRequest
 
 Balances reserved_for(const LineBook& book, const LedgerRequest& request) {
   if (request.operation == Operation::release) {
-    return {.room = std::min(request.amount, book.borrowed_from(request.to.value()).cut)};
+    return {.room = book.borrowed_from(request.to.value()).reserved()};
   }
   if (request.operation == Operation::accept) {
     const auto payment = book.payments().open().find(parse_place(request.ref).value());
     return {.cash = payment != book.payments().open().end() ? payment->second.amount : Amount{}};
   }
-  return is_answer(request.operation) ? change_for_receiver(request.operation, request.amount)
-                                      : Balances{};
+  return answers_a_payment(request.operation)
+             ? change_for_receiver(request.operation, request.amount)
+             : Balances{};
 }
 
 std::vector<wallet::Request> unasked_requests(const LineBook& book, Balances held, size_t most) {

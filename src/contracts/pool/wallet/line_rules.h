@@ -24,7 +24,8 @@ constexpr bool must_fit_line(Operation operation) {
 std::optional<Outcome> refusal_on_line(const LineBook& book, const LedgerRequest& request);
 
 // The part of the book's reserve that the request may take or, for an acceptance, sets free. A
-// release's part changes with the cut.
+// release's part changes with the cut, and all releases to that bank share it. The return of a
+// release has none, since its room is set aside.
 Balances reserved_for(const LineBook& book, const LedgerRequest& request);
 
 // Up to `most` returns, and the releases of cuts that the bank will keep. `held` covers them all.

@@ -12,15 +12,18 @@ constexpr std::array<Outcome, Sums::kParts> kReasons{Outcome::no_room, Outcome::
                                                      Outcome::no_cash};
 
 // The part of the reserve that the entry may take: none if the whole balance lacks the amount.
-Sums share_of_reserve(const Entry& entry, const Sums& balance, const Sums& reserve) {
-  const Sums wanted = Sums::of(entry.want.reserved);
+// Other releases to its bank have `taken` some of the room that is kept for it.
+Sums share_of_reserve(const Entry& entry, const Sums& balance, const Sums& reserve,
+                      const Sums& taken = {}) {
+  const Sums kept = (Sums::of(entry.want.reserved) - taken).gains();
+  const Sums wanted = kept.room().min(Sums::of({.room = entry.want.request.amount})) + kept.money();
   const bool is_covered = (balance + reserve).can_take(entry.change_with_reserve());
-  return is_covered ? wanted - (wanted - reserve).gains() : Sums{};
+  return is_covered ? wanted.min(reserve) : Sums{};
 }
 
-void draw_on_reserve(Entry& entry, const Sums& balance, const Sums& reserve) {
+void draw_on_reserve(Entry& entry, const Sums& balance, const Sums& reserve, const Sums& taken) {
   const Sums change = entry.change_with_reserve();
-  entry.from_reserve = share_of_reserve(entry, balance, reserve);
+  entry.from_reserve = share_of_reserve(entry, balance, reserve, taken);
   entry.change = change + entry.from_reserve;
 }
 
@@ -123,7 +126,7 @@ void Backlog::set_cash(Ticket draw, Cash cash) {
 void Backlog::assign(const Job& job) {
   for (const auto& [ticket, outcome] : job.items) {
     Entry& entry = entries_.at(ticket);
-    entry.job = job.id;
+    entry.job = served_[entry.want.lane_id()] = job.id;
     const bool is_in_run = entry.want.in_file && entry.want.lane == job.run_of;
     set_carried(entry, outcome,
                 outcome == Outcome::committed || (is_in_run && entry.is_decided_by_balance()));
@@ -151,7 +154,6 @@ void Backlog::count_in_flight(const Entry& entry, bool is_added) {
   count(in_flight_.change, entry.change);
   count(in_flight_.gains, entry.change.gains());
   count(in_flight_.losses, entry.change.losses());
-  count(in_flight_.from_reserve, entry.from_reserve);
   count(in_flight_.earmarked, entry.want.earmark().gains());
 }
 
@@ -167,6 +169,13 @@ struct Backlog::Ahead {
   Sums owed;                     // To the entries that were sent, of those that are still to come.
   bool waits_for_sent = false;   // Some entry does, so those that were sent must not wait for it.
   bool waits_for_funds = false;  // A refusal will be true once the funded payments are sealed.
+  absl::flat_hash_map<MemberId, Sums> taken_of_cut;  // By the releases to each bank.
+
+  void take_reserve(const Entry& entry) {
+    if (entry.from_reserve == Sums{}) return;
+    reserve_left = (reserve_left - entry.from_reserve).gains();
+    taken_of_cut[entry.want.request.to.value()] += entry.from_reserve.room();
+  }
 };
 
 // What the earlier rows of a file leave for its next one.
@@ -199,8 +208,10 @@ void Backlog::judge(const Sums& sealed, const Sums& reserve, const Sums& funds, 
   if (!std::ranges::is_sorted(in_order_, {}, &Entry::rank)) {
     std::ranges::stable_sort(in_order_, {}, &Entry::rank);
   }
-  Ahead ahead{sealed, reserve, funds, sealed + in_flight_.change,
-              (reserve - in_flight_.from_reserve).gains()};
+  Ahead ahead{sealed, reserve, funds, sealed + in_flight_.change, reserve};
+  for (const Entry* entry : in_order_) {
+    if (entry->is_in_flight) ahead.take_reserve(*entry);
+  }
   ahead.in_turn = sealed;
   absl::flat_hash_map<uint64_t, File> files;
   File none;
@@ -209,8 +220,10 @@ void Backlog::judge(const Sums& sealed, const Sums& reserve, const Sums& funds, 
   };
   for (const Ticket ticket : sent_) count_owed(at(ticket), true, ahead, file_of(at(ticket).want));
   totals_ = {};
+  auto served = std::exchange(served_, {});
   for (Entry* entry : in_order_) {
     const Want& want = entry->want;
+    entry->last_served = served_[want.lane_id()] = served[want.lane_id()];
     File& file = file_of(want);
     if (want.was_sent()) count_owed(*entry, false, ahead, file);
     const Sums without_file = ahead.in_turn - file.change;
@@ -250,7 +263,8 @@ void Backlog::judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, Fi
     return;
   }
   if (want.reserved != Balances{} || entry.from_reserve != Sums{}) {
-    draw_on_reserve(entry, ahead.balance, ahead.reserve_left);
+    draw_on_reserve(entry, ahead.balance, ahead.reserve_left,
+                    ahead.taken_of_cut[want.request.to.value()]);
   }
   if (entry.mark <= confirmed_)
     entry.has_lacked |= lacking(entry, ahead.sealed + ahead.funds, ahead.reserve);
@@ -279,7 +293,7 @@ void Backlog::judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, Fi
   }
   entry.needs = entry.change.losses();
   ahead.balance += entry.change;
-  ahead.reserve_left -= entry.from_reserve;
+  ahead.take_reserve(entry);
 }
 
 // Later requests that are in flight do not rescue a refusal, since it would then displace others

@@ -53,6 +53,7 @@ struct Entry {
   bool is_in_flight = false;  // It is carried, and commits.
 
   // The rest is set by Backlog::judge.
+  JobId last_served = 0;  // The newest job that had a request of its lane.
   Refusal refusal = Refusal::none;
   std::optional<Outcome> outcome;    // None while that depends on an approval.
   bool is_ready = false;             // It may join any job.
@@ -66,6 +67,8 @@ struct Entry {
   std::bitset<Sums::kParts> has_lacked;
 
   std::pair<Place, Ticket> rank() const { return {*want.place, want.ticket}; }
+  // Single requests get space first, and then the files and floods in turn.
+  std::pair<bool, JobId> precedence() const { return {is_row, last_served}; }
   Sums change_with_reserve() const { return change - from_reserve; }
   Sums change_of_notes() const { return change_with_reserve() + want.earmark(); }
   bool is_waiting() const { return outcome && !job; }
@@ -106,7 +109,6 @@ class Backlog {
     Sums change;
     Sums gains;
     Sums losses;
-    Sums from_reserve;
     Sums earmarked;  // By the draws.
   };
   using ByTicket = absl::btree_map<Ticket, Entry>;
@@ -147,6 +149,7 @@ class Backlog {
   ByTicket entries_;
   std::vector<Entry*> in_order_;
   std::set<Ticket> sent_;  // The entries that `was_sent`.
+  absl::btree_map<LaneId, JobId> served_;
   Totals totals_;
   InFlight in_flight_;
   Mark entered_ = 0;

@@ -61,12 +61,14 @@ Turns take_turns(const Entries& ready, Basket basket) {
   constexpr size_t kMostOthers = 2 * kMaxRequestsPerTx;
   // Single requests must then stand behind the rows that these overtake.
   constexpr size_t kMostOtherRows = 8;
-  absl::flat_hash_map<uint64_t, size_t> waiting;  // By lane.
-  for (const Entry* entry : ready) ++waiting[entry->want.lane];
+  absl::flat_hash_map<uint64_t, size_t> waiting;  // Single requests, by clerk.
+  for (const Entry* entry : ready) waiting[entry->want.lane] += entry->is_row ? 0 : 1;
   std::vector<std::pair<std::pair<bool, size_t>, const Entry*>> by_turn;
   by_turn.reserve(ready.size());
-  for (const Entry* entry : ready)
-    by_turn.push_back({{entry->is_row, waiting[entry->want.lane]}, entry});
+  for (const Entry* entry : ready) {
+    const size_t turn = entry->is_row ? entry->last_served : waiting[entry->want.lane];
+    by_turn.push_back({{entry->is_row, turn}, entry});
+  }
   std::ranges::stable_sort(by_turn, {}, [](const auto& turn) { return turn.first; });
 
   Turns turns{.waiting = ready.size()};

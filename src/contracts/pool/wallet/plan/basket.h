@@ -68,7 +68,8 @@ struct Turns {
   size_t waiting = 0;  // All the ready requests.
 };
 
-// Single requests get space before rows, and clerks with the fewest waiting before others.
+// Single requests get space before rows, and clerks with the fewest waiting before others. Files
+// and floods take turns.
 Turns take_turns(const Entries& ready, Basket basket);
 
 }  // namespace pledger::pool::plan

@@ -19,6 +19,8 @@ Undecided undecided(const Want& row) {
   return {change.gains(), change.losses()};
 }
 
+bool moves_money(const Want& row) { return undecided(row) != Undecided{} || !row.in_file; }
+
 }  // namespace
 
 void Gate::enter(Want want, Backlog& line) {
@@ -30,11 +32,11 @@ void Gate::enter(Want want, Backlog& line) {
 
   // A row whose outcome is fixed need not wait for the others of its file.
   if (want.ruling) want.in_file = false;
-  Lane& lane = lanes_[lane_of(want)];
+  Lane& lane = lanes_[want.lane_id()];
   const bool has_gone_ahead =
       want.was_sent() || want.place.value_or(Place{want.ticket}) != Place{want.ticket};
   const bool is_flooded =
-      !lane.due.empty() || !lane.rows.empty() || lane.singles.size() >= kMaxRequestsPerTx;
+      lane.has_due() || !lane.rows.empty() || lane.singles.size() >= kMaxRequestsPerTx;
   if (want.is_held || want.in_file || (is_flooded && !has_gone_ahead)) {
     const Ticket ticket = want.ticket;
     const bool cannot_wait = (want.was_sent() || want.cash == Cash::funded) && !want.is_held;
@@ -87,9 +89,9 @@ void Gate::send_to_back(Entry& entry, const Backlog& line) {
 void Gate::erase(Ticket ticket, Backlog& line) {
   LaneId id;
   if (kept_in_.contains(ticket)) {
-    id = lane_of(take_out(ticket, line));
+    id = take_out(ticket, line).lane_id();
   } else if (const auto found = line.entries().find(ticket); found != line.entries().end()) {
-    id = lane_of(found->second.want);
+    id = found->second.want.lane_id();
     open_rows_ -= lanes_.at(id).rows.erase(ticket);
     lanes_.at(id).singles.erase(ticket);
     singles_.erase(found->second.rank());
@@ -121,7 +123,7 @@ Want* Gate::find_kept(Ticket ticket) {
 }
 
 void Gate::keep(Want want, Backlog& line) {
-  Lane& lane = lanes_.at(kept_in_[want.ticket] = lane_of(want));
+  Lane& lane = lanes_.at(kept_in_[want.ticket] = want.lane_id());
   count_kept(lane, want, true, line);
   lane.kept.emplace(want.ticket, std::move(want));
 }
@@ -142,9 +144,10 @@ void Gate::count_kept(Lane& lane, const Want& want, bool is_added, Backlog& line
     }
   }
   if (want.is_held) return;
-  is_added ? void(lane.due.insert(want.ticket)) : void(lane.due.erase(want.ticket));
+  absl::btree_set<Ticket>& due = lane.due.at(moves_money(want));
+  is_added ? void(due.insert(want.ticket)) : void(due.erase(want.ticket));
   is_added ? ++open_rows_ : --open_rows_;
-  lane.due.empty() ? void(with_due_.erase(lane_of(want))) : void(with_due_.insert(lane_of(want)));
+  lane.has_due() ? void(with_due_.insert(want.lane_id())) : void(with_due_.erase(want.lane_id()));
   if (want.ruling) return;
   totals_.change += is_added ? want.change() : Sums{} - want.change();
   totals_.amounts += is_added ? want.request.amount.cents : -want.request.amount.cents;
@@ -164,17 +167,24 @@ void Gate::let_in(Backlog& line) {
   if (open_rows_ == 0 && started_ != Started{}) resume(changes_.started.emplace());
   const std::vector ids(with_due_.begin(), with_due_.end());
   for (const LaneId& id : ids) {
-    let_in(lanes_.at(id), std::max(kWaitingRows / ids.size(), kMaxRequestsPerTx), line);
+    const size_t most_waiting = std::max(kWaitingRows / ids.size(), kMaxRequestsPerTx);
+    for (const bool moving_money : {true, false}) {
+      let_in(lanes_.at(id), moving_money, most_waiting, line);
+    }
   }
 }
 
 // Only earlier rows count, since later ones may be waiting for one that has just been approved.
-void Gate::let_in(Lane& lane, size_t most_waiting, Backlog& line) {
+// Rows that move no money, such as a stop, queue apart. They never wait for an approval in the
+// line, and single requests may be waiting for them.
+void Gate::let_in(Lane& lane, bool moving_money, size_t most_waiting, Backlog& line) {
+  const absl::btree_set<Ticket>& due = lane.due.at(moving_money);
   size_t waiting = 0;
-  for (Ticket counted = 0; !lane.due.empty();) {
-    const Ticket next = *lane.due.begin();
+  for (Ticket counted = 0; !due.empty();) {
+    const Ticket next = *due.begin();
     for (auto row = lane.rows.lower_bound(counted); row != lane.rows.end() && *row < next; ++row) {
-      waiting += line.at(*row).job ? 0 : 1;
+      const Entry& entry = line.at(*row);
+      waiting += !entry.job && moves_money(entry.want) == moving_money ? 1 : 0;
     }
     if (waiting >= most_waiting && next > may_be_in_flight_) return;
     counted = next;
@@ -205,7 +215,8 @@ void Gate::on_started(const Entry& entry, const Sums& reserve) {
 
 bool Gate::keeps_earlier_row(const Entry& entry) const {
   return std::ranges::any_of(with_due_, [&](const LaneId& id) {
-    return *lanes_.at(id).due.begin() <= entry.want.place->behind;
+    const absl::btree_set<Ticket>& due = lanes_.at(id).due.at(true);
+    return !due.empty() && *due.begin() <= entry.want.place->behind;
   });
 }
 

@@ -47,25 +47,25 @@ class Gate {
   const Backlog::Totals& totals() const { return totals_; }
 
  private:
-  using LaneId = std::pair<uint64_t, bool /*is a file*/>;
   struct Lane {
     absl::btree_map<Ticket, Want> kept;
-    absl::btree_set<Ticket> due;      // Those of `kept` that await only their turn.
+    // Those of `kept` that await only their turn, by whether they change the balance.
+    std::array<absl::btree_set<Ticket>, 2> due;
     absl::btree_set<Ticket> rows;     // In the line.
     absl::btree_set<Ticket> singles;  // In the line.
     // The sum of the kept rows before `cursor`, which moves only as far as it has to.
     Ticket cursor = 0;
     Undecided before_cursor;
 
+    bool has_due() const { return !due[0].empty() || !due[1].empty(); }
     const Undecided& kept_before(Ticket ticket);
   };
 
-  static LaneId lane_of(const Want& want) { return {want.lane, want.in_file}; }
   Want* find_kept(Ticket ticket);
   void keep(Want want, Backlog& line);
   Want take_out(Ticket ticket, Backlog& line);
   void count_kept(Lane& lane, const Want& want, bool is_added, Backlog& line);
-  void let_in(Lane& lane, size_t most_waiting, Backlog& line);
+  void let_in(Lane& lane, bool moving_money, size_t most_waiting, Backlog& line);
   void pass(Lane& lane, Ticket row, Backlog& line);
   Place place_for(const Want& single, const Backlog& line) const;
 

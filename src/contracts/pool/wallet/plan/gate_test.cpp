@@ -72,5 +72,23 @@ TEST(Gate, ASingleRequestKeepsItsPlaceAheadOfAFileAcrossARestart) {
   EXPECT_LT(party.wait_of(single), 3s);
 }
 
+// The first file is either all covered, or at its limit so that it goes as runs.
+TEST(Gate, FilesTakeTurns) {
+  for (const bool needs_runs : {false, true}) {
+    Party party({.cores = 2});
+    party.open_room(1'000'000, 16);
+    party.rehearsal.open({{}, {1'000'000}, {1'000'000}});
+    Ticket last = 0;
+    for (int row = 0; row < 3000; ++row) {
+      last = party.enter(row % 2 == 0 ? draw : repay, needs_runs ? 10'000 : 1,
+                         {.lane = kFile, .in_file = true});
+    }
+    party.loop.run_for(3s);
+    for (int row = 0; row < 20'000; ++row) party.enter(draw, 1, {.lane = 2, .in_file = true});
+    ASSERT_TRUE(party.settle());
+    EXPECT_LT(party.wait_of(last), party.longest_wait() / 2) << needs_runs;
+  }
+}
+
 }  // namespace
 }  // namespace pledger::pool::plan

@@ -9,6 +9,7 @@ namespace pledger::pool::plan {
 
 using Ticket = uint64_t;  // The caller's name for a request. It rises in order of entry.
 using JobId = uint64_t;
+using LaneId = std::pair<uint64_t, bool /*is a file*/>;
 
 // What a transaction can spend: a note, or one piece of a counted note from format 1.
 struct Piece {
@@ -55,16 +56,20 @@ struct Want {
   bool in_file = false;
   bool is_held = false;           // It awaits approval, and may or may not go ahead.
   std::optional<Outcome> ruling;  // An outcome that is already fixed. Never `committed`.
-  Balances reserved{};            // The part of the reserve that is kept for this request.
-  std::optional<Piece> note{};    // One that was set aside, which it must spend, alone.
+  // The part of the reserve that is kept for this request. Releases to one bank share theirs.
+  Balances reserved{};
+  std::optional<Piece> note{};  // One that was set aside, which it must spend, alone.
   Cash cash{};
   Lead lead{};  // From before a restart. That transaction may still commit.
   // For a request from before a restart. The planner gives any other one a place.
   std::optional<Place> place{};
 
+  LaneId lane_id() const { return {lane, in_file}; }
   bool was_sent() const { return lead != Lead::none; }
-  // What it adds to the cash that is kept for payments, and to the rest of the balance.
+  // What it adds to the cash that is kept for payments or the room that is set aside, and to the
+  // rest of the balance.
   Sums earmark() const {
+    if (request.operation == Operation::return_release) return Sums::of({.room = -request.amount});
     const Sums amount = Sums::of({.cash = cash == Cash::common ? Amount{} : request.amount});
     return cash == Cash::for_payment ? amount : Sums{} - amount;
   }

@@ -9,12 +9,15 @@ bool commits(const std::optional<Job>& job, Ticket ticket) {
   return job && std::ranges::count(job->items, Job::Item{ticket, Outcome::committed}) > 0;
 }
 
-// The requests that may join any job, apart from the rows that go in the run.
+// The requests that may join any job, apart from the rows that go in the run, and those that would
+// take its space out of turn.
 Entries ready_in(const Backlog& line, const Run* run) {
   Entries ready;
   for (const Entry* entry : line.in_order()) {
     const bool goes_apart = (entry->want.note && entry->commits()) || (run && run->has_row(*entry));
-    if (entry->is_waiting() && entry->is_ready && !goes_apart) ready.push_back(entry);
+    const bool is_due =
+        !run || !entry->is_row || entry->precedence() <= run->first_row().precedence();
+    if (entry->is_waiting() && entry->is_ready && !goes_apart && is_due) ready.push_back(entry);
   }
   return ready;
 }
@@ -84,8 +87,9 @@ void Planner::settle(Ticket ticket) {
   is_judged_ = false;
 }
 
-void Planner::set_reserve(const Balances& reserve) {
-  reserve_ = Sums::of(reserve);
+void Planner::set_reserve(const Balances& reserve, Amount set_aside) {
+  room_set_aside_ = Sums::of({.room = set_aside});
+  reserve_ = Sums::of(reserve) - room_set_aside_;
   is_judged_ = false;
 }
 
@@ -121,6 +125,11 @@ void Planner::enter(Want want) {
   is_judged_ = false;
 }
 
+bool Planner::has_job(Ticket ticket) const {
+  const auto found = backlog_.entries().find(ticket);
+  return found != backlog_.entries().end() && found->second.job;
+}
+
 void Planner::unfund(Ticket ticket) {
   if (const auto payment = funded_.extract(ticket)) funds_ += payment.mapped().earmark();
 }
@@ -130,8 +139,7 @@ void Planner::unfund(Ticket ticket) {
 void Planner::check_funds() {
   if (!(unreserved() + backlog_.in_flight().change).losses().overlaps(funds_)) return;
   for (auto [ticket, payment] : std::map(funded_)) {
-    const auto found = backlog_.entries().find(ticket);
-    if (found != backlog_.entries().end() && found->second.job) continue;
+    if (has_job(ticket)) continue;
     payment.cash = Cash::common;
     enter(std::move(payment));
   }
@@ -215,15 +223,21 @@ std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores,
     if (review(id) != Review::drop) return jobs_.at(id).job;
   }
   judge();
-  auto job = spend_note_set_aside();
-  const Capacity capacity{registry, most_requests_};
-  if (job) return start(std::move(*job));
-  job = compose(backlog_, capacity, cores);
+  // Another member decides how many notes are set aside, so those get at most every other start.
+  std::optional<Job> job = has_just_spent_set_aside_ ? std::nullopt : spend_note_set_aside();
+  if (!job) job = choose_job({registry, most_requests_}, cores, young);
+  if (!job) job = spend_note_set_aside();
+  return job ? std::optional(start(std::move(*job))) : std::nullopt;
+}
+
+std::optional<Job> Planner::choose_job(const Capacity& capacity, size_t cores,
+                                       std::span<const JobId> young) {
+  std::optional<Job> job = compose(backlog_, capacity, cores);
   if (auto both = supersede(job, young, capacity, cores)) job = std::move(both);
   if (!job || (!has_single(*job) && !job->is_merge)) {
     if (auto refusals = prove_refusals(capacity, !job)) job = std::move(refusals);
   }
-  return job ? std::optional(start(std::move(*job))) : std::nullopt;
+  return job;
 }
 
 std::optional<Job> Planner::spend_note_set_aside() const {
@@ -389,7 +403,8 @@ Job Planner::start(Job job) {
   for (const JobId id : job.replaces) forget(id);
   if (!job.replaces.empty()) judge();
   job.id = next_job_++;
-  has_just_merged_ = job.is_merge;
+  has_just_spent_set_aside_ = !job.inputs.empty() && set_aside_.contains(job.inputs.front().id);
+  if (!has_just_spent_set_aside_) has_just_merged_ = job.is_merge;
   for (const Piece& input : job.inputs) {
     if (!set_aside_.contains(input.id)) free_.remove(input);
   }

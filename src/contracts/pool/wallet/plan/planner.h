@@ -39,8 +39,8 @@ class Planner {
   void remove(const Piece& piece);
   void settle(Ticket ticket);
   // The part of the balance that only the requests for which it is kept may take. Others are
-  // judged as if it were not there.
-  void set_reserve(const Balances& reserve);
+  // judged as if it were not there. Of its room, `set_aside` is for the returns of releases.
+  void set_reserve(const Balances& reserve, Amount set_aside = {});
   // Changes Want::reserved, even of a request that is in a job.
   void set_reserved(Ticket ticket, const Balances& reserved);
   // Changes Want::cash of a draw, even in a job.
@@ -51,6 +51,7 @@ class Planner {
 
   // A request that awaited approval is entered again once that is decided.
   void enter(Want want);
+  bool has_job(Ticket ticket) const;
   // Take a mark, ask a quorum how far the ledger has committed, read that far, and give it back.
   // No refusal is sent before that has been done for it.
   Mark mark();
@@ -112,7 +113,9 @@ class Planner {
   bool is_certain(const Job& job) const;
   void doom_followers_of(JobId id);
   std::set<JobId> jobs_with_rows_of(uint64_t file) const;
-  Sums unreserved() const { return sealed_ - reserve_ - funds_; }
+  Sums unreserved() const { return sealed_ - reserve_ - room_set_aside_ - funds_; }
+  std::optional<Job> choose_job(const Capacity& capacity, size_t cores,
+                                std::span<const JobId> young);
   std::optional<Job> spend_note_set_aside() const;
   std::optional<Job> compose(const Backlog& line, const Capacity& capacity, size_t cores,
                              std::span<const JobId> without = {}) const;
@@ -129,8 +132,9 @@ class Planner {
   Gate gate_;
   Backlog backlog_;
   Stock free_;
-  Sums sealed_;  // Of all notes, free or not.
-  Sums reserve_;
+  Sums sealed_;   // Of all notes, free or not.
+  Sums reserve_;  // Without the room that is set aside.
+  Sums room_set_aside_;
   std::map<Ticket, Want> funded_;
   Sums funds_;                                                 // What those will take.
   std::map<notes::PieceId, std::optional<Ticket>> set_aside_;  // These are never in `free_`.
@@ -141,6 +145,7 @@ class Planner {
   size_t calls_until_dormant_ = 0;              // Of `tidy`. Each request puts that off.
   std::optional<uint64_t> calls_until_chosen_;  // Of `tidy`.
   bool has_just_merged_ = false;
+  bool has_just_spent_set_aside_ = false;
   bool is_merging_ = false;  // `tidy` has begun, and has more to do.
   bool is_judged_ = false;
 };

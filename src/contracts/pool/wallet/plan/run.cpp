@@ -26,13 +26,15 @@ std::optional<Run> Run::first_in(const Backlog& line, const Basket& basket) {
     run.rows_.push_back(row);
     if (row->is_refused()) run.lacked_ += row->change.losses();
   }
+  std::optional<Run> first;
   for (auto& [file, run] : runs) {
     if (std::ranges::none_of(run.rows_, &Entry::needs_run)) continue;
+    if (first && first->first_row().precedence() <= run.first_row().precedence()) continue;
     const std::vector<Stop> stops = run.stops(basket);
     if (!stops.empty() && std::ranges::any_of(stops.back().rows, &Entry::needs_run))
-      return std::move(run);
+      first = std::move(run);
   }
-  return std::nullopt;
+  return first;
 }
 
 bool Run::has_row(const Entry& entry) const {

@@ -19,10 +19,12 @@ class Run {
     Sums::Cents left = 0;  // What it leaves of the parts that the file's refusals lack.
   };
 
-  // The run of the first file whose next transaction needs one. `basket` is empty.
+  // Of the files whose next transaction needs a run, that of the one whose turn it is.
+  // `basket` is empty.
   static std::optional<Run> first_in(const Backlog& line, const Basket& basket);
 
   uint64_t file() const { return rows_.front()->want.lane; }
+  const Entry& first_row() const { return *rows_.front(); }
   const Entry& last_row() const { return *rows_.back(); }
   bool has_row(const Entry& entry) const;
   // The parts that the file's next refusals lack, as the sum of their amounts.

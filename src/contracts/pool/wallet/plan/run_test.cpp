@@ -79,17 +79,24 @@ TEST(Runs, ARestartWithAReserveAndAnApprovalKeepsTheOrder) {
   }
 }
 
-// With a turnaround for each transaction this would take 13 s at least.
-TEST(Runs, AFileAtItsLimitIsProvedOnAllCores) {
+Duration time_of_a_file_at_its_limit(int64_t notes_of_debt) {
   Party party;
   party.open_room(1000, 8);
-  for (int note = 0; note < 8; ++note) party.rehearsal.open({{}, {125'000}, {125'000}});
+  const Amount debt{1'000'000 / notes_of_debt};
+  for (int note = 0; note < notes_of_debt; ++note) party.rehearsal.open({{}, debt, debt});
   for (int64_t row = 0; row < 640; ++row) {
     party.enter(row % 4 == 3 ? repay : draw, 500 + row * 37 % 500, {.in_file = true});
   }
-  ASSERT_TRUE(party.settle());
+  EXPECT_TRUE(party.settle());
   EXPECT_GT(std::ranges::count(party.outcomes(), Outcome::no_room), 200);
-  EXPECT_LT(party.longest_wait(), 8s);
+  return party.longest_wait();
+}
+
+// With a turnaround for each transaction this would take 13 s at least.
+TEST(Runs, AFileAtItsLimitIsProvedOnAllCores) { EXPECT_LT(time_of_a_file_at_its_limit(8), 8s); }
+
+TEST(Runs, AFileAtItsLimitWithOneNoteOfDebtTakesATurnaroundForManyRefusals) {
+  EXPECT_LT(time_of_a_file_at_its_limit(1), 25s);
 }
 
 TEST(Runs, OneThatFollowsAFailedJobIsNeverSent) {
