@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "sheets/contradictions.h"
+#include "sheets/old_pairs.h"
 #include "sheets/qualifiers.h"
 #include "sheets/splits.h"
 #include "sheets/strays.h"
@@ -105,12 +106,13 @@ class LineReader {
     if (line.flaw.empty()) line.flaw = contradictions_.objection_to(record, line);
     for (SplitFinder& splits : splits_) splits.look_at(record);
     if (line.flaw.empty()) read_other_cells(record, line);
+    old_pairs_.look_at(line, qualifiers_.row_of_upload(record));
     found_.lines.push_back(std::move(line));
   }
 
   size_t count() const { return found_.lines.size(); }
 
-  Lines finish() && {
+  Lines finish(size_t max_rows) && {
     std::vector<Line>& lines = found_.lines;
     const auto at = [&](size_t row) {
       return std::ranges::lower_bound(lines, row, {}, &Line::number);
@@ -134,6 +136,8 @@ class LineReader {
         lines.insert(at(row), {.number = row, .flaw = std::string(kIsAbove)});
       }
     }
+    // A file that was cut short must stay too long.
+    if (lines.size() <= max_rows) old_pairs_.join(lines);
     return std::move(found_);
   }
 
@@ -313,6 +317,7 @@ class LineReader {
   Qualifiers qualifiers_;
   Contradictions contradictions_;
   Strays strays_;
+  OldPairs old_pairs_;
   bool keeps_other_cells_;  // Only a wallet has requests to compare them with.
   std::vector<std::string> folded_headings_;
   std::vector<SplitFinder> splits_;
@@ -337,7 +342,7 @@ Result<Lines> read_lines(const Records& records, const Layout& layout, const Rea
     return reader.count() <= max_rows && !is_abandoned;
   }));
   if (is_abandoned) return fail("busy", "the caller left before the file was read");
-  return std::move(reader).finish();
+  return std::move(reader).finish(max_rows);
 }
 
 }  // namespace pledger::sheets

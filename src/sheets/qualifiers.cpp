@@ -70,6 +70,10 @@ Qualifiers::Qualifiers(const Layout& layout) : layout_(layout) {
     return found - layout.keys.begin();
   };
   if (column_of("reason") && column_of("receipt")) results_status_ = column_of("status");
+  if (results_status_) {
+    results_reason_ = column_of("reason");
+    results_row_ = column_of("row");
+  }
   if (results_status_ || column_of("drawnchange")) own_receipt_ = column_of("receipt");
   if (!layout.amount) return;
   const std::string heading = fold(layout.headings[*layout.amount]);
@@ -88,7 +92,8 @@ std::string Qualifiers::objection_to(const Record& record, std::string_view oper
     const std::string& cell = record.cells[column];
     if (!layout_.ignores(column) || is_blank(cell)) continue;
     // The wallet knows that such a row was refused, and will not enter it again unasked.
-    if (column == results_status_ && has_status_from_result(record)) continue;
+    const bool is_outcome = column == results_status_ || column == results_reason_;
+    if (is_outcome && has_status_from_result(record)) continue;
     const Kind kind = column < kinds_.size() ? kinds_[column] : Kind::other;
     std::string why(objection_to(cell, kind));
     if (kind == Kind::currency || kind == Kind::unit) {

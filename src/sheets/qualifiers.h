@@ -33,6 +33,8 @@ class Qualifiers {
   bool marks_as_entered(const Record& record) const;
   // Whether it is how a result lists a row that was left out.
   bool is_left_out_of_result(const Record& record) const;
+  // Which row of the upload a result's row is about. Empty in any other file.
+  std::string_view row_of_upload(const Record& record) const { return record.cell(results_row_); }
 
  private:
   // What a heading says of its column.
@@ -62,6 +64,8 @@ class Qualifiers {
   std::vector<Kind> kinds_;
   // These columns are set only if the file is one that a wallet wrote.
   std::optional<size_t> results_status_;
+  std::optional<size_t> results_reason_;
+  std::optional<size_t> results_row_;
   std::optional<size_t> own_receipt_;
   // The amounts are headed as dollars, and a currency belongs to another column of amounts.
   bool is_converted_ = false;

@@ -54,6 +54,30 @@ TEST(RoundTrip, EveryRowOfAResultIsMarkedAndItsRefusalsDoNotBlockIt) {
               ElementsAre(is_bad(2, "does not stand")));
 }
 
+TEST(RoundTrip, TheWalletsOwnReasonDoesNotCancelARow) {
+  EXPECT_THAT(read(kResultHeadings + "2,draw,A,1,rejected,Withdrawn.,7\n"
+                                     "3,draw,B,2,rejected,Rejected.,8\n"),
+              ElementsAre("draw A 1.00", "draw B 2.00"));
+  EXPECT_THAT(failure(kResultHeadings + ",draw,A,1,,Withdrawn.,").bad_rows,
+              ElementsAre(is_bad(2, "does not stand")));
+}
+
+TEST(RoundTrip, TheTwoLinesOfADrawAndPayInAnOldResultAreOneRowInAnyOrder) {
+  const std::string headings =
+      "row,operation,reference,counterparty,amount,status,reason,receipt\n";
+  const std::string file = headings +
+                           "2,pay,A,alder,1,rejected,,8\n3,draw,B,,2,refused,,9\n"
+                           "2,draw,A,,1,refused,,7\n4,pay,B,alder,2,refused,,9\n";
+  EXPECT_THAT(read(file), ElementsAre("draw B 2.00", "draw A 1.00", "pay A 1.00", "pay B 2.00"));
+  const std::vector<Row> rows = read_sheet(as_bytes(file), {}).value().rows;
+  EXPECT_TRUE(begins_pair(rows, 1));
+  EXPECT_FALSE(begins_pair(rows, 0));
+  EXPECT_THAT(failure(headings + "2,draw,A,,1,refused,,7\n2,pay,A,alder,9,rejected,,8\n").bad_rows,
+              ElementsAre(is_bad(2, "another amount")));
+  EXPECT_THAT(failure(headings + "2,draw,A,,1,refused,,7\n2,pay,A,alder,1,void,,8\n").bad_rows,
+              ElementsAre(is_bad(2, "row 3, \"void\"")));
+}
+
 TEST(RoundTrip, ARowThatWasEnteredIsNoTotalWhateverItsReference) {
   EXPECT_THAT(marked_in(kResultHeadings + "2,draw,OPENING BALANCE 1,1,committed,,7\n"
                                           "3,draw,TOTAL,1,committed,,8\n"),
