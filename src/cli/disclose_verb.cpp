@@ -89,12 +89,22 @@ Result<> check_statement(const Caller& caller, const DiscloseOptions& options) {
   return print_summary(caller, summary_of(*remade), "The statement is true, and has");
 }
 
+// What follows an entry's reference. The ledger has no amount for an acceptance or a return, whose
+// reference is the id of its payment.
+std::string terms_of(const json& entry) {
+  const bool has_amount = entry["operation"] != "accept" && entry["operation"] != "return";
+  std::string terms = has_amount ? " " + text_of(entry, "amount") : "";
+  for (const std::string side : {"to", "from"}) {
+    if (entry.contains(side)) terms += " " + side + " " + text_of(entry, side.c_str());
+  }
+  return entry.contains("payment") ? terms + " as payment " + text_of(entry, "payment") : terms;
+}
+
 Result<> print_receipt(const Caller& caller, const Result<json>& answer, const char* lead) {
   return caller.print(answer, [&](const json& body) {
     const json& receipt = body["receipt"];
-    fmt::print("{}: {}, {} {} {}{}, {} at {}\n", lead, text_of(receipt, "member"),
-               text_of(receipt, "operation"), text_of(receipt, "ref"), text_of(receipt, "amount"),
-               receipt.contains("to") ? " to " + text_of(receipt, "to") : "",
+    fmt::print("{}: {}, {} {}{}, {} at {}\n", lead, text_of(receipt, "member"),
+               text_of(receipt, "operation"), text_of(receipt, "ref"), terms_of(receipt),
                receipt["outcome"] == "committed" ? "committed" : "refused",
                text_of(receipt, "time"));
     fmt::print("{}\n", text_of(body, "does_not_prove"));
@@ -123,15 +133,13 @@ Result<> print_extract(const Caller& caller, const Result<json>& answer, const c
     for (const json& transaction : body["extract"]["transactions"]) {
       for (const char* side : {"requests", "received"}) {
         for (const json& entry : transaction[side]) {
-          fmt::print("{} {} {:?} {}{}{}, {}\n", text_of(transaction, "time"),
-                     text_of(entry, "operation"), text_of(entry, "ref"), text_of(entry, "amount"),
-                     entry.contains("to") ? " to " + text_of(entry, "to") : "",
-                     entry.contains("from") ? " from " + text_of(entry, "from") : "",
+          fmt::print("{} {} {:?}{}, {}\n", text_of(transaction, "time"),
+                     text_of(entry, "operation"), text_of(entry, "ref"), terms_of(entry),
                      entry.value("outcome", "committed"));
         }
       }
     }
-    fmt::print("A payment to a bank may have been returned, unless its acceptance is here too.\n");
+    fmt::print("A payment to a bank may have been returned, unless an acceptance names its id.\n");
   });
 }
 

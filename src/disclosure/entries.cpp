@@ -1,5 +1,6 @@
 #include "disclosure/entries.h"
 
+#include "contracts/pool/rules/place.h"
 #include "contracts/pool/wallet/state_of.h"
 
 namespace pledger::disclosure {
@@ -44,6 +45,17 @@ pool::Decision decision_in(Reader& in, const notes::Registry& registry) {
                               .round = static_cast<uint16_t>(in.integer("round", UINT16_MAX))};
   if (in.has("to")) request.to = member_in(in, "to", registry);
   return {std::move(request), in.parsed("outcome", parse_outcome)};
+}
+
+void add_payment_id(Json& entry, ledger::Position position, std::optional<uint8_t> index) {
+  if (index) entry["payment"] = to_string(pool::Place{position, *index});
+}
+
+std::optional<uint8_t> index_in(const Json& entry) {
+  const auto id = entry.find("payment");
+  if (id == entry.end() || !id->is_string()) return std::nullopt;
+  const std::optional<pool::Place> place = pool::parse_place(id->get<std::string>());
+  return place ? std::optional(place->index) : std::nullopt;
 }
 
 notes::MemberId member_in(Reader& in, const std::string& key, const notes::Registry& registry) {

@@ -14,6 +14,10 @@ std::optional<pool::Effects> read_effects(const wallet::SealView& seal,
 document::Json decision_json(const pool::Decision& decision, const notes::Registry& registry);
 
 pool::Decision decision_in(document::Reader& in, const notes::Registry& registry);
+// A payment to a bank has its id as `payment`, which its acceptance has as `ref`.
+void add_payment_id(document::Json& entry, ledger::Position position, std::optional<uint8_t> index);
+// The index in an entry's `payment`, if it has one.
+std::optional<uint8_t> index_in(const document::Json& entry);
 notes::MemberId member_in(document::Reader& in, const std::string& key,
                           const notes::Registry& registry);
 

@@ -13,6 +13,8 @@ namespace {
 using namespace document;
 
 constexpr const char* kExtractKind = "extract";
+// One that gives the ids of its payments to banks.
+constexpr const char* kExtractWithIdsKind = "extract-with-ids";
 
 // One transaction of an extract.
 struct Part {
@@ -38,14 +40,27 @@ Json part_json(const Part& part) {
                                 {"amount", to_string(received.amount)},
                                 {"ref", received.ref}});
   }
+  auto index = part.excerpt.indices.begin();
+  for (const char* side : {"requests", "received"}) {
+    for (Json& entry : view[side]) {
+      if (index != part.excerpt.indices.end()) add_payment_id(entry, part.found.position, *index++);
+    }
+  }
   return view;
+}
+
+pool::Indices unless_none(pool::Indices indices) {
+  const auto is_stated = [](std::optional<uint8_t> index) { return index.has_value(); };
+  return std::ranges::any_of(indices, is_stated) ? std::move(indices) : pool::Indices();
 }
 
 Json document_of(std::span<const Part> parts) {
   const pool::State& pool = *parts.back().found.pool;
   Json transactions = Json::array();
   for (const Part& part : parts) transactions.push_back(part_json(part));
-  return new_document(kExtractKind,
+  const bool has_ids =
+      std::ranges::any_of(parts, [](const Part& part) { return !part.excerpt.indices.empty(); });
+  return new_document(has_ids ? kExtractWithIdsKind : kExtractKind,
                       {{"ledger", to_hex(pool.scope().ledger)},
                        {"member", pool.registry().members().at(parts.back().excerpt.member).name},
                        {"transactions", std::move(transactions)}});
@@ -61,24 +76,38 @@ std::optional<Part> select(const wallet::SealView& seal, const wallet::Finding& 
   const auto is_other = [&](std::optional<notes::MemberId> member) {
     return selection.counterparty && member != selection.counterparty;
   };
-  std::erase_if(effects->decisions, [&](const pool::Decision& decision) {
-    return decision.outcome != pool::Outcome::committed || is_other(decision.request.to);
-  });
-  std::erase_if(effects->received,
-                [&](const pool::Transfer& received) { return is_other(received.from); });
-  if (effects->decisions.empty() && effects->received.empty()) return std::nullopt;
+  const pool::Indices all = payment_indices(seal.registry(), self, *effects);
+  pool::Excerpt excerpt{self};
+  size_t at = 0;
+  for (const pool::Decision& decision : effects->decisions) {
+    const std::optional<uint8_t> index = all[at++];
+    if (decision.outcome != pool::Outcome::committed || is_other(decision.request.to)) continue;
+    excerpt.decisions.push_back(decision);
+    excerpt.indices.push_back(index);
+  }
+  for (const pool::Transfer& received : effects->received) {
+    const std::optional<uint8_t> index = all[at++];
+    if (is_other(received.from)) continue;
+    excerpt.received.push_back(received);
+    excerpt.indices.push_back(index);
+  }
+  if (excerpt.indices.empty()) return std::nullopt;
+  excerpt.indices = unless_none(std::move(excerpt.indices));
   return Part{{finding.position, {*finding.scan, *finding.detail}, seal.header.unix_time_ms, state},
-              {self, effects->decisions, effects->received},
+              std::move(excerpt),
               {},
               key};
 }
 
 Result<Part> read_part(const Json& stated, Located found, notes::MemberId member) {
   const notes::Registry& registry = found.pool->registry();
+  pool::Indices indices;
   const auto read_decision = [&](const Json& item) {
+    indices.push_back(index_in(item));
     return read_object(item, [&](Reader& in) { return decision_in(in, registry); });
   };
   const auto read_received = [&](const Json& item) {
+    indices.push_back(index_in(item));
     return read_object(item, [&](Reader& in) {
       return pool::Transfer{member_in(in, "from", registry),
                             in.parsed("operation", pool::parse_operation),
@@ -87,13 +116,15 @@ Result<Part> read_part(const Json& stated, Located found, notes::MemberId member
   };
   return read_object(stated, [&](Reader& in) {
     return Part{found,
-                {member, in.items("requests", read_decision), in.items("received", read_received)},
+                {member, in.items("requests", read_decision), in.items("received", read_received),
+                 unless_none(indices)},
                 in.hex<ledger::Proof>("proof")};
   });
 }
 
 Result<std::vector<ledger::Position>> read_positions(const Json& document) {
-  auto positions = read_document(document, kExtractKind, [](Reader& in) {
+  const char* kind = check_kind(document, kExtractWithIdsKind) ? kExtractWithIdsKind : kExtractKind;
+  auto positions = read_document(document, kind, [](Reader& in) {
     return in.items("transactions", [](const Json& item) {
       return read_object(item,
                          [](Reader& part) -> ledger::Position { return part.integer("position"); });

@@ -12,6 +12,8 @@ constexpr const char* kReceiptKind = "receipt";
 // A lender may read the file without checking it, so a payment's receipt carries its own caveat.
 // That makes it a format of its own, of which the caveat's words are a part.
 constexpr const char* kPaymentKind = "payment-receipt";
+// The same with the payment's id, which is what the wallet writes.
+constexpr const char* kPaymentWithIdKind = "payment-receipt-with-id";
 constexpr std::string_view kPaymentCaveat =
     "This does not prove that the payment was accepted, or that any money was wired: a bank may "
     "leave a payment undecided, or return it.";
@@ -35,7 +37,28 @@ Json document_of(const Located& found, const pool::Claim& claim, const ledger::P
   if (!has_caveat || !is_payment_to_a_bank(claim.decision, registry))
     return new_document(kReceiptKind, fields);
   fields["does_not_prove"] = kPaymentCaveat;
-  return new_document(kPaymentKind, fields);
+  if (claim.indices.empty()) return new_document(kPaymentKind, fields);
+  add_payment_id(fields, found.position, claim.indices.front());
+  return new_document(kPaymentWithIdKind, fields);
+}
+
+// Empty, unless the decision is a payment to a bank.
+pool::Indices index_of_payment(const Located& found, const notes::ViewingKey& key,
+                               const pool::Claim& claim) {
+  const auto effects = read_own(*found.pool, key, claim.member, found.rows.scan, found.rows.detail);
+  if (!effects) return {};
+  const pool::Indices all = payment_indices(found.pool->registry(), claim.member, *effects);
+  for (size_t at = 0; at < effects->decisions.size(); ++at) {
+    if (effects->decisions[at] == claim.decision && all[at]) return {all[at]};
+  }
+  return {};
+}
+
+const char* kind_of_receipt(const Json& document) {
+  for (const char* kind : {kPaymentWithIdKind, kPaymentKind}) {
+    if (check_kind(document, kind)) return kind;
+  }
+  return kReceiptKind;
 }
 
 }  // namespace
@@ -44,7 +67,8 @@ Result<Json> make_receipt(const Located& found, const proof::Prover& prover,
                           const notes::ViewingKey& key, const pool::Decision& decision) {
   const notes::Member* member = found.pool->registry().find(address_of(key));
   if (member == nullptr) return fail("not_a_member", "a receipt is of a member's request");
-  const pool::Claim claim{member->id, decision};
+  pool::Claim claim{member->id, decision};
+  claim.indices = index_of_payment(found, key, claim);
   return prove_receipt(prover, *found.pool, key, found.rows, claim)
       .map([&](const ledger::Proof& proof) {
         return document_of(found, claim, proof, /*has_caveat=*/true);
@@ -65,18 +89,19 @@ std::string_view what_is_not_proved(const Json& receipt) {
 
 Result<> check_receipt(const Locate& locate, const proof::Verifier& verifier,
                        const Json& document) {
-  // Receipts for payments from before release 0.3 have the plain format, and stay good.
-  const bool has_caveat = check_kind(document, kPaymentKind).has_value();
-  const Result<Located> found =
-      read_document(document, has_caveat ? kPaymentKind : kReceiptKind, [](Reader& in) {
-        return in.integer("position");
-      }).and_then(locate);
+  // The receipts that earlier releases made for payments have no id or no caveat, and stay good.
+  const bool has_caveat = !check_kind(document, kReceiptKind).has_value();
+  pool::Indices indices;
+  if (check_kind(document, kPaymentWithIdKind)) indices.push_back(index_in(document));
+  const Result<Located> found = read_document(document, kind_of_receipt(document), [](Reader& in) {
+                                  return in.integer("position");
+                                }).and_then(locate);
   PLEDGER_TRY(found);
   const pool::State& pool = *found->pool;
   const auto stated = read_object(document, [&](Reader& in) {
-    return std::pair{
-        pool::Claim{member_in(in, "member", pool.registry()), decision_in(in, pool.registry())},
-        in.hex<ledger::Proof>("proof")};
+    return std::pair{pool::Claim{member_in(in, "member", pool.registry()),
+                                 decision_in(in, pool.registry()), indices},
+                     in.hex<ledger::Proof>("proof")};
   });
   PLEDGER_TRY(stated);
   const auto& [claim, proof] = *stated;

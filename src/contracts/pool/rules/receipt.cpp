@@ -1,6 +1,7 @@
 #include "contracts/pool/rules/receipt.h"
 
 #include <algorithm>
+#include <variant>
 
 #include "notes/frame.h"
 #include "notes/scanner.h"
@@ -12,20 +13,33 @@ namespace {
 ledger::ContractId relation_of(const Claim&) { return proof::contract_id("pool-receipt/1"); }
 ledger::ContractId relation_of(const Excerpt&) { return proof::contract_id("pool-excerpt/1"); }
 
+using Item = std::variant<Decision, Transfer>;
+
+std::vector<Item> items_of(const auto& listed) {
+  std::vector<Item> items(listed.decisions.begin(), listed.decisions.end());
+  items.insert(items.end(), listed.received.begin(), listed.received.end());
+  return items;
+}
+
 // In the same order, so that nothing can be claimed twice.
-template <class T>
-bool is_part_of(const std::vector<T>& part, const std::vector<T>& whole) {
-  auto next = part.begin();
-  for (const T& item : whole) {
-    if (next != part.end() && *next == item) ++next;
+bool is_part_of(const Excerpt& claim, const notes::Registry& registry, const Effects& effects) {
+  const std::vector<Item> part = items_of(claim);
+  const std::vector<Item> whole = items_of(effects);
+  const Indices indices = payment_indices(registry, claim.member, effects);
+  if (!claim.indices.empty() && claim.indices.size() != part.size()) return false;
+  size_t next = 0;
+  for (size_t at = 0; at < whole.size() && next < part.size(); ++at) {
+    const bool has_index = claim.indices.empty() || claim.indices[next] == indices[at];
+    if (part[next] == whole[at] && has_index) ++next;
   }
-  return next == part.end();
+  return next == part.size();
 }
 
 bool is_recorded(const State& state, const notes::ViewingKey& key, const Rows& rows,
                  const Claim& claim) {
   const auto effects = read_own(state, key, claim.member, rows.scan, rows.detail);
-  return effects && is_part_of({claim.decision}, effects->decisions);
+  return effects && is_part_of({claim.member, {claim.decision}, {}, claim.indices},
+                               state.registry(), *effects);
 }
 
 // The tags say who sent the transaction, as they do for a wallet.
@@ -40,14 +54,26 @@ bool is_recorded(const State& state, const notes::ViewingKey& key, const Rows& r
       sender == claim.member
           ? read_own(state, key, claim.member, rows.scan, rows.detail)
           : read_itemised(state, key, claim.member, sender, rows.scan, &rows.detail);
-  return effects && is_part_of(claim.decisions, effects->decisions) &&
-         is_part_of(claim.received, effects->received);
+  return effects && is_part_of(claim, state.registry(), *effects);
+}
+
+Bytes words_of(const Claim& claim) { return encode(claim.member, claim.decision); }
+Bytes words_of(const Excerpt& claim) {
+  return encode(claim.member, claim.decisions, claim.received);
+}
+
+// The indices come last and only if there are any, so that proofs which have none stay good.
+Bytes encode_claim(const notes::PublicKeys& keys, const Rows& rows, const auto& claim) {
+  Bytes bytes = words_of(claim);
+  std::ranges::copy(encode(keys, rows.scan.leaf), std::back_inserter(bytes));
+  if (!claim.indices.empty()) std::ranges::copy(encode(claim.indices), std::back_inserter(bytes));
+  return bytes;
 }
 
 ledger::Statement statement_of(const notes::PublicKeys& keys, const Rows& rows, const auto& claim) {
   ledger::Statement statement{
       .contract = relation_of(claim),
-      .transcript = {ledger::Equals{"claim", encode(claim, keys, rows.scan.leaf)}},
+      .transcript = {ledger::Equals{"claim", encode_claim(keys, rows, claim)}},
       .delivery = rows.scan.delivery,
       .format = rows.scan.format};
   if (needs_detail(rows.scan)) {
@@ -101,6 +127,26 @@ bool verify(const proof::Verifier& verifier, const State& state, const Rows& row
 }
 
 }  // namespace
+
+Indices payment_indices(const notes::Registry& registry, MemberId member, const Effects& effects) {
+  Indices indices;
+  uint8_t next = 0;
+  const auto add = [&](Operation operation, MemberId to) {
+    const bool is_to_a_bank = registry.members().at(to).role == notes::Role::bank;
+    indices.push_back(operation == Operation::pay && is_to_a_bank ? std::optional(next)
+                                                                  : std::nullopt);
+    ++next;
+  };
+  for (const Decision& decision : effects.decisions) {
+    if (is_addressed(decision)) {
+      add(decision.request.operation, decision.request.to.value());
+    } else {
+      indices.emplace_back();
+    }
+  }
+  for (const Transfer& received : effects.received) add(received.operation, member);
+  return indices;
+}
 
 Result<ledger::Proof> prove_receipt(const proof::Prover& prover, const State& state,
                                     const notes::ViewingKey& key, const Rows& rows,

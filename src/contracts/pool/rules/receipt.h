@@ -7,9 +7,17 @@
 
 namespace pledger::pool {
 
+// For each request of a claim, the index of its Place, where the claim states that. A claim that
+// states none has an empty list.
+using Indices = std::vector<std::optional<uint8_t>>;
+
+// The index of each payment to a bank, for the decisions and then for what was received.
+Indices payment_indices(const notes::Registry& registry, MemberId member, const Effects& effects);
+
 struct Claim {
   MemberId member = 0;
   Decision decision;
+  Indices indices{};
 };
 
 // Some of what a transaction did, in its order: the member's own requests, or else what another
@@ -18,6 +26,7 @@ struct Excerpt {
   MemberId member = 0;
   std::vector<Decision> decisions;
   std::vector<Transfer> received;
+  Indices indices{};
 };
 
 // A transaction as the ledger holds it.

@@ -38,6 +38,28 @@ TEST(Receipts, HoldOnlyForTheRequestAsItWasDecided) {
   EXPECT_FALSE(verify_receipt(verifier, *ledger.state(), other, claim, proof));
 }
 
+TEST(Receipts, ProveWhichOfATransactionsPaymentsTheyAreOf) {
+  TestLedger ledger;
+  const Decision small{{Operation::pay, "SMALL", {10}, kAlder}};
+  const Decision large{{Operation::pay, "LARGE", {240}, kAlder}};
+  ASSERT_TRUE(ledger.submit(ledger.prove(kMill, ledger.plan(kMill, {small, large})).value()));
+  ledger.seal();
+  const Rows rows{ledger.seals().back().scan.rows[0], ledger.seals().back().detail.rows[0]};
+  const auto prove_it = [&](const auto& claim) {
+    return prove_receipt(ledger.prover(), *ledger.state(), viewing_key(ledger.key(claim.member)),
+                         rows, claim);
+  };
+  const ledger::Proof proof = prove_it(Claim{kMill, large, {1}}).value();
+  const proof::MockVerifier verifier(proof::CpuCost::zero());
+  EXPECT_TRUE(verify_receipt(verifier, *ledger.state(), rows, Claim{kMill, large, {1}}, proof));
+  EXPECT_FALSE(verify_receipt(verifier, *ledger.state(), rows, Claim{kMill, large, {0}}, proof));
+  EXPECT_FALSE(prove_it(Claim{kMill, large, {0}}));
+  EXPECT_FALSE(prove_it(Excerpt{kMill, {large}, {}, {0}}));
+  const Transfer received{kMill, Operation::pay, {240}, "LARGE"};
+  EXPECT_TRUE(prove_it(Excerpt{kAlder, {}, {received}, {1}}));
+  EXPECT_FALSE(prove_it(Excerpt{kAlder, {}, {received}, {0}}));
+}
+
 // The reader never sees the detail row, so the member must not be able to write another.
 TEST(Receipts, CannotBeProvedFromABoxThatTheMemberMadeUpLater) {
   TestLedger ledger;
@@ -52,7 +74,7 @@ TEST(Receipts, CannotBeProvedFromABoxThatTheMemberMadeUpLater) {
   const auto can_prove = [&](const Decision& decision) {
     own.record.memo = pack_own_memo({.decisions = {decision}});
     rows.detail.own_box = encrypt_boxes(secrets, own.record, {}, {}).value().own;
-    return prove_receipt(ledger.prover(), *ledger.state(), key, rows, {kMill, decision})
+    return prove_receipt(ledger.prover(), *ledger.state(), key, rows, Claim{kMill, decision})
         .has_value();
   };
   EXPECT_TRUE(can_prove({{Operation::draw, "D", {250}}}));
