@@ -110,6 +110,14 @@ export function get(path, query, unwanted) {
   return call("GET", withQuery(path, query), undefined, unwanted);
 }
 
+// What `reading` gives, or null if that must wait until the wallet has heard from the ledger.
+export function unlessCatchingUp(reading) {
+  return reading.catch((error) => {
+    if (error.code !== "catching_up") throw error;
+    return null;
+  });
+}
+
 // The history's end. Every answer that comes later has a higher sequence and a later receipt.
 export async function newestEntry() {
   const [entry] = (await get("/v1/history", { limit: 1 })).entries;

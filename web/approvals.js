@@ -1,5 +1,5 @@
 // Requests that wait for a second clerk.
-import { get, keepFresh, sendDecision } from "./api.js";
+import { get, keepFresh, sendDecision, unlessCatchingUp } from "./api.js";
 import { answersPayment, column, contentOf, describe, hasAmount, refOf } from "./columns.js";
 import { consentsCard } from "./consents.js";
 import { ask } from "./dialog.js";
@@ -50,11 +50,21 @@ function summarise(requests) {
   return [...new Set(requests.map(({ operation }) => operation))].map(sumOf).join(", ");
 }
 
+function nameOf({ operation, ref }) {
+  return `${operation} ${ref}`;
+}
+
 // A bank's answer names its payment only by an id, and the approver needs the payer's reference.
+// While the ledger is out of reach the id may have to do.
 async function addPayments(requests, known) {
+  let isCurrent = true;
   for (const request of requests.filter(answersPayment)) {
     const id = request.ref;
-    if (!known.has(id)) known.set(id, { id, ref: (await get(`/v1/payments/${id}`)).ref });
+    if (!known.has(id) && isCurrent) {
+      const payment = await unlessCatchingUp(get(`/v1/payments/${id}`));
+      if (payment) known.set(id, { id, ref: payment.ref });
+      else isCurrent = false;
+    }
     request.payment = known.get(id);
   }
 }
@@ -108,19 +118,27 @@ export function approvalsScreen(session, signal) {
     show(done);
     await problem.attempt(async () => {
       let isFinal = true;
+      const overtaken = [];
       for (let end = 0; end < requests.length; ) {
         const some = requests.slice(end, (end += maxAtOnce));
         const decide = async () => {
           const body = { requests: some.map(contentOf) };
           const answer = await sendDecision(decisions[verb].path, body);
           isFinal &&= answer.final;
+          overtaken.push(...(answer.not_rejected ?? []));
           return some.map((each) => ({ ...each, status: "pending" }));
         };
         await (verb === "Approve" ? outcomes.watch(decide) : decide());
         chosen.untick(some);
-        const what = `${decisions[verb].past}: ${summarise(requests.slice(0, end))}.`;
+        const decided = requests
+          .slice(0, end)
+          .filter((each) => !overtaken.some((other) => nameOf(other) === nameOf(each)));
+        const what = `${decisions[verb].past}: ${summarise(decided)}.`;
         reveal(done, what, !isFinal && ` ${decisions[verb].rest}`);
       }
+      if (overtaken.length === 0) return;
+      const names = overtaken.map((each) => `${nameOf(each)} (${each.status})`).join(", ");
+      throw new Error(`It was too late for these, which the ledger had decided: ${names}.`);
     });
     refresh();
     files.refresh();
@@ -197,8 +215,8 @@ export function approvalsScreen(session, signal) {
     const waiting = await readPage();
     await addPayments(waiting.requests, payments);
     list.update({ policy: await get("/v1/policy"), ...waiting });
-    await outcomes.follow();
   });
+  keepFresh(signal, outcomes.follow);
   return [
     isApprover && consentsCard(session, signal),
     files.element,

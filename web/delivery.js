@@ -1,6 +1,7 @@
 // Getting a clerk's orders to the wallet, in the order of entry, and reading what became of them.
 // An order makes a list of requests, its parts: a draw and its payment, or else just one.
 import { call, get, isSignedInAs, pause } from "./api.js";
+import { isOpen } from "./standing.js";
 
 const queues = new Map(); // By clerk: a promise that settles once the last order has an answer.
 let undelivered = 0;
@@ -62,12 +63,21 @@ export function deliver(clerk, order, onTrouble) {
   return answer;
 }
 
+// The wallet had saved this part, so only a restore can have made it forget.
+function lost(part) {
+  const message = "The wallet was restored, and no longer has this. Enter it again: it counts once.";
+  return { ...part, status: "lost", reason: { message } };
+}
+
 // If a colleague has tried a part again meanwhile, the newer answer is not this clerk's.
 export async function readAgain(parts) {
   const newer = [];
   for (const part of parts) {
     const isFirstOpen = part === parts.find(({ status }) => status === "pending");
-    const now = (await find(part.operation, part.ref, isFirstOpen ? 10 : 0)) ?? part;
+    const found = await find(part.operation, part.ref, isFirstOpen ? 10 : 0);
+    // The backup may end with an earlier round, which was over before this one began.
+    const isKept = found && !(isOpen(part) && found.entered_at < part.entered_at);
+    const now = isKept ? found : lost(part);
     newer.push({ ...now, repeat: part.repeat || now.entered_at !== part.entered_at });
   }
   return newer;

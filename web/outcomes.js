@@ -1,6 +1,6 @@
 // What a clerk's decisions on this visit came to, since the ledger may still refuse one. They are
 // followed in the history, so a whole file costs a call for each thousand rows.
-import { getHistory, newestEntry } from "./api.js";
+import { get, getHistory, newestEntry, unlessCatchingUp } from "./api.js";
 import { answersPayment, column, contentOf } from "./columns.js";
 import { button, card, h, hint, live, table } from "./dom.js";
 import { count } from "./format.js";
@@ -83,6 +83,7 @@ export function outcomesCard(title) {
   let requests = [];
   let wanted = pageSize;
   const followed = new Map(); // By key: a request, and the history's end before it was decided.
+  const unplaced = new Set(); // Those that were decided while the history could not be read.
   let unreadAfter = Infinity;
 
   const showMore = () => {
@@ -102,17 +103,38 @@ export function outcomesCard(title) {
       repeats: requests.filter(wasDecidedBefore),
     });
 
+  const followFrom = (since, request) => {
+    if (mayChange(request)) followed.set(keyOf(request), { request, since });
+    unreadAfter = Math.min(unreadAfter, since);
+  };
+  // Their answers may be anywhere in the history by now, so each is asked after once.
+  const place = async () => {
+    const waiting = [...unplaced];
+    const { sequence } = await newestEntry();
+    for (const request of waiting) {
+      const query = { operation: request.operation, ref: request.ref };
+      const now = await get("/v1/requests", query).catch((error) => {
+        if (error.code !== "conflict") throw error;
+        return error.details.request;
+      });
+      if (!isOpen(now)) settle(request, now);
+      unplaced.delete(request);
+      followFrom(sequence, request);
+    }
+    draw();
+  };
+
   // `decide(position)` makes the call and gives its requests, which this returns too. It gets the
   // receipt of the wallet's newest answer. A request has one row, however often it is decided.
   const watch = async (decide) => {
-    const { sequence: since, position } = await newestEntry();
-    const decided = await decide(position);
+    const newest = await unlessCatchingUp(newestEntry());
+    const decided = await decide(newest?.position);
     for (const request of decided) {
       request.decider ??= request.entered_by;
       followed.delete(keyOf(request));
-      if (mayChange(request)) followed.set(keyOf(request), { request, since });
+      if (newest) followFrom(newest.sequence, request);
+      else unplaced.add(request);
     }
-    unreadAfter = Math.min(unreadAfter, since);
     const keys = new Set(decided.map(keyOf));
     requests = decided.concat(requests.filter((each) => !keys.has(keyOf(each))));
     draw();
@@ -132,6 +154,7 @@ export function outcomesCard(title) {
   };
   // A decision that is made while it reads lowers `unreadAfter` again, and so misses no entry.
   const follow = async () => {
+    if (unplaced.size > 0) await place();
     let readTo = unreadAfter;
     unreadAfter = Infinity;
     if (followed.size === 0) return;

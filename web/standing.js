@@ -25,7 +25,7 @@ export function awaitsBank(request) {
 
 export function hasFailed(request) {
   return (
-    ["refused", "rejected", "conflict", "not_entered"].includes(request.status) ||
+    ["refused", "rejected", "conflict", "not_entered", "lost"].includes(request.status) ||
     ["returning", "returned"].includes(paymentStatusOf(request)) ||
     Boolean(request.undone)
   );

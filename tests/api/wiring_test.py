@@ -1,6 +1,7 @@
 """Exactly one clerk is told to wire, and an answer is about the caller's own attempt."""
 
 import json
+import re
 import unittest
 from contextlib import closing
 from typing import Any
@@ -8,7 +9,7 @@ from typing import Any
 from bank_clerks import BANK, MILL, Clerk, ask_for, second_copy, sheet_of
 from described import Client
 from gate import Gate
-from local_cluster import LocalCluster, eventually
+from local_cluster import SOURCE, LocalCluster, eventually
 
 
 class WiringTest(unittest.TestCase):
@@ -31,7 +32,7 @@ class WiringTest(unittest.TestCase):
         return ask_for(self.cluster, ref, self.bank)
 
     def accept(self, clerk: Client, *payments: str, **more: object) -> Any:
-        return clerk("acceptPayments", {"ids": list(payments), **more}, wait=60)["requests"]
+        return clerk("acceptPayments", dict(more, ids=list(payments)), wait=60)["requests"]
 
     def test_asking_after_an_acceptance_never_gives_the_return(self) -> None:
         rejected, untried = self.ask_for("A-1"), self.ask_for("A-2")
@@ -90,6 +91,41 @@ class WiringTest(unittest.TestCase):
         self.assertEqual(refused["code"], "conflict")
         self.assertIsNone(self.bank("showPayment", id=new)["answer"])
 
+    def test_a_list_that_has_one_payment_twice_tells_nobody_to_wire_twice(self) -> None:
+        payment = self.ask_for("D-4")
+        twice = {"ids": [payment, payment.lower()]}
+        self.assertEqual(self.anna.refusal("acceptPayments", twice)["code"], "bad_request")
+        self.assertIsNone(self.bank("showPayment", id=payment)["answer"])
+
+    def test_a_payments_receipt_and_extract_give_the_id_that_its_acceptance_names(self) -> None:
+        mill, file = Client(self.cluster.login_file(MILL)), self.cluster.folder / "proof.json"
+        payment = self.ask_for("R-1")
+        receipt = mill("makeReceipt", {"operation": "pay", "ref": "R-1"})["receipt"]
+        self.assertEqual(self.bank("checkReceipt", receipt)["receipt"]["payment"], payment)
+        sibling = {**receipt, "payment": payment[:-1] + "1"}
+        self.assertEqual(self.bank.refusal("checkReceipt", sibling)["code"], "false_receipt")
+        self.accept(self.anna, payment)
+        self.olga.decide("approve", "accept", payment)
+        self.anna.run("disclose", "extract", "--out", file)
+        told = self.boris.run("disclose", "check-extract", file)
+        self.assertIn(f'pay "R-1" 100.00 from {MILL} as payment {payment},', told)
+        self.assertIn(f'accept "{payment}" to {MILL},', told)
+
+    def test_an_auctions_move_has_the_exit_codes_of_any_request(self) -> None:
+        proposal = self.bank("propose", {"action": "deploy", "contract": "auction/1"})
+        banks = (self.bank, Client(self.cluster.login_file("bank-02")))
+        signatures = [bank("sign", proposal)["signature"] for bank in banks]
+        self.bank("enact", {"proposal": proposal["proposal"], "signatures": signatures})
+        mill = Client(self.cluster.login_file(MILL))
+        lot = mill("sell", {"invoice": "A", "face_value": "500", "max_bids": 2})["id"]
+        bid = ["auction", "bid", lot, "4.25"]
+        for decision, again, exits in (("reject", bid, 2), ("approve", [*bid, "--try-again"], 0)):
+            self.anna.run(*again, exits=3)
+            [held] = self.olga("listApprovals", search=lot[:8])["requests"]
+            content = ("operation", "ref", "amount", "counterparty", "details")
+            self.olga(decision, {"requests": [{key: held[key] for key in content if key in held}]})
+            self.anna.run(*bid, exits=exits)
+
     def test_of_two_who_upload_one_file_only_the_first_wires(self) -> None:
         payment = self.ask_for("E-1")
         upload = self.anna("beginImport", sheet_of(payment))["id"]
@@ -139,6 +175,23 @@ class WiringTest(unittest.TestCase):
         self.assertIn("still pending", told)
         self.assertEqual([one["status"] for one in payments()], ["returned", "returned"])
 
+    def test_the_event_that_the_manual_names_shows_a_return_on_an_open_stream(self) -> None:
+        steps = (SOURCE / "docs/invoice.md").read_text().partition("If the bank returns")[2]
+        [named] = re.findall(r'events exporter-0001 .*select\(.operation == "(\w+)"', steps)
+        mill = Client(self.cluster.login_file(MILL))
+        newest = mill("showHistory", limit=1)["entries"][0]["sequence"]
+        stream = self.enterContext(closing(mill.connect()))
+        stream.request("GET", f"/v1/events?after={newest}", headers=mill.headers)
+        events = (json.loads(line.removeprefix(b"data: "))
+                  for line in stream.getresponse() if line.startswith(b"data: "))
+        payment = self.ask_for("INV-8")
+        seen = {"pay": next(event for event in events if event["operation"] == "pay")}
+        self.boris("returnPayments", {"ids": [payment]})
+        self.olga.decide("approve", "return", payment)
+        seen["return"] = next(event for event in events if event["received"])
+        self.assertEqual([seen[named]["payment"][name] for name in ("ref", "status")],
+                         ["INV-8", "returned"])
+
     def test_a_bank_that_has_borrowed_wires_its_repayment_once(self) -> None:
         """By the steps of docs/lines.md."""
         lender = self.anna
@@ -180,6 +233,19 @@ class TwoCopiesTest(unittest.TestCase):
         told, _ = slow.communicate()
         self.assertEqual(slow.returncode, 1, told)
         self.assertRegex(told, r"\(entered before\)\. Do not wire it")
+
+    def test_a_copy_that_lags_tries_again_after_the_receipt_that_it_was_given(self) -> None:
+        cluster = self.enterContext(closing(LocalCluster(1, validators=1)))
+        cluster.run("start")
+        bank = Client(cluster.login_file(BANK))
+        copy, gate = self.enterContext(second_copy(cluster))
+        order = {"operation": "repay", "ref": "R-1", "amount": "5"}
+        with gate.shut():
+            refusal = bank("enterRequest", order, wait=60)["receipt"]["position"]
+            again = {**order, "try_again": True, "after_receipt": refusal}
+            self.assertEqual(copy.refusal("enterRequest", again)["code"], "catching_up")
+        eventually(lambda: not copy.refusal("enterRequest", again)["code"], "the copy")
+        self.assertGreater(copy("enterRequest", again, wait=60)["receipt"]["position"], refusal)
 
 
 if __name__ == "__main__":

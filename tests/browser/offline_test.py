@@ -1,19 +1,24 @@
 """Entries that meet a broken connection, a lost answer, or a ledger with no quorum."""
 
+import shutil
 import unittest
 
-from clerk_case import ClerkCase
-from local_cluster import validator_name
+from clerk_case import PASSWORD, ClerkCase
+from local_cluster import pledger, validator_name
 
 # While `offline` is set, no call gets through. If it is a word, the connection returns just after a
 # call with that word has failed. With `loseAnswer`, the next entry reaches the wallet and gets its
-# final answer, which is then lost.
+# final answer, which is then lost. With `isUnsealed`, the wallet answers as it does when the ledger
+# went out of reach between a commit of its own and that commit's seal.
 NETWORK = """
     const direct = window.fetch;
     window.fetch = async (target, request = {}) => {
       if (window.offline) {
         if (`${target} ${request.body}`.includes(window.offline)) window.offline = false;
         throw new TypeError("offline");
+      }
+      if (window.isUnsealed && /^.v1.(history|payments)/.test(target)) {
+        return Response.json({ error: { code: "catching_up", message: "lags" } }, { status: 503 });
       }
       if (request.method !== "POST" || !window.loseAnswer) return direct(target, request);
       window.loseAnswer = false;
@@ -23,7 +28,8 @@ NETWORK = """
 
 
 class OfflineTest(ClerkCase):
-    exporters = 3
+    exporters = 4
+    banks = 2
 
     def start_as(self, party: str) -> None:
         super().start_as(party)
@@ -72,6 +78,44 @@ class OfflineTest(ClerkCase):
         self.assertNotIn("earlier answer", page.text(".entered"))
         rounds = self.api()("showHistory", search="large")["entries"]
         self.assertEqual([each["amount"] for each in rounds], ["3000000.00", "2000000.00"])
+
+    def test_an_entry_that_a_restore_has_lost_is_not_pending_for_good(self) -> None:
+        wallet = "wallets/exporter-0004"
+        folder, backup = self.cluster.folder / wallet, self.folder / "backup"
+        self.addCleanup(self.cluster.run, "start")
+        self.start_as("exporter-0004")
+        self.api()("setPolicy", {"approval_above": "1"})
+        shutil.move(self.command("wallet", "backup").strip(), backup)
+        self.enter("forgotten", "5")
+        self.expect_answer("Awaiting approval")
+        self.cluster.run("stop", "--only", wallet)
+        shutil.rmtree(folder / "data")
+        shutil.move(backup, folder / "data")
+        pledger("wallet", "reset-admin", "--restored", "--config", folder / "wallet.toml")
+        self.cluster.run("start")
+        self.sign_in()
+        self.expect_answer("FORGOTTEN.*Lost.*Enter it again")
+
+    def test_an_approval_needs_no_word_from_the_ledger(self) -> None:
+        page, bank = self.page, self.api("bank-02")
+        self.party = "exporter-0002"
+        self.command("wallet", "draw-and-pay", "outage", "70", "--to", "bank-02")
+        payment = self.api()("showRequest", operation="pay", ref="outage")["payment"]["id"]
+        bank("addClerk", {"name": "second", "roles": ["approve"], "password": PASSWORD})
+        bank("setPolicy", {"approval_above": "1"})
+        bank("acceptPayments", {"ids": [payment]})
+        self.start_as("bank-02")
+        page.click("Sign out")
+        self.sign_in("second", PASSWORD)
+        self.set_network("isUnsealed", True)
+        page.go("Approvals")
+        page.click(f"Approve {payment}")
+        page.agree()
+        page.expect("Pending", "#outcomes")
+        self.assertEqual(bank("showRequest", operation="accept", ref=payment, wait=60)["status"],
+                         "committed")
+        self.set_network("isUnsealed", False)
+        page.expect("Committed", "#outcomes")
 
     def test_a_lost_quorum_is_not_blamed_on_the_wallet_and_hides_no_pending_request(self) -> None:
         page = self.page

@@ -40,18 +40,21 @@ Result<> approve(Context& context, const Call::Ptr& call) {
 struct Rejections {
   size_t left = 0;
   bool is_any_pending = false;
-  std::optional<RequestState> overtaken;  // One that got another outcome.
+  bool is_any_rejected = false;
+  json overtaken = json::array();  // Those that got another outcome.
 };
 
+// An error says that the call changed nothing, so it is given only if all were overtaken.
 void answer_rejections(Context& context, const Call::Ptr& call, const Rejections& rejections) {
-  if (!rejections.overtaken) {
-    return context.reply_when_durable(call, {{"final", !rejections.is_any_pending}},
-                                      rejections.is_any_pending ? 202 : 200);
+  if (rejections.is_any_rejected || rejections.is_any_pending) {
+    return context.reply_when_durable(
+        call, {{"final", !rejections.is_any_pending}, {"not_rejected", rejections.overtaken}},
+        rejections.is_any_pending ? 202 : 200);
   }
   call->send_error(
       {"not_awaiting_approval",
        "an earlier approval reached the ledger first, so this request was not rejected"},
-      {{"request", context.views().state(*rejections.overtaken)}});
+      {{"request", rejections.overtaken.front()}});
 }
 
 // A rejection or withdrawal is final only on the ledger, so the reply waits a while for that.
@@ -64,8 +67,10 @@ Result<> decline(Context& context, const Call::Ptr& call) {
   const auto count = [&context, call, rejections](const wallet::Answer& answer) {
     if (!answer.state.outcome) {
       rejections->is_any_pending = true;
-    } else if (status_of(answer.state) != Status::rejected) {
-      rejections->overtaken = answer.state;
+    } else if (status_of(answer.state) == Status::rejected) {
+      rejections->is_any_rejected = true;
+    } else {
+      rejections->overtaken.push_back(view_for(context, *call, answer.state));
     }
     if (--rejections->left == 0) answer_rejections(context, call, *rejections);
   };

@@ -37,6 +37,19 @@ TEST_F(Approval, ItBindsTheContentThatTheApproverSaw) {
   EXPECT_EQ(drawn(), "300.00");
 }
 
+TEST_F(Approval, ADecisionTakesAnySpellingOfTheReference) {
+  for (const char* ref : {"INV\u20137", "'007000", "INV\u20138", "INV\u20139"})
+    enter(draw(ref, "200"));
+  enter(draw("own", "200"), "both");
+  EXPECT_EQ(decide("approver", "approve", draw("INV\u20137", "200")).status, 200);
+  EXPECT_EQ(decide("approver", "reject", draw("'007000", "200")).status, 200);
+  EXPECT_EQ(decide("enterer", "withdraw", draw("INV\u20138", "200")).status, 200);
+  const json two{{"requests", {draw("own", "200"), draw("INV\u20139", "200")}}};
+  EXPECT_EQ(call("both", "POST /v1/approvals/reject", two).status, 200);
+  EXPECT_EQ(get("/v1/approvals")["count"], 0);
+  EXPECT_EQ(drawn(), "500.00");
+}
+
 TEST_F(Approval, EnteringItAgainIsNoApproval) {
   enter(draw("a", "200"));
   ASSERT_EQ(with_consent("PUT /v1/policy", {{"approval_above", nullptr}}).status, 200);
@@ -133,6 +146,20 @@ TEST_F(Approval, ARejectionAfterARestoreSaysSoIfTheEarlierApprovalWins) {
   EXPECT_EQ(rejection.code(), "not_awaiting_approval");
   EXPECT_EQ(rejection.json()["error"]["request"]["status"], "committed");
   EXPECT_EQ(drawn(), "500.00");
+}
+
+TEST_F(Approval, ARejectionThatIsTooLateForOneAnswersForEach) {
+  enter(draw("a", "200"));
+  enter(draw("b", "200"));
+  ledger.commit(consortium::kMill, {pool::Operation::draw, "A", {20'000}});  // Another copy's.
+  const Response answer = call("approver", "POST /v1/approvals/reject",
+                               {{"requests", {draw("a", "200"), draw("b", "200")}}});
+  ASSERT_EQ(answer.status, 200);
+  const json late = answer.json()["not_rejected"];
+  ASSERT_EQ(late.size(), 1);
+  EXPECT_EQ(late[0]["ref"], "A");
+  EXPECT_EQ(late[0]["status"], "committed");
+  EXPECT_EQ(status_of_draw("b"), "rejected");
 }
 
 TEST_F(Approval, SeveralAreApprovedAllOrNone) {

@@ -36,6 +36,21 @@ Retry read_retry(Input& body) {
   return retry;
 }
 
+Result<> after_reading_receipt(Context& context, const Call::Ptr& call,
+                               Result<> (*handler)(Context&, const Call::Ptr&)) {
+  Input body = body_of(*call);
+  const bool names_receipt = body.has("after_receipt");
+  const Retry retry = read_retry(body);
+  const auto head = current_seal(context);
+  if (!head || !retry.is_asked || !names_receipt ||
+      retry.after_receipt < (*head)->tree.frontier().size) {
+    return handler(context, call);
+  }
+  return with_fresh_seal(context, call, [&context, call, handler](const wallet::SealView&) {
+    return handler(context, call);
+  });
+}
+
 Result<RequestName> read_name(const Context& context, Input& input) {
   const auto operation = operation_named(context, input.text("operation"));
   const auto ref = notes::normalise_ref(input.text("ref"));

@@ -23,6 +23,14 @@ struct Retry {
 };
 // Reads `try_again` and `after_receipt`.
 Retry read_retry(Input& body);
+// Runs `handler` once the wallet has read as far as the body's `after_receipt`. That may be another
+// copy's receipt, and a wallet that lags would start a round that is over.
+Result<> after_reading_receipt(Context& context, const Call::Ptr& call,
+                               Result<> (*handler)(Context&, const Call::Ptr&));
+template <auto kHandler>
+Result<> retrying(Context& context, const Call::Ptr& call) {
+  return after_reading_receipt(context, call, kHandler);
+}
 
 // Reads `operation` and `ref`, and checks `input`: read its other values first.
 Result<RequestName> read_name(const Context& context, Input& input);

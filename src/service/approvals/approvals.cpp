@@ -57,50 +57,48 @@ Result<> Approvals::enter_many(std::span<const wallet::Request> requests, const 
 }
 
 Result<> Approvals::approve(std::span<const wallet::Request> requests, const Clerk& approver) {
-  for (const wallet::Request& request : requests) {
-    const auto clerk = clerk_of(request);
-    PLEDGER_TRY(clerk);
-    if (*clerk == approver.name) {
-      return fail("own_request", "you entered this request, so another clerk must approve it");
-    }
+  const auto held = find_held(requests, approver);
+  PLEDGER_TRY(held);
+  if (!held->own.empty()) {
+    return fail("own_request", "you entered this request, so another clerk must approve it");
   }
-  return wallet_.approve(requests, approver.name);
+  return wallet_.approve(held->others, approver.name);
 }
 
 Result<> Approvals::reject(std::span<const wallet::Request> requests, const Clerk& clerk) {
-  std::vector<wallet::Request> own;
-  std::vector<wallet::Request> others;
-  for (const wallet::Request& request : requests) {
-    const auto entered_by = clerk_of(request);
-    PLEDGER_TRY(entered_by);
-    (*entered_by == clerk.name ? own : others).push_back(request);
-  }
-  if (!others.empty() && !clerk.may(Role::approve)) {
+  const auto held = find_held(requests, clerk);
+  PLEDGER_TRY(held);
+  if (!held->others.empty() && !clerk.may(Role::approve)) {
     return fail("forbidden", "only an approver may reject another clerk's request");
   }
-  PLEDGER_TRY(wallet_.decline(own, wallet::Outcome::withdrawn, clerk.name));
-  return wallet_.decline(others, wallet::Outcome::rejected, clerk.name);
+  // All are known to be held, so the second step fails only if the first does.
+  PLEDGER_TRY(wallet_.decline(held->own, wallet::Outcome::withdrawn, clerk.name));
+  return wallet_.decline(held->others, wallet::Outcome::rejected, clerk.name);
 }
 
 Result<> Approvals::withdraw(std::span<const wallet::Request> requests, const Clerk& clerk) {
-  for (const wallet::Request& request : requests) {
-    const auto entered_by = clerk_of(request);
-    PLEDGER_TRY(entered_by);
-    if (*entered_by != clerk.name) {
-      return fail("forbidden", "another clerk entered " + request.ref + ", so none is withdrawn");
-    }
+  const auto held = find_held(requests, clerk);
+  PLEDGER_TRY(held);
+  if (!held->others.empty()) {
+    return fail("forbidden",
+                "another clerk entered " + held->others.front().ref + ", so none is withdrawn");
   }
-  return wallet_.decline(requests, wallet::Outcome::withdrawn, clerk.name);
+  return wallet_.decline(held->own, wallet::Outcome::withdrawn, clerk.name);
 }
 
-Result<std::string> Approvals::clerk_of(const wallet::Request& request) const {
-  const auto found = find(name_of(request));
-  PLEDGER_TRY(found);
-  if (*found && (*found)->is_held && same_content((*found)->request, request)) {
-    return (*found)->clerk;
+Result<Approvals::Held> Approvals::find_held(std::span<const wallet::Request> restated,
+                                             const Clerk& clerk) const {
+  Held held;
+  for (const wallet::Request& request : restated) {
+    const auto found = find(name_of(request));
+    PLEDGER_TRY(found);
+    if (!*found || !(*found)->is_held || !same_content((*found)->request, request)) {
+      return fail("not_awaiting_approval",
+                  "no such request awaits approval: it was decided or changed meanwhile");
+    }
+    ((*found)->clerk == clerk.name ? held.own : held.others).push_back((*found)->request);
   }
-  return fail("not_awaiting_approval",
-              "no such request awaits approval: it was decided or changed meanwhile");
+  return held;
 }
 
 }  // namespace pledger::service

@@ -42,10 +42,16 @@ class Approvals {
   }
 
  private:
+  // Requests as the wallet spells them, by whether the deciding clerk entered them.
+  struct Held {
+    std::vector<wallet::Request> own;
+    std::vector<wallet::Request> others;
+  };
+
   wallet::Order order_for(const wallet::Request& request, const std::string& clerk,
                           bool try_again) const;
-  // Who entered a request that awaits approval.
-  Result<std::string> clerk_of(const wallet::Request& request) const;
+  // Fails unless all await approval.
+  Result<Held> find_held(std::span<const wallet::Request> restated, const Clerk& clerk) const;
 
   Loop& loop_;
   wallet::Wallet& wallet_;

@@ -71,9 +71,14 @@ Result<> enter_answers(Context& context, const Call::Ptr& call, const Answers& a
   std::vector<wallet::Request> requests;
   std::vector<Step> steps;
   std::vector<bool> try_again;
+  std::set<pool::Place> named;
   for (const std::string& id : answers.ids) {
     const auto payment = received_payment(engine_of(context).book(), absl::AsciiStrToUpper(id));
     PLEDGER_TRY(payment);
+    // Each answer could tell the caller to wire.
+    if (!named.insert(payment->place).second) {
+      return fail("bad_request", "`ids` has " + to_string(payment->place) + " twice");
+    }
     requests.push_back(answer_to(*payment, answers.operation));
     const auto step = step_for(context, *payment, requests.back(), answers.retry);
     PLEDGER_TRY(step);
@@ -109,8 +114,9 @@ Result<> answer(Context& context, const Call::Ptr& call) {
 
 Routes answer_routes() {
   return {
-      repeatable({"POST", "/v1/payments/accept", Role::enter, answer<Operation::accept>}),
-      repeatable({"POST", "/v1/payments/return", Role::enter, answer<Operation::return_payment>})};
+      repeatable({"POST", "/v1/payments/accept", Role::enter, retrying<answer<Operation::accept>>}),
+      repeatable({"POST", "/v1/payments/return", Role::enter,
+                  retrying<answer<Operation::return_payment>>})};
 }
 
 }  // namespace pledger::service

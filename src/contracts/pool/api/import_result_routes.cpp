@@ -196,6 +196,18 @@ std::optional<std::string_view> kind_of_retry(const Context& context, const shee
   return status_of(state) == Status::committed ? "returned" : to_string(status_of(state));
 }
 
+// A call that is sent again finds no row to choose, since all are being tried again.
+Result<> reply_with_retry_under_way(Context& context, const Call::Ptr& call, const Import& import) {
+  const std::optional<ImportId> id = imports_of(context).retry_of(import.id);
+  if (!id) return fail("no_change", "this file has no such row to try again");
+  return imports_of(context).find(*id).map([&](const std::optional<Import>& retry) {
+    show_imports(context, call, {retry.value()}, [&context, call](json views) {
+      views[0]["repeat"] = true;
+      context.reply_when_durable(call, std::move(views[0]));
+    });
+  });
+}
+
 // The chosen rows become an import of their own, which keeps their order across a restart. Its id
 // comes from their failures, so two clerks who ask at once make one retry.
 struct RetriedRows {
@@ -224,7 +236,7 @@ struct RetriedRows {
   }
 
   Result<> finish(const Call::Ptr& call, const Import& import) {
-    if (rows.empty()) return fail("no_change", "this file has no such row to try again");
+    if (rows.empty()) return reply_with_retry_under_way(context, call, import);
     const Result<Source> source = source_of(context, import);
     PLEDGER_TRY(source);
     Import retry{{}, import.name, call->clerk.name, context.loop.unix_time_ms()};
@@ -258,15 +270,27 @@ Result<> retry(Context& context, const Call::Ptr& call) {
   return answer_from_rows(context, call, std::move(retry));
 }
 
+// A call that arrives just after a takeover is answered as it would have been before.
+template <auto kHandler>
+Result<> once_counted(Context& context, const Call::Ptr& call) {
+  if (!imports_of(context).is_counting()) return kHandler(context, call);
+  context.loop.after(std::chrono::milliseconds(25), context.lifetime.guard([&context, call] {
+    const Result<> handled = once_counted<kHandler>(context, call);
+    if (!handled) call->send_error(handled.error());
+  }));
+  return {};
+}
+
 }  // namespace
 
 Routes import_result_routes() {
-  return {{"GET", "/v1/imports", Role::view, list_imports},
-          {"GET", "/v1/imports/{id}", Role::view, show_import},
-          {"GET", "/v1/imports/{id}/setbacks", Role::view, list_rows<is_setback>},
-          {"GET", "/v1/imports/{id}/approvals", Role::view, list_rows<awaits_approval>},
-          {"GET", "/v1/imports/{id}/result", Role::view, download},
-          {"POST", "/v1/imports/{id}/retry", Role::enter, retry}};
+  return {
+      {"GET", "/v1/imports", Role::view, once_counted<list_imports>},
+      {"GET", "/v1/imports/{id}", Role::view, once_counted<show_import>},
+      {"GET", "/v1/imports/{id}/setbacks", Role::view, once_counted<list_rows<is_setback>>},
+      {"GET", "/v1/imports/{id}/approvals", Role::view, once_counted<list_rows<awaits_approval>>},
+      {"GET", "/v1/imports/{id}/result", Role::view, once_counted<download>},
+      {"POST", "/v1/imports/{id}/retry", Role::enter, once_counted<retry>}};
 }
 
 }  // namespace pledger::service

@@ -44,7 +44,7 @@ Result<> Imports::load() {
 void Imports::begin_once(Import import, std::vector<sheets::Row> rows, Source source,
                          Callback<Result<std::optional<Import>>> done) {
   Saving saving{std::move(import), std::move(rows), std::move(source), std::move(done)};
-  if (saving_.contains(saving.import.id)) {
+  if (saving_.contains(saving.import.id) || is_counting()) {
     return loop_.after(kBetweenLooks, lifetime_.guard([this, twin = std::move(saving)]() mutable {
       begin_once(std::move(twin.import), std::move(twin.rows), std::move(twin.source),
                  std::move(twin.done));
@@ -102,9 +102,17 @@ void Imports::end_saving(Saving& saving) {
   saving.done(std::move(earlier));
 }
 
+bool Imports::is_counting() const {
+  return wallet_.ready() && !wallet_.store().failure() &&
+         std::ranges::any_of(open_, [](const auto& open) { return !open.second.counted(); });
+}
+
 Result<std::optional<Import>> Imports::find(const ImportId& id) const {
-  if (const auto found = open_.find(id); found != open_.end()) return found->second.counted();
-  return tables_.find(id);
+  const auto open = open_.find(id);
+  Result<std::optional<Import>> found = tables_.find(id);
+  if (open != open_.end()) found = open->second.counted();
+  if (found && *found) **found = retried_.left_open_in(**found);
+  return found;
 }
 
 Result<std::vector<Import>> Imports::newest(size_t limit,
@@ -119,17 +127,21 @@ Result<std::vector<Import>> Imports::newest(size_t limit,
   }
   imports->resize(std::min(limit, imports->size()));
   for (Import& import : *imports) {
-    if (!open_.contains(import.id)) continue;
-    auto counted = open_.at(import.id).counted();
+    auto counted = open_.contains(import.id) ? open_.at(import.id).counted() : import;
     PLEDGER_TRY(counted);
-    import = std::move(*counted);
+    import = retried_.left_open_in(std::move(*counted));
   }
   return imports;
 }
 
 Imports::Awaiting Imports::awaiting_approval(const Import& import) const {
   const auto found = open_.find(import.id);
-  return found != open_.end() ? found->second.awaiting : Awaiting{};
+  Awaiting awaiting = found != open_.end() ? found->second.awaiting : Awaiting{};
+  for (const auto& [clerk, rows] : retried_.held_by_clerk(import.id)) {
+    awaiting.rows += rows;
+    if (clerk != import.clerk) awaiting.from_others += rows;
+  }
+  return awaiting;
 }
 
 std::optional<bool> Imports::counts_as_committed(const ImportId& id,
@@ -174,6 +186,7 @@ void Imports::walk(const Call::Ptr& call, Rows rows, Visit visit, Context::Slice
 }
 
 void Imports::on_hold_ended(const RequestState& state) {
+  retried_.on_hold_ended(filing_name(state.request));
   const auto [first, last] = unsettled_.equal_range(filing_name(state.request));
   for (auto entry = first; entry != last; ++entry) set_hold(entry->second, Hold::none);
 }
@@ -274,6 +287,7 @@ void Imports::follow(Place place, const RequestState& state) {
     const bool is_setback = ending && ending != Ending::committed;
     if (is_setback) setbacks->push_back({id, place.index, asked, *ending});
     if (is_setback || stale > 0) tables_.set_setbacks(name, *setbacks);
+    if (!ending) retried_.begin(import, state, std::move(*setbacks));
   }
   if (!ending) {
     if (state.is_held)
@@ -289,6 +303,7 @@ void Imports::follow(Place place, const RequestState& state) {
 }
 
 void Imports::revise_setbacks(const RequestState& state) {
+  retried_.end(filing_name(state.request));
   auto setbacks = tables_.setbacks(filing_name(state.request));
   if (!setbacks || setbacks->empty()) return;
   for (Setback& setback : *setbacks) {

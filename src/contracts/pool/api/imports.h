@@ -2,6 +2,7 @@
 #pragma once
 
 #include "contracts/pool/api/import_tables.h"
+#include "contracts/pool/api/retried_setbacks.h"
 #include "service/api/context.h"
 
 namespace pledger::service {
@@ -25,8 +26,10 @@ class Imports {
   void begin_once(Import import, std::vector<sheets::Row> rows, Source source,
                   Callback<Result<std::optional<Import>>> done);
 
-  // After a restart these two fail with `catching_up` until an open import's rows are counted
-  // again.
+  // Whether the rows of open imports are being counted again, as after a restart or a takeover.
+  bool is_counting() const;
+  // These two fail with `catching_up` for an import that has not been counted. A row that failed
+  // and is being tried again has no answer in their tallies.
   Result<std::optional<Import>> find(const ImportId& id) const;
   Result<std::vector<Import>> newest(size_t limit, const std::optional<ImportId>& before) const;
 
@@ -35,6 +38,8 @@ class Imports {
     size_t from_others = 0;  // Those that another clerk than the uploader had entered first.
   };
   Awaiting awaiting_approval(const Import& import) const;
+  // An unfinished retry that has some of this import's rows.
+  std::optional<ImportId> retry_of(const ImportId& id) const { return retried_.retry_of(id); }
 
   // Whether the import's tally has the row with this request's reference as committed. That is not
   // known until the import has finished.
@@ -102,6 +107,7 @@ class Imports {
   std::map<ImportId, size_t> saving_;  // The number of rows of each.
   std::map<ImportId, Open> open_;
   absl::btree_multimap<RequestName, Place> unsettled_;
+  RetriedSetbacks retried_;
   Lifetime lifetime_;
 };
 

@@ -187,7 +187,7 @@ Result<> draw_and_pay(Context& context, const Call::Ptr& call) {
 
 Routes line_routes() {
   return {{"GET", "/v1/lines", Role::view, show_lines},
-          repeatable({"POST", "/v1/draw-and-pay", Role::enter, draw_and_pay})};
+          repeatable({"POST", "/v1/draw-and-pay", Role::enter, retrying<draw_and_pay>})};
 }
 
 }  // namespace pledger::service

@@ -131,10 +131,6 @@ Result<json> try_again(const Caller& caller, const std::vector<std::string>& kin
   const auto newer = watched.and_then([&](const json&) { return caller.api.get(path_of(import)); });
   PLEDGER_TRY(newer);
   import.update(*newer);
-  // The file's own count has these as refused until they have a new answer.
-  if ((*watched)["awaiting_approval"] != 0) {
-    fmt::print(stderr, "tried again: {}\n", progress_line(*watched));
-  }
   return import;
 }
 

@@ -1,0 +1,52 @@
+#include <fmt/format.h>
+
+#include "service/testing/story.h"
+
+namespace pledger::service {
+namespace {
+
+using Retrying = Story;
+
+TEST_F(Retrying, ARowThatIsBeingTriedAgainIsOpenAndItsRetryMayBeSentAgain) {
+  const std::string path = "/v1/imports/" + upload("a,draw,750\n").json()["id"].get<std::string>();
+  const auto counts = [&] {
+    const json import = get(path);
+    return fmt::format("{} refused, {} held, {} committed", import["refused"].dump(),
+                       import["awaiting_approval"].dump(), import["committed"].dump());
+  };
+  enter({{"operation", "draw"}, {"ref", "settles it"}, {"amount", "1"}});
+  ASSERT_EQ(drawn(), "301.00");
+  ASSERT_EQ(counts(), "1 refused, 0 held, 0 committed");
+  enter({{"operation", "repay"}, {"ref", "r"}, {"amount", "100"}});
+  require_approval_above("10");
+  const Response first = call("enterer", "POST " + path + "/retry");
+  ASSERT_EQ(first.status, 202);
+  loop.run_for(1s);
+  for (int run = 0; run < 2; ++run) {
+    EXPECT_EQ(counts(), "0 refused, 1 held, 0 committed");
+    const Response again = call("enterer", "POST " + path + "/retry");
+    EXPECT_EQ(again.status, 200);
+    EXPECT_EQ(again.json()["id"], first.json()["id"]);
+    cut_power_and_restart();
+    wait_until_ready();
+  }
+  decide("approver", "approve", draw("a", "750"));
+  ASSERT_EQ(drawn(), "951.00");
+  EXPECT_EQ(counts(), "0 refused, 0 held, 1 committed");
+  EXPECT_EQ(call("enterer", "POST " + path + "/retry").code(), "no_change");
+}
+
+TEST_F(Retrying, ACallAboutAFileWaitsUntilItsRowsHaveBeenCountedAgain) {
+  require_approval_above("10");
+  std::string rows = "keeps it open,draw,20\n";
+  for (int row = 0; row < 600; ++row) rows += fmt::format("r{},draw,0.01\n", row);
+  const std::string path = "/v1/imports/" + upload(rows).json()["id"].get<std::string>();
+  ASSERT_EQ(drawn(), "306.00");
+  const json before = get(path);
+  cut_power_and_restart();
+  wait_until_ready();
+  EXPECT_EQ(get(path), before);
+}
+
+}  // namespace
+}  // namespace pledger::service
