@@ -60,6 +60,8 @@ class Host {
   virtual void rule(const RequestRecord& record, Outcome outcome) = 0;
   // The newest request under this reference whose outcome is in no seal yet, or null.
   virtual RecordView find_unsealed(Operation operation, const std::string& ref) const = 0;
+  // A ticket that is later than `after` and all so far, and that no request of this run will get.
+  virtual Ticket take_ticket(Ticket after) = 0;
   // Enters a request that the contract's rules call for. It needs no approval, and starts a new
   // round if the last did not commit. Fails as Wallet::enter does.
   virtual Result<> enter_unasked(const Request& request) = 0;

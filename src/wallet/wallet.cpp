@@ -175,6 +175,7 @@ class RunningWallet final : public Wallet, Host {
   RecordView find_unsealed(Operation operation, const std::string& ref) const override {
     return book_.find_unsealed(operation, ref);
   }
+  Ticket take_ticket(Ticket after) override { return book_.take_ticket(after); }
   Result<> enter_unasked(const Request& request) override {
     Order order = order_of(request, kWalletsOwnName);
     order.try_again = true;

@@ -40,6 +40,11 @@ class Book {
   const ByTicket& pending() const { return pending_; }
   std::vector<SharedRecord> unsealed() const { return {unsealed_.begin(), unsealed_.end()}; }
   Ticket next_ticket() const { return next_ticket_; }
+  // As Host::take_ticket.
+  Ticket take_ticket(Ticket after) {
+    next_ticket_ = std::max(next_ticket_, after + 1);
+    return next_ticket_++;
+  }
 
   SharedRecord add(RequestState state, FileId file);
   // Both end a request's wait for approval.

@@ -23,7 +23,7 @@ void Admission::on_entered(const wallet::RecordView& record, bool was_sent) {
   if (is_switch(from_wallet(record->request().operation))) advance();
   const Ticket ticket = record->ticket();
   dequeue(ticket);
-  LineQueue::Item item{from_wallet(record->request()), record->saved.file};
+  LineQueue::Item item{from_wallet(record->request()), lane_of(*record)};
   if (item.request.operation == Operation::draw) item.request.to = bank_of(ticket);
   const Pairs::Link* link = pairs_.link_of(ticket);
   const bool is_behind_draw = link != nullptr && link->stage == Pairs::Stage::drawing;
@@ -38,12 +38,13 @@ void Admission::on_entered(const wallet::RecordView& record, bool was_sent) {
   }
   const MemberId other = *item.request.to;
   item.is_to_bank = is_bank(host_.follower(), other);
-  queued_[ticket] = {record, other};
-  queues_[other].put(book_, ticket, item);
+  const Rank rank = order_.rank_of(ticket);
+  queued_[ticket] = {record, other, rank};
+  queues_[other].put(book_, rank, item);
   // Just after a start the book may be far behind, and the other saved requests are still to come.
   if (item.stage == Stage::waiting && host_.ready()) take_turn(ticket);
   if (!queued_.contains(ticket)) return;
-  const Stage stage = queues_[other].at(ticket).stage;
+  const Stage stage = queues_[other].at(rank).stage;
   if (stage == item.stage) admit_(record, stage != Stage::going);
   if (stage != Stage::waiting) return;
   with_waiting_.insert(other);
@@ -75,7 +76,7 @@ void Admission::advance() {
       with_waiting_.erase(other);
       continue;
     }
-    for (const Ticket ticket : std::set(queue->second.waiting())) take_turn(ticket);
+    for (const Rank rank : std::set(queue->second.waiting())) take_turn(order_.ticket_at(rank));
   }
 }
 
@@ -83,7 +84,7 @@ void Admission::advance() {
 // have read yet.
 void Admission::take_turn(Ticket ticket) {
   Queued& queued = queued_.at(ticket);
-  const LineQueue::Turn turn = queues_.at(queued.other).turn_of(book_, ticket);
+  const LineQueue::Turn turn = queues_.at(queued.other).turn_of(book_, queued.rank);
   if (turn.must_wait) return;
   if (!turn.refusal) {
     set_stage(ticket, Stage::going);
@@ -102,17 +103,18 @@ void Admission::take_turn(Ticket ticket) {
 }
 
 void Admission::set_stage(Ticket ticket, Stage stage) {
-  LineQueue& queue = queues_.at(queued_.at(ticket).other);
-  LineQueue::Item item = queue.at(ticket);
+  const Queued& queued = queued_.at(ticket);
+  LineQueue& queue = queues_.at(queued.other);
+  LineQueue::Item item = queue.at(queued.rank);
   item.stage = stage;
-  queue.put(book_, ticket, std::move(item));
+  queue.put(book_, queued.rank, std::move(item));
 }
 
 void Admission::dequeue(Ticket ticket) {
   const auto queued = queued_.extract(ticket);
   if (!queued) return;
   const auto queue = queues_.find(queued.mapped().other);
-  queue->second.erase(ticket);
+  queue->second.erase(queued.mapped().rank);
   if (!queue->second.waiting().empty()) outdated_.insert(queue->first);
   if (queue->second.is_empty()) queues_.erase(queue);
 }
@@ -169,7 +171,8 @@ bool Admission::must_fit(Ticket ticket) const {
 }
 
 std::optional<Outcome> Admission::refusal_of(Ticket ticket) const {
-  return refusal_on_line(book_, queues_.at(queued_.at(ticket).other).at(ticket).request);
+  const Queued& queued = queued_.at(ticket);
+  return refusal_on_line(book_, queues_.at(queued.other).at(queued.rank).request);
 }
 
 void Admission::refuse(const wallet::RecordView& record, Outcome outcome) {
@@ -185,7 +188,8 @@ Amount Admission::paying(MemberId to) const {
 
 bool Admission::is_reversed(const LedgerRequest& request, Ticket ticket) const {
   const auto queue = queues_.find(request.to.value());
-  return queue != queues_.end() && queue->second.has_later_switch(request.operation, ticket);
+  return queue != queues_.end() &&
+         queue->second.has_later_switch(request.operation, order_.rank_of(ticket));
 }
 
 }  // namespace pledger::pool

@@ -20,8 +20,9 @@ class Admission {
   // it.
   using Admit = Callback<const wallet::RecordView&, bool /*is_kept_back*/>;
 
-  Admission(wallet::Host& host, const LineBook& book, Pairs& pairs, Admit admit)
-      : host_(host), book_(book), pairs_(pairs), admit_(std::move(admit)) {}
+  Admission(wallet::Host& host, const LineBook& book, const EntryOrder& order, Pairs& pairs,
+            Admit admit)
+      : host_(host), book_(book), order_(order), pairs_(pairs), admit_(std::move(admit)) {}
 
   // One that `was_sent` before a restart has had its turn.
   void on_entered(const wallet::RecordView& record, bool was_sent = false);
@@ -54,6 +55,7 @@ class Admission {
   struct Queued {
     wallet::RecordView record;
     MemberId other = 0;
+    Rank rank = 0;  // Its key in the queue.
     Doubt doubt = Doubt::none;
   };
 
@@ -66,6 +68,7 @@ class Admission {
 
   wallet::Host& host_;
   const LineBook& book_;
+  const EntryOrder& order_;
   Pairs& pairs_;
   Admit admit_;
   std::map<wallet::Ticket, Queued> queued_;

@@ -70,7 +70,8 @@ Result<> Engine::open(wallet::Host& host) {
         read_old_dealings(host.store()).map([&](auto read) { old_dealings_ = std::move(read); }));
   }
   PLEDGER_TRY(pairs_.emplace(host).load());
-  admission_.emplace(host, *book_, *pairs_, std::bind_front(&Engine::admit, this));
+  PLEDGER_TRY(order_.emplace(host).load());
+  admission_.emplace(host, *book_, *order_, *pairs_, std::bind_front(&Engine::admit, this));
   PLEDGER_TRY(overtakers_.emplace(host.store()).load());
   const auto started = places_.emplace(host.store()).load();
   PLEDGER_TRY(started);
@@ -142,6 +143,7 @@ void Engine::on_entered(const wallet::RecordView& record) {
   if (unpaired_) return unpaired_->push_back(record);
   const bool is_payment = record->request().operation == to_wallet(Operation::pay);
   if (is_payment && !records_.contains(record->ticket())) pairs_->follow_pending_draw(*record);
+  if (order_->on_entered(*record)) planner_.settle(record->ticket());
   admission_->on_entered(record, overtakers_->lead_of(*record) != plan::Lead::none);
 }
 
@@ -150,24 +152,31 @@ void Engine::admit(const wallet::RecordView& record, bool is_kept_back) {
   records_[ticket] = record;
   const LedgerRequest request = from_wallet(state.request);
   if (request.operation == Operation::release) releases_.insert(ticket);
-  if (is_kept_back || state.is_held || !state.approver.empty()) overtakers_->on_kept_back(ticket);
+  const Rank rank = order_->rank_of(ticket);
+  const Pairs::Link* link = pairs_->link_of(ticket);
+  const bool awaits_draw = link != nullptr && link->stage == Pairs::Stage::drawing;
+  const bool is_held = state.is_held || (is_kept_back && (file != 0 || awaits_draw));
+  if (file != 0 ? is_held || !state.approver.empty() : is_kept_back && !state.is_held) {
+    overtakers_->on_kept_back(rank);
+  }
   const bool is_resumed = !host_->ready() && !state.is_held;
   const auto note = request.operation == Operation::return_release
                         ? released_.find(parse_place(request.ref).value().position)
                         : released_.end();
-  planner_.enter({.ticket = ticket,
+  planner_.enter({.ticket = rank,
                   .request = request,
-                  .lane = file != 0 ? file : std::hash<std::string>{}(state.clerk),
+                  .lane = lane_of(*record).first,
                   .in_file = file != 0,
-                  .is_held = state.is_held || is_kept_back,
+                  .is_held = is_held,
+                  .awaits_line = is_kept_back && !is_held,
                   .ruling = ruling ? std::optional(from_wallet(*ruling)) : std::nullopt,
                   .reserved = reserved_for(*book_, request),
                   .note = note != released_.end() ? std::optional(note->second) : std::nullopt,
                   .cash = admission_->cash_of(ticket),
                   .lead = ruling ? plan::Lead::none : overtakers_->lead_of(*record),
-                  .place = is_resumed ? std::optional(places_->of(*record)) : std::nullopt});
+                  .place = is_resumed ? std::optional(places_->of(*record, rank)) : std::nullopt});
   if (const auto draw = draw_awaited_by(ticket))
-    planner_.set_cash(*draw, admission_->cash_of(*draw));
+    planner_.set_cash(order_->rank_of(*draw), admission_->cash_of(*draw));
   host_->wake();
 }
 
@@ -183,7 +192,7 @@ std::optional<wallet::Ticket> Engine::draw_awaited_by(wallet::Ticket pay) const 
 void Engine::share_reserve() {
   planner_.set_reserve(book_->reserve(), book_->excess_room());
   for (const wallet::Ticket ticket : releases_) {
-    planner_.set_reserved(ticket,
+    planner_.set_reserved(order_->rank_of(ticket),
                           reserved_for(*book_, from_wallet(records_.at(ticket)->request())));
   }
 }
@@ -198,15 +207,17 @@ bool Engine::is_releasing_to(MemberId bank) const {
 }
 
 void Engine::on_settled(const wallet::RequestRecord& record) {
-  planner_.settle(record.ticket());
+  const Rank rank = order_->rank_of(record.ticket());
+  planner_.settle(rank);
   records_.erase(record.ticket());
   releases_.erase(record.ticket());
-  overtakers_->on_settled(record.ticket());
+  overtakers_->on_settled(record.ticket(), rank);
+  order_->on_settled(record.ticket());
   places_->on_settled(record.ticket());
   admission_->on_settled(record);
   const std::optional<wallet::Ticket> draw = draw_awaited_by(record.ticket());
   pairs_->on_settled(record.ticket());
-  if (draw) planner_.set_cash(*draw, admission_->cash_of(*draw));
+  if (draw) planner_.set_cash(order_->rank_of(*draw), admission_->cash_of(*draw));
 }
 
 std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& head,
@@ -223,8 +234,8 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
   if (!job) return std::nullopt;
   for (const plan::JobId replaced : job->replaces) line_checks_.erase(replaced);
   confirm(*job);
-  for (const auto& [ticket, lead] : planner_.leads_of(job->id, overtakers_->oldest_kept_back())) {
-    overtakers_->on_drafted(*records_.at(ticket), lead);
+  for (const auto& [rank, lead] : planner_.leads_of(job->id, overtakers_->oldest_kept_back())) {
+    overtakers_->on_drafted(*record_at(rank), lead);
   }
   return draft_of(*job, head);
 }
@@ -232,7 +243,8 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
 // Both a refusal and a request that must fit a line are sent only once this has been answered.
 void Engine::confirm(const Job& job) {
   const auto check = std::make_shared<LineCheck>();
-  for (const auto& [ticket, outcome] : job.items) {
+  for (const auto& [rank, outcome] : job.items) {
+    const wallet::Ticket ticket = order_->ticket_at(rank);
     if (outcome == Outcome::committed && admission_->must_fit(ticket)) {
       check->tickets.push_back(ticket);
     }
@@ -247,16 +259,16 @@ void Engine::confirm(const Job& job) {
 
 // Later requests are judged without these, so a file's order and the reserve depend on them.
 void Engine::save_rulings() {
-  for (const auto& [ticket, outcome] : planner_.take_rulings()) {
-    const wallet::RequestRecord& record = *records_.at(ticket);
+  for (const auto& [rank, outcome] : planner_.take_rulings()) {
+    const wallet::RequestRecord& record = *record_at(rank);
     if (!record.state().outcome) host_->rule(record, to_wallet(outcome));
   }
 }
 
 void Engine::save_places() {
   const auto [places, started] = planner_.take_places();
-  for (const auto& [ticket, place] : places) {
-    if (records_.contains(ticket)) places_->save(*records_.at(ticket), place);
+  for (const auto& [rank, place] : places) {
+    if (records_.contains(order_->ticket_at(rank))) places_->save(*record_at(rank), place);
   }
   if (started) places_->save(*started);
 }
@@ -264,8 +276,8 @@ void Engine::save_places() {
 wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) const {
   wallet::Draft draft{.id = job.id, .is_full = job.is_full, .replaces = job.replaces};
   Plan plan{.anchor = head.anchor(), .outputs = job.outputs};
-  for (const auto& [ticket, outcome] : job.items) {
-    const wallet::RecordView& record = records_.at(ticket);
+  for (const auto& [rank, outcome] : job.items) {
+    const wallet::RecordView& record = record_at(rank);
     plan.decisions.push_back({from_wallet(record->request()), outcome});
     draft.items.push_back({record, to_wallet(outcome)});
   }
@@ -300,7 +312,8 @@ void Engine::enter_unasked(size_t slices_left) {
   for (const wallet::Request& request :
        unasked_requests(book(), holdings_->total(), kMostUnaskedAtOnce)) {
     if (const wallet::RecordView rival = host_->find_unsealed(request.operation, request.ref)) {
-      if (is_answer(from_wallet(request.operation)) && !planner_.has_job(rival->ticket())) {
+      if (is_answer(from_wallet(request.operation)) &&
+          !planner_.has_job(order_->rank_of(rival->ticket()))) {
         admission_->make_way_for_return(rival);
       }
       continue;

@@ -76,6 +76,9 @@ class Engine final : public wallet::Contract {
  private:
   plan::Planner& planner() const;
   LineBook& current_book() const;
+  const wallet::RecordView& record_at(Rank rank) const {
+    return records_.at(order_->ticket_at(rank));
+  }
   void admit(const wallet::RecordView& record, bool is_kept_back);
   std::optional<wallet::Ticket> draw_awaited_by(wallet::Ticket pay) const;
   void share_reserve();
@@ -95,6 +98,7 @@ class Engine final : public wallet::Contract {
   std::optional<Holdings> holdings_;
   mutable std::optional<LineBook> book_;  // It begins at the first look that knows the member.
   mutable std::vector<wallet::HistoryEntry> old_dealings_;  // Until then.
+  std::optional<EntryOrder> order_;  // The planner knows each request by its rank.
   std::optional<Pairs> pairs_;
   std::optional<std::vector<wallet::RecordView>> unpaired_;  // What `enter_pairs` has entered.
   std::optional<Admission> admission_;

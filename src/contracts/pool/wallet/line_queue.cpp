@@ -6,7 +6,6 @@ namespace pledger::pool {
 namespace {
 
 using enum Operation;
-using wallet::Ticket;
 
 // Whether the operation takes a part of the line on which the member borrows.
 bool claims(Operation operation) {
@@ -35,107 +34,121 @@ bool reads(Operation one, Operation other, const CreditLine& lent, bool is_to_ba
 
 }  // namespace
 
-void LineQueue::Tally::count(Ticket ticket, Amount amount, bool is_added) {
-  is_added ? void(tickets.insert(ticket)) : void(tickets.erase(ticket));
+void LineQueue::Tally::count(Rank rank, Amount amount, bool is_added) {
+  is_added ? void(ranks.insert(rank)) : void(ranks.erase(rank));
   sum += is_added ? amount.cents : -amount.cents;
 }
 
-void LineQueue::put(const LineBook& book, Ticket ticket, Item item) {
-  erase(ticket);
+void LineQueue::put(const LineBook& book, Rank rank, Item item) {
+  erase(rank);
   item.claim = claim_of(book, item.request);
-  count(ticket, items_[ticket] = std::move(item), true);
+  count(rank, items_[rank] = std::move(item), true);
 }
 
-void LineQueue::erase(Ticket ticket) {
-  if (const auto earlier = items_.extract(ticket)) count(ticket, earlier.mapped(), false);
+void LineQueue::erase(Rank rank) {
+  if (const auto earlier = items_.extract(rank)) count(rank, earlier.mapped(), false);
 }
 
-void LineQueue::count(Ticket ticket, const Item& item, bool is_added) {
+void LineQueue::count(Rank rank, const Item& item, bool is_added) {
   const Operation operation = item.request.operation;
   const Amount amount = item.request.amount;
   if (operation == pay) paying_ += is_added ? amount.cents : -amount.cents;
   if (item.stage == Stage::waiting) {
-    is_added ? void(waiting_.insert(ticket)) : void(waiting_.erase(ticket));
+    is_added ? void(waiting_.insert(rank)) : void(waiting_.erase(rank));
   }
-  if (item.stage == Stage::going) going_.at(size_t(operation)).count(ticket, amount, is_added);
+  if (item.stage == Stage::going) going_.at(size_t(operation)).count(rank, amount, is_added);
   const bool has_claimed = item.stage == Stage::going || item.is_promised;
-  if (has_claimed && item.claim > Amount{}) claims_.count(ticket, item.claim, is_added);
-  if (item.file == 0 && item.stage != Stage::waiting) return;
-
-  Lane& lane = lanes_[item.file];
-  lane.rows[operation].count(ticket, amount, is_added);
-  if (claims(operation) && !has_claimed && item.stage != Stage::behind_draw) {
-    lane.unclaimed.count(ticket, amount, is_added);
+  if (has_claimed && item.claim > Amount{}) claims_.count(rank, item.claim, is_added);
+  if (!item.is_in_file() && item.stage < Stage::waiting) return;
+  if (!item.is_in_file() && item.stage == Stage::waiting) {
+    waiting_singles_[operation].count(rank, amount, is_added);
   }
-  if (lane.rows[operation].tickets.empty()) lane.rows.erase(operation);
-  if (lane.rows.empty()) lanes_.erase(item.file);
+
+  Lane& lane = lanes_[item.lane];
+  lane.rows[operation].count(rank, amount, is_added);
+  if (has_claimed && item.claim > Amount{}) lane.claimed.count(rank, item.claim, is_added);
+  if (claims(operation) && !has_claimed && item.stage != Stage::behind_draw) {
+    lane.unclaimed.count(rank, amount, is_added);
+  }
+  if (lane.rows[operation].ranks.empty()) lane.rows.erase(operation);
+  if (lane.rows.empty()) lanes_.erase(item.lane);
 }
 
 Amount LineQueue::paying() const {
   return {int64_t(std::min<Cents>(paying_, notes::kMaxAmount.cents))};
 }
 
-bool LineQueue::has_later_switch(Operation operation, Ticket ticket) const {
+bool LineQueue::has_later_switch(Operation operation, Rank rank) const {
   const Operation opposite = operation == stop ? resume : stop;
-  const auto is_later_opposite = [&](Ticket other) {
-    return other > ticket && at(other).request.operation == opposite;
+  const auto is_later_opposite = [&](Rank other) {
+    return other > rank && at(other).request.operation == opposite;
   };
-  return std::ranges::any_of(going(opposite).tickets, is_later_opposite) ||
+  return std::ranges::any_of(going(opposite).ranks, is_later_opposite) ||
          std::ranges::any_of(waiting_, is_later_opposite);
 }
 
-LineQueue::Turn LineQueue::turn_of(const LineBook& book, Ticket ticket) const {
-  const LedgerRequest& request = at(ticket).request;
+LineQueue::Turn LineQueue::turn_of(const LineBook& book, Rank rank) const {
+  const LedgerRequest& request = at(rank).request;
   const CreditLine lent = book.lent_to(*request.to);
   const std::optional<Outcome> refusal = refusal_on_line(book, request);
   // Nothing lifts the objection to a payment, and its return must not wait for a file.
   if (refusal && request.operation == accept) return {.refusal = refusal};
-  if (follows_in_its_lane(lent, ticket) || depends_on_going(lent, ticket)) {
+  if (follows_another(lent, rank) || depends_on_going(lent, rank)) {
     return {.must_wait = true};
   }
   return refusal || !claims(request.operation) ? Turn{.refusal = refusal}
-                                               : turn_to_claim(book, ticket);
+                                               : turn_to_claim(book, rank);
 }
 
-// A file's row must also leave the outcomes of its earlier rows alone. A single request need not,
-// so that a stop never queues behind acceptances.
-bool LineQueue::follows_in_its_lane(const CreditLine& lent, Ticket ticket) const {
-  const Item& item = at(ticket);
+// A request must also leave the outcomes of the earlier ones in its lane alone. It need not do so
+// for a colleague's, so that a stop does not queue behind her acceptances.
+bool LineQueue::follows_another(const CreditLine& lent, Rank rank) const {
+  const Item& item = at(rank);
   const Operation own = item.request.operation;
-  return std::ranges::any_of(lanes_.at(item.file).rows, [&](const auto& rows) {
-    const auto& [other, tally] = rows;
-    return tally.has_before(ticket) &&
-           (reads(own, other, lent, item.is_to_bank) ||
-            (item.file != 0 && reads(other, own, lent, item.is_to_bank)));
-  });
+  const auto has_any = [&](const std::map<Operation, Tally>& others, bool is_own_lane) {
+    return std::ranges::any_of(others, [&](const auto& rows) {
+      const auto& [other, tally] = rows;
+      return tally.has_before(rank) && (reads(own, other, lent, item.is_to_bank) ||
+                                        (is_own_lane && reads(other, own, lent, item.is_to_bank)));
+    });
+  };
+  return has_any(lanes_.at(item.lane).rows, true) ||
+         (!item.is_in_file() && has_any(waiting_singles_, false));
 }
 
 // Whether the request's outcome is open until some that are under way have theirs.
-bool LineQueue::depends_on_going(const CreditLine& lent, Ticket ticket) const {
-  const LedgerRequest& request = at(ticket).request;
-  const auto is_going = [&](Operation other) { return !going(other).tickets.empty(); };
+bool LineQueue::depends_on_going(const CreditLine& lent, Rank rank) const {
+  const LedgerRequest& request = at(rank).request;
+  const auto is_going = [&](Operation other) { return !going(other).ranks.empty(); };
   const Cents with_others = going(request.operation).sum + request.amount.cents;
   if (is_switch(request.operation)) return is_going(stop) || is_going(resume);
   if (request.operation == accept) return is_going(stop) || is_going(cut);
   if (request.operation == cut) {
-    return with_others > lent.cuttable().cents &&
-           (is_going(cut) || going(grant).has_before(ticket));
+    return with_others > lent.cuttable().cents && (is_going(cut) || going(grant).has_before(rank));
   }
   return request.operation == write_off && with_others + going(pay).sum > lent.exposure().cents &&
-         (is_going(write_off) || going(accept).has_before(ticket) || going(pay).has_before(ticket));
+         (is_going(write_off) || going(accept).has_before(rank) || going(pay).has_before(rank));
 }
 
 // Of payments and releases that do not all fit the line, the bank takes those that come first.
-LineQueue::Turn LineQueue::turn_to_claim(const LineBook& book, Ticket ticket) const {
-  const Item& item = at(ticket);
+LineQueue::Turn LineQueue::turn_to_claim(const LineBook& book, Rank rank) const {
+  const Item& item = at(rank);
   const bool is_draw = item.request.operation == draw;
   const Amount claim = claim_of(book, item.request);
-  if (item.is_promised || claim == Amount{} || (item.file == 0 && !is_draw)) return {};
+  if (item.is_promised || claim == Amount{}) return {};
   const Cents left = book.borrowed_from(*item.request.to).available().cents - claims_.sum;
-  const Tally& unclaimed = lanes_.at(item.file).unclaimed;
-  if (unclaimed.sum > left && unclaimed.has_before(ticket)) return {.must_wait = true};
+  const Lane& lane = lanes_.at(item.lane);
+  if (lane.unclaimed.sum > left && lane.unclaimed.has_before(rank)) return {.must_wait = true};
   if (claim.cents <= left) return {};
-  if (item.file == 0 || claims_.has_before(ticket)) return {.must_wait = true};
+  if (!item.is_in_file() && !is_draw) return {.must_wait = lane.claimed.has_before(rank)};
+  const auto may_be_held_up = [](const auto& each) {
+    const auto& claimed = each.second.claimed.ranks;
+    return !claimed.empty() && each.second.unclaimed.has_before(*claimed.rbegin());
+  };
+  if (claims_.has_before(rank) ||
+      (!item.is_in_file() && std::ranges::none_of(lanes_, may_be_held_up))) {
+    return {.must_wait = true};
+  }
   // Only later requests are in its way, and they may be waiting for this one.
   return {.refusal = is_draw ? std::optional(Outcome::no_room) : std::nullopt};
 }

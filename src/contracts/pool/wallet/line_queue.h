@@ -8,9 +8,8 @@
 // two wait for each other, and none waits for an approval in a file other than its own.
 #pragma once
 
+#include "contracts/pool/wallet/entry_order.h"
 #include "contracts/pool/wallet/line_book.h"
-#include "contracts/pool/wallet/plan/sums.h"
-#include "wallet/requests/record.h"
 
 namespace pledger::pool {
 
@@ -24,13 +23,15 @@ class LineQueue {
   };
   struct Item {
     LedgerRequest request;  // For the draw of a draw-and-pay, `to` is the bank.
-    wallet::FileId file = 0;
+    plan::LaneId lane;
     Stage stage{};
     bool is_to_bank = false;
     // For a payment whose draw was let through on the strength of the line. Its place there is
     // kept.
     bool is_promised = false;
     Amount claim;  // What it will take of the line on which the member borrows. Set by `put`.
+
+    bool is_in_file() const { return lane.second; }
   };
   struct Turn {
     bool must_wait = false;
@@ -38,48 +39,48 @@ class LineQueue {
   };
 
   // Adds a request, or replaces it.
-  void put(const LineBook& book, wallet::Ticket ticket, Item item);
-  void erase(wallet::Ticket ticket);
+  void put(const LineBook& book, Rank rank, Item item);
+  void erase(Rank rank);
 
   bool is_empty() const { return items_.empty(); }
-  const Item& at(wallet::Ticket ticket) const { return items_.at(ticket); }
-  const std::set<wallet::Ticket>& waiting() const { return waiting_; }
+  const Item& at(Rank rank) const { return items_.at(rank); }
+  const std::set<Rank>& waiting() const { return waiting_; }
   // The sum of the payments, at any stage.
   Amount paying() const;
-  // Whether a stop or resumption other than `operation` came after `ticket`, and is not held.
-  bool has_later_switch(Operation operation, wallet::Ticket ticket) const;
+  // Whether a stop or resumption other than `operation` came after `rank`, and is not held.
+  bool has_later_switch(Operation operation, Rank rank) const;
 
   // For a request that is waiting.
-  Turn turn_of(const LineBook& book, wallet::Ticket ticket) const;
+  Turn turn_of(const LineBook& book, Rank rank) const;
 
  private:
   using Cents = plan::Sums::Cents;
   // Some requests, and the sum of an amount of each.
   struct Tally {
-    std::set<wallet::Ticket> tickets;
+    std::set<Rank> ranks;
     Cents sum = 0;
 
-    void count(wallet::Ticket ticket, Amount amount, bool is_added);
-    bool has_before(wallet::Ticket ticket) const {
-      return !tickets.empty() && *tickets.begin() < ticket;
-    }
+    void count(Rank rank, Amount amount, bool is_added);
+    bool has_before(Rank rank) const { return !ranks.empty() && *ranks.begin() < rank; }
   };
-  // The rows of one file. Single requests share lane zero, and count in it only while they wait.
+  // The rows of one file, or those of one clerk's requests that wait or are going.
   struct Lane {
     std::map<Operation, Tally> rows;
     Tally unclaimed;  // Rows that will claim a part of the borrowed line, and have not yet.
+    Tally claimed;
   };
 
-  void count(wallet::Ticket ticket, const Item& item, bool is_added);
+  void count(Rank rank, const Item& item, bool is_added);
   const Tally& going(Operation operation) const { return going_.at(size_t(operation)); }
-  bool follows_in_its_lane(const CreditLine& lent, wallet::Ticket ticket) const;
-  bool depends_on_going(const CreditLine& lent, wallet::Ticket ticket) const;
-  Turn turn_to_claim(const LineBook& book, wallet::Ticket ticket) const;
+  bool follows_another(const CreditLine& lent, Rank rank) const;
+  bool depends_on_going(const CreditLine& lent, Rank rank) const;
+  Turn turn_to_claim(const LineBook& book, Rank rank) const;
 
-  std::map<wallet::Ticket, Item> items_;
+  std::map<Rank, Item> items_;
   // These follow from `items_`.
-  std::set<wallet::Ticket> waiting_;
-  std::map<wallet::FileId, Lane> lanes_;
+  std::set<Rank> waiting_;
+  std::map<plan::LaneId, Lane> lanes_;
+  std::map<Operation, Tally> waiting_singles_;
   std::array<Tally, size_t(last_value(Operation{})) + 1> going_;
   Tally claims_;
   Cents paying_ = 0;

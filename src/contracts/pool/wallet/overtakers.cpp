@@ -21,7 +21,7 @@ Result<> Overtakers::load() {
   return {};
 }
 
-std::optional<wallet::Ticket> Overtakers::oldest_kept_back() const {
+std::optional<Rank> Overtakers::oldest_kept_back() const {
   return kept_back_.empty() ? std::nullopt : std::optional(*kept_back_.begin());
 }
 
@@ -33,8 +33,8 @@ void Overtakers::on_drafted(const wallet::RequestRecord& record, Lead lead) {
   store_.put(table_of(lead), wallet::ordered_key(ticket), encode(Row{ticket, record.request()}));
 }
 
-void Overtakers::on_settled(wallet::Ticket ticket) {
-  kept_back_.erase(ticket);
+void Overtakers::on_settled(wallet::Ticket ticket, Rank rank) {
+  kept_back_.erase(rank);
   erase(ticket);
 }
 

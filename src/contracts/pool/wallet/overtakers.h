@@ -7,7 +7,7 @@
 
 #include <absl/container/btree_set.h>
 
-#include "contracts/pool/wallet/plan/job.h"
+#include "contracts/pool/wallet/entry_order.h"
 #include "wallet/requests/record.h"
 #include "wallet/store/store.h"
 
@@ -18,13 +18,13 @@ class Overtakers {
   explicit Overtakers(wallet::Store& store) : store_(store) {}
   Result<> load();
 
-  // The request awaits, or has awaited, an approval or its turn on a line.
-  void on_kept_back(wallet::Ticket ticket) { kept_back_.insert(ticket); }
-  std::optional<wallet::Ticket> oldest_kept_back() const;
+  // The request awaits, or has awaited, its turn on a line or, in a file, an approval.
+  void on_kept_back(Rank rank) { kept_back_.insert(rank); }
+  std::optional<Rank> oldest_kept_back() const;
   // A transaction that commits the request is about to be proved. The outbox sends none before the
   // store's writes so far are on disk.
   void on_drafted(const wallet::RequestRecord& record, plan::Lead lead);
-  void on_settled(wallet::Ticket ticket);
+  void on_settled(wallet::Ticket ticket, Rank rank);
 
   plan::Lead lead_of(const wallet::RequestRecord& record) const;
 
@@ -38,7 +38,7 @@ class Overtakers {
   void erase(wallet::Ticket ticket);
 
   wallet::Store& store_;
-  absl::btree_set<wallet::Ticket> kept_back_;
+  absl::btree_set<Rank> kept_back_;
   std::map<wallet::Ticket, std::pair<wallet::Request, plan::Lead>> saved_;
 };
 

@@ -18,10 +18,10 @@ Result<plan::Gate::Started> Places::load() {
   return started->value_or(plan::Gate::Started{});
 }
 
-plan::Place Places::of(const wallet::RequestRecord& record) const {
+plan::Place Places::of(const wallet::RequestRecord& record, Rank rank) const {
   const auto found = saved_.find(record.ticket());
   const bool is_saved = found != saved_.end() && found->second.request == record.request();
-  return is_saved ? found->second.place : plan::Place{record.ticket()};
+  return is_saved ? found->second.place : plan::Place{rank};
 }
 
 void Places::save(const wallet::RequestRecord& record, plan::Place place) {

@@ -2,6 +2,7 @@
 // may still commit, and they left enough only for the requests that stood ahead of theirs.
 #pragma once
 
+#include "contracts/pool/wallet/entry_order.h"
 #include "contracts/pool/wallet/plan/gate.h"
 #include "wallet/requests/record.h"
 #include "wallet/store/store.h"
@@ -14,7 +15,7 @@ class Places {
   Result<plan::Gate::Started> load();
 
   // The place of a request from before the restart.
-  plan::Place of(const wallet::RequestRecord& record) const;
+  plan::Place of(const wallet::RequestRecord& record, Rank rank) const;
   // The outbox sends no transaction before the store's writes so far are on disk.
   void save(const wallet::RequestRecord& record, plan::Place place);
   void save(const plan::Gate::Started& started);

@@ -46,7 +46,7 @@ Sums parts_with_reserve(Sums sums, const Sums& reserve) {
 
 size_t part_of(Outcome refusal) { return std::ranges::find(kReasons, refusal) - kReasons.begin(); }
 
-// Earlier rows of a file that may commit or not, and what that leaves open for a later row.
+// Earlier requests of a lane that may commit or not, and what that leaves open for a later row.
 class OpenRows {
  public:
   // Whether the row gets one outcome however these turn out, and leaves theirs alone.
@@ -127,7 +127,7 @@ void Backlog::assign(const Job& job) {
   for (const auto& [ticket, outcome] : job.items) {
     Entry& entry = entries_.at(ticket);
     entry.job = served_[entry.want.lane_id()] = job.id;
-    const bool is_in_run = entry.want.in_file && entry.want.lane == job.run_of;
+    const bool is_in_run = entry.want.lane_id() == job.run_of;
     set_carried(entry, outcome,
                 outcome == Outcome::committed || (is_in_run && entry.is_decided_by_balance()));
   }
@@ -178,8 +178,8 @@ struct Backlog::Ahead {
   }
 };
 
-// What the earlier rows of a file leave for its next one.
-struct Backlog::File {
+// What the earlier rows of a lane leave for its next one.
+struct Backlog::Lane {
   OpenRows undecided;       // Those with no outcome, or with one that a bar gives.
   OpenRows unsealed;        // All without a ruling, since a freeze or a restart may yet stop any.
   OpenRows undecided_sent;  // Those of `undecided` that were sent before a restart.
@@ -193,12 +193,12 @@ struct Backlog::File {
 };
 
 // What a transaction from before a restart may take for this entry, and no job of this run counts.
-void Backlog::count_owed(const Entry& entry, bool is_added, Ahead& ahead, File& file) {
+void Backlog::count_owed(const Entry& entry, bool is_added, Ahead& ahead, Lane& lane) {
   if (entry.is_in_flight) return;
   const Sums losses = parts_with_reserve(entry.change_with_reserve().losses(), ahead.reserve);
   const Sums owed = is_added ? losses : Sums{} - losses;
   ahead.owed += owed;
-  if (entry.want.in_file && entry.want.lead == Lead::in_run) file.owed_to_runs += owed;
+  if (entry.want.lead == Lead::in_run) lane.owed_to_runs += owed;
 }
 
 void Backlog::judge(const Sums& sealed, const Sums& reserve, const Sums& funds, const Bar& bar,
@@ -213,46 +213,42 @@ void Backlog::judge(const Sums& sealed, const Sums& reserve, const Sums& funds, 
     if (entry->is_in_flight) ahead.take_reserve(*entry);
   }
   ahead.in_turn = sealed;
-  absl::flat_hash_map<uint64_t, File> files;
-  File none;
-  const auto file_of = [&](const Want& want) -> File& {
-    return want.in_file ? files[want.lane] : none = {};
-  };
-  for (const Ticket ticket : sent_) count_owed(at(ticket), true, ahead, file_of(at(ticket).want));
+  absl::flat_hash_map<LaneId, Lane> lanes;
+  for (const Ticket ticket : sent_) {
+    count_owed(at(ticket), true, ahead, lanes[at(ticket).want.lane_id()]);
+  }
   totals_ = {};
   auto served = std::exchange(served_, {});
   for (Entry* entry : in_order_) {
     const Want& want = entry->want;
     entry->last_served = served_[want.lane_id()] = served[want.lane_id()];
-    File& file = file_of(want);
-    if (want.was_sent()) count_owed(*entry, false, ahead, file);
-    const Sums without_file = ahead.in_turn - file.change;
-    if (want.in_file) {
-      file.undecided.add_kept(entry->kept_before, ahead.balance);
-      file.unsealed.add_kept(entry->kept_before, without_file);
-    }
+    Lane& lane = lanes[want.lane_id()];
+    if (want.was_sent()) count_owed(*entry, false, ahead, lane);
+    const Sums without_lane = ahead.in_turn - lane.change;
+    lane.undecided.add_kept(entry->kept_before, ahead.balance);
+    lane.unsealed.add_kept(entry->kept_before, without_lane);
     const bool had_ruling = want.ruling.has_value();
-    judge(*entry, had_ruling ? want.ruling : bar(want.request.operation), ahead, file);
+    judge(*entry, had_ruling ? want.ruling : bar(want.request.operation), ahead, lane);
     if (want.ruling && !had_ruling) rulings.push_back({want.ticket, *want.ruling});
-    if (want.in_file && !want.ruling) file.unsealed.add(*entry, without_file);
+    if (!want.ruling) lane.unsealed.add(*entry, without_lane);
     ahead.needed += entry->needs;
     if (!entry->commits() && !entry->is_in_flight) continue;
     ahead.in_turn += entry->change;
-    file.change += entry->change;
+    lane.change += entry->change;
     totals_.amounts += want.request.amount.cents;
   }
   totals_.change = ahead.balance - sealed;
 }
 
 // `fixed` is the outcome that a ruling or a bar gives the entry.
-void Backlog::judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, File& file) const {
+void Backlog::judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, Lane& lane) const {
   const Want& want = entry.want;
   entry.is_ready = true;
   entry.is_certain = want.ruling || (fixed && entry.mark <= confirmed_);
   entry.needs_run = false;
   // A row that was sent had passed the others already, and they may now be waiting for it.
   const OpenRows& undecided =
-      want.was_sent() && ahead.waits_for_sent ? file.undecided_sent : file.undecided;
+      want.was_sent() && ahead.waits_for_sent ? lane.undecided_sent : lane.undecided;
   entry.is_behind_undecided = !undecided.empty();
   entry.needs = {};
   // A row that overtakes those with no outcome must leave what they would need.
@@ -270,21 +266,21 @@ void Backlog::judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, Fi
     entry.has_lacked |= lacking(entry, ahead.sealed + ahead.funds, ahead.reserve);
   entry.outcome = fixed.value_or(entry.outcome_against(ahead.balance));
   if (want.ruling) return;
+  if (want.awaits_line) entry.outcome.reset();
   // A bar may be lifted before its refusal commits, and the row is then judged afresh.
-  if (fixed) return file.add_undecided(entry, ahead.balance);
+  if (fixed || want.awaits_line) return lane.add_undecided(entry, ahead.balance);
   if (!want.in_file) keep_refusal(entry, ahead);
-  const Sums owed = ahead.owed - file.owed_to_runs;
+  const Sums owed = ahead.owed - lane.owed_to_runs;
   const bool must_yield = !want.was_sent() && owed != Sums{} &&
                           entry.outcome_against(ahead.balance - owed) != entry.outcome;
   ahead.waits_for_sent |= must_yield;
-  if (must_yield || entry.refusal == Refusal::rescued ||
-      (want.in_file && !undecided.can_decide(entry, ahead.balance))) {
+  if (must_yield || !undecided.can_decide(entry, ahead.balance)) {
     entry.outcome.reset();
-    return file.add_undecided(entry, ahead.balance);
+    return lane.add_undecided(entry, ahead.balance);
   }
   entry.may_join_run =
       !parts_with_reserve(entry.change.losses(), ahead.reserve).overlaps(undecided.may_lose());
-  entry.needs_run = want.in_file && !file.unsealed.can_decide(entry, ahead.in_turn - file.change);
+  entry.needs_run = !lane.unsealed.can_decide(entry, ahead.in_turn - lane.change);
   entry.is_ready = !entry.needs_run;
   if (!entry.commits()) return judge_refusal(entry, ahead);
   // A stream of pairs would otherwise keep that refusal from ever being true.
@@ -300,16 +296,10 @@ void Backlog::judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, Fi
 // that were to commit, and those in turn would wait to be refused. That does not hold while an
 // earlier request that it competes with is waiting, because the refusal could not soon be certain.
 void Backlog::keep_refusal(Entry& entry, const Ahead& ahead) {
-  if (entry.refusal > Refusal::stands) return;
-  if (entry.refusal == Refusal::stands && entry.commits()) {
-    if (!ahead.needed.overlaps(entry.change.losses()))
-      entry.outcome = entry.outcome_against(ahead.in_turn);
-    if (entry.commits() && !entry.is_row && !entry.want.was_sent()) {
-      entry.refusal = Refusal::rescued;
-      return;
-    }
+  if (entry.was_refused && entry.commits() && !ahead.needed.overlaps(entry.change.losses())) {
+    entry.outcome = entry.outcome_against(ahead.in_turn);
   }
-  entry.refusal = entry.commits() ? Refusal::none : Refusal::stands;
+  entry.was_refused = !entry.commits();
 }
 
 // A refusal that turns out false takes its whole job with it. So before it is certain, it joins

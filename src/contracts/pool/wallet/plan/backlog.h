@@ -31,18 +31,10 @@ struct Undecided {
   void operator+=(const Undecided& other) { *this = {gains + other.gains, losses + other.losses}; }
 };
 
-// What has become of a request that was refused in its turn.
-enum class Refusal : uint8_t {
-  none,
-  stands,   // It was refused when it was last judged.
-  rescued,  // It is covered after all, and must go to the back of the line.
-  moved,    // It has done so, and does not again.
-};
-
 struct Entry {
   Want want;
   bool is_row = false;    // Of a file or a flood.
-  Undecided kept_before;  // The earlier rows of its file that are still at the gate.
+  Undecided kept_before;  // The earlier rows of its lane that are still at the gate.
   Mark mark = 0;
   Sums change;               // To the balance beyond the reserve, if it commits.
   Sums from_reserve;         // What it then takes from the reserve besides.
@@ -53,13 +45,13 @@ struct Entry {
   bool is_in_flight = false;  // It is carried, and commits.
 
   // The rest is set by Backlog::judge.
-  JobId last_served = 0;  // The newest job that had a request of its lane.
-  Refusal refusal = Refusal::none;
+  JobId last_served = 0;             // The newest job that had a request of its lane.
+  bool was_refused = false;          // When it was last judged.
   std::optional<Outcome> outcome;    // None while that depends on an approval.
   bool is_ready = false;             // It may join any job.
   bool is_certain = false;           // Of a refusal: it may be sent.
-  bool needs_run = false;            // Its outcome depends on earlier rows of its file: see Run.
-  bool is_behind_undecided = false;  // An earlier row of its file has no outcome.
+  bool needs_run = false;            // Its outcome depends on earlier rows of its lane: see Run.
+  bool is_behind_undecided = false;  // An earlier row of its lane has no outcome.
   bool may_join_run = false;         // It takes nothing that such a row could take from a reserve.
   Sums needs;                        // What later requests must leave for it, if they overtake it.
   Sums needed_before;                // The same for all earlier requests.
@@ -87,15 +79,15 @@ struct Entry {
 // committed when the request came. Receipts do not count: they could show a draw but miss the
 // grant before it.
 //
-// A file's rows get exactly the outcomes of running them in order. A row may go in any order if it
-// gets one outcome whichever of the earlier rows commit, and changes none of theirs. Any other
-// needs a Run. One that depends on a row which awaits approval, or which a freeze or a suspension
-// bars, has no outcome until that row has one.
+// A lane's requests, here called its rows, get exactly the outcomes of running them in order. A row
+// may go in any order if it gets one outcome whichever of the earlier rows commit, and changes none
+// of theirs. Any other needs a Run. One that depends on a row which awaits approval, or which a
+// freeze or a suspension bars, has no outcome until that row has one.
 //
 // Where there is a reserve, no request takes what an earlier one lacks until that refusal is
 // certain. A restart could otherwise commit the earlier one while the later is still in flight, and
 // the reserve's notes would cover both. For the same reason, a request waits after a restart if it
-// needs what a later one that `was_sent` takes. A row waits for a later row of its own file only if
+// needs what a later one that `was_sent` takes. A row waits for a later row of its own lane only if
 // that went alone. The balance covered both then, so it happens only if a colleague has taken some.
 class Backlog {
  public:
@@ -137,14 +129,14 @@ class Backlog {
 
  private:
   struct Ahead;
-  struct File;
+  struct Lane;
 
   void count_in_flight(const Entry& entry, bool is_added);
   void set_carried(Entry& entry, Outcome outcome, bool is_carried);
-  void judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, File& file) const;
+  void judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, Lane& lane) const;
   static void keep_refusal(Entry& entry, const Ahead& ahead);
   void judge_refusal(Entry& entry, Ahead& ahead) const;
-  static void count_owed(const Entry& entry, bool is_added, Ahead& ahead, File& file);
+  static void count_owed(const Entry& entry, bool is_added, Ahead& ahead, Lane& lane);
 
   ByTicket entries_;
   std::vector<Entry*> in_order_;

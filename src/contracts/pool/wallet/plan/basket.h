@@ -16,12 +16,11 @@ struct Capacity {
 // Requests that go ahead together, in the order in which they will run.
 //
 // One may overtake others only if the balance covers it and all of them, without counting what
-// they yield. So the first in line is always covered, and nothing waits for ever. A file's row must
-// also not count on what transactions in flight will yield, since a restart may lose those, and
-// its earlier rows would then be judged against less than they had.
+// they yield. So the first in line is always covered, and nothing waits for ever. Nor may it count
+// on what transactions in flight will yield, since those may fail or be lost in a restart.
 //
-// Where there is a reserve, no request counts on that either. Its notes would cover the request at
-// once, and the reserve would be short if what was in flight then failed.
+// Where there is a reserve, even the first in line does not count on that. Its notes would cover
+// the request at once, and the reserve would be short if what was in flight then failed.
 class Basket {
  public:
   Basket(const Backlog& backlog, const Sums& sealed, const Sums& reserve, const Capacity& capacity)

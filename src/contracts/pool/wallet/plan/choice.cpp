@@ -54,22 +54,6 @@ class Purse {
   Sums need_;  // The most that the requests so far are down, at any point.
 };
 
-// Single requests that yield the scarcer side run first, so that only its net amount is needed. A
-// file's rows may not, so that they are still covered in order if the transaction is lost.
-Entries netted(const Turns& turns, const Stock& free) {
-  const Sums& total = free.total();
-  const bool is_room_scarcer = total[0] <= std::min(total[1], total[2]);
-  const auto yields = [&](const Entry* entry) {
-    const Sums gains = entry->change.gains();
-    return !entry->want.in_file && entry->commits() &&
-           (is_room_scarcer ? gains.room() : gains.money()) != Sums{};
-  };
-  Entries order = turns.batch;
-  std::ranges::stable_partition(order, yields);
-  order.insert(order.end(), turns.others.begin(), turns.others.end());
-  return order;
-}
-
 struct Merge {
   Pieces notes;
   Mark claimant = 0;  // The oldest that waits for notes.
@@ -87,10 +71,8 @@ Choice claim_in_turn(const Entries& order, Purse purse, const Supply& supply) {
   Pieces claimed;
   std::optional<Merge> merge;
   Mark oldest = std::numeric_limits<Mark>::max();  // Of the claimants.
-  Entries left;
   for (const Entry* entry : order) {
     if (purse.add(*entry, claimed)) continue;
-    if (!entry->want.in_file) left.push_back(entry);
     if (!purse.basket().allows(*entry)) continue;
     const Sums need = entry->change_of_notes().losses();
     Claim& claim = claims[need.room() != Sums{} ? 0 : 1];
@@ -99,11 +81,6 @@ Choice claim_in_turn(const Entries& order, Purse purse, const Supply& supply) {
     claimed = claims[0].notes();
     claimed.insert(claimed.end(), claims[1].notes().begin(), claims[1].notes().end());
     if (auto notes = merge ? std::nullopt : claim.merge()) merge = {*notes, oldest};
-  }
-  // What later requests yield may cover the single ones that were left.
-  for (size_t before = 0; before != left.size();) {
-    before = left.size();
-    std::erase_if(left, [&](const Entry* entry) { return purse.add(*entry, claimed); });
   }
   // With nothing going and nothing to wait for, merging is the only way forward.
   if (!merge && purse.basket().entries().empty() && supply.coming.empty() && !claimed.empty()) {
@@ -124,7 +101,7 @@ std::optional<Purse> with_rows(const Purse& purse, const Entries& rows, const Pi
   return std::nullopt;
 }
 
-// Of the longest runs that the notes cover, it takes the one that leaves least of what the file
+// Of the longest runs that the notes cover, it takes the one that leaves least of what the lane
 // lacks. That makes the most refusals true, and the next run then needs none of this one's change.
 std::optional<Purse> with_run(const Purse& purse, const Run& run, const Pieces& claimed) {
   const std::vector<Run::Stop> stops = run.stops(purse.basket());
@@ -178,7 +155,8 @@ Sums left_behind(const Entries& batch, const Basket& basket) {
 
 std::optional<Job> choose(const Turns& turns, const Run* run, const Basket& basket,
                           const Supply& supply, bool may_merge_first) {
-  const Entries order = netted(turns, supply.free);
+  Entries order = turns.batch;
+  order.insert(order.end(), turns.others.begin(), turns.others.end());
   const Purse empty(basket, supply.free);
   auto [purse, claimed, merge] = claim_in_turn(order, empty, supply);
   const std::optional<Purse> longer = run ? with_run(purse, *run, claimed) : std::nullopt;
@@ -192,7 +170,7 @@ std::optional<Job> choose(const Turns& turns, const Run* run, const Basket& bask
   Job job = job_of(purse);
   job.is_full = turns.is_full || (awaited != Sums{} && job.inputs.size() == kInputs);
   if (longer) {
-    job.run_of = run->file();
+    job.run_of = run->lane();
     job.is_full |= carried.is_full() || !carried.has(run->last_row());
     awaited += run->lacked();  // What is scarce is not cut up.
   }

@@ -79,14 +79,14 @@ TEST_F(Choice, ALaterRepaymentInFlightDoesNotRescueARefusal) {
   EXPECT_EQ(planner.take_rulings(), (std::vector<Job::Item>{{large, Outcome::no_room}}));
 }
 
-TEST_F(Choice, ARefusalThatAGrantRescuesDisplacesNoLaterRequest) {
+TEST_F(Choice, ARequestThatAGrantCoversAfterAllKeepsItsPlace) {
   open({{100}});
   const Ticket first = enter(draw, 500);
-  ASSERT_TRUE(next());
+  const Job refusal = next().value();
   open({{500}});
-  const Ticket second = enter(draw, 400);
-  EXPECT_EQ(next().value().items, (std::vector<Job::Item>{{second, Outcome::committed}}));
-  EXPECT_EQ(planner.take_places().places.at(0).first, first);
+  enter(draw, 400);
+  EXPECT_EQ(planner.review(refusal.id), Review::drop);
+  EXPECT_EQ(next().value().items, (std::vector<Job::Item>{{first, Outcome::committed}}));
 }
 
 TEST(IdleMerges, StopHurryingOnceTheyGainLittle) {

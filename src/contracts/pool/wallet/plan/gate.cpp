@@ -13,18 +13,19 @@ constexpr size_t kWaitingRows = 2048;
 
 // A row that awaits approval may take this, or nothing. A release may lose its share of a cut.
 Undecided undecided(const Want& row) {
-  if (!row.in_file) return {};
+  if (row.ruling || (row.is_held && !row.in_file)) return {};
   const bool keeps_share = row.request.operation != Operation::release;
   const Sums change = row.change() + (keeps_share ? Sums::of(row.reserved) : Sums{});
   return {change.gains(), change.losses()};
 }
 
-bool moves_money(const Want& row) { return undecided(row) != Undecided{} || !row.in_file; }
+bool moves_money(const Want& row) { return undecided(row) != Undecided{} || row.ruling; }
 
 }  // namespace
 
 void Gate::enter(Want want, Backlog& line) {
   const auto in_line = line.entries().find(want.ticket);
+  const bool was_single = in_line != line.entries().end() && !in_line->second.is_row;
   if (in_line != line.entries().end()) want.place = in_line->second.want.place;
   if (const Want* kept = find_kept(want.ticket); kept && kept->place) want.place = kept->place;
   erase(want.ticket, line);
@@ -33,8 +34,8 @@ void Gate::enter(Want want, Backlog& line) {
   // A row whose outcome is fixed need not wait for the others of its file.
   if (want.ruling) want.in_file = false;
   Lane& lane = lanes_[want.lane_id()];
-  const bool has_gone_ahead =
-      want.was_sent() || want.place.value_or(Place{want.ticket}) != Place{want.ticket};
+  const bool has_gone_ahead = was_single || want.was_sent() ||
+                              want.place.value_or(Place{want.ticket}) != Place{want.ticket};
   const bool is_flooded =
       lane.has_due() || !lane.rows.empty() || lane.singles.size() >= kMaxRequestsPerTx;
   if (want.is_held || want.in_file || (is_flooded && !has_gone_ahead)) {
@@ -50,7 +51,8 @@ void Gate::enter(Want want, Backlog& line) {
   }
   lane.singles.insert(want.ticket);
   singles_.emplace(*want.place, want.ticket);
-  line.enter({.want = std::move(want)});
+  const Undecided kept_before = lane.kept_before(want.ticket);
+  line.enter({.want = std::move(want), .kept_before = kept_before});
 }
 
 // Rows that have started were allowed to overtake earlier ones because the balance covered both.
@@ -73,17 +75,6 @@ Place Gate::place_for(const Want& single, const Backlog& line) const {
     if (other.lane == single.lane || other.change().losses().overlaps(takes)) place = other_place;
   }
   return std::min(place, back);
-}
-
-void Gate::send_to_back(Entry& entry, const Backlog& line) {
-  singles_.erase(entry.rank());
-  Want as_if_new = entry.want;
-  as_if_new.ticket = newest_ + 1;
-  const Place place = place_for(as_if_new, line);
-  // Its own ticket is older than those of the requests that share the place.
-  entry.want.place = std::max(*entry.want.place, Place{std::min(place.behind + 1, newest_ + 1)});
-  singles_.insert(entry.rank());
-  changes_.places.emplace_back(entry.want.ticket, *entry.want.place);
 }
 
 void Gate::erase(Ticket ticket, Backlog& line) {
@@ -138,8 +129,9 @@ Want Gate::take_out(Ticket ticket, Backlog& line) {
 void Gate::count_kept(Lane& lane, const Want& want, bool is_added, Backlog& line) {
   const Undecided open = is_added ? undecided(want) : Undecided{} - undecided(want);
   if (want.ticket < lane.cursor) lane.before_cursor += open;
-  if (want.in_file) {
-    for (auto later = lane.rows.upper_bound(want.ticket); later != lane.rows.end(); ++later) {
+  for (const auto* in_line : {&lane.rows, &lane.singles}) {
+    if (open == Undecided{}) break;
+    for (auto later = in_line->upper_bound(want.ticket); later != in_line->end(); ++later) {
       line.at(*later).kept_before += open;
     }
   }
@@ -201,13 +193,9 @@ void Gate::pass(Lane& lane, Ticket row, Backlog& line) {
   line.enter(std::move(entry));
 }
 
-// A flood has no order to keep. But after a restart, a single request that stood ahead of its rows
-// in flight could be paid out of a reserve, and a reserve of cash may come at any moment.
-void Gate::on_started(const Entry& entry, const Sums& reserve) {
-  constexpr size_t kCash = 2;
+void Gate::on_started(const Entry& entry) {
   for (size_t part = 0; part < Sums::kParts; ++part) {
-    const bool binds = entry.want.in_file || (entry.is_row && (part == kCash || reserve[part] > 0));
-    if (!binds || entry.change[part] >= 0 || entry.want.ticket <= started_[part]) continue;
+    if (!entry.is_row || entry.change[part] >= 0 || entry.want.ticket <= started_[part]) continue;
     started_[part] = entry.want.ticket;
     changes_.started = started_;
   }

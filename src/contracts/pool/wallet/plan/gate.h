@@ -31,10 +31,8 @@ class Gate {
   void set_cash(Ticket draw, Cash cash, Backlog& line);
   // Moves rows into the line until enough are waiting there.
   void let_in(Backlog& line);
-  // Gives a single request the place that it would get if it were entered now.
-  void send_to_back(Entry& entry, const Backlog& line);
   // A job commits the entry.
-  void on_started(const Entry& entry, const Sums& reserve);
+  void on_started(const Entry& entry);
 
   void resume(const Started& started) {
     started_ = started;

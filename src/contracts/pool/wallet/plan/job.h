@@ -9,6 +9,7 @@ namespace pledger::pool::plan {
 
 using Ticket = uint64_t;  // The caller's name for a request. It rises in order of entry.
 using JobId = uint64_t;
+// A file, or one clerk's single requests. Each keeps its order.
 using LaneId = std::pair<uint64_t, bool /*is a file*/>;
 
 // What a transaction can spend: a note, or one piece of a counted note from format 1.
@@ -36,7 +37,7 @@ inline Sums sum_of(const Pieces& pieces) {
 // How a transaction that commits a request went ahead of an earlier request that was kept back.
 enum class Lead : uint8_t {
   none,
-  in_run,  // It commits only with the earlier rows of its file, so those need not yield to it.
+  in_run,  // It commits only with the earlier requests of its lane, so those need not yield to it.
   alone,
 };
 
@@ -54,7 +55,10 @@ struct Want {
   LedgerRequest request;
   uint64_t lane = 0;  // Its file, or else its clerk.
   bool in_file = false;
-  bool is_held = false;           // It awaits approval, and may or may not go ahead.
+  // It awaits approval, and may or may not go ahead. A file's row keeps its place meanwhile. A
+  // single request has none, and is entered under a new ticket once it is approved.
+  bool is_held = false;
+  bool awaits_line = false;       // A single request that keeps its place, but may not go yet.
   std::optional<Outcome> ruling;  // An outcome that is already fixed. Never `committed`.
   // The part of the reserve that is kept for this request. Releases to one bank share theirs.
   Balances reserved{};
@@ -92,8 +96,8 @@ struct Job {
   std::vector<Output> outputs;
   bool is_full = false;   // It had no space for another request, or a note that one needs.
   bool is_merge = false;  // Its inputs were chosen for a request that needs more than six notes.
-  std::optional<uint64_t> run_of;  // The file of which it carries a Run.
-  std::vector<JobId> replaces;     // Their proofs are abandoned, and must never be sent.
+  std::optional<LaneId> run_of;  // The lane of which it carries a Run.
+  std::vector<JobId> replaces;   // Their proofs are abandoned, and must never be sent.
 };
 
 }  // namespace pledger::pool::plan

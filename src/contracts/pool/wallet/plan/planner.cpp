@@ -179,15 +179,7 @@ void Planner::judge() {
   check_funds();
   is_judged_ = true;
   gate_.let_in(backlog_);
-  for (bool has_moved = true; std::exchange(has_moved, false);) {
-    backlog_.judge(unreserved(), reserve_, funds_, bar_, rulings_);
-    for (Entry* entry : backlog_.in_order()) {
-      if (entry->refusal != Refusal::rescued) continue;
-      gate_.send_to_back(*entry, backlog_);
-      entry->refusal = Refusal::moved;
-      has_moved = true;
-    }
-  }
+  backlog_.judge(unreserved(), reserve_, funds_, bar_, rulings_);
 }
 
 bool Planner::has_single(const Job& job) const {
@@ -196,7 +188,7 @@ bool Planner::has_single(const Job& job) const {
 }
 
 // A job that commits requests cannot wait for a refusal, which may be waiting for them. Nor can a
-// run that only refuses, since the file's next runs wait for it.
+// run that only refuses, since the lane's next runs wait for it.
 bool Planner::is_void(const Job& job) const {
   bool has_doubt = false;
   bool holds_others_up = !job.inputs.empty();
@@ -390,11 +382,11 @@ std::optional<Job> Planner::renew(std::span<const Piece> pieces) {
 }
 
 // Of those that have yet to commit.
-std::set<JobId> Planner::jobs_with_rows_of(uint64_t file) const {
+std::set<JobId> Planner::jobs_with_rows_of(LaneId lane) const {
   std::set<JobId> ids;
   for (const Entry* row : backlog_.in_order()) {
-    const bool is_of_file = row->is_carried && row->want.in_file && row->want.lane == file;
-    if (is_of_file && jobs_.at(*row->job).state == Open::pending) ids.insert(*row->job);
+    const bool is_of_lane = row->is_carried && row->want.lane_id() == lane;
+    if (is_of_lane && jobs_.at(*row->job).state == Open::pending) ids.insert(*row->job);
   }
   return ids;
 }
@@ -413,7 +405,7 @@ Job Planner::start(Job job) {
   jobs_.emplace(job.id, std::move(open));
   backlog_.assign(job);
   for (const auto& [ticket, outcome] : job.items) {
-    if (outcome == Outcome::committed) gate_.on_started(backlog_.at(ticket), reserve_);
+    if (outcome == Outcome::committed) gate_.on_started(backlog_.at(ticket));
   }
   is_judged_ = false;
   return job;
@@ -422,9 +414,7 @@ Job Planner::start(Job job) {
 std::vector<std::pair<Ticket, Lead>> Planner::leads_of(JobId id,
                                                        std::optional<Ticket> kept_back) const {
   const Job& job = jobs_.at(id).job;
-  const auto is_in_run = [&job](const Want& want) {
-    return want.in_file && want.lane == job.run_of;
-  };
+  const auto is_in_run = [&job](const Want& want) { return want.lane_id() == job.run_of; };
   std::vector<std::pair<Ticket, Lead>> leads;
   bool has_run_overtaken = false;
   for (const auto& [ticket, outcome] : job.items) {
@@ -435,7 +425,7 @@ std::vector<std::pair<Ticket, Lead>> Planner::leads_of(JobId id,
                           : void(leads.emplace_back(ticket, Lead::alone));
   }
   if (!has_run_overtaken) return leads;
-  // The run may count on any row of its file that is in flight, so none of those may yield.
+  // The run may count on any row of its lane that is in flight, so none of those may yield.
   for (const auto& [ticket, entry] : backlog_.entries()) {
     if (entry.is_in_flight && is_in_run(entry.want)) leads.emplace_back(ticket, Lead::in_run);
   }

@@ -9,7 +9,6 @@
 //   A refusal stands        Backlog::keep_refusal  Runs                Run::stops
 //   Sharing a transaction   take_turns             Shape               sweep and cut
 //   Overtaking              Basket::allows         Idle merges         Planner::tidy
-//   Netting                 netted
 #pragma once
 
 #include <deque>
@@ -112,7 +111,7 @@ class Planner {
   bool is_void(const Job& job) const;
   bool is_certain(const Job& job) const;
   void doom_followers_of(JobId id);
-  std::set<JobId> jobs_with_rows_of(uint64_t file) const;
+  std::set<JobId> jobs_with_rows_of(LaneId lane) const;
   Sums unreserved() const { return sealed_ - reserve_ - room_set_aside_ - funds_; }
   std::optional<Job> choose_job(const Capacity& capacity, size_t cores,
                                 std::span<const JobId> young);

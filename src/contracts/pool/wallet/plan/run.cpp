@@ -18,16 +18,16 @@ bool can_be_carried(const Entry& row) {
 // The rows with no outcome, or with one that a ruling or a bar gives, are left out. Backlog has
 // seen to it that they and the others do not depend on each other.
 std::optional<Run> Run::first_in(const Backlog& line, const Basket& basket) {
-  absl::btree_map<uint64_t, Run> runs;
+  absl::btree_map<LaneId, Run> runs;
   for (const Entry* row : line.in_order()) {
-    if (!row->want.in_file || !row->is_decided_by_balance() || row->is_carried) continue;
-    Run& run = runs[row->want.lane];
+    if (!row->is_decided_by_balance() || row->is_carried) continue;
+    Run& run = runs[row->want.lane_id()];
     if (run.rows_.size() == kMostRows) continue;
     run.rows_.push_back(row);
     if (row->is_refused()) run.lacked_ += row->change.losses();
   }
   std::optional<Run> first;
-  for (auto& [file, run] : runs) {
+  for (auto& [lane, run] : runs) {
     if (std::ranges::none_of(run.rows_, &Entry::needs_run)) continue;
     if (first && first->first_row().precedence() <= run.first_row().precedence()) continue;
     const std::vector<Stop> stops = run.stops(basket);
@@ -38,7 +38,7 @@ std::optional<Run> Run::first_in(const Backlog& line, const Basket& basket) {
 }
 
 bool Run::has_row(const Entry& entry) const {
-  return entry.want.in_file && entry.want.lane == file() && entry.is_decided_by_balance();
+  return entry.want.lane_id() == lane() && entry.is_decided_by_balance();
 }
 
 std::vector<Run::Stop> Run::stops(Basket basket) const {

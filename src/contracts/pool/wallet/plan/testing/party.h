@@ -25,11 +25,13 @@ class Party {
     want.request = {operation, "REF-" + std::to_string(index), {cents}};
     if (has_counterparty(operation)) want.request.to = cents % 2;
     ++unanswered_;
-    return rehearsal.enter(want, [=, this, entered = loop.now()](Outcome outcome) {
+    const Ticket ticket = rehearsal.enter(want, [=, this, entered = loop.now()](Outcome outcome) {
       --unanswered_;
       answers_[index] = {outcome, loop.now() - entered};
       if (outcome == Outcome::committed) change += change_for_sender(operation, {cents});
     });
+    index_of_[ticket] = index;
+    return ticket;
   }
 
   // Runs until every request is answered and sealed.
@@ -45,7 +47,7 @@ class Party {
     std::ranges::transform(answers_, outcomes.begin(), &Answer::outcome);
     return outcomes;
   }
-  Duration wait_of(Ticket ticket) const { return answers_.at(ticket - 1).wait; }
+  Duration wait_of(Ticket ticket) const { return answers_.at(index_of_.at(ticket)).wait; }
   Duration longest_wait() const { return std::ranges::max(answers_, {}, &Answer::wait).wait; }
 
   testing::VirtualLoop loop;
@@ -59,6 +61,7 @@ class Party {
   };
 
   std::vector<Answer> answers_;
+  std::map<Ticket, size_t> index_of_;
   size_t unanswered_ = 0;
 };
 

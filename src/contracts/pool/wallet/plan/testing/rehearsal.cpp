@@ -59,7 +59,7 @@ void Rehearsal::receive(const Balances& note) {
 
 Ticket Rehearsal::enter(Want want, Done done) {
   want.ticket = next_ticket_++;
-  if (want.is_held) kept_back_.insert(want.ticket);
+  if (want.is_held && want.in_file) kept_back_.insert(want.ticket);
   planner_.enter(want);
   pending_.emplace(want.ticket, Pending{want, std::move(done), history_.size() - 1, loop_.now()});
   wake();
@@ -67,6 +67,12 @@ Ticket Rehearsal::enter(Want want, Done done) {
 }
 
 void Rehearsal::decide(Ticket ticket, std::optional<Outcome> ruling) {
+  if (!ruling && !pending_.at(ticket).want.in_file) {
+    planner_.settle(ticket);
+    auto approved = pending_.extract(ticket);
+    ticket = approved.key() = approved.mapped().want.ticket = next_ticket_++;
+    pending_.insert(std::move(approved));
+  }
   Want& want = pending_.at(ticket).want;
   want.is_held = false;
   want.ruling = ruling;

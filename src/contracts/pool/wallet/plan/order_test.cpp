@@ -1,0 +1,88 @@
+// One clerk's single requests get the outcomes of running them one by one.
+#include <gtest/gtest.h>
+
+#include "contracts/pool/wallet/plan/testing/dice.h"
+#include "testing/seeds.h"
+
+namespace pledger::pool::plan {
+namespace {
+
+using enum Operation;
+
+TEST(ClerksOrder, ALaterRequestDoesNotTakeTheRoomOfACoveredOne) {
+  Party party;
+  party.open_room(1'000'000, 8);
+  for (const auto& [operation, cents] :
+       {std::pair{draw, 600'000}, {draw, 600'000}, {repay, 600'000}, {draw, 900'000}}) {
+    party.enter(operation, cents);
+    party.loop.run_for(20ms);
+  }
+  ASSERT_TRUE(party.settle());
+  using enum Outcome;
+  EXPECT_EQ(party.outcomes(), (std::vector{committed, no_room, committed, committed}));
+}
+
+// A request that awaits approval counts as entered when it is approved. One that a freeze refuses
+// changes nothing. Some streams are long enough to be floods.
+TEST(ClerksOrder, FreezesFailuresApprovalsAndRestartsChangeNoOtherOutcome) {
+  size_t refused = 0;
+  for (const uint32_t seed : test_seeds(1, 600)) {
+    SCOPED_TRACE(seed);
+    Dice dice(seed);
+    Rehearsal::Settings settings = dice.settings();
+    settings.commit = (1 + dice.below(dice.one_in(2) ? 2000 : 50)) * 1ms;
+    if (dice.one_in(3)) settings.reserve = {{dice.cents()}, {}, {dice.below(2) * dice.cents()}};
+    Party party(settings);
+    dice.open(party);
+    Balances balances = party.rehearsal.balances();
+    if (settings.reserve != Balances{}) party.rehearsal.open(settings.reserve);
+    party.rehearsal.fails = [&] { return dice.one_in(15); };
+    struct Asked {
+      size_t index = 0;
+      Ticket ticket = 0;
+      Operation operation{};
+      Amount amount;
+    };
+    std::vector<Asked> in_order;
+    std::vector<Asked> held;
+    const auto approve_one = [&] {
+      const auto chosen = held.begin() + dice.below(int64_t(held.size()));
+      party.rehearsal.decide(chosen->ticket, std::nullopt);
+      in_order.push_back(*chosen);
+      held.erase(chosen);
+    };
+    const bool has_approvals = dice.one_in(2);
+    const bool has_freezes = dice.one_in(3);
+    const int64_t requests_to_a_pause = 1 + dice.below(dice.one_in(3) ? 100 : 5);
+    const size_t count = 1 + dice.below(dice.one_in(3) ? 200 : 30);
+    for (size_t index = 0; index < count; ++index) {
+      Asked asked{index, 0, dice.operation(), {dice.cents()}};
+      const bool is_held = has_approvals && dice.one_in(8);
+      asked.ticket = party.enter(asked.operation, asked.amount.cents, {.is_held = is_held});
+      (is_held ? held : in_order).push_back(asked);
+      if (!held.empty() && dice.one_in(10)) approve_one();
+      if (!dice.one_in(requests_to_a_pause)) continue;
+      party.loop.run_for(dice.below(1500) * 1ms);
+      if (has_freezes && dice.one_in(4)) party.rehearsal.set_frozen(dice.one_in(2));
+      if (dice.one_in(6)) party.rehearsal.restart();
+    }
+    party.rehearsal.set_frozen(false);
+    for (int restarts = 0; restarts < 3 || !held.empty(); ++restarts) {
+      if (!held.empty()) approve_one();
+      party.loop.run_for(dice.below(3000) * 1ms);
+      if (dice.one_in(3)) party.rehearsal.restart();
+    }
+    ASSERT_TRUE(party.settle());
+    const std::vector<Outcome> outcomes = party.outcomes();
+    for (const auto& [index, ticket, operation, amount] : in_order) {
+      if (outcomes[index] == Outcome::frozen) continue;
+      const auto refusal = shortfall(balances, operation, amount);
+      ASSERT_EQ(outcomes[index], refusal.value_or(Outcome::committed)) << "request " << index;
+      refusal ? void(++refused) : void(balances += change_for_sender(operation, amount));
+    }
+  }
+  EXPECT_GT(refused, 1000U);
+}
+
+}  // namespace
+}  // namespace pledger::pool::plan
