@@ -180,11 +180,12 @@ struct Backlog::Ahead {
 
 // What the earlier rows of a lane leave for its next one.
 struct Backlog::Lane {
-  OpenRows undecided;       // Those with no outcome, or with one that a bar gives.
-  OpenRows unsealed;        // All without a ruling, since a freeze or a restart may yet stop any.
-  OpenRows undecided_sent;  // Those of `undecided` that were sent before a restart.
-  Sums change;              // What `Ahead::in_turn` has counted for them.
-  Sums owed_to_runs;        // The part of `Ahead::owed` that is for its own runs.
+  OpenRows undecided;        // Those with no outcome, or with one that a bar gives.
+  OpenRows unsealed;         // All without a ruling, since a freeze or a restart may yet stop any.
+  OpenRows undecided_sent;   // Those of `undecided` that were sent before a restart.
+  Sums change;               // What `Ahead::in_turn` has counted for them.
+  Sums owed_to_runs;         // The part of `Ahead::owed` that is for its own runs.
+  bool has_decided = false;  // Some row has an outcome that the balance or its job gives.
 
   void add_undecided(const Entry& row, const Sums& balance) {
     undecided.add(row, balance);
@@ -231,6 +232,7 @@ void Backlog::judge(const Sums& sealed, const Sums& reserve, const Sums& funds, 
     judge(*entry, had_ruling ? want.ruling : bar(want.request.operation), ahead, lane);
     if (want.ruling && !had_ruling) rulings.push_back({want.ticket, *want.ruling});
     if (!want.ruling) lane.unsealed.add(*entry, without_lane);
+    lane.has_decided |= entry->is_decided_by_balance() || entry->is_carried;
     ahead.needed += entry->needs;
     if (!entry->commits() && !entry->is_in_flight) continue;
     ahead.in_turn += entry->change;
@@ -280,7 +282,9 @@ void Backlog::judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, La
   }
   entry.may_join_run =
       !parts_with_reserve(entry.change.losses(), ahead.reserve).overlaps(undecided.may_lose());
-  entry.needs_run = !lane.unsealed.can_decide(entry, ahead.in_turn - lane.change);
+  // A run starts no merge, so the first that can go must not need one.
+  entry.needs_run =
+      lane.has_decided && !lane.unsealed.can_decide(entry, ahead.in_turn - lane.change);
   entry.is_ready = !entry.needs_run;
   if (!entry.commits()) return judge_refusal(entry, ahead);
   // A stream of pairs would otherwise keep that refusal from ever being true.

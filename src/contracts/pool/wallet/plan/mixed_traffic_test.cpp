@@ -58,6 +58,9 @@ TEST(MixedTraffic, EveryRequestEndsAndEveryRefusalIsTrue) {
 // A run of refusals waits for a doubtful one, which waits for the commits of a run that follows it.
 TEST(MixedTraffic, TwoRunsNeverWaitForEachOther) { expect_every_request_to_end(610'545); }
 
+// After a restart, earlier requests yield to one that was sent and now needs over six notes.
+TEST(MixedTraffic, ARequestThatOthersYieldToGetsItsMerge) { expect_every_request_to_end(220'221); }
+
 // Room only falls here. So in any order that keeps the file's, no row commits after one that was
 // refused less.
 TEST(MixedTraffic, RowsKeepTheirOrderWhileColleaguesGoAhead) {
