@@ -1,10 +1,10 @@
 // The frame around the screens, and the choice between them.
 import { accountScreen, signInScreen } from "./account.js";
-import { call, get, hooks, keepFresh, useSession } from "./api.js";
+import { call, get, hooks, keepFresh, pause, useSession } from "./api.js";
 import { approvalsScreen } from "./approvals.js";
 import { clerksScreen } from "./clerks.js";
 import { changesFor } from "./consents.js";
-import { button, h, live, problemBox, show } from "./dom.js";
+import { button, h, live, show } from "./dom.js";
 import { countUnsaved, enteredBy } from "./entered.js";
 import { count, sentence } from "./format.js";
 import { governanceScreen, signaturesDue } from "./governance.js";
@@ -56,6 +56,7 @@ const restrictions = {
     "Go on in a wallet with the party's new key.",
 };
 
+const signingOutKey = "signing out";
 const signedInElsewhere = "Someone signed in again in another tab.";
 const banners = live(drawBanners);
 const trouble = live(
@@ -81,11 +82,30 @@ function dueCount({ due, dueEveryMs }, signal) {
   return badge;
 }
 
+// Only the wallet can end a session. Until it has, the page shows nothing, even after a reload.
 async function signOut() {
   const { name } = session;
-  await call("DELETE", "/v1/session");
+  const why = h("p", { class: "notice", role: "status" }, "Signing out…");
+  localStorage.setItem(signingOutKey, "yes");
   enteredBy(name).draft = {};
+  session = null;
+  beginVisit();
+  show(document.body, h("main", { class: "sign-in" }, why));
+  for (; ; await pause(1000)) {
+    const error = await call("DELETE", "/v1/session").then(() => null, (failure) => failure);
+    if (!error?.passes || ["not_signed_in", "bad_csrf_token"].includes(error.code)) break;
+    show(why, `${sentence(error.message)} Your session ends as soon as it answers.`);
+  }
+  localStorage.removeItem(signingOutKey);
   leave(undefined, name);
+}
+
+// The browser's Back may bring up the address of another clerk's search.
+function dropOthersFilters() {
+  const clerk = session?.name;
+  const isOwn = clerk && (history.state?.clerk ?? clerk) === clerk;
+  if (isOwn) history.replaceState({ clerk }, "");
+  else if (history.state?.clerk) history.replaceState(null, "", location.hash.split("?")[0]);
 }
 
 function header(allowed, current, signal) {
@@ -96,7 +116,6 @@ function header(allowed, current, signal) {
       screen.title,
       screen.due && dueCount(screen, signal),
     );
-  const problem = problemBox();
   return [
     h(
       "header",
@@ -112,10 +131,9 @@ function header(allowed, current, signal) {
         "div",
         { class: "who" },
         session.name,
-        button("Sign out", () => problem.attempt(signOut)),
+        button("Sign out", signOut),
       ),
     ),
-    problem.element,
   ];
 }
 
@@ -157,6 +175,7 @@ async function followSession(signal) {
 }
 
 function showScreen() {
+  dropOthersFilters();
   if (!session) return;
   const signal = beginVisit();
   const allowed = screens.filter(
@@ -179,8 +198,15 @@ function showScreen() {
 }
 
 function enter(newSession) {
+  localStorage.removeItem(signingOutKey);
   useSession((session = newSession));
   showScreen();
+}
+
+function resume(oldSession) {
+  if (!localStorage.getItem(signingOutKey)) return enter(oldSession);
+  useSession((session = oldSession));
+  return signOut();
 }
 
 // `why` is given if the clerk did not choose to. Filters may hold references, so they leave the
@@ -205,7 +231,7 @@ retryHooks.enter = (order) => {
 hooks.onTrouble = (message) => trouble.update(session && message);
 addEventListener("hashchange", showScreen);
 // A browser that never had a session needs no reason.
-get("/v1/session").then(enter, ({ code, message }) => {
+get("/v1/session").then(resume, ({ code, message }) => {
   const isNewcomer = code === "not_signed_in" && !message.startsWith("your session ended");
   leave(!isNewcomer && sentence(message));
 });

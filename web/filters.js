@@ -14,7 +14,7 @@ export function filterForm(onChange, ...fields) {
   const apply = () => {
     if (!element.isConnected || applied === JSON.stringify(values())) return;
     applied = JSON.stringify(values());
-    history.replaceState(null, "", withQuery(screen, values()));
+    history.replaceState(history.state, "", withQuery(screen, values()));
     onChange();
   };
   const oninput = () => {

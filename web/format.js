@@ -68,9 +68,10 @@ export function periodOf(firstDay, lastDay) {
   if (firstDay && lastDay && firstDay > lastDay) throw new Error("The first day is after the last.");
   const midnight = (day, daysLater) => {
     if (!day) return undefined;
-    const time = new Date(`${day}T00:00`);
-    time.setDate(time.getDate() + daysLater);
-    return time.toISOString();
+    // The days are added first, since a day on which the clocks go forward may have no midnight.
+    const date = new Date(`${day}T00:00Z`);
+    date.setUTCDate(date.getUTCDate() + daysLater);
+    return new Date(date.toISOString().replace("Z", "")).toISOString();
   };
   return { from: midnight(firstDay, 0), until: midnight(lastDay, 1) };
 }

@@ -7,6 +7,11 @@ import { entryCard } from "./entry.js";
 import { count, money } from "./format.js";
 import { statusColumn } from "./retry.js";
 
+function describeCash({ cash, reserved_cash: reserved }) {
+  const held = `${money(cash)} held as cash`;
+  return reserved === "0.00" ? held : `${held}, with ${money(reserved)} kept for undecided payments`;
+}
+
 function drawTiles(balances) {
   return [
     balances.frozen &&
@@ -15,12 +20,7 @@ function drawTiles(balances) {
       "dl",
       { class: "tiles" },
       tile("limit", "Limit", balances.limit, "Drawn and unused together"),
-      tile(
-        "drawn",
-        "Drawn",
-        balances.drawn,
-        balances.cash && `${money(balances.cash)} held as cash`,
-      ),
+      tile("drawn", "Drawn", balances.drawn, balances.cash && describeCash(balances)),
       tile("available", "Available", balances.available, "The most you can draw now"),
       tile(
         "in-flight",

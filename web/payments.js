@@ -108,7 +108,10 @@ export function paymentsScreen(session, signal) {
       const decided = await outcomes.watch(async (position) => {
         // An earlier decision that an approver rejected must not stand in for this one.
         const body = { ids: payments.map(({ id }) => id), try_again: true, after_receipt: position };
-        const { requests } = await sendDecision(`/v1/payments/${decision}`, body);
+        const { requests } = await sendDecision(`/v1/payments/${decision}`, body).catch((error) => {
+          if (payments.length === 1 || error.passes !== false) throw error;
+          throw new Error(`None of the ${payments.length} was ${decision}ed: ${error.message}`);
+        });
         return requests.map((request, index) => ({
           ...request,
           payment: payments[index],

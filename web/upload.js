@@ -12,11 +12,12 @@ export function uploadScreen(session, signal) {
   const result = h("div", { id: "preview", "aria-live": "polite" });
   const problem = problemBox();
   const settings = readingSettings(() => preview());
+  const sending = new Set();
   let file;
   let previews = 0;
 
   // Only the bytes and options that were previewed are entered.
-  const enter = (query, content) =>
+  const send = (query, content) =>
     problem.attempt(async () => {
       const upload = await call("POST", withQuery("/v1/imports", query), content);
       file = undefined;
@@ -27,6 +28,13 @@ export function uploadScreen(session, signal) {
       show(result, h("p", { class: kind }, `${query.name} ${words}`));
       imports.refresh();
     });
+  // The second click of a double click would be a repeat of the first.
+  const enter = async (query, content) => {
+    if (sending.has(content)) return;
+    sending.add(content);
+    await send(query, content);
+    sending.delete(content);
+  };
   const preview = async (confirmed = {}) => {
     if (!file) return;
     const turn = ++previews;
