@@ -71,6 +71,8 @@ class PaybacksTest(ClerkCase):
         self.accept(BORROWING_BANK, LENDER, "back-1")
         self.assertEqual(self.paid_out_by_export(LENDER, member=BORROWING_BANK), 600)
         self.assertEqual(self.paid_out_by_export(BORROWING_BANK, direction="sent"), 600)
+        self.assertEqual(self.paid_out_by_export(BORROWING_BANK), 0)
+        self.assertEqual(self.paid_out_by_export(LENDER, direction="sent"), 0)
 
         self.start_as(BORROWING_BANK)
         self.page.go("Lines")

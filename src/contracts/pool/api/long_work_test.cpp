@@ -112,6 +112,32 @@ TEST_F(LongWork, PaymentsAreListedAndExportedInSmallTasks) {
   EXPECT_EQ(get(file)["payments_awaiting"], kRows);
 }
 
+TEST_F(LongWork, ASlowExportOfPaymentsShowsThemAsTheyStoodWhenItBegan) {
+  const json oldest =
+      enter({{"operation", "pay"}, {"ref", "oldest"}, {"amount", "9"}, {"counterparty", "alder"}})
+          .json()["payment"]["id"];
+  upload_all("pay,0.01,alder", "committed");
+  upload_all("pay,0.01,alder", "committed", 'S');
+  std::vector<std::pair<std::string, std::shared_ptr<Response>>> exports;
+  for (const std::string filter : {"", "&status=awaiting"}) {
+    const std::string target = "/v1/payments?format=csv" + filter;
+    std::string whole = call("viewer", "GET " + target).text;
+    exports.emplace_back(std::move(whole), begin_unread(target));
+    ASSERT_FALSE(exports.back().second->is_whole);
+  }
+  using consortium::kAlder, consortium::kBirch, consortium::kMill;
+  ledger.commit(kAlder, {pool::Operation::accept, oldest.get<std::string>(), {}, kMill});
+  ledger.commit(kBirch, {pool::Operation::draw, "CASH", {500}});
+  ledger.commit(kBirch, {pool::Operation::pay, "BACK", {500}, kMill});
+  loop.run_for(5s);
+  ASSERT_EQ(get("/v1/lines")["borrowed"][0]["paid_out"], "9.00");
+  for (const auto& [whole, slow] : exports) {
+    slow->unread.reset();
+    loop.run_for(5s);
+    EXPECT_TRUE(slow->text == whole);
+  }
+}
+
 TEST_F(LongWork, WaitingRowsAreSavedAndListedInSmallTasks) {
   require_approval_above("0");
   expect_small_tasks("POST /v1/import-previews", rows_of("draw,0.01,"));

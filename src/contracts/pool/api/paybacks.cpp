@@ -25,6 +25,7 @@ Result<std::optional<json>> payback_in(const Context& context, const PaybackQuer
   }
   // Cash sent to another bank is also a payment on that bank's line, and counts only once accepted.
   if (const auto place = pool::parse_place(entry.about)) {
+    if (query.undecided && query.undecided->contains(*place)) return std::nullopt;
     const auto payment = engine_of(context).book().payments().find(*place);
     PLEDGER_TRY(payment);
     if (!*payment || (*payment)->status != pool::PaymentStatus::accepted) return std::nullopt;

@@ -2,6 +2,7 @@
 // decides on it, so the book does not keep it, and it is read from the history.
 #pragma once
 
+#include "contracts/pool/wallet/payments.h"
 #include "service/api/context.h"
 
 namespace pledger::service {
@@ -12,6 +13,8 @@ struct PaybackQuery {
   wallet::HistoryQuery::Spellings text;            // Empty for any.
   uint64_t before = wallet::HistoryQuery::kNoEnd;  // A sequence of the history.
   size_t limit = 0;
+  // Payments between banks that are to count as undecided, whatever they are now.
+  std::shared_ptr<const std::map<pool::Place, pool::Payment>> undecided{};
 };
 
 struct PaybackPage {

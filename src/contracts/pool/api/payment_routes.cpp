@@ -187,10 +187,38 @@ Result<> search(Context& context, const Call::Ptr& call, Query query) {
   return {};
 }
 
+// The books as they stood when an export began. A decided payment never changes, so only the others
+// are copied.
+struct Moment {
+  ledger::Position end = 0;
+  std::shared_ptr<const std::map<Place, Payment>> open;
+  std::vector<json> set_offs;
+};
+
+Moment moment_of(const Context& context, const pool::PaymentFilter& filter) {
+  const pool::LineBook& book = engine_of(context).book();
+  const wallet::Follower& follower = context.wallet.follower();
+  const auto members = follower.head()->registry().members();
+  Moment moment{follower.head()->header.end,
+                std::make_shared<std::map<Place, Payment>>(book.payments().open())};
+  for (const auto& [id, line] : book.lines()) {
+    const notes::MemberId other = filter.is_received ? id.borrower : id.lender;
+    if (other == follower.self()->id || filter.counterparty.value_or(other) != other) continue;
+    if (line.paid_out >= notes::Amount{}) continue;
+    moment.set_offs.push_back({{"from", members.at(id.lender).name},
+                               {"to", members.at(id.borrower).name},
+                               {"amount", to_string(-line.paid_out)},
+                               {"status", "set off"},
+                               {"change", to_string(-line.paid_out)}});
+  }
+  return moment;
+}
+
 struct Export {
   Context& context;
   Call::Ptr call;
   Slots::Slot slot;
+  Moment moment;
   CsvReply csv;
 };
 
@@ -202,18 +230,41 @@ Result<> export_paybacks(const std::shared_ptr<Export>& out, PaybackQuery query)
       view.update({{"status", "paid back"}, {"change", "-" + view["amount"].get<std::string>()}});
       out->csv.add(view);
     }
-    if (!page->next_before) return out->csv.finish();
+    if (!page->next_before) {
+      for (const json& view : out->moment.set_offs) out->csv.add(view);
+      return out->csv.finish();
+    }
     query.before = *page->next_before;
     out->context.in_next_slice(out->call, [out, query] { return export_paybacks(out, query); });
   });
   return {};
 }
 
+// The next payments that may pass the filter, each as it stood at the export's moment.
+Result<std::vector<Payment>> page_of_export(const Export& out, const Query& query) {
+  const std::map<Place, Payment>& open = *out.moment.open;
+  if (query.filter.status && *query.filter.status <= PaymentStatus::returning) {
+    std::vector<Payment> page;
+    for (auto next = open.lower_bound(query.before.value());
+         next != open.begin() && page.size() < Slicer::kRows;) {
+      page.push_back((--next)->second);
+    }
+    return page;
+  }
+  auto page =
+      engine_of(out.context).book().payments().list(query.filter, query.before, Slicer::kRows);
+  PLEDGER_TRY(page);
+  for (Payment& payment : *page) {
+    if (const auto then = open.find(payment.place); then != open.end()) payment = then->second;
+  }
+  return page;
+}
+
 Result<> export_payments(const std::shared_ptr<Export>& out, Query query) {
-  const auto page =
-      engine_of(out->context).book().payments().list(query.filter, query.before, Slicer::kRows);
+  const auto page = page_of_export(*out, query);
   PLEDGER_TRY(page);
   for (const Payment& payment : *page) {
+    if (!query.filter.accepts(payment)) continue;
     json view = payment_json(out->context, payment);
     if (payment.status == PaymentStatus::accepted) view["change"] = view["amount"];
     out->csv.add(view);
@@ -223,28 +274,53 @@ Result<> export_payments(const std::shared_ptr<Export>& out, Query query) {
     out->context.in_next_slice(out->call, [out, query] { return export_payments(out, query); });
     return {};
   }
-  if (!query.filter.status) return export_paybacks(out, paybacks_beside(query));
-  out->csv.finish();
+  if (query.filter.status) {
+    out->csv.finish();
+    return {};
+  }
+  PaybackQuery paybacks = paybacks_beside(query);
+  paybacks.before = out->moment.end == 0 ? 0 : wallet::sequence_after(out->moment.end - 1);
+  paybacks.undecided = out->moment.open;
+  return export_paybacks(out, paybacks);
+}
+
+// The index of payments and the history are read from the disk.
+Result<> once_saved(Context& context, const Call::Ptr& call, std::function<Result<>()> answer) {
+  if (const auto& failure = context.wallet.store().failure()) return fail(*failure);
+  context.wallet.store().when_durable(context.lifetime.guard([call, answer = std::move(answer)] {
+    if (const Result<> done = answer(); !done) call->send_error(done.error());
+  }));
   return {};
 }
 
-Result<> answer(Context& context, const Call::Ptr& call, const Query& query) {
-  if (query.is_csv) {
-    return context.download_slots.take().and_then([&](const Slots::Slot& slot) {
-      CsvReply csv(call, "payments.csv",
-                   {{"id", "/id"},
-                    {"time", "/time"},
-                    {"from", "/from", true},
-                    {"to", "/to", true},
-                    {"reference", "/ref", true},
-                    {"amount", "/amount"},
-                    {"status", "/status"},
-                    {"reason", "/reason"},
-                    {"decided at", "/decided_at"},
-                    {"paid out change", "/change"}});
-      return export_payments(std::make_shared<Export>(context, call, slot, std::move(csv)), query);
-    });
+Result<> begin_export(Context& context, const Call::Ptr& call, Query query) {
+  if (!context.wallet.follower().has_applied_head()) {
+    context.in_next_slice(call,
+                          [&context, call, query] { return begin_export(context, call, query); });
+    return {};
   }
+  const auto slot = context.download_slots.take();
+  PLEDGER_TRY(slot);
+  const Moment moment = moment_of(context, query.filter);
+  query.before = std::min(query.before.value_or(Place{moment.end}), Place{moment.end});
+  return once_saved(context, call, [&context, call, query, moment, held = *slot] {
+    CsvReply csv(call, "payments.csv",
+                 {{"id", "/id"},
+                  {"time", "/time"},
+                  {"from", "/from", true},
+                  {"to", "/to", true},
+                  {"reference", "/ref", true},
+                  {"amount", "/amount"},
+                  {"status", "/status"},
+                  {"reason", "/reason"},
+                  {"decided at", "/decided_at"},
+                  {"paid out change", "/change"}});
+    return export_payments(std::make_shared<Export>(context, call, held, moment, std::move(csv)),
+                           query);
+  });
+}
+
+Result<> reply_with_payments(Context& context, const Call::Ptr& call, const Query& query) {
   if (!query.search.empty()) return search(context, call, query);
   return engine_of(context)
       .book()
@@ -259,12 +335,10 @@ Result<> list(Context& context, const Call::Ptr& call) {
   return with_book(context, call, [&context, call](const pool::LineBook&) -> Result<> {
     const Result<Query> query = read_query(context, query_of(*call));
     PLEDGER_TRY(query);
-    if (const auto& failure = context.wallet.store().failure()) return fail(*failure);
-    // The index is read from the disk.
-    context.wallet.store().when_durable(context.lifetime.guard([&context, call, query = *query] {
-      if (const Result<> done = answer(context, call, query); !done) call->send_error(done.error());
-    }));
-    return {};
+    if (query->is_csv) return begin_export(context, call, *query);
+    return once_saved(context, call, [&context, call, query = *query] {
+      return reply_with_payments(context, call, query);
+    });
   });
 }
 
