@@ -24,6 +24,11 @@ class Plugin {
   // Calls `add(name, value, help)` for each of its metrics, none of which may be a private value.
   using AddMetric = std::function<void(const std::string&, double, std::string)>;
   virtual void add_metrics(const Context& /*context*/, const AddMetric& /*add*/) const {}
+  // When a pending request of this contract stopped waiting for a person.
+  virtual Instant waits_since(const Context& /*context*/,
+                              const wallet::RequestRecord& record) const {
+    return record.pending_since;
+  }
 
   // Whether a call must state the amount. If it need not and does not, `complete` gets zero.
   virtual bool needs_amount(wallet::Operation /*operation*/) const { return true; }

@@ -14,12 +14,24 @@ std::unique_ptr<wallet::Contract> PoolPlugin::make_contract() {
 Result<> PoolPlugin::open(Context& context) {
   imports.emplace(context);
   import_aftermath.emplace(context, *imports);
+  payment_waits.emplace(context);
   return imports->load();
+}
+
+Instant PoolPlugin::waits_since(const Context& /*context*/,
+                                const wallet::RequestRecord& record) const {
+  return payment_waits->since(record);
+}
+
+void PoolPlugin::on_hold_ended(const wallet::RequestState& state) {
+  imports->on_hold_ended(state);
+  payment_waits->on_hold_ended(state);
 }
 
 void PoolPlugin::on_outcome(const wallet::RequestState& state) {
   imports->on_final(state);
   import_aftermath->on_final(state);
+  payment_waits->on_final(state);
 }
 
 Routes PoolPlugin::routes() const {

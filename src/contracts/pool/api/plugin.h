@@ -2,6 +2,7 @@
 #pragma once
 
 #include "contracts/pool/api/import_aftermath.h"
+#include "contracts/pool/api/payment_waits.h"
 #include "contracts/pool/wallet/balances_json.h"
 #include "contracts/pool/wallet/engine.h"
 #include "service/api/context.h"
@@ -14,6 +15,7 @@ class PoolPlugin final : public Plugin {
   Result<> open(Context& context) override;
   Routes routes() const override;
   void add_metrics(const Context& context, const AddMetric& add) const override;
+  Instant waits_since(const Context& context, const wallet::RequestRecord& record) const override;
   bool needs_amount(wallet::Operation operation) const override;
   Result<> complete(const Context& context, Input& details,
                     wallet::Request& request) const override;
@@ -26,11 +28,12 @@ class PoolPlugin final : public Plugin {
                    nlohmann::json& view) const override;
   void add_for_caller(const Context& context, const Clerk& caller, const RequestState& state,
                       nlohmann::json& view) const override;
-  void on_hold_ended(const wallet::RequestState& state) override { imports->on_hold_ended(state); }
+  void on_hold_ended(const wallet::RequestState& state) override;
   void on_outcome(const wallet::RequestState& state) override;
 
   std::optional<Imports> imports;
   std::optional<ImportAftermath> import_aftermath;
+  std::optional<PaymentWaits> payment_waits;
   const Slots upload_slots{4};
   const Slots preview_slots{4};
 };

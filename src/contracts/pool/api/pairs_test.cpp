@@ -1,0 +1,126 @@
+// A draw-and-pay through the API: its retries, its result, and how long it is said to wait.
+#include <fmt/format.h>
+
+#include <random>
+
+#include "service/testing/story.h"
+#include "testing/seeds.h"
+
+namespace pledger::service {
+namespace {
+
+// The line at alder is 1,000.00, and the party has 700.00 of room and 300.00 of cash.
+class Paired : public Story {
+ protected:
+  static json pair(const std::string& ref, const std::string& amount) {
+    return {{"ref", ref}, {"amount", amount}, {"counterparty", "alder"}};
+  }
+  static json half(const std::string& operation, json whole) {
+    whole["operation"] = operation;
+    if (operation == "draw") whole.erase("counterparty");
+    return whole;
+  }
+  Response draw_and_pay(const json& whole, int wait_s = 30) {
+    return call("enterer", fmt::format("POST /v1/draw-and-pay?wait={}", wait_s), whole);
+  }
+  json state_of(const std::string& operation, const std::string& ref) {
+    return get("/v1/requests?operation=" + operation + "&ref=" + ref);
+  }
+  std::string import(const std::string& file) {
+    const Response begun = send(request_by("enterer", "POST /v1/imports", file));
+    loop.run_for(20s);
+    return "/v1/imports/" + begun.json().at("id").get<std::string>();
+  }
+  double longest_wait_s() {
+    const std::string text = call("viewer", "GET /metrics").text;
+    const std::string name = "\npledger_wallet_oldest_request_seconds ";
+    return std::stod(text.substr(text.find(name) + name.size()));
+  }
+};
+
+TEST_F(Paired, EitherReceiptNamesTheAttemptThatIsTriedAgainOnce) {
+  for (const std::string named : {"draw", "pay"}) {
+    const json refused = draw_and_pay(pair(named, "800")).json();
+    ASSERT_EQ(refused["pay"]["status"], "rejected");
+    json again = pair(named, "900");
+    again.update({{"try_again", true}, {"after_receipt", refused[named]["receipt"]["position"]}});
+    const json second = draw_and_pay(again).json();
+    ASSERT_EQ(second.at("draw")["amount"], "900.00");
+    ASSERT_EQ(second["pay"]["status"], "rejected");
+    EXPECT_EQ(draw_and_pay(again).json()["pay"]["receipt"], second["pay"]["receipt"]);
+  }
+}
+
+// The party's older cash would cover every payment, and no clerk enters one by itself.
+TEST_F(Paired, NoPaymentCommitsWithoutItsDrawWhateverIsDecidedOrTriedAgain) {
+  require_approval_above("0");
+  enter(draw("most", "690"));
+  decide("approver", "approve", draw("most", "690"));
+  std::mt19937 random(test_seed(1));
+  std::map<bool, int> paid;
+  for (int story = 0; story < 60; ++story) {
+    const std::string ref = fmt::format("R{}", story);
+    const json whole = pair(ref, story % 2 == 0 ? "11" : "0.01");  // The room is 10.00.
+    const std::string file = story % 3 != 0
+                                 ? ""
+                                 : import(fmt::format("ref,type,amount,to\n{},draw-and-pay,"
+                                                      "{},alder\n",
+                                                      ref, std::string(whole["amount"])));
+    draw_and_pay(whole, 0);
+    for (int step = 0; step < 10; ++step) {
+      const json either = half(random() % 3 == 0 ? "pay" : "draw", whole);
+      json again = whole;
+      again["try_again"] = true;
+      switch (random() % 9) {
+        case 0:
+          decide("approver", "reject", either);
+          break;
+        case 1:
+          decide("enterer", "withdraw", either);
+          break;
+        case 2:
+          call("enterer", "POST /v1/requests", half("draw", again));
+          break;
+        case 3:
+          draw_and_pay(again, 0);
+          break;
+        case 4:
+          call("enterer", "POST " + file + "/retry?rows=refused,rejected");
+          break;
+        case 5:
+          cut_power_and_restart();
+          wait_until_ready();
+          break;
+        default:
+          decide("approver", "approve", either);
+      }
+      loop.run_for(std::array{0ms, 600ms, 1100ms, 4000ms}.at(random() % 4));
+    }
+    decide("approver", "approve", half("pay", whole));
+    loop.run_for(10s);
+    const bool is_paid = state_of("pay", ref)["status"] == "committed";
+    ++paid[is_paid];
+    EXPECT_TRUE(!is_paid || state_of("draw", ref)["status"] == "committed") << ref;
+  }
+  EXPECT_GT(paid[true], 0);
+  EXPECT_GT(paid[false], 30);
+}
+
+TEST_F(Paired, APaymentThatWaitsForItsDrawsApproverIsNoSlowAnswer) {
+  require_approval_above("10");
+  const json whole = pair("a", "20");
+  draw_and_pay(whole, 0);
+  ASSERT_EQ(decide("approver", "approve", half("pay", whole)).status, 200);
+  loop.run_for(60s);
+  EXPECT_EQ(longest_wait_s(), 0);
+  ASSERT_EQ(decide("approver", "approve", half("draw", whole)).status, 200);
+  double longest_s = 0;
+  for (int look = 0; look < 50; ++look, loop.run_for(100ms)) {
+    longest_s = std::max(longest_s, longest_wait_s());
+  }
+  EXPECT_EQ(state_of("pay", "a")["status"], "committed");
+  EXPECT_THAT(longest_s, ::testing::AllOf(::testing::Gt(1), ::testing::Lt(5)));
+}
+
+}  // namespace
+}  // namespace pledger::service
