@@ -28,11 +28,12 @@ Result<> Reader::open(Storage& storage, Outbox& outbox, const Follower& follower
 void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
   for (const auto& contract : parts_.contracts) contract->on_seal(seal);
   for (const Finding& finding : findings) {
-    for (HistoryLine& line : read(seal, finding)) {
+    std::vector<HistoryLine> lines = read(seal, finding);
+    const Book::Source source = source_of(seal, finding, lines);
+    for (HistoryLine& line : lines) {
       HistoryEntry& entry = history_.add(seal.header, finding.position, std::move(line));
-      if (const auto* decision = std::get_if<Decision>(&entry.what)) {
-        settle(*decision, finding.scan->leaf, entry);
-      }
+      if (const auto* decision = std::get_if<Decision>(&entry.what))
+        settle(*decision, source, entry);
     }
   }
   record_history(seal);
@@ -83,10 +84,21 @@ void Reader::stop_at(ledger::Position position) {
   outbox_->stop();
 }
 
-void Reader::settle(const Decision& decision, const ledger::TreeHash& leaf, HistoryEntry& entry) {
+Book::Source Reader::source_of(const SealView& seal, const Finding& finding,
+                               std::span<const HistoryLine> lines) const {
+  std::vector<RecordView> entries;
+  for (const HistoryLine& line : lines) {
+    const auto* decision = std::get_if<Decision>(&line.what);
+    if (decision != nullptr) entries.push_back(parts_.book.find_unsealed(decision->request));
+  }
+  return {finding.scan->leaf, authorship_of(parts_.key, finding.scan->delivery.salt, entries),
+          finding.position, seal.header.unix_time_ms};
+}
+
+void Reader::settle(const Decision& decision, const Book::Source& source, HistoryEntry& entry) {
   const SharedRecord record = parts_.book.find_unsealed(decision.request);
   if (record) outbox_->drop_rival(*record);
-  RequestState state = parts_.book.archive(decision, leaf, entry.position, entry.unix_time_ms);
+  RequestState state = parts_.book.archive(decision, source);
   if (record) {
     parts_.contracts[parts_.catalogue.index_of_contract(decision.request.operation)]->on_settled(
         *record);

@@ -9,6 +9,7 @@ class Reader final : public Listener {
  public:
   struct Parts {
     Loop& loop;
+    const notes::SpendingKey& key;
     const Contracts& contracts;
     const Catalogue& catalogue;
     Store& store;
@@ -29,7 +30,9 @@ class Reader final : public Listener {
  private:
   std::vector<HistoryLine> read(const SealView& seal, Finding finding);
   void stop_at(ledger::Position position);
-  void settle(const Decision& decision, const ledger::TreeHash& leaf, HistoryEntry& entry);
+  Book::Source source_of(const SealView& seal, const Finding& finding,
+                         std::span<const HistoryLine> lines) const;
+  void settle(const Decision& decision, const Book::Source& source, HistoryEntry& entry);
   void record_history(const SealView& seal);
 
   Parts parts_;

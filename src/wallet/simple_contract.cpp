@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "crypto/random.h"
 #include "notes/decline.h"
 #include "notes/earlier_keys.h"
 #include "notes/ref.h"
+#include "wallet/requests/authorship.h"
 
 namespace pledger::wallet {
 namespace {
@@ -55,21 +55,22 @@ std::optional<Draft> SimpleContract::next(const SealView& head) {
     if (started_.contains(id)) started_.at(id).is_confirmed = true;
     host_->wake();
   }));
-  return Draft{id,
-               {{record, outcome}},
-               [built = build_with_outcome(head, {record->request(), outcome})] { return built; }};
+  return Draft{id, {{record, outcome}}, [built = build_with_outcome(head, record, outcome)] {
+                 return built;
+               }};
 }
 
-Result<Built> SimpleContract::build_with_outcome(const SealView& head,
-                                                 const Decision& decision) const {
-  const Request& request = decision.request;
+Result<Built> SimpleContract::build_with_outcome(const SealView& head, const RecordView& record,
+                                                 Outcome outcome) const {
+  const Request& request = record->request();
+  const Decision decision{request, outcome};
   const auto sender = head.registry().membership(host_->key());
   PLEDGER_TRY(sender);
   const auto earlier_keys = earlier_keys_of(head.fields, head.registry(), viewing_key_);
   PLEDGER_TRY(earlier_keys);
   notes::Frame frame{.key = host_->key(),
                      .sender = *sender,
-                     .salt = crypto::random<ledger::Salt>(),
+                     .salt = salt_for(host_->key(), {&record, 1}),
                      .requests = {encode(request.operation, request.ref, request.round)},
                      .memo = encode_versioned(kMemoVersion, decision),
                      .earlier_keys = *earlier_keys};

@@ -55,7 +55,8 @@ class SimpleContract : public Contract {
   };
 
   Outcome judge(const SealView& head, const RequestRecord& record) const;
-  Result<Built> build_with_outcome(const SealView& head, const Decision& decision) const;
+  Result<Built> build_with_outcome(const SealView& head, const RecordView& record,
+                                   Outcome outcome) const;
 
   Host* host_ = nullptr;
   notes::ViewingKey viewing_key_;

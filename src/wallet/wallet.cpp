@@ -37,7 +37,7 @@ class RunningWallet final : public Wallet, Host {
         desk_({ports_.loop, store_, book_, contracts_, catalogue_, counters_, options.max_pending,
                options.check_may_act, std::bind_front(&RunningWallet::check, this),
                std::bind_front(&RunningWallet::on_entered, this)}),
-        reader_({ports_.loop, contracts_, catalogue_, store_, book_, observers_}) {}
+        reader_({ports_.loop, key_, contracts_, catalogue_, store_, book_, observers_}) {}
 
   Result<> open() {
     PLEDGER_TRY(upgrade_tables(store_));
@@ -189,6 +189,7 @@ class RunningWallet final : public Wallet, Host {
   // Those who waited run in this task, so that what they carry over comes before any new order.
   void on_ready() {
     is_ready_ = true;
+    book_.on_caught_up();
     outbox_->start();
     for (Task& task : std::exchange(awaiting_ready_, {})) task();
   }
@@ -217,9 +218,10 @@ class RunningWallet final : public Wallet, Host {
   // In a task of its own, so that those who are told may enter more.
   void announce(SharedRecord record) {
     ++(record->state().outcome == Outcome::committed ? counters_.committed : counters_.refused);
-    if (record->waiters.empty() && !observers_.on_outcome) return;
+    if (record->waiters.empty() && !observers_.on_outcome && !record->was_beaten) return;
     ports_.loop.post(lifetime_.guard([this, record = std::move(record)] {
       for (auto& [id, waiter] : std::exchange(record->waiters, {})) waiter();
+      if (record->was_beaten && observers_.on_other_store) observers_.on_other_store();
       if (observers_.on_outcome) observers_.on_outcome(record->state());
     }));
   }

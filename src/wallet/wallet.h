@@ -55,6 +55,8 @@ struct Observers {
   std::function<void(const HistoryEntry&)> on_history;
   // A transaction committed, this long after it was first sent.
   std::function<void(Duration)> on_commit;
+  // A request got its outcome from a transaction that this store, as it stands, did not make.
+  std::function<void()> on_other_store;
 };
 
 // Used from one loop. Callbacks run later than the call, and never after destruction, which acts

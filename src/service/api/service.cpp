@@ -20,7 +20,8 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
            [this](const wallet::RequestState& state) {
              for (const auto& plugin : plugins_.all()) plugin->on_hold_ended(state);
            },
-       .on_history = [this](const wallet::HistoryEntry&) { context_->events.on_history(); }});
+       .on_history = [this](const wallet::HistoryEntry&) { context_->events.on_history(); },
+       .on_other_store = [this] { context_->restore.on_other_store(); }});
   PLEDGER_TRY(wallet);
   wallet_ = std::move(*wallet);
   context_ = std::make_unique<Context>(std::move(setup), loop, *wallet_, proving, plugins_);
@@ -46,7 +47,6 @@ void Service::await_catching_up() {
 }
 
 void Service::on_outcome(const wallet::RequestState& state) {
-  if (state.clerk.empty()) context_->restore.on_other_store();
   for (const auto& plugin : plugins_.all()) plugin->on_outcome(state);
 }
 

@@ -173,8 +173,7 @@ void Outbox::prove(Attempt& attempt, Built built) {
   attempt.transaction.statement = built.statement;
   const ledger::TreeHash leaf = ledger::leaf_of(built.statement);
   PLEDGER_CHECK(by_leaf_.emplace(leaf, attempt.id).second);
-  for (const auto& [record, outcome] : attempt.items) parts_.book.on_attempt(*record, leaf);
-  // Nothing is sent before that and the entries, approvals and rulings are on disk. Their sync
+  // Nothing is sent before the entries, approvals and rulings are on disk. Their sync
   // may start late and serve many attempts, as long as it ends before the proof does.
   auto parts_left = std::make_shared<int>(2);
   const auto on_part = [this, parts_left](Attempt& ready) {

@@ -11,7 +11,7 @@
 namespace pledger::wallet {
 namespace {
 
-constexpr std::string_view kLeavesTable = "attempt_leaves.1";  // By ticket.
+constexpr std::string_view kLeavesTable = "attempt_leaves.1";  // By ticket, from release 0.3.
 // By operation and ref: the last round that failed, of an operation that shares its references.
 constexpr std::string_view kFailuresTable = "shared_failures.1";
 
@@ -107,21 +107,11 @@ void Book::rule(RequestRecord& record, Outcome outcome) {
   save(record);
 }
 
-// A request has a new attempt only once this run's last one can never commit, so that is forgotten.
-void Book::on_attempt(const RequestRecord& record, const ledger::TreeHash& leaf) {
-  if (!catalogue_.clerk_acts_on(record.request().operation)) return;
-  std::vector<ledger::TreeHash> leaves = record.earlier_attempts;
-  leaves.push_back(leaf);
-  store_.put(kLeavesTable, ordered_key(record.ticket()), encode(leaves));
-}
-
 void Book::decide(const Decision& decision, ledger::Position position) {
   const SharedRecord record = find_unsealed(decision.request);
   if (!record || record->state().outcome) return;
   RequestState& state = record->saved.state;
   (state.is_held ? held_ : pending_).erase(record->ticket());
-  // A transaction from another copy of the wallet, or from before a restore, may have come first.
-  if (state.request != decision.request) state = {decision.request, {}, state.entered_ms};
   if (record->saved.ruling != decision.outcome) state.declined_by.clear();
   state.is_held = false;
   state.outcome = decision.outcome;
@@ -129,24 +119,26 @@ void Book::decide(const Decision& decision, ledger::Position position) {
   on_outcome_(record);
 }
 
-RequestState Book::archive(const Decision& decision, const ledger::TreeHash& leaf,
-                           ledger::Position position, uint64_t unix_time_ms) {
+RequestState Book::archive(const Decision& decision, const Source& source) {
   const Request& request = decision.request;
   SharedRecord record = find_unsealed(request);
   if (record) {
     PLEDGER_CHECK(!record->has_attempt);
-    if (catalogue_.clerk_acts_on(record->request().operation)) {
+    if (!record->earlier_attempts.empty()) {
       store_.erase(kLeavesTable, ordered_key(record->ticket()));
     }
     // This run's own transactions are decided before they are archived.
-    if (!record->state().outcome) correct_clerk(*record, decision, leaf, unix_time_ms);
-    decide(decision, position);
+    if (!record->state().outcome) correct_clerk(*record, decision, source);
+    decide(decision, source.position);
     store_.erase(kPendingTable, ordered_key(record->ticket()));
     unsealed_.erase(record);
   } else {
     spellings::remember(store_, request.operation, request.ref);
     record = std::make_shared<RequestRecord>();
-    record->saved.state = {request, {}, unix_time_ms, decision.outcome, position};
+    record->was_beaten = true;
+    record->saved.state = others_entry(decision, source);
+    record->saved.state.outcome = decision.outcome;
+    record->saved.state.position = source.position;
     on_outcome_(record);
   }
   store_.put(kAnswersTable, encode(catalogue_.refs_of(request.operation), request.ref),
@@ -169,17 +161,33 @@ SharedRecord Book::remember(RequestRecord::Saved saved) {
 
 // For a request that was answered by a transaction which this run did not make.
 void Book::correct_clerk(RequestRecord& record, const Decision& decision,
-                         const ledger::TreeHash& leaf, uint64_t unix_time_ms) const {
+                         const Source& source) const {
   RequestState& state = record.saved.state;
-  if (!record.is_from_earlier_run) {
+  const bool may_be_own = record.is_from_earlier_run && state.request == decision.request;
+  if (!may_be_own || source.authorship == Authorship::anothers) {
     record.was_beaten = true;
-    state = {decision.request, {}, unix_time_ms, {}, 0, state.is_held};
-  } else if (decision.outcome == Outcome::committed &&
-             catalogue_.clerk_acts_on(state.request.operation) &&
-             std::ranges::count(record.earlier_attempts, leaf) == 0) {
-    // It need not be another copy's: a backup lacks later attempts, and release 0.2 saved none.
+    const bool is_held = state.is_held;
+    state = others_entry(decision, source);
+    state.is_held = is_held;
+  } else if (source.authorship == Authorship::unclear) {
+    record.was_beaten = true;
+    state.clerk = kUnknownClerk;
+  } else if (source.authorship == Authorship::unstated && clerk_acts_on(decision) &&
+             std::ranges::count(record.earlier_attempts, source.leaf) == 0) {
     state.clerk = kUnknownClerk;
   }
+}
+
+bool Book::clerk_acts_on(const Decision& decision) const {
+  return decision.outcome == Outcome::committed &&
+         catalogue_.clerk_acts_on(decision.request.operation);
+}
+
+// An empty name says that a clerk of another copy acts on it. That is known only of a transaction
+// that came while this one was running.
+RequestState Book::others_entry(const Decision& decision, const Source& source) const {
+  const bool is_unknown = !has_caught_up_ && clerk_acts_on(decision);
+  return {decision.request, is_unknown ? kUnknownClerk : "", source.unix_time_ms};
 }
 
 void Book::end_hold(const SharedRecord& record) {

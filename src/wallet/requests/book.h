@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "wallet/requests/authorship.h"
 #include "wallet/requests/catalogue.h"
 #include "wallet/requests/record.h"
 #include "wallet/store/store.h"
@@ -51,15 +52,20 @@ class Book {
   void approve(const SharedRecord& record, const std::string& approver);
   void decline(const SharedRecord& record, Outcome outcome, const std::string& clerk);
   void rule(RequestRecord& record, Outcome outcome);
-  // Saves what a later run needs to know this transaction for the wallet's own. It must be durable
-  // before the transaction is sent.
-  void on_attempt(const RequestRecord& record, const ledger::TreeHash& leaf);
 
   // The ledger committed this decision. Nothing is written: a restart reads it from the feed.
   void decide(const Decision& decision, ledger::Position position);
-  // The decision is in the seal at hand, under `leaf`. Returns the request as it is now kept.
-  RequestState archive(const Decision& decision, const ledger::TreeHash& leaf,
-                       ledger::Position position, uint64_t unix_time_ms);
+  // The transaction of the seal at hand that holds a decision.
+  struct Source {
+    ledger::TreeHash leaf;
+    Authorship authorship{};
+    ledger::Position position = 0;
+    uint64_t unix_time_ms = 0;
+  };
+  // Returns the request as it is now kept.
+  RequestState archive(const Decision& decision, const Source& source);
+  // What the ledger held at the start may be this very wallet's, from before a restore.
+  void on_caught_up() { has_caught_up_ = true; }
 
  private:
   // Of all requests with one identity, from any copy of the wallet, only one gets an outcome.
@@ -81,8 +87,9 @@ class Book {
   };
 
   SharedRecord remember(RequestRecord::Saved saved);
-  void correct_clerk(RequestRecord& record, const Decision& decision, const ledger::TreeHash& leaf,
-                     uint64_t unix_time_ms) const;
+  void correct_clerk(RequestRecord& record, const Decision& decision, const Source& source) const;
+  bool clerk_acts_on(const Decision& decision) const;
+  RequestState others_entry(const Decision& decision, const Source& source) const;
   void end_hold(const SharedRecord& record);
   void save(const RequestRecord& record);
 
@@ -95,6 +102,7 @@ class Book {
   ByTicket held_;
   ByTicket pending_;
   Ticket next_ticket_ = 1;
+  bool has_caught_up_ = false;
 };
 
 }  // namespace pledger::wallet

@@ -43,7 +43,7 @@ TEST_F(Spellings, ThoseInAReleasedStoreAreFoundByAnyOther) {
 }
 
 TEST_F(Spellings, ThoseReadFromTheLedgerAfterARestoreAreFoundToo) {
-  book.archive({.request = {.ref = "'007"}}, {}, 1, 1);
+  book.archive({.request = {.ref = "'007"}}, {.position = 1, .unix_time_ms = 1});
   EXPECT_EQ(holder_of("007"), "'007");
 }
 

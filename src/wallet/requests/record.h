@@ -28,8 +28,8 @@ struct RequestRecord {
   Instant pending_since;  // Its entry, its approval or the wallet's start, whichever was last.
   bool has_attempt = false;
   bool is_from_earlier_run = false;  // So a transaction that this run did not make may be its own.
-  bool was_beaten = false;           // Another copy of the wallet got the outcome for it.
-  // The leaves of earlier runs' attempts that may commit. Only where its clerk acts on it.
+  bool was_beaten = false;           // Another store may have got the outcome for it.
+  // The leaves of the attempts that release 0.3 saved. Only where its clerk acts on it.
   std::vector<ledger::TreeHash> earlier_attempts;
   // The seal at which the ledger first called its key spent, though the member had not used it.
   std::optional<ledger::SealNumber> blocked_since;

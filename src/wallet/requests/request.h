@@ -56,8 +56,8 @@ inline Order order_of(const Request& request, std::string clerk) {
           std::move(clerk),  false,       request.details};
 }
 
-// Stands for the clerk of a request that this wallet or another may have got through. No clerk can
-// have this name.
+// Stands for the clerk of a request that this wallet, perhaps before a restore, or another may have
+// got through. No clerk can have this name.
 inline constexpr const char* kUnknownClerk = "(unknown)";
 
 struct RequestState {

@@ -5,7 +5,8 @@
 
 namespace pledger::pool {
 
-Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key, const Plan& plan) {
+Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key, const Plan& plan,
+                       std::optional<ledger::Salt> salt) {
   const notes::Registry& registry = state->registry();
   const Result<notes::Membership> sender = registry.membership(key);
   PLEDGER_TRY(sender);
@@ -14,7 +15,7 @@ Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key, c
   witness->state = state;
   witness->key = key;
   witness->sender = *sender;
-  witness->salt = crypto::random<ledger::Salt>();
+  witness->salt = salt ? *salt : crypto::random<ledger::Salt>();
   witness->plan = plan;
   for (const auto& [request, outcome] : plan.decisions) {
     PLEDGER_TRY(check_request(registry, sender->member.id, request));

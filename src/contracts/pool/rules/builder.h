@@ -40,9 +40,10 @@ struct Unproved {
   Effects effects;
 };
 
-// Draws a fresh salt. It fails on a stranger's key, as check_request does, and as notes::assemble
-// does; the prover checks the rest. Thread-safe.
-Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key, const Plan& plan);
+// `salt` must be fresh, and is drawn if there is none. It fails on a stranger's key, as
+// check_request does, and as notes::assemble does; the prover checks the rest. Thread-safe.
+Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key, const Plan& plan,
+                       std::optional<ledger::Salt> salt = {});
 
 // Blocks for as long as the prover takes.
 Result<ledger::Transaction> prove(const proof::Prover& prover, const State& state,

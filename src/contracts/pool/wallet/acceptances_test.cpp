@@ -77,13 +77,45 @@ TEST(Acceptances, ASlowAttemptFromTwoRestartsAgoIsStillTheWalletsOwn) {
   EXPECT_EQ(bank.alder->counters().transactions, 0U);
 }
 
-TEST(Acceptances, AStoreThatLacksTheAttemptNamesNoClerk) {
+TEST(Acceptances, ABackupThatHasTheEntryButNotTheAttemptNamesItsClerk) {
   Bank bank;
   bank.accept(bank.alder, "ann", 100ms);
   const auto backup = bank.alder.storage->after_power_cut();
   EXPECT_EQ(bank.clerk_named_by(bank.alder), "ann");
   TestParty restored(bank.world, kAlder, {}, backup);
-  EXPECT_EQ(bank.clerk_named_by(restored), "(unknown)");
+  EXPECT_EQ(bank.clerk_named_by(restored), "ann");
+}
+
+TEST(Acceptances, AStoreThatLacksTheEntryDoesNotSayThatAnotherCopyWires) {
+  Bank bank;
+  const auto backup = bank.alder.storage->after_power_cut();
+  TestParty running(bank.world, kAlder);
+  running.settle();
+  bank.accept(bank.alder, "ann", 100ms);
+  EXPECT_EQ(bank.clerk_named_by(bank.alder), "ann");
+  EXPECT_EQ(bank.clerk_named_by(running), "");
+  TestParty from_backup(bank.world, kAlder, {}, backup);
+  EXPECT_EQ(bank.clerk_named_by(from_backup), "(unknown)");
+  TestParty from_seed(bank.world, kAlder);
+  EXPECT_EQ(bank.clerk_named_by(from_seed), "(unknown)");
+}
+
+TEST(Acceptances, ACopyThatWasDownClaimsNoOtherRequestThatAnotherGotThrough) {
+  TestWorld world;
+  TestParty winner(world, kPress);
+  std::optional<TestParty> loser(std::in_place, world, kPress);
+  world.ledger.commit(kAlder, {Operation::grant, "G", {500}, kPress});
+  loser->settle();
+  loser->enter({to_wallet(Operation::draw), "D", {5}, {}, "ann"});
+  world.loop.run_for(100ms);
+  const auto disk = loser->storage->after_power_cut();
+  loser.reset();
+  winner.enter({to_wallet(Operation::draw), "D", {5}, {}, "bob"});
+  winner.settle();
+  TestParty restarted(world, kPress, {}, disk);
+  restarted.wait_until_ready();
+  EXPECT_EQ(restarted.state_of(Operation::draw, "D").clerk, "");
+  EXPECT_EQ(winner.state_of(Operation::draw, "D").clerk, "bob");
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "contracts/pool/wallet/undoing.h"
 #include "crypto/random.h"
 #include "notes/earlier_keys.h"
+#include "wallet/requests/authorship.h"
 
 namespace pledger::pool {
 
@@ -276,18 +277,21 @@ void Engine::save_places() {
 wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) const {
   wallet::Draft draft{.id = job.id, .is_full = job.is_full, .replaces = job.replaces};
   Plan plan{.anchor = head.anchor(), .outputs = job.outputs};
+  std::vector<wallet::RecordView> entries;
   for (const auto& [rank, outcome] : job.items) {
     const wallet::RecordView& record = record_at(rank);
     plan.decisions.push_back({from_wallet(record->request()), outcome});
     draft.items.push_back({record, to_wallet(outcome)});
+    entries.push_back(record);
   }
   for (const Piece& piece : job.inputs) {
     plan.inputs.push_back(holdings_->input(piece.id, host_->follower()));
   }
   // The follower stops at a seal whose keys it cannot read, so it never becomes the head.
   plan.earlier_keys = earlier_keys_of(head.fields, head.registry(), viewing_key_).value();
-  draft.build = [state = state_of(head), key = host_->key(), plan = std::move(plan)] {
-    return build(state, key, plan).map([](Unproved&& built) {
+  draft.build = [state = state_of(head), key = host_->key(), plan = std::move(plan),
+                 salt = wallet::salt_for(host_->key(), entries)] {
+    return build(state, key, plan, salt).map([](Unproved&& built) {
       return wallet::Built{std::move(built.statement), std::move(built.witness)};
     });
   };
