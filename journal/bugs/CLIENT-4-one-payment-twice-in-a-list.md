@@ -1,0 +1,13 @@
+# CLIENT-4: a list with one payment twice was answered with two acceptances
+
+**Found by** the tester of the clients' record.
+
+**How it showed.** Both answers were the caller's to wire, and at a group neither was a repeat.
+
+**Cause.** Nothing looked for the same id twice, and a group takes a call's second entry of one request for that call's second try.
+
+**Fix.** The list is refused with `bad_request`, and nothing is entered.
+
+**Not chosen.** Answering once would part the answers from the ids that callers match them to.
+
+**Tests.** `test_a_list_that_has_one_payment_twice_tells_nobody_to_wire_twice` in `tests/api/wiring_test.py`.

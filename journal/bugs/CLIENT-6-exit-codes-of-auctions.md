@@ -1,0 +1,11 @@
+# CLIENT-6: the auction's commands had wrong exit codes
+
+**Found by** the tester of the clients' record.
+
+**How it showed.** A move exited 0 while it awaited approval, and 1 once it was rejected.
+
+**Cause.** The commands only printed the answer. It is a part of WIRE-15.
+
+**Fix.** They wait and exit as any request's command does.
+
+**Tests.** `test_an_auctions_move_has_the_exit_codes_of_any_request` in `tests/api/wiring_test.py`.

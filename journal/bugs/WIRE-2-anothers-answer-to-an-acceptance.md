@@ -1,0 +1,13 @@
+# WIRE-2: asking after an acceptance gave another request's success
+
+**Found by** the tester of the service, and the reviewer of the finds.
+
+**How it showed.** `wallet show accept` exited 0 for a payment that had been returned, and for a clerk whose acceptance was rejected before a colleague's committed. A receipt for `accept` was the return's.
+
+**Cause.** Accepting and returning share a reference, and a name meant the newest round of either. `show` never asked whose it was.
+
+**Fix.** A name means the last round of that operation, so the wallet keeps the last failed round of each. If a payment has had only the other operation, the answer is `conflict`. `show` exits by `wire.by`.
+
+**Cost.** One more row for each acceptance or return that fails. Failures that an earlier release wrote over are gone, and get `conflict`.
+
+**Tests.** `test_asking_after_an_acceptance_never_gives_the_return` and `test_a_colleagues_second_attempt_is_not_the_first_clerks_success` in `tests/api/wiring_test.py`.
