@@ -11,5 +11,5 @@ For a payment from a bank, the page's dialog and the wallet's instruction say so
 
 **Not chosen.** Leaving out the wire for the part of a payment that is set off would be wrong whenever the borrower has not wired first, as when the lender simply borrows back. The wallet cannot know which it is.
 
-**Tests.** `test_a_bank_that_has_borrowed_wires_its_repayment_once` in `tests/api/wiring_test.py` follows the steps, and `test_the_dialog_for_a_banks_payment_says_that_its_wire_pays_back` is in `tests/browser/wiring_page_test.py`.
+**Tests.** `test_a_bank_that_has_borrowed_wires_its_repayment_once` in `tests/api/wiring_test.py` follows the steps, and `test_for_a_banks_payment_the_dialog_says_that_its_wire_pays_back` is in `tests/browser/wiring_page_test.py`.
 The tester's script has the old steps written into it, so it still fails.

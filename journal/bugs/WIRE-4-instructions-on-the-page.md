@@ -10,5 +10,5 @@
 
 **Cost.** The wallet does not know what has been wired, so the list only grows.
 
-**Tests.** `tests/browser/wiring_page_test.py`, in Chromium at a group, has a lost answer and a pending one. In its third test four clerks decide the same payments by the page, a file, the API and commands,
+**Tests.** `tests/browser/wiring_page_test.py`, in Chromium at a group, has a lost answer and a pending one. In its last test four clerks decide the same payments by the page, a file, the API and commands,
 with approvals, a rejection, a retry, lost answers, a takeover and a second copy. Each accepted payment must have exactly one clerk who is told to wire.

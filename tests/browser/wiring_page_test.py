@@ -35,7 +35,7 @@ class WiringPageTest(ClerkCase):
 
     @classmethod
     def setUpClass(cls) -> None:
-        cluster = LocalCluster(1, validators=1, options=[f"--group={BANK}"])
+        cluster = LocalCluster(1, banks=2, validators=1, options=[f"--group={BANK}"])
         cls.cluster = cls.enterClassContext(closing(cluster))
         cluster.run("start")
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
@@ -97,6 +97,17 @@ class WiringPageTest(ClerkCase):
         self.page.expect("Pending", "#outcomes")
         self.cluster.run("start")
         self.expect_own("SLOW")
+
+    def test_for_a_banks_payment_the_dialog_says_that_its_wire_pays_back(self) -> None:
+        order = {"operation": "grant", "ref": "G", "amount": "100", "counterparty": "bank-02"}
+        self.bank("enterRequest", order, wait=60)
+        borrower = Client(self.cluster.login_file("bank-02"))
+        eventually(lambda: borrower("listLines")["borrowed"], "the line")
+        ask_for(self.cluster, "BANKS", self.bank, payer="bank-02")
+        self.page.click("Accept BANKS")
+        self.page.expect("never wire a repayment before", "dialog")
+        self.page.agree()
+        self.page.expect("(?s)BANKS.*send no other wire", "#accepted")
 
     def test_several_clerks_by_every_way_wire_each_accepted_payment_once(self) -> None:
         """It runs last, since it leaves an approval amount."""

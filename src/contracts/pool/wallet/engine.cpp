@@ -238,7 +238,9 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
   for (const auto& [rank, lead] : planner_.leads_of(job->id, overtakers_->oldest_kept_back())) {
     overtakers_->on_drafted(*record_at(rank), lead);
   }
-  return draft_of(*job, head);
+  wallet::Draft draft = draft_of(*job, head);
+  stop_gate_.on_drafted(draft);
+  return draft;
 }
 
 // Both a refusal and a request that must fit a line are sent only once this has been answered.
@@ -334,8 +336,13 @@ void Engine::enter_unasked(size_t slices_left) {
 }
 
 Review Engine::review(wallet::Draft::Id draft) {
-  const Review review = planner().review(draft);
-  return review == Review::send ? review_on_lines(draft) : review;
+  using enum StopGate::Stage;
+  Review review = planner().review(draft);
+  if (stop_gate_.set_stage(draft, review == Review::wait ? held_back : coming)) host_->wake();
+  if (review != Review::send) return review;
+  review = stop_gate_.must_wait(draft) ? Review::wait : review_on_lines(draft);
+  if (review == Review::send) stop_gate_.set_stage(draft, sent);
+  return review;
 }
 
 // Another copy of the wallet, or the other side, may have changed a line unseen.
@@ -357,6 +364,7 @@ Review Engine::review_on_lines(wallet::Draft::Id draft) {
 
 void Engine::on_dropped(wallet::Draft::Id draft) {
   line_checks_.erase(draft);
+  stop_gate_.on_gone(draft);
   planner_.fail(draft);
 }
 
@@ -370,7 +378,10 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
           : read_itemised(*state_of(seal), *finding.key, self, finding.sender, *finding.scan,
                           finding.detail);
   if (!effects) return std::nullopt;
-  if (draft) planner_.finish(*draft);
+  if (draft) {
+    planner_.finish(*draft);
+    stop_gate_.on_gone(*draft);
+  }
   std::vector<wallet::HistoryLine> lines = lines_of(*effects);
   LineBook& book = current_book();
   for (const OpeningLine& opening : effects->opened_lines) book.open(opening);

@@ -11,6 +11,7 @@
 #include "contracts/pool/wallet/overtakers.h"
 #include "contracts/pool/wallet/places.h"
 #include "contracts/pool/wallet/plan/planner.h"
+#include "contracts/pool/wallet/stop_gate.h"
 #include "wallet/wallet.h"
 
 namespace pledger::pool {
@@ -111,6 +112,7 @@ class Engine final : public wallet::Contract {
     bool is_confirmed = false;
   };
   std::map<wallet::Draft::Id, std::shared_ptr<LineCheck>> line_checks_;
+  StopGate stop_gate_;
   std::set<wallet::Ticket> releases_;
   // Released notes with room to be returned. In a freeze, a return has to spend that very note.
   std::map<ledger::Position, plan::Piece> released_;

@@ -102,6 +102,22 @@ TEST_F(LineOrder, AnAcceptanceThatIsApprovedWhileAStopIsPendingIsRefused) {
   EXPECT_EQ(line().paid_out, Amount{});
 }
 
+TEST_F(LineOrder, NoAcceptanceOfTheWalletsOwnCommitsAfterAColleaguesStop) {
+  Order acceptance = answer(accept, paid("A", 10));
+  acceptance.clerk = "ann";
+  const SharedTold accepted = alder.enter(acceptance);
+  world.loop.run_for(450ms);
+  const SharedTold stopped = alder.enter(send(stop, "S", 0, kMill));
+  world.loop.run_for(500ms);
+  delay_calls(1800ms);  // For the acceptance alone, which is about to be sent.
+  world.loop.run_for(400ms);
+  delay_calls(0s);
+  rest();
+  ASSERT_EQ(accepted->outcome(), committed);
+  ASSERT_EQ(stopped->outcome(), committed);
+  EXPECT_LT(accepted->final->state.position, stopped->final->state.position);
+}
+
 TEST_F(LineOrder, AWriteOffAtACopyThatHasNotReadARepaymentIsRefused) {
   alder.ask(answer(accept, paid("A", 5'000)));
   rest();
