@@ -52,6 +52,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [seals-are-the-ledger](seals-are-the-ledger.md) | The chain of seals is the feed, the archive and the state transfer | Yes, but with coded history a blank validator starts from a snapshot |
 | [nullifier-store](nullifier-store.md) | Keep nullifiers in our own sorted files, with a fixed budget for filters | Yes |
 | [coded-history](coded-history.md) | Erasure-code old seals, so that any third of the validators can rebuild them | Yes |
+| [stuck-nodes](stuck-nodes.md) | A node whose disk makes no progress gives up the lead, and counts in no margin | Yes |
 
 ## Relays, the feed and the network
 
@@ -87,6 +88,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [wallet-group](wallet-group.md) | Three machines replicate the store's writes, and a takeover is a restart | Yes |
 | [restored-wallets](restored-wallets.md) | A wallet notices that it was restored, by marks on the ledger too, and awaits an administrator | Yes |
 | [scheduled-backups](scheduled-backups.md) | Make whole copies on the wallet's disk, and move them to a mounted folder | Yes |
+| [guarding-the-store](guarding-the-store.md) | Put a guard under SQLite, which remembers failed syncs and checks pages, and read its log first | Yes |
 
 ## Clerks and operators
 
@@ -97,6 +99,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [decisions-on-the-page](decisions-on-the-page.md) | One dialog, which opens on Cancel, comes before each decision that moves money | Yes |
 | [spreadsheets](spreadsheets.md) | Refuse a row by name wherever it might be read as another valid row | Yes |
 | [workbooks-as-shown](workbooks-as-shown.md) | Read a cell as the sheet shows it, and refuse what is not understood | Yes |
+| [no-guesses-in-files](no-guesses-in-files.md) | Compare a file's new rows with the wallet's requests, and ask wherever a guess would decide | Yes |
 | [import-storage](import-storage.md) | Store an upload in small chunks, and work its result out from its requests | Yes |
 | [long-work](long-work.md) | Run a wallet's long jobs in slices from one queue, and stream long replies as fast as they are read | Yes |
 | [alerts](alerts.md) | Ship tested rules that start from `up` and from what clerks wait for | Yes |
@@ -119,3 +122,5 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [figures-of-release-0.1](figures-of-release-0.1.md) | The figures that were published with 0.1, with unlimited provers | A record. [Today's](../docs/performance.md) replace them |
 | [figures-of-release-0.2](figures-of-release-0.2.md) | The quarter-end as it was published with 0.2, on a shared feed | A record |
 | [twenty-thousand-again](twenty-thousand-again.md) | Win back format 2's rate by batch sums, coding that gives way, and a quicker table of keys | The changes do. The figures are those of 0.2 |
+
+## Bugs

@@ -5,8 +5,21 @@ install(TARGETS pledger DESTINATION bin)
 install(FILES pledger-relay.service pledger-validator.service pledger-wallet.service
         DESTINATION lib/systemd/system)
 install(FILES alerts.yml prometheus.yml DESTINATION share/pledger)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/pledger)
-install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/pledger)
+
+# The manual keeps the source's layout, and has every file that it links to.
+set(manual share/doc/pledger)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/journal DESTINATION ${manual})
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION ${manual})
+file(GLOB pages CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/docs/*.md)
+foreach(page IN LISTS pages)
+  file(READ ${page} text)
+  string(REGEX MATCHALL "\\(\\.\\./(examples|src|tests)/[^)#]+" links "${text}")
+  foreach(link IN LISTS links)
+    string(SUBSTRING ${link} 4 -1 file)
+    cmake_path(GET file PARENT_PATH folder)
+    install(FILES ${PROJECT_SOURCE_DIR}/${file} DESTINATION ${manual}/${folder})
+  endforeach()
+endforeach()
 
 # The program writes the examples, so they list exactly the settings that it reads.
 install(CODE "set(pledger \"$<TARGET_FILE:pledger>\")")

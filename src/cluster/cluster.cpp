@@ -52,6 +52,14 @@ Result<net::Tls> tls_for(const Layout& layout, Part part) {
       .and_then([](const std::string& root) { return net::Tls::make({.roots_pem = {root}}); });
 }
 
+// Such a validator is not ready, but no wait would make it so. The wallets then say why.
+bool serves_without_room(const net::Address& validator, const net::Tls& tls) {
+  const auto response = net::fetch(validator, tls, {.target = "/v1/status"}, 2s);
+  if (!response || response->status != 200) return false;
+  const auto status = nlohmann::json::parse(response->body);
+  return status.value("serving", false) && status.value("disk_low", false);
+}
+
 }  // namespace
 
 Cluster::Cluster(Layout layout, RunOptions options)
@@ -102,6 +110,7 @@ Result<> Cluster::await_ready(Part part, std::chrono::seconds limit) const {
     if (!pid_of(part)) return failed("is not running");
     const auto response = net::fetch(address, *tls, {.target = "/readyz"}, 2s);
     if (response && response->status == 200) return {};
+    if (part.kind == Kind::validator && serves_without_room(address, *tls)) return {};
     std::this_thread::sleep_for(kPollInterval);
   }
   return failed("is still not ready");

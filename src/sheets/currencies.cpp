@@ -35,9 +35,9 @@ std::vector<std::string> names_of(const char* code, const char* language) {
   return names;
 }
 
-void add_names(Currencies& all, const char* code, std::string_view language) {
+void add_names(Currencies& all, const char* code, const std::string& language) {
   const bool is_dollar = std::string_view(code).starts_with("US");
-  for (const std::string& name : names_of(code, language.data())) {
+  for (const std::string& name : names_of(code, language.c_str())) {
     const std::vector<std::string> words = words_in(fold(name));
     if (words.empty()) continue;
     all.most_words = std::max(all.most_words, words.size());

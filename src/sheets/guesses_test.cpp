@@ -1,5 +1,6 @@
 // No row passes for a note, and no guess decides what is entered. Each test also has the ordinary
 // files that are most like its doubtful ones.
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include "sheets/reading_test.h"
@@ -260,7 +261,7 @@ TEST(Balances, OneThatIsBroughtForwardIsNamedInAnyCell) {
               ElementsAre(is_bad(4, "total")));
   for (const std::string words : {"Balance payment", "Balance", "Total 40 cartons", "C/F Hamburg",
                                   "Shipment brought forward", "Repayment of opening balance"}) {
-    EXPECT_EQ(code_of(top + "A-1,,5.00,\nA-2," + words + ",5.00,"), "accepted") << words;
+    EXPECT_EQ(code_of(fmt::format("{}A-1,,5.00,\nA-2,{},5.00,", top, words)), "accepted") << words;
   }
 }
 

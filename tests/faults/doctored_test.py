@@ -684,6 +684,14 @@ class Doctored(unittest.TestCase):
                 seen = Evidence(doctored.record, Ledger(doctored.ledger.seals))
                 self.assertTrue(examine(checks[name], seen).broken)
 
+    def test_a_run_whose_ledger_could_not_be_copied_is_still_judged(self) -> None:
+        record = Evidence.load(Path(SCRATCH.name) / "record").record
+        record.of(Mishap).append(Mishap("no validator served seal 1"))
+        with redirect_stdout(io.StringIO()) as output:
+            self.assertFalse(report(Evidence(record, Ledger([]))))
+        self.assertIn("kept    one_leader_a_term", output.getvalue())
+        self.assertIn("BROKEN  nothing_crashes_or_hangs", output.getvalue())
+
     def test_a_promise_that_the_run_was_meant_to_try_must_meet_a_case(self) -> None:
         seen = Evidence.load(Path(SCRATCH.name) / "record")
         seen.record.of(Minority).clear()

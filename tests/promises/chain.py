@@ -156,7 +156,8 @@ class Ledger:
         self.position_of = {row.id: row.position for row in self.rows.values() if row.id}
         self.acts = [act for seal in self.seals for act in seal.acts if act.id != GENESIS]
         self.ends = [seal.header.end for seal in self.seals]
-        self.first, self.last = self.seals[0].header.number, self.seals[-1].header.number
+        self.first = self.seals[0].header.number if self.seals else 1
+        self.last = self.first + len(self.seals) - 1
 
     def seal(self, seal: int) -> Seal | None:
         return self.seals[seal - self.first] if self.first <= seal <= self.last else None

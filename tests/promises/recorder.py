@@ -241,4 +241,6 @@ class Recorder:
                 return all(parts)
             while (seal <= newest or reached < end) and wait_until(copy_more, self.patience_s):
                 pass
+        if seal <= newest or reached < end:
+            self.tape.add(Mishap(f"no validator served seal {seal}, so the ledger's copy is short"))
         self.last_seal = seal - 1

@@ -8,7 +8,7 @@ from itertools import pairwise
 from promises import (governance_checks, ledger_checks, line_checks, service_checks, time_checks,
                       wallet_checks)
 from promises.evidence import Cases, Evidence
-from promises.record import Call, Plan, Request
+from promises.record import Call, Mishap, Plan, Request
 
 CHECKS = [check for part in [ledger_checks, wallet_checks, service_checks, time_checks, line_checks,
                              governance_checks] for check in part.CHECKS]
@@ -23,10 +23,16 @@ class Finding:
 
 def examine(check: Callable[[Evidence], Cases], seen: Evidence) -> Finding:
     finding = Finding()
-    for holds, case in check(seen):
-        finding.cases += 1
-        if not holds:
-            finding.broken.append(case)
+    try:
+        for holds, case in check(seen):
+            finding.cases += 1
+            if not holds:
+                finding.broken.append(case)
+    except (LookupError, AttributeError, ValueError, StopIteration, AssertionError) as error:
+        if not seen.record.of(Mishap):
+            raise
+        # The run could not gather all its evidence. The other checks still judge what it has.
+        finding.broken.append(f"the evidence is too short to judge this: {error!r}")
     return finding
 
 

@@ -28,7 +28,7 @@ TEST(Links, AMemberOfAnEarlierReleaseIsRefused) {
   net::EventLoop loop("members");
   std::array<std::optional<Links>, 2> upgraded;
   loop.call([&] {
-    for (NodeId id = 0; id < upgraded.size(); ++id) {
+    for (NodeId id = 0; id < static_cast<NodeId>(upgraded.size()); ++id) {
       upgraded[id].emplace(loop, MemberFile(data.path(), notes::random_seed()),
                            Member{id, authorities[id], roster}, "127.0.0.1",
                            Links::Handlers{.on_closed = [](NodeId) {}});

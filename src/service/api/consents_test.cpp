@@ -90,7 +90,7 @@ TEST(ConsentingAtRandom, NoOrderOfChangesGivesAnAdministratorAColleaguesPower) {
     ConsentOffice office;
     std::vector<std::string> tokens;
     for (int step = 0; step < 40; ++step) {
-      const json roles = role_lists[dice() % role_lists.size()];
+      const json& roles = role_lists[dice() % role_lists.size()];
       const uint32_t move = dice() % 10;
       if (move < 4) {
         office.administer("PATCH /v1/clerks/enterer", {{"roles", roles}});

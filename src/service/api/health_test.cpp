@@ -170,6 +170,7 @@ TEST_F(Readiness, NoViewShowsWhatAFullDiskHasNotSaved) {
   const std::array views{"/v1/requests?operation=draw&ref=a", "/v1/requests/pending", "/v1/policy",
                          "/v1/audit-trail"};
   std::vector<std::shared_ptr<Response>> before_the_failure;
+  before_the_failure.reserve(views.size());
   for (const std::string view : views) {
     before_the_failure.push_back(begin(request_by("almighty", "GET " + view)));
   }
