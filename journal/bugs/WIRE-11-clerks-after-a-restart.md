@@ -7,7 +7,7 @@
 **Cause.** A wallet knew its own transactions by the leaves that it had saved. A backup lacks later attempts, and only acceptances saved any.
 
 **Fix.** A transaction's salt holds a keyed digest of its entries' clerks and times. Any store that has those entries knows the transaction for its own, and one that has other entries knows that it is not.
-A store that lacks some of them shows `(unknown)`. No leaf is saved any more, and those of release 0.3 are still read.
+A store that lacks some of them names no clerk, and shows `(unknown)` for an acceptance. No leaf is saved any more, and those of release 0.3 are still read.
 
 **Not chosen.** Keeping the clerk where no other copy has been met trusts marks, which 0.2 does not make. The store's id in the salt is shared by two images of one disk, whose clerks would both be told to wire.
 

@@ -164,14 +164,16 @@ void Book::correct_clerk(RequestRecord& record, const Decision& decision,
                          const Source& source) const {
   RequestState& state = record.saved.state;
   const bool may_be_own = record.is_from_earlier_run && state.request == decision.request;
-  if (!may_be_own || source.authorship == Authorship::anothers) {
+  if (!may_be_own || source.authorship == Authorship::anothers ||
+      source.authorship == Authorship::unclear) {
     record.was_beaten = true;
     const bool is_held = state.is_held;
     state = others_entry(decision, source);
     state.is_held = is_held;
-  } else if (source.authorship == Authorship::unclear) {
-    record.was_beaten = true;
-    state.clerk = kUnknownClerk;
+    // An earlier run of this store may have made it, with entries that a restore has lost.
+    if (may_be_own && source.authorship == Authorship::unclear && clerk_acts_on(decision)) {
+      state.clerk = kUnknownClerk;
+    }
   } else if (source.authorship == Authorship::unstated && clerk_acts_on(decision) &&
              std::ranges::count(record.earlier_attempts, source.leaf) == 0) {
     state.clerk = kUnknownClerk;

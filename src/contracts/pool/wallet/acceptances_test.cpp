@@ -27,7 +27,9 @@ struct Bank {
     copy.settle();
     const wallet::RequestState state = copy.state_of(Operation::accept, order.ref);
     EXPECT_EQ(outcome_of(state), Outcome::committed);
-    EXPECT_EQ(copy.history().back().clerk, state.clerk);
+    const auto history = copy.history();
+    const auto entry = std::ranges::find(history, state.position, &wallet::HistoryEntry::position);
+    EXPECT_EQ(entry->clerk, state.clerk);
     return state.clerk;
   }
 
@@ -84,6 +86,18 @@ TEST(Acceptances, ABackupThatHasTheEntryButNotTheAttemptNamesItsClerk) {
   EXPECT_EQ(bank.clerk_named_by(bank.alder), "ann");
   TestParty restored(bank.world, kAlder, {}, backup);
   EXPECT_EQ(bank.clerk_named_by(restored), "ann");
+}
+
+TEST(Acceptances, ABackupThatHasOnlySomeOfATransactionsEntriesNamesNoClerk) {
+  Bank bank;
+  bank.accept(bank.alder, "ann", 100ms);
+  const auto backup = bank.alder.storage->after_power_cut();
+  bank.alder.cut_power_and_restart();  // So that the next request shares its transaction.
+  bank.alder->when_ready([&] { bank.alder.enter(send(Operation::grant, "MORE", 5, kPress)); });
+  EXPECT_EQ(bank.clerk_named_by(bank.alder), "ann");
+  ASSERT_EQ(bank.alder->counters().transactions, 1U);
+  TestParty restored(bank.world, kAlder, {}, backup);
+  EXPECT_EQ(bank.clerk_named_by(restored), "(unknown)");
 }
 
 TEST(Acceptances, AStoreThatLacksTheEntryDoesNotSayThatAnotherCopyWires) {
