@@ -1565,6 +1565,17 @@ paths:
                 additionalProperties: false
         "503": *group
         default: *error
+  /groupz/roster:
+    get:
+      operationId: showRoster
+      tags: [group]
+      security: []
+      summary: The members' certificates, encrypted, for a member that was put back from an old image.
+      responses:
+        "200":
+          description: Only a member can read it.
+          content: {application/octet-stream: {}}
+        default: *error
   /metrics:
     get:
       operationId: showMetrics

@@ -13,12 +13,18 @@ groups:
           remedy: >-
             Start it. A wallet that runs may lack its group's leader, or refuse the token, as it
             does after a restore.
+      # No job has the right name, or one has a wrong name, or one has gone within the last day.
       - alert: PledgerUnwatched
-        expr: absent(up{job=~"pledger-(validator|relay|wallet)"})
+        expr: >-
+          absent(up{job=~"pledger-(validator|relay|wallet)"})
+          or (group by (job) (up{job!~"pledger-(validator|relay|wallet)"}) and on (job)
+              last_over_time({__name__=~"pledger_(validator|relay|wallet)_release_info"}[1d]))
+          or (group by (job) (last_over_time(up{job=~"pledger-(validator|relay|wallet)"}[1d]))
+              unless on (job) up)
         for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: No part of pledger is scraped, so no other alert can fire.
+          summary: "A job is missing or has a wrong name, so its alerts cannot fire. {{ $labels.job }}"
           remedy: Name the jobs pledger-validator, pledger-relay and pledger-wallet.
       - alert: PledgerCertificateExpiring
         expr: >-
@@ -36,12 +42,13 @@ groups:
       - alert: PledgerCannotCommit
         expr: >-
           count(up{job="pledger-validator"})
-          unless on () (pledger_validator_leading == 1 or pledger_validator_ready == 1)
+          unless on () ((pledger_validator_leading == 1 or pledger_validator_ready == 1)
+            and pledger_validator_disk_free_bytes >= pledger_validator_disk_reserve_bytes)
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: No validator that is scraped has a leader.
-          remedy: Run `pledger status`, which names the validators that the others wait for.
+          summary: No validator that is scraped has both a leader and room on its disk.
+          remedy: Run `pledger status`, which shows full disks and names the validators that the others wait for.
       # Under a quarter of the failures that a whole cluster survives. Only the leader knows it.
       - alert: PledgerLittleMargin
         expr: >-
@@ -122,9 +129,9 @@ groups:
         annotations:
           summary: "The group of {{ $labels.instance }} stops if one more member fails."
           remedy: Start or replace the member that is down.
-      # A group needs no backups to outlast the loss of a machine.
+      # Every member of a group shows its leader's age.
       - alert: PledgerBackupOld
-        expr: pledger_wallet_backup_age_seconds > 1800 unless pledger_wallet_group_leads
+        expr: pledger_wallet_backup_age_seconds > 1800 unless pledger_wallet_group_leads == 0
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -18,6 +18,12 @@ namespace {
 namespace fs = std::filesystem;
 using namespace consortium;
 
+std::string who_checks_proofs(uint32_t verifiers) {
+  if (verifiers == ledger::kEveryValidatorVerifies) return "Every validator checks each proof.";
+  if (verifiers > 1) return fmt::format("{} operators check each proof.", verifiers);
+  return "Only one operator checks each proof, so any one of them could admit a false proof.";
+}
+
 void print_draft(const Founding& founding) {
   const auto banks = std::ranges::count_if(
       founding.members, [](const Enrolment& one) { return one.bank.has_value(); });
@@ -25,6 +31,7 @@ void print_draft(const Founding& founding) {
   fmt::print("{}: {} banks, {} exporters and {} validators, with a capacity of {}.\n",
              founding.charter.name, banks, founding.members.size() - banks,
              founding.charter.validators.size(), to_string(founding.capacity));
+  fmt::print("{}\n", who_checks_proofs(founding.charter.verifiers));
   fmt::print("The pool's total can be opened once in {:g} days.\n",
              static_cast<double>(founding.decryption_interval_ms) / kDayMs);
 }

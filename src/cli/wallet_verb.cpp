@@ -11,6 +11,7 @@
 #include "service/check.h"
 #include "service/clerks/audit_trail.h"
 #include "service/cli/wallet_calls.h"
+#include "service/folder/backup_folder.h"
 #include "service/folder/folder.h"
 #include "service/folder/seed_file.h"
 #include "service/folder/store_file.h"
@@ -85,6 +86,14 @@ Result<> check_wallet(const fs::path& file) {
   return {};
 }
 
+Result<> check_backup(const fs::path& file, const fs::path& backup) {
+  const auto config = config::load<Config>(file);
+  PLEDGER_TRY(config);
+  PLEDGER_TRY(service::check_restorable(*config, backup));
+  fmt::print("{} is whole, and this wallet can be restored from it\n", backup.string());
+  return {};
+}
+
 Result<> run(const fs::path& file, const BeforeWallet& before_wallet) {
   auto config = config::load<Config>(file);
   PLEDGER_TRY(config);
@@ -153,8 +162,12 @@ void add_wallet_verb(CLI::App& app, BeforeWallet before_wallet) {
                    return *only_check ? check_wallet(file) : run(file, before_wallet);
                  })
       .add_flag("--check", *only_check, "The same as `wallet check`");
+  auto backup = std::make_shared<fs::path>();
   add_configured(wallet, "check", "Check the configuration, its files and the way to the ledger",
-                 check_wallet);
+                 [backup](const fs::path& file) {
+                   return backup->empty() ? check_wallet(file) : check_backup(file, *backup);
+                 })
+      .add_option("--backup", *backup, "Check instead that it can be restored from this folder");
   add_configured(wallet, "seed", "Print the seed. Whoever has it can act as the party", print_seed);
   auto is_restore = std::make_shared<bool>();
   add_configured(

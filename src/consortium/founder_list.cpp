@@ -63,8 +63,14 @@ Result<Fingerprints> read_list(absl::string_view list) {
 
 std::vector<std::string> list_of(const Founding& founding) {
   std::vector<std::string> lines;
-  for (const auto& [founder, fingerprint] : fingerprints_of(founding)) {
+  const auto add = [&](const Founder& founder, const std::string& fingerprint) {
     lines.push_back(fmt::format("{}  {:<9}  {}", fingerprint, founder.first, founder.second));
+  };
+  for (const auto& [founder, fingerprint] : fingerprints_of(founding)) {
+    if (founder.first != "validator") add(founder, fingerprint);
+  }
+  for (const ledger::ValidatorInfo& one : founding.charter.validators) {
+    add({"validator", one.name}, fingerprint_of(one));
   }
   return lines;
 }

@@ -6,7 +6,8 @@
 
 namespace pledger::consortium {
 
-// A line for each member and validator: its fingerprint, its role and its name.
+// A line for each member and validator: its fingerprint, its role and its name. The validators are
+// in the charter's order, which the lists of their addresses must follow.
 std::vector<std::string> list_of(const Founding& founding);
 
 // Fails with `bad_founding`, naming the differences, unless `list` has just those lines, in any

@@ -15,11 +15,14 @@ ledger::LedgerId owner_of_log(const GroupId& group) { return {group.bytes}; }
 
 }  // namespace
 
+Result<Applied> Applied::load_any(wallet::Storage& storage) {
+  return storage.get(kTable, kOnlyRow).and_then([](const std::optional<Bytes>& row) {
+    return row ? decode<Applied>(*row) : Applied();
+  });
+}
+
 Result<Applied> Applied::load(wallet::Storage& storage, const GroupId& group) {
-  const auto row = storage.get(kTable, kOnlyRow);
-  PLEDGER_TRY(row);
-  if (!*row) return Applied{group};
-  return decode<Applied>(**row).map(
+  return load_any(storage).map(
       [&](const Applied& saved) { return saved.group == group ? saved : Applied{group}; });
 }
 

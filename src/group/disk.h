@@ -40,6 +40,7 @@ struct Applied {
 
   // A store that is empty, or is not this group's, has reached nothing.
   static Result<Applied> load(wallet::Storage& storage, const GroupId& group);
+  static Result<Applied> load_any(wallet::Storage& storage);
   // Makes the store count as an empty one.
   static Result<> erase(wallet::Storage& storage);
 

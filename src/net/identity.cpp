@@ -128,6 +128,10 @@ Result<ParsedIdentity> issue_parsed(const ParsedIdentity& issuer, const Leaf& le
   extend(issued->certificate(), nullptr, NID_ext_key_usage,
          leaf.purpose == Purpose::client_only ? "clientAuth" : "serverAuth,clientAuth");
   if (!hosts->empty()) extend(issued->certificate(), nullptr, NID_subject_alt_name, *hosts);
+  if (leaf.has_authoritys_dates) {
+    X509_set1_notBefore(issued->certificate(), X509_get0_notBefore(issuer.certificate()));
+    X509_set1_notAfter(issued->certificate(), X509_get0_notAfter(issuer.certificate()));
+  }
   sign(*issued, issuer);
   return issued;
 }
@@ -163,6 +167,28 @@ bool names_host(const std::string& certificate_pem, const std::string& host) {
   X509* leaf = chain->front().get();
   return X509_check_ip_asc(leaf, host.c_str(), 0) == 1 ||
          X509_check_host(leaf, host.data(), host.size(), 0, nullptr) == 1;
+}
+
+Result<> check_can_serve(const std::string& certificate_pem, std::string_view what) {
+  const auto chain = parse_certificates(certificate_pem);
+  PLEDGER_TRY(chain);
+  if (X509_check_purpose(chain->front().get(), X509_PURPOSE_SSL_SERVER, 0) == 1) return {};
+  return fail("bad_certificate",
+              fmt::format("{}: the certificate is not a server's; issue one with --host", what));
+}
+
+Result<> check_issuer(const std::string& certificate_pem, const std::string& authority_pem,
+                      std::string_view what) {
+  const auto chain = parse_certificates(certificate_pem);
+  const auto roots = parse_certificates(authority_pem);
+  PLEDGER_TRY(chain);
+  PLEDGER_TRY(roots);
+  for (const Certificate& root : *roots) {
+    if (X509_verify(chain->front().get(), X509_get0_pubkey(root.get())) == 1) return {};
+    take_openssl_error();
+  }
+  return fail("bad_certificate", fmt::format("{}: the certificate is not from {}", what,
+                                             common_name_of(roots->front().get())));
 }
 
 Result<std::chrono::sys_seconds> expiry_of(const std::string& certificate_pem) {

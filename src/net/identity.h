@@ -26,7 +26,8 @@ struct Leaf {
   std::string name;  // At most 64 characters. A server sees it as HttpRequest::client_name.
   std::vector<std::string> hosts = {"localhost", "127.0.0.1"};
   Purpose purpose = Purpose::server_and_client;
-  std::chrono::days lifetime{397};  // The longest that every browser accepts.
+  std::chrono::days lifetime{397};    // The longest that every browser accepts.
+  bool has_authoritys_dates = false;  // Then no clock has a say in it.
 };
 
 inline Leaf client_leaf(std::string name) { return {std::move(name), {}, Purpose::client_only}; }
@@ -38,6 +39,11 @@ Result<Identity> renew(const Identity& authority, const Identity& old);
 
 // Whether a client that calls `host` would accept the name in this certificate.
 bool names_host(const std::string& certificate_pem, const std::string& host);
+
+// Each fails with `bad_certificate`, in a message that begins with `what`. Neither looks at dates.
+Result<> check_can_serve(const std::string& certificate_pem, std::string_view what);
+Result<> check_issuer(const std::string& certificate_pem, const std::string& authority_pem,
+                      std::string_view what);
 
 Result<std::chrono::sys_seconds> expiry_of(const std::string& certificate_pem);
 

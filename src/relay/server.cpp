@@ -29,6 +29,7 @@ Result<MembersTls> members_tls(const Config& config) {
   const auto identity = net::read_identity(config.certificate);
   PLEDGER_TRY(identity);
   PLEDGER_TRY(net::check_current(identity->certificate_pem, config.certificate.string()));
+  PLEDGER_TRY(net::check_can_serve(identity->certificate_pem, config.certificate.string()));
   const auto authority = read_text_file(config.member_authority);
   PLEDGER_TRY(authority);
   PLEDGER_TRY(net::check_current(*authority, config.member_authority.string()));

@@ -60,6 +60,18 @@ class SlipsTest(unittest.TestCase):
         self.assertIn("not a whole number", pledger(*override, "0x10", exits=105).stderr)
 
 
+class CheckTest(unittest.TestCase):
+    def test_a_certificate_that_nobody_would_accept_is_refused(self) -> None:
+        folder = self.enterContext(closing(LocalCluster(1))).folder
+        shutil.copy(folder / "validators/01/keys/certificate.pem", folder / "validators/00/keys")
+        shutil.copy(folder / "wallets/bank-01/member.pem", folder / "relays/00/relay.pem")
+        self.assertIn("is not from validator-00", pledger(
+            "validator", "check", "--config", folder / "validators/00/validator.toml",
+            exits=1).stderr)
+        self.assertIn("not a server's", pledger(
+            "relay", "run", "--check", "--config", folder / "relays/00/relay.toml", exits=1).stderr)
+
+
 class WalletTest(unittest.TestCase):
     cluster: LocalCluster
 

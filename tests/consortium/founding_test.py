@@ -47,6 +47,17 @@ class FoundingTest(unittest.TestCase):
         shown = re.sub(" +", " ", self.open(self.draft(*MEMBERS))).splitlines()
         self.assertLessEqual(set(self.lines), set(shown))
 
+    def test_a_founder_sees_how_many_operators_check_a_proof(self) -> None:
+        self.assertIn("Only one operator checks", self.open(self.draft(*MEMBERS)))
+
+    def test_validators_are_shown_in_the_order_of_the_genesis(self) -> None:
+        self.make_keys("alder", "validator", "second")
+        shown = pledger("genesis", "draft", "--name=tessaly", "--capacity=100", "--verifiers=1",
+                        "--out", self.folder / "draft.json", "--members",
+                        self.folder / "alder/member.json", "--validators",
+                        *(self.folder / one / "validator.json" for one in ("alder-1", "second")))
+        self.assertEqual(re.findall(r" validator +(.*)", shown.stdout), ["alder-1", "alder"])
+
     def test_a_list_is_read_as_people_save_it(self) -> None:
         typed = ["\t".join([mark.upper(), role.title(), name]) + " "
                  for mark, role, name in (line.split(" ", 2) for line in reversed(self.lines))]

@@ -44,7 +44,7 @@ def replace(chance: Chance, victim: Part, rest: list[Part]) -> None:
 
 
 def roll_back(chance: Chance, victim: Part, rest: list[Part]) -> None:
-    """An image that knows neither of the others' keys cannot rejoin, so that member is replaced."""
+    """An image that knows neither of the others' keys is replaced, as if they had moved too."""
     disks = chance.rig.disks
     disks[victim].roll_back()
     if all(disks[other].replaced_at > disks[victim].imaged_at for other in rest):

@@ -65,6 +65,9 @@ def cases() -> dict[str, Case]:
         "overload": Case({"ValidatorBusy"},
                          {"follower": {'answers_total{answer="busy"}': "0+500x"}}),
         "a small disk": Case({"ValidatorDiskFilling"}, {"leader": {"disk_free_bytes": 2**31}}),
+        "one full disk": Case({"ValidatorDiskFilling"}, {"leader": {"disk_free_bytes": 2**20}}),
+        "every disk full": Case({"ValidatorDiskFilling", "CannotCommit"}, {
+            instance: {"disk_free_bytes": 2**20} for instance in ("leader", "follower")}),
         "a busy hour": Case(set(), {"leader": {"disk_free_bytes": "1e11-1e8x"}}, minutes=60),
         "days to full": Case({"ValidatorDiskFilling"},
                              {"leader": {"disk_free_bytes": "1e11-2e7x"}}, **days),
@@ -76,6 +79,7 @@ def cases() -> dict[str, Case]:
         "a wallet at fault": Case({"WalletNotReady"}, {"wallet": {"ready": 0}}),
         "a group of two": Case({"GroupHasNoMargin"}, {"member": {"group_may_fail": 0}}),
         "no backups": Case({"BackupOld"}, {"wallet": {"backup_age_seconds": "+Inf"}}),
+        "a group with no backups": Case({"BackupOld"}, {"member": {"group_leads": 1}}),
         "an old payment": Case({"PaymentUndecided"}, {"wallet": {"oldest_payment_seconds": 1e5}}),
         "a month to renew": Case(set(), {"relay": {expiry: 31 * DAY}}),
         "days to renew": Case({"CertificateExpiring"}, {
@@ -116,6 +120,17 @@ class RulesTest(unittest.TestCase):
                 self.expect(case, series_of(case))
         self.expect(Case({"Unwatched"}, {}), [{"series": 'up{job="ledger"}', "values": "1x40"}])
         self.assertEqual({"Unwatched"}.union(*(case.fires for case in cases().values())), ALERTS)
+
+    def test_one_job_that_is_misnamed_or_has_gone_is_noticed(self) -> None:
+        def beside_a_relay(fires: set[str], series: dict[str, str]) -> None:
+            series['up{job="pledger-relay"}'] = "1x40"
+            self.expect(Case(fires, {}), [{"series": name, "values": values}
+                                          for name, values in series.items()])
+        info = 'pledger_wallet_release_info{job="pledger_wallet"}'
+        beside_a_relay(set(), {'up{job="another-product"}': "1x40"})
+        beside_a_relay({"Unwatched"}, {'up{job="pledger-wallet"}': "1x4 stale"})
+        beside_a_relay({"Unwatched"}, {'up{job="pledger_wallet"}': "1x4 0x35", info: "1x4 stale"})
+        beside_a_relay(set(), {'up{job="pledger_wallet"}': "1x4 stale", info: "1x4 stale"})
 
     def test_the_example_scrapes_every_metric_that_a_rule_names(self) -> None:
         with Watched(group=True, scrape_interval="1s") as watched:

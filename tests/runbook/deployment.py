@@ -109,7 +109,8 @@ class Deployment:
 
     def bar(self, certificate: Path, *holders: str) -> None:
         for relay in self.relays:
-            relay.follow("Barring a certificate", BARRED=", ".join(f'"{one}"' for one in holders))
+            (relay.home / "barred.txt").write_text("".join(f"{one} \r\n\n" for one in holders))
+            relay.follow("Barring a certificate")
             eventually(lambda: self.send_nonsense(relay, certificate) == 403, "the bar")
 
     def configure_wallet(self, wallet: Machine | None = None) -> None:

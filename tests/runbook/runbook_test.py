@@ -23,6 +23,7 @@ from validator_changes import ValidatorChanges
 from wallet_group import WalletGroup
 
 CLERKS = 4
+FLOODER = r'Mill & "Loom" a/s, \1'
 # Its own processes too, so that none outlives a test that is killed.
 OWN_MOUNTS = ["unshare", "--map-root-user", "--mount-proc", "--pid", "--kill-child"]
 # Otherwise `mount` repeats the owner as seen from outside, whom only root's namespace knows.
@@ -109,6 +110,7 @@ class RunbookTest(unittest.TestCase):
         with self.clerks_at_work():
             group.renew_certificates()
         group.upgrade()
+        group.back_up_and_refuse_to_restore()
         with self.clerks_at_work():
             group.replace_the_leader(self.await_commits)
             self.await_commits()
@@ -148,14 +150,14 @@ class RunbookTest(unittest.TestCase):
     def bar_a_flooder(self) -> None:
         site, heading = self.site, "A member that floods the ledger"
         relay = site.relays[0]
-        flooder = site.add_machine("flooder")
+        flooder = site.add_machine("flooder", HOLDER=FLOODER)
         site.issue("member", flooder)
         certificate = flooder.home / "member.pem"
         eventually(lambda: site.send_nonsense(relay, certificate) == 429, "the limit")
         report = relay.follow(heading)
-        self.assertIn("member flooder sent an invalid call", report)
+        self.assertIn(f"member {FLOODER} sent an invalid call", report)
         self.assertNotIn("alder", report)
-        site.bar(certificate, "flooder")
+        site.bar(certificate, FLOODER)
 
     def renew_certificates(self) -> None:
         validator = self.site.validators[2]
@@ -214,8 +216,10 @@ class RunbookTest(unittest.TestCase):
         site.wallet.follow("A leaked seed")
         site.wallet.follow("A leaked seed", 1, ROLE="bank")
         self.enact_the_proposal()
-        site.bar(site.wallet.state / "member.pem", "flooder", "alder")
+        site.bar(site.wallet.state / "member.pem", FLOODER, "alder")
         site.wallet.follow("Moving to the new seed")
+        with self.assertRaises(AssertionError):
+            site.wallet.follow("Moving to the new seed")
         site.wallet.switch_off()
         site.wallet = site.add_machine("alder", **site.wallet.variables | {"HOLDER": "alder-2"})
         site.configure_wallet()
@@ -242,6 +246,16 @@ class RunbookTest(unittest.TestCase):
         site.await_wallet()
         site.wallet.run('rm "$BACKUPS" && mv "$BACKUPS-away" "$BACKUPS"')
 
+    def find_half_a_backup(self) -> None:
+        wallet = self.site.wallet
+        wallet.run('all=("$BACKUPS"/*Z) && cp -a "${all[-1]}" "$BACKUPS/99990101T000000.000Z" && '
+                   'truncate -s 8192 "$BACKUPS"/9999*/wallet.db')
+        with self.assertRaises(AssertionError):
+            wallet.follow("Restoring a backup")
+        self.assertEqual(list(wallet.state.glob("wallet/data-until-*")), [])
+        self.expect_each_draw_once()
+        wallet.run('rm -r "$BACKUPS"/9999*')
+
     def restore_the_wallet(self) -> None:
         """A command gives up on a wallet that it never reached, so the clerks rest meanwhile."""
         site = self.site
@@ -258,12 +272,14 @@ class RunbookTest(unittest.TestCase):
             pass
         site.wallet.switch_off()
         site.wallet = site.add_machine("alder", **site.wallet.variables)
-        site.wallet.run('cp "$SAFE/passphrase" /etc/pledger/')
+        passphrase = (site.wallet.safe / "passphrase").read_text()
         site.configure_wallet()
+        self.assertEqual((site.wallet.safe / "passphrase").read_text(), passphrase)
         site.wallet.follow("Start a wallet")
         site.await_wallet()
         self.expect_each_draw_once()
         self.lose_the_backups_for_a_while()
+        self.find_half_a_backup()
         site.wallet.run('mkdir "$BACKUPS/lost+found"')
         site.wallet.follow("Restoring a backup")
         site.await_wallet()

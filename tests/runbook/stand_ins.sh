@@ -26,6 +26,7 @@ start_unit() {
 # stop_unit UNIT SIGNAL
 stop_unit() {
   local pid
+  [ -e "$ROOT/$1.pid" ] || return 0
   pid=$(<"$ROOT/$1.pid")
   rm "$ROOT/$1.pid"
   kill "-$2" "$pid"

@@ -1,5 +1,7 @@
 """The runbook's procedures for changing the validators."""
 
+from contextlib import suppress
+
 from deployment import Deployment
 from machine import Machine
 
@@ -51,5 +53,10 @@ class ValidatorChanges:
         self.retire(leaver)
 
     def retire(self, leaver: Machine) -> None:
+        bystander = self.site.validators[0]
+        bystander.receive(*leaver.home.glob("*.validator.json"))
+        with suppress(AssertionError):
+            bystander.follow("Removing a validator", 1, NAME=leaver.variables["NAME"])
+        assert (bystander.state / "keys").exists(), "the wrong machine was wiped"
         leaver.follow("Removing a validator", 1)
         self.site.validators.remove(leaver)

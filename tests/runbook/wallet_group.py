@@ -65,6 +65,17 @@ class WalletGroup:
             member.follow("Upgrading a group")
         self.await_all()
 
+    def back_up_and_refuse_to_restore(self) -> None:
+        leader = await_leader(lambda: group_status(self.addresses[0], self.authority))
+        self.members[leader].follow("Backing up a wallet", 1)
+        try:
+            self.members[leader - 1].follow("Restoring a backup")
+        except AssertionError as refusal:
+            assert "member of a group" in str(refusal), refusal
+        else:
+            raise AssertionError("a backup was restored on a member")
+        self.await_all()
+
     def replace_the_leader(self, await_commits: Callable[[], None]) -> None:
         dead = await_leader(lambda: group_status(self.addresses[0], self.authority))
         self.members[dead].switch_off()

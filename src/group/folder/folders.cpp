@@ -3,22 +3,30 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "base/files.h"
 #include "crypto/random.h"
 #include "group/folder/member_disk.h"
 #include "group/folder/repair_file.h"
+#include "net/http_client.h"
 #include "service/clerks/provenance.h"
 #include "service/client/login.h"
 #include "service/folder/folder.h"
 #include "service/folder/seed_file.h"
 #include "service/folder/store_file.h"
+#include "wallet/marks.h"
 
 namespace pledger::group {
 namespace {
 
 namespace fs = std::filesystem;
+
+using NewCertificates = std::optional<service::Certificates>;
+
+// In the data of a member that has begun to go on alone, and not finished.
+constexpr const char* kLeavingFile = "group.leaving";
 
 // An existing wallet's folder.
 struct Source {
@@ -97,7 +105,8 @@ Result<> write_login(const fs::path& from, const fs::path& to, const Member& mem
 
 // All but the store and the log, with each file that the configuration names. A passphrase that the
 // source keeps outside its folder, as it should, must be put at the same path on the new machine.
-Result<> write_folder(const Source& source, const NewMember& target, const Member& member) {
+Result<> write_folder(const Source& source, const NewMember& target, const Member& member,
+                      const NewCertificates& certificates = {}) {
   service::Config config = source.config;
   config.data = service::Config().data;
   config.listen.port = target.address.port;
@@ -117,6 +126,7 @@ Result<> write_folder(const Source& source, const NewMember& target, const Membe
   for (const char* name : {service::kAuthorityFile, service::kAuthorityKeyFile}) {
     PLEDGER_TRY(copy_if_there(source.folder / name, target.folder / name));
   }
+  if (certificates) PLEDGER_TRY(certificates->write(target.folder, config));
   PLEDGER_TRY(
       copy_if_there(source.config.data / service::kSeedFile, data_of(target) / service::kSeedFile));
   PLEDGER_TRY(MemberFile(data_of(target), source.seed).save(member));
@@ -132,11 +142,11 @@ Result<> make_log(const fs::path& data, const GroupId& group) {
 }
 
 // Every member shows clerks the same certificate, so that one address can stand in front of them.
-Result<> prepare_certificate(const Source& source, const Roster& roster,
-                             std::vector<std::string> hosts) {
+Result<NewCertificates> prepare_certificate(const Source& source, const Roster& roster,
+                                            std::vector<std::string> hosts) {
   if (!hosts.empty()) {
     for (const Seat& seat : roster.seats) hosts.push_back(seat.address.host);
-    return service::make_certificates(source.folder, source.config, hosts);
+    return service::Certificates::make(source.config, hosts);
   }
   const auto certificate = read_text_file(source.config.certificate);
   PLEDGER_TRY(certificate);
@@ -148,7 +158,7 @@ Result<> prepare_certificate(const Source& source, const Roster& roster,
                             "name by which clerks reach the wallet",
                             seat.address.host));
   }
-  return {};
+  return std::nullopt;
 }
 
 Result<std::shared_ptr<wallet::Storage>> open_for_forming(const Source& source) {
@@ -162,6 +172,62 @@ Result<std::shared_ptr<wallet::Storage>> open_for_forming(const Source& source) 
   PLEDGER_TRY(provenance);
   if (provenance->stage == service::Provenance::Stage::current) return storage;
   return fail("restored", "this wallet was restored: run it and confirm its clerks first");
+}
+
+fs::path partial_of(const NewMember& member) {
+  return (member.folder / "").parent_path().concat(".partial");
+}
+
+// Under a name of its own, so that half a folder is never started, and never in a second try's way.
+Result<> write_founder(const Source& source, wallet::Storage& storage, const NewMember& target,
+                       const Member& member, const NewCertificates& certificates) {
+  const NewMember partial{target.address, partial_of(target)};
+  PLEDGER_TRY(remove_tree(partial.folder));
+  PLEDGER_TRY(write_folder(source, partial, member, certificates));
+  PLEDGER_TRY(storage.back_up(data_of(partial) / service::kStoreFile));
+  return make_log(data_of(partial), member.roster.group);
+}
+
+// Only a refusal can come of the answer, so it needs no proof of who gave it.
+Result<> check_is_gone(const Roster& roster, NodeId id) {
+  const net::Address& address = roster.seats[id].address;
+  const auto tls = net::Tls::make({.any_host = true, .admits_strangers = true});
+  PLEDGER_TRY(tls);
+  const auto response = net::fetch(address, *tls, {.target = "/groupz"}, std::chrono::seconds(3));
+  if (!response) return {};
+  auto status = nlohmann::json::parse(response->body, nullptr, false);
+  if (!status.is_object() || status["member"] != id) return {};
+  return fail("alive", fmt::format("member {} is running at {}, so nothing was changed. If it is "
+                                   "really to be given up, stop it first",
+                                   id, to_string(address)));
+}
+
+// Brings the store as far as the log goes, marks it as restored, and ends the membership.
+Result<Applied> leave_group(const Source& source) {
+  const fs::path& data = source.config.data;
+  const auto member = MemberFile(data, source.seed).load();
+  PLEDGER_TRY(member);
+  const auto disk = open_member_disk(data, source.seed);
+  PLEDGER_TRY(disk);
+  for (NodeId id = 0; id < kMembers; ++id) {
+    if (id != member->self) PLEDGER_TRY(check_is_gone(member->roster, id));
+  }
+  // A member would take the mark of an earlier try for a backup's, and give up the store.
+  const bool is_resumed = is_leaving(data);
+  auto storage = is_resumed ? service::open_store_file(data, source.seed) : (*disk)->open_store();
+  PLEDGER_TRY(storage);
+  PLEDGER_TRY(write_file(data / kLeavingFile, {}));
+  auto applied = apply_whole_log((*disk)->folder(), **storage, member->roster.group,
+                                 key_of_group(source.seed));
+  if (!applied && applied.error().code == "no_store") PLEDGER_TRY(remove_tree(data / kLeavingFile));
+  PLEDGER_TRY(applied);
+  storage->reset();
+  // The mark goes first, so that no crash leaves a wallet that trusts its old list of clerks.
+  PLEDGER_TRY(service::mark_as_backup(data, source.seed));
+  PLEDGER_TRY(remove_tree(service::sign_of_group(data)));
+  PLEDGER_TRY(sync_folder_of(service::sign_of_group(data)));
+  PLEDGER_TRY(remove_tree(data / service::kMemberFile));
+  return applied;
 }
 
 // Whether the leader has made it. Only word of a restore is left waiting.
@@ -208,17 +274,25 @@ Result<> form(const fs::path& config_file, const NewGroup& group) {
   PLEDGER_TRY(check_addresses(roster));
   const auto storage = open_for_forming(*source);
   PLEDGER_TRY(storage);
-  PLEDGER_TRY(prepare_certificate(*source, roster, group.hosts));
+  const auto certificates = prepare_certificate(*source, roster, group.hosts);
+  PLEDGER_TRY(certificates);
+  // An image of this machine from before today then finds that it is a restored one.
+  PLEDGER_TRY(wallet::Marks::want(**storage));
   PLEDGER_TRY(found_store(**storage, roster.group));
-  for (NodeId id = 1; id < kMembers; ++id) {
-    const NewMember& other = group.others[id - 1];
-    PLEDGER_TRY(write_folder(*source, other, {id, authorities[id], roster}));
-    PLEDGER_TRY((*storage)->back_up(data_of(other) / service::kStoreFile));
-    PLEDGER_TRY(make_log(data_of(other), roster.group));
+  Result<> written = make_log(source->config.data, roster.group);
+  for (NodeId id = 1; id < kMembers && written; ++id) {
+    written = write_founder(*source, **storage, group.others[id - 1], {id, authorities[id], roster},
+                            *certificates);
   }
+  for (const NewMember& other : group.others) {
+    if (written) written = rename_durably(partial_of(other), other.folder);
+    if (!written) (void)remove_tree(partial_of(other));  // Otherwise the next try does.
+  }
+  PLEDGER_TRY(written);
   const Member first{0, authorities[0], roster};
-  PLEDGER_TRY(make_log(source->config.data, roster.group));
+  PLEDGER_TRY(remove_tree(source->config.data / kLeavingFile));
   PLEDGER_TRY(write_login(source->folder, source->folder, first));
+  if (*certificates) PLEDGER_TRY((*certificates)->write(source->folder, source->config));
   // Last, so that after a failure the wallet still runs on one machine.
   return MemberFile(source->config.data, source->seed).save(first);
 }
@@ -236,6 +310,7 @@ Result<> replace(const fs::path& config_file, NodeId id, const NewMember& member
   }
   PLEDGER_TRY(check_is_free(member.folder));
   Roster& roster = survivor->roster;
+  PLEDGER_TRY(check_is_gone(roster, id));
   const net::Identity authority = fill_seat(roster, id, member.address);
   ++roster.seats[id].replacements;
   PLEDGER_TRY(check_addresses(roster));
@@ -268,22 +343,23 @@ Result<uint64_t> go_alone(const fs::path& config_file) {
   const auto source = Source::open(config_file);
   PLEDGER_TRY(source);
   const fs::path& data = source->config.data;
-  const auto member = MemberFile(data, source->seed).load();
-  PLEDGER_TRY(member);
-  const auto disk = open_member_disk(data, source->seed);
-  PLEDGER_TRY(disk);
-  const auto applied = (*disk)->open_store().and_then([&](const auto& storage) {
-    return apply_whole_log((*disk)->folder(), *storage, member->roster.group,
-                           key_of_group(source->seed));
-  });
+  const bool has_left = is_leaving(data) && !service::is_in_group(data);
+  const auto applied =
+      has_left ? service::open_store_file(data, source->seed).and_then([](const auto& storage) {
+        return Applied::load_any(*storage);
+      })
+               : leave_group(*source);
   PLEDGER_TRY(applied);
-  // The mark goes first, so that no crash leaves a wallet that trusts its old list of clerks.
-  PLEDGER_TRY(service::mark_as_backup(data, source->seed));
-  PLEDGER_TRY(remove_tree(data / service::kMemberFile));
   PLEDGER_TRY(remove_tree(data / kLogFolder));
   PLEDGER_TRY(remove_tree(data / kRepairFile));
   PLEDGER_TRY(service::reset_administrator(config_file, true));
+  PLEDGER_TRY(remove_tree(data / kLeavingFile));
   return applied->unix_time_ms;
+}
+
+bool is_leaving(const fs::path& data) {
+  std::error_code missing;
+  return fs::exists(data / kLeavingFile, missing);
 }
 
 }  // namespace pledger::group

@@ -21,8 +21,8 @@ struct NewGroup {
 // Makes a stopped wallet member 0, and writes the other two folders with all that it holds.
 Result<> form(const std::filesystem::path& config_file, const NewGroup& group);
 
-// Writes a folder for a new machine in seat `id`. The member of `config_file`, which may be
-// running, then shuts the old machine out and tells the third member.
+// Writes a folder for a new machine in seat `id`, unless the old one answers. The member of
+// `config_file`, which may be running, then shuts the old machine out and tells the third member.
 Result<> replace(const std::filesystem::path& config_file, NodeId id, const NewMember& member);
 
 // As `reset-admin` and `end-approvals` on one machine, but the member must be running, and the
@@ -33,6 +33,9 @@ Result<> end_approvals(const std::filesystem::path& config_file);
 
 // Makes a stopped member a wallet on one machine. It counts as restored, since the other two may
 // have committed more. Returns when the newest change that it holds was made, or 0.
+// It refuses while another member runs. If it is interrupted, a second call finishes the job.
 Result<uint64_t> go_alone(const std::filesystem::path& config_file);
+// Whether that is yet to be done. The store may hold what the group never committed.
+bool is_leaving(const std::filesystem::path& data);
 
 }  // namespace pledger::group

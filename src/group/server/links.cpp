@@ -13,8 +13,6 @@ namespace {
 constexpr uint32_t kVersion = 2;
 constexpr size_t kQueuedBeforeParcels = 512 << 10;
 constexpr Duration kBetweenLooks = std::chrono::seconds(1);
-// It is issued afresh at each start, so nobody has to renew it.
-constexpr std::chrono::days kCertificateLifetime{3650};
 
 }  // namespace
 
@@ -35,8 +33,9 @@ Links::Links(net::EventLoop& loop, MemberFile file, Member member, std::string l
 }
 
 Result<> Links::open() {
+  // Nobody has to renew it, and a clock that is wrong at the start does not spoil it.
   const auto identity =
-      net::issue(member_.authority, {.name = "wallet group", .lifetime = kCertificateLifetime});
+      net::issue(member_.authority, {.name = "wallet group", .has_authoritys_dates = true});
   PLEDGER_TRY(identity);
   net::MeshOptions options{.name = "wallet group",
                            .self = member_.self,

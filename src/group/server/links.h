@@ -31,6 +31,7 @@ class Links {
   void send(NodeId to, Parcel parcel);
   bool can_reach(NodeId member) const;
   const Roster& roster() const { return member_.roster; }
+  void adopt(const Roster& roster);  // Whatever is newer in it.
 
   // Word of a restore goes ahead of all else on each link. A group that was put back elects nobody
   // until all three have met, so its first leader has heard it.
@@ -44,7 +45,6 @@ class Links {
   void on_frame(NodeId from, ByteView bytes);
   void on_connected(NodeId peer);
   void on_closed(NodeId peer);
-  void adopt(const Roster& roster);
   void watch_file();
   void reopen();
 

@@ -1,13 +1,19 @@
 #include "group/server/server.h"
 
+#include <spdlog/spdlog.h>
+
+#include "base/files.h"
+#include "group/folder/folders.h"
 #include "group/folder/member_disk.h"
 #include "group/server/forwarder.h"
 #include "group/server/links.h"
 #include "group/server/repairs.h"
+#include "group/server/roster_search.h"
 #include "group/server/status.h"
 #include "group/server/tenure.h"
 #include "service/api/metrics.h"
 #include "service/check.h"
+#include "service/folder/store_file.h"
 #include "service/listener.h"
 
 namespace pledger::group {
@@ -40,6 +46,14 @@ class Process final : public service::Server {
     PLEDGER_TRY(member);
     auto disk = open_member_disk(config_.data, materials_.seed);
     PLEDGER_TRY(disk);
+    if (is_leaving(config_.data)) {
+      return fail("leaving", "`pledger wallet group go-alone` was interrupted: run it again");
+    }
+    if (const auto sign = service::sign_of_group(config_.data); !read_file(sign)) {
+      if (const Result<> written = write_file(sign, {}); !written) {
+        spdlog::warn("{}", written.error().message);
+      }
+    }
     disk_ = std::move(*disk);
     self_ = member->self;
     Result<> opened;
@@ -89,6 +103,7 @@ class Process final : public service::Server {
     if (*waiting && (*waiting)->is_restore) links_->spread(**waiting);
     PLEDGER_TRY(links_->open());
     note_generation_later();
+    roster_search_.emplace(loop_, *links_, self_, key_of_group(materials_.seed));
     repairs_.emplace(loop_, repair_file, forwarder_, *links_);
     return {};
   }
@@ -113,6 +128,8 @@ class Process final : public service::Server {
         return channel->send(net::make_reply(200, "text/plain", "live\n"));
       if (request.path() == "/groupz")
         return channel->send(status_reply(self_, *replica_, links_->roster()));
+      if (request.path() == kRosterPath)
+        return channel->send(roster_reply(links_->roster(), key_of_group(materials_.seed)));
       if (request.path() == "/metrics") {
         channel = service::with_process_metrics(std::move(channel), materials_.certificates,
                                                 metrics_text(self_, *replica_));
@@ -190,6 +207,7 @@ class Process final : public service::Server {
   std::optional<Reach> reach_;
   std::optional<Links> links_;
   Forwarder forwarder_;
+  std::optional<RosterSearch> roster_search_;
   std::optional<Repairs> repairs_;
   // Calls that came once it was elected, and before its store had caught up.
   std::vector<std::pair<NodeId, Parcel>> before_tenure_;

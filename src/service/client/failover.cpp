@@ -13,6 +13,7 @@ constexpr Duration kFirstPatience = 500ms;
 constexpr Duration kLongestPatience = 8s;
 constexpr Duration kBetweenRounds = 250ms;
 constexpr size_t kRounds = 5;
+constexpr unsigned kNotFound = 404;
 constexpr unsigned kUnavailable = 503;
 
 bool had_no_effect(const Result<net::HttpResponse>& response) {
@@ -80,10 +81,13 @@ void FailoverClient::leave(size_t member) {
 void FailoverClient::probe() {
   if (calls_.empty() || std::exchange(is_probing_, true)) return;
   members_[current_].probes->request(
-      {.target = "/livez"}, patience_,
+      {.target = "/groupz"}, patience_,
       [this, member = current_](const Result<net::HttpResponse>& response) {
         is_probing_ = false;
-        if (response) {
+        if (response && response->status == kNotFound && !is_alive_ &&
+            silent_in_a_row_ < members_.size()) {
+          on_silence(member, {"unreachable", "the wallet is not a member of its group"});
+        } else if (response) {
           is_alive_ |= member == current_;
           silent_in_a_row_ = 0;
         } else {

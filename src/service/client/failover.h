@@ -12,7 +12,8 @@ namespace pledger::service {
 
 // It keeps to one member until that one fails. A member that is paused, or whose machine has gone,
 // closes no connection, so while calls are open it is asked several times a second whether it
-// lives. With one address it is a plain HttpClient. Used from one loop.
+// lives. A wallet that is in no group may be a member's image from before the forming, so it is
+// called only if no member answers. With one address it is a plain HttpClient. Used from one loop.
 class FailoverClient {
  public:
   // `options.server` is ignored.

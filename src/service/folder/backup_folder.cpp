@@ -77,6 +77,18 @@ Result<> begin_backup(const fs::path& data, const fs::path& folder) {
       .map_error([](const Error& error) { return Error{"storage", error.message}; });
 }
 
+Result<> check_restorable(const Config& config, const fs::path& folder) {
+  PLEDGER_TRY(check_is_alone(config.data));
+  Config restored = config;
+  restored.data = folder;
+  const auto seed = load_seed(restored);
+  PLEDGER_TRY(seed);
+  if (const auto own = load_seed(config); own && own->reveal() != seed->reveal()) {
+    return fail("wrong_backup", folder.string() + " has another seed than this wallet");
+  }
+  return check_store_copy(folder / kStoreFile, *seed);
+}
+
 Result<std::vector<std::string>> BackupFolder::own_names() const {
   const auto seed = read_file(data_ / kSeedFile);
   PLEDGER_TRY(seed);

@@ -3,6 +3,7 @@
 
 #include <stop_token>
 
+#include "service/folder/config.h"
 #include "service/folder/store_file.h"
 
 namespace pledger::service {
@@ -12,6 +13,10 @@ std::string backup_name(uint64_t unix_time_ms);
 // Starts a backup in `folder` with the encrypted seed. Fails with `storage`, also if a copy of the
 // store would leave the wallet's disk nearly full.
 Result<> begin_backup(const std::filesystem::path& data, const std::filesystem::path& folder);
+
+// Whether the backup in `folder` may take the place of this wallet's data, which may be lost. It
+// must be whole, open with the passphrase and be this party's, and the wallet must be in no group.
+Result<> check_restorable(const Config& config, const std::filesystem::path& folder);
 
 // The place, away from the wallet's disk, to which scheduled backups go. It sees only backups with
 // this wallet's encrypted seed, so it never removes another wallet's. Every call blocks.

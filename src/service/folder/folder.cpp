@@ -75,8 +75,8 @@ Result<> NewAdministrator::write_login(const fs::path& folder) const {
   return write_file(folder / kAdminLoginFile, as_bytes(config::to_toml(login)), Access::owner_only);
 }
 
-Result<> make_certificates(const fs::path& folder, const Config& config,
-                           const std::vector<std::string>& more_hosts) {
+Result<Certificates> Certificates::make(const Config& config,
+                                        const std::vector<std::string>& more_hosts) {
   std::set<std::string> hosts(more_hosts.begin(), more_hosts.end());
   hosts.insert({"localhost", local_address(config.listen).host});
   const std::vector<std::string> names(hosts.begin(), hosts.end());
@@ -84,9 +84,13 @@ Result<> make_certificates(const fs::path& folder, const Config& config,
   PLEDGER_TRY(authority);
   const auto server = net::issue(*authority, {.name = "pledger wallet", .hosts = names});
   PLEDGER_TRY(server);
-  PLEDGER_TRY(write_file(folder / kAuthorityFile, as_bytes(authority->certificate_pem)));
-  PLEDGER_TRY(net::write_identity(folder / kAuthorityKeyFile, *authority));
-  return net::write_identity(folder / config.certificate, *server);
+  return Certificates{*authority, *server};
+}
+
+Result<> Certificates::write(const fs::path& folder, const Config& config) const {
+  PLEDGER_TRY(write_file(folder / kAuthorityFile, as_bytes(authority.certificate_pem)));
+  PLEDGER_TRY(net::write_identity(folder / kAuthorityKeyFile, authority));
+  return net::write_identity(folder / config.certificate, server);
 }
 
 Result<> create_folder(const fs::path& folder, const NewWallet& wallet) {
@@ -99,7 +103,9 @@ Result<> create_folder(const fs::path& folder, const NewWallet& wallet) {
   if (!is_there(config.passphrase_file)) {
     PLEDGER_TRY(write_file(config.passphrase_file, as_bytes(random_token()), Access::owner_only));
   }
-  PLEDGER_TRY(make_certificates(folder, wallet.config, wallet.hosts));
+  const auto certificates = Certificates::make(wallet.config, wallet.hosts);
+  PLEDGER_TRY(certificates);
+  PLEDGER_TRY(certificates->write(folder, wallet.config));
   PLEDGER_TRY(save_seed(config, wallet.seed));
   PLEDGER_TRY(make_administrator(folder, config, wallet.seed,
                                  wallet.is_restore ? AfterRestore::yes : AfterRestore::no));

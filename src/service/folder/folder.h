@@ -1,6 +1,7 @@
 // Making a wallet's folder, and the repairs that need the wallet stopped.
 #pragma once
 
+#include "net/identity.h"
 #include "notes/keys.h"
 #include "service/clerks/clerk.h"
 #include "service/client/login.h"
@@ -32,8 +33,14 @@ struct NewAdministrator {
 };
 
 // A new authority, and from it the certificate that clerks see.
-Result<> make_certificates(const std::filesystem::path& folder, const Config& config,
-                           const std::vector<std::string>& more_hosts);
+struct Certificates {
+  net::Identity authority;
+  net::Identity server;
+
+  static Result<Certificates> make(const Config& config,
+                                   const std::vector<std::string>& more_hosts);
+  Result<> write(const std::filesystem::path& folder, const Config& config) const;
+};
 
 // Refuses a folder that already holds a wallet.
 Result<> create_folder(const std::filesystem::path& folder, const NewWallet& wallet);

@@ -50,6 +50,19 @@ bool is_in_group(const fs::path& data) {
   return fs::exists(data / kMemberFile, missing);
 }
 
+fs::path sign_of_group(const fs::path& data) { return (data / "").parent_path().concat(".group"); }
+
+Result<> check_is_alone(const fs::path& data) {
+  if (std::error_code missing; !is_in_group(data) && !fs::exists(sign_of_group(data), missing)) {
+    return {};
+  }
+  return fail("in_group",
+              "this wallet is a member of a group, whose stores change only together. Replace a "
+              "member that has lost its data. Only if all three have, move its data folder away, "
+              "remove " +
+                  sign_of_group(data).string() + " and restore a backup");
+}
+
 Result<std::shared_ptr<wallet::Storage>> open_store_file(
     const fs::path& folder, const notes::Seed& seed, const std::function<void()>& on_lost_writes) {
   PLEDGER_TRY(check_generation_is_readable(folder));
@@ -62,10 +75,7 @@ Result<> check_store_copy(const fs::path& file, const notes::Seed& seed) {
 
 Result<std::shared_ptr<wallet::Storage>> open_storage(const fs::path& data,
                                                       const notes::Seed& seed) {
-  if (is_in_group(data)) {
-    return fail("in_group",
-                "this wallet is a member of a group, whose stores change only together");
-  }
+  PLEDGER_TRY(check_is_alone(data));
   const bool was_written_once = looks_like_a_backup(data);  // Opening it would hide that.
   bool has_lost_writes = false;
   auto storage = open_store_file(data, seed, [&] {

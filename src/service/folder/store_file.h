@@ -11,6 +11,10 @@ inline constexpr const char* kMemberFile = "group.member";
 
 // Whether the wallet is one of a group's three members.
 bool is_in_group(const std::filesystem::path& data);
+// An empty file beside `data`, which says so even once that folder is lost or replaced.
+std::filesystem::path sign_of_group(const std::filesystem::path& data);
+// Fails with `in_group` if either says so.
+Result<> check_is_alone(const std::filesystem::path& data);
 
 // Opens the store in `data`, or makes an empty one. It records any sign that the store was put
 // back or has lost writes, and rewrites the rows of release 0.1. Fails with `in_use` while the

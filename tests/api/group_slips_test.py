@@ -1,0 +1,215 @@
+"""A wallet group whose operator is interrupted, or picks the wrong machine or an old image."""
+
+import shutil
+import ssl
+import subprocess
+import tomllib
+import unittest
+from collections.abc import Sequence
+from contextlib import closing
+from http.client import HTTPSConnection
+from pathlib import Path
+from typing import Any
+
+from known_bug import known_bug
+from local_cluster import (LocalCluster, eventually, group_status, is_ready, pledger,
+                           reserve_two_addresses)
+from promises.processes import wrong_clock
+from promises.program import configure, serve
+
+PARTY = "exporter-0001"
+YEAR_S = 365 * 86400
+
+
+class GroupSlipsTest(unittest.TestCase):
+    """The cluster has the lone wallet, and the test runs the members by hand."""
+
+    def setUp(self) -> None:
+        self.cluster = self.enterContext(closing(LocalCluster(1, validators=1,
+                                                              options=["--relays=1"])))
+        self.addresses = [reserve_two_addresses(self.cluster.ports) for _ in range(3)]
+        self.into = self.cluster.folder / "members"
+        self.folders = [self.cluster.login_file(PARTY).parent, self.into / "member-1",
+                        self.into / "member-2"]
+        self.login = self.folders[0] / "admin.toml"
+        self.cluster.run("start")
+        self.wallet("policy", "--approval-above", "100")
+        self.cluster.run("stop", f"--only=wallets/{PARTY}")
+        configure(self.folders[0] / "wallet.toml", listen=self.addresses[0])
+        configure(self.login, wallet=self.addresses[0])
+        self.running: dict[int, subprocess.Popen[bytes]] = {}
+        self.addCleanup(lambda: self.kill(*self.running))
+
+    def wallet(self, *words: str, exits: int = 0) -> str:
+        return pledger("wallet", *words, "--login", self.login, exits=exits).stdout
+
+    def on(self, member: int, *words: str | Path, exits: int = 0) -> str:
+        return pledger("wallet", *words, "--config", self.folders[member] / "wallet.toml",
+                       exits=exits).stderr
+
+    def form(self, *options: str, exits: int = 0) -> None:
+        self.on(0, "group", "form", "--members", ",".join(self.addresses), "--into", self.into,
+                *options, exits=exits)
+
+    def start(self, *members: int, prefix: Sequence[str] = ()) -> None:
+        for member in members:
+            folder = self.folders[member]
+            self.running[member] = serve("wallet", folder / "wallet.toml", folder / "log", prefix)
+
+    def kill(self, *members: int) -> None:
+        for member in members:
+            with self.running.pop(member) as process:
+                process.kill()
+
+    def status(self, member: int) -> Any:
+        return group_status(self.addresses[member], self.folders[0] / "authority.pem")
+
+    def get(self, member: int, path: str) -> str:
+        tls = ssl.create_default_context(cafile=self.folders[0] / "authority.pem")
+        token = tomllib.loads(self.login.read_text())["token"]
+        with closing(HTTPSConnection(self.addresses[member], context=tls)) as connection:
+            connection.request("GET", path, headers={"Authorization": f"Bearer {token}"})
+            return connection.getresponse().read().decode()
+
+    def await_whole(self) -> None:
+        eventually(lambda: all(self.status(one).get("may_fail") == 1 for one in range(3)),
+                   "all three members to be trusted")
+
+    def start_group(self) -> None:
+        self.form()
+        self.start(0, 1, 2)
+        self.await_whole()
+        eventually(lambda: "wallet_access_recorded 1" in self.get(0, "/metrics"), "the mark")
+
+    def take_image(self, member: int) -> None:
+        shutil.copytree(self.folders[member], self.cluster.folder / f"image-{member}")
+
+    def put_back(self, member: int) -> None:
+        shutil.rmtree(self.folders[member])
+        (self.cluster.folder / f"image-{member}").rename(self.folders[member])
+
+    def replace(self, member: int, exits: int = 0) -> str:
+        into = self.into / f"successor-{member}"
+        said = self.on(0, "group", "replace", f"--member={member}", "--into", into,
+                       "--address", self.addresses[member], exits=exits)
+        if exits == 0:
+            self.folders[member] = into
+        return said
+
+    def test_a_form_that_fails_keeps_the_certificates_and_can_be_run_again(self) -> None:
+        def certificates(member: int) -> list[str]:
+            return [(self.folders[member] / name).read_text()
+                    for name in ("authority.pem", "authority-key.pem", "server.pem")]
+        before = certificates(0)
+        self.into.touch()
+        self.form("--host=wallet.example", exits=1)
+        self.assertEqual(certificates(0), before)
+        self.into.unlink()
+        (self.into / "member-1.partial/data").mkdir(parents=True)  # As a killed command leaves it.
+        self.form("--host=wallet.example")
+        self.assertNotEqual(certificates(0), before)
+        self.assertEqual([certificates(1), certificates(2)], [certificates(0)] * 2)
+        self.start(0, 1, 2)
+        self.await_whole()
+
+    def test_a_member_that_runs_is_neither_replaced_nor_left(self) -> None:
+        self.start_group()
+        self.assertIn("member 1 is running", self.replace(1, exits=1))
+        self.kill(0)
+        self.assertIn("is running", self.on(0, "group", "go-alone", "--accept-loss", exits=1))
+        self.start(0)
+        self.await_whole()
+
+    def test_going_alone_can_be_finished_after_it_was_cut_short(self) -> None:
+        self.start_group()
+        self.wallet("draw", "held", "500.00", exits=3)
+        survivor = self.status(0)["leader"]
+        self.kill(0, 1, 2)
+        data, sign = self.folders[survivor] / "data", self.folders[survivor] / "data.group"
+        saved = (data / "group.member").read_bytes()
+        log = shutil.copytree(data / "group", self.cluster.folder / "saved-log")
+        login = self.folders[survivor] / "admin.toml"
+        login.unlink()
+        login.mkdir()  # So the last step fails.
+        self.on(survivor, "group", "go-alone", "--accept-loss", exits=1)
+        # This is how it stands if it ends just after it has marked the store.
+        (data / "group.member").write_bytes(saved)
+        log.rename(data / "group")
+        sign.touch()
+        self.assertIn("run it again", self.on(survivor, "run", exits=1))
+        self.on(survivor, "group", "go-alone", "--accept-loss", exits=1)
+        login.rmdir()
+        self.on(survivor, "group", "go-alone", "--accept-loss")
+        self.start(survivor)
+        self.login = login
+        eventually(lambda: is_ready(self.addresses[survivor], login.parent), "the survivor")
+        self.assertIn("HELD", self.wallet("approvals"))
+
+    def test_a_backup_does_not_make_a_member_a_wallet_of_its_own(self) -> None:
+        self.start_group()
+        backup = Path(self.wallet("backup").strip()).rename(self.cluster.folder / "backup")
+        self.kill(1)
+        shutil.rmtree(self.folders[1] / "data")
+        self.assertIn("member of a group", self.on(1, "check", "--backup", backup, exits=1))
+        backup.rename(self.folders[1] / "data")
+        self.assertIn("member of a group", self.on(1, "reset-admin", "--restored", exits=1))
+        self.assertIn("member of a group", self.on(1, "run", exits=1))
+
+    def test_an_image_from_before_the_forming_does_not_pass_for_the_group(self) -> None:
+        self.take_image(0)
+        self.start_group()
+        self.wallet("draw", "held", "500.00", exits=3)
+        self.login = Path(shutil.copy(self.login, self.cluster.folder / "clerk.toml"))
+        configure(self.login, authority=str(self.folders[0] / "authority.pem"))
+        self.kill(0)
+        self.put_back(0)
+        self.start(0)
+        eventually(lambda: is_ready(self.addresses[0], self.folders[0]), "the image")
+        self.assertIn("HELD", self.wallet("approvals"))
+        self.assertEqual(self.get(0, "/readyz"), "restored\n")
+
+    def test_the_clock_at_a_members_start_does_not_shut_it_out(self) -> None:
+        self.form()
+        self.start(0, 1)
+        self.start(2, prefix=wrong_clock(YEAR_S // 2))
+        self.await_whole()
+
+    def test_an_image_from_before_two_replacements_rejoins(self) -> None:
+        self.form()
+        self.take_image(0)
+        self.start(0, 1, 2)
+        for member in (1, 2):
+            self.await_whole()
+            self.kill(member)
+            self.replace(member)
+            self.start(member)
+        self.await_whole()
+        self.wallet("draw", "held", "500.00", exits=3)
+        self.kill(0, 1, 2)
+        self.put_back(0)
+        self.start(0, 1, 2)
+        self.await_whole()
+        self.assertIn("HELD", self.wallet("approvals"))
+
+    def test_two_old_disks_do_not_pass_for_a_whole_group(self) -> None:
+        self.start_group()
+        self.kill(0, 1, 2)
+        for member in (0, 1):
+            self.take_image(member)
+        self.start(0, 1, 2)
+        self.await_whole()
+        self.kill(2)
+        self.wallet("draw", "held", "500.00", exits=3)
+        self.kill(0, 1)
+        for member in (0, 1):
+            self.put_back(member)
+        self.start(0, 1, 2)
+        self.await_whole()
+        eventually(lambda: is_ready(self.addresses[0], self.folders[0]), "the group")
+        seen = self.get(0, "/readyz") + self.get(0, "/v1/approvals")
+        with known_bug("LOSS-17"):
+            self.assertRegex(seen, "^restored|HELD")
+
+
+if __name__ == "__main__":
+    unittest.main()
