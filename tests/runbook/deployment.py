@@ -1,5 +1,6 @@
 """A consortium that is set up by following docs/founding.md."""
 
+import json
 import re
 import shutil
 import ssl
@@ -13,6 +14,10 @@ from machine import Machine
 from promises.program import PATIENCE_S
 
 HOST = "127.0.0.1"
+
+
+def as_logged(holder: str) -> str:
+    return json.dumps(holder)[1:-1]
 
 
 def told(printed: str, role: str, founder: Machine) -> str:
@@ -109,7 +114,8 @@ class Deployment:
 
     def bar(self, certificate: Path, *holders: str) -> None:
         for relay in self.relays:
-            (relay.home / "barred.txt").write_text("".join(f"{one} \r\n\n" for one in holders))
+            (relay.home / "barred.txt").write_text("".join(
+                f"{as_logged(one)} \r\n\n" for one in holders))
             relay.follow("Barring a certificate")
             eventually(lambda: self.send_nonsense(relay, certificate) == 403, "the bar")
 

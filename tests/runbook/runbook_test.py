@@ -16,7 +16,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from threading import Event
 
-from deployment import Deployment
+from deployment import Deployment, as_logged
 from local_cluster import SOURCE, eventually
 from machine import Machine
 from validator_changes import ValidatorChanges
@@ -155,9 +155,13 @@ class RunbookTest(unittest.TestCase):
         certificate = flooder.home / "member.pem"
         eventually(lambda: site.send_nonsense(relay, certificate) == 429, "the limit")
         report = relay.follow(heading)
-        self.assertIn(f"member {FLOODER} sent an invalid call", report)
+        self.assertIn(f"member {as_logged(FLOODER)} sent an invalid call", report)
         self.assertNotIn("alder", report)
         site.bar(certificate, FLOODER)
+        (relay.home / "barred.txt").write_text('"mill"')
+        with self.assertRaises(AssertionError):
+            relay.follow("Barring a certificate")
+        self.assertEqual(site.send_nonsense(relay, certificate), 403)
 
     def renew_certificates(self) -> None:
         validator = self.site.validators[2]
