@@ -26,13 +26,18 @@ Result<> run(const validator::Config& config) {
 }
 
 Result<> check_validator(const validator::Config& config) {
-  return validator::load_member(config).map([](const validator::Member& member) {
-    const ledger::Charter& charter = member.setup.genesis->charter;
-    fmt::print("The configuration is good: {} is validator {} of {} in {}{}.\n",
-               member.setup.validators->ever()[member.setup.self].info.name, member.setup.self,
-               member.setup.validators->members().size(), charter.name,
-               charter.test ? ", a test ledger on which nothing is private" : "");
-  });
+  const auto member = validator::load_member(config);
+  PLEDGER_TRY(member);
+  const validator::Setup& setup = member->setup;
+  const ledger::ValidatorInfo& self = setup.validators->ever()[setup.self].info;
+  const std::string file = (config.keys / validator::kCertificateFile).string();
+  PLEDGER_TRY(net::check_can_serve(member->certificate.certificate_pem, file));
+  PLEDGER_TRY(net::check_issuer(member->certificate.certificate_pem, self.authority_pem, file));
+  const ledger::Charter& charter = setup.genesis->charter;
+  fmt::print("The configuration is good: {} is validator {} of {} in {}{}.\n", self.name,
+             setup.self, setup.validators->members().size(), charter.name,
+             charter.test ? ", a test ledger on which nothing is private" : "");
+  return {};
 }
 
 void add_keys(CLI::App& parent) {

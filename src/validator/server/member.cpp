@@ -97,11 +97,8 @@ Result<Member> load_member(const Config& config) {
   }
   const auto expiry = net::expiry_of(keys->certificate.certificate_pem);
   PLEDGER_TRY(expiry);
-  const std::string& certificate = keys->certificate.certificate_pem;
-  const std::string file = (config.keys / kCertificateFile).string();
-  PLEDGER_TRY(net::check_current(certificate, file));
-  PLEDGER_TRY(net::check_can_serve(certificate, file));
-  PLEDGER_TRY(net::check_issuer(certificate, validators->ever()[*self].info.authority_pem, file));
+  PLEDGER_TRY(net::check_current(keys->certificate.certificate_pem,
+                                 (config.keys / kCertificateFile).string()));
   Member member{{std::make_shared<const ledger::Genesis>(std::move(*genesis)), *self, keys->secrets,
                  Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20,
                         .listens_before_leading = kListening},
