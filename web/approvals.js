@@ -19,6 +19,7 @@ import {
 import { filterForm } from "./filters.js";
 import { count, money, totalOf } from "./format.js";
 import { outcomesCard } from "./outcomes.js";
+import { partsOf, withPairsJoined } from "./pairs.js";
 import { selection } from "./selection.js";
 
 const pageSize = 200;
@@ -71,7 +72,18 @@ async function addPayments(requests, known) {
 
 // A row that a colleague had entered first is that colleague's request, and is decided apart.
 function waitingIn(upload) {
-  return upload.awaiting_approval - upload.awaiting_from_others;
+  const counts = upload.by_row ?? upload;
+  return counts.awaiting_approval - counts.awaiting_from_others;
+}
+
+// A decision on a file also takes the rows that its own clerk is trying again.
+function hasRowsOf(retry, first) {
+  return first.tried_again_in === retry.id && first.entered_by === retry.entered_by;
+}
+
+// A decision reaches only the halves that are listed.
+function joined(requests) {
+  return withPairsJoined(requests, { onlyWhole: true });
 }
 
 // The uploads that have rows awaiting approval. A decision takes all of those rows, listed or not.
@@ -82,7 +94,7 @@ function filesCard(signal, verbsFor, decide) {
       problem.attempt(async () => {
         const { rows } = await get(`/v1/imports/${upload.id}/approvals`);
         if (rows.length === 0) throw new Error("No row of this file awaits approval now.");
-        decide(verb, rows.map((row) => ({ entered_by: upload.entered_by, ...row })));
+        decide(verb, joined(rows.map((row) => ({ entered_by: upload.entered_by, ...row }))));
       });
     return button(verb, onclick, { "aria-label": `${verb} ${upload.name}` });
   };
@@ -99,7 +111,8 @@ function filesCard(signal, verbsFor, decide) {
   );
   const read = async () => {
     const { imports } = await get("/v1/imports", { limit: maxAtOnce });
-    list.update(imports.filter((upload) => waitingIn(upload) > 0));
+    const waiting = imports.filter((upload) => waitingIn(upload) > 0);
+    list.update(waiting.filter((upload) => !waiting.some((first) => hasRowsOf(upload, first))));
   };
   return { element: list.element, refresh: keepFresh(signal, read, filesRefreshMs) };
 }
@@ -119,20 +132,21 @@ export function approvalsScreen(session, signal) {
     await problem.attempt(async () => {
       let isFinal = true;
       const overtaken = [];
+      const step = requests.some(({ parts }) => parts) ? maxAtOnce / 2 : maxAtOnce;
       for (let end = 0; end < requests.length; ) {
-        const some = requests.slice(end, (end += maxAtOnce));
+        const some = requests.slice(end, (end += step));
+        const parts = some.flatMap(partsOf);
         const decide = async () => {
-          const body = { requests: some.map(contentOf) };
+          const body = { requests: parts.map(contentOf) };
           const answer = await sendDecision(decisions[verb].path, body);
           isFinal &&= answer.final;
           overtaken.push(...(answer.not_rejected ?? []));
-          return some.map((each) => ({ ...each, status: "pending" }));
+          return parts.map((each) => ({ ...each, status: "pending" }));
         };
         await (verb === "Approve" ? outcomes.watch(decide) : decide());
         chosen.untick(some);
-        const decided = requests
-          .slice(0, end)
-          .filter((each) => !overtaken.some((other) => nameOf(other) === nameOf(each)));
+        const wasOvertaken = (part) => overtaken.some((other) => nameOf(other) === nameOf(part));
+        const decided = requests.slice(0, end).filter((each) => !partsOf(each).some(wasOvertaken));
         const what = `${decisions[verb].past}: ${summarise(decided)}.`;
         reveal(done, what, !isFinal && ` ${decisions[verb].rest}`);
       }
@@ -214,7 +228,8 @@ export function approvalsScreen(session, signal) {
   const refresh = keepFresh(signal, async () => {
     const waiting = await readPage();
     await addPayments(waiting.requests, payments);
-    list.update({ policy: await get("/v1/policy"), ...waiting });
+    const requests = joined(waiting.requests);
+    list.update({ policy: await get("/v1/policy"), ...waiting, requests });
   });
   keepFresh(signal, outcomes.follow);
   return [

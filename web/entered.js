@@ -5,29 +5,12 @@ import { column, describe, hasAmount, status } from "./columns.js";
 import { deliver, readAgain } from "./delivery.js";
 import { button, h, show } from "./dom.js";
 import { money, parseAmount, requireAmount, sentence } from "./format.js";
+import { asOne } from "./pairs.js";
 import { retryButton } from "./retry.js";
 import { awaitsBank, canBeRetried, earlierEntryOf, hasFailed, isOpen } from "./standing.js";
 
 const keptLines = 3;
 const lists = new Map();
-
-// A draw with its payment is shown as one request. It stands as the draw does until that has
-// committed, and then as the payment does. If the draw fails, it is pending until the payment has
-// been withdrawn, since only then can both be tried again.
-function asOne([draw, pay], { operation, counterparty }) {
-  if (operation !== "draw-and-pay") return draw;
-  const isDrawn = draw.status === "committed";
-  const followsPay = pay && (isDrawn || (hasFailed(draw) && pay.status === "pending"));
-  const positions = [draw, pay].map((part) => part?.receipt?.position ?? 0);
-  return {
-    ...(followsPay ? pay : draw),
-    operation,
-    counterparty: pay?.counterparty ?? counterparty,
-    repeat: draw.repeat && (pay?.repeat ?? true),
-    isDrawn,
-    lastReceipt: Math.max(...positions),
-  };
-}
 
 // A bank may take days, so the more lines a list has, the less often each of them asks.
 function pauseFor(request, list) {
@@ -76,7 +59,8 @@ function draw(line, request, remark, action) {
 
 async function follow(line, list, order, parts) {
   for (let shown; ; ) {
-    const request = asOne(parts, order);
+    const isPair = order.operation === "draw-and-pay";
+    const request = isPair ? asOne(parts[0], parts[1], order.counterparty) : parts[0];
     const text = JSON.stringify(request);
     if (text !== shown) {
       const action = canBeRetried(request) ? retryButton(request) : paymentLink(request);

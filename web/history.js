@@ -4,6 +4,7 @@ import { column, moneyColumn } from "./columns.js";
 import { button, field, h, hint, input, live, problemBox, show, table } from "./dom.js";
 import { anyOf, filterForm, memberField } from "./filters.js";
 import { periodOf, sentence } from "./format.js";
+import { historyWithPairs, withPairsJoined } from "./pairs.js";
 import { statusColumn } from "./retry.js";
 import { awaitsBank } from "./standing.js";
 
@@ -44,7 +45,7 @@ function historyFinder(query, signal) {
   let hasOlder = false;
   let readTo = -1;
   const read = (bounds, most) =>
-    get("/v1/history", { ...query, ...bounds, limit: Math.min(most, maxAtOnce) }, signal);
+    historyWithPairs({ ...query, ...bounds, limit: Math.min(most, maxAtOnce) }, signal);
   return async (wanted) => {
     const { sequence: newest } = await newestEntry();
     if (newest > readTo) {
@@ -82,7 +83,7 @@ function resultsOf(query, signal) {
       ? h("p", { class: "problem", role: "alert" }, error)
       : [
           open.hasMore && hint("Only the newest of the requests with no answer yet are shown."),
-          table(columns, [...open.requests, ...entries], "Nothing matches."),
+          table(columns, withPairsJoined([...open.requests, ...entries]), "Nothing matches."),
           (hasOlder || (open.hasMore && wanted < maxAtOnce)) && button("Show older", showOlder),
         ],
   );

@@ -4,6 +4,7 @@ import { column } from "./columns.js";
 import { ask } from "./dialog.js";
 import { button, card, h, live, problemBox, table } from "./dom.js";
 import { count } from "./format.js";
+import { asOne, withPairsJoined } from "./pairs.js";
 import { retryButton, statusColumn } from "./retry.js";
 
 const uploadsAtOnce = 20;
@@ -47,15 +48,14 @@ function setbacksIn(upload) {
   return refused + rejected + conflicts + committedInVain;
 }
 
-// The two halves of a draw-and-pay are shown and tried again as one, with the draw's reason.
-function withPairsJoined(rows) {
-  return rows.flatMap((each, index) => {
+// The halves of a draw-and-pay share a number, even if a correction has put them in conflict.
+function asInTheFile(rows) {
+  const whole = rows.flatMap((each, index) => {
     if (rows[index - 1]?.row === each.row) return [];
     const pay = rows[index + 1];
-    if (pay?.row !== each.row) return [each];
-    const lastReceipt = each.receipt && Math.max(each.receipt.position, pay.receipt?.position ?? 0);
-    return [{ ...each, operation: "draw-and-pay", counterparty: pay.counterparty, lastReceipt }];
+    return [pay?.row === each.row ? { ...asOne(each, pay), pair: undefined } : each];
   });
+  return withPairsJoined(whole);
 }
 
 // A row that was corrected after its refusal is in conflict with that refusal until it is tried.
@@ -72,7 +72,7 @@ function setbacksPanel(problem) {
     const asked = upload;
     const { rows } = await get(`/v1/imports/${asked.id}/setbacks`, { limit: wanted });
     if (asked !== upload) return;
-    update({ name: asked.name, rows: withPairsJoined(rows), hasMore: rows.length >= wanted });
+    update({ name: asked.name, rows: asInTheFile(rows), hasMore: rows.length >= wanted });
   };
   const open = (chosen, limit = setbacksAtOnce) =>
     problem.attempt(async () => {
@@ -102,7 +102,8 @@ async function readUploads(pages) {
   const uploads = [];
   for (let page = 0; page < pages && uploads.length === page * uploadsAtOnce; ++page) {
     const query = { limit: uploadsAtOnce, before: uploads.at(-1)?.id };
-    uploads.push(...(await get("/v1/imports", query)).imports);
+    const { imports } = await get("/v1/imports", query);
+    uploads.push(...imports.map((upload) => ({ ...upload, ...upload.by_row })));
   }
   return uploads;
 }

@@ -4,6 +4,7 @@ import { get, getHistory, newestEntry, unlessCatchingUp } from "./api.js";
 import { answersPayment, column, contentOf } from "./columns.js";
 import { button, card, h, hint, live, table } from "./dom.js";
 import { count } from "./format.js";
+import { withPairsJoined } from "./pairs.js";
 import { awaitsBank, hasFailed, isOpen, standingOf } from "./standing.js";
 
 const pageSize = 200;
@@ -97,9 +98,10 @@ export function outcomesCard(title) {
     ],
     { id: "outcomes", class: "stack" },
   );
+  const own = () => requests.filter((each) => !wasDecidedBefore(each));
   const draw = () =>
     list.update({
-      own: summarise(requests.filter((each) => !wasDecidedBefore(each)), wanted),
+      own: summarise(withPairsJoined(own(), { onlyWhole: true }), wanted),
       repeats: requests.filter(wasDecidedBefore),
     });
 

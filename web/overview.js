@@ -5,6 +5,7 @@ import { column, tile } from "./columns.js";
 import { card, h, live, table } from "./dom.js";
 import { entryCard } from "./entry.js";
 import { count, money } from "./format.js";
+import { historyWithPairs, withPairsJoined } from "./pairs.js";
 import { statusColumn } from "./retry.js";
 
 function describeCash({ cash, reserved_cash: reserved }) {
@@ -51,7 +52,7 @@ function drawReach(isReachable) {
 // The newest first: those that have no answer yet, and then the history's.
 async function readLatest() {
   const [{ entries }, ...open] = await Promise.all([
-    get("/v1/history", { limit: 8 }),
+    historyWithPairs({ limit: 8 }),
     get("/v1/requests/pending", { limit: 5, order: "newest" }),
     get("/v1/approvals", { limit: 5, order: "newest" }),
   ]);
@@ -71,7 +72,7 @@ export function overviewScreen(session, signal) {
     tiles.update(balances);
     reach.update(balances.ledger_reachable);
     const { entries, unanswered } = await readLatest();
-    latest.update([...unanswered, ...entries]);
+    latest.update(withPairsJoined([...unanswered, ...entries]));
     await chart.follow(entries[0]?.sequence);
   });
   const mayEnter = session.roles.includes("enter");

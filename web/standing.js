@@ -43,6 +43,10 @@ export function earlierEntryOf({ entered_by: clerk, entered_at: time }) {
 // `kind` is the class that colours the label.
 export function standingOf(request) {
   const { status, undone, reason, receipt, wire } = request;
+  if (request.declined_by) {
+    const label = `Being ${request.declined_by === request.entered_by ? "withdrawn" : "rejected"}`;
+    return { kind: status, label, detail: `By ${request.declined_by}. It awaits the ledger.` };
+  }
   const paid = paymentStatusOf(request);
   const detail = undone?.message ?? reason?.message ?? (receipt && `Receipt ${receipt.position}`);
   const label =

@@ -16,3 +16,13 @@ since a leaked seed cannot wait.
 **Tests.** `Unconfirmed.EveryRouteThatWritesIsRefusedUnlessItIsKnownToBeHarmless` walks the router's own list, so a new route fails it until someone decides about that route.
 It and `Unconfirmed.AFileWaitsForTheConfirmationAndThenFollowsThePolicyOfThatDay` failed before.
 `Approval.ARejectionAfterARestoreSaysSoIfTheEarlierApprovalWins` used to reject before confirming, which is the bug. It now confirms first, and checks that the request is still held when it rejects.
+
+## A file's retry is bound to its rounds
+
+The confirmation alone only put the 6,500 draws off. A retry's rows did not say which round they were to follow, so after the restore each started one more round after the one that the ledger had.
+The wallet now saves each row's round with the retry, and a row whose round has moved on takes that answer and is not tried. That also holds when a colleague tries it first.
+
+A retry that release 0.3 began has no saved rounds. Reading them at the start did not work, since the wallet finds no request until it has caught up. Such a row counts as moved on if its request is newer than the retry,
+which after a restore compares the wallet's clock with the ledger's.
+
+`Retrying.ARestoredWalletDoesNotTryRowsOnceMore` covers both, and fails if every row is tried.

@@ -88,7 +88,9 @@ class LinesPageTest(ClerkCase):
         page.fill("#entry", counterparty=BANK)
         self.enter("late", "500")
         self.expect_answer("LATE.*Refused.*unused limit")
-        page.expect(f"(?s)Pay to {BANK}.*LATE.*Rejected", "#latest")
+        page.expect(f"(?s)Draw and pay to {BANK}.*LATE.*Refused", "#latest")
+        self.assertEqual(self.api()("showRequest", operation="pay", ref="late")["status"],
+                         "rejected")
         page.click("Try again", ".entered")
         page.fill("dialog", amount="100")
         page.agree()

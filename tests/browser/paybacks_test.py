@@ -62,6 +62,11 @@ class PaybacksTest(ClerkCase):
         self.assertEqual([row["payment reference"] for row in self.exported(MILL, "showStatement")
                           if row["entry"] == "accept received"], ["'=INV-1"])
 
+        self.order(LENDER, "pay", "wire-3", "500", MILL)
+        [line] = [one for one in self.api(LENDER)("listLines")["lines"] if one["member"] == MILL]
+        self.assertEqual((line["paid_out"], line["set_off"]), ("0.00", "20.00"))
+        self.assertEqual(self.paid_out_by_export(LENDER, member=MILL), 0)
+
     def test_a_bank_that_borrows_has_no_negative_total_and_finds_its_payments(self) -> None:
         self.order(LENDER, "grant", "g-1", "1000", BORROWING_BANK)
         eventually(lambda: self.api(BORROWING_BANK)("listLines")["borrowed"], "the grant")

@@ -3,7 +3,7 @@
 import unittest
 
 from clerk_case import PASSWORD, ClerkCase
-from local_cluster import eventually
+from local_cluster import eventually, validator_name
 
 BANK = "bank-01"
 CUT_OFF = """
@@ -14,7 +14,7 @@ CUT_OFF = """
 
 
 class TrueScreensTest(ClerkCase):
-    exporters = 3
+    exporters = 5
 
     def pay(self, party: str, ref: str, amount: str) -> None:
         self.api(party)("drawAndPay", {"ref": ref, "amount": amount, "counterparty": BANK}, wait=60)
@@ -47,6 +47,50 @@ class TrueScreensTest(ClerkCase):
         self.api()("returnPayments", {"ids": [first["id"]]}, wait=60)
         page.agree()
         page.expect("None of the 2 was accepted: .* was already returned")
+
+    def test_the_second_clerk_to_return_a_payment_is_told_of_no_wire(self) -> None:
+        page = self.page
+        self.pay("exporter-0001", "C", "5")
+        clerk = {"name": "ruth", "roles": ["view", "enter"], "password": PASSWORD}
+        self.api(BANK)("addClerk", clerk)
+        self.visit(BANK)
+        page.driver.delete_all_cookies()
+        page.driver.refresh()
+        self.sign_in("ruth", PASSWORD)
+        page.go("Payments")
+        page.click("Return C")
+        [payment] = self.api()("listPayments", search="C", limit=1)["payments"]
+        self.api()("returnPayments", {"ids": [payment["id"]]}, wait=60)
+        page.agree()
+        page.expect("(?s)Decided before.*by admin", "#outcomes")
+        self.assertNotIn("wires", page.text("#outcomes"))
+
+    def test_a_file_that_is_tried_again_is_listed_once_for_approval(self) -> None:
+        page = self.page
+        self.start_as("exporter-0004")
+        self.add_approver("100")
+        file = self.folder / "again.csv"
+        file.write_text("Ref,Type,Amount\nA,draw,200\nB,draw,300\n")
+        self.command("import", file, exits=3)
+        self.api()("withdraw", {"requests": [{"operation": "draw", "ref": "A", "amount": "200"}]})
+        [upload] = self.api()("listImports")["imports"]
+        eventually(lambda: self.api()("showImport", id=upload["id"])["rejected"], "the withdrawal")
+        self.api()("retryImport", id=upload["id"], rows="rejected")
+        eventually(lambda: self.api()("listApprovals")["count"] == 2, "the new try")
+        page.go("Approvals")
+        page.expect(r"again.csv\s+admin\s+2\s", "#files")
+        self.assertEqual(page.text("#files").count("again.csv"), 1)
+
+    def test_in_an_outage_a_withdrawn_draw_does_not_read_as_pending(self) -> None:
+        self.start_as("exporter-0005")
+        self.add_approver("100")
+        draw = {"operation": "draw", "ref": "A", "amount": "200"}
+        self.api()("enterRequest", draw)
+        self.addCleanup(self.cluster.run, "start")
+        self.cluster.run("stop", "--only", validator_name(0), validator_name(1))
+        self.api()("withdraw", {"requests": [draw]})
+        self.page.go("Overview")
+        self.page.expect(r"Being withdrawn\s*By admin", "#latest")
 
     def test_a_double_click_enters_a_file_once(self) -> None:
         page = self.page

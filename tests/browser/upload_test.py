@@ -172,7 +172,7 @@ class UploadTest(ClerkCase):
         page.choose_file(self.write("pay.csv", "Ref,Type,Amount,To\nA,draw and pay,9,bank-01\n"
                                                "B,draw and pay,2000000,bank-01\n"))
         page.click("Enter 4 requests")
-        page.expect("(?s)2 committed.*1 refused.*1 awaiting the bank", "#imports")
+        page.expect(r"1 committed\s*1 refused\s*1 awaiting the bank", "#imports")
         page.click("See why")
         page.click("Try again B", "#setbacks")
         page.fill("dialog", amount="20")

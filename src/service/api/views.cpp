@@ -40,6 +40,7 @@ json Views::state(const RequestState& state) const {
   view["entered_at"] = time_text(state.entered_ms);
   view["entered_by"] = text_or_null(state.clerk);
   view["approved_by"] = text_or_null(state.approver);
+  if (!state.outcome && !state.declined_by.empty()) view["declined_by"] = state.declined_by;
   add_outcome(view, state.request.operation, state.outcome, state.position, state.declined_by);
   for (const auto& plugin : plugins_.all()) plugin->add_present(wallet_, state, view);
   return view;

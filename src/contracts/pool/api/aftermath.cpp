@@ -63,16 +63,6 @@ void add_aftermath(const pool::Engine& engine, const wallet::HistoryEntry& entry
   }
 }
 
-void explain_refused_draw(const wallet::Wallet& wallet, json& view) {
-  if (view["operation"] != "draw" || view["reason"].is_null() ||
-      view["reason"]["code"] != "no_room")
-    return;
-  const auto pay = wallet.find(to_wallet(Operation::pay), view["ref"].get<std::string>());
-  if (!pay || !*pay || view["amount"] != to_string((*pay)->request.amount)) return;
-  view["reason"]["message"] =
-      "The amount is more than the unused limit, or than the bank's line would take.";
-}
-
 void when_aftermath_is_known(Context& context, const RequestState& state, bool is_repeat,
                              Callback<Result<>> done) {
   const Operation operation = pool::from_wallet(state.request.operation);

@@ -12,11 +12,6 @@ void add_aftermath(const pool::Engine& engine, const RequestState& state, nlohma
 void add_aftermath(const pool::Engine& engine, const wallet::HistoryEntry& entry,
                    nlohmann::json& view);
 
-// Rewords the view of a draw that was refused for want of room, if it was made for a payment. The
-// ledger has one reason for both the limit and the line. An entry of history is left as it is,
-// since it must read the same on a copy that has not heard of the payment.
-void explain_refused_draw(const wallet::Wallet& wallet, nlohmann::json& view);
-
 // As Plugin::when_presentable. A repeated stop or resumption that no longer holds fails with
 // `undone`.
 void when_aftermath_is_known(Context& context, const RequestState& state, bool is_repeat,

@@ -25,6 +25,9 @@ json import_json(const Context& context, const Import& import) {
                {"refused", import.tally.refused},
                {"rejected", import.tally.rejected},
                {"conflicts", import.tally.conflicts}});
+  if (const auto retry = imports_of(context).retry_of(import.id)) {
+    view["tried_again_in"] = to_hex(*retry);
+  }
   return view;
 }
 
@@ -56,14 +59,20 @@ void count_from(const std::shared_ptr<Showing>& showing, size_t index) {
     if (ImportAftermath::concerns(showing->imports[index])) break;
   }
   if (index == showing->imports.size()) return showing->answer(std::move(showing->views));
+  const auto with_rows = [&context, showing, index](json by_row) {
+    if (!by_row.is_null()) showing->views[index]["by_row"] = std::move(by_row);
+    context.in_next_slice(showing->call, [showing, index] {
+      count_from(showing, index + 1);
+      return Result<>();
+    });
+  };
   pool_of(context).import_aftermath->count(
-      showing->call, showing->imports[index], [&context, showing, index](const auto& counts) {
+      showing->call, showing->imports[index],
+      [&context, showing, index, with_rows](const auto& counts) {
         showing->views[index] =
             with_counts(std::move(showing->views[index]), counts, *showing->call);
-        context.in_next_slice(showing->call, [showing, index] {
-          count_from(showing, index + 1);
-          return Result<>();
-        });
+        pool_of(context).import_row_counts->count(showing->call, showing->imports[index],
+                                                  with_rows);
       });
 }
 
@@ -114,7 +123,7 @@ json row_json(const Context& context, const sheets::Row& row,
     return view;
   }
   json answer = views.state(*state);
-  for (const char* name : {"status", "reason", "receipt", "payment", "undone"}) {
+  for (const char* name : {"status", "reason", "receipt", "payment", "undone", "pair"}) {
     if (answer.contains(name)) view[name] = std::move(answer[name]);
   }
   return view;

@@ -3,6 +3,7 @@
 
 #include "contracts/pool/api/import_replies.h"
 #include "contracts/pool/api/import_result_file.h"
+#include "contracts/pool/api/pair_views.h"
 #include "contracts/pool/api/wiring.h"
 #include "crypto/hash.h"
 #include "service/api/input.h"
@@ -140,16 +141,22 @@ struct ResultRows {
   std::vector<sheets::BadRow> left_out;
   ResultFile file;
   size_t left_out_added = 0;
+  json last{};  // It is written once the next row shows that it is whole.
 
   bool visit(const Import& /*import*/, const sheets::Row& row, const MaybeState& state) {
-    add_left_out_before(row.number);
     json view = result_of(context, *caller, row, state);
     if (view.contains("undone")) view["reason"] = view["undone"];
-    file.add(view);
+    if (!last.is_null() && last["row"] == row.number) {
+      last = as_one_row(std::move(last), std::move(view));
+    } else {
+      add_rows_before(row.number);
+      last = std::move(view);
+    }
     return true;
   }
 
-  void add_left_out_before(uint32_t number) {
+  void add_rows_before(uint32_t number) {
+    if (!last.is_null()) file.add(last);
     while (left_out_added < left_out.size() && left_out[left_out_added].number < number) {
       const sheets::BadRow& row = left_out[left_out_added++];
       file.add(
@@ -158,7 +165,7 @@ struct ResultRows {
   }
 
   Result<> finish(const Call::Ptr& call, const Import& /*import*/) {
-    add_left_out_before(UINT32_MAX);
+    add_rows_before(UINT32_MAX);
     file.finish(context, call);
     return {};
   }
@@ -247,12 +254,14 @@ struct RetriedRows {
       encode_to(hasher, rounds);
       retry.id = {hasher.finish()};
       for (const sheets::Row& row : rows) add_to(retry.sums, row.request);
-      return std::pair(retry, std::move(rows));
+      return std::tuple(retry, std::move(rows), std::move(rounds));
     };
     return context.offload(
         context.setup.workers, pool_of(context).upload_slots, call, std::move(name_it),
         [&context = context, call, is_workbook = source->is_workbook](auto named) {
-          begin_once(context, call, named.first, std::move(named.second), {is_workbook});
+          auto& [whole, its_rows, its_rounds] = named;
+          imports_of(context).tables().put_rounds(whole.id, its_rounds);
+          begin_once(context, call, whole, std::move(its_rows), {is_workbook});
           return Result<>();
         });
   }

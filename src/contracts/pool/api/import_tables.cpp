@@ -10,7 +10,8 @@ namespace {
 using Rows = std::vector<sheets::Row>;
 
 constexpr const char* kImportsTable = "imports.2";
-constexpr const char* kRowsTable = "import_rows.2";  // By import and chunk.
+constexpr const char* kRowsTable = "import_rows.2";      // By import and chunk.
+constexpr const char* kRoundsTable = "import_rounds.1";  // By import and chunk.
 constexpr const char* kSourcesTable = "import_sources.1";
 constexpr const char* kLeftOutTable = "import_left_out.1";  // By import and row.
 constexpr const char* kEnteredTable = "import_entered.1";
@@ -20,6 +21,7 @@ constexpr const char* kLayoutsTable = "import_layouts.1";    // By position, the
 // SQLite reads a whole value whenever it compares another key with that value's key. So one large
 // value would slow down every read and write near it, whatever its table.
 constexpr size_t kChunkRows = 32;
+constexpr size_t kChunkRounds = 256;
 constexpr size_t kMaxLayouts = 50;
 constexpr size_t kMaxLayoutBytes = 8 << 10;
 
@@ -62,6 +64,21 @@ Result<Rows> ImportTables::slice(const ImportId& id, size_t first) const {
   }
   rows.resize(std::min(rows.size(), kSliceRows));
   return rows;
+}
+
+void ImportTables::put_rounds(const ImportId& id, std::span<const uint16_t> rounds) {
+  for (size_t at = 0; at < rounds.size(); at += kChunkRounds) {
+    const auto chunk = rounds.subspan(at, std::min(kChunkRounds, rounds.size() - at));
+    store_.put(kRoundsTable, encode(id, wallet::ordered_key(at / kChunkRounds)),
+               encode(std::vector(chunk.begin(), chunk.end())));
+  }
+}
+
+Result<std::optional<uint16_t>> ImportTables::round(const ImportId& id, size_t index) const {
+  const Bytes key = encode(id, wallet::ordered_key(index / kChunkRounds));
+  return store_.get_as<std::vector<uint16_t>>(kRoundsTable, key).map([&](const auto& chunk) {
+    return chunk ? std::optional(chunk->at(index % kChunkRounds)) : std::nullopt;
+  });
 }
 
 void ImportTables::put_source(const ImportId& id, const Source& source) {

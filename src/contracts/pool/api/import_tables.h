@@ -30,6 +30,10 @@ class ImportTables {
   // kSliceRows rows from `first`, or fewer at the end.
   Result<std::vector<sheets::Row>> slice(const ImportId& id, size_t first) const;
 
+  // For each row of a retry, the round that it is to follow.
+  void put_rounds(const ImportId& id, std::span<const uint16_t> rounds);
+  Result<std::optional<uint16_t>> round(const ImportId& id, size_t index) const;
+
   void put_source(const ImportId& id, const Source& source);
   Result<Source> source(const Import& import) const;
   // Without reading them.

@@ -134,6 +134,11 @@ Result<std::vector<Import>> Imports::newest(size_t limit,
   return imports;
 }
 
+size_t Imports::count_entered(const Import& import) const {
+  const auto found = open_.find(import.id);
+  return found != open_.end() ? found->second.entered : import.rows();
+}
+
 Imports::Awaiting Imports::awaiting_approval(const Import& import) const {
   const auto found = open_.find(import.id);
   Awaiting awaiting = found != open_.end() ? found->second.awaiting : Awaiting{};
@@ -237,7 +242,7 @@ Result<> Imports::feed(Open& open) {
   if (!is_last && rows->back().request.operation == pool::Operation::draw) rows->pop_back();
   const size_t end = first + rows->size();
   if (open.entered < end) {
-    PLEDGER_TRY(enter(open.import, std::span(*rows).subspan(open.entered - first)));
+    PLEDGER_TRY(enter(open.import, open.entered, std::span(*rows).subspan(open.entered - first)));
     open.entered = end;
     tables_.set_entered(id, end);
   }
@@ -260,11 +265,27 @@ Result<> Imports::feed(Open& open) {
   return {};
 }
 
-Result<> Imports::enter(const Import& import, std::span<const sheets::Row> rows) {
+// Whether the row has been tried again since the retry was asked for: by a colleague, or by this
+// very retry before the wallet was restored. It then takes that answer.
+Result<bool> Imports::has_moved_on(const Import& retry, size_t index,
+                                   const sheets::Row& row) const {
+  const auto round = tables_.round(retry.id, index);
+  const auto state = look_up(row);
+  PLEDGER_TRY(round);
+  PLEDGER_TRY(state);
+  if (!*state) return false;
+  // Release 0.3 saved no rounds, which leaves only the times to go by.
+  return *round ? (*state)->request.round > **round : (*state)->entered_ms > retry.entered_ms;
+}
+
+Result<> Imports::enter(const Import& import, size_t first, std::span<const sheets::Row> rows) {
   std::vector<wallet::Request> requests;
   std::vector<wallet::Request> payments;
   for (size_t index = 0; index < rows.size(); ++index) {
-    requests.push_back(to_wallet(rows[index].request));
+    const Result<bool> is_done =
+        import.is_retry ? has_moved_on(import, first + index, rows[index]) : false;
+    PLEDGER_TRY(is_done);
+    if (!*is_done) requests.push_back(to_wallet(rows[index].request));
     if (sheets::begins_pair(rows, index)) payments.push_back(to_wallet(rows[index + 1].request));
   }
   return wallet_.contract<pool::Engine>().enter_pairs(wallet_, payments, [&] {
@@ -293,6 +314,7 @@ void Imports::follow(Place place, const RequestState& state) {
     if (state.is_held)
       set_hold(place, state.clerk == import.clerk ? Hold::uploaders : Hold::anothers);
     unsettled_.emplace(name, place);
+    on_row_open(state);
     return;
   }
   ++import.tally[*ending];

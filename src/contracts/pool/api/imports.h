@@ -33,6 +33,8 @@ class Imports {
   Result<std::optional<Import>> find(const ImportId& id) const;
   Result<std::vector<Import>> newest(size_t limit, const std::optional<ImportId>& before) const;
 
+  // How many of its rows the desk has taken.
+  size_t count_entered(const Import& import) const;
   struct Awaiting {
     size_t rows = 0;
     size_t from_others = 0;  // Those that another clerk than the uploader had entered first.
@@ -57,6 +59,9 @@ class Imports {
 
   void on_hold_ended(const RequestState& state);
   void on_final(const RequestState& state);
+
+  // Hears of each request that a row begins to wait for.
+  std::function<void(const RequestState&)> on_row_open = [](const RequestState& /*state*/) {};
 
   const Slots check_slots{4};     // For uploads that have been read and are being checked.
   const Slots workbook_slots{4};  // For results that are being written as workbooks.
@@ -95,7 +100,9 @@ class Imports {
   static void set_hold(Place& place, Hold hold);
   void feed_later(const ImportId& id, Duration delay = {});
   Result<> feed(Open& open);
-  Result<> enter(const Import& import, std::span<const sheets::Row> rows);
+  Result<bool> has_moved_on(const Import& retry, size_t index, const sheets::Row& row) const;
+  // `first` is the index of the first of `rows`.
+  Result<> enter(const Import& import, size_t first, std::span<const sheets::Row> rows);
   void follow(Place place, const RequestState& state);
   void revise_setbacks(const RequestState& state);
   void recount(const Setback& setback, Ending ending);

@@ -1,7 +1,9 @@
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include "contracts/pool/api/import.h"
 #include "service/testing/story.h"
 
 namespace pledger::service {
@@ -229,6 +231,43 @@ TEST_F(Importing, ARowWaitsForAnEarlierOneThatItDependsOnAndThatAwaitsApproval) 
   EXPECT_EQ(get(path)["committed"], 2);
 }
 
+class Retrying : public Story, public ::testing::WithParamInterface<bool> {};
+
+// Release 0.3 saved a retry without its rounds.
+TEST_P(Retrying, ARestoredWalletDoesNotTryRowsOnceMore) {
+  constexpr size_t kRows = 7'000;  // More than the wallet takes at once.
+  std::string rows;
+  for (size_t row = 0; row < kRows; ++row) rows += fmt::format("r{},draw,0.01\n", row);
+  const auto refused_in = [&](const std::string& id) {
+    const auto count = [&](const char* name) { return get("/v1/imports/" + id)[name]; };
+    for (int look = 0; look < 300 && count("pending") != 0; ++look) loop.run_for(1s);
+    return count("refused");
+  };
+  enter(draw("all", "700"));
+  const std::string first = upload(rows).json()["id"];
+  ASSERT_EQ(refused_in(first), kRows);
+  const std::string retry = call("enterer", "POST /v1/imports/" + first + "/retry").json()["id"];
+  const auto backup = storage->after_power_cut();
+  if (GetParam()) {
+    wallet::WriteBatch erased;
+    for (size_t chunk = 0; chunk * 256 < kRows; ++chunk) {
+      erased.tables["import_rounds.1"][encode(decode<ImportId>(from_hex(retry).value()).value(),
+                                              wallet::ordered_key(chunk))] = std::nullopt;
+    }
+    ASSERT_TRUE(backup->apply_and_sync(erased));
+  }
+  ASSERT_EQ(refused_in(retry), kRows);
+  enter({{"operation", "repay"}, {"ref", "r"}, {"amount", "100"}});
+
+  put_back(backup);
+  wait_until_ready();
+  ASSERT_EQ(send(confirmation_of_restore()).status, 200);
+  loop.run_for(2min);
+  EXPECT_EQ(drawn(), "900.00");
+  EXPECT_EQ(call("admin", "GET /v1/imports/" + retry).json()["refused"], kRows);
+}
+INSTANTIATE_TEST_SUITE_P(FromBeforeTheUpgrade, Retrying, ::testing::Bool());
+
 class Pairs : public Story {
  protected:
   Response upload_with_banks(const std::string& rows) {
@@ -262,6 +301,29 @@ TEST_F(Pairs, ARefusedDrawPaysNothingOutOfOtherCashAndIsRetriedWithItsPayment) {
   call("enterer", "POST " + path + "/retry");
   EXPECT_EQ(drawn(), "400.00");
   EXPECT_EQ(get(path)["payments_awaiting"], 1);
+}
+
+TEST_F(Pairs, AResultHasOneRowForEachAndIsTriedAgainWhole) {
+  const std::string first = path_of(upload_with_banks(
+      "a,draw-and-pay,5,birch\nb,draw-and-pay,90,birch\nc,draw-and-pay,1,alder\n"));
+  ASSERT_EQ(drawn(), "301.00");
+  const std::string result = call("viewer", "GET " + first + "/result").text;
+  EXPECT_EQ(std::ranges::count(result, '\n'), 4);
+  EXPECT_EQ(get(first)["by_row"]["refused"], 2);
+  const std::string corrected = absl::StrReplaceAll(result, {{R"("A","birch")", R"("A","alder")"}});
+  ASSERT_NE(corrected, result);
+  const std::string second = path_of(send(request_by("enterer", "POST /v1/imports", corrected)));
+  loop.run_for(1s);
+  ASSERT_EQ(get(second)["by_row"]["refused"], 2);
+  set_validators(Validator::unavailable);
+  call("enterer", "POST " + second + "/retry");
+  loop.run_for(1s);
+  EXPECT_EQ(get(second)["by_row"]["pending"], 2);
+  set_validators(Validator::up);
+  loop.run_for(1min);
+  EXPECT_EQ(drawn(), "306.00");
+  EXPECT_EQ(to_string(on_ledger().cash), "300.00");
+  EXPECT_EQ(get(second)["by_row"]["committed"], 2);
 }
 
 TEST_F(Pairs, HalfOfOneIsNeverEnteredBesideAReferenceThatWasUsedOtherwise) {

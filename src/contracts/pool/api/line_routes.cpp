@@ -10,13 +10,11 @@ using nlohmann::json;
 using pool::CreditLine;
 using pool::Operation;
 
-// What the API shows of a line, and adds up over a bank's lines. Between two banks, a line is below
-// zero by what its lender has borrowed on the other line. That is shown apart, as `set_off`, so
-// that a bank's borrowing does not lower the total of its lending.
-std::map<std::string, notes::Amount> amounts_of(const CreditLine& line, bool is_lent,
-                                                bool is_between_banks) {
-  const notes::Amount set_off =
-      is_between_banks ? std::max(notes::Amount{}, -line.paid_out) : notes::Amount{};
+// What the API shows of a line, and adds up over a bank's lines. A line is below zero by what its
+// lender has borrowed on the other line, or has paid back too much. That is shown apart, as
+// `set_off`, so that it does not lower the total of what others owe.
+std::map<std::string, notes::Amount> amounts_of(const CreditLine& line, bool is_lent) {
+  const notes::Amount set_off = std::max(notes::Amount{}, -line.paid_out);
   std::map<std::string, notes::Amount> amounts{{"limit", line.limit},
                                                {"opening_limit", line.opening},
                                                {"paid_out", line.paid_out + set_off},
@@ -38,11 +36,10 @@ using Lines = std::vector<std::pair<pool::LineId, CreditLine>>;
 
 json lines_json(const Lines& lines, const notes::Registry& registry, notes::MemberId self) {
   json view{{"lines", json::array()}, {"borrowed", json::array()}};
-  auto totals = amounts_of({}, true, false);
+  auto totals = amounts_of({}, true);
   for (const auto& [id, line] : lines) {
     const bool is_lent = id.lender == self;
-    const auto amounts =
-        amounts_of(line, is_lent, registry.members().at(id.borrower).role == notes::Role::bank);
+    const auto amounts = amounts_of(line, is_lent);
     json& shown = view[is_lent ? "lines" : "borrowed"].emplace_back(as_text(amounts));
     shown["member"] = registry.members().at(is_lent ? id.borrower : id.lender).name;
     shown["stopped"] = line.is_stopped;

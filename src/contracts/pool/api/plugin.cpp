@@ -2,6 +2,7 @@
 
 #include "contracts/list.h"
 #include "contracts/pool/api/aftermath.h"
+#include "contracts/pool/api/pair_views.h"
 #include "contracts/pool/api/wiring.h"
 #include "contracts/pool/wallet/line_rules.h"
 
@@ -14,6 +15,10 @@ std::unique_ptr<wallet::Contract> PoolPlugin::make_contract() {
 Result<> PoolPlugin::open(Context& context) {
   imports.emplace(context);
   import_aftermath.emplace(context, *imports);
+  import_row_counts.emplace(context, *imports);
+  imports->on_row_open = [this](const RequestState& state) {
+    import_row_counts->on_changed(state);
+  };
   payment_waits.emplace(context);
   return imports->load();
 }
@@ -26,12 +31,14 @@ Instant PoolPlugin::waits_since(const Context& /*context*/,
 void PoolPlugin::on_hold_ended(const wallet::RequestState& state) {
   imports->on_hold_ended(state);
   payment_waits->on_hold_ended(state);
+  import_row_counts->on_changed(state);
 }
 
 void PoolPlugin::on_outcome(const wallet::RequestState& state) {
   imports->on_final(state);
   import_aftermath->on_final(state);
   payment_waits->on_final(state);
+  import_row_counts->on_changed(state);
 }
 
 Routes PoolPlugin::routes() const {
@@ -94,12 +101,15 @@ void PoolPlugin::add_present(const wallet::Wallet& wallet, const wallet::History
 void PoolPlugin::add_present(const wallet::Wallet& wallet, const RequestState& state,
                              nlohmann::json& view) const {
   add_aftermath(wallet.contract<pool::Engine>(), state, view);
-  explain_refused_draw(wallet, view);
+  add_pair(wallet, state, view);
 }
 
 void PoolPlugin::add_for_caller(const Context& context, const Clerk& caller,
                                 const RequestState& state, nlohmann::json& view) const {
   add_wiring(context, caller.name, state, view);
+  // An entry of history cannot have it, since that must read the same on a copy of the wallet.
+  if (state.outcome != wallet::Outcome::committed && !view.contains("pair"))
+    add_pair(context.wallet, state, view);
 }
 
 Result<> with_book(Context& context, const Call::Ptr& call,

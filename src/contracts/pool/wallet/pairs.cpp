@@ -133,6 +133,12 @@ Result<std::optional<Pair>> Pairs::pair_of(const wallet::Request& half) const {
   return pair;
 }
 
+std::string Pairs::name_of_bank(const Pair& pair) const {
+  const wallet::SharedSeal& head = host_.follower().head();
+  const notes::Member* bank = head ? head->registry().find(pair.pay.to.value()) : nullptr;
+  return bank != nullptr ? bank->name : "";
+}
+
 void Pairs::remember(const Link& link) {
   links_[link.pay] = link;
   link.stage == Stage::drawing ? void(drawing_.emplace(link.draw, link.pay))

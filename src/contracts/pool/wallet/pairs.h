@@ -50,6 +50,8 @@ class Pairs {
   std::vector<Link> links_to(wallet::Ticket draw) const;
   // For this round of a draw or a payment, however old.
   Result<std::optional<Pair>> pair_of(const wallet::Request& half) const;
+  // Empty until the wallet has read a seal that has the bank.
+  std::string name_of_bank(const Pair& pair) const;
 
  private:
   Result<> convert_old_pairs();

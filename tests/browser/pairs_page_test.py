@@ -1,0 +1,85 @@
+"""A draw-and-pay is one row, one decision and one try on every screen, also after a reload."""
+
+import unittest
+from typing import Any
+
+from clerk_case import PASSWORD, ClerkCase
+from local_cluster import eventually
+
+BANK = "bank-01"
+
+
+class PairsPageTest(ClerkCase):
+    exporters = 2
+
+    def switch_line(self, operation: str) -> None:
+        order = {"operation": operation, "ref": self.party, "counterparty": self.party}
+        self.api(BANK)("enterRequest", order, wait=60)
+        eventually(lambda: self.api()("listLines")["borrowed"][0]["stopped"]
+                   == (operation == "stop"), "the borrower to see its line change")
+
+    def become(self, name: str, password: str = "") -> None:
+        self.page.driver.delete_all_cookies()
+        self.page.driver.refresh()
+        self.sign_in(name, password)
+
+    def expect_one_row(self, pattern: str, within: str) -> None:
+        self.page.expect(f"(?s)Draw and pay to {BANK}.*INV-1.*{pattern}", within)
+        self.assertEqual(self.page.text(within).count("INV-1"), 1)
+
+    def test_a_refused_pair_is_one_row_and_is_tried_again_whole(self) -> None:
+        page = self.page
+        self.start_as("exporter-0001")
+        self.add_approver("100")
+        pair: dict[str, Any] = {"ref": "INV-1", "amount": "500", "counterparty": BANK}
+        self.api()("drawAndPay", pair)
+        self.switch_line("stop")
+
+        self.become("second", PASSWORD)
+        page.go("Approvals")
+        self.expect_one_row("Approve", "#approvals")
+        page.click("Approve INV-1")
+        self.assertEqual(page.agree(), f"Approve: Draw and pay to {BANK} INV-1 for $500.00?")
+        refused = "Refused.*the bank's line would take"
+        self.expect_one_row(refused, "#outcomes")
+
+        self.switch_line("resume")
+        self.become("admin")
+        page.go("Overview")
+        self.expect_one_row(refused, "#latest")
+        page.go("History")
+        self.expect_one_row(refused, "#history")
+        page.pick(status="refused")
+        self.expect_one_row(refused, "#history")
+        page.click("Try again INV-1", "#history")
+        page.fill("dialog", amount="50")
+        page.agree()
+        self.expect_answer(f"Draw and pay to {BANK} INV-1.*Awaits the bank")
+        balances = self.balances()
+        self.assertEqual((balances["drawn"], balances["cash"]), ("50.00", "0.00"))
+
+    def test_an_upload_counts_a_pair_once(self) -> None:
+        page = self.page
+        self.start_as("exporter-0002")
+        self.add_approver("100")
+        file = self.folder / "pay.csv"
+        file.write_text("Ref,Type,Amount,To\n"
+                        f"A,draw and pay,9,{BANK}\nB,draw and pay,2000000,{BANK}\n")
+        self.command("import", file, exits=3)
+        page.go("Upload")
+        page.expect(r"(?s)admin\s+2\s.*1 committed\s*1 awaiting approval", "#imports")
+
+        self.become("second", PASSWORD)
+        page.go("Approvals")
+        page.expect(r"admin\s+1\s", "#files")
+        page.click("Approve pay.csv")
+        self.assertEqual(page.agree(), f"Approve: Draw and pay to {BANK} B for $2,000,000.00?")
+
+        self.become("admin")
+        page.go("Upload")
+        page.expect(r"1 committed\s*1 refused\s*1 awaiting the bank", "#imports")
+        self.assertNotIn("rejected", page.text("#imports"))
+
+
+if __name__ == "__main__":
+    unittest.main()
