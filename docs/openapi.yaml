@@ -306,8 +306,11 @@ paths:
                 properties:
                   entries: &entries {type: array, items: {$ref: "#/components/schemas/Entry"}}
                   for_you:
-                    description: By `sequence`, what the party's own acceptances among them mean for the caller.
-                    additionalProperties: {properties: {wire: {$ref: "#/components/schemas/Wire"}}}
+                    description: By `sequence`, what the party's own acceptances among them mean for the caller, and which failed entries are halves of a draw-and-pay.
+                    additionalProperties:
+                      properties:
+                        wire: {$ref: "#/components/schemas/Wire"}
+                        pair: {$ref: "#/components/schemas/Pair"}
                   next_before: {type: [integer, "null"]}
         default: *error
   /v1/events:
@@ -436,7 +439,7 @@ paths:
         - *format
       responses:
         "200":
-          description: One page, which with `search` may be short though more follow. CSV has every page, and takes no `search`. Without `status` it ends with the paybacks.
+          description: One page, which with `search` may be short though more follow. CSV has every page, and takes no `search`. Without `status` it ends with the paybacks and the set-offs. All of it is as of its start.
           content:
             application/json:
               schema:
@@ -1737,6 +1740,7 @@ components:
         payment: {$ref: "#/components/schemas/PaymentNow"}
         undone: {$ref: "#/components/schemas/Undone"}
         wire: {$ref: "#/components/schemas/Wire"}
+        pair: {$ref: "#/components/schemas/Pair"}
         reason: {anyOf: [{$ref: "#/components/schemas/Reason"}, {type: "null"}]}
         receipt: {anyOf: [{$ref: "#/components/schemas/Receipt"}, {type: "null"}]}
     Request:
@@ -1752,6 +1756,17 @@ components:
         payment: {$ref: "#/components/schemas/PaymentNow"}
         undone: {$ref: "#/components/schemas/Undone"}
         wire: {$ref: "#/components/schemas/Wire"}
+        pair: {$ref: "#/components/schemas/Pair"}
+        declined_by:
+          description: Only while it is pending. This clerk has rejected or withdrawn it, which the ledger has yet to record.
+          type: string
+    Pair:
+      description: Either half of a draw-and-pay has it, in the wallet or group that entered both.
+      required: [attempt, counterparty, drawn]
+      properties:
+        attempt: {type: integer, description: The two halves of one try have the same `ref` and `attempt`.}
+        counterparty: {type: string, description: The bank that is to pay out.}
+        drawn: {type: boolean, description: The draw has committed.}
     Wire:
       description: >
         Who wires the real money. An acceptance has it when it is entered or asked after. It is `nobody`
@@ -1835,8 +1850,8 @@ components:
       required: [limit, paid_out, awaiting, cut, available, opening_limit]
       properties:
         limit: {$ref: "#/components/schemas/Amount", description: "Granted, less the releases that the bank kept."}
-        paid_out: {$ref: "#/components/schemas/Amount", description: "Accepted, less what the bank paid back."}
-        set_off: {$ref: "#/components/schemas/Amount", description: "Between two banks, what the lender has itself borrowed from the borrower."}
+        paid_out: {$ref: "#/components/schemas/Amount", description: "Accepted, less what the bank paid back, if above zero."}
+        set_off: {$ref: "#/components/schemas/Amount", description: "What the bank paid back beyond that. Between two banks, the lender has itself borrowed it."}
         awaiting: {$ref: "#/components/schemas/Amount", description: Undecided payments that count against the line.}
         cut: {$ref: "#/components/schemas/Amount", description: "The part of `limit` that is called back, and not yet released."}
         available: {$ref: "#/components/schemas/Amount", description: The largest payment that would be within the line.}
@@ -1904,6 +1919,11 @@ components:
         entered_at: *time
         retry: {type: boolean, description: It asks afresh for rows of another import.}
         rows: {<<: *count, description: Its requests. A draw-and-pay is two.}
+        by_row:
+          description: Only if it has a draw-and-pay. These counts again, with each of those as one row, as its result has it.
+          required: [rows, awaiting_approval, awaiting_from_others, pending, committed, refused, rejected, conflicts]
+          additionalProperties: *count
+        tried_again_in: {type: string, description: The id of an unfinished retry that has some of its rows.}
         left_out: {<<: *count, description: "Bad rows that were not entered, and are not in `rows`."}
         awaiting_approval: *count
         awaiting_from_others:

@@ -63,7 +63,7 @@ class TrueScreensTest(ClerkCase):
         self.api()("returnPayments", {"ids": [payment["id"]]}, wait=60)
         page.agree()
         page.expect("(?s)Decided before.*by admin", "#outcomes")
-        self.assertNotIn("wires", page.text("#outcomes"))
+        self.assertNotRegex(page.text("#outcomes"), "wires|that is for the clerk")
 
     def test_a_file_that_is_tried_again_is_listed_once_for_approval(self) -> None:
         page = self.page
