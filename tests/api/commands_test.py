@@ -3,10 +3,13 @@
 import json
 import shlex
 import shutil
+import ssl
 import tempfile
 import unittest
 from contextlib import closing
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
+from threading import Thread
 
 from local_cluster import LocalCluster, pledger, running_cluster
 from taps import Taps
@@ -70,6 +73,47 @@ class CheckTest(unittest.TestCase):
             exits=1).stderr)
         self.assertIn("not a server's", pledger(
             "relay", "run", "--check", "--config", folder / "relays/00/relay.toml", exits=1).stderr)
+
+
+class OldWalletTest(unittest.TestCase):
+    def test_it_is_given_no_acceptance_and_no_file(self) -> None:
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        pledger("certificate", "authority", folder / "key.pem", "--name=old", "--public",
+                folder / "authority.pem")
+        pledger("certificate", "issue", folder / "server.pem", "--name=old", "--host=127.0.0.1",
+                "--authority", folder / "key.pem")
+        session: dict[str, str] = {}
+        posted: list[str] = []
+
+        class OldWallet(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                body = json.dumps(session).encode()
+                self.send_response_only(200)
+                self.send_header("Content-Length", str(len(body)))
+                self.end_headers()
+                self.wfile.write(body)
+
+            def do_POST(self) -> None:
+                self.rfile.read(int(self.headers["Content-Length"]))
+                posted.append(self.path.partition("?")[0])
+                self.send_response_only(404)
+                self.send_header("Content-Length", "0")
+                self.end_headers()
+        server = self.enterContext(HTTPServer(("127.0.0.1", 0), OldWallet))
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(folder / "server.pem")
+        server.socket = tls.wrap_socket(server.socket, server_side=True)
+        Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        login, rows = folder / "login.toml", folder / "rows.csv"
+        login.write_text(f"wallet = '127.0.0.1:{server.server_port}'\n"
+                         "authority = 'authority.pem'\ntoken = 'any'\n")
+        rows.write_text("reference,operation,amount\nA,draw,1\n")
+        for session in ({}, {"release": "0.3.0"}):  # Release 0.2 does not name itself.
+            for said in (pledger("wallet", "accept", "P9-0", "--login", login, exits=1),
+                         pledger("import", rows, "--login", login, exits=1)):
+                self.assertIn("earlier release", said.stderr)
+        self.assertEqual([path for path in posted if not path.endswith("previews")], [])
 
 
 class WalletTest(unittest.TestCase):

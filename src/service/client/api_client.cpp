@@ -1,9 +1,13 @@
 #include "service/client/api_client.h"
 
+#include <fmt/format.h>
+
 #include <future>
 #include <set>
+#include <sstream>
 #include <thread>
 
+#include "base/release.h"
 #include "service/client/failover.h"
 
 namespace pledger::service {
@@ -47,6 +51,14 @@ Result<json> read_answer(const net::HttpResponse& response) {
 Error with_doubt(Error error) {
   if (error.code != "conflict") error.message += ". An earlier try may have been entered";
   return error;
+}
+
+// The first two numbers of a release, which are 0 if it has none.
+std::pair<int, int> series_of(std::string_view release) {
+  std::pair<int, int> series;
+  char dot = 0;
+  std::istringstream(std::string(release)) >> series.first >> dot >> series.second;
+  return series;
 }
 
 }  // namespace
@@ -112,6 +124,25 @@ Result<> ApiClient::bind_retry(json& order) const {
       order.erase("try_again");
     }
   });
+}
+
+Result<> ApiClient::check_release() const {
+  const auto give_up_at = std::chrono::steady_clock::now() + kPatienceToConnect;
+  for (bool reached = false;; std::this_thread::sleep_for(kPause)) {
+    const Result<json> session = get("/v1/session");
+    if (session) {
+      if (series_of(session->value("release", "")) >= series_of(release())) return {};
+      return fail("old_wallet",
+                  fmt::format("the wallet runs an earlier release than this command's {}, so "
+                              "nothing was entered. Restart the wallet to upgrade it",
+                              release()));
+    }
+    reached = reached || session.error().code != "unreachable";
+    if (!is_passing(session.error()) ||
+        (!reached && std::chrono::steady_clock::now() >= give_up_at)) {
+      return fail(session.error());
+    }
+  }
 }
 
 Result<json> ApiClient::enter(const json& order,

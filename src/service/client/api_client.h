@@ -24,6 +24,10 @@ class ApiClient {
   // For bodies that are not JSON. Any status is a response.
   Result<net::HttpResponse> send(net::HttpRequest request) const;
 
+  // Fails with `old_wallet` if the wallet runs an earlier release than this program. It is for
+  // calls that such a wallet would take, and mean something else by. It is as patient as `enter`.
+  Result<> check_release() const;
+
   // Enters {operation, ref, amount, counterparty, try_again} and returns the request once it is
   // committed, refused or awaiting approval. It outlasts timeouts and restarts of the wallet, and
   // tells `on_delay` why it is still waiting. It gives up only if it has not reached the wallet

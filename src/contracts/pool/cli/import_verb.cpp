@@ -182,6 +182,8 @@ Result<> run_import(ImportOptions options) {
   }
   if (options.only_preview) return {};
   PLEDGER_TRY(caller);
+  // An earlier release would read the file by its own rules.
+  PLEDGER_TRY(caller->api.check_release());
   auto import = upload(*caller, options, *content).and_then(std::bind_front(watch, *caller));
   if (options.try_again)
     import = import.and_then(std::bind_front(try_again, *caller, options.rows_to_try));

@@ -102,7 +102,9 @@ void add_answer(CLI::App& wallet, const std::string& name, const char* help) {
       ->required()
       ->expected(1, kIdsAtOnce);
   add_try_again(*verb, body->second);
-  on_call(*verb, [body, name](const Caller& caller) {
+  on_call(*verb, [body, name](const Caller& caller) -> Result<> {
+    // An earlier release would commit an acceptance, and name nobody to wire it.
+    if (name == "accept") PLEDGER_TRY(caller.api.check_release());
     return post_and_wait(caller, "/v1/payments/" + name,
                          {{"ids", body->first}, {"try_again", body->second}})
         .and_then([&](const json& reply) { return report_all(caller, reply, reply["requests"]); });
