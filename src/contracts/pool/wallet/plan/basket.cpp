@@ -66,7 +66,9 @@ Turns take_turns(const Entries& ready, Basket basket) {
   by_turn.reserve(ready.size());
   for (const Entry* entry : ready) {
     const size_t turn = entry->is_row ? entry->last_served : waiting[entry->want.lane];
-    by_turn.push_back({{entry->is_row, turn}, entry});
+    // The first in line is always among them, or later ones would take the notes that it needs.
+    by_turn.push_back(
+        {{entry->is_row, entry == ready.front() && !entry->is_row ? 0 : turn}, entry});
   }
   std::ranges::stable_sort(by_turn, {}, [](const auto& turn) { return turn.first; });
 

@@ -110,22 +110,28 @@ TEST(IdleMerges, BeginWithinAMinuteOfTheWalletsStart) {
 }
 
 // Each repayment's cash comes just before it, so the large one needs all that is in the wallet.
-TEST(Claims, AStreamOfSmallRepaymentsDoesNotStarveALargeOne) {
-  for (const uint32_t seed : test_seeds(1, 10)) {
-    SCOPED_TRACE(seed);
-    Dice dice(seed);
-    Party party({.seed = seed});
-    for (int note = 0; note < 2; ++note) party.rehearsal.open({.drawn = {400'000}});
-    for (uint64_t step = 0; step < 1200; ++step) {
-      const int64_t cents = step == 20 ? 20'000 : step == 30 ? 100'000 : dice.cents();
-      party.rehearsal.receive({.cash = {cents}});
-      party.loop.after(700ms, [=, &party] { party.enter(repay, cents, {.lane = step % 8}); });
-      party.loop.run_for(50ms);
-    }
-    party.loop.run_for(1s);
-    ASSERT_TRUE(party.settle());
-    EXPECT_LT(party.longest_wait(), 20s);  // The stream lasts a minute.
+void expect_a_large_repayment_to_get_through(uint32_t seed) {
+  SCOPED_TRACE(seed);
+  Dice dice(seed);
+  Party party({.seed = seed});
+  for (int note = 0; note < 2; ++note) party.rehearsal.open({.drawn = {400'000}});
+  for (uint64_t step = 0; step < 1200; ++step) {
+    const int64_t cents = step == 20 ? 20'000 : step == 30 ? 100'000 : dice.cents();
+    party.rehearsal.receive({.cash = {cents}});
+    party.loop.after(700ms, [=, &party] { party.enter(repay, cents, {.lane = step % 8}); });
+    party.loop.run_for(50ms);
   }
+  party.loop.run_for(1s);
+  ASSERT_TRUE(party.settle());
+  EXPECT_LT(party.longest_wait(), 10s);  // The stream lasts a minute.
+}
+
+TEST(Claims, AStreamOfSmallRepaymentsDoesNotStarveALargeOne) {
+  for (const uint32_t seed : test_seeds(1, 10)) expect_a_large_repayment_to_get_through(seed);
+}
+
+TEST(Claims, LaterRequestsNeitherSpendNorMergeTheNotesOfTheFirst) {
+  for (const uint32_t seed : {70, 10'185, 30'245}) expect_a_large_repayment_to_get_through(seed);
 }
 
 }  // namespace

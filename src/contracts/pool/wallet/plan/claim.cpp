@@ -8,6 +8,9 @@ void Claim::add(const Sums& need) {
   lack_ += need;
   while (notes_.size() < kMostNotes && lack_.gains() != Sums{} && take_largest(lack_.gains())) {
   }
+  if (std::exchange(is_first_, false) && notes_.size() + awaited_ <= kInputs) {
+    kept_whole_ = notes_.size();
+  }
 }
 
 // Takes the note that covers the most of `lack`, and the largest such note if several tie.
@@ -39,10 +42,10 @@ bool Claim::take_largest(const Sums& lack) {
 // Merging a few notes as they arrive would only keep them all in flight. So a merge is either full,
 // or the last that the claim needs.
 std::optional<Pieces> Claim::merge() const {
-  const size_t count = std::min(notes_.size(), kInputs);
+  const size_t count = std::min(notes_.size() - kept_whole_, kInputs);
   if (notes_.size() + awaited_ <= kInputs || count < 2) return std::nullopt;
   if (count < kInputs && awaited_ >= kInputs) return std::nullopt;
-  return Pieces(notes_.begin(), notes_.begin() + count);
+  return Pieces(notes_.begin() + kept_whole_, notes_.begin() + kept_whole_ + count);
 }
 
 }  // namespace pledger::pool::plan

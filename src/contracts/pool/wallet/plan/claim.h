@@ -24,7 +24,11 @@ class Claim {
   std::vector<Balances> coming_;  // And not claimed.
   Pieces notes_;
   size_t awaited_ = 0;  // Claimed, and on their way.
-  Sums lack_;           // Below zero where the claimed notes hold more than is needed.
+  bool is_first_ = true;
+  // How many of `notes_` the first request can spend as they are, once the rest have come. Merges
+  // for later ones would keep some of them in flight for ever.
+  size_t kept_whole_ = 0;
+  Sums lack_;  // Below zero where the claimed notes hold more than is needed.
 };
 
 }  // namespace pledger::pool::plan
