@@ -66,6 +66,10 @@ struct Entry {
   bool is_waiting() const { return outcome && !job; }
   bool commits() const { return outcome == Outcome::committed; }
   bool is_refused() const { return outcome && !commits(); }
+  // Of a payment. It spends reserved cash, so it shares a transaction only with its like.
+  bool is_return() const {
+    return want.request.operation == Operation::return_payment && commits() && change == Sums{};
+  }
   bool is_decided_by_balance() const;
   bool has_been_true() const;  // Of a refusal for want of money.
   Outcome outcome_against(const Sums& balance) const;

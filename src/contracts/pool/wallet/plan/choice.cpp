@@ -85,6 +85,7 @@ Choice claim_in_turn(const Entries& order, Purse purse, const Supply& supply) {
   // With nothing going and nothing to wait for, merging is the only way forward.
   if (!merge && purse.basket().entries().empty() && supply.coming.empty() && !claimed.empty()) {
     merge = {claims[claims[0].notes().empty() ? 1 : 0].notes(), oldest};
+    merge->notes.resize(std::min(merge->notes.size(), kInputs));
   }
   return {std::move(purse), std::move(claimed), std::move(merge)};
 }

@@ -134,5 +134,15 @@ TEST(Claims, LaterRequestsNeitherSpendNorMergeTheNotesOfTheFirst) {
   for (const uint32_t seed : {70, 10'185, 30'245}) expect_a_large_repayment_to_get_through(seed);
 }
 
+TEST(Claims, APaybackGetsPastThousandsOfSmallReservedNotes) {
+  Party party({.reserve = {.cash = {20'000}}});
+  for (int note = 0; note < 2000; ++note) party.rehearsal.open({.cash = {10}});
+  party.rehearsal.open({.cash = {100}});
+  party.enter(pay, 95);
+  ASSERT_TRUE(party.settle());
+  EXPECT_EQ(party.outcomes(), std::vector{Outcome::committed});
+  EXPECT_LT(party.longest_wait(), 90s);
+}
+
 }  // namespace
 }  // namespace pledger::pool::plan

@@ -9,17 +9,20 @@ namespace {
 
 using enum Operation;
 
-TEST(ClerksOrder, ALaterRequestDoesNotTakeTheRoomOfACoveredOne) {
-  Party party;
-  party.open_room(1'000'000, 8);
-  for (const auto& [operation, cents] :
-       {std::pair{draw, 600'000}, {draw, 600'000}, {repay, 600'000}, {draw, 900'000}}) {
-    party.enter(operation, cents);
-    party.loop.run_for(20ms);
+TEST(ClerksOrder, ALaterRepaymentDoesNotRescueADrawAtTheCostOfTheNext) {
+  for (const Duration gap : {0ms, 20ms, 150ms, 400ms}) {
+    for (const int64_t notes : {1, 8}) {
+      Party party({.commit = 20ms + 3 * gap});
+      party.open_room(1'000'000, notes);
+      for (const auto& [operation, cents] : {std::pair{draw, 600'000}, {draw, 600'000}, {repay, 600'000}, {draw, 900'000}}) {
+        party.enter(operation, cents);
+        if (gap > 0ms) party.loop.run_for(gap);
+      }
+      ASSERT_TRUE(party.settle());
+      using enum Outcome;
+      EXPECT_EQ(party.outcomes(), (std::vector{committed, no_room, committed, committed}));
+    }
   }
-  ASSERT_TRUE(party.settle());
-  using enum Outcome;
-  EXPECT_EQ(party.outcomes(), (std::vector{committed, no_room, committed, committed}));
 }
 
 // A request that awaits approval counts as entered when it is approved. One that a freeze refuses

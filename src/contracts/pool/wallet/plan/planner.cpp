@@ -14,7 +14,8 @@ bool commits(const std::optional<Job>& job, Ticket ticket) {
 Entries ready_in(const Backlog& line, const Run* run) {
   Entries ready;
   for (const Entry* entry : line.in_order()) {
-    const bool goes_apart = (entry->want.note && entry->commits()) || (run && run->has_row(*entry));
+    const bool goes_apart = (entry->want.note && entry->commits()) || entry->is_return() ||
+                            (run && run->has_row(*entry));
     const bool is_due =
         !run || !entry->is_row || entry->precedence() <= run->first_row().precedence();
     if (entry->is_waiting() && entry->is_ready && !goes_apart && is_due) ready.push_back(entry);
@@ -42,7 +43,7 @@ void Planner::forget(JobId id) {
   doom_followers_of(id);
   backlog_.release(found->second.job);
   for (const Piece& input : found->second.job.inputs) {
-    if (!set_aside_.contains(input.id)) free_.add(input);
+    if (!set_aside_.contains(input.id)) till_.put_back(input);
   }
   jobs_.erase(found);
   is_judged_ = false;
@@ -64,7 +65,7 @@ void Planner::doom_followers_of(JobId id) {
 }
 
 void Planner::add(const Piece& piece) {
-  free_.add(piece);
+  till_.add(piece);
   sealed_ += Sums::of(piece.balances);
   is_judged_ = false;
 }
@@ -73,7 +74,8 @@ void Planner::remove(const Piece& piece) {
   const auto spender = std::ranges::find_if(
       jobs_, [&](const auto& job) { return std::ranges::count(job.second.job.inputs, piece); });
   if (spender != jobs_.end()) forget(spender->first);
-  if (set_aside_.erase(piece.id) == 0) free_.remove(piece);
+  set_aside_.erase(piece.id);
+  till_.remove(piece);
   sealed_ -= Sums::of(piece.balances);
   is_judged_ = false;
 }
@@ -104,7 +106,7 @@ void Planner::set_cash(Ticket draw, Cash cash) {
 }
 
 void Planner::set_aside(const Piece& piece) {
-  free_.remove(piece);
+  till_.take(piece);
   set_aside_[piece.id];
 }
 
@@ -178,6 +180,7 @@ void Planner::judge() {
   if (is_judged_) return;
   check_funds();
   is_judged_ = true;
+  till_.reserve(reserve_.balances().cash);
   gate_.let_in(backlog_);
   backlog_.judge(unreserved(), reserve_, funds_, bar_, rulings_);
 }
@@ -215,11 +218,54 @@ std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores,
     if (review(id) != Review::drop) return jobs_.at(id).job;
   }
   judge();
-  // Another member decides how many notes are set aside, so those get at most every other start.
-  std::optional<Job> job = has_just_spent_set_aside_ ? std::nullopt : spend_note_set_aside();
-  if (!job) job = choose_job({registry, most_requests_}, cores, young);
-  if (!job) job = spend_note_set_aside();
+  // Other members decide how much has to go back, so that gets at most every other start.
+  const Capacity capacity{registry, most_requests_};
+  std::optional<Job> job = has_just_given_back_ ? choose_job(capacity, cores, young) : std::nullopt;
+  const bool has_tried = std::exchange(has_just_given_back_, false);
+  if (!job) {
+    job = give_back(capacity, cores);
+    has_just_given_back_ = job.has_value();
+  }
+  if (!job && !has_tried) job = choose_job(capacity, cores, young);
+  if (!job) job = merge_reserve();
   return job ? std::optional(start(std::move(*job))) : std::nullopt;
+}
+
+// Of the returns of payments and of releases, the kind with the oldest goes first.
+std::optional<Job> Planner::give_back(const Capacity& capacity, size_t cores) const {
+  Entries returns;
+  for (const Entry* entry : backlog_.in_order()) {
+    if (entry->is_waiting() && entry->is_ready && entry->is_return()) returns.push_back(entry);
+  }
+  std::optional<Job> room = spend_note_set_aside();
+  if (returns.empty() || (room && room->items[0].ticket < returns[0]->want.ticket)) return room;
+  const Basket basket(backlog_, unreserved(), reserve_, capacity);
+  Supply supply = supply_of(till_.free());
+  supply.busy_cores = std::min(cores, jobs_.size());
+  auto cash = choose(take_turns(returns, basket), nullptr, basket, supply, !has_just_merged_);
+  return cash ? std::move(cash) : std::move(room);
+}
+
+std::optional<Job> Planner::merge_reserve() const {
+  const auto waits_for_cash = [](const Entry* entry) {
+    return entry->is_waiting() && entry->is_ready && entry->commits() &&
+           entry->change_of_notes().balances().cash < Amount{};
+  };
+  if (std::ranges::none_of(backlog_.in_order(), waits_for_cash)) return std::nullopt;
+  const std::optional<Pieces> notes = till_.scattered();
+  if (!notes) return std::nullopt;
+  Job job{.inputs = *notes, .is_full = true};
+  cut(job, {});
+  return job;
+}
+
+Supply Planner::supply_of(const Stock& stock, std::span<const JobId> without) const {
+  Supply supply{stock};
+  for (const auto& [id, open] : jobs_) {
+    if (std::ranges::count(without, id) > 0) continue;
+    for (const Output& output : open.job.outputs) supply.coming.push_back(output.balances);
+  }
+  return supply;
 }
 
 std::optional<Job> Planner::choose_job(const Capacity& capacity, size_t cores,
@@ -250,19 +296,18 @@ std::optional<Job> Planner::spend_note_set_aside() const {
 // As if the jobs in `without` had never started.
 std::optional<Job> Planner::compose(const Backlog& line, const Capacity& capacity, size_t cores,
                                     std::span<const JobId> without) const {
-  Supply supply{free_};
-  size_t followers = 0;
-  for (const auto& [id, open] : jobs_) {
-    if (std::ranges::count(without, id) > 0) continue;
-    for (const Output& output : open.job.outputs) supply.coming.push_back(output.balances);
-    followers += open.follows.empty() ? 0 : 1;
-  }
+  Supply supply = supply_of(till_.spendable(), without);
+  const size_t followers = std::ranges::count_if(jobs_, [&](const auto& job) {
+    return !job.second.follows.empty() && std::ranges::count(without, job.first) == 0;
+  });
   const Basket basket(line, unreserved(), reserve_, capacity);
   const auto choose_with = [&](const Run* run) {
     const Turns turns = take_turns(ready_in(line, run), basket);
     const size_t later_jobs = turns.batch.empty() ? 0 : (turns.waiting - 1) / turns.batch.size();
     supply.busy_cores = std::min(cores, jobs_.size() - without.size() + later_jobs);
-    return choose(turns, run, basket, supply, !has_just_merged_);
+    std::optional<Job> job = choose(turns, run, basket, supply, !has_just_merged_);
+    if (job) till_.make_whole(*job);
+    return job;
   };
   // Where commits are slow, more runs would only make single requests wait behind them.
   if (const auto run = followers < cores ? Run::first_in(line, basket) : std::nullopt) {
@@ -333,9 +378,9 @@ std::optional<Job> Planner::compose_without(std::span<const JobId> ids, const Ca
   line.release({.items = items});
   std::vector<Job::Item> rulings;
   line.judge(unreserved(), reserve_, funds_, bar_, rulings);
-  for (const Piece& input : inputs) free_.add(input);
+  for (const Piece& input : inputs) till_.put_back(input);
   std::optional<Job> job = compose(line, capacity, cores, ids);
-  for (const Piece& input : inputs) free_.remove(input);
+  for (const Piece& input : inputs) till_.take(input);
   const auto is_kept = [&](const Job::Item& item) {
     return item.outcome != Outcome::committed || commits(job, item.ticket);
   };
@@ -358,10 +403,11 @@ std::optional<Job> Planner::tidy(uint64_t dice) {
   const bool is_dormant = calls_until_dormant_ == 0;
   if (!is_dormant) --calls_until_dormant_;
   std::optional<Job> job;
-  if (free_.size() > kNotesSoonMerged) {
-    job = merge_for_gain(free_, is_dormant && is_chosen ? 0 : kWorthwhileGain);
+  if (till_.free().size() > kNotesSoonMerged) {
+    job = merge_for_gain(till_.free(), is_dormant && is_chosen ? 0 : kWorthwhileGain);
   } else if (is_chosen || is_merging_) {
-    if (is_dormant || free_.size() >= kNotesKept + kInputs) job = merge_surplus(free_);
+    if (is_dormant || till_.free().size() >= kNotesKept + kInputs)
+      job = merge_surplus(till_.free());
     // The notes that are on their way may yet fill it.
     if (job && job->inputs.size() < kInputs && !jobs_.empty()) job.reset();
     if (job || jobs_.empty()) is_merging_ = job.has_value();
@@ -373,7 +419,7 @@ std::optional<Job> Planner::renew(std::span<const Piece> pieces) {
   Job job{.is_full = true};
   for (const Piece& piece : pieces) {
     if (job.inputs.size() == kInputs) break;
-    if (!free_.contains(piece)) continue;
+    if (!till_.free().contains(piece)) continue;
     if (job.outputs.size() < ledger::kNotesPerTx) job.outputs.emplace_back();
     job.outputs[job.inputs.size() % ledger::kNotesPerTx].balances += piece.balances;
     job.inputs.push_back(piece);
@@ -395,10 +441,9 @@ Job Planner::start(Job job) {
   for (const JobId id : job.replaces) forget(id);
   if (!job.replaces.empty()) judge();
   job.id = next_job_++;
-  has_just_spent_set_aside_ = !job.inputs.empty() && set_aside_.contains(job.inputs.front().id);
-  if (!has_just_spent_set_aside_) has_just_merged_ = job.is_merge;
+  if (!has_just_given_back_ || job.is_merge) has_just_merged_ = job.is_merge;
   for (const Piece& input : job.inputs) {
-    if (!set_aside_.contains(input.id)) free_.remove(input);
+    if (!set_aside_.contains(input.id)) till_.take(input);
   }
   Open open{job, job.run_of ? jobs_with_rows_of(*job.run_of) : std::set<JobId>{}};
   open.job.replaces.clear();

@@ -9,6 +9,7 @@
 //   A refusal stands        Backlog::keep_refusal  Runs                Run::stops
 //   Sharing a transaction   take_turns             Shape               sweep and cut
 //   Overtaking              Basket::allows         Idle merges         Planner::tidy
+//   Taking turns            Planner::next          Reserved cash       Till
 #pragma once
 
 #include <deque>
@@ -17,6 +18,7 @@
 #include "base/loop.h"
 #include "contracts/pool/wallet/plan/choice.h"
 #include "contracts/pool/wallet/plan/gate.h"
+#include "contracts/pool/wallet/plan/till.h"
 #include "wallet/review.h"
 
 namespace pledger::pool::plan {
@@ -115,7 +117,10 @@ class Planner {
   Sums unreserved() const { return sealed_ - reserve_ - room_set_aside_ - funds_; }
   std::optional<Job> choose_job(const Capacity& capacity, size_t cores,
                                 std::span<const JobId> young);
+  std::optional<Job> give_back(const Capacity& capacity, size_t cores) const;
   std::optional<Job> spend_note_set_aside() const;
+  std::optional<Job> merge_reserve() const;
+  Supply supply_of(const Stock& stock, std::span<const JobId> without = {}) const;
   std::optional<Job> compose(const Backlog& line, const Capacity& capacity, size_t cores,
                              std::span<const JobId> without = {}) const;
   std::optional<Job> prove_refusals(const Capacity& capacity, bool with_rows) const;
@@ -130,13 +135,13 @@ class Planner {
   Bar bar_ = [](Operation) { return std::nullopt; };
   Gate gate_;
   Backlog backlog_;
-  Stock free_;
+  Till till_;
   Sums sealed_;   // Of all notes, free or not.
   Sums reserve_;  // Without the room that is set aside.
   Sums room_set_aside_;
   std::map<Ticket, Want> funded_;
   Sums funds_;                                                 // What those will take.
-  std::map<notes::PieceId, std::optional<Ticket>> set_aside_;  // These are never in `free_`.
+  std::map<notes::PieceId, std::optional<Ticket>> set_aside_;  // These are never free.
   std::map<JobId, Open> jobs_;
   std::deque<JobId> failed_;
   std::vector<Job::Item> rulings_;
@@ -144,7 +149,7 @@ class Planner {
   size_t calls_until_dormant_ = 0;              // Of `tidy`. Each request puts that off.
   std::optional<uint64_t> calls_until_chosen_;  // Of `tidy`.
   bool has_just_merged_ = false;
-  bool has_just_spent_set_aside_ = false;
+  bool has_just_given_back_ = false;
   bool is_merging_ = false;  // `tidy` has begun, and has more to do.
   bool is_judged_ = false;
 };

@@ -15,12 +15,12 @@ bool can_be_carried(const Entry& row) {
 
 }  // namespace
 
-// The rows with no outcome, or with one that a ruling or a bar gives, are left out. Backlog has
-// seen to it that they and the others do not depend on each other.
+// Returns, and rows with no outcome or with one that a ruling or a bar gives, are left out. Backlog
+// has seen to it that they and the others do not depend on each other.
 std::optional<Run> Run::first_in(const Backlog& line, const Basket& basket) {
   absl::btree_map<LaneId, Run> runs;
   for (const Entry* row : line.in_order()) {
-    if (!row->is_decided_by_balance() || row->is_carried) continue;
+    if (!row->is_decided_by_balance() || row->is_carried || row->is_return()) continue;
     Run& run = runs[row->want.lane_id()];
     if (run.rows_.size() == kMostRows) continue;
     run.rows_.push_back(row);

@@ -1,0 +1,68 @@
+// Copies of a bank's wallet cannot see each other's transactions, and must leave its reserve whole.
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <random>
+
+#include "contracts/pool/wallet/test_lines.h"
+#include "testing/seeds.h"
+
+namespace pledger::pool::reserve_test {
+namespace {
+
+using consortium::kAlder;
+using consortium::kMill;
+using consortium::kPress;
+using enum Operation;
+
+TEST(Reserve, OfTwoCopiesThatSpendTheSameCashOneIsRefused) {
+  TestWorld world;
+  world.ledger.commit(kAlder, {Operation::draw, "D", {10'000}});
+  world.ledger.commit(kMill, {pay, "SMALL", {1'000}, kAlder});
+  world.ledger.commit(kMill, {pay, "LARGE", {20'000}, kAlder});
+  TestParty alder(world, kAlder);
+  TestParty copy(world, kAlder);
+  const SharedTold one = alder.enter(send(pay, "ONE", 1'000, kPress));
+  const SharedTold other = copy.enter(send(pay, "OTHER", 9'500, kPress));
+  world.loop.run_for(10s);
+  EXPECT_THAT((std::vector{one->outcome(), other->outcome()}),
+              ::testing::UnorderedElementsAre(Outcome::committed, Outcome::no_cash));
+  alder.ask(send(stop, "S", 0, kMill));
+  world.loop.run_for(15s);
+  EXPECT_TRUE(book_of(alder).payments().open().empty());
+}
+
+// Three copies pay out and repay what they can, while payments come and are accepted or returned.
+TEST(Reserve, CopiesNeverSpendIt) {
+  for (const uint32_t seed : test_seeds(1, 8)) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    TestWorld world;
+    std::deque<TestParty> copies;
+    while (copies.size() < 3) copies.emplace_back(world, kAlder);
+    for (int step = 0; step < 100; ++step) {
+      TestParty& copy = copies[random() % copies.size()];
+      const std::string ref = std::to_string(step);
+      const auto cents = int64_t(1 + random() % 300);
+      const auto& open = book_of(copy).payments().open();
+      const auto kind = random() % 10;
+      if (kind < 3) {
+        world.ledger.commit(kMill, {pay, ref, {cents}, kAlder});
+      } else if (kind < 5 && !open.empty()) {
+        const Payment payment = std::next(open.begin(), random() % open.size())->second;
+        std::ignore = copy->enter(answer(random() % 3 == 0 ? return_payment : accept, payment), {});
+      } else {
+        copy.enter(kind == 5   ? pool::draw(ref, cents)
+                   : kind == 6 ? pool::repay(ref, cents)
+                               : send(pay, ref, cents, kPress));
+      }
+      world.loop.run_for(random() % 500 * 1ms);
+      const Standing standing = copy.standing().value();
+      ASSERT_GE(standing.balances.cash, standing.reserve.cash) << "step " << step;
+    }
+    for (TestParty& copy : copies) copy.settle(120s);
+  }
+}
+
+}  // namespace
+}  // namespace pledger::pool::reserve_test
