@@ -19,6 +19,9 @@ It counts as entered when it is approved, and takes a new ticket as its rank, wh
 and runs start no merges. Files had the same hole. The first request of a lane that can go now needs no run. The first form of that forgot rows that are in flight while a
 freeze bars them, and lost the order in about a third of 100 rounds.
 
+The simulator then found a ring, in one seed of 1,500. A refusal waited for a pair's cash to leave, the pair's payment waited on its line for a write-off, and that waited for the refusal.
+A file could do the same. A payment whose draw has committed now waits for nothing, as `LineOrder.APaymentWhoseDrawHasCommitted…` shows.
+
 **Cost.** These are from `planning_bench` on the workloads of [note-choice.md](../note-choice.md), with the default seed, before and after all of POOL-8 to POOL-14.
 Cells are the p99, p99.9 and maximum in seconds. They were not measured on real processes.
 

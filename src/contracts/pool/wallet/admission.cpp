@@ -34,7 +34,11 @@ void Admission::on_entered(const wallet::RecordView& record, bool was_sent) {
     item.stage = Stage::behind_draw;
   } else {
     item.is_promised = link != nullptr && link->bank.has_value();
-    item.stage = record->state().is_held ? Stage::held : was_sent ? Stage::going : Stage::waiting;
+    // A payment's draw has had its turn for it. Earlier refusals may be waiting for its cash to go.
+    const bool has_had_turn = was_sent || (link != nullptr && link->stage == Pairs::Stage::funded);
+    item.stage = record->state().is_held ? Stage::held
+                 : has_had_turn          ? Stage::going
+                                         : Stage::waiting;
   }
   const MemberId other = *item.request.to;
   item.is_to_bank = is_bank(host_.follower(), other);

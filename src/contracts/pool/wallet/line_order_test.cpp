@@ -229,6 +229,22 @@ TEST_F(LineOrder, BetweenBanksAPairWaitsForTheAcceptanceThatSetsItOff) {
   EXPECT_THAT(outcomes(alder, pair), Each(committed));
 }
 
+// The first row's refusal is true only once the pair's cash has gone, and the write-off awaits it.
+TEST_F(LineOrder, APaymentWhoseDrawHasCommittedWaitsForNothingOnItsLine) {
+  world.ledger.commit(kBirch, {grant, "G", {5'000}, kAlder});
+  rest();
+  constexpr wallet::FileId kFile = 7;
+  const std::vector rows{held(send(pay, "NO CASH", 500, kBirch)), send(write_off, "W", 1, kBirch)};
+  const std::vector pair{pool::draw("PAIR", 600), send(pay, "PAIR", 600, kBirch)};
+  ASSERT_TRUE(alder->enter_file(rows, {}, {}, kFile));
+  enter_pair(alder, pair, kFile);
+  rest();
+  approve(alder, rows[0]);
+  rest();
+  EXPECT_THAT(outcomes(alder, rows), ElementsAre(no_cash, no_debt));
+  EXPECT_THAT(outcomes(alder, pair), Each(committed));
+}
+
 TEST_F(LineOrder, TheCutOfAUsedLineLeavesTheRoomOfAnotherBank) {
   TestParty mill(world, kMill);
   world.ledger.commit(kMill, {Operation::draw, "REST", {70'000}});
