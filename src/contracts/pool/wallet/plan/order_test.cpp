@@ -14,7 +14,8 @@ TEST(ClerksOrder, ALaterRepaymentDoesNotRescueADrawAtTheCostOfTheNext) {
     for (const int64_t notes : {1, 8}) {
       Party party({.commit = 20ms + 3 * gap});
       party.open_room(1'000'000, notes);
-      for (const auto& [operation, cents] : {std::pair{draw, 600'000}, {draw, 600'000}, {repay, 600'000}, {draw, 900'000}}) {
+      for (const auto& [operation, cents] :
+           {std::pair{draw, 600'000}, {draw, 600'000}, {repay, 600'000}, {draw, 900'000}}) {
         party.enter(operation, cents);
         if (gap > 0ms) party.loop.run_for(gap);
       }
