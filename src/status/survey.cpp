@@ -77,6 +77,8 @@ std::string releases_of(const Survey& survey) {
   return text;
 }
 
+bool has_room(const Result<Standing>& one) { return one && one->serving && !one->disk_low; }
+
 std::string verdict(const Survey& survey) {
   const auto answering = std::ranges::count_if(survey.validators, [](auto& one) { return !!one; });
   const std::string count =
@@ -109,7 +111,6 @@ const Standing* Survey::leader() const {
 }
 
 bool Survey::can_commit() const {
-  const auto has_room = [](auto& one) { return one && one->serving && !one->disk_low; };
   return leader() != nullptr && std::ranges::any_of(validators, has_room);
 }
 
@@ -122,7 +123,9 @@ uint32_t Survey::may_fail() const {
            one->problem.empty();
   });
   if (!can_commit() || trusted < majority) return 0;
-  return std::min(leading->may_fail, static_cast<uint32_t>(trusted - majority));
+  const size_t spare =
+      std::min<size_t>(trusted - majority, std::ranges::count_if(validators, has_room) - 1);
+  return std::min(leading->may_fail, static_cast<uint32_t>(spare));
 }
 
 Survey take_survey(const ledger::SharedSet& set, std::span<const net::Address> configured,

@@ -59,6 +59,14 @@ TEST(Survey, NothingCanCommitOnceEveryDiskIsBelowItsReserve) {
   EXPECT_THAT(to_text(survey), HasSubstr("all their disks are nearly full"));
 }
 
+TEST(Survey, TheLastValidatorWithRoomMayNotFail) {
+  Survey survey = five_healthy();
+  for (size_t id = 2; id < 5; ++id) survey.validators[id]->disk_low = true;
+  EXPECT_EQ(survey.may_fail(), 1);
+  survey.validators[1]->disk_low = true;
+  EXPECT_EQ(survey.may_fail(), 0);
+}
+
 TEST(Survey, AValidatorThatLacksShardsCountsAsALostDiskEvenIfItLeads) {
   Survey survey = five_healthy();
   survey.validators[0]->ready = survey.validators[0]->holds_all_shards = false;

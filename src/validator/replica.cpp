@@ -160,7 +160,7 @@ Status Replica::status() const {
           .position = head().end,
           .change = reconfiguration_.obstacle(),
           .format_awaits = commits_.format_switch.awaited(),
-          .problem = commits_.ordering.halt()};
+          .problem = commits_.ordering.problem()};
 }
 
 // The core trusts this node once its rejoin has committed, which is cross-checked a little later.

@@ -39,6 +39,7 @@ TEST_F(Unconfirmed, EveryRouteThatWritesIsRefusedUnlessItIsKnownToBeHarmless) {
       "POST /v1/session", "DELETE /v1/session", "PUT /v1/session/password", "POST /v1/clerks",
       "PATCH /v1/clerks/{name}", "DELETE /v1/clerks/{name}", "POST /v1/clerks/{name}/token",
       "DELETE /v1/clerks/{name}/token", "PUT /v1/policy", "POST /v1/restore/confirm",
+      "POST /v1/consents", "POST /v1/consents/decline",
       // A leaked seed cannot wait.
       "POST /v1/governance/lock",
       // These only work something out.
@@ -64,6 +65,16 @@ TEST_F(Unconfirmed, EveryRouteThatWritesIsRefusedUnlessItIsKnownToBeHarmless) {
   }
   EXPECT_EQ(drawn(), "300.00");
   EXPECT_EQ(call("admin", "GET /v1/approvals").json()["count"], 2);
+}
+
+TEST_F(Unconfirmed, AnApproverWithNewCredentialsCanConsentToAColleagues) {
+  require_approval_above("100");
+  restore(storage->after_power_cut());
+  const std::string token = call("admin", "POST /v1/clerks/approver/token").json()["token"];
+  ASSERT_EQ(call("admin", "POST /v1/clerks/enterer/token").code(), "needs_consent");
+  const json asked = call("admin", "GET /v1/consents").json()["changes"].back();
+  EXPECT_EQ(call(token, "POST /v1/consents", asked).status, 200);
+  EXPECT_TRUE(call("admin", "POST /v1/clerks/enterer/token").json().contains("token"));
 }
 
 TEST_F(Unconfirmed, AFileWaitsForTheConfirmationAndThenFollowsThePolicyOfThatDay) {

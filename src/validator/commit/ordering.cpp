@@ -108,6 +108,11 @@ bool Ordering::lacks_known_update() const {
              std::max(logged_version_, head.validators->set->version());
 }
 
+std::optional<std::string> Ordering::problem() const {
+  if (halt_ || core_.leader() || !lacks_known_update()) return halt_;
+  return "its log lacks a change of the validators, so it will not lead";
+}
+
 void Ordering::unblock() {
   if (waits_for_bodies()) tell().bodies_arrived();
 }

@@ -37,6 +37,7 @@ class Ordering {
   // Why it will not take the leader's next entry, if that has a command that it does not know. It
   // neither saves nor acknowledges that entry, so the command commits only if a majority knows it.
   const std::optional<std::string>& halt() const { return halt_; }
+  std::optional<std::string> problem() const;  // A halt, or why it will not end an election.
   bool leads() const { return core_.leader() == context_.self(); }
 
   void receive(ValidatorId from, order::Message message);

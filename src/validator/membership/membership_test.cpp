@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "ledger/sample.h"
+#include "testing/known_bug.h"
 #include "validator/testing/coded_story.h"
 
 namespace pledger::validator::testing {
@@ -109,6 +110,49 @@ TEST(ChangingValidators, TwoDisksOfFiveFromBeforeTheChangeReverseNothing) {
     ASSERT_TRUE(story.fill_seals(0, 1));
     EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
   }
+}
+
+// While the joiners are away, the founders are just as they were before the change.
+class FoundersOnOldDisks : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    const std::array images{cluster.disk(1), cluster.disk(2)};
+    cluster.kill(0);
+    ASSERT_TRUE(story.settle());
+    changes.start(changes.order(2, {}));
+    ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
+    ASSERT_TRUE(story.fill_seals(1, 1));
+    story.loop.run_for(2s);
+    truth = cluster.status(3);
+    ASSERT_TRUE(story.fill_seals(1, 1));  // That seal is then on the disks, and not only in logs.
+    for (const ValidatorId id : {3, 4}) cluster.keep_known_set(id);
+    for (const ValidatorId id : {1, 2, 3, 4}) cluster.kill(id);
+    for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id - 1];
+    changes.start({0, 1, 2});
+    story.loop.run_for(5s);
+    has_committed = is_committed(story.call(0, story.transaction()));
+  }
+
+  Story story{3};
+  Cluster& cluster = story.cluster;
+  Changes changes{story};
+  Status truth;
+  bool has_committed = false;
+};
+
+TEST_F(FoundersOnOldDisks, CommitNothingWhileTheJoinersAreAway) {
+  pledger::testing::expect_known_bug("CORE-14", [&] { EXPECT_FALSE(has_committed); });
+}
+
+TEST_F(FoundersOnOldDisks, DoNotMakeTheJoinersEraseTheTrueLedger) {
+  ASSERT_TRUE(story.fill_seals(0, truth.seal));
+  changes.start({3, 4});
+  story.loop.run_for(30s);
+  for (const ValidatorId id : {3, 4}) {
+    EXPECT_GE(cluster.status(id).position, truth.position);
+    EXPECT_NE(cluster.status(id).seal_hash, cluster.status(0).seal_hash);
+  }
+  EXPECT_THAT(cluster.status(0).problem.value_or(""), HasSubstr("lacks a change"));
 }
 
 TEST(ChangingValidators, ADeadOneAndTheLeaderLeave) {

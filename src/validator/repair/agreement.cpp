@@ -12,10 +12,11 @@ constexpr size_t kRecentSeals = 256;
 }  // namespace
 
 Agreement::Agreement(Context& context, const Replay& replay, ReadSeals read,
-                     Callback<Error> on_diverged)
+                     std::function<bool()> has_leader, Callback<Error> on_diverged)
     : context_(context),
       replay_(replay),
       read_(std::move(read)),
+      has_leader_(std::move(has_leader)),
       on_diverged_(std::move(on_diverged)),
       recent_{{replay.head().seal.number, replay.head().seal_hash}},
       last_told_(context.self()) {}
@@ -70,7 +71,7 @@ void Agreement::count(ValidatorId from, const SealClaim& claim) {
   const auto same = std::ranges::count_if(poll_.replies, [&](const auto& reply) {
     return reply.second == claim.hash && context_.phase_of(reply.first) == ledger::Phase::voting;
   });
-  if (claim.hash != poll_.own.hash && same > context_.size() / 2) {
+  if (claim.hash != poll_.own.hash && same > context_.size() / 2 && has_leader_()) {
     on_diverged_({kDiverged, fmt::format("a majority has another seal {}", claim.number)});
   }
 }

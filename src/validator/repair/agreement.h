@@ -11,10 +11,12 @@ namespace pledger::validator {
 inline constexpr const char* kDiverged = "diverged";
 
 // Compares seal hashes with one peer after another. After a difference it asks everyone, and gives
-// this validator up if a majority agree on another hash.
+// this validator up if a majority agree on another hash. That waits for a leader, since a majority
+// that cannot elect one may be on old disks, and this may be the last copy of the true ledger.
 class Agreement {
  public:
-  Agreement(Context& context, const Replay& replay, ReadSeals read, Callback<Error> on_diverged);
+  Agreement(Context& context, const Replay& replay, ReadSeals read,
+            std::function<bool()> has_leader, Callback<Error> on_diverged);
 
   void progressed(const Progress& progress);
   void receive(ValidatorId from, const SealClaim& claim);
@@ -35,6 +37,7 @@ class Agreement {
   Context& context_;
   const Replay& replay_;
   ReadSeals read_;
+  std::function<bool()> has_leader_;
   Callback<Error> on_diverged_;
   std::map<ledger::SealNumber, ledger::SealHash> recent_;
   Poll poll_;

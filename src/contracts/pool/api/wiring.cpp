@@ -10,8 +10,8 @@ namespace {
 std::string how_to_wire(const Context& context, const wallet::Request& acceptance) {
   const notes::Member& payer =
       context.wallet.follower().head()->registry().members().at(acceptance.to.value());
-  const std::string order = fmt::format("You accepted it, so you wire {} to {}, once.",
-                                        to_string(acceptance.amount), payer.name);
+  std::string order = fmt::format("You accepted it, so you wire {} to {}, once.",
+                                  to_string(acceptance.amount), payer.name);
   if (payer.role != notes::Role::bank) return order;
   return order + " If this pays back what you owe that bank, send no other wire for that.";
 }

@@ -1,0 +1,22 @@
+# CORE-14: founders on old disks beat the joiners' next dial, and the joiners then erased the true ledger
+
+**Found by** the tester of the core, who tried to break the fix of [LOSS-8](LOSS-8-images-from-before-a-change.md).
+
+**How it showed.** It is LOSS-8's case, with machines that drop packets while they are off. The joiners were up first, but their next SYN came 2 s after the last, and the founders listened for only 1 s.
+The founders committed a rival spend. The joiners then saw a majority with another seal, and erased the only copies of the true history. Nobody could lead, and no status said why.
+
+**Fix.**
+
+- A validator listens for 4 s, which is twice the longest gap between a peer's SYNs.
+- A validator gives up its ledger only while the cluster has a leader. A majority whose logs lack a committed update cannot elect one, so it can no longer make others erase. A sound majority elects one, so a validator that really differs is still repaired.
+- A validator that will not lead for this reason says so in its status, while nobody leads.
+
+**Not chosen.** Each claim of a seal could carry the version of the set in its sender's ledger. That changes the peers' protocol, and says no more than the election does.
+
+**What is left, and why no rule closes it.** While the joiners are away or cut off, three founders on those disks and keys are byte for byte as they were before the change, when they had to commit.
+Any rule that stops them would have stopped the cluster then. Two old disks are a minority of five but not of three, so the runbook forbids putting back an image from before a change.
+
+**Cost.** After a stop of all validators, commits resume 4 s later than in 0.3.
+
+**Tests.** `FoundersOnOldDisks.DoNotMakeTheJoinersEraseTheTrueLedger` failed before. `FoundersOnOldDisks.CommitNothingWhileTheJoinersAreAway` shows what is left, and is expected to fail.
+The length of the listening was checked only by the tester's script, which needs a namespace with Debian 12's timing of SYNs.
