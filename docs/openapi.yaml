@@ -35,7 +35,8 @@ paths:
                   type: integer
                   description: >
                     With `try_again`, the `receipt.position` of the answer to replace. A later answer
-                    stands, so the call may be sent any number of times.
+                    stands, so the call may be sent any number of times. A wallet that has not read
+                    that far catches up first.
       responses:
         "200":
           description: The request is final.
@@ -142,14 +143,24 @@ paths:
     post:
       operationId: reject
       x-role: view
-      summary: Reject requests, all or none. Without the role `approve`, only one's own.
+      summary: Reject requests. Without the role `approve`, only one's own.
+      description: >
+        If any does not await approval, none is rejected. The ledger may still take an earlier approval
+        or another copy's request first. If it does so for all, the answer is `not_awaiting_approval`.
       requestBody: {$ref: "#/components/requestBodies/Restated"}
       responses: &declined
         "200":
           description: The ledger holds the rejections, so they are final.
           content: &rejected
             application/json:
-              schema: {required: [final], properties: {final: {type: boolean}}}
+              schema:
+                required: [final, not_rejected]
+                properties:
+                  final: {type: boolean}
+                  not_rejected:
+                    description: Those that got another outcome first.
+                    type: array
+                    items: {$ref: "#/components/schemas/Request"}
         "202":
           description: They are saved, and pending until the ledger has answered.
           content: *rejected
@@ -158,7 +169,7 @@ paths:
     post:
       operationId: withdraw
       x-role: view
-      summary: Withdraw one's own requests, all or none. Another clerk's is `forbidden`.
+      summary: Withdraw one's own requests, as a rejection does. Another clerk's is `forbidden`.
       requestBody: {$ref: "#/components/requestBodies/Restated"}
       responses: *declined
   /v1/consents:
@@ -518,7 +529,7 @@ paths:
             schema:
               required: [ids]
               properties:
-                ids: {type: array, minItems: 1, maxItems: 1000, items: {type: string}}
+                ids: {type: array, minItems: 1, maxItems: 1000, uniqueItems: true, items: {type: string}}
                 try_again: {type: boolean, description: Asks afresh where the same answer was rejected.}
                 after_receipt: *after-receipt
       responses: &answered
@@ -752,8 +763,8 @@ paths:
         default: *error
     delete:
       operationId: signOut
-      x-role: any-clerk
-      summary: End the cookie's session.
+      x-role: anyone
+      summary: End the cookie's session, unless it has ended already.
       responses:
         "200": *done
         default: *error

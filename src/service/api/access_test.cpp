@@ -46,8 +46,9 @@ TEST_F(Access, EveryRouteRefusesStrangersAndClerksWithoutItsRole) {
       for (const auto& clerk : lacking.at(*role)) EXPECT_EQ(call(clerk, line).code(), "forbidden");
     }
   }
-  EXPECT_THAT(open, ::testing::UnorderedElementsAre("GET /", "GET /web/{file}", "GET /livez",
-                                                    "GET /readyz", "POST /v1/session"));
+  EXPECT_THAT(
+      open, ::testing::UnorderedElementsAre("GET /", "GET /web/{file}", "GET /livez", "GET /readyz",
+                                            "POST /v1/session", "DELETE /v1/session"));
 }
 
 TEST_F(Access, ACookieChangesNothingWithoutThePagesToken) {
@@ -62,6 +63,18 @@ TEST_F(Access, ACookieChangesNothingWithoutThePagesToken) {
   EXPECT_EQ(drawn(), "302.00");
   call_in(session, "DELETE /v1/session", {}, token);
   EXPECT_EQ(call_in(session, "GET /v1/balances").code(), "not_signed_in");
+}
+
+TEST_F(Access, SigningOutNeedsThePagesTokenAndMayBeDoneTwice) {
+  set_password(kPassword);
+  const Response session = sign_in("enterer", kPassword);
+  const std::string token = session.json()["csrf_token"];
+  EXPECT_EQ(call_in(session, "DELETE /v1/session").code(), "bad_csrf_token");
+  EXPECT_EQ(call_in(session, "GET /v1/balances").status, 200);
+  for (int sent = 0; sent < 2; ++sent) {
+    EXPECT_EQ(call_in(session, "DELETE /v1/session", {}, token).status, 200);
+    EXPECT_EQ(call_in(session, "GET /v1/balances").code(), "not_signed_in");
+  }
 }
 
 TEST_F(Access, ASessionFollowsItsClerksRolesAndEndsWithThePasswordOrTheClerk) {

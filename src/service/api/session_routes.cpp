@@ -101,7 +101,10 @@ Result<> show_session(Context& context, const Call::Ptr& call) {
   return {};
 }
 
+// A session that has ended already is no error, so the call may arrive twice.
 Result<> sign_out(Context& context, const Call::Ptr& call) {
+  const Result<Clerk> caller = context.authenticator.identify(call->request);
+  if (!caller && caller.error().code != "not_signed_in") return fail(caller.error());
   if (const auto secret = context.authenticator.session_secret(call->request))
     context.sessions.end(*secret);
   context.reply_when_handed_over(call, json::object(), context.authenticator.set_cookie(""));
@@ -130,7 +133,7 @@ Result<> change_password(Context& context, const Call::Ptr& call) {
 Routes session_routes() {
   return {repeatable({"POST", "/v1/session", Anyone{}, sign_in}),
           {"GET", "/v1/session", AnyClerk{}, show_session},
-          repeatable({"DELETE", "/v1/session", AnyClerk{}, sign_out}),
+          repeatable({"DELETE", "/v1/session", Anyone{}, sign_out}),
           {"PUT", "/v1/session/password", AnyClerk{}, change_password}};
 }
 
