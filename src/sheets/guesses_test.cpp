@@ -265,6 +265,106 @@ TEST(Balances, OneThatIsBroughtForwardIsNamedInAnyCell) {
   }
 }
 
+const std::string kApart = "ref,draw,repay,status\n";
+
+TEST(Totals, OneIsNotDrawnWhereverItStandsAndWhateverItSums) {
+  const std::string rows = "A-1,33.33,,\nA-2,33.33,,\nA-3,33.33,,\n";
+  const std::string one_bad = rows + "A-4,50.00,,cancelled\n";
+  for (const std::string& table :
+       {one_bad + "Total March 2027,149.99,,", one_bad + "Total 4417,149.99,,",
+        one_bad + "4 items,149.99,,", one_bad + "3,99.99,,", "Total Q1,7.00,,\n" + rows,
+        "4417 Total,99.99,,\n" + rows, "March 2027,100.00,,\n" + rows, rows + "3 items,100.00,,",
+        rows + "A-4,-5.00,,\nTotal 4417,94.99,,", "Balance 01/03/2027,5000.00,,\n" + rows}) {
+    EXPECT_THAT(read(kApart + table, kLeavingOut),
+                ElementsAre("draw A-1 33.33", "draw A-2 33.33", "draw A-3 33.33"))
+        << table;
+  }
+  for (const std::string row : {"A-4,99.99", "PO4,99.99", "A-3 balance,7.00", "Total 4417,500"}) {
+    EXPECT_EQ(read(kApart + rows + row).size(), 4) << row;
+  }
+  EXPECT_EQ(read(kApart + rows + "Total 17,5.00", {.different_rows = {{5, 5}}}).size(), 4);
+}
+
+TEST(Balances, OneIsKnownByItsDateOrByStandingFirst) {
+  const auto first = [](const std::string& words, const std::string& rest = "") {
+    return code_of("ref,description,draw,repay\nB-1," + words + ",500,\nB-2," + rest + ",7,");
+  };
+  for (const std::string words :
+       {"Balance", "Carry forward", "Balance from February", "Outstanding at 1 March",
+        "Saldo per 01.03.2027", "Old balance"}) {
+    EXPECT_EQ(first(words), "bad_rows") << words;
+  }
+  for (const std::string words : {"Balance payment", "Outstanding", "Balance due 3 May"}) {
+    EXPECT_EQ(first(words), "accepted") << words;
+  }
+  EXPECT_EQ(first("Balance", "Balance"), "accepted");
+}
+
+TEST(Amounts, AnUnquotedCommaMovesNoOtherValueIntoTheirPlace) {
+  const std::string totals = "ref,type,invoice total,amount,note\n";
+  for (const std::string& file : std::vector<std::string>{
+           "ref,draw,repay\nA,700.00,\nB,12,000.00,", "ref,draw,repay\nA,700.00\nB,12,000.00",
+           "ref,repay,draw\nA,700.00,\nB,$1,000", totals + "A,draw,900,720,\nB,draw,1,100.00,880,",
+           totals + "A,draw,900,720\nB,draw,1,100.00,880", totals + "\nB,draw,1,100.00,880,",
+           "ref,buyer,note,draw,repay\nA,Mill,,5,\nB,Forge, Inc.,,500,",
+           "type,amount,buyer,ref,note\ndraw,5,Mill,A,\ndraw,6,Forge, Inc.,B,"}) {
+    EXPECT_THAT(failure(file).bad_rows, ElementsAre(is_bad(3, "quotes"))) << file;
+  }
+  for (const std::string& file : std::vector<std::string>{
+           "ref,draw,repay\nA,12,0.00\nB,12,0000000.00", "ref,draw,repay\nA,12,,\nB,,500,",
+           totals + "A,draw,900,720,\nB,draw,110,88,rush,,",
+           "ref,type,qty,amount,fee\nA,draw,1,100.00,4.50\nB,draw,2,200.00,4.50",
+           "ref,type,amount,count\nA,draw,1250.55,90\nB,draw,900,120",
+           "ref,type,amount,terms\nA,draw,8000,30\nB,draw,4000,At sight"}) {
+    EXPECT_EQ(read(file).size(), 2) << file;
+  }
+}
+
+TEST(Amounts, HeadingsThatGiveOnlyTheChangedOnesPutRowsInDoubt) {
+  for (const std::string top :
+       {",,Fee,Amount", ",,Fee,", ",,Gebühr,Betrag", "April,,Cost,Amount"}) {
+    EXPECT_EQ(code_of("ref,type,amount,fee\nA,draw,1.00,0.10\n" + top + "\nB,draw,0.20,2.00",
+                      kLeavingOut),
+              "bad_rows")
+        << top;
+  }
+}
+
+TEST(Strays, ACellWithAReferenceAndAnAmountIsNoRemark) {
+  const std::string table = "date,ref,draw,repay\n2027-03-01,A-1,1.00,\n";
+  for (const std::string cell :
+       {"2027-03-02 draw B-2 700.00", "2027-03-02 A-2 draw USD 700.00", "2027-03-02 C-2 700.00",
+        "2 March C-2 $700", "02.03.2027 4417 50", "C-2 700", "700 repay 4417 Mill"}) {
+    EXPECT_THAT(failure(table + cell + ",,,").bad_rows, ElementsAre(is_bad(3, "their columns")))
+        << cell;
+  }
+  for (const std::string cell : {"Page 1 of 2", "Printed 2027-03-02 10:15 by clerk 7",
+                                 "Call 020 7946 0958", "Rate 1.08 on 3 May 2027",
+                                 "IBAN DE89 3704 0044", "2027-03-02 10:15", "Form F-12 of 2027"}) {
+    EXPECT_EQ(code_of(table + cell + ",,,"), "accepted") << cell;
+  }
+  EXPECT_EQ(code_of("\"Drawdown\",March,2027\n" + kHeadings + "A-1,draw,1"), "accepted");
+}
+
+TEST(Currencies, AUnitNeedNotBeKnownToRefuseAFile) {
+  const std::string table = "\n" + kHeadings + "A,draw,1";
+  for (const std::string title :
+       {"Amounts in USD k", "Amounts in USD m", "Amounts in MUSD", "Drawdowns (USD m)",
+        "Drawdowns 2027 kUSD", "All amounts are euros", "Euro account", "Sterling facility",
+        "Drawdowns March €", "Drawdowns March 2027 - £", "Amounts in Rs.", "Amounts in RM",
+        "Amounts in zł", "Figures are stated in local currency", "Amounts in hundreds"}) {
+    EXPECT_THAT(failure(title + table).bad_rows, ElementsAre(is_bad(1, "plain dollars"))) << title;
+  }
+  for (const std::string title :
+       {"Currency: All", "Currency:,All", "Currency: in USD", "Amounts in USD (converted from EUR)",
+        "Office in Sterling Heights", "Warehouse in Thousand Oaks", "Cancelled invoices excluded",
+        "Amounts in red are overdue", "Amounts in whole dollars", "Amounts in March 2027",
+        "Euro Mills Ltd drawdowns", "Report by Li Yuan", "Facility of 5 MUSD", "Invoice fee 25 €",
+        "Sterling Bank statement"}) {
+    EXPECT_EQ(code_of(title + table), "accepted") << title;
+  }
+}
+
 TEST(Cells, ALongOneIsRefusedBeforeItIsRead) {
   EXPECT_THAT(failure(kHeadings + "A,draw," + std::string(300, '1')).bad_rows,
               ElementsAre(is_bad(2, "too long")));

@@ -295,18 +295,31 @@ bool looks_like_headings(const Record& record, const Layout& layout) {
   };
   if (Words(layout.mapping).find(record.cell(layout.operation))) return false;
   size_t known = 0;
-  for (const std::string& cell : record.cells) {
-    const std::string key = heading_key(cell);
+  size_t words = 0;
+  for (size_t at = 0; at < record.cells.size(); ++at) {
+    const std::string key = heading_key(record.cells[at]);
+    if (key.empty()) continue;
+    // A row may give only the headings that have moved into a column of amounts, or out of one.
+    const size_t was_at = std::ranges::find(layout.keys, key) - layout.keys.begin();
+    const bool has_moved =
+        was_at < layout.keys.size() && (at >= layout.keys.size() || layout.keys[at] != key);
+    if (has_moved && (layout.holds_amounts(at) || layout.holds_amounts(was_at))) return true;
+    words += is_dollars(key) ? 0 : 1;
     const auto has_it = [&](const Column& column) {
       return std::ranges::count(column.known_as, key) > 0 ||
              heading_key(layout.mapping.*column.stated) == key;
     };
-    known += !key.empty() && std::ranges::any_of(columns(), has_it) ? 1 : 0;
+    known += std::ranges::any_of(columns(), has_it) ? 1 : 0;
   }
   // In another language they are known only by having words wherever a request has a value.
   const std::array values{layout.reference, layout.operation, layout.amount, layout.draws,
                           layout.repayments};
-  return known >= 2 || std::ranges::all_of(values, is_wordy);
+  const bool is_partial = words >= 2 && is_blank(record.cell(layout.reference)) &&
+                          std::ranges::none_of(record.cells, has_digit) &&
+                          std::ranges::any_of(std::span(values).subspan(2), [&](auto column) {
+                            return column && !heading_key(record.cell(column)).empty();
+                          });
+  return known >= 2 || is_partial || std::ranges::all_of(values, is_wordy);
 }
 
 Error which_column(const Layout& layout, size_t read, size_t rival) {

@@ -69,12 +69,17 @@ class LineReader {
         qualifiers_(layout),
         contradictions_(layout, options),
         strays_(layout),
+        shifts_(layout, separator),
         keeps_other_cells_(options.members.has_value()) {
     std::ranges::transform(layout.headings, std::back_inserter(folded_headings_), fold);
     for (const std::optional<size_t> column : {layout.amount, layout.draws, layout.repayments}) {
       // An amount that spills into the other column of amounts gives its row two of them.
-      if (column && separator == ',' && !layout.holds_amounts(*column + 1))
-        splits_.emplace_back(layout, *column, qualifiers_.holds_remarks(*column + 1));
+      if (!column || separator != ',' || layout.holds_amounts(*column + 1)) continue;
+      using enum SplitFinder::Next;
+      splits_.emplace_back(layout, *column,
+                           qualifiers_.holds_remarks(*column + 1) ? text
+                           : qualifiers_.holds_terms(*column + 1) ? days
+                                                                  : unknown);
     }
   }
 
@@ -105,6 +110,7 @@ class LineReader {
     if (line.flaw.empty()) line.flaw = std::move(objection);
     if (line.flaw.empty()) line.flaw = contradictions_.objection_to(record, line);
     for (SplitFinder& splits : splits_) splits.look_at(record);
+    if (separator_ != 0 && has_digit(line.amount)) shifts_.look_at(record);
     if (line.flaw.empty()) read_other_cells(record, line);
     old_pairs_.look_at(line, qualifiers_.row_of_upload(record));
     found_.lines.push_back(std::move(line));
@@ -119,6 +125,9 @@ class LineReader {
     };
     for (auto& [row, objection] : qualifiers_.late_objections()) {
       if (at(row)->flaw.empty()) at(row)->flaw = std::move(objection);
+    }
+    for (const size_t row : shifts_.shifted_rows()) {
+      if (at(row)->flaw.empty()) at(row)->flaw = kTooWide;
     }
     for (const SplitFinder& splits : splits_) {
       for (const size_t row : splits.split_rows()) {
@@ -235,6 +244,10 @@ class LineReader {
       line.hint_of_total = std::max(line.hint_of_total, hint_of_a_total(cell));
       keep(cell);
     }
+    if (keeps_other_cells_) {
+      std::ranges::copy(likenesses_in_other_encodings(line.reference),
+                        std::back_inserter(line.other_cells));
+    }
     if (const auto stored = record.stored.find(*layout_.reference); stored != record.stored.end()) {
       keep(stored->second);
     }
@@ -266,6 +279,7 @@ class LineReader {
       const bool is_draw = !is_nil(record.cell(layout_.draws));
       const bool is_repayment = !is_nil(record.cell(layout_.repayments));
       if (is_draw && is_repayment && line.flaw.empty()) line.flaw = kTwoAmounts;
+      if (line.flaw.empty() && spills_zeros(record)) line.flaw = kSplit;
       if (!is_draw && !is_repayment && is_blank(line.reference)) return line;
       amount = is_repayment ? layout_.repayments : layout_.draws;
       line.operation = is_repayment ? "repay" : "draw";
@@ -273,6 +287,14 @@ class LineReader {
     line.amount = trimmed(record.cell(amount));
     line.amount_is_number = record.look(amount).is_number;
     return line;
+  }
+
+  // The rest of 12,000.00 would pass for the zero that fills the other column of amounts.
+  bool spills_zeros(const Record& record) const {
+    if (separator_ != ',' || !layout_.draws || !layout_.repayments) return false;
+    const auto [left, right] = std::minmax(*layout_.draws, *layout_.repayments);
+    return right == left + 1 && is_nil(record.cell(right)) &&
+           is_split_at_thousands(record.cell(left), record.cell(right));
   }
 
   std::string_view flaw_in_cells(const Record& record) const {
@@ -317,6 +339,7 @@ class LineReader {
   Qualifiers qualifiers_;
   Contradictions contradictions_;
   Strays strays_;
+  ShiftFinder shifts_;
   OldPairs old_pairs_;
   bool keeps_other_cells_;  // Only a wallet has requests to compare them with.
   std::vector<std::string> folded_headings_;

@@ -5,9 +5,11 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <re2/re2.h>
+#include <unicode/unistr.h>
 
 #include <algorithm>
 
+#include "notes/utf8.h"
 #include "sheets/text.h"
 
 namespace pledger::sheets {
@@ -39,21 +41,42 @@ std::string skeleton_of(const std::string& folded) {
   return kept.empty() ? folded : kept;
 }
 
+// A cell's format may have added the text around any of these.
+std::vector<Likeness> numbers_in(const std::string& ref) {
+  static const RE2 kNumber(R"((\d{3,}))");
+  static const RE2 kInstalment(R"([1-9]\d*[-./ ]?[A-Z\d]{1,2})");  // 4417-2 follows 4417.
+  std::vector<Likeness> numbers;
+  if (RE2::FullMatch(ref, kInstalment)) return numbers;
+  re2::StringPiece rest = ref;
+  for (std::string number; RE2::FindAndConsume(&rest, kNumber, &number);) {
+    numbers.push_back(likeness_of(number));
+  }
+  return numbers;
+}
+
+// How Excel and LibreOffice save a long number that its column is too narrow for.
+std::vector<Likeness> exponent_forms_of(const std::string& ref) {
+  static const RE2 kLong(R"(0*([1-9]\d{11,30}))");
+  static const RE2 kNeedlessZeros(R"(\.?0*E)");
+  double number = 0;
+  if (!RE2::FullMatch(ref, kLong, &number)) return {};
+  std::string general = fmt::format("{:.5E}", number);
+  RE2::Replace(&general, kNeedlessZeros, "E");
+  return {likeness_of(general), likeness_of(fmt::format("{:.2E}", number))};
+}
+
 // What else a spreadsheet may make of a reference. Different references may have the same remains,
 // so these are compared only with whole references.
 std::vector<Likeness> remains_of(const std::string& ref) {
-  static const RE2 kGrouped(R"(\d{1,3}(?:[,. ']\d{3})+)");
-  static const RE2 kPrefixed(R"(\D+(\d{3,}))");  // A cell's format may have added the prefix.
+  static const RE2 kGrouped(R"(\d+(?:[,. ']\d{3})+)");
   static const RE2 kWhole(R"(0*(\d+))");
   std::string digits;
   if (RE2::FullMatch(ref, kGrouped)) {
     std::ranges::copy_if(ref, std::back_inserter(digits), absl::ascii_isdigit);
     return {likeness_of(digits)};
   }
-  if (RE2::FullMatch(ref, kPrefixed, &digits)) return {likeness_of(digits)};
-  if (!RE2::FullMatch(ref, kWhole, &digits) || digits.size() <= kDigitsThatSpreadsheetsKeep) {
-    return {};
-  }
+  if (!RE2::FullMatch(ref, kWhole, &digits)) return numbers_in(ref);
+  if (digits.size() <= kDigitsThatSpreadsheetsKeep) return {};
   // Excel cuts a long number off, and LibreOffice rounds it.
   const std::string zeros(digits.size() - kDigitsThatSpreadsheetsKeep, '0');
   const uint64_t kept = std::stoull(digits.substr(0, kDigitsThatSpreadsheetsKeep));
@@ -68,6 +91,30 @@ uint64_t content_of(const pool::LedgerRequest& request) {
 }  // namespace
 
 Likeness likeness_of(std::string_view text) { return absl::HashOf(skeleton_of(fold(text))); }
+
+std::vector<Likeness> likenesses_in_other_encodings(const std::string& reference) {
+  if (std::ranges::all_of(reference, absl::ascii_isascii)) return {};
+  std::vector<Likeness> found;
+  // This one holds in any encoding, even if bytes were lost.
+  std::string ascii = reference;
+  std::ranges::replace_if(ascii, std::not_fn(absl::ascii_isascii), '?');
+  if (std::ranges::any_of(ascii, absl::ascii_isalnum)) found.push_back(likeness_of(ascii));
+  const auto wide = icu::UnicodeString::fromUTF8(reference);
+  for (const char* page : {"windows-1252", "windows-1250", "windows-1251", "macintosh"}) {
+    std::string garbled;
+    icu::UnicodeString(reference.c_str(), page).toUTF8String(garbled);
+    found.push_back(likeness_of(garbled));
+    std::string bytes(reference.size(), '\0');
+    bytes.resize(wide.extract(0, wide.length(), bytes.data(), bytes.size(), page));
+    // ICU writes Ctrl-Z for a character that the page lacks.
+    if (notes::is_utf8(bytes) && bytes.find('\x1A') == bytes.npos) {
+      found.push_back(likeness_of(bytes));
+    }
+  }
+  std::ranges::sort(found);
+  found.erase(std::ranges::unique(found).begin(), found.end());
+  return found;
+}
 
 void Lookalikes::add(uint32_t row, const pool::LedgerRequest& request,
                      std::span<const Likeness> other_cells) {
@@ -124,6 +171,7 @@ void Lookalikes::compare(const pool::LedgerRequest& known) {
   object(Role::reference, likeness);
   object(Role::other, likeness);
   for (const Likeness other : remains_of(ref)) object(Role::reference, other);
+  for (const Likeness other : exponent_forms_of(ref)) object(Role::other, other);
 }
 
 std::string Lookalikes::problem_at(Place place) const {

@@ -16,6 +16,11 @@ namespace pledger::sheets {
 using Likeness = uint64_t;
 Likeness likeness_of(std::string_view text);
 
+// Those that a reference had before a spreadsheet opened its file in the wrong encoding, and those
+// that it would have afterwards. It takes the cell as it is written, since folding makes ASCII of
+// some of the garble.
+std::vector<Likeness> likenesses_in_other_encodings(const std::string& reference);
+
 // A row looks like a request with its operation, amount and counterparty if that request's
 // reference is like the row's, or like another of the row's cells.
 class Lookalikes {

@@ -53,7 +53,7 @@ Qualifiers::Kind Qualifiers::kind_of(const std::string& heading_key) {
       {fmt::format("(?:is)?{}(?:flag|ind|indicator|on|date|by)?", kCancelled), Kind::cancelled},
       {"(?:dc|cd|drcr|crdr|debitcredit|creditdebit|sh|sollhaben)(?:mark|ind|indicator)?|sign",
        Kind::side},
-      {".*terms?|(?:payment|settlement)(?:method|mode|type)", Kind::terms},
+      {".*terms?|.*days|tenor|(?:payment|settlement)(?:method|mode|type)", Kind::terms},
   }};
   for (const auto& [pattern, kind] : kKinds) {
     if (RE2::FullMatch(heading_key, pattern)) return kind;
@@ -206,7 +206,10 @@ std::optional<size_t> Qualifiers::opposite_row(const Record& record, size_t colu
 
 bool heads_cancelled_rows(std::string_view note) {
   static const RE2 kLabel(fmt::format(R"(\PL*{}s?(?: \pL+){{0,2}}[^\pL\d]*)", kCancelled));
-  return RE2::FullMatch(fold(note), kLabel);
+  static const RE2 kAreAbsent(
+      R"(\b(?:excluded|omitted|removed|not (?:included|shown|listed))\PL*$)");
+  const std::string text = fold(note);
+  return RE2::FullMatch(text, kLabel) && !RE2::PartialMatch(text, kAreAbsent);
 }
 
 }  // namespace pledger::sheets

@@ -28,6 +28,10 @@ class Qualifiers {
     return column < kinds_.size() && kinds_[column] == Kind::remark;
   }
 
+  bool holds_terms(size_t column) const {
+    return column < kinds_.size() && kinds_[column] == Kind::terms;
+  }
+
   // Whether the row says that the wallet has had it: its status is "committed", or it is a row of
   // one of the wallet's own results or statements.
   bool marks_as_entered(const Record& record) const;

@@ -17,6 +17,8 @@ namespace {
 using pool::Operation;
 
 constexpr std::string_view kIsTotal = "it is a total or a balance, not a request: delete the row";
+constexpr std::string_view kMayBeTotal =
+    "it looks like a total or a balance: delete the row, or state that it is a different request";
 
 // What the amounts that are text say of the number format.
 struct Evidence {
@@ -64,18 +66,20 @@ class RowReader {
     sheet_.lookalikes = std::make_shared<Lookalikes>();
   }
 
-  // Returns whether the row is sound.
-  bool read(const Line& line, const Result<std::string>& number) {
-    problems_.clear();
-    if (line.flaw.empty()) {
-      read_cells(line, number);
-    } else {
-      problems_.emplace_back(line.flaw);
+  // Returns which rows are sound.
+  std::vector<bool> read(const std::vector<Line>& lines, const Numbers& numbers) {
+    std::vector<Summand> summands;
+    summands.reserve(lines.size());
+    for (size_t index = 0; index < lines.size(); ++index) {
+      summands.push_back(summand_of(lines[index], numbers[index]));
     }
-    if (problems_.empty()) return true;
-    bad_rows_.push_back(
-        {line.number, fmt::format("{}", fmt::join(problems_, "; ")), line.flaw_spoils_others});
-    return false;
+    const std::vector<bool> are_totals = find_totals(summands);
+    std::vector<bool> are_sound;
+    are_sound.reserve(lines.size());
+    for (size_t index = 0; index < lines.size(); ++index) {
+      are_sound.push_back(read(lines[index], numbers[index], are_totals[index]));
+    }
+    return are_sound;
   }
 
   tl::expected<Sheet, ReadError> finish(std::optional<Error> error) && {
@@ -85,30 +89,62 @@ class RowReader {
   }
 
  private:
+  Result<notes::Amount> amount_of(const Line& line, const Result<std::string>& number) const {
+    const auto format = line.amount_is_number ? NumberFormat::decimal_point : sheet_.number_format;
+    return number.and_then([&](const std::string& bare) { return read_amount(bare, format); });
+  }
+
+  bool is_stated_to_differ(const Line& line) const {
+    return std::ranges::any_of(options_.different_rows, [&](const auto& range) {
+      return range.first <= line.number && line.number <= range.second;
+    });
+  }
+
+  Summand summand_of(const Line& line, const Result<std::string>& number) const {
+    if (!has_digit(line.amount)) return {};
+    const std::optional<Verb> verb = words_.find(line.operation);
+    const Result<notes::Amount> amount = amount_of(line, number);
+    return {line.reference,
+            verb && amount ? std::optional(verb->operation) : std::nullopt,
+            amount.value_or(notes::Amount{}),
+            line.hint_of_total,
+            !line.flaw.empty(),
+            line.is_marked_as_entered || is_stated_to_differ(line)};
+  }
+
+  bool read(const Line& line, const Result<std::string>& number, bool may_be_total) {
+    problems_.clear();
+    if (!line.flaw.empty()) {
+      problems_.emplace_back(line.flaw);
+    } else if (!line.is_marked_as_entered &&  // Such a row is refused unless the wallet has it.
+               (is_label_of_a_total(line.reference) || is_label_of_a_total(line.operation))) {
+      problems_.emplace_back(kIsTotal);
+    } else if (may_be_total) {
+      problems_.emplace_back(kMayBeTotal);
+    } else {
+      read_cells(line, number);
+    }
+    if (problems_.empty()) return true;
+    bad_rows_.push_back(
+        {line.number, fmt::format("{}", fmt::join(problems_, "; ")), line.flaw_spoils_others});
+    return false;
+  }
+
   void complain(std::string_view name, std::string_view cell, std::string_view why) {
     problems_.push_back(cell.empty() ? fmt::format("the {} is empty", name)
                                      : fmt::format("the {} {} {}", name, in_quotes(cell), why));
   }
 
   void read_cells(const Line& line, const Result<std::string>& number) {
-    // A row that is marked as entered is refused later unless the wallet has it.
-    if (!line.is_marked_as_entered &&
-        (is_label_of_a_total(line.reference) || is_label_of_a_total(line.operation))) {
-      problems_.emplace_back(kIsTotal);
-      return;
-    }
     const auto ref = read_reference(line.reference);
     const std::optional<Verb> verb = words_.find(line.operation);
     if (!verb) {
       complain("operation", line.operation,
                "is not the word for a draw, a repayment or another operation");
     }
-    const auto format = line.amount_is_number ? NumberFormat::decimal_point : sheet_.number_format;
     const bool needs_none = verb == Verb{Operation::stop} || verb == Verb{Operation::resume};
     const Result<notes::Amount> amount =
-        needs_none && is_blank(line.amount)
-            ? notes::Amount{}
-            : number.and_then([&](const std::string& bare) { return read_amount(bare, format); });
+        needs_none && is_blank(line.amount) ? notes::Amount{} : amount_of(line, number);
     if (!amount) complain("amount", line.amount, amount.error().message);
     if (!ref || !verb) return;
     std::vector<pool::LedgerRequest> requests;
@@ -162,17 +198,9 @@ class RowReader {
     };
     if (std::ranges::any_of(requests, overflows)) {
       problems_.emplace_back("the amount takes the file's total past the largest amount there is");
-    } else if (requests.back().amount != notes::Amount{} &&
-               totals_.is_total(requests.back(), line.hint_of_total) &&
-               !line.is_marked_as_entered) {
-      problems_.emplace_back(kIsTotal);
     } else {
       if (line.is_marked_as_entered) sheet_.marked_as_entered.push_back(line.number);
-      const auto has_it = [&](const auto& range) {
-        return range.first <= line.number && line.number <= range.second;
-      };
-      const bool is_compared =
-          options_.members && std::ranges::none_of(options_.different_rows, has_it);
+      const bool is_compared = options_.members && !is_stated_to_differ(line);
       for (pool::LedgerRequest& request : requests) {
         if (is_compared) sheet_.lookalikes->add(line.number, request, line.other_cells);
         add_to(sheet_.sums, request);
@@ -183,7 +211,6 @@ class RowReader {
 
   const ReadOptions& options_;
   Words words_;
-  TotalFinder totals_;
   absl::flat_hash_map<std::pair<Operation, std::string>, uint32_t> rows_of_;
   std::vector<std::string> problems_;
   std::vector<BadRow> bad_rows_;
@@ -193,19 +220,17 @@ class RowReader {
 // Which lines are requests, whatever the number format. No other line has a say in it.
 std::vector<bool> sound_lines(const std::vector<Line>& lines, const Numbers& numbers,
                               const Mapping& mapping, const ReadOptions& options) {
-  RowReader trial(mapping, options, NumberFormat::decimal_point);
-  std::vector<bool> are_sound;
+  Numbers with_points = numbers;
   for (size_t index = 0; index < lines.size(); ++index) {
-    Result<std::string> number = numbers[index];
+    Result<std::string>& number = with_points[index];
     if (as_decimals(lines[index], number)) {
       std::erase_if(*number, [](char c) { return c == '.' || c == ','; });
     } else if (number && !lines[index].amount_is_number &&
                !fits(*number, NumberFormat::decimal_point)) {
       number = absl::StrReplaceAll(*number, {{".", ","}, {",", "."}});
     }
-    are_sound.push_back(trial.read(lines[index], number));
   }
-  return are_sound;
+  return RowReader(mapping, options, NumberFormat::decimal_point).read(lines, with_points);
 }
 
 // Cells of the rarer format become bad rows, so a file that mixes them is refused. No cell is ever
@@ -257,14 +282,15 @@ tl::expected<Sheet, ReadError> read_rows(const std::vector<Line>& lines, const M
   for (const Line& line : lines) numbers.push_back(bare_number(line.amount));
   const auto [format, unsettled] = find_format(lines, numbers, mapping, options);
 
-  RowReader reader(mapping, options, format);
   for (size_t index = 0; index < lines.size(); ++index) {
     // Until the format is stated, a cell that fits either is neither right nor wrong.
-    const Result<std::string>& number = numbers[index];
+    Result<std::string>& number = numbers[index];
     const bool in_doubt = unsettled && number && !lines[index].amount_is_number &&
                           (as_decimals(lines[index], number) || !fits(*number, format));
-    reader.read(lines[index], in_doubt ? "1" : number);
+    if (in_doubt) number = "1";
   }
+  RowReader reader(mapping, options, format);
+  reader.read(lines, numbers);
   return std::move(reader).finish(unsettled);
 }
 

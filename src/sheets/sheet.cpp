@@ -45,45 +45,44 @@ Result<Table> find_in_text(ByteView file, const ReadOptions& options) {
   return best;
 }
 
-// A sheet with a heading that is not known must not lose to another in silence.
-Result<bool> may_hold_requests(const Records& records, const Layout& layout) {
-  constexpr size_t kRowsLookedAt = 100;
-  if (layout.is_complete()) return true;
-  const Strays strays(layout);
-  bool has_one = false;
-  size_t rows = 0;
-  PLEDGER_TRY(records([&](const Record& record) {
-    has_one = strays.judge(record) == Strays::Verdict::request;
-    return !has_one && ++rows < kRowsLookedAt;
-  }));
-  return has_one;
+// A sheet whose headings are missing or not known must not lose to another in silence.
+Result<> check_no_other_has_requests(const std::vector<Table>& tables, const Table& read) {
+  if (tables.size() == 1) return {};
+  const auto others = OtherSheets::beside(read.records, read.layout);
+  PLEDGER_TRY(others);
+  const Table* with_requests = nullptr;
+  for (const Table& table : tables) {
+    const Result<bool> has_requests = others->may_hold_requests(table.records, table.layout);
+    PLEDGER_TRY(has_requests);
+    if (*has_requests && with_requests != nullptr) {
+      return fail(
+          "sheet_unclear",
+          fmt::format("both the sheets {} and {} have requests: state which to read",
+                      sheets::in_quotes(with_requests->name), sheets::in_quotes(table.name)));
+    }
+    if (*has_requests) with_requests = &table;
+  }
+  return {};
 }
 
 Result<Table> find_in_workbook(ByteView file, const ReadOptions& options) {
   const auto tabs = xlsx::open_workbook(file);
   PLEDGER_TRY(tabs);
-  Table best;
-  std::optional<std::string> with_requests;
+  std::vector<Table> tables;
+  size_t best = 0;
   for (const auto& [name, records] : *tabs) {
     if (!options.sheet.empty() && fold(name) != fold(options.sheet)) continue;
     auto layout = find_layout(records, options);
     PLEDGER_TRY(layout);
-    const Result<bool> has_requests = may_hold_requests(records, *layout);
-    PLEDGER_TRY(has_requests);
-    if (*has_requests && with_requests) {
-      return fail("sheet_unclear",
-                  fmt::format("both the sheets {} and {} have requests: state "
-                              "which to read",
-                              sheets::in_quotes(*with_requests), sheets::in_quotes(name)));
-    }
-    if (*has_requests) with_requests = name;
-    if (!best.records || layout->is_likelier_than(best.layout)) {
-      best = {.records = records, .layout = std::move(*layout), .name = name};
-    }
+    tables.push_back({.records = records, .layout = std::move(*layout), .name = name});
+    if (tables.back().layout.is_likelier_than(tables[best].layout)) best = tables.size() - 1;
   }
-  if (best.records) return best;
-  return fail("sheet_unclear",
-              "the workbook has no visible sheet named " + sheets::in_quotes(options.sheet));
+  if (tables.empty()) {
+    return fail("sheet_unclear",
+                "the workbook has no visible sheet named " + sheets::in_quotes(options.sheet));
+  }
+  PLEDGER_TRY(check_no_other_has_requests(tables, tables[best]));
+  return tables[best];
 }
 
 Result<Table> find_table(ByteView file, const ReadOptions& options) {

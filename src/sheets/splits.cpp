@@ -2,6 +2,8 @@
 
 #include <re2/re2.h>
 
+#include <algorithm>
+
 #include "sheets/text.h"
 
 namespace pledger::sheets {
@@ -13,6 +15,7 @@ void SplitFinder::look_at(const Record& record) {
   static const RE2 kCents(R"(\d{1,2}(?: ?(?:USD|\$))?)");
   static const RE2 kNumber(R"(-?\$?\d[\d,]*(?:\.\d+)?%?)");
   static const RE2 kHasCents(R"(.*\.\d\d\D*)");
+  static const RE2 kDays(R"([1-9]\d?|[12]\d\d|3[0-6]\d)");
   const size_t column = amount_ + 1;
   const std::string amount(record.cell(amount_));
   const std::string next(record.cell(column));
@@ -25,7 +28,8 @@ void SplitFinder::look_at(const Record& record) {
   const bool is_certain = may_be_split && (record.cells.size() > layout_.headings.size() ||
                                            layout_.headings[column].empty());
   const bool is_grouped = RE2::FullMatch(amount, kFirstGroup) || shape != Shape::whole;
-  if (is_certain || (may_be_split && (is_short ? next.size() > 1 : is_grouped))) {
+  const bool is_days = next_is_days_ && RE2::FullMatch(next, kDays);
+  if (is_certain || (may_be_split && !is_days && (is_short ? next.size() > 1 : is_grouped))) {
     suspects_.push_back({record.row, shape, is_short, is_certain});
     if (!is_short) return;
   } else if (has_digit(amount)) {
@@ -43,10 +47,58 @@ std::vector<size_t> SplitFinder::split_rows() const {
   const bool all_have_cents = some_have_cents_ && !some_lack_cents_;
   std::vector<size_t> rows;
   for (const Suspect& suspect : suspects_) {
+    // Joining the two cells would give this amount the cents that all others have.
+    const bool needs_tail = all_have_cents && suspect.shape != Shape::whole;
     const bool is_explained =
         suspect.is_short ? !next_is_text_ || has_longer_numbers_
-                         : !next_is_text_ && shapes_.contains(suspect.shape) && !all_have_cents;
+                         : !next_is_text_ && shapes_.contains(suspect.shape) && !needs_tail;
     if (suspect.is_certain || !is_explained) rows.push_back(suspect.row);
+  }
+  return rows;
+}
+
+bool is_split_at_thousands(std::string_view head, std::string_view tail) {
+  static const RE2 kNumber(
+      R"( *(?:USD ?|US\$|\$)?[1-9]\d{0,2},\d{3}(?:\.\d+)?(?: ?(?:USD|\$))? *)");
+  constexpr size_t kLongestPartBytes = 32;
+  return std::max(head.size(), tail.size()) <= kLongestPartBytes &&
+         RE2::FullMatch(std::string(head).append(",").append(tail), kNumber);
+}
+
+void ShiftFinder::look_at(const Record& record) {
+  const size_t width = record.cells.size();
+  const size_t named = layout_.headings.size();
+  if (width >= named) least_full_width_ = std::min(least_full_width_, width);
+  has_short_row_ |= width < named;
+  const size_t shift = std::max(width, named + 1) - named;
+  const size_t last_amount = std::max({layout_.amount, layout_.draws, layout_.repayments}).value();
+  bool has_number = false;
+  bool has_split_number = false;
+  for (size_t column = 0; column <= last_amount; ++column) {
+    for (size_t by = 1; by <= shift && layout_.holds_amounts(column); ++by) {
+      has_number |= has_digit(record.cell(column + by)) && bare_number(record.cell(column + by));
+    }
+    has_split_number |= separator_ == ',' && column < last_amount && layout_.ignores(column) &&
+                        is_split_at_thousands(record.cell(column), record.cell(column + 1));
+  }
+  has_number_after_amount_ |= has_number && !has_split_number;
+  const size_t last_name = std::max(layout_.reference, layout_.counterparty).value();
+  const bool has_name = last_name > last_amount && !is_blank(record.cell(last_name + 1));
+  if ((has_number && has_split_number) || (width > named && (has_number || has_name))) {
+    suspects_.push_back({record.row, width, has_number && has_split_number});
+  }
+}
+
+std::vector<size_t> ShiftFinder::shifted_rows() const {
+  // Where rows omit their empty last cells, one with a cell too many is no wider than the headings.
+  const bool hides_surplus = has_short_row_ && !has_number_after_amount_ && layout_.amount;
+  std::vector<size_t> rows;
+  for (const Suspect& suspect : suspects_) {
+    const bool is_wide = suspect.width > layout_.headings.size();
+    if (suspect.width > least_full_width_ ||
+        (suspect.has_split_number && (is_wide || hides_surplus)) || (is_wide && has_short_row_)) {
+      rows.push_back(suspect.row);
+    }
   }
   return rows;
 }

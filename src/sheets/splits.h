@@ -11,9 +11,14 @@ namespace pledger::sheets {
 // column holds such numbers.
 class SplitFinder {
  public:
-  // `next_is_text` if the heading of the column after the amounts says so.
-  SplitFinder(const Layout& layout, size_t amount, bool next_is_text)
-      : layout_(layout), amount_(amount), next_is_text_(next_is_text) {}
+  // What the heading of the column after the amounts says that it holds.
+  enum class Next : uint8_t { unknown, text, days };
+
+  SplitFinder(const Layout& layout, size_t amount, Next next)
+      : layout_(layout),
+        amount_(amount),
+        next_is_days_(next == Next::days),
+        next_is_text_(next == Next::text) {}
 
   void look_at(const Record& record);
   std::vector<size_t> split_rows() const;
@@ -29,6 +34,7 @@ class SplitFinder {
 
   const Layout& layout_;
   size_t amount_;
+  bool next_is_days_;
   bool next_is_text_;
   std::vector<Suspect> suspects_;
   // These are from the other rows.
@@ -37,5 +43,33 @@ class SplitFinder {
   bool some_have_cents_ = false;
   bool some_lack_cents_ = false;
 };
+
+// An unquoted separator in any cell moves the later ones to the right. If the row's last cell is
+// empty, only the count of its cells shows that.
+class ShiftFinder {
+ public:
+  ShiftFinder(const Layout& layout, char separator) : layout_(layout), separator_(separator) {}
+
+  void look_at(const Record& record);
+  // The rows with a cell too many, if other values might then have been meant.
+  std::vector<size_t> shifted_rows() const;
+
+ private:
+  struct Suspect {
+    size_t row = 0;
+    size_t width = 0;
+    bool has_split_number = false;  // Two cells up to its amount read as one number.
+  };
+
+  const Layout& layout_;
+  char separator_;
+  std::vector<Suspect> suspects_;
+  size_t least_full_width_ = SIZE_MAX;    // Of the rows that have a cell for every heading.
+  bool has_number_after_amount_ = false;  // In a row with no split number.
+  bool has_short_row_ = false;
+};
+
+// Whether the two cells are such as "12" and "000.00".
+bool is_split_at_thousands(std::string_view head, std::string_view tail);
 
 }  // namespace pledger::sheets

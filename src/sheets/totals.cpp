@@ -1,8 +1,15 @@
 #include "sheets/totals.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/numeric/int128.h>
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <re2/re2.h>
 
+#include <algorithm>
+#include <map>
+
+#include "sheets/periods.h"
 #include "sheets/text.h"
 
 namespace pledger::sheets {
@@ -15,6 +22,84 @@ constexpr std::string_view kTotals =
     R"(übertrag|saldo|solde|somme|suma|summa|soma|subtotaal|razem|celkem|összesen|toplam|)"
     R"(yhteensä|i alt|итого?|всего|σύνολο|jumlah|tổng(?: cộng)?|المجموع|الإجمالي|)"
     R"(\p{Han}*(?:[合小総總总累集]?[計计]|汇总)|[합소총]계))";
+
+// "INV-7" and "so-12" are both "a-9".
+std::string form_of(std::string_view reference) {
+  std::string form;
+  for (const char next : reference) {
+    const bool is_letter = absl::ascii_isalpha(next) || !absl::ascii_isascii(next);
+    const char kind = absl::ascii_isdigit(next) ? '9' : is_letter ? 'a' : next;
+    if (!form.ends_with(kind)) form += kind;
+  }
+  return form;
+}
+
+// The rows of one operation that have been passed.
+class Run {
+ public:
+  void add(const Summand& row) {
+    sums_.push_back(sums_.back() + row.amount.cents);
+    last_with_form_[form_of(row.reference)] = sums_.size() - 1;
+  }
+
+  // Whether the row is the total of at least `fewest` of the latest ones.
+  bool is_summed_by(const Summand& row, size_t fewest) const {
+    const size_t count = count_summed(row.amount);
+    if (count < fewest) return false;
+    if (row.hint == Hint::strong || mentions_a_total(row.reference)) return true;
+    // A report may put the count of the rows where their references are.
+    const bool is_count = row.reference == std::to_string(count);
+    if (count == 1) return is_count && row.hint != Hint::none;
+    const std::string form = form_of(row.reference);
+    const auto same = last_with_form_.find(form);
+    const bool stands_out = same == last_with_form_.end() || same->second + count < sums_.size();
+    const bool is_wordy = form.find(' ') != form.npos || !has_digit(form);
+    return row.hint != Hint::none || (stands_out && (is_wordy || is_count));
+  }
+
+ private:
+  // Each row may have been rounded by half a cent after the total was taken.
+  size_t count_summed(notes::Amount amount) const {
+    const absl::int128 start = sums_.back() - amount.cents;
+    auto nearest = std::ranges::lower_bound(sums_, start);
+    if (nearest != sums_.begin() && start - nearest[-1] < *nearest - start) --nearest;
+    const size_t count = sums_.end() - nearest - 1;
+    return std::max(*nearest - start, start - *nearest) <= count / 2 ? count : 0;
+  }
+
+  std::vector<absl::int128> sums_{0};
+  absl::flat_hash_map<std::string, size_t> last_with_form_;
+};
+
+// Looks for the totals that stand under their rows, or else for those that stand over them.
+void find_sums(std::span<const Summand> rows, bool are_under, std::vector<bool>& are_totals) {
+  std::map<pool::Operation, Run> sound;
+  std::map<pool::Operation, Run> all;
+  const size_t fewest = are_under ? 1 : 2;
+  for (size_t step = 0; step < rows.size(); ++step) {
+    const size_t index = are_under ? step : rows.size() - 1 - step;
+    const Summand& row = rows[index];
+    if (are_totals[index] || !row.operation) continue;
+    Run& of_sound = sound[*row.operation];
+    Run& of_all = all[*row.operation];
+    are_totals[index] =
+        !row.is_request && (of_sound.is_summed_by(row, fewest) || of_all.is_summed_by(row, fewest));
+    if (are_totals[index]) continue;
+    of_all.add(row);
+    if (!row.is_bad) of_sound.add(row);
+  }
+}
+
+// As "Balance from February" and "Saldo per 01.03.2027" are.
+bool is_dated_balance(const std::string& folded) {
+  static const RE2 kBalanceAt(
+      R"(\PL*(?:balance|saldo|solde|outstanding)(?: (?:from|at|as|of|per|au|al|am|zum|vom|end))* (.+))");
+  std::string rest;
+  if (!RE2::FullMatch(folded, kBalanceAt, &rest)) return false;
+  const std::vector<std::string> terms = terms_in(rest);
+  const auto is_a_day = [](const std::string& term) { return is_month(term) || is_date(term); };
+  return std::ranges::all_of(terms, is_of_time) && std::ranges::any_of(terms, is_a_day);
+}
 
 }  // namespace
 
@@ -35,39 +120,47 @@ bool is_label_of_a_balance(std::string_view cell) {
       R"(saldovortrag|(?:anfangs|eröffnungs|end)(?:saldo|bestand)|alter saldo|report à nouveau|)"
       R"(solde (?:initial|reporté|précédent|d.ouverture)|ancien solde|beginsaldo|)"
       R"(saldo (?:inicial|anterior|iniziale|precedente|początkowe)|входящ\pL+ (?:остаток|сальдо))(?:\PL|$)|)"
-      R"(^\PL*(?:b/(?:f|d|fwd)|(?:brought|carried) (?:forward|fwd|down|over)|übertrag|vortrag)(?:\PL|$)|)"
+      R"(^\PL*(?:b/(?:f|d|fwd)|(?:brought|carried|carry)[- ]?(?:forward|fwd|down|over)|übertrag|vortrag)(?:\PL|$)|)"
       R"(^\PL*(?:c/(?:f|d|fwd)|opening)\PL*$|繰越|期初[余餘]额?|上[期月年]结转|이월)");
   // As in "Repayment of opening balance".
   static const RE2 kOfARequest(
       R"(\b(?:of|against|towards?|on|repay\pL*|settle\pL*) (?:the )?\pL+ bal)");
   const std::string text = fold(cell);
-  return RE2::PartialMatch(text, kBalance) && !RE2::PartialMatch(text, kOfARequest);
+  return (RE2::PartialMatch(text, kBalance) && !RE2::PartialMatch(text, kOfARequest)) ||
+         is_dated_balance(text);
 }
 
 Hint hint_of_a_total(std::string_view cell) {
   static const RE2 kRestOfAPrice(
       R"(\b(?:balance|saldo|solde) (?:payment|due|of|on|for|invoice|instal+ment|de|du)\b)");
   static const RE2 kMayDescribe(R"(\b(?:balance|saldo|solde|c/f|forward)\b)");
+  static const RE2 kOpens(R"((?:\pL+ )?(?:balance|saldo|solde)\b\D*)");
   if (!mentions_a_total(cell)) return Hint::none;
   const std::string text = fold(cell);
   if (RE2::PartialMatch(text, kRestOfAPrice)) return Hint::none;
+  if (RE2::FullMatch(text, kOpens)) return Hint::opens;
   return has_digit(text) || RE2::PartialMatch(text, kMayDescribe) ? Hint::weak : Hint::strong;
 }
 
-bool TotalFinder::is_total(const pool::LedgerRequest& request, Hint hint) {
-  Run& run = runs_[request.operation];
-  const auto start = run.counts_by_sum.find((run.sum - request.amount).cents);
-  const size_t rows_summed = start == run.counts_by_sum.end() ? 0 : run.count - start->second;
-  const bool is_numbered = has_digit(request.ref);
-  const bool stands_out = !is_numbered && all_are_numbered_;
-  if (rows_summed >= 1 && (hint == Hint::strong || mentions_a_total(request.ref))) return true;
-  if (rows_summed >= 2 && (stands_out || hint == Hint::weak)) return true;
-  // A report may put the count of the rows where their references are.
-  if (rows_summed == 1 && hint == Hint::weak && request.ref == "1") return true;
-  all_are_numbered_ &= is_numbered;
-  run.sum += request.amount;
-  run.counts_by_sum[run.sum.cents] = ++run.count;
-  return false;
+std::vector<bool> find_totals(std::span<const Summand> rows) {
+  // With an amount that cannot be read, no sum can show that a row is not a total.
+  const bool has_gap = std::ranges::any_of(
+      rows, [](const Summand& row) { return !row.operation && has_digit(row.reference); });
+  // A list of deposits and balances has the word on other rows too.
+  const bool opens_once = std::ranges::count(rows, Hint::opens, &Summand::hint) == 1;
+  std::vector<bool> are_totals;
+  bool is_first = true;
+  for (const Summand& row : rows) {
+    const bool is_labelled =
+        mentions_a_total(row.reference) && (has_gap || !has_document_number(row.reference));
+    const bool is_opening = is_first && opens_once && row.hint == Hint::opens;
+    are_totals.push_back(!row.is_request &&
+                         (is_labelled || is_opening || (has_gap && row.hint == Hint::strong)));
+    is_first &= !row.operation;
+  }
+  find_sums(rows, true, are_totals);
+  find_sums(rows, false, are_totals);
+  return are_totals;
 }
 
 }  // namespace pledger::sheets

@@ -1,9 +1,9 @@
 // Telling a report's totals, and balances carried forward, from its requests.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <map>
+#include <optional>
+#include <span>
+#include <vector>
 
 #include "contracts/pool/rules/request.h"
 
@@ -19,27 +19,24 @@ bool is_label_of_a_total(std::string_view reference);
 // rows in the file.
 bool is_label_of_a_balance(std::string_view cell);
 
-// How surely a cell that is not read calls its row a total. "Total 40 cartons" and "Balance" may
-// also describe an invoice.
-enum class Hint : uint8_t { none, weak, strong };
+// How surely a cell that is not read calls its row a total. "Total 40 cartons" may also describe an
+// invoice. So may "Balance", which `opens` the list if it stands first.
+enum class Hint : uint8_t { none, weak, opens, strong };
 Hint hint_of_a_total(std::string_view cell);
 
-// Finds the totals that their label alone does not give away. Such a row's amount is the sum of
-// the rows just before it, and it either mentions a total or is the first without a number.
-class TotalFinder {
- public:
-  // Takes rows in order, with their total in range. `hint` is from the other columns.
-  bool is_total(const pool::LedgerRequest& request, Hint hint);
-
- private:
-  struct Run {
-    notes::Amount sum;
-    size_t count = 0;
-    absl::flat_hash_map<int64_t, size_t> counts_by_sum = {{0, 0}};
-  };
-
-  std::map<pool::Operation, Run> runs_;
-  bool all_are_numbered_ = true;
+// A row as a report's totals see it. They may count a bad row too.
+struct Summand {
+  std::string_view reference;
+  std::optional<pool::Operation> operation;  // None if it or the amount cannot be read.
+  notes::Amount amount;
+  Hint hint{};
+  bool is_bad = false;
+  bool is_request = false;  // The wallet or the clerk vouches for it.
 };
+
+// Which rows may be totals or balances although their references have numbers. One is if it is
+// labelled so and names no document. Another is if it has the sum of the rows just above or below
+// it, and either mentions a total or has words where those rows have references.
+std::vector<bool> find_totals(std::span<const Summand> rows);
 
 }  // namespace pledger::sheets

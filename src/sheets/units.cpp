@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "sheets/currencies.h"
+#include "sheets/periods.h"
 #include "sheets/text.h"
 
 namespace pledger::sheets {
@@ -26,9 +27,12 @@ constexpr std::string_view kCurrencyLabel =
 constexpr std::string_view kMultiples =
     R"((?:thousands?|millions?|billions?|lakhs?|crores?|cents|0{3}s?|1[,.]?000s?|tsd|tausend|mio|)"
     R"(millionen|mrd|milliers|miles|millones|migliaia|milioni|milhares|duizenden|mln|mn|bn|)"
-    R"([kt](?:usd|eur)|usd[km]))";
+    R"([kmt](?:usd|eur)|usd ?(?:k|mm?)))";
 constexpr std::string_view kMultipleSigns =
     R"((?:\$ ?(?:k|mm?)\b|\b[km] ?\$|[千万萬億亿]|(?:천|백만)원|тыс|млн))";
+constexpr std::string_view kMoneyWords =
+    "(?:amount|draw|repay|account|facilit|loan|ledger|statement|report|figure|value|invoice|"
+    "payment|limit|denominated|export|list)";
 
 constexpr std::string_view kInOtherCurrency = "in another currency than dollars";
 constexpr std::string_view kInMultiples = "in thousands, millions or another multiple";
@@ -71,9 +75,7 @@ bool names_currency(std::string_view whole, bool is_heading) {
   static const RE2 kPlainCode(std::string{kPlainCodes});
   static const RE2 kAlsoWords("bam|bob|cop|cup|gel|mad|mop|pen|ron|sos|try");
   static const RE2 kOfCompanies("amd|bhd|sar");
-  static const RE2 kOfMoney(
-      "amount|draw|repay|account|facilit|loan|ledger|statement|report|figure|value|invoice|payment|"
-      "limit|denominated|export|list");
+  static const RE2 kOfMoney(std::string{kMoneyWords});
   const Currencies& all = currencies();
   const std::string original(whole.substr(0, kLongestTitleBytes));
   const std::string text = absl::StrReplaceAll(fold(original), {{"$", " dollars "}});
@@ -114,9 +116,52 @@ bool names_currency(std::string_view whole, bool is_heading) {
   return false;
 }
 
+// A short name or a sign that stands with a word for money, as in "Euro account" and "Drawdowns
+// March €". In "Euro Mills Ltd" and "Fee of €25" it does not.
+bool has_currency_beside_money(const std::string& text) {
+  static const RE2 kBeside(fmt::format(
+      R"((?:^|[^\pL\d/ ] *|\pL +|\b20\d\d +)(?:\b{0}|{1}) {2}|)"
+      R"({2}\pL*(?: (?:are|is|all))*((?: \S+){{0,3}}?)[-–:, ]+(?:{0}|{1}) *(?:$|[^\pL\d/ ]))",
+      kShortNames, kSigns, kMoneyWords));
+  std::string between;
+  return RE2::PartialMatch(text, kBeside, &between) &&
+         std::ranges::all_of(terms_in(between), [](const std::string& term) {
+           return term == "-" || is_month(term) || is_year(term) || is_date(term) ||
+                  (is_of_time(term) && !absl::ascii_isdigit(term[0]));
+         });
+}
+
+// What ends "Amounts in" is a unit, whether or not it is known. A longer ending, as in "Amounts in
+// red are overdue", is a remark.
+bool states_unknown_unit(const std::string& text) {
+  static const RE2 kStated(
+      R"(\b(?:(?:amounts?|figures|values|sums)(?: (?:are|is|shown|stated|given|expressed))*|)"
+      R"(beträge|montants|importes|importi|bedragen) (?:in|en) ([^\s,;(]+(?: [^\s,;(]+)?) *(?:$|[,;(]))");
+  static const RE2 kNoUnit(
+      R"(dollar|d[oó]lar|usd|\$|\b(?:us|full|total|arrears|transit|dispute|words|figures|bold|red|)"
+      R"(brackets|parentheses|units|column|order|this|the)\b)");
+  std::string unit;
+  return RE2::PartialMatch(text, kStated, &unit) && !RE2::PartialMatch(unit, kNoUnit) &&
+         !std::ranges::all_of(terms_in(unit), is_of_time);
+}
+
+// Drops the phrases that name a unit, and are known to say nothing of the amounts.
+std::string without_asides(std::string_view note) {
+  static const RE2 kPlace(
+      R"(\b((?i:office|warehouse|branch|plant|factory|store|depot|site|based|located)) in \p{Lu}\p{Ll}+ \p{Lu}\p{Ll}+$)");
+  static const RE2 kOrigin(
+      R"((?i)(\bin (?:usd|us dollars))[ ,(]+(?:converted|translated) from \pL+\)?)");
+  static const RE2 kAnyCurrency(R"((?i:currency) ?: *[Aa]ll(?i: currencies)?$)");
+  std::string text(note);
+  RE2::Replace(&text, kPlace, R"(\1)");
+  RE2::Replace(&text, kOrigin, R"(\1)");
+  RE2::Replace(&text, kAnyCurrency, "");
+  return text;
+}
+
 // Whether the text that follows "Currency:" is anything but dollars.
 bool is_not_dollars(const std::string& text) {
-  static const RE2 kFirst(R"(([^-–,;|(:]*).*)");
+  static const RE2 kFirst(R"((?:in )?([^-–,;|(:]*).*)");
   std::string first;
   RE2::FullMatch(text, kFirst, &first);
   const std::vector<std::string> words = words_in(first);
@@ -164,7 +209,8 @@ std::optional<std::string_view> unit_in_heading(std::string_view heading) {
   return std::nullopt;
 }
 
-std::optional<std::string_view> unit_in_note(std::string_view note) {
+std::optional<std::string_view> unit_in_note(std::string_view whole) {
+  const std::string note = without_asides(whole);
   // The unit follows a word such as "in", or is all that the cell says.
   const auto phrase = [](std::string_view unit) {
     return fmt::format(
@@ -174,17 +220,20 @@ std::optional<std::string_view> unit_in_note(std::string_view note) {
   };
   static const RE2 kSign(phrase(kSigns));
   static const RE2 kLabelled(fmt::format(R"({} ?[:=] *(\S.*))", kCurrencyLabel));
-  static const RE2 kMultiple(phrase(fmt::format(R"((?:usd ?|us\$ ?|\$ ?|百)?(?:['’]?{}\b|{}))",
-                                                kMultiples, kMultipleSigns)) +
-                             R"(|(?:^|\D)['’$]000s?\b|\b(?:thousands|millions) of\b|)"
-                             R"((?:^|[^\d ]) *(?:тыс|млн)(?:\PL|яч))");
+  static const RE2 kMultiple(
+      phrase(
+          fmt::format(R"((?:usd ?|us\$ ?|\$ ?|百)?(?:['’]?{}\b|{}))", kMultiples, kMultipleSigns)) +
+      R"(|(?:^|\D)['’$]000s?\b|\b(?:thousands|millions) of\b|)"
+      R"((?:^|[^\d ]|\b20\d\d) *\b(?:usd ?(?:k|mm?|mn|bn)|[kmt]usd) *(?:$|[),;])|)"
+      R"((?:^|[^\d ]) *(?:тыс|млн)(?:\PL|яч))");
   static const RE2 kBareNumber(R"(-?[\d.,'$ ]*(?:[1-9]|0[.,]0)[\d.,'$ ]*)");
   const std::string text = fold(note);
   if (RE2::FullMatch(text, kBareNumber)) return std::nullopt;
   if (RE2::PartialMatch(text, kMultiple)) return kInMultiples;
   std::string labelled;
   if ((RE2::PartialMatch(text, kLabelled, &labelled) && is_not_dollars(labelled)) ||
-      RE2::PartialMatch(text, kSign) || names_currency(note, false)) {
+      RE2::PartialMatch(text, kSign) || names_currency(note, false) ||
+      has_currency_beside_money(text) || states_unknown_unit(text)) {
     return kInOtherCurrency;
   }
   return std::nullopt;
@@ -195,6 +244,7 @@ std::optional<std::string_view> unit_after_label(std::string_view label, std::st
   std::string colon;
   if (!RE2::FullMatch(fold(label), kLabel, &colon)) return std::nullopt;
   // Without a colon, the two may be headings of a block above the table.
+  if (cell == "All") return std::nullopt;  // A report's filter. The lek is ALL.
   const std::string text = fold(cell);
   const bool is_other = colon.empty()
                             ? currencies().codes.contains(text) || currencies().nouns.contains(text)

@@ -19,7 +19,7 @@ bool is_multiple(std::string_view cell);
 // they are not plain dollars. A title or footnote may mention money for other reasons, so it counts
 // only with a phrase such as "in thousands".
 std::optional<std::string_view> unit_in_heading(std::string_view heading);
-std::optional<std::string_view> unit_in_note(std::string_view note);
+std::optional<std::string_view> unit_in_note(std::string_view whole);
 // For the cell after one such as "Currency:".
 std::optional<std::string_view> unit_after_label(std::string_view label, std::string_view cell);
 

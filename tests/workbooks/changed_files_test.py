@@ -24,16 +24,17 @@ from libreoffice import convert
 from local_cluster import eventually, pledger, running_cluster
 from promises.program import PATIENCE_S, PLEDGER
 
-SEEDS = range(*map(int, os.environ.get("SEEDS", "0:26").split(":")))
+SEEDS = range(*map(int, os.environ.get("SEEDS", "0:42").split(":")))
 REFERENCES = ["INV-{}", "{:08}", "{}", "2027.{}0", "MÜ-{}", "支票-{}"]
+GARBLED = ["Müller-{}", "Gómez-{}", "Straße-{}"]
 
 
 class Export:
     """No two rows have the same amount, in any export, so an amount tells which row was drawn."""
 
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, styles: list[str]) -> None:
         self.dice = dice = random.Random(seed)
-        style = dice.choice(REFERENCES)
+        style = dice.choice(styles)
         self.true_amounts = [Decimal(100_000 + seed * 1000 + row * 101) / 100 for row in range(6)]
         self.headings = ["Date", dice.choice(["Reference", "Invoice No"]), "Operation", "Amount",
                          "Fee", "Buyer"]
@@ -101,6 +102,48 @@ class Export:
             row[4:] = ["order 4471"]
         self.rows[-1][3:] = f"{self.true_amounts[-1]:,.2f}".split(",")
 
+    def split_the_operations(self) -> None:
+        self.headings[2:4] = ["Drawdown", "Repayment"]
+        for row in self.rows:
+            row[2:4] = [row[3], ""]
+
+    def add_a_total(self) -> None:
+        self.split_the_operations()
+        self.rows[4][5] = "cancelled"
+        total = sum(self.true_amounts) + self.dice.choice([0, Decimal("0.01")])
+        label = self.dice.choice(["Total March 2027", "Total 4417", "6 items"])
+        self.table.insert(self.dice.choice([1, 7]), ["", label, f"{total:.2f}", "", "", ""])
+
+    def add_a_balance(self) -> None:
+        self.split_the_operations()
+        words = self.dice.choice(["Balance", "Carry forward", "Outstanding at 1 March"])
+        self.table.insert(1, ["", "JV-1", "52000.00", "", "", words])
+
+    def leave_round_thousands_unquoted(self) -> None:
+        self.split_the_operations()
+        self.rows[-1][2:] = ["12", "000.00", "", "4.50", ""]
+
+    def leave_an_earlier_number_unquoted(self) -> None:
+        for row in self.table:
+            row[3:] = ["Price", "Amount", "Note"] if row is self.headings else ["90.00", row[3], ""]
+        self.rows[-1][3:4] = ["1", "100.00"]
+
+    def paste_with_the_changed_headings(self) -> None:
+        self.paste_with_other_headings()
+        self.table[4] = ["", "", "", "Fee", "Amount", ""]
+
+    def paste_as_words(self) -> None:
+        words = [*self.dice.sample(self.rows[-1][1:3], 2), "USD", self.rows[-1][3]]
+        self.table[-1] = [" ".join([self.rows[-1][0], *words])]
+
+    def open_in_the_wrong_encoding(self) -> None:
+        for row in self.rows:
+            row[1] = row[1].encode().decode(self.dice.choice(["cp1252", "cp1251", "mac-roman"]))
+
+    def state_another_unit(self) -> None:
+        title = self.dice.choice(["Amounts in USD k", "Euro account", "Amounts in Rs."])
+        self.table.insert(0, [title])
+
 
 # Each change, with the words that a refusal must have. The first few may not be refused at all.
 CHANGES: list[tuple[Callable[[Export], None], str | None]] = [
@@ -112,7 +155,14 @@ CHANGES: list[tuple[Callable[[Export], None], str | None]] = [
     (Export.paste_into_one_cell, "not in their columns"),
     (Export.save_as_csv, "may repeat|encoding"), (Export.save_as_workbook, "may repeat"),
     (Export.change_the_encoding, "encoding|may repeat"),
-    (Export.leave_an_amount_unquoted, "split at a comma")]
+    (Export.leave_an_amount_unquoted, "split at a comma"),
+    (Export.add_a_total, "looks like a total"), (Export.add_a_balance, "balance"),
+    (Export.leave_round_thousands_unquoted, "split at a comma"),
+    (Export.leave_an_earlier_number_unquoted, "more cells than headings"),
+    (Export.paste_with_the_changed_headings, "other headings"),
+    (Export.paste_as_words, "not in their columns"),
+    (Export.open_in_the_wrong_encoding, "may repeat|encoding"),
+    (Export.state_another_unit, "plain dollars")]
 
 
 class ChangedFilesTest(unittest.TestCase):
@@ -126,9 +176,10 @@ class ChangedFilesTest(unittest.TestCase):
                              "counterparty": "exporter-0001"}, wait=60)
         expected: Counter[Decimal] = Counter()
         for seed in SEEDS:
-            export = Export(seed)
-            pledger("import", export.write(folder / "first.csv"), "--login", login)
             change, causes = CHANGES[seed % len(CHANGES)]
+            is_garbled = change is Export.open_in_the_wrong_encoding
+            export = Export(seed, GARBLED if is_garbled else REFERENCES)
+            pledger("import", export.write(folder / "first.csv"), "--login", login)
             export.grow()
             change(export)
             file = export.write(folder / "second.csv")

@@ -285,6 +285,23 @@ TEST(Workbook, ASheetWithAnUnknownHeadingDoesNotLoseToAnExample) {
   EXPECT_THAT(read(workbook(example, {summary})), ElementsAre("draw A-1 1.00"));
 }
 
+TEST(Workbook, ASheetWithNoOperationsIsJudgedByTheOneThatIsRead) {
+  const auto row = [](const std::string& cells) { return "<row>" + cells + "</row>"; };
+  const std::string march =
+      row(text("Ref") + text("Drawdown") + text("Repayment")) + row(text("A-1") + number("10"));
+  const std::string more = row(text("X/200") + number("20"));
+  for (const std::string& other :
+       {more, row(text("Ref") + text("Drawdown")) + row(text("Alpha") + number("20")),
+        row(text("Invoice") + text("Drawdown") + text("Repayment")) + more,
+        row(text("Mill") + number("20") + text("A-2"))}) {
+    EXPECT_EQ(failure(workbook(march, {other})).error.code, "sheet_unclear") << other;
+  }
+  const std::string summary = row(text("Month") + text("Drawdown") + text("Repayment")) +
+                              row(text("March 2027") + number("10")) +
+                              row(text("Limit") + number("5000"));
+  EXPECT_THAT(read(workbook(march, {summary})), ElementsAre("draw A-1 10.00"));
+}
+
 TEST(Workbook, ASheetsNameMayGiveItsUnit) {
   auto parts = parts_of(kTop + draw(text("A"), number("1")), {});
   absl::StrReplaceAll({{"March", "EUR thousands"}}, &parts["xl/w.xml"]);

@@ -36,6 +36,24 @@ TEST_F(Lookalike, AReferenceThatWasRespeltIsNotDrawnAgain) {
   EXPECT_EQ(drawn(), "309.00");
 }
 
+TEST_F(Lookalike, AReferenceThatASpreadsheetGarbledOrCutIsNotDrawnAgain) {
+  const std::vector<std::pair<std::string, std::string>> spellings = {
+      {"Müller-17", "MÃ¼ller-17"}, {"GÃ³mez-19", "Gómez-19"},
+      {"Straße-20", "StraÃŸe-20"}, {"合同编号-21", "åˆåŒç¼–å·-21"},
+      {"2027.001", "2027001"},     {"INV-2027-0417", "417"},
+      {"518/2027", "518"}};
+  std::string before = "450001234567,draw,1\n";
+  std::string after = "PO-1,draw,1,4.50001E+11\n";
+  for (const auto& [first, second] : spellings) {
+    before += first + ",draw,1\n";
+    after += second + ",draw,1\n";
+  }
+  send_file("ref,type,amount\n" + before, "?encoding=UTF-8");
+  ASSERT_EQ(drawn(), "308.00");
+  EXPECT_EQ(alike_in(after), "2-9");
+  EXPECT_EQ(alike_in("Möller-18,draw,1\nINV-2028-0417,draw,1\n450001234567-2,draw,1\n"), "");
+}
+
 TEST_F(Lookalike, AnotherAmountOperationOrNumberIsNoRepeat) {
   upload("000417,draw,1\n1-11,draw,1\n2027.01,draw,1\nINV-900,draw,1\n123456789012345678,draw,1\n");
   ASSERT_EQ(drawn(), "305.00");

@@ -1,0 +1,17 @@
+# CLIENT-11: a total was drawn
+
+**Found by** the tester of clients, in trying to break the fix of FILE-6.
+
+**How it showed.** A list ended in `Total March 2027,350.00` and had one cancelled row. With that row left out, the total was drawn. A total was also drawn if it stood on top, was a cent off, or was labelled `3 items`.
+
+**Cause.** A label with a digit was a total only if it was the exact sum of sound rows above it.
+
+**Fix.** `find_totals` sees all rows before any is entered. A reference with a total's word is a total whatever its amount, unless it has a number that is no date, period or small count.
+Other rows are compared with the rows above and below them, with and without the bad ones, to half a cent for each row. A match counts if the row mentions a total, or has words where those rows have references.
+If any amount cannot be read, the word alone decides.
+
+**Not chosen.** Refusing every reference with such a word would refuse `INV-1001 balance` and `Total 4417`, which are ordinary invoices.
+
+**Cost.** A real invoice named `Total 17` needs the clerk's word, in `different_rows`. That is safer than a new reference, which could draw it twice.
+
+**Tests.** `Totals.OneIsNotDrawnWhereverItStandsAndWhateverItSums`, and `add_a_total` in `changed_files_test`.
