@@ -190,6 +190,22 @@ TEST_F(LineOrder, TheLastOfSeveralStopsAndResumptionsHolds) {
   EXPECT_TRUE(line().is_stopped);
 }
 
+TEST_F(LineOrder, AFilesResumptionDoesNotOvertakeAStopThatWaitsForItsClerksAcceptance) {
+  Order stopping = send(stop, "S", 0, kMill);
+  stopping.clerk = "bea";
+  alder.enter(answer(accept, paid("A", 1'000)));
+  alder.enter(stopping);
+  EXPECT_THAT(run_file(alder, {send(resume, "R", 0, kMill)}), Each(committed));
+  EXPECT_EQ(line().paid_out, Amount{1'000});
+  EXPECT_FALSE(line().is_stopped);
+}
+
+TEST_F(LineOrder, AStopThatWaitsInAFileHasNotUndoneAResumption) {
+  alder.ask(send(resume, "R", 0, kMill));
+  run_file(alder, {held(answer(accept, paid("A", 1'000))), send(stop, "S", 0, kMill)});
+  EXPECT_FALSE(alder->contract<Engine>().undoing_of(alder.state_of(resume, "R")));
+}
+
 TEST_F(LineOrder, AStopDoesNotOvertakeTheResumptionBeforeIt) {
   delay_calls(3s);
   alder.enter(send(resume, "SLOW", 0, kMill));

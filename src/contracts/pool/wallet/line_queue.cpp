@@ -83,8 +83,11 @@ bool LineQueue::has_later_switch(Operation operation, Rank rank) const {
   const auto is_later_opposite = [&](Rank other) {
     return other > rank && at(other).request.operation == opposite;
   };
+  // A row that waits in a file does not count, since other requests overtake it.
+  const auto waiting = waiting_singles_.find(opposite);
   return std::ranges::any_of(going(opposite).ranks, is_later_opposite) ||
-         std::ranges::any_of(waiting_, is_later_opposite);
+         (waiting != waiting_singles_.end() &&
+          std::ranges::any_of(waiting->second.ranks, is_later_opposite));
 }
 
 LineQueue::Turn LineQueue::turn_of(const LineBook& book, Rank rank) const {
@@ -113,7 +116,7 @@ bool LineQueue::follows_another(const CreditLine& lent, Rank rank) const {
     });
   };
   return has_any(lanes_.at(item.lane).rows, true) ||
-         (!item.is_in_file() && has_any(waiting_singles_, false));
+         ((!item.is_in_file() || is_switch(own)) && has_any(waiting_singles_, false));
 }
 
 // Whether the request's outcome is open until some that are under way have theirs.

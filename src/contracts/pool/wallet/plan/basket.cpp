@@ -30,8 +30,9 @@ bool Basket::allows(const Entry& entry) const {
   if (lack.min(entry.change.losses()).overlaps(reserve_)) return false;
   const Sums overtaken = overtaken_by(entry);
   for (size_t part = 0; part < Sums::kParts; ++part) {
+    const Sums left = entry.want.in_file || reserve_[part] > 0 ? least_ : balance();
     const bool competes = entry.change[part] < 0 && overtaken[part] > 0;
-    if (competes && least_[part] + entry.change[part] < overtaken[part]) return false;
+    if (competes && left[part] + entry.change[part] < overtaken[part]) return false;
   }
   return true;
 }

@@ -16,8 +16,9 @@ struct Capacity {
 // Requests that go ahead together, in the order in which they will run.
 //
 // One may overtake others only if the balance covers it and all of them, without counting what
-// they yield. So the first in line is always covered, and nothing waits for ever. Nor may it count
-// on what transactions in flight will yield, since those may fail or be lost in a restart.
+// they yield. So the first in line is always covered, and nothing waits for ever. Transactions in
+// flight may fail or be lost in a restart, so a file's row does not count on what they will yield.
+// A single request may, and is then sent only after they have committed: see Planner::relied_on.
 //
 // Where there is a reserve, even the first in line does not count on that. Its notes would cover
 // the request at once, and the reserve would be short if what was in flight then failed.

@@ -54,6 +54,21 @@ class Purse {
   Sums need_;  // The most that the requests so far are down, at any point.
 };
 
+// Single requests that yield the scarcer side run first, so that only its net amount is needed.
+Entries netted(const Turns& turns, const Stock& free) {
+  const Sums& total = free.total();
+  const bool is_room_scarcer = total[0] <= std::min(total[1], total[2]);
+  const auto yields = [&](const Entry* entry) {
+    const Sums gains = entry->change.gains();
+    return !entry->want.in_file && entry->commits() &&
+           (is_room_scarcer ? gains.room() : gains.money()) != Sums{};
+  };
+  Entries order = turns.batch;
+  std::ranges::stable_partition(order, yields);
+  order.insert(order.end(), turns.others.begin(), turns.others.end());
+  return order;
+}
+
 struct Merge {
   Pieces notes;
   Mark claimant = 0;  // The oldest that waits for notes.
@@ -71,8 +86,10 @@ Choice claim_in_turn(const Entries& order, Purse purse, const Supply& supply) {
   Pieces claimed;
   std::optional<Merge> merge;
   Mark oldest = std::numeric_limits<Mark>::max();  // Of the claimants.
+  Entries left;
   for (const Entry* entry : order) {
     if (purse.add(*entry, claimed)) continue;
+    if (!entry->want.in_file) left.push_back(entry);
     if (!purse.basket().allows(*entry)) continue;
     const Sums need = entry->change_of_notes().losses();
     Claim& claim = claims[need.room() != Sums{} ? 0 : 1];
@@ -81,6 +98,11 @@ Choice claim_in_turn(const Entries& order, Purse purse, const Supply& supply) {
     claimed = claims[0].notes();
     claimed.insert(claimed.end(), claims[1].notes().begin(), claims[1].notes().end());
     if (auto notes = merge ? std::nullopt : claim.merge()) merge = {*notes, oldest};
+  }
+  // What later requests yield may cover the single ones that were left.
+  for (size_t before = 0; before != left.size();) {
+    before = left.size();
+    std::erase_if(left, [&](const Entry* entry) { return purse.add(*entry, claimed); });
   }
   // With nothing going and nothing to wait for, merging is the only way forward.
   if (!merge && purse.basket().entries().empty() && supply.coming.empty() && !claimed.empty()) {
@@ -156,8 +178,7 @@ Sums left_behind(const Entries& batch, const Basket& basket) {
 
 std::optional<Job> choose(const Turns& turns, const Run* run, const Basket& basket,
                           const Supply& supply, bool may_merge_first) {
-  Entries order = turns.batch;
-  order.insert(order.end(), turns.others.begin(), turns.others.end());
+  const Entries order = netted(turns, supply.free);
   const Purse empty(basket, supply.free);
   auto [purse, claimed, merge] = claim_in_turn(order, empty, supply);
   const std::optional<Purse> longer = run ? with_run(purse, *run, claimed) : std::nullopt;

@@ -1,5 +1,5 @@
 // One story for each rule of the choice of notes.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "contracts/pool/wallet/plan/testing/dice.h"
 #include "testing/seeds.h"
@@ -64,6 +64,21 @@ TEST_F(Choice, AYoungProofGivesWayToOneThatAlsoCarriesAStuckRequest) {
 
   planner.fail(both.id);
   EXPECT_TRUE(next().value().replaces.empty());
+}
+
+// The first job nets the repayment against a later draw, and so leaves the note of debt free.
+TEST_F(Choice, AColleagueWhoReliesOnAJobIsDroppedWithIt) {
+  open({{5000}});
+  open({{}, {100}, {100}});
+  const Ticket first = enter(repay, 80);
+  enter(draw, 1000);
+  const Job netted = next().value();
+  enter(repay, 50);
+  const Job reliant = next().value();
+  EXPECT_EQ(planner.review(reliant.id), Review::wait);
+  planner.forget(netted.id);
+  EXPECT_EQ(planner.review(reliant.id), Review::drop);
+  EXPECT_THAT(next().value().items, ::testing::Contains(Job::Item{first, Outcome::committed}));
 }
 
 TEST_F(Choice, ALaterRepaymentInFlightDoesNotRescueARefusal) {

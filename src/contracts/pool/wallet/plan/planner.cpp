@@ -298,7 +298,8 @@ std::optional<Job> Planner::compose(const Backlog& line, const Capacity& capacit
                                     std::span<const JobId> without) const {
   Supply supply = supply_of(till_.spendable(), without);
   const size_t followers = std::ranges::count_if(jobs_, [&](const auto& job) {
-    return !job.second.follows.empty() && std::ranges::count(without, job.first) == 0;
+    return job.second.job.run_of && !job.second.follows.empty() &&
+           std::ranges::count(without, job.first) == 0;
   });
   const Basket basket(line, unreserved(), reserve_, capacity);
   const auto choose_with = [&](const Run* run) {
@@ -366,7 +367,9 @@ std::optional<Job> Planner::compose_without(std::span<const JobId> ids, const Ca
   Pieces inputs;
   std::vector<Job::Item> items;
   for (const JobId id : ids) {
-    const auto follows_it = [id](const auto& other) { return other.second.follows.contains(id); };
+    const auto follows_it = [&](const auto& other) {
+      return other.second.follows.contains(id) && std::ranges::count(ids, other.first) == 0;
+    };
     if (!jobs_.contains(id) || std::ranges::any_of(jobs_, follows_it)) return std::nullopt;
     std::ranges::copy(jobs_.at(id).job.inputs, std::back_inserter(inputs));
     std::ranges::copy(jobs_.at(id).job.items, std::back_inserter(items));
@@ -437,6 +440,28 @@ std::set<JobId> Planner::jobs_with_rows_of(LaneId lane) const {
   return ids;
 }
 
+// The jobs in flight without whose gains this one could leave too little for an earlier request.
+// Netting lets a job commit requests without holding their notes, so that includes those in flight.
+std::set<JobId> Planner::relied_on(const Job& job) const {
+  Sums takes;
+  Sums overtaken;
+  for (const auto& [ticket, outcome] : job.items) {
+    const Entry& entry = backlog_.entries().at(ticket);
+    if (outcome != Outcome::committed) continue;
+    takes += entry.change.losses();
+    overtaken = overtaken.max(entry.needed_before + entry.change.losses());
+  }
+  const Sums least = unreserved() - backlog_.in_flight().losses;
+  const Sums lack = (overtaken - least).gains().min(takes);
+  std::set<JobId> ids;
+  if (lack == Sums{}) return ids;
+  for (const Entry* other : backlog_.in_order()) {
+    const bool is_open = other->is_in_flight && jobs_.at(*other->job).state == Open::pending;
+    if (is_open && other->change.overlaps(lack)) ids.insert(*other->job);
+  }
+  return ids;
+}
+
 Job Planner::start(Job job) {
   for (const JobId id : job.replaces) forget(id);
   if (!job.replaces.empty()) judge();
@@ -446,6 +471,7 @@ Job Planner::start(Job job) {
     if (!set_aside_.contains(input.id)) till_.take(input);
   }
   Open open{job, job.run_of ? jobs_with_rows_of(*job.run_of) : std::set<JobId>{}};
+  open.follows.merge(relied_on(job));
   open.job.replaces.clear();
   jobs_.emplace(job.id, std::move(open));
   backlog_.assign(job);

@@ -9,6 +9,7 @@
 //   A refusal stands        Backlog::keep_refusal  Runs                Run::stops
 //   Sharing a transaction   take_turns             Shape               sweep and cut
 //   Overtaking              Basket::allows         Idle merges         Planner::tidy
+//   Netting                 netted                 Relying             Planner::relied_on
 //   Taking turns            Planner::next          Reserved cash       Till
 #pragma once
 
@@ -114,6 +115,7 @@ class Planner {
   bool is_certain(const Job& job) const;
   void doom_followers_of(JobId id);
   std::set<JobId> jobs_with_rows_of(LaneId lane) const;
+  std::set<JobId> relied_on(const Job& job) const;
   Sums unreserved() const { return sealed_ - reserve_ - room_set_aside_ - funds_; }
   std::optional<Job> choose_job(const Capacity& capacity, size_t cores,
                                 std::span<const JobId> young);
