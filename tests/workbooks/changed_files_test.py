@@ -110,7 +110,7 @@ class Export:
     def add_a_total(self) -> None:
         self.split_the_operations()
         self.rows[4][5] = "cancelled"
-        total = sum(self.true_amounts) + self.dice.choice([0, Decimal("0.01")])
+        total = sum(self.true_amounts) + Decimal(self.dice.choice(["0", "0.01"]))
         label = self.dice.choice(["Total March 2027", "Total 4417", "6 items"])
         self.table.insert(self.dice.choice([1, 7]), ["", label, f"{total:.2f}", "", "", ""])
 
