@@ -102,7 +102,7 @@ def lines_agree(seen: Evidence) -> Cases:
                 line = lenders[bank].lines[borrower]
                 *amounts, available = (to_cents(shown[name]) for name in AMOUNTS)
                 set_off = to_cents(shown.get("set_off", "0.00"))  # Release 0.2 has none.
-                due = max(-line.paid_out, 0) if borrower in BANKS and "set_off" in shown else 0
+                due = max(-line.paid_out, 0) if "set_off" in shown else 0
                 amounts[AMOUNTS.index("paid_out")] -= set_off
                 yield ((*amounts, shown["stopped"]) == astuple(line) and set_off == due
                        and available == line.available()), (bank, shown, line)
