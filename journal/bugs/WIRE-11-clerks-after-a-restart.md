@@ -14,3 +14,4 @@ A store that lacks some of them names no clerk, and shows `(unknown)` for an acc
 **Cost.** Two salts for the same entries are equal with a chance of 2^-48, where it was 2^-128. An acceptance that release 0.2 had in flight at the upgrade is still `(unknown)`, since nothing in it or in the store says whose it was.
 
 **Tests.** `Acceptances.ABackupThatHasTheEntryButNotTheAttemptNamesItsClerk` and `Acceptances.ACopyThatWasDownClaimsNoOtherRequestThatAnotherGotThrough`. The first replaces a test that expected `(unknown)`.
+`Acceptances.AnEarlierReleasesAttemptIsTheWalletsOwnOnlyIfItsLeafWasSaved` has the upgrades. The tester's script still fails for the one from 0.2.

@@ -100,6 +100,28 @@ TEST(Acceptances, ABackupThatHasOnlySomeOfATransactionsEntriesNamesNoClerk) {
   EXPECT_EQ(bank.clerk_named_by(restored), "(unknown)");
 }
 
+// Its salt says nothing. Release 0.3 saved its leaf, and release 0.2 did not.
+TEST(Acceptances, AnEarlierReleasesAttemptIsTheWalletsOwnOnlyIfItsLeafWasSaved) {
+  for (const bool has_leaf : {true, false}) {
+    Bank bank;
+    auto& ledger = bank.world.ledger;
+    const Decision decision{from_wallet(bank.order.request())};
+    const auto attempt = ledger.prove(kAlder, ledger.plan(kAlder, {decision})).value();
+    bank.accept(bank.alder, "ann", 0ms);
+    if (has_leaf) {
+      bank.alder->store().put("attempt_leaves.1",
+                              wallet::ordered_key(bank.alder->pending().begin()->first),
+                              encode(std::vector{ledger::leaf_of(attempt.statement)}));
+    }
+    bank.alder->store().when_durable([] {});
+    bank.world.loop.run_for(300ms);
+    ASSERT_TRUE(ledger.submit(attempt));
+    ledger.seal();
+    bank.alder.cut_power_and_restart();
+    EXPECT_EQ(bank.clerk_named_by(bank.alder), has_leaf ? "ann" : "(unknown)");
+  }
+}
+
 TEST(Acceptances, AStoreThatLacksTheEntryDoesNotSayThatAnotherCopyWires) {
   Bank bank;
   const auto backup = bank.alder.storage->after_power_cut();
