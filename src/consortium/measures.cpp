@@ -126,7 +126,7 @@ Steps carry_out(const PublicView& view, const NewFormat& next) {
 
 Steps carry_out(const PublicView&, const EndPeriod& end, uint64_t act) {
   const Naming naming{act, end.unix_time_ms};
-  return on_pool({ledger::Assign{pool::kPeriodEndField, encode(naming)}});
+  return on_pool({ledger::Assign{ledger::kPeriodEndField, encode(naming)}});
 }
 
 }  // namespace

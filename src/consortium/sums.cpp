@@ -141,7 +141,7 @@ Steps carry_out(const PublicView& view, const NewSum&, uint64_t act) {
   sums.back().closing_act = act;
   ledger::Transcript transcript{
       ledger::Insert{kClosedSumsField, encode(uint64_t{sums.size() - 1}), encode(sums.back())},
-      ledger::Assign{pool::kPeriodEndField, encode(Naming{act})},
+      ledger::Assign{ledger::kPeriodEndField, encode(Naming{act})},
       ledger::Clear{pool::kOpenersField}, ledger::Clear{kNextOpenersField},
       ledger::Clear{kDeparturesField}};
   Point key;

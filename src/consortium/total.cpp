@@ -105,7 +105,7 @@ Result<Point> open_sum(const PublicView& view, const Sum& sum, const crypto::Cip
 std::optional<PeriodEnd> period_ended_by(const ledger::SealHeader& header,
                                          const ledger::Fields& fields,
                                          std::span<const PeriodEnd> earlier) {
-  const ByteView named = fields.value(pool::contract(), pool::kPeriodEndField);
+  const ByteView named = fields.value(pool::contract(), ledger::kPeriodEndField);
   if (named.empty()) return std::nullopt;
   const Result<Naming> naming = decode<Naming>(named);
   if (!naming || header.unix_time_ms < naming->unix_time_ms ||
@@ -120,7 +120,7 @@ std::optional<PeriodEnd> period_ended_by(const ledger::SealHeader& header,
 }
 
 Result<> check_period_may_end(const PublicView& view, std::span<const PeriodEnd> earlier) {
-  const auto naming = decode<Naming>(view.fields.value(pool::contract(), pool::kPeriodEndField));
+  const auto naming = decode<Naming>(view.fields.value(pool::contract(), ledger::kPeriodEndField));
   if (naming && naming->unix_time_ms > view.unix_time_ms) {
     return fail("too_soon", "a period is to end at " + format_time(naming->unix_time_ms) +
                                 "; start the new sum an interval after that");

@@ -3,15 +3,12 @@
 #pragma once
 
 #include "consortium/governance.h"
+#include "ledger/period_end.h"
 #include "ledger/seal.h"
 
 namespace pledger::consortium {
 
-// What an EndPeriod act writes in the pool's `period_end`.
-struct Naming {
-  uint64_t act = 0;
-  uint64_t unix_time_ms = 0;
-};
+using ledger::Naming;
 
 // A seal that governance named. Each wallet takes the ciphertext from its own copy of the fields,
 // so no majority can pass a single transaction's addend off as the total.

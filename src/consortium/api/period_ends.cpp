@@ -30,13 +30,6 @@ Result<PeriodEnd> PeriodEnds::find(ledger::SealNumber seal) const {
   return *found;
 }
 
-void PeriodEnds::on_skipped(const SealView& last) {
-  const auto end = consortium::period_ended_by(last.header, last.fields, ends_);
-  if (!end) return;
-  missed_act_ = end->act;
-  store_->put(kMissedTable, {}, encode(end->act));
-}
-
 void PeriodEnds::on_seal(const SealView& seal, std::span<const Finding>) {
   // A wallet with a member's new key reads the ledger a second time, and skips less of it.
   if (seal.header.number == 1) {

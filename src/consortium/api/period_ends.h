@@ -6,7 +6,7 @@
 namespace pledger::wallet {
 
 // Notes the encrypted total at each seal that governance names. They follow from the ledger alone,
-// so a restored wallet has the same, from its member's admission on. Used from the wallet's loop.
+// so a restored wallet has the same. Used from the wallet's loop.
 class PeriodEnds final : public Listener {
  public:
   // Call it in the task that opens the wallet. `store` must outlive the following.
@@ -18,12 +18,12 @@ class PeriodEnds final : public Listener {
 
   bool made(const ledger::ScanRow&) const override { return false; }
   void on_seal(const SealView& seal, std::span<const Finding> findings) override;
-  void on_skipped(const SealView& last) override;
 
  private:
   Store* store_ = nullptr;
   std::vector<consortium::PeriodEnd> ends_;
-  std::optional<uint64_t> missed_act_;  // It named an end that was in the seals that were skipped.
+  // It named an end in seals that this store skipped under release 0.3. No later seal is that end.
+  std::optional<uint64_t> missed_act_;
 };
 
 }  // namespace pledger::wallet

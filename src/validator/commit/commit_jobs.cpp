@@ -19,7 +19,7 @@ CommitJobs::CommitJobs(Context& context, Storage& storage, BatchJobs& batches, E
                 .committed = std::bind_front(&Proposer::committed, &proposer),
                 .read_confirmed = std::move(events.read_confirmed),
                 .seals_wanted = std::move(events.seals_wanted)}),
-      proposer(context, batches.cadence, batches.bodies, batches.exchange, ordering),
+      proposer(context, batches.cadence, batches.bodies, batches.exchange, ordering, sealing),
       sealing(context, ordering, replay,
               {.format = std::bind_front(&FormatSwitch::due, &format_switch),
                .segment = std::move(events.due_segment),
@@ -46,6 +46,7 @@ void CommitJobs::progressed(Progress progress) {
 
 void CommitJobs::tick(Instant now) {
   clock_check.tick(ordering.core().majority_time_ms(now));
+  sealing.tick();
   upkeep.tick();
   format_switch.tick();
 }

@@ -8,12 +8,13 @@ constexpr Duration kRetryDelay = 10ms;
 }  // namespace
 
 Proposer::Proposer(Context& context, Cadence& cadence, const BodyStore& bodies,
-                   BodyExchange& exchange, Ordering& ordering)
+                   BodyExchange& exchange, Ordering& ordering, const Sealing& sealing)
     : context_(context),
       cadence_(cadence),
       bodies_(bodies),
       exchange_(exchange),
       ordering_(ordering),
+      sealing_(sealing),
       alarm_(context.threads.loop, [this] { propose_if_due(context_.now()); }) {}
 
 void Proposer::offer(const BodyId& id) {
@@ -74,7 +75,7 @@ bool Proposer::propose(const std::vector<BodyId>& ids, Instant now) {
   order::Core& core = ordering_.tell();
   // A new leader has heard no clock yet, and an act's expiry is judged by this time.
   const uint64_t time_ms = core.majority_time_ms(now);
-  if (time_ms == 0) return false;
+  if (time_ms == 0 || !sealing_.lets_order_at(time_ms)) return false;
   const auto point = core.propose(encode_command(OrderBodies{ids, time_ms}));
   if (!point) return false;
   uncommitted_.emplace_back(point->index, now);

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "validator/batches/cadence.h"
-#include "validator/commit/ordering.h"
+#include "validator/commit/sealing.h"
 
 namespace pledger::validator {
 
@@ -12,7 +12,7 @@ namespace pledger::validator {
 class Proposer {
  public:
   Proposer(Context& context, Cadence& cadence, const BodyStore& bodies, BodyExchange& exchange,
-           Ordering& ordering);
+           Ordering& ordering, const Sealing& sealing);
 
   void offer(const BodyId& id);
   void receive(ValidatorId from, const Proposal& proposal);
@@ -32,6 +32,7 @@ class Proposer {
   const BodyStore& bodies_;
   BodyExchange& exchange_;
   Ordering& ordering_;
+  const Sealing& sealing_;
   std::set<BodyId> offered_;
   std::deque<std::pair<order::Index, Instant>> uncommitted_;
   Instant retry_at_;

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "crypto/hash.h"
+#include "ledger/period_end.h"
 #include "ledger/system_fields.h"
 #include "ledger/wanted_format.h"
 #include "validator/batches/body_exchange.h"
@@ -40,7 +41,7 @@ class Replay::Runner {
         stored_(std::move(stored)),
         ledger_(stored_->ledger()),
         hash_{ledger_.head_hash().bytes} {
-    read_validators();
+    read_sealed_fields();
   }
 
   Head head() const {
@@ -48,6 +49,8 @@ class Replay::Runner {
     head.unsealed_bytes = unsealed_bytes_;
     head.validators = validators_;
     head.has_unsealed_voters = has_unsealed_voters_;
+    head.period_end_ms = period_end_ms_;
+    head.ordered_ms = ordered_ms_;
     return head;
   }
 
@@ -100,10 +103,11 @@ class Replay::Runner {
     return close(point, {command.unix_time_ms, holds});
   }
 
-  void read_validators() {
+  void read_sealed_fields() {
     validators_ =
         read_sealed_set(context_.setup.genesis->charter, ledger_.sealed_fields(), validators_);
     has_unsealed_voters_ = false;
+    period_end_ms_ = ledger::next_period_end(ledger_.sealed_fields(), ledger_.head().unix_time_ms);
   }
 
   // The key of a validator that has been removed may be a thief's, so it vouches for no proof.
@@ -138,6 +142,7 @@ class Replay::Runner {
   void judge(CommittedBody& committed, uint64_t unix_time_ms) {
     const Body& body = *committed.body;
     unsealed_bytes_ += body.batch.size();
+    ordered_ms_ = unix_time_ms;
     PreparedBatch batch = records_to_judge(committed);
     auto receipts = ledger_.apply(batch.records, unix_time_ms, std::move(batch.sums));
     mark(crypto::hash<ReplayHash>("pledger.replay", hash_, committed.id, receipts));
@@ -154,7 +159,7 @@ class Replay::Runner {
     const auto shared = std::make_shared<const ledger::Sealed>(std::move(sealed));
     PLEDGER_TRY(stored_->hold({shared, &shared->files}));
     unsealed_bytes_ = 0;
-    read_validators();
+    read_sealed_fields();
     Mark& closing = progress_.marks.back().mark;
     closing.before_seal = closing.hash;
     mark({ledger::hash_of(shared->header).bytes});
@@ -170,6 +175,8 @@ class Replay::Runner {
   size_t unsealed_bytes_ = 0;
   SharedSealedSet validators_;
   bool has_unsealed_voters_ = false;
+  std::optional<uint64_t> period_end_ms_;
+  uint64_t ordered_ms_ = 0;
   Progress progress_;
   Result<> health_;
 };

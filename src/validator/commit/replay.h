@@ -36,6 +36,9 @@ struct Head {
   size_t unsealed_bytes = 0;          // Of the bodies replayed since that seal.
   SharedSealedSet validators;
   bool has_unsealed_voters = false;  // An entry since that seal has changed the membership.
+  // The next after that seal's time, as ledger/period_end.h describes.
+  std::optional<uint64_t> period_end_ms;
+  uint64_t ordered_ms = 0;  // When the last bodies that it replayed were ordered.
 };
 
 struct Judged {

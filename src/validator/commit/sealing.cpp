@@ -21,7 +21,32 @@ void Sealing::progressed(const Progress& progress) {
   if (has_work()) alarm_.ring_by(next_);
 }
 
-void Sealing::leader_changed() { last_seal_bound_ = ordering_.core().status(context_.now()).last; }
+void Sealing::leader_changed() {
+  inherited_ = last_seal_bound_ = ordering_.core().status(context_.now()).last;
+  closed_period_ms_.reset();
+}
+
+void Sealing::tick() {
+  if (ordering_.leads() && is_period_over(next_time_ms())) alarm_.ring_by(next_);
+}
+
+// Entries of an earlier leader may name a period's end that has come.
+bool Sealing::lets_order_at(uint64_t time_ms) const {
+  return replay_.head().applied >= inherited_ && !is_period_over(time_ms);
+}
+
+uint64_t Sealing::next_time_ms() const {
+  return std::max(ordering_.core().majority_time_ms(context_.now()),
+                  replay_.head().seal.unix_time_ms + 1);
+}
+
+// The period's last millisecond is kept free, to date its last seal.
+bool Sealing::is_period_over(uint64_t time_ms) const {
+  const Head& head = replay_.head();
+  return head.period_end_ms &&
+         (closed_period_ms_ == head.period_end_ms ||
+          std::max(time_ms, head.seal.unix_time_ms + 1) + 1 >= *head.period_end_ms);
+}
 
 void Sealing::want(ledger::SealNumber number) {
   const std::optional<ValidatorId> leader = ordering_.core().leader();
@@ -50,7 +75,7 @@ bool Sealing::has_work() const {
 // and disk.
 bool Sealing::seals_even_if_empty() const {
   const Head& head = replay_.head();
-  return wanted_ > head.seal.number || head.has_unsealed_voters ||
+  return wanted_ > head.seal.number || head.has_unsealed_voters || is_period_over(next_time_ms()) ||
          head.unsealed_bytes > context_.setup.policy.max_unsealed_bytes;
 }
 
@@ -64,10 +89,17 @@ Command Sealing::command_at(uint64_t time_ms) const {
 void Sealing::propose() {
   if (!has_work()) return;
   if (context_.now() < next_) return alarm_.ring_by(next_);
-  const uint64_t time_ms = std::max(ordering_.core().majority_time_ms(context_.now()),
-                                    replay_.head().seal.unix_time_ms + 1);
-  if (const auto point = ordering_.tell().propose(encode_command(command_at(time_ms)))) {
+  const Head& head = replay_.head();
+  const uint64_t time_ms = next_time_ms();
+  const uint64_t end_ms = is_period_over(time_ms) ? *head.period_end_ms : 0;
+  // A leader of release 0.3 goes on ordering after the end, and nothing is dated before its time.
+  const bool closes_period = closed_period_ms_ != end_ms && head.ordered_ms < end_ms &&
+                             head.seal.unix_time_ms + 1 < end_ms;
+  const Command command =
+      closes_period ? CloseSeal{end_ms - 1} : command_at(std::max(time_ms, end_ms));
+  if (const auto point = ordering_.tell().propose(encode_command(command))) {
     last_seal_bound_ = point->index;
+    if (end_ms != 0) closed_period_ms_ = end_ms;
   } else {
     alarm_.ring_by(context_.now() + kSealRetryDelay);
   }

@@ -8,6 +8,9 @@ namespace pledger::validator {
 // kSealGap, even after a stall or a change of leader, so the window of 64 lasts at least 16 s.
 //
 // A seal is dated by a majority of the validators' clocks, and always later than the one before.
+//
+// When a period ends, the leader seals what it ordered in time, dated just before the end, and then
+// closes an empty seal. It orders nothing meanwhile, so the state there is that of the end itself.
 class Sealing {
  public:
   static constexpr Duration kSealGap = 250ms;
@@ -23,6 +26,8 @@ class Sealing {
 
   void progressed(const Progress& progress);
   void leader_changed();
+  void tick();
+  bool lets_order_at(uint64_t time_ms) const;
   bool has_replayed_all_seals()
       const;  // It leads, and no seal is still on its way through the log.
   void record_is_due() { alarm_.ring_by(next_); }
@@ -31,6 +36,8 @@ class Sealing {
   void receive(const EmptySealWanted& wanted);
 
  private:
+  uint64_t next_time_ms() const;
+  bool is_period_over(uint64_t time_ms) const;
   bool has_work() const;
   bool seals_even_if_empty() const;
   Command command_at(uint64_t time_ms) const;
@@ -40,7 +47,9 @@ class Sealing {
   Ordering& ordering_;
   const Replay& replay_;
   DueRecords due_;
-  order::Index last_seal_bound_ = 0;  // No seal in the log comes after this entry.
+  order::Index last_seal_bound_ = 0;          // No seal in the log comes after this entry.
+  order::Index inherited_ = 0;                // The last entry of the log when the leader changed.
+  std::optional<uint64_t> closed_period_ms_;  // This leader has sealed all from before that end.
   ledger::SealNumber wanted_ = 0;
   Instant next_;
   Alarm alarm_;

@@ -1,6 +1,8 @@
 // The times of seals, when validators' clocks are wrong.
 #include <gtest/gtest.h>
 
+#include "ledger/period_end.h"
+#include "ledger/sample.h"
 #include "protocol/routes.h"
 #include "validator/testing/story.h"
 
@@ -23,10 +25,10 @@ class SealTime : public ::testing::Test {
     return std::chrono::milliseconds(static_cast<int64_t>(newest().unix_time_ms - sent_ms));
   }
 
-  ledger::SealHeader newest() {
-    const ValidatorId id = story.leader();
-    const std::string path = protocol::feed_path({story.status(id).seal});
-    const Bytes body = story.get(id, path).body;
+  ledger::SealHeader newest() { return header(story.status(story.leader()).seal); }
+
+  ledger::SealHeader header(ledger::SealNumber number) {
+    const Bytes body = story.get(story.leader(), protocol::feed_path({number})).body;
     return ledger::read_header(protocol::split_feed_files(body).value().front()).value();
   }
 
@@ -95,6 +97,79 @@ TEST_F(SealTime, AnIdleLedgerClosesOneEmptySealWhenAsked) {
   EXPECT_EQ(newest().number, before.number + 1);
   EXPECT_EQ(newest().end, before.end);
   EXPECT_NEAR(newest().unix_time_ms, asked_ms, 300);
+}
+
+class PeriodsEnd : public SealTime {
+ protected:
+  void name_an_end(std::chrono::milliseconds from_now) {
+    end_ms = story.loop.unix_time_ms() + from_now.count();
+    const ledger::Assign naming{ledger::kPeriodEndField, encode(ledger::Naming{++acts, end_ms})};
+    ledger::Act act{
+        {.sequence = acts, .steps = {ledger::Script{ledger::sample::kContract, {naming}}}}};
+    for (const uint32_t governor : {0, 1}) {
+      act.endorsements.push_back(
+          endorse(story.cluster.ledger(), act.motion, ledger::sample::governor(governor)));
+    }
+    ASSERT_TRUE(is_committed(story.call(story.leader(), act)));
+    ASSERT_TRUE(story.settle());
+  }
+
+  // Commits a transaction, and gives the position after it.
+  ledger::Position commit() {
+    const ValidatorId id = story.leader();
+    const protocol::Reply reply = story.call(id, story.transaction(story.newest_anchor(id)));
+    EXPECT_TRUE(is_committed(reply));
+    return reply.receipt.position + 1;
+  }
+
+  // How many records the first seal from the end covers, which must add none itself.
+  ledger::Position records_of_the_period() {
+    EXPECT_TRUE(story.settle());
+    ledger::SealHeader last = newest();
+    EXPECT_GE(last.unix_time_ms, end_ms);
+    while (header(last.number - 1).unix_time_ms >= end_ms) last = header(last.number - 1);
+    EXPECT_EQ(last.end, header(last.number - 1).end);
+    return last.end;
+  }
+
+  uint64_t acts = 0;
+  uint64_t end_ms = 0;
+};
+
+TEST_F(PeriodsEnd, GetsAnEmptySealOnAnIdleLedger) {
+  name_an_end(20s);
+  const ledger::SealHeader before = newest();
+  story.loop.run_for(60s);
+  EXPECT_EQ(newest().number, before.number + 1);
+  EXPECT_NEAR(newest().unix_time_ms, end_ms, 1000);
+  EXPECT_EQ(records_of_the_period(), before.end);
+}
+
+TEST_F(PeriodsEnd, CoversWhatCommittedBeforeItAndNothingThatWasSentAfter) {
+  for (const auto phase : {0ms, 1ms, 60ms, 125ms, 190ms, 249ms}) {
+    name_an_end(2s + phase);
+    ledger::Position in_time = 0;
+    ledger::Position sent_in_time = 0;
+    while (story.loop.unix_time_ms() < end_ms) {
+      sent_in_time = commit();
+      if (story.loop.unix_time_ms() < end_ms) in_time = sent_in_time;
+    }
+    commit();
+    const ledger::Position covered = records_of_the_period();
+    EXPECT_GE(covered, in_time);
+    EXPECT_LE(covered, sent_in_time);
+  }
+}
+
+TEST_F(PeriodsEnd, HoldsWhenEveryValidatorWasDownAtThatTime) {
+  name_an_end(20s);
+  const ledger::Position unsealed = commit();
+  for (ValidatorId id = 0; id < story.cluster.size(); ++id) story.cluster.kill(id);
+  story.loop.run_for(60s);
+  for (ValidatorId id = 0; id < story.cluster.size(); ++id) story.cluster.start(id);
+  ASSERT_TRUE(story.cluster.run_until_ready());
+  commit();
+  EXPECT_EQ(records_of_the_period(), unsealed);
 }
 
 }  // namespace

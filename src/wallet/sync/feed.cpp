@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/period_end.h"
 #include "ledger/system_fields.h"
 
 namespace pledger::wallet {
@@ -20,6 +21,13 @@ constexpr size_t kMostRowsAhead = 64'000;
 
 // A seal without rows still holds about as much memory as 50 do.
 size_t weight_of(const SealView& seal) { return seal.rows.size() + 50; }
+
+// Whether a period may end in the seals after `from`, up to `to`.
+bool passes_a_period_end(const SealView& from, const SealView& to) {
+  const auto next_ms = ledger::next_period_end(from.fields, from.header.unix_time_ms);
+  return (next_ms && *next_ms <= to.header.unix_time_ms) ||
+         ledger::namings_in(from.fields) != ledger::namings_in(to.fields);
+}
 
 }  // namespace
 
@@ -100,6 +108,7 @@ void Feed::on_state(FetchedSeal seal) {
   if (!before) return;
   // Only its act shows whether a change to what guards the pool's total was allowed.
   const bool passes_a_change =
+      passes_a_period_end(*chain_->last(), **before) ||
       !check_acts_(client_.validators().ledger, chain_->last()->fields, (*before)->fields, {});
   has_cut_skip_short_ |= passes_a_change;
   if (passes_a_change || (*before)->registry().find(*newcomer_) != nullptr) {
@@ -170,13 +179,17 @@ void Feed::link_next() {
   Result<FetchedSeal> fetched = std::move(**readings_.front());
   readings_.pop_front();
   if (!fetched) return reject(fetched.error());
+  const SharedSeal before = chain_->last();
   const auto seal = chain_->extend(std::move(*fetched));
   follow_up_dissent();
   if (!seal) return seal.error().code == "bad_seal" ? reject(seal.error()) : stop(seal.error());
   rows_handed_out_ += weight_of(**seal);
   give(seal);
   learn_from(**seal);
-  if (ledger::state_seal_of((*seal)->fields) == (*seal)->header.number) search_again();
+  if (ledger::state_seal_of((*seal)->fields) == (*seal)->header.number ||
+      (has_cut_skip_short_ && passes_a_period_end(*before, **seal))) {
+    search_again();
+  }
 }
 
 void Feed::search_again() {

@@ -14,7 +14,8 @@ class Feed {
   using Receiver = std::function<void(const Result<SharedSeal>&)>;
 
   // The feed becomes the client's observer. While `newcomer` is no member's address, it skips to
-  // the last seal with a ledger::PublicState in which that is still so.
+  // the last seal with a ledger::PublicState in which that is still so. It skips no seal that ends
+  // a period.
   Feed(Loop& loop, Workers& workers, Client& client, ledger::ActCheck check_acts,
        std::optional<notes::Address> newcomer = {});
 
@@ -57,7 +58,7 @@ class Feed {
   // The newest seal with a state, as validators name it, and the newest that a search began at.
   ledger::SealNumber state_seal_ = 0;
   ledger::SealNumber searched_from_ = 0;
-  bool has_cut_skip_short_ = false;  // So it searches again once it is past the next act.
+  bool has_cut_skip_short_ = false;  // So it searches again once it is past the next act or period.
   std::optional<SealFetch> state_fetch_;
   ConfirmLoop asking_;
   std::optional<Chain> chain_;  // While it runs.

@@ -262,10 +262,7 @@ class FeedFollower final : public Follower {
   void apply(const SealView& seal, std::span<const Finding> findings) {
     tree_.advance(seal.tree);
     is_telling_findings_ = !findings.empty();
-    for (Listener* listener : listeners_) {
-      if (seal.skipped_through) listener->on_skipped(*seal.skipped_through);
-      listener->on_seal(seal, findings);
-    }
+    for (Listener* listener : listeners_) listener->on_seal(seal, findings);
     is_telling_findings_ = false;
   }
 

@@ -32,9 +32,6 @@ class Listener {
   // are atomic with the follower's cursor, so a seal with findings is seen exactly once. One
   // without may be seen again after a restart.
   virtual void on_seal(const SealView& seal, std::span<const Finding> findings) = 0;
-  // Seals from before the member's admission were skipped. `last` has the state at the last of
-  // them.
-  virtual void on_skipped(const SealView& /*last*/) {}
 };
 
 struct FollowerPorts {

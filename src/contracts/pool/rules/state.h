@@ -18,8 +18,6 @@ inline constexpr const char* kOutstandingField = "outstanding";
 inline constexpr const char* kOpenersField = "openers";
 // Value: the least time between two decryptions of `outstanding`, as an encoded uint64_t.
 inline constexpr const char* kDecryptionIntervalField = "opening_interval_ms";
-// Value: the encoded naming of the next seal at which `outstanding` may be opened.
-inline constexpr const char* kPeriodEndField = "period_end";
 
 struct Terms {
   uint64_t version = 0;  // Only rises, so a proof made under earlier terms never holds again.
