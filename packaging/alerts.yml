@@ -137,6 +137,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no backup from the last half hour."
           remedy: Set `backup_folder`, or read in the log why backups fail.
+      - alert: PledgerAccessUnrecorded
+        expr: pledger_wallet_access_recorded == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The ledger lacks the mark of a change of clerks or policy at {{ $labels.instance }}."
+          remedy: >-
+            Let the wallet reach the ledger. If its machine is put back from an image first, the
+            change is undone unnoticed, so run `wallet reset-admin --restored` before it starts.
       - alert: PledgerPaymentUndecided
         expr: pledger_wallet_oldest_payment_seconds > 86400
         labels: {severity: ticket}

@@ -114,10 +114,14 @@ export function governanceScreen(session, signal) {
       await call("POST", "/v1/governance/agenda", { proposal });
     });
   const list = live(
-    ({ open }) =>
-      open.length > 0
+    ({ open, later }) => [
+      ...later.map((bank) =>
+        h("p", {}, `${bank} has a post that only a later release can read.`),
+      ),
+      ...(open.length > 0
         ? open.map((one) => proposalCard(one, signButton(one)))
-        : h("p", { class: "empty" }, "No proposal is open."),
+        : [h("p", { class: "empty" }, "No proposal is open.")]),
+    ],
     { id: "agenda" },
   );
   const earlier = live(({ closed }) => table(closedColumns(againButton), closed, "None yet."), {
@@ -125,14 +129,15 @@ export function governanceScreen(session, signal) {
   });
   const barred = live(drawBarred, { id: "barred" });
   const refresh = keepFresh(signal, async () => {
-    const [{ proposals: open }, { proposals: closed }, governance] = await Promise.all(
+    const [agenda, { proposals: closed }, governance] = await Promise.all(
       ["/agenda", "/closed", ""].map((path) => get(`/v1/governance${path}`)),
     );
+    const { proposals: open, later_posts_by: later = [] } = agenda;
     for (const [index, one] of closed.entries()) {
       const isSame = ({ description }) => description === one.description;
       one.mayGoAgain = one.proposal && ![...open, ...closed.slice(0, index)].some(isSame);
     }
-    list.update({ open, underWay: [...underWay] });
+    list.update({ open, later, underWay: [...underWay] });
     earlier.update({ closed, underWay: [...underWay] });
     barred.update(governance);
   });

@@ -111,6 +111,10 @@ void add_agenda(CLI::App& govern) {
   on_call(*govern.add_subcommand("agenda", "List the posted proposals, and who has signed them"),
           [](const Caller& caller) {
             return caller.print(caller.api.get("/v1/governance/agenda"), [](const json& agenda) {
+              for (const json& bank : agenda.value("later_posts_by", json::array())) {
+                fmt::print("{} has a post that only a later release can read.\n",
+                           bank.get<std::string>());
+              }
               if (agenda["proposals"].empty()) fmt::print("No proposal is open.\n");
               const char* lead = "Proposed";
               for (const json& open : agenda["proposals"]) {

@@ -26,6 +26,10 @@ struct Post {
 
 Result<Post> decode_post(ByteView bytes) { return decode_versioned<Post>(kPostVersion, bytes); }
 
+bool is_of_later_release(const Bytes* post) {
+  return post != nullptr && !post->empty() && post->front() > kPostVersion;
+}
+
 struct Gathered {
   std::map<notes::MemberId, std::map<uint8_t, Bytes>> parts;  // By bank, and then by index.
   std::vector<ledger::Endorsement> endorsements;
@@ -53,15 +57,19 @@ struct Posted {
 };
 
 // None unless the bank posted all of it, under the key that it has now.
-std::optional<Proposal> proposal_in(const std::map<uint8_t, Bytes>& parts,
-                                    const notes::Member& bank) {
+std::optional<Bytes> posted_in(const std::map<uint8_t, Bytes>& parts, const notes::Member& bank) {
   Bytes whole;
   for (const auto& [index, part] : parts) whole.insert(whole.end(), part.begin(), part.end());
   const Result<Posted> posted = decode<Posted>(whole);
   if (!posted || posted->poster != bank.keys.address || bank.locked || bank.retired) {
     return std::nullopt;
   }
-  Result<Proposal> proposal = decode_proposal(posted->proposal);
+  return posted->proposal;
+}
+
+std::optional<Proposal> proposal_in(const std::map<uint8_t, Bytes>& parts,
+                                    const notes::Member& bank) {
+  Result<Proposal> proposal = decode_proposal(posted_in(parts, bank).value_or(Bytes{}));
   // A control character could forge lines of the agenda on an approver's terminal.
   if (!proposal || std::ranges::any_of(describe(proposal->measure), absl::ascii_iscntrl)) {
     return std::nullopt;
@@ -97,6 +105,29 @@ std::vector<OpenProposal> agenda_of(const PublicView& view) {
   std::ranges::stable_sort(agenda, {},
                            [](const OpenProposal& open) { return open.proposal.expires_unix_ms; });
   return agenda;
+}
+
+std::set<std::string> banks_with_later_posts(const PublicView& view) {
+  const notes::Registry& registry = view.pool->registry();
+  std::set<std::string> names;
+  for (const auto& [key, value] : view.fields.entries(pool::contract(), pool::kPostsField)) {
+    const auto slot = decode<pool::PostSlot>(key.item.value_or(Bytes{}));
+    const notes::Member* bank = slot ? registry.find(slot->bank) : nullptr;
+    if (bank != nullptr && !bank->locked && !bank->retired && is_of_later_release(&*value)) {
+      names.insert(bank->name);
+    }
+  }
+  for (const auto& [hash, gathered] : gather(view.fields)) {
+    for (const auto& [id, parts] : gathered.parts) {
+      const notes::Member* bank = registry.find(id);
+      const auto posted = bank != nullptr ? posted_in(parts, *bank) : std::nullopt;
+      if (posted && crypto::hash<ProposalHash>("proposal", *posted) == hash &&
+          !decode_proposal(*posted)) {
+        names.insert(bank->name);
+      }
+    }
+  }
+  return names;
 }
 
 std::vector<ledger::Endorsement> endorsements_of(const PublicView& view, const OpenProposal& open) {
@@ -139,6 +170,7 @@ Result<std::optional<NextPost>> next_post(const PublicView& view, notes::MemberI
   const std::vector<OpenProposal> agenda = agenda_of(view);
   std::vector<Bytes> missing(wanted.begin(), wanted.end());
   std::deque<uint8_t> free_slots;
+  std::vector<uint8_t> later_slots;  // They may be of use or not, so they are taken last.
   const auto is_of_wanted = [&](const Post& post) {
     return decode_post(wanted.front()).map([&](const Post& first) { return first.proposal; }) ==
            post.proposal;
@@ -147,6 +179,10 @@ Result<std::optional<NextPost>> next_post(const PublicView& view, notes::MemberI
     const Bytes* content =
         view.fields.find({pool::contract(), pool::kPostsField, encode(pool::PostSlot{bank, slot})});
     if (content != nullptr && std::erase(missing, *content) > 0) continue;
+    if (is_of_later_release(content)) {
+      later_slots.push_back(slot);
+      continue;
+    }
     const Result<Post> post = decode_post(content != nullptr ? *content : Bytes{});
     if (post && std::ranges::count(agenda, post->proposal, &OpenProposal::hash) > 0) continue;
     // Parts that an earlier key posted go first, or they would be read in place of the new ones.
@@ -154,6 +190,7 @@ Result<std::optional<NextPost>> next_post(const PublicView& view, notes::MemberI
                                                    : free_slots.push_back(slot);
   }
   if (missing.empty()) return std::nullopt;
+  free_slots.insert(free_slots.end(), later_slots.begin(), later_slots.end());
   if (free_slots.size() < missing.size()) {
     return fail("too_many_pending",
                 "this bank has posted all that it may until some proposals are "

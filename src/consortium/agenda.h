@@ -3,6 +3,8 @@
 // itself.
 #pragma once
 
+#include <set>
+
 #include "consortium/governance.h"
 #include "contracts/pool/rules/post.h"
 
@@ -21,6 +23,8 @@ struct OpenProposal {
 // Those that are posted whole and may still be enacted, the first to expire first. What a bank has
 // posted lapses when it is locked, is retired or gets a new key, so a thief's posts do not last.
 std::vector<OpenProposal> agenda_of(const PublicView& view);
+// The names of the banks that have a post, or a whole proposal, that only a later release can read.
+std::set<std::string> banks_with_later_posts(const PublicView& view);
 // The valid ones, of distinct governors that are not locked. This builds the act, which takes
 // milliseconds.
 std::vector<ledger::Endorsement> endorsements_of(const PublicView& view, const OpenProposal& open);

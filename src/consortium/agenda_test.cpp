@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "consortium/act_check.h"
 #include "consortium/member_keys.h"
 #include "consortium/testing/test_ledger.h"
 #include "contracts/pool/rules/key_control.h"
@@ -58,6 +59,38 @@ TEST_F(Agenda, ShowsAProposalOfManyPartsWithOnlyItsTrueSignatures) {
   EXPECT_EQ(endorsements_of(ledger.view(), agenda_of(ledger.view()).at(0)), std::vector{real});
   ledger.enact(proposal);
   EXPECT_TRUE(agenda_of(ledger.view()).empty());
+}
+
+TEST_F(Agenda, AMembersOwnLockVoidsEarlierProposalsAboutMembersAndNoOthers) {
+  const Proposal suspension = proposed(SetSuspended{"mill"});
+  const Proposal freeze = proposed(SetFrozen{true});
+  ASSERT_TRUE(post(kAlder, parts_of(kAlder, suspension)));
+  ASSERT_TRUE(post(kAlder, parts_of(kAlder, freeze)));
+  const auto lock = pool::build_lock(ledger.state(), ledger.key(kPress), ledger.anchor()).value();
+  ASSERT_TRUE(ledger.submit(pool::prove(ledger.prover(), *ledger.state(), lock).value()));
+  ledger.seal();
+
+  const std::vector<OpenProposal> agenda = agenda_of(ledger.view());
+  ASSERT_EQ(agenda.size(), 1U);
+  EXPECT_EQ(agenda[0].hash, hash_of(freeze));
+  EXPECT_EQ(endorse(ledger.view(), suspension, ledger.key(kBirch)).error().code, "out_of_turn");
+  EXPECT_TRUE(endorse(ledger.view(), proposed(SetSuspended{"mill"}), ledger.key(kBirch)));
+
+  // Banks that run release 0.3 may still enact it, and no wallet stops at that.
+  const ledger::Fields before = ledger.fields();
+  ASSERT_EQ(ledger.force(motion_of(ledger.view(), suspension).value()), ledger::Verdict::committed);
+  EXPECT_TRUE(check_acts(ledger.id(), before, ledger.fields(), ledger.seals().back().scan.acts));
+}
+
+TEST_F(Agenda, NamesABankWhosePostOnlyALaterReleaseReadsAndKeepsThatPost) {
+  std::vector<Bytes> later = parts_of(kBirch, proposed(SetFrozen{true}));
+  ++later.at(0).front();
+  ASSERT_TRUE(post(kAlder, parts_of(kAlder, proposed(Deploy{"a/1"}))));
+  EXPECT_TRUE(banks_with_later_posts(ledger.view()).empty());
+  ASSERT_TRUE(post(kBirch, later));
+  ASSERT_TRUE(post(kBirch, parts_of(kBirch, proposed(Deploy{"b/1"}))));
+  EXPECT_EQ(banks_with_later_posts(ledger.view()), std::set<std::string>{"birch"});
+  EXPECT_EQ(agenda_of(ledger.view()).size(), 2U);
 }
 
 TEST_F(Agenda, ASignatureLapsesWhenItsBankLocksItself) {

@@ -7,14 +7,12 @@
 #include "consortium/json.h"
 #include "consortium/measures.h"
 #include "consortium/member_keys.h"
+#include "consortium/proposal_id.h"
 #include "consortium/versions.h"
 #include "crypto/random.h"
 
 namespace pledger::consortium {
 namespace {
-
-// JSON readers keep this many bits of a number.
-constexpr uint64_t kMaxId = (uint64_t{1} << 53) - 1;
 
 std::vector<std::string> active_banks(const notes::Registry& registry) {
   std::vector<std::string> names;
@@ -55,6 +53,25 @@ Result<> check_fits_an_act(const PublicView& view, const ledger::Motion& motion)
                           ledger::kMaxActBytes >> 10));
 }
 
+Result<> check_in_turn(const PublicView& view, const Proposal& proposal) {
+  if (proposal.ledger != view.pool->scope().ledger) {
+    return fail("wrong_ledger", "this proposal is for another ledger");
+  }
+  if (view.fields.contains(ledger::kSystem, ledger::kActsField, encode(proposal.id))) {
+    return fail(
+        "out_of_turn",
+        fmt::format("the ledger has its act {} already, and an act counts only once", proposal.id));
+  }
+  if (proposal.version != version_of(view.fields, proposal.measure)) {
+    return fail("out_of_turn",
+                "another act has changed what this proposal changes; propose it again");
+  }
+  if (proposal.expires_unix_ms < view.unix_time_ms) {
+    return fail("out_of_turn", "this proposal expired at " + format_time(proposal.expires_unix_ms));
+  }
+  return {};
+}
+
 }  // namespace
 
 std::vector<Governor> governors_of(const ledger::Fields& fields) {
@@ -83,26 +100,17 @@ bool is_deployed(const ledger::Fields& fields, const ledger::ContractId& contrac
 }
 
 Result<> check_open(const PublicView& view, const Proposal& proposal) {
-  if (proposal.ledger != view.pool->scope().ledger) {
-    return fail("wrong_ledger", "this proposal is for another ledger");
-  }
-  if (view.fields.contains(ledger::kSystem, ledger::kActsField, encode(proposal.id))) {
-    return fail(
-        "out_of_turn",
-        fmt::format("the ledger has its act {} already, and an act counts only once", proposal.id));
-  }
-  if (proposal.version != version_of(view.fields, proposal.measure)) {
+  PLEDGER_TRY(check_in_turn(view, proposal));
+  if (changes_members(proposal.measure) &&
+      is_from_before_a_lock(proposal.id, view.pool->registry())) {
     return fail("out_of_turn",
-                "another act has changed what this proposal changes; propose it again");
-  }
-  if (proposal.expires_unix_ms < view.unix_time_ms) {
-    return fail("out_of_turn", "this proposal expired at " + format_time(proposal.expires_unix_ms));
+                "a member has locked itself since this was proposed; propose it again");
   }
   return {};
 }
 
 Result<Proposal> propose(const PublicView& view, Measure measure, uint64_t expires_unix_ms) {
-  const uint64_t id = 1 + crypto::random<uint64_t>() % kMaxId;
+  const uint64_t id = new_proposal_id(view.pool->registry());
   if (Raise* raise = std::get_if<Raise>(&measure)) {
     raise->nonce = crypto::random<decltype(raise->nonce)>();
     if (raise->takers.empty()) raise->takers = active_banks(view.pool->registry());
@@ -123,7 +131,7 @@ Result<Proposal> propose(const PublicView& view, Measure measure, uint64_t expir
 }
 
 Result<ledger::Motion> motion_of(const PublicView& view, const Proposal& proposal) {
-  PLEDGER_TRY(check_open(view, proposal));
+  PLEDGER_TRY(check_in_turn(view, proposal));
   return steps_of(view, proposal.measure, proposal.id).map([&](std::vector<ledger::Step>&& steps) {
     steps.emplace_back(raise_versions(view.fields, proposal.measure));
     return ledger::Motion{proposal.id,
@@ -137,6 +145,7 @@ Result<ledger::Motion> motion_of(const PublicView& view, const Proposal& proposa
 
 Result<Review> review(const PublicView& view, const Proposal& proposal,
                       const notes::ViewingKey& key) {
+  PLEDGER_TRY(check_open(view, proposal));
   Result<ledger::Motion> motion = motion_of(view, proposal);
   PLEDGER_TRY(motion);
   PLEDGER_TRY(check_fits_an_act(view, *motion));
@@ -172,6 +181,7 @@ Result<ledger::Endorsement> endorse(const PublicView& view, const Proposal& prop
 
 Result<ledger::Act> act_of(const PublicView& view, const Proposal& proposal,
                            const std::vector<ledger::Endorsement>& endorsements) {
+  PLEDGER_TRY(check_open(view, proposal));
   Result<ledger::Motion> motion = motion_of(view, proposal);
   PLEDGER_TRY(motion);
   const ledger::RecordId id = ledger::id_of(proposal.ledger, *motion);

@@ -28,10 +28,12 @@ Result<Proposal> propose(const PublicView& view, Measure measure,
                          uint64_t expires_unix_ms = kLastTimeMs);
 
 // Fails with `wrong_ledger` or `out_of_turn` if the proposal can never be enacted: its id is used,
-// what it changes has changed, or it has expired by the view's time.
+// what it changes has changed, by an act or a member's own lock, or it has expired by the view's
+// time.
 Result<> check_open(const PublicView& view, const Proposal& proposal);
 
-// Fails with `wrong_ledger`, `out_of_turn`, `no_change`, or the fault in the measure.
+// Fails with `wrong_ledger`, `out_of_turn`, `no_change`, or the fault in the measure. It ignores a
+// lock since the proposal was made, as banks of earlier releases do, so that their acts are read.
 Result<ledger::Motion> motion_of(const PublicView& view, const Proposal& proposal);
 
 struct Review {

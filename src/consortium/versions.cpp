@@ -1,5 +1,7 @@
 #include "consortium/versions.h"
 
+#include <algorithm>
+
 #include "base/overloaded.h"
 
 namespace pledger::consortium {
@@ -41,6 +43,10 @@ uint64_t version_of(const ledger::Fields& fields, const Measure& measure) {
   for (const std::string& subject : subjects_of(measure))
     sum += version_of_subject(fields, subject);
   return sum;
+}
+
+bool changes_members(const Measure& measure) {
+  return std::ranges::count(subjects_of(measure), "members") > 0;
 }
 
 ledger::Script raise_versions(const ledger::Fields& fields, const Measure& measure) {

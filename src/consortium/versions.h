@@ -12,6 +12,7 @@ namespace pledger::consortium {
 
 // For a measure that changes several things, the sum of their versions, which also only rises.
 uint64_t version_of(const ledger::Fields& fields, const Measure& measure);
+bool changes_members(const Measure& measure);
 // Requires the present versions, and raises them.
 ledger::Script raise_versions(const ledger::Fields& fields, const Measure& measure);
 

@@ -6,6 +6,7 @@
 
 #include "crypto/random.h"
 #include "ledger/transcript_runner.h"
+#include "testing/known_bug.h"
 
 namespace pledger::ledger {
 namespace {
@@ -113,6 +114,17 @@ TEST_F(Validators, AChangeThatCannotWorkIsRefusedAndIfEnactedHasNoEffect) {
 
   enact({{}, {"v0", "v9"}});
   EXPECT_FALSE(next({{0, 1, 2}}));
+}
+
+TEST_F(Validators, JoinersThatNeverCameCanBeRemovedHoweverManyTheyAre) {
+  ValidatorChange growth;
+  ValidatorChange calling_off;
+  while (growth.add.size() < 6) {
+    calling_off.remove.push_back(growth.add.emplace_back(newcomer()).info.name);
+  }
+  ASSERT_EQ(objection_to(growth), "");
+  enact(growth);
+  pledger::testing::expect_known_bug("GUARD-12", [&] { EXPECT_EQ(objection_to(calling_off), ""); });
 }
 
 class SixtyValidators : public Validators {

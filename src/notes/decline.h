@@ -25,9 +25,9 @@ struct DeclineWitness final : proof::Witness {
                      const ledger::Statement& statement) const override {
     // The pool's balances and receipts are read from its memos, so none of those may be free.
     PLEDGER_TRY(require(id != registry_contract(), "the pool declines only by its own relation"));
-    PLEDGER_TRY(require(
-        frame.inputs.empty() && frame.markers.empty() && frame.kept.empty() && !frame.parcel,
-        "declining a request spends and makes nothing"));
+    PLEDGER_TRY(require(frame.inputs.empty() && frame.markers.empty() &&
+                            frame.present_markers.empty() && frame.kept.empty() && !frame.parcel,
+                        "declining a request spends and makes nothing"));
     return check_frame({ledger, id}, frame, transcript(), statement);
   }
 };

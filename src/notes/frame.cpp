@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "crypto/hash.h"
+
 namespace pledger::notes {
 namespace {
 
@@ -10,6 +12,14 @@ const ViewingKey* key_numbered(KeyNumber number, const Frame& frame, const Viewi
   if (number == frame.sender.member.key_number()) return &present;
   const auto found = frame.earlier_keys.find(number);
   return found == frame.earlier_keys.end() ? nullptr : &found->second;
+}
+
+// A nullifier and a request are each used once, so no two commits have the same dummies.
+ledger::Salt dummy_seed_of(const Frame& frame, std::span<const ledger::Nullifier> real) {
+  if (frame.dummy_seed) return *frame.dummy_seed;
+  if (!real.empty()) return dummy_seed_from(encode(real.front()));
+  if (frame.requests.empty()) return frame.salt;
+  return dummy_seed_from(encode(std::ranges::min(frame.requests)));
 }
 
 Result<ledger::Nullifiers> nullifiers_of(const Scope& scope, const ViewingKey& key,
@@ -24,13 +34,17 @@ Result<ledger::Nullifiers> nullifiers_of(const Scope& scope, const ViewingKey& k
     if (first == nullptr) return lacks_key();
     nullifiers[place++] = marker_nullifier(scope, *first, label);
   }
+  for (const Bytes& label : frame.present_markers) {
+    nullifiers[place++] = marker_nullifier(scope, key, label);
+  }
   for (const Input& input : frame.inputs) {
     const ViewingKey* owners = key_numbered(input.held.note.owner.key_number, frame, key);
     if (owners == nullptr) return lacks_key();
     nullifiers[place++] = piece_nullifier(scope, *owners, input.held.note, input.id());
   }
+  const ledger::Salt seed = dummy_seed_of(frame, std::span(nullifiers).first(place));
   for (; place < ledger::kNullifiersPerTx; ++place) {
-    nullifiers[place] = dummy_nullifier(scope, key, frame.salt, place);
+    nullifiers[place] = dummy_nullifier(scope, key, seed, place);
   }
   return nullifiers;
 }
@@ -103,6 +117,11 @@ Result<> require(bool holds, const char* rule) {
   return fail("relation", std::string("the transaction breaks a rule: ") + rule);
 }
 
+ledger::Salt dummy_seed_from(ByteView unique) {
+  const auto hash = crypto::hash<ledger::Nullifier>("dummy seed", unique);
+  return decode<ledger::Salt>(ByteView(hash.bytes).first(ledger::Salt::kSize)).value();
+}
+
 Result<> check_content(const Content& content) {
   PLEDGER_TRY(require(content.count == 1, "a new note is one piece"));
   return check_values(content);
@@ -110,7 +129,8 @@ Result<> check_content(const Content& content) {
 
 Result<Framed> assemble(const Scope& scope, const Frame& frame, const ledger::Anchor& anchor,
                         const ledger::Transcript& transcript) {
-  if (frame.inputs.size() + frame.markers.size() > ledger::kNullifiersPerTx ||
+  if (frame.inputs.size() + frame.markers.size() + frame.present_markers.size() >
+          ledger::kNullifiersPerTx ||
       frame.kept.size() + (frame.parcel ? 1 : 0) > ledger::kNotesPerTx ||
       frame.requests.size() > ledger::kRequestKeysPerTx) {
     return fail("bad_plan", "a transaction has too many inputs, markers, new notes or requests");

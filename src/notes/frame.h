@@ -35,7 +35,16 @@ struct Frame {
   std::optional<Parcel> parcel;
   Bytes memo;                // For the sender's restores and viewers.
   EarlierKeys earlier_keys;  // Those that the inputs and markers need.
+  // Markers that come from the sender's present key, so that no earlier key can recognise them.
+  // Each new key, which takes an act, can spend the label again.
+  std::vector<Bytes> present_markers;
+  // What the dummy nullifiers come from. By default that is the first real one, or else the
+  // requests, so that a transaction that is made again shares all six with the failed one. It must
+  // differ between transactions that commit.
+  std::optional<ledger::Salt> dummy_seed;
 };
+
+ledger::Salt dummy_seed_from(ByteView unique);
 
 struct Framed {
   ledger::Statement statement;

@@ -40,8 +40,8 @@ ledger::Nullifier marker_nullifier(const Scope& scope, const ViewingKey& key, By
 }
 
 ledger::Nullifier dummy_nullifier(const Scope& scope, const ViewingKey& key,
-                                  const ledger::Salt& salt, uint8_t place) {
-  return crypto::hash<ledger::Nullifier>("dummy", key.nullifier.reveal(), scope, salt, place);
+                                  const ledger::Salt& seed, uint8_t place) {
+  return crypto::hash<ledger::Nullifier>("dummy", key.nullifier.reveal(), scope, seed, place);
 }
 
 ledger::RequestKeys request_keys(const Scope& scope, const ViewingKey& key,

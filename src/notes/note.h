@@ -88,7 +88,7 @@ ledger::Nullifier piece_nullifier(const Scope& scope, const ViewingKey& key, con
 ledger::Nullifier marker_nullifier(const Scope& scope, const ViewingKey& key, ByteView label);
 // Fills an unused place. It is derived, so that nobody can publish another's nullifier as padding.
 ledger::Nullifier dummy_nullifier(const Scope& scope, const ViewingKey& key,
-                                  const ledger::Salt& salt, uint8_t place);
+                                  const ledger::Salt& seed, uint8_t place);
 
 // A key for each label and dummies for the rest, sorted, so that the order does not tell them
 // apart. Two labels whose keys match by chance share one.

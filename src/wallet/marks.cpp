@@ -4,12 +4,14 @@
 
 #include "crypto/hash.h"
 #include "crypto/random.h"
+#include "notes/frame.h"
 
 namespace pledger::wallet {
 namespace {
 
 constexpr const char* kTable = "marks.1";
 constexpr const char* kOthersTable = "other_stores.1";  // By id.
+constexpr const char* kLastReadTable = "last_mark.1";
 const Bytes kOnlyRow = {0};
 
 struct Mark {
@@ -67,6 +69,9 @@ Result<> Marks::open(Host& host) {
   const auto others = host.store().list_as<uint32_t>(kOthersTable);
   PLEDGER_TRY(others);
   others_.insert(others->begin(), others->end());
+  const auto last_read = host.store().get_as<ledger::Position>(kLastReadTable, kOnlyRow);
+  PLEDGER_TRY(last_read);
+  last_read_ = last_read->value_or(0);
   return host.store().get_as<Saved>(kTable, kOnlyRow).map([&](const std::optional<Saved>& saved) {
     saved_ = saved.value_or(Saved());
     if (saved_.store == 0) become_another_store();
@@ -106,20 +111,25 @@ std::optional<Draft> Marks::next(const SealView& head) {
   ++saved_.drafted;
   save();
   const ledger::Salt salt = salt_of(host_->key(), {saved_.store, saved_.drafted});
+  // Like a request's, the tries for one mark share their nullifiers and keys.
+  const ledger::Salt seed =
+      notes::dummy_seed_from(encode(as_bytes("mark"), saved_.store, last_read_));
   return Draft{
-      saved_.drafted, {}, [built = build_blank_(head, host_->key(), salt)] { return built; }};
+      saved_.drafted, {}, [built = build_blank_(head, host_->key(), salt, seed)] { return built; }};
 }
 
 std::optional<std::vector<HistoryLine>> Marks::read(const SealView&, const Finding& finding,
                                                     std::optional<Draft::Id> draft) {
   if (draft) {
     is_in_flight_ = false;
+    on_read(finding.position);
     on_recorded(static_cast<uint32_t>(*draft));
     return std::vector<HistoryLine>();
   }
   if (finding.sender != host_->follower().self()->id) return std::nullopt;
   const std::optional<Mark> mark = mark_in(host_->key(), finding.scan->delivery.salt);
   if (!mark) return std::nullopt;
+  on_read(finding.position);
   if (mark->store != saved_.store) {
     const bool was_met = !others_.insert(mark->store).second;
     if (!was_met) host_->store().put(kOthersTable, encode(mark->store), encode(mark->store));
@@ -133,6 +143,11 @@ std::optional<std::vector<HistoryLine>> Marks::read(const SealView&, const Findi
 }
 
 void Marks::save() { host_->store().put(kTable, kOnlyRow, encode(saved_)); }
+
+void Marks::on_read(ledger::Position position) {
+  last_read_ = position;
+  host_->store().put(kLastReadTable, kOnlyRow, encode(position));
+}
 
 void Marks::on_recorded(uint32_t number) {
   saved_.recorded = std::max(saved_.recorded, number);

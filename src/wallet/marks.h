@@ -17,9 +17,9 @@ namespace pledger::wallet {
 // were made elsewhere.
 class Marks final : public Contract {
  public:
-  // Builds a transaction of that contract, with this salt, which spends and makes nothing.
+  // Builds a transaction of that contract, which spends and makes nothing. See notes::Frame.
   using BuildBlank = Result<Built> (*)(const SealView&, const notes::SpendingKey&,
-                                       const ledger::Salt&);
+                                       const ledger::Salt& salt, const ledger::Salt& dummy_seed);
   // Both run while the seal is being read, so their writes are atomic with it.
   struct Observer {
     Task on_lost = [] {};  // This store made a mark, and has forgotten it.
@@ -71,6 +71,7 @@ class Marks final : public Contract {
   };
 
   void save();
+  void on_read(ledger::Position position);
   void on_recorded(uint32_t number);
   void answer(uint64_t waiter);
 
@@ -79,7 +80,8 @@ class Marks final : public Contract {
   Observer observer_;
   Host* host_ = nullptr;
   Saved saved_;
-  std::set<uint32_t> others_;  // The other stores whose marks it has read.
+  std::set<uint32_t> others_;       // The other stores whose marks it has read.
+  ledger::Position last_read_ = 0;  // Of the member's newest mark, whichever store made it.
   bool is_in_flight_ = false;
   std::map<uint64_t, Waiter> waiters_;
   uint64_t next_waiter_ = 0;

@@ -50,6 +50,11 @@ def leave_a_payment(watched: Watched) -> None:
     restart_with_clock(watched, f"wallets/{BANK}", 2 * DAY_S)
 
 
+def add_a_clerk_in_an_outage(watched: Watched) -> None:
+    stop("relays/00")(watched)
+    watched.admin(MILL)("addClerk", {"name": "anna", "roles": ["view"]})
+
+
 def overload_a_wallet(watched: Watched) -> None:
     mill = watched.admin(MILL)
     with ThreadPoolExecutor(8) as clerks:
@@ -137,6 +142,8 @@ STORIES = {
     "no-quorum": Story(NO_LEDGER | {"ValidatorNotReady"}, stop(*VALIDATORS[1:])),
     "dead-validator": Story({"Down", "LittleMargin"}, stop(VALIDATORS[0])),
     "dead-relay": Story({"Down", "WalletNotReady"}, stop("relays/00")),
+    "unmarked-change": Story({"Down", "WalletNotReady", "AccessUnrecorded"},
+                             add_a_clerk_in_an_outage),
     "dead-wallet": Story({"Down"}, stop(f"wallets/{MILL}")),
     "restored-wallet": Story({"Down"}, restore_a_wallet),
     "dead-member": Story({"Down", "GroupHasNoMargin"}, stop(f"wallets/{GROUP}@1"), {"group": True}),

@@ -22,7 +22,7 @@ VALIDATOR: Metrics = {
     "disk_free_bytes": 10**11, "disk_reserve_bytes": 2**30,
     'answers_total{answer="judged"}': "0+1000x", 'answers_total{answer="busy"}': "0+10x"}
 WALLET: Metrics = {"ready": 1, "oldest_request_seconds": 3, "oldest_payment_seconds": 3600,
-                   "backup_age_seconds": 900}
+                   "backup_age_seconds": 900, "access_recorded": 1}
 HEALTHY: dict[tuple[str, str], Metrics] = {
     ("validator", "leader"): VALIDATOR | {"leading": 1, "may_fail": 29},
     ("validator", "follower"): VALIDATOR,
@@ -78,6 +78,8 @@ def cases() -> dict[str, Case]:
                                  {"wallet": {"oldest_request_seconds": "0x35 0 15 30 45 0"}}),
         "a wallet at fault": Case({"WalletNotReady"}, {"wallet": {"ready": 0}}),
         "a group of two": Case({"GroupHasNoMargin"}, {"member": {"group_may_fail": 0}}),
+        "a mark under way": Case(set(), {"wallet": {"access_recorded": "1x37 0 0 0"}}),
+        "an unmarked change": Case({"AccessUnrecorded"}, {"wallet": {"access_recorded": 0}}),
         "no backups": Case({"BackupOld"}, {"wallet": {"backup_age_seconds": "+Inf"}}),
         "a group with no backups": Case({"BackupOld"}, {"member": {"group_leads": 1}}),
         "an old payment": Case({"PaymentUndecided"}, {"wallet": {"oldest_payment_seconds": 1e5}}),

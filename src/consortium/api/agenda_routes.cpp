@@ -86,7 +86,11 @@ Result<> list(Context& context, const Call::Ptr& call) {
       for (const OpenProposal& open : agenda_of(view)) {
         proposals.push_back(open_json(reviewer, view, open));
       }
-      call->reply({{"proposals", proposals}});
+      Json answer{{"proposals", proposals}};
+      for (const std::string& bank : banks_with_later_posts(view)) {
+        answer["later_posts_by"].push_back(bank);
+      }
+      call->reply(answer);
     });
     return Result<>();
   });

@@ -52,6 +52,7 @@ TEST_F(PeriodEndsTest, ALaterMemberKnowsEveryEarlierEndAndStillSkipsTheRest) {
   ledger.enact(consortium::Admit{{consortium::enrolment_of("oak", notes::Role::bank, key)}});
 
   Store store(loop, loop, std::make_shared<MemoryStorage>());
+  network.max_reply_bytes = 1;  // So that reading every seal is the slower way.
   Client client(loop, network, network.directory());
   PeriodEnds ends;
   ASSERT_TRUE(ends.attach(store));
@@ -70,7 +71,7 @@ TEST_F(PeriodEndsTest, ALaterMemberKnowsEveryEarlierEndAndStillSkipsTheRest) {
   EXPECT_EQ(ends.all()[0].seal, named[0]);
   EXPECT_EQ(ends.all()[1].seal, named[1]);
   EXPECT_TRUE(ends.all()[1].too_soon);
-  EXPECT_LT(counter.seals, 2 * kSealsBetween);
+  EXPECT_LT(counter.seals, kSealsBetween);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "consortium/testing/test_ledger.h"
 
 #include "base/check.h"
+#include "consortium/member_keys.h"
 #include "notes/scanner.h"
 
 namespace pledger::consortium {
@@ -148,6 +149,18 @@ void TestLedger::enact(const Proposal& proposal) {
   const auto receipt = submit(act_of(view(), proposal, endorsements).value());
   PLEDGER_CHECK(receipt.value().verdict == ledger::Verdict::committed);
   seal();
+}
+
+notes::MemberId TestLedger::renew(notes::MemberId member) {
+  const notes::Seed seed = notes::random_seed();
+  const notes::Member& record = state_->registry().members().at(member);
+  NewKey change =
+      new_key_of(record.name, record.role, spending_key(seed), viewing_key(key(member)));
+  change.consent =
+      pool::prove(prover_, *state_, consent_to(view(), change, key(member)).value()).value();
+  enact(change);
+  add_seed(seed);
+  return genesis_.seeds.size() - 1;
 }
 
 ledger::Verdict TestLedger::force(ledger::Motion motion) {

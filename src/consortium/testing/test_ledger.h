@@ -77,6 +77,8 @@ class TestLedger {
   // Likewise for an act, which every bank signs.
   void enact(const Proposal& proposal);
   void enact(const Measure& measure) { enact(propose(view(), measure).value()); }
+  // Gives a member a new key, with its consent. `key` takes the answer in place of the member.
+  notes::MemberId renew(notes::MemberId member);
   // What a dishonest majority can do: has every bank sign any motion as the next act, and seals it.
   ledger::Verdict force(ledger::Motion motion);
 

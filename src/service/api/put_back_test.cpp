@@ -1,5 +1,6 @@
 // A wallet whose whole machine is put back from an image, so that only the ledger can tell it so.
 #include "service/testing/story.h"
+#include "testing/known_bug.h"
 
 namespace pledger::service {
 namespace {
@@ -171,6 +172,43 @@ TEST_F(PutBack, AMarkLooksLikeADrawAndIsInNoHistory) {
   ASSERT_EQ(mark.transcript.size(), 3U);
   EXPECT_EQ(encode(mark.transcript[0], mark.transcript[1]),
             encode(drawn.transcript[0], drawn.transcript[1]));
+}
+
+TEST_F(PutBack, AMarkThatIsProvedAgainSharesAsMuchWithItsFirstTryAsADrawDoes) {
+  bool suspends = true;
+  for (const auto& request :
+       {request_by("administrator", "DELETE /v1/clerks/nobody"),
+        request_by("enterer", "POST /v1/requests", draw("a", "1").dump()),
+        request_by("enterer", "POST /v1/requests", draw("too-much", "900000").dump()),
+        request_by("administrator", "DELETE /v1/clerks/both")}) {
+    network.envelopes.clear();
+    begin(request);
+    loop.run_for(900ms);
+    ledger.enact(consortium::SetSuspended{"press", std::exchange(suspends, !suspends)});
+    loop.run_for(8s);
+
+    std::vector<ledger::Statement> tries;
+    for (const auto& sent : transactions_sent()) {
+      tries.push_back(std::get<ledger::Transaction>(std::get<ledger::Record>(sent.call)).statement);
+    }
+    ASSERT_EQ(tries.size(), 2U);
+    EXPECT_NE(tries[0].delivery.salt, tries[1].delivery.salt);
+    EXPECT_TRUE(tries[0].keys == tries[1].keys);
+    EXPECT_TRUE(tries[0].nullifiers == tries[1].nullifiers);
+  }
+  EXPECT_EQ(are_changes_recorded(), true);
+}
+
+TEST_F(PutBack, AnImageFromBeforeAChangeThatHasNoMarkIsNoticed) {
+  const Image before = take_image();
+  set_validators(Validator::unavailable);
+  const auto removal = begin(request_by("administrator", "DELETE /v1/clerks/enterer"));
+  loop.run_for(11s);
+  ASSERT_EQ(removal->status, 202);
+  start_on(before);
+  set_validators(Validator::up);
+  const bool is_noticed = is_restored_on(before);
+  pledger::testing::expect_known_bug("GUARD-14", [&] { EXPECT_TRUE(is_noticed); });
 }
 
 }  // namespace

@@ -105,8 +105,18 @@ Result<> play(Context& context, const Call::Ptr& call, Input& body, MakeMove mak
   });
 }
 
+// An award goes to the bank's present key, so a wallet with an earlier one would say that it lost.
+Result<> check_reads_awards(const Context& context) {
+  const wallet::Follower& follower = context.wallet.follower();
+  const notes::Member* self = follower.self();
+  if (self == nullptr || self->key_number() == 0) return {};
+  const notes::ViewingKey key = notes::viewing_key(notes::spending_key(context.setup.seed));
+  return self->keys.address == notes::address_of(key) ? Result<>{} : follower.check_key();
+}
+
 Result<> show_all(Context& context, const Call::Ptr& call) {
   return with_fresh_seal(context, call, [&context, call](const SealView& head) -> Result<> {
+    PLEDGER_TRY(check_reads_awards(context));
     Json auctions = Json::array();
     for (const Listing& listing : auction::all_listings(head.fields)) {
       if (!listing.closed || took_part(context, listing))
@@ -118,7 +128,8 @@ Result<> show_all(Context& context, const Call::Ptr& call) {
 }
 
 Result<> show_one(Context& context, const Call::Ptr& call) {
-  return with_fresh_seal(context, call, [&context, call](const SealView& head) {
+  return with_fresh_seal(context, call, [&context, call](const SealView& head) -> Result<> {
+    PLEDGER_TRY(check_reads_awards(context));
     return named_listing(*call, head).map([&](const Listing& listing) {
       call->reply(listing_json(context, listing));
     });

@@ -57,5 +57,12 @@ TEST_F(AuctionApi, ARejectedSaleStaysRejectedUntilItIsTriedAgain) {
   EXPECT_EQ(sell("81").code(), "conflict");
 }
 
+TEST_F(AuctionApi, AWalletWhoseKeyWasReplacedDoesNotSayWhoWon) {
+  const std::string id = sell("80").json()["id"];
+  ledger.renew(consortium::kMill);
+  EXPECT_EQ(call("viewer", "GET /v1/auctions").code(), "locked");
+  EXPECT_EQ(call("viewer", "GET /v1/auctions/" + id).code(), "locked");
+}
+
 }  // namespace
 }  // namespace pledger::service

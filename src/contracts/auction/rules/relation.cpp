@@ -59,8 +59,11 @@ notes::Frame frame_of(const MoveWitness& witness) {
                      .memo = witness.memo,
                      .earlier_keys = witness.earlier_keys};
   const auto kind = static_cast<uint8_t>(witness.move.index());
-  frame.markers = {std::holds_alternative<List>(witness.move) ? encode(kind, witness.lot.invoice)
-                                                              : encode(kind, id_of(witness.lot))};
+  // Whose a listing or a closing is, is public. A replaced key must not tell whose a bid is.
+  std::vector<Bytes>& markers =
+      std::holds_alternative<Bid>(witness.move) ? frame.present_markers : frame.markers;
+  markers = {std::holds_alternative<List>(witness.move) ? encode(kind, witness.lot.invoice)
+                                                        : encode(kind, id_of(witness.lot))};
   if (const Close* close = std::get_if<Close>(&witness.move); close && close->winner) {
     frame.inputs = {*close->winner};
   }

@@ -80,6 +80,8 @@ std::optional<wallet::Transfer> Auctioneer::on_received(const SealView& seal,
                                                         const wallet::Finding& finding,
                                                         const notes::ReceivedNote& note) {
   Event event = event_of(note.held.note.content, finding.sender);
+  // An altered wallet can bid again under a new key. Only the bank's first bid counts.
+  if (!event.is_award && book_.bid_of(event.offer.lot, event.offer.bidder)) return std::nullopt;
   event.received = note.held;
   book_.add({event, finding.position});
   if (!event.is_award) host().follower().keep(finding.position);  // To award it.

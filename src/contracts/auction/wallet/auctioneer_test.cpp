@@ -1,7 +1,6 @@
 // What clerks see of auctions, with the pool in the same wallets.
 #include "contracts/auction/wallet/auctioneer.h"
 
-#include "consortium/member_keys.h"
 #include "contracts/auction/rules/relation.h"
 #include "contracts/pool/wallet/test_party.h"
 
@@ -186,20 +185,59 @@ TEST_F(Auctions, NoMemoOfAStolenKeyStopsTheWalletOfTheNewOne) {
     ledger.seal();
   }
 
-  const notes::Seed seed = notes::random_seed();
-  consortium::NewKey change = consortium::new_key_of(
-      "mill", notes::Role::exporter, spending_key(seed), viewing_key(ledger.key(kMill)));
-  const auto consent = consent_to(ledger.view(), change, ledger.key(kMill)).value();
-  change.consent = pool::prove(ledger.prover(), *ledger.state(), consent).value();
-  ledger.enact(change);
-  ledger.add_seed(seed);
-
-  TestParty renewed = open(ledger.genesis().seeds.size() - 1);
+  TestParty renewed = open(ledger.renew(kMill));
   world.loop.run_for(10s);
   ASSERT_FALSE(renewed->fault()) << renewed->fault()->message;
   EXPECT_TRUE(renewed.ask(pool::draw("A", 400)).final->is_committed());
   EXPECT_FALSE(renewed->find(kList, list_request({kMill, "INV-9", {1}, 1}).ref).value());
   EXPECT_EQ(ask(renewed, close_request(lot, std::nullopt)), Outcome::committed);
+}
+
+TEST_F(Auctions, AReplacedKeyDoesNotRecogniseALaterBid) {
+  TestParty mill = open(kMill);
+  ask(mill, list_request(lot));
+  TestParty alder = open(world.ledger.renew(kAlder));
+  world.loop.run_for(10s);
+  ASSERT_EQ(ask(alder, bid_request(lot, {425})), Outcome::committed);
+
+  const auto seen_by = [&](notes::MemberId holder) {
+    const ledger::Nullifier marker =
+        marker_nullifier({world.ledger.id(), contract()}, viewing_key(world.ledger.key(holder)),
+                         encode(uint8_t{1}, id_of(lot)));
+    return std::ranges::any_of(world.ledger.seals(), [&](const ledger::Seal& seal) {
+      const Bytes rows = encode(seal.detail.rows);
+      return !std::ranges::search(rows, marker.bytes).empty();
+    });
+  };
+  EXPECT_FALSE(seen_by(kAlder));
+  EXPECT_TRUE(seen_by(world.ledger.genesis().seeds.size() - 1));
+}
+
+TEST_F(Auctions, OnlyTheFirstBidCountsAcrossANewKeyAndThatKeySeesTheAward) {
+  consortium::TestLedger& ledger = world.ledger;
+  TestParty mill = open(kMill);
+  ask(mill, list_request(lot));
+  const auto bid_as = [&](notes::MemberId holder, Rate rate) {
+    const auto witness =
+        make_witness(ledger.state()->registry(), ledger.key(holder), lot, Bid{rate});
+    const auto statement = witness.value().statement(ledger.id(), ledger.anchor()).value();
+    const ledger::Verdict verdict = ledger.apply(ledger::Transaction{statement}).value().verdict;
+    ledger.seal();
+    return verdict;
+  };
+  ASSERT_EQ(bid_as(kAlder, {425}), ledger::Verdict::committed);
+  const notes::MemberId renewed = ledger.renew(kAlder);
+  TestParty alder = open(renewed);
+  world.loop.run_for(10s);
+  EXPECT_EQ(error_of(alder, bid_request(lot, {300})), "conflict");
+
+  ASSERT_EQ(bid_as(renewed, {300}), ledger::Verdict::committed);  // An altered wallet.
+  EXPECT_EQ(bid_as(renewed, {200}), ledger::Verdict::spent);
+  world.loop.run_for(2s);
+  EXPECT_EQ(mill->contract<Auctioneer>().book().entries(id_of(lot)).size(), 1U);
+  ASSERT_EQ(ask(mill, close_request(lot, kAlder)), Outcome::committed);
+  EXPECT_EQ(alder->contract<Auctioneer>().book().award_of(id_of(lot)).value().event.offer.rate,
+            Rate{425});
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "consortium/testing/test_ledger.h"
 #include "crypto/random.h"
 #include "notes/ref.h"
+#include "testing/known_bug.h"
 
 namespace pledger::pledge {
 namespace {
@@ -61,6 +62,25 @@ TEST_F(Pledging, ARetiredMemberPledgesNothing) {
   const Result<> proved = witness.satisfies(ledger.id(), statement_of(witness));
   ASSERT_FALSE(proved);
   EXPECT_NE(proved.error().message.find("pledges nothing"), std::string::npos);
+}
+
+TEST_F(Pledging, AReplacedKeyDoesNotRecogniseALaterPledge) {
+  const notes::ViewingKey first = viewing_key(ledger.key(kMill));
+  ASSERT_EQ(verdict_of(pledge("INV-1", kAlder)), ledger::Verdict::committed);
+  const notes::SpendingKey key = ledger.key(ledger.renew(kMill));
+  const auto under_the_new_key = [&](const std::string& invoice) {
+    PledgeWitness witness = pledge(invoice, kBirch);
+    witness.frame.key = key;
+    witness.frame.earlier_keys = {{0, first}};
+    return witness;
+  };
+  EXPECT_EQ(verdict_of(under_the_new_key("INV-1")), ledger::Verdict::spent);
+
+  const ledger::Nullifiers shown = statement_of(under_the_new_key("INV-2")).nullifiers;
+  const ledger::Nullifier guess =
+      marker_nullifier({ledger.id(), contract()}, first, as_bytes("INV-2"));
+  pledger::testing::expect_known_bug("GUARD-6",
+                                     [&] { EXPECT_EQ(std::ranges::count(shown, guess), 0); });
 }
 
 }  // namespace

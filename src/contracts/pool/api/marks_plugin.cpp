@@ -8,7 +8,7 @@ namespace pledger::pool {
 namespace {
 
 Result<wallet::Built> build_blank(const wallet::SealView& head, const notes::SpendingKey& key,
-                                  const ledger::Salt& salt) {
+                                  const ledger::Salt& salt, const ledger::Salt& dummy_seed) {
   const Result<notes::Membership> sender = head.registry().membership(key);
   PLEDGER_TRY(sender);
   auto witness = std::make_shared<RequestWitness>();
@@ -16,6 +16,7 @@ Result<wallet::Built> build_blank(const wallet::SealView& head, const notes::Spe
   witness->key = key;
   witness->sender = *sender;
   witness->salt = salt;
+  witness->dummy_seed = dummy_seed;
   witness->plan.anchor = head.anchor();
   return witness->assemble().map(
       [&](notes::Framed&& framed) { return wallet::Built{std::move(framed.statement), witness}; });

@@ -54,7 +54,8 @@ notes::Frame frame_of(const RequestWitness& witness, const Totals& totals) {
                      .salt = witness.salt,
                      .inputs = plan.inputs,
                      .memo = pack_own_memo({.decisions = plan.decisions}),
-                     .earlier_keys = plan.earlier_keys};
+                     .earlier_keys = plan.earlier_keys,
+                     .dummy_seed = witness.dummy_seed};
   for (const Decision& decision : plan.decisions) {
     frame.requests.push_back(key_label(decision.request));
   }

@@ -13,6 +13,7 @@ struct RequestWitness final : proof::Witness {
   std::optional<notes::Membership> counterparty;
   ledger::Salt salt;
   Plan plan;
+  std::optional<ledger::Salt> dummy_seed;  // As in notes::Frame.
 
   ledger::ContractId contract() const override { return pool::contract(); }
   Result<> satisfies(const ledger::LedgerId& ledger,

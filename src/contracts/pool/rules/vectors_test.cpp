@@ -52,7 +52,10 @@ TEST(Vectors, KeysAndRegistry) {
 }
 
 TEST(Vectors, AGrant) {
-  const RequestWitness witness = sample_grant();
+  RequestWitness witness = sample_grant();
+  EXPECT_EQ(to_hex(witness.assemble().value().statement.nullifiers.back()),
+            "66dc2f8f7b8cd2b2eb57196aba2cfc6718a71c5a93a895af63aa197ccc4aa0d2");
+  witness.dummy_seed = witness.salt;  // As releases 0.2 and 0.3 have it.
   const ledger::Statement statement = witness.assemble().value().statement;
   ASSERT_TRUE(witness.satisfies(ledger::LedgerId{{1}}, statement));
   // This is the nullifier that the piece had in format 1.
