@@ -1082,6 +1082,7 @@ paths:
                 required: [proposals]
                 properties:
                   proposals: {type: array, items: {$ref: "#/components/schemas/OpenProposal"}}
+                  later_posts_by: {type: array, items: {type: string}, description: "The banks that have a post which only a later release can read, if any do."}
         default: *error
     post:
       operationId: postProposal

@@ -2,8 +2,10 @@
 
 import time
 import unittest
+from decimal import Decimal
 from pathlib import Path
 
+from described import Client
 from local_cluster import eventually
 from real_consortium import BANKS, Consortium
 
@@ -48,6 +50,22 @@ class ChangingBanksTest(unittest.TestCase):
         opened = world.ask("dogwood", "total", "open", seal, *shares, *last_shares)
         self.assertEqual(opened["outstanding"], "599.58")
         self.assertEqual(world.ask("mill", "total", "open", seal, *shares)["change"], "-400.43")
+
+    def test_a_total_at_a_set_time_is_the_sum_of_the_statements_that_close_then(self) -> None:
+        world = self.world
+        world.ask("birch", "wallet", "draw", "OLD", "1000.01")
+        end_s = int(time.time()) + 8
+        end = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(end_s))
+        world.carry(world.propose("end-period", "--time", end))
+        eventually(lambda: time.time() > end_s + 1, "the period's end")
+        world.ask("birch", "wallet", "draw", "NEW", "250")
+
+        seal, shares = self.shares(*BANKS)
+        total = Decimal(world.ask("mill", "total", "open", seal, *shares)["outstanding"])
+        statements = [Client(world.login(party))("showStatement", until=end)
+                      for party in (*BANKS, "mill")]
+        self.assertEqual(total, sum(Decimal(one["closing"]["drawn"]) for one in statements))
+        self.assertEqual(total, Decimal("1000.01"))
 
     def test_an_act_voids_only_proposals_about_the_same_thing(self) -> None:
         world = self.world
