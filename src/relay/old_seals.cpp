@@ -14,6 +14,8 @@ constexpr auto kOlder = fanout::ReplyPacer::Age::older;
 // Twice what one member may have open, so that one alone shuts nobody out.
 constexpr size_t kMostFetches = 48;
 constexpr Duration kPatienceForOldSeals = 1s;
+constexpr Duration kLongestPauseInReply = 1500ms;
+constexpr Duration kPatienceForTrickle = 30s;
 constexpr Duration kLongestWithoutProgress = 5s;
 constexpr Duration kWatchGap = 250ms;
 
@@ -39,8 +41,17 @@ void OldSeals::get(const protocol::FeedRange& range, fanout::Reader reader) {
 }
 
 void OldSeals::begin(Fetch& fetch) {
+  // A second copy of a reply that is coming would only share this relay's link with it.
+  const auto is_due = [this, &fetch, asked_at = ports_.loop.now()]() mutable {
+    const Instant now = ports_.loop.now();
+    const bool is_coming = fetch.canvass->received_at() > now - kLongestPauseInReply;
+    if (is_coming && now - asked_at < kPatienceForTrickle) return false;
+    asked_at = now;
+    return true;
+  };
   fetch.canvass.emplace(
-      ports_, Canvass::Plan{.range = fetch.range, .patience = kPatienceForOldSeals},
+      ports_,
+      Canvass::Plan{.range = fetch.range, .patience = kPatienceForOldSeals, .is_due = is_due},
       [this, &fetch](ValidatorId, net::HttpResponse& reply) { return on_reply(fetch, reply); });
 }
 

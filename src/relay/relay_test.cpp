@@ -29,6 +29,7 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
   struct Validator {
     Duration delay = 1ms;
     Duration feed_delay{};
+    bool sends_meanwhile = false;  // The delay is a slow link's.
     std::function<void(ledger::SealFiles&)> alter;
     bool is_cut_off = false;  // From the others, so it has no new seal.
     bool has_later_release = false;
@@ -59,6 +60,10 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
     }
     process.after(validator.delay + (is_feed ? validator.feed_delay : 0s),
                   [finish, reply] { finish(response_of(reply)); });
+    for (Duration time = 100ms; control && validator.sends_meanwhile && time < validator.feed_delay;
+         time += 100ms) {
+      process.after(time, [control] { ++control->received_bytes; });
+    }
     process.after(timeout, [finish] { finish(fail("timeout", "")); });
   }
 
@@ -221,6 +226,15 @@ TEST_F(RelayCoreTest, TheGenesisIsReadOnceAndOtherOldRangesOnceForAllWhoWait) {
   for (int reader = 0; reader < 9; ++reader) expect_true_files({1});
   EXPECT_EQ(asked[protocol::feed_path({2, 5})], 1);
   EXPECT_EQ(asked[protocol::feed_path({1})], 1);
+}
+
+TEST_F(RelayCoreTest, AnOldRangeThatIsComingSlowlyIsAskedForOnce) {
+  for (int seal = 0; seal < 20; ++seal) feed.close_seal();
+  start();
+  validators.fill({.feed_delay = 10s, .sends_meanwhile = true});
+  const protocol::FeedRange range{2, 5, Part::detail};
+  expect_true_files(range);
+  EXPECT_EQ(asked[protocol::feed_path(range)], 1);
 }
 
 TEST_F(RelayCoreTest, OldRangesPastTheBoundAreRefusedAtOnceAndNewSealsStillFlow) {

@@ -11,6 +11,8 @@ constexpr size_t kMaxReading = 8;
 constexpr size_t kMaxWaiting = 40;
 constexpr size_t kMaxOpenSegments = 16;
 constexpr size_t kFrameBytes = sizeof(uint32_t);
+// A reader hears nothing until its read ends, so after this no further segment is rebuilt for it.
+constexpr Duration kLongestRead = 500ms;
 constexpr Duration kReadComplaintGap = 10s;
 
 }  // namespace
@@ -19,6 +21,7 @@ constexpr Duration kReadComplaintGap = 10s;
 struct SealReader::Read {
   SealRange range;
   Callback<std::vector<ledger::SealFiles>> done;
+  Instant asked_at;
   std::vector<ledger::SealFiles> seals;
   size_t bytes = 0;
   std::vector<ledger::SealFiles> coming;  // From one segment, filled part by part.
@@ -66,7 +69,7 @@ void SealReader::read(const SealRange& range, Callback<std::vector<ledger::SealF
     return context_.threads.loop.post(
         lifetime_.guard([done = std::move(done)]() mutable { done({}); }));
   }
-  waiting_.push_back(std::make_shared<Read>(range, std::move(done)));
+  waiting_.push_back(std::make_shared<Read>(range, std::move(done), context_.now()));
   start_waiting();
 }
 
@@ -150,7 +153,7 @@ void SealReader::read_parts(const SharedRead& read, const SharedSegment& open, s
   if (part == ledger::kParts.size()) {
     std::ranges::move(read->coming, std::back_inserter(read->seals));
     read->coming.clear();
-    return read_whole(read);
+    return context_.now() - read->asked_at < kLongestRead ? read_whole(read) : finish(read);
   }
   const ledger::SealNumber first = read->range.first + read->seals.size();
   fetch_extent(

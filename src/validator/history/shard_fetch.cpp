@@ -80,6 +80,12 @@ void ShardFetch::ask(Requests::iterator request, ValidatorId holder) {
 }
 
 void ShardFetch::receive(ValidatorId from, BlocksCopy copy) {
+  // What was asked of this holder later is queued behind this reply, and so is not late.
+  for (auto later = requests_.upper_bound(copy.request); later != requests_.end(); ++later) {
+    Request& request = later->second;
+    if (std::ranges::count(request.awaited, from) == 0 || copy.blocks.empty()) continue;
+    request.heard_at = request.hedged_at = context_.now();
+  }
   const auto found = requests_.find(copy.request);
   if (found == requests_.end() || std::erase(found->second.awaited, from) == 0) return;
   Request& request = found->second;

@@ -53,9 +53,12 @@ bool FeedSources::is_spared(uint32_t source) const {
          std::ranges::any_of(for_feed, std::bind_front(&FeedSources::has_delivered_lately, this));
 }
 
-// A lane that has had to take a worse source soon tries a better one again.
-bool FeedSources::has_run_out(const Lane& lane) const {
+// A lane that has had to take a worse source soon tries a better one again. But the only lane that
+// delivers stays where it is.
+bool FeedSources::has_run_out(const Lane& lane, const Lane& other) const {
   if (!lane.source) return true;
+  if (other.source && has_delivered_lately(*lane.source) && !has_delivered_lately(*other.source))
+    return false;
   return loop_.now() >= lane.drawn_at + (distance_of(*lane.source) > 0 ? kLately : lane.life);
 }
 
@@ -63,10 +66,10 @@ int FeedSources::distance_of(uint32_t source) const {
   return (is_for_calls(source) ? 1 : 0) + (is_pinged(source) && routes_->is_far(source) ? 1 : 0);
 }
 
-Duration FeedSources::trouble_of(uint32_t source) const {
-  const Instant now = loop_.now();
-  if (standings_[source].avoided_until > now) return standings_[source].avoided_until - now;
-  return Duration(is_pinged(source) && routes_->is_down(source) ? 1 : 0);
+std::pair<int, Instant> FeedSources::trouble_of(uint32_t source) const {
+  const Standing& standing = standings_[source];
+  if (standing.avoided_until > loop_.now()) return {2, standing.asked_at};
+  return {is_pinged(source) && routes_->is_down(source) ? 1 : 0, {}};
 }
 
 template <class RankOf>
@@ -89,7 +92,7 @@ uint32_t FeedSources::of_lane(size_t index) {
   const auto faults_of = [&, others = lanes_[index ^ 1].source](uint32_t source) {
     return std::tuple(is_spared(source), trouble_of(source), source == others);
   };
-  if (has_run_out(lane)) {
+  if (has_run_out(lane, lanes_[index ^ 1])) {
     lane = {draw_best([&](uint32_t source) {
               return std::tuple(faults_of(source), distance_of(source));
             }),
@@ -120,7 +123,9 @@ void FeedSources::hear_pace(uint32_t source, const Response& response) {
 }
 
 void FeedSources::on_delivered(uint32_t source) {
-  standings_[source] = {.delivered_at = loop_.now(), .alive_at = loop_.now()};
+  standings_[source] = {.asked_at = standings_[source].asked_at,
+                        .delivered_at = loop_.now(),
+                        .alive_at = loop_.now()};
 }
 
 void FeedSources::on_full(uint32_t source) {

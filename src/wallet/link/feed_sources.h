@@ -30,6 +30,7 @@ class FeedSources {
 
   // For every response to a request for seals that was not cancelled.
   void hear_pace(uint32_t source, const Response& response);
+  void on_asked(uint32_t source) { standings_[source].asked_at = loop_.now(); }
   void on_delivered(uint32_t source);
   // Another source was asked later, and delivered first.
   void on_overtaken(uint32_t source);
@@ -41,6 +42,7 @@ class FeedSources {
   struct Standing {
     uint32_t losses = 0;  // In a row.
     Instant avoided_until = Instant::min();
+    Instant asked_at{};
     Instant delivered_at;
     Instant alive_at;  // It delivered, or said that it was full.
   };
@@ -53,10 +55,11 @@ class FeedSources {
   bool is_pinged(uint32_t source) const;
   bool is_for_calls(uint32_t source) const;
   bool is_spared(uint32_t source) const;
-  bool has_run_out(const Lane& lane) const;
+  bool has_run_out(const Lane& lane, const Lane& other) const;
   int distance_of(uint32_t source) const;
-  // Zero for a source in good standing. Of the others, the one that failed longest ago is least.
-  Duration trouble_of(uint32_t source) const;
+  // Zero for a source in good standing. Of the others, the one that was asked longest ago is least,
+  // so that all requests together go round them.
+  std::pair<int, Instant> trouble_of(uint32_t source) const;
   template <class RankOf>
   uint32_t draw_best(const RankOf& rank_of) const;
 

@@ -50,7 +50,7 @@ class HttpsTransport final : public Transport {
 
   void get_updates(uint32_t source, uint64_t first, Duration timeout,
                    Callback<Response> done) override {
-    client(Use::feed, server_of(source))
+    client(is_direct() ? Use::updates : Use::feed, server_of(source))
         .request({.target = protocol::updates_path(first)}, timeout,
                  responding_to(std::move(done)));
   }
@@ -60,8 +60,9 @@ class HttpsTransport final : public Transport {
   }
 
  private:
-  // Each has its own connections, so that no call waits behind a seal.
-  enum class Use : uint8_t { calls, feed };
+  // Each has its own connections, so that no call waits behind a seal. Updates prove themselves, so
+  // they may come from a joiner that only they will make known.
+  enum class Use : uint8_t { calls, feed, updates };
 
   bool is_direct() const { return endpoints_->relays.empty(); }
 
@@ -77,16 +78,17 @@ class HttpsTransport final : public Transport {
                              : endpoints_->feed_relays.at(server - routes());
   }
 
-  net::Tls tls_for(uint32_t server) const {
+  net::Tls tls_for(Use use, uint32_t server) const {
+    if (use == Use::updates) return discovery::trust_anyone();
     if (!validators_ || server < validators_->founders()) return endpoints_->tls;
     return discovery::trust_one(validators_->ever()[server].info).value_or(endpoints_->tls);
   }
 
   net::HttpClient& client(Use use, uint32_t server) {
-    auto& client = clients_[{use, server}];
+    auto& client = clients_[{use, server, validators_ && server >= validators_->founders()}];
     if (!client) {
       client = net::HttpClient::open(loop_, {.server = address_of(server),
-                                             .tls = tls_for(server),
+                                             .tls = tls_for(use, server),
                                              .max_body_bytes = kMaxBodyBytes,
                                              .posts_are_idempotent = true,
                                              .idle_limit = kIdleLimit,
@@ -99,7 +101,8 @@ class HttpsTransport final : public Transport {
   net::EventLoop& loop_;
   std::shared_ptr<const Endpoints> endpoints_;
   ledger::SharedSet validators_;  // Null with relays, and until the validators first change.
-  std::map<std::pair<Use, uint32_t>, std::unique_ptr<net::HttpClient>> clients_;
+  // The flag is for a known joiner. A client that was opened before it was known does not trust it.
+  std::map<std::tuple<Use, uint32_t, bool>, std::unique_ptr<net::HttpClient>> clients_;
 };
 
 }  // namespace

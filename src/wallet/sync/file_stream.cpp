@@ -5,6 +5,7 @@
 
 #include "base/fading.h"
 #include "protocol/feed_signature.h"
+#include "wallet/link/times.h"
 
 namespace pledger::wallet {
 namespace {
@@ -26,6 +27,10 @@ constexpr Duration kFetchTimeFadesIn = 10s;
 // seconds for seals that validators must rebuild.
 constexpr Duration kLongestSilentPoll = std::chrono::milliseconds(protocol::kFeedHoldMs) + 1s;
 constexpr Duration kLongestSilentRange = 6s;
+// A relay sends nothing of an old range until it has all of it, and drops it if nobody waits.
+constexpr uint32_t kMostDoublings = 4;
+// A range that fails after this long may have been too much for a link or a validator.
+constexpr Duration kSlowFailure = 3s;
 constexpr Duration kLongestTransfer = 2min;
 constexpr Duration kPauseAfterBadFile = 200ms;
 constexpr Duration kLongestPause = 250ms;
@@ -49,6 +54,18 @@ FileStream::FileStream(Loop& loop, FeedSources& sources, ledger::Part part, AtEn
       alarm_(loop, [this] { review(); }) {}
 
 void FileStream::seek(ledger::SealNumber seal) {
+  if (seal < next_) return start_again_at(seal);
+  next_ = seal;
+  unasked_ = std::max(unasked_, seal);
+  std::erase_if(requests_,
+                [&](const auto& entry) { return entry.first + entry.second.count <= seal; });
+  for (; !files_.empty() && files_.begin()->first < seal; files_.erase(files_.begin())) {
+    buffered_bytes_ -= files_.begin()->second.bytes.size();
+  }
+  fill();
+}
+
+void FileStream::start_again_at(ledger::SealNumber seal) {
   next_ = unasked_ = seal;
   requests_.clear();
   files_.clear();
@@ -61,16 +78,17 @@ void FileStream::reject(ledger::SealNumber seal) {
     sources_.on_failed(std::prev(later)->second);
   }
   paused_until_ = loop_.now() + kPauseAfterBadFile;
-  seek(seal);
+  start_again_at(seal);
 }
 
 void FileStream::know(ledger::SealNumber seal) {
   if (seal <= known_) return;
   for (auto poll = requests_.upper_bound(known_); poll != requests_.upper_bound(seal); ++poll) {
-    poll->second.is_awaited = false;
-    ask_again_by(poll->second, loop_.now() + patience());
+    Request& request = poll->second;
+    if (std::exchange(request.is_awaited, false)) request.forget_past_asks();
+    ask_again_by(request, loop_.now() + patience());
   }
-  known_ = seal;
+  known_ = sought_ = seal;
   fill();
 }
 
@@ -110,14 +128,23 @@ void FileStream::begin(ledger::SealNumber first, uint32_t count) {
 void FileStream::ask(ledger::SealNumber first, Request& request, uint32_t source, Want want) {
   const size_t lane = request.tried.empty() ? request.lane : request.lane ^ 1;
   if (std::ranges::count(request.tried, source) == 0) request.tried.push_back(source);
-  Ask& ask = request.asks.emplace_back(Ask{source, lane, loop_.now(), first > known_, want});
+  const uint32_t count = std::min(request.count, seals_per_range_);
+  Ask& ask = request.asks.emplace_back(Ask{source, lane, loop_.now(), first > known_, want, count});
   ask.cancels = {nullptr, [control = ask.control](void*) { control->cancel(); }};
+  sources_.on_asked(source);
   alarm_.ring_by(loop_.now() + kLongestSilentPoll);
-  sources_.transport().get(source, {first, request.count, part_, want == Want::header},
-                           kLongestTransfer, ask.control,
+  sources_.transport().get(source, {first, count, part_, want == Want::header}, kLongestTransfer,
+                           ask.control,
                            lifetime_.guard([this, first, control = ask.control](Response response) {
                              on_response(first, control, std::move(response));
                            }));
+}
+
+void FileStream::Request::forget_past_asks() {
+  tried.clear();
+  for (const Ask& ask : asks) {
+    if (ask.want == Want::files) tried.push_back(ask.source);
+  }
 }
 
 // Every source gets its turn. The first ask is kept, and so is any that is being answered.
@@ -132,9 +159,13 @@ void FileStream::ask_another(ledger::SealNumber first, Request& request) {
   if (const auto offerer = std::exchange(request.offered_by, {}); offerer && !is_full)
     return ask(first, request, *offerer, Want::files);
   if (!sources_.best_besides(request.tried)) {
-    request.tried.clear();
-    for (const Ask& ask : asks) {
-      if (ask.want == Want::files) request.tried.push_back(ask.source);
+    sought_ = std::min(sought_, known_);
+    request.forget_past_asks();
+    // The first ask may have a long wait ahead, though its source has only lost it.
+    if (!asks.empty() && asks.front().control->received_bytes == 0 &&
+        loop_.now() - asks.front().sent_at > kLongestSilentRange &&
+        !(is_full && asks.back().source == asks.front().source)) {
+      std::erase(request.tried, asks.front().source);
     }
   }
   const std::optional<uint32_t> source = sources_.best_besides(request.tried);
@@ -166,8 +197,12 @@ Duration FileStream::patience() const {
 
 // A poll's reply that has begun is in no queue, so one that then stops need not hold a place long.
 Duration FileStream::longest_silence(const Request& request, const Ask& ask) const {
-  if (!ask.is_poll) return std::max(kLongestSilentRange, patience());
   const bool has_begun = ask.control->received_bytes > 0;
+  if (!ask.is_poll) {
+    const bool waits_longer = !has_begun && &ask == &request.asks.front();
+    const uint32_t doublings = waits_longer ? std::min(request.silences, kMostDoublings) : 0;
+    return std::max(kLongestSilentRange * (1 << doublings), patience());
+  }
   return has_begun && request.tried.size() > 1 ? patience()
                                                : std::max(kLongestSilentPoll, patience());
 }
@@ -183,9 +218,12 @@ void FileStream::review() {
         alarm_.ring_by(lost_at);
         continue;
       }
-      const uint32_t source = ask.source;
+      const Ask lost = std::move(ask);
       request.asks.erase(request.asks.begin() + index);
-      on_failed(request, source, Response::kNone);
+      if (index == 0 && !lost.is_poll) ++request.silences;
+      // It was asked so long ago that it may be back.
+      if (lost.is_poll && lost.control->received_bytes == 0) std::erase(request.tried, lost.source);
+      on_failed(request, lost, Response::kNone);
       if (request.asks.empty()) break;  // An ask for the header has gone with it.
     }
     if (request.due_at > now) {
@@ -218,7 +256,7 @@ void FileStream::on_response(ledger::SealNumber first, const net::SharedControl&
   const bool may_not_exist = at_end_ == AtEnd::poll && files_.upper_bound(first) == files_.end();
   if (response.status == Response::kNotYet && may_not_exist)
     return on_not_yet(request, asked.source);
-  on_failed(request->second, asked.source, response.status);
+  on_failed(request->second, asked, response.status);
 }
 
 // A header that came at once shows that the first source is late. One that was held shows that the
@@ -230,7 +268,8 @@ void FileStream::on_offer(Request& request, const Ask& asked) {
   ask_again_by(request, loop_.now() + std::min(4 * (loop_.now() - asked.sent_at), kTimeToServeAll));
 }
 
-// One validator's word that a seal exists may be false, so it counts only until a source denies it.
+// One validator's word that a seal exists may be false, and so may a source's that it does not. So
+// after a denial no ranges are asked for, but each other source is asked once for that seal.
 void FileStream::on_not_yet(Requests::iterator request, uint32_t source) {
   const ledger::SealNumber first = request->first;
   is_ledger_busy_ = false;
@@ -240,14 +279,16 @@ void FileStream::on_not_yet(Requests::iterator request, uint32_t source) {
   unasked_ = is_kept ? first + 1 : first;
   requests_.erase(is_kept ? std::next(request) : request, requests_.end());
   if (is_kept) {
-    request->second.is_awaited = true;
+    request->second.is_awaited = first > sought_;
     request->second.failures = 0;
     ask(first, request->second, source, Want::files);
   }
   fill();
 }
 
-void FileStream::on_failed(Request& request, uint32_t source, int status) {
+void FileStream::on_failed(Request& request, const Ask& asked, int status) {
+  const uint32_t source = asked.source;
+  if (!asked.is_poll && loop_.now() - asked.sent_at >= kSlowFailure) seals_per_range_ = 1;
   status == Response::kTooManyCalls ? sources_.on_full(source) : sources_.on_failed(source);
   ++request.failures;
   if (request.asks.size() == 1 && request.asks.front().want == Want::header) request.asks.clear();
@@ -259,9 +300,10 @@ void FileStream::on_failed(Request& request, uint32_t source, int status) {
 bool FileStream::accept(Requests::iterator request, const Ask& asked, Response& response) {
   const ledger::SealNumber first = request->first;
   const uint32_t count = request->second.count;
+  const uint32_t silences = request->second.silences;
   const auto reply = std::make_shared<const Bytes>(std::move(response.body));
   const auto files = protocol::split_feed_files(*reply);
-  if (!files || files->empty() || files->size() > count) return false;
+  if (!files || files->empty() || files->size() > asked.count) return false;
   if (part_ == ledger::Part::scan &&
       !protocol::signer_of_feed(*signers_->set(), *files, response.feed_signature)) {
     signers_->ask(sources_.transport(), asked.source, loop_.now());  // The signer may be a joiner.
@@ -269,21 +311,42 @@ bool FileStream::accept(Requests::iterator request, const Ask& asked, Response& 
   }
   sources_.on_delivered(asked.source);
   for (const Ask& loser : request->second.asks) on_lost(loser, asked);
+  offer_to_earlier_polls(request, asked.source);
   requests_.erase(request);
   senders_[first] = asked.source;
   if (senders_.size() > kSendersKept) senders_.erase(senders_.begin());
 
   ledger::SealNumber seal = first;
   for (const ByteView file : *files) {
-    files_[seal] = {seal, reply, file};
-    buffered_bytes_ += file.size();
+    if (seal >= next_) {
+      files_[seal] = {seal, reply, file};
+      buffered_bytes_ += file.size();
+    }
     ++seal;
   }
   is_ledger_busy_ |= asked.is_poll;
   if (!asked.is_poll) learn_speed(asked, files->size(), reply->size());
-  if (files->size() < count) begin(seal, count - files->size());
+  const ledger::SealNumber rest = std::max(seal, next_);
+  if (rest < first + count) {
+    begin(rest, first + count - rest);
+    if (loop_.now() - asked.sent_at >= kSlowFailure) requests_[rest].silences = silences;
+  }
   know(seal - 1);
   return true;
+}
+
+// A source that has a later seal has theirs too, whatever became of earlier asks there.
+void FileStream::offer_to_earlier_polls(Requests::iterator later, uint32_t source) {
+  for (auto& [first, request] : std::ranges::subrange(requests_.begin(), later)) {
+    if (request.asks.empty() || !request.asks.front().is_poll) continue;
+    if (request.failures > 0) std::erase(request.tried, source);
+    // A wallet that is behind would otherwise wait for each dead relay in turn, and never gain.
+    const Ask& only = request.asks.front();
+    if (request.asks.size() == 1 && only.control->received_bytes == 0 &&
+        !sources_.has_delivered_lately(only.source)) {
+      ask_again_by(request, loop_.now() + kMoment);
+    }
+  }
 }
 
 void FileStream::on_lost(const Ask& loser, const Ask& winner) {

@@ -30,7 +30,7 @@ class FileStream {
   FileStream(Loop& loop, FeedSources& sources, ledger::Part part, AtEnd at_end, Task on_ready,
              const KnownValidators* signers = nullptr);
 
-  // Drops all that was fetched, and goes on from `seal`.
+  // Goes on from `seal`. What was fetched or asked for beyond it is kept, unless it goes back.
   void seek(ledger::SealNumber seal);
   // The file of `seal` was bad: after a pause, go on from there without its source.
   void reject(ledger::SealNumber seal);
@@ -49,6 +49,7 @@ class FileStream {
     Instant sent_at;
     bool is_poll = false;  // Its time then says nothing of the link.
     Want want = Want::files;
+    uint32_t count = 0;  // The first of the request's seals, as many as the link now takes.
     net::Progress progress{sent_at};
     net::SharedControl control = std::make_shared<net::RequestControl>();
     std::shared_ptr<void> cancels;
@@ -61,7 +62,10 @@ class FileStream {
     std::optional<uint32_t> offered_by;  // It has sent the header, so it is asked next.
     Instant due_at = Instant::max();     // When to ask another source.
     uint32_t failures = 0;
+    uint32_t silences = 0;    // Each doubles the wait for its oldest ask.
     bool is_awaited = false;  // A source has said that the seal does not exist yet.
+
+    void forget_past_asks();  // Their sources may be tried again.
   };
   struct FetchTime {
     Duration took{};
@@ -69,6 +73,7 @@ class FileStream {
   };
   using Requests = std::map<ledger::SealNumber, Request>;  // By first seal.
 
+  void start_again_at(ledger::SealNumber seal);
   void fill();
   void begin(ledger::SealNumber first, uint32_t count);
   void ask(ledger::SealNumber first, Request& request, uint32_t source, Want want);
@@ -80,8 +85,9 @@ class FileStream {
   void on_response(ledger::SealNumber first, const net::SharedControl& control, Response response);
   void on_offer(Request& request, const Ask& asked);
   void on_not_yet(Requests::iterator request, uint32_t source);
-  void on_failed(Request& request, uint32_t source, int status);
+  void on_failed(Request& request, const Ask& asked, int status);
   bool accept(Requests::iterator request, const Ask& asked, Response& response);
+  void offer_to_earlier_polls(Requests::iterator later, uint32_t source);
   void on_lost(const Ask& loser, const Ask& winner);
   void learn_speed(const Ask& asked, size_t seals, size_t bytes);
 
@@ -94,7 +100,8 @@ class FileStream {
   ledger::SealNumber next_ = 0;  // Zero until the first `seek`.
   ledger::SealNumber unasked_ = 0;
   ledger::SealNumber known_ = 0;
-  bool is_ledger_busy_ = false;  // The last poll brought a seal.
+  ledger::SealNumber sought_ = 0;  // It was said to exist, and not every source has been asked yet.
+  bool is_ledger_busy_ = false;    // The last poll brought a seal.
   Instant paused_until_ = Instant::min();
   uint32_t seals_per_range_ = 1;
   size_t requests_made_ = 0;

@@ -91,6 +91,19 @@ TEST_P(BusyFeed, ItCatchesUpAtOnceAfterALongOutage) {
   }
 }
 
+TEST_P(BusyFeed, OldSealsArriveThoughRelaysSuddenlyNeedLongForEach) {
+  follow(300);
+  for (const Duration time : {1s, 10s}) {
+    network.relays.assign(GetParam(), {});
+    stream.seek(1);
+    stream.know(300);
+    ASSERT_TRUE(loop.run_until([&] { return stream.next() > 300; }, 1s));  // Its ranges are long.
+    network.relays.assign(GetParam(), {.time_for_each_seal = time});
+    stream.seek(1);
+    EXPECT_TRUE(loop.run_until([&] { return stream.next() > 3; }, 60s));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Relays, BusyFeed, ::testing::Values(2, 3, 6));
 
 // Two relays are for calls, and the rest for the feed.
@@ -141,6 +154,27 @@ TEST_P(FeedRelays, TheLastThatWorksCannotSlowAWalletByDegrees) {
   std::ranges::fill(for_feed().subspan(1), FakeNetwork::Relay{.refuses = true});
   follow(40);
   EXPECT_LT(follow(600, [&] { for_feed().front().feed_delay += 5ms; }), 500ms);
+}
+
+TEST_P(FeedRelays, IfAllDenyASealThatAValidatorNamesARelayForCallsIsAsked) {
+  for (Duration phase = 0ms; phase < 1s; phase += 100ms) {
+    std::ranges::fill(for_feed(), FakeNetwork::Relay{});
+    follow(40);
+    std::ranges::fill(for_feed(), FakeNetwork::Relay{.stuck_at = ledger.seals().size()});
+    loop.run_for(10s + phase);
+    ledger.seal(true);
+    stream.know(ledger.seals().size());
+    EXPECT_TRUE(loop.run_until([&] { return stream.next() > ledger.seals().size(); }, 6s));
+  }
+}
+
+TEST_P(FeedRelays, AFalseWordOfASealCostsOneRoundOfTheRelays) {
+  loop.run_for(10s);
+  stream.know(ledger.seals().size() + 100);
+  loop.run_for(10s);
+  network.fetched.clear();
+  loop.run_for(10s);
+  EXPECT_LE(network.fetched.size(), 20);  // Two polls, each held for a second.
 }
 
 INSTANTIATE_TEST_SUITE_P(Relays, FeedRelays, ::testing::Values(4, 5, 11));

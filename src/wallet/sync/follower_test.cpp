@@ -90,6 +90,19 @@ TEST_F(FollowerTest, ABankReadsEveryDetailFile) {
   EXPECT_EQ(details_fetched().size(), ledger.anchor().seal);
 }
 
+TEST_F(FollowerTest, EmptySealsMakeNoDetailFileComeTwice) {
+  for (int pair = 0; pair < 50; ++pair) {
+    add_strangers(1, 1);
+    ledger.seal(true);
+  }
+  expect_complete(*open(kAlder), kAlder);
+  size_t asked = 0;
+  for (const protocol::FeedRange& range : network.fetched) {
+    if (range.part == ledger::Part::detail) asked += range.count;
+  }
+  EXPECT_LE(asked, ledger.anchor().seal);
+}
+
 TEST_F(FollowerTest, ARestoreStopsReadingDetailsOnceNothingOfTheLostStoreCanCommit) {
   trade(2);
   const ledger::Transaction in_flight = attempt(kMill, {draw, "LATE", {1}});

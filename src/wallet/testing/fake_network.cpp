@@ -196,12 +196,14 @@ void FakeNetwork::serve(uint32_t source, const protocol::FeedRange& range, Insta
     control->received_bytes = 1;
     return;
   }
+  const Duration delay =
+      relay.feed_delay + static_cast<int64_t>(end - range.first) * relay.time_for_each_seal;
   for (size_t sent = 1; sent < body.size(); sent += kPacketBytes) {
-    loop_.after(queued + relay.feed_delay + static_cast<int64_t>(sent) * time_for_each_feed_byte,
+    loop_.after(queued + delay + static_cast<int64_t>(sent) * time_for_each_feed_byte,
                 [control, sent] { control->received_bytes = sent; });
   }
   link_free_at_ = loop_.now() + queued + std::ssize(body) * time_for_each_feed_byte;
-  respond(pending, link_free_at_ - loop_.now() + 2 * one_way + relay.feed_delay,
+  respond(pending, link_free_at_ - loop_.now() + 2 * one_way + delay,
           {Response::kOk, std::move(body), protocol::sign_feed(0, signer_, signed_header),
            protocol::write_pace(relay.pace)});
 }

@@ -31,11 +31,12 @@ class FakeNetwork final : public Transport {
   };
   struct Relay {
     bool silent = false;
-    bool refuses = false;       // Nothing listens, so every request fails at once.
-    Duration feed_delay{};      // Added to each reply with seals.
-    Duration extra_delay{};     // For calls and pings.
-    Instant connected_at{};     // Calls and pings wait until then.
-    bool stops_midway = false;  // In each reply with seals.
+    bool refuses = false;           // Nothing listens, so every request fails at once.
+    Duration feed_delay{};          // Added to each reply with seals.
+    Duration time_for_each_seal{};  // Likewise, as when validators must rebuild them.
+    Duration extra_delay{};         // For calls and pings.
+    Instant connected_at{};         // Calls and pings wait until then.
+    bool stops_midway = false;      // In each reply with seals.
     bool drops_calls = false;
     bool limits_feed = false;  // The member has used up its allowance.
     // Its feed ends at this seal.

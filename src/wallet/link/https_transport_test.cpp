@@ -1,0 +1,44 @@
+#include "wallet/link/https_transport.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "net/http_server.h"
+#include "net/ports.h"
+
+namespace pledger::wallet {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(HttpsTransport, WithoutRelaysAnUnknownJoinerMayGiveUpdatesButNothingElse) {
+  const auto ports = net::ReservedPorts::reserve(1).value();
+  const net::Address address{"127.0.0.1", ports.first()};
+  const net::Identity joiner = net::issue(net::make_authority("joiner"), {.name = "v"}).value();
+  const auto server =
+      net::HttpServer::open(
+          {.listen = address, .tls = net::Tls::make({joiner}).value()},
+          [](const net::HttpRequest&, const net::Responder& responder) { responder.send({200}); })
+          .value();
+  const net::Tls founders =
+      net::Tls::make({.roots_pem = {net::make_authority("founder").certificate_pem}}).value();
+
+  net::EventLoop loop("test");
+  const auto transport = open_https_transport(
+      loop, std::make_shared<Endpoints>(Endpoints{.validators = {address}, .tls = founders}));
+  std::promise<int> updates;
+  std::promise<int> seals;
+  auto updates_status = updates.get_future();
+  auto seals_status = seals.get_future();
+  loop.post([&] {
+    transport->get_updates(0, 0, 30s, [&](const Response& got) { updates.set_value(got.status); });
+    transport->get(0, {1}, 30s, nullptr, [&](const Response& got) { seals.set_value(got.status); });
+  });
+  EXPECT_EQ(updates_status.get(), Response::kOk);
+  EXPECT_EQ(seals_status.get(), Response::kNone);
+  loop.stop();
+}
+
+}  // namespace
+}  // namespace pledger::wallet
