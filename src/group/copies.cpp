@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr size_t kPartBytes = 512 << 10;
 constexpr Duration kAskAgain = 250ms;
+constexpr Duration kLongestPart = 8s;  // The giver may be sending something else.
 constexpr Duration kAskAnother = 5s;
 constexpr Duration kKeepUnwanted = 2 * kAskAnother;
 constexpr Duration kAfterFailedCopy = 10s;
@@ -154,6 +155,7 @@ void CopyTaker::ask() {
   if (!is_needed()) return;
   alarm_.ring_by(ports_.loop.now() + kAskAgain);
   if (is_writing_ || ports_.applier.is_adopting()) return;
+  asked_at_ = ports_.loop.now();
   ports_.send(giver_, CopyWanted{least_reach(), copy_, offset_});
 }
 
@@ -164,6 +166,10 @@ void CopyTaker::on_silence() {
     heard_at_ = now;
   }
   now - heard_at_ >= kAskAgain ? ask() : alarm_.ring_by(heard_at_ + kAskAgain);
+}
+
+void CopyTaker::receiving_from(NodeId peer) {
+  if (peer == giver_ && ports_.loop.now() < asked_at_ + kLongestPart) heard_at_ = ports_.loop.now();
 }
 
 void CopyTaker::on_part(NodeId giver, CopyPart part) {
@@ -180,6 +186,7 @@ void CopyTaker::on_part(NodeId giver, CopyPart part) {
     is_writing_ = false;
     offset_ = written && end < size ? end : 0;
     if (!written) return spdlog::error("cannot save a copy: {}", written.error().message);
+    heard_at_ = ports_.loop.now();
     Applier& applier = ports_.applier;
     const bool is_better =
         applier.is_damaged() ? reaches >= applier.applied().index : reaches > applier.received();

@@ -1,6 +1,7 @@
 // Copies the store to a member that needs entries which the others' logs have dropped.
 //
-// The taker asks for one part at a time, so a lost message or a slow link costs only time.
+// The taker asks for one part at a time, and asks again only after silence. So a lost message or a
+// slow link costs only time.
 #pragma once
 
 #include <functional>
@@ -50,6 +51,7 @@ class CopyTaker {
   // Asks this leader from now on, if it needs a copy.
   void turn_to(std::optional<NodeId> leader);
   void on_part(NodeId giver, CopyPart part);
+  void receiving_from(NodeId peer);
   bool is_needed() const {
     return needed_ > ports_.applier.received() || ports_.applier.is_damaged();
   }
@@ -66,6 +68,7 @@ class CopyTaker {
   uint64_t copy_ = 0;
   uint64_t offset_ = 0;
   bool is_writing_ = false;
+  Instant asked_at_;
   Instant heard_at_;
   Alarm alarm_;
   Lifetime lifetime_;

@@ -92,6 +92,11 @@ void Replica::receive(NodeId from, Message message) {
              message);
 }
 
+void Replica::receiving_from(NodeId peer) {
+  tell().receiving_from(peer, ports_.loop.now());
+  taker_.receiving_from(peer);
+}
+
 void Replica::connection_closed(NodeId peer) { tell().connection_closed(peer, ports_.loop.now()); }
 
 void Replica::commit(Commands commands, Task done) {

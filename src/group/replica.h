@@ -37,6 +37,7 @@ class Replica {
   static Result<std::unique_ptr<Replica>> open(Setup setup, Ports ports, Events events);
 
   void receive(NodeId from, Message message);
+  void receiving_from(NodeId peer);  // Part of a long message has come.
   void connection_closed(NodeId peer);
 
   // These three are for between `on_lead` and `on_deposed`, which drops their callbacks.

@@ -67,8 +67,18 @@ class GroupTest : public ::testing::Test {
     EXPECT_TRUE(machines[from].replica) << "a server has no links until its replica is open";
     if (machines[from].is_cut_off || machines[to].is_cut_off) return;
     if (loses_copies && std::holds_alternative<CopyWanted>(message)) return;
-    machines[to].process->after(
-        1ms, [this, from, to, message] { machines[to].replica->receive(from, message); });
+    Instant& free_at = link_free_at[from][to];
+    const Duration queued = std::max(free_at - loop.now(), Duration{});
+    const Duration takes = time_for_each_byte * static_cast<int64_t>(encoded_size(message));
+    free_at = loop.now() + queued + takes;
+    for (Duration time = 30ms; time < takes; time += 30ms) {
+      machines[to].process->after(queued + time,
+                                  [this, from, to] { machines[to].replica->receiving_from(from); });
+    }
+    parts_sent += std::holds_alternative<CopyPart>(message) ? 1 : 0;
+    machines[to].process->after(queued + takes + 1ms, [this, from, to, message] {
+      machines[to].replica->receive(from, message);
+    });
   }
 
   std::optional<NodeId> leader() {
@@ -125,6 +135,9 @@ class GroupTest : public ::testing::Test {
   MemoryDisk::Copies copies;
   std::array<Machine, kMembers> machines;
   bool loses_copies = false;
+  Duration time_for_each_byte{};
+  std::array<std::array<Instant, kMembers>, kMembers> link_free_at{};
+  size_t parts_sent = 0;
 };
 
 TEST_F(GroupTest, ASuccessorStartsFromAllThatCommitted) {
@@ -199,6 +212,39 @@ TEST_F(GroupTest, AMemberThatIsEmptyOrFarBehindTakesACopy) {
     EXPECT_EQ(machines[other].replica->status().standing, order::Standing::trusted);
   }
   EXPECT_LT(disk.folder().used_bytes(), 4 * kKeptLogBytes);
+}
+
+TEST_F(GroupTest, OnASlowLinkEachPartOfACopyIsSentOnceAndTheLeaderStays) {
+  const NodeId first = settled_leader();
+  const NodeId other = (first + 1) % kMembers;
+  stop(other);
+  for (int index = 0; index < 40; ++index) {
+    ASSERT_TRUE(commit(first, row(std::to_string(index), kKeptLogBytes / 8)));
+  }
+  const order::Term term = machines[first].replica->status().term;
+  time_for_each_byte = 2us;
+  start(other);
+  EXPECT_TRUE(loop.run_until([&] { return machines[other].disk->copies_adopted() == 1; }, 15s));
+  EXPECT_LE(parts_sent, 11);
+  EXPECT_EQ(machines[first].replica->status().term, term);
+}
+
+TEST_F(GroupTest, LargeBatchesOnSlowLinksDeposeNobody) {
+  const NodeId first = settled_leader();
+  const order::Term term = machines[first].replica->status().term;
+  time_for_each_byte = 4us;
+  for (int batch = 0; batch < 5; ++batch) ASSERT_TRUE(commit(first, row("large", 1 << 20)));
+  EXPECT_EQ(machines[first].replica->status().term, term);
+}
+
+TEST_F(GroupTest, ASilentLeaderIsReplacedThoughSomethingLongKeepsComingFromIt) {
+  const NodeId first = settled_leader();
+  machines[first].is_cut_off = true;
+  for (Duration time = 0s; time < 11s; time += 50ms) {
+    for (Machine& machine : machines) machine.replica->receiving_from(first);
+    loop.run_for(50ms);
+  }
+  EXPECT_TRUE(machines[(first + 1) % kMembers].leads || machines[(first + 2) % kMembers].leads);
 }
 
 // The group can commit nothing until that member has caught up.

@@ -179,6 +179,10 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
     if (handlers_.on_frame) handlers_.on_frame(from, frame);
   }
 
+  void on_receiving(PeerId from) override {
+    if (handlers_.on_receiving) handlers_.on_receiving(from);
+  }
+
   void on_introduction(ByteView introduction) override {
     if (handlers_.on_introduction) handlers_.on_introduction(introduction);
   }

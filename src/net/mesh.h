@@ -45,6 +45,8 @@ struct MeshHandlers {
   Callback<PeerId> on_closed;  // At once if the peer's process dies, else after `silence_limit`.
   // From anyone at all. Without this handler a stranger fails the handshake, and learns nothing.
   Callback<ByteView> on_introduction;
+  // Part of a long frame has come. On a slow link, no other can arrive for a while.
+  Callback<PeerId> on_receiving;
 };
 
 // One mutual-TLS connection to each peer, remade whenever it breaks. Frames arrive whole and in

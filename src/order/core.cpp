@@ -12,6 +12,9 @@
 namespace pledger::order {
 namespace {
 
+// A peer that has stood down may go on sending other things.
+constexpr Duration kLongestQueue = std::chrono::seconds(10);
+
 bool is_well_formed(const Payload& payload) {
   const auto* membership = std::get_if<Membership>(&payload);
   return membership == nullptr ||
@@ -196,6 +199,33 @@ void Core::receive(NodeId from, Message message, Instant now) {
                  },
              },
              message.body);
+}
+
+void Core::receiving_from(NodeId peer, Instant now) {
+  Parts& parts = *parts_;
+  const auto heard = parts.heard_at.find(peer);
+  if (heard == parts.heard_at.end() || now - heard->second > kLongestQueue) return;
+  if (parts.leader) return parts.leader->receiving_from(peer, now);
+  if (leader() != peer) return;
+  parts.election.leader_heard(peer, now);
+  if (now - heard->second > 2 * parts.local.config.heartbeat) parts.follower->reassure_leader(now);
+}
+
+std::optional<Continuity> Core::continuity() const {
+  const Local& local = parts_->local;
+  const Log& log = local.log;
+  if (local.recovery.standing() != Standing::trusted || parts_->write_failed ||
+      !log.settled_write() || !log.hard_state_synced() || log.synced_index() != log.last().index) {
+    return std::nullopt;
+  }
+  return Continuity{local.recovery, local.last_read, log.hard_state(), log.last()};
+}
+
+void Core::continue_from(const Continuity& earlier) {
+  Local& local = parts_->local;
+  if (local.log.hard_state() != earlier.hard_state || local.log.last() != earlier.last) return;
+  local.recovery = earlier.recovery;
+  local.last_read = earlier.last_read;
 }
 
 void Core::connection_closed(NodeId peer, Instant now) {

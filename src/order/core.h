@@ -8,6 +8,7 @@
 
 #include "order/config.h"
 #include "order/message.h"
+#include "order/recovery.h"
 
 namespace pledger::order {
 
@@ -52,6 +53,15 @@ struct Output {
   Instant wake_at;
 };
 
+// What a trusted core leaves to the next one in the same process. Its disk cannot have been swapped
+// for an old one meanwhile, so the next need not rejoin.
+struct Continuity {
+  Recovery recovery;
+  ReadId last_read = 0;  // A leader remembers which reads it has confirmed to this nonce.
+  HardState hard_state;
+  Point last;
+};
+
 class Core {
  public:
   // `nonce` is random and new at each start. Follow with `restore` of the newest seal, if any.
@@ -60,7 +70,15 @@ class Core {
 
   [[nodiscard]] Output drain(Instant now);
 
+  // None unless the node is trusted and all that it has written is durable. Destroy this core next.
+  std::optional<Continuity> continuity() const;
+  // Before any other call. It does nothing unless the disk is as the earlier core left it.
+  void continue_from(const Continuity& earlier);
+
   void receive(NodeId from, Message message, Instant now);
+  // Part of something long has come from `peer`, so its messages may be queued behind that. For a
+  // while, this counts as hearing from it.
+  void receiving_from(NodeId peer, Instant now);
   // A hint that `peer` may have died. A wrong one costs little.
   void connection_closed(NodeId peer, Instant now);
 

@@ -4,6 +4,11 @@
 #include <utility>
 
 namespace pledger::order {
+namespace {
+
+constexpr Duration kFullLinkCounts = std::chrono::seconds(2);
+
+}  // namespace
 
 Point Following::received() const {
   if (pending_.empty()) return local_.log.point_at(*verified_);
@@ -75,6 +80,8 @@ void Following::on_pong(const Sender& from, const Pong& pong, Instant now) {
   probe_->on_pong(from, pong, now);
   const std::optional<Duration> result = probe_->result();
   if (!result) return;
+  // A leader whose link is merely full would lose the trial, and its successor would fill its own.
+  if (now < reassured_at_ + kFullLinkCounts) return probe_.reset();
   const auto microseconds = std::min<int64_t>(*result / std::chrono::microseconds(1), UINT32_MAX);
   local_.send(leader_.id, leader_.nonce, Score{pong.trial, static_cast<uint32_t>(microseconds)});
   probe_.reset();

@@ -29,6 +29,12 @@ class Following {
 
   // Moves the entries whose bodies are held into the log, and commits what it can.
   void advance();
+  // Acknowledges unasked, at the pace of the heartbeats that cannot get through.
+  void reassure_leader(Instant now) {
+    if (now < reassured_at_ + local_.config.heartbeat) return;
+    reassured_at_ = now;
+    owes_ack_ = true;
+  }
   void acknowledge();
   std::optional<Point> take_seals_wanted();
 
@@ -61,6 +67,7 @@ class Following {
   std::optional<LatencyProbe> probe_;
   bool is_appointed_ = false;
 
+  Instant reassured_at_ = Instant::min();
   Ack ack_;  // As last sent, but for `serial` and `resume`, which follow the newest Append.
   bool owes_ack_ = false;
   std::optional<Standing> standing_sent_;

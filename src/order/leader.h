@@ -17,6 +17,9 @@ class Leader {
   bool change_voters(const NodeIds& next, Instant now);
   void hurry(NodeId voter, Index index);
   Instant next_broadcast() const { return std::min(heartbeat_at_, paced_until_); }
+  void receiving_from(NodeId id, Instant now) {
+    if (const auto peer = peers_.find(id); peer != peers_.end()) peer->second.heard_at = now;
+  }
   void on_ack(const Sender& from, const Ack& ack, Instant now);
   uint64_t majority_time_ms(Instant now);
   std::optional<Nonce> trusted_nonce(NodeId id, Instant now) const;

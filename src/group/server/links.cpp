@@ -49,7 +49,8 @@ Result<> Links::open() {
   return net::Mesh::open(loop_, std::move(options),
                          {.on_frame = std::bind_front(&Links::on_frame, this),
                           .on_connected = std::bind_front(&Links::on_connected, this),
-                          .on_closed = std::bind_front(&Links::on_closed, this)})
+                          .on_closed = std::bind_front(&Links::on_closed, this),
+                          .on_receiving = handlers_.on_receiving})
       .map([this](std::unique_ptr<net::Mesh> mesh) { mesh_ = std::move(mesh); });
 }
 

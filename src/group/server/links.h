@@ -19,6 +19,7 @@ class Links {
     std::function<void(NodeId, Parcel)> on_parcel;
     std::function<void(NodeId, ReachMessage)> on_reach;
     std::function<void(NodeId)> on_closed;
+    std::function<void(NodeId)> on_receiving = [](NodeId) {};  // As in net::MeshHandlers.
   };
 
   Links(net::EventLoop& loop, MemberFile file, Member member, std::string listen_host,

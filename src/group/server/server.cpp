@@ -96,7 +96,8 @@ class Process final : public service::Server {
                    Links::Handlers{std::bind_front(&Replica::receive, replica_.get()),
                                    std::bind_front(&Process::on_parcel, this),
                                    std::bind_front(&Reach::receive, &*reach_),
-                                   std::bind_front(&Process::on_closed, this)});
+                                   std::bind_front(&Process::on_closed, this),
+                                   std::bind_front(&Replica::receiving_from, replica_.get())});
     const RepairFile repair_file(config_.data, materials_.seed);
     const auto waiting = repair_file.load();
     PLEDGER_TRY(waiting);

@@ -10,6 +10,7 @@ namespace {
 constexpr uint8_t kHelloVersion = 2;
 constexpr size_t kMaxHelloBytes = 1024;
 constexpr size_t kMaxIntroductionBytes = 2 << 20;
+constexpr size_t kLongFrameBytes = 4 << 10;
 constexpr size_t kReadBytes = 64 << 10;
 
 // Every later release must still send and read this, or it could not agree on anything else.
@@ -96,6 +97,7 @@ size_t MeshLink::on_data(ByteView bytes) {
       abort({"too_large", fmt::format("it sent a frame of {} bytes, past the limit", size)});
       break;
     }
+    if (greeted_ && size >= kLongFrameBytes) owner_.on_receiving(*peer_);
     if (rest.size() < sizeof size + size) break;
     const ByteView frame = rest.subspan(sizeof size, size);
     rest = rest.subspan(sizeof size + size);

@@ -18,6 +18,7 @@ class MeshLink final : public Channel {
     virtual std::optional<PeerId> peer_with_root(const Fingerprint& root) const = 0;
     virtual void on_greeted(MeshLink& link) = 0;
     virtual void on_frame(PeerId from, ByteView frame) = 0;
+    virtual void on_receiving(PeerId from) = 0;
     virtual void on_introduction(ByteView introduction) = 0;
     virtual void on_lost(MeshLink& link, const Error& reason) = 0;
   };
