@@ -47,6 +47,7 @@ struct Pong {
   uint64_t serial = 0;
 };
 
+// With no ids, it says that the sender wants none for a moment, not even new ones.
 struct BodiesWanted {
   std::vector<BodyId> ids;
 };

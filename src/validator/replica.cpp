@@ -8,6 +8,8 @@ namespace pledger::validator {
 namespace {
 
 constexpr Duration kTickGap = 50ms;
+// A shorter catching up would lose more by fetching bodies afterwards than it gained.
+constexpr Duration kLongBehind = 1s;
 
 CatchUp::History history_of(const Storage& storage) {
   const order::Saved& saved = storage.log_contents.saved;
@@ -22,6 +24,8 @@ Replica::Replica(Context& context, Storage storage, FeedServer& feed, ShardServe
       feed_(feed),
       endings_(std::move(endings)),
       tick_due_(context.now()),
+      wanted_bodies_at_(context.now()),
+      body_refusal_(context),
       history_at_start_(history_of(storage)),
       batches_(
           context, [this] { return commits_.ordering.core().leader(); },
@@ -84,9 +88,8 @@ void Replica::receive(ValidatorId from, Message message) {
             const Bringer bringer{from, commits_.ordering.core().leader() == from};
             if (wants_bodies()) batches_.exchange.receive(bringer, std::move(copy));
           },
-          [&](SignedBody& body) {
-            if (wants_bodies()) batches_.courier.receive(from, std::move(body));
-          },
+          // Even while it wants none for itself, since the origin counts on it to pass this on.
+          [&](SignedBody& body) { batches_.courier.receive(from, std::move(body)); },
           [&](const BodiesWanted& wanted) { batches_.exchange.serve(from, wanted); },
           [&](const Proposal& proposal) { commits_.proposer.receive(from, proposal); },
           [&](const SealsWanted& wanted) { repairs_.receive(from, wanted); },
@@ -186,6 +189,11 @@ bool Replica::wants_bodies() const {
          commits_.ordering.waits_for_bodies();
 }
 
+void Replica::decline_bodies_if_long_behind() {
+  if (wants_bodies()) wanted_bodies_at_ = context_.now();
+  if (context_.now() - wanted_bodies_at_ > kLongBehind) body_refusal_.renew();
+}
+
 void Replica::progressed(Result<Progress> progress) {
   if (!progress) return fault(progress.error());
   if (has_ended_) return;
@@ -248,6 +256,7 @@ void Replica::tick() {
   repairs_.tick();
   update_state();
   withdraw_if_history_is_late();
+  decline_bodies_if_long_behind();
   batches_.cadence.tick(head().end);
   batches_.signer_choice.tick();
   intake_.tick();

@@ -32,6 +32,9 @@ class Replica {
     commits_.ordering.tell().lower_max_old_disks(count);
   }
 
+  std::optional<order::Continuity> continuity() const {
+    return commits_.ordering.core().continuity();
+  }
   const Head& head() const { return commits_.replay.head(); }
   // The newest that a peer has vouched for, or number 0. Only this may be named to a client.
   NamedSeal cross_checked_seal() const {
@@ -49,6 +52,7 @@ class Replica {
   void progressed(Result<Progress> progress);
   void release_cross_checked();
   void update_state();
+  void decline_bodies_if_long_behind();
   void withdraw_if_history_is_late();
   void fault(const Error& error);
   void tick();
@@ -61,6 +65,8 @@ class Replica {
   Instant untrusted_at_;  // When the core was last seen not to trust this node.
   FeedServer::State feed_state_ = FeedServer::State::closed;
   Instant tick_due_;
+  Instant wanted_bodies_at_;
+  BodyRefusal body_refusal_;
   const CatchUp::History history_at_start_;  // Read before `commits_` takes the log's contents.
 
   // One for each folder of jobs.

@@ -7,6 +7,8 @@ namespace {
 constexpr size_t kMaxLooseBytes = 128 << 20;
 constexpr size_t kMaxQueuedBytes = 16 << 20;
 
+constexpr Duration kRefusalGap = 200ms;
+
 // Unpacking this much takes less than waking a helper, and being woken by it.
 constexpr size_t kMostBytesUnpackedAtOnce = 16 << 10;
 
@@ -31,7 +33,7 @@ void BodyExchange::spread(const SignedBody& own, std::optional<ValidatorId> lead
   };
   if (leader) send_to(*leader);
   for (const ValidatorId peer : context_.validators()->members()) {
-    if (peer != leader) send_to(peer);
+    if (peer != leader && takes_bodies(peer)) send_to(peer);
   }
   receive({context_.self()}, {own.id, own.body});
 }
@@ -50,11 +52,23 @@ void BodyExchange::receive(Bringer from, BodyCopy copy) {
   }
 }
 
-void BodyExchange::serve(ValidatorId from, const BodiesWanted& wanted) const {
+void BodyExchange::serve(ValidatorId from, const BodiesWanted& wanted) {
+  if (wanted.ids.empty()) refused_at_[from] = context_.now();
   for (const BodyId& id : wanted.ids) {
     if (context_.transport.queued_bytes(from) > kMaxQueuedBytes) return;
     if (SharedBody body = store_.find(id)) context_.send(from, BodyCopy{id, std::move(body)});
   }
+}
+
+bool BodyExchange::takes_bodies(ValidatorId peer) const {
+  const auto refused = refused_at_.find(peer);
+  return refused == refused_at_.end() || context_.now() - refused->second > 2 * kRefusalGap;
+}
+
+void BodyRefusal::renew() {
+  if (context_.now() < due_at_) return;
+  due_at_ = context_.now() + kRefusalGap;
+  context_.broadcast(BodiesWanted{});
 }
 
 void BodyExchange::fetch(ValidatorId holder, std::vector<BodyId> ids) {

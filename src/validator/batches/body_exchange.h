@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <map>
+
 #include "validator/batches/body_store.h"
 #include "validator/batches/proof_checks.h"
 
@@ -17,7 +19,8 @@ class BodyExchange {
   // Sends this validator's own body to everyone, the leader first, and holds it.
   void spread(const SignedBody& own, std::optional<ValidatorId> leader);
   void receive(Bringer from, BodyCopy copy);
-  void serve(ValidatorId from, const BodiesWanted& wanted) const;
+  void serve(ValidatorId from, const BodiesWanted& wanted);
+  bool takes_bodies(ValidatorId peer) const;  // See BodyRefusal.
   bool is_checking(const BodyId& id) const { return checking_.contains(id); }
 
   // Asks for those of `ids` that are neither held nor being checked.
@@ -34,7 +37,21 @@ class BodyExchange {
   Callback<BodyId> on_held_;
   absl::flat_hash_set<BodyId> checking_;
   size_t checking_bytes_ = 0;
+  std::map<ValidatorId, Instant> refused_at_;
   Lifetime lifetime_;
+};
+
+// Has peers keep new bodies from a validator that fetches seals or a snapshot. Those bring the same
+// records, and its link may have no room for them twice.
+class BodyRefusal {
+ public:
+  explicit BodyRefusal(Context& context) : context_(context) {}
+
+  void renew();  // Call it at each tick. The refusal lapses soon after the last call.
+
+ private:
+  Context& context_;
+  Instant due_at_;
 };
 
 // What `BodyExchange` makes of a body that was checked before. It blocks.

@@ -73,7 +73,7 @@ void Courier::deliver() {
   };
   const std::optional<ValidatorId> leader = leader_();
   for (const ValidatorId peer : context_.validators()->members()) {
-    if (peer != leader) send_to(peer);
+    if (peer != leader && exchange_.takes_bodies(peer)) send_to(peer);
   }
   if (leader) send_to(*leader);
   if (!waiting_.empty()) alarm_.ring_by(context_.now() + cadence_.courier_wait());

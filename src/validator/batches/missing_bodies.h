@@ -21,12 +21,19 @@ class MissingBodies {
  private:
   struct Wait {
     Instant until;
+    Instant missing_since;
+    size_t place = 0;  // Among the missing, at the last poll.
     unsigned tries = 0;
+    bool asked_leader = false;  // The last time. It and the others take turns.
   };
+
+  void postpone_those_behind_arrivals(const std::vector<BodyId>& missing);
 
   Context& context_;
   BodyExchange& exchange_;
   std::map<BodyId, Wait> waits_;
+  Instant polled_at_;
+  Instant coming_until_;
 };
 
 }  // namespace pledger::validator

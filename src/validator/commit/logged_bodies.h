@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "order/core.h"
 #include "store/order_log.h"
 #include "validator/messages.h"
 
@@ -16,6 +17,7 @@ struct LoggedBody {
 struct LogContents {
   order::Saved saved;
   std::map<BodyId, SharedBody> bodies;  // At least those that the entries name.
+  std::optional<order::Continuity> continuity = std::nullopt;  // It is never on the disk.
 };
 
 store::LogChange with_bodies(order::Write write, std::vector<LoggedBody> bodies);

@@ -15,7 +15,7 @@ order::Config config_of(const Context& context) {
   return config;
 }
 
-order::Saved load_bodies(LogContents contents, BodyStore& bodies, Instant now) {
+order::Saved load_bodies(LogContents& contents, BodyStore& bodies, Instant now) {
   order::Index index = contents.saved.base.index;
   for (const order::Entry& entry : contents.saved.entries) {
     std::vector<BodyId> ids = bodies_of(command_of(entry.payload));
@@ -54,7 +54,7 @@ Ordering::Ordering(Context& context, const Cadence& cadence, BodyStore& bodies,
       listens_until_(context.now() + listening_time(context, contents.saved)),
       log_base_(contents.saved.base.index),
       logged_version_(version_after(contents.saved.entries)),
-      core_(config_of(context), load_bodies(std::move(contents), bodies, context.now()),
+      core_(config_of(context), load_bodies(contents, bodies, context.now()),
             crypto::random<order::Nonce>(), std::bind_front(&Ordering::admits, this),
             context.now()),
       writer_(
@@ -67,6 +67,7 @@ Ordering::Ordering(Context& context, const Cadence& cadence, BodyStore& bodies,
       drain_alarm_(context.threads.loop, [this] { drain(); }),
       wake_alarm_(context.threads.loop, [this] { drain(); }),
       fetch_alarm_(context.threads.loop, [this] { fetch_missing_bodies(); }) {
+  if (contents.continuity) core_.continue_from(*contents.continuity);
   core_.restore(point_of(replay.head().seal), replay.head().validators->membership);
 }
 

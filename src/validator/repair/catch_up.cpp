@@ -55,10 +55,12 @@ void CatchUp::want(order::Index index) {
 void CatchUp::receive(ValidatorId from, SealCopies copies) {
   if (!is_behind()) return;
   if (copies.last == 0) return pass_over(from);
+  if (!copies.seals.empty()) hearing();
   const ledger::SealHeader& head = sink_.head.seal;
   is_stranded_ = head.closed_at.index < history_.log_base && copies.last <= head.number &&
                  context_.now() - absorbed_at_ > kStrandedAfter;
   newest_known_ = std::max(newest_known_, copies.last);
+  if (copies.snapshot_end == 0 && head.number < copies.coded_through) without_snapshot_ = from;
   // The fewest will do: a peer with more may hold the only copy of some, and that one damaged.
   if (copies.whole_history) vouched_ = std::min(copies.last, vouched_.value_or(copies.last));
   const ledger::SealNumber first = copies.first;
@@ -86,9 +88,8 @@ void CatchUp::pass_over(ValidatorId peer) {
   advance();
 }
 
-void CatchUp::hearing_from(ValidatorId peer) {
+void CatchUp::hearing() {
   for (auto& [first, request] : requests_) {
-    if (request.peer != peer) continue;
     request.give_up_at = std::max(request.give_up_at, context_.now() + patience_);
   }
 }
@@ -177,7 +178,11 @@ std::optional<SealsWanted> CatchUp::next_gap() const {
   while (is_covered(gap.first)) ++gap.first;
   const bool is_urgent = gap.first == next_;
   if (!is_urgent && (gap.first > newest_known_ || arrived_bytes_ > kMaxArrivedBytes)) return {};
-  while (gap.count < run_length_ && !is_covered(gap.first + gap.count)) ++gap.count;
+  // A short way is shared out too, or one sender's pace and queue would decide its time.
+  const uint64_t share =
+      gap.first > newest_known_ ? run_length_ : (newest_known_ - next_) / kMaxRequests + 1;
+  const uint64_t most = std::min<uint64_t>(run_length_, share);
+  while (gap.count < most && !is_covered(gap.first + gap.count)) ++gap.count;
   return gap;
 }
 
@@ -186,6 +191,7 @@ bool CatchUp::ask(const SealsWanted& wanted) {
   std::vector<ValidatorId> peers = context_.reachable_peers();
   std::erase_if(peers, [&](ValidatorId peer) { return shunned_until_[peer] > now; });
   if (peers.size() > 1) std::erase(peers, leader_());
+  if (peers.size() > 1) std::erase(peers, without_snapshot_);
   if (peers.empty()) return false;
   const auto preferred = std::ranges::find(peers, std::exchange(next_peer_, std::nullopt));
   const ValidatorId peer = preferred != peers.end() ? *preferred : any_of(peers);

@@ -39,8 +39,8 @@ class CatchUp {
   // The leader's log now starts after this entry.
   void want(order::Index index);
   void receive(ValidatorId from, SealCopies copies);
-  // Part of a reply has come, so the peer is still worth waiting for.
-  void hearing_from(ValidatorId peer);
+  // Part of a reply has come, so the others may be queued behind it on this validator's link.
+  void hearing();
   void progressed(const Progress& progress);
   void tick();
 
@@ -76,6 +76,9 @@ class CatchUp {
   std::vector<Instant> shunned_until_;
   std::optional<ValidatorId> supplier_;   // The peer that last gave some seals.
   std::optional<ValidatorId> next_peer_;  // For the next request, in place of a random one.
+  // It would rebuild all of history where another would offer a snapshot. It is most likely the
+  // leader, which a validator that has just started does not know.
+  std::optional<ValidatorId> without_snapshot_;
   Lifetime lifetime_;
 };
 

@@ -33,7 +33,8 @@ bool RepairJobs::may_vote() const {
 }
 
 std::optional<Message> RepairJobs::join(ValidatorId from, const Fragment& fragment) {
-  catch_up_.hearing_from(from);
+  catch_up_.hearing();
+  seal_repair_.hearing_from(from);
   return joiner_.add(from, fragment);
 }
 

@@ -7,7 +7,9 @@
 namespace pledger::validator {
 namespace {
 
+// It asks again only after this much silence from those that it asked.
 constexpr Duration kAskGap = 500ms;
+constexpr Duration kLongestAskGap = 30s;  // They may be sending something else.
 
 Result<> repair(store::Archive& archive, SealCopies copies, const ledger::Charter& charter) {
   const auto seals = read_copies(std::move(copies), charter);
@@ -49,12 +51,19 @@ void SealRepair::receive(SealCopies copies) {
 
 void SealRepair::tick() {
   if (damaged_.empty() || context_.now() < ask_at_) return;
-  ask_at_ = context_.now() + kAskGap;
+  asked_at_ = context_.now();
+  ask_at_ = asked_at_ + kAskGap;
   const std::vector<ValidatorId> peers = context_.reachable_peers();
   if (peers.empty()) return;
+  asked_.clear();
   for (const ledger::SealNumber number : damaged_) {
-    context_.send(any_of(peers), SealsWanted{number, 1});
+    context_.send(*asked_.insert(any_of(peers)).first, SealsWanted{number, 1});
   }
+}
+
+void SealRepair::hearing_from(ValidatorId peer) {
+  if (!damaged_.empty() && asked_.contains(peer) && context_.now() < asked_at_ + kLongestAskGap)
+    ask_at_ = context_.now() + kAskGap;
 }
 
 }  // namespace pledger::validator

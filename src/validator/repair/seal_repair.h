@@ -19,6 +19,7 @@ class SealRepair {
   void report(ledger::SealNumber number);
   bool awaits(const SealCopies& copies) const { return damaged_.contains(copies.first); }
   void receive(SealCopies copies);
+  void hearing_from(ValidatorId peer);  // Part of a reply has come.
   void tick();
 
  private:
@@ -26,6 +27,8 @@ class SealRepair {
   std::shared_ptr<store::Archive> archive_;
   Callback<ledger::SealNumber> on_repaired_;
   std::set<ledger::SealNumber> damaged_;
+  std::set<ValidatorId> asked_;
+  Instant asked_at_;
   Instant ask_at_;
   Lifetime lifetime_;
 };

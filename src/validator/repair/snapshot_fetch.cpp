@@ -6,7 +6,8 @@ namespace pledger::validator {
 namespace {
 
 constexpr Duration kTickGap = 50ms;
-constexpr Duration kSnapshotAskGap = 500ms;
+// It doubles. A peer passes over an ask while anything else for this validator waits to leave.
+constexpr Duration kFirstAskGap = 50ms;
 constexpr Duration kLeastPatienceForSnapshot = 3s;
 
 }  // namespace
@@ -17,7 +18,9 @@ SnapshotFetch::SnapshotFetch(Context& context, ValidatorId peer, Callback<Result
       done_(std::move(done)),
       started_at_(context.now()),
       progressed_at_(started_at_),
+      ask_gap_(kFirstAskGap),
       joiner_(context),
+      body_refusal_(context),
       ticker_(context.threads.loop, [this] { tick(); }) {
   ticker_.ring_soon();
 }
@@ -25,13 +28,17 @@ SnapshotFetch::SnapshotFetch(Context& context, ValidatorId peer, Callback<Result
 void SnapshotFetch::receive(ValidatorId from, Message message) {
   if (const auto* fragment = std::get_if<Fragment>(&message)) {
     progressed_at_ = context_.now();
-    if (seals_) seals_->catch_up().hearing_from(from);
+    if (seals_) seals_->catch_up().hearing();
+    if (from == peer_) ask_at_ = std::max(ask_at_, progressed_at_ + ask_gap_);
+    if (spent_) spent_->hearing();
     if (auto whole = joiner_.add(from, *fragment)) receive(from, std::move(*whole));
   } else if (const auto* copy = std::get_if<SnapshotCopy>(&message)) {
     if (from == peer_ && !seals_) start(copy->snapshot);
   } else if (auto* copies = std::get_if<SealCopies>(&message)) {
+    if (spent_ && !copies->seals.empty()) spent_->hearing();
     if (seals_) seals_->catch_up().receive(from, std::move(*copies));
   } else if (auto* spent = std::get_if<SpentCopy>(&message)) {
+    progressed_at_ = context_.now();  // It may have overtaken others, and so wait to be taken.
     if (spent_) spent_->receive(from, std::move(*spent));
   }
 }
@@ -70,9 +77,10 @@ void SnapshotFetch::tick() {
       now - progressed_at_ > kLeastPatienceForSnapshot + (progressed_at_ - started_at_) / 4) {
     return end(fail("no_snapshot", "the snapshot has stopped coming"));
   }
+  body_refusal_.renew();
   if (seals_) return seals_->catch_up().tick();
   if (now < ask_at_) return;
-  ask_at_ = now + kSnapshotAskGap;
+  ask_at_ = now + std::exchange(ask_gap_, 2 * ask_gap_);
   context_.send(peer_, SnapshotWanted{});
 }
 

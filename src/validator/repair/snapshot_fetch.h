@@ -1,5 +1,6 @@
 #pragma once
 
+#include "validator/batches/body_exchange.h"
 #include "validator/repair/fragments.h"
 #include "validator/repair/snapshot_seals.h"
 #include "validator/repair/spent_fetch.h"
@@ -28,7 +29,9 @@ class SnapshotFetch {
   const Instant started_at_;
   Instant progressed_at_;
   Instant ask_at_;
+  Duration ask_gap_;
   FragmentJoiner joiner_;
+  BodyRefusal body_refusal_;
   Bytes state_;  // For the checkpoint file.
   bool finishing_ = false;
   std::optional<SnapshotSeals> seals_;

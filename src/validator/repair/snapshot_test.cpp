@@ -121,6 +121,32 @@ TEST(Snapshot, PeersThatAreFetchingTheirOwnHoldNobodyUp) {
   }
 }
 
+TEST(Snapshot, AValidatorThatTakesOneStillCountsInTheQuorum) {
+  for (const bool giver_dies : {false, true}) {
+    CodedStory story;
+    ASSERT_TRUE(story.fill_seals(0, 2));
+    const ValidatorId absent = story.follower();
+    story.cluster.cut_off({absent});
+    ASSERT_TRUE(story.fill_seals(story.leader(), ledger::kWindowSeals + 60));
+    story.loop.run_for(20s);
+
+    std::optional<ValidatorId> giver;
+    story.cluster.set_network([&](ValidatorId from, ValidatorId, ByteView bytes) {
+      if (is_a<SpentCopy>(bytes) && !giver) giver = from;
+      return std::optional(5ms);
+    });
+    ASSERT_TRUE(story.loop.run_until([&] { return giver.has_value(); }, 10s));
+    std::vector<ValidatorId> others = story.cluster.all();
+    std::erase_if(others, [&](ValidatorId id) { return id == absent || id == giver; });
+    for (const ValidatorId id : {others[0], others[1], giver_dies ? *giver : others[2]}) {
+      story.cluster.kill(id);
+    }
+    ASSERT_TRUE(story.loop.run_until([&] { return story.status(absent).serving; }, 30s))
+        << giver_dies;
+    EXPECT_TRUE(story.fill_seals(absent, 2));
+  }
+}
+
 TEST(Snapshot, DamagedNullifiersComeFromAPeerOnceTheOldSealsAreGone) {
   CodedStory story;
   const ledger::Transaction oldest = story.transaction();

@@ -7,7 +7,9 @@ constexpr size_t kMaxAskedBytes = 2 << 20;
 constexpr size_t kMaxAskedPortions = 32;
 // Enough that the network goes on while a run is written.
 constexpr size_t kMaxUntakenBytes = 64 << 20;
-constexpr Duration kAskAgainAfter = 1s;
+// It asks again only after this much silence, which doubles each time.
+constexpr Duration kFirstPatience = 1s;
+constexpr Duration kLongestPatience = 2500ms;
 constexpr Duration kCatchUpAllowance = 10ms;  // Of the pace, after a late timer.
 
 }  // namespace
@@ -21,6 +23,7 @@ SpentFetch::SpentFetch(Context& context, ValidatorId peer, const ledger::Checkpo
       portions_(store::nullifier_portion_count(expected_.count,
                                                context.setup.policy.history.spent_portion_bytes)),
       on_progress_(std::move(on_progress)),
+      patience_(kFirstPatience),
       portion_bytes_(context.setup.policy.history.spent_portion_bytes),
       alarm_(context.threads.loop, [this] { ask(); }) {
   alarm_.ring_soon();
@@ -28,25 +31,28 @@ SpentFetch::SpentFetch(Context& context, ValidatorId peer, const ledger::Checkpo
 
 void SpentFetch::ask() {
   const Instant now = context_.now();
-  for (auto& [portion, asked_at] : asked_) {
-    if (now - asked_at < kAskAgainAfter) continue;
-    asked_at = now;
-    context_.send(peer_, SpentWanted{end_, portions_, portion});
+  if (asked_.empty()) heard_at_ = now;
+  if (now - heard_at_ >= patience_) {
+    heard_at_ = now;
+    patience_ = std::min(2 * patience_, kLongestPatience);
+    for (const uint32_t portion : asked_)
+      context_.send(peer_, SpentWanted{end_, portions_, portion});
   }
-  alarm_.ring_by(now + kAskAgainAfter / 4);
+  alarm_.ring_by(now + kFirstPatience / 4);
   while (next_to_ask_ < portions_ && asked_.size() < kMaxAskedPortions &&
          asked_.size() * portion_bytes_ < kMaxAskedBytes &&
          (next_to_ask_ - taken_) * portion_bytes_ < kMaxUntakenBytes) {
     if (now < paced_until_) return alarm_.ring_by(paced_until_);
     paced_until_ = std::max(paced_until_, now - kCatchUpAllowance) +
                    time_to_move(portion_bytes_, context_.setup.policy.history.spent_bytes_per_s);
-    asked_[next_to_ask_] = now;
+    asked_.insert(next_to_ask_);
     context_.send(peer_, SpentWanted{end_, portions_, next_to_ask_++});
   }
 }
 
 void SpentFetch::receive(ValidatorId from, SpentCopy copy) {
   const auto& [end, portions, portion] = copy.wanted;
+  if (from == peer_) hearing();
   if (from != peer_ || end != end_ || portions != portions_ || asked_.erase(portion) == 0) return;
   portion_bytes_ = copy.entries.size();
   arrived_[portion] = std::move(copy.entries);

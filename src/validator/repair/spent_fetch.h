@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "store/nullifier_transfer.h"
 #include "validator/context.h"
@@ -16,6 +17,8 @@ class SpentFetch {
              Callback<const Result<>&> on_progress);
 
   void receive(ValidatorId from, SpentCopy copy);
+  // Some seals have come, so the portions may be queued behind them on this link.
+  void hearing() { heard_at_ = context_.now(); }
   bool has_all() const { return taken_ == portions_; }
   // Once it has all. Checks the set against its hash, and only then saves the checkpoint.
   void finish(Bytes state, Callback<Result<>> done);
@@ -33,7 +36,9 @@ class SpentFetch {
   const uint32_t portions_;
   Callback<const Result<>&> on_progress_;
   std::shared_ptr<Import> import_ = std::make_shared<Import>();
-  std::map<uint32_t, Instant> asked_;
+  std::set<uint32_t> asked_;
+  Instant heard_at_;  // Or when it last asked again, or began to wait.
+  Duration patience_;
   std::map<uint32_t, Bytes> arrived_;
   uint32_t next_to_ask_ = 0;
   uint32_t next_to_take_ = 0;

@@ -66,6 +66,7 @@ void Supervisor::opened(Result<Storage> storage) {
   PLEDGER_CHECK(!replica_ && !snapshot_);  // Only one of them writes the disk at a time.
   must_erase_ = false;
   problem_.reset();
+  storage->log_contents.continuity = std::exchange(continuity_, std::nullopt);
   Loop& loop = context_.threads.loop;
   Replica::Endings endings{
       .fault = [this, &loop](const Error& error) { loop.post([this, error] { restart(error); }); },
@@ -83,6 +84,7 @@ void Supervisor::close() {
 }
 
 void Supervisor::fetch_snapshot(ValidatorId peer) {
+  continuity_ = replica_->continuity();
   close();
   Loop& loop = context_.threads.loop;
   after_writes([this, &loop, peer] {

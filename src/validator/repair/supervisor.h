@@ -32,6 +32,7 @@ class Supervisor {
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<SnapshotFetch> snapshot_;
   std::optional<std::string> problem_;
+  std::optional<order::Continuity> continuity_;  // While a snapshot stands in for the replica.
   bool must_erase_ = false;
 };
 

@@ -1,0 +1,21 @@
+# CORE-5: catching up needed twice the bandwidth of following
+
+**Found by** the ledger tester. Only the one-line report survived, so we reproduced it on virtual time, and not on separate processes.
+
+**How it showed.** On a link with one and a half times what following needs, a validator that had missed 5 s was 56 seals behind after 25 s.
+
+**Cause.** It was sent everything twice, in three ways.
+1. Peers went on sending it every new body, which it dropped, and it then fetched the same records in seals.
+2. A request for seals timed out while another peer's reply filled the link.
+3. Once it followed the log again, entries overtook their bodies. It asked for those after 15 ms, which kept the link full.
+
+**Fix.**
+1. A validator that has fetched seals for a second, or fetches a snapshot, sends everyone an empty `BodiesWanted` five times a second. Origins and couriers then pass it over. Earlier releases ignore that message, so the version of messages is the same.
+2. Any part of any reply postpones all its requests.
+3. While missing bodies keep arriving, it does not ask for those that come later in the log, nor ask again.
+
+**What we tried.** The test failed on 9 or more of 16 random streams with the first fix alone, on 4 of 16 with two, and on 1 of 80 with all three. On that stream a burst of repeated asks for bodies still sends the validator back to fetching seals. Waiting as long as bodies had lately taken did not cure it, so we left that out.
+
+**Cost.** For up to 400 ms after a long catching up, the validator must ask for new bodies. A request to a silent peer is replaced only once the other replies have come.
+
+**Test.** `SlowLink.CatchingUpNeedsLittleMoreBandwidthThanFollowing` failed before.

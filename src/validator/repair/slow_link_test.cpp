@@ -1,0 +1,107 @@
+// Fetching over links that are narrow or long. Times are virtual.
+#include <gtest/gtest.h>
+
+#include <ranges>
+
+#include "protocol/routes.h"
+#include "validator/testing/coded_story.h"
+#include "validator/timing.h"
+
+namespace pledger::validator::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+// All that comes to one validator shares one link, and each sender's messages keep their order.
+class NarrowLink {
+ public:
+  NarrowLink(Story& story, ValidatorId narrow) {
+    story.cluster.set_network(
+        [this, &story, narrow](ValidatorId from, ValidatorId to, ByteView message) {
+          if (to != narrow) return Duration(1ms);
+          bytes += message.size();
+          if (is_a<SpentCopy>(message))
+            ++portions[std::get<SpentCopy>(*decode_message(message)).wanted.portion];
+          if (bytes_per_s == 0) return Duration(1ms);
+          const Instant now = story.loop.now();
+          // A short message takes no room, and waits only for those of its own sender.
+          Instant& last = last_from_[from];
+          last = std::max(last, now);
+          if (message.size() >= 500) {
+            last = free_at_ = std::max(free_at_, now) + time_to_move(message.size(), bytes_per_s);
+          }
+          return last - now + 1ms;
+        });
+  }
+
+  uint64_t bytes_per_s = 0;  // Zero for no limit.
+  uint64_t bytes = 0;
+  std::map<uint32_t, int> portions;  // How often each was sent.
+
+ private:
+  Instant free_at_;
+  std::map<ValidatorId, Instant> last_from_;
+};
+
+TEST(SlowLink, CatchingUpNeedsLittleMoreBandwidthThanFollowing) {
+  Story story(5, 2, Policy{});
+  const ValidatorId narrow = story.follower();
+  const ValidatorId origin = story.follower(1);
+  const auto load = [&](Duration span) {
+    for (const Instant end = story.loop.now() + span; story.loop.now() < end;) {
+      story.cluster.call(origin, story.transaction(story.newest_anchor(origin)),
+                         [](const auto&) {});
+      story.loop.run_for(50ms);
+    }
+  };
+  uint64_t following = 0;
+  {
+    const NarrowLink link(story, narrow);
+    load(2s);
+    following = link.bytes / 2;
+    story.cluster.cut_off({narrow});
+  }
+  load(5s);
+  NarrowLink link(story, narrow);
+  link.bytes_per_s = following * 3 / 2;
+  load(25s);
+  EXPECT_TRUE(story.status(narrow).serving);
+  EXPECT_GE(story.status(narrow).seal + 2, story.status(origin).seal);
+}
+
+TEST(SlowLink, EachPortionOfASnapshotIsSentOnce) {
+  Policy policy = coding_policy();
+  policy.fragment_bytes = policy.history.spent_portion_bytes;  // All is to the link's scale.
+  CodedStory story(7, policy);
+  ASSERT_TRUE(story.restart_aged(3000));
+  ASSERT_TRUE(story.settle_coding() && story.grow_old());
+  const ValidatorId blank = story.follower();
+  NarrowLink link(story, blank);
+  story.wipe(blank);
+  ASSERT_TRUE(story.loop.run_until([&] { return !link.portions.empty(); }, 5s));
+  link.bytes_per_s = 20'000;
+  const auto has_snapshot = [&] { return story.metric(blank, "snapshots_fetched_total") == 1; };
+  for (int second = 0; second < 120 && !has_snapshot(); ++second) story.loop.run_for(1s);
+  EXPECT_TRUE(has_snapshot());
+  EXPECT_EQ(story.metric(blank, "restarts_total"), 0);
+  ASSERT_GT(link.portions.size(), 32);
+  EXPECT_EQ(std::ranges::max(link.portions | std::views::values), 1);
+}
+
+TEST(SlowLink, AReaderOfManyCodedSegmentsSoonGetsTheFirstOfThem) {
+  CodedStory story;
+  ASSERT_TRUE(story.grow_old() && story.grow_old());
+  const ValidatorId server = story.follower();
+  story.cluster.kill(server);  // So that it has none of them in memory.
+  story.cluster.start(server);
+  ASSERT_TRUE(story.settle_coding());
+  story.cluster.set_network([](ValidatorId, ValidatorId, ByteView message) {
+    return is_a<BlocksCopy>(message) ? 150ms : 1ms;
+  });
+  const Instant asked_at = story.loop.now();
+  EXPECT_EQ(story.get(server, protocol::feed_path({2, 150})).status, 200);
+  EXPECT_LT(story.loop.now() - asked_at, 1s);
+}
+
+}  // namespace
+}  // namespace pledger::validator::testing
