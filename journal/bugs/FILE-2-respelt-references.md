@@ -12,7 +12,7 @@ A numeric reference such as 2027.000001 is refused, where it used to be rounded 
 
 **Cost.** Honest twins, such as `2027.1` and `2027.10` of one amount, need the clerk's word. A reference that really is `11/04/27` needs an apostrophe before it, as `11/04/2027` did.
 
-**Left.** Two uploads that are checked at the same moment do not see each other, since neither is saved yet. Their equal references still count once, but respelt ones would not.
+**Left at first.** Two uploads that were checked at one moment did not see each other: see [CLIENT-17](CLIENT-17-two-uploads-at-one-moment.md).
 
 **Tests.** Four of the five `Lookalike.*` tests failed on 0.3, and the fifth guards against needless refusals. So did `References.DatesAndTimesAreKnownInEachFormThatSpreadsheetsSave`,
 and in `spreadsheets_test`, `test_an_export_that_was_saved_again_is_not_drawn_again` and `test_a_workbooks_reference_is_also_known_by_what_it_stores`.

@@ -14,3 +14,6 @@ plain arithmetic on constants and its row's own numbers, and still gives it.
 **Cost.** Such a workbook with any other formula in a cell that is read must be recalculated and saved in a spreadsheet.
 
 **Tests.** `Workbook.AColourHidesTextHoweverEachIsNamed` and `Workbook.AResultCountsInAWorkbookToBeRecalculatedOnlyIfItIsCurrent` failed on 0.3.
+
+**Later.** The tester of clients found that text of the automatic colour was drawn from a black fill. LibreOffice turns such text white, but Excel does not, so it now counts as black.
+A gradient or a pattern of one colour counts as a fill, under a conditional format too. `Workbook.AFillHidesTextOfTheAutomaticColourHoweverItIsPainted` failed before that.

@@ -9,8 +9,9 @@ from pathlib import Path
 import openpyxl
 
 from described import Client
+from known_bug import known_bug
 from local_cluster import LocalCluster, eventually, pledger, running_cluster
-from promises.program import PATIENCE_S
+from promises.program import PATIENCE_S, PLEDGER
 
 # A spreadsheet takes each but the last two for a number, date, time, truth value or formula.
 REFERENCES = ["007000", "12345678901234567890", "1E5", "12.50", "1,000", "MAR-27", "3/4", "12:30",
@@ -127,12 +128,16 @@ class SpreadsheetsTest(unittest.TestCase):
         self.assertIn('may repeat the draw "A17"',
                       self.run_as_clerk("import", self.folder / "shown.xlsx", exits=1))
 
-    @unittest.expectedFailure
     def test_the_result_of_the_longest_file_can_be_read(self) -> None:
         rows = "".join(f'"{row}","draw","R{row:035}","","1.00","committed","","{row}","",""\r\n'
                        for row in range(2, 200_002))
         top = "row,operation,reference,counterparty,amount,status,reason,receipt,payment,payment id"
-        pledger("import", "--preview", self.write("long-result.csv", f"{top}\r\n{rows}"))
+        file = self.write("long-result.csv", f"{top}\r\n{rows}")
+        done = subprocess.run([PLEDGER, "import", "--preview", file], capture_output=True,
+                              text=True, timeout=PATIENCE_S, check=False)
+        with known_bug("FILE-9"):
+            self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertIn("over 16 MiB", done.stderr)
 
     def test_a_banks_list_of_borrowers_grants_and_never_draws(self) -> None:
         self.become("bank-01")

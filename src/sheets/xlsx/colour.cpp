@@ -61,7 +61,7 @@ std::string tinted(const std::string& colour, double tint) {
 
 }  // namespace
 
-Palette::Palette() : themed_{std::string(kWhite), "000000"} {
+Palette::Palette() : themed_{std::string(kWhite), std::string(kBlack)} {
   indexed_ = absl::StrSplit(kIndexedColours, ' ');
   themed_.resize(kThemedNames.size());
 }
@@ -106,7 +106,8 @@ std::string Palette::colour_of(const Element& element) const {
 }
 
 bool is_lost_on(std::string_view colour, std::string_view fill) {
-  if (colour.empty() || colour == fill) return !colour.empty();
+  if (colour.empty()) colour = kBlack;
+  if (colour == fill) return true;
   const std::optional<Channels> one = channels_of(colour);
   const std::optional<Channels> other = channels_of(fill);
   const auto is_near = [](int a, int b) { return std::abs(a - b) < kLeastSeenDifference; };

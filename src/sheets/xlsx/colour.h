@@ -8,6 +8,7 @@
 namespace pledger::sheets::xlsx {
 
 inline constexpr std::string_view kWhite = "ffffff";
+inline constexpr std::string_view kBlack = "000000";
 
 class Palette {
  public:
@@ -25,7 +26,8 @@ class Palette {
   std::vector<std::string> indexed_;
 };
 
-// Whether text in the one colour cannot be made out on the other.
+// Whether text in the one colour cannot be made out on the other. Excel shows text of the automatic
+// colour in black, whatever its fill.
 bool is_lost_on(std::string_view colour, std::string_view fill);
 
 }  // namespace pledger::sheets::xlsx

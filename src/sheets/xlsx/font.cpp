@@ -23,4 +23,30 @@ void Font::read(const Element& element, const Palette& palette) {
   }
 }
 
+void Fill::read(const Element& element, const Palette& palette) {
+  if (element.name == "patternFill") pattern_ = element["patternType"];
+  if (element.name == "fgColor") foreground_ = palette.colour_of(element);
+  if (element.name == "bgColor") background_ = palette.colour_of(element);
+  if (element.parent == "stop") {
+    const std::string colour = palette.colour_of(element);
+    const bool is_even = !gradient_ || (!gradient_->empty() && is_lost_on(*gradient_, colour));
+    gradient_ = is_even ? colour : "";
+  }
+}
+
+std::string Fill::blend() const {
+  if (gradient_) return *gradient_;
+  return is_lost_on(foreground_, background_) ? background_ : "";
+}
+
+std::string Fill::of_cell() const {
+  if (pattern_ == "solid" && !foreground_.empty()) return foreground_;
+  const bool is_painted = gradient_ || !is_among(pattern_, {"", "none", "solid"});
+  // White text is lost on a thin pattern too.
+  return is_painted && (gradient_ || !blend().empty()) ? blend() : std::string(kWhite);
+}
+
+// Unlike a cell's solid fill, an overlay's has its colour as the background.
+std::string Fill::of_overlay() const { return gradient_ ? blend() : background_; }
+
 }  // namespace pledger::sheets::xlsx

@@ -49,17 +49,13 @@ class StylesReader {
     Styles styles{.overlays = std::move(overlays_)};
     if (!styles_.empty()) styles.of_cells = std::move(styles_);
     for (const Style& style : styles.of_cells) {
-      styles.font_colours.insert(style.font.colour);
+      styles.font_colours.emplace(style.font.colour.empty() ? kBlack : style.font.colour);
       styles.fills.insert(style.fill);
     }
     return styles;
   }
 
  private:
-  struct Fill {
-    bool is_solid = false;
-    std::string colour{kWhite};
-  };
   struct Border {
     bool has_diagonal = false;
     bool crosses_out = false;
@@ -97,10 +93,7 @@ class StylesReader {
       Border& border = borders_.back();
       border.crosses_out = border.has_diagonal && !is_among(element["style"], {"", "none"});
     } else if (list_ == "fills") {
-      Fill& fill = fills_.back();
-      if (element.name == "patternFill") fill.is_solid = element["patternType"] == "solid";
-      if (element.name == "gradientFill") fill.colour.clear();
-      if (element.name == "fgColor" && fill.is_solid) fill.colour = palette_.colour_of(element);
+      fills_.back().read(element, palette_);
     }
   }
 
@@ -115,7 +108,7 @@ class StylesReader {
     if (font == nullptr || fill == nullptr || border == nullptr) {
       return {shown_as, {.flaws = {Flaw::unknown_markup}}};
     }
-    Style style{shown_as, *font, fill->colour};
+    Style style{shown_as, *font, fill->of_cell()};
     style.font.flaws.add(Flaw::struck_out, border->crosses_out);
     return style;
   }
@@ -138,8 +131,9 @@ void Overlay::read(const Element& element, const Palette& palette) {
     font.read(element, palette);
   } else if (element.name == "numFmt") {
     shown_as = std::make_shared<ShownAs>(element["formatCode"]);
-  } else if (element.name == "bgColor") {  // Unlike a cell's solid fill, which has a `fgColor`.
-    fill = palette.colour_of(element);
+  } else if (is_among(element.parent, {"patternFill", "stop"})) {
+    paint.read(element, palette);
+    fill = paint.of_overlay();
   } else if (element.parent == "dxf") {
     font.flaws.add(
         Flaw::unknown_markup,

@@ -20,6 +20,7 @@ struct Overlay {
   Font font;
   std::string fill;
   std::shared_ptr<const ShownAs> shown_as;
+  Fill paint;  // What `fill` is worked out from.
 
   // Takes each element inside a `dxf`.
   void read(const Element& element, const Palette& palette);

@@ -351,6 +351,36 @@ TEST(Workbook, AColourHidesTextHoweverEachIsNamed) {
   EXPECT_THAT(on(R"(theme="4")", R"(theme="4" tint="0.6")"), ElementsAre());
 }
 
+TEST(Workbook, AFillHidesTextOfTheAutomaticColourHoweverItIsPainted) {
+  const auto with = [](const std::string& fill, const std::string& ruled_fill = "") {
+    auto parts = parts_of(kTop + draw(text("A"), number("1", kZeros)),
+                          {.after_rows = R"(<conditionalFormatting sqref="C2"><cfRule dxfId="0"
+                          type="expression"><formula>1</formula></cfRule></conditionalFormatting>)"});
+    parts["xl/styles.xml"] = fmt::format(
+        R"(<s><fills><fill/><fill>{}</fill></fills><cellXfs><xf/><xf fillId="1"/></cellXfs>
+        <dxfs><dxf><fill>{}</fill></dxf></dxfs></s>)",
+        fill, ruled_fill);
+    return failure(zipped(parts)).bad_rows.size();
+  };
+  const auto painted = [](const char* colour) {
+    return std::array{
+        fmt::format(R"(<patternFill patternType="solid"><fgColor rgb="{0}"/><bgColor rgb="{0}"/>
+                    </patternFill>)",
+                    colour),
+        fmt::format(R"(<patternFill patternType="darkGrid"><fgColor rgb="000000"/>
+                    <bgColor rgb="{}"/></patternFill>)",
+                    colour),
+        fmt::format(R"(<gradientFill><stop><color rgb="000000"/></stop><stop><color rgb="{}"/>
+                    </stop></gradientFill>)",
+                    colour)};
+  };
+  for (const std::string& black : painted("000000")) {
+    EXPECT_EQ(with(black), 1) << black;
+    EXPECT_EQ(with("", black), 1) << black;
+  }
+  for (const std::string& yellow : painted("FFFF00")) EXPECT_EQ(with(yellow, yellow), 0) << yellow;
+}
+
 TEST(Workbook, AReferenceIsNotRoundedAsAnAmountIs) {
   EXPECT_THAT(reference_shown("2027.000001", "General"), HasSubstr("A2 is a number with decimals"));
   EXPECT_EQ(amount_shown("2027.000001", "General"), "draw A 2027.00");

@@ -82,6 +82,16 @@ TEST_F(Lookalike, ListsThatWerePastedTogetherAreComparedUntilBothAreEntered) {
   EXPECT_EQ(drawn(), "302.00");
 }
 
+TEST_F(Lookalike, TwoFormsOfARowThatAreUploadedAtOneMomentAreDrawnOnce) {
+  const auto one = begin(request_by("enterer", "POST /v1/imports", "ref,type,amount\n0517,draw,1"));
+  const auto two = begin(request_by("enterer", "POST /v1/imports", "ref,type,amount\n517,draw,1"));
+  const auto other = begin(request_by("enterer", "POST /v1/imports", "ref,type,amount\n9,draw,2"));
+  loop.run_for(60s);
+  EXPECT_THAT((std::array{one->status, two->status}), ::testing::UnorderedElementsAre(202, 422));
+  EXPECT_EQ(other->status, 202);
+  EXPECT_EQ(drawn(), "303.00");
+}
+
 TEST_F(Lookalike, ARequestCountsAtEachStageOfItsLife) {
   require_approval_above("10");
   enter(draw("0001", "20"));

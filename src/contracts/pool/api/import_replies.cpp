@@ -130,13 +130,14 @@ json row_json(const Context& context, const sheets::Row& row,
 }
 
 void begin_once(Context& context, const Call::Ptr& call, const Import& import,
-                std::vector<sheets::Row> rows, Source source) {
+                std::vector<sheets::Row> rows, Source source, Slots::Slot until_saved) {
   const auto answer = [&context, call](json view, bool is_repeat) {
     view["repeat"] = is_repeat;
     context.reply_when_durable(call, std::move(view), is_repeat ? 200 : 202);
   };
   imports_of(context).begin_once(
-      import, std::move(rows), std::move(source), [=, &context](const auto& earlier) {
+      import, std::move(rows), std::move(source),
+      [=, &context, held = std::move(until_saved)](const auto& earlier) {
         if (!earlier) return call->send_error(earlier.error());
         if (!*earlier) {
           context.recent_calls.note(*call, encode(import.id));

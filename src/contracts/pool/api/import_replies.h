@@ -25,6 +25,6 @@ nlohmann::json row_json(const Context& context, const sheets::Row& row,
 
 // Saves and begins `import`, unless one has its id already. Either way, that is the answer.
 void begin_once(Context& context, const Call::Ptr& call, const Import& import,
-                std::vector<sheets::Row> rows, Source source);
+                std::vector<sheets::Row> rows, Source source, Slots::Slot until_saved = {});
 
 }  // namespace pledger::service

@@ -13,11 +13,13 @@ using nlohmann::json;
 
 constexpr size_t kMaxNameBytes = 255;
 constexpr size_t kPreviewRows = 10;
+constexpr std::chrono::milliseconds kBetweenTriesForTurn{2};
 
 struct Upload {
   std::string name;
   sheets::Sheet sheet;
   ImportId id;
+  Slots::Slot turn;
 };
 
 // Its functions may run on any one thread.
@@ -88,11 +90,24 @@ std::optional<Upload> without(Objections objections, Upload upload, Call& call,
     return std::nullopt;
   }
   const ImportId id = id_of(rest->rows, rest->left_out);
-  return Upload{upload.name, std::move(*rest), id};
+  return Upload{upload.name, std::move(*rest), id, std::move(upload.turn)};
+}
+
+// Uploads that were checked at one moment would not see each other's rows, so they take turns.
+void in_turn(Context& context, const Call::Ptr& call, const std::shared_ptr<Upload>& upload,
+             const std::function<void()>& check) {
+  if (!call->is_wanted()) return;
+  if (auto turn = imports_of(context).upload_turn.take()) {
+    upload->turn = std::move(*turn);
+    return check();
+  }
+  context.loop.after(kBetweenTriesForTurn, context.lifetime.guard([=, &context] {
+    in_turn(context, call, upload, check);
+  }));
 }
 
 // Reads the body off the loop, then calls `kThen(context, call, upload)` if every row is sound.
-template <auto kThen>
+template <auto kThen, bool kEnters>
 Result<> with_upload(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   const std::string name = query.optional_text("name").value_or("");
@@ -115,16 +130,24 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
     const auto slot = imports_of(context).check_slots.take();
     PLEDGER_TRY(slot);
     const auto upload = std::make_shared<Upload>(std::move(*read));
-    check_against_wallet(
-        context, call, upload->sheet, [=, &context, held = *slot](Objections found) {
-          if (found.bad_rows.empty()) return kThen(context, call, std::move(*upload));
-          return context.offload(
-              context.setup.workers, pool_of(context).upload_slots, call,
-              [=] { return without(found, std::move(*upload), *call, options); },
-              [&context, call](std::optional<Upload> sound) {
-                return sound ? kThen(context, call, std::move(*sound)) : Result<>();
-              });
-        });
+    const auto check = [=, &context, held = *slot] {
+      check_against_wallet(
+          context, call, upload->sheet, [=, &context, still_held = held](Objections found) {
+            if (found.bad_rows.empty()) return kThen(context, call, std::move(*upload));
+            return context.offload(
+                context.setup.workers, pool_of(context).upload_slots, call,
+                [=] { return without(found, std::move(*upload), *call, options); },
+                [&context, call](std::optional<Upload> sound) {
+                  return sound ? kThen(context, call, std::move(*sound)) : Result<>();
+                });
+          });
+    };
+    // A file of stops has nothing to compare, and is urgent.
+    if (kEnters && !upload->sheet.lookalikes->is_empty()) {
+      in_turn(context, call, upload, check);
+    } else {
+      check();
+    }
     return {};
   };
   return context.offload(context.setup.workers, pool_of(context).upload_slots, call, read, go_on);
@@ -198,17 +221,18 @@ Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
   PLEDGER_TRY(imports_of(context).tables().remember(std::move(sheet.layout)));
   begin_once(context, call,
              {upload.id, upload.name, call->clerk.name, context.loop.unix_time_ms(), sheet.sums},
-             std::move(sheet.rows), {sheet.encoding.empty(), std::move(sheet.left_out)});
+             std::move(sheet.rows), {sheet.encoding.empty(), std::move(sheet.left_out)},
+             std::move(upload.turn));
   return {};
 }
 
 }  // namespace
 
 Routes import_routes() {
-  return {
-      repeatable({"POST", "/v1/import-previews", Role::enter, with_upload<preview>,
-                  sheets::kMaxFileBytes}),
-      repeatable({"POST", "/v1/imports", Role::enter, with_upload<begin>, sheets::kMaxFileBytes})};
+  return {repeatable({"POST", "/v1/import-previews", Role::enter, with_upload<preview, false>,
+                      sheets::kMaxFileBytes}),
+          repeatable({"POST", "/v1/imports", Role::enter, with_upload<begin, true>,
+                      sheets::kMaxFileBytes})};
 }
 
 }  // namespace pledger::service

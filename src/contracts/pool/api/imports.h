@@ -64,6 +64,7 @@ class Imports {
   std::function<void(const RequestState&)> on_row_open = [](const RequestState& /*state*/) {};
 
   const Slots check_slots{4};     // For uploads that have been read and are being checked.
+  const Slots upload_turn{1};     // Held from before an upload is checked until it is saved.
   const Slots workbook_slots{4};  // For results that are being written as workbooks.
 
  private:
