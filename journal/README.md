@@ -20,6 +20,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [contracts-as-plugins](contracts-as-plugins.md) | A contract is one folder, and its requests take the common path | Yes |
 | [lenders-lines](lenders-lines.md) | A lender's line is a function of the ledger's history alone | Yes |
 | [judging-lines](judging-lines.md) | Judge a line's request again on a confirmed view, and say when a committed request is undone | Yes |
+| [draw-and-pay](draw-and-pay.md) | Save the link from a payment to its draw once, and let everything else read it | Yes |
 | [partial-disclosure](partial-disclosure.md) | An extract proves some lines of each transaction, without the viewing key | Yes |
 
 ## Governance

@@ -8,10 +8,10 @@ The founders committed a rival spend. The joiners then saw a majority with anoth
 **Fix.**
 
 - A validator listens for 4 s, which is twice the longest gap between a peer's SYNs.
-- A validator gives up its ledger only while the cluster has a leader. A majority whose logs lack a committed update cannot elect one, so it can no longer make others erase. A sound majority elects one, so a validator that really differs is still repaired.
+- A validator whose ledger lacks a committed update vouches for no seal. It still asks, so it is repaired if it differs from a majority, but it cannot make others erase.
 - A validator that will not lead for this reason says so in its status, while nobody leads.
 
-**Not chosen.** Each claim of a seal could carry the version of the set in its sender's ledger. That changes the peers' protocol, and says no more than the election does.
+**What failed.** I first let a validator give up its ledger only while someone led, since such founders cannot. But a joiner with the same term and a longer log wins their votes, and then erased its own ledger.
 
 **What is left, and why no rule closes it.** While the joiners are away or cut off, three founders on those disks and keys are byte for byte as they were before the change, when they had to commit.
 Any rule that stops them would have stopped the cluster then. Two old disks are a minority of five but not of three, so the runbook forbids putting back an image from before a change.

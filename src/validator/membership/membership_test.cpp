@@ -152,6 +152,14 @@ TEST_F(FoundersOnOldDisks, DoNotMakeTheJoinersEraseTheTrueLedger) {
     EXPECT_GE(cluster.status(id).position, truth.position);
     EXPECT_NE(cluster.status(id).seal_hash, cluster.status(0).seal_hash);
   }
+}
+
+TEST_F(FoundersOnOldDisks, SayWhyTheyWillNotLeadOnceTheyHaveHeardOfTheChange) {
+  ASSERT_TRUE(story.fill_seals(0, truth.seal));
+  changes.start({3, 4});
+  story.loop.run_for(2s);
+  for (const ValidatorId id : {3, 4}) cluster.kill(id);
+  story.loop.run_for(10s);
   EXPECT_THAT(cluster.status(0).problem.value_or(""), HasSubstr("lacks a change"));
 }
 

@@ -12,11 +12,10 @@ constexpr size_t kRecentSeals = 256;
 }  // namespace
 
 Agreement::Agreement(Context& context, const Replay& replay, ReadSeals read,
-                     std::function<bool()> has_leader, Callback<Error> on_diverged)
+                     Callback<Error> on_diverged)
     : context_(context),
       replay_(replay),
       read_(std::move(read)),
-      has_leader_(std::move(has_leader)),
       on_diverged_(std::move(on_diverged)),
       recent_{{replay.head().seal.number, replay.head().seal_hash}},
       last_told_(context.self()) {}
@@ -39,8 +38,15 @@ void Agreement::receive(ValidatorId from, const SealClaim& claim) {
   count(from, claim);
 }
 
+// A ledger that lacks a committed change of the validators is behind, or has grown from an image
+// from before that change. A majority of those must not make others erase the true one, so it only
+// asks.
+bool Agreement::may_vouch() const {
+  return replay_.head().validators->set->version() >= context_.validators()->version();
+}
+
 void Agreement::compare(ValidatorId from, const SealClaim& claim, const ledger::SealHash& own) {
-  if (claim.wants_reply) context_.send(from, SealClaim{claim.number, own});
+  if (claim.wants_reply && may_vouch()) context_.send(from, SealClaim{claim.number, own});
   if (claim.hash != own) poll(claim.number, own);
 }
 
@@ -55,7 +61,8 @@ void Agreement::tick() {
   const Head& head = replay_.head();
   const bool stands_still = std::exchange(told_seal_, head.seal.number) == head.seal.number;
   const bool is_left_behind = stands_still && newest_claimed_ > head.seal.number;
-  context_.send(last_told_, SealClaim{head.seal.number, head.seal_hash, is_left_behind});
+  context_.send(last_told_,
+                SealClaim{head.seal.number, head.seal_hash, is_left_behind || !may_vouch()});
 }
 
 void Agreement::poll(ledger::SealNumber number, const ledger::SealHash& own) {
@@ -66,12 +73,12 @@ void Agreement::poll(ledger::SealNumber number, const ledger::SealHash& own) {
 }
 
 void Agreement::count(ValidatorId from, const SealClaim& claim) {
-  if (!poll_.own.wants_reply || claim.number != poll_.own.number) return;
+  if (!poll_.own.wants_reply || claim.wants_reply || claim.number != poll_.own.number) return;
   poll_.replies[from] = claim.hash;
   const auto same = std::ranges::count_if(poll_.replies, [&](const auto& reply) {
     return reply.second == claim.hash && context_.phase_of(reply.first) == ledger::Phase::voting;
   });
-  if (claim.hash != poll_.own.hash && same > context_.size() / 2 && has_leader_()) {
+  if (claim.hash != poll_.own.hash && same > context_.size() / 2) {
     on_diverged_({kDiverged, fmt::format("a majority has another seal {}", claim.number)});
   }
 }

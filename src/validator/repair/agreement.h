@@ -11,12 +11,10 @@ namespace pledger::validator {
 inline constexpr const char* kDiverged = "diverged";
 
 // Compares seal hashes with one peer after another. After a difference it asks everyone, and gives
-// this validator up if a majority agree on another hash. That waits for a leader, since a majority
-// that cannot elect one may be on old disks, and this may be the last copy of the true ledger.
+// this validator up if a majority agree on another hash.
 class Agreement {
  public:
-  Agreement(Context& context, const Replay& replay, ReadSeals read,
-            std::function<bool()> has_leader, Callback<Error> on_diverged);
+  Agreement(Context& context, const Replay& replay, ReadSeals read, Callback<Error> on_diverged);
 
   void progressed(const Progress& progress);
   void receive(ValidatorId from, const SealClaim& claim);
@@ -29,6 +27,7 @@ class Agreement {
     std::map<ValidatorId, ledger::SealHash> replies;
   };
 
+  bool may_vouch() const;
   void poll(ledger::SealNumber number, const ledger::SealHash& own);
   void count(ValidatorId from, const SealClaim& claim);
   void compare(ValidatorId from, const SealClaim& claim, const ledger::SealHash& own);
@@ -37,7 +36,6 @@ class Agreement {
   Context& context_;
   const Replay& replay_;
   ReadSeals read_;
-  std::function<bool()> has_leader_;
   Callback<Error> on_diverged_;
   std::map<ledger::SealNumber, ledger::SealHash> recent_;
   Poll poll_;

@@ -22,9 +22,7 @@ RepairJobs::RepairJobs(Context& context, const Storage& storage, const CatchUp::
       seal_server_(context, read, fragment_sender_),
       snapshot_server_(context, storage.ledger, fragment_sender_),
       seal_repair_(context, storage.archive(), std::bind_front(&RepairJobs::repaired, this)),
-      agreement_(
-          context, commits.replay, read,
-          [&commits] { return commits.ordering.core().leader().has_value(); }, events_.fault) {
+      agreement_(context, commits.replay, read, events_.fault) {
   if (!awaited_seals_.empty()) seal_repair_.report(awaited_seals_.front());
 }
 
