@@ -8,4 +8,4 @@
 
 **Fix.** The block takes the safe's passphrase if there is one, never overwrites either copy, and stops if they differ. "Starting a member" does the same. Moving to a new seed puts the old passphrase with the old keys.
 
-**Tests.** `runbook_test.py` no longer copies the passphrase by hand before it restores, and checks that the safe's is unchanged.
+**Tests.** `runbook_test.py` no longer copies the passphrase by hand before it restores, and checks that the safe's is unchanged. That failed with the old block.

@@ -10,4 +10,4 @@
 
 **Cost.** HAProxy no longer reads `/etc/hosts`, so such members are given by IP address.
 
-**Tests.** `ProxyTest` in `blocks_test.py` runs the block's configuration against a name server of its own. It failed before.
+**Tests.** `ProxyTest` in `blocks_test.py` runs the block's configuration against a name server of its own. The old block fails it, since it never asks that server.

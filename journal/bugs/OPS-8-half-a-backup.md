@@ -8,4 +8,4 @@
 
 **Fix.** Before it stops the wallet, the block runs `wallet check --backup`. That reads every page, and refuses another passphrase, another party's seed and a member of a group.
 
-**Tests.** `find_half_a_backup` in `runbook_test.py`.
+**Tests.** `find_half_a_backup` in `runbook_test.py` failed with the old block.

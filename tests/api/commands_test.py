@@ -109,7 +109,8 @@ class OldWalletTest(unittest.TestCase):
         login.write_text(f"wallet = '127.0.0.1:{server.server_port}'\n"
                          "authority = 'authority.pem'\ntoken = 'any'\n")
         rows.write_text("reference,operation,amount\nA,draw,1\n")
-        for session in ({}, {"release": "0.3.0"}):  # Release 0.2 does not name itself.
+        sessions: list[dict[str, str]] = [{}, {"release": "0.3.0"}]  # 0.2 does not name itself.
+        for session in sessions:
             for said in (pledger("wallet", "accept", "P9-0", "--login", login, exits=1),
                          pledger("import", rows, "--login", login, exits=1)):
                 self.assertIn("earlier release", said.stderr)

@@ -325,8 +325,7 @@ Result<bool> reset_administrator(const fs::path& config_file, bool is_restore) {
   const auto member = MemberFile(source->config.data, source->seed).load();
   PLEDGER_TRY(member);
   const auto administrator = service::NewAdministrator::of(source->config);
-  const auto is_made =
-      repair(*source, {.administrator = administrator.clerk, .is_restore = is_restore});
+  auto is_made = repair(*source, {.administrator = administrator.clerk, .is_restore = is_restore});
   PLEDGER_TRY(is_made);
   PLEDGER_TRY(administrator.write_login(source->folder));
   PLEDGER_TRY(write_login(source->folder, source->folder, *member));

@@ -16,11 +16,11 @@ net::HttpReply roster_reply(const Roster& roster, const crypto::Key& key) {
                          std::string(as_text(encrypt(key, encode(roster)))));
 }
 
-RosterSearch::RosterSearch(net::EventLoop& loop, Links& links, NodeId self, crypto::Key key)
+RosterSearch::RosterSearch(net::EventLoop& loop, Links& links, NodeId self, const crypto::Key& key)
     : loop_(loop),
       links_(links),
       self_(self),
-      key_(std::move(key)),
+      key_(key),
       tls_(net::Tls::make({.any_host = true, .admits_strangers = true}).value()) {
   ask_later();
 }

@@ -16,7 +16,7 @@ net::HttpReply roster_reply(const Roster& roster, const crypto::Key& key);
 // it is destroyed.
 class RosterSearch {
  public:
-  RosterSearch(net::EventLoop& loop, Links& links, NodeId self, crypto::Key key);
+  RosterSearch(net::EventLoop& loop, Links& links, NodeId self, const crypto::Key& key);
 
  private:
   void ask_later();
