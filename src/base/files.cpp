@@ -104,6 +104,23 @@ Result<> rename_durably(const std::filesystem::path& from, const std::filesystem
   return sync_folder_of(to);
 }
 
+int settle_on_disk(int descriptor) {
+  // Only clean pages can be dropped. A failure here is of writes that nobody was told of.
+  const bool is_synced = ::fdatasync(descriptor) == 0;
+  if (const int error = ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED); error != 0) {
+    errno = error;
+    return -1;
+  }
+  return is_synced ? 0 : ::fdatasync(descriptor);
+}
+
+Result<> settle_on_disk(const std::filesystem::path& path) {
+  const File file(std::fopen(path.c_str(), "rbe"));
+  if (!file && errno == ENOENT) return {};
+  if (!file || settle_on_disk(::fileno(file.get())) != 0) return io_error("sync", path);
+  return {};
+}
+
 Result<> sync_folder_of(const std::filesystem::path& path) {
   const auto folder = std::filesystem::absolute(path).parent_path();
   const File parent(std::fopen(folder.c_str(), "re"));

@@ -32,6 +32,14 @@ Result<> copy_large_file(const std::filesystem::path& from, const std::filesyste
 // Renames a file or folder within its folder, durably.
 Result<> rename_durably(const std::filesystem::path& from, const std::filesystem::path& to);
 
+// Makes an open file read as it would after a reboot, with all that it then shows durable. Call it
+// before building on a file that was written in place. Linux reports a failed sync once, and keeps
+// the pages as if they had been written. On ext4 even writing them again does not save them.
+// It returns 0, or -1 with `errno` set.
+int settle_on_disk(int descriptor);
+// The same by name, if there is such a file. It ends this process's POSIX locks on it.
+Result<> settle_on_disk(const std::filesystem::path& path);
+
 // Makes it durable that a file or folder is at `path`, or that it is gone.
 Result<> sync_folder_of(const std::filesystem::path& path);
 

@@ -274,7 +274,11 @@ Result<> Archive::sync_oldest(std::span<const Unsynced> seals) {
   const SealNumber segment = seals.front().place.segment;
   std::vector<SealSlot> slots;
   for (const Unsynced& seal : seals) slots.push_back(seal.place.slot);
-  PLEDGER_TRY(ArchiveIndex(disk_, segment).write(first, slots));
+  const ArchiveIndex index(disk_, segment);
+  const Result<> listed =
+      has_index_failed_ ? index.write_in_new_file(first, slots) : index.write(first, slots);
+  has_index_failed_ = !listed;
+  PLEDGER_TRY(listed);
 
   const std::lock_guard lock(mutex_);
   if (first == segment) segments_.push_back(segment);

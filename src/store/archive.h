@@ -73,12 +73,13 @@ class Archive {
   FileSystem& disk_;
   const uint64_t segment_bytes_;
 
-  std::mutex write_mutex_;  // Held to write or sync a segment, and for these four.
+  std::mutex write_mutex_;  // Held to write or sync a segment, and for these five.
   // Each opening starts its own segment, so older files never change.
   std::shared_ptr<File> tail_;
   ledger::SealNumber tail_segment_ = 0;
   uint64_t tail_bytes_ = 0;
   std::optional<Error> lost_writes_;
+  bool has_index_failed_ = false;
 
   mutable std::mutex mutex_;  // Never held over I/O.
   std::vector<ledger::SealNumber> segments_;

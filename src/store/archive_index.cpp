@@ -26,6 +26,15 @@ Result<Bytes> read_around_bad_sectors(FileSystem& disk, const std::string& name)
   return bytes;
 }
 
+Bytes entries_of(ledger::SealNumber first, std::span<const SealSlot> slots) {
+  Bytes entries;
+  for (size_t at = 0; at < slots.size(); ++at) {
+    const Bytes entry = with_checksum(encode_versioned(kIndexVersion, slots[at]), first + at);
+    entries.insert(entries.end(), entry.begin(), entry.end());
+  }
+  return entries;
+}
+
 }  // namespace
 
 ArchiveIndex::ArchiveIndex(FileSystem& disk, ledger::SealNumber segment)
@@ -33,6 +42,8 @@ ArchiveIndex::ArchiveIndex(FileSystem& disk, ledger::SealNumber segment)
 
 // Bad entries at the end are torn writes. Any before a good one are damage, which reading finds.
 Result<size_t> ArchiveIndex::recover() const {
+  // A kill or a failed sync may have left some entries only in the kernel's memory.
+  if (!disk_.is_view()) PLEDGER_TRY(disk_.open(name_, Open::update));
   auto entries = read_whole(disk_, name_);
   const bool has_bad_sector = !entries && entries.error().code == kDamaged;
   if (has_bad_sector) entries = read_around_bad_sectors(disk_, name_);
@@ -45,13 +56,7 @@ Result<size_t> ArchiveIndex::recover() const {
   while (count > 0 && !is_whole(count - 1)) --count;
   if (disk_.is_view()) return count;
   entries->resize(count * kEntryBytes);
-  if (has_bad_sector) return replace_whole(disk_, name_, *entries).map([&] { return count; });
-  // In place, so that a full disk can still be opened.
-  const auto file = disk_.open(name_, Open::update);
-  PLEDGER_TRY(file);
-  PLEDGER_TRY((*file)->write(0, *entries));
-  PLEDGER_TRY((*file)->sync());
-  PLEDGER_TRY(disk_.sync_names());
+  PLEDGER_TRY(has_bad_sector ? replace_whole(disk_, name_, *entries) : disk_.sync_names());
   return count;
 }
 
@@ -64,17 +69,21 @@ Result<SealSlot> ArchiveIndex::read(ledger::SealNumber number) const {
 }
 
 Result<> ArchiveIndex::write(ledger::SealNumber first, std::span<const SealSlot> slots) const {
-  Bytes entries;
-  for (size_t at = 0; at < slots.size(); ++at) {
-    const Bytes entry = with_checksum(encode_versioned(kIndexVersion, slots[at]), first + at);
-    entries.insert(entries.end(), entry.begin(), entry.end());
-  }
   const bool is_new = first == segment_;
   const auto file = disk_.open(name_, is_new ? Open::create : Open::update);
   PLEDGER_TRY(file);
-  PLEDGER_TRY((*file)->write((first - segment_) * kEntryBytes, entries));
+  PLEDGER_TRY((*file)->write((first - segment_) * kEntryBytes, entries_of(first, slots)));
   PLEDGER_TRY((*file)->sync());
   return is_new ? disk_.sync_names() : Result<>{};
+}
+
+Result<> ArchiveIndex::write_in_new_file(ledger::SealNumber first,
+                                         std::span<const SealSlot> slots) const {
+  auto entries = first == segment_ ? Bytes() : read_around_bad_sectors(disk_, name_);
+  PLEDGER_TRY(entries);
+  entries->resize((first - segment_) * kEntryBytes);
+  std::ranges::copy(entries_of(first, slots), std::back_inserter(*entries));
+  return replace_whole(disk_, name_, *entries);
 }
 
 }  // namespace pledger::store

@@ -18,12 +18,13 @@ class ArchiveIndex {
   // A segment is named for its first seal.
   ArchiveIndex(FileSystem& disk, ledger::SealNumber segment);
 
-  // How many seals it lists. Unless the disk is a view, it writes those entries again and syncs
-  // them: a kill or a failed sync may have left some only in the kernel's memory.
+  // How many seals it lists. Unless the disk is a view, those entries are durable.
   Result<size_t> recover() const;
   Result<SealSlot> read(ledger::SealNumber number) const;
   // Lists the seals from `first` on, durably.
   Result<> write(ledger::SealNumber first, std::span<const SealSlot> slots) const;
+  // The same, after a `write` that failed.
+  Result<> write_in_new_file(ledger::SealNumber first, std::span<const SealSlot> slots) const;
 
  private:
   FileSystem& disk_;

@@ -129,10 +129,31 @@ TEST_F(ArchiveTest, SealsThatAreDurableAtAStartOutlastAPowerCutDespiteAFailedSyn
     ASSERT_FALSE(index->sync());
     disk.fail_syncs({});
 
-    ASSERT_EQ(open(disk)->durable(), kSeals);
+    const ledger::SealNumber at_start = open(disk)->durable();
+    ASSERT_GE(at_start, segment - 1);
     disk.cut_power(seed);
-    EXPECT_EQ(open(disk)->durable(), kSeals);
+    EXPECT_EQ(open(disk)->durable(), at_start);
+    fill_and_check(disk);
   }
+}
+
+TEST_F(ArchiveTest, AnIndexThatCanNoLongerBeWrittenIsReplaced) {
+  MemoryFileSystem disk;
+  {
+    const auto archive = open(disk);
+    ASSERT_TRUE(archive->put(history_.seals[0].files));
+    ASSERT_TRUE(archive->sync());
+    disk.refuse_writes(disk.list(kIndexPrefix)->back());
+    ASSERT_TRUE(archive->put(history_.seals[1].files));
+    ASSERT_FALSE(archive->sync());
+    ASSERT_TRUE(archive->sync());
+  }
+  disk.cut_power(1);
+  disk.refuse_writes(disk.list(kIndexPrefix)->back());
+  const auto archive = Archive::open(disk);
+  ASSERT_TRUE(archive);
+  EXPECT_EQ((*archive)->read(1), history_.seals[0].files);
+  EXPECT_EQ((*archive)->read(2), history_.seals[1].files);
 }
 
 TEST_F(ArchiveTest, ABadSectorInTheNewestIndexIsRepairedToo) {

@@ -34,14 +34,14 @@ class File {
     }
     return {};
   }
-  // After a failure the bytes may be only in memory, and a later sync succeeds without them. So
-  // they count as durable only once they have been written again.
+  // After a failure the bytes may be only in memory, where neither another sync nor writing them
+  // again saves them. So give up this object, and use a new file or open this one for update.
   virtual Result<> sync() = 0;
 };
 
 enum class Open {
-  read,  // kNotFound if there is no such file, as for `update`.
-  update,
+  read,    // kNotFound if there is no such file, as for `update`.
+  update,  // The file shows only what is durable, as after a reboot. This costs a sync.
   create,  // A new empty file in place of any other. Hard links to the old one keep its bytes.
 };
 

@@ -63,20 +63,15 @@ bool has_frame_after(ByteView segment, uint64_t salt, uint64_t offset) {
   return as_text(segment).find(as_text(encode(salt)), offset + 1) != std::string_view::npos;
 }
 
-struct Frame {
-  uint64_t start = kHeaderBytes;
+// Returns where the last whole frame ends.
+uint64_t visit_frames(ByteView segment, uint64_t salt, const std::function<void(ByteView)>& visit) {
   uint64_t end = kHeaderBytes;
-};
-
-// Returns the last whole frame.
-Frame visit_frames(ByteView segment, uint64_t salt, const std::function<void(ByteView)>& visit) {
-  Frame last;
   Bytes record;
-  while (const auto records = frame_at(segment, salt, last.end)) {
+  while (const auto records = frame_at(segment, salt, end)) {
     for (Decoder decoder(*records); decoder.read(record);) visit(record);
-    last = {last.end, last.end + kFramePrefixBytes + records->size() + sizeof(Checksum)};
+    end += kFramePrefixBytes + records->size() + sizeof(Checksum);
   }
-  return last;
+  return end;
 }
 
 // Durable. A log with no segment has no mark.
@@ -132,6 +127,9 @@ Result<Log> Log::open(FileSystem& disk, const Visitor& visit) {
 
 Result<> Log::replay(SegmentNumber number, bool is_last, const Visitor& visit) {
   const std::string name = numbered_name(kLogPrefix, number);
+  // Before any reading, since the sync of the last frame may have failed before this start.
+  auto file = disk_->open(name, is_last ? Open::update : Open::read);
+  PLEDGER_TRY(file);
   const auto header = read_header(*disk_, number);
   PLEDGER_TRY(header);
   const auto bytes = is_last ? read_whole(*disk_, name)
@@ -139,20 +137,13 @@ Result<> Log::replay(SegmentNumber number, bool is_last, const Visitor& visit) {
                                  return read_range(*disk_, name, 0, next.previous_size);
                                });
   PLEDGER_TRY(bytes);
-  const auto [last_frame, end] =
+  const uint64_t end =
       visit_frames(*bytes, header->salt, [&](ByteView record) { visit(number, record); });
   // A segment gets its name only once its first frame is durable.
   const bool ends_early = is_last
                               ? end == kHeaderBytes || has_frame_after(*bytes, header->salt, end)
                               : end != bytes->size();
   if (ends_early) return damaged(name);
-  auto file = disk_->open(name, Open::update);
-  PLEDGER_TRY(file);
-  if (is_last) {
-    // Its sync may have failed before this start.
-    PLEDGER_TRY((*file)->write(last_frame, ByteView(*bytes).subspan(last_frame, end - last_frame)));
-    PLEDGER_TRY((*file)->sync());
-  }
   current_ = {number, header->salt, end, std::move(*file)};
   return {};
 }
@@ -175,11 +166,16 @@ Result<> Log::set_aside(FileSystem& disk) {
 }
 
 Result<> Log::write(std::span<const ByteView> records) {
-  if (!current_.file) return write_in_new_segment(records);
+  if (needs_new_segment()) return write_in_new_segment(records);
   PLEDGER_TRY(settle_doubt());
+  // A file that fails is given up: it may lie on a bad sector, or keep later writes only in memory.
+  // A write that is refused for lack of room does it no harm.
   const auto end = write_frame(*current_.file, current_.salt, current_.size, records);
+  if (!end && end.error().code != kDiskFull) current_.file.reset();
   PLEDGER_TRY(end);
-  PLEDGER_TRY(current_.file->sync());
+  const Result<> synced = current_.file->sync();
+  if (!synced) current_.file.reset();
+  PLEDGER_TRY(synced);
   current_.size = *end;
   return {};
 }

@@ -15,7 +15,7 @@ class Log {
   // The record's bytes last only for the call.
   using Visitor = std::function<void(SegmentNumber segment, ByteView record)>;
 
-  // Visits every kept record in order, and makes them durable. A torn last group is left out.
+  // Visits every kept record in order. All are durable. A torn last group is left out.
   // Anything else that is wrong gives kDamaged, perhaps after some visits: mark the disk blank,
   // `set_aside` the log and open it again. The caller must notice if the oldest segments are lost.
   static Result<Log> open(FileSystem& disk, const Visitor& visit);
@@ -25,8 +25,10 @@ class Log {
   // Appends the records and syncs: after a crash the log has all of them or none. After a failure
   // the log is still usable; the failed group may survive a crash only until a later write works.
   Result<> write(std::span<const ByteView> records);
-  // The same, as the first group of the next segment. Segments change only here.
+  // The same, as the first group of the next segment.
   Result<> write_in_new_segment(std::span<const ByteView> records);
+  // Whether `write` would begin a segment too: the log is empty, or a write to this one failed.
+  bool needs_new_segment() const { return !current_.file; }
 
   // Drops the segments below `first_kept`, never the current one. Their files are reused, which
   // makes syncs cheaper: so keep segments about equal in size.

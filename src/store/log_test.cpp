@@ -168,6 +168,37 @@ TEST(Log, ARestartAfterAFailedSyncBuildsOnNothingThatIsOnlyInMemory) {
   }
 }
 
+TEST(Log, AGroupThatIsWrittenAgainAfterAFailedSyncIsDurable) {
+  for (const uint64_t seed : test_seeds(0, 9)) {
+    for (size_t failing = 0; failing < kGroups; ++failing) {
+      MemoryFileSystem disk;
+      Opened opened(disk);
+      for (size_t number = 0; number < failing; ++number) {
+        ASSERT_TRUE(write_group(*opened.log, number));
+      }
+      disk.fail_syncs(seed);
+      for (int tries = 0; tries < 3; ++tries) ASSERT_FALSE(write_group(*opened.log, failing));
+      disk.fail_syncs({});
+
+      ASSERT_TRUE(write_group(*opened.log, failing));
+      disk.cut_power(seed);
+      ASSERT_EQ(Opened(disk).records, groups(0, failing + 1));
+    }
+  }
+}
+
+TEST(Log, ASegmentThatCanNoLongerBeWrittenIsLeftBehind) {
+  MemoryFileSystem disk;
+  Opened before(disk);
+  ASSERT_TRUE(write_group(before.log.value(), 0));
+  disk.refuse_writes(disk.list(kLogPrefix)->back());
+  Opened opened(disk);
+  ASSERT_TRUE(opened.log);
+  EXPECT_FALSE(write_group(*opened.log, 1));
+  EXPECT_TRUE(write_group(*opened.log, 1));
+  EXPECT_EQ(Opened(disk).records, groups(0, 2));
+}
+
 TEST(Log, LosingTheNewestSegmentsOrAllIsDamage) {
   MemoryFileSystem disk;
   Opened written(disk);

@@ -25,16 +25,12 @@ struct Inode {
   size_t synced_size = 0;
   std::vector<Overwritten> unsynced;
   bool has_bad_sector = false;
-  // Sectors that a failed sync left only in memory, by their offsets, with what the disk has.
+  bool refuses_writes = false;
+  // Sectors that a failed sync left only in memory, by their offsets, with what the disk has. As on
+  // ext4, no later write to one reaches the disk until the memory has been dropped.
   std::map<uint64_t, Bytes> forgotten;
 
-  // Any write to a forgotten sector makes all of it unsynced again.
   void write(uint64_t offset, ByteView bytes) {
-    auto sector = forgotten.lower_bound(offset - offset % kSectorBytes);
-    for (; sector != forgotten.end() && sector->first < offset + bytes.size();
-         sector = forgotten.erase(sector)) {
-      unsynced.push_back({sector->first, sector->second.size(), std::move(sector->second)});
-    }
     const auto from = content.begin() + std::min<size_t>(offset, content.size());
     const auto to = content.begin() + std::min<size_t>(offset + bytes.size(), content.size());
     unsynced.push_back({offset, bytes.size(), Bytes(from, to)});
@@ -54,10 +50,17 @@ struct Inode {
       const size_t size = std::min(kSectorBytes, content.size() - at);
       const ByteView on_disk = ByteView(content).subspan(at, size);
       if (!std::ranges::equal(on_disk, ByteView(in_memory).subspan(at, size))) {
-        forgotten[at] = to_bytes(on_disk);
+        forgotten.try_emplace(at, to_bytes(on_disk)).first->second.resize(kSectorBytes);
       }
     }
     content = in_memory;
+  }
+
+  void drop_memory() {
+    for (const auto& [offset, on_disk] : std::exchange(forgotten, {})) {
+      std::copy_n(on_disk.begin(), std::min(kSectorBytes, content.size() - offset),
+                  content.begin() + offset);
+    }
   }
 
   void undo_unsynced(unsigned lost_quarters, std::minstd_rand& random) {
@@ -67,9 +70,7 @@ struct Inode {
   void cut_power(std::minstd_rand& random) {
     const unsigned lost_quarters = std::array{0, 1, 3, 4, 4}[random() % 5];
     undo_unsynced(lost_quarters, random);
-    for (const auto& [offset, on_disk] : std::exchange(forgotten, {})) {
-      std::ranges::copy(on_disk, content.begin() + offset);
-    }
+    drop_memory();
     const size_t grown = content.size() - synced_size;
     if (lost_quarters == 4) content.resize(synced_size);
     if (lost_quarters == 3) content.resize(synced_size + random() % (grown + 1));
@@ -127,6 +128,23 @@ struct Image {
     return {};
   }
 
+  Result<> sync(Inode& inode) {
+    if (failing_syncs && !inode.unsynced.empty()) {
+      inode.fail_sync(*failing_syncs);
+      return fail(kDiskFull, "the volume under the disk is full");
+    }
+    inode.sync();
+    return {};
+  }
+
+  Result<> settle(Inode& inode) {
+    if (!inode.unsynced.empty()) PLEDGER_TRY(begin_change());
+    std::ignore = sync(inode);
+    inode.drop_memory();
+    inode.sync();
+    return {};
+  }
+
   Result<> begin_change_of_names() {
     return begin_change().map([&] { earlier_names.push_back(names); });
   }
@@ -167,7 +185,9 @@ class MemoryFileSystem::Handle final : public File {
     const std::lock_guard lock(disk_->mutex);
     PLEDGER_TRY(require_open());
     PLEDGER_TRY(disk_->image.begin_change());
-    if (inode_->has_bad_sector && offset < kSectorBytes) return fail(kIoError, "a bad sector");
+    if (inode_->refuses_writes || (inode_->has_bad_sector && offset < kSectorBytes)) {
+      return fail(kIoError, "a bad sector");
+    }
     const uint64_t size = inode_->content.size();
     const uint64_t limit = size + std::min(disk_->image.free_bytes(), kUnlimited - size);
     if (offset < limit) inode_->write(offset, bytes.first(std::min(bytes.size(), limit - offset)));
@@ -179,12 +199,7 @@ class MemoryFileSystem::Handle final : public File {
     const std::lock_guard lock(disk_->mutex);
     PLEDGER_TRY(require_open());
     PLEDGER_TRY(disk_->image.begin_change());
-    if (auto& random = disk_->image.failing_syncs; random && !inode_->unsynced.empty()) {
-      inode_->fail_sync(*random);
-      return fail(kDiskFull, "the volume under the disk is full");
-    }
-    inode_->sync();
-    return {};
+    return disk_->image.sync(*inode_);
   }
 
  private:
@@ -223,6 +238,7 @@ Result<std::unique_ptr<File>> MemoryFileSystem::open(const std::string& name, Op
   }
   const auto found = image.names.find(name);
   if (found == image.names.end()) return missing(name);
+  if (mode == Open::update) PLEDGER_TRY(image.settle(*found->second));
   return std::make_unique<Handle>(disk_, found->second);
 }
 
@@ -296,6 +312,11 @@ uint64_t MemoryFileSystem::used_bytes() const {
 void MemoryFileSystem::ruin_first_sector(const std::string& name) {
   const std::lock_guard lock(disk_->mutex);
   disk_->image.names.at(name)->has_bad_sector = true;
+}
+
+void MemoryFileSystem::refuse_writes(const std::string& name) {
+  const std::lock_guard lock(disk_->mutex);
+  disk_->image.names.at(name)->refuses_writes = true;
 }
 
 bool MemoryFileSystem::damage(uint64_t seed, std::string_view prefix) {

@@ -28,14 +28,17 @@ class MemoryFileSystem final : public FileSystem {
   void cut_power(uint64_t seed);
   // After this many more writes, syncs and changes of names, they all fail with kIoError.
   void fail_after(uint64_t changes);
-  // Until it is called with no seed, each sync that has something to write fails as on Linux: what
-  // was written can still be read, but no later sync saves it, so a power cut loses some or all.
+  // Until it is called with no seed, each sync that has something to write fails as on ext4: what
+  // was written can still be read, but no later write or sync of those sectors saves them. A power
+  // cut, or opening the file for update, then loses some or all.
   void fail_syncs(std::optional<uint64_t> seed);
   // Writes that would take the files past this many bytes in all fail with kDiskFull.
   void set_capacity(uint64_t bytes);
   uint64_t used_bytes() const;
   // That part of that file can never be read or written again.
   void ruin_first_sector(const std::string& name);
+  // That file can still be read, but never written again.
+  void refuse_writes(const std::string& name);
   // Flips one bit in one of the files whose names start with `prefix`. False if all are empty.
   bool damage(uint64_t seed, std::string_view prefix = "");
 

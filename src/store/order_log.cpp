@@ -129,7 +129,7 @@ Result<> OrderLog::write(std::span<const LogChange> changes) {
 }
 
 Result<> OrderLog::append(std::span<const LogChange> changes) {
-  const bool new_segment = log_.segment() == 0 || log_.segment_bytes() >= segment_bytes_;
+  const bool new_segment = log_.needs_new_segment() || log_.segment_bytes() >= segment_bytes_;
   std::vector<Bytes> records;
   if (new_segment) {
     const order::Write first{.hard_state = summary_.hard_state,

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/descriptor.h"
+#include "base/files.h"
 #include "store/file_system.h"
 
 namespace pledger::store {
@@ -105,7 +106,10 @@ class PosixFile final : public File {
     return {};
   }
 
-  Result<> sync() override { return checked(::fdatasync(descriptor_.get()), "sync", path_); }
+  Result<> sync() override {
+    if (synced_) synced_ = checked(::fdatasync(descriptor_.get()), "sync", path_);
+    return synced_;
+  }
 
  private:
   // Some file systems refuse the flag, and others the alignment or a write that was cut short.
@@ -118,6 +122,7 @@ class PosixFile final : public File {
 
   Descriptor descriptor_;
   fs::path path_;
+  Result<> synced_;  // A failure stays, since Linux would report it only once.
 };
 
 class PosixFileSystem final : public FileSystem {
@@ -132,7 +137,10 @@ class PosixFileSystem final : public FileSystem {
     if (mode == Open::create) flags |= O_CREAT | O_EXCL;
     const int descriptor = ::openat(folder_.get(), name.c_str(), flags, 0640);
     if (descriptor < 0) return failure("open", path_ / name);
-    return std::make_unique<PosixFile>(descriptor, path_ / name);
+    auto file = std::make_unique<PosixFile>(descriptor, path_ / name);
+    if (mode == Open::update)
+      PLEDGER_TRY(checked(settle_on_disk(descriptor), "sync", path_ / name));
+    return file;
   }
 
   Result<std::vector<std::string>> list(std::string_view prefix) override {

@@ -84,7 +84,8 @@ class Database final : public Storage {
     connection_ = std::move(*connection);
     connection_.count_log_pages(log_pages_);
     guard_.take_salt_from(connection_.main_file());
-    const auto verdict = judge_leftover_log(log_of(file));
+    PLEDGER_TRY(holding_file_lock([&] { return settle_files(file); }));
+    const auto verdict = holding_file_lock([&] { return judge_leftover_log(log_of(file)); });
     PLEDGER_TRY(verdict);
     if (verdict->has_lost_writes) {
       spdlog::warn("{} is damaged or was not written for this store, which lacks the last writes",
@@ -96,7 +97,7 @@ class Database final : public Storage {
     PLEDGER_TRY(set_up(connection_, key_));
     log_ = connection_.log_file();
     if (verdict->has_lost_writes) PLEDGER_TRY(check_pages());
-    PLEDGER_TRY(write_log_again());
+    PLEDGER_TRY(sync());
     PLEDGER_TRY(sync_folder_of(file));
     return begin_new_log();
   }
@@ -229,35 +230,34 @@ class Database final : public Storage {
     return written;
   }
 
-  // It holds the store's lock meanwhile, since the log of a running wallet changes as it is read.
-  Result<LogVerdict> judge_leftover_log(const std::filesystem::path& log) {
-    if (std::error_code error; !std::filesystem::exists(log, error) && !error) return LogVerdict{};
+  // For what must not happen to the files of a running wallet, before SQLite has taken its lock.
+  template <class Use>
+  std::invoke_result_t<Use> holding_file_lock(Use use) {
     sqlite3_file* file = connection_.main_file();
     for (const int level : {SQLITE_LOCK_SHARED, SQLITE_LOCK_RESERVED, SQLITE_LOCK_EXCLUSIVE}) {
       PLEDGER_TRY(result_of(file->pMethods->xLock(file, level)));
     }
-    const auto pages = parts_of(file, kPageBytes);
+    auto result = use();
+    PLEDGER_TRY(result_of(file->pMethods->xUnlock(file, SQLITE_LOCK_NONE)));
+    return result;
+  }
+
+  // What an earlier process left may be readable and not on the disk. The store's own file comes
+  // last, since that ends the lock.
+  static Result<> settle_files(const std::filesystem::path& file) {
+    return settle_on_disk(log_of(file))
+        .and_then([&] { return settle_on_disk(file); })
+        .map_error([](const Error& error) { return Error{"storage", error.message}; });
+  }
+
+  Result<LogVerdict> judge_leftover_log(const std::filesystem::path& log) {
+    if (std::error_code error; !std::filesystem::exists(log, error) && !error) return LogVerdict{};
+    const auto pages = parts_of(connection_.main_file(), kPageBytes);
     const auto first_page = pages.and_then([](const NextPart& next) { return next(); });
     const auto content = read_file(log);
-    PLEDGER_TRY(result_of(file->pMethods->xUnlock(file, SQLITE_LOCK_NONE)));
     PLEDGER_TRY(first_page);
     PLEDGER_TRY(content);
     return judge_log(*content, *first_page, key_);
-  }
-
-  // After a failed sync the kernel keeps the pages as if they had been written. So what an earlier
-  // process left may be readable and not on the disk, where no sync alone would put it.
-  Result<> write_log_again() {
-    const auto next = parts_of(log_);
-    PLEDGER_TRY(next);
-    for (int64_t at = 0;;) {
-      const Result<ByteView> part = (*next)();
-      PLEDGER_TRY(part);
-      if (part->empty()) return sync();
-      const auto size = static_cast<int>(part->size());
-      PLEDGER_TRY(result_of(log_->pMethods->xWrite(log_, part->data(), size, at)));
-      at += size;
-    }
   }
 
   // The note only helps to tell damage from a torn write, so it needs no sync and may fail.

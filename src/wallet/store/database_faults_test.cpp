@@ -1,7 +1,10 @@
 // The store on a disk that fails as real ones do under Linux.
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <map>
+#include <set>
 
 #include "base/files.h"
 #include "base/temp_dir.h"
@@ -15,35 +18,35 @@ namespace {
 
 namespace fs = std::filesystem;
 
+std::function<void(int descriptor)> on_dropped_cache;
+
 // The real files play the page cache, and this keeps what has reached the disk beneath one store.
-// While it is full, a sync of new blocks fails once and marks them clean.
+// While it is full, a sync of new blocks fails once and marks them clean. As on ext4, no later
+// write to those blocks reaches the disk until the file's cache has been dropped.
 class ThinVolume final : public sql::FileLayer {
  public:
-  ThinVolume() { sqlite3_vfs_register(sqlite3_vfs_find(name()), /*makeDflt=*/1); }
-  ~ThinVolume() override { sqlite3_vfs_register(sqlite3_vfs_find("unix"), /*makeDflt=*/1); }
+  explicit ThinVolume(const fs::path& store)
+      : images_{{Kind::main, {.path = store}}, {Kind::log, {.path = log_of(store)}}} {
+    sqlite3_vfs_register(sqlite3_vfs_find(name()), /*makeDflt=*/1);
+    on_dropped_cache = [this](int descriptor) { drop_cache(descriptor); };
+  }
+  ~ThinVolume() override {
+    on_dropped_cache = {};
+    sqlite3_vfs_register(sqlite3_vfs_find("unix"), /*makeDflt=*/1);
+  }
 
   int write(File file, ByteView content, int64_t offset) override {
     images_[file.kind].dirty.emplace_back(offset, to_bytes(content));
     return FileLayer::write(file, content, offset);
   }
   int truncate(File file, int64_t size) override {
-    Bytes& stored = images_[file.kind].stored;
-    stored.resize(std::min<size_t>(stored.size(), size));
+    Image& image = images_[file.kind];
+    image.stored.resize(std::min<size_t>(image.stored.size(), size));
+    std::erase_if(image.unwritten,
+                  [&](size_t block) { return block * kPageBytes >= size_t(size); });
     return FileLayer::truncate(file, size);
   }
-  int sync(File file, int) override {
-    Image& image = images_[file.kind];
-    int status = SQLITE_OK;
-    for (const auto& [offset, content] : std::exchange(image.dirty, {})) {
-      if (is_full && offset + content.size() > image.stored.size()) {
-        status = SQLITE_IOERR_FSYNC;
-        continue;
-      }
-      image.stored.resize(std::max(image.stored.size(), offset + content.size()));
-      std::ranges::copy(content, image.stored.data() + offset);
-    }
-    return status;
-  }
+  int sync(File file, int) override { return write_back(images_[file.kind]); }
 
   void write_what_a_power_cut_leaves(const fs::path& file) {
     ASSERT_TRUE(write_file(file, images_[Kind::main].stored));
@@ -54,9 +57,43 @@ class ThinVolume final : public sql::FileLayer {
 
  private:
   struct Image {
-    Bytes stored;
-    std::vector<std::pair<size_t, Bytes>> dirty;
+    fs::path path{};
+    Bytes stored{};
+    std::vector<std::pair<size_t, Bytes>> dirty{};
+    std::set<size_t> unwritten{};  // Blocks.
   };
+
+  int write_back(Image& image) const {
+    int status = SQLITE_OK;
+    const size_t allotted = (image.stored.size() + kPageBytes - 1) / kPageBytes;
+    for (const auto& [offset, content] : std::exchange(image.dirty, {})) {
+      for (size_t done = 0, count = 0; done < content.size(); done += count) {
+        const size_t at = offset + done;
+        count = std::min(content.size() - done, kPageBytes - at % kPageBytes);
+        if (is_full && at / kPageBytes >= allotted) {
+          image.unwritten.insert(at / kPageBytes);
+          status = SQLITE_IOERR_FSYNC;
+        }
+        if (image.unwritten.contains(at / kPageBytes)) continue;
+        image.stored.resize(std::max(image.stored.size(), at + count));
+        std::copy_n(&content[done], count, &image.stored[at]);
+      }
+    }
+    return status;
+  }
+
+  void drop_cache(int descriptor) {
+    for (auto& [kind, image] : images_) {
+      std::error_code missing;
+      if (!fs::equivalent(image.path, "/proc/self/fd/" + std::to_string(descriptor), missing)) {
+        continue;
+      }
+      write_back(image);
+      image.unwritten.clear();
+      std::ofstream(image.path) << as_text(image.stored);
+    }
+  }
+
   std::map<Kind, Image> images_;
 };
 
@@ -83,6 +120,13 @@ class DatabaseFaults : public ::testing::Test {
     fs::copy_file(log_of(file), log_of(copy));
     return copy;
   }
+  void restart(std::shared_ptr<Storage>& database) {
+    const fs::path cache = killed();
+    database.reset();
+    fs::rename(cache, file);
+    fs::rename(log_of(cache), log_of(file));
+    database = open(file);
+  }
   static void change(const fs::path& path, const std::function<void(Bytes&)>& edit) {
     Bytes content = read_file(path).value();
     edit(content);
@@ -101,7 +145,7 @@ class DatabaseFaults : public ::testing::Test {
 TEST_F(DatabaseFaults, NothingIsAcknowledgedAfterASyncThatFailedInACheckpoint) {
   size_t acknowledged = 0;
   {
-    ThinVolume volume;
+    ThinVolume volume(file);
     const auto database = open(file);
     save_many(*database, 600);  // The log has been used again, so it needs no new blocks for now.
     volume.is_full = true;
@@ -116,7 +160,7 @@ TEST_F(DatabaseFaults, NothingIsAcknowledgedAfterASyncThatFailedInACheckpoint) {
 }
 
 TEST_F(DatabaseFaults, ABackupDoesNotUseUpTheReportOfAFailedSync) {
-  ThinVolume volume;
+  ThinVolume volume(file);
   const auto database = open(file);
   ASSERT_TRUE(save(*database));
   volume.is_full = true;
@@ -126,24 +170,40 @@ TEST_F(DatabaseFaults, ABackupDoesNotUseUpTheReportOfAFailedSync) {
 }
 
 TEST_F(DatabaseFaults, ARestartAfterAFailedSyncBuildsOnlyOnWhatIsOnTheDisk) {
+  size_t shown = 0;
   {
-    ThinVolume volume;
+    ThinVolume volume(file);
     auto database = open(file);
     save_many(*database, 5);
     volume.is_full = true;
     EXPECT_FALSE(save(*database, 100'000));
-    const fs::path cache = killed();
-    database.reset();
-    fs::rename(cache, file);
-    fs::rename(log_of(cache), log_of(file));
-
     volume.is_full = false;
-    database = open(file);
+    restart(database);
+    shown = rows_in(*database);
+    EXPECT_GE(shown, 5);
     save_many(*database, 20);
     volume.write_what_a_power_cut_leaves(other);
   }
-  EXPECT_EQ(rows_in(*open(other)), tried);
+  EXPECT_EQ(rows_in(*open(other)), shown + 20);
   EXPECT_FALSE(has_lost_writes);
+}
+
+TEST_F(DatabaseFaults, ARestartAfterAFailedCheckpointLeavesNoHoleInTheStore) {
+  size_t acknowledged = 0;
+  {
+    ThinVolume volume(file);
+    auto database = open(file);
+    ASSERT_TRUE(save(*database, 3'000'000));  // From now on the log needs no new blocks.
+    ASSERT_TRUE(save(*database));
+    volume.is_full = true;
+    while (tried < 3000 && save(*database, 3000)) acknowledged = tried;
+    volume.is_full = false;
+    restart(database);
+    save_many(*database, 20);
+    volume.write_what_a_power_cut_leaves(other);
+  }
+  ASSERT_TRUE(check_database(other, key));
+  EXPECT_GE(rows_in(*open(other)), acknowledged + 20);
 }
 
 TEST_F(DatabaseFaults, AKillAtAnyMomentIsNotTakenForALoss) {
@@ -240,3 +300,10 @@ TEST_F(DatabaseFaults, NoDamagedPageGivesAWrongValueOrPassesForABackup) {
 
 }  // namespace
 }  // namespace pledger::wallet
+
+// Stands in for the C library's in this program, so that the volume sees the very call.
+extern "C" int posix_fadvise(int descriptor, off_t offset, off_t size, int advice) noexcept {
+  const auto& drop = pledger::wallet::on_dropped_cache;
+  if (drop && offset == 0 && size == 0 && advice == POSIX_FADV_DONTNEED) drop(descriptor);
+  return 0;
+}
