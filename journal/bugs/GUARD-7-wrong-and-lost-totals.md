@@ -26,7 +26,8 @@ the time has already ended the period at the same seal. A period that 0.3 named 
 | No new rule, but wallets ask for a seal at that time | It needs a wallet to be running, and a busy ledger is still off by one seal |
 
 **Tests.** `PeriodsEnd.*` in `validator/commit/sealing_test.cpp` (idle, busy at six phases of the seals' rhythm, and with every validator down at the time), and
-`PeriodEndsTest.ALaterMemberKnowsEveryEarlierEndAndStillSkipsTheRest`. The fixtures' test opens the totals that 0.2 and 0.3 named.
+`PeriodEndsTest.ALaterMemberKnowsEveryEarlierEndAndStillSkipsTheRest`. Each fails with its fix taken out. `changing_banks_test.py` compares a timed total with the statements on real programs, and the fixtures' test opens the totals that 0.2 and 0.3 named.
+By hand, with validators and one bank at 0.4, and the other bank and an exporter at 0.3, both releases listed the same seal and opened 1,000.00 from one share of each.
 
 **Cost.** Commits pause for up to half a second at a period's end. After an election, ordering waits for the leader's replay. A newcomer reads the seals from the last act before each period's end up to that end,
 which can be most of the ledger if acts are rare. The validator now knows one field's name, `period_end`, in any contract.
