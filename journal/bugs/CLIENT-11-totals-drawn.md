@@ -8,7 +8,7 @@
 
 **Fix.** `find_totals` sees all rows before any is entered. A reference with a total's word is a total whatever its amount, unless it has a number that is no date, period or small count.
 Other rows are compared with the rows above and below them, with and without the bad ones, to half a cent for each row. A match counts if the row mentions a total, or has words where those rows have references.
-If any amount cannot be read, the word alone decides.
+So does a match with the draws less the repayments. If any amount cannot be read, the word alone decides.
 
 **Not chosen.** Refusing every reference with such a word would refuse `INV-1001 balance` and `Total 4417`, which are ordinary invoices.
 

@@ -12,5 +12,6 @@ Under the headings, a text with a reference and an amount in any order is a bad 
 **Not chosen.** Any two words with digits would refuse `Page 1 of 2` and phone numbers. Asking about every second sheet would ask about summaries and instructions.
 
 **Cost.** The wallet asks which sheet to read if a second one lists references with amounts, as a sheet of details does. It could as well be a sheet of repayments.
+A remark on a row of its own, such as `Limit 500000.00 under facility F-12`, must be deleted or left out. Reading 200,000 remarks takes 3.1 s, where it took 1.5 s.
 
 **Tests.** `Strays.ACellWithAReferenceAndAnAmountIsNoRemark`, `Workbook.ASheetWithNoOperationsIsJudgedByTheOneThatIsRead`, and `paste_as_words` in `changed_files_test`.

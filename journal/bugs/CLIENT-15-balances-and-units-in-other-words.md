@@ -7,7 +7,7 @@
 **Cause.** Both checks refused only the phrases that they listed.
 
 **Fix.** A word for a balance counts if only a date follows it, or if it is on the first row and no other. A short ending of "amounts in" is taken for a unit unless it is known to be dollars or no unit, so an unknown word now refuses the file.
-A currency's sign or short name counts beside a word for money.
+A currency's sign or short name counts beside a word for money. Signs of letters, such as `zł`, come from ICU.
 
 **Cost.** A first row that is described only as `Balance` needs the clerk's word, since it may be either an opening balance or the rest of a price. A title such as `Amounts in escrow` must be reworded.
 

@@ -57,6 +57,17 @@ void add_names(Currencies& all, const char* code, const std::string& language) {
   }
 }
 
+void add_sign(Currencies& all, const char* code) {
+  UErrorCode status = U_ZERO_ERROR;
+  int32_t size = 0;
+  const char16_t* name = ucurr_getName(icu::UnicodeString(code, -1, US_INV).getTerminatedBuffer(),
+                                       "en", UCURR_NARROW_SYMBOL_NAME, nullptr, &size, &status);
+  if (U_FAILURE(status) || size < 2) return;
+  std::string sign;
+  icu::UnicodeString(name, size).toUTF8String(sign);
+  if (sign != code) all.signs.insert(std::move(sign));
+}
+
 }  // namespace
 
 const Currencies& currencies() {
@@ -67,6 +78,7 @@ const Currencies& currencies() {
         ucurr_openISOCurrencies(UCURR_COMMON | UCURR_NON_DEPRECATED, &status));
     while (const char* code = uenum_next(codes.getAlias(), nullptr, &status)) {
       all.codes.insert(fold(code));
+      add_sign(all, code);
       for (const char* language : kLanguages) add_names(all, code, language);
     }
     PLEDGER_CHECK(U_SUCCESS(status));

@@ -13,6 +13,7 @@ struct Currencies {
   Set codes;  // "cad"
   Set names;  // "canadian dollars" and "dollars canadiens", with one space between words.
   Set nouns;  // "pounds" and "rand", which have other meanings too.
+  Set signs;  // Those of several letters, such as "zł" and "RM". These alone are not folded.
   Set names_of_us_dollar;
   size_t most_words = 0;  // In a name.
 };

@@ -274,14 +274,18 @@ TEST(Totals, OneIsNotDrawnWhereverItStandsAndWhateverItSums) {
        {one_bad + "Total March 2027,149.99,,", one_bad + "Total 4417,149.99,,",
         one_bad + "4 items,149.99,,", one_bad + "3,99.99,,", "Total Q1,7.00,,\n" + rows,
         "4417 Total,99.99,,\n" + rows, "March 2027,100.00,,\n" + rows, rows + "3 items,100.00,,",
+        rows + "Q1,99.99,,", rows + "Total-Q1,7,,", rows + "Total(3),7,,",
         rows + "A-4,-5.00,,\nTotal 4417,94.99,,", "Balance 01/03/2027,5000.00,,\n" + rows}) {
     EXPECT_THAT(read(kApart + table, kLeavingOut),
                 ElementsAre("draw A-1 33.33", "draw A-2 33.33", "draw A-3 33.33"))
         << table;
   }
-  for (const std::string row : {"A-4,99.99", "PO4,99.99", "A-3 balance,7.00", "Total 4417,500"}) {
+  for (const std::string row :
+       {"A-4,99.99", "PO4,99.99", "1003 A,99.99", "A-3 balance,7.00", "Total 4417,500"}) {
     EXPECT_EQ(read(kApart + rows + row).size(), 4) << row;
   }
+  EXPECT_THAT(failure(kApart + rows + "P-1,,9.99,\nNet 2027,90.00,,").bad_rows,
+              ElementsAre(is_bad(6, "total")));
   EXPECT_EQ(read(kApart + rows + "Total 17,5.00", {.different_rows = {{5, 5}}}).size(), 4);
 }
 
@@ -291,7 +295,7 @@ TEST(Balances, OneIsKnownByItsDateOrByStandingFirst) {
   };
   for (const std::string words :
        {"Balance", "Carry forward", "Balance from February", "Outstanding at 1 March",
-        "Saldo per 01.03.2027", "Old balance"}) {
+        "Saldo per 01.03.2027", "Old balance", "Balance on 1 March", "Balance 2026"}) {
     EXPECT_EQ(first(words), "bad_rows") << words;
   }
   for (const std::string words : {"Balance payment", "Outstanding", "Balance due 3 May"}) {
@@ -332,27 +336,44 @@ TEST(Amounts, HeadingsThatGiveOnlyTheChangedOnesPutRowsInDoubt) {
 
 TEST(Strays, ACellWithAReferenceAndAnAmountIsNoRemark) {
   const std::string table = "date,ref,draw,repay\n2027-03-01,A-1,1.00,\n";
-  for (const std::string cell :
-       {"2027-03-02 draw B-2 700.00", "2027-03-02 A-2 draw USD 700.00", "2027-03-02 C-2 700.00",
-        "2 March C-2 $700", "02.03.2027 4417 50", "C-2 700", "700 repay 4417 Mill"}) {
+  for (const std::string cell : {"2027-03-02 draw B-2 700.00", "2027-03-02 A-2 draw USD 700.00",
+                                 "2027-03-02 C-2 700.00", "2 March C-2 $700", "02.03.2027 4417 50",
+                                 "C-2 700", "2 March 2027 C-2 700", "700 repay 4417 Mill"}) {
     EXPECT_THAT(failure(table + cell + ",,,").bad_rows, ElementsAre(is_bad(3, "their columns")))
         << cell;
   }
-  for (const std::string cell : {"Page 1 of 2", "Printed 2027-03-02 10:15 by clerk 7",
-                                 "Call 020 7946 0958", "Rate 1.08 on 3 May 2027",
-                                 "IBAN DE89 3704 0044", "2027-03-02 10:15", "Form F-12 of 2027"}) {
+  for (const std::string cell :
+       {"Page 1 of 2", "2027-03-02 Drawdown report page 1", "Printed 2027-03-02 10:15 by clerk 7",
+        "Call 020 7946 0958", "Rate 1.08 on 3 May 2027", "IBAN DE89 3704 0044", "2027-03-02 10:15",
+        "Form F-12 of 2027"}) {
     EXPECT_EQ(code_of(table + cell + ",,,"), "accepted") << cell;
   }
+  EXPECT_EQ(code_of("2027-03-02 B-2 draw 700.00\n" + table), "bad_rows");
   EXPECT_EQ(code_of("\"Drawdown\",March,2027\n" + kHeadings + "A-1,draw,1"), "accepted");
 }
 
 TEST(Currencies, AUnitNeedNotBeKnownToRefuseAFile) {
   const std::string table = "\n" + kHeadings + "A,draw,1";
-  for (const std::string title :
-       {"Amounts in USD k", "Amounts in USD m", "Amounts in MUSD", "Drawdowns (USD m)",
-        "Drawdowns 2027 kUSD", "All amounts are euros", "Euro account", "Sterling facility",
-        "Drawdowns March €", "Drawdowns March 2027 - £", "Amounts in Rs.", "Amounts in RM",
-        "Amounts in zł", "Figures are stated in local currency", "Amounts in hundreds"}) {
+  for (const std::string title : {"Amounts in USD k",
+                                  "Amounts in USD m",
+                                  "Amounts in MUSD",
+                                  "Drawdowns (USD m)",
+                                  "Drawdowns 2027 kUSD",
+                                  "All amounts are euros",
+                                  "Euro account",
+                                  "Sterling facility",
+                                  "Drawdowns March €",
+                                  "Drawdowns March 2027 - £",
+                                  "Amounts in Rs.",
+                                  "Amounts in RM",
+                                  "Amounts in zł",
+                                  "Figures are stated in local currency",
+                                  "Amounts in hundreds of dollars",
+                                  "All amounts in k USD",
+                                  "Drawdowns USD mn March",
+                                  "Drawdowns in zł",
+                                  "Drawdowns (RM)",
+                                  "Amounts in RM unless stated"}) {
     EXPECT_THAT(failure(title + table).bad_rows, ElementsAre(is_bad(1, "plain dollars"))) << title;
   }
   for (const std::string title :
@@ -360,7 +381,8 @@ TEST(Currencies, AUnitNeedNotBeKnownToRefuseAFile) {
         "Office in Sterling Heights", "Warehouse in Thousand Oaks", "Cancelled invoices excluded",
         "Amounts in red are overdue", "Amounts in whole dollars", "Amounts in March 2027",
         "Euro Mills Ltd drawdowns", "Report by Li Yuan", "Facility of 5 MUSD", "Invoice fee 25 €",
-        "Sterling Bank statement"}) {
+        "Sterling Bank statement", "Amounts in U.S.D.", "Total amount in file",
+        "Drawdowns in UK"}) {
     EXPECT_EQ(code_of(title + table), "accepted") << title;
   }
 }

@@ -52,10 +52,12 @@ Strays::Verdict Strays::judge(const Record& record) const {
            '\n';
   }
   const bool is_below = record.row > layout_.heading_row;
-  const auto is_sentence = [&](const std::string& cell) { return reads_as_a_sentence(cell, true); };
+  const auto is_sentence = [&](const std::string& cell) {
+    return reads_as_a_sentence(cell, Place::cell);
+  };
   if (has_operation_and_amount(all) ||
-      (is_below &&
-       (reads_as_a_sentence(all, false) || std::ranges::any_of(own.cells, is_sentence)))) {
+      reads_as_a_sentence(all, is_below ? Place::row : Place::title) ||
+      (is_below && std::ranges::any_of(own.cells, is_sentence))) {
     return Verdict::request;
   }
   Verdict verdict = judge_in_place(own);
@@ -118,7 +120,7 @@ bool Strays::has_operation_and_amount(const std::string& text) const {
 
 // Whether it has a reference and an amount in any order, as "2027-03-02 draw B-2 USD 700" does.
 // A phone number or an account has two such words too, so something more must speak for a request.
-bool Strays::reads_as_a_sentence(const std::string& text, bool is_one_cell) const {
+bool Strays::reads_as_a_sentence(const std::string& text, Place place) const {
   static const RE2 kMoney(R"(.*\$.*|usd.*|.*\d[.,]\d\d|.*\d,\d{3})");
   if (!has_digit(text)) return false;
   const std::vector<std::string> terms = terms_in(text.substr(0, kMaxBytesLookedAt));
@@ -130,7 +132,9 @@ bool Strays::reads_as_a_sentence(const std::string& text, bool is_one_cell) cons
   for (size_t at = 0; at < terms.size(); ++at) {
     const std::string& term = terms[at];
     const bool follows_operation = at > 0 && words_.find(terms[at - 1]);
-    if (follows_operation && at > 1 && has_digit(terms[at - 2]) && is_a_number(term)) return true;
+    if (place != Place::title && follows_operation && at > 1 && has_digit(terms[at - 2]) &&
+        is_a_number(term))
+      return true;
     has_operation |= words_.find(term).has_value();
     if (!has_digit(term) || is_date(term)) continue;
     if (!is_a_number(term)) {
@@ -140,17 +144,21 @@ bool Strays::reads_as_a_sentence(const std::string& text, bool is_one_cell) cons
       ++amounts;
     } else if (!is_of_time(term)) {
       ++either;
-    } else if (at + 1 == terms.size() && at > 0 && !is_month(terms[at - 1])) {
+    } else if (at + 1 == terms.size() && at > 0 && !is_month(terms[at - 1]) &&
+               terms[at - 1] != "page" && terms[at - 1] != "of") {
       ++amounts;  // Such as 50 or 2000.
     }
   }
   if (amounts + either == 0) return false;
-  const bool is_dated = is_date(terms.front());
+  const bool is_dated =
+      is_date(terms[0]) || (terms.size() > 1 && is_of_time(terms[0]) && is_month(terms[1]));
+  if (place == Place::title)
+    return has_operation && is_dated && references > 0 && is_a_number(terms.back());
   if (has_operation && is_dated) return true;
   if (references + either == 0 || references + amounts + either < 2) return false;
   if (has_operation) return true;
   const bool is_terse = references == 1 && terms.size() == 2 && is_a_number(terms.back());
-  return is_one_cell && (has_money || is_dated || is_terse) && !mentions_a_total(text);
+  return place == Place::cell && (has_money || is_dated || is_terse) && !mentions_a_total(text);
 }
 
 bool Strays::swallows_a_row(const Record& record, char separator) const {

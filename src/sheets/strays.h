@@ -24,9 +24,12 @@ class Strays {
   bool swallows_a_row(const Record& record, char separator) const;
 
  private:
+  // Where a text stands. The likelier it is to be a remark, the more it must be like a request.
+  enum class Place : uint8_t { title, row, cell };
+
   Verdict judge_in_place(const Record& record) const;
   bool has_operation_and_amount(const std::string& text) const;
-  bool reads_as_a_sentence(const std::string& text, bool is_one_cell) const;
+  bool reads_as_a_sentence(const std::string& text, Place place) const;
 
   const Layout& layout_;
   Words words_;

@@ -45,7 +45,14 @@ class Run {
   // Whether the row is the total of at least `fewest` of the latest ones.
   bool is_summed_by(const Summand& row, size_t fewest) const {
     const size_t count = count_summed(row.amount);
-    if (count < fewest) return false;
+    return count >= fewest && is_label_over(row, count);
+  }
+
+  // Whether the row is labelled as a total of all these rows and others would be.
+  bool is_label_over_all(const Summand& row) const { return is_label_over(row, sums_.size() + 1); }
+
+ private:
+  bool is_label_over(const Summand& row, size_t count) const {
     if (row.hint == Hint::strong || mentions_a_total(row.reference)) return true;
     // A report may put the count of the rows where their references are.
     const bool is_count = row.reference == std::to_string(count);
@@ -53,11 +60,11 @@ class Run {
     const std::string form = form_of(row.reference);
     const auto same = last_with_form_.find(form);
     const bool stands_out = same == last_with_form_.end() || same->second + count < sums_.size();
-    const bool is_wordy = form.find(' ') != form.npos || !has_digit(form);
-    return row.hint != Hint::none || (stands_out && (is_wordy || is_count));
+    if (row.hint != Hint::none) return true;
+    return stands_out && (!has_document_number(row.reference) ||
+                          std::ranges::count(terms_in(row.reference), std::to_string(count)) > 0);
   }
 
- private:
   // Each row may have been rounded by half a cent after the total was taken.
   size_t count_summed(notes::Amount amount) const {
     const absl::int128 start = sums_.back() - amount.cents;
@@ -73,27 +80,40 @@ class Run {
 
 // Looks for the totals that stand under their rows, or else for those that stand over them.
 void find_sums(std::span<const Summand> rows, bool are_under, std::vector<bool>& are_totals) {
+  using enum pool::Operation;
   std::map<pool::Operation, Run> sound;
   std::map<pool::Operation, Run> all;
   const size_t fewest = are_under ? 1 : 2;
+  absl::int128 net = 0;  // Draws less repayments.
   for (size_t step = 0; step < rows.size(); ++step) {
     const size_t index = are_under ? step : rows.size() - 1 - step;
     const Summand& row = rows[index];
     if (are_totals[index] || !row.operation) continue;
     Run& of_sound = sound[*row.operation];
     Run& of_all = all[*row.operation];
-    are_totals[index] =
-        !row.is_request && (of_sound.is_summed_by(row, fewest) || of_all.is_summed_by(row, fewest));
+    const int sign = row.operation == draw ? 1 : row.operation == repay ? -1 : 0;
+    const bool is_net = all.contains(draw) && all.contains(repay) &&
+                        net * sign == row.amount.cents && of_all.is_label_over_all(row);
+    are_totals[index] = !row.is_request && (is_net || of_sound.is_summed_by(row, fewest) ||
+                                            of_all.is_summed_by(row, fewest));
     if (are_totals[index]) continue;
+    net += sign * row.amount.cents;
     of_all.add(row);
     if (!row.is_bad) of_sound.add(row);
   }
 }
 
+// As "Total-Q1" and "TOTAL2027" are. "TOTAL-77" may be an invoice.
+bool is_total_of_a_period(std::string_view reference) {
+  static const RE2 kJoined(fmt::format(R"({}[-_/]?(\D.+|.{{3,}}))", kTotals));
+  std::string period;
+  return RE2::FullMatch(fold(reference), kJoined, &period) && is_of_time(period);
+}
+
 // As "Balance from February" and "Saldo per 01.03.2027" are.
 bool is_dated_balance(const std::string& folded) {
   static const RE2 kBalanceAt(
-      R"(\PL*(?:balance|saldo|solde|outstanding)(?: (?:from|at|as|of|per|au|al|am|zum|vom|end))* (.+))");
+      R"(\PL*(?:balance|saldo|solde|outstanding)(?: (?:from|at|on|as|of|per|au|al|am|zum|vom|end))* (.+))");
   std::string rest;
   if (!RE2::FullMatch(folded, kBalanceAt, &rest)) return false;
   const std::vector<std::string> terms = terms_in(rest);
@@ -104,7 +124,7 @@ bool is_dated_balance(const std::string& folded) {
 }  // namespace
 
 bool mentions_a_total(std::string_view cell) {
-  static const RE2 kAmongWords(fmt::format(R"((?:^|[ (*]){}(?:[ :)*]|$))", kTotals));
+  static const RE2 kAmongWords(fmt::format(R"((?:^|[ (*]){}(?:[ :()*]|$))", kTotals));
   return RE2::PartialMatch(fold(cell), kAmongWords);
 }
 
@@ -134,11 +154,11 @@ Hint hint_of_a_total(std::string_view cell) {
   static const RE2 kRestOfAPrice(
       R"(\b(?:balance|saldo|solde) (?:payment|due|of|on|for|invoice|instal+ment|de|du)\b)");
   static const RE2 kMayDescribe(R"(\b(?:balance|saldo|solde|c/f|forward)\b)");
-  static const RE2 kOpens(R"((?:\pL+ )?(?:balance|saldo|solde)\b\D*)");
+  static const RE2 kOpens(R"((?:\pL+ )?(?:balance|saldo|solde)\b.*)");
   if (!mentions_a_total(cell)) return Hint::none;
   const std::string text = fold(cell);
   if (RE2::PartialMatch(text, kRestOfAPrice)) return Hint::none;
-  if (RE2::FullMatch(text, kOpens)) return Hint::opens;
+  if (RE2::FullMatch(text, kOpens) && !has_document_number(text)) return Hint::opens;
   return has_digit(text) || RE2::PartialMatch(text, kMayDescribe) ? Hint::weak : Hint::strong;
 }
 
@@ -151,8 +171,9 @@ std::vector<bool> find_totals(std::span<const Summand> rows) {
   std::vector<bool> are_totals;
   bool is_first = true;
   for (const Summand& row : rows) {
-    const bool is_labelled =
-        mentions_a_total(row.reference) && (has_gap || !has_document_number(row.reference));
+    const bool is_labelled = mentions_a_total(row.reference)
+                                 ? has_gap || !has_document_number(row.reference)
+                                 : is_total_of_a_period(row.reference);
     const bool is_opening = is_first && opens_once && row.hint == Hint::opens;
     are_totals.push_back(!row.is_request &&
                          (is_labelled || is_opening || (has_gap && row.hint == Hint::strong)));

@@ -131,14 +131,21 @@ bool has_currency_beside_money(const std::string& text) {
          });
 }
 
+// As in "Drawdowns in zł" and "Drawdowns (RM)". The text is as it is written.
+bool has_sign_of_letters(const std::string& text) {
+  static const RE2 kLed(fmt::format(R"((?i:{}).*(?:\b[Ii]n |\()(\pL+)\.?(?:\)|$))", kMoneyWords));
+  std::string sign;
+  return RE2::PartialMatch(text, kLed, &sign) && currencies().signs.contains(sign);
+}
+
 // What ends "Amounts in" is a unit, whether or not it is known. A longer ending, as in "Amounts in
 // red are overdue", is a remark.
 bool states_unknown_unit(const std::string& text) {
   static const RE2 kStated(
-      R"(\b(?:(?:amounts?|figures|values|sums)(?: (?:are|is|shown|stated|given|expressed))*|)"
-      R"(beträge|montants|importes|importi|bedragen) (?:in|en) ([^\s,;(]+(?: [^\s,;(]+)?) *(?:$|[,;(]))");
+      R"(\b(?:(?:amounts|figures|values|sums)(?: (?:are|is|shown|stated|given|expressed))*|)"
+      R"(beträge|montants|importes|importi|bedragen) (?:in|en) ([^\s,;(]+(?: [^\s,;(]+)??) *(?:$|[,;(]| (?:unless|except|only)\b))");
   static const RE2 kNoUnit(
-      R"(dollar|d[oó]lar|usd|\$|\b(?:us|full|total|arrears|transit|dispute|words|figures|bold|red|)"
+      R"(dollar|d[oó]lar|u\.?s\.?d|\$|\b(?:us|actuals|full|total|arrears|transit|dispute|words|figures|bold|red|)"
       R"(brackets|parentheses|units|column|order|this|the)\b)");
   std::string unit;
   return RE2::PartialMatch(text, kStated, &unit) && !RE2::PartialMatch(unit, kNoUnit) &&
@@ -223,8 +230,8 @@ std::optional<std::string_view> unit_in_note(std::string_view whole) {
   static const RE2 kMultiple(
       phrase(
           fmt::format(R"((?:usd ?|us\$ ?|\$ ?|百)?(?:['’]?{}\b|{}))", kMultiples, kMultipleSigns)) +
-      R"(|(?:^|\D)['’$]000s?\b|\b(?:thousands|millions) of\b|)"
-      R"((?:^|[^\d ]|\b20\d\d) *\b(?:usd ?(?:k|mm?|mn|bn)|[kmt]usd) *(?:$|[),;])|)"
+      R"(|(?:^|\D)['’$]000s?\b|\b(?:hundreds|thousands|millions) of\b|)"
+      R"((?:^|[^\d ]|\b20\d\d) *\b(?:usd ?(?:k|mm?|mn|bn)|[kmt] ?usd)(?:$|[ ),;]+(?:$|\pL))|)"
       R"((?:^|[^\d ]) *(?:тыс|млн)(?:\PL|яч))");
   static const RE2 kBareNumber(R"(-?[\d.,'$ ]*(?:[1-9]|0[.,]0)[\d.,'$ ]*)");
   const std::string text = fold(note);
@@ -233,7 +240,7 @@ std::optional<std::string_view> unit_in_note(std::string_view whole) {
   std::string labelled;
   if ((RE2::PartialMatch(text, kLabelled, &labelled) && is_not_dollars(labelled)) ||
       RE2::PartialMatch(text, kSign) || names_currency(note, false) ||
-      has_currency_beside_money(text) || states_unknown_unit(text)) {
+      has_currency_beside_money(text) || has_sign_of_letters(note) || states_unknown_unit(text)) {
     return kInOtherCurrency;
   }
   return std::nullopt;

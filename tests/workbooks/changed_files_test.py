@@ -189,6 +189,8 @@ class ChangedFilesTest(unittest.TestCase):
             done = subprocess.run([PLEDGER, "import", file, "--leave-out-bad-rows", "--login",
                                    login], capture_output=True, text=True, timeout=PATIENCE_S)
             said = f"seed {seed}, {change.__name__}: {done.stdout}{done.stderr}"
+            if change is Export.state_another_unit:
+                self.assertEqual(done.returncode, 1, said)
             if done.returncode != 0:
                 self.assertIsNotNone(causes, said)
                 self.assertRegex(said, str(causes))
