@@ -282,7 +282,7 @@ TEST(Totals, OneIsNotDrawnWhereverItStandsAndWhateverItSums) {
   }
   for (const std::string row :
        {"A-4,99.99", "PO4,99.99", "1003 A,99.99", "A-3 balance,7.00", "Total 4417,500"}) {
-    EXPECT_EQ(read(kApart + rows + row).size(), 4) << row;
+    EXPECT_EQ(read(fmt::format("{}{}{}", kApart, rows, row)).size(), 4) << row;
   }
   EXPECT_THAT(failure(kApart + rows + "P-1,,9.99,\nNet 2027,90.00,,").bad_rows,
               ElementsAre(is_bad(6, "total")));
