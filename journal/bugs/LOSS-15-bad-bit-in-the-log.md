@@ -20,3 +20,5 @@ A member of a group does not sync each commit, so it may log the warning after a
 
 **Tests.** `DatabaseFaults.ABadBitInTheLogIsReportedAsLostWrites` and `APartOfALogIsNotReplayedOverItsOwnCheckpoint` fail without the check, and `test_a_bad_bit_in_the_log_counts_as_a_restore` fails on 0.3.
 `ATornLastCommitIsNotTakenForALoss` guards against false alarms.
+
+**What turned out wrong.** Disks lose whole blocks, so damage to the end of the last commit nearly always covered the note too. [STORE-5](STORE-5-the-note-was-lost-with-its-commit.md) moves the note.

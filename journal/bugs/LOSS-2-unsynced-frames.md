@@ -23,3 +23,6 @@ A validator that has diverged still erases its seals, since a second copy of all
 
 **Tests.** The fake disk now fails a sync as Linux does. `Log.ARestartAfterAFailedSyncBuildsOnNothingThatIsOnlyInMemory`,
 `ArchiveTest.SealsThatAreDurableAtAStartOutlastAPowerCutDespiteAFailedSync` and `OrderLog.LosingAnySegmentMakesTheDiskBlankAndTheOthersAreSetAside` failed before the fix.
+
+**What turned out wrong.** Writing the bytes again in place does not save them on ext4, and the fake disk said that it did.
+[STORE-2](STORE-2-a-log-with-a-hole.md) replaces it.

@@ -15,3 +15,6 @@ A checkpoint also needs room, and a wallet should start on a full disk. Writing 
 **Cost.** Each start reads and writes the log, which is usually under 4 MB, and makes a few more syncs.
 
 **Test.** `DatabaseFaults.ARestartAfterAFailedSyncBuildsOnlyOnWhatIsOnTheDisk` fails without those two steps. It does not cut the power during the checkpoint.
+
+**What turned out wrong.** On ext4 neither the log nor the checkpoint is saved by being written again in place, so this fix could destroy the store.
+[STORE-1](STORE-1-a-restart-left-a-hole-in-the-store.md) replaces it.

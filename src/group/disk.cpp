@@ -46,11 +46,14 @@ Result<Applied> Applied::advance(wallet::Storage& storage, const crypto::Key& ke
 
 Result<store::OrderLog> open_log(store::FileSystem& folder, const GroupId& group,
                                  uint64_t segment_bytes, order::Saved& saved) {
-  return store::OrderLog::open(folder, owner_of_log(group), segment_bytes, saved)
-      .map_error([](const Error& error) {
-        if (error.code != "wrong_ledger") return error;
-        return Error{"wrong_group", "the log in this wallet's data is another group's"};
-      });
+  auto log = store::OrderLog::open(folder, owner_of_log(group), segment_bytes, saved);
+  if (!log && log.error().code == "wrong_ledger") {
+    return fail("wrong_group", "the log in this wallet's data is another group's");
+  }
+  // A founder's log has a term from the start, and any other member is blank until its has.
+  if (!log || saved.hard_state.blank || saved.hard_state.term > 0) return log;
+  PLEDGER_TRY(store::mark_log_lost(folder, owner_of_log(group)));
+  return open_log(folder, group, segment_bytes, saved);
 }
 
 Result<> found_store(wallet::Storage& storage, const GroupId& group) {
@@ -62,7 +65,7 @@ Result<> found_store(wallet::Storage& storage, const GroupId& group) {
 Result<> found_log(store::FileSystem& folder, const GroupId& group) {
   PLEDGER_TRY(store::init_disk(folder, owner_of_log(group)));
   order::Saved saved;
-  auto log = open_log(folder, group, kAnySegmentSize, saved);
+  auto log = store::OrderLog::open(folder, owner_of_log(group), kAnySegmentSize, saved);
   PLEDGER_TRY(log);
   const store::LogChange change{{.hard_state = order::HardState{.term = kFounding.term},
                                  .base = kFounding,

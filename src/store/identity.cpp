@@ -39,6 +39,11 @@ Result<Identity> load_identity(FileSystem& disk, const ledger::LedgerId& ledger)
   return identity;
 }
 
+Result<> mark_log_lost(FileSystem& disk, const ledger::LedgerId& ledger) {
+  spdlog::error("the log is missing; this node is blank until it has caught up");
+  return save_identity(disk, {.ledger = ledger, .blank = true});
+}
+
 Result<> save_identity(FileSystem& disk, const Identity& identity) {
   return save_checked(disk, kIdentityName, kIdentityVersion, identity);
 }

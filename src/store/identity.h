@@ -20,6 +20,10 @@ Result<> init_disk(FileSystem& disk, const ledger::LedgerId& ledger);
 Result<Identity> load_identity(FileSystem& disk, const ledger::LedgerId& ledger);
 
 // Durable and atomic.
+// Says so, and makes the disk blank. For an empty log where the rest of the disk shows there was
+// one.
+Result<> mark_log_lost(FileSystem& disk, const ledger::LedgerId& ledger);
+
 Result<> save_identity(FileSystem& disk, const Identity& identity);
 
 }  // namespace pledger::store

@@ -5,6 +5,7 @@
 #include "store/checked_file.h"
 #include "store/memory_file_system.h"
 #include "store/names.h"
+#include "testing/known_bug.h"
 #include "testing/seeds.h"
 
 namespace pledger::store {
@@ -64,7 +65,7 @@ TEST(Log, APowerCutAtAnyWriteLosesNoAcknowledgedGroup) {
   size_t acknowledged = 0;
   for (uint64_t changes = 0; acknowledged < kGroups; ++changes) {
     for (const uint64_t seed : test_seeds(1, 20)) {
-      SCOPED_TRACE(testing::Message() << changes << " changes, seed " << seed);
+      SCOPED_TRACE(::testing::Message() << changes << " changes, seed " << seed);
       MemoryFileSystem disk;
       Opened before(disk);
       disk.fail_after(changes);
@@ -209,6 +210,28 @@ TEST(Log, LosingTheNewestSegmentsOrAllIsDamage) {
     ASSERT_FALSE(opened.log);
     EXPECT_EQ(opened.log.error().code, kDamaged);
   }
+}
+
+TEST(Log, ANewestSegmentThatIsCutShortIsDamage) {
+  MemoryFileSystem disk;
+  Opened written(disk);
+  for (size_t number = 0; number < 3; ++number) ASSERT_TRUE(write_group(*written.log, number));
+  const std::string name = disk.list(kLogPrefix)->back();
+  ASSERT_TRUE(replace_whole(disk, name, read_range(disk, name, 0, 1024).value()));
+  const Opened opened(disk);
+  pledger::testing::expect_known_bug("CORE-13", [&] { EXPECT_FALSE(opened.log); });
+}
+
+TEST(Log, OneWithADamagedInodeCanBeSetAside) {
+  MemoryFileSystem disk;
+  Opened written(disk);
+  ASSERT_TRUE(write_group(*written.log, 0));
+  disk.ruin_inode(disk.list(kLogPrefix)->back());
+  ASSERT_FALSE(Opened(disk).log);
+  pledger::testing::expect_known_bug("CORE-3", [&] {
+    EXPECT_TRUE(Log::set_aside(disk));
+    EXPECT_TRUE(Opened(disk).log);
+  });
 }
 
 // An earlier release keeps no mark, and leaves alone one that it finds.

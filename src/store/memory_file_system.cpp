@@ -26,6 +26,7 @@ struct Inode {
   std::vector<Overwritten> unsynced;
   bool has_bad_sector = false;
   bool refuses_writes = false;
+  bool is_ruined = false;
   // Sectors that a failed sync left only in memory, by their offsets, with what the disk has. As on
   // ext4, no later write to one reaches the disk until the memory has been dropped.
   std::map<uint64_t, Bytes> forgotten;
@@ -145,6 +146,12 @@ struct Image {
     return {};
   }
 
+  Result<> look_up(const std::string& name) const {
+    const auto found = names.find(name);
+    if (found == names.end() || !found->second->is_ruined) return {};
+    return fail(kIoError, "the inode of " + name + " is damaged");
+  }
+
   Result<> begin_change_of_names() {
     return begin_change().map([&] { earlier_names.push_back(names); });
   }
@@ -232,6 +239,7 @@ MemoryFileSystem::~MemoryFileSystem() = default;
 Result<std::unique_ptr<File>> MemoryFileSystem::open(const std::string& name, Open mode) {
   const std::lock_guard lock(disk_->mutex);
   Image& image = disk_->image;
+  PLEDGER_TRY(image.look_up(name));
   if (mode == Open::create) {
     PLEDGER_TRY(image.begin_change_of_names());
     image.names[name] = std::make_shared<Inode>();
@@ -255,6 +263,7 @@ Result<> MemoryFileSystem::rename(const std::string& from, const std::string& to
   const std::lock_guard lock(disk_->mutex);
   Image& image = disk_->image;
   if (!image.names.contains(from)) return missing(from);
+  PLEDGER_TRY(image.look_up(from));
   PLEDGER_TRY(image.begin_change_of_names());
   image.names[to] = image.names.extract(from).mapped();
   return {};
@@ -262,6 +271,7 @@ Result<> MemoryFileSystem::rename(const std::string& from, const std::string& to
 
 Result<> MemoryFileSystem::remove(const std::string& name) {
   const std::lock_guard lock(disk_->mutex);
+  PLEDGER_TRY(disk_->image.look_up(name));
   return disk_->image.begin_change_of_names().map([&] { disk_->image.names.erase(name); });
 }
 
@@ -312,6 +322,11 @@ uint64_t MemoryFileSystem::used_bytes() const {
 void MemoryFileSystem::ruin_first_sector(const std::string& name) {
   const std::lock_guard lock(disk_->mutex);
   disk_->image.names.at(name)->has_bad_sector = true;
+}
+
+void MemoryFileSystem::ruin_inode(const std::string& name) {
+  const std::lock_guard lock(disk_->mutex);
+  disk_->image.names.at(name)->is_ruined = true;
 }
 
 void MemoryFileSystem::refuse_writes(const std::string& name) {

@@ -37,6 +37,8 @@ class MemoryFileSystem final : public FileSystem {
   uint64_t used_bytes() const;
   // That part of that file can never be read or written again.
   void ruin_first_sector(const std::string& name);
+  // That name is still listed, but can no longer be opened, renamed or removed.
+  void ruin_inode(const std::string& name);
   // That file can still be read, but never written again.
   void refuse_writes(const std::string& name);
   // Flips one bit in one of the files whose names start with `prefix`. False if all are empty.

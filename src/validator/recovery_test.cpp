@@ -5,6 +5,8 @@
 #include "ledger/sample.h"
 #include "protocol/routes.h"
 #include "store/ageing.h"
+#include "store/checked_file.h"
+#include "store/identity.h"
 #include "store/names.h"
 #include "testing/seeds.h"
 #include "validator/messages.h"
@@ -84,6 +86,30 @@ TEST(Recovery, AValidatorThatMissedMoreThanTheLogFetchesSeals) {
   ASSERT_TRUE(story.settle());
   EXPECT_GE(story.metric(absent, "seals_fetched_total"), 10);
   EXPECT_TRUE(story.fill_seals(absent, 2));
+}
+
+// Whether a validator that has lost something since it committed knows that it is blank.
+bool is_blank_after(int commits, const std::function<void(store::FileSystem&)>& loss) {
+  Story story(3);
+  for (int count = 0; count < commits; ++count, story.loop.run_for(1s)) {
+    EXPECT_TRUE(is_committed(story.call(0, story.transaction(story.newest_anchor(0)))));
+  }
+  for (ValidatorId id = 0; id < 3; ++id) story.cluster.kill(id);
+  auto& disk = story.cluster.disk(0);
+  loss(disk);
+  story.cluster.start(0);
+  story.loop.run_for(1s);
+  return store::load_identity(disk, story.cluster.ledger()).value().blank;
+}
+
+TEST(Recovery, ADiskThatHasLostItsLogAndTheMarkOfItIsBlank) {
+  for (const int commits : {1, 5}) {  // Before and after its seals are synced.
+    EXPECT_FALSE(is_blank_after(commits, [](store::FileSystem&) {}));
+    EXPECT_TRUE(is_blank_after(commits, [](store::FileSystem& disk) {
+      ASSERT_TRUE(store::remove_all(disk, store::kLogPrefix));
+      ASSERT_TRUE(store::remove_all(disk, store::kNewestLogPrefix));
+    })) << commits;
+  }
 }
 
 TEST(Recovery, ABlankValidatorFetchesAHistoryThatPrecedesTheLog) {

@@ -1,5 +1,6 @@
 #include "validator/storage.h"
 
+#include "store/checked_file.h"
 #include "store/identity.h"
 #include "store/names.h"
 #include "validator/messages.h"
@@ -40,6 +41,17 @@ Result<std::unique_ptr<store::StoredLedger>> open_founded(store::FileSystem& dis
   return stored;
 }
 
+// A seal that consensus closed shows that there was a term, which a whole log would have. So does a
+// file of seals that no index lists yet, since `init` leaves none.
+Result<bool> has_lost_log(store::FileSystem& disk, const Storage& storage) {
+  const order::HardState& state = storage.log_contents.saved.hard_state;
+  if (state.blank || state.term > 0) return false;
+  if (storage.ledger->ledger().head().closed_at.index > 0) return true;
+  return store::list_numbers(disk, store::kSealsPrefix).map([&](const auto& segments) {
+    return !segments.empty() && segments.back() > storage.ledger->archive().last();
+  });
+}
+
 }  // namespace
 
 Result<> init_storage(store::FileSystem& disk, const ledger::Genesis& genesis,
@@ -65,9 +77,17 @@ Result<Storage> open_storage(store::FileSystem& disk, const Setup& setup,
   auto stored = open_founded(disk, genesis, setup.policy.sizes, verifier);
   PLEDGER_TRY(stored);
   storage.ledger = std::move(*stored);
-  if (!storage.ledger->has_lost_filler()) return storage;
+  const bool has_lost_filler = storage.ledger->has_lost_filler();
+  const auto is_log_lost = has_lost_log(disk, storage);
+  PLEDGER_TRY(is_log_lost);
+  if (!has_lost_filler && !*is_log_lost) return storage;
   storage = {};
-  PLEDGER_TRY(erase_storage(disk, ledger::id_of(genesis.charter)));
+  const ledger::LedgerId id = ledger::id_of(genesis.charter);
+  if (has_lost_filler) {
+    PLEDGER_TRY(erase_storage(disk, id));
+  } else {
+    PLEDGER_TRY(store::mark_log_lost(disk, id));
+  }
   return open_storage(disk, setup, verifier);
 }
 

@@ -1,5 +1,6 @@
 """Real validators join and leave under load, with no relay or wallet restarted or edited."""
 
+import re
 import shutil
 import tomllib
 import unittest
@@ -89,6 +90,22 @@ class ChangingValidatorsTest(unittest.TestCase):
         for guard in ("--gone", "--ready"):
             refusal = pledger("status", "--config", config, guard, "", exits=105)
             self.assertIn(f"after {guard} is empty", refusal.stderr)
+
+    def test_a_joiner_whose_set_is_damaged_starts_with_nobody_to_ask(self) -> None:
+        self.start(3)
+        self.cluster.run("add-validator")
+        joiner = validator_name(3)
+        folder = self.cluster.folder / joiner
+        eventually(lambda: len(list(folder.rglob("validator-set"))) == 2, "the set to be saved")
+        self.cluster.run("stop", "--only", joiner)
+        config = folder / "validator.toml"
+        text, count = re.subn(r"(?m)^join = \[[^]]*\]", "join = []", config.read_text())
+        self.assertEqual(count, 1)
+        config.write_text(text)
+        saved = folder / "data/validator-set"
+        saved.write_bytes(bytes(saved.stat().st_size))
+        self.cluster.run("start", "--only", joiner)
+        self.await_margin(1)
 
     def test_founders_on_data_from_before_a_change_wait_for_the_joiners(self) -> None:
         self.start(3)

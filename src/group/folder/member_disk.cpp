@@ -1,13 +1,22 @@
 #include "group/folder/member_disk.h"
 
+#include <spdlog/spdlog.h>
+
+#include "base/files.h"
 #include "service/clerks/provenance.h"
 #include "service/folder/store_file.h"
+#include "wallet/store/leftover_log.h"
 #include "wallet/upgrade/old_rows.h"
 
 namespace pledger::group {
 namespace {
 
 namespace fs = std::filesystem;
+
+// The seed has opened the member's file by now, so a wrong key can only be a bad first page.
+bool is_damage(const Error& error) {
+  return error.code == "wrong_key" || error.message == wallet::damaged_store().message;
+}
 
 class MemberDisk final : public Disk {
  public:
@@ -16,18 +25,20 @@ class MemberDisk final : public Disk {
 
   store::FileSystem& folder() override { return *folder_; }
 
+  // A member whose store is too damaged to open goes on as if it had none, and so takes a copy.
   Result<std::shared_ptr<wallet::Storage>> open_store() override {
-    auto storage = service::open_store_file(data_, seed_);
-    PLEDGER_TRY(storage);
-    const auto provenance = service::Provenance::load(**storage);
-    PLEDGER_TRY(provenance);
-    // A backup bears a mark that the other members' stores lack, so a copy must replace it.
-    if (provenance->stage == service::Provenance::Stage::put_back) {
-      PLEDGER_TRY(Applied::erase(**storage));
+    auto storage = open_existing_store();
+    if (storage || !is_damage(storage.error())) return storage;
+    const fs::path store = data_ / service::kStoreFile;
+    const fs::path aside = fs::path(store).concat(".damaged");
+    spdlog::error("{} is damaged. It is set aside as {}, and this member needs a copy",
+                  store.string(), aside.filename().string());
+    // The store goes first, since without its log it might pass for a whole one.
+    PLEDGER_TRY(rename_durably(store, aside));
+    if (std::error_code missing; fs::exists(wallet::log_of(store), missing)) {
+      PLEDGER_TRY(rename_durably(wallet::log_of(store), wallet::log_of(aside)));
     }
-    // Also after a copy, since its giver may run a release that left those rows as they were.
-    PLEDGER_TRY(wallet::rewrite_old_rows(**storage));
-    return storage;
+    return open_existing_store();
   }
 
   Result<uint64_t> store_bytes() override {
@@ -59,6 +70,22 @@ class MemberDisk final : public Disk {
   }
 
  private:
+  Result<std::shared_ptr<wallet::Storage>> open_existing_store() {
+    auto storage = service::open_store_file(data_, seed_);
+    PLEDGER_TRY(storage);
+    const auto provenance = service::Provenance::load(**storage);
+    PLEDGER_TRY(provenance);
+    // A backup bears a mark that the other members' stores lack, so a copy must replace it.
+    if (provenance->stage == service::Provenance::Stage::put_back) {
+      PLEDGER_TRY(Applied::erase(**storage));
+    }
+    // Also after a copy, since its giver may run a release that left those rows as they were.
+    PLEDGER_TRY(wallet::rewrite_old_rows(**storage));
+    // Starting reads this row. Any other damage is dealt with when the running member meets it.
+    PLEDGER_TRY(Applied::load(**storage, {}));
+    return storage;
+  }
+
   const fs::path data_;
   const notes::Seed seed_;
   std::unique_ptr<store::FileSystem> folder_;

@@ -4,7 +4,10 @@
 
 #include "base/files.h"
 #include "base/temp_dir.h"
+#include "service/folder/seed_file.h"
 #include "service/folder/store_file.h"
+#include "store/checked_file.h"
+#include "store/names.h"
 #include "wallet/testing/old_draws.h"
 
 namespace pledger::group {
@@ -28,6 +31,46 @@ TEST(MemberDisk, ACopyFromAMemberOfAnOlderReleaseHasItsOldRowsRewritten) {
                          .and_then(wallet::from_rows);
   ASSERT_EQ(found.value().size(), 1);
   EXPECT_EQ(found->front().approver, "bo");
+}
+
+TEST(MemberDisk, AStoreThatIsTooDamagedToOpenIsSetAside) {
+  for (const size_t page : {0, 1}) {
+    const TempDir data;
+    const notes::Seed seed = notes::random_seed();
+    const GroupId group{{1}};
+    ASSERT_TRUE(found_store(*service::open_store_file(data.path(), seed).value(), group));
+    const auto store = data.path() / service::kStoreFile;
+    Bytes bytes = read_file(store).value();
+    bytes.at(page * 4096 + 1000) ^= 1;
+    ASSERT_TRUE(write_file(store, bytes));
+
+    const auto storage = open_member_disk(data.path(), seed).value()->open_store();
+    ASSERT_TRUE(storage) << page;
+    EXPECT_EQ(Applied::load(**storage, group).value().point.index, 0);
+    EXPECT_EQ(read_file(data.path() / "wallet.db.damaged"), bytes);
+  }
+}
+
+TEST(MemberDisk, OneThatHasLostItsLogAndTheMarkOfItIsBlank) {
+  const TempDir data;
+  const GroupId group{{1}};
+  const auto disk = open_member_disk(data.path(), notes::random_seed()).value();
+  ASSERT_TRUE(found_log(disk->folder(), group));
+  order::Saved saved;
+  ASSERT_TRUE(open_log(disk->folder(), group, 1000, saved));
+  EXPECT_FALSE(saved.hard_state.blank);
+
+  ASSERT_TRUE(store::remove_all(disk->folder(), store::kLogPrefix));
+  ASSERT_TRUE(store::remove_all(disk->folder(), store::kNewestLogPrefix));
+  ASSERT_TRUE(open_log(disk->folder(), group, 1000, saved));
+  EXPECT_TRUE(saved.hard_state.blank);
+}
+
+TEST(MemberDisk, AnEmptiedFolderSaysWhatToDo) {
+  const TempDir data;
+  service::Config config;
+  config.data = data.path();
+  EXPECT_NE(service::load_seed(config).error().message.find("group replace"), std::string::npos);
 }
 
 TEST(MemberDisk, ACopyWithADamagedPageFailsItsCheck) {

@@ -40,6 +40,11 @@ Result<> save_seed(const Config& config, const notes::Seed& seed) {
 }
 
 Result<notes::Seed> load_seed(const Config& config) {
+  if (std::error_code error; !std::filesystem::exists(config.data / kSeedFile, error) && !error) {
+    return fail("io", "cannot read " + (config.data / kSeedFile).string() +
+                          ", which is missing. Restore a backup or, if this is a member of a "
+                          "group, replace it with `pledger wallet group replace`");
+  }
   const auto bytes = read_file(config.data / kSeedFile);
   PLEDGER_TRY(bytes);
   const auto file = decode_versioned<EncryptedSeed>(kVersion, *bytes);

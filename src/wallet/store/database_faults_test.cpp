@@ -8,6 +8,7 @@
 
 #include "base/files.h"
 #include "base/temp_dir.h"
+#include "testing/known_bug.h"
 #include "wallet/store/database.h"
 #include "wallet/store/file_layer.h"
 #include "wallet/store/leftover_log.h"
@@ -120,6 +121,10 @@ class DatabaseFaults : public ::testing::Test {
     fs::copy_file(log_of(file), log_of(copy));
     return copy;
   }
+  // In a log that has only grown, a frame's worth of nothing and a sync's note follow it.
+  size_t end_of_last_commit() const {
+    return fs::file_size(log_of(file)) - 2 * kFrameHeaderBytes - kPageBytes;
+  }
   void restart(std::shared_ptr<Storage>& database) {
     const fs::path cache = killed();
     database.reset();
@@ -221,7 +226,7 @@ TEST_F(DatabaseFaults, AKillAtAnyMomentIsNotTakenForALoss) {
 TEST_F(DatabaseFaults, ATornLastCommitIsNotTakenForALoss) {
   const auto database = open(file);
   save_many(*database, 5);
-  const size_t synced = fs::file_size(log_of(file));
+  const size_t synced = end_of_last_commit();
   const Bytes before = read_file(log_of(file)).value();
   ASSERT_TRUE(database->apply({.history = {{1, 1, 0, "", Bytes(50'000)}}}));
   const std::vector<std::function<void(Bytes&)>> tears{
@@ -238,13 +243,33 @@ TEST_F(DatabaseFaults, ATornLastCommitIsNotTakenForALoss) {
 TEST_F(DatabaseFaults, ABadBitInTheLogIsReportedAsLostWrites) {
   const auto database = open(file);
   save_many(*database, 20);
-  const size_t in_last_commit = fs::file_size(log_of(file)) - 100;
+  const size_t in_last_commit = end_of_last_commit() - 100;
   for (const size_t place : std::vector<size_t>{0, 17, 30, 42, 5000, 30'000, in_last_commit}) {
     const fs::path damaged = killed();
     change(log_of(damaged), [&](Bytes& log) { log.at(place) ^= 1; });
     EXPECT_LT(rows_in(*open(damaged)), tried);
     EXPECT_TRUE(has_lost_writes) << place;
   }
+}
+
+TEST_F(DatabaseFaults, NoLostBlockOfTheLogDropsACommitInSilence) {
+  const auto database = open(file);
+  save_many(*database, 5);
+  for (size_t at = 0; at < fs::file_size(log_of(file)); at += kPageBytes) {
+    const fs::path damaged = killed();
+    change(log_of(damaged),
+           [&](Bytes& log) { std::fill_n(&log[at], std::min(kPageBytes, log.size() - at), 0); });
+    EXPECT_EQ(rows_in(*open(damaged)) < tried, has_lost_writes) << at;
+  }
+}
+
+TEST_F(DatabaseFaults, ALogThatIsCutShortIsReportedAsLostWrites) {
+  const auto database = open(file);
+  save_many(*database, 5);
+  const fs::path damaged = killed();
+  fs::resize_file(log_of(damaged), end_of_last_commit() - 100);
+  EXPECT_LT(rows_in(*open(damaged)), tried);
+  pledger::testing::expect_known_bug("STORE-5", [&] { EXPECT_TRUE(has_lost_writes); });
 }
 
 TEST_F(DatabaseFaults, APartOfALogIsNotReplayedOverItsOwnCheckpoint) {

@@ -52,10 +52,13 @@ LogContents read_log(ByteView log) {
   const bool has_header = (big_endian_at(log, 0) & ~1U) == kLogMagic && sum.is_at(log, 24);
   bool is_unbroken = has_header;
   ByteView first_page;
-  const Bytes note = sync_note(log, 0).bytes;
+  uint32_t whole_frames = 0;
   for (size_t at = kLogHeaderBytes; at + kFrameHeaderBytes <= log.size(); at += kFrameBytes) {
-    if (!is_unbroken && std::ranges::equal(log.subspan(at, kFrameHeaderBytes), note)) {
-      contents.was_synced_after_break = true;
+    const uint32_t noted = big_endian_at(log, at + 4);
+    if (!is_unbroken &&
+        std::ranges::equal(log.subspan(at, kFrameHeaderBytes), sync_note(log, noted).bytes)) {
+      contents.was_synced_after_break = contents.was_synced_after_break || noted > whole_frames;
+      continue;
     }
     if (at + kFrameBytes > log.size()) break;
     const ByteView frame = log.subspan(at, kFrameBytes);
@@ -68,9 +71,10 @@ LogContents read_log(ByteView log) {
     sum.add(page);
     is_unbroken = is_unbroken && is_current && sum.is_at(frame, 16);
     if (!is_unbroken) {
-      if (is_current && is_commit) ++contents.commits_left_out;
+      if (is_current && is_commit && big_endian_at(frame, 0) != 0) ++contents.commits_left_out;
       continue;
     }
+    ++whole_frames;
     if (big_endian_at(frame, 0) == 1) first_page = page;
     if (is_commit) contents = {.has_commits = true, .first_page = first_page};
   }
@@ -93,11 +97,13 @@ uint32_t stamp_after(uint32_t stamp) {
   return before << 16 | ((before + crypto::random_below(kHalf - 1)) % kHalf + 1);
 }
 
-SyncNote sync_note(ByteView log_header, int frames) {
-  Bytes bytes(8);
+SyncNote sync_note(ByteView log_header, uint32_t frames) {
+  Bytes bytes(4);
+  for (int shift = 24; shift >= 0; shift -= 8) bytes.push_back(frames >> shift);
   const ByteView salts_and_checksum = log_header.subspan(16, 16);
   bytes.insert(bytes.end(), salts_and_checksum.begin(), salts_and_checksum.end());
-  return {static_cast<int64_t>(kLogHeaderBytes + frames * kFrameBytes), std::move(bytes)};
+  return {static_cast<int64_t>(kLogHeaderBytes + (frames + size_t{1}) * kFrameBytes),
+          std::move(bytes)};
 }
 
 LogVerdict judge_log(ByteView log, ByteView first_page, const crypto::Key& key) {

@@ -19,13 +19,14 @@ std::filesystem::path log_of(const std::filesystem::path& store);
 // A store of release 0.3 or earlier has 0.
 uint32_t stamp_after(uint32_t stamp);
 
-// Written after each sync where the next frame will go, to say that the frames before it were
-// durable. It is the header of a frame for page 0, which SQLite takes for the end of the log.
+// Written after each sync, to say how many frames were durable. It is the header of a frame for
+// page 0, which SQLite never replays. It lies one frame past them, so that it shares no block with
+// them and is not lost along with one.
 struct SyncNote {
   int64_t offset;
   Bytes bytes;
 };
-SyncNote sync_note(ByteView log_header, int frames);
+SyncNote sync_note(ByteView log_header, uint32_t frames);
 
 struct LogVerdict {
   bool has_lost_writes = false;  // It has commits that will not be in the store.

@@ -10,7 +10,9 @@
 #include "testing/seeds.h"
 #include "wallet/store/database.h"
 #include "wallet/store/history_table.h"
+#include "wallet/store/leftover_log.h"
 #include "wallet/store/memory_storage.h"
+#include "wallet/store/pages.h"
 
 namespace pledger::wallet {
 namespace {
@@ -209,7 +211,9 @@ TEST_F(DatabaseTest, ALogCutAnywhereKeepsWholeBatchesInOrder) {
     WriteBatch batch = one_row("count", std::to_string(count));
     batch.history.push_back({count, count, 0, "", Bytes(3000)});
     ASSERT_TRUE(database->apply(batch) && database->sync());
-    synced_sizes.push_back(std::filesystem::file_size(folder.path() / "wallet.db-wal"));
+    // The sync's note lies a frame past the commit's end.
+    synced_sizes.push_back(std::filesystem::file_size(folder.path() / "wallet.db-wal") -
+                           2 * kFrameHeaderBytes - kPageBytes);
   }
   const Bytes main = read_file(folder.path() / "wallet.db").value();
   const Bytes log = read_file(folder.path() / "wallet.db-wal").value();
