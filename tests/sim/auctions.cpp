@@ -52,6 +52,8 @@ bool is_right(const OnLedger& move, std::span<const OnLedger> earlier, const auc
   const bool is_full = committed(auction::kBid) >= lot.max_bids;
   if (outcome == auction::kClosed) return is_closed;
   if (outcome == auction::kFull) return is_full;
+  if (outcome == auction::kWinnerSuspended)
+    return request.operation == auction::kClose && request.to;
   if (outcome != wallet::Outcome::committed) {
     return outcome == wallet::Outcome::rejected || outcome == auction::kSuspended;
   }

@@ -38,6 +38,7 @@ void Obstacles::on_failure(const Response& response, Instant now) {
 }
 
 void Obstacles::on_declined(protocol::Answer answer, Instant now) {
+  if (answer == protocol::Answer::busy) busy_at_ = now;
   note(Stage::quorum,
        answer == protocol::Answer::busy
            ? all_busy()
@@ -52,6 +53,8 @@ void Obstacles::note(Stage stage, Error error, Instant now) {
 
 Error Obstacles::explain(Instant now) const {
   if (furthest_ && now - furthest_->met_at < kShortMemory) return furthest_->error;
+  // Another call's answer has cleared the rest, and the refused one is between two tries.
+  if (busy_at_ && now - *busy_at_ < kTimeout) return all_busy();
   return {"unreachable", "no relay answers"};
 }
 

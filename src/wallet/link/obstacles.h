@@ -35,6 +35,7 @@ class Obstacles {
   void note(Stage stage, Error error, Instant now);
 
   std::optional<Obstacle> furthest_;
+  std::optional<Instant> busy_at_;
 };
 
 }  // namespace pledger::wallet
