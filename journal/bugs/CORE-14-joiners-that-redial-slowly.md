@@ -7,7 +7,6 @@ The founders committed a rival spend. The joiners then saw a majority with anoth
 
 **Fix.**
 
-- A validator listens for 4 s, which is twice the longest gap between a peer's SYNs.
 - A validator whose ledger lacks a committed update vouches for no seal. It still asks, so it is repaired if it differs from a majority, but it cannot make others erase.
 - A validator that will not lead for this reason says so in its status, while nobody leads.
 
@@ -16,7 +15,7 @@ The founders committed a rival spend. The joiners then saw a majority with anoth
 **What is left, and why no rule closes it.** While the joiners are away or cut off, three founders on those disks and keys are byte for byte as they were before the change, when they had to commit.
 Any rule that stops them would have stopped the cluster then. Two old disks are a minority of five but not of three, so the runbook forbids putting back an image from before a change.
 
-**Cost.** After a stop of all validators, commits resume 4 s later than in 0.3.
+**Tried and undone.** Listening for 4 s made the tester's script pass. But a group's new leader then answered `catching_up` to a waiting draw while a restarted validator listened,
+and `test_a_sign_in_and_a_saved_draw_outlast_their_leader` failed. So the listening is 1 s again, and the rival spend is still open. The next try is to let the forwarder wait such a 503 out, and then listen for longer.
 
 **Tests.** `FoundersOnOldDisks.DoNotMakeTheJoinersEraseTheTrueLedger` failed before. `FoundersOnOldDisks.CommitNothingWhileTheJoinersAreAway` shows what is left, and is expected to fail.
-The length of the listening was checked only by the tester's script, which needs a namespace with Debian 12's timing of SYNs.

@@ -18,8 +18,8 @@ namespace {
 constexpr double kCrowd = 16;
 constexpr Duration kRestInCrowd = std::chrono::milliseconds(8);
 
-// A peer that is up tries a machine that has been silent at least every two seconds.
-constexpr Duration kListening = std::chrono::seconds(4);
+// A peer that is up dials again several times within this, unless this machine dropped its packets.
+constexpr Duration kListening = std::chrono::seconds(1);
 
 constexpr int kTriesToJoin = 10;
 constexpr Duration kBetweenTries = std::chrono::milliseconds(500);
