@@ -89,6 +89,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [wallet-group](wallet-group.md) | Three machines replicate the store's writes, and a takeover is a restart | Yes |
 | [restored-wallets](restored-wallets.md) | A wallet notices that it was restored, by marks on the ledger too, and awaits an administrator | Yes |
 | [scheduled-backups](scheduled-backups.md) | Make whole copies on the wallet's disk, and move them to a mounted folder | Yes |
+| [after-a-failed-sync](after-a-failed-sync.md) | After a failed sync, write to another file, and start only from what is on the disk | Yes |
 | [guarding-the-store](guarding-the-store.md) | Put a guard under SQLite, which remembers failed syncs and checks pages, and read its log first | Yes |
 
 ## Clerks and operators
@@ -125,3 +126,160 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [twenty-thousand-again](twenty-thousand-again.md) | Win back format 2's rate by batch sums, coding that gives way, and a quicker table of keys | The changes do. The figures are those of 0.2 |
 
 ## Bugs
+
+The file of a bug that is fixed in part says what is left.
+
+| Bug | State |
+| --- | --- |
+| [CLIENT-1: a restored wallet said that another copy's clerk wires](bugs/CLIENT-1-no-clerk-after-a-restore.md) | Fixed in part |
+| [CLIENT-2: the page followed an entry that a restore had lost for good](bugs/CLIENT-2-lost-entries-on-the-page.md) | Fixed |
+| [CLIENT-3: a pair's payment went ahead after its draw had failed](bugs/CLIENT-3-payment-after-a-failed-draw.md) | Fixed |
+| [CLIENT-4: a list with one payment twice was answered with two acceptances](bugs/CLIENT-4-one-payment-twice-in-a-list.md) | Fixed |
+| [CLIENT-5: trying a pair again with its draw's receipt got 409](bugs/CLIENT-5-which-receipt.md) | Fixed |
+| [CLIENT-6: the auction's commands had wrong exit codes](bugs/CLIENT-6-exit-codes-of-auctions.md) | Fixed |
+| [CLIENT-7: a bidder's old key saw no award](bugs/CLIENT-7-old-key-sees-no-award.md) | Fixed |
+| [CLIENT-8: the page could not approve while the ledger was out of reach](bugs/CLIENT-8-approving-in-an-outage.md) | Fixed |
+| [CLIENT-9: `try_again` at a copy that lagged started a round that was over](bugs/CLIENT-9-try-again-at-a-copy-that-lags.md) | Fixed |
+| [CLIENT-11: a total was drawn](bugs/CLIENT-11-totals-drawn.md) | Fixed in part |
+| [CLIENT-12: an unquoted comma or a partial row of headings changed an amount](bugs/CLIENT-12-unquoted-commas-and-partial-headings.md) | Fixed in part |
+| [CLIENT-13: a file that a spreadsheet had garbled was drawn again](bugs/CLIENT-13-garbled-references.md) | Fixed |
+| [CLIENT-14: sheets and pasted rows were still dropped in silence](bugs/CLIENT-14-sheets-and-rows-dropped.md) | Fixed |
+| [CLIENT-15: balances and units in other words were drawn](bugs/CLIENT-15-balances-and-units-in-other-words.md) | Fixed |
+| [CLIENT-16: ordinary files were refused for a false reason](bugs/CLIENT-16-needless-refusals.md) | Fixed |
+| [CLIENT-17: two forms of a row that were uploaded at one moment were both drawn](bugs/CLIENT-17-two-uploads-at-one-moment.md) | Fixed |
+| [CORE-1: a validator that took a snapshot lost its standing](bugs/CORE-1-a-snapshot-cost-the-standing.md) | Fixed |
+| [CORE-2: an expired proposal was enacted across an election](bugs/CORE-2-expired-act-at-an-election.md) | Fixed |
+| [CORE-3: a damaged inode keeps a validator from starting (open)](bugs/CORE-3-a-damaged-inode.md) | Open |
+| [CORE-4: a name's first address hid its others](bugs/CORE-4-first-address-hides-the-others.md) | Fixed |
+| [CORE-5: catching up needed twice the bandwidth of following](bugs/CORE-5-catching-up-on-a-narrow-link.md) | Fixed in part |
+| [CORE-6: a snapshot never arrived over a slow link](bugs/CORE-6-snapshot-on-a-slow-link.md) | Fixed |
+| [CORE-7: the removal of a validator waits for holders of old history](bugs/CORE-7-removal-waits-for-holders.md) | Kept by design |
+| [CORE-8: a joiner whose `validator-set` was damaged could not start](bugs/CORE-8-a-joiners-damaged-set.md) | Fixed |
+| [CORE-13: a log that was lost with its mark, or cut short, passed for a whole one](bugs/CORE-13-a-log-lost-with-its-mark.md) | Fixed in part |
+| [CORE-14: founders on old disks beat the joiners' next dial, and the joiners then erased the true ledger](bugs/CORE-14-joiners-that-redial-slowly.md) | Fixed in part |
+| [CORE-15: status counted validators below their reserve as margin](bugs/CORE-15-low-disks-count-as-margin.md) | Fixed |
+| [FILE-1: another column was taken for the reference](bugs/FILE-1-another-reference-column.md) | Fixed |
+| [FILE-2: an export that was saved again was drawn twice](bugs/FILE-2-respelt-references.md) | Fixed |
+| [FILE-3: rows were dropped in silence](bugs/FILE-3-rows-dropped-in-silence.md) | Fixed |
+| [FILE-4: one cell or row changed other amounts](bugs/FILE-4-wrong-amounts.md) | Fixed |
+| [FILE-5: a guess of the encoding decided what was entered](bugs/FILE-5-guessed-encodings.md) | Fixed |
+| [FILE-6: other currencies and opening balances were drawn](bugs/FILE-6-currencies-and-balances.md) | Fixed |
+| [FILE-7: a workbook was not read as it is shown](bugs/FILE-7-colours-and-stale-results.md) | Fixed |
+| [FILE-8: a small workbook stalled a wallet](bugs/FILE-8-small-workbook-long-work.md) | Fixed |
+| [FILE-9: sound files were refused](bugs/FILE-9-needless-refusals.md) | Fixed in part |
+| [GUARD-1: a restored wallet went on entering files before anyone had confirmed it](bugs/GUARD-1-unconfirmed-restore.md) | Fixed |
+| [GUARD-2: a consent to a role gave an administrator an approver's token](bugs/GUARD-2-consent-to-a-role.md) | Fixed |
+| [GUARD-3: the posted signature of a bank that had locked itself still counted](bugs/GUARD-3-locked-banks-signature.md) | Fixed |
+| [GUARD-4: an image passed unnoticed after a second copy, or an early start under a new key](bugs/GUARD-4-images-that-passed-unnoticed.md) | Fixed |
+| [GUARD-5: a thief's memo stopped the new key's wallet, and a decline could record a repayment](bugs/GUARD-5-free-memos.md) | Fixed |
+| [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed in part |
+| [GUARD-7: a period's total was wrong, lost, or unknown to a later member](bugs/GUARD-7-wrong-and-lost-totals.md) | Fixed |
+| [GUARD-8: a true statement often failed its check on a quiet ledger](bugs/GUARD-8-true-statement-fails.md) | Fixed |
+| [GUARD-9: consents were dropped, lapsed early or were used up for nothing](bugs/GUARD-9-consents-lost.md) | Fixed |
+| [GUARD-10: guesses, a password's length, and a session that outlived a suspend](bugs/GUARD-10-guesses-and-sessions.md) | Fixed |
+| [GUARD-11: a suspended bank could win an auction](bugs/GUARD-11-suspended-winner.md) | Fixed |
+| [GUARD-12: an act too large, a post after a new key, and joiners that never came](bugs/GUARD-12-admissions-posts-and-no-shows.md) | Fixed in part |
+| [GUARD-13: the pace of a rebuild shows roughly how much a member has to save (open)](bugs/GUARD-13-pace-of-a-rebuild.md) | Open |
+| [GUARD-14: an image from before an unmarked change brings a clerk back](bugs/GUARD-14-image-before-an-unmarked-change.md) | Open |
+| [GUARD-15: a member's own lock left proposals open, and a later release's post vanished](bugs/GUARD-15-own-locks-and-later-posts.md) | Fixed |
+| [GUARD-16: three ways for a secret to reach a disk in the clear](bugs/GUARD-16-secrets-on-disk.md) | Fixed |
+| [GUARD-17: a retried mark stood out, and a retry showed how many notes it spent](bugs/GUARD-17-retries-that-stand-out.md) | Fixed |
+| [LOSS-1: a wallet acknowledged requests while every sync failed](bugs/LOSS-1-failed-syncs.md) | Fixed |
+| [LOSS-2: a log built on a frame that was only in memory](bugs/LOSS-2-unsynced-frames.md) | Fixed |
+| [LOSS-3: a restart after a failed sync lost later requests](bugs/LOSS-3-restart-after-a-failed-sync.md) | Fixed |
+| [LOSS-4: views showed what was not saved](bugs/LOSS-4-unsaved-request-shown.md) | Fixed |
+| [LOSS-5: a disk that had lost its log passed for a whole one](bugs/LOSS-5-lost-log-files.md) | Fixed in part |
+| [LOSS-6: a true answer to the runbook's question reversed a spend](bugs/LOSS-6-blank-disks-and-the-override.md) | Fixed |
+| [LOSS-7: two running copies of one validator accepted a nullifier twice](bugs/LOSS-7-two-copies-of-a-validator.md) | Fixed in part |
+| [LOSS-8: two old disks of five reversed a spend](bugs/LOSS-8-images-from-before-a-change.md) | Fixed in part |
+| [LOSS-9: a backup was mixed with the old write-ahead log](bugs/LOSS-9-backup-under-an-old-log.md) | Fixed |
+| [LOSS-10: copies of a damaged store pushed out the sound backups](bugs/LOSS-10-damaged-backups.md) | Fixed |
+| [LOSS-11: a backup dated by a wrong clock was restored in place of the newest](bugs/LOSS-11-backup-dated-ahead.md) | Fixed |
+| [LOSS-12: `status --gone` passed for a name that the ledger never had](bugs/LOSS-12-gone-for-an-unknown-name.md) | Fixed |
+| [LOSS-13: a wiped validator copied a wrong history, and both served it](bugs/LOSS-13-a-copied-wrong-history.md) | Fixed |
+| [LOSS-14: a validator that had diverged and was ahead never noticed](bugs/LOSS-14-diverged-and-ahead.md) | Fixed |
+| [LOSS-15: one bad bit in the write-ahead log dropped later requests in silence](bugs/LOSS-15-bad-bit-in-the-log.md) | Fixed in part |
+| [LOSS-16: a lost oldest index was never noticed](bugs/LOSS-16-lost-oldest-index.md) | Fixed |
+| [LOSS-17: old images of a group's members passed for whole](bugs/LOSS-17-old-images-of-a-group.md) | Fixed in part |
+| [LOSS-18: an interrupted `go-alone` ruined the last member, and a failed `form` replaced the certificates](bugs/LOSS-18-interrupted-group-commands.md) | Fixed |
+| [LOSS-18: the runbook's restore stopped if the data folder was gone](bugs/LOSS-18-restore-without-data.md) | Fixed |
+| [MONEY-1 to 4: holes in the fixes of who wires and of pairs](bugs/MONEY-1-to-4-open-finds.md) | Open |
+| [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
+| [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
+| [OPS-3: a group that was declared restored served old tokens at first](bugs/OPS-3-restored-group-serves-old-tokens.md) | Fixed |
+| [OPS-4: configuring a wallet replaced the passphrase in the safe](bugs/OPS-4-passphrase-overwritten.md) | Fixed |
+| [OPS-5: the proxy never found a member's new machine](bugs/OPS-5-proxy-keeps-old-addresses.md) | Fixed |
+| [OPS-6: barring a name with `&` barred nobody, and a name without quotes stopped the relay (also OPS-11)](bugs/OPS-6-bar-with-an-ampersand.md) | Fixed |
+| [OPS-7: `group replace` shut out a member that was running](bugs/OPS-7-replacing-a-live-member.md) | Fixed |
+| [OPS-8: half a backup took the place of a wallet's data](bugs/OPS-8-half-a-backup.md) | Fixed |
+| [OPS-9: the manual backup failed on a group's followers](bugs/OPS-9-manual-backup-on-a-follower.md) | Fixed |
+| [OPS-10: a new command had an old wallet accept a payment that nobody would wire](bugs/OPS-10-new-command-at-an-old-wallet.md) | Fixed |
+| [OPS-12: restoring a backup on a member made it a wallet of its own](bugs/OPS-12-restore-splits-a-group.md) | Fixed |
+| [OPS-13: founders agreed to a single verifier without seeing it](bugs/OPS-13-verifiers-not-shown.md) | Fixed |
+| [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
+| [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
+| [POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result](bugs/POOL-3-result-splits-a-pair.md) | Fixed |
+| [POOL-4: the page split a draw-and-pay](bugs/POOL-4-two-rows-on-the-page.md) | Fixed in part |
+| [POOL-5: the wallet aborted when a payment outran its draw](bugs/POOL-5-payment-outruns-its-draw.md) | Fixed |
+| [POOL-6: withdrawing a file withdrew a colleague's draw](bugs/POOL-6-colleagues-draw-withdrawn.md) | Fixed |
+| [POOL-7 and TEST-1: a file lost its order with a reserve, an approval and a restart](bugs/POOL-7-file-order-with-a-reserve.md) | Fixed |
+| [POOL-8: one clerk's requests did not get the outcomes of their order](bugs/POOL-8-a-clerks-order.md) | Fixed |
+| [POOL-9: between two banks, a draw-and-pay did not wait for the acceptance before it](bugs/POOL-9-set-off-in-a-file.md) | Fixed |
+| [POOL-10: a cut took the room of other lines, and releases took the room of other cuts](bugs/POOL-10-cuts-and-other-lines.md) | Fixed |
+| [POOL-11: a release and the wallet's own return blocked each other](bugs/POOL-11-release-and-return.md) | Fixed |
+| [POOL-12: a return and a stop waited for the approval of an unrelated row](bugs/POOL-12-waiting-for-unrelated-approvals.md) | Fixed |
+| [POOL-13: two copies of a bank's wallet spent the reserve](bugs/POOL-13-copies-and-the-reserve.md) | Fixed |
+| [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed |
+| [POOL-15: the export of payments and the totals of lines had figures that never were](bugs/POOL-15-exports-that-do-not-add-up.md) | Fixed |
+| [POOL-16: the page's statements overlapped where daylight saving starts at midnight](bugs/POOL-16-a-day-with-no-midnight.md) | Fixed |
+| [POOL-17: the page misled in small ways](bugs/POOL-17-misleading-screens.md) | Fixed |
+| [STALL-1: a leader aborted when its log worked again](bugs/STALL-1-abort-after-a-failed-log-write.md) | Fixed |
+| [STALL-2: one hung disk blocked every election](bugs/STALL-2-hung-disk-blocks-elections.md) | Fixed |
+| [STALL-3: a leader that could not save seals kept the lead](bugs/STALL-3-leader-that-cannot-save-seals.md) | Fixed |
+| [STALL-4: a group's leader kept the lead when its disk hung or had a bad block](bugs/STALL-4-group-leader-with-a-bad-disk.md) | Fixed |
+| [STALL-5: a follower whose disk hung counted towards the margin](bugs/STALL-5-hung-follower-counts.md) | Fixed |
+| [STALL-6: a silent name, or a slow name server, cut a part off from all others](bugs/STALL-6-slow-name-servers.md) | Fixed |
+| [STALL-7: one member's need for a copy filled both healthy disks](bugs/STALL-7-copy-fills-healthy-disks.md) | Fixed |
+| [STALL-8: a wallet said `ready` with no feed, and `no_quorum` for `busy`](bugs/STALL-8-ready-without-a-feed.md) | Fixed |
+| [STALL-9: catching up never ended over a slow link, or from coded history](bugs/STALL-9-old-seals-never-arrive.md) | Fixed |
+| [STALL-10: on slow links, a group's copy flooded the link and an upload unseated leaders](bugs/STALL-10-groups-on-slow-links.md) | Fixed |
+| [STALL-11: one bad sector kept a validator down for good](bugs/STALL-11-bad-sectors-and-snapshots.md) | Fixed |
+| [STALL-12: a wallet stayed with relays that said "not yet"](bugs/STALL-12-relays-that-say-not-yet.md) | Fixed |
+| [STALL-13: calls failed within 50 ms when a live leader stood down](bugs/STALL-13-calls-fail-when-a-leader-resigns.md) | Fixed |
+| [STALL-14: a wallet without relays could not start once every founder was gone](bugs/STALL-14-direct-wallet-after-the-founders.md) | Fixed |
+| [STALL-15: a member stayed shut out after a wrong clock or an old image](bugs/STALL-15-member-shut-out.md) | Fixed |
+| [STALL-16: a ledger that was founded by the manual never started, and the checks passed useless certificates](bugs/STALL-16-founding-order-and-checks.md) | Fixed |
+| [STALL-17: a padded extract killed a wallet, and disclosures hung in an outage](bugs/STALL-17-padded-extract-and-outage.md) | Fixed |
+| [STALL-18: a half-approved draw-and-pay paged someone](bugs/STALL-18-half-approved-pair.md) | Fixed |
+| [STALL-18: a hung backup folder was never reported, and kept the wallet from ending](bugs/STALL-18-hung-backup-folder.md) | Fixed |
+| [STALL-18: no alert fired for a group's backups, one misnamed job or full disks](bugs/STALL-18-silent-alerts.md) | Fixed |
+| [STALL-19: each empty seal made a wallet fetch the files ahead of it again](bugs/STALL-19-empty-seals-fetch-again.md) | Fixed |
+| [STORE-1 and CORE-12: the restart after a failed sync left a hole in a wallet's store](bugs/STORE-1-a-restart-left-a-hole-in-the-store.md) | Fixed |
+| [STORE-2, CORE-11 and CORE-16: a log that was written again in place](bugs/STORE-2-a-log-with-a-hole.md) | Fixed |
+| [STORE-3: a group's member that met damage as it started never started](bugs/STORE-3-a-damaged-member-never-started.md) | Fixed |
+| [STORE-4: an unconfirmed wallet asked for a consent that it would not take](bugs/STORE-4-consents-while-restored.md) | Fixed |
+| [STORE-5: a lost last block of a wallet's log dropped a request in silence](bugs/STORE-5-the-note-was-lost-with-its-commit.md) | Fixed in part |
+| [STORE-6: a copy that a wallet ran beside under 0.3 counts as never met](bugs/STORE-6-copies-met-before-the-upgrade.md) | Kept by design |
+| [STORE-7: the manual said that a member with an emptied disk catches up](bugs/STORE-7-an-emptied-member.md) | Fixed |
+| [TEST-1: the property test of a file's order passed by luck](bugs/TEST-1-a-property-that-passed-by-luck.md) | Fixed |
+| [TEST-2: five tests passed only on their pinned random stream](bugs/TEST-2-pinned-streams.md) | Fixed |
+| [TEST-3: tests of the planner, the lines and the pace had become weaker](bugs/TEST-3-weakened-planner-tests.md) | Fixed in part |
+| [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
+| [TEST-5: slips in the manual](bugs/TEST-5-slips-in-the-manual.md) | Fixed |
+| [WIRE-1: `wallet accept` exited 0 for two clerks](bugs/WIRE-1-two-commands-told-to-wire.md) | Fixed |
+| [WIRE-2: asking after an acceptance gave another request's success](bugs/WIRE-2-anothers-answer-to-an-acceptance.md) | Fixed |
+| [WIRE-3: a file of acceptances told two clerks to wire, or none](bugs/WIRE-3-files-of-acceptances.md) | Fixed |
+| [WIRE-4: the page gave a clerk no true instruction, or two](bugs/WIRE-4-instructions-on-the-page.md) | Fixed |
+| [WIRE-5: a call that took effect got a 4xx after a takeover](bugs/WIRE-5-refusals-after-a-takeover.md) | Fixed |
+| [WIRE-6: one `--try-again` made two attempts](bugs/WIRE-6-try-again-twice.md) | Fixed |
+| [WIRE-7: a rejected acceptance was asked afresh with no `try_again`](bugs/WIRE-7-rejected-acceptance-asked-afresh.md) | Fixed |
+| [WIRE-8: a row that could not be read passed for a missing one](bugs/WIRE-8-unreadable-rows.md) | Fixed |
+| [WIRE-9: a leader of an earlier release misread what a later one had saved](bugs/WIRE-9-groups-of-mixed-releases.md) | Fixed |
+| [WIRE-10: by the manual, a bank that had borrowed wired its repayment twice](bugs/WIRE-10-a-borrowing-bank-wires-twice.md) | Fixed |
+| [WIRE-11: a wallet misnamed the clerk of a request that an earlier run had entered](bugs/WIRE-11-clerks-after-a-restart.md) | Fixed in part |
+| [WIRE-12: one payment's acceptance passed for another's](bugs/WIRE-12-receipts-without-the-payments-id.md) | Fixed |
+| [WIRE-13: the manual's filter never saw a return on an open stream](bugs/WIRE-13-returns-on-an-open-stream.md) | Fixed |
+| [WIRE-14: a rejection got 409 and had rejected some, and approvals failed for some spellings](bugs/WIRE-14-rejections-in-part.md) | Fixed |
+| [WIRE-15: exit codes and counts differed from the manual's](bugs/WIRE-15-exit-codes-and-retried-rows.md) | Fixed |
+| [WIRE-16: an acceptance committed after its own wallet's stop was answered](bugs/WIRE-16-acceptance-after-the-stop.md) | Fixed in part |
+| [WIRE-17: a sign-out and a file's progress got errors across a takeover](bugs/WIRE-17-sign-outs-and-progress-at-a-takeover.md) | Fixed |
