@@ -563,6 +563,7 @@ paths:
         - {name: name, in: query, description: The file's name., schema: {type: string}}
         - {name: encoding, in: query, schema: {type: string}}
         - {name: sheet, in: query, description: Of a workbook., schema: {type: string}}
+        - {name: size, in: query, description: For a result of over 16 MiB., schema: {enum: [long]}}
         - {name: decimal, in: query, schema: {enum: [point, comma]}}
         - {name: operation, in: query, description: That of every row., schema: {type: string}}
         - {name: bad_rows, in: query, schema: {enum: [refuse, leave_out], default: refuse}}
@@ -1630,7 +1631,9 @@ components:
                 {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Content"}}
     Spreadsheet:
       required: true
-      description: CSV or .xlsx, told apart by content. At most 16 MiB and 200,000 rows.
+      description: >-
+        CSV or .xlsx, told apart by content. At most 16 MiB and 200,000 rows.
+        With `size=long`, a wallet's own result as CSV may have 96 MiB.
       content:
         text/csv:
           schema: {type: string}

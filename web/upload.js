@@ -6,6 +6,7 @@ import { drawPreview, drawReadError } from "./preview.js";
 import { readingSettings } from "./reading.js";
 
 const maxBytes = 16 * 1024 * 1024;
+const maxResultBytes = 96 * 1024 * 1024; // The wallet judges whether a longer file is a result.
 
 export function uploadScreen(session, signal) {
   const imports = importsCard(signal);
@@ -39,7 +40,8 @@ export function uploadScreen(session, signal) {
     if (!file) return;
     const turn = ++previews;
     const { name, content } = file;
-    const query = { name, ...settings.values(), ...confirmed };
+    const size = content.size > maxBytes ? { size: "long" } : {};
+    const query = { name, ...size, ...settings.values(), ...confirmed };
     show(result, hint(`Reading ${name}…`));
     try {
       const found = await call("POST", withQuery("/v1/import-previews", query), content);
@@ -69,7 +71,7 @@ export function uploadScreen(session, signal) {
       file = undefined;
       ++previews;
       show(result);
-      if (chosen.size > maxBytes) throw new Error("The file is over 16 MiB: split it.");
+      if (chosen.size > maxResultBytes) throw new Error("The file is over 16 MiB: split it.");
       file = { name: chosen.name, content: new Blob([await chosen.arrayBuffer()]) };
       picker.value = ""; // So that the same file, once corrected, can be chosen again.
       settings.startFile(chosen.name);

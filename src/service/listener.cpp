@@ -41,7 +41,7 @@ Result<std::unique_ptr<net::HttpServer>> listen(const net::Address& address, con
        .tls = tls,
        .threads = 2,
        .max_body_bytes =
-           std::ranges::max(router.routes(), {}, &Route::max_body_bytes).max_body_bytes,
+           std::ranges::max(router.routes(), {}, &Route::max_long_body_bytes).max_long_body_bytes,
        .body_limit = [&router](const net::HttpRequest& head) { return router.body_limit_of(head); },
        .screen = std::move(screen),
        .max_connections = kMaxConnections,

@@ -289,6 +289,22 @@ TEST(Totals, OneIsNotDrawnWhereverItStandsAndWhateverItSums) {
   EXPECT_EQ(read(kApart + rows + "Total 17,5.00", {.different_rows = {{5, 5}}}).size(), 4);
 }
 
+TEST(Totals, APeriodStandsOutAmongReferencesOfTheSameShape) {
+  const std::string rows = "A-1,33.33,,\nA-2,33.33,,\nA-3,33.33,,\n";
+  for (const std::string period : {"Mar-2027", "March-27", "Q1-2027"}) {
+    EXPECT_THAT(failure(fmt::format("{}{}{},99.99,,", kApart, rows, period)).bad_rows,
+                ElementsAre(is_bad(5, "total")))
+        << period;
+  }
+  EXPECT_THAT(failure(kApart + "417-1,5.00,,\n417-2,5.00,,\n2027-03,10.00,,").bad_rows,
+              ElementsAre(is_bad(4, "total")));
+  EXPECT_EQ(read(kApart + rows + "Mar-2027,50.00,,").size(), 4);
+  EXPECT_EQ(read(kApart + "Jan-2027,5.00,,\nFeb-2027,5.00,,\nMar-2027,10.00,,").size(), 3);
+  EXPECT_EQ(read(kApart + "2025,5.00,,\n2026,5.00,,\n2027,10.00,,").size(), 3);
+  EXPECT_EQ(read(kApart + "1998,5.00,,\n1999,5.00,,\n2000,10.00,,").size(), 3);
+  EXPECT_EQ(read(kApart + "202699,5.00,,\n202700,5.00,,\n202701,10.00,,").size(), 3);
+}
+
 TEST(Balances, OneIsKnownByItsDateOrByStandingFirst) {
   const auto first = [](const std::string& words, const std::string& rest = "") {
     return code_of("ref,description,draw,repay\nB-1," + words + ",500,\nB-2," + rest + ",7,");
@@ -322,6 +338,18 @@ TEST(Amounts, AnUnquotedCommaMovesNoOtherValueIntoTheirPlace) {
            "ref,type,amount,terms\nA,draw,8000,30\nB,draw,4000,At sight"}) {
     EXPECT_EQ(read(file).size(), 2) << file;
   }
+}
+
+TEST(Amounts, WhereRowsOmitTheirLastCellsAFullRowMayHideAnUnquotedComma) {
+  const std::string fees = "ref,type,amount,fee\nA,draw,900,15.00\nB,draw,12,500.00\n";
+  const std::string days = "ref,type,amount,days\nA,draw,900,90\nB,draw,12,120\n";
+  for (const std::string& file : {fees, days}) {
+    EXPECT_THAT(failure(file + "C,draw,700").bad_rows, ElementsAre(is_bad(3, "quotes"))) << file;
+    EXPECT_EQ(read(file + "C,draw,700,").size(), 3) << file;
+  }
+  EXPECT_EQ(read("ref,type,amount,days\nA,draw,12.00,120\nB,draw,4000,120\nC,draw,7").size(), 3);
+  // Its last cell is there, so the cells before it are where they belong.
+  EXPECT_EQ(read("ref,type,amount,days,by\nA,draw,900,120,Ann\nB,draw,7,30").size(), 2);
 }
 
 TEST(Amounts, HeadingsThatGiveOnlyTheChangedOnesPutRowsInDoubt) {

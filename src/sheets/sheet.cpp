@@ -1,6 +1,7 @@
 #include "sheets/sheet.h"
 
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <nlohmann/json.hpp>
 
@@ -85,8 +86,16 @@ Result<Table> find_in_workbook(ByteView file, const ReadOptions& options) {
   return tables[best];
 }
 
+// A spreadsheet that saves it again may change its quotes and separators.
+bool starts_as_a_result(ByteView file) {
+  static const RE2 kHeadings(
+      R"(^\x{FEFF}?"?row\W+operation\W+reference\W+counterparty\W+amount\W+status\W)");
+  constexpr size_t kLookedAtBytes = 100;
+  return RE2::PartialMatch(as_text(file).substr(0, kLookedAtBytes), kHeadings);
+}
+
 Result<Table> find_table(ByteView file, const ReadOptions& options) {
-  PLEDGER_TRY(check_size(file.size()));
+  PLEDGER_TRY(check_size(file.size(), starts_as_a_result(file)));
   if (file.empty()) return fail("no_rows", "the file is empty");
   if (as_text(file).starts_with("\xD0\xCF\x11\xE0")) {
     return fail("unreadable_workbook",
@@ -172,8 +181,8 @@ void add_to(std::vector<Sum>& sums, const pool::LedgerRequest& request) {
   sum.total += request.amount;
 }
 
-Result<> check_size(size_t file_bytes) {
-  if (file_bytes <= kMaxFileBytes) return {};
+Result<> check_size(size_t file_bytes, bool may_be_result) {
+  if (file_bytes <= (may_be_result ? kMaxResultBytes : kMaxFileBytes)) return {};
   return fail("too_large", fmt::format("the file is over {} MiB: split it", kMaxFileBytes >> 20));
 }
 

@@ -11,6 +11,8 @@ namespace pledger::sheets {
 
 inline constexpr size_t kMaxFileBytes = 16 << 20;
 inline constexpr size_t kMaxRows = 200'000;
+// A wallet's own result has more columns than the file that it came from.
+inline constexpr size_t kMaxResultBytes = 96 << 20;
 // A wallet lists this many bad rows, and leaves out no row that the clerk could not have seen.
 inline constexpr size_t kMaxListedBadRows = 1'000;
 
@@ -81,8 +83,8 @@ tl::expected<Sheet, ReadError> settle(Sheet sheet, std::vector<BadRow> bad_rows,
 // A sheet may be previewed on a guess, but not entered. Fails with `encoding_unclear`.
 Result<> check_encoding_is_sure(const Sheet& sheet);
 
-// For refusing a file before reading any of it.
-Result<> check_size(size_t file_bytes);
+// For refusing a file before reading any of it, when it may yet prove to be a result.
+Result<> check_size(size_t file_bytes, bool may_be_result);
 
 // {"draws":{"count":3,"total":"1217791.05"},"repayments":{"count":1,"total":"4350.35"}}
 // Other operations are listed only if they occur, such as "grants" or "payments".

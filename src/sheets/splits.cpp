@@ -28,6 +28,11 @@ void SplitFinder::look_at(const Record& record) {
   const bool is_certain = may_be_split && (record.cells.size() > layout_.headings.size() ||
                                            layout_.headings[column].empty());
   const bool is_grouped = RE2::FullMatch(amount, kFirstGroup) || shape != Shape::whole;
+  const std::string_view later = record.cell(column + 1);
+  if (is_split_at_thousands(amount, next) && (is_blank(later) || has_digit(later))) {
+    rows_that_join_.push_back(record.row);
+  }
+  has_short_row_ |= has_digit(amount) && record.cells.size() < layout_.headings.size();
   const bool is_days = next_is_days_ && RE2::FullMatch(next, kDays);
   if (is_certain || (may_be_split && !is_days && (is_short ? next.size() > 1 : is_grouped))) {
     suspects_.push_back({record.row, shape, is_short, is_certain});
@@ -45,7 +50,7 @@ void SplitFinder::look_at(const Record& record) {
 
 std::vector<size_t> SplitFinder::split_rows() const {
   const bool all_have_cents = some_have_cents_ && !some_lack_cents_;
-  std::vector<size_t> rows;
+  std::vector<size_t> rows = has_short_row_ ? rows_that_join_ : std::vector<size_t>();
   for (const Suspect& suspect : suspects_) {
     // Joining the two cells would give this amount the cents that all others have.
     const bool needs_tail = all_have_cents && suspect.shape != Shape::whole;

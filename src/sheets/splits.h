@@ -42,6 +42,9 @@ class SplitFinder {
   bool has_longer_numbers_ = false;
   bool some_have_cents_ = false;
   bool some_lack_cents_ = false;
+  // Where rows omit their empty last cells, a split one need be no wider than the headings.
+  std::vector<size_t> rows_that_join_;
+  bool has_short_row_ = false;
 };
 
 // An unquoted separator in any cell moves the later ones to the right. If the row's last cell is

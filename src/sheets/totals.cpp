@@ -23,7 +23,7 @@ constexpr std::string_view kTotals =
     R"(yhteensä|i alt|итого?|всего|σύνολο|jumlah|tổng(?: cộng)?|المجموع|الإجمالي|)"
     R"(\p{Han}*(?:[合小総總总累集]?[計计]|汇总)|[합소총]계))";
 
-// "INV-7" and "so-12" are both "a-9".
+// "INV-7" and "so-12" are both "a-9". "Mar-2027" names a period, and so has a form of its own.
 std::string form_of(std::string_view reference) {
   std::string form;
   for (const char next : reference) {
@@ -31,7 +31,7 @@ std::string form_of(std::string_view reference) {
     const char kind = absl::ascii_isdigit(next) ? '9' : is_letter ? 'a' : next;
     if (!form.ends_with(kind)) form += kind;
   }
-  return form;
+  return form != "9" && is_of_time(absl::AsciiStrToLower(std::string(reference))) ? "period" : form;
 }
 
 // The rows of one operation that have been passed.

@@ -9,9 +9,8 @@ from pathlib import Path
 import openpyxl
 
 from described import Client
-from known_bug import known_bug
 from local_cluster import LocalCluster, eventually, pledger, running_cluster
-from promises.program import PATIENCE_S, PLEDGER
+from promises.program import PATIENCE_S
 
 # A spreadsheet takes each but the last two for a number, date, time, truth value or formula.
 REFERENCES = ["007000", "12345678901234567890", "1E5", "12.50", "1,000", "MAR-27", "3/4", "12:30",
@@ -133,11 +132,14 @@ class SpreadsheetsTest(unittest.TestCase):
                        for row in range(2, 200_002))
         top = "row,operation,reference,counterparty,amount,status,reason,receipt,payment,payment id"
         file = self.write("long-result.csv", f"{top}\r\n{rows}")
-        done = subprocess.run([PLEDGER, "import", "--preview", file], capture_output=True,
-                              text=True, timeout=PATIENCE_S, check=False)
-        with known_bug("FILE-9"):
-            self.assertEqual(done.returncode, 0, done.stderr)
-        self.assertIn("over 16 MiB", done.stderr)
+        self.assertGreater(file.stat().st_size, 16 << 20)
+        pledger("import", "--preview", file)
+        self.become("exporter-0004")
+        # The wallet got as far as looking the rows up, and has never entered them.
+        self.assertIn("200000 rows cannot be read",
+                      self.run_as_clerk("import", "--preview", file, exits=1))
+        other = self.write("long.csv", f"{top.replace('row,', 'line,')}\r\n{rows}")
+        self.assertIn("over 16 MiB", self.run_as_clerk("import", "--preview", other, exits=1))
 
     def test_a_banks_list_of_borrowers_grants_and_never_draws(self) -> None:
         self.become("bank-01")

@@ -27,6 +27,7 @@ struct Route {
   // While a restore is unconfirmed. The wallet itself still refuses any new request.
   bool is_open_while_restored = false;
   bool is_repeatable = false;
+  size_t max_long_body_bytes = max_body_bytes;  // For a call whose query has `size=long`.
 };
 using Routes = std::vector<Route>;
 

@@ -21,9 +21,13 @@ std::optional<std::string> match(std::string_view pattern, std::string_view path
   return net::percent_decode(segment);
 }
 
-size_t body_limit(const Route& route) {
-  const bool is_small = route.method == "GET" || std::holds_alternative<Anyone>(route.need);
-  return is_small ? kMaxSmallBodyBytes : route.max_body_bytes;
+size_t body_limit(const Route& route, const net::HttpRequest& head) {
+  if (route.method == "GET" || std::holds_alternative<Anyone>(route.need)) {
+    return kMaxSmallBodyBytes;
+  }
+  const bool is_long =
+      route.max_long_body_bytes > route.max_body_bytes && head.query()["size"] == "long";
+  return is_long ? route.max_long_body_bytes : route.max_body_bytes;
 }
 
 // The clerk is nameless on a route that is open to anyone.
@@ -94,8 +98,8 @@ Result<> admit(Context& context, const Route& route, Call& call) {
   auto clerk = authorise(context.authenticator, route, call.request);
   PLEDGER_TRY(clerk);
   call.clerk = std::move(*clerk);
-  if (call.request.body.size() > body_limit(route)) {
-    return fail("body_too_large", fmt::format("the body is over {} KiB", body_limit(route) >> 10));
+  if (const size_t limit = body_limit(route, call.request); call.request.body.size() > limit) {
+    return fail("body_too_large", fmt::format("the body is over {} KiB", limit >> 10));
   }
   PLEDGER_TRY(check_can_change(context, route));
   PLEDGER_TRY(check_can_show(context, call.request));
@@ -133,7 +137,7 @@ net::HttpReply Router::reply_to_unknown(const net::HttpRequest& request) const {
 
 size_t Router::body_limit_of(const net::HttpRequest& head) const {
   const Route* route = route_of(head);
-  return route != nullptr ? body_limit(*route) : kMaxSmallBodyBytes;
+  return route != nullptr ? body_limit(*route, head) : kMaxSmallBodyBytes;
 }
 
 std::optional<net::HttpReply> Router::screen(Authenticator& authenticator,

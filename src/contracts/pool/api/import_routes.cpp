@@ -111,8 +111,10 @@ template <auto kThen, bool kEnters>
 Result<> with_upload(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   const std::string name = query.optional_text("name").value_or("");
+  const std::string size = query.optional_text("size").value_or("long");  // The router heeds it.
   auto options = read_options(context, query);
   PLEDGER_TRY(options);
+  if (size != "long") return fail("bad_request", "`size` can only be long");
   options->is_abandoned = [call] { return !call->is_wanted(); };
   if (name.size() > kMaxNameBytes) return fail("bad_request", "`name` is over 255 bytes");
   const auto read = [call, name, options = *options]() -> std::optional<Upload> {
@@ -229,10 +231,16 @@ Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
 }  // namespace
 
 Routes import_routes() {
-  return {repeatable({"POST", "/v1/import-previews", Role::enter, with_upload<preview, false>,
-                      sheets::kMaxFileBytes}),
-          repeatable({"POST", "/v1/imports", Role::enter, with_upload<begin, true>,
-                      sheets::kMaxFileBytes})};
+  const auto for_files = [](std::string path, decltype(Route::handle) handle) {
+    return repeatable({.method = "POST",
+                       .path = std::move(path),
+                       .need = Role::enter,
+                       .handle = handle,
+                       .max_body_bytes = sheets::kMaxFileBytes,
+                       .max_long_body_bytes = sheets::kMaxResultBytes});
+  };
+  return {for_files("/v1/import-previews", with_upload<preview, false>),
+          for_files("/v1/imports", with_upload<begin, true>)};
 }
 
 }  // namespace pledger::service

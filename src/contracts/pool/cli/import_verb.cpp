@@ -37,7 +37,7 @@ struct ImportOptions {
 Result<Bytes> read_within_limit(const std::string& file) {
   std::error_code unknown;
   const size_t size = std::filesystem::file_size(file, unknown);
-  if (!unknown) PLEDGER_TRY(sheets::check_size(size));
+  if (!unknown) PLEDGER_TRY(sheets::check_size(size, true));
   return read_file(file);
 }
 
@@ -50,6 +50,7 @@ Result<net::HttpResponse> send_file(const Caller& caller, std::string path,
       {"operation", options.read.operation},
       {"bad_rows", options.read.leaves_out_bad_rows ? "leave_out" : ""},
       {"different_rows", options.different_rows},
+      {"size", content.size() > sheets::kMaxFileBytes ? "long" : ""},
       {"sheet", options.read.sheet}};
   for (const auto& option : sheets::kMappingOptions) {
     query.emplace_back(option.name, options.read.mapping.*option.value);
