@@ -140,8 +140,8 @@ The file of a bug that is fixed in part says what is left.
 | [CLIENT-7: a bidder's old key saw no award](bugs/CLIENT-7-old-key-sees-no-award.md) | Fixed |
 | [CLIENT-8: the page could not approve while the ledger was out of reach](bugs/CLIENT-8-approving-in-an-outage.md) | Fixed |
 | [CLIENT-9: `try_again` at a copy that lagged started a round that was over](bugs/CLIENT-9-try-again-at-a-copy-that-lags.md) | Fixed |
-| [CLIENT-11: a total was drawn](bugs/CLIENT-11-totals-drawn.md) | Fixed in part |
-| [CLIENT-12: an unquoted comma or a partial row of headings changed an amount](bugs/CLIENT-12-unquoted-commas-and-partial-headings.md) | Fixed in part |
+| [CLIENT-11: a total was drawn](bugs/CLIENT-11-totals-drawn.md) | Fixed |
+| [CLIENT-12: an unquoted comma or a partial row of headings changed an amount](bugs/CLIENT-12-unquoted-commas-and-partial-headings.md) | Fixed |
 | [CLIENT-13: a file that a spreadsheet had garbled was drawn again](bugs/CLIENT-13-garbled-references.md) | Fixed |
 | [CLIENT-14: sheets and pasted rows were still dropped in silence](bugs/CLIENT-14-sheets-and-rows-dropped.md) | Fixed |
 | [CLIENT-15: balances and units in other words were drawn](bugs/CLIENT-15-balances-and-units-in-other-words.md) | Fixed |
@@ -166,7 +166,7 @@ The file of a bug that is fixed in part says what is left.
 | [FILE-6: other currencies and opening balances were drawn](bugs/FILE-6-currencies-and-balances.md) | Fixed |
 | [FILE-7: a workbook was not read as it is shown](bugs/FILE-7-colours-and-stale-results.md) | Fixed |
 | [FILE-8: a small workbook stalled a wallet](bugs/FILE-8-small-workbook-long-work.md) | Fixed |
-| [FILE-9: sound files were refused](bugs/FILE-9-needless-refusals.md) | Fixed in part |
+| [FILE-9: sound files were refused](bugs/FILE-9-needless-refusals.md) | Fixed |
 | [GUARD-1: a restored wallet went on entering files before anyone had confirmed it](bugs/GUARD-1-unconfirmed-restore.md) | Fixed |
 | [GUARD-2: a consent to a role gave an administrator an approver's token](bugs/GUARD-2-consent-to-a-role.md) | Fixed |
 | [GUARD-3: the posted signature of a bank that had locked itself still counted](bugs/GUARD-3-locked-banks-signature.md) | Fixed |

@@ -13,6 +13,8 @@ A row is other headings if one of the table's own has moved into or out of a col
 
 **Cost.** A row with a stray last comma is refused if a number follows its amount and other rows have no such comma. It cannot be told from a shifted row.
 
-**What no check can see.** `12,500.00` before a column of fees, in a row that also omits its fee, is the same text as 12 with a fee of 500.00.
+**A row that also omits its last cell.** `12,500.00` before a column of fees, with no fee after it, is the same text as 12 with a fee of 500.00. Once any row shows that the file's writer omits last cells,
+such a row is refused, and giving the amount two decimals settles it. `Amounts.WhereRowsOmitTheirLastCellsAFullRowMayHideAnUnquotedComma` failed before.
+If every row has all its cells and the other rows have such amounts and fees too, the file is byte for byte a sound request for 12.00, and is read as one.
 
 **Tests.** `Amounts.AnUnquotedCommaMovesNoOtherValueIntoTheirPlace`, `Amounts.HeadingsThatGiveOnlyTheChangedOnesPutRowsInDoubt`, and three changes in `changed_files_test`.

@@ -10,7 +10,8 @@ A reference with U+FFFE made its workbook result fail for good. The CSV result o
 **Fix.** A tail of three digits is excused by whole numbers in its column. A cell of several lines must look like rows. "Balance" in a description needs two rows to sum. A code is no currency under a heading of terms, or in a column of other words.
 U+FFFE and U+FFFF are escaped. A row of a result is never taken for a total, since the wallet checks that it has that request.
 
-**Still open.** The longest results cannot be uploaded as CSV. The refusal is clear, and the same result as .xlsx is read. The limit is on the request's body, before its content is known, so a higher one for results
-would be higher for every upload, and the documented refusal at 16 MiB would go. `test_the_result_of_the_longest_file_can_be_read` shows this, and is expected to fail.
+**The longest results.** A text file that starts with a result's headings may have 96 MiB, which is 500 bytes for each of 200,000 rows. A body's limit applies before its content is known, so the command and the page say `size=long` for such a file.
+We did not raise the limit for all uploads, since a file of over 16 MiB should still be refused before it is sent. `test_the_result_of_the_longest_file_can_be_read` failed before.
+A preview of 90 MB through each member of a group took 10 to 13 s on a busy machine, against 9 s for 16 MB. The group changed its leader twice in one of two such runs, and we did not find out why.
 
 **Tests.** `Currencies.ACodeCountsUnlessItsColumnIsOfOtherWords` and `RoundTrip.AWorkbookHoldsCharactersThatXmlCannot` failed on 0.3. The other three files are in the tests of FILE-3, FILE-4 and FILE-6.
