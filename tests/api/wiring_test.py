@@ -9,6 +9,7 @@ from typing import Any
 from bank_clerks import BANK, MILL, Clerk, ask_for, second_copy, sheet_of
 from described import Client
 from gate import Gate
+from known_bug import known_bug
 from local_cluster import SOURCE, LocalCluster, eventually
 
 
@@ -215,6 +216,29 @@ class WiringTest(unittest.TestCase):
         self.assertRegex(told["wire"]["message"], f"you wire 100.00 to {BANK}.* no other wire")
         borrower.run("wallet", "repay", "H-1", "100")
         self.assertEqual(borrower("listLines")["borrowed"][0]["paid_out"], "0.00")
+
+
+class NamesakeTest(unittest.TestCase):
+    def test_a_new_clerk_does_not_wire_what_a_removed_one_accepted(self) -> None:
+        cluster = self.enterContext(closing(LocalCluster(1, validators=1)))
+        cluster.run("start")
+        bank = Client(cluster.login_file(BANK))
+        old, own = (ask_for(cluster, ref, bank) for ref in ("N-1", "N-2"))
+        self.assertIn("you wire", Clerk(bank, "anna").run("wallet", "accept", old))
+        bank("removeClerk", name="anna")
+        namesake, boris = Clerk(bank, "anna"), Clerk(bank, "boris")
+        upload = namesake("beginImport", sheet_of(old, own))["id"]
+        with known_bug("MONEY-3"):
+            for is_last in (False, True):
+                self.assertEqual(namesake.to_wire_by_result(upload), [own])
+                self.assertEqual(namesake("showImport", id=upload)["accepted_by_others"], 1)
+                self.assertIn("you wire", namesake.run("wallet", "accept", own))
+                for clerk in (namesake, boris):
+                    self.assertRegex(clerk.run("wallet", "accept", old, exits=1),
+                                     "Do not wire it.*removed.*administrator")
+                if not is_last:
+                    cluster.run("stop", "--only", f"wallets/{BANK}")
+                    cluster.run("start")
 
 
 class TwoCopiesTest(unittest.TestCase):

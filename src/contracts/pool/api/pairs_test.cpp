@@ -4,6 +4,7 @@
 #include <random>
 
 #include "service/testing/story.h"
+#include "testing/known_bug.h"
 #include "testing/seeds.h"
 
 namespace pledger::service {
@@ -49,6 +50,34 @@ TEST_F(Paired, EitherReceiptNamesTheAttemptThatIsTriedAgainOnce) {
     ASSERT_EQ(second["pay"]["status"], "rejected");
     EXPECT_EQ(draw_and_pay(again).json()["pay"]["receipt"], second["pay"]["receipt"]);
   }
+}
+
+// Release 0.3 saved nothing of a pair that had ended, and the seed restores nothing of one.
+TEST_F(Paired, AFailedPairIsOneThingThoughTheStoreHasNoRecordOfIt) {
+  const json refused = draw_and_pay(pair("F", "800")).json();
+  ASSERT_EQ(refused["pay"]["status"], "rejected");
+  loop.run_for(5s);
+  const std::vector<wallet::Row> saved = storage->list("pairs.1", {}).value();
+  ASSERT_EQ(saved.size(), 2U);
+  wallet::WriteBatch forgetting;
+  for (const wallet::Row& row : saved) forgetting.tables["pairs.1"][row.key] = std::nullopt;
+  ASSERT_TRUE(storage->apply_and_sync(forgetting));
+  cut_power_and_restart();
+  wait_until_ready();
+  testing::expect_known_bug("MONEY-4", [&] {
+    const json whole{{"attempt", 0}, {"counterparty", "alder"}, {"drawn", false}};
+    for (const char* operation : {"draw", "pay"}) {
+      EXPECT_EQ(state_of(operation, "F")["pair"], whole);
+    }
+    const json added = get("/v1/history?search=F")["for_you"];
+    EXPECT_EQ(added.size(), 2U);
+    for (const json& each : added) EXPECT_EQ(each.at("pair"), whole);
+  });
+
+  json again = pair("F", "80");
+  again.update({{"try_again", true}, {"after_receipt", refused["draw"]["receipt"]["position"]}});
+  testing::expect_known_bug(
+      "MONEY-4", [&] { EXPECT_EQ(draw_and_pay(again).json()["pay"]["status"], "committed"); });
 }
 
 // The party's older cash would cover every payment, and no clerk enters one by itself.
