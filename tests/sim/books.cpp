@@ -19,7 +19,8 @@ bool is_short(const Moment& moment, MemberId member, const pool::Decision& refus
       moment.lines.reserved_by(member) + Balances{.room = moment.lines.cut_from(member)};
   if (request.operation == Operation::release) {
     const Amount cut = moment.lines.of(*request.to, member).kept_for_cut();
-    kept.room = request.amount <= cut ? Amount{} : kept.room - cut;
+    // Cuts compete for the room. What a bank must return to a borrower is not the bank's own.
+    kept.room = request.amount <= cut ? moment.lines.reserved_by(member).room : kept.room - cut;
   }
   if (is_answer(request.operation)) kept = {};
   const Balances left = after_sending(moment.balances[member] - kept, request);
