@@ -49,8 +49,12 @@ void Calls::pass_on(uint32_t validator, Bytes envelope, Callback<net::HttpReply>
   }
   const auto id = static_cast<ValidatorId>(validator);
   if (roster_.standing_of(id).is_lost) return respond(unreachable());
+  net::HttpRequest request{"POST", protocol::call_path(id), {}, std::move(envelope)};
+  if (validators->version() > 0) {
+    request.headers.emplace_back(protocol::kUpdatesHeader, std::to_string(validators->version()));
+  }
   upstream_.request(
-      validators, id, {"POST", protocol::call_path(id), {}, std::move(envelope)}, kCallTimeout,
+      validators, id, request, kCallTimeout,
       lifetime_.guard(
           [this, id, respond = std::move(respond)](Result<net::HttpResponse> response) mutable {
             if (response) watches_[id].heard_at = loop_.now();

@@ -46,6 +46,7 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
     };
     if (control) control->on_cancel = fail_now;
     if (request.method == "POST") calls_out[to].emplace_back(fail_now);
+    if (request.method == "POST") headers_of_last_call = request.headers;
     ++asked[request.target];
     const Validator& validator = validators[to];
     auto reply = feed.answer(to, request.path(), validator.alter).value_or(net::HttpReply{});
@@ -72,11 +73,11 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
     for (const auto& fail_now : std::exchange(calls_out[validator], {})) fail_now();
   }
 
-  void start(uint32_t feed_mbit = 0) {
+  void start(uint32_t feed_mbit = 0, const ledger::SharedSet& known = nullptr) {
     loop.clear();
     relay.emplace(Policy{.limits = {200, 192}, .feed_mbit = feed_mbit},
                   Ports{process, *this, process, *this, *this, [](const auto&) {}},
-                  ledger::ValidatorSet::of_founders(feed.charter));
+                  known ? known : ledger::ValidatorSet::of_founders(feed.charter));
     loop.run_for(1s);
   }
 
@@ -121,6 +122,7 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
   std::array<Validator, kValidators> validators;
   std::array<std::vector<std::function<void()>>, kValidators> calls_out;
   std::map<std::string, size_t> asked;
+  net::Headers headers_of_last_call;
   size_t hang_ups = 0;
   size_t members = 0;
   std::optional<Relay> relay;
@@ -134,6 +136,12 @@ TEST_F(RelayCoreTest, ItNamesAValidatorWhoseListItCannotReadOnceAndGoesOn) {
   EXPECT_EQ(log.count("validator 3 says that the list of validators has a form"), 1);
   const ledger::SealNumber seal = feed.close_seal();
   expect_true_files({seal});
+}
+
+TEST_F(RelayCoreTest, ItTellsAValidatorHowManyUpdatesItsLedgerMustHaveToTakeACall) {
+  start(0, feed.without_the_last());
+  ASSERT_EQ(call(0), 200);
+  EXPECT_EQ(net::find_header(headers_of_last_call, protocol::kUpdatesHeader), "1");
 }
 
 TEST_F(RelayCoreTest, ItSaysWhyItServesNoSealOfALaterFormat) {

@@ -33,6 +33,17 @@ class TestValidators {
     return chain_.seals.at(seal - 1).files;
   }
 
+  // The founders' set, after an update that drops the last of them.
+  ledger::SharedSet without_the_last() const {
+    const ledger::SharedSet founders = ledger::ValidatorSet::of_founders(charter);
+    const ledger::ValidatorIds rest(founders->members().begin(), founders->members().end() - 1);
+    ledger::SignedUpdate made{{0, {}, rest, rest}};
+    for (const ledger::ValidatorId id : founders->members()) {
+      made.signatures.push_back({id, signers_[id].sign(hash_of(founders->ledger(), made.update))});
+    }
+    return advanced(founders, std::array{made});
+  }
+
   // None if the path is of neither. `alter` changes each seal's files before they are signed.
   std::optional<net::HttpReply> answer(
       uint32_t id, std::string_view path,

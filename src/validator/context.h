@@ -33,6 +33,7 @@ struct Context {
 
   const Setup setup;
   const Threads threads;
+  const Instant started_at = now();
   Transport& transport;
   store::FileSystem& disk;
   const proof::Verifier& verifier;

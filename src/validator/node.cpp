@@ -111,11 +111,12 @@ struct Node::Parts {
     }
   }
 
-  void post(std::string_view path, const Bytes& body, HttpRespond respond) {
+  void post(const net::HttpRequest& request, HttpRespond respond) {
+    const std::string_view path = request.path();
     if (protocol::parse_call_path(path) == context.self()) {
-      calls.serve(body, std::move(respond));
+      calls.serve(request, std::move(respond));
     } else if (path == kMaxOldDisksPath) {
-      reply_from_loop(std::move(respond), [this, body] { return lower_max_old_disks(body); });
+      reply_from_loop(std::move(respond), [this, body = request.body] { return lower_max_old_disks(body); });
     } else {
       respond(no_such_route());
     }
@@ -138,7 +139,7 @@ Node::~Node() = default;
 void Node::handle(const net::HttpRequest& request, Callback<net::HttpReply> respond) {
   if (request.method == "GET") return parts_->get(request.path(), std::move(respond));
   if (request.method == "POST")
-    return parts_->post(request.path(), request.body, std::move(respond));
+    return parts_->post(request, std::move(respond));
   respond(no_such_route());
 }
 

@@ -35,9 +35,9 @@ struct Policy {
   // So many bytes of bodies close a seal even if nothing in them committed.
   size_t max_unsealed_bytes = 32 << 20;
   uint64_t disk_reserve_bytes = 0;
-  // After a start on a disk that has been used, which may be from before a change of the
-  // validators. Those who joined since need a moment to connect and say so.
-  Duration listens_before_leading{};
+  // After a start, since the disk may be from before a change of the validators. Those who joined
+  // since need this long to connect and say so.
+  Duration listens_before_voting{};
   unsigned verifiers = 4;  // How many proofs can be checked at once.
   ledger::Format newest_format =
       ledger::kCurrentFormat;  // Tests raise it, to play a later release.

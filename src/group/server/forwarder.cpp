@@ -14,6 +14,9 @@ constexpr Duration kLookAgain = 10ms;
 constexpr Duration kBetweenSweeps = 250ms;
 // A leader that has resigned is still named by the others until their timers run out.
 constexpr Duration kLongestAfterDecline = 5s;
+// A new leader answers 503 until it has caught up, for which validators may have to restart.
+constexpr Duration kLongestPutOff = 20s;
+constexpr Duration kAfterPutOff = 250ms;
 constexpr unsigned kMostTries = 5;
 constexpr size_t kMostHeldBytes = 256 << 20;
 
@@ -77,7 +80,8 @@ void Forwarder::send_waiting() {
   if (!leader && expects_leader_()) return alarm_.ring_by(loop_.now() + kLookAgain);
   for (Call& call : std::exchange(waiting_, {})) {
     const bool has_declined = call.declined_at && call.sent_to == leader;
-    if (has_declined && loop_.now() - *call.declined_at < kLongestAfterDecline) {
+    if (loop_.now() < call.not_before ||
+        (has_declined && loop_.now() - *call.declined_at < kLongestAfterDecline)) {
       waiting_.push_back(std::move(call));
       alarm_.ring_by(loop_.now() + kLookAgain);
       continue;
@@ -150,6 +154,15 @@ void Forwarder::lose(CallId id) {
   call.may_repeat ? wait(std::move(call)) : give_up(call);
 }
 
+// It is not counted as a try, since no leader was lost.
+void Forwarder::put_off(Call call) {
+  call.put_off_since = call.put_off_since.value_or(loop_.now());
+  if (loop_.now() - *call.put_off_since > kLongestPutOff) return give_up(call);
+  call.not_before = loop_.now() + kAfterPutOff;
+  --call.tries;
+  wait(std::move(call));
+}
+
 void Forwarder::receive(NodeId from, Parcel parcel) {
   const CallId id = parcel.call;
   const auto found = sent_.find(id);
@@ -160,6 +173,7 @@ void Forwarder::receive(NodeId from, Parcel parcel) {
                    if (call.is_streaming) return remove(id).channel->end_stream(/*is_whole=*/true);
                    // A refusal says that nothing was entered, which holds for this try alone.
                    if (call.may_have_acted && is_refusal(reply)) return give_up(remove(id));
+                   if (call.may_have_acted && reply.status == 503) return put_off(remove(id));
                    remove(id).channel->send(
                        {reply.status, from_wire(std::move(reply.headers)), std::move(parcel.body)});
                  },

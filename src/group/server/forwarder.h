@@ -14,9 +14,9 @@ struct Leader {
 };
 
 // A call waits out an election. One that was with a leader when it fell is made again if that is
-// safe. If it is not, or the next leader refuses it, it gets `no_answer`, since it may have taken
-// effect. A stream breaks off. The leader is told what the client has taken, and writes no faster.
-// Used from one loop.
+// safe, and again while the next leader is not ready for it. If it is not safe, or the next leader
+// refuses it, it gets `no_answer`, since it may have taken effect. A stream breaks off. The leader
+// is told what the client has taken, and writes no faster. Used from one loop.
 class Forwarder {
  public:
   // None of these may call back.
@@ -40,6 +40,8 @@ class Forwarder {
     bool may_have_acted = false;
     std::optional<Leader> sent_to;
     std::optional<Instant> declined_at;  // By that one, which no longer leads.
+    std::optional<Instant> put_off_since;
+    Instant not_before = Instant::min();
     unsigned tries = 0;
     bool is_streaming = false;
     std::deque<std::weak_ptr<const Bytes>> untaken{};  // The last chunk of each StreamData.
@@ -48,6 +50,7 @@ class Forwarder {
 
   static void give_up(const Call& call);
   void wait(Call call);
+  void put_off(Call call);
   void send_waiting();
   void drop_abandoned();
   Call remove(CallId id);

@@ -101,6 +101,26 @@ TEST_F(ForwarderTest, ACallThatMayHaveTakenEffectIsNeverRefused) {
   }
 }
 
+TEST_F(ForwarderTest, ACallThatMayHaveTakenEffectWaitsForTheNextLeaderToCatchUpButNotForEver) {
+  const auto put_off_for = [&](Duration span) {
+    for (const Instant end = loop.now() + span; loop.now() < end; loop.run_for(300ms)) {
+      forwarder.receive(1, {tries.back().id, Reply{503, {}}});
+    }
+  };
+  post(true);
+  elect(Leader{1, 2});
+  put_off_for(10s);
+  ASSERT_FALSE(clerk.reply);
+  EXPECT_EQ(tries.back().call_header, tries.front().call_header);
+  forwarder.receive(1, {tries.back().id, Reply{200, {}}});
+  EXPECT_EQ(clerk.reply.value().status, 200);
+
+  post(true);
+  elect(Leader{1, 3});
+  put_off_for(25s);
+  EXPECT_EQ(clerk.error(), "no_answer");
+}
+
 TEST_F(ForwarderTest, ARefusalStandsIfNoEarlierTryCanHaveTakenEffect) {
   post(true);
   forwarder.receive(1, {tries.back().id, NotTaken{}});

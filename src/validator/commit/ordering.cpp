@@ -36,11 +36,6 @@ uint64_t version_after(std::span<const order::Entry> entries) {
   return version;
 }
 
-// A disk that has seen no term is new, or else blank, and so known to have forgotten.
-Duration listening_time(const Context& context, const order::Saved& saved) {
-  return saved.hard_state.term > 0 ? context.setup.policy.listens_before_leading : Duration{};
-}
-
 }  // namespace
 
 Ordering::Ordering(Context& context, const Cadence& cadence, BodyStore& bodies,
@@ -51,7 +46,7 @@ Ordering::Ordering(Context& context, const Cadence& cadence, BodyStore& bodies,
       bodies_(bodies),
       replay_(replay),
       events_(std::move(events)),
-      listens_until_(context.now() + listening_time(context, contents.saved)),
+      has_a_past_(contents.saved.hard_state.term > 0),
       log_base_(contents.saved.base.index),
       logged_version_(version_after(contents.saved.entries)),
       core_(config_of(context), load_bodies(contents, bodies, context.now()),
@@ -92,11 +87,22 @@ order::Core& Ordering::tell() {
 
 void Ordering::receive(ValidatorId from, order::Message message) {
   if (!started_) return;
-  // The candidate may lack that update too, and must hear of it before it counts this vote.
-  if (std::holds_alternative<order::RequestVote>(message.body) && lacks_known_update()) {
-    context_.send(from, context_.news_since(0));
+  if (const auto* request = std::get_if<order::RequestVote>(&message.body)) {
+    has_a_past_ |= request->last.index > 0 && core_.last_index() == 0;
+    if (is_listening()) return;
+    // The candidate may lack that update too, and must hear of it before it counts this vote.
+    if (lacks_known_update()) context_.send(from, context_.news_since(0));
   }
   tell().receive(from, std::move(message), context_.now());
+}
+
+// A quorum of an earlier set that knows of no later one has a member whose disk was put back, and
+// which has therefore just started. So such a one takes no part in elections until joiners have had
+// time to connect. A majority that has not restarted elects without it, and then it is trusted.
+bool Ordering::is_listening() const {
+  const Instant now = context_.now();
+  return has_a_past_ && now < context_.started_at + context_.setup.policy.listens_before_voting &&
+         core_.status(now).standing != order::Standing::trusted;
 }
 
 // An update is passed on only once it has committed. A log without it is behind, or is an image
@@ -131,7 +137,7 @@ void Ordering::drain() {
   events_.before_output(now);
   core_.set_pace(cadence_.broadcast_gap_per_voter());
   core_.set_host_busy_since(replay_.busy_since());
-  core_.set_may_lead(now >= listens_until_ && !lacks_known_update());
+  core_.set_may_lead(!is_listening() && !lacks_known_update());
   core_.set_unix_time(context_.threads.loop.unix_time_ms());
   order::Output output = core_.drain(now);
   wake_alarm_.ring_by(output.wake_at);

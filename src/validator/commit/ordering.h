@@ -46,6 +46,7 @@ class Ordering {
 
  private:
   bool admits(ByteView bytes) const;
+  bool is_listening() const;
   bool lacks_known_update() const;
   void drain();
   void write(order::Write write);
@@ -59,7 +60,7 @@ class Ordering {
   BodyStore& bodies_;
   Replay& replay_;
   Events events_;
-  const Instant listens_until_;
+  bool has_a_past_;  // This is not the first start of the cluster.
   order::Index log_base_;
   uint64_t logged_version_;  // The newest of the validators' set that an entry has recorded.
   order::Core core_;

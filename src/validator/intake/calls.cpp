@@ -1,5 +1,7 @@
 #include "validator/intake/calls.h"
 
+#include <absl/strings/numbers.h>
+
 #include "protocol/envelope.h"
 
 namespace pledger::validator {
@@ -25,6 +27,13 @@ Checked check_shape(const ledger::LedgerId& ledger, Result<protocol::Call> call)
   }
   auto submission = submission_of(ledger, std::move(record));
   return submission ? Checked(std::move(*submission)) : Malformed{};
+}
+
+// Nobody has signed it, but it can hold up only this call.
+uint64_t updates_known_to_sender(const net::HttpRequest& request) {
+  const std::string text(net::find_header(request.headers, protocol::kUpdatesHeader).value_or(""));
+  uint64_t updates = 0;
+  return absl::SimpleAtoi(text, &updates) ? updates : 0;
 }
 
 net::HttpReply marked_as_fault(net::HttpReply reply) {
@@ -86,7 +95,8 @@ Respond Calls::encrypting_replies(const crypto::Key& key, bool is_transaction,
   };
 }
 
-void Calls::serve(ByteView envelope, HttpRespond respond) {
+void Calls::serve(const net::HttpRequest& request, HttpRespond respond) {
+  const Bytes& envelope = request.body;
   if (envelope.size() > protocol::kMaxEnvelopeBytes) {
     return respond(net::error_reply(413, "too_large", "the envelope is larger than any call"));
   }
@@ -97,10 +107,14 @@ void Calls::serve(ByteView envelope, HttpRespond respond) {
         marked_as_fault(net::error_reply(400, opened.error().code, opened.error().message)));
   }
   context_.threads.loop.post([this, call = check_shape(ledger, std::move(opened->call)),
-                              key = opened->reply_key, respond = std::move(respond)]() mutable {
+                              key = opened->reply_key, updates = updates_known_to_sender(request), respond = std::move(respond)]() mutable {
+    Replica* replica = supervisor_.replica();
+    // Not `unavailable`, which would say that no earlier copy of this call was taken.
+    if (replica != nullptr && replica->head().validators->set->version() < updates) {
+      return respond(net::error_reply(503, "behind", "its ledger lacks a change of the validators"));
+    }
     Respond answer =
         encrypting_replies(key, std::holds_alternative<Submission>(call), std::move(respond));
-    Replica* replica = supervisor_.replica();
     if (replica != nullptr) note_load(*replica);
     if (std::holds_alternative<Malformed>(call)) return answer({Answer::invalid});
     if (replica == nullptr) return answer({Answer::unavailable});

@@ -13,7 +13,7 @@ class Calls {
 
   // Opens the envelope and checks its shape on the caller's thread, so that the thread that votes
   // spends nothing on them, and encrypts the reply.
-  void serve(ByteView envelope, HttpRespond respond);
+  void serve(const net::HttpRequest& request, HttpRespond respond);
 
  private:
   // These are for the node's loop.

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "ledger/sample.h"
+#include "protocol/envelope.h"
+#include "protocol/routes.h"
 #include "testing/known_bug.h"
 #include "validator/testing/coded_story.h"
 
@@ -102,7 +104,7 @@ TEST(ChangingValidators, TwoDisksOfFiveFromBeforeTheChangeReverseNothing) {
           is_a<SetNews>(bytes) && std::get<SetNews>(*decode_message(bytes)).updates.empty();
       return to == 0 && is_gossip && !first_hears_gossip ? std::nullopt : std::optional(1ms);
     });
-    cluster.policy().listens_before_leading = 1s;
+    cluster.policy().listens_before_voting = 1s;
     changes.start(cluster.all());
     story.loop.run_for(5s);
     cluster.heal();
@@ -110,6 +112,44 @@ TEST(ChangingValidators, TwoDisksOfFiveFromBeforeTheChangeReverseNothing) {
     ASSERT_TRUE(story.fill_seals(0, 1));
     EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
   }
+}
+
+// The founder that missed the change has not restarted, so it would campaign at once.
+TEST(ChangingValidators, OldDisksGiveNoVoteBeforeTheJoinersHaveHadTimeToConnect) {
+  Story story(3);
+  Cluster& cluster = story.cluster;
+  Changes changes(story);
+  const std::array images{cluster.disk(1), cluster.disk(2)};
+  cluster.cut_off({0});
+  story.loop.run_for(2s);
+  changes.start(changes.order(2, {}));
+  story.loop.run_for(10s);
+  const ledger::Transaction spend = story.transaction();
+  const protocol::Reply first = story.call(3, spend);
+  ASSERT_TRUE(is_committed(first));
+
+  for (const ValidatorId id : {1, 2}) cluster.kill(id);
+  for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id - 1];
+  cluster.policy().listens_before_voting = 4s;
+  cluster.cut_off({3, 4});
+  changes.start({1, 2});
+  story.loop.run_for(3s);
+  EXPECT_FALSE(is_committed(story.call(0, story.transaction())));
+  cluster.heal();
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
+}
+
+TEST(ChangingValidators, ARestartThatAMajorityHasTrustedNeedNotListenAnyLonger) {
+  Story story(3);
+  story.cluster.policy().listens_before_voting = 60s;
+  for (const ValidatorId id : story.cluster.all()) {
+    story.cluster.kill(id);
+    story.cluster.start(id);
+    ASSERT_TRUE(story.settle(2s));
+  }
+  story.cluster.kill(story.leader());
+  EXPECT_TRUE(story.settle(2s));
 }
 
 // While the joiners are away, the founders are just as they were before the change.
@@ -142,6 +182,26 @@ class FoundersOnOldDisks : public ::testing::Test {
 
 TEST_F(FoundersOnOldDisks, CommitNothingWhileTheJoinersAreAway) {
   pledger::testing::expect_known_bug("CORE-14", [&] { EXPECT_FALSE(has_committed); });
+}
+
+TEST_F(FoundersOnOldDisks, TakeNoCallFromARelayThatHasSeenTheChange) {
+  const auto status_of_call = [&](ValidatorId id) {
+    const crypto::ExchangeKey key = truth.validators->ever()[id].info.envelope;
+    const std::string updates = std::to_string(truth.validators->version());
+    return story
+        .request(id, {"POST", protocol::call_path(id), {{protocol::kUpdatesHeader, updates}},
+                      protocol::encrypt_call(cluster.ledger(), key, story.transaction()).envelope})
+        .status;
+  };
+  const ledger::Position before = cluster.status(0).position;
+  for (const ValidatorId id : {0, 1, 2}) EXPECT_EQ(status_of_call(id), 503);
+  story.loop.run_for(1s);
+  EXPECT_EQ(cluster.status(0).position, before);
+
+  for (const ValidatorId id : {0, 1, 2}) cluster.kill(id);
+  changes.start({3});
+  story.loop.run_for(1s);
+  EXPECT_EQ(status_of_call(3), 200);
 }
 
 TEST_F(FoundersOnOldDisks, DoNotMakeTheJoinersEraseTheTrueLedger) {

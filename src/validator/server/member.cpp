@@ -9,6 +9,7 @@
 #include "base/cores.h"
 #include "base/files.h"
 #include "discovery/discovery.h"
+#include "net/mesh.h"
 #include "validator/server/keys.h"
 
 namespace pledger::validator {
@@ -18,8 +19,8 @@ namespace {
 constexpr double kCrowd = 16;
 constexpr Duration kRestInCrowd = std::chrono::milliseconds(8);
 
-// A peer that is up dials again several times within this, unless this machine dropped its packets.
-constexpr Duration kListening = std::chrono::seconds(1);
+// From a joiner's dial until it has shown its updates of the set.
+constexpr Duration kIntroduction = std::chrono::milliseconds(500);
 
 constexpr int kTriesToJoin = 10;
 constexpr Duration kBetweenTries = std::chrono::milliseconds(500);
@@ -101,7 +102,7 @@ Result<Member> load_member(const Config& config) {
                                  (config.keys / kCertificateFile).string()));
   Member member{{std::make_shared<const ledger::Genesis>(std::move(*genesis)), *self, keys->secrets,
                  Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20,
-                        .listens_before_leading = kListening},
+                        .listens_before_voting = net::longest_gap_between_dials({}) + kIntroduction},
                  *expiry, validators},
                 keys->certificate};
   member.setup.addresses.peers = config.peers;
