@@ -7,15 +7,28 @@ The founders committed a rival spend. The joiners then saw a majority with anoth
 
 **Fix.**
 
+- A validator listens for the longest gap between a peer's dials, which the mesh works out from its own timeouts, and half a second more for the handshake. That is 4.25 s, counted from the start of the process.
+- While it listens it gives no vote either. Before, it only did not campaign, so a founder that had been cut off through the change, and had not restarted, was elected at once by two old disks.
+- The listening ends as soon as a leader trusts it. A quorum that knows of no change always has a disk that has just started, so a majority that has not restarted need not wait.
+- A relay says on each call how many updates of the set it has seen proof of, and a validator whose ledger has fewer answers 503. This needs no joiner and no timing. A relay keeps its updates in a file.
 - A validator whose ledger lacks a committed update vouches for no seal. It still asks, so it is repaired if it differs from a majority, but it cannot make others erase.
 - A validator that will not lead for this reason says so in its status, while nobody leads.
 
-**What failed.** I first let a validator give up its ledger only while someone led, since such founders cannot. But a joiner with the same term and a longer log wins their votes, and then erased its own ledger.
+**What failed.** We first let a validator give up its ledger only while someone led, since such founders cannot. But a joiner with the same term and a longer log wins their votes, and then erased its own ledger.
 
-**What is left, and why no rule closes it.** While the joiners are away or cut off, three founders on those disks and keys are byte for byte as they were before the change, when they had to commit.
-Any rule that stops them would have stopped the cluster then. Two old disks are a minority of five but not of three, so the runbook forbids putting back an image from before a change.
+The longer listening was once undone, since a group's new leader then answered `catching_up` to a draw that the last leader had saved. That was a fault of its own, as such an answer says that nothing was entered.
+The forwarder now sends the call again for up to 20 s, and then answers `no_answer`.
 
-**Tried and undone.** Listening for 4 s made the tester's script pass. But a group's new leader then answered `catching_up` to a waiting draw while a restarted validator listened,
-and `test_a_sign_in_and_a_saved_draw_outlast_their_leader` failed. So the listening is 1 s again, and the rival spend is still open. The next try is to let the forwarder wait such a 503 out, and then listen for longer.
+**Wallets.** We read what they do and changed nothing. One that has read later seals proves against a root that the old ledger lacks, and stops once two validators name another hash for a seal that it holds.
+One that has not, such as a wallet that is being restored, has only its relay to protect it.
 
-**Tests.** `FoundersOnOldDisks.DoNotMakeTheJoinersEraseTheTrueLedger` failed before. `FoundersOnOldDisks.CommitNothingWhileTheJoinersAreAway` shows what is left, and is expected to fail.
+**Not chosen.** A relay could also show the founders its updates, so that they elect nobody. That takes a new route, and changes no answer.
+
+**What is left, and why no rule closes it.** Suppose that every joiner is away or cut off, and that a call comes with no relay, or through one that was also away during the change. Then the founders, the relay and the caller are
+byte for byte as they could have been before the change, when the call had to commit. Any rule that stops it would have stopped the cluster then. Two old disks are a minority of five but not of three, so the runbook forbids putting back an image from before a change.
+
+**Cost.** After a restart of a majority, commits resume after 4.25 s in place of 1 s. For the moment in which a validator's replay is behind a relay's knowledge of an update, calls through that relay go to another validator.
+
+**Tests.** These failed before: `ChangingValidators.OldDisksGiveNoVoteBeforeTheJoinersHaveHadTimeToConnect`, `ARestartThatAMajorityHasTrustedNeedNotListenAnyLonger`, `FoundersOnOldDisks.TakeNoCallFromARelayThatHasSeenTheChange`,
+`DoNotMakeTheJoinersEraseTheTrueLedger`, `RelayCoreTest.ItTellsAValidatorHowManyUpdatesItsLedgerMustHaveToTakeACall` and `ForwarderTest.ACallThatMayHaveTakenEffectWaitsForTheNextLeaderToCatchUpButNotForEver`.
+The tester's script passes. Half of the simulator's seeds now listen for that long. `FoundersOnOldDisks.CommitNothingWhileTheJoinersAreAway` shows what is left, and is expected to fail.

@@ -11,13 +11,13 @@ That costs no election, since such a node could never rightly win one. It learns
 
 - A copy of `validator-set` lies beside the keys, so putting back the data folder does not take it back.
 - A voter that is missing an update sends it to each candidate ahead of its vote.
-- After a start on a used disk, a validator listens before it campaigns, so that joiners that are up can connect. One second [can be too short](CORE-14-joiners-that-redial-slowly.md).
+- After a start on a used disk, a validator listens before it campaigns, so that joiners that are up can connect. One second [was too short](CORE-14-joiners-that-redial-slowly.md).
 
 **Not chosen.** Requiring a quorum of the newer set as well would stop a cluster whose joiners die between being named and voting.
 
 **What is left.** If a quorum of the old set comes back with its keys' folders as they were, and everyone who knows better is away, then every running machine is byte for byte as it was before the change. They had to commit then,
 so no rule can stop them now. Once they hear of the change they stop leading. An image from the moment between the update that names the new voters and the entry that changes them also passes, since its log has every update.
 
-**Cost.** After a stop of all, commits resume a second later. A cluster that is put back as a whole, on purpose, to before a change also needs `keys/validator-set` removed.
+**Cost.** After a stop of all, commits resume only after the listening. A cluster that is put back as a whole, on purpose, to before a change also needs `keys/validator-set` removed.
 
 **Tests.** `ChangingValidators.TwoDisksOfFiveFromBeforeTheChangeReverseNothing` failed before the fix. `test_founders_on_data_from_before_a_change_wait_for_the_joiners` has real processes and the file beside the keys.
