@@ -125,12 +125,13 @@ class Auditor {
     return {};
   }
 
-  // The validators write two fields about themselves, with no act.
+  // The validators write three fields about themselves, with no act.
   Result<> record_validators(const Seal& seal) {
     PLEDGER_TRY(ledger::check_understood(seal.scan.changes));
     for (const ledger::FieldChange& change : seal.scan.changes) {
       if (change.key.contract != ledger::kSystem || !change.value) continue;
       if (change.key.field == ledger::kVotersField) ledger_.record(change);
+      if (is_due_call_off(change)) ledger_.record(change);
       if (change.key.field != ledger::kSetUpdatesField) continue;
       const auto update = decode<ledger::SignedUpdate>(*change.value);
       const ledger::SharedSet before = validators_;
@@ -142,6 +143,11 @@ class Auditor {
       ledger_.record(change_of(*update));
     }
     return {};
+  }
+
+  bool is_due_call_off(const ledger::FieldChange& change) const {
+    return change.key.field == ledger::kValidatorChangesField &&
+           change == ledger::WantedValidators(genesis_.charter, ledger_.sealed_fields()).due_call_off();
   }
 
   bool is_ordered(const ledger::SetUpdate& update) const {

@@ -20,7 +20,7 @@ bool is_understood(std::string_view field, ByteView value) {
   if (field == kFormatField || field == kWantedFormatField) return is_a<Format>(value);
   if (field == kStateSealField || field == kActTimesField) return is_a<uint64_t>(value);
   if (field == kCodedField) return is_a<CodedHistory>(value);
-  if (field == kValidatorChangesField) return is_a<ValidatorChange>(value);
+  if (field == kValidatorChangesField) return is_a<ValidatorChange>(value) || is_a<CallOff>(value);
   if (field == kSetUpdatesField) return is_a<SignedUpdate>(value);
   if (field == kVotersField) return is_a<Voters>(value);
   return true;

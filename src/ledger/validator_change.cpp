@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "ledger/coded_history.h"
+#include "ledger/validator_set.h"
 
 namespace pledger::ledger {
 namespace {
@@ -30,32 +31,51 @@ bool share_a_key(const ValidatorInfo& first, const ValidatorInfo& second) {
          (!first.authority_pem.empty() && first.authority_pem == second.authority_pem);
 }
 
+FieldKey key_of_change(uint64_t number) { return {kSystem, kValidatorChangesField, encode(number)}; }
+
 const Bytes* find_change(const Fields& fields, uint64_t number) {
-  return fields.find({kSystem, kValidatorChangesField, encode(number)});
+  return fields.find(key_of_change(number));
+}
+
+size_t most_voters_in(const Charter& charter, const Fields& fields) {
+  size_t most = charter.validators.size();
+  for (const SignedUpdate& one : updates_in(fields, 0)) most = std::max(most, one.update.voters.size());
+  return most;
 }
 
 }  // namespace
 
 WantedValidators::WantedValidators(const Charter& charter, const Fields& fields)
-    : verifiers_(charter.verifiers), most_at_once_(charter.validators.size()) {
+    : verifiers_(charter.verifiers), most_at_once_(charter.validators.size()), most_voters_(most_voters_in(charter, fields)) {
   for (const ValidatorInfo& founder : charter.validators) {
     ids_.push_back(ever_.size());
     ever_.push_back({founder});
   }
   for (uint64_t number = 0; const Bytes* bytes = find_change(fields, number); ++number) {
-    if (const auto change = decode<ValidatorChange>(*bytes)) std::ignore = apply(*change);
+    due_call_off_.reset();
+    if (const auto change = decode<ValidatorChange>(*bytes)) {
+      if (apply(*change, most_at_once_) || !WantedValidators(*this).apply(*change)) continue;
+      due_call_off_ = {key_of_change(number), encode(CallOff{*change, most_voters_})};
+    } else if (const auto call_off = decode<CallOff>(*bytes)) {
+      std::ignore = apply(call_off->change, call_off->most_voters);
+    }
   }
 }
 
 Result<> WantedValidators::apply(const ValidatorChange& change) {
+  return apply(change, most_at_once_) ? Result<>{} : apply(change, most_voters_);
+}
+
+Result<> WantedValidators::apply(const ValidatorChange& change, size_t largest_set) {
   if (change.add.empty() && change.remove.empty()) {
     return bad_change("name a validator to add or to remove");
   }
   WantedValidators after = *this;
+  after.most_at_once_ = largest_set;
   for (const std::string& name : change.remove) PLEDGER_TRY(after.remove(name));
   for (const Joiner& joiner : change.add) PLEDGER_TRY(after.add(joiner));
   PLEDGER_TRY(after.check_whole());
-  after.most_at_once_ = std::max(most_at_once_, after.ids_.size());
+  after.most_at_once_ = std::max(largest_set, after.ids_.size());
   *this = std::move(after);
   return {};
 }

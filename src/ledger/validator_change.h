@@ -10,7 +10,7 @@ namespace pledger::ledger {
 using ValidatorId = uint16_t;
 using ValidatorIds = std::vector<ValidatorId>;  // Sorted and distinct.
 
-// Items: encoded numbers, from 0. Values: ValidatorChange.
+// Items: encoded numbers, from 0. Values: ValidatorChange, or CallOff.
 inline constexpr const char* kValidatorChangesField = "validator_changes";
 // A joiner's id is below this, so that it has a shard of its own in every segment of history.
 inline constexpr size_t kMostValidatorsEver = 255;
@@ -28,19 +28,31 @@ struct ValidatorChange {
   std::vector<std::string> remove;  // By name.
 };
 
+// A set may shrink only so far below the largest that there has been. An act is judged by the largest
+// that was ever wanted, which counts joiners that never came. If only that stops the last act, the
+// validators write this in its place, once they can all read it. Releases up to 0.3 cannot.
+struct CallOff {
+  ValidatorChange change;
+  uint64_t most_voters = 0;  // At once, until then. The change is judged by this.
+};
+
 // The validators that the governors have asked for.
 class WantedValidators {
  public:
-  // After every change in `fields`. One that `apply` refuses has no effect, for every reader alike.
+  // After every change in `fields`. One that cannot work has no effect, for every reader alike.
   WantedValidators(const Charter& charter, const Fields& fields);
 
-  // Fails with `bad_proposal`, and then changes nothing.
+  // What a further change would come to, as a call-off if need be. Fails with `bad_proposal`, and
+  // then changes nothing.
   Result<> apply(const ValidatorChange& change);
+  // What the validators are to write, if the last change in the fields needs a CallOff.
+  const std::optional<FieldChange>& due_call_off() const { return due_call_off_; }
 
   const ValidatorIds& ids() const { return ids_; }
   const std::vector<Joiner>& ever() const { return ever_; }  // By id. Founders have no addresses.
 
  private:
+  Result<> apply(const ValidatorChange& change, size_t largest_set);
   Result<> remove(const std::string& name);
   Result<> add(const Joiner& joiner);
   Result<> check_whole() const;
@@ -48,7 +60,9 @@ class WantedValidators {
   uint32_t verifiers_;
   std::vector<Joiner> ever_;
   ValidatorIds ids_;
-  size_t most_at_once_;
+  size_t most_at_once_;  // That were wanted, leaving out those that were called off.
+  size_t most_voters_;
+  std::optional<FieldChange> due_call_off_;
 };
 
 // The script that makes `change` the next after those in `fields`.

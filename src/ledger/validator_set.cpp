@@ -108,14 +108,18 @@ SharedSet advanced(const SharedSet& set, std::span<const SignedUpdate> updates) 
   return after->version() > set->version() ? after : set;
 }
 
-SharedSet advanced(const SharedSet& set, const Fields& fields) {
+std::vector<SignedUpdate> updates_in(const Fields& fields, uint64_t first) {
   std::vector<SignedUpdate> updates;
-  while (const Bytes* bytes = fields.find(key_of_update(set->version() + updates.size()))) {
+  while (const Bytes* bytes = fields.find(key_of_update(first + updates.size()))) {
     auto update = decode<SignedUpdate>(*bytes);
     if (!update) break;
     updates.push_back(std::move(*update));
   }
-  return advanced(set, updates);
+  return updates;
+}
+
+SharedSet advanced(const SharedSet& set, const Fields& fields) {
+  return advanced(set, updates_in(fields, set->version()));
 }
 
 Result<> check_next_update(const ValidatorSet& set, const Fields& fields) {

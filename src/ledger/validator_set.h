@@ -81,6 +81,9 @@ class ValidatorSet {
   std::vector<SignedUpdate> updates_;
 };
 
+// Those that the fields hold from this number on, unchecked.
+std::vector<SignedUpdate> updates_in(const Fields& fields, uint64_t first);
+
 // `set` with as many of the updates as follow it and hold. The same pointer if none does.
 SharedSet advanced(const SharedSet& set, std::span<const SignedUpdate> updates);
 SharedSet advanced(const SharedSet& set, const Fields& fields);

@@ -6,7 +6,6 @@
 
 #include "crypto/random.h"
 #include "ledger/transcript_runner.h"
-#include "testing/known_bug.h"
 
 namespace pledger::ledger {
 namespace {
@@ -116,15 +115,61 @@ TEST_F(Validators, AChangeThatCannotWorkIsRefusedAndIfEnactedHasNoEffect) {
   EXPECT_FALSE(next({{0, 1, 2}}));
 }
 
-TEST_F(Validators, JoinersThatNeverCameCanBeRemovedHoweverManyTheyAre) {
-  ValidatorChange growth;
-  ValidatorChange calling_off;
-  while (growth.add.size() < 6) {
-    calling_off.remove.push_back(growth.add.emplace_back(newcomer()).info.name);
+// Three founders, and six joiners that have been admitted.
+class Tripling : public Validators {
+ protected:
+  Tripling() {
+    ValidatorChange growth;
+    while (growth.add.size() < 6) {
+      calling_off_.remove.push_back(growth.add.emplace_back(newcomer()).info.name);
+    }
+    enact(growth);
+    update();
   }
-  ASSERT_EQ(objection_to(growth), "");
-  enact(growth);
-  pledger::testing::expect_known_bug("GUARD-12", [&] { EXPECT_EQ(objection_to(calling_off), ""); });
+
+  void record(const FieldChange& change) {
+    std::span<const crypto::Ciphertext> none;
+    const Transcript writing{Insert{change.key.field, change.key.item.value(), change.value.value()}};
+    ASSERT_TRUE(fields_.run(kSystem, writing, none));
+  }
+
+  void update() {
+    const SignedUpdate made = signed_by(next({{0, 1, 2}}).value(), {0, 1});
+    ASSERT_TRUE(takes(made));
+    record(change_of(made));
+  }
+
+  WantedValidators wanted() const { return {charter_, fields_.current()}; }
+
+  ValidatorChange calling_off_;
+};
+
+TEST_F(Tripling, JoinersThatNeverCameCanBeRemovedHoweverManyTheyAre) {
+  ASSERT_EQ(objection_to(calling_off_), "");
+  enact(calling_off_);
+  EXPECT_EQ(wanted().ids().size(), 9);  // As earlier releases read it.
+
+  record(wanted().due_call_off().value());
+  EXPECT_FALSE(wanted().due_call_off());
+  update();
+  EXPECT_THAT(set_->members(), ElementsAre(0, 1, 2));
+
+  enact({{newcomer()}, {"v0"}});
+  EXPECT_THAT(wanted().ids(), ElementsAre(1, 2, 9));
+}
+
+TEST_F(Tripling, JoinersThatHaveVotedCannotBeCalledOff) {
+  update();
+  EXPECT_THAT(objection_to(calling_off_), HasSubstr("keep at least 4"));
+  enact(calling_off_);
+  EXPECT_FALSE(wanted().due_call_off());
+}
+
+TEST_F(Tripling, ACallOffThatIsStillDueLapsesAtTheNextChange) {
+  enact(calling_off_);
+  enact({{}, {"v8"}});
+  EXPECT_FALSE(wanted().due_call_off());
+  EXPECT_EQ(wanted().ids().size(), 8);
 }
 
 class SixtyValidators : public Validators {

@@ -10,11 +10,12 @@
 
 namespace pledger::validator {
 
-// Two peers agree on a version as they connect. Version 3 only adds a kind of message, so every
+// Two peers agree on a version as they connect. Version 3 only adds a kind of message, and version 4 a command, so every
 // message still begins with the oldest.
 inline constexpr uint8_t kOldestWireVersion = 2;
 inline constexpr uint8_t kFirstWithCouriers = 3;
-inline constexpr uint8_t kWireVersion = 3;
+inline constexpr uint8_t kFirstWithCallOffs = 4;
+inline constexpr uint8_t kWireVersion = 4;
 inline constexpr size_t kMaxIdsInMessage = 1024;
 
 // Asks a validator of another operator to verify a batch's proofs. A batch comes in parts as its
@@ -153,7 +154,12 @@ struct RecordUpdate {
   ledger::SignedUpdate update;
 };
 
-using Command = std::variant<OrderBodies, CloseSeal, SwitchFormat, RecordSegment, RecordUpdate>;
+// Closes a seal, even an empty one, that records the ledger::CallOff which the last seal left due.
+struct RecordCallOff {
+  uint64_t unix_time_ms = 0;
+};
+
+using Command = std::variant<OrderBodies, CloseSeal, SwitchFormat, RecordSegment, RecordUpdate, RecordCallOff>;
 
 Bytes encode_command(const Command& command);
 // Fails on a later release's command. A validator that passed over one would go on with another

@@ -22,6 +22,7 @@ struct CommitJobs {
     Callback<order::Index> seals_wanted;
     std::function<std::optional<ledger::CodedHistory>()> due_segment;
     std::function<std::optional<ledger::SignedUpdate>()> due_update;
+    std::function<bool()> is_call_off_due;
     Callback<Error> fault;
   };
 

@@ -86,6 +86,7 @@ class Replay::Runner {
           return close(entry.point, {command.unix_time_ms});
         },
         [&](const RecordUpdate& command) { return record(entry.point, command); },
+        [&](const RecordCallOff& command) { return record(entry.point, command); },
         [&](const order::Membership& membership) {
           ledger_.record(change_of(ledger::Voters{membership.voters, membership.next}));
           has_unsealed_voters_ = true;
@@ -101,6 +102,12 @@ class Replay::Runner {
     const bool holds = advanced(validators_->set, std::array{command.update}) != validators_->set;
     if (holds) ledger_.record(change_of(command.update));
     return close(point, {command.unix_time_ms, holds});
+  }
+
+  Result<> record(order::Point point, const RecordCallOff& command) {
+    const ledger::WantedValidators wanted(context_.setup.genesis->charter, ledger_.sealed_fields());
+    if (wanted.due_call_off()) ledger_.record(*wanted.due_call_off());
+    return close(point, {command.unix_time_ms, wanted.due_call_off().has_value()});
   }
 
   void read_sealed_fields() {

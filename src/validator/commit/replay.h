@@ -10,7 +10,7 @@ using SharedSealed = std::shared_ptr<const ledger::Sealed>;
 
 struct CommittedEntry {
   using Work = std::variant<std::vector<CommittedBody>, CloseSeal, SwitchFormat, RecordSegment,
-                            RecordUpdate, order::Membership>;
+                            RecordUpdate, RecordCallOff, order::Membership>;
   order::Point point;
   Work work;
   uint64_t unix_time_ms = 0;  // Of an entry that orders bodies.

@@ -15,11 +15,15 @@ SharedSealedSet read_sealed_set(const ledger::Charter& charter, const ledger::Fi
                          encode(uint64_t{sealed.changes}))) {
     ++sealed.changes;
   }
+  const Bytes* awaited = last && last->call_off ? fields.find(last->call_off->key) : nullptr;
+  const bool was_called_off = awaited != nullptr && *awaited == last->call_off->value;
   if (last && sealed.set == last->set && sealed.membership == last->membership &&
-      sealed.changes == last->changes) {
+      sealed.changes == last->changes && !was_called_off) {
     return last;
   }
-  sealed.next = next_update(*sealed.set, ledger::WantedValidators(charter, fields), voters);
+  const ledger::WantedValidators wanted(charter, fields);
+  sealed.next = next_update(*sealed.set, wanted, voters);
+  sealed.call_off = wanted.due_call_off();
   return std::make_shared<const SealedSet>(std::move(sealed));
 }
 

@@ -68,7 +68,7 @@ bool Sealing::has_replayed_all_seals() const {
 bool Sealing::has_work() const {
   const Head& head = replay_.head();
   return has_replayed_all_seals() && (head.end > head.seal.end || seals_even_if_empty() ||
-                                      due_.format() || due_.update() || due_.segment());
+                                      due_.format() || due_.call_off() || due_.update() || due_.segment());
 }
 
 // Only a seal lets the log go, so aborted transactions and replayed calls alone would fill memory
@@ -81,6 +81,7 @@ bool Sealing::seals_even_if_empty() const {
 
 Command Sealing::command_at(uint64_t time_ms) const {
   if (const auto format = due_.format()) return SwitchFormat{time_ms, *format};
+  if (due_.call_off()) return RecordCallOff{time_ms};
   if (auto update = due_.update()) return RecordUpdate{time_ms, std::move(*update)};
   if (auto coded = due_.segment()) return RecordSegment{time_ms, std::move(*coded)};
   return CloseSeal{time_ms, seals_even_if_empty()};

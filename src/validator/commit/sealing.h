@@ -20,6 +20,7 @@ class Sealing {
     std::function<std::optional<ledger::Format>()> format;
     std::function<std::optional<ledger::CodedHistory>()> segment;
     std::function<std::optional<ledger::SignedUpdate>()> update;
+    std::function<bool()> call_off;
   };
 
   Sealing(Context& context, Ordering& ordering, const Replay& replay, DueRecords due);

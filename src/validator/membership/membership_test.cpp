@@ -256,6 +256,29 @@ TEST(ChangingValidators, AJoinerThatNeverComesHoldsUpNothingAndCanBeRemoved) {
   EXPECT_TRUE(changes.end_with({0, 1, 2}));
 }
 
+TEST(ChangingValidators, ATriplingIsCalledOffOnceNoMemberThatIsUpHasAnEarlierRelease) {
+  Story story(3);
+  Cluster& cluster = story.cluster;
+  Changes changes(story);
+  const ValidatorId old = story.follower();
+  cluster.set_wire_version(old, kFirstWithCallOffs - 1);
+  changes.order(0, changes.order(6, {}));
+  ASSERT_TRUE(story.fill_seals(0, 5));
+  const Status waiting = story.status(story.leader());
+  EXPECT_EQ(waiting.validators->members().size(), 9);
+  EXPECT_THAT(waiting.change.value(), HasSubstr(std::to_string(old) + " must be upgraded"));
+
+  cluster.kill(old);
+  ASSERT_TRUE(changes.end_with({0, 1, 2}));
+  ASSERT_TRUE(story.fill_seals(story.leader(), 10));
+  cluster.set_wire_version(old, kWireVersion);
+  cluster.start(old);
+  ASSERT_TRUE(changes.end_with({0, 1, 2}));
+
+  changes.start(changes.order(1, {0}));
+  EXPECT_TRUE(changes.end_with({1, 2, 9}));
+}
+
 TEST(ChangingValidators, TheVotersStayWhileMostOfTheNewSetIsDown) {
   Story story(5);
   Changes changes(story);

@@ -28,7 +28,7 @@ void Reconfiguration::tick() {
   if (!sealed_->is_changing()) return;
   if (context_.now() >= report_at_) report();
   change_voters_if_due();
-  if (due_update()) update_due_();
+  if (is_call_off_due() || due_update()) update_due_();
 }
 
 void Reconfiguration::follow_head() {
@@ -81,6 +81,28 @@ std::optional<ledger::SignedUpdate> Reconfiguration::due_update() const {
   }
   PLEDGER_CHECK(ledger::is_majority(update.signatures.size(), voters.size()));
   return update;
+}
+
+bool Reconfiguration::is_call_off_due() const {
+  return sealed_ == head_.validators && sealed_->call_off && ordering_.leads() &&
+         !objection_to_call_off();
+}
+
+// An earlier release halts at a call-off. A member that is down is not waited for, since it could
+// not be replaced before the joiners have gone.
+std::optional<std::string> Reconfiguration::objection_to_call_off() const {
+  const ledger::ValidatorSet& set = *sealed_->set;
+  size_t readers = 0;
+  for (const ValidatorId id : set.members()) {
+    const uint32_t version = id == context_.self() ? kWireVersion : context_.transport.version_for(id);
+    if (version == 0) continue;
+    if (version < kFirstWithCallOffs) {
+      return set.ever()[id].info.name + " must be upgraded before so many joiners can be removed";
+    }
+    readers += set.phase_of(id) == ledger::Phase::voting;
+  }
+  if (ledger::is_majority(readers, set.voters().size())) return std::nullopt;
+  return fmt::format("only {} of {} voters answer", readers, set.voters().size());
 }
 
 void Reconfiguration::change_voters_if_due() {
@@ -137,7 +159,9 @@ std::optional<std::string> Reconfiguration::objection_to(const order::NodeIds& v
 std::optional<std::string> Reconfiguration::obstacle() const {
   if (!sealed_->is_changing()) return std::nullopt;
   const order::NodeIds& voters = sealed_->next ? sealed_->next->voters : sealed_->set->voters();
-  return (ordering_.leads() ? objection_to(voters) : std::nullopt).value_or("it is under way");
+  std::optional<std::string> objection;
+  if (ordering_.leads()) objection = sealed_->call_off ? objection_to_call_off() : objection_to(voters);
+  return objection.value_or("it is under way");
 }
 
 }  // namespace pledger::validator

@@ -23,6 +23,7 @@ class Reconfiguration {
 
   // On the leader: what the next seal should record.
   std::optional<ledger::SignedUpdate> due_update() const;
+  bool is_call_off_due() const;
   // What a change is waiting for, in words. Only the leader knows more than that there is one.
   std::optional<std::string> obstacle() const;
 
@@ -37,6 +38,7 @@ class Reconfiguration {
   void change_voters_if_due();
   const ChangeReport* current_report(ValidatorId id) const;
   std::optional<std::string> objection_to(const order::NodeIds& voters) const;
+  std::optional<std::string> objection_to_call_off() const;
 
   Context& context_;
   Ordering& ordering_;

@@ -39,6 +39,9 @@ class Machines {
   // Its later starts know the validators that it knows now, as from the file beside its keys.
   void keep_known_set(ValidatorId id) { machines_[id].validators = status(id).validators; }
 
+  // The newest that it tells its peers it speaks, to play an earlier release.
+  void set_wire_version(ValidatorId id, uint32_t version) { machines_[id].wire_version = version; }
+
   Policy& policy() { return policy_; }  // For every later start.
 
   // Of those that think they lead, the one in the highest term.
@@ -67,6 +70,7 @@ class Machines {
     std::unique_ptr<Transport> link;
     std::unique_ptr<Node> node;
     ledger::SharedSet validators;  // A joiner keeps this beside its keys.
+    std::optional<uint32_t> wire_version;
   };
 
   std::shared_ptr<const ledger::Genesis> genesis_;
