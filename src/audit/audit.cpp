@@ -147,7 +147,8 @@ class Auditor {
 
   bool is_due_call_off(const ledger::FieldChange& change) const {
     return change.key.field == ledger::kValidatorChangesField &&
-           change == ledger::WantedValidators(genesis_.charter, ledger_.sealed_fields()).due_call_off();
+           change ==
+               ledger::WantedValidators(genesis_.charter, ledger_.sealed_fields()).due_call_off();
   }
 
   bool is_ordered(const ledger::SetUpdate& update) const {

@@ -31,7 +31,9 @@ bool share_a_key(const ValidatorInfo& first, const ValidatorInfo& second) {
          (!first.authority_pem.empty() && first.authority_pem == second.authority_pem);
 }
 
-FieldKey key_of_change(uint64_t number) { return {kSystem, kValidatorChangesField, encode(number)}; }
+FieldKey key_of_change(uint64_t number) {
+  return {kSystem, kValidatorChangesField, encode(number)};
+}
 
 const Bytes* find_change(const Fields& fields, uint64_t number) {
   return fields.find(key_of_change(number));
@@ -39,14 +41,17 @@ const Bytes* find_change(const Fields& fields, uint64_t number) {
 
 size_t most_voters_in(const Charter& charter, const Fields& fields) {
   size_t most = charter.validators.size();
-  for (const SignedUpdate& one : updates_in(fields, 0)) most = std::max(most, one.update.voters.size());
+  for (const SignedUpdate& one : updates_in(fields, 0))
+    most = std::max(most, one.update.voters.size());
   return most;
 }
 
 }  // namespace
 
 WantedValidators::WantedValidators(const Charter& charter, const Fields& fields)
-    : verifiers_(charter.verifiers), most_at_once_(charter.validators.size()), most_voters_(most_voters_in(charter, fields)) {
+    : verifiers_(charter.verifiers),
+      most_at_once_(charter.validators.size()),
+      most_voters_(most_voters_in(charter, fields)) {
   for (const ValidatorInfo& founder : charter.validators) {
     ids_.push_back(ever_.size());
     ever_.push_back({founder});

@@ -129,7 +129,8 @@ class Tripling : public Validators {
 
   void record(const FieldChange& change) {
     std::span<const crypto::Ciphertext> none;
-    const Transcript writing{Insert{change.key.field, change.key.item.value(), change.value.value()}};
+    const Transcript writing{
+        Insert{change.key.field, change.key.item.value(), change.value.value()}};
     ASSERT_TRUE(fields_.run(kSystem, writing, none));
   }
 

@@ -53,14 +53,13 @@ void Calls::pass_on(uint32_t validator, Bytes envelope, Callback<net::HttpReply>
   if (validators->version() > 0) {
     request.headers.emplace_back(protocol::kUpdatesHeader, std::to_string(validators->version()));
   }
-  upstream_.request(
-      validators, id, request, kCallTimeout,
-      lifetime_.guard(
-          [this, id, respond = std::move(respond)](Result<net::HttpResponse> response) mutable {
-            if (response) watches_[id].heard_at = loop_.now();
-            respond(response ? reply_of(std::move(*response)) : unreachable());
-          }),
-      nullptr);
+  upstream_.request(validators, id, request, kCallTimeout,
+                    lifetime_.guard([this, id, respond = std::move(respond)](
+                                        Result<net::HttpResponse> response) mutable {
+                      if (response) watches_[id].heard_at = loop_.now();
+                      respond(response ? reply_of(std::move(*response)) : unreachable());
+                    }),
+                    nullptr);
 }
 
 void Calls::keep_probing() {

@@ -10,8 +10,8 @@
 
 namespace pledger::validator {
 
-// Two peers agree on a version as they connect. Version 3 only adds a kind of message, and version 4 a command, so every
-// message still begins with the oldest.
+// Two peers agree on a version as they connect. Version 3 only adds a kind of message, and version
+// 4 a command, so every message still begins with the oldest.
 inline constexpr uint8_t kOldestWireVersion = 2;
 inline constexpr uint8_t kFirstWithCouriers = 3;
 inline constexpr uint8_t kFirstWithCallOffs = 4;
@@ -159,7 +159,8 @@ struct RecordCallOff {
   uint64_t unix_time_ms = 0;
 };
 
-using Command = std::variant<OrderBodies, CloseSeal, SwitchFormat, RecordSegment, RecordUpdate, RecordCallOff>;
+using Command =
+    std::variant<OrderBodies, CloseSeal, SwitchFormat, RecordSegment, RecordUpdate, RecordCallOff>;
 
 Bytes encode_command(const Command& command);
 // Fails on a later release's command. A validator that passed over one would go on with another

@@ -116,7 +116,8 @@ struct Node::Parts {
     if (protocol::parse_call_path(path) == context.self()) {
       calls.serve(request, std::move(respond));
     } else if (path == kMaxOldDisksPath) {
-      reply_from_loop(std::move(respond), [this, body = request.body] { return lower_max_old_disks(body); });
+      reply_from_loop(std::move(respond),
+                      [this, body = request.body] { return lower_max_old_disks(body); });
     } else {
       respond(no_such_route());
     }
@@ -138,8 +139,7 @@ Node::~Node() = default;
 
 void Node::handle(const net::HttpRequest& request, Callback<net::HttpReply> respond) {
   if (request.method == "GET") return parts_->get(request.path(), std::move(respond));
-  if (request.method == "POST")
-    return parts_->post(request, std::move(respond));
+  if (request.method == "POST") return parts_->post(request, std::move(respond));
   respond(no_such_route());
 }
 

@@ -72,7 +72,7 @@ CommitJobs::Events Replica::commit_events() {
           .seals_wanted = [this](order::Index index) { repairs_.catch_up().want(index); },
           .due_segment = std::bind_front(&OldSeals::due_record, &old_seals_),
           .due_update = std::bind_front(&Reconfiguration::due_update, &reconfiguration_),
-.is_call_off_due = std::bind_front(&Reconfiguration::is_call_off_due, &reconfiguration_),
+          .is_call_off_due = std::bind_front(&Reconfiguration::is_call_off_due, &reconfiguration_),
           .fault = std::bind_front(&Replica::fault, this)};
 }
 

@@ -3,6 +3,7 @@ if(NOT PLEDGER_TESTS)
 endif()
 
 pledger_python_test(changing_validators_test)
+pledger_python_test(no_shows_test)
 
 find_package(CLI11 REQUIRED)
 add_executable(voters_search search_main.cpp model.cpp)

@@ -24,7 +24,7 @@ CommitJobs::CommitJobs(Context& context, Storage& storage, BatchJobs& batches, E
               {.format = std::bind_front(&FormatSwitch::due, &format_switch),
                .segment = std::move(events.due_segment),
                .update = std::move(events.due_update),
-.call_off = std::move(events.is_call_off_due)}),
+               .call_off = std::move(events.is_call_off_due)}),
       format_switch(context, ordering, replay.head(),
                     std::bind_front(&Sealing::record_is_due, &sealing)),
       clock_check(context),

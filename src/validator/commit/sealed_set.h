@@ -9,12 +9,14 @@ namespace pledger::validator {
 // so verdicts may depend on it, unlike Context::validators, which may be ahead.
 struct SealedSet {
   ledger::SharedSet set;
-  order::Membership membership;           // Of the log, at the entry that closed that seal.
-  std::optional<ledger::SetUpdate> next;  // The update to sign now.
-  size_t changes = 0;                     // That the governors have ordered.
+  order::Membership membership;                 // Of the log, at the entry that closed that seal.
+  std::optional<ledger::SetUpdate> next;        // The update to sign now.
+  size_t changes = 0;                           // That the governors have ordered.
   std::optional<ledger::FieldChange> call_off;  // That the last of them is waiting for.
 
-  bool is_changing() const { return next || call_off || membership != order::Membership{set->voters()}; }
+  bool is_changing() const {
+    return next || call_off || membership != order::Membership{set->voters()};
+  }
 };
 
 using SharedSealedSet = std::shared_ptr<const SealedSet>;

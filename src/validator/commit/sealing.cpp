@@ -67,8 +67,9 @@ bool Sealing::has_replayed_all_seals() const {
 
 bool Sealing::has_work() const {
   const Head& head = replay_.head();
-  return has_replayed_all_seals() && (head.end > head.seal.end || seals_even_if_empty() ||
-                                      due_.format() || due_.call_off() || due_.update() || due_.segment());
+  return has_replayed_all_seals() &&
+         (head.end > head.seal.end || seals_even_if_empty() || due_.format() || due_.call_off() ||
+          due_.update() || due_.segment());
 }
 
 // Only a seal lets the log go, so aborted transactions and replayed calls alone would fill memory

@@ -107,11 +107,13 @@ void Calls::serve(const net::HttpRequest& request, HttpRespond respond) {
         marked_as_fault(net::error_reply(400, opened.error().code, opened.error().message)));
   }
   context_.threads.loop.post([this, call = check_shape(ledger, std::move(opened->call)),
-                              key = opened->reply_key, updates = updates_known_to_sender(request), respond = std::move(respond)]() mutable {
+                              key = opened->reply_key, updates = updates_known_to_sender(request),
+                              respond = std::move(respond)]() mutable {
     Replica* replica = supervisor_.replica();
     // Not `unavailable`, which would say that no earlier copy of this call was taken.
     if (replica != nullptr && replica->head().validators->set->version() < updates) {
-      return respond(net::error_reply(503, "behind", "its ledger lacks a change of the validators"));
+      return respond(
+          net::error_reply(503, "behind", "its ledger lacks a change of the validators"));
     }
     Respond answer =
         encrypting_replies(key, std::holds_alternative<Submission>(call), std::move(respond));

@@ -189,7 +189,9 @@ TEST_F(FoundersOnOldDisks, TakeNoCallFromARelayThatHasSeenTheChange) {
     const crypto::ExchangeKey key = truth.validators->ever()[id].info.envelope;
     const std::string updates = std::to_string(truth.validators->version());
     return story
-        .request(id, {"POST", protocol::call_path(id), {{protocol::kUpdatesHeader, updates}},
+        .request(id, {"POST",
+                      protocol::call_path(id),
+                      {{protocol::kUpdatesHeader, updates}},
                       protocol::encrypt_call(cluster.ledger(), key, story.transaction()).envelope})
         .status;
   };

@@ -94,7 +94,8 @@ std::optional<std::string> Reconfiguration::objection_to_call_off() const {
   const ledger::ValidatorSet& set = *sealed_->set;
   size_t readers = 0;
   for (const ValidatorId id : set.members()) {
-    const uint32_t version = id == context_.self() ? kWireVersion : context_.transport.version_for(id);
+    const uint32_t version =
+        id == context_.self() ? kWireVersion : context_.transport.version_for(id);
     if (version == 0) continue;
     if (version < kFirstWithCallOffs) {
       return set.ever()[id].info.name + " must be upgraded before so many joiners can be removed";
@@ -160,7 +161,8 @@ std::optional<std::string> Reconfiguration::obstacle() const {
   if (!sealed_->is_changing()) return std::nullopt;
   const order::NodeIds& voters = sealed_->next ? sealed_->next->voters : sealed_->set->voters();
   std::optional<std::string> objection;
-  if (ordering_.leads()) objection = sealed_->call_off ? objection_to_call_off() : objection_to(voters);
+  if (ordering_.leads())
+    objection = sealed_->call_off ? objection_to_call_off() : objection_to(voters);
   return objection.value_or("it is under way");
 }
 

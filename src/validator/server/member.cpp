@@ -100,11 +100,12 @@ Result<Member> load_member(const Config& config) {
   PLEDGER_TRY(expiry);
   PLEDGER_TRY(net::check_current(keys->certificate.certificate_pem,
                                  (config.keys / kCertificateFile).string()));
-  Member member{{std::make_shared<const ledger::Genesis>(std::move(*genesis)), *self, keys->secrets,
-                 Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20,
-                        .listens_before_voting = net::longest_gap_between_dials({}) + kIntroduction},
-                 *expiry, validators},
-                keys->certificate};
+  Member member{
+      {std::make_shared<const ledger::Genesis>(std::move(*genesis)), *self, keys->secrets,
+       Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20,
+              .listens_before_voting = net::longest_gap_between_dials({}) + kIntroduction},
+       *expiry, validators},
+      keys->certificate};
   member.setup.addresses.peers = config.peers;
   if (config.join.size() == config.peers.size()) member.setup.addresses.clients = config.join;
   plan_cores(config, member);

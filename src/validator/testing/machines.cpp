@@ -35,7 +35,9 @@ class Machines::Link final : public Transport {
     machines_.send(self_, to, std::move(message));
   }
   uint32_t version_for(ValidatorId peer) const override {
-    return machines_.reaches(self_, peer) ? machines_.machines_[peer].wire_version.value_or(kWireVersion) : 0;
+    return machines_.reaches(self_, peer)
+               ? machines_.machines_[peer].wire_version.value_or(kWireVersion)
+               : 0;
   }
   size_t queued_bytes(ValidatorId) const override { return 0; }
   // Nothing is kept, which is the worst that can happen to a real machine's file.

@@ -1,0 +1,38 @@
+"""Real validators call off an addition that would have tripled them."""
+
+import unittest
+from contextlib import closing
+
+from local_cluster import LocalCluster, eventually, pledger, reserve_address, validator_name
+
+
+class NoShowsTest(unittest.TestCase):
+    def test_they_are_removed_and_the_ledger_passes_its_audit(self) -> None:
+        cluster = self.enterContext(closing(LocalCluster(exporters=1, banks=1, validators=3)))
+        cluster.run("start")
+        names = [f"absent-{number}" for number in range(6)]
+        additions: list[str] = []
+        for name in names:
+            keys = cluster.folder / name
+            pledger("validator", "keys", "--dir", keys, "--name", name, "--operator", name)
+            additions += ["--add", str(keys / "validator.json"),
+                          reserve_address(cluster.ports), reserve_address(cluster.ports)]
+
+        def await_members(count: int) -> None:
+            eventually(lambda: count == sum(
+                one["role"] != "removed" for one in cluster.status()["validators"]),
+                f"{count} members")
+
+        cluster.run("change-validators", *additions)
+        await_members(9)
+        cluster.run("change-validators", *(f"--remove={name}" for name in names))
+        await_members(3)
+        cluster.run("add-validator")
+        cluster.run("stop")
+        audit = pledger("audit", cluster.folder / validator_name(0) / "data",
+                        "--genesis", cluster.folder / "genesis")
+        self.assertIn("is sound", audit.stdout)
+
+
+if __name__ == "__main__":
+    unittest.main()
