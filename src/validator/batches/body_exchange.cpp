@@ -9,6 +9,10 @@ constexpr size_t kMaxQueuedBytes = 16 << 20;
 
 constexpr Duration kRefusalGap = 200ms;
 
+constexpr size_t kAsksRemembered = 16;
+constexpr Duration kAskRememberedFor = 10s;
+constexpr Duration kLongestSurplusGap = 150ms;
+
 // Unpacking this much takes less than waking a helper, and being woken by it.
 constexpr size_t kMostBytesUnpackedAtOnce = 16 << 10;
 
@@ -39,7 +43,8 @@ void BodyExchange::spread(const SignedBody& own, std::optional<ValidatorId> lead
 }
 
 void BodyExchange::receive(Bringer from, BodyCopy copy) {
-  if (store_.holds(copy.id) || store_.loose_bytes() + checking_bytes_ > kMaxLooseBytes) return;
+  if (store_.holds(copy.id)) return note_surplus(copy.id);
+  if (store_.loose_bytes() + checking_bytes_ > kMaxLooseBytes) return;
   if (!checking_.insert(copy.id).second) return;
   checking_bytes_ += copy.body->batch.size();
   if (context_.rules.everyone_verifies() && from.id != context_.self()) {
@@ -49,6 +54,16 @@ void BodyExchange::receive(Bringer from, BodyCopy copy) {
     finish(from, copy, arrived, unpacked(context_, from, copy));
   } else {
     unpack(from, copy, context_.now());
+  }
+}
+
+// On a link with room an answer comes at once, and so holds up the next ask for no time.
+void BodyExchange::note_surplus(const BodyId& id) {
+  const Instant now = context_.now();
+  for (const auto& [asked_at, ids] : asks_) {
+    if (now - asked_at > kAskRememberedFor || std::ranges::count(ids, id) == 0) continue;
+    surplus_until_ = std::max(surplus_until_, now + std::min(now - asked_at, kLongestSurplusGap));
+    return;
   }
 }
 
@@ -76,6 +91,8 @@ void BodyExchange::fetch(ValidatorId holder, std::vector<BodyId> ids) {
   if (ids.empty()) return;
   ids.resize(std::min(ids.size(), kMaxIdsInMessage));
   context_.metrics.bodies_fetched.Increment(ids.size());
+  if (asks_.size() == kAsksRemembered) asks_.pop_front();
+  asks_.emplace_back(context_.now(), ids);
   context_.send(holder, BodiesWanted{std::move(ids)});
 }
 

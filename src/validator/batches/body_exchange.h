@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <map>
 
 #include "validator/batches/body_store.h"
@@ -25,8 +26,11 @@ class BodyExchange {
 
   // Asks for those of `ids` that are neither held nor being checked.
   void fetch(ValidatorId holder, std::vector<BodyId> ids);
+  // Bodies that it asked for are arriving a second time, so others may be queued behind them.
+  bool is_receiving_surplus() const { return context_.now() < surplus_until_; }
 
  private:
+  void note_surplus(const BodyId& id);
   void unpack(Bringer from, const BodyCopy& copy, Instant arrived);
   void verify_and_unpack(Bringer from, const BodyCopy& copy, Instant arrived);
   void finish(Bringer from, const BodyCopy& copy, Instant arrived, Result<PreparedBatch> records);
@@ -38,6 +42,8 @@ class BodyExchange {
   absl::flat_hash_set<BodyId> checking_;
   size_t checking_bytes_ = 0;
   std::map<ValidatorId, Instant> refused_at_;
+  std::deque<std::pair<Instant, std::vector<BodyId>>> asks_;  // The latest, oldest first.
+  Instant surplus_until_ = Instant::min();
   Lifetime lifetime_;
 };
 

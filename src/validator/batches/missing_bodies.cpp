@@ -46,7 +46,7 @@ void MissingBodies::poll(const std::vector<BodyId>& missing, std::optional<Valid
     Wait wait = known != waits_.end() ? known->second
                                       : Wait{std::max(now + kFirstWait, coming_until_), now};
     wait.place = waits.size();
-    if (wait.until <= now) {
+    if (wait.until <= now && !exchange_.is_receiving_surplus()) {
       wait.asked_leader = leader && (wait.tries == 0 ? leader_first : !wait.asked_leader);
       (wait.asked_leader ? from_leader : from_any).push_back(id);
       wait.until = now + kRetryWait * (1 << std::min(wait.tries++, kMaxDoublings));

@@ -43,8 +43,7 @@ class NarrowLink {
   std::map<ValidatorId, Instant> last_from_;
 };
 
-TEST(SlowLink, CatchingUpNeedsLittleMoreBandwidthThanFollowing) {
-  Story story(5, 2, Policy{});
+void expect_to_catch_up_with_half_again_the_bandwidth(Story& story) {
   const ValidatorId narrow = story.follower();
   const ValidatorId origin = story.follower(1);
   const auto load = [&](Duration span) {
@@ -67,6 +66,18 @@ TEST(SlowLink, CatchingUpNeedsLittleMoreBandwidthThanFollowing) {
   load(25s);
   EXPECT_TRUE(story.status(narrow).serving);
   EXPECT_GE(story.status(narrow).seal + 2, story.status(origin).seal);
+}
+
+TEST(SlowLink, CatchingUpNeedsLittleMoreBandwidthThanFollowing) {
+  Story story(5, 2, Policy{});
+  expect_to_catch_up_with_half_again_the_bandwidth(story);
+}
+
+// With these random numbers some bodies come twice, and the next ones are late behind them.
+TEST(SlowLink, BodiesThatComeTwiceDoNotMakeItAskForMore) {
+  Story story(5, 2, Policy{});
+  for (int skipped = 0; skipped < 65; ++skipped) randombytes_random();
+  expect_to_catch_up_with_half_again_the_bandwidth(story);
 }
 
 TEST(SlowLink, EachPortionOfASnapshotIsSentOnce) {
