@@ -18,16 +18,11 @@ class NoShowsTest(unittest.TestCase):
             additions += ["--add", str(keys / "validator.json"),
                           reserve_address(cluster.ports), reserve_address(cluster.ports)]
 
-        def await_members(count: int) -> None:
-            eventually(lambda: count == sum(
-                one["role"] != "removed" for one in cluster.status()["validators"]),
-                f"{count} members")
-
         cluster.run("change-validators", *additions)
-        await_members(9)
+        eventually(lambda: "absent-0 has yet to catch up" in cluster.run("status"), "the admission")
         cluster.run("change-validators", *(f"--remove={name}" for name in names))
-        await_members(3)
-        cluster.run("add-validator")
+        eventually(lambda: "changing" not in cluster.run("status"), "the change to end")
+        cluster.run("remove-validator", validator_name(2))
         cluster.run("stop")
         audit = pledger("audit", cluster.folder / validator_name(0) / "data",
                         "--genesis", cluster.folder / "genesis")
