@@ -121,8 +121,7 @@ class LateTransactionsTest(unittest.TestCase):
         self.road.is_open.set()
         views = [self.anna("showRequest", operation="accept", ref=each, wait=60) for each in ids]
         last = max(view["receipt"]["position"] for view in views if view["wire"]["by"] == "you")
-        with known_bug("MONEY-2"):
-            self.assertLessEqual(last, stopped)
+        self.assertLessEqual(last, stopped)
 
 
 if __name__ == "__main__":

@@ -91,6 +91,7 @@ void Admission::take_turn(Ticket ticket) {
   const LineQueue::Turn turn = queues_.at(queued.other).turn_of(book_, queued.rank);
   if (turn.must_wait) return;
   if (!turn.refusal) {
+    if (stop_gate_.holds_back(*queued.record)) return;
     set_stage(ticket, Stage::going);
     return admit_(queued.record, false);
   }

@@ -10,6 +10,7 @@
 #include "contracts/pool/wallet/line_queue.h"
 #include "contracts/pool/wallet/pairs.h"
 #include "contracts/pool/wallet/plan/job.h"
+#include "contracts/pool/wallet/stop_gate.h"
 
 namespace pledger::pool {
 
@@ -21,8 +22,13 @@ class Admission {
   using Admit = Callback<const wallet::RecordView&, bool /*is_kept_back*/>;
 
   Admission(wallet::Host& host, const LineBook& book, const EntryOrder& order, Pairs& pairs,
-            Admit admit)
-      : host_(host), book_(book), order_(order), pairs_(pairs), admit_(std::move(admit)) {}
+            const StopGate& stop_gate, Admit admit)
+      : host_(host),
+        book_(book),
+        order_(order),
+        pairs_(pairs),
+        stop_gate_(stop_gate),
+        admit_(std::move(admit)) {}
 
   // One that `was_sent` before a restart has had its turn.
   void on_entered(const wallet::RecordView& record, bool was_sent = false);
@@ -70,6 +76,7 @@ class Admission {
   const LineBook& book_;
   const EntryOrder& order_;
   Pairs& pairs_;
+  const StopGate& stop_gate_;
   Admit admit_;
   std::map<wallet::Ticket, Queued> queued_;
   std::map<MemberId, LineQueue> queues_;

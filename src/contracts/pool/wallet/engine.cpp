@@ -72,7 +72,9 @@ Result<> Engine::open(wallet::Host& host) {
   }
   PLEDGER_TRY(pairs_.emplace(host).load());
   PLEDGER_TRY(order_.emplace(host).load());
-  admission_.emplace(host, *book_, *order_, *pairs_, std::bind_front(&Engine::admit, this));
+  PLEDGER_TRY(stop_gate_.emplace(host).load());
+  admission_.emplace(host, *book_, *order_, *pairs_, *stop_gate_,
+                     std::bind_front(&Engine::admit, this));
   PLEDGER_TRY(overtakers_.emplace(host.store()).load());
   const auto started = places_.emplace(host.store()).load();
   PLEDGER_TRY(started);
@@ -145,7 +147,11 @@ void Engine::on_entered(const wallet::RecordView& record) {
   const bool is_payment = record->request().operation == to_wallet(Operation::pay);
   if (is_payment && !records_.contains(record->ticket())) pairs_->follow_pending_draw(*record);
   if (order_->on_entered(*record)) planner_.settle(record->ticket());
-  admission_->on_entered(record, overtakers_->lead_of(*record) != plan::Lead::none);
+  stop_gate_->on_entered(*record);
+  // One that the gate holds back may have been drafted, but was not sent.
+  const bool has_led =
+      overtakers_->lead_of(*record) != plan::Lead::none && !stop_gate_->holds_back(*record);
+  admission_->on_entered(record, has_led || stop_gate_->was_sent(record->ticket()));
 }
 
 void Engine::admit(const wallet::RecordView& record, bool is_kept_back) {
@@ -215,6 +221,7 @@ void Engine::on_settled(const wallet::RequestRecord& record) {
   overtakers_->on_settled(record.ticket(), rank);
   order_->on_settled(record.ticket());
   places_->on_settled(record.ticket());
+  stop_gate_->on_settled(record.ticket());
   admission_->on_settled(record);
   const std::optional<wallet::Ticket> draw = draw_awaited_by(record.ticket());
   pairs_->on_settled(record.ticket());
@@ -239,7 +246,7 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
     overtakers_->on_drafted(*record_at(rank), lead);
   }
   wallet::Draft draft = draft_of(*job, head);
-  stop_gate_.on_drafted(draft);
+  stop_gate_->on_drafted(draft);
   return draft;
 }
 
@@ -338,10 +345,10 @@ void Engine::enter_unasked(size_t slices_left) {
 Review Engine::review(wallet::Draft::Id draft) {
   using enum StopGate::Stage;
   Review review = planner().review(draft);
-  if (stop_gate_.set_stage(draft, review == Review::wait ? held_back : coming)) host_->wake();
+  if (stop_gate_->set_stage(draft, review == Review::wait ? held_back : coming)) host_->wake();
   if (review != Review::send) return review;
-  review = stop_gate_.must_wait(draft) ? Review::wait : review_on_lines(draft);
-  if (review == Review::send) stop_gate_.set_stage(draft, sent);
+  review = stop_gate_->let_through(draft) ? review_on_lines(draft) : Review::wait;
+  if (review == Review::send) stop_gate_->set_stage(draft, sent);
   return review;
 }
 
@@ -364,7 +371,7 @@ Review Engine::review_on_lines(wallet::Draft::Id draft) {
 
 void Engine::on_dropped(wallet::Draft::Id draft) {
   line_checks_.erase(draft);
-  stop_gate_.on_gone(draft);
+  stop_gate_->on_gone(draft);
   planner_.fail(draft);
 }
 
@@ -380,7 +387,7 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   if (!effects) return std::nullopt;
   if (draft) {
     planner_.finish(*draft);
-    stop_gate_.on_gone(*draft);
+    stop_gate_->on_gone(*draft);
   }
   std::vector<wallet::HistoryLine> lines = lines_of(*effects);
   LineBook& book = current_book();

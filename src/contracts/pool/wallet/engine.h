@@ -102,6 +102,7 @@ class Engine final : public wallet::Contract {
   std::optional<EntryOrder> order_;  // The planner knows each request by its rank.
   std::optional<Pairs> pairs_;
   std::optional<std::vector<wallet::RecordView>> unpaired_;  // What `enter_pairs` has entered.
+  std::optional<StopGate> stop_gate_;
   std::optional<Admission> admission_;
   std::optional<Overtakers> overtakers_;
   std::optional<Places> places_;
@@ -112,7 +113,6 @@ class Engine final : public wallet::Contract {
     bool is_confirmed = false;
   };
   std::map<wallet::Draft::Id, std::shared_ptr<LineCheck>> line_checks_;
-  StopGate stop_gate_;
   std::set<wallet::Ticket> releases_;
   // Released notes with room to be returned. In a freeze, a return has to spend that very note.
   std::map<ledger::Position, plan::Piece> released_;

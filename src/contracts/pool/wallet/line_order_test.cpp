@@ -5,6 +5,7 @@
 #include <random>
 
 #include "contracts/pool/wallet/test_lines.h"
+#include "testing/known_bug.h"
 #include "testing/seeds.h"
 
 namespace pledger::pool::line_order_test {
@@ -116,6 +117,85 @@ TEST_F(LineOrder, NoAcceptanceOfTheWalletsOwnCommitsAfterAColleaguesStop) {
   ASSERT_EQ(accepted->outcome(), committed);
   ASSERT_EQ(stopped->outcome(), committed);
   EXPECT_LT(accepted->final->state.position, stopped->final->state.position);
+}
+
+// The positions of the acceptances that committed, less that of the stop.
+std::vector<int64_t> distances_from_stop(TestParty& bank, const std::vector<Order>& acceptances) {
+  const wallet::RequestState stopped = bank.state_of(stop, "S");
+  EXPECT_EQ(outcome_of(stopped), committed);
+  std::vector<int64_t> distances;
+  for (const Order& order : acceptances) {
+    const wallet::RequestState state = bank.state_of(accept, order.ref);
+    EXPECT_TRUE(state.outcome) << order.ref;
+    if (outcome_of(state) != committed || state.request.operation != order.operation) continue;
+    distances.push_back(int64_t(state.position) - int64_t(stopped.position));
+  }
+  return distances;
+}
+
+// Whichever of the two is on its way at a restart, and however slowly it travels.
+TEST(StopsAcrossRestarts, NoAcceptanceOfTheWalletsOwnCommitsAfterItsStop) {
+  std::mt19937 random(test_seed(1));
+  const auto up_to = [&](std::chrono::milliseconds most) {
+    return std::chrono::milliseconds(random() % most.count());
+  };
+  std::map<bool, int> stories_by_whether_all_commit;
+  for (int story = 0; story < 60; ++story) {
+    SCOPED_TRACE(story);
+    TestWorld world(consortium::sample_consortium(), 1 + random() % 4);
+    for (int left = 6; left > 0; --left) {
+      world.ledger.commit(kMill, {pay, std::to_string(left), {5}, kAlder});
+    }
+    TestParty bank(world, kAlder, {.share_transactions = story % 4 == 0});
+    std::vector<Order> acceptances;
+    for (const auto& [place, each] : book_of(bank).payments().open()) {
+      acceptances.push_back(answer(accept, each));
+    }
+    if (random() % 2 == 0) {
+      ASSERT_TRUE(bank->enter_file(acceptances, {}, {}));
+    } else {
+      for (const Order& order : acceptances) ASSERT_TRUE(bank->enter(order, {}));
+    }
+    world.loop.run_for(up_to(1500ms));
+    bool has_stopped = random() % 4 != 0;
+    if (has_stopped) bank.enter(send(stop, "S", 0, kMill));
+    for (int restarts = 1 + int(random() % 2); restarts > 0; --restarts) {
+      world.loop.run_for(100ms + up_to(2000ms));
+      const Duration delay = 1s + up_to(3000ms);
+      for (auto& validator : world.network.validators) validator.extra_delay = delay;
+      world.loop.run_for(100ms + up_to(900ms));
+      for (auto& validator : world.network.validators) validator.extra_delay = {};
+      bank.cut_power_and_restart();
+      bank.wait_until_ready();
+      if (!std::exchange(has_stopped, true)) bank.enter(send(stop, "S", 0, kMill));
+    }
+    world.loop.run_for(20s);
+    const std::vector<int64_t> distances = distances_from_stop(bank, acceptances);
+    EXPECT_THAT(distances, Each(::testing::Le(0)));
+    ++stories_by_whether_all_commit[distances.size() == acceptances.size()];
+    EXPECT_THAT(bank->store().list("on_their_way.1").value(), ::testing::IsEmpty());
+  }
+  EXPECT_EQ(stories_by_whether_all_commit.size(), 2U);
+}
+
+// The ledger knows no lines, and a wallet cannot know what another store has sent.
+TEST_F(LineOrder, AnotherCopysAcceptanceThatIsOnItsWayAtAStopIsStillWiredOnce) {
+  TestParty copy(world, kAlder);
+  const Order acceptance = answer(accept, paid("A", 10));
+  copy.enter(acceptance);
+  world.loop.run_for(200ms);
+  alder.enter(send(stop, "S", 0, kMill));
+  world.loop.run_for(750ms);
+  delay_calls(600ms);  // For the acceptance alone, which is about to be sent.
+  world.loop.run_for(150ms);
+  delay_calls(0s);
+  rest();
+  EXPECT_EQ(copy.state_of(accept, acceptance.ref).clerk, "bea");
+  EXPECT_EQ(alder.state_of(accept, acceptance.ref).clerk, "");
+  EXPECT_EQ(payments_of(alder, true).at(0).status, PaymentStatus::accepted);
+  EXPECT_EQ(line().paid_out, Amount{10});
+  const std::vector<int64_t> distances = distances_from_stop(alder, {acceptance});
+  testing::expect_known_bug("WIRE-16", [&] { EXPECT_THAT(distances, Each(::testing::Le(0))); });
 }
 
 TEST_F(LineOrder, AWriteOffAtACopyThatHasNotReadARepaymentIsRefused) {

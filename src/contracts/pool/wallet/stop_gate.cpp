@@ -3,17 +3,56 @@
 #include "contracts/pool/wallet/codes.h"
 
 namespace pledger::pool {
+namespace {
+
+constexpr std::string_view kOnTheirWayTable = "on_their_way.1";  // By ticket.
+
+}  // namespace
+
+Result<> StopGate::load() {
+  return host_.store().list_as<Row>(kOnTheirWayTable).map([&](const std::vector<Row>& rows) {
+    for (const Row& row : rows) remember(row);
+  });
+}
+
+// Release 0.3 kept no such list, but it saved each attempt at an acceptance.
+void StopGate::on_entered(const wallet::RequestRecord& record) {
+  if (record.earlier_attempts.empty()) return;
+  remember({record.request().to.value(), false, record.ticket()});
+}
+
+void StopGate::on_settled(wallet::Ticket ticket) {
+  const auto row = from_earlier_run_.extract(ticket);
+  if (!row) return;
+  by_line_.erase(row.mapped());
+  host_.store().erase(kOnTheirWayTable, wallet::ordered_key(ticket));
+}
+
+bool StopGate::holds_back(const wallet::RequestRecord& record) const {
+  const Operation operation = from_wallet(record.request().operation);
+  if (operation != Operation::stop && operation != Operation::accept) return false;
+  const Row rival{record.request().to.value(), operation != Operation::stop};
+  const auto next = by_line_.lower_bound(rival);
+  return next != by_line_.end() && next->line == rival.line && next->is_stop == rival.is_stop &&
+         !was_sent(record.ticket());
+}
 
 void StopGate::on_drafted(const wallet::Draft& draft) {
   for (const DraftId replaced : draft.replaces) on_gone(replaced);
+  Passing passing;
   for (const auto& [record, outcome] : draft.items) {
     const Operation operation = from_wallet(record->request().operation);
     if (outcome != wallet::Outcome::committed) continue;
     if (operation != Operation::stop && operation != Operation::accept) continue;
-    Passing& passing = drafts_[draft.id];
     passing.line = record->request().to.value();
-    (operation == Operation::stop ? passing.stops : passing.accepts) = true;
+    (operation == Operation::stop ? passing.stops : passing.acceptances)
+        .push_back(record->ticket());
   }
+  if (passing.listed().empty()) return;
+  // The outbox syncs the store during the proof, so most drafts need no sync of their own.
+  const auto is_rival = [&](const auto& each) { return passing.clashes_with(each.second); };
+  if (std::ranges::none_of(drafts_, is_rival)) list(passing, true);
+  drafts_[draft.id] = std::move(passing);
 }
 
 bool StopGate::set_stage(DraftId draft, Stage stage) {
@@ -21,15 +60,55 @@ bool StopGate::set_stage(DraftId draft, Stage stage) {
   return found != drafts_.end() && std::exchange(found->second.stage, stage) != stage;
 }
 
-bool StopGate::must_wait(DraftId draft) const {
+void StopGate::on_gone(DraftId draft) {
+  if (auto gone = drafts_.extract(draft)) unlist(gone.mapped());
+}
+
+bool StopGate::let_through(DraftId draft) {
   const auto found = drafts_.find(draft);
-  if (found == drafts_.end()) return false;
-  return std::ranges::any_of(drafts_, [&, &own = found->second](const auto& each) {
+  if (found == drafts_.end()) return true;
+  Passing& own = found->second;
+  const bool must_wait = std::ranges::any_of(drafts_, [&](const auto& each) {
     const auto& [id, other] = each;
-    const bool clashes = (own.stops && other.accepts) || (own.accepts && other.stops);
-    return clashes && other.line == own.line &&
+    return own.clashes_with(other) &&
            (other.stage == Stage::sent || (id < draft && other.stage == Stage::coming));
   });
+  if (must_wait) return false;
+  if (own.listing) return *own.listing;
+  for (auto& [id, other] : drafts_) {
+    if (own.clashes_with(other)) unlist(other);
+  }
+  list(own, false);
+  host_.store().when_durable(lifetime_.guard([this, listing = own.listing] {
+    *listing = true;
+    host_.wake();
+  }));
+  return false;
+}
+
+bool StopGate::Passing::clashes_with(const Passing& other) const {
+  return line == other.line && ((!stops.empty() && !other.acceptances.empty()) ||
+                                (!acceptances.empty() && !other.stops.empty()));
+}
+
+void StopGate::remember(const Row& row) {
+  from_earlier_run_[row.ticket] = row;
+  by_line_.insert(row);
+}
+
+void StopGate::list(Passing& passing, bool is_durable_in_time) {
+  passing.listing = std::make_shared<bool>(is_durable_in_time);
+  for (const wallet::Ticket ticket : passing.listed()) {
+    host_.store().put(kOnTheirWayTable, wallet::ordered_key(ticket),
+                      encode(Row{passing.line, !passing.stops.empty(), ticket}));
+  }
+}
+
+void StopGate::unlist(Passing& passing) {
+  if (!std::exchange(passing.listing, nullptr)) return;
+  for (const wallet::Ticket ticket : passing.listed()) {
+    if (!was_sent(ticket)) host_.store().erase(kOnTheirWayTable, wallet::ordered_key(ticket));
+  }
 }
 
 }  // namespace pledger::pool
