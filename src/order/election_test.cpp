@@ -1,6 +1,7 @@
 // Elections and the loss of a quorum. All times are virtual.
 #include "order/testing/fixture.h"
 #include "order/testing/solo.h"
+#include "testing/known_bug.h"
 
 namespace pledger::order::testing {
 namespace {
@@ -108,6 +109,24 @@ TEST(Election, AMinorityKnowsItWithinASecond) {
       EXPECT_TRUE(cluster.commits_on(majority, 1s));
     }
   }
+}
+
+TEST(Election, AFollowerBehindALongQueueKnowsOfItsMinorityWithinTwoSeconds) {
+  Running cluster(5);
+  const Nodes minority = cluster.leader_and_next(1);
+  Duration queue{};
+  cluster.extra_delay = [&](NodeId, NodeId to) { return to == minority[1] ? queue : Duration{}; };
+  for (; queue < 2s; queue += 10ms) cluster.run_for(20ms);
+  cluster.run_for(3s);
+  ASSERT_TRUE(cluster.status(minority[1]).in_quorum);
+
+  cluster.isolate(minority);
+  cluster.run_for(2s);
+  EXPECT_FALSE(cluster.status(minority[0]).in_quorum);
+  pledger::testing::expect_known_bug("READ-1",
+                                     [&] { EXPECT_FALSE(cluster.status(minority[1]).in_quorum); });
+  cluster.run_for(1100ms);
+  EXPECT_FALSE(cluster.status(minority[1]).in_quorum);
 }
 
 TEST(Election, ALeaderThatWakesDoesNotTakeWaitingAcknowledgementsAsFresh) {

@@ -228,7 +228,10 @@ class WalletGroupTest(unittest.TestCase):
                                               config, exits=3).stdout)
         self.assertIn("answered 202", pledger(*go_alone, exits=1).stdout)
 
+        repair = self.folders[survivor] / "data/group.repair"
+        self.assertTrue(repair.exists())
         pledger(*go_alone, "--accept-loss")
+        self.assertFalse(repair.exists())  # So it is not the repair that declares the restore.
         self.cluster.run("start", "--only", f"wallets/{self.names[survivor]}")
         self.login = config.with_name("admin.toml")
         self.assertTrue(self.call(survivor, "GET", "/v1/session")[1]["restored"])

@@ -143,21 +143,9 @@ class IdleLedgerTest(unittest.TestCase):
         world = Consortium()
         self.addCleanup(world.close)
         world.found()
-
-        def post_and_approve(life_s: int) -> Any:
-            """Gives nothing if a busy machine let the proposal expire before both were done."""
-            expiry = int(time.time()) + life_s
-            text = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(expiry))
-            try:
-                proposal = world.propose("freeze", "--expires", text)
-                posted = world.ask("alder", "govern", "post", proposal)
-                world.ask("alder", "govern", "approve", posted["hash"])
-            except RuntimeError:
-                if time.time() < expiry:
-                    raise
-                return None
-            return posted
-        posted = post_and_approve(15) or post_and_approve(90)
+        soon = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 15))
+        posted = world.ask("alder", "govern", "post", world.propose("freeze", "--expires", soon))
+        world.ask("alder", "govern", "approve", posted["hash"])
         eventually(lambda: not world.ask("birch", "govern", "agenda")["proposals"], "the expiry")
         self.assertIn("is not open", world.refusal("birch", "govern", "approve", posted["hash"]))
 

@@ -6,9 +6,15 @@ from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
 SOURCE = ROOT / "src"
-# Tests, and the few of their helpers that found a whole ledger or write an old store.
-TEST_CODE = re.compile(r"_test\.cpp$|^service/testing/|^wallet/testing/(fake_network|old_draws)\.h$"
-                       r"|^contracts/pool/wallet/test_(party|viewer)\.h$")
+# test_genesis.h is the product's own: `pledger-lab` founds its clusters with it.
+HELPER = re.compile(r"(^|/)testing/|/test_(?!genesis)\w+\.h$|_test\.h$")
+# All that any helper of tests takes from a later folder, to found a whole ledger or service.
+FOUNDING_INCLUDES = {
+    "wallet/testing/fake_network.h": "consortium/testing/test_ledger.h",
+    "contracts/pool/wallet/test_party.h": "consortium/act_check.h",
+    "contracts/pool/wallet/test_viewer.h": "consortium/act_check.h",
+    "service/testing/test_service.cpp": "plugins/plugins.h"}
+OLD_STORE_WRITER = "wallet/testing/old_draws.h"
 
 
 def documented_order() -> list[str]:
@@ -23,25 +29,33 @@ def layer_of(path: Path) -> str:
     return path.parts[0]
 
 
-def product_files() -> list[Path]:
+def files_but_tests() -> list[Path]:
     files = [*SOURCE.rglob("*.h"), *SOURCE.rglob("*.cpp")]
     paths = [file.relative_to(SOURCE) for file in files]
-    return [path for path in paths if not TEST_CODE.search(str(path))]
+    return [path for path in paths if not path.name.endswith("_test.cpp")]
+
+
+def includes_of(path: Path) -> list[str]:
+    return re.findall(r'#include "(.+)"', (SOURCE / path).read_text())
 
 
 class Layers(unittest.TestCase):
     def test_the_table_has_every_folder_once(self) -> None:
-        self.assertCountEqual(documented_order(), {layer_of(file) for file in product_files()})
+        self.assertCountEqual(documented_order(), {layer_of(file) for file in files_but_tests()})
 
     def test_the_product_includes_only_from_earlier_folders(self) -> None:
         order = documented_order()
         backwards = []
-        for path in product_files():
+        for path in files_but_tests():
             later = order[order.index(layer_of(path)) + 1:]
-            included = re.findall(r'#include "(.+)"', (SOURCE / path).read_text())
-            backwards += [f"{path} includes {name}" for name in included
+            backwards += [(str(path), name) for name in includes_of(path)
                           if layer_of(Path(name)) in later]
-        self.assertEqual(backwards, [])
+        self.assertCountEqual(backwards, FOUNDING_INCLUDES.items())
+
+    def test_the_product_reaches_nothing_through_a_helper_of_tests(self) -> None:
+        self.assertEqual([f"{path} includes {name}" for path in files_but_tests()
+                          for name in includes_of(path)
+                          if HELPER.search(name) and not HELPER.search(str(path))], [])
 
     def test_every_part_of_a_contract_lies_below_the_consortium(self) -> None:
         order = documented_order()
@@ -49,16 +63,16 @@ class Layers(unittest.TestCase):
         self.assertEqual([layer for layer in later if layer.startswith("contracts")], [])
 
     def test_only_upgrades_read_the_rows_of_the_first_release(self) -> None:
-        readers = [str(path) for path in product_files()
+        readers = [str(path) for path in files_but_tests()
                    if re.search(r'#include ".*/version1\.h"', (SOURCE / path).read_text())]
-        self.assertNotEqual(readers, [])
-        self.assertEqual([name for name in readers if not re.search("upgrade|version1", name)], [])
+        self.assertEqual([name for name in readers if not re.search("upgrade|version1", name)],
+                         [OLD_STORE_WRITER])
 
     def test_the_validators_jobs_include_only_from_earlier_ones(self) -> None:
         order = re.findall(r"FOLDERS (.*)", (SOURCE / "validator/CMakeLists.txt").read_text())[0]
         folders = order.split()
         backwards = []
-        for path in product_files():
+        for path in files_but_tests():
             if path.parts[0] != "validator" or path.parts[1] not in folders:
                 continue
             later = folders[folders.index(path.parts[1]) + 1:]

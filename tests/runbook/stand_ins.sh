@@ -26,7 +26,10 @@ start_unit() {
 # stop_unit UNIT SIGNAL
 stop_unit() {
   local pid
-  [ -e "$ROOT/$1.pid" ] || return 0
+  if [ ! -e "$ROOT/$1.pid" ]; then
+    [ -e "$UNITS/$1.service" ] # As in systemd, only a unit that exists counts as stopped.
+    return
+  fi
   pid=$(<"$ROOT/$1.pid")
   rm "$ROOT/$1.pid"
   kill "-$2" "$pid"

@@ -38,8 +38,9 @@ std::vector<OnLedger> read_moves(const Founding& founding, const std::vector<led
   return moves;
 }
 
-// Whether the outcome is the one that the lot's earlier moves call for.
-bool is_right(const OnLedger& move, std::span<const OnLedger> earlier, const auction::Lot& lot) {
+// Whether the outcome is the one that the lot's earlier moves and the suspensions call for.
+bool is_right(const OnLedger& move, std::span<const OnLedger> earlier, const auction::Lot& lot,
+              const FinalLedger& final) {
   const auto& [request, outcome] = move.decision;
   const auto committed = [&](wallet::Operation operation) -> size_t {
     return std::ranges::count_if(earlier, [&](const OnLedger& other) {
@@ -50,14 +51,16 @@ bool is_right(const OnLedger& move, std::span<const OnLedger> earlier, const auc
   };
   const bool is_closed = committed(auction::kClose) > 0;
   const bool is_full = committed(auction::kBid) >= lot.max_bids;
+  const bool is_suspended = final.is_suspended(move.member, move.position);
+  const bool is_winner_suspended = request.operation == auction::kClose && request.to &&
+                                   final.is_suspended(*request.to, move.position);
   if (outcome == auction::kClosed) return is_closed;
   if (outcome == auction::kFull) return is_full;
-  if (outcome == auction::kWinnerSuspended)
-    return request.operation == auction::kClose && request.to;
-  if (outcome != wallet::Outcome::committed) {
-    return outcome == wallet::Outcome::rejected || outcome == auction::kSuspended;
-  }
-  return !is_closed && (request.operation != auction::kBid || !is_full);
+  if (outcome == auction::kSuspended) return is_suspended;
+  if (outcome == auction::kWinnerSuspended) return is_winner_suspended;
+  if (outcome != wallet::Outcome::committed) return outcome == wallet::Outcome::rejected;
+  return !is_suspended && !is_winner_suspended && !is_closed &&
+         (request.operation != auction::kBid || !is_full);
 }
 
 }  // namespace
@@ -136,7 +139,7 @@ void Auctions::crash_soon(Office& office) {
 
 bool Auctions::is_idle() const { return std::ranges::all_of(moves_, &Move::is_over); }
 
-void Auctions::check_against(const std::vector<ledger::Seal>& seals) {
+void Auctions::check_against(const std::vector<ledger::Seal>& seals, const FinalLedger& final) {
   Report& report = world_.report;
   const std::vector<OnLedger> made = read_moves(world_.founding, seals);
   report[Count::auction_moves] = made.size();
@@ -153,7 +156,7 @@ void Auctions::check_against(const std::vector<ledger::Seal>& seals) {
             move.sends_a_note == (outcome == wallet::Outcome::committed && has_receiver),
         Promise::exactly_once, "a move was decided twice, or not as entered");
     const auto lot = std::ranges::find(lots_, request.amount, &auction::Lot::face_value);
-    report.require(lot != lots_.end() && is_right(move, {made.data(), &move}, *lot),
+    report.require(lot != lots_.end() && is_right(move, {made.data(), &move}, *lot, final),
                    Promise::refusal_is_true, "a move's outcome is at odds with its auction");
   }
   for (const Move& move : moves_) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "contracts/auction/wallet/requests.h"
+#include "sim/final_ledger.h"
 #include "sim/office.h"
 
 namespace pledger::sim {
@@ -14,7 +15,7 @@ class Auctions {
   // the moves' proofs are followed by a crash, about when the transaction awaits its verdict.
   void schedule(Duration span);
   bool is_idle() const;
-  void check_against(const std::vector<ledger::Seal>& seals);
+  void check_against(const std::vector<ledger::Seal>& seals, const FinalLedger& final);
 
  private:
   struct Move {

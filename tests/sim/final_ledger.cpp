@@ -147,6 +147,11 @@ bool FinalLedger::has_act_between(const ledger::Anchor& anchor, ledger::Position
   return next != acts_.end() && *next < position;
 }
 
+bool FinalLedger::is_suspended(MemberId member, ledger::Position position) const {
+  const size_t enacted = std::ranges::lower_bound(acts_, position) - acts_.begin();
+  return enacted > 0 && founding_.acts.at(enacted - 1).bars.suspended == member;
+}
+
 void FinalLedger::add(const ledger::Statement& statement, ledger::Position position) {
   positions[ledger::id_of(statement)] = position;
   for (const ledger::Nullifier& nullifier : statement.nullifiers) {

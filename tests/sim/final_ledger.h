@@ -36,6 +36,7 @@ class FinalLedger {
   // Whether one of its keys was used before `position`, in a seal that may still have counted.
   bool has_recent_key(const ledger::Statement& statement, ledger::Position position) const;
   bool has_act_between(const ledger::Anchor& anchor, ledger::Position position) const;
+  bool is_suspended(MemberId member, ledger::Position position) const;
   // Whether `holds` for the moment before some position from `first` to `last`.
   bool at_some_moment(ledger::Position first, ledger::Position last, auto holds) const {
     return std::any_of(std::prev(moments_.upper_bound(first)),

@@ -72,11 +72,10 @@ void RelayLinks::on_machine(ValidatorId id, const Deliver& deliver,
   }
 }
 
-// A follower cannot tell that what its leader says of the quorum is out of date.
 std::optional<Duration> RelayLinks::time_to_know_of_minority(ValidatorId id) {
   const std::optional<Duration> since = validators_.in_minority_since(id);
   if (!since) return std::nullopt;
-  return world_.now() - std::max(*since, validators_[id].misled_until);
+  return world_.now() - *since;
 }
 
 void RelayLinks::post(ValidatorId to, const net::SharedBytes& envelope, const Deliver& deliver) {

@@ -212,7 +212,7 @@ class Simulation {
     const FinalLedger final(world_, seals);
     calls_.check_against(seals, final);
     books_.check_against(final);
-    auctions_.check_against(seals);
+    auctions_.check_against(seals, final);
     world_.leaks.scan_disk(validators_.disk(world_.dice.pick(validators_.present())));
     report_[Count::seals] = seals.size();
     report_[Count::transactions] = seals.back().header.end - seals.front().header.end;

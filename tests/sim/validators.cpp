@@ -5,7 +5,6 @@
 namespace pledger::sim {
 namespace {
 
-constexpr Duration kOldNews = 500ms;
 constexpr Duration kLongestQueue = 2s;  // Of a slow link, which then drops messages.
 
 // Mostly tiny, so that a few dozen seals reach compaction, checkpoints and merges.
@@ -35,12 +34,6 @@ validator::Policy draw_policy(Dice& dice, size_t validators) {
 bool is_snapshot_request(const Bytes& bytes) {
   static const Bytes kRequest = *validator::encode_message(validator::SnapshotWanted{});
   return bytes == kRequest;
-}
-
-bool is_leaders_word(ByteView bytes) {
-  const validator::Message message = validator::decode_message(bytes).value();
-  const auto* ordering = std::get_if<order::Message>(&message);
-  return ordering != nullptr && std::holds_alternative<order::Append>(ordering->body);
 }
 
 }  // namespace
@@ -120,34 +113,19 @@ void Validators::send(ValidatorId from, ValidatorId to, validator::SharedBytes m
   world_.report[Count::snapshots] += is_snapshot_request(*message);
   if (is_cut(from, to)) return;
   Machine& receiver = machines_[to];
-  if (!receiver.link_bytes_per_second) return carry(from, to, std::move(message), world_.now());
+  if (!receiver.link_bytes_per_second) return carry(from, to, std::move(message));
   const Duration wait = std::max(receiver.link_busy_until - world_.now(), Duration{});
   if (wait > kLongestQueue) return;
   const Duration delay = wait + Duration(1s) * message->size() / *receiver.link_bytes_per_second;
   receiver.link_busy_until = world_.now() + delay;
-  world_.scheduler.after(delay,
-                         [=, this, sent_at = world_.now()] { carry(from, to, message, sent_at); });
+  world_.scheduler.after(delay, [=, this] { carry(from, to, message); });
 }
 
-void Validators::carry(ValidatorId from, ValidatorId to, validator::SharedBytes message,
-                       Duration sent_at) {
-  auto read = [this, from, to, sent_at, message = std::move(message)] {
-    allow_for_old_news(from, to, *message, world_.now() - sent_at);
-    node(to).receive(from, *message);
-  };
+void Validators::carry(ValidatorId from, ValidatorId to, validator::SharedBytes message) {
+  auto read = [this, from, to, message = std::move(message)] { node(to).receive(from, *message); };
   world_.carry(world_.between_validators, [this, from, to, read = std::move(read)]() mutable {
     if (!is_cut(from, to) && is_up(to)) machines_[to].process->post(std::move(read));
   });
-}
-
-// Only two kinds of late message can hide a split: a leader's word, and one from the other side
-// that waited out a pause. Neither hides it for longer than it was delayed.
-void Validators::allow_for_old_news(ValidatorId from, ValidatorId to, ByteView message,
-                                    Duration delay) {
-  const std::optional<Duration> since = minority_since_[to];
-  if (!since || delay <= kOldNews || !(is_cut(from, to) || is_leaders_word(message))) return;
-  Duration& until = machines_[to].misled_until;
-  until = std::max(until, std::min(world_.now(), *since + delay));
 }
 
 void Validators::cut(const ValidatorIds& from, const ValidatorIds& to) {

@@ -15,7 +15,6 @@ struct Machine {
   Duration slowest_work = 300us;
   std::optional<uint64_t> link_bytes_per_second;
   Duration link_busy_until{};
-  Duration misled_until{};         // Late messages may have hidden a split from it until then.
   size_t spoilings = 0;            // Times that its disk was wiped, rolled back or damaged.
   bool has_damaged_seals = false;  // Perhaps: nothing notices until they are read.
   bool awaits_admission = false;
@@ -48,8 +47,7 @@ class Validators final : public validator::testing::Machines {
   bool is_cut(ValidatorId from, ValidatorId to) const { return cuts_[from * size() + to]; }
   void send(ValidatorId from, ValidatorId to, validator::SharedBytes message) override;
   bool reaches(ValidatorId from, ValidatorId to) const override;
-  void carry(ValidatorId from, ValidatorId to, validator::SharedBytes message, Duration sent_at);
-  void allow_for_old_news(ValidatorId from, ValidatorId to, ByteView message, Duration delay);
+  void carry(ValidatorId from, ValidatorId to, validator::SharedBytes message);
 
   World& world_;
   bool cuts_are_seen_;  // Whether connections close, or only fall silent.

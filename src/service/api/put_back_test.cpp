@@ -139,7 +139,7 @@ TEST_F(PutBack, AWalletWithASecondCopyMissesItsOwnChangesAndNotTheOthers) {
   ASSERT_EQ(call("other", "POST /v1/clerks", {{"name", "another"}}).status, 201);
   EXPECT_FALSE(is_restored_on(first));
   first = take_image();
-  ASSERT_EQ(administer("POST /v1/clerks", {{"name", "third"}}).status, 201);
+  ASSERT_EQ(administer("DELETE /v1/clerks/enterer").status, 200);
   EXPECT_TRUE(is_restored_on(first));
 }
 

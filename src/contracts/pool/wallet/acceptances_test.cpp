@@ -29,7 +29,7 @@ struct Bank {
     EXPECT_EQ(outcome_of(state), Outcome::committed);
     const auto history = copy.history();
     const auto entry = std::ranges::find(history, state.position, &wallet::HistoryEntry::position);
-    EXPECT_EQ(entry->clerk, state.clerk);
+    EXPECT_EQ(entry == history.end() ? "no entry" : entry->clerk, state.clerk);
     return state.clerk;
   }
 

@@ -56,7 +56,12 @@ TEST(MixedTraffic, EveryRequestEndsAndEveryRefusalIsTrue) {
 }
 
 // A run of refusals waits for a doubtful one, which waits for the commits of a run that follows it.
-TEST(MixedTraffic, TwoRunsNeverWaitForEachOther) { expect_every_request_to_end(610'545); }
+// One seed in 10,000 meets that, so check these against the bug when the dice or the order change.
+TEST(MixedTraffic, TwoRunsNeverWaitForEachOther) {
+  for (const uint32_t seed : {600'554, 610'545, 880'723, 1'421'035, 1'421'089, 2'481'783}) {
+    expect_every_request_to_end(seed);
+  }
+}
 
 // After a restart, earlier requests yield to one that was sent and now needs over six notes.
 TEST(MixedTraffic, ARequestThatOthersYieldToGetsItsMerge) { expect_every_request_to_end(220'221); }
