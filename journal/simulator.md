@@ -187,5 +187,5 @@ Most seeds shrink the log, segments and checkpoints, so that a few dozen seals r
 Clusters of seven or more [code](../docs/history.md) a tiny history. Their seeds last 40 s, with a seal closing
 whenever one may, so that whole seals go and spoiled disks need snapshots and new shards.
 
-`minority_refuses` allows a minority 2 s after a two-way split to start answering `unavailable`. If a validator reads a leader's
-message, or one from the other side, over 0.5 s late, its 2 s start later by that delay, but no later than the reading.
+`minority_refuses` allows a minority 2 s after a two-way split to start answering `unavailable`. It no longer excuses
+late messages, so a rare seed may meet [READ-1](bugs/READ-1-a-minority-that-hears-late.md).

@@ -9,4 +9,4 @@
 | `LineOrder.TheLastOfSeveralStops…` | Its successor checked the final state, and not the order in history | It is back unchanged, beside the successor |
 | `ThinTransactionsStartSlowly…` | It went with the class that it tested | `PacerTest` has it: few thin starts at first, all that the gap allows after some commits, and few again after a pause |
 
-Only the first hid a fault. The other three passed when they were put back.
+Only the first hid a fault. The other three passed when they were put back. The simulator's `minority_refuses` and `layers_test` were mended in [the second reading](TEST-3-second-reading.md).

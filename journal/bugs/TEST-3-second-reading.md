@@ -1,0 +1,58 @@
+# TEST-3: a second reading of every test that changed after release 0.3
+
+**Read by** someone who wrote none of the changes: every change from 59d64fe to 9d69a97 to a test, fake, harness or check of the simulator that release 0.3 had. No test file was deleted or renamed.
+Files that are not named here only gained tests, options that are off by default, or new signatures.
+
+## Weaker, and now mended
+
+| File | What was weaker | Now |
+| --- | --- | --- |
+| tests/sim/auctions.cpp | `kWinnerSuspended` passed for any award. `kSuspended` had always passed for any move | Each must match the acts in force at its position, and no move of or award to a suspended member may commit. A new planted bug refuses every award |
+| mixed_traffic_test.cpp | The one seed of `TwoRunsNeverWaitForEachOther` told another story after the planner changed. With its fix taken out, all 46 tests of the planner passed | It has five more seeds, found among 60,000, and each fails without the fix. The seed of `ARequestThatOthersYieldTo…` still fails without its own |
+| lines_across_acts_test.py | `IdleLedgerTest` had gained a second try with 90 s | It is as in 0.3. [TEST-4](TEST-4-fragile-checks.md) has the times |
+| put_back_test.cpp | The change that the old image misses had become a new clerk, in place of a removed one | It is the removal again. Meeting the other store first is right, since ignoring an unknown store was GUARD-4 |
+| wallet_group_test.py | The survivor's `restored` could have come from the `reset-admin --restored` that the test now leaves waiting | The test also checks that `go-alone` drops that repair |
+| tests/runbook/stand_ins.sh | `systemctl stop` succeeded for a misspelt unit | It does so only for a unit that exists |
+| acceptances_test.cpp | Its helper read past the end of a history that lacked the entry | That is a failure |
+| tests/sim/planted | `trust-an-unsynced-frame` and `lead-from-before-a-change` no longer applied, which stops `scripts/planted-bugs` | Both follow today's code |
+| The simulator's `minority_refuses` | Since before 0.3, it excused a validator that read messages late | The excuse is gone, and 5,000 seeds pass. What it hid is [READ-1](READ-1-a-minority-that-hears-late.md), which has an expected failure |
+| layers_test.py | Since before 0.3, it skipped four helpers and all of `service/testing` | It skips only unit tests. Four named includes of helpers may point to a later folder, one helper may write an old store, and the product may include no helper |
+
+The helpers that found a whole ledger were not moved to a later folder. That would only move their four includes into the unit tests that use them.
+
+## Changed, and as strict
+
+| File | Verdict |
+| --- | --- |
+| access_test.cpp | `GuessingIsSlowed…` keeps five free guesses, `throttled`, and the sign-in 2 s later. The 4 s come after a sixth guess, which is new. The address's count could now hide the name's here, but the `Throttle` tests pin that. Signing out is open to anyone, and `SigningOutNeedsThePagesToken…` guards a live session |
+| approvals_test.cpp | A restore is confirmed before the rejection, as GUARD-1 requires. The same race has the same checks |
+| choice_test.cpp | The rescued refusal was POOL-8 itself. Its successor has the same story and an exact result. The stream's limit fell from 20 s to 10 |
+| run_test.cpp | The same workload and 8 s, and the case with one note is back |
+| rehearsal.cpp, party.h | They follow the engine's new order of approved requests. No check was lost, but seeds tell other stories, as above |
+| forwarder_test.cpp | The test and the header that went served only a leader of 0.2, which no member now links to |
+| wallet_group_test.py | The old test of a repair demanded OPS-2. Its successor still sends the repair twice, and checks more |
+| changed_files_test.py | It is newer than 0.3. Its old changes got other seeds when it grew, and its earlier version, with the old seeds, passes too |
+| memory_file_system.cpp | It is harsher after a failed sync. Opening for update now syncs, which is kinder, but the real one does just that, and `trust-an-unsynced-frame` is caught |
+| memory_storage.cpp, memory_disk.cpp, fake_network.cpp | New faults only. A group's copies in memory always pass their check, which `MemberDisk.ACopyWithADamagedPage…` tests on a real store |
+| storage_test.cpp, log_test.cpp | They follow the moved note and `set_aside`, with the same checks |
+| backup_folder_test.cpp | The old names were LOSS-11. The new ones are exact, and a new test checks which contents are kept |
+| period_ends_test.cpp | Nothing skips an end now, so it plants the row that 0.3 wrote. Its checks are the same |
+| vectors_test.cpp | Every old pin is kept |
+| lines_test.py, upload_test.py, lines_page_test.py | They demanded WIRE-15's exit codes and POOL-4's two rows. The new values are as exact |
+| tests/promises | An error in a check is caught only after a mishap, and counts as broken. `set_off` is exact on every line |
+| tests/sim/books.cpp, final_lines.cpp | Less is kept for a cut, so fewer refusals pass. TEST-6 lets more pass, rightly: the old model called a refusal false where `check_reserves` forbids the commit |
+| tests/sim/faults.cpp | There are three more faults, so each seed tells another story. Seeds, sizes and deadlines are the same |
+
+## Testers' scripts that can no longer pass
+
+Each bug's file says why, and each reason is sound.
+
+| Bug | The project's test | The script, changed only to follow the fix |
+| --- | --- | --- |
+| WIRE-6 | As strict: it loses the answer of the attempt itself, and demands exit 2 and just two payments | Passes when it loses the second connection's answer |
+| WIRE-9 | It plays the earlier member with a link of version 1, so CI runs no earlier program | A new one upgraded one member of a real group of 0.3. That member neither led nor followed, and a stop outlasted the whole upgrade |
+| WIRE-10 | It follows the new steps to a repaid line, and demands the words "no other wire". It has its own copy of the steps, so it would not notice a change to the manual | Not run: it would be that test |
+| WIRE-13 | Stricter, since it takes the filter from the manual | Passes with that filter |
+| WIRE-14 | As strict, with no race | Passes when it demands `not_rejected`, and both true outcomes |
+| LOSS-18 | Stricter, since it runs the runbook's own block | Passes with the block's `mkdir` |
+| STORE-7 | It checks only the message. The runbook's test replaces a member, and `wallet_group_test` has the script's control | Not run: a member without its key must not be let in |
