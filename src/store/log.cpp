@@ -1,8 +1,9 @@
 // A segment is a header and then frames, one for each group. A frame is written only once the one
 // before it is durable, so a bad frame with any frame after it is damage, and not a torn write.
 //
-// An empty file, the mark, is named for the newest segment, whose loss would otherwise leave what
-// looks like a whole, earlier log. It never runs ahead of the segments, and needs no space.
+// A small file, the mark, is named for the newest segment and says where that ends. Without it,
+// a log that has lost its end would look like a whole, earlier log. It is written only once what it
+// tells of is durable, so it never runs ahead, and one that is missing, bad or behind is no fault.
 #include "store/log.h"
 
 #include <algorithm>
@@ -16,6 +17,7 @@ namespace pledger::store {
 namespace {
 
 constexpr uint8_t kLogVersion = 1;
+constexpr uint8_t kMarkVersion = 1;
 // A busy validator drops this many segments at once.
 constexpr size_t kMaxSpares = 10;
 
@@ -27,6 +29,12 @@ struct SegmentHeader {
 };
 constexpr size_t kHeaderBytes = 1 + sizeof(SegmentHeader) + sizeof(Checksum);
 constexpr size_t kFramePrefixBytes = sizeof(uint64_t) + sizeof(uint32_t);
+
+// What the mark holds. A segment's first frame needs none, since no segment is named without one.
+struct MarkedEnd {
+  uint64_t salt = 0;  // Of the segment that is meant.
+  uint64_t end = 0;
+};
 
 // Returns where the frame ends. The log is read only at a start, so it stays out of the page cache.
 Result<uint64_t> write_frame(File& file, uint64_t salt, uint64_t offset,
@@ -88,6 +96,11 @@ Result<> mark_newest(FileSystem& disk, SegmentNumber number) {
   return disk.sync_names();
 }
 
+Result<MarkedEnd> read_mark(FileSystem& disk, SegmentNumber number) {
+  auto mark = load_checked<MarkedEnd>(disk, numbered_name(kNewestLogPrefix, number), kMarkVersion);
+  return mark || !is_lost(mark.error()) ? mark : MarkedEnd{};
+}
+
 Result<SegmentHeader> read_header(FileSystem& disk, SegmentNumber number) {
   const std::string name = numbered_name(kLogPrefix, number);
   const auto bytes = read_range(disk, name, 0, kHeaderBytes);
@@ -104,7 +117,6 @@ Result<Log> Log::open(FileSystem& disk, const Visitor& visit) {
   PLEDGER_TRY(numbers);
   // A killed process may have left changes that are only in the kernel's memory.
   PLEDGER_TRY(disk.sync_names());
-  // An earlier release keeps no mark, so one that is missing or behind is no fault.
   const auto marks = list_numbers(disk, kNewestLogPrefix);
   PLEDGER_TRY(marks);
   if (!marks->empty() && (numbers->empty() || numbers->back() < marks->back())) {
@@ -119,9 +131,16 @@ Result<Log> Log::open(FileSystem& disk, const Visitor& visit) {
   for (const SegmentNumber number : *numbers) {
     PLEDGER_TRY(log.replay(number, number == numbers->back(), visit));
   }
+  const auto mark = read_mark(disk, log.segment());
+  PLEDGER_TRY(mark);
+  if (mark->salt == log.current_.salt && mark->end > log.current_.size) {
+    return fail(kDamaged, numbered_name(kLogPrefix, log.segment()) + " has lost its end");
+  }
   // Only a disk with no room even for a name does without, until the next segment.
   const auto marked = mark_newest(disk, log.segment());
   if (!marked && marked.error().code != kDiskFull) return fail(marked.error());
+  // The last group may be one that a crash kept from the mark. The next write tries again.
+  std::ignore = log.mark_end(log.current_.size);
   return log;
 }
 
@@ -168,16 +187,33 @@ Result<> Log::set_aside(FileSystem& disk) {
 Result<> Log::write(std::span<const ByteView> records) {
   if (needs_new_segment()) return write_in_new_segment(records);
   PLEDGER_TRY(settle_doubt());
+  if (!mark_) PLEDGER_TRY(mark_end(current_.size));  // So that it needs no room afterwards.
   // A file that fails is given up: it may lie on a bad sector, or keep later writes only in memory.
   // A write that is refused for lack of room does it no harm.
   const auto end = write_frame(*current_.file, current_.salt, current_.size, records);
   if (!end && end.error().code != kDiskFull) current_.file.reset();
   PLEDGER_TRY(end);
-  const Result<> synced = current_.file->sync();
+  const Result<> synced = current_.file->sync().and_then([&] { return mark_end(*end); });
   if (!synced) current_.file.reset();
   PLEDGER_TRY(synced);
   current_.size = *end;
   return {};
+}
+
+Result<> Log::mark_end(uint64_t end) {
+  const std::string name = numbered_name(kNewestLogPrefix, current_.number);
+  if (!mark_) {
+    PLEDGER_TRY(mark_newest(*disk_, current_.number));
+    auto file = disk_->open(name, Open::update);
+    PLEDGER_TRY(file);
+    mark_ = std::move(*file);
+  }
+  const Bytes mark = with_checksum(encode_versioned(kMarkVersion, MarkedEnd{current_.salt, end}));
+  Result<> marked = mark_->write(0, mark).and_then([&] { return mark_->sync(); });
+  if (!marked) mark_.reset();
+  // It may lie on a bad sector, so the next try makes another file.
+  if (!marked && marked.error().code != kDiskFull) std::ignore = disk_->remove(name);
+  return marked;
 }
 
 Result<> Log::write_in_new_segment(std::span<const ByteView> records) {

@@ -1,4 +1,4 @@
-// The write-ahead log: groups of opaque records in numbered segments. One sync covers a group.
+// The write-ahead log: groups of opaque records in numbered segments. Two syncs cover a group.
 #pragma once
 
 #include <functional>
@@ -15,9 +15,10 @@ class Log {
   // The record's bytes last only for the call.
   using Visitor = std::function<void(SegmentNumber segment, ByteView record)>;
 
-  // Visits every kept record in order. All are durable. A torn last group is left out.
-  // Anything else that is wrong gives kDamaged, perhaps after some visits: mark the disk blank,
-  // `set_aside` the log and open it again. The caller must notice if the oldest segments are lost.
+  // Visits every kept record in order. All are durable. A torn last group is left out, unless its
+  // write had succeeded. Anything else that is wrong gives kDamaged, perhaps after some visits:
+  // mark the disk blank, `set_aside` the log and open it again. The caller must notice if the
+  // oldest segments are lost.
   static Result<Log> open(FileSystem& disk, const Visitor& visit);
   // Renames the segments, so that the log is empty and nothing that they hold is lost.
   static Result<> set_aside(FileSystem& disk);
@@ -48,11 +49,13 @@ class Log {
   explicit Log(FileSystem& disk) : disk_(&disk) {}
   Result<> replay(SegmentNumber number, bool is_last, const Visitor& visit);
   Result<Segment> fill_spare(const std::string& name, Open mode, std::span<const ByteView> records);
+  Result<> mark_end(uint64_t end);
   Result<> settle_doubt();
 
   FileSystem* disk_;
   SegmentNumber oldest_ = 1;
   Segment current_;
+  std::unique_ptr<File> mark_;  // Null until it is known to have its room.
   bool names_in_doubt_ = false;  // A renaming failed, or could not be synced.
 };
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "store/checked_file.h"
 #include "store/memory_file_system.h"
 #include "store/names.h"
@@ -118,25 +120,19 @@ TEST(Log, AFullDiskAcknowledgesNothingAndFreeingSpaceIsEnough) {
   }
 }
 
-TEST(Log, DamageIsReportedUnlessItLooksLikeATornLastGroup) {
+TEST(Log, ABadBitIsReportedEvenInTheLastGroup) {
   MemoryFileSystem sound;
   Opened written(sound);
   for (size_t number = 0; number < 9; ++number) ASSERT_TRUE(write_group(*written.log, number));
-  size_t reported = 0;
   for (const uint64_t seed : test_seeds(0, 499)) {
     MemoryFileSystem disk = sound;
     ASSERT_TRUE(disk.damage(seed, kLogPrefix));
     const Opened opened(disk);
-    if (opened.log) {
-      EXPECT_EQ(opened.records, groups(0, 8));
-      continue;
-    }
-    ++reported;
+    ASSERT_FALSE(opened.log) << seed;
     EXPECT_EQ(opened.log.error().code, kDamaged);
     ASSERT_TRUE(Log::set_aside(disk));
     EXPECT_EQ(Opened(disk).log.value().segment(), 0);
   }
-  EXPECT_GT(reported, 400);
 }
 
 TEST(Log, AMissingSegmentIsDamage) {
@@ -212,14 +208,96 @@ TEST(Log, LosingTheNewestSegmentsOrAllIsDamage) {
   }
 }
 
+// Whether the log is called damaged once its newest segment has only so many bytes.
+bool is_damaged_if_cut(MemoryFileSystem disk, uint64_t size) {
+  const std::string name = disk.list(kLogPrefix)->back();
+  EXPECT_TRUE(replace_whole(disk, name, read_range(disk, name, 0, size).value()));
+  const Opened opened(disk);
+  return !opened.log && opened.log.error().code == kDamaged;
+}
+
 TEST(Log, ANewestSegmentThatIsCutShortIsDamage) {
   MemoryFileSystem disk;
   Opened written(disk);
-  for (size_t number = 0; number < 3; ++number) ASSERT_TRUE(write_group(*written.log, number));
-  const std::string name = disk.list(kLogPrefix)->back();
-  ASSERT_TRUE(replace_whole(disk, name, read_range(disk, name, 0, 1024).value()));
-  const Opened opened(disk);
-  pledger::testing::expect_known_bug("CORE-13", [&] { EXPECT_FALSE(opened.log); });
+  for (size_t number = 0; number < kGroups; ++number) {
+    ASSERT_TRUE(write_group(*written.log, number));
+    ASSERT_TRUE(written.log->drop_before(written.log->segment() - 1));
+    MemoryFileSystem rebooted = disk;
+    rebooted.cut_power(number);
+    const uint64_t end = written.log->segment_bytes();
+    for (uint64_t size = 0; size < end; size += 97) ASSERT_TRUE(is_damaged_if_cut(rebooted, size));
+    EXPECT_TRUE(is_damaged_if_cut(rebooted, end - 1));
+    EXPECT_FALSE(is_damaged_if_cut(rebooted, end));
+  }
+}
+
+// The node may acknowledge it, though the process that wrote it did not live to.
+TEST(Log, AGroupThatARestartFindsIsGuardedToo) {
+  for (uint64_t changes = 0; changes < 60; ++changes) {
+    MemoryFileSystem disk;
+    Opened before(disk);
+    ASSERT_TRUE(write_group(before.log.value(), 0));
+    disk.fail_after(changes);
+    write_until_failure(*before.log, 1);
+    disk.cut_power(changes);
+    const uint64_t end = Opened(disk).log.value().segment_bytes();
+    disk.cut_power(changes);
+    EXPECT_TRUE(is_damaged_if_cut(disk, end - 1)) << changes;
+  }
+}
+
+TEST(Log, ABadMarkIsNoFaultAndIsMadeAgain) {
+  const std::vector<std::function<void(MemoryFileSystem&, const std::string&)>> harms{
+      [](auto& disk, const auto& mark) { disk.damage(1, mark); },
+      [](auto& disk, const auto& mark) { EXPECT_TRUE(disk.open(mark, Open::create)); },
+      &MemoryFileSystem::ruin_first_sector, &MemoryFileSystem::refuse_writes};
+  for (const auto& harm : harms) {
+    MemoryFileSystem disk;
+    Opened before(disk);
+    for (size_t number = 0; number < 2; ++number) ASSERT_TRUE(write_group(*before.log, number));
+    harm(disk, disk.list(kNewestLogPrefix)->back());
+    Opened opened(disk);
+    ASSERT_EQ(opened.records, groups(0, 2));
+    ASSERT_TRUE(write_group(opened.log.value(), 2));
+    EXPECT_TRUE(is_damaged_if_cut(disk, opened.log->segment_bytes() - 1));
+  }
+}
+
+// An earlier release leaves the mark alone, even when it begins the log afresh.
+TEST(Log, TheMarkOfAnotherLogSaysNothingOfThisOnesEnd) {
+  MemoryFileSystem earlier;
+  Opened longer(earlier);
+  for (size_t number = 0; number < 3; ++number) ASSERT_TRUE(write_group(*longer.log, number));
+  MemoryFileSystem disk;
+  Opened shorter(disk);
+  ASSERT_TRUE(write_group(*shorter.log, 0));
+  const std::string mark = earlier.list(kNewestLogPrefix)->back();
+  ASSERT_TRUE(replace_whole(disk, mark, read_whole(earlier, mark).value()));
+  EXPECT_TRUE(Opened(disk).log);
+}
+
+TEST(Log, NoRunOfKillsPowerCutsAndFailedSyncsIsTakenForDamage) {
+  for (const uint64_t seed : test_seeds(1, 1000)) {
+    std::mt19937_64 random(seed);
+    MemoryFileSystem disk;
+    for (size_t acknowledged = 0; acknowledged < kGroups;) {
+      disk.fail_after(random() % 3 == 0 ? random() % 8 : UINT64_MAX);
+      Opened opened(disk);
+      ASSERT_TRUE(opened.log || opened.log.error().code != kDamaged) << seed;
+      if (opened.log) {
+        const size_t held = held_groups(opened).second;
+        ASSERT_GE(held, acknowledged) << seed;
+        acknowledged = held;
+      }
+      for (uint64_t tries = random() % 4; opened.log && tries > 0; --tries) {
+        disk.fail_after(random() % 12);
+        disk.fail_syncs(random() % 4 == 0 ? std::optional(random()) : std::nullopt);
+        acknowledged = write_until_failure(*opened.log, acknowledged);
+      }
+      if (random() % 2 == 0) disk.fail_syncs({});
+      if (random() % 2 == 0) disk.cut_power(random());
+    }
+  }
 }
 
 TEST(Log, OneWithADamagedInodeCanBeSetAside) {
