@@ -83,6 +83,17 @@ class StoreFaultsTest(WalletCase):
         self.start()
         self.assertTrue(self.admin("showSession")["restored"])
 
+    def test_a_log_that_was_removed_counts_as_a_restore(self) -> None:
+        self.admin("setPolicy", {"approval_above": "1"})
+        self.stop()
+        self.start()
+        self.admin("enterRequest", {"operation": "draw", "ref": "only-in-the-log", "amount": "5"})
+        self.end_with(signal.SIGKILL)
+        (self.data / "wallet.db-wal").unlink()
+        self.reset_admin()
+        self.start()
+        self.assertTrue(self.admin("showSession")["restored"])
+
     def test_copies_of_a_damaged_store_do_not_push_out_the_sound_backups(self) -> None:
         place = self.schedule_backups()
         # Page 5 is the root of a table that only searches and long histories use.

@@ -62,7 +62,8 @@ class MemberDisk final : public Disk {
     const fs::path store = data_ / service::kStoreFile;
     std::error_code error;
     if (fs::exists(copy, error)) {
-      fs::remove(fs::path(store).concat("-wal"), error);
+      fs::remove(wallet::log_of(store), error);
+      if (!error) fs::remove(wallet::mark_of(store), error);
       if (!error) fs::rename(copy, store, error);
     }
     if (error) return fail("storage", "cannot replace " + store.string() + ": " + error.message());

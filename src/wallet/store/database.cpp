@@ -9,7 +9,7 @@
 #include "base/files.h"
 #include "wallet/store/file_guard.h"
 #include "wallet/store/history_table.h"
-#include "wallet/store/leftover_log.h"
+#include "wallet/store/mark_file.h"
 
 namespace pledger::wallet {
 namespace {
@@ -41,19 +41,14 @@ constexpr const char* kRowsSchema = R"(
   CREATE TABLE rows(name BLOB DEFAULT x'', key BLOB DEFAULT x'', value BLOB,
                     PRIMARY KEY(name, key)) WITHOUT ROWID;)";
 
-Result<> result_of(int status) {
-  if (status != SQLITE_OK) return fail(sql::Connection::error_of(status));
-  return {};
-}
-
 // Reads an open file as it is, with no check of its pages.
 Result<NextPart> parts_of(sqlite3_file* layered, int64_t part_bytes = 64 << 10) {
   sqlite3_file* file = sql::FileLayer::beneath(layered).below;
   sqlite3_int64 size = 0;
-  PLEDGER_TRY(result_of(file->pMethods->xFileSize(file, &size)));
+  PLEDGER_TRY(sql::result_of(file->pMethods->xFileSize(file, &size)));
   return [=, part = Bytes(part_bytes), at = int64_t{0}]() mutable -> Result<ByteView> {
     const auto length = static_cast<int>(std::min<int64_t>(part_bytes, size - at));
-    if (length > 0) PLEDGER_TRY(result_of(file->pMethods->xRead(file, part.data(), length, at)));
+    if (length > 0) PLEDGER_TRY(sql::result_of(file->pMethods->xRead(file, part.data(), length, at)));
     at += length;
     return ByteView(part).first(length);
   };
@@ -76,7 +71,14 @@ Result<> set_up(sql::Connection& connection, const crypto::Key& key) {
 
 class Database final : public Storage {
  public:
-  explicit Database(const crypto::Key& key) : key_(key.reveal()), guard_(key) {}
+  explicit Database(const crypto::Key& key) : key_(key.reveal()), guard_(key) {
+    guard_.watch_checkpoints([this] { return mark_as_copying(); },
+                             [this] { return mark_as_copied(); });
+  }
+  // A store that was closed is one file. The mark goes while the lock is still held.
+  ~Database() override {
+    if (log_ != nullptr && checkpoint()) (void)mark_.remove();
+  }
 
   Result<> open(const std::filesystem::path& file, const std::function<void()>& on_lost_writes) {
     auto connection = sql::Connection::open(file, guard_.name());
@@ -85,18 +87,23 @@ class Database final : public Storage {
     connection_.count_log_pages(log_pages_);
     guard_.take_salt_from(connection_.main_file());
     PLEDGER_TRY(holding_file_lock([&] { return settle_files(file); }));
-    const auto verdict = holding_file_lock([&] { return judge_leftover_log(log_of(file)); });
+    const auto verdict = holding_file_lock([&] { return judge_leftover_log(file); });
     PLEDGER_TRY(verdict);
     if (verdict->has_lost_writes) {
-      spdlog::warn("{} is damaged or was not written for this store, which lacks the last writes",
+      spdlog::warn("{} is damaged, missing or not this store's, which lacks the last writes",
                    log_of(file).string());
       if (on_lost_writes) on_lost_writes();
     }
-    if (!verdict->may_be_replayed)
+    if (std::error_code missing;
+        !verdict->may_be_replayed && std::filesystem::exists(log_of(file), missing)) {
       PLEDGER_TRY(rename_durably(log_of(file), log_of(file).concat(".set-aside")));
+    }
+    PLEDGER_TRY(mark_.open(file, guard_, connection_.main_file(), verdict->mark));
+    log_pages_ = static_cast<int>(verdict->frames);
     PLEDGER_TRY(set_up(connection_, key_));
     log_ = connection_.log_file();
     if (verdict->has_lost_writes) PLEDGER_TRY(check_pages());
+    if (log_pages_ > 0) (void)mark_.make_room();  // On a full disk the first write tries again.
     PLEDGER_TRY(sync());
     PLEDGER_TRY(sync_folder_of(file));
     return begin_new_log();
@@ -122,9 +129,8 @@ class Database final : public Storage {
   }
 
   Result<> sync() override {
-    PLEDGER_TRY(explained(result_of(log_->pMethods->xSync(log_, SQLITE_SYNC_NORMAL))));
-    in_turn([&] { note_sync(); });
-    return {};
+    PLEDGER_TRY(explained(sql::result_of(log_->pMethods->xSync(log_, SQLITE_SYNC_NORMAL))));
+    return explained(in_turn([&] { return mark_frames(); }).and_then([&] { return mark_.sync(); }));
   }
 
   Result<std::optional<Bytes>> get(std::string_view table, ByteView key) override {
@@ -235,10 +241,10 @@ class Database final : public Storage {
   std::invoke_result_t<Use> holding_file_lock(Use use) {
     sqlite3_file* file = connection_.main_file();
     for (const int level : {SQLITE_LOCK_SHARED, SQLITE_LOCK_RESERVED, SQLITE_LOCK_EXCLUSIVE}) {
-      PLEDGER_TRY(result_of(file->pMethods->xLock(file, level)));
+      PLEDGER_TRY(sql::result_of(file->pMethods->xLock(file, level)));
     }
     auto result = use();
-    PLEDGER_TRY(result_of(file->pMethods->xUnlock(file, SQLITE_LOCK_NONE)));
+    PLEDGER_TRY(sql::result_of(file->pMethods->xUnlock(file, SQLITE_LOCK_NONE)));
     return result;
   }
 
@@ -246,28 +252,43 @@ class Database final : public Storage {
   // last, since that ends the lock.
   static Result<> settle_files(const std::filesystem::path& file) {
     return settle_on_disk(log_of(file))
+        .and_then([&] { return settle_on_disk(mark_of(file)); })
         .and_then([&] { return settle_on_disk(file); })
         .map_error([](const Error& error) { return Error{"storage", error.message}; });
   }
 
-  Result<LogVerdict> judge_leftover_log(const std::filesystem::path& log) {
-    if (std::error_code error; !std::filesystem::exists(log, error) && !error) return LogVerdict{};
+  Result<LogVerdict> judge_leftover_log(const std::filesystem::path& file) {
+    std::error_code error;
+    const bool is_missing = !std::filesystem::exists(log_of(file), error) && !error;
+    const std::optional<LogMark> mark = read_mark(file);
+    if (is_missing && !mark) return LogVerdict{};
     const auto pages = parts_of(connection_.main_file(), kPageBytes);
     const auto first_page = pages.and_then([](const NextPart& next) { return next(); });
-    const auto content = read_file(log);
+    const auto content = is_missing ? Bytes() : read_file(log_of(file));
     PLEDGER_TRY(first_page);
     PLEDGER_TRY(content);
-    return judge_log(*content, *first_page, key_);
+    return judge_log(*content, mark, *first_page, key_);
   }
 
-  // The note only helps to tell damage from a torn write, so it needs no sync and may fail.
-  void note_sync() {
-    std::array<uint8_t, kLogHeaderBytes> header{};
-    if (log_pages_ == 0 ||
-        log_->pMethods->xRead(log_, header.data(), header.size(), 0) != SQLITE_OK)
-      return;
-    const auto [offset, bytes] = sync_note(header, log_pages_);
-    log_->pMethods->xWrite(log_, bytes.data(), static_cast<int>(bytes.size()), offset);
+  // Only just after a sync of the log, which is also how each checkpoint begins.
+  Result<> mark_frames() {
+    if (log_pages_ == 0) return {};
+    return mark_.note_frames(log_, log_pages_);
+  }
+
+  Result<> mark_as_copying() {
+    if (!mark_.has_room() || mark_.is_at(LogMark::Stage::copying)) return {};
+    if (log_ == nullptr) return fail("storage", "a store that did not open keeps its log");
+    PLEDGER_TRY(mark_frames());
+    PLEDGER_TRY(mark_.note_stage(LogMark::Stage::copying));
+    return mark_.sync();
+  }
+
+  // SQLite lets the log go only once this has succeeded.
+  Result<> mark_as_copied() {
+    log_pages_ = 0;
+    PLEDGER_TRY(mark_.note_stage(LogMark::Stage::copied));
+    return mark_.sync();
   }
 
   // An empty log has no torn frames from before. On a full disk the old one goes on.
@@ -284,7 +305,6 @@ class Database final : public Storage {
   Result<> checkpoint(const char* how = "PRAGMA wal_checkpoint") {
     PLEDGER_TRY(guard_.check_can_write());
     PLEDGER_TRY(explained(connection_.script(how)));
-    log_pages_ = 0;
     needs_stamp_ = true;
     return {};
   }
@@ -294,6 +314,7 @@ class Database final : public Storage {
     // If the main file has no room, the log grows. The guard keeps any worse failure.
     if (log_pages_ >= kLogPagesPerCheckpoint && !is_copying_) (void)checkpoint();
     PLEDGER_TRY(guard_.check_can_write());
+    PLEDGER_TRY(explained(mark_.make_room()));
     const uint32_t stamp = needs_stamp_ ? stamp_after(stamp_) : stamp_;
     const auto put_stamp = [&]() -> Result<> {
       if (!needs_stamp_) return {};
@@ -327,6 +348,7 @@ class Database final : public Storage {
   Result<> check_copy(const std::filesystem::path& file) {
     std::error_code ignored;
     std::filesystem::remove(log_of(file), ignored);
+    std::filesystem::remove(mark_of(file), ignored);
     Database copy(key_);
     if (Result<> checked = copy.open(file, {}).and_then([&] { return copy.check_pages(); });
         !checked) {
@@ -342,6 +364,7 @@ class Database final : public Storage {
   std::mutex mutex_;
   std::mutex backup_mutex_;
   FileGuard guard_;
+  MarkFile mark_;
   int log_pages_ = 0;
   uint32_t stamp_ = 0;
   bool needs_stamp_ = false;

@@ -8,8 +8,8 @@
 namespace pledger::wallet {
 
 // Storage in one SQLCipher file and its write-ahead log, made if absent, with every page encrypted.
-// All that it shows is durable. If the log is damaged, or was written for another file, the store
-// opens as of an earlier moment, and `on_lost_writes` runs first, while the signs are still there.
+// All that it shows is durable. If the log is damaged, cut short, missing or another file's, the
+// store opens as of an earlier moment, and `on_lost_writes` runs first, while the signs are there.
 // Errors: `wrong_key`, `in_use` by another wallet, `unknown_version`, `storage`.
 Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file,
                                                const crypto::Key& key,

@@ -4,11 +4,12 @@
 
 #include <fstream>
 #include <map>
+#include <random>
 #include <set>
 
 #include "base/files.h"
 #include "base/temp_dir.h"
-#include "testing/known_bug.h"
+#include "testing/seeds.h"
 #include "wallet/store/database.h"
 #include "wallet/store/file_layer.h"
 #include "wallet/store/leftover_log.h"
@@ -27,7 +28,8 @@ std::function<void(int descriptor)> on_dropped_cache;
 class ThinVolume final : public sql::FileLayer {
  public:
   explicit ThinVolume(const fs::path& store)
-      : images_{{Kind::main, {.path = store}}, {Kind::log, {.path = log_of(store)}}} {
+      : images_{{Kind::main, {.path = store}}, {Kind::log, {.path = log_of(store)}}, {Kind::other, {.path = mark_of(store)}}} {
+    images_[Kind::main].stored = read_file(store).value_or(Bytes());
     sqlite3_vfs_register(sqlite3_vfs_find(name()), /*makeDflt=*/1);
     on_dropped_cache = [this](int descriptor) { drop_cache(descriptor); };
   }
@@ -37,24 +39,46 @@ class ThinVolume final : public sql::FileLayer {
   }
 
   int write(File file, ByteView content, int64_t offset) override {
-    images_[file.kind].dirty.emplace_back(offset, to_bytes(content));
+    if (!before_step(file.kind, /*is_sync=*/false)) return SQLITE_FULL;
+    // A new store has a journal for a moment, before it has a mark.
+    if (Image& image = images_[file.kind]; fs::exists(image.path)) {
+      image.dirty.emplace_back(offset, to_bytes(content));
+    }
     return FileLayer::write(file, content, offset);
   }
   int truncate(File file, int64_t size) override {
+    if (!before_step(file.kind, /*is_sync=*/false)) return SQLITE_IOERR_TRUNCATE;
     Image& image = images_[file.kind];
     image.stored.resize(std::min<size_t>(image.stored.size(), size));
     std::erase_if(image.unwritten,
                   [&](size_t block) { return block * kPageBytes >= size_t(size); });
     return FileLayer::truncate(file, size);
   }
-  int sync(File file, int) override { return write_back(images_[file.kind]); }
+  int sync(File file, int) override {
+    if (!before_step(file.kind, /*is_sync=*/true)) return SQLITE_IOERR_FSYNC;
+    return write_back(images_[file.kind]);
+  }
 
-  void write_what_a_power_cut_leaves(const fs::path& file) {
-    ASSERT_TRUE(write_file(file, images_[Kind::main].stored));
-    ASSERT_TRUE(write_file(log_of(file), images_[Kind::log].stored));
+  // With a seed, some of the writes that were not synced are there too, and some of the log's in part.
+  void write_what_a_power_cut_leaves(const fs::path& file, std::optional<uint64_t> seed = {}) {
+    std::mt19937_64 random(seed.value_or(0));
+    for (const auto& [kind, path] : {std::pair(Kind::main, file), std::pair(Kind::log, log_of(file)),
+                                     std::pair(Kind::other, mark_of(file))}) {
+      Bytes left = images_[kind].stored;
+      const uint64_t kept_quarters = seed ? random() % 5 : 0;
+      for (const auto& [offset, content] : images_[kind].dirty) {
+        if (random() % 4 >= kept_quarters) continue;
+        const size_t size = kind == Kind::log && random() % 8 == 0 ? content.size() / 2 : content.size();
+        left.resize(std::max(left.size(), offset + size));
+        std::copy_n(content.begin(), size, &left[offset]);
+      }
+      std::ofstream(path) << as_text(left);
+    }
   }
 
   bool is_full = false;
+  // Runs before each write, truncation and sync, which fails if it returns false.
+  std::function<bool(Kind kind, bool is_sync)> before_step = [](Kind, bool) { return true; };
 
  private:
   struct Image {
@@ -116,21 +140,44 @@ class DatabaseFaults : public ::testing::Test {
   static size_t rows_in(Storage& storage) { return storage.list("table", {}).value().size(); }
   // Returns a store as a kill of the running one would leave it.
   fs::path killed() {
-    fs::path copy = folder.path() / ("killed-" + std::to_string(++kills));
-    fs::copy_file(file, copy);
-    fs::copy_file(log_of(file), log_of(copy));
+    fs::path copy = new_name();
+    copy_store(file, copy);
     return copy;
   }
-  // In a log that has only grown, a frame's worth of nothing and a sync's note follow it.
-  size_t end_of_last_commit() const {
-    return fs::file_size(log_of(file)) - 2 * kFrameHeaderBytes - kPageBytes;
+  fs::path new_name() { return folder.path() / ("killed-" + std::to_string(++kills)); }
+  static void copy_store(const fs::path& from, const fs::path& to) {
+    for (const char* ending : {"", "-wal", "-mark"}) {
+      std::error_code missing;
+      fs::remove(fs::path(to).concat(ending), missing);
+      fs::copy_file(fs::path(from).concat(ending), fs::path(to).concat(ending), missing);
+    }
   }
+  // In a log that has only grown.
+  size_t end_of_last_commit() const { return fs::file_size(log_of(file)); }
   void restart(std::shared_ptr<Storage>& database) {
     const fs::path cache = killed();
     database.reset();
-    fs::rename(cache, file);
-    fs::rename(log_of(cache), log_of(file));
+    copy_store(cache, file);
     database = open(file);
+  }
+  // Syncs of one commit and of several, a checkpoint, a log that is used again, and a close.
+  void live_a_life(size_t& acknowledged) {
+    const auto database = open_database(file, key);
+    if (!database) return;
+    const auto put = [&](size_t bytes, bool is_synced) {
+      const Bytes name = to_bytes(as_bytes(std::to_string(++tried)));
+      if (!(*database)->apply({.tables = {{"table", {{name, Bytes(bytes, 7)}}}}})) return;
+      if (is_synced && (*database)->sync()) acknowledged = rows_in(**database);
+    };
+    for (const bool is_synced : {true, false, false, true}) put(100, is_synced);
+    put(2'100'000, true);
+    for (const bool is_synced : {true, true, false, false}) put(100, is_synced);
+  }
+  // Whether a step of that life is worth a try: each sync, the steps just after, and a few more.
+  bool is_notable(bool is_sync) {
+    const bool is_near = steps_since_sync < 2 || steps_since_sync % 400 == 0;
+    steps_since_sync = is_sync ? 0 : steps_since_sync + 1;
+    return is_sync || is_near;
   }
   static void change(const fs::path& path, const std::function<void(Bytes&)>& edit) {
     Bytes content = read_file(path).value();
@@ -145,6 +192,7 @@ class DatabaseFaults : public ::testing::Test {
   bool has_lost_writes = false;
   size_t tried = 0;
   size_t kills = 0;
+  size_t steps_since_sync = 0;
 };
 
 TEST_F(DatabaseFaults, NothingIsAcknowledgedAfterASyncThatFailedInACheckpoint) {
@@ -265,11 +313,111 @@ TEST_F(DatabaseFaults, NoLostBlockOfTheLogDropsACommitInSilence) {
 
 TEST_F(DatabaseFaults, ALogThatIsCutShortIsReportedAsLostWrites) {
   const auto database = open(file);
+  save_many(*database, 4);
+  const size_t whole_commits = end_of_last_commit();
+  save_many(*database, 1);
+  for (const size_t size : {end_of_last_commit() - 1, whole_commits, kPageBytes, size_t{0}}) {
+    const fs::path damaged = killed();
+    fs::resize_file(log_of(damaged), size);
+    EXPECT_LT(rows_in(*open(damaged)), tried);
+    EXPECT_TRUE(has_lost_writes) << size;
+    open(damaged);
+    EXPECT_FALSE(has_lost_writes) << size;
+  }
+}
+
+TEST_F(DatabaseFaults, OnlyALogThatIsLostIsReportedAfterAKillOrAPowerCutAtAnyStep) {
+  struct Left {
+    fs::path store;
+    size_t acknowledged = 0;
+    bool is_sound = true;
+  };
+  for (const uint64_t seed : test_seeds(1, 1)) {
+    file = new_name();
+    open(file);
+    std::vector<Left> all;
+    {
+      ThinVolume volume(file);
+      size_t acknowledged = 0;
+      volume.before_step = [&](ThinVolume::Kind, bool is_sync) {
+        if (!is_notable(is_sync)) return true;
+        all.push_back({killed(), acknowledged});
+        for (const bool is_sound : {true, false}) {
+          all.push_back({new_name(), acknowledged, is_sound});
+          volume.write_what_a_power_cut_leaves(all.back().store, seed << 32 | kills);
+        }
+        return true;
+      };
+      live_a_life(acknowledged);
+      EXPECT_EQ(acknowledged, 7);
+    }
+    size_t reported = 0;
+    for (const auto& [store, acknowledged, is_sound] : all) {
+      if (!is_sound) fs::remove(log_of(store));
+      has_lost_writes = false;
+      const auto database = open_database(store, key, [this] { has_lost_writes = true; });
+      reported += has_lost_writes ? 1 : 0;
+      if (!is_sound && has_lost_writes) continue;
+      ASSERT_FALSE(has_lost_writes) << store;
+      ASSERT_TRUE(database) << store;
+      ASSERT_GE(rows_in(**database), acknowledged) << store;
+    }
+    EXPECT_GT(reported, 10);
+  }
+}
+
+TEST_F(DatabaseFaults, NoFailedWriteOrSyncIsTakenForALoss) {
+  bool has_failed = true;
+  for (size_t failing = 1; has_failed; ++failing) {
+    file = new_name();
+    open(file);
+    size_t acknowledged = 0;
+    {
+      ThinVolume volume(file);
+      size_t steps = steps_since_sync = 0;
+      volume.before_step = [&](ThinVolume::Kind, bool is_sync) {
+        return !is_notable(is_sync) || ++steps != failing;
+      };
+      live_a_life(acknowledged);
+      has_failed = steps >= failing;
+      volume.write_what_a_power_cut_leaves(other, failing);
+    }
+    for (const fs::path& store : {file, other}) {
+      ASSERT_GE(rows_in(*open(store)), acknowledged) << failing;
+      ASSERT_FALSE(has_lost_writes) << failing;
+      fs::remove(store);
+    }
+  }
+}
+
+// An earlier release moves the log into the store's file, and leaves the mark alone.
+TEST_F(DatabaseFaults, AMarkThatIsOutdatedOrBadIsNoFault) {
+  const auto database = open(file);
   save_many(*database, 5);
+  const fs::path copy = killed();
+  fs::remove(mark_of(copy));
+  EXPECT_EQ(rows_in(*open(copy)), 5);
+  EXPECT_FALSE(has_lost_writes);
+  EXPECT_FALSE(fs::exists(log_of(copy)) || fs::exists(mark_of(copy)));
+
+  fs::copy_file(mark_of(file), mark_of(copy));
+  EXPECT_EQ(rows_in(*open(copy)), 5);
+  EXPECT_FALSE(has_lost_writes);
+
   const fs::path damaged = killed();
-  fs::resize_file(log_of(damaged), end_of_last_commit() - 100);
+  change(mark_of(damaged), [](Bytes& mark) { mark.at(4) ^= 1; });
+  EXPECT_EQ(rows_in(*open(damaged)), 5);
+  EXPECT_FALSE(has_lost_writes);
+}
+
+TEST_F(DatabaseFaults, ABadBitInALogWithNoMarkIsStillReported) {
+  const auto database = open(file);
+  save_many(*database, 20);
+  const fs::path damaged = killed();
+  fs::remove(mark_of(damaged));
+  change(log_of(damaged), [](Bytes& log) { log.at(30'000) ^= 1; });
   EXPECT_LT(rows_in(*open(damaged)), tried);
-  pledger::testing::expect_known_bug("STORE-5", [&] { EXPECT_TRUE(has_lost_writes); });
+  EXPECT_TRUE(has_lost_writes);
 }
 
 TEST_F(DatabaseFaults, APartOfALogIsNotReplayedOverItsOwnCheckpoint) {

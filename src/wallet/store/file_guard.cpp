@@ -7,6 +7,12 @@
 
 namespace pledger::wallet {
 
+void FileGuard::watch_checkpoints(std::function<Result<>()> on_copying,
+                                  std::function<Result<>()> on_copied) {
+  on_copying_ = std::move(on_copying);
+  on_copied_ = std::move(on_copied);
+}
+
 Result<> FileGuard::check_can_write() const {
   if (is_damaged_) return fail(damaged_store());
   if (!has_failed_sync_) return {};
@@ -37,18 +43,25 @@ bool FileGuard::is_sound(File file, ByteView page, int64_t offset) {
 }
 
 int FileGuard::write(File file, ByteView content, int64_t offset) {
-  return check_can_write() ? FileLayer::write(file, content, offset) : SQLITE_IOERR_WRITE;
+  if (!check_can_write()) return SQLITE_IOERR_WRITE;
+  if (file.kind == Kind::main && on_copying_ && !on_copying_()) return SQLITE_IOERR_WRITE;
+  return FileLayer::write(file, content, offset);
 }
 
 int FileGuard::truncate(File file, int64_t size) {
   return check_can_write() ? FileLayer::truncate(file, size) : SQLITE_IOERR_TRUNCATE;
 }
 
-// One at a time, or a second could succeed while the first is on its way with the only report.
 int FileGuard::sync(File file, int flags) {
+  if (!sync_alone(file, flags)) return SQLITE_IOERR_FSYNC;
+  return file.kind != Kind::main || !on_copied_ || on_copied_() ? SQLITE_OK : SQLITE_IOERR_FSYNC;
+}
+
+// One at a time, or a second could succeed while the first is on its way with the only report.
+bool FileGuard::sync_alone(File file, int flags) {
   const std::scoped_lock lock(sync_mutex_);
   if (!has_failed_sync_ && FileLayer::sync(file, flags) != SQLITE_OK) has_failed_sync_ = true;
-  return has_failed_sync_ ? SQLITE_IOERR_FSYNC : SQLITE_OK;
+  return !has_failed_sync_;
 }
 
 }  // namespace pledger::wallet

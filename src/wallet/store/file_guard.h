@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 
 #include "base/result.h"
@@ -20,7 +21,12 @@ class FileGuard final : public sql::FileLayer {
   // Pages are checked under the salt of this file, which must be given before any is read.
   void take_salt_from(sqlite3_file* main_file) { main_ = beneath(main_file); }
 
-  // Any thread may use these three.
+  // Only a checkpoint writes the store's own file, and it syncs that once it has copied the whole
+  // log. These run before each such write and after that sync. If they fail, so does it.
+  void watch_checkpoints(std::function<Result<>()> on_copying, std::function<Result<>()> on_copied);
+
+  // Any thread may use these four.
+  void note_failed_sync() { has_failed_sync_ = true; }
   void note_damage() { is_damaged_ = true; }
   bool is_damaged() const { return is_damaged_; }
   Result<> check_can_write() const;
@@ -32,9 +38,12 @@ class FileGuard final : public sql::FileLayer {
 
  private:
   bool is_sound(File file, ByteView page, int64_t offset);
+  bool sync_alone(File file, int flags);
 
   const crypto::Key key_;
   File main_{};
+  std::function<Result<>()> on_copying_;
+  std::function<Result<>()> on_copied_;
   std::optional<PageKeys> keys_;
   std::mutex sync_mutex_;
   std::atomic<bool> has_failed_sync_ = false;

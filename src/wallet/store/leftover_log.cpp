@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "crypto/random.h"
-#include "wallet/store/pages.h"
 
 namespace pledger::wallet {
 namespace {
@@ -38,10 +37,9 @@ class LogChecksum {
 };
 
 struct LogContents {
-  bool has_commits = false;  // Before any bad frame.
-  ByteView first_page;       // As the last of those leaves it, if any wrote it.
+  uint32_t frames = 0;  // Up to the last commit before any bad frame.
+  ByteView first_page;  // As that commit leaves it, if any wrote it.
   size_t commits_left_out = 0;
-  bool was_synced_after_break = false;
 };
 
 LogContents read_log(ByteView log) {
@@ -53,14 +51,7 @@ LogContents read_log(ByteView log) {
   bool is_unbroken = has_header;
   ByteView first_page;
   uint32_t whole_frames = 0;
-  for (size_t at = kLogHeaderBytes; at + kFrameHeaderBytes <= log.size(); at += kFrameBytes) {
-    const uint32_t noted = big_endian_at(log, at + 4);
-    if (!is_unbroken &&
-        std::ranges::equal(log.subspan(at, kFrameHeaderBytes), sync_note(log, noted).bytes)) {
-      contents.was_synced_after_break = contents.was_synced_after_break || noted > whole_frames;
-      continue;
-    }
-    if (at + kFrameBytes > log.size()) break;
+  for (size_t at = kLogHeaderBytes; at + kFrameBytes <= log.size(); at += kFrameBytes) {
     const ByteView frame = log.subspan(at, kFrameBytes);
     const ByteView page = frame.subspan(kFrameHeaderBytes);
     const bool is_commit = big_endian_at(frame, 4) != 0;
@@ -76,7 +67,7 @@ LogContents read_log(ByteView log) {
     }
     ++whole_frames;
     if (big_endian_at(frame, 0) == 1) first_page = page;
-    if (is_commit) contents = {.has_commits = true, .first_page = first_page};
+    if (is_commit) contents = {.frames = whole_frames, .first_page = first_page};
   }
   return contents;
 }
@@ -86,10 +77,37 @@ std::optional<uint32_t> stamp_in(ByteView first_page, const crypto::Key& key) {
   return PageKeys(key, first_page).application_id(first_page);
 }
 
+// A checkpoint of another program's, or another file in the store's place, outdates the mark.
+bool is_about(const LogMark& mark, ByteView first_page) {
+  return first_page.size() == kPageBytes &&
+         (mark.stage == LogMark::Stage::copying ||
+          std::ranges::equal(mark.store_id, first_page.subspan(kStoreIdOffset)));
+}
+
+bool has_id_of(const LogMark& mark, ByteView log) {
+  return log.size() >= kLogHeaderBytes &&
+         std::ranges::equal(mark.log_id, log.subspan(kLogIdOffset, mark.log_id.size()));
+}
+
+LogVerdict judge_by_mark(const LogMark& mark, ByteView log, uint32_t frames) {
+  const bool is_marked_log = has_id_of(mark, log);
+  const bool is_whole = mark.frames <= (is_marked_log ? frames : 0);
+  if (is_whole || (mark.stage == LogMark::Stage::copied && !is_marked_log)) {
+    return {.frames = frames, .mark = mark};
+  }
+  if (mark.stage == LogMark::Stage::written) return {.has_lost_writes = true, .frames = frames};
+  // A part of the log would undo some pages of its checkpoint and not others.
+  return {.has_lost_writes = mark.stage == LogMark::Stage::copying, .may_be_replayed = false};
+}
+
 }  // namespace
 
 std::filesystem::path log_of(const std::filesystem::path& store) {
   return std::filesystem::path(store).concat("-wal");
+}
+
+std::filesystem::path mark_of(const std::filesystem::path& store) {
+  return std::filesystem::path(store).concat("-mark");
 }
 
 uint32_t stamp_after(uint32_t stamp) {
@@ -97,22 +115,16 @@ uint32_t stamp_after(uint32_t stamp) {
   return before << 16 | ((before + crypto::random_below(kHalf - 1)) % kHalf + 1);
 }
 
-SyncNote sync_note(ByteView log_header, uint32_t frames) {
-  Bytes bytes(4);
-  for (int shift = 24; shift >= 0; shift -= 8) bytes.push_back(frames >> shift);
-  const ByteView salts_and_checksum = log_header.subspan(16, 16);
-  bytes.insert(bytes.end(), salts_and_checksum.begin(), salts_and_checksum.end());
-  return {static_cast<int64_t>(kLogHeaderBytes + (frames + size_t{1}) * kFrameBytes),
-          std::move(bytes)};
-}
-
-LogVerdict judge_log(ByteView log, ByteView first_page, const crypto::Key& key) {
+LogVerdict judge_log(ByteView log, const std::optional<LogMark>& mark, ByteView first_page,
+                     const crypto::Key& key) {
   constexpr LogVerdict kUnusable{.has_lost_writes = true, .may_be_replayed = false};
   const LogContents contents = read_log(log);
-  if (first_page.empty()) return contents.has_commits ? kUnusable : LogVerdict{};
+  if (first_page.empty()) return contents.frames > 0 ? kUnusable : LogVerdict{};
   // A power cut may tear the last commit, which nobody was told of.
-  const LogVerdict verdict{.has_lost_writes =
-                               contents.was_synced_after_break || contents.commits_left_out > 1};
+  const LogVerdict verdict =
+      mark && is_about(*mark, first_page)
+          ? judge_by_mark(*mark, log, contents.frames)
+          : LogVerdict{.has_lost_writes = contents.commits_left_out > 1, .frames = contents.frames};
   const std::optional<uint32_t> logs = stamp_in(contents.first_page, key);
   const std::optional<uint32_t> stores = stamp_in(first_page, key);
   if (!logs || !stores) return verdict;

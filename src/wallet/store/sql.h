@@ -92,4 +92,9 @@ class Connection {
   std::map<const char*, std::unique_ptr<sqlite3_stmt, Close>> statements_;
 };
 
+inline Result<> result_of(int status) {
+  if (status != SQLITE_OK) return fail(Connection::error_of(status));
+  return {};
+}
+
 }  // namespace pledger::wallet::sql

@@ -10,9 +10,7 @@
 #include "testing/seeds.h"
 #include "wallet/store/database.h"
 #include "wallet/store/history_table.h"
-#include "wallet/store/leftover_log.h"
 #include "wallet/store/memory_storage.h"
-#include "wallet/store/pages.h"
 
 namespace pledger::wallet {
 namespace {
@@ -165,7 +163,7 @@ TEST(HistoryQuery, SearchesForPlainTextInEitherCase) {
   EXPECT_FALSE(HistoryQuery{.with_labels = 3}.accepts(1, "INV-77"));
 }
 
-TEST_F(DatabaseTest, NothingIsInTheClearAndOnlyTwoFilesAreOpen) {
+TEST_F(DatabaseTest, NothingIsInTheClearAndOnlyThreeFilesAreOpen) {
   const auto database = open();
   WriteBatch batch = one_row("PLANTED-KEY", "PLANTED-VALUE");
   batch.history.push_back({1, 1, 0, "PLANTED-REF", bytes("PLANTED-AMOUNT")});
@@ -178,7 +176,7 @@ TEST_F(DatabaseTest, NothingIsInTheClearAndOnlyTwoFilesAreOpen) {
     EXPECT_EQ(as_text(content).find("PLANTED"), std::string::npos);
     EXPECT_EQ(as_text(content).find("history"), std::string::npos);
   }
-  EXPECT_THAT(names, ::testing::UnorderedElementsAre("wallet.db", "wallet.db-wal", "backup"));
+  EXPECT_THAT(names, ::testing::UnorderedElementsAre("wallet.db", "wallet.db-wal", "wallet.db-mark", "backup"));
 }
 
 TEST_F(DatabaseTest, RefusesAnotherKeyAndASecondOpener) {
@@ -211,9 +209,7 @@ TEST_F(DatabaseTest, ALogCutAnywhereKeepsWholeBatchesInOrder) {
     WriteBatch batch = one_row("count", std::to_string(count));
     batch.history.push_back({count, count, 0, "", Bytes(3000)});
     ASSERT_TRUE(database->apply(batch) && database->sync());
-    // The sync's note lies a frame past the commit's end.
-    synced_sizes.push_back(std::filesystem::file_size(folder.path() / "wallet.db-wal") -
-                           2 * kFrameHeaderBytes - kPageBytes);
+    synced_sizes.push_back(std::filesystem::file_size(folder.path() / "wallet.db-wal"));
   }
   const Bytes main = read_file(folder.path() / "wallet.db").value();
   const Bytes log = read_file(folder.path() / "wallet.db-wal").value();
