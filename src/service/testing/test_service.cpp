@@ -124,7 +124,7 @@ void TestService::open() {
   service_ = Service::open({.seed = ledger.genesis().seeds.at(member_),
                             .charter = ledger.genesis().genesis.charter,
                             .validators = network.directory(),
-                            .data = data_.path(),
+                            .data = folder_.path() / "data",
                             .hashing = loop,
                             .workers = loop},
                            make_plugins(), {loop, loop, loop, proving_, network, storage})

@@ -58,7 +58,7 @@ class TestService {
   void open();
 
   notes::MemberId member_;
-  TempDir data_;
+  TempDir folder_;  // The data lies one level down, since a wallet keeps files beside that.
   wallet::PooledProving proving_;
   std::unique_ptr<Service> service_;
 };
