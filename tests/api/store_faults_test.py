@@ -28,7 +28,7 @@ def has_ended(pid: int) -> bool:
 
 
 class StoreFaultsTest(WalletCase):
-    exporters = 5
+    exporters = 6
 
     def pid(self) -> int:
         return int((self.folder / "pid").read_text().split()[0])
@@ -85,8 +85,7 @@ class StoreFaultsTest(WalletCase):
 
     def test_a_log_that_was_removed_counts_as_a_restore(self) -> None:
         self.admin("setPolicy", {"approval_above": "1"})
-        self.stop()
-        self.start()
+        self.admin("backUp")  # It moves all that came before from the log into the store's file.
         self.admin("enterRequest", {"operation": "draw", "ref": "only-in-the-log", "amount": "5"})
         self.end_with(signal.SIGKILL)
         (self.data / "wallet.db-wal").unlink()
