@@ -13,7 +13,15 @@
 
 **Cost.** A new validator that fetches seals and dies before its first write to the log comes back blank.
 
-**Still open: a log that is cut short.** Its bytes are those that a power cut leaves while the frame at the cut is being written, and then nothing later was acknowledged. So no rule that reads the log can tell.
-A seal beyond the log's end is no witness, since a validator that catches up saves seals before its log says so. It would also miss the newest commits, and a false alarm at a majority ends the ledger.
-Only a second synced record for each group could tell, which would double the syncs of each commit. The usual quorum allows for such a disk, so it matters only to `max-old-disks`,
-and the runbook now counts a repaired file system as an old disk. `Log.ANewestSegmentThatIsCutShortIsDamage` is expected to fail.
+## A log that is cut short
+
+**Cause.** Its bytes are those that a power cut leaves while the frame at the cut is being written. So no rule that reads the log can tell.
+A seal beyond the log's end is no witness, since a validator that catches up saves seals before its log says so.
+
+**Fix.** `newest-log-N` now says where that segment ends, and is synced after each group and before its acknowledgement. A log that ends earlier is damaged, so a bad bit in the last group shows too.
+[A witness for a log's end](../a-witness-for-a-logs-end.md) has the options, and what is left.
+
+**Cost.** Each group takes two syncs in place of one.
+
+**Tests.** `Log.ANewestSegmentThatIsCutShortIsDamage`, `ABadBitIsReportedEvenInTheLastGroup`, `AGroupThatARestartFindsIsGuardedToo` and `ABadMarkIsNoFaultAndIsMadeAgain` failed before.
+`NoRunOfKillsPowerCutsAndFailedSyncsIsTakenForDamage` and `TheMarkOfAnotherLogSaysNothingOfThisOnesEnd` guard against a false alarm. The tester's script with `cut` failed before, and now finds the validator blank and the spend kept.

@@ -22,3 +22,4 @@ A member of a group does not sync each commit, so it may log the warning after a
 `ATornLastCommitIsNotTakenForALoss` guards against false alarms.
 
 **What turned out wrong.** Disks lose whole blocks, so damage to the end of the last commit nearly always covered the note too. [STORE-5](STORE-5-the-note-was-lost-with-its-commit.md) moves the note.
+A file of its own has since replaced the note, which ends the limits above.

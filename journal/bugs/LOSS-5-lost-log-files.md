@@ -27,3 +27,4 @@ the mark is stale, and the disk is blank once more after the next upgrade.
 failed before the fix. `Log.AFailedWriteAndThenARestartIsNeverTakenForDamage` and the test of a power cut at every write guard against a false alarm.
 
 **What turned out wrong.** A disk that loses its whole log with the mark is not like an earlier image, since its seals show that there was a log. [CORE-13](CORE-13-a-log-lost-with-its-mark.md) uses that.
+The mark now also says where its segment ends, so the loss of the last frames shows.

@@ -55,7 +55,7 @@ class Log {
   FileSystem* disk_;
   SegmentNumber oldest_ = 1;
   Segment current_;
-  std::unique_ptr<File> mark_;  // Null until it is known to have its room.
+  std::unique_ptr<File> mark_;   // Null until it is known to have its room.
   bool names_in_doubt_ = false;  // A renaming failed, or could not be synced.
 };
 

@@ -48,7 +48,8 @@ Result<NextPart> parts_of(sqlite3_file* layered, int64_t part_bytes = 64 << 10) 
   PLEDGER_TRY(sql::result_of(file->pMethods->xFileSize(file, &size)));
   return [=, part = Bytes(part_bytes), at = int64_t{0}]() mutable -> Result<ByteView> {
     const auto length = static_cast<int>(std::min<int64_t>(part_bytes, size - at));
-    if (length > 0) PLEDGER_TRY(sql::result_of(file->pMethods->xRead(file, part.data(), length, at)));
+    if (length > 0)
+      PLEDGER_TRY(sql::result_of(file->pMethods->xRead(file, part.data(), length, at)));
     at += length;
     return ByteView(part).first(length);
   };

@@ -28,7 +28,9 @@ std::function<void(int descriptor)> on_dropped_cache;
 class ThinVolume final : public sql::FileLayer {
  public:
   explicit ThinVolume(const fs::path& store)
-      : images_{{Kind::main, {.path = store}}, {Kind::log, {.path = log_of(store)}}, {Kind::other, {.path = mark_of(store)}}} {
+      : images_{{Kind::main, {.path = store}},
+                {Kind::log, {.path = log_of(store)}},
+                {Kind::other, {.path = mark_of(store)}}} {
     images_[Kind::main].stored = read_file(store).value_or(Bytes());
     sqlite3_vfs_register(sqlite3_vfs_find(name()), /*makeDflt=*/1);
     on_dropped_cache = [this](int descriptor) { drop_cache(descriptor); };
@@ -59,16 +61,19 @@ class ThinVolume final : public sql::FileLayer {
     return write_back(images_[file.kind]);
   }
 
-  // With a seed, some of the writes that were not synced are there too, and some of the log's in part.
+  // With a seed, some of the writes that were not synced are there too, and some of the log's in
+  // part.
   void write_what_a_power_cut_leaves(const fs::path& file, std::optional<uint64_t> seed = {}) {
     std::mt19937_64 random(seed.value_or(0));
-    for (const auto& [kind, path] : {std::pair(Kind::main, file), std::pair(Kind::log, log_of(file)),
-                                     std::pair(Kind::other, mark_of(file))}) {
+    for (const auto& [kind, path] :
+         {std::pair(Kind::main, file), std::pair(Kind::log, log_of(file)),
+          std::pair(Kind::other, mark_of(file))}) {
       Bytes left = images_[kind].stored;
       const uint64_t kept_quarters = seed ? random() % 5 : 0;
       for (const auto& [offset, content] : images_[kind].dirty) {
         if (random() % 4 >= kept_quarters) continue;
-        const size_t size = kind == Kind::log && random() % 8 == 0 ? content.size() / 2 : content.size();
+        const size_t size =
+            kind == Kind::log && random() % 8 == 0 ? content.size() / 2 : content.size();
         left.resize(std::max(left.size(), offset + size));
         std::copy_n(content.begin(), size, &left[offset]);
       }

@@ -176,7 +176,8 @@ TEST_F(DatabaseTest, NothingIsInTheClearAndOnlyThreeFilesAreOpen) {
     EXPECT_EQ(as_text(content).find("PLANTED"), std::string::npos);
     EXPECT_EQ(as_text(content).find("history"), std::string::npos);
   }
-  EXPECT_THAT(names, ::testing::UnorderedElementsAre("wallet.db", "wallet.db-wal", "wallet.db-mark", "backup"));
+  EXPECT_THAT(names, ::testing::UnorderedElementsAre("wallet.db", "wallet.db-wal", "wallet.db-mark",
+                                                     "backup"));
 }
 
 TEST_F(DatabaseTest, RefusesAnotherKeyAndASecondOpener) {
