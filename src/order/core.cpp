@@ -330,7 +330,7 @@ std::optional<NodeId> Core::leader() const {
 
 Term Core::term() const { return parts_->local.term(); }
 
-Index Core::last_index() const { return parts_->local.log.last().index; }
+Point Core::last() const { return parts_->local.log.last(); }
 
 const Membership& Core::membership() const { return parts_->local.log.membership(); }
 

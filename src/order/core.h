@@ -139,7 +139,7 @@ class Core {
 
   std::optional<NodeId> leader() const;
   Term term() const;
-  Index last_index() const;
+  Point last() const;
   const Membership& membership() const;  // The newest in this node's log.
   Nonce nonce() const;
   // On a leader: the nonce of a voter that is trusted and keeps up. No later start of that voter

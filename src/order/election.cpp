@@ -1,7 +1,6 @@
 #include "order/election.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 namespace pledger::order {
@@ -11,10 +10,6 @@ constexpr unsigned kMaxDoublings = 3;
 // A node whose host is stuck lets this many election timeouts pass before its turn. It must still
 // campaign in the end, since it may have the only log that the others would vote for.
 constexpr unsigned kTimeoutsWhileStuck = 4;
-
-bool is_behind(Point log, Point other) {
-  return std::tie(log.term, log.index) < std::tie(other.term, other.index);
-}
 
 bool outranks(NodeId id, const RequestVote& request, NodeId other_id, const RequestVote& other) {
   if (request.last != other.last) return is_behind(other.last, request.last);

@@ -25,6 +25,11 @@ struct Point {
   bool operator==(const Point&) const = default;
 };
 
+// Of two logs, by their last entries, as a voter compares them.
+constexpr bool is_behind(Point log, Point other) {
+  return log.term != other.term ? log.term < other.term : log.index < other.index;
+}
+
 // A leader's first entry, whose commit also commits everything before it.
 struct Noop {
   bool operator==(const Noop&) const = default;

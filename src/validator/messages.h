@@ -10,11 +10,12 @@
 
 namespace pledger::validator {
 
-// Two peers agree on a version as they connect. Version 3 only adds a kind of message, and version
-// 4 a command, so every message still begins with the oldest.
+// Two peers agree on a version as they connect. Versions 3 and 4 only add kinds of message and of
+// command, so every message still begins with the oldest.
 inline constexpr uint8_t kOldestWireVersion = 2;
 inline constexpr uint8_t kFirstWithCouriers = 3;
 inline constexpr uint8_t kFirstWithCallOffs = 4;
+inline constexpr uint8_t kFirstWithVotersReports = 4;
 inline constexpr uint8_t kWireVersion = 4;
 inline constexpr size_t kMaxIdsInMessage = 1024;
 
@@ -121,7 +122,7 @@ using Message =
                  SealsWanted, SealCopies, SealClaim, Fragment, Mark, MarkWanted, CheckDeclined,
                  Ping, Pong, EmptySealWanted, HoldingWanted, HoldingReport, SegmentsWanted,
                  SegmentCopies, BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted,
-                 SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody>;
+                 SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody, VotersReport>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);

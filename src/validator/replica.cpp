@@ -104,6 +104,7 @@ void Replica::receive(ValidatorId from, Message message) {
           [&](const SnapshotWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },
           [&](const SpentWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },
           [&](const ChangeReport& report) { reconfiguration_.receive(from, report); },
+          [&](const VotersReport& report) { commits_.ordering.receive(report); },
           [&](const FormatReport& report) { commits_.format_switch.receive(from, report); },
           [](const SetNews&) {},  // The node has taken it.
           // The supervisor answers the first two, and the others come too late for its snapshot.

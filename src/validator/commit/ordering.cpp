@@ -59,6 +59,7 @@ Ordering::Ordering(Context& context, const Cadence& cadence, BodyStore& bodies,
           },
           [this](Duration took) { context_.metrics.observe(Stage::log_sync, took); }),
       missing_(context, exchange),
+      later_voters_(context, core_),
       drain_alarm_(context.threads.loop, [this] { drain(); }),
       wake_alarm_(context.threads.loop, [this] { drain(); }),
       fetch_alarm_(context.threads.loop, [this] { fetch_missing_bodies(); }) {
@@ -88,8 +89,8 @@ order::Core& Ordering::tell() {
 void Ordering::receive(ValidatorId from, order::Message message) {
   if (!started_) return;
   if (const auto* request = std::get_if<order::RequestVote>(&message.body)) {
-    has_a_past_ |= request->last.index > 0 && core_.last_index() == 0;
-    if (is_listening()) return;
+    has_a_past_ |= request->last.index > 0 && core_.last().index == 0;
+    if (is_listening() || later_voters_.outrank(request->last)) return;
     // The candidate may lack that update too, and must hear of it before it counts this vote.
     if (lacks_known_update()) context_.send(from, context_.news_since(0));
   }
@@ -137,7 +138,9 @@ void Ordering::drain() {
   events_.before_output(now);
   core_.set_pace(cadence_.broadcast_gap_per_voter());
   core_.set_host_busy_since(replay_.busy_since());
-  core_.set_may_lead(!is_listening() && !lacks_known_update());
+  const bool has_every_update = !lacks_known_update();
+  if (has_every_update) later_voters_.report_if_due();
+  core_.set_may_lead(has_every_update && !is_listening() && !later_voters_.outrank(core_.last()));
   core_.set_unix_time(context_.threads.loop.unix_time_ms());
   order::Output output = core_.drain(now);
   wake_alarm_.ring_by(output.wake_at);

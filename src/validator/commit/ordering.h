@@ -4,6 +4,7 @@
 #include "store/log_writer.h"
 #include "validator/batches/cadence.h"
 #include "validator/batches/missing_bodies.h"
+#include "validator/commit/later_voters.h"
 #include "validator/commit/logged_bodies.h"
 #include "validator/commit/replay.h"
 #include "validator/timing.h"
@@ -41,6 +42,7 @@ class Ordering {
   bool leads() const { return core_.leader() == context_.self(); }
 
   void receive(ValidatorId from, order::Message message);
+  void receive(const VotersReport& report) { later_voters_.receive(report); }
   // More bodies are held, or replay or the disk has room for more.
   void unblock();
 
@@ -66,6 +68,7 @@ class Ordering {
   order::Core core_;
   store::LogWriter writer_;
   MissingBodies missing_;
+  LaterVoters later_voters_;
   Alarm drain_alarm_;
   Alarm wake_alarm_;  // Apart from the last, or each message would set a new timer.
   Alarm fetch_alarm_;

@@ -40,7 +40,7 @@ void Spreading::spread(const SignedBody& own, const std::vector<SubmissionKey>& 
   if (admitted.empty()) return;
   spread_[own.id] = {own.body, std::move(admitted), cut_at, now, now};
   const order::Core& core = ordering_.core();
-  if (!courier_.hand_over(own, core.last_index())) exchange_.spread(own, core.leader());
+  if (!courier_.hand_over(own, core.last().index)) exchange_.spread(own, core.leader());
 }
 
 // A proof that only a co-signer calls bad may fare better with the next one.

@@ -21,4 +21,10 @@ struct ChangeReport {
   std::optional<crypto::Signature> signature;  // Of the next update, if there is one.
 };
 
+// From a voter that knows of no leader, once the set has had an update. Both are of its log.
+struct VotersReport {
+  order::Point last;
+  order::Membership membership;
+};
+
 }  // namespace pledger::validator

@@ -140,6 +140,34 @@ TEST(ChangingValidators, OldDisksGiveNoVoteBeforeTheJoinersHaveHadTimeToConnect)
   EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
 }
 
+TEST(ChangingValidators, TwoDisksOfFiveFromTheMiddleOfTheChangeReverseNothing) {
+  Story story(3);
+  Cluster& cluster = story.cluster;
+  Changes changes(story);
+  cluster.kill(0);
+  ASSERT_TRUE(story.settle());
+  changes.start(changes.order(2, {}));
+  ASSERT_TRUE(story.loop.run_until(
+      [&] { return cluster.status(1).validators->voters().size() == 5; }, 10s));
+  ASSERT_EQ(cluster.status(1).order.membership, order::Membership::of_founders(3));
+  ASSERT_EQ(cluster.status(2).order.membership, order::Membership::of_founders(3));
+  const std::array images{cluster.disk(1), cluster.disk(2)};
+  ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
+  const ledger::Transaction spend = story.transaction();
+  ASSERT_TRUE(story.fill_seals(1, 1));
+  const protocol::Reply first = story.call(1, spend);
+  ASSERT_TRUE(is_committed(first));
+
+  for (const ValidatorId id : {1, 2, 3, 4}) cluster.kill(id);
+  for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id - 1];
+  cluster.policy().listens_before_voting = 4s;
+  changes.start({0, 1, 2});
+  story.loop.run_for(2s);
+  changes.start({3, 4});
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
+}
+
 TEST(ChangingValidators, ARestartThatAMajorityHasTrustedNeedNotListenAnyLonger) {
   Story story(3);
   story.cluster.policy().listens_before_voting = 60s;

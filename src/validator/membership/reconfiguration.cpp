@@ -160,9 +160,9 @@ std::optional<std::string> Reconfiguration::objection_to(const order::NodeIds& v
 std::optional<std::string> Reconfiguration::obstacle() const {
   if (!sealed_->is_changing()) return std::nullopt;
   const order::NodeIds& voters = sealed_->next ? sealed_->next->voters : sealed_->set->voters();
-  std::optional<std::string> objection;
-  if (ordering_.leads())
-    objection = sealed_->call_off ? objection_to_call_off() : objection_to(voters);
+  const auto objection = sealed_->call_off   ? objection_to_call_off()
+                         : ordering_.leads() ? objection_to(voters)
+                                             : std::nullopt;
   return objection.value_or("it is under way");
 }
 
