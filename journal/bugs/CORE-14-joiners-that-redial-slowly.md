@@ -11,6 +11,8 @@ The founders committed a rival spend. The joiners then saw a majority with anoth
 - While it listens it gives no vote either. Before, it only did not campaign, so a founder that had been cut off through the change, and had not restarted, was elected at once by two old disks.
 - The listening ends as soon as a leader trusts it. A quorum that knows of no change always has a disk that has just started, so a majority that has not restarted need not wait.
 - A relay says on each call how many updates of the set it has seen proof of, and a validator whose ledger has fewer answers 503. This needs no joiner and no timing. A relay keeps its updates in a file.
+- Images from the moment between the update that names the new voters and the entry that changes them have every update, and reversed a spend on virtual time with the joiners up. So a voter with no leader now reports its log's end and its voters.
+  A validator that is not yet trusted supports no log that is behind one with other voters, for as long as it hears of that one. Only a voter reports, since only it can be elected in their place.
 - A validator whose ledger lacks a committed update vouches for no seal. It still asks, so it is repaired if it differs from a majority, but it cannot make others erase.
 - A validator that will not lead for this reason says so in its status, while nobody leads.
 
@@ -25,10 +27,11 @@ One that has not, such as a wallet that is being restored, has only its relay to
 **Not chosen.** A relay could also show the founders its updates, so that they elect nobody. That takes a new route, and changes no answer.
 
 **What is left, and why no rule closes it.** Suppose that every joiner is away or cut off, and that a call comes with no relay, or through one that was also away during the change. Then the founders, the relay and the caller are
-byte for byte as they could have been before the change, when the call had to commit. Any rule that stops it would have stopped the cluster then. Two old disks are a minority of five but not of three, so the runbook forbids putting back an image from before a change.
+byte for byte as they could have been before the change, when the call had to commit. Any rule that stops it would have stopped the cluster then. With images from the middle of a change no relay knows better, as no update follows. Two old disks are a minority of five but not of three, so the runbook forbids putting back an image from before a change.
 
 **Cost.** After a restart of a majority, commits resume after 4.25 s in place of 1 s. For the moment in which a validator's replay is behind a relay's knowledge of an update, calls through that relay go to another validator.
+A cluster that restarts in the middle of a change may need the quorum of the new voters a little sooner than before: as soon as one of them has the entry that changes them.
 
-**Tests.** These failed before: `ChangingValidators.OldDisksGiveNoVoteBeforeTheJoinersHaveHadTimeToConnect`, `ARestartThatAMajorityHasTrustedNeedNotListenAnyLonger`, `FoundersOnOldDisks.TakeNoCallFromARelayThatHasSeenTheChange`,
+**Tests.** These failed before: `ChangingValidators.OldDisksGiveNoVoteBeforeTheJoinersHaveHadTimeToConnect`, `TwoDisksOfFiveFromTheMiddleOfTheChangeReverseNothing`, `ARestartThatAMajorityHasTrustedNeedNotListenAnyLonger`, `FoundersOnOldDisks.TakeNoCallFromARelayThatHasSeenTheChange`,
 `DoNotMakeTheJoinersEraseTheTrueLedger`, `RelayCoreTest.ItTellsAValidatorHowManyUpdatesItsLedgerMustHaveToTakeACall` and `ForwarderTest.ACallThatMayHaveTakenEffectWaitsForTheNextLeaderToCatchUpButNotForEver`.
 The tester's script passes. Half of the simulator's seeds now listen for that long. `FoundersOnOldDisks.CommitNothingWhileTheJoinersAreAway` shows what is left, and is expected to fail.

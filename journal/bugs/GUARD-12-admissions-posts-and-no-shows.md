@@ -24,6 +24,7 @@ These ways were not chosen:
 - A new ledger format. Every wallet of 0.3 would stop at the switch.
 - Refuse an addition that could not be called off. It frees no ledger that is stuck, and takes away a growth in one act that works today.
 
-**Cost.** The version of validators' messages is 4, though no message has changed. After a call-off, validators cannot go back to 0.3. A wallet of 0.3 follows the updates as ever, but takes the joiners for wanted when it checks a later proposal about validators.
+**Cost.** The version of validators' messages is 4. After a call-off, validators cannot go back to 0.3. A wallet of 0.3 follows the updates as ever, but takes the joiners for wanted when it checks a later proposal about validators.
 
-**Tests.** `Tripling.JoinersThatNeverCameCanBeRemovedHoweverManyTheyAre` was expected to fail, and now passes. `ChangingValidators.ATriplingIsCalledOffOnceNoMemberThatIsUpHasAnEarlierRelease` and `no_shows_test.py`, which has real processes and the audit, failed before.
+**Tests.** `Tripling.JoinersThatNeverCameCanBeRemovedHoweverManyTheyAre` was expected to fail, and now passes. `ChangingValidators.ATriplingIsCalledOffOnceNoMemberThatIsUpHasAnEarlierRelease` fails without the command. `no_shows_test.py` has real processes and the audit.
+We also ran it once with a validator and a borrower's wallet of release 0.3. The removal waited while that validator was up, and the wallet went on drawing. The validator halted on its return, and caught up once it was upgraded.

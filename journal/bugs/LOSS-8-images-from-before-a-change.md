@@ -16,7 +16,7 @@ That costs no election, since such a node could never rightly win one. It learns
 **Not chosen.** Requiring a quorum of the newer set as well would stop a cluster whose joiners die between being named and voting.
 
 **What is left.** If a quorum of the old set comes back with its keys' folders as they were, and everyone who knows better is away, then every running machine is byte for byte as it was before the change. They had to commit then,
-so no rule can stop them now. Once they hear of the change they stop leading. An image from the moment between the update that names the new voters and the entry that changes them also passes, since its log has every update.
+so no rule can stop them now. Once they hear of the change they stop leading. An image from the moment between the update that names the new voters and the entry that changes them also passed, since its log has every update, until the fix of CORE-14.
 
 **Cost.** After a stop of all, commits resume only after the listening. A cluster that is put back as a whole, on purpose, to before a change also needs `keys/validator-set` removed.
 
