@@ -30,7 +30,7 @@ Result<wallet::SharedSeal> LedgerReader::read(const notes::ViewingKey& key, OnSe
   loop_.call([&] {
     on_seal_ = std::move(on_seal);
     going = wallet::Follower::open({loop_, workers_, client_, store_, consortium::check_acts,
-                                    hides_member, /*may_skip=*/false},
+                                    hides_member, /*needs_every_row=*/true},
                                    client_.validators().ledger, key, {this})
                 .map([&](std::unique_ptr<wallet::Follower>&& follower) {
                   follower_ = std::move(follower);

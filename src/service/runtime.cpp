@@ -44,6 +44,7 @@ Result<> Runtime::open(const Materials& materials, Plugins plugins,
   transport_ = wallet::open_https_transport(loop_, endpoints);
   wallet::Ports ports{loop_, disk_, scanning_, proving_, *transport_, std::move(storage)};
   ports.replication = replication;
+  ports.scratch_folder = config_.data;
   Result<> opened;
   loop_.call([&] {
     opened = Service::open({materials.seed,

@@ -51,6 +51,7 @@ class RunningWallet final : public Wallet, Host {
                         .client = client_,
                         .store = store_,
                         .check_acts = ports_.check_acts,
+                        .scratch = {ports_.scratch_folder},
                         .on_starting_over = [this] { on_starting_over(); }},
                        client_.validators().ledger, notes::viewing_key(key_), std::move(listeners));
     PLEDGER_TRY(follower);

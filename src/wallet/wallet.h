@@ -17,10 +17,11 @@ struct Ports {
   Workers& scanning;
   Proving& proving;
   Transport& transport;
-  std::shared_ptr<Storage> storage;       // An empty one restores from the seed.
-  std::vector<Listener*> listeners = {};  // Others who want to see each seal.
-  ledger::ActCheck check_acts = {};       // A Feed needs it.
-  Replication* replication = nullptr;     // Only for the leader of a group.
+  std::shared_ptr<Storage> storage;           // An empty one restores from the seed.
+  std::vector<Listener*> listeners = {};      // Others who want to see each seal.
+  ledger::ActCheck check_acts = {};           // A Feed needs it.
+  Replication* replication = nullptr;         // Only for the leader of a group.
+  std::filesystem::path scratch_folder = {};  // See Scratch.
 };
 
 struct Options {

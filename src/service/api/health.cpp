@@ -40,8 +40,9 @@ std::optional<Error> Health::problem() const {
     return Error{"catching_up", "waiting for a quorum of validators"};
   }
   if (!wallet_.ready()) {
-    return Error{"catching_up", fmt::format("catching up: {} of {} records read", progress.reached,
-                                            progress.confirmed)};
+    return Error{"catching_up",
+                 fmt::format("catching up: {} of {} records read, and {} fetched", progress.reached,
+                             progress.confirmed, progress.fetched)};
   }
   if (progress.reached < awaited_ && loop_.now() - awaited_since_ > kLongestLag) {
     return Error{"catching_up", "validators answer, but the relays' feed of seals is far behind"};
@@ -72,8 +73,10 @@ void Health::watch() {
   loop_.after(kBetweenLooks, lifetime_.guard([this] { watch(); }));
 }
 
+// It does not wait until the wallet is ready, or the first probe would show how long that took.
 void Health::probe_if_older_than(Duration age) {
-  if (!wallet_.ready() || is_probing_ || loop_.now() - probed_at_ < age) return;
+  const bool has_heard = wallet_.ready() || wallet_.follower().progress().confirmed > 0;
+  if (!has_heard || is_probing_ || loop_.now() - probed_at_ < age) return;
   is_probing_ = true;
   probed_at_ = loop_.now();
   busy_before_probe_ = wallet_.client().counts().busy;

@@ -28,6 +28,10 @@ class FeedSources {
   // A relay that is the only one to answer could hold this wallet back anyway, so it is believed.
   Duration pace() const { return pace_.get(loop_.now(), true); }
 
+  // No stream begins a new request before this time.
+  void pause_until(Instant time) { paused_until_ = time; }
+  Instant paused_until() const { return paused_until_; }
+
   // For every response to a request for seals that was not cancelled.
   void hear_pace(uint32_t source, const Response& response);
   void on_asked(uint32_t source) { standings_[source].asked_at = loop_.now(); }
@@ -69,6 +73,7 @@ class FeedSources {
   std::vector<Standing> standings_;
   std::array<Lane, kLanes> lanes_;
   Hearsay<Duration> pace_;
+  Instant paused_until_ = Instant::min();
 };
 
 }  // namespace pledger::wallet

@@ -105,7 +105,8 @@ std::optional<FeedFile> FileStream::take() {
 // its seal comes, and the time that is allowed for one source's seal starts from the other's.
 void FileStream::fill() {
   if (next_ == 0) return;
-  if (loop_.now() < paused_until_) return alarm_.ring_by(paused_until_);
+  const Instant resumes_at = std::max(paused_until_, sources_.paused_until());
+  if (loop_.now() < resumes_at) return alarm_.ring_by(resumes_at);
   const size_t most_polls = at_end_ == AtEnd::stop ? 0 : is_ledger_busy_ ? FeedSources::kLanes : 1;
   while (requests_.size() < (unasked_ <= known_ ? kRangesAtOnce : most_polls) &&
          buffered_bytes_ < kMaxBufferedBytes) {

@@ -7,6 +7,7 @@
 #include "wallet/sync/detail_need.h"
 #include "wallet/sync/feed.h"
 #include "wallet/sync/keyring.h"
+#include "wallet/sync/put_off_seal.h"
 #include "wallet/sync/seal_scanner.h"
 #include "wallet/sync/sparse_tree.h"
 
@@ -16,16 +17,21 @@ namespace {
 // A running wallet that meets a second copy turns back only at a multiple of this since its start.
 constexpr Duration kTurningInterval = std::chrono::seconds(3);
 
-std::vector<Finding> findings_in(const SealScanner::Scanned& scanned, const Keyring& keyring) {
-  const SealView& seal = *scanned.seal;
-  const auto& details = scanned.detail ? scanned.detail->rows : seal.details;
+// Until it has fetched up to its start, a wallet applies seals only in a pause at the end of each
+// round. The clock alone sets the pauses, so its requests do not show how much it had to apply.
+constexpr Duration kRound = std::chrono::seconds(30);
+constexpr Duration kPause = std::chrono::seconds(5);
+// At each end of a pause, for the requests that are out, and for the last seal and its writes.
+constexpr Duration kPauseMargin = std::chrono::seconds(1);
+
+std::vector<Finding> findings_in(std::span<const FoundRow> rows, const Keyring& keyring) {
   std::vector<Finding> findings;
-  for (const SealScanner::Match& match : *scanned.matches) {
-    findings.push_back({.position = seal.tree.first() + match.row,
-                        .sender = match.sender,
-                        .scan = &match.scan,
-                        .detail = details.empty() ? nullptr : &details[match.row],
-                        .key = &keyring.keys().at(match.key_number)});
+  for (const FoundRow& row : rows) {
+    findings.push_back({.position = row.position,
+                        .sender = row.sender,
+                        .scan = &row.scan,
+                        .detail = row.detail ? &*row.detail : nullptr,
+                        .key = &keyring.keys().at(row.key_number)});
   }
   return findings;
 }
@@ -49,6 +55,7 @@ class FeedFollower final : public Follower {
     head_ = waypoint_ = *waypoint;
     details_ = DetailNeed(bookmark_.details_for_others());
     read_from_waypoint();
+    pause_after(kRound - kPause);
     return {};
   }
 
@@ -86,7 +93,7 @@ class FeedFollower final : public Follower {
   }
 
   Progress progress() const override {
-    return {reached(), confirmed_, details_.last() > head_number()};
+    return {reached(), confirmed_, details_.last() > head_number(), std::max(scanned_, reached())};
   }
   const std::optional<Error>& failure() const override { return failure_; }
 
@@ -108,13 +115,15 @@ class FeedFollower final : public Follower {
   }
 
   void read_from_waypoint() {
-    const bool may_skip = ports_.may_skip && !ports_.hides_member;
+    const bool may_skip = !ports_.needs_every_row && !ports_.hides_member;
     feed_.emplace(ports_.loop, ports_.workers, ports_.client, ports_.check_acts,
                   may_skip ? std::optional(keyring_.first_address()) : std::nullopt);
     scanner_.emplace(ports_.loop, ports_.workers, ports_.client.feed_sources(), keyring_.keys(),
                      ports_.hides_member, [this] { read_ready_seals(); });
     scanner_->read_details_to(details_.last());
+    backlog_.emplace(ports_.loop, ports_.workers, scratch_, [this] { read_ready_seals(); });
     taken_ = waypoint_;
+    scanned_ = waypoint_ ? waypoint_->header.end : 0;
     feed_->start(waypoint_,
                  lifetime_.guard([this](const Result<SharedSeal>& seal) { receive(seal); }));
   }
@@ -130,7 +139,7 @@ class FeedFollower final : public Follower {
   void receive(const Result<SharedSeal>& seal) {
     if (!seal) {
       failure_ = seal.error();
-      return;
+      return work_off_backlog();
     }
     const ledger::SealNumber number = (*seal)->header.number;
     if (number == bookmark_.cursor().number && (*seal)->header != bookmark_.cursor()) {
@@ -153,28 +162,85 @@ class FeedFollower final : public Follower {
     scanner_->push(seal);
   }
 
+  // The feed's pace is the pace of this, so it waits neither for listeners nor for the store.
   void read_ready_seals() {
     while (const SealScanner::Scanned* scanned = failure_ ? nullptr : scanner_->front()) {
-      if (ports_.store.is_far_behind()) {
-        wait_for_disk();
-        break;
-      }
+      if (mode_ == Mode::applying && backlog_->is_full()) break;
       const SharedSeal seal = scanned->seal;
       if (mode_ == Mode::applying && keyring_.lacks_keys(*seal)) start_over(seal);
-      if (mode_ == Mode::applying) {
-        const std::vector<Finding> findings = findings_in(*scanned, keyring_);
-        if (!is_applied(*seal) && needs_details(*seal, findings)) {
-          on_unknown_transaction(*seal);
-          continue;
-        }
-        take(seal, findings);
-      }
+      if (mode_ == Mode::applying) take_or_put_off(seal, scanned->found());
       scanned_ = seal->header.end;
       feed_->acknowledge(*seal);
       scanner_->pop();
     }
     turn_back_if_at_head();
     wake_waiters();
+    work_off_backlog();
+  }
+
+  void take_or_put_off(const SharedSeal& seal, std::vector<FoundRow> found) {
+    const std::vector<Finding> findings = findings_in(found, keyring_);
+    if (needs_details(*seal, findings)) return on_unknown_transaction(*seal);
+    if (ports_.needs_every_row ||
+        (backlog_->empty() && may_apply(seal->header.end) && !ports_.store.is_far_behind())) {
+      return take(seal, findings);
+    }
+    backlog_->push(PutOffSeal::of(*seal, std::move(found)));
+  }
+
+  bool is_fetching_past(ledger::Position scanned) const {
+    return first_confirmed_ && !is_after_start(scanned) && !ports_.needs_every_row;
+  }
+
+  bool may_apply(ledger::Position scanned) const {
+    return !is_fetching_past(scanned) || failure_ || ports_.loop.now() < applies_until_ ||
+           backlog_->is_stuck();
+  }
+
+  void pause_after(Duration delay) {
+    ports_.loop.after(delay, lifetime_.guard([this] {
+      pause_after(kRound);
+      if (!is_fetching_past(scanned_)) return;
+      const Instant end = ports_.loop.now() + kPause;
+      ports_.client.feed_sources().pause_until(end);
+      ports_.loop.after(kPauseMargin, lifetime_.guard([this, end] {
+        applies_until_ = end - kPauseMargin;
+        work_off_backlog();
+      }));
+    }));
+  }
+
+  // A wallet that stops at an act or at a new format still applies the seals before it.
+  bool doubts_backlog() const {
+    return failure_ && failure_->code != "bad_act" && failure_->code != ledger::kNeedsUpgrade;
+  }
+
+  // Each seal has a task of its own, so that the feed's tasks come between them.
+  void work_off_backlog() {
+    if (backlog_->empty() || std::exchange(will_work_off_, true)) return;
+    ports_.loop.post(lifetime_.guard([this] {
+      will_work_off_ = false;
+      if (doubts_backlog() || mode_ != Mode::applying) return;
+      if (backlog_->is_lost()) return turn_back_after({}, [this] { scratch_.folder.clear(); });
+      if (!may_apply(scanned_)) return;
+      if (ports_.store.is_far_behind()) return wait_for_disk();
+      const std::optional<PutOffSeal> oldest = backlog_->pop<PutOffSeal>();
+      if (!oldest) return;
+      take_late(*oldest);
+      read_ready_seals();
+    }));
+  }
+
+  void take_late(const PutOffSeal& put_off) {
+    const auto seal = put_off.view(ports_.client.validators().ledger, taken_);
+    if (!seal) {
+      failure_ = seal.error();
+      return;
+    }
+    const std::vector<Finding> findings = findings_in(put_off.found, keyring_);
+    // A listener may have given up an attempt meanwhile.
+    if (needs_details(**seal, findings)) return on_unknown_transaction(**seal);
+    take(*seal, findings);
   }
 
   // A wallet that is being rebuilt reads seals faster than a disk takes its history.
@@ -182,7 +248,7 @@ class FeedFollower final : public Follower {
     if (std::exchange(waits_for_disk_, true)) return;
     ports_.store.when_durable(lifetime_.guard([this] {
       waits_for_disk_ = false;
-      read_ready_seals();
+      work_off_backlog();
     }));
   }
 
@@ -234,9 +300,9 @@ class FeedFollower final : public Follower {
                       }));
   }
 
-  // Whether one is a transaction under the member's key that this wallet did not make.
+  // Whether one is a new transaction under the member's key that this wallet did not make.
   bool needs_details(const SealView& seal, std::span<const Finding> findings) const {
-    return std::ranges::any_of(findings, [&](const Finding& finding) {
+    return !is_applied(seal) && std::ranges::any_of(findings, [&](const Finding& finding) {
       if (finding.detail != nullptr || finding.sender != member_in(seal)->id) return false;
       return std::ranges::none_of(
           listeners_, [&](const Listener* listener) { return listener->made(*finding.scan); });
@@ -313,6 +379,10 @@ class FeedFollower final : public Follower {
   SparseTree tree_;
   DetailNeed details_;
   std::optional<SealScanner> scanner_;
+  Scratch scratch_ = ports_.scratch;  // It has no folder once that has lost data.
+  std::optional<Spool> backlog_;      // Of the PutOffSeals after `taken_`.
+  Instant applies_until_ = Instant::min();
+  bool will_work_off_ = false;
   Mode mode_ = Mode::applying;
   SharedSeal waypoint_;
   SharedSeal taken_;  // The last that the bookmark took. After turning back it is behind `head_`.

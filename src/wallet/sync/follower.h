@@ -6,6 +6,7 @@
 #include "wallet/link/client.h"
 #include "wallet/store/store.h"
 #include "wallet/sync/seal_view.h"
+#include "wallet/sync/spool.h"
 
 namespace pledger::wallet {
 
@@ -43,8 +44,10 @@ struct FollowerPorts {
   // For a reader of someone else's key. It reads detail files from the genesis on, since beginning
   // at the member's admission would show a relay whose key it is.
   bool hides_member = false;
-  // Whether seals from before the member's admission may be skipped, unless it hides the member.
-  bool may_skip = true;
+  // Listeners see every seal with all its rows, so none is skipped or put off. The store must then
+  // be in memory, since nothing waits for it.
+  bool needs_every_row = false;
+  Scratch scratch = {};  // For seals that have been fetched, and wait to be applied.
   // The key has turned out to replace an earlier one, so listeners will see the seals again from
   // the genesis, with the findings of all the member's keys. They had none until now.
   std::function<void()> on_starting_over = {};
@@ -54,6 +57,7 @@ struct Progress {
   ledger::Position reached = 0;
   ledger::Position confirmed = 0;  // The furthest that a quorum has confirmed to this wallet.
   bool reads_details = false;
+  ledger::Position fetched = 0;  // What is beyond `reached` waits to be applied.
 };
 
 // An empty store restores from the member's admission, and an old one from shortly before it

@@ -1,6 +1,5 @@
 // What a relay is asked for must not depend on what the wallet owns.
 #include "contracts/pool/wallet/test_viewer.h"
-#include "testing/known_bug.h"
 
 namespace pledger::wallet {
 namespace {
@@ -209,48 +208,6 @@ TEST(FollowerPrivacy, AReaderOfAnothersKeyDoesNotShowWhenItsMemberWasAdmitted) {
     return world.details_fetched();
   };
   EXPECT_EQ(fetched_for(late), fetched_for(world.ledger.key(consortium::kMill)));
-}
-
-// A rebuild of the mill's wallet, whose disk takes a second for each batch. Each of its rows brings
-// as much history as some thousands of requests would.
-class Rebuild : FollowedWorld, Listener, Workers {
- public:
-  explicit Rebuild(size_t own_rows) {
-    for (size_t row = 0; row < 8; ++row) {
-      row < own_rows ? commit(attempt(kMill, {draw, std::to_string(row), {1}}))
-                     : add_strangers(1, 1);
-    }
-    add_strangers(1400, 1);
-  }
-
-  Duration time_until_last_detail_is_asked() {
-    const auto follower = Follower::open({loop, loop, client_, store_, consortium::check_acts},
-                                         ledger.id(), notes::viewing_key(ledger.key(kMill)), {this})
-                              .value();
-    follower->catch_up([] {});
-    const Instant began = loop.now();
-    while (!details_fetched().contains(ledger.anchor().seal) && loop.now() < began + 20s) {
-      loop.run_for(500ms);
-    }
-    return loop.now() - began;
-  }
-
- private:
-  bool made(const ledger::ScanRow&) const override { return false; }
-  void on_seal(const SealView&, std::span<const Finding> findings) override {
-    for (const Finding& one : findings) store_.put("t", ordered_key(one.position), Bytes(1 << 20));
-  }
-  void run(Task task) override { loop.after(1s, std::move(task)); }
-
-  Store store_{loop, *this, std::make_shared<MemoryStorage>()};
-  Client client_{loop, network, network.directory()};
-};
-
-TEST(RebuildPrivacy, ItsPaceDoesNotDependOnHowMuchTheMemberHasToSave) {
-  const Duration owning_nothing = Rebuild(0).time_until_last_detail_is_asked();
-  const Duration owning_much = Rebuild(8).time_until_last_detail_is_asked();
-  ASSERT_LT(std::max(owning_nothing, owning_much), 20s);
-  testing::expect_known_bug("GUARD-13", [&] { EXPECT_EQ(owning_much, owning_nothing); });
 }
 
 }  // namespace

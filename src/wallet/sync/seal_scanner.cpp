@@ -78,6 +78,16 @@ class SealScanner::TagSearch {
   size_t keys_met_ = 0;
 };
 
+std::vector<FoundRow> SealScanner::Scanned::found() const {
+  const auto& details = detail ? detail->rows : seal->details;
+  std::vector<FoundRow> rows;
+  for (const Match& match : *matches) {
+    rows.push_back({seal->tree.first() + match.row, match.sender, match.key_number, match.scan,
+                    details.empty() ? std::nullopt : std::optional(details[match.row])});
+  }
+  return rows;
+}
+
 SealScanner::SealScanner(Loop& loop, Workers& workers, FeedSources& sources,
                          std::vector<notes::ViewingKey> keys, bool hides_member, Task on_ready)
     : loop_(loop),

@@ -9,6 +9,15 @@
 
 namespace pledger::wallet {
 
+// A row whose tag names the member. See Finding.
+struct FoundRow {
+  ledger::Position position = 0;
+  notes::MemberId sender = 0;
+  notes::KeyNumber key_number = 0;
+  ledger::ScanRow scan;
+  std::optional<ledger::DetailRow> detail;
+};
+
 // Many seals are searched at once, on the workers. Used from one loop.
 class SealScanner {
  public:
@@ -20,6 +29,8 @@ class SealScanner {
     SharedSeal seal;
     std::optional<std::vector<Match>> matches;
     std::optional<ledger::Detail> detail;
+
+    std::vector<FoundRow> found() const;
   };
 
   // `keys` are the member's, by number. `on_ready` runs when `front` may have become ready. See

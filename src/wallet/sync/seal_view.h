@@ -43,7 +43,7 @@ class ActCache {
 struct SealView {
   ledger::LedgerId ledger;
   ledger::SealHeader header;
-  // Empty, or one for each position from `tree.first()`.
+  // Empty, or one for each position from `tree.first()`. See FollowerPorts::needs_every_row.
   ledger::PackedRows rows;
   notes::TagColumns tags;  // Of `rows`.
   // Empty, unless the feed had to fetch them, as it does for the genesis.
