@@ -2,6 +2,7 @@
 
 #include "consortium/testing/test_ledger.h"
 #include "contracts/auction/rules/relation.h"
+#include "notes/ref.h"
 
 namespace pledger::auction {
 namespace {
@@ -70,6 +71,39 @@ TEST_F(Auction, OnlyTheSellerReadsTheBidsAndOnlyTheWinnerHearsOfTheAward) {
   EXPECT_EQ(events_of(kAlder).size(), 1U);
   EXPECT_TRUE(events_of(kCedar).empty());
   EXPECT_TRUE(find_listing(ledger.fields(), id_of(lot))->closed);
+}
+
+TEST_F(Auction, NoAlteredWalletBidsAgainWithANewKey) {
+  ASSERT_EQ(play(kAlder, Bid{{425}}), Verdict::committed);
+  ledger.seal();
+  const MemberId renewed = ledger.renew(kAlder);
+  const BankKeys present = bank_keys_of(ledger.state()->registry());
+  MoveWitness again = witness(renewed, Bid{{300}, present});
+  EXPECT_EQ(ledger.submit(prove(again).value())->verdict, Verdict::transcript_failed);
+  again.move = Bid{{300}};
+  EXPECT_FALSE(prove(again));
+  ledger.seal();
+  EXPECT_EQ(find_listing(ledger.fields(), id_of(lot))->bids, 1U);
+
+  lot.invoice = "INV-2";
+  ASSERT_EQ(play(kMill, List{present}), Verdict::committed);
+  ledger.seal();
+  EXPECT_EQ(play(renewed, Bid{{300}, present}), Verdict::committed);
+  EXPECT_EQ(play(renewed, Bid{{200}, present}), Verdict::spent);
+  EXPECT_EQ(witness(renewed, Bid{{1}, present}).statement(ledger.id(), {})->transcript,
+            witness(kBirch, Bid{{2}, present}).statement(ledger.id(), {})->transcript);
+}
+
+TEST_F(Auction, TheMostKeysFitEveryMoveAndClosingClearsThem) {
+  const BankKeys keys(kMaxBankKeys, {9999, 1});
+  lot.invoice = std::string(notes::kMaxRefBytes, 'X');
+  ASSERT_EQ(play(kMill, List{keys}), Verdict::committed);
+  ledger.seal();
+  EXPECT_EQ(find_listing(ledger.fields(), id_of(lot))->keys, keys);
+  EXPECT_EQ(play(kAlder, Bid{{425}, keys}), Verdict::committed);
+  EXPECT_EQ(play(kMill, Close{}), Verdict::committed);
+  ledger.seal();
+  EXPECT_TRUE(find_listing(ledger.fields(), id_of(lot))->keys.empty());
 }
 
 TEST_F(Auction, OfConcurrentBidsExactlyTheCapCommitsAndTheRestGetRetry) {

@@ -1,5 +1,7 @@
 #include "contracts/auction/rules/lot.h"
 
+#include <algorithm>
+
 #include "crypto/hash.h"
 #include "notes/ref.h"
 #include "proof/proof.h"
@@ -11,7 +13,8 @@ Listing listing_of(const ledger::Fields& fields, ByteView encoded_lot) {
   Lot lot = decode<Lot>(encoded_lot).value();
   const LotId id = id_of(lot);
   return {std::move(lot), decode<uint64_t>(fields.value(contract(), bids_field(id))).value_or(0),
-          fields.contains(contract(), kClosedField, id)};
+          fields.contains(contract(), kClosedField, id),
+          decode<BankKeys>(fields.value(contract(), keys_field(id))).value_or(BankKeys{})};
 }
 
 }  // namespace
@@ -37,6 +40,25 @@ Result<> check(const Lot& lot) {
 }
 
 ledger::FieldName bids_field(const LotId& lot) { return "bids/" + to_hex(lot); }
+
+BankKeys bank_keys_of(const notes::Registry& registry) {
+  static_assert(notes::kRegistryDepth <= 16);
+  BankKeys keys;
+  for (const notes::Member& member : registry.members()) {
+    if (member.role == notes::Role::bank && member.key_number() > 0 && !member.retired &&
+        keys.size() < kMaxBankKeys) {
+      keys.push_back({static_cast<uint16_t>(member.id), static_cast<uint8_t>(member.key_number())});
+    }
+  }
+  return keys;
+}
+
+bool has_listed_key(const notes::Member& bank, const BankKeys& keys) {
+  const auto named = std::ranges::find(keys, bank.id, &BankKey::bank);
+  return bank.key_number() == (named == keys.end() ? 0 : named->number);
+}
+
+ledger::FieldName keys_field(const LotId& lot) { return "keys/" + to_hex(lot); }
 
 Result<Listing> find_listing(const ledger::Fields& fields, const LotId& lot) {
   const Bytes* encoded = fields.find({contract(), kLotsField, encode(lot)});

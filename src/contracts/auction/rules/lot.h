@@ -33,10 +33,26 @@ Result<> check(const Lot& lot);
 // little at every seal.
 ledger::FieldName bids_field(const LotId& lot);
 
+// The key with which each bank may bid for a lot, which is the one that it had at the listing. A
+// bank that is not named has its first key.
+struct BankKey {
+  uint16_t bank = 0;
+  uint8_t number = 0;
+  bool operator==(const BankKey&) const = default;
+};
+using BankKeys = std::vector<BankKey>;
+inline constexpr size_t kMaxBankKeys = 200;  // A transcript has no room for many more.
+
+BankKeys bank_keys_of(const notes::Registry& registry);
+bool has_listed_key(const notes::Member& bank, const BankKeys& keys);
+// The field that holds a lot's BankKeys, unless they are empty. Closing clears it.
+ledger::FieldName keys_field(const LotId& lot);
+
 struct Listing {
   Lot lot;
   uint64_t bids = 0;  // Zero once it is closed.
   bool closed = false;
+  BankKeys keys = {};
 };
 
 // Fails with `not_found`.

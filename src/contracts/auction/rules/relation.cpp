@@ -37,6 +37,8 @@ Result<> check_rules(const MoveWitness& witness) {
   PLEDGER_TRY(allow(sender.may_start_business(), "a suspended member takes no part in auctions"));
   if (const Bid* bid = std::get_if<Bid>(&witness.move)) {
     PLEDGER_TRY(check_bid(sender, witness.lot, bid->rate));
+    PLEDGER_TRY(allow(has_listed_key(sender, bid->keys),
+                      "a bank bids only with the key that it had at the listing"));
   } else {
     PLEDGER_TRY(allow(is_seller, "only the seller can list an invoice or close its auction"));
   }
@@ -59,7 +61,8 @@ notes::Frame frame_of(const MoveWitness& witness) {
                      .memo = witness.memo,
                      .earlier_keys = witness.earlier_keys};
   const auto kind = static_cast<uint8_t>(witness.move.index());
-  // Whose a listing or a closing is, is public. A replaced key must not tell whose a bid is.
+  // Whose a listing or a closing is, is public. A replaced key must not tell whose a bid is. Only
+  // one of a bank's keys may bid for a lot, so the bank still has one marker for it.
   std::vector<Bytes>& markers =
       std::holds_alternative<Bid>(witness.move) ? frame.present_markers : frame.markers;
   markers = {std::holds_alternative<List>(witness.move) ? encode(kind, witness.lot.invoice)
@@ -80,18 +83,29 @@ ledger::Transcript transcript_of(const MoveWitness& witness) {
   const Query is_member = notes::is_member(witness.sender);
   const Query is_listed = Contains{kLotsField, id};
   const Query is_open = Contains{kClosedField, id, false};
-  const Overloaded queries{
-      [&](const List&) {
-        return Transcript{is_member, Insert{kLotsField, id, encode(witness.lot)}};
-      },
-      [&](const Bid&) {
-        return Transcript{is_member, is_listed, is_open,
-                          BoundedAdd{bids_field(lot), 1, witness.lot.max_bids}};
-      },
-      [&](const Close&) {
-        return Transcript{is_member, is_listed, is_open, Insert{kClosedField, id},
-                          Clear{bids_field(lot)}};
-      }};
+  const Overloaded queries{[&](const List& list) {
+                             Transcript all{is_member, Insert{kLotsField, id, encode(witness.lot)}};
+                             if (!list.keys.empty())
+                               all.emplace_back(Assign{keys_field(lot), encode(list.keys)});
+                             return all;
+                           },
+                           [&](const Bid& bid) {
+                             Transcript all{is_member, is_listed, is_open,
+                                            BoundedAdd{bids_field(lot), 1, witness.lot.max_bids}};
+                             // To leave the keys out gains nothing: a bank that they name has lost
+                             // its first key.
+                             if (!bid.keys.empty())
+                               all.emplace_back(Equals{keys_field(lot), encode(bid.keys)});
+                             return all;
+                           },
+                           [&](const Close&) {
+                             return Transcript{is_member,
+                                               is_listed,
+                                               is_open,
+                                               Insert{kClosedField, id},
+                                               Clear{bids_field(lot)},
+                                               Clear{keys_field(lot)}};
+                           }};
   return std::visit(queries, witness.move);
 }
 

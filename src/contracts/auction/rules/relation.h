@@ -7,11 +7,15 @@
 
 namespace pledger::auction {
 
-struct List {};
+// The seller names the keys. A false number only keeps that bank from bidding.
+struct List {
+  BankKeys keys = {};
+};
 
 // Once for each bank and lot. Bids commit in any order until the counter is at the lot's cap.
 struct Bid {
   Rate rate;
+  BankKeys keys = {};  // The listing's.
 };
 
 // By the seller, with the bid that wins. Nobody else can tell whether there is one.

@@ -32,6 +32,7 @@ std::optional<wallet::Outcome> Auctioneer::refusal(const SealView& head, const n
   if (request.operation != kBid) return std::nullopt;
   const Listing listing = find_listing(head.fields, id_of(lot)).value();
   if (listing.closed) return kClosed;
+  if (!has_listed_key(self, listing.keys)) return kKeyNotListed;
   return listing.bids >= lot.max_bids ? std::optional(kFull) : std::nullopt;
 }
 
@@ -52,8 +53,9 @@ std::optional<Request> Auctioneer::made_before(const ledger::Fields& fields, con
 Result<wallet::Built> Auctioneer::build(const SealView& head, const Request& request,
                                         notes::Frame frame) const {
   const Lot lot = lot_of(head.fields, frame.sender.member.id, request).value();
-  Move move = List{};
-  if (request.operation == kBid) move = Bid{rate_of(request)};
+  Move move = List{bank_keys_of(head.registry())};
+  if (request.operation == kBid)
+    move = Bid{rate_of(request), find_listing(head.fields, id_of(lot)).value().keys};
   if (request.operation == kClose) move = Close{};
   if (request.to) {
     const auto [event, position] = book_.bid_of(id_of(lot), *request.to).value();
@@ -80,8 +82,6 @@ std::optional<wallet::Transfer> Auctioneer::on_received(const SealView& seal,
                                                         const wallet::Finding& finding,
                                                         const notes::ReceivedNote& note) {
   Event event = event_of(note.held.note.content, finding.sender);
-  // An altered wallet can bid again under a new key. Only the bank's first bid counts.
-  if (!event.is_award && book_.bid_of(event.offer.lot, event.offer.bidder)) return std::nullopt;
   event.received = note.held;
   book_.add({event, finding.position});
   if (!event.is_award) host().follower().keep(finding.position);  // To award it.

@@ -194,10 +194,10 @@ TEST_F(Auctions, NoMemoOfAStolenKeyStopsTheWalletOfTheNewOne) {
 }
 
 TEST_F(Auctions, AReplacedKeyDoesNotRecogniseALaterBid) {
-  TestParty mill = open(kMill);
-  ask(mill, list_request(lot));
   TestParty alder = open(world.ledger.renew(kAlder));
+  TestParty mill = open(kMill);
   world.loop.run_for(10s);
+  ask(mill, list_request(lot));
   ASSERT_EQ(ask(alder, bid_request(lot, {425})), Outcome::committed);
 
   const auto seen_by = [&](notes::MemberId holder) {
@@ -213,26 +213,29 @@ TEST_F(Auctions, AReplacedKeyDoesNotRecogniseALaterBid) {
   EXPECT_TRUE(seen_by(world.ledger.genesis().seeds.size() - 1));
 }
 
-TEST_F(Auctions, OnlyTheFirstBidCountsAcrossANewKeyAndThatKeySeesTheAward) {
+TEST_F(Auctions, ANewKeyCannotBidInAnAuctionThatWasOpenBeforeIt) {
+  TestParty mill = open(kMill);
+  ask(mill, list_request(lot));
+  TestParty alder = open(world.ledger.renew(kAlder));
+  world.loop.run_for(10s);
+  EXPECT_EQ(error_of(alder, bid_request(lot, {425})), "not_allowed");
+  EXPECT_EQ(listing().bids, 0U);
+}
+
+TEST_F(Auctions, ABidFromBeforeANewKeyStandsAndThatKeySeesTheAward) {
   consortium::TestLedger& ledger = world.ledger;
   TestParty mill = open(kMill);
   ask(mill, list_request(lot));
-  const auto bid_as = [&](notes::MemberId holder, Rate rate) {
-    const auto witness =
-        make_witness(ledger.state()->registry(), ledger.key(holder), lot, Bid{rate});
-    const auto statement = witness.value().statement(ledger.id(), ledger.anchor()).value();
-    const ledger::Verdict verdict = ledger.apply(ledger::Transaction{statement}).value().verdict;
-    ledger.seal();
-    return verdict;
-  };
-  ASSERT_EQ(bid_as(kAlder, {425}), ledger::Verdict::committed);
+  const auto witness =
+      make_witness(ledger.state()->registry(), ledger.key(kAlder), lot, Bid{{425}});
+  const auto statement = witness.value().statement(ledger.id(), ledger.anchor()).value();
+  ASSERT_EQ(ledger.apply(ledger::Transaction{statement})->verdict, ledger::Verdict::committed);
+  ledger.seal();
   const notes::MemberId renewed = ledger.renew(kAlder);
   TestParty alder = open(renewed);
   world.loop.run_for(10s);
   EXPECT_EQ(error_of(alder, bid_request(lot, {300})), "conflict");
 
-  ASSERT_EQ(bid_as(renewed, {300}), ledger::Verdict::committed);  // An altered wallet.
-  EXPECT_EQ(bid_as(renewed, {200}), ledger::Verdict::spent);
   world.loop.run_for(2s);
   EXPECT_EQ(mill->contract<Auctioneer>().book().entries(id_of(lot)).size(), 1U);
   ASSERT_EQ(ask(mill, close_request(lot, kAlder)), Outcome::committed);

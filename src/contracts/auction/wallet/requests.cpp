@@ -27,6 +27,8 @@ const wallet::Vocabulary& vocabulary() {
        {kSuspended, "not_allowed", "A suspended member takes no part in auctions."},
        {kWinnerSuspended, "not_allowed",
         "A bank that is suspended or retired cannot win an auction."},
+       {kKeyNotListed, "not_allowed",
+        "This auction was listed before this bank's new key, or by a wallet older than 0.4."},
        {kMadeBefore, "no_change", "This party has made this move before."},
        {kOtherMadeBefore, "conflict",
         "This party has made this move before, with other terms, another rate or another "

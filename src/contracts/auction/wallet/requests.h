@@ -19,6 +19,7 @@ inline constexpr wallet::Outcome kSuspended{3};
 inline constexpr wallet::Outcome kMadeBefore{4};
 inline constexpr wallet::Outcome kOtherMadeBefore{5};
 inline constexpr wallet::Outcome kWinnerSuspended{8};
+inline constexpr wallet::Outcome kKeyNotListed{9};
 
 const wallet::Vocabulary& vocabulary();
 
