@@ -105,7 +105,7 @@ These figures are from a busy machine, where the three together gave 279 MB, wit
 walked twice on the loop. They are now followed by their index, in slices.
 
 The feed's wait depends on how many entries the member has, as the time to apply them always did. The wallet reads 64,000 rows ahead, so a relay can
-see no more than that a rebuild is slow over such a stretch.
+see no more than that a rebuild is slow over such a stretch. That was a leak, and the feed [no longer waits](fetching-apart-from-applying.md).
 
 ## What is still whole
 

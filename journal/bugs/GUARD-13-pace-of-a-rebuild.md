@@ -1,15 +1,13 @@
-# GUARD-13: the pace of a rebuild shows roughly how much a member has to save (open)
+# GUARD-13: the pace of a rebuild showed where a member was busy
 
 **Found by** reading the journal against docs/privacy.md.
 
-**How it shows.** A wallet that is being rebuilt stops applying seals while 2 MiB is unsaved, and reads only 64,000 rows ahead. So a relay sees it slow down over the stretches where its member was busy. It does not see which seals or rows are the member's.
+**How it showed.** Through a recording proxy, a member with 300,000 entries took 8 to 15 s to fetch a ledger that a quiet member fetched in 2 to 4 s, and it was slowest over its own stretch.
 
-**Why it is open.** We weighed three ways, and built none of them.
+**Cause.** The feed read only 64,000 rows ahead of what was applied, and nothing was applied while 2 MiB was unsaved.
 
-| Way | Why not |
-| --- | --- |
-| Do not wait for the disk, as in 0.2 | The unsaved history then grows without bound, which is [why the wait came](../long-work.md#memory). The time to apply rows would still show |
-| Fetch at one pace for everybody | It must suit a member that owns every row on the slowest disk, so every rebuild would take that long |
-| Fetch at the link's pace into a file, and apply from that | This is the sound one. It needs disk space for the whole feed, and the stream of detail files must no longer be driven by the scanner's queue. That is a new design of the code on which privacy rests, and too large for the time that was left |
+**Fix.** Seals that have been checked and searched wait in a queue, which overflows into an encrypted scratch file. Until a wallet has fetched up to its start, it applies them only in pauses that the clock sets.
+The two members now take 2 to 3 s alike. [The design](../fetching-apart-from-applying.md) has the options, the figures, the cost and what still shows.
 
-**Test.** `RebuildPrivacy.ItsPaceDoesNotDependOnHowMuchTheMemberHasToSave` is expected to fail.
+**Tests.** `RebuildPrivacy.ItsPaceDoesNotDependOnHowMuchTheMemberHasToSave` was an expected failure. The other tests in `src/wallet/sync/rebuild_test.cpp` cover the times of all requests, the pauses,
+a full store, and a scratch file that cannot be made, is damaged or is cut short.
