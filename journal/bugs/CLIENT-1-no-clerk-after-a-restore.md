@@ -7,6 +7,7 @@
 **Cause.** A request with no record always got the empty name, which was also the sign of a restore.
 
 **Fix.** An acceptance that the wallet did not enter, and finds while it catches up at a start, is `(unknown)`. The sign of a restore is now told apart from the name.
+That left one which commits after the catch-up, and [MONEY-1](MONEY-1-a-late-acceptance-after-a-restore.md) closed it.
 
 **Not chosen.** Asking whether the store was restored comes too late, since an image that was put back learns that from the same seals.
 

@@ -26,6 +26,7 @@ Result<> Reader::open(Storage& storage, Outbox& outbox, const Follower& follower
 }
 
 void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
+  if (seal.header.end > seal.tree.first()) parts_.book.on_new_root(seal.header.number);
   for (const auto& contract : parts_.contracts) contract->on_seal(seal);
   for (const Finding& finding : findings) {
     std::vector<HistoryLine> lines = read(seal, finding);
@@ -91,7 +92,8 @@ Book::Source Reader::source_of(const SealView& seal, const Finding& finding,
     const auto* decision = std::get_if<Decision>(&line.what);
     if (decision != nullptr) entries.push_back(parts_.book.find_unsealed(decision->request));
   }
-  return {finding.scan->leaf, authorship_of(parts_.key, finding.scan->delivery.salt, entries),
+  return {finding.scan->leaf,
+          origin_of(parts_.key, finding.scan->delivery.salt, seal.header.number, entries),
           finding.position, seal.header.unix_time_ms};
 }
 

@@ -70,7 +70,7 @@ Result<Built> SimpleContract::build_with_outcome(const SealView& head, const Rec
   PLEDGER_TRY(earlier_keys);
   notes::Frame frame{.key = host_->key(),
                      .sender = *sender,
-                     .salt = salt_for(host_->key(), {&record, 1}),
+                     .salt = salt_for(host_->key(), head.header.number, {&record, 1}),
                      .requests = {encode(request.operation, request.ref, request.round)},
                      .memo = encode_versioned(kMemoVersion, decision),
                      .earlier_keys = *earlier_keys};

@@ -14,7 +14,6 @@ from typing import Any
 from bank_clerks import BANK, MILL, Clerk, ask_for
 from described import Client
 from gate import Gate, Passage
-from known_bug import known_bug
 from local_cluster import LocalCluster, eventually, pledger
 from promises.program import configure
 
@@ -96,8 +95,9 @@ class LateTransactionsTest(unittest.TestCase):
         self.road.is_open.set()
         eventually(lambda: bank("showPayment", id=payment)["status"] == "accepted", "the commit")
         view = bank("showRequest", operation="accept", ref=payment)
-        with known_bug("MONEY-1"):
-            self.assertEqual((view["entered_by"], view["wire"]["by"]), ("(unknown)", "unknown"))
+        self.assertEqual((view["entered_by"], view["wire"]["by"]), ("(unknown)", "unknown"))
+        told = pledger("wallet", "show", "accept", payment, "--login", bank.login_file, exits=1)
+        self.assertRegex(told.stdout, "Do not wire it.*ask an administrator")
 
     def test_no_acceptance_from_before_a_restart_commits_after_the_stop(self) -> None:
         def payments() -> Any:

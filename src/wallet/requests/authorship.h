@@ -1,6 +1,7 @@
 // Whose entries a transaction was made from. Any copy of a wallet may get a request through, and a
 // store may be older than the attempt that did. So a transaction's salt holds a digest of its
-// entries' clerks and times, which looks random to anyone without the spending key.
+// entries' clerks and times, and says which seal it was made at. It looks random to anyone without
+// the spending key.
 #pragma once
 
 #include "ledger/transaction.h"
@@ -16,11 +17,18 @@ enum class Authorship : uint8_t {
   unstated,  // An earlier release or an earlier key made it.
 };
 
-// A fresh salt for a transaction that answers `entries`.
-ledger::Salt salt_for(const notes::SpendingKey& key, std::span<const RecordView> entries);
+struct Origin {
+  Authorship authorship{};
+  // The seal whose root it names. If the salt does not say, the oldest that it can have named.
+  ledger::SealNumber root = 0;
+};
 
-// `entries` has this store's record for each of the transaction's requests, or null.
-Authorship authorship_of(const notes::SpendingKey& key, const ledger::Salt& salt,
-                         std::span<const RecordView> entries);
+// A fresh salt for a transaction that answers `entries`, and names the root of this seal.
+ledger::Salt salt_for(const notes::SpendingKey& key, ledger::SealNumber root,
+                      std::span<const RecordView> entries);
+
+// For a transaction in `seal`. `entries` has this store's record for each of its requests, or null.
+Origin origin_of(const notes::SpendingKey& key, const ledger::Salt& salt, ledger::SealNumber seal,
+                 std::span<const RecordView> entries);
 
 }  // namespace pledger::wallet

@@ -164,17 +164,17 @@ void Book::correct_clerk(RequestRecord& record, const Decision& decision,
                          const Source& source) const {
   RequestState& state = record.saved.state;
   const bool may_be_own = record.is_from_earlier_run && state.request == decision.request;
-  if (!may_be_own || source.authorship == Authorship::anothers ||
-      source.authorship == Authorship::unclear) {
+  if (!may_be_own || source.origin.authorship == Authorship::anothers ||
+      source.origin.authorship == Authorship::unclear) {
     record.was_beaten = true;
     const bool is_held = state.is_held;
     state = others_entry(decision, source);
     state.is_held = is_held;
     // An earlier run of this store may have made it, with entries that a restore has lost.
-    if (may_be_own && source.authorship == Authorship::unclear && clerk_acts_on(decision)) {
+    if (may_be_own && source.origin.authorship == Authorship::unclear && clerk_acts_on(decision)) {
       state.clerk = kUnknownClerk;
     }
-  } else if (source.authorship == Authorship::unstated && clerk_acts_on(decision) &&
+  } else if (source.origin.authorship == Authorship::unstated && clerk_acts_on(decision) &&
              std::ranges::count(record.earlier_attempts, source.leaf) == 0) {
     state.clerk = kUnknownClerk;
   }
@@ -186,9 +186,10 @@ bool Book::clerk_acts_on(const Decision& decision) const {
 }
 
 // An empty name says that a clerk of another copy acts on it. That is known only of a transaction
-// that came while this one was running.
+// that was made while this one was running. A lost one can come at any time while its root is good.
 RequestState Book::others_entry(const Decision& decision, const Source& source) const {
-  const bool is_unknown = !has_caught_up_ && clerk_acts_on(decision);
+  const bool is_recent = first_root_of_run_ && source.origin.root >= *first_root_of_run_;
+  const bool is_unknown = !is_recent && clerk_acts_on(decision);
   return {decision.request, is_unknown ? kUnknownClerk : "", source.unix_time_ms};
 }
 

@@ -58,14 +58,19 @@ class Book {
   // The transaction of the seal at hand that holds a decision.
   struct Source {
     ledger::TreeHash leaf;
-    Authorship authorship{};
+    Origin origin;
     ledger::Position position = 0;
     uint64_t unix_time_ms = 0;
   };
   // Returns the request as it is now kept.
   RequestState archive(const Decision& decision, const Source& source);
-  // What the ledger held at the start may be this very wallet's, from before a restore.
+  // An earlier run of this very wallet, which a restore has made it forget, may have named any root
+  // that the ledger had by now.
   void on_caught_up() { has_caught_up_ = true; }
+  // A seal has added to the ledger, so it has a new root.
+  void on_new_root(ledger::SealNumber seal) {
+    if (has_caught_up_ && !first_root_of_run_) first_root_of_run_ = seal;
+  }
 
  private:
   // Of all requests with one identity, from any copy of the wallet, only one gets an outcome.
@@ -103,6 +108,7 @@ class Book {
   ByTicket pending_;
   Ticket next_ticket_ = 1;
   bool has_caught_up_ = false;
+  std::optional<ledger::SealNumber> first_root_of_run_;
 };
 
 }  // namespace pledger::wallet

@@ -127,6 +127,8 @@ TEST(Acceptances, AStoreThatLacksTheEntryDoesNotSayThatAnotherCopyWires) {
   const auto backup = bank.alder.storage->after_power_cut();
   TestParty running(bank.world, kAlder);
   running.settle();
+  add_seals(bank.world, 1);
+  running.settle();
   bank.accept(bank.alder, "ann", 100ms);
   EXPECT_EQ(bank.clerk_named_by(bank.alder), "ann");
   EXPECT_EQ(bank.clerk_named_by(running), "");
@@ -134,6 +136,40 @@ TEST(Acceptances, AStoreThatLacksTheEntryDoesNotSayThatAnotherCopyWires) {
   EXPECT_EQ(bank.clerk_named_by(from_backup), "(unknown)");
   TestParty from_seed(bank.world, kAlder);
   EXPECT_EQ(bank.clerk_named_by(from_seed), "(unknown)");
+}
+
+// The ledger may be quiet or busy meanwhile, and the restored wallet's clerk may accept it too.
+TEST(Acceptances, ALostAttemptThatCommitsAfterARestoreIsNotCalledAnotherCopys) {
+  for (const size_t seals : {0, 1, 50}) {
+    for (const bool is_entered_again : {false, true}) {
+      SCOPED_TRACE(std::to_string(seals) + (is_entered_again ? ", entered again" : ""));
+      Bank bank;
+      const auto backup = bank.alder.storage->after_power_cut();
+      auto& validators = bank.world.network.validators;
+      bank.accept(bank.alder, "ann", 950ms);
+      for (auto& validator : validators) validator.extra_delay = 1s;
+      bank.world.loop.run_for(150ms);
+      for (auto& validator : validators) validator.extra_delay = {};
+      bank.alder.storage = backup;
+      bank.alder.cut_power_and_restart();
+      bank.alder.wait_until_ready();
+      ASSERT_EQ(book_of(bank.alder).payments().open().size(), 1U);
+      add_seals(bank.world, seals);
+      if (is_entered_again) bank.accept(bank.alder, "bea", 0ms);
+      bank.world.loop.run_for(5s);
+      EXPECT_EQ(bank.clerk_named_by(bank.alder), "(unknown)");
+    }
+  }
+}
+
+// Its salt does not name its root, so it may be from before the start while any such root is good.
+TEST(Acceptances, AnEarlierReleasesAcceptanceIsAnotherCopysOnlyOnceOldRootsHaveExpired) {
+  for (const size_t seals : {size_t{1}, ledger::kWindowSeals + 1}) {
+    Bank bank;
+    add_seals(bank.world, seals);
+    bank.world.ledger.commit(kAlder, from_wallet(bank.order.request()));
+    EXPECT_EQ(bank.clerk_named_by(bank.alder), seals == 1 ? "(unknown)" : "");
+  }
 }
 
 TEST(Acceptances, ACopyThatWasDownClaimsNoOtherRequestThatAnotherGotThrough) {
