@@ -1776,7 +1776,7 @@ components:
           description: Only while it is pending. This clerk has rejected or withdrawn it, which the ledger has yet to record.
           type: string
     Pair:
-      description: Either half of a draw-and-pay has it, in the wallet or group that entered both.
+      description: Either half of a draw-and-pay has it, in the wallet or group that entered both, and in any once both have failed.
       required: [attempt, counterparty, drawn]
       properties:
         attempt: {type: integer, description: The two halves of one try have the same `ref` and `attempt`.}

@@ -29,6 +29,7 @@ None of the others was built, so there are no numbers for them.
 
 ## Limits
 
-- Like the clerks' names, a pair is known only to the wallet or group that entered it. A wallet that is rebuilt from its seed shows two requests, as does any wallet for a pair that ended before the upgrade.
+- Like the clerks' names, a pair is known only to the wallet or group that entered it. Any other wallet, and any wallet for a pair that ended before the upgrade,
+  [knows a pair that failed by its halves](bugs/MONEY-4-a-pair-that-failed-under-0.3.md), and shows one that committed as two requests.
 - If an approver approves the draw and leaves the payment waiting, the cash is anyone's.
 - A payment that is turned down withdraws its draw only while that awaits approval, since afterwards it may be on its way.

@@ -24,8 +24,9 @@ class PairsPageTest(ClerkCase):
         self.sign_in(name, password)
 
     def expect_one_row(self, pattern: str, within: str) -> None:
-        self.page.expect(f"(?s)Draw and pay to {BANK}.*INV-1.*{pattern}", within)
-        self.assertEqual(self.page.text(within).count("INV-1"), 1)
+        """In one look, since a list is empty for a moment while its filter changes."""
+        only_once = r"\A(?!.*INV-1.*INV-1)"
+        self.page.expect(f"(?s){only_once}.*Draw and pay to {BANK}.*INV-1.*{pattern}", within)
 
     def test_a_refused_pair_is_one_row_and_is_tried_again_whole(self) -> None:
         page = self.page

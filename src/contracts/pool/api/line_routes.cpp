@@ -109,7 +109,7 @@ std::string why_not_taken(const pool::Engine& engine, notes::MemberId bank) {
 Retry for_both_halves(const Context& context, Retry retry, const std::optional<RequestState>& draw,
                       const std::optional<RequestState>& pay) {
   if (!draw || !pay || status_of(*draw) <= Status::committed) return retry;
-  const auto pair = engine_of(context).pairs().pair_of(pay->request).value_or(std::nullopt);
+  const auto pair = engine_of(context).pairs().pair_of(context.wallet, *pay).value_or(std::nullopt);
   if (pair && pair->draw == draw->request && pay->outcome &&
       std::min(draw->position, pay->position) <= retry.after_receipt) {
     retry.after_receipt = std::max(draw->position, pay->position);

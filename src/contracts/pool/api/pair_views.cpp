@@ -8,7 +8,7 @@ using nlohmann::json;
 
 void add_pair(const wallet::Wallet& wallet, const RequestState& state, json& view) {
   const auto& engine = wallet.contract<pool::Engine>();
-  const auto pair = engine.pairs().pair_of(state.request).value_or(std::nullopt);
+  const auto pair = engine.pairs().pair_of(wallet, state).value_or(std::nullopt);
   if (!pair) return;
   const auto draw = wallet.find(pair->draw.operation, pair->draw.ref).value_or(std::nullopt);
   view["pair"] = {{"attempt", pair->pay.round},

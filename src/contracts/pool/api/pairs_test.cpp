@@ -4,7 +4,6 @@
 #include <random>
 
 #include "service/testing/story.h"
-#include "testing/known_bug.h"
 #include "testing/seeds.h"
 
 namespace pledger::service {
@@ -64,20 +63,27 @@ TEST_F(Paired, AFailedPairIsOneThingThoughTheStoreHasNoRecordOfIt) {
   ASSERT_TRUE(storage->apply_and_sync(forgetting));
   cut_power_and_restart();
   wait_until_ready();
-  testing::expect_known_bug("MONEY-4", [&] {
-    const json whole{{"attempt", 0}, {"counterparty", "alder"}, {"drawn", false}};
-    for (const char* operation : {"draw", "pay"}) {
-      EXPECT_EQ(state_of(operation, "F")["pair"], whole);
-    }
-    const json added = get("/v1/history?search=F")["for_you"];
-    EXPECT_EQ(added.size(), 2U);
-    for (const json& each : added) EXPECT_EQ(each.at("pair"), whole);
-  });
+  const json whole{{"attempt", 0}, {"counterparty", "alder"}, {"drawn", false}};
+  for (const char* operation : {"draw", "pay"}) {
+    EXPECT_EQ(state_of(operation, "F")["pair"], whole);
+  }
+  const json added = get("/v1/history?search=F")["for_you"];
+  EXPECT_EQ(added.size(), 2U);
+  for (const json& each : added) EXPECT_EQ(each.at("pair"), whole);
 
   json again = pair("F", "80");
   again.update({{"try_again", true}, {"after_receipt", refused["draw"]["receipt"]["position"]}});
-  testing::expect_known_bug(
-      "MONEY-4", [&] { EXPECT_EQ(draw_and_pay(again).json()["pay"]["status"], "committed"); });
+  EXPECT_EQ(draw_and_pay(again).json()["pay"]["status"], "committed");
+}
+
+TEST_F(Paired, ADrawAndAPaymentThatFailedApartAreNoPair) {
+  const json whole = pair("F", "800");
+  for (const char* operation : {"draw", "pay"}) {
+    ASSERT_EQ(enter(half(operation, whole)).json()["status"], "refused");
+  }
+  for (const char* operation : {"draw", "pay"}) {
+    EXPECT_FALSE(state_of(operation, "F").contains("pair"));
+  }
 }
 
 // The party's older cash would cover every payment, and no clerk enters one by itself.

@@ -22,6 +22,30 @@ bool can_pay_for(const wallet::RequestState& draw, const wallet::Request& pay) {
          draw.outcome.value_or(wallet::Outcome::committed) == wallet::Outcome::committed;
 }
 
+bool has_failed(const wallet::RequestState& state) {
+  return state.outcome.value_or(wallet::Outcome::committed) != wallet::Outcome::committed;
+}
+
+// Release 0.3 saved nothing of a pair that had ended, and the seed restores nothing of one. When
+// its draw fails, a payment is turned down and never refused.
+Result<std::optional<Pair>> failed_pair_of(const wallet::Wallet& wallet,
+                                           const wallet::RequestState& half) {
+  if (!has_failed(half)) return std::nullopt;
+  const bool is_draw = half.request.operation == to_wallet(Operation::draw);
+  const auto other =
+      wallet.find(to_wallet(is_draw ? Operation::pay : Operation::draw), half.request.ref);
+  PLEDGER_TRY(other);
+  if (!*other || !has_failed(**other)) return std::nullopt;
+  const wallet::RequestState& draw = is_draw ? half : **other;
+  const wallet::RequestState& pay = is_draw ? **other : half;
+  const bool is_turned_down =
+      pay.outcome == wallet::Outcome::withdrawn || pay.outcome == wallet::Outcome::rejected;
+  const bool is_pair = is_turned_down && draw.clerk == pay.clerk &&
+                       draw.request.amount == pay.request.amount &&
+                       draw.request.round == pay.request.round;
+  return is_pair ? std::optional(Pair{draw.request, pay.request}) : std::nullopt;
+}
+
 }  // namespace
 
 Result<> Pairs::load() {
@@ -124,12 +148,16 @@ std::vector<Pairs::Link> Pairs::links_to(Ticket draw) const {
   return links;
 }
 
-Result<std::optional<Pair>> Pairs::pair_of(const wallet::Request& half) const {
-  const Operation operation = from_wallet(half.operation);
+Result<std::optional<Pair>> Pairs::pair_of(const wallet::Wallet& wallet,
+                                           const wallet::RequestState& half) const {
+  const wallet::Request& request = half.request;
+  const Operation operation = from_wallet(request.operation);
   if (operation != Operation::draw && operation != Operation::pay) return std::nullopt;
-  auto pair = host_.store().get_as<Pair>(kHalvesTable, key_of(half));
+  auto pair = host_.store().get_as<Pair>(kHalvesTable, key_of(request));
+  PLEDGER_TRY(pair);
+  if (!*pair) return failed_pair_of(wallet, half);
   // Another copy of the wallet may have given the round other content.
-  if (pair && *pair && (*pair)->draw != half && (*pair)->pay != half) return std::nullopt;
+  if ((*pair)->draw != request && (*pair)->pay != request) return std::nullopt;
   return pair;
 }
 

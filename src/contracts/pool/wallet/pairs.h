@@ -15,7 +15,8 @@ struct Pair {
 };
 
 // A link is saved in the task that enters its payment, and lasts until that is in a seal. A Pair is
-// kept for good, but like the clerks' names only by the wallet that entered it.
+// kept for good, but like the clerks' names only by the wallet that entered it. Any other knows a
+// pair that has failed by its halves, so that neither is tried again alone.
 class Pairs {
  public:
   enum class Stage : uint8_t {
@@ -49,7 +50,8 @@ class Pairs {
   // The links to a draw that is in no seal yet. Only the newest can have an undecided payment.
   std::vector<Link> links_to(wallet::Ticket draw) const;
   // For this round of a draw or a payment, however old.
-  Result<std::optional<Pair>> pair_of(const wallet::Request& half) const;
+  Result<std::optional<Pair>> pair_of(const wallet::Wallet& wallet,
+                                      const wallet::RequestState& half) const;
   // Empty until the wallet has read a seal that has the bank.
   std::string name_of_bank(const Pair& pair) const;
 
