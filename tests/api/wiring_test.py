@@ -9,7 +9,6 @@ from typing import Any
 from bank_clerks import BANK, MILL, Clerk, ask_for, second_copy, sheet_of
 from described import Client
 from gate import Gate
-from known_bug import known_bug
 from local_cluster import SOURCE, LocalCluster, eventually
 
 
@@ -228,17 +227,16 @@ class NamesakeTest(unittest.TestCase):
         bank("removeClerk", name="anna")
         namesake, boris = Clerk(bank, "anna"), Clerk(bank, "boris")
         upload = namesake("beginImport", sheet_of(old, own))["id"]
-        with known_bug("MONEY-3"):
-            for is_last in (False, True):
-                self.assertEqual(namesake.to_wire_by_result(upload), [own])
-                self.assertEqual(namesake("showImport", id=upload)["accepted_by_others"], 1)
-                self.assertIn("you wire", namesake.run("wallet", "accept", own))
-                for clerk in (namesake, boris):
-                    self.assertRegex(clerk.run("wallet", "accept", old, exits=1),
-                                     "Do not wire it.*removed.*administrator")
-                if not is_last:
-                    cluster.run("stop", "--only", f"wallets/{BANK}")
-                    cluster.run("start")
+        for is_last in (False, True):
+            self.assertEqual(namesake.to_wire_by_result(upload), [own])
+            self.assertEqual(namesake("showImport", id=upload)["accepted_by_others"], 1)
+            self.assertIn("you wire", namesake.run("wallet", "accept", own))
+            for clerk in (namesake, boris):
+                self.assertRegex(clerk.run("wallet", "accept", old, exits=1),
+                                 "Do not wire it.*removed.*administrator")
+            if not is_last:
+                cluster.run("stop", "--only", f"wallets/{BANK}")
+                cluster.run("start")
 
 
 class TwoCopiesTest(unittest.TestCase):

@@ -145,7 +145,8 @@ Result<> remove(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(check_consent(context, *call, *clerk, {.name = clerk->name}));
   PLEDGER_TRY(context.staff.remove(clerk->name));
   context.sessions.end_all_of(clerk->name, "an administrator removed your access");
-  context.reply_to_change_of_access(call, "removed " + clerk->name, json::object());
+  context.reply_to_change_of_access(call, std::string(AuditTrail::kRemoved) + clerk->name,
+                                    json::object());
   return {};
 }
 

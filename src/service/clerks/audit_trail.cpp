@@ -16,6 +16,9 @@ Result<uint64_t> count_in(const std::optional<Bytes>& row) {
 }  // namespace
 
 Result<> AuditTrail::load() {
+  const auto entries = store_.list_as<Entry>(kEntriesTable);
+  PLEDGER_TRY(entries);
+  for (const Entry& entry : *entries) note_removal(entry);
   return store_.get(kCountTable, kOnlyRow).and_then(count_in).map([&](uint64_t count) {
     count_ = count;
   });
@@ -25,6 +28,18 @@ void AuditTrail::add(std::string clerk, std::string action) {
   const Entry entry{++count_, loop_.unix_time_ms(), std::move(clerk), std::move(action)};
   store_.put(kEntriesTable, wallet::ordered_key(entry.number), encode(entry));
   store_.put(kCountTable, kOnlyRow, encode(entry.number));
+  note_removal(entry);
+}
+
+void AuditTrail::note_removal(const Entry& entry) {
+  if (!entry.action.starts_with(kRemoved)) return;
+  uint64_t& last_ms = last_removed_ms_[entry.action.substr(kRemoved.size())];
+  last_ms = std::max(last_ms, entry.unix_time_ms);
+}
+
+bool AuditTrail::was_removed_since(std::string_view name, uint64_t unix_time_ms) const {
+  const auto found = last_removed_ms_.find(name);
+  return found != last_removed_ms_.end() && found->second >= unix_time_ms;
 }
 
 Result<> AuditTrail::add(wallet::Storage& storage, std::string action) {

@@ -1,6 +1,8 @@
 // Who changed the clerks or the policy, or took the viewing key, and when. Nothing is ever removed.
 #pragma once
 
+#include <map>
+
 #include "wallet/store/store.h"
 
 namespace pledger::service {
@@ -19,6 +21,8 @@ class AuditTrail {
   // What the operator can do, to a stopped wallet or through a group's leader.
   static constexpr const char* kResetAdministrator = "gave admin new credentials";
   static constexpr const char* kEndedApprovals = "stopped requiring approvals";
+  // The action of removing a clerk is this and the name. Stored entries are read by it.
+  static constexpr std::string_view kRemoved = "removed ";
 
   AuditTrail(const Loop& loop, wallet::Store& store) : loop_(loop), store_(store) {}
   Result<> load();
@@ -31,11 +35,16 @@ class AuditTrail {
 
   // Those numbered below `before`, the newest first.
   Result<std::vector<Entry>> list(uint64_t before, size_t most) const;
+  // Whether the clerk who had this name at that time has been removed. Another may have it now.
+  bool was_removed_since(std::string_view name, uint64_t unix_time_ms) const;
 
  private:
+  void note_removal(const Entry& entry);
+
   const Loop& loop_;
   wallet::Store& store_;
   uint64_t count_ = 0;
+  std::map<std::string, uint64_t, std::less<>> last_removed_ms_;
 };
 
 }  // namespace pledger::service

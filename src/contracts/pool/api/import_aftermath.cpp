@@ -132,7 +132,7 @@ std::optional<ImportAftermath::Followed> ImportAftermath::judge(File& file, cons
                     .is_stale = !had_committed.has_value()};
   }
   if (row.request.operation == pool::Operation::accept) {
-    ++file.counts.acceptances_by_clerk[state->clerk];
+    ++file.counts.acceptances[{state->clerk, state->entered_ms}];
     return std::nullopt;
   }
   // The book has yet to read it.

@@ -20,7 +20,8 @@ class ImportAftermath {
     size_t accepted = 0;
     size_t returned = 0;  // With those that are on their way back.
     size_t releases_not_kept = 0;
-    std::map<std::string, size_t> acceptances_by_clerk;
+    // By their clerk and time of entry, which the rows of a slice share.
+    std::map<std::pair<std::string, uint64_t>, size_t> acceptances;
   };
 
   ImportAftermath(Context& context, Imports& imports) : context_(context), imports_(imports) {}

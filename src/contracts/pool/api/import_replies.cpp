@@ -31,10 +31,12 @@ json import_json(const Context& context, const Import& import) {
   return view;
 }
 
-json with_counts(json view, const ImportAftermath::Counts& counts, const Call& call) {
+json with_counts(const Context& context, json view, const ImportAftermath::Counts& counts,
+                 const Call& call) {
   size_t by_others = 0;
-  for (const auto& [clerk, count] : counts.acceptances_by_clerk) {
-    if (who_wires(call.clerk.name, clerk) != Wirer::you) by_others += count;
+  for (const auto& [entry, count] : counts.acceptances) {
+    if (who_wires(context, call.clerk.name, entry.first, entry.second) != Wirer::you)
+      by_others += count;
   }
   view.update({{"payments_awaiting", counts.awaiting},
                {"payments_accepted", counts.accepted},
@@ -70,7 +72,7 @@ void count_from(const std::shared_ptr<Showing>& showing, size_t index) {
       showing->call, showing->imports[index],
       [&context, showing, index, with_rows](const auto& counts) {
         showing->views[index] =
-            with_counts(std::move(showing->views[index]), counts, *showing->call);
+            with_counts(context, std::move(showing->views[index]), counts, *showing->call);
         pool_of(context).import_row_counts->count(showing->call, showing->imports[index],
                                                   with_rows);
       });
@@ -88,7 +90,7 @@ void show_imports(Context& context, const Call::Ptr& call, std::vector<Import> i
                   std::function<void(json)> answer) {
   json views = json::array();
   for (const Import& import : imports)
-    views.push_back(with_counts(import_json(context, import), {}, *call));
+    views.push_back(with_counts(context, import_json(context, import), {}, *call));
   const auto showing = std::make_shared<Showing>(
       Showing{context, call, std::move(imports), std::move(views), std::move(answer)});
   when_payments_are_known(context, showing->imports, [showing] { count_from(showing, 0); });
@@ -141,7 +143,7 @@ void begin_once(Context& context, const Call::Ptr& call, const Import& import,
         if (!earlier) return call->send_error(earlier.error());
         if (!*earlier) {
           context.recent_calls.note(*call, encode(import.id));
-          return answer(with_counts(import_json(context, import), {}, *call),
+          return answer(with_counts(context, import_json(context, import), {}, *call),
                         false);  // No row is counted yet.
         }
         const bool is_repeat = !context.recent_calls.has_entered(*call, encode(import.id));

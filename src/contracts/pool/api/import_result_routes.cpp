@@ -65,16 +65,17 @@ Result<> show_import(Context& context, const Call::Ptr& call) {
 }
 
 // Whoever accepts a payment wires the money, so such a row is no success for any other caller.
-bool is_anothers_acceptance(const Call& call, const sheets::Row& row, const RequestState& state) {
+bool is_anothers_acceptance(const Context& context, const Call& call, const sheets::Row& row,
+                            const RequestState& state) {
   return row.request.operation == pool::Operation::accept &&
          ending_of(row.request, state) == Ending::committed &&
-         who_wires(call.clerk.name, state.clerk) != Wirer::you;
+         who_wires(context, call.clerk.name, state.clerk, state.entered_ms) != Wirer::you;
 }
 
 json result_of(const Context& context, const Call& call, const sheets::Row& row,
                const MaybeState& state) {
   json view = row_json(context, row, state, "pending");
-  if (!state || !is_anothers_acceptance(call, row, *state)) return view;
+  if (!state || !is_anothers_acceptance(context, call, row, *state)) return view;
   add_wiring(context, call.clerk.name, *state, view);
   view["reason"] = {{"code", "accepted_by_another"}, {"message", view["wire"]["message"]}};
   return view;
@@ -84,7 +85,7 @@ json result_of(const Context& context, const Call& call, const sheets::Row& row,
 bool is_setback(const Context& context, const Call& call, const Import& /*import*/,
                 const sheets::Row& row, const RequestState& state) {
   if (ending_of(row.request, state).value_or(Ending::committed) != Ending::committed) return true;
-  if (is_anothers_acceptance(call, row, state)) return true;
+  if (is_anothers_acceptance(context, call, row, state)) return true;
   return !is_switch(row.request.operation) && engine_of(context).undoing_of(state);
 }
 

@@ -8,11 +8,12 @@ namespace pledger::service {
 
 enum class Wirer : uint8_t { you, another, unknown, nobody };
 
-// For a committed acceptance that bears the name `clerk`, as `caller` sees it.
-Wirer who_wires(std::string_view caller, std::string_view clerk);
+// For a committed acceptance that `clerk` entered at that time, as `caller` sees it.
+Wirer who_wires(const Context& context, std::string_view caller, std::string_view clerk,
+                uint64_t entered_ms);
 
 // Adds `wire` to the view of an acceptance, and leaves any other request's as it is.
-void add_wiring(const Context& context, std::string_view caller, const RequestState& state,
+void add_wiring(const Context& context, std::string_view caller, const RequestState& shown,
                 nlohmann::json& view);
 
 }  // namespace pledger::service
