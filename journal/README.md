@@ -131,7 +131,7 @@ The file of a bug that is fixed in part says what is left.
 
 | Bug | State |
 | --- | --- |
-| [CLIENT-1: a restored wallet said that another copy's clerk wires](bugs/CLIENT-1-no-clerk-after-a-restore.md) | Fixed in part |
+| [CLIENT-1: a restored wallet said that another copy's clerk wires](bugs/CLIENT-1-no-clerk-after-a-restore.md) | Fixed |
 | [CLIENT-2: the page followed an entry that a restore had lost for good](bugs/CLIENT-2-lost-entries-on-the-page.md) | Fixed |
 | [CLIENT-3: a pair's payment went ahead after its draw had failed](bugs/CLIENT-3-payment-after-a-failed-draw.md) | Fixed |
 | [CLIENT-4: a list with one payment twice was answered with two acceptances](bugs/CLIENT-4-one-payment-twice-in-a-list.md) | Fixed |
@@ -203,7 +203,10 @@ The file of a bug that is fixed in part says what is left.
 | [LOSS-17: old images of a group's members passed for whole](bugs/LOSS-17-old-images-of-a-group.md) | Fixed in part |
 | [LOSS-18: an interrupted `go-alone` ruined the last member, and a failed `form` replaced the certificates](bugs/LOSS-18-interrupted-group-commands.md) | Fixed |
 | [LOSS-18: the runbook's restore stopped if the data folder was gone](bugs/LOSS-18-restore-without-data.md) | Fixed |
-| [MONEY-1 to 4: holes in the fixes of who wires and of pairs](bugs/MONEY-1-to-4-open-finds.md) | Open |
+| [MONEY-1: after a restore, a late acceptance was called another copy's](bugs/MONEY-1-a-late-acceptance-after-a-restore.md) | Fixed |
+| [MONEY-2: after a restart, a wallet's own acceptances committed after its stop](bugs/MONEY-2-acceptances-from-before-a-restart.md) | Fixed |
+| [MONEY-3: a new clerk with a removed clerk's name was told to wire](bugs/MONEY-3-a-removed-clerks-name.md) | Fixed |
+| [MONEY-4: a draw-and-pay that failed under 0.3 was still split on the page](bugs/MONEY-4-a-pair-that-failed-under-0.3.md) | Fixed |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
 | [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
 | [OPS-3: a group that was declared restored served old tokens at first](bugs/OPS-3-restored-group-serves-old-tokens.md) | Fixed |
@@ -219,7 +222,7 @@ The file of a bug that is fixed in part says what is left.
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
 | [POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result](bugs/POOL-3-result-splits-a-pair.md) | Fixed |
-| [POOL-4: the page split a draw-and-pay](bugs/POOL-4-two-rows-on-the-page.md) | Fixed in part |
+| [POOL-4: the page split a draw-and-pay](bugs/POOL-4-two-rows-on-the-page.md) | Fixed |
 | [POOL-5: the wallet aborted when a payment outran its draw](bugs/POOL-5-payment-outruns-its-draw.md) | Fixed |
 | [POOL-6: withdrawing a file withdrew a colleague's draw](bugs/POOL-6-colleagues-draw-withdrawn.md) | Fixed |
 | [POOL-7 and TEST-1: a file lost its order with a reserve, an approval and a restart](bugs/POOL-7-file-order-with-a-reserve.md) | Fixed |

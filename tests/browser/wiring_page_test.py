@@ -3,14 +3,18 @@
 import os
 import signal
 import tempfile
+import threading
 import unittest
-from contextlib import closing
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
+from http.client import HTTPException
 from pathlib import Path
 
 from bank_clerks import BANK, Clerk, ask_for, second_copy, sheet_of
 from browser import Browser
 from clerk_case import ClerkCase
 from described import Client
+from gate import Gate
 from local_cluster import LocalCluster, await_leader, eventually, group_status
 
 # With `loseAnswer`, the next decision reaches the wallet and its answer is lost. With `isStale`,
@@ -109,52 +113,101 @@ class WiringPageTest(ClerkCase):
         self.page.agree()
         self.page.expect("(?s)BANKS.*send no other wire", "#accepted")
 
+    def unlucky_clerk(self, admin: Client, name: str) -> tuple[Clerk, Gate]:
+        gate = self.enterContext(closing(Gate(admin.address)))
+        return Clerk(admin, name, address=gate.address), gate
+
+    @contextmanager
+    def losing_answer(self, gate: Gate, has_taken_effect: Callable[[], bool]) -> Iterator[None]:
+        """Breaks the connection that carries the first answer after the call has taken effect."""
+        lost = threading.Event()
+
+        def cuts() -> bool:
+            if lost.is_set() or not has_taken_effect():
+                return False
+            lost.set()
+            return True
+        gate.cuts = cuts
+        with suppress(OSError, HTTPException):
+            yield
+        self.assertTrue(lost.is_set())
+
     def test_several_clerks_by_every_way_wire_each_accepted_payment_once(self) -> None:
         """It runs last, since it leaves an approval amount."""
+        def is_entered(wallet: Client, payment: str) -> Callable[[], bool]:
+            asked = {"operation": "accept", "ref": payment}
+            return lambda: not wallet.refusal("showRequest", None, **asked)["code"]
+
         page, boris, olga = self.page, self.boris, self.olga
         copy, gate = self.enterContext(second_copy(self.cluster))
-        carl, dana = Clerk(copy, "carl"), Clerk(self.bank, "dana")
-        retried, filed, elsewhere, called = (
-            self.ask_for(ref, copy) for ref in ("RETRIED", "FILED", "ELSEWHERE", "CALLED"))
-        everything = (retried, filed, elsewhere, called)
+        (carl, to_carl), (dana, to_dana), (erp, to_erp) = (
+            self.unlucky_clerk(*each)
+            for each in ((copy, "carl"), (self.bank, "dana"), (self.bank, "erp")))
+        leaver = Clerk(self.bank, "leaver")
+        everything = [self.ask_for(ref, copy) for ref in (
+            "RETRIED", "FILED", "ELSEWHERE", "CALLED", "RETURNED", "ORPHAN")]
+        retried, filed, elsewhere, called, returned, orphan = everything
         self.bank("setPolicy", {"approval_above": "99.99"})
 
-        # A colleague's acceptance is under way, and is rejected. The page's clerk then gets hers.
+        # A colleague's acceptance is under way, and is rejected. The page's clerk then gets hers,
+        # though its answer is lost.
         self.switch_on("isStale")
         boris.run("wallet", "accept", retried, exits=3)
         self.accept("RETRIED")
         page.expect("(?s)RETRIED.*Already entered.*by boris", "#outcomes")
         olga.decide("reject", "accept", retried)
+        self.switch_on("loseAnswer")
         self.accept("RETRIED")
-        page.expect("Entered: accept RETRIED")
-        boris("acceptPayments", {"ids": [called, elsewhere]})
-        upload = dana("beginImport", sheet_of(*everything))["id"]
-        eventually(lambda: dana("showImport", id=upload)["awaiting_approval"] == 4, "the file")
+        page.expect("may have saved this decision")
+
+        # A program and an uploader lose their answers too. All three repeat after a takeover.
+        call = {"ids": [called, elsewhere, returned]}
+        with self.losing_answer(to_erp, is_entered(self.bank, called)):
+            erp("acceptPayments", call)
+        leaver.run("wallet", "accept", orphan, exits=3)
+        self.bank("removeClerk", name="leaver")
+        with self.losing_answer(to_dana, lambda: bool(self.bank("listImports")["imports"])):
+            dana("beginImport", sheet_of(*everything))
         self.replace_leader()
-        carl.run("wallet", "accept", elsewhere)
+        eventually(lambda: not erp.refusal("acceptPayments", call)["code"], "the repeated call")
+        upload = dana("beginImport", sheet_of(*everything))["id"]
+        eventually(lambda: dana("showImport", id=upload)["awaiting_approval"] == 6, "the file")
+        self.accept("RETRIED")
+
+        # The other copy needs no approval, so it decides two of them first. The return gives the
+        # ledger a new root, by which the new leader knows that the acceptance is no lost one.
+        carl.run("wallet", "return", returned)
+        eventually(lambda: copy("showPayment", id=returned)["status"] == "returned", "its seal")
+        with self.losing_answer(to_carl, is_entered(copy, elsewhere)):
+            carl.run("wallet", "accept", elsewhere)
         with gate.shut():
-            for payment in (retried, filed, called):
+            for payment in (retried, filed, called, orphan):
                 olga.decide("approve", "accept", payment)
         self.expect_own("RETRIED")
         self.accept("CALLED")
-        page.expect("(?s)Do not wire.*CALLED.*boris accepted it first", "#outcomes")
+        page.expect("(?s)Do not wire.*CALLED.*erp accepted it first", "#outcomes")
         page.look("who-wires")
 
         page.driver.refresh()
         page.expect("RETRIED", "#accepted")
+        views = erp("acceptPayments", {"ids": everything}, wait=60)["requests"]
+        wires = {view["ref"]: view["wire"] for view in views if "wire" in view}
         told = {"page": [one for one in everything if one in page.text("#accepted")],
                 "file": dana.to_wire_by_result(upload),
-                "call": [one["ref"] for one in boris("acceptPayments", {"ids": list(everything)},
-                                                     wait=60)["requests"]
-                         if one["wire"]["by"] == "you"],
-                "command": []}
-        for payment in everything:
-            with carl.begin("wallet", "accept", payment) as command:
-                command.communicate()
-            told["command"] += [payment] * (command.returncode == 0)
+                "call": [one for one, wire in wires.items() if wire["by"] == "you"],
+                "administrator": [one for one, wire in wires.items()
+                                  if "ask an administrator" in wire["message"]]}
+        for name, clerk in (("command", carl), ("rejected", boris)):
+            told[name] = []
+            for payment in everything:
+                with clerk.begin("wallet", "accept", payment) as command:
+                    command.communicate()
+                told[name] += [payment] * (command.returncode == 0)
         self.assertEqual(told, {"page": [retried], "file": [filed], "call": [called],
-                                "command": [elsewhere]})
-        self.assertEqual(boris.to_wire_by_result(upload), [called])
+                                "command": [elsewhere], "administrator": [orphan], "rejected": []})
+        self.assertEqual(erp.to_wire_by_result(upload), [called])
+        statuses = [self.bank("showPayment", id=one)["status"] for one in everything]
+        self.assertEqual(statuses, [*["accepted"] * 4, "returned", "accepted"])
 
 
 if __name__ == "__main__":
