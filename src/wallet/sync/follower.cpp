@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "ledger/system_fields.h"
 #include "wallet/sync/bookmark.h"
 #include "wallet/sync/detail_need.h"
 #include "wallet/sync/feed.h"
