@@ -38,15 +38,8 @@ Result<> compare_entries(const FullStatement& given_statement,
 
 // Moves the objects in `entries`, which are at this depth, out of the tree and into `statement`.
 Json parse_moving_entries(std::string_view text, int entry_depth, FullStatement& statement) {
-  bool is_in_entries = false;
   return document::parse_untrusted(
-      text, [&](int depth, Json::parse_event_t event, const Json& parsed) {
-        using enum Json::parse_event_t;
-        if (event == key && depth < entry_depth) is_in_entries = parsed == "entries";
-        if (!is_in_entries || event != object_end || depth != entry_depth) return true;
-        statement.add_entry(parsed);
-        return false;
-      });
+      text, {"entries", entry_depth, [&](const Json& entry) { statement.add_entry(entry); }});
 }
 
 Result<FullStatement> with_head(FullStatement statement, Json head) {

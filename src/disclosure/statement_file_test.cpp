@@ -47,5 +47,14 @@ TEST(FullStatement, AChangedOrSmuggledEntryIsFound) {
   EXPECT_FALSE(read_statement(smuggled.dump()));
 }
 
+TEST(FullStatement, PaddingBesideTheEntriesOrInOneIsRefused) {
+  const std::string padding = absl::StrJoin(std::vector<std::string>(20'000, "[]"), ",");
+  const std::string whole = text_of(long_statement());
+  EXPECT_FALSE(read_statement(R"({"pad":[)" + padding + "]," + whole.substr(1)));
+  const size_t first = whole.find("[\n") + 2;
+  EXPECT_FALSE(read_statement(std::string(whole).insert(first, R"({"pad":[)" + padding + "]},")));
+  EXPECT_FALSE(read_statement(std::string(whole).insert(first, padding + ",")));
+}
+
 }  // namespace
 }  // namespace pledger::disclosure

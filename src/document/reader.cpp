@@ -14,7 +14,8 @@ namespace {
 // Keeps nothing, and stops at the first thing that `parse_untrusted` does not allow.
 class PlainnessCheck final : public Json::json_sax_t {
  public:
-  explicit PlainnessCheck(size_t most_values) : values_left_(most_values) {}
+  explicit PlainnessCheck(size_t most_values, const LongList* list = nullptr)
+      : values_left_(most_values), list_(list) {}
 
   bool null() override { return count(); }
   bool boolean(bool) override { return count(); }
@@ -23,9 +24,19 @@ class PlainnessCheck final : public Json::json_sax_t {
   bool number_float(number_float_t, const string_t&) override { return count(); }
   bool string(string_t&) override { return count(); }
   bool binary(binary_t&) override { return count(); }
-  bool start_object(size_t) override { return open(); }
-  bool key(string_t& name) override { return names_.back().insert(name).second; }
-  bool end_object() override { return close(); }
+  bool start_object(size_t) override {
+    if (is_at_item()) left_before_item_ = values_left_;
+    return open();
+  }
+  bool key(string_t& name) override {
+    if (list_ != nullptr && depth() < list_->depth_of_items) is_in_list_ = name == list_->name;
+    return names_.back().insert(name).second;
+  }
+  bool end_object() override {
+    close();
+    if (is_at_item()) values_left_ = left_before_item_;
+    return true;
+  }
   bool start_array(size_t) override { return open(); }
   bool end_array() override { return close(); }
   bool parse_error(size_t, const std::string&, const Json::exception&) override { return false; }
@@ -33,6 +44,8 @@ class PlainnessCheck final : public Json::json_sax_t {
  private:
   static constexpr size_t kMaxDepth = 16;
 
+  int depth() const { return static_cast<int>(names_.size()); }
+  bool is_at_item() const { return is_in_list_ && depth() == list_->depth_of_items; }
   bool count() { return values_left_-- > 0 && names_.size() <= kMaxDepth; }
   bool open() {
     const bool is_allowed = count();
@@ -45,16 +58,37 @@ class PlainnessCheck final : public Json::json_sax_t {
   }
 
   size_t values_left_;
+  const LongList* list_;
+  bool is_in_list_ = false;
+  size_t left_before_item_ = 0;
   std::vector<std::set<std::string>> names_;  // Of each open object or list.
 };
 
-}  // namespace
-
-Json parse_untrusted(std::string_view text, const Json::parser_callback_t& keep) {
-  constexpr size_t kMaxValues = 500'000;  // The longest extract has under 200,000.
-  PlainnessCheck check(keep ? SIZE_MAX : kMaxValues);
+Json parse_checked(std::string_view text, PlainnessCheck check,
+                   const Json::parser_callback_t& keep) {
   Json value = Json::sax_parse(text, &check) ? Json::parse(text, keep, false) : Json();
   return value.is_discarded() ? Json() : std::move(value);
+}
+
+}  // namespace
+
+Json parse_untrusted(std::string_view text) {
+  constexpr size_t kMaxValues = 500'000;  // The longest extract has under 200,000.
+  return parse_checked(text, PlainnessCheck(kMaxValues), nullptr);
+}
+
+Json parse_untrusted(std::string_view text, const LongList& list) {
+  // With a callback, the library searches an object's whole parent at the object's end.
+  constexpr size_t kMaxKeptValues = 200;
+  bool is_in_list = false;
+  const auto keep = [&](int depth, Json::parse_event_t event, const Json& parsed) {
+    using enum Json::parse_event_t;
+    if (event == key && depth < list.depth_of_items) is_in_list = parsed == list.name;
+    if (!is_in_list || event != object_end || depth != list.depth_of_items) return true;
+    list.take(parsed);
+    return false;
+  };
+  return parse_checked(text, PlainnessCheck(kMaxKeptValues, &list), keep);
 }
 
 Reader::Reader(Json object, std::string code) : unread_(std::move(object)), code_(std::move(code)) {

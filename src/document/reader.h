@@ -12,9 +12,18 @@ using Json = nlohmann::json;
 
 // Null unless `text` is JSON that is safe to use: no name twice in an object, since a proxy or a
 // log might read the other value, and not deep, since copying and printing recurse.
-// With `keep`, only the values that it accepts are kept. Without, their number is bounded, since
-// each takes many times the memory of its text.
-Json parse_untrusted(std::string_view text, const Json::parser_callback_t& keep = nullptr);
+// The number of values is bounded, since each takes many times the memory of its text.
+Json parse_untrusted(std::string_view text);
+
+// A list that may have any number of small objects, which are handed over and not kept.
+struct LongList {
+  std::string name;
+  int depth_of_items = 0;  // It is 2 for a list in the outermost object.
+  std::function<void(const Json&)> take;
+};
+// The rest of such a document must be small.
+Json parse_untrusted(std::string_view text, const LongList& list);
+
 inline constexpr const char* kPlainObjectExpected =
     "a JSON object in UTF-8 was expected, with no name twice and at most 500,000 values";
 

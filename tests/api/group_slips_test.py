@@ -112,6 +112,16 @@ class GroupSlipsTest(unittest.TestCase):
         self.start(0, 1, 2)
         self.await_whole()
 
+    def test_a_members_folder_is_made_without_a_look_at_the_backups_mount(self) -> None:
+        """That mount may hang. A link that is followed shows that it was looked at."""
+        mount = self.cluster.folder / "mount"
+        (self.folders[0] / "backups").mkdir()
+        mount.symlink_to(self.folders[0] / "backups")
+        configure(self.folders[0] / "wallet.toml", backup_folder=str(mount))
+        self.form()
+        made = tomllib.loads((self.folders[1] / "wallet.toml").read_text())
+        self.assertEqual(made["backup_folder"], str(mount))
+
     def test_a_member_that_runs_is_neither_replaced_nor_left(self) -> None:
         self.start_group()
         self.assertIn("member 1 is running", self.replace(1, exits=1))

@@ -114,6 +114,11 @@ Result<> write_folder(const Source& source, const NewMember& target, const Membe
   for (const config::Setting& setting : settings_of(config)) {
     auto* const* path = std::get_if<fs::path*>(&setting.value);
     if (path == nullptr || !(*path)->is_absolute()) continue;
+    if (*path == &config.backups.folder) {  // It may be a mount that hangs.
+      const fs::path within = (*path)->lexically_relative(fs::absolute(source.folder));
+      if (!within.empty() && *within.begin() != "..") **path = within;
+      continue;
+    }
     std::error_code missing;
     fs::path inside = fs::relative(**path, source.folder, missing);  // It resolves links and `..`.
     if (inside.empty() || *inside.begin() == "..") {

@@ -122,13 +122,15 @@ class PeriodsEnd : public SealTime {
     return reply.receipt.position + 1;
   }
 
-  // How many records the first seal from the end covers, which must add none itself.
+  // How many records the first seal from the end covers, which must add none itself. Wallets
+  // measure the interval between two ends by such seals' dates, so it must have the very time.
   ledger::Position records_of_the_period() {
     EXPECT_TRUE(story.settle());
     ledger::SealHeader last = newest();
     EXPECT_GE(last.unix_time_ms, end_ms);
     while (header(last.number - 1).unix_time_ms >= end_ms) last = header(last.number - 1);
     EXPECT_EQ(last.end, header(last.number - 1).end);
+    EXPECT_EQ(last.unix_time_ms, end_ms);
     return last.end;
   }
 
