@@ -130,6 +130,15 @@ class GroupSlipsTest(unittest.TestCase):
         self.start(0)
         self.await_whole()
 
+    def test_the_last_member_is_told_that_replacing_both_others_cannot_help(self) -> None:
+        self.start_group()
+        self.kill(1, 2)
+        eventually(lambda: self.status(0)["leader"] is None, "the survivor to have no leader")
+        self.assertIn("go-alone", self.replace(1, exits=1))
+        self.start(2)
+        eventually(lambda: self.status(2).get("member") == 2, "the third member to answer")
+        self.replace(1)
+
     def test_going_alone_can_be_finished_after_it_was_cut_short(self) -> None:
         self.start_group()
         self.wallet("draw", "held", "500.00", exits=3)

@@ -193,18 +193,40 @@ Result<> write_founder(const Source& source, wallet::Storage& storage, const New
   return make_log(data_of(partial), member.roster.group);
 }
 
-// Only a refusal can come of the answer, so it needs no proof of who gave it.
-Result<> check_is_gone(const Roster& roster, NodeId id) {
-  const net::Address& address = roster.seats[id].address;
+// Null if the member does not answer. It only decides refusals, so it needs no proof of who gave
+// it.
+Result<nlohmann::json> ask_status(const Roster& roster, NodeId id) {
   const auto tls = net::Tls::make({.any_host = true, .admits_strangers = true});
   PLEDGER_TRY(tls);
-  const auto response = net::fetch(address, *tls, {.target = "/groupz"}, std::chrono::seconds(3));
-  if (!response) return {};
+  const auto response =
+      net::fetch(roster.seats[id].address, *tls, {.target = "/groupz"}, std::chrono::seconds(3));
+  if (!response) return nlohmann::json();
   auto status = nlohmann::json::parse(response->body, nullptr, false);
-  if (!status.is_object() || status["member"] != id) return {};
+  return status.is_object() && status["member"] == id ? status : nlohmann::json();
+}
+
+Result<> check_is_gone(const Roster& roster, NodeId id) {
+  const auto status = ask_status(roster, id);
+  PLEDGER_TRY(status);
+  if (status->is_null()) return {};
   return fail("alive", fmt::format("member {} is running at {}, so nothing was changed. If it is "
                                    "really to be given up, stop it first",
-                                   id, to_string(address)));
+                                   id, to_string(roster.seats[id].address)));
+}
+
+// A new member's disk is blank, so it counts only once the other two have elected a leader.
+Result<> check_third_is_left(const Member& survivor, NodeId replaced) {
+  auto own = ask_status(survivor.roster, survivor.self);
+  PLEDGER_TRY(own);
+  if (own->is_null() || !(*own)["leader"].is_null()) return {};
+  const NodeId third = 0 + 1 + 2 - survivor.self - replaced;
+  const auto status = ask_status(survivor.roster, third);
+  PLEDGER_TRY(status);
+  if (!status->is_null()) return {};
+  return fail("alone", fmt::format("member {} does not answer either, and a new member needs both "
+                                   "others, so nothing was changed. Start that member. If it is "
+                                   "lost too, run `pledger wallet group go-alone`",
+                                   third));
 }
 
 // Brings the store as far as the log goes, marks it as restored, and ends the membership.
@@ -316,6 +338,7 @@ Result<> replace(const fs::path& config_file, NodeId id, const NewMember& member
   PLEDGER_TRY(check_is_free(member.folder));
   Roster& roster = survivor->roster;
   PLEDGER_TRY(check_is_gone(roster, id));
+  PLEDGER_TRY(check_third_is_left(*survivor, id));
   const net::Identity authority = fill_seat(roster, id, member.address);
   ++roster.seats[id].replacements;
   PLEDGER_TRY(check_addresses(roster));
