@@ -219,6 +219,12 @@ The file of a bug that is fixed in part says what is left.
 | [OPS-10: a new command had an old wallet accept a payment that nobody would wire](bugs/OPS-10-new-command-at-an-old-wallet.md) | Fixed |
 | [OPS-12: restoring a backup on a member made it a wallet of its own](bugs/OPS-12-restore-splits-a-group.md) | Fixed |
 | [OPS-13: founders agreed to a single verifier without seeing it](bugs/OPS-13-verifiers-not-shown.md) | Fixed |
+| [OPS-14: a period of exactly the opening interval was too soon, at random](bugs/OPS-14-a-period-of-exactly-the-interval.md) | Fixed |
+| [OPS-15 to 17: three steps of the runbook failed the second time, or with a documented setting](bugs/OPS-15-a-last-share-overwritten.md) | Fixed |
+| [OPS-18: a sound backup on a read-only mount failed its check as a disk error](bugs/OPS-18-a-read-only-backup.md) | Fixed |
+| [OPS-19: `group replace` hung while the backup mount hung](bugs/OPS-19-replace-and-a-hung-mount.md) | Fixed |
+| [OPS-20: a padded statement stalled its check](bugs/OPS-20-a-padded-statement.md) | Fixed |
+| [OPS-21: two dead members were both replaced, and the group never served](bugs/OPS-21-two-replacements.md) | Fixed |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
 | [POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result](bugs/POOL-3-result-splits-a-pair.md) | Fixed |
@@ -265,6 +271,7 @@ The file of a bug that is fixed in part says what is left.
 | [STORE-5: a lost last block of a wallet's log dropped a request in silence](bugs/STORE-5-the-note-was-lost-with-its-commit.md) | Fixed in part |
 | [STORE-6: a copy that a wallet ran beside under 0.3 counts as never met](bugs/STORE-6-copies-met-before-the-upgrade.md) | Kept by design |
 | [STORE-7: the manual said that a member with an emptied disk catches up](bugs/STORE-7-an-emptied-member.md) | Fixed |
+| [STORE-8: a disk image that ran short destroyed a store, with no failed sync](bugs/STORE-8-a-short-write-that-passed.md) | Fixed |
 | [TEST-1: the property test of a file's order passed by luck](bugs/TEST-1-a-property-that-passed-by-luck.md) | Fixed |
 | [TEST-2: five tests passed only on their pinned random stream](bugs/TEST-2-pinned-streams.md) | Fixed |
 | [TEST-3: tests of the planner, the lines and the pace had become weaker](bugs/TEST-3-weakened-planner-tests.md) | Fixed |

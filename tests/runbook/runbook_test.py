@@ -213,12 +213,13 @@ class RunbookTest(unittest.TestCase):
         site.wallet.follow(heading, 3)
         self.assertIn(f": {len(self.drawn)}.00", site.wallet.run(
             'export PLEDGER_LOGIN=/var/lib/pledger/wallet/admin.toml\n'
-            'pledger total open "$(pledger total list | cut -d" " -f2)" alder-last.share'))
+            'pledger total open "$(pledger total list | cut -d" " -f2)" alder-last-*.share'))
 
     def replace_a_leaked_seed(self) -> None:
         site = self.site
         site.wallet.follow("A leaked seed")
-        site.wallet.follow("A leaked seed", 1, ROLE="bank")
+        for _ in range(2):  # As after a proposal that another act has voided.
+            site.wallet.follow("A leaked seed", 1, ROLE="bank")
         self.enact_the_proposal()
         site.bar(site.wallet.state / "member.pem", FLOODER, "alder")
         site.wallet.follow("Moving to the new seed")

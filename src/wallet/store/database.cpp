@@ -102,6 +102,7 @@ class Database final : public Storage {
     PLEDGER_TRY(mark_.open(file, guard_, connection_.main_file(), verdict->mark));
     log_pages_ = static_cast<int>(verdict->frames);
     PLEDGER_TRY(set_up(connection_, key_));
+    PLEDGER_TRY(guard_.watch_growth(file));
     log_ = connection_.log_file();
     if (verdict->has_lost_writes) PLEDGER_TRY(check_pages());
     if (log_pages_ > 0) (void)mark_.make_room();  // On a full disk the first write tries again.

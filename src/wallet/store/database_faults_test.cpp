@@ -82,6 +82,7 @@ class ThinVolume final : public sql::FileLayer {
   }
 
   bool is_full = false;
+  bool hides_failures = false;  // As a loop device does with the end of a write that ran short.
   // Runs before each write, truncation and sync, which fails if it returns false.
   std::function<bool(Kind kind, bool is_sync)> before_step = [](Kind, bool) { return true; };
 
@@ -104,12 +105,13 @@ class ThinVolume final : public sql::FileLayer {
           image.unwritten.insert(at / kPageBytes);
           status = SQLITE_IOERR_FSYNC;
         }
+        if (hides_failures) image.stored.resize(std::max(image.stored.size(), at + count));
         if (image.unwritten.contains(at / kPageBytes)) continue;
         image.stored.resize(std::max(image.stored.size(), at + count));
         std::copy_n(&content[done], count, &image.stored[at]);
       }
     }
-    return status;
+    return hides_failures ? SQLITE_OK : status;
   }
 
   void drop_cache(int descriptor) {
@@ -215,6 +217,28 @@ TEST_F(DatabaseFaults, NothingIsAcknowledgedAfterASyncThatFailedInACheckpoint) {
     volume.write_what_a_power_cut_leaves(other);
   }
   EXPECT_GE(rows_in(*open(other)), acknowledged);
+}
+
+TEST_F(DatabaseFaults, NewPagesThatTheDiskDropsInSilenceLoseNothingThatWasAcknowledged) {
+  // A young log is the first to need new blocks. Once it is used again, the store's own file is.
+  for (const int saved_before : {5, 600}) {
+    const fs::path store = folder.path() / ("after-" + std::to_string(saved_before));
+    size_t acknowledged = 0;
+    tried = 0;
+    {
+      ThinVolume volume(store);
+      const auto database = open(store);
+      save_many(*database, saved_before);
+      acknowledged = tried;
+      volume.is_full = volume.hides_failures = true;
+      while (tried < 1500 && save(*database, 3000)) acknowledged = tried;
+      ASSERT_LT(tried, 1500) << saved_before;
+      volume.write_what_a_power_cut_leaves(other);
+    }
+    EXPECT_GE(rows_in(*open(other)), acknowledged);
+    EXPECT_FALSE(has_lost_writes);
+    EXPECT_TRUE(check_database(other, key));
+  }
 }
 
 TEST_F(DatabaseFaults, ABackupDoesNotUseUpTheReportOfAFailedSync) {

@@ -13,6 +13,11 @@ void FileGuard::watch_checkpoints(std::function<Result<>()> on_copying,
   on_copied_ = std::move(on_copied);
 }
 
+Result<> FileGuard::watch_growth(const std::filesystem::path& store) {
+  PLEDGER_TRY(growth_of({.kind = Kind::main}).watch(store));
+  return growth_of({.kind = Kind::log}).watch(log_of(store));
+}
+
 Result<> FileGuard::check_can_write() const {
   if (is_damaged_) return fail(damaged_store());
   if (!has_failed_sync_) return {};
@@ -45,11 +50,16 @@ bool FileGuard::is_sound(File file, ByteView page, int64_t offset) {
 int FileGuard::write(File file, ByteView content, int64_t offset) {
   if (!check_can_write()) return SQLITE_IOERR_WRITE;
   if (file.kind == Kind::main && on_copying_ && !on_copying_()) return SQLITE_IOERR_WRITE;
-  return FileLayer::write(file, content, offset);
+  const int status = FileLayer::write(file, content, offset);
+  if (status == SQLITE_OK) growth_of(file).note_write(content.size(), offset);
+  return status;
 }
 
 int FileGuard::truncate(File file, int64_t size) {
-  return check_can_write() ? FileLayer::truncate(file, size) : SQLITE_IOERR_TRUNCATE;
+  if (!check_can_write()) return SQLITE_IOERR_TRUNCATE;
+  const std::scoped_lock lock(sync_mutex_);  // A sync may be reading new pages back.
+  growth_of(file).note_truncation(size);
+  return FileLayer::truncate(file, size);
 }
 
 int FileGuard::sync(File file, int flags) {
@@ -60,7 +70,15 @@ int FileGuard::sync(File file, int flags) {
 // One at a time, or a second could succeed while the first is on its way with the only report.
 bool FileGuard::sync_alone(File file, int flags) {
   const std::scoped_lock lock(sync_mutex_);
-  if (!has_failed_sync_ && FileLayer::sync(file, flags) != SQLITE_OK) has_failed_sync_ = true;
+  GrowthCheck& growth = growth_of(file);
+  const std::vector<int64_t> new_pages = growth.take_new_pages();
+  const auto read = [&](std::span<uint8_t> out, int64_t offset) {
+    return FileLayer::read(file, out, offset) == SQLITE_OK;
+  };
+  if (!has_failed_sync_ &&
+      (FileLayer::sync(file, flags) != SQLITE_OK || !growth.are_on_disk(new_pages, read))) {
+    has_failed_sync_ = true;
+  }
   return !has_failed_sync_;
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "wallet/store/file_layer.h"
+#include "wallet/store/growth_check.h"
 #include "wallet/store/pages.h"
 
 namespace pledger::wallet {
@@ -25,6 +26,9 @@ class FileGuard final : public sql::FileLayer {
   // log. These run before each such write and after that sync. If they fail, so does it.
   void watch_checkpoints(std::function<Result<>()> on_copying, std::function<Result<>()> on_copied);
 
+  // From now on a sync also fails if the disk lacks new pages. The store's lock must be held.
+  Result<> watch_growth(const std::filesystem::path& store);
+
   // Any thread may use these four.
   void note_failed_sync() { has_failed_sync_ = true; }
   void note_damage() { is_damaged_ = true; }
@@ -39,12 +43,14 @@ class FileGuard final : public sql::FileLayer {
  private:
   bool is_sound(File file, ByteView page, int64_t offset);
   bool sync_alone(File file, int flags);
+  GrowthCheck& growth_of(File file) { return growth_.at(static_cast<size_t>(file.kind)); }
 
   const crypto::Key key_;
   File main_{};
   std::function<Result<>()> on_copying_;
   std::function<Result<>()> on_copied_;
   std::optional<PageKeys> keys_;
+  std::array<GrowthCheck, 3> growth_;  // By kind. That of other files watches nothing.
   std::mutex sync_mutex_;
   std::atomic<bool> has_failed_sync_ = false;
   std::atomic<bool> is_damaged_ = false;

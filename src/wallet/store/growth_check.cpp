@@ -1,0 +1,66 @@
+#include "wallet/store/growth_check.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "wallet/store/pages.h"
+
+namespace pledger::wallet {
+namespace {
+
+// Linux caches a file in aligned pieces of up to this size, and drops only whole ones.
+constexpr int64_t kLargestFolioBytes = 2 << 20;
+constexpr size_t kEdgeBytes = 16;
+
+bool is_zeros(ByteView bytes) {
+  return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
+}
+
+}  // namespace
+
+Result<> GrowthCheck::watch(const std::filesystem::path& file) {
+  file_.reset(std::fopen(file.c_str(), "rbe"));
+  std::error_code error;
+  const auto size = static_cast<int64_t>(std::filesystem::file_size(file, error));
+  if (!file_ || error) return fail("storage", "cannot read " + file.string());
+  const std::scoped_lock lock(mutex_);
+  checked_bytes_ = size;
+  return {};
+}
+
+void GrowthCheck::note_write(size_t bytes, int64_t offset) {
+  const std::scoped_lock lock(mutex_);
+  if (bytes == kPageBytes && offset + int64_t{kPageBytes} > checked_bytes_) {
+    new_pages_.push_back(offset);
+  }
+}
+
+void GrowthCheck::note_truncation(int64_t size) {
+  const std::scoped_lock lock(mutex_);
+  if (file_) checked_bytes_ = std::min(checked_bytes_, size);
+  std::erase_if(new_pages_, [&](int64_t page) { return page + int64_t{kPageBytes} > size; });
+}
+
+std::vector<int64_t> GrowthCheck::take_new_pages() {
+  const std::scoped_lock lock(mutex_);
+  for (const int64_t page : new_pages_) {
+    checked_bytes_ = std::max(checked_bytes_, page + int64_t{kPageBytes});
+  }
+  return std::exchange(new_pages_, {});
+}
+
+bool GrowthCheck::are_on_disk(const std::vector<int64_t>& pages, const ReadPage& read) {
+  if (pages.empty()) return true;
+  const int64_t from = std::ranges::min(pages) / kLargestFolioBytes * kLargestFolioBytes;
+  if (::posix_fadvise(::fileno(file_.get()), from, 0, POSIX_FADV_DONTNEED) != 0) return false;
+  Bytes page(kPageBytes);
+  // A page of the log lies across two blocks.
+  return std::ranges::all_of(pages, [&](int64_t offset) {
+    return read(page, offset) && !is_zeros(ByteView(page).first(kEdgeBytes)) &&
+           !is_zeros(ByteView(page).last(kEdgeBytes));
+  });
+}
+
+}  // namespace pledger::wallet

@@ -1,0 +1,45 @@
+// Reads back from the disk the pages by which one of a store's files has grown.
+#pragma once
+
+#include <cstdio>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace pledger::wallet {
+
+// A sparse disk image whose host is full can keep the start of a write, drop the rest, and report
+// success. Only new blocks are at risk, and they then read as zeros, which no encrypted page has.
+class GrowthCheck {
+ public:
+  using ReadPage = std::function<bool(std::span<uint8_t> out, int64_t offset)>;
+
+  // It keeps the file open, since closing it would end this process's POSIX locks on it.
+  Result<> watch(const std::filesystem::path& file);
+
+  // Any thread may use these three.
+  void note_write(size_t bytes, int64_t offset);
+  void note_truncation(int64_t size);
+  // The offsets of the new pages that the next sync will cover.
+  std::vector<int64_t> take_new_pages();
+
+  // Call it after that sync. A page that `read` fails on counts as dropped.
+  bool are_on_disk(const std::vector<int64_t>& pages, const ReadPage& read);
+
+ private:
+  struct Close {
+    void operator()(std::FILE* file) const { std::fclose(file); }
+  };
+
+  std::unique_ptr<std::FILE, Close> file_;
+  std::mutex mutex_;
+  int64_t checked_bytes_ = INT64_MAX;
+  std::vector<int64_t> new_pages_;
+};
+
+}  // namespace pledger::wallet
