@@ -90,6 +90,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [restored-wallets](restored-wallets.md) | A wallet notices that it was restored, by marks on the ledger too, and awaits an administrator | Yes |
 | [scheduled-backups](scheduled-backups.md) | Make whole copies on the wallet's disk, and move them to a mounted folder | Yes |
 | [after-a-failed-sync](after-a-failed-sync.md) | After a failed sync, write to another file, and start only from what is on the disk | Yes |
+| [a-witness-for-a-logs-end](a-witness-for-a-logs-end.md) | A second synced file says where each log ends, so that a lost end shows | Yes |
 | [guarding-the-store](guarding-the-store.md) | Put a guard under SQLite, which remembers failed syncs and checks pages, and read its log first | Yes |
 
 ## Clerks and operators
