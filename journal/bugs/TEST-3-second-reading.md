@@ -7,14 +7,14 @@ Files that are not named here only gained tests, options that are off by default
 
 | File | What was weaker | Now |
 | --- | --- | --- |
-| tests/sim/auctions.cpp | `kWinnerSuspended` passed for any award. `kSuspended` had always passed for any move | Each must match the acts in force at its position, and no move of or award to a suspended member may commit. A new planted bug refuses every award |
+| tests/sim/auctions.cpp | `kWinnerSuspended` passed for any award. `kSuspended` had always passed for any move | Each must match the acts in force at its position, and no move of or award to a suspended member may commit. A new planted bug, which refuses awards that the wallet had taken, fails 6 of 100 seeds |
 | mixed_traffic_test.cpp | The one seed of `TwoRunsNeverWaitForEachOther` told another story after the planner changed. With its fix taken out, all 46 tests of the planner passed | It has five more seeds, found among 60,000, and each fails without the fix. The seed of `ARequestThatOthersYieldTo…` still fails without its own |
 | lines_across_acts_test.py | `IdleLedgerTest` had gained a second try with 90 s | It is as in 0.3. [TEST-4](TEST-4-fragile-checks.md) has the times |
 | put_back_test.cpp | The change that the old image misses had become a new clerk, in place of a removed one | It is the removal again. Meeting the other store first is right, since ignoring an unknown store was GUARD-4 |
 | wallet_group_test.py | The survivor's `restored` could have come from the `reset-admin --restored` that the test now leaves waiting | The test also checks that `go-alone` drops that repair |
 | tests/runbook/stand_ins.sh | `systemctl stop` succeeded for a misspelt unit | It does so only for a unit that exists |
 | acceptances_test.cpp | Its helper read past the end of a history that lacked the entry | That is a failure |
-| tests/sim/planted | `trust-an-unsynced-frame` and `lead-from-before-a-change` no longer applied, which stops `scripts/planted-bugs` | Both follow today's code |
+| tests/sim/planted | `trust-an-unsynced-frame` and `lead-from-before-a-change` no longer applied, and `accept-on-an-unconfirmed-view` was taken out at the wrong line. Each stops `scripts/planted-bugs` | All apply and come out cleanly |
 | The simulator's `minority_refuses` | Since before 0.3, it excused a validator that read messages late | The excuse is gone, and 5,000 seeds pass. What it hid is [READ-1](READ-1-a-minority-that-hears-late.md), which has an expected failure |
 | layers_test.py | Since before 0.3, it skipped four helpers and all of `service/testing` | It skips only unit tests. Four named includes of helpers may point to a later folder, one helper may write an old store, and the product may include no helper |
 
@@ -41,7 +41,13 @@ The helpers that found a whole ledger were not moved to a later folder. That wou
 | lines_test.py, upload_test.py, lines_page_test.py | They demanded WIRE-15's exit codes and POOL-4's two rows. The new values are as exact |
 | tests/promises | An error in a check is caught only after a mishap, and counts as broken. `set_off` is exact on every line |
 | tests/sim/books.cpp, final_lines.cpp | Less is kept for a cut, so fewer refusals pass. TEST-6 lets more pass, rightly: the old model called a refusal false where `check_reserves` forbids the commit |
+| spreadsheets_test.py | The test of the longest result keeps its check that the preview succeeds, and its limit for other files. No test has a wallet that holds all 200,000 rows, but the tester's script does, and passes |
 | tests/sim/faults.cpp | There are three more faults, so each seed tells another story. Seeds, sizes and deadlines are the same |
+
+## What is left
+
+- Of the 29 planted bugs, ten were hunted and nine were caught. **2,000 seeds did not catch `lead-from-before-a-change`.** The script allows 20,000, and newer guards may now cover that bug.
+- The simulator judges an auction's refusals only once they are on the ledger. A first planted bug, which refused every award at its entry, passed 2,000 seeds.
 
 ## Testers' scripts that can no longer pass
 
@@ -49,6 +55,7 @@ Each bug's file says why, and each reason is sound.
 
 | Bug | The project's test | The script, changed only to follow the fix |
 | --- | --- | --- |
+| WIRE-2 | Stricter: `test_a_colleagues_second_attempt…` has the same story, and demands both exit 1 and the colleague's name | Passes unchanged. Only its verdict is not its last line |
 | WIRE-6 | As strict: it loses the answer of the attempt itself, and demands exit 2 and just two payments | Passes when it loses the second connection's answer |
 | WIRE-9 | It plays the earlier member with a link of version 1, so CI runs no earlier program | A new one upgraded one member of a real group of 0.3. That member neither led nor followed, and a stop outlasted the whole upgrade |
 | WIRE-10 | It follows the new steps to a repaid line, and demands the words "no other wire". It has its own copy of the steps, so it would not notice a change to the manual | Not run: it would be that test |
