@@ -1,12 +1,20 @@
-# CORE-3: a damaged inode keeps a validator from starting (open)
+# CORE-3: a damaged inode kept a validator from starting
 
 **Found by** the ledger's tester.
 
-**How it shows.** A file in the data folder cannot be opened, and the validator starts again from the disk for ever. It gives no wrong answer, and the others go on.
+**How it showed.** A file in the data folder could not be opened, and the validator started again from the disk for ever. It gave no wrong answer, and the others went on.
 
-**Cause.** The error counts as a passing one, and not as damage.
+**Cause.** The error counted as a passing one. Calling it damage was not enough, since every mending renames, removes or replaces the file, and each of those must look the inode up.
 
-**What was considered.** Calling it damage is not enough. Every mending renames, removes or replaces the file, and each of those must look the inode up, and so fails too.
-The store would need a second name for each file, and a rule for when `fsck` brings the first one back. There was no time to build that safely, and no fix was tried in code.
+**Fix.** Renaming the folder looks up no inode inside it. Each opening of the storage looks at every file. If some give `EUCLEAN`, `EBADMSG` or `EIO`, it links the others into a new folder, adds an empty file for each damaged one,
+and exchanges the two folders in one step. The store already mends a file that is cut short. A group's member does the same for its log.
 
-**Test.** `Log.OneWithADamagedInodeCanBeSetAside` is expected to fail.
+**Not chosen.** Setting the whole folder aside would make the validator blank, and cost it its shards, for a fault in any file. Leaving the damaged names out would hide the loss of a log along with its mark, which may well share a block of inodes.
+
+**What is left.** A data folder that is a mount point cannot be exchanged, and one with a folder inside it is not. The validator then stays down if it needs the file. Its log and its status say to run `fsck` or to give it an empty folder, and if the file is `identity` it exits with those words.
+Moving into a folder below the mount point would work, but every tool and every step of the runbook would have to follow it there. `FileSystem.AFolderThatCannotBeRenewedIsLeftAsItWas` has the check that is expected to fail.
+
+**Cost.** One `stat` of each file at each start. An `EIO` that would have passed counts as damage, as it does for a read. The old folder still has that file.
+
+**Tests.** `Recovery.ADamagedInodeAnywhereIsRepairedFromPeers` and `Log.OneWithADamagedInodeCanBeSetAside` fail without the fix, and `FileSystem.ARenewedFolderKeepsItsSoundFilesAndLeavesTheRuinedBehind` tries the exchange on real files.
+On an ext4 image, `debugfs clri` of the newest log segment kept a real validator down before. After the fix it was ready again, as it was with `identity` or the newest index.

@@ -58,6 +58,9 @@ class FileSystem {
   // Makes every earlier creation, renaming and removal durable.
   virtual Result<> sync_names() = 0;
   virtual Result<uint64_t> free_bytes() = 0;
+  // Where it can, puts an empty file in place of each whose inode is damaged, and which therefore
+  // cannot even be removed. Not while another call changes the folder.
+  virtual Result<> empty_ruined_files() { return {}; }
   virtual bool is_view() const { return false; }  // Whether it refuses every change.
 };
 

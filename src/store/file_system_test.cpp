@@ -1,15 +1,20 @@
 #include "store/file_system.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <random>
 #include <set>
 
+#include "base/descriptor.h"
+#include "base/files.h"
 #include "base/temp_dir.h"
 #include "store/checked_file.h"
 #include "store/identity.h"
 #include "store/memory_file_system.h"
+#include "store/new_folder.h"
+#include "testing/known_bug.h"
 #include "testing/seeds.h"
 
 namespace pledger::store {
@@ -39,6 +44,43 @@ TEST(FileSystem, TheFakeAndTheRealOneAgree) {
   expect_the_contract(fake);
   const TempDir temp;
   expect_the_contract(*open_folder(temp.path() / "new" / "folder/").value());
+}
+
+TEST(FileSystem, ARenewedFolderKeepsItsSoundFilesAndLeavesTheRuinedBehind) {
+  const TempDir temp;
+  const std::filesystem::path data = temp.path() / "data";
+  const std::vector<std::string> sound{"sound"};
+  const std::vector<std::string> ruined{"ruined"};
+  ASSERT_TRUE(write_file(data / "sound", as_bytes("kept")));
+  std::filesystem::permissions(data, std::filesystem::perms::owner_all);
+  std::filesystem::create_directory_symlink(data, temp.path() / "link");
+  const Descriptor folder(::open(data.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  for (const char* name : {"data.damaged-1", "data.damaged-2"}) {
+    ASSERT_TRUE(write_file(data / "ruined", as_bytes("lost")));
+    const auto aside = renew_folder(temp.path() / "link", folder.get(), sound, ruined).value();
+    EXPECT_EQ(aside.filename(), name);
+    EXPECT_EQ(view_folder(aside).value()->list(""), ruined);
+    EXPECT_EQ(read_text_file(aside / "ruined"), "lost");
+    EXPECT_EQ(read_text_file(data / "sound"), "kept");
+    EXPECT_EQ(read_text_file(data / "ruined"), "");
+    EXPECT_EQ(std::filesystem::status(data).permissions(), std::filesystem::perms::owner_all);
+    EXPECT_EQ(open_folder(data).error().code, "folder_in_use");
+  }
+}
+
+// The inner folder stands for the `lost+found` of a mount point, which a test cannot make.
+TEST(FileSystem, AFolderThatCannotBeRenewedIsLeftAsItWas) {
+  const TempDir temp;
+  const std::filesystem::path data = temp.path() / "data";
+  ASSERT_TRUE(write_file(data / "file", as_bytes("kept")));
+  ASSERT_TRUE(write_file(data / "inner" / "file", as_bytes("kept")));
+  const Descriptor folder(::open(data.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const std::vector<std::string> sound{"file", "inner"};
+  const auto aside = renew_folder(data, folder.get(), sound, {});
+  pledger::testing::expect_known_bug("CORE-3", [&] { EXPECT_TRUE(aside); });
+  EXPECT_TRUE(aside || aside.error().code == kFolderKept);
+  EXPECT_EQ(view_folder(data).value()->list(""), sound);
+  EXPECT_EQ(view_folder(temp.path()).value()->list("").value().size(), 1);
 }
 
 TEST(FileSystem, BulkWritesOfAnySizeAndPlaceReadBack) {

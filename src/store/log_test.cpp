@@ -7,7 +7,6 @@
 #include "store/checked_file.h"
 #include "store/memory_file_system.h"
 #include "store/names.h"
-#include "testing/known_bug.h"
 #include "testing/seeds.h"
 
 namespace pledger::store {
@@ -306,10 +305,10 @@ TEST(Log, OneWithADamagedInodeCanBeSetAside) {
   ASSERT_TRUE(write_group(*written.log, 0));
   disk.ruin_inode(disk.list(kLogPrefix)->back());
   ASSERT_FALSE(Opened(disk).log);
-  pledger::testing::expect_known_bug("CORE-3", [&] {
-    EXPECT_TRUE(Log::set_aside(disk));
-    EXPECT_TRUE(Opened(disk).log);
-  });
+  ASSERT_TRUE(disk.empty_ruined_files());
+  EXPECT_EQ(Opened(disk).log.error().code, kDamaged);
+  EXPECT_TRUE(Log::set_aside(disk));
+  EXPECT_TRUE(Opened(disk).log);
 }
 
 // An earlier release keeps no mark, and leaves alone one that it finds.

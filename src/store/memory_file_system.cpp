@@ -285,6 +285,14 @@ Result<uint64_t> MemoryFileSystem::free_bytes() {
   return disk_->image.free_bytes();
 }
 
+Result<> MemoryFileSystem::empty_ruined_files() {
+  const std::lock_guard lock(disk_->mutex);
+  for (auto& [name, inode] : disk_->image.names) {
+    if (inode->is_ruined) inode = std::make_shared<Inode>();
+  }
+  return {};
+}
+
 void MemoryFileSystem::cut_power(uint64_t seed) {
   const std::lock_guard lock(disk_->mutex);
   std::minstd_rand random(seed);

@@ -22,6 +22,7 @@ class MemoryFileSystem final : public FileSystem {
   Result<> remove(const std::string& name) override;
   Result<> sync_names() override;
   Result<uint64_t> free_bytes() override;
+  Result<> empty_ruined_files() override;
 
   // Loses all, none or some sectors of each file's unsynced writes, and the last of the unsynced
   // changes of names. Ends `fail_after`.

@@ -1,4 +1,6 @@
 #include <fcntl.h>
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -9,6 +11,7 @@
 #include "base/descriptor.h"
 #include "base/files.h"
 #include "store/file_system.h"
+#include "store/new_folder.h"
 
 namespace pledger::store {
 namespace {
@@ -22,12 +25,19 @@ struct alignas(kBlockBytes) DirectBuffer {
   std::array<uint8_t, 1 << 20> bytes;
 };
 
+constexpr const char* kRunFsck = "stop this node and run fsck, or give it an empty folder";
+
+// How Linux says that a file system's own records are wrong, or fail their checksum.
+bool is_corruption(int number) { return number == EUCLEAN || number == EBADMSG; }
+
 tl::unexpected<Error> failure(std::string_view action, const fs::path& path, int number = errno) {
   const char* code = kIoError;
   if (number == ENOSPC || number == EDQUOT) code = kDiskFull;
   if (number == ENOENT) code = kNotFound;
-  return fail(code, "cannot " + std::string(action) + " " + path.string() + ": " +
-                        std::generic_category().message(number));
+  const std::string reason = is_corruption(number)
+                                 ? fmt::format("its file system is damaged, so {}", kRunFsck)
+                                 : std::generic_category().message(number);
+  return fail(code, fmt::format("cannot {} {}: {}", action, path.string(), reason));
 }
 
 Result<> checked(int status, std::string_view action, const fs::path& path) {
@@ -175,6 +185,29 @@ class PosixFileSystem final : public FileSystem {
     return uint64_t{status.f_bavail} * status.f_frsize;
   }
 
+  Result<> empty_ruined_files() override {
+    PLEDGER_TRY(require_writable());
+    const auto names = list("");
+    PLEDGER_TRY(names);
+    std::vector<std::string> sound;
+    std::vector<std::string> ruined;
+    for (const std::string& name : *names) (is_ruined(name) ? ruined : sound).push_back(name);
+    if (ruined.empty()) return {};
+    const std::string found =
+        fmt::format("in {} the inode of {} is damaged", path_.string(), fmt::join(ruined, ", "));
+    const auto aside = renew_folder(path_, folder_.get(), sound, ruined);
+    if (aside) {
+      spdlog::error("{}, so that counts as lost. It is now in {}, for fsck to clear", found,
+                    aside->string());
+    } else if (aside.error().code != kFolderKept) {
+      return fail(aside.error());
+    } else if (!std::exchange(has_told_of_ruin_, true)) {  // The node may do without those files.
+      spdlog::error("{}, and the folder cannot be renewed ({}), so {}", found,
+                    aside.error().message, kRunFsck);
+    }
+    return {};
+  }
+
   bool is_view() const override { return !writable_; }
 
   Result<> lock() {
@@ -189,9 +222,16 @@ class PosixFileSystem final : public FileSystem {
     return failure("change", path_, EROFS);
   }
 
+  bool is_ruined(const std::string& name) const {
+    struct stat status{};
+    return ::fstatat(folder_.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0 &&
+           (is_corruption(errno) || errno == EIO);
+  }
+
   Descriptor folder_;
   fs::path path_;
   bool writable_;
+  bool has_told_of_ruin_ = false;
 };
 
 Result<std::unique_ptr<PosixFileSystem>> attach(const fs::path& folder, bool writable) {

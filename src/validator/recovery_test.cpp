@@ -216,6 +216,33 @@ TEST(Recovery, DamageAnywhereIsRepairedFromPeers) {
   }
 }
 
+TEST(Recovery, ADamagedInodeAnywhereIsRepairedFromPeers) {
+  for (size_t place = 0, files = 1; place < files; ++place) {
+    Story story(3);
+    const ledger::Transaction first = story.transaction();
+    const protocol::Reply receipt = story.call(0, first);
+    ASSERT_TRUE(story.fill_seals(0, 8));
+    story.cluster.kill(1);
+    store::MemoryFileSystem& disk = story.cluster.disk(1);
+    const std::vector<std::string> names = disk.list("").value();
+    files = names.size();
+    const std::string& name = names[place % files];
+    SCOPED_TRACE(name);
+    disk.ruin_inode(name);
+    story.cluster.start(1);
+    ASSERT_TRUE(story.settle());
+
+    for (const ledger::Part part : ledger::kParts) whole_feed(story, 1, part);
+    story.call(1, first);
+    ASSERT_TRUE(story.settle());
+    story.loop.run_for(1s);
+    for (const ledger::Part part : ledger::kParts) {
+      EXPECT_EQ(whole_feed(story, 1, part), whole_feed(story, 0, part));
+    }
+    EXPECT_EQ(story.call(1, first).receipt, receipt.receipt);
+  }
+}
+
 TEST(Recovery, ALostOldestIndexIsFetchedAgainThoughNobodyReadsItsSeals) {
   Story story(3);
   ASSERT_TRUE(story.fill_seals(0, 90));

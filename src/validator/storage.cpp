@@ -93,6 +93,7 @@ Result<Storage> open_storage(store::FileSystem& disk, const Setup& setup,
 
 // Marked first, so that a crash midway leaves nothing that passes for a whole disk.
 Result<> erase_storage(store::FileSystem& disk, const ledger::LedgerId& ledger) {
+  PLEDGER_TRY(disk.empty_ruined_files());
   PLEDGER_TRY(store::save_identity(disk, {ledger, true}));
   for (const char* prefix : kLedgerFiles) {
     const auto names = disk.list(prefix);
