@@ -178,6 +178,24 @@ TEST(StopsAcrossRestarts, NoAcceptanceOfTheWalletsOwnCommitsAfterItsStop) {
   EXPECT_EQ(stories_by_whether_all_commit.size(), 2U);
 }
 
+TEST_F(LineOrder, AStopWaitsForAnAcceptanceWhoseAttemptTheLastReleaseSaved) {
+  const Order acceptance = answer(accept, paid("A", 10));
+  world.set_health(FakeNetwork::Health::silent);
+  alder.enter(send(stop, "S", 0, kMill));
+  alder.enter(acceptance);
+  world.loop.run_for(3s);
+  wallet::Store& store = alder->store();
+  store.erase("on_their_way.1", wallet::ordered_key(alder->pending().begin()->first));
+  store.put("attempt_leaves.1", wallet::ordered_key(alder->pending().rbegin()->first),
+            encode(std::vector{ledger::TreeHash{}}));
+  store.when_durable([] {});
+  world.loop.run_for(1s);
+  alder.cut_power_and_restart();
+  world.set_health(FakeNetwork::Health::up);
+  rest();
+  EXPECT_THAT(distances_from_stop(alder, {acceptance}), ElementsAre(::testing::Lt(0)));
+}
+
 // The ledger knows no lines, and a wallet cannot know what another store has sent.
 TEST_F(LineOrder, AnotherCopysAcceptanceThatIsOnItsWayAtAStopIsStillWiredOnce) {
   TestParty copy(world, kAlder);
