@@ -222,10 +222,11 @@ class PosixFileSystem final : public FileSystem {
     return failure("change", path_, EROFS);
   }
 
+  // Not for `EIO`, which may pass: the node keeps trying, and its disk stays whole.
   bool is_ruined(const std::string& name) const {
     struct stat status{};
     return ::fstatat(folder_.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0 &&
-           (is_corruption(errno) || errno == EIO);
+           is_corruption(errno);
   }
 
   Descriptor folder_;
