@@ -89,6 +89,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [wallet-group](wallet-group.md) | Three machines replicate the store's writes, and a takeover is a restart | Yes |
 | [restored-wallets](restored-wallets.md) | A wallet notices that it was restored, by marks on the ledger too, and awaits an administrator | Yes |
 | [scheduled-backups](scheduled-backups.md) | Make whole copies on the wallet's disk, and move them to a mounted folder | Yes |
+| [fetching-apart-from-applying](fetching-apart-from-applying.md) | A wallet fetches its past at the pace of its link, and applies it from a file | Yes |
 | [after-a-failed-sync](after-a-failed-sync.md) | After a failed sync, write to another file, and start only from what is on the disk | Yes |
 | [a-witness-for-a-logs-end](a-witness-for-a-logs-end.md) | A second synced file says where each log ends, so that a lost end shows | Yes |
 | [guarding-the-store](guarding-the-store.md) | Put a guard under SQLite, which remembers failed syncs and checks pages, and read its log first | Yes |
@@ -244,6 +245,10 @@ The file of a bug that is fixed in part says what is left.
 | [POOL-16: the page's statements overlapped where daylight saving starts at midnight](bugs/POOL-16-a-day-with-no-midnight.md) | Fixed |
 | [POOL-17: the page misled in small ways](bugs/POOL-17-misleading-screens.md) | Fixed |
 | [READ-1: a follower behind a long queue is slow to know that it is in a minority](bugs/READ-1-a-minority-that-hears-late.md) | Open |
+| [REC-1: under "Amounts in US cents", 1250 drew 1,250.00](bugs/REC-1-a-unit-beside-a-word-for-dollars.md) | Fixed |
+| [REC-2: an unquoted comma in a name drew the column before the amount](bugs/REC-2-a-comma-in-a-name.md) | Fixed |
+| [REC-3: a reference that had lost its punctuation was drawn again](bugs/REC-3-lost-punctuation.md) | Fixed |
+| [REC-4: a total whose label had a number was drawn](bugs/REC-4-totals-with-numbers.md) | Fixed |
 | [STALL-1: a leader aborted when its log worked again](bugs/STALL-1-abort-after-a-failed-log-write.md) | Fixed |
 | [STALL-2: one hung disk blocked every election](bugs/STALL-2-hung-disk-blocks-elections.md) | Fixed |
 | [STALL-3: a leader that could not save seals kept the lead](bugs/STALL-3-leader-that-cannot-save-seals.md) | Fixed |

@@ -281,12 +281,24 @@ TEST(Totals, OneIsNotDrawnWhereverItStandsAndWhateverItSums) {
         << table;
   }
   for (const std::string row :
-       {"A-4,99.99", "PO4,99.99", "1003 A,99.99", "A-3 balance,7.00", "Total 4417,500"}) {
+       {"A-4,99.99", "PO4,66.66", "1003 A,66.66", "A-3 balance,7.00", "Total 4417,500"}) {
     EXPECT_EQ(read(fmt::format("{}{}{}", kApart, rows, row)).size(), 4) << row;
   }
   EXPECT_THAT(failure(kApart + rows + "P-1,,9.99,\nNet 2027,90.00,,").bad_rows,
               ElementsAre(is_bad(6, "total")));
   EXPECT_EQ(read(kApart + rows + "Total 17,5.00", {.different_rows = {{5, 5}}}).size(), 4);
+}
+
+TEST(Totals, ANumberInItsLabelDoesNotMakeOneAnInvoice) {
+  const std::string rows = "A-101,100.00,,\nA-102,250.00,,\nA-103,75.50,,\n";
+  for (const std::string row : {"Total account 40001,426", "Total 40001,426", "Total C-1001,175.50",
+                                "Batch 4711,425.50", "PO4,425.50"}) {
+    EXPECT_THAT(failure(fmt::format("{}{}{}", kApart, rows, row)).bad_rows,
+                ElementsAre(is_bad(5, "total")))
+        << row;
+  }
+  EXPECT_EQ(read(kApart + "7f3a,1.00,,\nc41-9,1.00,,\n90b7e2,1.00,,\ne5d11c8,3.00,,").size(), 4);
+  EXPECT_EQ(read(kApart + "Total Oil 417,5.00,,\nTotal Oil 418,7.00,,").size(), 2);
 }
 
 TEST(Totals, APeriodStandsOutAmongReferencesOfTheSameShape) {
@@ -352,6 +364,25 @@ TEST(Amounts, WhereRowsOmitTheirLastCellsAFullRowMayHideAnUnquotedComma) {
   EXPECT_EQ(read("ref,type,amount,days,by\nA,draw,900,120,Ann\nB,draw,7,30").size(), 2);
 }
 
+TEST(Amounts, ARowWhoseWordsAndNumbersHaveMovedDoesNotDrawItsNeighbour) {
+  const std::string totals = "ref,type,customer,invoice total,amount,note\n";
+  const std::string fees = "ref,type,customer,amount,fee\nA,draw,Acme,900.00,9.00\n";
+  for (const std::string& file :
+       {totals + "A,draw,Acme,1000.00,900.00\nB,draw,Birch, Inc,600.00,500.00",
+        totals + "\nB,draw,Birch, Inc,600.00,500.00,", totals + "\nB,draw,Birch,Inc,600.00,500.00",
+        fees + "B,draw,600.00,6.00"}) {
+    EXPECT_THAT(failure(file).bad_rows, ElementsAre(is_bad(3, "cells"))) << file;
+  }
+  const std::string orders = "ref,type,customer,order,amount,fee\nA,draw,Acme,4417,900.00,9.00\n";
+  for (const std::string& file :
+       {totals + "A,draw,Acme,1000.00,900.00\nB,draw,\"Birch, Inc\",600.00,500.00",
+        totals + "A,draw,Acme,1000.00,900.00\nB,draw,Birch,n/a,500.00,30",
+        orders + "B,draw,Birch,Verbal,500.00,5.00", orders + "B,draw,Birch,4418,500.00",
+        fees + "B,draw,Birch,600.00", fees + "B,draw,1492,600.00,6.00"}) {
+    EXPECT_EQ(read(file).size(), 2) << file;
+  }
+}
+
 TEST(Amounts, HeadingsThatGiveOnlyTheChangedOnesPutRowsInDoubt) {
   for (const std::string top :
        {",,Fee,Amount", ",,Fee,", ",,Gebühr,Betrag", "April,,Cost,Amount"}) {
@@ -411,6 +442,23 @@ TEST(Currencies, AUnitNeedNotBeKnownToRefuseAFile) {
         "Euro Mills Ltd drawdowns", "Report by Li Yuan", "Facility of 5 MUSD", "Invoice fee 25 €",
         "Sterling Bank statement", "Amounts in U.S.D.", "Total amount in file",
         "Drawdowns in UK"}) {
+    EXPECT_EQ(code_of(title + table), "accepted") << title;
+  }
+}
+
+TEST(Currencies, AWordForDollarsDoesNotExcuseTheRestOfAUnit) {
+  const std::string table = "\nref,type,amount\nA,draw,1250";
+  for (const std::string title :
+       {"Amounts in US cents", "Amounts in minor units", "Amounts in local currency units",
+        "Amounts in Aus dollars", "Amounts in Can. dollars", "Amounts x1000", "In USD hundreds",
+        "Amounts in USD cents", "Figures in tens of dollars", "Values (x 1 000)"}) {
+    EXPECT_THAT(failure(title + table).bad_rows, ElementsAre(is_bad(1, "plain dollars"))) << title;
+  }
+  for (const std::string title :
+       {"Amounts in United States dollars", "Amounts in dollars and cents", "Amounts in USD net",
+        "Amounts in full US dollars", "Amounts in units", "Amounts in US Dollars ($)",
+        "Amounts in green are paid", "Amounts in the table below", "Importes en dólares",
+        "Montants en dollars US", "Amounts in actual USD", "Amounts in $ US"}) {
     EXPECT_EQ(code_of(title + table), "accepted") << title;
   }
 }

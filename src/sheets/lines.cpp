@@ -21,6 +21,9 @@ constexpr std::string_view kMisquoted =
     "inside it";
 constexpr std::string_view kTooWide =
     "there are more cells than headings: put a cell that holds the separator in quotes";
+constexpr std::string_view kMisfit =
+    "its cells do not seem to be under their headings: give it one cell for each heading, and put "
+    "a cell that holds the separator in quotes";
 constexpr std::string_view kSplit =
     "the amount seems to be split at a comma: put all of it in one pair of quotes, or if the next "
     "cell is no part of it, give it two decimals";
@@ -70,6 +73,7 @@ class LineReader {
         contradictions_(layout, options),
         strays_(layout),
         shifts_(layout, separator),
+        misfits_(layout),
         keeps_other_cells_(options.members.has_value()) {
     std::ranges::transform(layout.headings, std::back_inserter(folded_headings_), fold);
     for (const std::optional<size_t> column : {layout.amount, layout.draws, layout.repayments}) {
@@ -110,7 +114,10 @@ class LineReader {
     if (line.flaw.empty()) line.flaw = std::move(objection);
     if (line.flaw.empty()) line.flaw = contradictions_.objection_to(record, line);
     for (SplitFinder& splits : splits_) splits.look_at(record);
-    if (separator_ != 0 && has_digit(line.amount)) shifts_.look_at(record);
+    if (separator_ != 0 && has_digit(line.amount)) {
+      shifts_.look_at(record);
+      misfits_.look_at(record);
+    }
     if (line.flaw.empty()) read_other_cells(record, line);
     old_pairs_.look_at(line, qualifiers_.row_of_upload(record));
     found_.lines.push_back(std::move(line));
@@ -128,6 +135,9 @@ class LineReader {
     }
     for (const size_t row : shifts_.shifted_rows()) {
       if (at(row)->flaw.empty()) at(row)->flaw = kTooWide;
+    }
+    for (const size_t row : misfits_.misfit_rows()) {
+      if (at(row)->flaw.empty()) at(row)->flaw = kMisfit;
     }
     for (const SplitFinder& splits : splits_) {
       for (const size_t row : splits.split_rows()) {
@@ -340,6 +350,7 @@ class LineReader {
   Contradictions contradictions_;
   Strays strays_;
   ShiftFinder shifts_;
+  MisfitFinder misfits_;
   OldPairs old_pairs_;
   bool keeps_other_cells_;  // Only a wallet has requests to compare them with.
   std::vector<std::string> folded_headings_;

@@ -5,10 +5,12 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <re2/re2.h>
+#include <unicode/normalizer2.h>
 #include <unicode/unistr.h>
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "notes/utf8.h"
 #include "sheets/text.h"
 
@@ -44,9 +46,11 @@ std::string skeleton_of(const std::string& folded) {
 // A cell's format may have added the text around any of these.
 std::vector<Likeness> numbers_in(const std::string& ref) {
   static const RE2 kNumber(R"((\d{3,}))");
+  static const RE2 kOnlyShortNumber(R"(\D+(\d\d?)\D*)");
   static const RE2 kInstalment(R"([1-9]\d*[-./ ]?[A-Z\d]{1,2})");  // 4417-2 follows 4417.
   std::vector<Likeness> numbers;
   if (RE2::FullMatch(ref, kInstalment)) return numbers;
+  if (std::string only; RE2::FullMatch(ref, kOnlyShortNumber, &only)) return {likeness_of(only)};
   re2::StringPiece rest = ref;
   for (std::string number; RE2::FindAndConsume(&rest, kNumber, &number);) {
     numbers.push_back(likeness_of(number));
@@ -65,17 +69,43 @@ std::vector<Likeness> exponent_forms_of(const std::string& ref) {
   return {likeness_of(general), likeness_of(fmt::format("{:.2E}", number))};
 }
 
+// Without its accents, without its punctuation, and as its digits alone.
+std::vector<Likeness> stripped_forms_of(const std::string& ref) {
+  static const RE2 kSeveralNumbers(R"(\d\D+\d)");
+  std::string text = ref;
+  std::vector<Likeness> forms;
+  if (!std::ranges::all_of(ref, absl::ascii_isascii)) {
+    UErrorCode status = U_ZERO_ERROR;
+    const icu::Normalizer2* splitter = icu::Normalizer2::getNFDInstance(status);
+    PLEDGER_CHECK(U_SUCCESS(status));
+    text.clear();
+    splitter->normalize(icu::UnicodeString::fromUTF8(ref), status).toUTF8String(text);
+    std::erase_if(text, std::not_fn(absl::ascii_isascii));
+    if (std::ranges::any_of(text, absl::ascii_isalnum)) forms.push_back(likeness_of(text));
+  }
+  if (!RE2::PartialMatch(ref, kSeveralNumbers)) return forms;
+  for (const auto is_kept : {absl::ascii_isalnum, absl::ascii_isdigit}) {
+    std::erase_if(text, std::not_fn(is_kept));
+    forms.push_back(likeness_of(text));
+  }
+  return forms;
+}
+
 // What else a spreadsheet may make of a reference. Different references may have the same remains,
 // so these are compared only with whole references.
 std::vector<Likeness> remains_of(const std::string& ref) {
-  static const RE2 kGrouped(R"(\d+(?:[,. ']\d{3})+)");
+  static const RE2 kGrouped(R"((\d+(?:[,. ']\d{3})+)(?:[.,]00?)?)");
   static const RE2 kWhole(R"(0*(\d+))");
   std::string digits;
-  if (RE2::FullMatch(ref, kGrouped)) {
-    std::ranges::copy_if(ref, std::back_inserter(digits), absl::ascii_isdigit);
+  if (RE2::FullMatch(ref, kGrouped, &digits)) {
+    std::erase_if(digits, std::not_fn(absl::ascii_isdigit));
     return {likeness_of(digits)};
   }
-  if (!RE2::FullMatch(ref, kWhole, &digits)) return numbers_in(ref);
+  if (!RE2::FullMatch(ref, kWhole, &digits)) {
+    std::vector<Likeness> remains = numbers_in(ref);
+    std::ranges::copy(stripped_forms_of(ref), std::back_inserter(remains));
+    return remains;
+  }
   if (digits.size() <= kDigitsThatSpreadsheetsKeep) return {};
   // Excel cuts a long number off, and LibreOffice rounds it.
   const std::string zeros(digits.size() - kDigitsThatSpreadsheetsKeep, '0');

@@ -108,4 +108,51 @@ std::vector<size_t> ShiftFinder::shifted_rows() const {
   return rows;
 }
 
+MisfitFinder::MisfitFinder(const Layout& layout) : layout_(layout) {
+  static const RE2 kMoney(R"(\b(?:total|amount|value|price|net|gross|vat|tax|fee|balance)$)");
+  const size_t first = layout.amount.value_or(
+      std::min(layout.draws.value_or(SIZE_MAX), layout.repayments.value_or(SIZE_MAX)));
+  if (first == 0 || !layout.ignores(first - 1)) return;
+  before_ = first - 1;
+  is_headed_as_money_ = RE2::PartialMatch(fold(layout.headings[*before_]), kMoney);
+}
+
+void MisfitFinder::look_at(const Record& record) {
+  static const RE2 kWords(R"(\D*\pL\D*)");
+  static const RE2 kStandIn("n[/.]?a\\.?|tb[acd]|none|nil|pending|unknown");
+  if (!before_) return;
+  const auto is_number = [&](size_t column) {
+    return has_digit(record.cell(column)) && bare_number(record.cell(column));
+  };
+  const size_t width = record.cells.size();
+  const bool is_full = width >= layout_.headings.size();
+  least_width_ = std::min(least_width_, width);
+  if (is_number(*before_)) {
+    has_number_before_ = true;
+    full_has_number_before_ |= is_full;
+    if (!is_full && !is_number(*before_ + 2)) short_with_number_.push_back(record.row);
+    return;
+  }
+  const std::string text = fold(record.cell(before_));
+  if (!RE2::FullMatch(text, kWords) || RE2::FullMatch(text, kStandIn)) return;
+  if (!is_number(*before_ + 1) || !is_number(*before_ + 2)) return;
+  full_has_words_then_numbers_ |= is_full;
+  with_words_.push_back({record.row, width});
+}
+
+std::vector<size_t> MisfitFinder::misfit_rows() const {
+  // If both kinds of row are there, the heading says which of them has moved.
+  if (!is_headed_as_money_ && !full_has_number_before_ && full_has_words_then_numbers_ &&
+      !short_with_number_.empty()) {
+    return short_with_number_;
+  }
+  std::vector<size_t> rows;
+  for (const Suspect& suspect : with_words_) {
+    if (has_number_before_ ? suspect.width > least_width_ : is_headed_as_money_) {
+      rows.push_back(suspect.row);
+    }
+  }
+  return rows;
+}
+
 }  // namespace pledger::sheets

@@ -39,13 +39,18 @@ class Run {
  public:
   void add(const Summand& row) {
     sums_.push_back(sums_.back() + row.amount.cents);
-    last_with_form_[form_of(row.reference)] = sums_.size() - 1;
+    size_t& last = last_with_form_[form_of(row.reference)];
+    latest_alike_ = last + 2 == sums_.size() ? latest_alike_ + 1 : 1;
+    last = sums_.size() - 1;
   }
 
   // Whether the row is the total of at least `fewest` of the latest ones.
   bool is_summed_by(const Summand& row, size_t fewest) const {
-    const size_t count = count_summed(row.amount);
-    return count >= fewest && is_label_over(row, count);
+    const size_t count = count_summed(row.amount, mentions_a_total(row.reference));
+    // Three rows that are written alike are seldom summed by chance by one that is like no other.
+    const bool is_odd_one =
+        count > 2 && count <= latest_alike_ && !last_with_form_.contains(form_of(row.reference));
+    return count >= fewest && (is_odd_one || is_label_over(row, count));
   }
 
   // Whether the row is labelled as a total of all these rows and others would be.
@@ -65,17 +70,20 @@ class Run {
                           std::ranges::count(terms_in(row.reference), std::to_string(count)) > 0);
   }
 
-  // Each row may have been rounded by half a cent after the total was taken.
-  size_t count_summed(notes::Amount amount) const {
+  // Each row may have been rounded by half a cent after the total was taken, and a labelled total
+  // to whole dollars.
+  size_t count_summed(notes::Amount amount, bool is_labelled) const {
     const absl::int128 start = sums_.back() - amount.cents;
     auto nearest = std::ranges::lower_bound(sums_, start);
     if (nearest != sums_.begin() && start - nearest[-1] < *nearest - start) --nearest;
     const size_t count = sums_.end() - nearest - 1;
-    return std::max(*nearest - start, start - *nearest) <= count / 2 ? count : 0;
+    const size_t slack_cents = count / 2 + (is_labelled && amount.cents % 100 == 0 ? 50 : 0);
+    return std::max(*nearest - start, start - *nearest) <= slack_cents ? count : 0;
   }
 
   std::vector<absl::int128> sums_{0};
   absl::flat_hash_map<std::string, size_t> last_with_form_;
+  size_t latest_alike_ = 0;  // How many of the latest rows have one form.
 };
 
 // Looks for the totals that stand under their rows, or else for those that stand over them.
@@ -108,6 +116,12 @@ bool is_total_of_a_period(std::string_view reference) {
   static const RE2 kJoined(fmt::format(R"({}[-_/]?(\D.+|.{{3,}}))", kTotals));
   std::string period;
   return RE2::FullMatch(fold(reference), kJoined, &period) && is_of_time(period);
+}
+
+// As "Total account 40001" and "Total C-1001" are. "Total 4417" may be an invoice.
+bool is_total_of_a_name(std::string_view reference) {
+  static const RE2 kNamed(R"((?:sub|grand )?-?totals?:? +\pL.*)");
+  return RE2::FullMatch(fold(reference), kNamed);
 }
 
 // As "Balance from February" and "Saldo per 01.03.2027" are.
@@ -168,11 +182,15 @@ std::vector<bool> find_totals(std::span<const Summand> rows) {
       rows, [](const Summand& row) { return !row.operation && has_digit(row.reference); });
   // A list of deposits and balances has the word on other rows too.
   const bool opens_once = std::ranges::count(rows, Hint::opens, &Summand::hint) == 1;
+  // A customer may be called Total, so such a name counts only among rows that lack it.
+  const bool has_plain_row = std::ranges::any_of(
+      rows, [](const Summand& row) { return row.operation && !mentions_a_total(row.reference); });
   std::vector<bool> are_totals;
   bool is_first = true;
   for (const Summand& row : rows) {
     const bool is_labelled = mentions_a_total(row.reference)
-                                 ? has_gap || !has_document_number(row.reference)
+                                 ? has_gap || !has_document_number(row.reference) ||
+                                       (has_plain_row && is_total_of_a_name(row.reference))
                                  : is_total_of_a_period(row.reference);
     const bool is_opening = is_first && opens_once && row.hint == Hint::opens;
     are_totals.push_back(!row.is_request &&

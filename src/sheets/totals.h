@@ -36,7 +36,7 @@ struct Summand {
 
 // Which rows may be totals or balances although their references have numbers. One is if it is
 // labelled so and names no document. Another is if it has the sum of the rows just above or below
-// it, and either mentions a total or has words where those rows have references.
+// it, and either mentions a total or is written unlike those rows' references.
 std::vector<bool> find_totals(std::span<const Summand> rows);
 
 }  // namespace pledger::sheets

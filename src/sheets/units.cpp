@@ -25,7 +25,7 @@ constexpr std::string_view kCurrencyLabel =
     "(?:currency|ccy|währung|devise|monnaie|moneda|moeda|divisa|valuta|waluta|валюта|通貨|币种|"
     "幣別|货币|통화)(?: code)?";
 constexpr std::string_view kMultiples =
-    R"((?:thousands?|millions?|billions?|lakhs?|crores?|cents|0{3}s?|1[,.]?000s?|tsd|tausend|mio|)"
+    R"((?:hundreds|thousands?|millions?|billions?|lakhs?|crores?|cents|0{3}s?|1[,.]?000s?|tsd|tausend|mio|)"
     R"(millionen|mrd|milliers|miles|millones|migliaia|milioni|milhares|duizenden|mln|mn|bn|)"
     R"([kmt](?:usd|eur)|usd ?(?:k|mm?)))";
 constexpr std::string_view kMultipleSigns =
@@ -138,18 +138,24 @@ bool has_sign_of_letters(const std::string& text) {
   return RE2::PartialMatch(text, kLed, &sign) && currencies().signs.contains(sign);
 }
 
-// What ends "Amounts in" is a unit, whether or not it is known. A longer ending, as in "Amounts in
-// red are overdue", is a remark.
+// What ends "Amounts in" is a unit, whether or not it is known, unless all of it is plain dollars
+// or it begins as a remark does. So is a longer ending that closes with a unit's noun. Any other,
+// as in "Amounts in red are overdue", is a remark.
 bool states_unknown_unit(const std::string& text) {
   static const RE2 kStated(
       R"(\b(?:(?:amounts|figures|values|sums)(?: (?:are|is|shown|stated|given|expressed))*|)"
-      R"(beträge|montants|importes|importi|bedragen) (?:in|en) ([^\s,;(]+(?: [^\s,;(]+)??) *(?:$|[,;(]| (?:unless|except|only)\b))");
-  static const RE2 kNoUnit(
-      R"(dollar|d[oó]lar|u\.?s\.?d|\$|\b(?:us|actuals|full|total|arrears|transit|dispute|words|figures|bold|red|)"
-      R"(brackets|parentheses|units|column|order|this|the)\b)");
+      R"(beträge|montants|importes|importi|bedragen) (?:in|en) )"
+      R"(([^\s,;(]+(?: [^\s,;(]+)??|(?:[^\s,;(]+ ){2,3}(?:units?|dollars?|usd|currency|cents)))"
+      R"( *(?:$|[,;(]| (?:unless|except|only)\b))");
+  static const RE2 kDollars(
+      R"((?:(?:whole|full|actual|exact|net|gross) )?(?:(?:u\.?s\.?|united states|american)[ -]?)?)"
+      R"((?:d[oó]ll?ar\pL*|u\.?s\.?d|\$)(?: and cents| \S+)?\.?)");
+  static const RE2 kRemark(
+      R"((?:actuals|full|total|arrears|transit|dispute|words|figures|bold|red|brackets|)"
+      R"(parentheses|units|column|order|this|the)\b.*|\S+ (?:order|column))");
   std::string unit;
-  return RE2::PartialMatch(text, kStated, &unit) && !RE2::PartialMatch(unit, kNoUnit) &&
-         !std::ranges::all_of(terms_in(unit), is_of_time);
+  return RE2::PartialMatch(text, kStated, &unit) && !RE2::FullMatch(unit, kDollars) &&
+         !RE2::FullMatch(unit, kRemark) && !std::ranges::all_of(terms_in(unit), is_of_time);
 }
 
 // Drops the phrases that name a unit, and are known to say nothing of the amounts.
@@ -232,6 +238,7 @@ std::optional<std::string_view> unit_in_note(std::string_view whole) {
           fmt::format(R"((?:usd ?|us\$ ?|\$ ?|百)?(?:['’]?{}\b|{}))", kMultiples, kMultipleSigns)) +
       R"(|(?:^|\D)['’$]000s?\b|\b(?:hundreds|thousands|millions) of\b|)"
       R"((?:^|[^\d ]|\b20\d\d) *\b(?:usd ?(?:k|mm?|mn|bn)|[kmt] ?usd)(?:$|[ ),;]+(?:$|\pL))|)"
+      R"(\b(?:amounts?|figures|values|usd)[ :(]*[x×] ?1[,.' ]?000|)"
       R"((?:^|[^\d ]) *(?:тыс|млн)(?:\PL|яч))");
   static const RE2 kBareNumber(R"(-?[\d.,'$ ]*(?:[1-9]|0[.,]0)[\d.,'$ ]*)");
   const std::string text = fold(note);

@@ -54,6 +54,23 @@ TEST_F(Lookalike, AReferenceThatASpreadsheetGarbledOrCutIsNotDrawnAgain) {
   EXPECT_EQ(alike_in("Möller-18,draw,1\nINV-2028-0417,draw,1\n450001234567-2,draw,1\n"), "");
 }
 
+TEST_F(Lookalike, AReferenceThatLostItsPunctuationPrefixOrAccentIsNotDrawnAgain) {
+  const std::vector<std::pair<std::string, std::string>> spellings = {
+      {"2027-0417", "20270417"},  {"20270418", "2027-0418"},     {"INV-2027-0419", "INV20270419"},
+      {"INV-17", "17"},           {"12-345-678", "12345678"},    {"4420", "\"4,420.00\""},
+      {"Müller-18", "Muller-18"}, {"INV-2027-0421", "20270421"}, {"Счёт №22", "?\?\?\? ?22"}};
+  std::string before;
+  std::string after;
+  for (const auto& [first, second] : spellings) {
+    before += first + ",draw,1\n";
+    after += second + ",draw,1\n";
+  }
+  upload(before);
+  ASSERT_EQ(drawn(), "309.00");
+  EXPECT_EQ(alike_in(after), "2-10");
+  EXPECT_EQ(alike_in("SO-17,draw,1\n202-70417,draw,1\n"), "");
+}
+
 TEST_F(Lookalike, AnotherAmountOperationOrNumberIsNoRepeat) {
   upload("000417,draw,1\n1-11,draw,1\n2027.01,draw,1\nINV-900,draw,1\n123456789012345678,draw,1\n");
   ASSERT_EQ(drawn(), "305.00");
