@@ -13,6 +13,7 @@ import { historyScreen } from "./history.js";
 import { linesScreen } from "./lines.js";
 import { overviewScreen } from "./overview.js";
 import { paymentsScreen } from "./payments.js";
+import { restoreHooks } from "./restore.js";
 import { retryHooks } from "./retry.js";
 import { statementsScreen } from "./statements.js";
 import { uploadScreen } from "./upload.js";
@@ -223,6 +224,7 @@ function leave(why, clerk = session?.name) {
 
 hooks.onSignedOut = ({ code, message }) =>
   session && leave(code === "bad_csrf_token" ? signedInElsewhere : sentence(message));
+restoreHooks.onConfirmed = () => followSession(visit.signal);
 retryHooks.enter = (order) => {
   const entered = enteredBy(session.name);
   entered.add(order);

@@ -78,7 +78,10 @@ export async function readAgain(parts) {
     // The backup may end with an earlier round, which was over before this one began.
     const isKept = found && !(isOpen(part) && found.entered_at < part.entered_at);
     const now = isKept ? found : lost(part);
-    newer.push({ ...now, repeat: part.repeat || now.entered_at !== part.entered_at });
+    // A restore may forget who entered it and when, but a receipt is for good.
+    const hasSameReceipt = part.receipt && part.receipt.position === now.receipt?.position;
+    const isSame = hasSameReceipt || now.entered_at === part.entered_at;
+    newer.push({ ...now, repeat: part.repeat || !isSame });
   }
   return newer;
 }

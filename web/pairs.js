@@ -15,13 +15,15 @@ function standsAsPayment(draw, pay) {
 // `pay` may be missing.
 export function asOne(draw, pay, counterparty) {
   const parts = pay ? [draw, pay] : [draw];
+  // A row in conflict has none.
+  const receipts = parts.flatMap(({ receipt }) => (receipt ? [receipt.position] : []));
   return {
     ...(pay && standsAsPayment(draw, pay) ? pay : draw),
     operation: "draw-and-pay",
     counterparty: pay?.counterparty ?? counterparty,
     repeat: parts.every(({ repeat }) => repeat),
     isDrawn: draw.status === "committed",
-    lastReceipt: Math.max(...parts.map(({ receipt }) => receipt?.position ?? 0)),
+    lastReceipt: receipts.length > 0 ? Math.max(...receipts) : undefined,
     parts,
   };
 }

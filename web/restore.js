@@ -3,13 +3,17 @@ import { call, get, keepFresh } from "./api.js";
 import { policyText } from "./approvals.js";
 import { button, card, h, hint, live, problemBox } from "./dom.js";
 
+// The frame replaces it with one that draws the screen afresh. A reload would erase the list of
+// entries, which is the only record of those that the restore has lost.
+export const restoreHooks = { async onConfirmed() {} };
+
 export function restoreCard(signal) {
   const problem = problemBox();
   // Sends back exactly what was on the screen, so that nothing else can be confirmed in its place.
   const confirmAll = (shown) => () =>
     problem.attempt(async () => {
       await call("POST", "/v1/restore/confirm", shown);
-      location.reload();
+      await restoreHooks.onConfirmed();
     });
   const summary = live((shown) => [
     h(

@@ -80,12 +80,17 @@ class OfflineTest(ClerkCase):
         self.assertEqual([each["amount"] for each in rounds], ["3000000.00", "2000000.00"])
 
     def test_an_entry_that_a_restore_has_lost_is_not_pending_for_good(self) -> None:
-        wallet = "wallets/exporter-0004"
+        page, wallet = self.page, "wallets/exporter-0004"
         folder, backup = self.cluster.folder / wallet, self.folder / "backup"
         self.addCleanup(self.cluster.run, "start")
         self.start_as("exporter-0004")
         self.api()("setPolicy", {"approval_above": "1"})
         shutil.move(self.command("wallet", "backup").strip(), backup)
+        page.click("Draw and pay", ".segments")
+        page.fill("#entry", counterparty=self.api()("listLines")["borrowed"][0]["member"])
+        self.enter("paid", "1")
+        self.expect_answer("PAID.*Awaits the bank")
+        page.click("Draw", ".segments")
         self.enter("forgotten", "5")
         self.expect_answer("Awaiting approval")
         self.cluster.run("stop", "--only", wallet)
@@ -95,6 +100,15 @@ class OfflineTest(ClerkCase):
         self.cluster.run("start")
         self.sign_in()
         self.expect_answer("FORGOTTEN.*Lost.*Enter it again")
+
+        page.go("Clerks")
+        page.click("These are right")
+        page.persist(lambda: "was restored" not in page.text(), "the confirmation")
+        page.go("Overview")
+        self.expect_answer("FORGOTTEN.*Lost.*Enter it again")
+        payment = self.api()("showRequest", operation="pay", ref="paid")
+        self.api(payment["counterparty"])("acceptPayments", {"ids": [payment["payment"]["id"]]})
+        page.expect(r"PAID\s*\$1.00\s*Accepted", ".entered")
 
     def test_an_approval_needs_no_word_from_the_ledger(self) -> None:
         page, bank = self.page, self.api("bank-02")

@@ -10,7 +10,7 @@ BANK = "bank-01"
 
 
 class PairsPageTest(ClerkCase):
-    exporters = 2
+    exporters = 3
 
     def switch_line(self, operation: str) -> None:
         order = {"operation": operation, "ref": self.party, "counterparty": self.party}
@@ -58,6 +58,18 @@ class PairsPageTest(ClerkCase):
         self.expect_answer(f"Draw and pay to {BANK} INV-1.*Awaits the bank")
         balances = self.balances()
         self.assertEqual((balances["drawn"], balances["cash"]), ("50.00", "0.00"))
+
+    def test_a_corrected_pair_is_tried_again_from_its_file(self) -> None:
+        page, file = self.page, self.folder / "rows.csv"
+        self.start_as("exporter-0003")
+        for amount in (2_000_000, 200):
+            file.write_text(f"Ref,Type,Amount,To\nPAIR,draw-and-pay,{amount},{BANK}\n")
+            self.command("import", file, exits=2)
+        page.go("Upload")
+        page.click("See why")
+        page.click("Try again PAIR")
+        page.agree()
+        self.expect_answer(r"PAIR\s*\$200.00\s*Awaits the bank")
 
     def test_an_upload_counts_a_pair_once(self) -> None:
         page = self.page
