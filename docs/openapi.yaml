@@ -399,6 +399,8 @@ paths:
         It enters a `draw` and a `pay` under one `ref`. The payment is withdrawn if the draw does not
         commit. If the line would not take the payment after the party's pending and held ones, it fails
         with `over_line`. If that is so only when the draw's turn comes, the draw gets `no_room`.
+        With `try_again` it first waits until both halves of the last attempt have ended, whatever `wait`
+        is, and fails with `catching_up` if that takes 10 s.
       parameters:
         - $ref: "#/components/parameters/wait"
       requestBody:

@@ -27,9 +27,14 @@ None of the others was built, so there are no numbers for them.
 | Keep cash for a payment that awaits approval | Single requests would wait for its approver |
 | Put the pairing into an import's id | A file from before the upgrade would no longer be known again |
 
+## Trying again
+
+Each half takes its own next round, so an attempt may begin only when both halves of the last one have ended. `Engine::end_last_attempt` sees to that, for a call and for a file.
+It [waits for a half that this wallet is withdrawing](bugs/REC-5-a-retry-that-came-too-soon.md), and [withdraws a payment that another copy may have left open](bugs/REC-10-a-late-withdrawal-took-the-next-payment.md).
+
 ## Limits
 
 - Like the clerks' names, a pair is known only to the wallet or group that entered it. Any other wallet, and any wallet for a pair that ended before the upgrade,
   [knows a pair that failed by its halves](bugs/MONEY-4-a-pair-that-failed-under-0.3.md), and shows one that committed as two requests.
 - If an approver approves the draw and leaves the payment waiting, the cash is anyone's.
-- A payment that is turned down withdraws its draw only while that awaits approval, since afterwards it may be on its way.
+- A payment that is turned down withdraws its draw only while that awaits approval, since afterwards it may be on its way. The same goes for one whose round another copy uses for a payment of its own.

@@ -24,13 +24,13 @@ bool ImportAftermath::concerns(const Import& import) {
 void ImportAftermath::count(const Call::Ptr& call, const Import& import,
                             Callback<const Counts&> done) {
   if (!concerns(import)) return done(Counts{});
-  File& file = files_.try_emplace(import.id, import.id).first->second;
+  File& file = files_.try_emplace(import.id, import.id, import.clerk).first->second;
   const Result<> begun =
       refresh(call, file, 0, [&file, done = std::move(done)]() mutable { done(file.counts); });
   if (!begun) call->send_error(begun.error());
 }
 
-void ImportAftermath::on_final(const RequestState& state) {
+void ImportAftermath::on_changed(const RequestState& state) {
   if (!has_aftermath(pool::from_wallet(state.request.operation))) return;
   const size_t hash = hash_of(state.request.operation, state.request.ref);
   for (auto& [id, file] : files_) {
@@ -92,24 +92,27 @@ bool ImportAftermath::must_look_again(File& file, Followed& row) const {
   const auto& open = engine().book().payments().open();
   const auto payment = open.find(*row.undecided);
   if (payment == open.end()) return true;
-  file.recount(row,
-               payment->second.status == PaymentStatus::awaiting ? Kind::awaiting : Kind::returned);
+  file.count(row, -1);
+  row.kind = payment->second.status == PaymentStatus::awaiting ? Kind::awaiting : Kind::returned;
+  file.count(row, 1);
   return false;
 }
 
-void ImportAftermath::File::recount(Followed& row, Kind kind) {
-  const Kind before = std::exchange(row.kind, kind);
-  counts.awaiting += size_t{kind == Kind::awaiting} - size_t{before == Kind::awaiting};
-  counts.returned += size_t{kind == Kind::returned} - size_t{before == Kind::returned};
+void ImportAftermath::File::count(const Followed& row, int change) {
+  if (row.kind == Kind::awaiting) counts.awaiting += change;
+  if (row.kind == Kind::returned) counts.returned += change;
+  if (row.kind == Kind::tried_again) counts.tried_again[row.status] += change;
+  if (row.is_held_for_another) counts.held_for_others += change;
 }
 
 void ImportAftermath::look_at(File& file, uint32_t index, const sheets::Row& row,
                               const MaybeState& state) {
   const size_t hash = hash_of(to_wallet(row.request.operation), row.request.ref);
-  const std::optional<Followed> now = judge(file, row, state);
+  const std::optional<Followed> now = judge(file, index, row, state);
   Followed& followed = file.followed[index];
-  file.recount(followed, now ? now->kind : Kind::uncounted);
+  file.count(followed, -1);
   if (now) {
+    file.count(*now, 1);
     followed = *now;
     file.indexes[hash] = index;
     return;
@@ -119,17 +122,21 @@ void ImportAftermath::look_at(File& file, uint32_t index, const sheets::Row& row
   if (file.indexes.empty()) file.indexes.rehash(0);
 }
 
-std::optional<ImportAftermath::Followed> ImportAftermath::judge(File& file, const sheets::Row& row,
+std::optional<ImportAftermath::Followed> ImportAftermath::judge(File& file, uint32_t index,
+                                                                const sheets::Row& row,
                                                                 const MaybeState& state) const {
   if (!state) return Followed{};
-  if (ending_of(row.request, *state) != Ending::committed) {
+  if (const auto ending = ending_of(row.request, *state); ending != Ending::committed) {
     // Only a returned payment can lose its reference after it has committed. If the reference has
     // had another round, the file's own count tells whether that happened to this row.
     if (state->request.round == 0 || row.request.operation != pool::Operation::pay)
       return Followed{};
-    const std::optional<bool> had_committed = imports_.counts_as_committed(file.id, *state);
-    return Followed{.kind = had_committed.value_or(false) ? Kind::returned : Kind::uncounted,
-                    .is_stale = !had_committed.has_value()};
+    const std::optional<bool> had_committed = imports_.counts_as_committed(file.id, index, *state);
+    if (!had_committed.value_or(false)) return Followed{.is_stale = !had_committed.has_value()};
+    if (ending == Ending::conflict) return Followed{.kind = Kind::returned};
+    return Followed{.kind = Kind::tried_again,
+                    .status = status_of(*state),
+                    .is_held_for_another = state->is_held && state->clerk != file.clerk};
   }
   if (row.request.operation == pool::Operation::accept) {
     ++file.counts.acceptances[{state->clerk, state->entered_ms}];

@@ -20,6 +20,10 @@ class ImportAftermath {
     size_t accepted = 0;
     size_t returned = 0;  // With those that are on their way back.
     size_t releases_not_kept = 0;
+    // Payments that were returned and tried again, by their status if that has not committed. The
+    // import's own tally has them as committed.
+    std::map<Status, size_t> tried_again;
+    size_t held_for_others = 0;  // Those of them that await approval for another clerk.
     // By their clerk and time of entry, which the rows of a slice share.
     std::map<std::pair<std::string, uint64_t>, size_t> acceptances;
   };
@@ -30,23 +34,27 @@ class ImportAftermath {
   // `done` runs at once if there is little to look up, and otherwise after slices of work for
   // `call`.
   void count(const Call::Ptr& call, const Import& import, Callback<const Counts&> done);
-  void on_final(const RequestState& state);
+  // The request has begun a round, has its outcome, or no longer awaits approval.
+  void on_changed(const RequestState& state);
 
  private:
-  enum class Kind : uint8_t { uncounted, awaiting, returned };
+  enum class Kind : uint8_t { uncounted, awaiting, returned, tried_again };
   struct Followed {
     std::optional<pool::Place> undecided;  // Its payment, while that is open.
     Kind kind{};
     bool is_stale = false;
+    Status status{};                   // If it is tried again.
+    bool is_held_for_another = false;  // Likewise.
   };
   struct File {
     ImportId id;
+    std::string clerk;
     uint32_t rows_read = 0;
     Counts counts;
     absl::btree_map<uint32_t, Followed> followed;   // By the row's index.
     absl::flat_hash_map<size_t, uint32_t> indexes;  // Of those rows, by a hash of their names.
 
-    void recount(Followed& row, Kind kind);
+    void count(const Followed& row, int change);
   };
 
   const pool::Engine& engine() const { return context_.wallet.contract<pool::Engine>(); }
@@ -56,7 +64,7 @@ class ImportAftermath {
   void look_at(File& file, uint32_t index, const sheets::Row& row,
                const std::optional<RequestState>& state);
   // None once the row has been counted for good.
-  std::optional<Followed> judge(File& file, const sheets::Row& row,
+  std::optional<Followed> judge(File& file, uint32_t index, const sheets::Row& row,
                                 const std::optional<RequestState>& state) const;
 
   Context& context_;

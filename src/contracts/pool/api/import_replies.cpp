@@ -38,6 +38,14 @@ json with_counts(const Context& context, json view, const ImportAftermath::Count
     if (who_wires(context, call.clerk.name, entry.first, entry.second) != Wirer::you)
       by_others += count;
   }
+  const auto add = [&view](std::string_view name, int64_t change) {
+    view[name] = std::max<int64_t>(0, view[name].get<int64_t>() + change);
+  };
+  for (const auto& [status, rows] : counts.tried_again) {
+    add("committed", -int64_t(rows));
+    add(to_string(status), int64_t(rows));
+  }
+  add("awaiting_from_others", int64_t(counts.held_for_others));
   view.update({{"payments_awaiting", counts.awaiting},
                {"payments_accepted", counts.accepted},
                {"payments_returned", counts.returned},

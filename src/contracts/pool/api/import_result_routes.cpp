@@ -205,8 +205,8 @@ std::optional<std::string_view> kind_of_retry(const Context& context, const shee
 }
 
 // A call that is sent again finds no row to choose, since all are being tried again.
-Result<> reply_with_retry_under_way(Context& context, const Call::Ptr& call, const Import& import) {
-  const std::optional<ImportId> id = imports_of(context).retry_of(import.id);
+Result<> reply_with_retry_under_way(Context& context, const Call::Ptr& call,
+                                    std::optional<ImportId> id) {
   if (!id) return fail("no_change", "this file has no such row to try again");
   return imports_of(context).find(*id).map([&](const std::optional<Import>& retry) {
     show_imports(context, call, {retry.value()}, [&context, call](json views) {
@@ -224,8 +224,13 @@ struct RetriedRows {
   std::vector<sheets::Row> rows;
   std::vector<uint16_t> rounds;
   uint32_t undrawn = 0;  // The last row that has not committed and is not being tried again.
+  std::optional<ImportId> under_way{};  // Another retry that has one of the rows.
 
-  bool visit(const Import& /*import*/, const sheets::Row& row, const MaybeState& state) {
+  bool visit(const Import& import, const sheets::Row& row, const MaybeState& state) {
+    if (!under_way && state && !ending_of(row.request, *state)) {
+      under_way = imports_of(context).retry_that_awaits(*state);
+      if (under_way == import.id) under_way.reset();
+    }
     // The payment of a draw-and-pay is tried with its draw, unless that has committed. Its draw is
     // never tried alone.
     if (row.number == undrawn) return true;
@@ -244,7 +249,9 @@ struct RetriedRows {
   }
 
   Result<> finish(const Call::Ptr& call, const Import& import) {
-    if (rows.empty()) return reply_with_retry_under_way(context, call, import);
+    if (rows.empty())
+      return reply_with_retry_under_way(
+          context, call, under_way ? under_way : imports_of(context).retry_of(import.id));
     const Result<Source> source = source_of(context, import);
     PLEDGER_TRY(source);
     Import retry{{}, import.name, call->clerk.name, context.loop.unix_time_ms()};

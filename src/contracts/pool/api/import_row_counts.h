@@ -36,7 +36,7 @@ class ImportRowCounts {
     std::vector<Request> requests{};  // Those that have been read.
     uint32_t last_number = 0;
     absl::btree_set<uint32_t> stale{};
-    // Of those that have not committed, by a hash of their names.
+    // Of those that may have another round, by a hash of their names.
     absl::flat_hash_map<size_t, uint32_t> indexes{};
 
     void look_at(uint32_t index, const sheets::Row& row, const std::optional<RequestState>& state);

@@ -149,10 +149,22 @@ Imports::Awaiting Imports::awaiting_approval(const Import& import) const {
   return awaiting;
 }
 
-std::optional<bool> Imports::counts_as_committed(const ImportId& id,
+std::optional<ImportId> Imports::retry_that_awaits(const RequestState& state) const {
+  const auto [first, last] = unsettled_.equal_range(filing_name(state.request));
+  for (auto entry = first; entry != last; ++entry) {
+    if (entry->second.open->import.is_retry) return entry->second.open->import.id;
+  }
+  return std::nullopt;
+}
+
+std::optional<bool> Imports::counts_as_committed(const ImportId& id, size_t index,
                                                  const RequestState& state) const {
   const auto setbacks = tables_.setbacks(filing_name(state.request));
-  if (!setbacks || open_.contains(id)) return std::nullopt;
+  const auto open = open_.find(id);
+  if (!setbacks || (open != open_.end() && index >= open->second.followed)) return std::nullopt;
+  const auto [first, last] = unsettled_.equal_range(filing_name(state.request));
+  const auto is_own = [&](const auto& entry) { return entry.second.open->import.id == id; };
+  if (std::any_of(first, last, is_own)) return false;
   return std::ranges::count(*setbacks, id, &Setback::import) == 0;
 }
 
@@ -281,14 +293,26 @@ Result<bool> Imports::has_moved_on(const Import& retry, size_t index,
 Result<> Imports::enter(const Import& import, size_t first, std::span<const sheets::Row> rows) {
   std::vector<wallet::Request> requests;
   std::vector<wallet::Request> payments;
+  auto& engine = wallet_.contract<pool::Engine>();
+  bool follows_its_draw = false;
+  bool must_wait = false;
   for (size_t index = 0; index < rows.size(); ++index) {
+    const bool may_be_done = !std::exchange(follows_its_draw, false) && import.is_retry;
     const Result<bool> is_done =
-        import.is_retry ? has_moved_on(import, first + index, rows[index]) : false;
+        may_be_done ? has_moved_on(import, first + index, rows[index]) : false;
     PLEDGER_TRY(is_done);
     if (!*is_done) requests.push_back(to_wallet(rows[index].request));
-    if (sheets::begins_pair(rows, index)) payments.push_back(to_wallet(rows[index + 1].request));
+    if (!sheets::begins_pair(rows, index)) continue;
+    payments.push_back(to_wallet(rows[index + 1].request));
+    if (!import.is_retry || *is_done) continue;
+    // Ending the last attempt may take a round of the payment, which is not a try of this row.
+    follows_its_draw = true;
+    const auto ending = engine.end_last_attempt(wallet_, payments.back());
+    PLEDGER_TRY(ending);
+    must_wait |= ending->has_value();
   }
-  return wallet_.contract<pool::Engine>().enter_pairs(wallet_, payments, [&] {
+  if (must_wait) return fail("catching_up", "an earlier attempt is still being withdrawn");
+  return engine.enter_pairs(wallet_, payments, [&] {
     return context_.approvals.enter_many(requests, import.clerk, file_of(import.id),
                                          import.is_retry);
   });

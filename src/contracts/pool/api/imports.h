@@ -43,9 +43,13 @@ class Imports {
   // An unfinished retry that has some of this import's rows.
   std::optional<ImportId> retry_of(const ImportId& id) const { return retried_.retry_of(id); }
 
-  // Whether the import's tally has the row with this request's reference as committed. That is not
-  // known until the import has finished.
-  std::optional<bool> counts_as_committed(const ImportId& id, const RequestState& state) const;
+  // An unfinished retry that waits for this request.
+  std::optional<ImportId> retry_that_awaits(const RequestState& state) const;
+
+  // Whether the import's tally has this row, whose reference `state` holds, as committed. That is
+  // not known until the row has been counted.
+  std::optional<bool> counts_as_committed(const ImportId& id, size_t index,
+                                          const RequestState& state) const;
 
   Rows rows_of(const ImportId& id) const;
   static Rows rows_in(std::vector<sheets::Row> rows);

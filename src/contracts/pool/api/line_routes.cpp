@@ -108,9 +108,13 @@ std::string why_not_taken(const pool::Engine& engine, notes::MemberId bank) {
 // An attempt has two receipts, and the caller may name either.
 Retry for_both_halves(const Context& context, Retry retry, const std::optional<RequestState>& draw,
                       const std::optional<RequestState>& pay) {
-  if (!draw || !pay || status_of(*draw) <= Status::committed) return retry;
+  if (!draw || !pay || status_of(*draw) <= Status::committed || !pay->outcome) return retry;
   const auto pair = engine_of(context).pairs().pair_of(context.wallet, *pay).value_or(std::nullopt);
-  if (pair && pair->draw == draw->request && pay->outcome &&
+  // Only the wallet that entered an attempt has saved it.
+  const bool went_with_draw = pay->outcome == wallet::Outcome::withdrawn &&
+                              pay->position >= draw->position &&
+                              pay->request.amount == draw->request.amount;
+  if ((went_with_draw || (pair && pair->draw == draw->request)) &&
       std::min(draw->position, pay->position) <= retry.after_receipt) {
     retry.after_receipt = std::max(draw->position, pay->position);
   }
@@ -142,6 +146,18 @@ Result<std::vector<bool>> check_pair(const Context& context, const DrawAndPay& a
   return fail("over_line", why_not_taken(engine_of(context), *asked.pay.to));
 }
 
+// The half that must end before the call can try again, if the caller has seen the other fail.
+Result<std::optional<wallet::Request>> end_last_attempt(Context& context, const DrawAndPay& asked) {
+  for (const wallet::Request& half : {asked.draw, asked.pay}) {
+    const auto last = context.approvals.find(name_of(half));
+    PLEDGER_TRY(last);
+    if (*last && asked.retry.starts_afresh(context, *last)) {
+      return context.wallet.contract<pool::Engine>().end_last_attempt(context.wallet, asked.pay);
+    }
+  }
+  return std::nullopt;
+}
+
 // Both are entered in one task, so they are saved together. The wallet keeps the payment back until
 // the draw has committed.
 Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& asked) {
@@ -154,6 +170,39 @@ Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& a
   return context.wallet.contract<pool::Engine>().enter_pairs(context.wallet, {&asked.pay, 1}, [&] {
     return enter_all(context, call, std::span(both).first(is_new->size()), *is_new, asked.wait,
                      shape);
+  });
+}
+
+Result<> enter_in_turn(Context& context, const Call::Ptr& call, const DrawAndPay& asked,
+                       bool has_caught_up = false);
+
+// The outcome arrives while the wallet is reading a seal, so the call goes on in a task of its own.
+Result<> enter_after(Context& context, const Call::Ptr& call, const DrawAndPay& asked,
+                     const wallet::Request& ending) {
+  constexpr std::chrono::seconds kPatience{10};
+  const auto go_on = [&context, call, asked](const wallet::Answer& answer) {
+    if (!answer.state.outcome) {
+      return call->send_error(
+          {"catching_up", "the last attempt is still being withdrawn; try again in a moment"});
+    }
+    context.loop.post(context.lifetime.guard([&context, call, asked] {
+      const Result<> entered = enter_in_turn(context, call, asked);
+      if (!entered) call->send_error(entered.error());
+    }));
+  };
+  return context.wallet.when_final(ending, kPatience, context.lifetime.guard(go_on));
+}
+
+Result<> enter_in_turn(Context& context, const Call::Ptr& call, const DrawAndPay& asked,
+                       bool has_caught_up) {
+  const auto ending = end_last_attempt(context, asked);
+  PLEDGER_TRY(ending);
+  if (*ending) return enter_after(context, call, asked, **ending);
+  Result<> entered = enter_pair(context, call, asked);
+  if (entered || entered.error().code != "over_line" || has_caught_up) return entered;
+  // The bank may have granted more a moment ago.
+  return with_fresh_seal(context, call, [&context, call, asked](const wallet::SealView&) {
+    return enter_in_turn(context, call, asked, true);
   });
 }
 
@@ -171,13 +220,8 @@ Result<> draw_and_pay(Context& context, const Call::Ptr& call) {
       context.wallet.follower().head()->registry().find(*pay->to)->role != notes::Role::bank) {
     return fail("bad_counterparty", "name the bank that is to pay out");
   }
-  const DrawAndPay asked{{to_wallet(Operation::draw), pay->ref, pay->amount}, *pay, retry, wait};
-  Result<> entered = enter_pair(context, call, asked);
-  if (entered || entered.error().code != "over_line") return entered;
-  // The bank may have granted more a moment ago.
-  return with_fresh_seal(context, call, [&context, call, asked](const wallet::SealView&) {
-    return enter_pair(context, call, asked);
-  });
+  return enter_in_turn(context, call,
+                       {{to_wallet(Operation::draw), pay->ref, pay->amount}, *pay, retry, wait});
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 
 #include <random>
 
+#include "consortium/act_check.h"
+#include "contracts/pool/wallet/engine.h"
 #include "service/testing/story.h"
 #include "testing/seeds.h"
 
@@ -18,6 +20,10 @@ class Paired : public Story {
   static json half(const std::string& operation, json whole) {
     whole["operation"] = operation;
     if (operation == "draw") whole.erase("counterparty");
+    return whole;
+  }
+  static json retry_of(json whole, const json& failed) {
+    whole.update({{"try_again", true}, {"after_receipt", failed.at("receipt").at("position")}});
     return whole;
   }
   Response draw_and_pay(const json& whole, int wait_s = 30) {
@@ -74,6 +80,122 @@ TEST_F(Paired, AFailedPairIsOneThingThoughTheStoreHasNoRecordOfIt) {
   json again = pair("F", "80");
   again.update({{"try_again", true}, {"after_receipt", refused["draw"]["receipt"]["position"]}});
   EXPECT_EQ(draw_and_pay(again).json()["pay"]["status"], "committed");
+}
+
+TEST_F(Paired, ItCanBeTriedAgainAsSoonAsOneHalfHasFailed) {
+  require_approval_above("100");
+  for (const std::string first : {"draw", "pay"}) {
+    SCOPED_TRACE(first);
+    draw_and_pay(pair(first, "200"), 0);
+    ASSERT_EQ(decide("approver", "reject", half(first, pair(first, "200"))).status, 200);
+    const json failed = get("/v1/requests?wait=30&operation=" + first + "&ref=" + first);
+    const Response second = draw_and_pay(retry_of(pair(first, "5"), failed));
+    ASSERT_EQ(second.status, 200) << second.text;
+    EXPECT_EQ(second.json()["pay"]["status"], "committed");
+  }
+  EXPECT_EQ(drawn(), "310.00");
+}
+
+// Another copy of the party's wallet runs beside the service.
+class PairedAtTwoCopies : public Paired {
+ protected:
+  PairedAtTwoCopies() { start_other(); }
+
+  void start_other() {
+    other_ =
+        wallet::Wallet::open(
+            ledger.genesis().seeds.at(consortium::kMill), network.directory(), pool::pool_alone(),
+            {loop, loop, loop, proving_, network, others_storage_, {}, consortium::check_acts}, {})
+            .value();
+    EXPECT_TRUE(loop.run_until([&] { return other_->ready(); }, 60s));
+  }
+  // Each is F for 800.00, which is more than the party's room and more than its cash.
+  void enter_at_other(const std::vector<pool::Operation>& operations) {
+    const wallet::Request pay{to_wallet(pool::Operation::pay), "F", {80'000}, consortium::kAlder};
+    const auto enter_each = [&]() -> Result<> {
+      for (const pool::Operation operation : operations) {
+        wallet::Order order = wallet::order_of(pay, "ana");
+        order.operation = to_wallet(operation);
+        if (operation == pool::Operation::draw) order.to.reset();
+        order.try_again = true;
+        PLEDGER_TRY(other_->enter(order, {}));
+      }
+      return {};
+    };
+    EXPECT_TRUE(operations.size() == 1
+                    ? enter_each()
+                    : other_->contract<pool::Engine>().enter_pairs(*other_, {&pay, 1}, enter_each));
+  }
+  void fail_at_other(const std::vector<pool::Operation>& operations) {
+    enter_at_other(operations);
+    loop.run_for(10s);
+  }
+  // The other copy stops before it has withdrawn the payment.
+  void leave_a_pair_half_ended() {
+    enter_at_other(kBoth);
+    EXPECT_TRUE(loop.run_until([&] { return other_->pending().size() == 1; }, 60s));
+    other_.reset();
+    others_storage_ = others_storage_->after_power_cut();
+    loop.run_for(10s);
+  }
+  void expect_drawn_and_paid_once_the_other_has_run(const json& whole) {
+    start_other();
+    loop.run_for(10s);
+    for (const char* operation : {"draw", "pay"}) {
+      decide("approver", "approve", half(operation, whole));
+    }
+    loop.run_for(10s);
+    EXPECT_EQ(state_of("draw", "F")["status"], "committed");
+    EXPECT_EQ(state_of("pay", "F")["status"], "committed");
+  }
+
+  inline static const std::vector<pool::Operation> kBoth{pool::Operation::draw,
+                                                         pool::Operation::pay};
+
+ private:
+  wallet::PooledProving proving_{loop, loop, ledger.prover(), wallet::Proving::kUnlimited, 1s};
+  std::shared_ptr<wallet::MemoryStorage> others_storage_ =
+      std::make_shared<wallet::MemoryStorage>();
+  std::unique_ptr<wallet::Wallet> other_;
+};
+
+TEST_F(PairedAtTwoCopies, ALateWithdrawalLeavesTheNextAttemptWhole) {
+  leave_a_pair_half_ended();
+  require_approval_above("10");
+  const Response second = draw_and_pay(retry_of(pair("F", "50"), state_of("draw", "F")));
+  ASSERT_EQ(second.status, 202) << second.text;
+  expect_drawn_and_paid_once_the_other_has_run(pair("F", "50"));
+}
+
+TEST_F(PairedAtTwoCopies, ALateWithdrawalLeavesAFilesNextAttemptWhole) {
+  fail_at_other(kBoth);
+  leave_a_pair_half_ended();
+  require_approval_above("10");
+  const std::string file = import("ref,type,amount,to\nF,draw-and-pay,50,alder\n");
+  ASSERT_EQ(call("enterer", "POST " + file + "/retry?rows=corrected").status, 202);
+  loop.run_for(10s);
+  expect_drawn_and_paid_once_the_other_has_run(pair("F", "50"));
+}
+
+TEST_F(PairedAtTwoCopies, TheDrawsReceiptServesThoughTheHalvesHaveHadOtherRounds) {
+  fail_at_other({pool::Operation::draw});
+  fail_at_other(kBoth);
+  const Response second = draw_and_pay(retry_of(pair("F", "50"), state_of("draw", "F")));
+  ASSERT_EQ(second.status, 200) << second.text;
+  EXPECT_EQ(second.json()["pay"]["status"], "committed");
+}
+
+TEST_F(PairedAtTwoCopies, ADrawThatAwaitsApprovalIsWithdrawnIfItsPaymentFailsElsewhere) {
+  require_approval_above("10");
+  draw_and_pay(pair("F", "500"), 0);
+  fail_at_other({pool::Operation::pay});
+  EXPECT_EQ(state_of("draw", "F")["status"], "rejected");
+}
+
+TEST_F(PairedAtTwoCopies, AFailedPairIsOneThingAtTheCopyThatDidNotEnterIt) {
+  fail_at_other(kBoth);
+  const json whole{{"attempt", 0}, {"counterparty", "alder"}, {"drawn", false}};
+  for (const char* operation : {"draw", "pay"}) EXPECT_EQ(state_of(operation, "F")["pair"], whole);
 }
 
 TEST_F(Paired, ADrawAndAPaymentThatFailedApartAreNoPair) {

@@ -17,6 +17,7 @@ Result<> PoolPlugin::open(Context& context) {
   import_aftermath.emplace(context, *imports);
   import_row_counts.emplace(context, *imports);
   imports->on_row_open = [this](const RequestState& state) {
+    import_aftermath->on_changed(state);
     import_row_counts->on_changed(state);
   };
   payment_waits.emplace(context);
@@ -30,13 +31,14 @@ Instant PoolPlugin::waits_since(const Context& /*context*/,
 
 void PoolPlugin::on_hold_ended(const wallet::RequestState& state) {
   imports->on_hold_ended(state);
+  import_aftermath->on_changed(state);
   payment_waits->on_hold_ended(state);
   import_row_counts->on_changed(state);
 }
 
 void PoolPlugin::on_outcome(const wallet::RequestState& state) {
   imports->on_final(state);
-  import_aftermath->on_final(state);
+  import_aftermath->on_changed(state);
   payment_waits->on_final(state);
   import_row_counts->on_changed(state);
 }

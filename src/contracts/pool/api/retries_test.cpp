@@ -36,6 +36,42 @@ TEST_F(Retrying, ARowThatIsBeingTriedAgainIsOpenAndItsRetryMayBeSentAgain) {
   EXPECT_EQ(call("enterer", "POST " + path + "/retry").code(), "no_change");
 }
 
+TEST_F(Retrying, AReturnedRowThatIsTriedAgainStandsAsItsNewPayment) {
+  const std::string file = "ref,type,amount,to\na,draw-and-pay,1,alder\nb,pay,50,birch\n";
+  const std::string path =
+      "/v1/imports/" +
+      send(request_by("enterer", "POST /v1/imports", file)).json()["id"].get<std::string>();
+  const auto expect_counts = [&](const std::string& of_requests, const std::string& of_rows) {
+    const auto text_of = [](const json& counts) {
+      return fmt::format("{} committed, {} held, {} rejected", counts["committed"].dump(),
+                         counts["awaiting_approval"].dump(), counts["rejected"].dump());
+    };
+    loop.run_for(10s);
+    for (int run = 0; run < 2; ++run) {
+      const json import = get(path);
+      EXPECT_EQ(text_of(import), of_requests);
+      EXPECT_EQ(text_of(import["by_row"]), of_rows);
+      cut_power_and_restart();
+      wait_until_ready();
+    }
+    get(path);  // The next counts are then worked out from these.
+  };
+  const json pay{{"operation", "pay"}, {"ref", "b"}, {"amount", "50"}, {"counterparty", "birch"}};
+  loop.run_for(20s);
+  const std::string id = get("/v1/requests?operation=pay&ref=b")["payment"]["id"];
+  ledger.commit(consortium::kBirch,
+                {pool::Operation::return_payment, id, {5'000}, consortium::kMill});
+  expect_counts("3 committed, 0 held, 0 rejected", "2 committed, 0 held, 0 rejected");
+  require_approval_above("10");
+  const Response retry = call("enterer", "POST " + path + "/retry?rows=returned");
+  ASSERT_EQ(retry.status, 202);
+  expect_counts("2 committed, 1 held, 0 rejected", "1 committed, 1 held, 0 rejected");
+  EXPECT_EQ(call("enterer", "POST " + path + "/retry?rows=returned").json()["id"],
+            retry.json()["id"]);
+  ASSERT_EQ(decide("approver", "reject", pay).status, 200);
+  expect_counts("2 committed, 0 held, 1 rejected", "1 committed, 0 held, 1 rejected");
+}
+
 TEST_F(Retrying, ACallAboutAFileWaitsUntilItsRowsHaveBeenCountedAgain) {
   require_approval_above("10");
   std::string rows = "keeps it open,draw,20\n";

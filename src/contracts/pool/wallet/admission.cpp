@@ -57,6 +57,11 @@ void Admission::on_entered(const wallet::RecordView& record, bool was_sent) {
 
 void Admission::on_settled(const wallet::RequestRecord& record) {
   dequeue(record.ticket());
+  // Another copy of the wallet may have used the payment's round up.
+  const Pairs::Link* own = pairs_.link_of(record.ticket());
+  if (own != nullptr && own->stage == Pairs::Stage::drawing && !is_paid(*own, record.state())) {
+    withdraw_held_draw(*own);
+  }
   for (const Pairs::Link& link : pairs_.links_to(record.ticket())) {
     const auto queued = queued_.find(link.pay);
     if (queued == queued_.end() || !is_undecided(*queued->second.record)) continue;
@@ -138,6 +143,12 @@ void Admission::make_way_for_return(const wallet::RecordView& answer) {
 std::optional<MemberId> Admission::bank_of(Ticket draw) const {
   const std::vector<Pairs::Link> links = pairs_.links_to(draw);
   return links.empty() ? std::nullopt : links.front().bank;
+}
+
+bool Admission::is_paid(const Pairs::Link& link, const wallet::RequestState& pay) const {
+  const auto draw = queued_.find(link.draw);
+  return pay.outcome == wallet::Outcome::committed && pay.request.to == link.bank &&
+         draw != queued_.end() && pay.request.amount == draw->second.record->request().amount;
 }
 
 // A draw that was entered for a payment has no purpose once that has been turned down.

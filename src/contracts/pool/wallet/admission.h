@@ -66,6 +66,7 @@ class Admission {
   };
 
   std::optional<MemberId> bank_of(wallet::Ticket draw) const;
+  bool is_paid(const Pairs::Link& link, const wallet::RequestState& pay) const;
   void withdraw_held_draw(const Pairs::Link& link);
   bool is_queued_and_approved(wallet::Ticket ticket) const;
   void set_stage(wallet::Ticket ticket, Stage stage);

@@ -142,6 +142,25 @@ Result<> Engine::enter_pairs(const wallet::Wallet& wallet,
   return entered;
 }
 
+Result<std::optional<wallet::Request>> Engine::end_last_attempt(
+    wallet::Wallet& wallet, const wallet::Request& next_payment) {
+  const auto draw = wallet.find(to_wallet(Operation::draw), next_payment.ref);
+  auto pay = wallet.find(next_payment.operation, next_payment.ref);
+  PLEDGER_TRY(draw);
+  PLEDGER_TRY(pay);
+  if (!*draw) return std::nullopt;
+  if (pairs_->may_await_withdrawal(wallet, **draw, *pay)) {
+    // It stands for the other copy's payment, so it has no clerk. Pairs withdraws it at once.
+    wallet::Order order = wallet::order_of(next_payment, {});
+    order.amount = (*draw)->request.amount;
+    order.try_again = true;
+    PLEDGER_TRY(enter_pairs(wallet, {&next_payment, 1}, [&] { return wallet.enter(order, {}); }));
+    pay = wallet.find(next_payment.operation, next_payment.ref);
+    PLEDGER_TRY(pay);
+  }
+  return *pay ? pairs_->half_that_is_ending(**draw, **pay) : std::nullopt;
+}
+
 void Engine::on_entered(const wallet::RecordView& record) {
   if (unpaired_) return unpaired_->push_back(record);
   const bool is_payment = record->request().operation == to_wallet(Operation::pay);

@@ -47,6 +47,11 @@ class Engine final : public wallet::Contract {
   // and amount, which comes before it. That draw is refused if the line would not take the payment.
   Result<> enter_pairs(const wallet::Wallet& wallet, std::span<const wallet::Request> payments,
                        absl::FunctionRef<Result<>()> enter);
+  // Call it before a draw-and-pay is tried again. It gives the half of the last attempt whose
+  // outcome must be waited for first, if any. If another copy of the wallet may owe a withdrawal,
+  // this makes it.
+  Result<std::optional<wallet::Request>> end_last_attempt(wallet::Wallet& wallet,
+                                                          const wallet::Request& next_payment);
   const Pairs& pairs() const { return *pairs_; }
 
   // Whether the request is a payment to a bank that has committed.

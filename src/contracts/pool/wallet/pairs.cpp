@@ -161,6 +161,24 @@ Result<std::optional<Pair>> Pairs::pair_of(const wallet::Wallet& wallet,
   return pair;
 }
 
+bool Pairs::may_await_withdrawal(const wallet::Wallet& wallet, const wallet::RequestState& draw,
+                                 const std::optional<wallet::RequestState>& pay) const {
+  if (!has_failed(draw) || !draw.clerk.empty()) return false;
+  if (!pay) return true;
+  return has_failed(*pay) && pay->position < draw.position &&
+         !failed_pair_of(wallet, draw).value_or(std::nullopt);
+}
+
+std::optional<wallet::Request> Pairs::half_that_is_ending(const wallet::RequestState& draw,
+                                                          const wallet::RequestState& pay) const {
+  const wallet::RequestState& half = has_failed(draw) ? pay : draw;
+  if (half.outcome || !(has_failed(draw) || has_failed(pay))) return std::nullopt;
+  const RecordView record = host_.find_unsealed(half.request.operation, half.request.ref);
+  const Link* link = link_of(record->ticket());
+  const bool is_ending = record->saved.ruling || (link != nullptr && link->stage == Stage::drawing);
+  return is_ending ? std::optional(half.request) : std::nullopt;
+}
+
 std::string Pairs::name_of_bank(const Pair& pair) const {
   const wallet::SharedSeal& head = host_.follower().head();
   const notes::Member* bank = head ? head->registry().find(pair.pay.to.value()) : nullptr;

@@ -1,0 +1,16 @@
+# REC-6: a returned row that was being tried again still counted as committed
+
+**Found by** the tester of the record of requests.
+
+**How it showed.** `import --try-again` exited 2 and listed no row while the new payment awaited approval. After a rejection the result said so, but `by_row` said committed until a restart.
+
+**Cause.** Both of a file's counts took a commit for a row's last word. A returned payment is the one row that can have another round after it.
+
+**Fix.** `ImportAftermath` already followed returned rows. It now counts one that has been tried again by the status of its new payment, and the reply moves it out of `committed`. `by_row` keeps following committed payments.
+A retry of such rows that is sent twice gets the first one's answer, as for refused rows.
+
+**Cost.** One entry of a hash table for each payment of a file with pairs that has been asked about.
+
+**Limit.** As for a refused row, a try that is not a file's shows in the counts only once it has been approved or has an outcome.
+
+**Tests.** `Retrying.AReturnedRowThatIsTriedAgainStandsAsItsNewPayment`.
