@@ -249,6 +249,12 @@ The file of a bug that is fixed in part says what is left.
 | [REC-2: an unquoted comma in a name drew the column before the amount](bugs/REC-2-a-comma-in-a-name.md) | Fixed |
 | [REC-3: a reference that had lost its punctuation was drawn again](bugs/REC-3-lost-punctuation.md) | Fixed |
 | [REC-4: a total whose label had a number was drawn](bugs/REC-4-totals-with-numbers.md) | Fixed |
+| [REC-5: trying a pair again as soon as its draw was refused got a false conflict](bugs/REC-5-a-retry-that-came-too-soon.md) | Fixed |
+| [REC-6: a returned row that was being tried again still counted as committed](bugs/REC-6-a-returned-row-that-was-tried-again.md) | Fixed |
+| [REC-7: Try again on the page never worked for a corrected draw-and-pay row](bugs/REC-7-try-again-for-a-corrected-pair.md) | Fixed |
+| [REC-8: the page's list of entries did not stay true through a restore](bugs/REC-8-the-list-of-entries-through-a-restore.md) | Fixed |
+| [REC-9: after a restore, a pair that had failed since the backup was two rows](bugs/REC-9-a-failed-pair-after-a-restore.md) | Fixed |
+| [REC-10: a pair that was tried again at a second copy drew with no payment](bugs/REC-10-a-late-withdrawal-took-the-next-payment.md) | Fixed |
 | [STALL-1: a leader aborted when its log worked again](bugs/STALL-1-abort-after-a-failed-log-write.md) | Fixed |
 | [STALL-2: one hung disk blocked every election](bugs/STALL-2-hung-disk-blocks-elections.md) | Fixed |
 | [STALL-3: a leader that could not save seals kept the lead](bugs/STALL-3-leader-that-cannot-save-seals.md) | Fixed |
