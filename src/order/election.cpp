@@ -130,6 +130,8 @@ bool Election::would_support(const Sender& from, const RequestVote& request, Ins
   const Point last = local_.log.last();
   const bool is_loyal = now < loyal_until_ && !request.is_appointed;
   if (is_loyal || is_behind(request.last, last) || stage_ == Stage::vote) return false;
+  // Its vote would never leave, and the candidate's futile terms would hold back a better one.
+  if (local_.is_log_stuck(now)) return false;
   const RequestVote own{.last = last, .turn = turn()};
   return stage_ != Stage::pre_vote || outranks(from.id, request, local_.config.self, own);
 }

@@ -29,6 +29,20 @@ TEST(StuckDisk, AFollowerWhoseDiskHangsWhileTheLedgerIsIdleCostsOneRound) {
   EXPECT_TRUE(cluster.commits_on(cluster.all_but(first), 2s));
 }
 
+TEST(StuckDisk, AFollowerWhoseDiskHangsBacksNoCandidateThatTheOthersRefuse) {
+  Running cluster(3, 1, kTenMillisecondsApart);
+  const Nodes first = cluster.leader_and_next(2);
+  slow_syncs_of(cluster, first[1], 1h);
+  cluster.load(4s, 100ms);
+  // Only the leader gets this entry, so only the leader can be elected.
+  cluster.isolate({first[0]});
+  ASSERT_TRUE(cluster.propose(first[0]));
+  cluster.run_for(20ms);
+  cluster.pause(first[0], 1s);
+  cluster.heal();
+  EXPECT_TRUE(cluster.commits_on({first[0], first[2]}, 10s));
+}
+
 TEST(StuckDisk, AClusterWhoseDisksAllCrawlStillElectsAndCommits) {
   Running cluster(5, 1, kTenMillisecondsApart);
   const NodeId first = *cluster.leader();
