@@ -25,7 +25,7 @@ class VirtualProcess : public Loop, public Workers {
     for (Task& task : std::exchange(backlog_, {})) execute(task);
   }
   // Drops every task, and takes no more. Not from one of them.
-  void kill() {
+  virtual void kill() {
     is_alive_ = false;
     backlog_.clear();
     waiting_.clear();

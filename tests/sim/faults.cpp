@@ -22,7 +22,7 @@ void Faults::schedule(Duration span) {
                                    &Faults::crash_wallet,   &Faults::restore_wallet,
                                    &Faults::hinder_wallet,  &Faults::slow_link,
                                    &Faults::crash,          &Faults::crash_wallet_while_saving,
-                                   &Faults::fail_syncs};
+                                   &Faults::fail_syncs,     &Faults::hang_disks};
   // A few kinds, met often, go deeper than all kinds met now and then.
   std::vector<Fault> kinds(2 + dice_.below(10));
   for (Fault& kind : kinds) kind = dice_.pick(kAll);

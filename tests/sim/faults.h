@@ -26,7 +26,7 @@ class Faults {
 
  private:
   using Fault = void (Faults::*)();
-  enum class Spoiling : uint8_t { wipe, roll_back, damage, lose_file };
+  enum class Spoiling : uint8_t { wipe, roll_back, damage, lose_file, bad_sector };
   struct DiskImage {
     store::MemoryFileSystem disk;
     bool has_damaged_seals = false;
@@ -41,6 +41,7 @@ class Faults {
   void spoil_disks();
   void fill_disk();
   void fail_syncs();
+  void hang_disks();
   void slow_machine();
   void slow_link();
   void jump_calendar();

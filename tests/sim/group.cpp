@@ -57,7 +57,9 @@ void Group::start(NodeId id) {
   Machine& machine = machines_[id];
   if (machine.replica) return;
   Process& process = *(machine.process = &world_.start_process(fmt::format("g{}", id)));
-  const auto thread = [&]() -> Workers& { return process.add_thread(&machine.slowest_sync); };
+  const auto thread = [&]() -> Workers& {
+    return process.add_thread(&machine.slowest_sync, Process::Uses::disk);
+  };
   auto opened = group::Replica::open(
       {id, kGroup, key_, kept_log_bytes_},
       {process, thread(), thread(), thread(), *machine.disk,
@@ -134,7 +136,7 @@ void Group::strike() {
     stop(victim, cuts_power);
     undo_later([this, victim] { start(victim); });
   };
-  switch (dice_.below(9)) {
+  switch (dice_.below(10)) {
     case 0:
       return take_down(id, dice_.one_in(2));
     case 1:
@@ -154,6 +156,11 @@ void Group::strike() {
       weather_ = {
           .jitter = 50ms, .loss_percent = 10, .duplicate_percent = 10, .straggler_percent = 5};
       return undo_later([this] { weather_ = {}; });
+    case 7:
+      world_.trace("hang the disk of g{}", id);
+      machine.process->set_disk_hung(true);
+      return undos_.after(dice_.up_to(10s),
+                          [process = machine.process] { process->set_disk_hung(false); });
     default:
       const bool may_spoil = !spoiled_ || spoiled_ == id || is_trusted(*spoiled_);
       take_down(id, true);

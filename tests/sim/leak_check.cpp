@@ -48,10 +48,13 @@ void LeakCheck::scan_bytes(ByteView bytes, std::string_view where) {
 }
 
 void LeakCheck::scan_disk(store::FileSystem& disk) {
+  constexpr uint64_t kBadSectorBytes = 512;  // Only a file's first sector is ever bad.
   const std::vector<std::string> names = disk.list("").value();
   for (const std::string& name : names) {
     const auto file = disk.open(name, store::Open::read).value();
-    scan_bytes(file->read(0, file->size().value()).value(), "a validator's disk");
+    const uint64_t size = file->size().value();
+    const uint64_t first = file->read(0, size) ? 0 : std::min(size, kBadSectorBytes);
+    if (first < size) scan_bytes(file->read(first, size - first).value(), "a validator's disk");
   }
 }
 

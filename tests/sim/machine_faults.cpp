@@ -64,7 +64,7 @@ bool Faults::may_spoil(ValidatorId id) {
 
 void Faults::spoil_disks() {
   for (const ValidatorId id : victims((validators_.size() - 1) / 2)) {
-    may_spoil(id) ? spoil(id, Spoiling(dice_.below(4))) : take_down(id, true);
+    may_spoil(id) ? spoil(id, Spoiling(dice_.below(5))) : take_down(id, true);
   }
 }
 
@@ -75,18 +75,22 @@ void Faults::spoil(ValidatorId id, Spoiling kind) {
   Machine& machine = validators_[id];
   ++machine.spoilings;
   world_.trace("{} the disk of v{}",
-               std::array{"wipe", "roll back", "damage", "lose a file from"}[size_t(kind)], id);
+               std::array{"wipe", "roll back", "damage", "lose a file from",
+                          "ruin a sector of"}[size_t(kind)],
+               id);
   if (kind == Spoiling::damage) {
     machine.has_damaged_seals = true;
     for (uint64_t bits = 1 + dice_.below(3); bits > 0; --bits)
       validators_.disk(id).damage(dice_.next());
     return;
   }
-  if (kind == Spoiling::lose_file) {
+  if (kind == Spoiling::lose_file || kind == Spoiling::bad_sector) {
     machine.has_damaged_seals = true;
     store::MemoryFileSystem& disk = validators_.disk(id);
     const std::vector<std::string> names = disk.list("").value();
-    if (!names.empty()) PLEDGER_CHECK(disk.remove(dice_.pick(names)) && disk.sync_names());
+    if (names.empty()) return;
+    if (kind == Spoiling::bad_sector) return disk.ruin_first_sector(dice_.pick(names));
+    PLEDGER_CHECK(disk.remove(dice_.pick(names)) && disk.sync_names());
     return;
   }
   const DiskImage image = kind == Spoiling::wipe ? DiskImage{} : disk_images_.at(id);
@@ -121,6 +125,17 @@ void Faults::fail_syncs() {
   }
 }
 
+void Faults::hang_disks() {
+  for (const ValidatorId id :
+       dice_.one_in(4) ? validators_.all() : victims(validators_.size() / 2)) {
+    if (!validators_.is_up(id)) continue;
+    world_.trace("hang the disk of v{}", id);
+    Process& process = *validators_[id].process;
+    process.set_disk_hung(true);
+    undos_.after(dice_.up_to(10s), [&process] { process.set_disk_hung(false); });
+  }
+}
+
 // Crashes and failed writes must never leave a log that a power cut would show as damaged.
 void Faults::check_sound_disks() {
   for (const ValidatorId id : validators_.all()) {
@@ -149,6 +164,7 @@ void Faults::slow_link() {
     world_.trace("slow the link to v{}", id);
     auto& rate = validators_[id].link_bytes_per_second;
     rate = dice_.any_of({20'000, 200'000});
+    validators_[id].link_delay = dice_.any_of<Duration>({0ms, 50ms, 400ms});
     undos_.after(dice_.up_to(8s), [&rate] { rate.reset(); });
   }
 }

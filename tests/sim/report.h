@@ -31,6 +31,8 @@ enum class Promise : uint8_t {
   time_is_true,       // Seals' times rise, and a minority of clocks cannot advance them.
   nothing_leaks,      // No amount or reference is in a log, a message or a validator's disk.
   all_are_answered,   // Soon after the faults end, no request is open and all have recovered.
+  majority_serves,    // A minority's hung disks, bad sectors or poor links do not stop commits.
+  health_is_true,     // A validator whose disk hangs is not ready, and counts in no margin.
 };
 
 inline constexpr std::array kPromiseNames{
@@ -38,7 +40,7 @@ inline constexpr std::array kPromiseNames{
     "verdict_is_right", "root_window",      "reads_are_fresh", "minority_refuses",  "exactly_once",
     "refusal_is_true",  "saved_is_kept",    "decision_holds",  "reads_own_writes",  "books_balance",
     "lines_hold",       "lines_agree",      "locks_hold",      "acts_bind_at_once", "time_is_true",
-    "nothing_leaks",    "all_are_answered"};
+    "nothing_leaks",    "all_are_answered", "majority_serves", "health_is_true"};
 
 // Counts that show what the seeds reached.
 enum class Count : uint8_t {

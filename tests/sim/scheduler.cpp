@@ -21,19 +21,22 @@ bool Scheduler::run_for(Duration span) {
 
 class Process::Threads final : public Workers {
  public:
-  Threads(Process& process, const Duration* slowest, bool in_order)
-      : process_(process), slowest_(slowest), in_order_(in_order) {}
+  Threads(Process& process, const Duration* slowest, bool in_order, Uses uses)
+      : process_(process), slowest_(slowest), in_order_(in_order), uses_(uses) {}
 
   void run(Task work) override {
     const Duration done_at = process_.scheduler_.elapsed() + process_.dice_.up_to(*slowest_);
     last_done_at_ = in_order_ ? std::max(last_done_at_, done_at) : done_at;
-    process_.at(last_done_at_, std::move(work));
+    if (uses_ == Uses::no_disk) return process_.at(last_done_at_, std::move(work));
+    process_.at(last_done_at_,
+                [this, work = std::move(work)]() mutable { process_.use_disk(std::move(work)); });
   }
 
  private:
   Process& process_;
   const Duration* slowest_;
   bool in_order_;
+  Uses uses_;
   Duration last_done_at_{};
 };
 
@@ -56,8 +59,26 @@ void Process::after(Duration delay, Task task) {
   at(std::max(elapsed, scheduler_.elapsed()), std::move(task));
 }
 
-Workers& Process::add_workers(const Duration* slowest, bool in_order) {
-  return *workers_.emplace_back(std::make_unique<Threads>(*this, slowest, in_order));
+Workers& Process::add_workers(const Duration* slowest, bool in_order, Uses uses) {
+  return *workers_.emplace_back(std::make_unique<Threads>(*this, slowest, in_order, uses));
+}
+
+void Process::use_disk(Task work) {
+  if (!is_disk_hung_ && awaiting_disk_.empty()) return work();
+  awaiting_disk_.push_back(std::move(work));
+}
+
+void Process::set_disk_hung(bool is_hung) {
+  is_disk_hung_ = is_hung;
+  post([this] {
+    if (is_disk_hung_) return;
+    for (Task& work : std::exchange(awaiting_disk_, {})) work();
+  });
+}
+
+void Process::kill() {
+  VirtualProcess::kill();
+  awaiting_disk_.clear();
 }
 
 void Process::at(Duration elapsed, Task task) {

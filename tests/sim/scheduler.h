@@ -38,6 +38,8 @@ class Scheduler {
 // A process with a clock of its own that is fast or slow and may jump, and threads that take time.
 class Process final : public testing::VirtualProcess {
  public:
+  enum class Uses : uint8_t { no_disk, disk };
+
   Process(Scheduler& scheduler, Dice& dice, std::string name);
 
   Instant now() const override;
@@ -45,15 +47,24 @@ class Process final : public testing::VirtualProcess {
   void after(Duration delay, Task task) override;
 
   // Each task takes up to `*slowest`, and they finish in order unless it is a pool.
-  Workers& add_thread(const Duration* slowest) { return add_workers(slowest, true); }
-  Workers& add_pool(const Duration* slowest) { return add_workers(slowest, false); }
+  Workers& add_thread(const Duration* slowest, Uses uses = Uses::no_disk) {
+    return add_workers(slowest, true, uses);
+  }
+  Workers& add_pool(const Duration* slowest, Uses uses = Uses::no_disk) {
+    return add_workers(slowest, false, uses);
+  }
+
+  // Meanwhile no task of a thread that uses the disk finishes. The other threads go on.
+  void set_disk_hung(bool is_hung);
+  void kill() override;
 
   const std::string& name() const { return name_; }
 
  private:
   class Threads;
 
-  Workers& add_workers(const Duration* slowest, bool in_order);
+  Workers& add_workers(const Duration* slowest, bool in_order, Uses uses);
+  void use_disk(Task work);
   void at(Duration elapsed, Task task);
   void execute(Task& task) override;
 
@@ -64,6 +75,8 @@ class Process final : public testing::VirtualProcess {
   int64_t rate_per_mille_;
   int64_t usual_error_ms_;
   std::vector<std::unique_ptr<Workers>> workers_;
+  bool is_disk_hung_ = false;
+  std::vector<Task> awaiting_disk_;
 };
 
 }  // namespace pledger::sim

@@ -8,6 +8,7 @@
 #include "sim/faults.h"
 #include "sim/governors.h"
 #include "sim/history_check.h"
+#include "sim/lone_faults.h"
 #include "sim/read_ledger.h"
 #include "sim/stragglers.h"
 #include "testing/seeded_random.h"
@@ -217,6 +218,8 @@ class Simulation {
     report_[Count::seals] = seals.size();
     report_[Count::transactions] = seals.back().header.end - seals.front().header.end;
     report_[Count::terms] = validators_.status(validators_.present().front()).order.term;
+    if (report_.violations.empty())
+      LoneFaults(world_, validators_, relays_, seals.back().header).try_one();
   }
 
   World world_;

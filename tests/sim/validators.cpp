@@ -79,10 +79,10 @@ void Validators::start(ValidatorId id) {
                                    .feed_loop = process,
                                    .helpers = process.add_pool(work),
                                    .verifiers = process.add_pool(work),
-                                   .log = process.add_thread(sync),
+                                   .log = process.add_thread(sync, Process::Uses::disk),
                                    .replay = process.add_thread(work),
-                                   .archive = process.add_thread(sync),
-                                   .readers = process.add_pool(sync)};
+                                   .archive = process.add_thread(sync, Process::Uses::disk),
+                                   .readers = process.add_pool(sync, Process::Uses::disk)};
   machine.process = &process;
   start_node(id, threads);
 }
@@ -118,7 +118,7 @@ void Validators::send(ValidatorId from, ValidatorId to, validator::SharedBytes m
   if (wait > kLongestQueue) return;
   const Duration delay = wait + Duration(1s) * message->size() / *receiver.link_bytes_per_second;
   receiver.link_busy_until = world_.now() + delay;
-  world_.scheduler.after(delay, [=, this] { carry(from, to, message); });
+  world_.scheduler.after(delay + receiver.link_delay, [=, this] { carry(from, to, message); });
 }
 
 void Validators::carry(ValidatorId from, ValidatorId to, validator::SharedBytes message) {

@@ -14,6 +14,7 @@ struct Machine {
   Duration slowest_sync = 2ms;
   Duration slowest_work = 300us;
   std::optional<uint64_t> link_bytes_per_second;
+  Duration link_delay{};  // Only while it has a rate.
   Duration link_busy_until{};
   size_t spoilings = 0;            // Times that its disk was wiped, rolled back or damaged.
   bool has_damaged_seals = false;  // Perhaps: nothing notices until they are read.
