@@ -46,6 +46,15 @@ void Faults::strike_change(ValidatorId leader, const ValidatorIds& voters) {
 // Three founders become five while one is down. The other two then go back to their first disks,
 // so that the founders are a quorum of the set that all their logs name.
 void Faults::strike_growth(Duration span) {
+  if (world_.is_calm) return;
+  // A new ledger starts only once every founder has answered.
+  const auto has_started = [&](ValidatorId id) {
+    return validators_.is_up(id) && validators_.status(id).ready;
+  };
+  if (!std::ranges::all_of(std::array{0, 1, 2}, has_started)) {
+    return world_.scheduler.after(10ms, [=, this] { strike_growth(span); });
+  }
+  back_up();
   validators_.stop(2, false);
   validators_[2].is_kept_down = true;
   undos_.after(span, [this] {
