@@ -88,7 +88,7 @@ TEST_F(Paired, ItCanBeTriedAgainAsSoonAsOneHalfHasFailed) {
     SCOPED_TRACE(first);
     draw_and_pay(pair(first, "200"), 0);
     ASSERT_EQ(decide("approver", "reject", half(first, pair(first, "200"))).status, 200);
-    const json failed = get("/v1/requests?wait=30&operation=" + first + "&ref=" + first);
+    const json failed = get(fmt::format("/v1/requests?wait=30&operation={0}&ref={0}", first));
     const Response second = draw_and_pay(retry_of(pair(first, "5"), failed));
     ASSERT_EQ(second.status, 200) << second.text;
     EXPECT_EQ(second.json()["pay"]["status"], "committed");
