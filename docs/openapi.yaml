@@ -1577,6 +1577,7 @@ paths:
                   leader: {type: [integer, "null"]}
                   term: {type: integer}
                   state: {enum: [trusted, recovering, copying, cannot_write]}
+                  blank: {type: boolean, description: "It is new or has lost its log, and so does not count yet."}
                   may_fail: {type: integer}
                   waiting_for: {type: array, items: {type: integer}}
                   others: {type: array, items: {type: string}}

@@ -209,6 +209,9 @@ The file of a bug that is fixed in part says what is left.
 | [MONEY-2: after a restart, a wallet's own acceptances committed after its stop](bugs/MONEY-2-acceptances-from-before-a-restart.md) | Fixed |
 | [MONEY-3: a new clerk with a removed clerk's name was told to wire](bugs/MONEY-3-a-removed-clerks-name.md) | Fixed |
 | [MONEY-4: a draw-and-pay that failed under 0.3 was still split on the page](bugs/MONEY-4-a-pair-that-failed-under-0.3.md) | Fixed |
+| [NODE-5: two members that had lost only their stores waited for good](bugs/NODE-5-two-lost-stores.md) | Fixed |
+| [NODE-6: a validator died when the reader of its log went away](bugs/NODE-6-a-closed-log.md) | Fixed |
+| [NODE-9: `group replace` took a blank successor for the third member](bugs/NODE-9-a-blank-third-member.md) | Fixed |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
 | [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
 | [OPS-3: a group that was declared restored served old tokens at first](bugs/OPS-3-restored-group-serves-old-tokens.md) | Fixed |
@@ -291,6 +294,7 @@ The file of a bug that is fixed in part says what is left.
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
 | [TEST-5: slips in the manual](bugs/TEST-5-slips-in-the-manual.md) | Fixed |
 | [TEST-6: the simulator called a true refusal false](bugs/TEST-6-a-true-refusal-called-false.md) | Fixed |
+| [TEST-7: the simulator's old disks from before a change never struck](bugs/TEST-7-a-fault-that-never-struck.md) | Fixed |
 | [WIRE-1: `wallet accept` exited 0 for two clerks](bugs/WIRE-1-two-commands-told-to-wire.md) | Fixed |
 | [WIRE-2: asking after an acceptance gave another request's success](bugs/WIRE-2-anothers-answer-to-an-acceptance.md) | Fixed |
 | [WIRE-3: a file of acceptances told two clerks to wire, or none](bugs/WIRE-3-files-of-acceptances.md) | Fixed |

@@ -20,7 +20,10 @@ void mask_stop_signals(int how) {
 
 }  // namespace
 
-StopSignal::StopSignal() { mask_stop_signals(SIG_BLOCK); }
+StopSignal::StopSignal() {
+  mask_stop_signals(SIG_BLOCK);
+  std::signal(SIGPIPE, SIG_IGN);  // A server must outlive the reader of its log.
+}
 
 StopSignal::~StopSignal() { mask_stop_signals(SIG_UNBLOCK); }
 

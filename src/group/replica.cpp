@@ -53,7 +53,6 @@ Result<std::unique_ptr<Replica>> Replica::open(Setup setup, Ports ports, Events 
   PLEDGER_TRY(applied);
   found.applied = *applied;
   const order::Index base = found.saved.base.index;
-  if (applied->point.index < base) found.saved.hard_state.blank = true;
   std::unique_ptr<Replica> replica(
       new Replica(std::move(setup), std::move(ports), std::move(events), std::move(found)));
   replica->taker_.need(base, std::nullopt);
@@ -134,6 +133,8 @@ void Replica::drain() {
   const bool has_stalled = now - kStall > wake_at_;
   notice_damage();
   core_.set_host_busy_since(busy_since());
+  // A member whose log is whole votes, even while its store is still to come.
+  core_.set_may_lead(applier_.applied().index >= status().base);
   order::Output output = core_.drain(now);
   wake_at_ = output.wake_at;
   wake_alarm_.ring_by(wake_at_);

@@ -214,6 +214,25 @@ TEST_F(GroupTest, AMemberThatIsEmptyOrFarBehindTakesACopy) {
   EXPECT_LT(disk.folder().used_bytes(), 4 * kKeptLogBytes);
 }
 
+TEST_F(GroupTest, TwoMembersThatLostOnlyTheirStoresTakeCopiesAndServe) {
+  const NodeId first = settled_leader();
+  for (int index = 0; index < 40; ++index) {
+    ASSERT_TRUE(commit(first, row(std::to_string(index), kKeptLogBytes / 8)));
+  }
+  const NodeId whole = (first + 1) % kMembers;
+  loop.run_for(1s);
+  for (NodeId id = 0; id < kMembers; ++id) {
+    stop(id);
+    if (id != whole) machines[id].disk->put_back({machines[id].disk->folder()});
+  }
+  for (NodeId id = 0; id < kMembers; ++id) start(id);
+  loop.run_for(30s);
+  ASSERT_TRUE(leader());
+  EXPECT_TRUE(commit(leader().value(), row("after")));
+  loop.run_for(1s);
+  for (NodeId id = 0; id < kMembers; ++id) EXPECT_TRUE(has(id, "39") && has(id, "after")) << id;
+}
+
 TEST_F(GroupTest, OnASlowLinkEachPartOfACopyIsSentOnceAndTheLeaderStays) {
   const NodeId first = settled_leader();
   const NodeId other = (first + 1) % kMembers;

@@ -139,6 +139,16 @@ class GroupSlipsTest(unittest.TestCase):
         eventually(lambda: self.status(2).get("member") == 2, "the third member to answer")
         self.replace(1)
 
+    def test_a_blank_successor_does_not_pass_for_the_third_member(self) -> None:
+        self.start_group()
+        self.kill(1)
+        self.replace(1)
+        self.kill(2)
+        self.start(1)
+        eventually(lambda: self.status(1).get("member") == 1 and self.status(0)["leader"] is None,
+                   "the successor to run with no leader")
+        self.assertIn("go-alone", self.replace(2, exits=1))
+
     def test_going_alone_can_be_finished_after_it_was_cut_short(self) -> None:
         self.start_group()
         self.wallet("draw", "held", "500.00", exits=3)

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import subprocess
 import unittest
 from collections.abc import Callable
 from contextlib import closing
@@ -10,7 +11,7 @@ from pathlib import Path
 
 from described import Client
 from local_cluster import eventually, pledger, running_cluster, validator_name
-from promises.program import configure, run, run_exiting
+from promises.program import PLEDGER, configure, run, run_exiting
 from wallet_case import WalletCase
 
 PASSWORD = "a long enough password"
@@ -206,6 +207,24 @@ class FullValidatorsTest(unittest.TestCase):
         reserve(1, 1)
         eventually(lambda: said_by_readyz(admin) == b"ready\n", "the wallet to be ready")
         eventually(lambda: admin("listClerks")["recorded"], "the ledger's mark")
+
+
+class ClosedLogTest(unittest.TestCase):
+    def test_a_validator_outlives_the_reader_of_its_log(self) -> None:
+        cluster = self.enterContext(running_cluster(exporters=1))
+        name = validator_name(0)
+        cluster.run("stop", "--only", name)
+        reading, writing = os.pipe()
+        os.close(reading)
+        with subprocess.Popen([PLEDGER, "validator", "run", "--config",
+                               cluster.folder / name / "validator.toml"], stderr=writing) as part:
+            os.close(writing)
+            try:
+                eventually(lambda: part.poll() is not None
+                           or cluster.status()["validators"][0].get("trusted"), "it to be trusted")
+                self.assertIsNone(part.poll())
+            finally:
+                part.terminate()
 
 
 def expire(file: Path, authority: Path) -> None:

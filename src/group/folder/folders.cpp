@@ -220,9 +220,15 @@ Result<> check_third_is_left(const Member& survivor, NodeId replaced) {
   PLEDGER_TRY(own);
   if (own->is_null() || !(*own)["leader"].is_null()) return {};
   const NodeId third = 0 + 1 + 2 - survivor.self - replaced;
-  const auto status = ask_status(survivor.roster, third);
+  auto status = ask_status(survivor.roster, third);
   PLEDGER_TRY(status);
-  if (!status->is_null()) return {};
+  if (!status->is_null()) {
+    if ((*status)["blank"] != true) return {};
+    return fail("alone", fmt::format("member {} is blank, and a new member needs both others, so "
+                                     "nothing was changed. Bring member {} back. If it is lost, "
+                                     "stop member {} and run `pledger wallet group go-alone`",
+                                     third, replaced, third));
+  }
   return fail("alone", fmt::format("member {} does not answer either, and a new member needs both "
                                    "others, so nothing was changed. Start that member. If it is "
                                    "lost too, run `pledger wallet group go-alone`",

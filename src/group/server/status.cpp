@@ -36,6 +36,7 @@ net::HttpReply status_reply(NodeId self, const Replica& replica, const Roster& r
                            {"leader", status.leader ? nlohmann::json(*status.leader) : nullptr},
                            {"term", status.term},
                            {"state", state_of(replica, status)},
+                           {"blank", status.standing == order::Standing::blank},
                            {"may_fail", may_fail(replica, status)},
                            {"waiting_for", status.waiting_for},
                            {"others", others}},
