@@ -56,6 +56,15 @@ Result<store::OrderLog> open_log(store::FileSystem& folder, const GroupId& group
   return open_log(folder, group, segment_bytes, saved);
 }
 
+bool is_unreadable(Disk& disk, const GroupId& group) {
+  order::Saved saved;
+  const auto opened =
+      open_log(disk.folder(), group, kAnySegmentSize, saved).and_then([&](const auto&) {
+        return disk.open_store();
+      });
+  return !opened && opened.error().code == store::kUnreadable;
+}
+
 Result<> found_store(wallet::Storage& storage, const GroupId& group) {
   PLEDGER_TRY(
       storage.apply({.tables = {{kTable, {{kOnlyRow, encode(Applied{group, kFounding})}}}}}));

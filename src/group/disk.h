@@ -6,6 +6,7 @@
 
 #include "group/entries.h"
 #include "store/order_log.h"
+#include "store/wary_disk.h"
 
 namespace pledger::group {
 
@@ -19,6 +20,8 @@ class Disk {
 
   // Holds the log and the two copies.
   virtual store::FileSystem& folder() = 0;
+  // At first a log or a store that cannot be read gives kUnreadable, and is not set aside.
+  virtual void set_doubt(store::Doubt /*doubt*/) {}
   // Makes an empty store if there is none.
   virtual Result<std::shared_ptr<wallet::Storage>> open_store() = 0;
   // How large a copy of the store would be.
@@ -51,6 +54,9 @@ struct Applied {
 
 Result<store::OrderLog> open_log(store::FileSystem& folder, const GroupId& group,
                                  uint64_t segment_bytes, order::Saved& saved);
+
+// Opens the log and the store, and closes them again.
+bool is_unreadable(Disk& disk, const GroupId& group);
 
 // A new group needs the first done to one store, a copy of that store for each other member, and
 // the second done to each member's folder.

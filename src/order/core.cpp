@@ -214,16 +214,15 @@ void Core::receiving_from(NodeId peer, Instant now) {
 std::optional<Continuity> Core::continuity() const {
   const Local& local = parts_->local;
   const Log& log = local.log;
-  if (local.recovery.standing() != Standing::trusted || parts_->write_failed ||
-      !log.settled_write() || !log.hard_state_synced() || log.synced_index() != log.last().index) {
+  if (local.recovery.standing() != Standing::trusted || !log.hard_state_synced())
     return std::nullopt;
-  }
-  return Continuity{local.recovery, local.last_read, log.hard_state(), log.last()};
+  return Continuity{local.recovery, local.last_read, log.hard_state(),
+                    log.point_at(std::max(log.synced_index(), log.base().index))};
 }
 
 void Core::continue_from(const Continuity& earlier) {
   Local& local = parts_->local;
-  if (local.log.hard_state() != earlier.hard_state || local.log.last() != earlier.last) return;
+  if (local.log.hard_state() != earlier.hard_state || !local.log.matches(earlier.synced)) return;
   local.recovery = earlier.recovery;
   local.last_read = earlier.last_read;
 }

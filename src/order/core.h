@@ -59,7 +59,7 @@ struct Continuity {
   Recovery recovery;
   ReadId last_read = 0;  // A leader remembers which reads it has confirmed to this nonce.
   HardState hard_state;
-  Point last;
+  Point synced;  // It has promised nothing past this.
 };
 
 class Core {
@@ -70,9 +70,9 @@ class Core {
 
   [[nodiscard]] Output drain(Instant now);
 
-  // None unless the node is trusted and all that it has written is durable. Destroy this core next.
+  // None unless the node is trusted and its vote is durable. Destroy this core next.
   std::optional<Continuity> continuity() const;
-  // Before any other call. It does nothing unless the disk is as the earlier core left it.
+  // Before any other call. It does nothing unless the disk has all that the earlier core synced.
   void continue_from(const Continuity& earlier);
 
   void receive(NodeId from, Message message, Instant now);

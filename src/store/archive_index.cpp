@@ -79,7 +79,7 @@ Result<> ArchiveIndex::write(ledger::SealNumber first, std::span<const SealSlot>
 
 Result<> ArchiveIndex::write_in_new_file(ledger::SealNumber first,
                                          std::span<const SealSlot> slots) const {
-  auto entries = first == segment_ ? Bytes() : read_around_bad_sectors(disk_, name_);
+  auto entries = first == segment_ ? Bytes() : read_whole(disk_, name_);  // See `recover`.
   PLEDGER_TRY(entries);
   entries->resize((first - segment_) * kEntryBytes);
   std::ranges::copy(entries_of(first, slots), std::back_inserter(*entries));

@@ -27,6 +27,7 @@ struct Inode {
   bool has_bad_sector = false;
   bool refuses_writes = false;
   bool is_ruined = false;
+  bool fails_reads = false;
   // Sectors that a failed sync left only in memory, by their offsets, with what the disk has. As on
   // ext4, no later write to one reaches the disk until the memory has been dropped.
   std::map<uint64_t, Bytes> forgotten;
@@ -184,7 +185,9 @@ class MemoryFileSystem::Handle final : public File {
     const std::lock_guard lock(disk_->mutex);
     PLEDGER_TRY(require_open());
     if (offset + size > inode_->content.size()) return fail(kDamaged, "a file is cut short");
-    if (inode_->has_bad_sector && offset < kSectorBytes) return fail(kDamaged, "a bad sector");
+    if (inode_->fails_reads || (inode_->has_bad_sector && offset < kSectorBytes)) {
+      return fail(kDamaged, "a bad sector");
+    }
     return to_bytes(ByteView(inode_->content).subspan(offset, size));
   }
 
@@ -325,6 +328,13 @@ void MemoryFileSystem::set_capacity(uint64_t bytes) {
 uint64_t MemoryFileSystem::used_bytes() const {
   const std::lock_guard lock(disk_->mutex);
   return disk_->image.used_bytes();
+}
+
+void MemoryFileSystem::fail_reads(std::optional<std::string> prefix) {
+  const std::lock_guard lock(disk_->mutex);
+  for (const auto& [name, inode] : disk_->image.names) {
+    inode->fails_reads = prefix && name.starts_with(*prefix);
+  }
 }
 
 void MemoryFileSystem::ruin_first_sector(const std::string& name) {

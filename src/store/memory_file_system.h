@@ -36,6 +36,9 @@ class MemoryFileSystem final : public FileSystem {
   // Writes that would take the files past this many bytes in all fail with kDiskFull.
   void set_capacity(uint64_t bytes);
   uint64_t used_bytes() const;
+  // Until it is called with none, the files whose names now start with `prefix` read as if every
+  // sector were bad. No byte is harmed.
+  void fail_reads(std::optional<std::string> prefix);
   // That part of that file can never be read or written again.
   void ruin_first_sector(const std::string& name);
   // That name is still listed, but can no longer be opened, renamed or removed.

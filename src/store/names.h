@@ -5,6 +5,7 @@ namespace pledger::store {
 
 inline constexpr const char* kIdentityName = "identity";
 inline constexpr const char* kCheckpointName = "checkpoint";
+inline constexpr const char* kSuspectRunsName = "suspect-runs";
 inline constexpr const char* kSnapshotName = "snapshot";
 inline constexpr const char* kAddressName = "address";
 

@@ -30,6 +30,7 @@ Result<std::unique_ptr<NullifierStore>> NullifierStore::open(FileSystem& disk,
     store->adopt(RunTree({}, sizes.filter_budget_bytes));
   }
   PLEDGER_TRY(store->remove_unlisted_runs());
+  if (disk.open(kSuspectRunsName, Open::read)) PLEDGER_TRY(disk.remove(kSuspectRunsName));
   return store;
 }
 
@@ -40,10 +41,17 @@ Result<> NullifierStore::load() {
   PLEDGER_TRY(file);
   auto tree = RunTree::load(disk_, file->runs, sizes_.filter_budget_bytes);
   PLEDGER_TRY(tree);
+  PLEDGER_TRY(check_suspect_runs(*tree));
   for (const RunLabel& label : file->runs) next_run_ = std::max(next_run_, label.number + 1);
   hashes_ = RecentHashes(file->key);
   saved_state_ = std::move(file->state);
   adopt(std::move(*tree));
+  return {};
+}
+
+Result<> NullifierStore::check_suspect_runs(const RunTree& tree) {
+  if (!disk_.open(kSuspectRunsName, Open::read)) return {};
+  for (const auto& run : tree.runs()) PLEDGER_TRY(run->read_entries(disk_));
   return {};
 }
 
@@ -110,6 +118,15 @@ Result<Bytes> NullifierStore::export_portion(uint32_t index, uint32_t count, led
     // A merge may have removed a run meanwhile, which is no damage.
     if (tree == shared_tree()) return fail(note_failure(portion.error()));
   }
+}
+
+size_t NullifierStore::scrub(uint64_t turn) {
+  const std::shared_ptr<const RunTree> tree = shared_tree();
+  const RunTree::Runs& runs = tree->runs();
+  if (runs.empty()) return 0;
+  const auto entries = runs[turn % runs.size()]->read_entries(disk_);
+  if (!entries && tree == shared_tree()) note_failure(entries.error());
+  return entries ? entries->size() : 0;
 }
 
 void NullifierStore::add(std::span<const ledger::SpentEntry> entries) {
@@ -217,8 +234,9 @@ Result<> NullifierStore::write_runs(RunTree::Runs& runs, const Lot& lot) {
 Error NullifierStore::note_failure(Error error) {
   if (!is_lost(error)) return error;
   damaged_ = true;
-  // If this fails too, the damage is found again after the next opening.
-  std::ignore = erase(disk_);
+  // The read may work next time, so the next opening decides. If this fails too, any damage is
+  // found again after that.
+  std::ignore = disk_.open(kSuspectRunsName, Open::create);
   return {kDamaged, std::move(error.message)};
 }
 

@@ -12,8 +12,8 @@
 
 namespace pledger::store {
 
-// Thrown if the files cannot be read. Stop answering and open again: if they were damaged, the
-// store then starts empty, to be filled from the archive.
+// Thrown if the files cannot be read. Stop answering and open again, which reads them all: if they
+// are damaged, the store then starts empty, to be filled from the archive.
 class NullifiersUnreadable : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
@@ -40,20 +40,22 @@ class NullifierStore final : public ledger::SpentSet {
   void add(std::span<const ledger::SpentEntry> entries) override;
   void forget_from(ledger::Position first) override;  // Never back past a `freeze`.
 
-  // These three may be called from any thread.
+  // These four may be called from any thread.
   // Whether some runs have no filter, so that lookups go to the disk.
   bool reads_disk() const { return reads_disk_; }
   // Starts the reads that `find` will need for these, and does not wait for them.
   void read_ahead(std::span<const ledger::Nullifier> nullifiers) const;
   // For NullifierImport: the saved entries from before position `end`, in one of `count` parts.
   Result<Bytes> export_portion(uint32_t index, uint32_t count, ledger::Position end);
+  // Reads the run whose turn it is, and returns how many bytes. `maintain` reports any damage.
+  size_t scrub(uint64_t turn);
 
   size_t added_since_freeze() const { return added_; }
   bool has_frozen() const { return has_frozen_; }
   // Sets aside what was added, for `maintain` to save atomically with `state`. Needs !has_frozen().
   void freeze(Bytes state);
 
-  bool needs_maintenance() const { return has_frozen_ || has_merge_; }
+  bool needs_maintenance() const { return has_frozen_ || has_merge_ || damaged_; }
   bool overloaded() const;
   // Saves what is frozen, calling `before_saving` first, or else does one merge.
   Result<> maintain(const std::function<Result<>()>& before_saving = {});
@@ -75,6 +77,7 @@ class NullifierStore final : public ledger::SpentSet {
       : disk_(disk), sizes_(sizes), active_(room_for(sizes.run_entries)) {}
   static size_t room_for(size_t entries) { return entries + entries / 8; }
   Result<> load();
+  Result<> check_suspect_runs(const RunTree& tree);
   Result<> remove_unlisted_runs();
   Result<> save_frozen();
   Result<> merge(const RunTree::Merge& due);

@@ -11,7 +11,7 @@ Context::Context(Setup given, const Ports& ports)
     : setup(std::move(given)),
       threads(ports.threads),
       transport(ports.transport),
-      disk(ports.disk),
+      wary_disk(ports.disk),
       verifier(ports.verifier),
       rules(setup.genesis->charter),
       signer(setup.secrets.signer),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/wary_disk.h"
 #include "validator/messages.h"
 #include "validator/metrics.h"
 #include "validator/setup.h"
@@ -35,7 +36,8 @@ struct Context {
   const Threads threads;
   const Instant started_at = now();
   Transport& transport;
-  store::FileSystem& disk;
+  store::WaryDisk wary_disk;  // The supervisor says what it doubts.
+  store::FileSystem& disk = wary_disk;
   const proof::Verifier& verifier;
   BodyRules rules;
   const crypto::Signer signer;

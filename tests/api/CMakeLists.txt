@@ -1,4 +1,10 @@
 if(PLEDGER_TESTS)
+  add_library(failing_reads MODULE failing_reads.cpp)
+  set_target_properties(failing_reads PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+  target_compile_options(failing_reads PRIVATE -fno-sanitize=all)
+  target_link_options(failing_reads PRIVATE -fno-sanitize=all LINKER:--defsym=pread=failing_pread
+                      LINKER:--defsym=pread64=failing_pread)
+
   pledger_python_test(api_test)
   pledger_python_test(backups_test)
   pledger_python_test(bench_command_test)
@@ -11,6 +17,7 @@ if(PLEDGER_TESTS)
   pledger_python_test(long_extract_test)
   pledger_python_test(operator_test)
   pledger_python_test(own_receipt_test)
+  pledger_python_test(passing_faults_test)
   pledger_python_test(pledge_test)
   pledger_python_test(spreadsheets_test)
   pledger_python_test(store_faults_test)

@@ -23,12 +23,23 @@ class MemberDisk final : public Disk {
   MemberDisk(fs::path data, const notes::Seed& seed, std::unique_ptr<store::FileSystem> folder)
       : data_(std::move(data)), seed_(seed), folder_(std::move(folder)) {}
 
-  store::FileSystem& folder() override { return *folder_; }
+  store::FileSystem& folder() override { return wary_folder_; }
+
+  void set_doubt(store::Doubt doubt) override {
+    wary_folder_.set_doubt(doubt);
+    doubts_store_ = doubt != store::Doubt::none;
+  }
 
   // A member whose store is too damaged to open goes on as if it had none, and so takes a copy.
   Result<std::shared_ptr<wallet::Storage>> open_store() override {
     auto storage = open_existing_store();
-    if (storage || !is_damage(storage.error())) return storage;
+    if (storage) return storage;
+    const bool has_failed_read = storage.error().message == wallet::unreadable_store().message;
+    if (has_failed_read && doubts_store_) {
+      return fail(store::kUnreadable,
+                  "wallet.db cannot be read, and is kept until others can replace it");
+    }
+    if (!has_failed_read && !is_damage(storage.error())) return storage;
     const fs::path store = data_ / service::kStoreFile;
     const fs::path aside = fs::path(store).concat(".damaged");
     spdlog::error("{} is damaged. It is set aside as {}, and this member needs a copy",
@@ -90,6 +101,8 @@ class MemberDisk final : public Disk {
   const fs::path data_;
   const notes::Seed seed_;
   std::unique_ptr<store::FileSystem> folder_;
+  store::WaryDisk wary_folder_{*folder_};
+  bool doubts_store_ = true;
 };
 
 }  // namespace

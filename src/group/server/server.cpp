@@ -5,6 +5,7 @@
 #include "base/files.h"
 #include "group/folder/folders.h"
 #include "group/folder/member_disk.h"
+#include "group/server/disk_wait.h"
 #include "group/server/forwarder.h"
 #include "group/server/links.h"
 #include "group/server/repairs.h"
@@ -56,12 +57,12 @@ class Process final : public service::Server {
     }
     disk_ = std::move(*disk);
     self_ = member->self;
-    Result<> opened;
-    loop_.call([&] {
-      opened =
-          open_replica(member->roster.group).and_then([&] { return open_links(file, *member); });
-      if (!opened) replica_.reset();
-    });
+    Result<> opened = join(file, *member, store::Doubt::all);
+    if (!opened && opened.error().code == store::kUnreadable) {
+      spdlog::error("{}", opened.error().message);
+      opened = wait_for_disk(*disk_, file, *member, config_.listen.host)
+                   .and_then([&](store::Doubt doubt) { return join(file, *member, doubt); });
+    }
     PLEDGER_TRY(opened);
     // Only the leader knows the clerks, so a call is not screened before its body has come.
     return service::listen(
@@ -76,6 +77,17 @@ class Process final : public service::Server {
   }
 
  private:
+  Result<> join(const MemberFile& file, const Member& member, store::Doubt doubt) {
+    Result<> opened;
+    loop_.call([&] {
+      disk_->set_doubt(doubt);
+      opened = open_replica(member.roster.group).and_then([&] { return open_links(file, member); });
+      disk_->set_doubt(store::Doubt::all);
+      if (!opened) replica_.reset();
+    });
+    return opened;
+  }
+
   Result<> open_replica(const GroupId& group) {
     return Replica::open(
                {self_, group, key_of_group(materials_.seed)},

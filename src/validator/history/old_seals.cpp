@@ -20,7 +20,8 @@ OldSeals::OldSeals(Context& context, const Cadence& cadence,
            .record_due = [this] { events_.record_due(); },
            .seal_damaged = on_damage()}),
       shard_scrub_(context, keeper_),
-      seal_scrub_(context, archive_, head.seal, on_damage()) {}
+      seal_scrub_(context, archive_, head.seal, on_damage()),
+      run_scrub_(context, stored) {}
 
 // The archive cannot tell a seal that it dropped from one that it lost.
 Callback<ledger::SealNumber> OldSeals::on_damage() {

@@ -52,6 +52,7 @@ class OldSeals {
   CodingRounds rounds_;
   ShardScrub shard_scrub_;
   SealScrub seal_scrub_;
+  RunScrub run_scrub_;
 };
 
 }  // namespace pledger::validator

@@ -10,6 +10,7 @@ constexpr size_t kScrubbedBytesInStep = 256 << 10;
 constexpr size_t kBytesOfOpening = 16 << 10;  // What a small read is taken to cost.
 // Between rounds, so that a small ledger is not read without pause.
 constexpr Duration kRoundGap = 5s;
+constexpr Duration kRunGap = 1s;
 
 Duration time_to_scrub(const Context& context, size_t bytes) {
   return time_to_move(bytes, context.setup.policy.history.scrub_bytes_per_s);
@@ -127,6 +128,23 @@ void SealScrub::step() {
         next_ = read.next > last ? 0 : read.next;
         alarm_.ring_by(context_.now() +
                        (next_ == 0 ? kRoundGap : time_to_scrub(context_, read.bytes)));
+      }));
+}
+
+RunScrub::RunScrub(Context& context, std::shared_ptr<store::StoredLedger> stored)
+    : context_(context),
+      stored_(std::move(stored)),
+      turn_(crypto::random<uint32_t>()),
+      alarm_(context.threads.loop, [this] { step(); }) {
+  alarm_.ring_by(context.now() + kRoundGap);
+}
+
+void RunScrub::step() {
+  offload(
+      context_.threads.readers, context_.threads.loop,
+      [stored = stored_, turn = turn_++] { return stored->nullifiers().scrub(turn); },
+      lifetime_.guard([this](size_t bytes) {
+        alarm_.ring_by(context_.now() + std::max(kRunGap, time_to_scrub(context_, bytes)));
       }));
 }
 

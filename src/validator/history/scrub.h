@@ -44,4 +44,19 @@ class SealScrub {
   Lifetime lifetime_;
 };
 
+// Reads the runs of nullifiers in turn.
+class RunScrub {
+ public:
+  RunScrub(Context& context, std::shared_ptr<store::StoredLedger> stored);
+
+ private:
+  void step();
+
+  Context& context_;
+  std::shared_ptr<store::StoredLedger> stored_;
+  uint64_t turn_;
+  Alarm alarm_;
+  Lifetime lifetime_;
+};
+
 }  // namespace pledger::validator

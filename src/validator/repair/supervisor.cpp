@@ -8,6 +8,8 @@ namespace pledger::validator {
 namespace {
 
 constexpr Duration kRestartDelay = 500ms;
+// With too few peers to be heard, only this long a fault gives up what the disk can make again.
+constexpr Duration kLongestDoubt = 120s;
 
 }  // namespace
 
@@ -32,6 +34,8 @@ void Supervisor::receive(ValidatorId from, Message message) {
     context_.send(from, SealCopies{.first = seals->first});
   } else if (snapshot_) {
     snapshot_->receive(from, std::move(message));
+  } else if (const auto* sent = std::get_if<order::Message>(&message); sent != nullptr && watch_) {
+    watch_->hear(from, *sent, context_.now());
   }
 }
 
@@ -50,8 +54,18 @@ void Supervisor::after_writes(Task task) const {
   });
 }
 
+store::Doubt Supervisor::doubt() const {
+  const Instant now = context_.now();
+  if (!watch_) return store::Doubt::all;
+  const ledger::ValidatorIds& voters = context_.validators()->voters();
+  if (watch_->others_can_mend({voters.begin(), voters.end()}, now)) return store::Doubt::none;
+  return now - watch_->silent_since() < kLongestDoubt ? store::Doubt::all : store::Doubt::promises;
+}
+
 void Supervisor::open() {
-  const auto open_disk = [&context = context_, erase = must_erase_]() -> Result<Storage> {
+  const auto open_disk = [&context = context_, erase = must_erase_,
+                          doubt = doubt()]() -> Result<Storage> {
+    context.wary_disk.set_doubt(doubt);
     if (erase) PLEDGER_TRY(erase_storage(context.disk, context.rules.ledger()));
     return open_storage(context.disk, context.setup, context.verifier);
   };
@@ -62,7 +76,13 @@ void Supervisor::open() {
 }
 
 void Supervisor::opened(Result<Storage> storage) {
-  if (!storage) return restart(storage.error());
+  // While it runs, what cannot be read is only fetched again, or left to the next opening.
+  context_.wary_disk.set_doubt(store::Doubt::none);
+  if (!storage) {
+    if (!watch_ && storage.error().code == store::kUnreadable) watch_.emplace(context_.now());
+    return restart(storage.error());
+  }
+  watch_.reset();
   PLEDGER_CHECK(!replica_ && !snapshot_);  // Only one of them writes the disk at a time.
   must_erase_ = false;
   problem_.reset();
@@ -104,6 +124,9 @@ void Supervisor::fetched_snapshot(const Result<>& fetched) {
 }
 
 void Supervisor::restart(const Error& error) {
+  if (replica_ && (error.code == store::kIoError || error.code == store::kDamaged)) {
+    continuity_ = replica_->continuity();
+  }
   close();
   if (error.code == ledger::kNeedsUpgrade) {  // Starting again would only meet it again.
     problem_ = error.message;

@@ -1,13 +1,15 @@
 #pragma once
 
+#include "order/peer_watch.h"
 #include "validator/repair/snapshot_fetch.h"
 #include "validator/replica.h"
 
 namespace pledger::validator {
 
-// Opens the storage and runs a replica on it. After a fault it starts another, which is the same
-// as restarting the process; after divergence it erases the disk first. In place of a replica that
-// is far behind, it fetches a snapshot. At what only a later release can read, it halts.
+// Opens the storage and runs a replica on it. After a fault it starts another, which keeps the
+// first one's standing if the disk was at fault; after divergence it erases the disk first. In
+// place of a replica that is far behind, it fetches a snapshot. At what only a later release can
+// read, it halts.
 class Supervisor {
  public:
   Supervisor(Context& context, FeedServer& feed);
@@ -19,6 +21,7 @@ class Supervisor {
 
  private:
   void after_writes(Task task) const;
+  store::Doubt doubt() const;
   void open();
   void opened(Result<Storage> storage);
   void close();
@@ -32,7 +35,8 @@ class Supervisor {
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<SnapshotFetch> snapshot_;
   std::optional<std::string> problem_;
-  std::optional<order::Continuity> continuity_;  // While a snapshot stands in for the replica.
+  std::optional<order::Continuity> continuity_;  // From one replica to the next.
+  std::optional<order::PeerWatch> watch_;        // From an unreadable file until the storage opens.
   bool must_erase_ = false;
 };
 

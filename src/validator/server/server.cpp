@@ -10,6 +10,7 @@
 #include "protocol/envelope.h"
 #include "store/identity.h"
 #include "store/names.h"
+#include "store/wary_disk.h"
 #include "validator/node.h"
 #include "validator/server/member.h"
 #include "validator/server/wire.h"
@@ -183,8 +184,12 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config) {
   PLEDGER_TRY(disk);
   PLEDGER_TRY((*disk)->empty_ruined_files());
   // Another ledger's folder is a mistake to report at once, where a node would keep trying.
-  const auto identity = store::load_identity(**disk, ledger::id_of(charter));
-  if (!identity && identity.error().code != store::kDiskFull) return fail(identity.error());
+  store::WaryDisk wary(**disk);
+  const auto identity = store::load_identity(wary, ledger::id_of(charter));
+  if (!identity && identity.error().code != store::kDiskFull &&
+      identity.error().code != store::kUnreadable) {
+    return fail(identity.error());
+  }
   note_address(**disk, config.client_listen);
 
   auto server = std::make_unique<RunningServer>(std::move(*disk), config, *member);

@@ -208,9 +208,8 @@ class Database final : public Storage {
     return copied.and_then([&] { return check_copy(file); });
   }
 
-  std::optional<Error> damage() const override {
-    return guard_.is_damaged() ? std::optional(damaged_store()) : std::nullopt;
-  }
+  std::optional<Error> damage() const override { return guard_.damage(); }
+  bool has_failed_read() const { return guard_.has_failed_read(); }
 
  private:
   // Whoever waits at the turnstile goes next, so a search cannot starve the wallet's loop.
@@ -229,7 +228,7 @@ class Database final : public Storage {
   Result<> noting_damage(const Result<T>& read) {
     if (read) return {};
     guard_.note_damage();
-    return fail(damaged_store());
+    return guard_.check_can_write();
   }
 
   // SQLite has only "disk I/O error" for what the guard refuses.
@@ -267,8 +266,7 @@ class Database final : public Storage {
     const auto pages = parts_of(connection_.main_file(), kPageBytes);
     const auto first_page = pages.and_then([](const NextPart& next) { return next(); });
     const auto content = is_missing ? Bytes() : read_file(log_of(file));
-    PLEDGER_TRY(first_page);
-    PLEDGER_TRY(content);
+    if (!first_page || !content) return fail(unreadable_store());
     return judge_log(*content, mark, *first_page, key_);
   }
 
@@ -381,7 +379,8 @@ Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file
                                                const crypto::Key& key,
                                                const std::function<void()>& on_lost_writes) {
   auto database = std::make_shared<Database>(key);
-  PLEDGER_TRY(database->open(file, on_lost_writes));
+  const Result<> opened = database->open(file, on_lost_writes);
+  if (!opened) return fail(database->has_failed_read() ? unreadable_store() : opened.error());
   return database;
 }
 

@@ -18,8 +18,13 @@ Result<> FileGuard::watch_growth(const std::filesystem::path& store) {
   return growth_of({.kind = Kind::log}).watch(log_of(store));
 }
 
+std::optional<Error> FileGuard::damage() const {
+  if (!is_damaged_) return std::nullopt;
+  return has_failed_read_ ? unreadable_store() : damaged_store();
+}
+
 Result<> FileGuard::check_can_write() const {
-  if (is_damaged_) return fail(damaged_store());
+  if (const auto error = damage()) return fail(*error);
   if (!has_failed_sync_) return {};
   return fail("storage",
               "the wallet's store could not be synced. Mend its disk or give it room, and then "
@@ -27,7 +32,7 @@ Result<> FileGuard::check_can_write() const {
 }
 
 int FileGuard::read(File file, std::span<uint8_t> out, int64_t offset) {
-  const int status = FileLayer::read(file, out, offset);
+  const int status = read_below(file, out, offset);
   if (file.kind == Kind::other || out.size() != kPageBytes) return status;
   if (status == SQLITE_OK && is_sound(file, out, offset)) return SQLITE_OK;
   note_damage();
@@ -36,14 +41,20 @@ int FileGuard::read(File file, std::span<uint8_t> out, int64_t offset) {
   return file.kind == Kind::main && offset == 0 ? SQLITE_NOTADB : SQLITE_CORRUPT;
 }
 
+int FileGuard::read_below(File file, std::span<uint8_t> out, int64_t offset) {
+  const int status = FileLayer::read(file, out, offset);
+  if (status != SQLITE_OK && status != SQLITE_IOERR_SHORT_READ) has_failed_read_ = true;
+  return status;
+}
+
 bool FileGuard::is_sound(File file, ByteView page, int64_t offset) {
   std::array<uint8_t, kPageSaltBytes> start{};
   if (!keys_) {
-    if (FileLayer::read(main_, start, 0) != SQLITE_OK) return false;
+    if (read_below(main_, start, 0) != SQLITE_OK) return false;
     keys_.emplace(key_, start);
   }
   if (file.kind == Kind::main) return keys_->is_sound(page, offset / kPageBytes + 1);
-  return FileLayer::read(file, start, offset - int64_t{kFrameHeaderBytes}) == SQLITE_OK &&
+  return read_below(file, start, offset - int64_t{kFrameHeaderBytes}) == SQLITE_OK &&
          keys_->is_sound(page, big_endian_at(start, 0));
 }
 

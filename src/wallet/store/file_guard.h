@@ -29,10 +29,11 @@ class FileGuard final : public sql::FileLayer {
   // From now on a sync also fails if the disk lacks new pages. The store's lock must be held.
   Result<> watch_growth(const std::filesystem::path& store);
 
-  // Any thread may use these four.
+  // Any thread may use these five.
   void note_failed_sync() { has_failed_sync_ = true; }
   void note_damage() { is_damaged_ = true; }
-  bool is_damaged() const { return is_damaged_; }
+  bool has_failed_read() const { return has_failed_read_; }
+  std::optional<Error> damage() const;
   Result<> check_can_write() const;
 
   int read(File file, std::span<uint8_t> out, int64_t offset) override;
@@ -41,6 +42,7 @@ class FileGuard final : public sql::FileLayer {
   int sync(File file, int flags) override;
 
  private:
+  int read_below(File file, std::span<uint8_t> out, int64_t offset);
   bool is_sound(File file, ByteView page, int64_t offset);
   bool sync_alone(File file, int flags);
   GrowthCheck& growth_of(File file) { return growth_.at(static_cast<size_t>(file.kind)); }
@@ -53,6 +55,7 @@ class FileGuard final : public sql::FileLayer {
   std::array<GrowthCheck, 3> growth_;  // By kind. That of other files watches nothing.
   std::mutex sync_mutex_;
   std::atomic<bool> has_failed_sync_ = false;
+  std::atomic<bool> has_failed_read_ = false;
   std::atomic<bool> is_damaged_ = false;
 };
 

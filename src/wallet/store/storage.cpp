@@ -11,6 +11,12 @@ Error damaged_store() {
           "the wallet's store is damaged. Restore a backup, unless this is a member of a group"};
 }
 
+Error unreadable_store() {
+  return {damaged_store().code,
+          "the wallet's store could not be read. Check its disk and restart the wallet. If this "
+          "lasts, the store is damaged: restore a backup, unless this is a member of a group"};
+}
+
 bool HistoryQuery::accepts(uint32_t labels, std::string_view text) const {
   const auto is_in_text = [&](const Spellings& spellings) { return has_one_of(spellings, text); };
   return (labels & with_labels) == with_labels && std::ranges::all_of(containing, is_in_text);

@@ -64,6 +64,7 @@ struct WriteBatch {
 };
 
 Error damaged_store();
+Error unreadable_store();  // The disk has failed a read, which may pass.
 
 // Blocking and thread-safe, with one `apply` or `sync` at a time. Reads do not wait for `sync`.
 class Storage {

@@ -1,0 +1,23 @@
+# NODE-1: a read error that passed made a sound disk blank for good
+
+**Found by** the core tester.
+
+**How it showed.** Storage under three validators failed some calls for 15 s, and harmed no byte. Each started again from its disk, met one `EIO`, set its log aside and was blank, so nothing ever committed again.
+One failed read of `wallet.db` at each member's start ended a group in the same way.
+
+**Cause.** The first `EIO` counted as damage, and what is done about damage cannot be undone. The same mistake blanked `identity`, zeroed entries of the newest index, and removed the checkpoint.
+
+**Fix.** A node opens its files through a `WaryDisk`, which tells a failed read from wrong bytes. While a read fails the node changes nothing, says nothing and tries again.
+It gives the file up only when `PeerWatch` has heard, after five seconds of its own silence, a leader or half of the voters with disks that are not blank. With fewer, no quorum could form even if it did become blank.
+Each node falls silent before it looks, so the last to give up still saw enough whole ones. No message is new. A running validator that cannot read a run leaves `suspect-runs`, and the next opening reads them all and decides.
+Shards and seals needed no change: a copy is fetched, and nothing is removed.
+
+**Not chosen.** Waiting alone only moves the end of the ledger to a longer outage. Putting a set-aside log back would have to merge it with the votes and entries of the blank node.
+Waiting only for a leader would hang a restart of all three, whose quorum needs the blank one.
+
+**Cost.** A truly bad sector is mended five seconds later. `go-alone` refuses a log that it cannot read, where it used to go on without those entries.
+
+**What is left.** With too few peers, a validator gives up an index or a checkpoint after two minutes, so that a lone one can still rebuild from its seals. That takes a disk that fails reads for so long and still takes writes.
+A running wallet or member that meets a read error still stops using its store. If all three members do, they need a restart, and lose nothing.
+
+**Tests.** `PassingFaults.ReadErrors*` and `PassingFaults.NullifiersThatCannotBeRead*` on the fake disk, and `passing_faults_test.py` on a group's real processes. Their other tests show that a lasting fault is still mended.

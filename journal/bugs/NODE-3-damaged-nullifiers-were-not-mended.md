@@ -1,0 +1,13 @@
+# NODE-3: damaged nullifiers were neither scrubbed nor mended
+
+**Found by** the core tester.
+
+**How it showed.** Three of seven validators had a bad page in a run. No scrub found it. One that met it while giving a snapshot removed its checkpoint, went on offering the snapshot, and still counted in the margin.
+
+**Cause.** Only `maintain` reported the damage, and nothing called it until the next checkpoint. The scrubs read only seals and shards.
+
+**Fix.** Damage makes maintenance due, so the validator starts again from its disk at once, finds the run bad, and takes a snapshot or its own seals. A third scrub reads the runs in turn.
+
+**Cost.** That scrub reads at the others' pace, and one run a second at most. The start after a failed read reads every run. If every validator has a bad run and history is coded, they now all find out, and none has a snapshot to give.
+
+**Test.** `Scrub.ARottedRunOfNullifiersIsMendedWithNoReaderAsking`.

@@ -1,0 +1,155 @@
+// Disk errors that pass, and harm no byte.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "store/checked_file.h"
+#include "store/names.h"
+#include "validator/testing/story.h"
+
+namespace pledger::validator::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kRestarts = "restarts_total";
+
+bool has_set_log_aside(Story& story, ValidatorId id) {
+  return !story.cluster.disk(id).list(store::kSetAsidePrefix)->empty();
+}
+
+void restart_unreadable(Story& story, ValidatorId id, const std::string& prefix) {
+  story.cluster.kill(id);
+  story.cluster.disk(id).fail_reads(prefix);
+  story.cluster.start(id);
+}
+
+void expect_no_loss(ValidatorId failing, const char* prefix, Duration span) {
+  SCOPED_TRACE(fmt::format("{} at {}", prefix, failing));
+  Story story(3);
+  const ledger::Transaction first = story.transaction();
+  const protocol::Reply receipt = story.call(0, first);
+  ASSERT_TRUE(story.fill_seals(0, 20));
+  std::vector<std::vector<std::string>> names;
+  for (ValidatorId id = 0; id < failing; ++id) {
+    restart_unreadable(story, id, prefix);
+    names.push_back(story.cluster.disk(id).list(prefix).value());
+    ASSERT_FALSE(names.back().empty());
+  }
+  story.loop.run_for(span);
+  for (ValidatorId id = 0; id < failing; ++id) {
+    EXPECT_EQ(story.cluster.disk(id).list(prefix), names[id]);
+    story.cluster.disk(id).fail_reads({});
+  }
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.call(0, first).receipt, receipt.receipt);
+  EXPECT_TRUE(is_committed(story.call(0, story.transaction())));
+}
+
+TEST(PassingFaults, ReadErrorsAtAMajorityLoseNothing) {
+  for (const ValidatorId failing : {2, 3}) {
+    for (const char* prefix : {store::kLogPrefix, store::kIdentityName}) {
+      expect_no_loss(failing, prefix, 150s);
+    }
+    for (const char* prefix : {store::kIndexPrefix, store::kCheckpointName, ""}) {
+      expect_no_loss(failing, prefix, 20s);
+    }
+  }
+}
+
+TEST(PassingFaults, ReadErrorsThatComeToOneAfterAnotherMakeOnlyAMinorityBlank) {
+  for (const Duration gap : {400ms, 2500ms, 4800ms, 5200ms}) {
+    Story story(3);
+    ASSERT_TRUE(story.fill_seals(0, 3));
+    for (const ValidatorId id : {story.follower(0), story.follower(1), story.leader()}) {
+      restart_unreadable(story, id, store::kLogPrefix);
+      story.loop.run_for(gap);
+    }
+    story.loop.run_for(15s);
+    for (ValidatorId id = 0; id < 3; ++id) story.cluster.disk(id).fail_reads({});
+    ASSERT_TRUE(story.settle());
+    EXPECT_TRUE(is_committed(story.call(0, story.transaction())));
+  }
+}
+
+TEST(PassingFaults, ALogWithABadSectorIsGivenUpWithOrWithoutALeader) {
+  for (const bool do_all_restart : {false, true}) {
+    Story story(3);
+    ASSERT_TRUE(story.fill_seals(0, 3));
+    const ValidatorId restarted = do_all_restart ? 3 : 1;
+    for (ValidatorId id = 0; id < restarted; ++id) story.cluster.kill(id);
+    store::MemoryFileSystem& disk = story.cluster.disk(0);
+    disk.ruin_first_sector(disk.list(store::kLogPrefix)->back());
+    for (ValidatorId id = 0; id < restarted; ++id) story.cluster.start(id);
+    ASSERT_TRUE(story.settle());
+    EXPECT_TRUE(has_set_log_aside(story, 0));
+    EXPECT_TRUE(is_committed(story.call(0, story.transaction())));
+  }
+}
+
+TEST(PassingFaults, CheckpointsWithBadSectorsEverywhereAreMadeAgainInTheEnd) {
+  Story story(3);
+  ASSERT_TRUE(story.fill_seals(0, 20));
+  for (ValidatorId id = 0; id < 3; ++id) {
+    story.cluster.kill(id);
+    story.cluster.disk(id).ruin_first_sector(store::kCheckpointName);
+    story.cluster.start(id);
+  }
+  ASSERT_TRUE(story.settle(150s));
+  EXPECT_TRUE(is_committed(story.call(0, story.transaction())));
+}
+
+TEST(PassingFaults, ASyncOfSealsThatFailsCostsNoStanding) {
+  for (const bool at_leader : {false, true}) {
+    Story story(3);
+    ASSERT_TRUE(story.fill_seals(0, 3));
+    const ValidatorId failing = at_leader ? story.leader() : story.follower(0);
+    story.cluster.kill(story.follower(1));
+    store::MemoryFileSystem& disk = story.cluster.disk(failing);
+    for (int tries = 0; story.metric(failing, kRestarts) == 0; ++tries) {
+      ASSERT_LT(tries, 50);
+      story.call(failing, story.transaction());
+      disk.fail_syncs(tries);
+      story.loop.run_for(500ms);
+      disk.fail_syncs({});
+      disk.refuse_writes(disk.list(store::kSealsPrefix)->back());
+    }
+    ASSERT_TRUE(story.settle());
+    EXPECT_TRUE(is_committed(story.call(failing, story.transaction())));
+  }
+}
+
+TEST(PassingFaults, NullifiersThatCannotBeReadForAWhileAreKeptAndCostNoStanding) {
+  Story story(3);
+  ASSERT_TRUE(story.fill_seals(0, 20));
+  const ValidatorId failing = story.follower(0);
+  story.cluster.kill(story.follower(1));
+  store::MemoryFileSystem& disk = story.cluster.disk(failing);
+  const Bytes checkpoint = store::read_whole(disk, store::kCheckpointName).value();
+  disk.fail_reads(store::kRunPrefix);
+  story.loop.run_for(30s);
+  EXPECT_GT(story.metric(failing, kRestarts), 0);
+  EXPECT_EQ(store::read_whole(disk, store::kCheckpointName), checkpoint);
+  disk.fail_reads({});
+  ASSERT_TRUE(story.settle());
+  EXPECT_TRUE(is_committed(story.call(failing, story.transaction())));
+}
+
+TEST(Scrub, ARottedRunOfNullifiersIsMendedWithNoReaderAsking) {
+  Story story(3);
+  const ledger::Transaction first = story.transaction();
+  const protocol::Reply receipt = story.call(0, first);
+  ASSERT_TRUE(story.fill_seals(0, 20));
+  story.loop.run_for(1s);
+  store::MemoryFileSystem& disk = story.cluster.disk(1);
+  const std::string run = disk.list(store::kRunPrefix)->front();
+  ASSERT_TRUE(disk.open(run, store::Open::update).value()->write(100, as_bytes("rot")));
+  const Bytes rotted = store::read_whole(disk, run).value();
+  story.loop.run_for(30s);
+  EXPECT_NE(store::read_whole(disk, run), rotted);
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.call(1, first).receipt, receipt.receipt);
+  EXPECT_EQ(story.metric(1, kRestarts), 1);
+}
+
+}  // namespace
+}  // namespace pledger::validator::testing
