@@ -13,4 +13,4 @@ A validator that diverged or was stranded still rejoins.
 
 **Cost.** None.
 
-**Test.** `PassingFaults.ASyncOfSealsThatFailsCostsNoStanding`.
+**Tests.** `PassingFaults.AFailureToSaveSealsCostsNoStanding`, and `PassingFaults.NullifiersThatCannotBeRead*` with a write unfinished. `PassingFaults.ADiskThatComesBackOldFromAFailureIsNotTrusted` guards the other side.

@@ -98,24 +98,40 @@ TEST(PassingFaults, CheckpointsWithBadSectorsEverywhereAreMadeAgainInTheEnd) {
   EXPECT_TRUE(is_committed(story.call(0, story.transaction())));
 }
 
-TEST(PassingFaults, ASyncOfSealsThatFailsCostsNoStanding) {
+// With one of three down, this fails the file of seals at another, which then closes its storage.
+void fail_seals(Story& story, ValidatorId id) {
+  store::MemoryFileSystem& disk = story.cluster.disk(id);
+  ASSERT_TRUE(story.fill_seals(id, 3));
+  disk.refuse_writes(disk.list(store::kSealsPrefix)->back());
+  story.call(id, story.transaction());
+  ASSERT_TRUE(story.loop.run_until([&] { return story.status(id).problem.has_value(); }, 5s));
+}
+
+Policy with_one_file_of_seals() {
+  Policy policy = tiny_policy();
+  policy.sizes.segment_bytes = 1 << 20;
+  return policy;
+}
+
+TEST(PassingFaults, AFailureToSaveSealsCostsNoStanding) {
   for (const bool at_leader : {false, true}) {
-    Story story(3);
-    ASSERT_TRUE(story.fill_seals(0, 3));
+    Story story(3, 2, with_one_file_of_seals());
     const ValidatorId failing = at_leader ? story.leader() : story.follower(0);
     story.cluster.kill(story.follower(1));
-    store::MemoryFileSystem& disk = story.cluster.disk(failing);
-    for (int tries = 0; story.metric(failing, kRestarts) == 0; ++tries) {
-      ASSERT_LT(tries, 50);
-      story.call(failing, story.transaction());
-      disk.fail_syncs(tries);
-      story.loop.run_for(500ms);
-      disk.fail_syncs({});
-      disk.refuse_writes(disk.list(store::kSealsPrefix)->back());
-    }
+    ASSERT_NO_FATAL_FAILURE(fail_seals(story, failing));
     ASSERT_TRUE(story.settle());
     EXPECT_TRUE(is_committed(story.call(failing, story.transaction())));
   }
+}
+
+TEST(PassingFaults, ADiskThatComesBackOldFromAFailureIsNotTrusted) {
+  Story story(3, 2, with_one_file_of_seals());
+  const ValidatorId failing = story.follower(0);
+  story.cluster.kill(story.follower(1));
+  const store::MemoryFileSystem image = story.cluster.disk(failing);
+  ASSERT_NO_FATAL_FAILURE(fail_seals(story, failing));
+  story.cluster.disk(failing) = image;
+  EXPECT_FALSE(story.settle());
 }
 
 TEST(PassingFaults, NullifiersThatCannotBeReadForAWhileAreKeptAndCostNoStanding) {
@@ -126,10 +142,13 @@ TEST(PassingFaults, NullifiersThatCannotBeReadForAWhileAreKeptAndCostNoStanding)
   store::MemoryFileSystem& disk = story.cluster.disk(failing);
   const Bytes checkpoint = store::read_whole(disk, store::kCheckpointName).value();
   disk.fail_reads(store::kRunPrefix);
+  disk.fail_syncs(1);
+  story.call(story.leader(), story.transaction());  // So a write of its log is unfinished too.
   story.loop.run_for(30s);
   EXPECT_GT(story.metric(failing, kRestarts), 0);
   EXPECT_EQ(store::read_whole(disk, store::kCheckpointName), checkpoint);
   disk.fail_reads({});
+  disk.fail_syncs({});
   ASSERT_TRUE(story.settle());
   EXPECT_TRUE(is_committed(story.call(failing, story.transaction())));
 }

@@ -134,7 +134,7 @@ void SealScrub::step() {
 RunScrub::RunScrub(Context& context, std::shared_ptr<store::StoredLedger> stored)
     : context_(context),
       stored_(std::move(stored)),
-      turn_(crypto::random<uint32_t>()),
+      turn_(context.threads.loop.unix_time_ms()),
       alarm_(context.threads.loop, [this] { step(); }) {
   alarm_.ring_by(context.now() + kRoundGap);
 }

@@ -1,4 +1,4 @@
-// Slow, endless reading of what nobody may ask for in years. Each scrub starts at a random place,
+// Slow, endless reading of what nobody may ask for in years. Each scrub starts at a new place,
 // so that a validator that restarts often still comes to everything.
 #pragma once
 
