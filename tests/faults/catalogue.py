@@ -4,9 +4,11 @@ import time
 from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import product
+from pathlib import Path
 
 from faults import fault as faults
-from faults import harms
+from faults import harms, names
+from faults.disk import used_offset
 from faults.fault import Chance, fault
 from faults.harms import Lasting, killed
 from faults.rig import Rig
@@ -14,6 +16,7 @@ from promises.crew import wait_until
 from promises.processes import Part
 
 FAULTS = faults.FAULTS
+BETWEEN_SITES_S = 0.02
 
 
 def await_trust(rig: Rig, victims: list[Part]) -> None:
@@ -38,6 +41,24 @@ def aged_images(chance: Chance, victims: Sequence[Part]) -> None:
         if chance.dice.random() < 0.7:  # Otherwise it keeps a much older one.
             harms.take_image(chance.rig, victim)
     time.sleep(chance.dice.uniform(0.2, 1.5))
+
+
+def expect_ready(chance: Chance, parts: Sequence[Part]) -> None:
+    for part in parts:
+        chance.expect(partial(chance.rig.says_ready, part), f"{part.name} to be ready")
+
+
+def expect_counted_out(chance: Chance, victims: list[Part]) -> None:
+    """They say that they are not ready, and the others leave them out of the margin."""
+    rig = chance.rig
+
+    def is_shown(validator: Part) -> object:
+        status = rig.status_of(validator)
+        if validator in victims:
+            return status.get("problem") and not status["ready"]
+        return status.get("ready") and status["may_fail"] == rig.minority - len(victims)
+    chance.expect(lambda: all(map(is_shown, rig.validators)),
+                  "every validator's status to show the hung disks")
 
 
 @fault("validators")
@@ -151,6 +172,44 @@ def fill_every_disk_and_restart(chance: Chance) -> Lasting:
         yield
 
 
+@fault("stalls")
+def hang_validators_disks(chance: Chance) -> Lasting:
+    victims = chance.minority()
+    with harms.hung(chance.rig, victims):
+        expect_counted_out(chance, victims)
+        yield
+
+
+@fault("stalls")
+def hang_the_next_leaders_disk(chance: Chance) -> Lasting:
+    """It has the first turn in the election that follows, and at a distance it wins every vote."""
+    rig = chance.rig
+    everyone = chance.some(rig.validators, len(rig.validators))
+    leaders = [one for one in everyone if one is rig.leader()]
+    turns = sorted(everyone, key=rig.id_of)
+    heirs = [turns[(turns.index(one) + 1) % len(turns)] for one in leaders]
+    with harms.distant(rig, everyone, BETWEEN_SITES_S), harms.hung(rig, heirs):
+        with harms.paused(leaders):
+            time.sleep(2)
+        yield
+
+
+@fault("validators")
+def ruin_validators_sectors(chance: Chance) -> Lasting:
+    """In the newest index, which every start reads, and in one more file."""
+    def choose(victim: Part) -> dict[Path, int]:
+        files = [file for file in chance.rig.disks[victim].files() if file.stat().st_size > 0]
+        newest = [file for file in files if file.match("index-*")][-1:]
+        others = [file for file in files if file not in newest]
+        return {file: used_offset(file, chance.dice)
+                for file in newest + chance.dice.sample(others, min(len(others), 1))}
+    victims = chance.minority()
+    with harms.bad_sectors(chance.rig, victims, choose):
+        expect_ready(chance, victims)
+        yield
+    await_trust(chance.rig, victims)
+
+
 @fault("validators")
 def rejoin_over_a_slow_link(chance: Chance) -> Lasting:
     victims = chance.some(chance.rig.validators, 1)
@@ -210,6 +269,32 @@ def cut_off_a_relay_and_a_wallet(chance: Chance) -> Lasting:
     rig = chance.rig
     relay, wallet = chance.some(rig.relays, 1), chance.some(rig.wallets, 1)
     with harms.cut(rig, harms.both_ways(relay, rig.validators) + list(product(rig.relays, wallet))):
+        yield
+
+
+@fault("clients")
+def silence_the_first_name_server(chance: Chance) -> Lasting:
+    """Each lookup then takes 5 s, and a part that restarts has no earlier answer."""
+    rig = chance.rig
+    restarted = [*chance.some(rig.validators, 1), *chance.some(rig.relays, 1),
+                 *chance.some(rig.wallets, 1)]
+    with harms.unanswered(rig, names.SERVERS[:1], [names.ZONE]):
+        with killed(restarted):
+            pass
+        expect_ready(chance, restarted)
+        yield
+
+
+@fault("clients")
+def silence_a_sites_names(chance: Chance) -> Lasting:
+    """No server answers for the first validator and relay. That must hold up no other name."""
+    rig = chance.rig
+    site = [names.name_of(part.place) for part in [rig.validators[0], rig.relays[0]]]
+    restarted = [*chance.some(rig.relays[1:], 1), *chance.some(rig.wallets, 2)]
+    with harms.unanswered(rig, names.SERVERS, site):
+        with killed(restarted):
+            pass
+        expect_ready(chance, restarted)
         yield
 
 
@@ -288,6 +373,15 @@ def damage_and_restore_wallets(chance: Chance) -> Lasting:
     with killed(victims, may_have_ended=True):
         for victim in victims:
             harms.restore_from_seed(chance.rig, victim)
+
+
+@fault("clients")
+def hang_wallets_disks(chance: Chance) -> Lasting:
+    victims = chance.some(chance.rig.wallets, 3)
+    with harms.hung(chance.rig, victims):
+        chance.expect(lambda: not any(map(chance.rig.says_ready, victims)),
+                      "the wallets whose disks hang not to say that they are ready")
+        yield
 
 
 @fault("clients")

@@ -1,4 +1,4 @@
-"""A part's data folder, as a file system of its own that can really be full."""
+"""A part's data folder, as a file system of its own that can be full, hang or fail."""
 
 import random
 import shutil
@@ -9,6 +9,21 @@ from pathlib import Path
 from promises.program import run
 
 SIZE = "4g"  # It takes only the memory that its files do.
+RULES = Path("/run/bad-disks")
+
+
+def bad_disk_library(folder: Path) -> Path:
+    """Only a program that preloads it meets hangs and bad sectors."""
+    library = folder / "bad_disk.so"
+    RULES.mkdir(exist_ok=True)
+    run("cc", "-O1", "-Wall", "-shared", "-fPIC", f'-DRULES="{RULES}"', "-o", library,
+        Path(__file__).with_name("bad_disk.c"))
+    return library
+
+
+def used_offset(file: Path, dice: random.Random) -> int:
+    """A log is allocated ahead, and harm to its unused end would test nothing."""
+    return dice.randrange(max(len(file.read_bytes().rstrip(b"\0")), 1))
 
 
 class Disk:
@@ -39,6 +54,19 @@ class Disk:
     def free(self) -> None:
         assert self.resize(SIZE)
 
+    def set_hung(self, is_hung: bool) -> None:
+        rule = RULES / str(self.folder.stat().st_dev)
+        rule.touch() if is_hung else rule.unlink()
+
+    def ruin_sector(self, file: Path, at: int) -> None:
+        """A new file of the same name is sound."""
+        status = file.stat()
+        (RULES / f"{status.st_dev}-{status.st_ino}").symlink_to(str(at))
+
+    def mend_sectors(self) -> None:
+        for rule in RULES.glob(f"{self.folder.stat().st_dev}-*"):
+            rule.unlink()
+
     def files(self) -> list[Path]:
         return sorted(file for file in self.folder.rglob("*") if file.is_file())
 
@@ -64,9 +92,7 @@ class Disk:
         if not files:
             return "nothing"
         file, harm = dice.choice(files), dice.choice(["flip", "flip", "zero", "cut", "remove"])
-        # A log is allocated ahead, and harm to its unused end would test nothing.
-        data = file.read_bytes()
-        at = dice.randrange(max(len(data.rstrip(b"\0")), 1))
+        data, at = file.read_bytes(), used_offset(file, dice)
         with file.open("r+b") as opened:
             opened.seek(at)
             if harm == "cut":

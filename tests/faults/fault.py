@@ -21,6 +21,12 @@ class Chance:
     dice: random.Random
     taken: set[Part] = field(default_factory=set)  # By this fault or by others.
     chosen: list[Part] = field(default_factory=list)
+    is_alone: bool = False
+
+    def expect(self, holds: Callable[[], object], what: str) -> None:
+        """What must come about while the fault lasts. In a storm, another may rightly stop it."""
+        if self.is_alone:
+            self.rig.recorder.expect(holds, what)
 
     def some(self, parts: Sequence[Victim], count: int) -> list[Victim]:
         """Mostly with the leader first."""

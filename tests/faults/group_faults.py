@@ -7,6 +7,7 @@ from functools import partial
 from itertools import product
 
 from faults import harms
+from faults.disk import used_offset
 from faults.fault import Chance, fault
 from faults.harms import Lasting, killed
 from faults.rig import Rig
@@ -49,6 +50,11 @@ def roll_back(chance: Chance, victim: Part, rest: list[Part]) -> None:
     disks[victim].roll_back()
     if all(disks[other].replaced_at > disks[victim].imaged_at for other in rest):
         replace(chance, victim, rest)
+
+
+def delete_store(victim: Part) -> None:
+    for file in victim.data.glob("wallet.db*"):
+        file.unlink()
 
 
 def lose_disk(chance: Chance, lose: Callable[[Part, list[Part]], None]) -> Lasting:
@@ -108,6 +114,40 @@ def fill_a_members_disk(chance: Chance) -> Lasting:
         yield
 
 
+@fault(LANE)
+def hang_a_members_disk(chance: Chance) -> Lasting:
+    """The victim may fall silent, which is no false sign."""
+    group, victim, rest = choose(chance)
+    with harms.hung(chance.rig, [victim]):
+        chance.expect(lambda: group.leader() in rest, f"the rest of {group.name} to go on")
+        chance.expect(lambda: [one["may_fail"] for one in group.statuses() if one]
+                      in [[0, 0], [0, 0, 0]],
+                      f"every member of {group.name} to show that no more may fail")
+        yield
+
+
+@fault(LANE)
+def ruin_a_members_sector(chance: Chance) -> Lasting:
+    """The first, which every start reads, or any other of its store."""
+    group, victim, _ = choose(chance)
+    store = victim.data / "wallet.db"
+    at = chance.dice.choice([0, used_offset(store, chance.dice)])
+    with harms.bad_sectors(chance.rig, [victim], lambda _: {store: at}):
+        chance.expect(group.is_whole, f"{victim.name} to be trusted")
+        yield
+
+
+@fault(LANE)
+def copy_a_store_over_a_poor_link(chance: Chance) -> Lasting:
+    group, victim, _ = choose(chance)
+    with harms.slow(chance.rig, [victim]), harms.distant(chance.rig, [victim], 0.05):
+        with killed([victim]):
+            delete_store(victim)
+        chance.expect(group.is_whole, f"{victim.name} to have its copy")
+        yield
+    chance.rig.recorder.expect(group.is_whole, f"{victim.name} to be trusted")
+
+
 @fault(LANE, keeps_quorum=False)
 def kill_a_whole_group(chance: Chance) -> Lasting:
     """One member comes back with an old disk."""
@@ -133,10 +173,7 @@ def empty_a_members_store_and_log(chance: Chance) -> Lasting:
 @fault(LANE)
 def delete_a_members_store(chance: Chance) -> Lasting:
     """It keeps its log, which begins later than an empty store ends."""
-    def delete(victim: Part, _: list[Part]) -> None:
-        for file in victim.data.glob("wallet.db*"):
-            file.unlink()
-    yield from lose_disk(chance, delete)
+    yield from lose_disk(chance, lambda victim, _: delete_store(victim))
 
 
 @fault(LANE)

@@ -3,9 +3,10 @@
 import random
 import signal
 import time
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from itertools import permutations, product
+from pathlib import Path
 
 from faults.rig import Rig
 from promises.crew import Crew
@@ -87,6 +88,43 @@ def slow(rig: Rig, parts: Parts) -> Lasting:
     yield
     for part in parts:
         rig.network.set_slow(part.place, False)
+
+
+@contextmanager
+def distant(rig: Rig, parts: Parts, delay_s: float) -> Lasting:
+    with ExitStack() as lines:
+        for part in parts:
+            lines.enter_context(rig.network.delaying(part.place, delay_s))
+        yield
+
+
+@contextmanager
+def unanswered(rig: Rig, servers: Sequence[str], names: Sequence[str]) -> Lasting:
+    rig.network.names.silences.update(product(servers, names))
+    yield
+    rig.network.names.silences.difference_update(product(servers, names))
+
+
+@contextmanager
+def hung(rig: Rig, parts: Parts) -> Lasting:
+    for part in parts:
+        rig.disks[part].set_hung(True)
+    yield
+    for part in parts:
+        rig.disks[part].set_hung(False)
+
+
+@contextmanager
+def bad_sectors(rig: Rig, parts: Parts, choose: Callable[[Part], dict[Path, int]]) -> Lasting:
+    """At each chosen file's offset. The parts are restarted, or they might never read them."""
+    with killed(parts):
+        for part in parts:
+            for file, at in choose(part).items():
+                rig.recorder.note(f"  {part.name}: a bad sector in {file.name} at byte {at}")
+                rig.disks[part].ruin_sector(file, at)
+    yield
+    for part in parts:
+        rig.disks[part].mend_sectors()
 
 
 @contextmanager

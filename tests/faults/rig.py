@@ -2,10 +2,13 @@
 
 import subprocess
 from collections.abc import Sequence
+from contextlib import closing, suppress
 from functools import partial
+from http.client import HTTPConnection
 from pathlib import Path
 
-from faults.disk import Disk
+from faults.disk import Disk, bad_disk_library
+from faults.names import name_of
 from faults.network import Network
 from faults.wiretap import Wiretap
 from promises.chain import PARTS
@@ -15,6 +18,7 @@ from promises.processes import Part, Place
 from promises.program import PATIENCE_S, PLEDGER, configure, run
 from promises.record import Audit, Call
 from promises.recorder import Recorder, search
+from promises.wallets import Wallet
 
 RELAYS = 2
 PROVING_MS = 20
@@ -29,10 +33,15 @@ class Rig:
         self.network = network
         self.layout = folder / "cluster"
         places = [self.network.add_machine() for _ in range(validators + RELAYS)]
+        hosts = [f"{name_of(place)}:{place.port}" for place in places]
         (folder / "members.jsonl").write_text(members)
         run(PLEDGER, "bench", *options, "lay-out", "--workload", folder / "members.jsonl", "--dir",
-            self.layout, "--validator-hosts", ",".join(map(str, places[:validators])),
-            "--relay-hosts", ",".join(map(str, places[validators:])))
+            self.layout, "--validator-hosts", ",".join(hosts[:validators]),
+            "--relay-hosts", ",".join(hosts[validators:]))
+        # The parts know each other by name. The checks must reach them whatever names do.
+        configure(self.layout / "cluster.toml",
+                  validators=[f"{one.host}:{one.port + 1}" for one in places[:validators]])
+        self.bad_disk = bad_disk_library(folder)
         self.recorder = Recorder(self.layout, folder / "record", seed, PROVING_MS, PATIENCE_S,
                                  lambda _: self.network.add_machine())
         self.tape = self.recorder.tape
@@ -53,8 +62,12 @@ class Rig:
     def mount(self, part: Part) -> None:
         """Starts it on a disk of its own."""
         part.stop()
-        self.disks[part] = Disk(part.data)
+        self.add_disk(part)
         part.start()
+
+    def add_disk(self, part: Part) -> None:
+        self.disks[part] = Disk(part.data)
+        part.libraries = [self.bad_disk]
 
     def start_servers(self) -> None:
         for validator in self.validators:
@@ -87,6 +100,17 @@ class Rig:
 
     def status_of(self, validator: Part) -> dict[str, object]:
         return dict(self.recorder.validators.status(self.id_of(validator)))
+
+    def says_ready(self, part: Part) -> bool:
+        if isinstance(part, Wallet):
+            return part.server.ask("GET", "/readyz")[0] == 200
+        if part in self.validators:
+            return bool(self.status_of(part).get("ready"))
+        with suppress(OSError), closing(HTTPConnection(part.place.host, part.place.port + 1,
+                                                       timeout=3)) as metrics:
+            metrics.request("GET", "/readyz")
+            return metrics.getresponse().status == 200
+        return False
 
     def call(self, validator: Part, forged: Forged) -> Call:
         return self.recorder.validators.call(self.id_of(validator), forged.made.id, forged.body)

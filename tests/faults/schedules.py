@@ -31,7 +31,7 @@ def tour(rig: Rig, seed: int, only: list[str]) -> None:
     dice = random.Random(seed)
     faults = faults_for(rig, only)
     for fault in dice.sample(faults, len(faults)):
-        inflict(fault, Chance(rig, dice), partial(rig.await_progress, fault.name)
+        inflict(fault, Chance(rig, dice, is_alone=True), partial(rig.await_progress, fault.name)
                 if fault.keeps_quorum else partial(time.sleep, WITHOUT_QUORUM_S))
         with rig.recorder.calm():
             rig.await_calm()

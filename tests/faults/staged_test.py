@@ -6,12 +6,14 @@ import unittest
 from pathlib import Path
 
 from faults import harms, sandbox
+from faults.group_faults import delete_store
 from faults.network import Network
 from faults.rig import Rig
 from promises.chain import WINDOW
 from promises.clerks import Office
 from promises.crew import wait_until
 from promises.forge import Forged, forge
+from promises.groups import Group
 from promises.orders import Order, exchange
 from promises.parties import PARTIES, workload_lines
 from promises.processes import Part
@@ -122,6 +124,27 @@ class Staged(unittest.TestCase):
         self.assertTrue(wait_until(
             lambda: (read := wallet.read_balances()) and read.balances == [0, debt, debt],
             PATIENCE_S))
+
+    def test_a_store_crosses_a_poor_link_about_once(self) -> None:
+        member = f'"party": "{EXPORTER.name}", "role": "exporter"'
+        self.begin(3, workload_lines().replace(member, f'{member}, "small_notes": 1500'))
+        wallet, = self.rig.recorder.open_wallets([(EXPORTER, "0")])
+        group = Group(wallet, [self.network.add_machine() for _ in range(2)])
+        self.rig.recorder.wallets = [group]
+        for one in group.members:
+            self.rig.mount(one)
+        self.assertTrue(wait_until(group.is_ready, PATIENCE_S))
+        victim = next(one for one in group.members if one is not group.leader())
+        size = (victim.data / "wallet.db").stat().st_size
+        before = self.network.bytes_sent_to(victim.place)
+
+        def is_flooded() -> bool:
+            return self.network.bytes_sent_to(victim.place) - before > 3 * size
+        with harms.slow(self.rig, [victim]):
+            with harms.killed([victim]):
+                delete_store(victim)
+            self.assertTrue(wait_until(lambda: is_flooded() or group.is_whole(), PATIENCE_S))
+        self.assertFalse(is_flooded())
 
     def test_a_backup_does_not_put_a_committed_request_before_the_approvers_again(self) -> None:
         self.begin(3)

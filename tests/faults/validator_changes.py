@@ -6,7 +6,6 @@ import subprocess
 import time
 from pathlib import Path
 
-from faults.disk import Disk
 from faults.fault import Chance, fault
 from faults.harms import Lasting, killed
 from faults.rig import Rig
@@ -37,7 +36,7 @@ def make_joiner(rig: Rig, model: Part) -> Part:
     shutil.copy(model.config, joiner.config)
     configure(joiner.config, genesis=str(rig.layout / "genesis"),
               join=[server.address for server in link.servers])
-    rig.disks[joiner] = Disk(joiner.data)
+    rig.add_disk(joiner)
     return joiner
 
 

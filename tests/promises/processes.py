@@ -13,12 +13,17 @@ from promises.record import Mishap, Tape
 TIME_TO_STOP_S = 60
 
 
-def wrong_clock(offset_s: int) -> list[str]:
+def preloading(*libraries: Path) -> list[str]:
+    """A command that runs another with these, ahead of any sanitizer."""
+    return ["env", f"LD_PRELOAD={':'.join(map(str, libraries))}",
+            f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"]
+
+
+def wrong_clock(offset_s: int, *libraries: Path) -> list[str]:
     """A command that runs another with a wrong calendar. Its timers stay right."""
     library, = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
-    return ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset_s:+}", "DONT_FAKE_MONOTONIC=1",
-            "FAKETIME_FORCE_MONOTONIC_FIX=0", "NO_FAKE_STAT=1",
-            f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"]
+    return [*preloading(library, *libraries), f"FAKETIME={offset_s:+}", "DONT_FAKE_MONOTONIC=1",
+            "FAKETIME_FORCE_MONOTONIC_FIX=0", "NO_FAKE_STAT=1"]
 
 
 @dataclass(frozen=True)
@@ -46,12 +51,14 @@ class Part:
         self.config, self.data, self.log = folder / f"{kind}.toml", folder / "data", folder / "log"
         self.process: subprocess.Popen[bytes] | None = None
         self.clock_offset_s = 0  # From its next start on.
+        self.libraries: list[Path] = []  # To preload.
         self.store = 0  # Rises when `data` is wiped or rolled back.
 
     def start(self) -> None:
         if self.process is None:
-            clock = wrong_clock(self.clock_offset_s) if self.clock_offset_s else []
-            self.process = serve(self.kind, self.config, self.log, [*self.place.prefix, *clock],
+            setting = (wrong_clock(self.clock_offset_s, *self.libraries) if self.clock_offset_s
+                       else preloading(*self.libraries) if self.libraries else [])
+            self.process = serve(self.kind, self.config, self.log, [*self.place.prefix, *setting],
                                  ["--log-level=trace"])
 
     def signal(self, number: int) -> None:
