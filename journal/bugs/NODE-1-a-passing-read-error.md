@@ -10,6 +10,7 @@ One failed read of `wallet.db` at each member's start ended a group in the same 
 **Fix.** A node opens its files through a `WaryDisk`, which tells a failed read from wrong bytes. While a read fails the node changes nothing, says nothing and tries again.
 It gives the file up only when `PeerWatch` has heard, after five seconds of its own silence, a leader or half of the voters with disks that are not blank. With fewer, no quorum could form even if it did become blank.
 Each node falls silent before it looks, so the last to give up still saw enough whole ones. No message is new. A running validator that cannot read a run leaves `suspect-runs`, and the next opening reads them all and decides.
+A running member whose store has failed asks for a copy as before, but also reads the whole store again every five seconds, since the others may have none to give.
 Shards and seals needed no change: a copy is fetched, and nothing is removed.
 
 **Not chosen.** Waiting alone only moves the end of the ledger to a longer outage. Putting a set-aside log back would have to merge it with the votes and entries of the blank node.
@@ -18,6 +19,8 @@ Waiting only for a leader would hang a restart of all three, whose quorum needs 
 **Cost.** A truly bad sector is mended five seconds later. `go-alone` refuses a log that it cannot read, where it used to go on without those entries.
 
 **What is left.** With too few peers, a validator gives up an index or a checkpoint after two minutes, so that a lone one can still rebuild from its seals. That takes a disk that fails reads for so long and still takes writes.
-A running wallet or member that meets a read error still stops using its store. If all three members do, they need a restart, and lose nothing.
+A wallet on one machine that meets a read error still needs a restart, which its message now asks for. So does a member whose read fails while it checks the new pages of a sync, which counts as a failed sync. Neither loses anything.
+An inode that gives `EIO` for good keeps a node trying.
 
-**Tests.** `PassingFaults.ReadErrors*` and `PassingFaults.NullifiersThatCannotBeRead*` on the fake disk, and `passing_faults_test.py` on a group's real processes. Their other tests show that a lasting fault is still mended.
+**Tests.** `PassingFaults.ReadErrorsAtAMajorityLoseNothing` and `PassingFaults.NullifiersThatCannotBeRead*` and `GroupTest.StoresThatAllFailedGoOnOnceOneReadsWholeAgain` on fake disks, and `passing_faults_test.py` on a group's real processes, fail without the fix.
+The tests beside them show that a lasting fault is still mended, and that errors which come to one validator after another end nothing.

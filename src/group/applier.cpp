@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kAfterFailure = std::chrono::milliseconds(500);
 constexpr Duration kAwaitReaders = std::chrono::milliseconds(20);
+constexpr Duration kBeforeReadingAgain = std::chrono::seconds(5);
 constexpr size_t kBytesAtOnce = 4 << 20;  // Passed by one step at most.
 
 }  // namespace
@@ -41,7 +42,7 @@ void Applier::adopt_copy() {
 void Applier::next() {
   if (is_busy_ || has_failed_sync_) return;
   if (is_adopting_) return replace_store();
-  if (is_damaged()) return;
+  if (is_damaged()) return read_store_again();
   if (std::exchange(wants_sync_, false) && synced_ < applied_.point.index) return sync_store();
   if (applying_ || !waiting_.empty()) apply_waiting();
 }
@@ -65,7 +66,7 @@ void Applier::run(Work work, Done done) {
             if (result) {
               failure_.reset();
               done(std::move(*result));
-            } else if (is_damaged()) {
+            } else if (is_damaged() && !is_adopting_) {
               failure_.reset();  // Its log is sound, so the member goes on voting.
             } else {
               if (!failure_) spdlog::error("cannot write the store: {}", result.error().message);
@@ -104,6 +105,31 @@ void Applier::sync_store() {
       });
 }
 
+// A read error may pass, and the other members may have met it too and have no copy to give.
+void Applier::read_store_again() {
+  const Instant now = parts_.loop.now();
+  if (!read_again_at_) read_again_at_ = now + kBeforeReadingAgain;
+  if (now < *read_again_at_ || storage_.use_count() > 1) return;
+  read_again_at_.reset();
+  is_closed_ = true;
+  using Store = std::shared_ptr<wallet::Storage>;
+  run(
+      [old = std::move(storage_), &disk = parts_.disk,
+       applied = applied_]() mutable -> Result<Store> {
+        old.reset();
+        auto storage = disk.open_store_if_whole();
+        PLEDGER_TRY(storage);
+        const auto found = Applied::load(**storage, applied.group);
+        if (!found || found->point != applied.point) return fail(wallet::damaged_store());
+        return storage;
+      },
+      [this](Store storage) {
+        spdlog::info("this member's store reads whole again");
+        storage_ = std::move(storage);
+        is_closed_ = false;
+      });
+}
+
 void Applier::replace_store() {
   // Closing a database removes its side files by name, so it must be closed before the next opens.
   if (storage_.use_count() > 1) return next_after(kAwaitReaders);
@@ -125,7 +151,8 @@ void Applier::on_replaced(Opened opened) {
   const order::Index index = opened.applied.point.index;
   PLEDGER_CHECK(index >= applied_.point.index);
   spdlog::info("took a copy of the store from another member");
-  is_adopting_ = false;
+  is_adopting_ = is_closed_ = false;
+  read_again_at_.reset();
   storage_ = std::move(opened.storage);
   applied_ = opened.applied;
   synced_ = index;

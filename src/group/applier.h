@@ -34,10 +34,11 @@ class Applier {
   order::Index synced() const { return synced_; }
   // When the job that the disk has now began.
   std::optional<Instant> busy_since() const { return job_began_; }
-  // The store has met a damaged page. Nothing more is applied until a copy has replaced it.
-  bool is_damaged() const { return !job_began_ && storage_ && storage_->damage(); }
+  // The store has met a damaged page. Nothing more is applied until a copy has replaced it, or it
+  // reads whole again.
+  bool is_damaged() const { return is_closed_ || (!job_began_ && storage_ && storage_->damage()); }
   bool is_adopting() const { return is_adopting_; }
-  // Null for a moment while it adopts a copy.
+  // It may be null while it adopts a copy, or is damaged.
   const std::shared_ptr<wallet::Storage>& storage() const { return storage_; }
   const std::optional<Error>& failure() const { return failure_; }
 
@@ -50,6 +51,7 @@ class Applier {
   void next();
   void apply_waiting();
   void sync_store();
+  void read_store_again();
   void replace_store();
   void on_replaced(Opened opened);
   template <class Work, class Done>
@@ -65,6 +67,8 @@ class Applier {
   std::deque<Step> waiting_;
   std::shared_ptr<const std::vector<Step>> applying_;  // Kept for the next try if it fails.
   std::optional<Instant> job_began_;
+  std::optional<Instant> read_again_at_;
+  bool is_closed_ = false;  // For damage.
   bool wants_sync_ = false;
   bool is_adopting_ = false;
   bool is_busy_ = false;

@@ -24,6 +24,8 @@ class Disk {
   virtual void set_doubt(store::Doubt /*doubt*/) {}
   // Makes an empty store if there is none.
   virtual Result<std::shared_ptr<wallet::Storage>> open_store() = 0;
+  // For a store that was closed for damage. Fails, and sets nothing aside, unless it reads whole.
+  virtual Result<std::shared_ptr<wallet::Storage>> open_store_if_whole() = 0;
   // How large a copy of the store would be.
   virtual Result<uint64_t> store_bytes() = 0;
   // Writes kCopyToGive, encrypted, while `storage` is in use.

@@ -343,6 +343,28 @@ TEST_F(GroupTest, ALeaderWhoseStoreIsDamagedMakesWayAndTakesACopy) {
   EXPECT_FALSE(machines[first].replica->status().is_stuck);
 }
 
+TEST_F(GroupTest, StoresThatAllFailedGoOnOnceOneReadsWholeAgain) {
+  ASSERT_TRUE(commit(settled_leader(), row("a")));
+  loop.run_for(1s);
+  for (Machine& machine : machines) {
+    machine.disk->storage().damage_table("t");
+    ASSERT_FALSE(machine.disk->storage().get("t", as_bytes("a")));
+  }
+  loop.run_for(20s);
+  EXPECT_TRUE(std::ranges::none_of(machines, &Machine::leads));
+
+  machines[0].disk->let_damage_pass();
+  loop.run_for(60s);
+  const std::optional<NodeId> next = leader();
+  ASSERT_TRUE(next);
+  ASSERT_TRUE(commit(*next, row("b")));
+  loop.run_for(1s);
+  for (NodeId id = 0; id < kMembers; ++id) {
+    EXPECT_EQ(machines[id].disk->copies_adopted(), id == 0 ? 0U : 1U);
+    EXPECT_TRUE(has(id, "a") && has(id, "b"));
+  }
+}
+
 TEST_F(GroupTest, ALeaderWhoseWalletFallsSilentMakesWay) {
   const NodeId first = settled_leader();
   for (int beat = 0; beat < 4; ++beat) {

@@ -52,6 +52,11 @@ class MemberDisk final : public Disk {
     return open_existing_store();
   }
 
+  Result<std::shared_ptr<wallet::Storage>> open_store_if_whole() override {
+    PLEDGER_TRY(service::check_store_copy(data_ / service::kStoreFile, seed_));
+    return open_existing_store();
+  }
+
   Result<uint64_t> store_bytes() override {
     std::error_code error;
     const uint64_t size = fs::file_size(data_ / service::kStoreFile, error);

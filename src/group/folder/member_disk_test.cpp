@@ -51,6 +51,23 @@ TEST(MemberDisk, AStoreThatIsTooDamagedToOpenIsSetAside) {
   }
 }
 
+TEST(MemberDisk, AStoreIsOpenedAgainOnlyOnceEveryPageReadsWhole) {
+  const TempDir data;
+  const notes::Seed seed = notes::random_seed();
+  const auto disk = open_member_disk(data.path(), seed).value();
+  ASSERT_TRUE(disk->open_store().value()->apply_and_sync(wallet::old_draws(300)));
+  ASSERT_TRUE(disk->open_store_if_whole());
+  const auto store = data.path() / service::kStoreFile;
+  const Bytes whole = read_file(store).value();
+  Bytes bad = whole;
+  bad[bad.size() / 2] ^= 1;
+  ASSERT_TRUE(write_file(store, bad));
+  EXPECT_FALSE(disk->open_store_if_whole());
+  EXPECT_EQ(read_file(store), bad);
+  ASSERT_TRUE(write_file(store, whole));
+  EXPECT_TRUE(disk->open_store_if_whole());
+}
+
 TEST(MemberDisk, OneThatHasLostItsLogAndTheMarkOfItIsBlank) {
   const TempDir data;
   const GroupId group{{1}};

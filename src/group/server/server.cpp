@@ -126,7 +126,7 @@ class Process final : public service::Server {
   void note_generation_later() {
     loop_.after(std::chrono::seconds(2), [this] {
       note_generation_later();
-      if (tenure_ || replica_->applier().is_adopting()) return;
+      if (tenure_ || replica_->applier().is_adopting() || !replica_->applier().storage()) return;
       copying_.run([data = config_.data, storage = replica_->applier().storage()] {
         const auto provenance = service::Provenance::load(*storage);
         if (!provenance || provenance->generation <= service::read_generation(data)) return;

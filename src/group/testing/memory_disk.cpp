@@ -26,6 +26,13 @@ Result<std::shared_ptr<wallet::Storage>> MemoryDisk::open_store() {
   return std::shared_ptr<wallet::Storage>(now_.storage.get(), [kept = now_.storage](auto*) {});
 }
 
+Result<std::shared_ptr<wallet::Storage>> MemoryDisk::open_store_if_whole() {
+  if (!has_damage_passed_) return fail(wallet::damaged_store());
+  PLEDGER_TRY(now_.storage->sync());
+  now_.storage = now_.storage->after_power_cut();
+  return open_store();
+}
+
 Result<uint64_t> MemoryDisk::store_bytes() { return kPadding; }
 
 Result<> MemoryDisk::write_copy(wallet::Storage& storage) {

@@ -24,12 +24,14 @@ class MemoryDisk final : public Disk {
 
   store::MemoryFileSystem& folder() override { return now_.folder; }
   Result<std::shared_ptr<wallet::Storage>> open_store() override;
+  Result<std::shared_ptr<wallet::Storage>> open_store_if_whole() override;
   Result<uint64_t> store_bytes() override;
   Result<> write_copy(wallet::Storage& storage) override;
   Result<> check_copy_taken() override { return {}; }  // A copy here has no pages.
   Result<> adopt_copy() override;
 
   wallet::MemoryStorage& storage() { return *now_.storage; }
+  void let_damage_pass() { has_damage_passed_ = true; }  // It was only a read that failed.
   Image image(uint64_t seed) const;
   void put_back(const Image& image);  // While the member is down.
   size_t copies_adopted() const { return copies_adopted_; }
@@ -38,6 +40,7 @@ class MemoryDisk final : public Disk {
   Copies& copies_;
   Image now_;
   size_t copies_adopted_ = 0;
+  bool has_damage_passed_ = false;
 };
 
 }  // namespace pledger::group
