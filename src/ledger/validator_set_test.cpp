@@ -123,6 +123,7 @@ class Tripling : public Validators {
     while (growth.add.size() < 6) {
       calling_off_.remove.push_back(growth.add.emplace_back(newcomer()).info.name);
     }
+    EXPECT_EQ(objection_to(growth), "");
     enact(growth);
     update();
   }

@@ -3,7 +3,8 @@
 namespace pledger::validator {
 
 CommitJobs::CommitJobs(Context& context, Storage& storage, BatchJobs& batches, Events events)
-    : replay(context, storage.ledger, std::move(events.progressed)),
+    : fault(std::move(events.fault)),
+      replay(context, storage.ledger, std::move(events.progressed)),
       cross_check(
           context, replay.head(), [this] { return ordering.core().leader(); },
           std::move(events.cross_checked)),
@@ -18,7 +19,8 @@ CommitJobs::CommitJobs(Context& context, Storage& storage, BatchJobs& batches, E
                     },
                 .committed = std::bind_front(&Proposer::committed, &proposer),
                 .read_confirmed = std::move(events.read_confirmed),
-                .seals_wanted = std::move(events.seals_wanted)}),
+                .seals_wanted = std::move(events.seals_wanted),
+                .fault = std::ref(fault)}),
       proposer(context, batches.cadence, batches.bodies, batches.exchange, ordering, sealing),
       sealing(context, ordering, replay,
               {.format = std::bind_front(&FormatSwitch::due, &format_switch),
@@ -29,7 +31,7 @@ CommitJobs::CommitJobs(Context& context, Storage& storage, BatchJobs& batches, E
                     std::bind_front(&Sealing::record_is_due, &sealing)),
       clock_check(context),
       held_results(replay.head(), cross_check, std::move(events.released)),
-      upkeep(context, storage.ledger, ordering, std::move(events.fault)) {}
+      upkeep(context, storage.ledger, ordering, std::ref(fault)) {}
 
 void CommitJobs::body_held(const BodyId& id, std::span<const ledger::Prepared> records) {
   replay.read_ahead(records);

@@ -33,6 +33,7 @@ struct CommitJobs {
   void progressed(Progress progress);
   void tick(Instant now);
 
+  Callback<Error> fault;
   Replay replay;
   CrossCheck cross_check;
   Ordering ordering;

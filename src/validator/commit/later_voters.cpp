@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kVotersReportGap = 500ms;  // Longer than an election, which so costs no more.
 constexpr Duration kVotersReportLife = 4 * kVotersReportGap;
+static_assert(LaterVoters::kTimeToHear >= 2 * kVotersReportGap);
 
 }  // namespace
 

@@ -10,6 +10,8 @@ namespace pledger::validator {
 // heard to be ahead with other voters, it is the one to elect, and any log behind it is outranked.
 class LaterVoters {
  public:
+  static constexpr Duration kTimeToHear = std::chrono::seconds(1);  // Of every voter that reports.
+
   LaterVoters(const Context& context, const order::Core& core)
       : context_(context), core_(core), report_at_(context.now()) {}
 

@@ -25,15 +25,16 @@ order::Saved load_bodies(LogContents& contents, BodyStore& bodies, Instant now) 
   return std::move(contents.saved);
 }
 
-// Of the validators' set, after the last update that these entries record. Zero if there is none.
-uint64_t version_after(std::span<const order::Entry> entries) {
-  uint64_t version = 0;
-  for (const order::Entry& entry : entries) {
-    const Command command = command_of(entry.payload);
-    const auto* record = std::get_if<RecordUpdate>(&command);
-    if (record != nullptr) version = record->update.update.number + 1;
-  }
-  return version;
+const order::Saved& checked(order::Saved& saved, Context& context, const Head& head) {
+  context.adopt(proven_by(saved, head.validators->set));
+  drop_doubtful_entries(saved, head.seal.closed_at.index, *head.validators->set,
+                        *context.validators());
+  return saved;
+}
+
+bool is_bid(const order::Message& message) {
+  return std::holds_alternative<order::Append>(message.body) ||
+         std::holds_alternative<order::RequestVote>(message.body);
 }
 
 }  // namespace
@@ -48,7 +49,10 @@ Ordering::Ordering(Context& context, const Cadence& cadence, BodyStore& bodies,
       events_(std::move(events)),
       has_a_past_(contents.saved.hard_state.term > 0),
       log_base_(contents.saved.base.index),
-      logged_version_(version_after(contents.saved.entries)),
+      logged_updates_(checked(contents.saved, context, replay.head())),
+      opened_at_(context.now()),
+      opened_after_(replay.head().seal.closed_at.index),
+      vouched_version_(context.validators()->version()),
       core_(config_of(context), load_bodies(contents, bodies, context.now()),
             crypto::random<order::Nonce>(), std::bind_front(&Ordering::admits, this),
             context.now()),
@@ -86,8 +90,46 @@ order::Core& Ordering::tell() {
   return core_;
 }
 
+// An earlier release says nothing of its updates, and this one only once it has any.
 void Ordering::receive(ValidatorId from, order::Message message) {
-  if (!started_) return;
+  const uint32_t version = context_.transport.version_for(from);
+  if (is_bid(message) && (version == 0 || version >= kFirstWithBids)) {
+    return receive(from, Bid{.message = std::move(message)});
+  }
+  if (started_) deliver(from, std::move(message));
+}
+
+void Ordering::receive(ValidatorId from, Bid bid) {
+  if (!started_ || !may_heed(from, bid)) return;
+  const bool is_append = std::holds_alternative<order::Append>(bid.message.body);
+  const auto leader = std::pair(bid.message.term, std::optional(from));
+  deliver(from, std::move(bid.message));
+  if (is_append && leader == std::pair(core_.term(), core_.leader())) vouched_version_ = bid.held;
+}
+
+bool Ordering::may_heed(ValidatorId from, const Bid& bid) {
+  const uint64_t known = context_.validators()->version();
+  // Whatever its term, it would have this validator give up an entry that has committed.
+  if (bid.held < known) {
+    context_.send(from, context_.news_since(bid.known));
+    return false;
+  }
+  if (bid.known <= std::max(held_version(), vouched_version_) ||
+      core_.last().index <= opened_after_ ||
+      (core_.leader() == from && core_.term() == bid.message.term)) {
+    return true;
+  }
+  // This validator has missed an update, and may since have been one of a quorum that all missed
+  // it. It would then take their entries for committed, and itself for trusted.
+  if (known < bid.known) {
+    context_.send(from, SetNews{known});
+  } else {
+    events_.fault({"missed_change", "the validators have changed without this one"});
+  }
+  return false;
+}
+
+void Ordering::deliver(ValidatorId from, order::Message message) {
   if (const auto* request = std::get_if<order::RequestVote>(&message.body)) {
     has_a_past_ |= request->last.index > 0 && core_.last().index == 0;
     if (is_listening() || later_voters_.outrank(request->last)) return;
@@ -102,18 +144,29 @@ void Ordering::receive(ValidatorId from, order::Message message) {
 // time to connect. A majority that has not restarted elects without it, and then it is trusted.
 bool Ordering::is_listening() const {
   const Instant now = context_.now();
-  return has_a_past_ && now < context_.started_at + context_.setup.policy.listens_before_voting &&
-         core_.status(now).standing != order::Standing::trusted;
+  const Duration span = context_.setup.policy.listens_before_voting;
+  // Nothing but news is heard while the disk is being opened.
+  const Instant end =
+      std::max(context_.started_at + span, opened_at_ + std::min(span, LaterVoters::kTimeToHear));
+  return has_a_past_ && now < end && core_.status(now).standing != order::Standing::trusted;
 }
 
 // An update is passed on only once it has committed. A log without it is behind, or is an image
 // from before the change, whose quorums are those of an earlier set. While the seals before the
 // log are missing, nothing can be told.
-bool Ordering::lacks_known_update() const {
+uint64_t Ordering::held_version() const {
   const Head& head = replay_.head();
-  return head.seal.closed_at.index >= log_base_ &&
-         context_.validators()->version() >
-             std::max(logged_version_, head.validators->set->version());
+  const bool has_its_seals = head.seal.closed_at.index >= log_base_;
+  const ledger::ValidatorSet& set = has_its_seals ? *head.validators->set : *context_.validators();
+  return std::max(logged_updates_.version(), set.version());
+}
+
+void Ordering::send(ValidatorId to, order::Message message) const {
+  const uint64_t held = held_version();
+  if (held == 0 || !is_bid(message) || context_.transport.version_for(to) < kFirstWithBids) {
+    return context_.send(to, std::move(message));
+  }
+  context_.send(to, Bid{held, context_.validators()->version(), std::move(message)});
 }
 
 std::optional<std::string> Ordering::problem() const {
@@ -145,7 +198,8 @@ void Ordering::drain() {
   order::Output output = core_.drain(now);
   wake_alarm_.ring_by(output.wake_at);
   if (output.write) write(std::move(*output.write));
-  for (auto& [to, message] : output.messages) context_.send(to, std::move(message));
+  for (auto& [to, message] : output.messages) send(to, std::move(message));
+  if (leads()) vouched_version_ = held_version();
   hand_to_replay(output.committed);
   note_waiting(output.waiting_for_bodies, now);
   // Only now is every body that the core counted on named, and so safe from being forgotten.
@@ -170,7 +224,7 @@ void Ordering::write(order::Write write) {
     }
     bodies_.name(index++, std::move(ids));
   }
-  logged_version_ = std::max(logged_version_, version_after(write.entries));
+  logged_updates_.follow(write);
   if (write.base) bodies_.drop_through(log_base_ = write.base->index);
   writer_.write(with_bodies(std::move(write), std::move(logged)));
 }

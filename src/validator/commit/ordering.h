@@ -6,6 +6,7 @@
 #include "validator/batches/missing_bodies.h"
 #include "validator/commit/later_voters.h"
 #include "validator/commit/logged_bodies.h"
+#include "validator/commit/logged_updates.h"
 #include "validator/commit/replay.h"
 #include "validator/timing.h"
 
@@ -21,6 +22,7 @@ class Ordering {
     Callback<order::Index> committed;
     Callback<order::ConfirmedRead> read_confirmed;
     Callback<order::Index> seals_wanted;
+    Callback<Error> fault;
   };
 
   Ordering(Context& context, const Cadence& cadence, BodyStore& bodies, BodyExchange& exchange,
@@ -42,6 +44,7 @@ class Ordering {
   bool leads() const { return core_.leader() == context_.self(); }
 
   void receive(ValidatorId from, order::Message message);
+  void receive(ValidatorId from, Bid bid);
   void receive(const VotersReport& report) { later_voters_.receive(report); }
   // More bodies are held, or replay or the disk has room for more.
   void unblock();
@@ -49,7 +52,11 @@ class Ordering {
  private:
   bool admits(ByteView bytes) const;
   bool is_listening() const;
-  bool lacks_known_update() const;
+  uint64_t held_version() const;
+  bool lacks_known_update() const { return held_version() < context_.validators()->version(); }
+  bool may_heed(ValidatorId from, const Bid& bid);
+  void deliver(ValidatorId from, order::Message message);
+  void send(ValidatorId to, order::Message message) const;
   void drain();
   void write(order::Write write);
   void hand_to_replay(const std::vector<order::Committed>& committed);
@@ -64,7 +71,11 @@ class Ordering {
   Events events_;
   bool has_a_past_;  // This is not the first start of the cluster.
   order::Index log_base_;
-  uint64_t logged_version_;  // The newest of the validators' set that an entry has recorded.
+  LoggedUpdates logged_updates_;
+  Instant opened_at_;
+  order::Index opened_after_;  // The entry that closed the last seal, when the disk was opened.
+  // Of the set. Every entry since that seal is from a log that came to this version.
+  uint64_t vouched_version_;
   order::Core core_;
   store::LogWriter writer_;
   MissingBodies missing_;

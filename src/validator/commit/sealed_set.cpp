@@ -24,6 +24,10 @@ SharedSealedSet read_sealed_set(const ledger::Charter& charter, const ledger::Fi
   const ledger::WantedValidators wanted(charter, fields);
   sealed.next = next_update(*sealed.set, wanted, voters);
   sealed.call_off = wanted.due_call_off();
+  // Joiners that had voted could no longer be called off.
+  if (sealed.call_off && sealed.next && sealed.next->voters != sealed.set->voters()) {
+    sealed.next.reset();
+  }
   return std::make_shared<const SealedSet>(std::move(sealed));
 }
 

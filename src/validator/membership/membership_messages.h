@@ -2,7 +2,7 @@
 #pragma once
 
 #include "ledger/validator_set.h"
-#include "order/types.h"
+#include "order/message.h"
 
 namespace pledger::validator {
 
@@ -25,6 +25,14 @@ struct ChangeReport {
 struct VotersReport {
   order::Point last;
   order::Membership membership;
+};
+
+// A leader's or a candidate's message, once the set has had an update. Terms alone cannot tell the
+// true ledger from one that has grown from disks from before a change.
+struct Bid {
+  uint64_t held = 0;   // The version of the set that the sender's seals and log come to.
+  uint64_t known = 0;  // The version that the sender knows to have committed.
+  order::Message message;
 };
 
 }  // namespace pledger::validator

@@ -168,6 +168,74 @@ TEST(ChangingValidators, TwoDisksOfFiveFromTheMiddleOfTheChangeReverseNothing) {
   EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
 }
 
+// Founder 0 misses the change. The other two are put back, and the founders elect a leader before
+// the joiners start. No call reaches them meanwhile.
+struct LateJoiners {
+  bool images_have_admission = false;
+  bool joiners_keep_their_file = true;
+  int elections_after_change = 0;
+};
+
+void expect_true_ledger_after(const LateJoiners& late) {
+  Policy policy = tiny_policy();
+  policy.seals_in_log = Policy{}.seals_in_log;
+  Story story(3, 2, policy);
+  Cluster& cluster = story.cluster;
+  Changes changes(story);
+  std::array images{cluster.disk(1), cluster.disk(2)};
+  cluster.kill(0);
+  ASSERT_TRUE(story.settle());
+  const std::vector<ValidatorId> joiners = changes.order(2, {});
+  if (late.images_have_admission) images = {cluster.disk(1), cluster.disk(2)};
+  changes.start(joiners);
+  ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
+  for (int elections = 0; elections < late.elections_after_change; ++elections) {
+    const ValidatorId leader = story.leader();
+    cluster.kill(leader);
+    cluster.start(leader);
+    ASSERT_TRUE(story.settle());
+  }
+  const ledger::Transaction spend = story.transaction();
+  const protocol::Reply first = story.call(1, spend);
+  ASSERT_TRUE(is_committed(first));
+  story.loop.run_for(100ms);
+
+  for (const ValidatorId id : joiners) {
+    if (late.joiners_keep_their_file) cluster.keep_known_set(id);
+  }
+  for (const ValidatorId id : {1, 2, 3, 4}) cluster.kill(id);
+  for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id - 1];
+  changes.start({0, 1, 2});
+  story.loop.run_for(7s);
+  ASSERT_TRUE(cluster.leader());
+  // The founders' leader speaks to the joiners before it hears of the change.
+  cluster.set_network([](ValidatorId, ValidatorId, ByteView bytes) {
+    return std::optional<Duration>(is_a<SetNews>(bytes) ? 500ms : 1ms);
+  });
+  changes.start(joiners);
+  story.loop.run_for(3s);
+  cluster.heal();
+  ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
+  ASSERT_TRUE(story.fill_seals(0, 1));
+  for (const ValidatorId id : cluster.all())
+    EXPECT_EQ(story.call(id, spend).receipt, first.receipt);
+}
+
+TEST(LateJoiners, FollowNoLeaderThatLacksTheChange) {
+  expect_true_ledger_after({.images_have_admission = true});
+}
+
+TEST(LateJoiners, KnowOfTheChangeFromTheirLogsAlone) {
+  expect_true_ledger_after({.images_have_admission = true, .joiners_keep_their_file = false});
+}
+
+TEST(LateJoiners, BringBackFoundersThatHeldAnElectionInWhateverTerm) {
+  for (const int elections : {0, 1, 3}) {
+    SCOPED_TRACE(elections);
+    expect_true_ledger_after({.elections_after_change = elections});
+  }
+}
+
 TEST(ChangingValidators, ARestartThatAMajorityHasTrustedNeedNotListenAnyLonger) {
   Story story(3);
   story.cluster.policy().listens_before_voting = 60s;
@@ -307,6 +375,22 @@ TEST(ChangingValidators, ATriplingIsCalledOffOnceNoMemberThatIsUpHasAnEarlierRel
 
   changes.start(changes.order(1, {0}));
   EXPECT_TRUE(changes.end_with({1, 2, 9}));
+}
+
+TEST(ChangingValidators, JoinersThatComeWhileTheirCallOffWaitsNeverVote) {
+  Story story(3);
+  Cluster& cluster = story.cluster;
+  Changes changes(story);
+  const ValidatorId old = story.follower();
+  cluster.set_wire_version(old, kFirstWithCallOffs - 1);
+  const std::vector<ValidatorId> joiners = changes.order(6, {});
+  changes.order(0, joiners);
+  changes.start(joiners);
+  story.loop.run_for(10s);
+  ASSERT_THAT(story.status(story.leader()).validators->voters(), ElementsAre(0, 1, 2));
+
+  cluster.set_wire_version(old, kWireVersion);
+  EXPECT_TRUE(changes.end_with({0, 1, 2}));
 }
 
 TEST(ChangingValidators, TheVotersStayWhileMostOfTheNewSetIsDown) {
