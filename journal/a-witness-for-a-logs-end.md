@@ -32,10 +32,11 @@ A validator's mark is the file `newest-log-N`, which was empty. A segment's firs
 
 A wallet's log rightly goes away after each checkpoint, so `wallet.db-mark` has three stages: *written*, *copying* and *copied*. The layer beneath SQLite moves it on, and so sees the checkpoint that SQLite makes as it closes.
 If *copied* cannot be saved, the checkpoint fails and the log stays.
+That layer also holds a checkpoint's first page back until its other pages are durable. So *copying*, with the old first page and no whole log, is a [damaged store](bugs/STORE-10-a-half-copied-store-was-used.md), and a new first page shows that the copy ended.
 
 ## Wrong guesses
 
-- We first meant to tie the wallet's mark to the store's stamp alone. But a checkpoint writes the first page first, so a crash in one, and then a lost log, would have left a half-copied store in silence. That is why *copying* exists.
+- We first meant to tie the wallet's mark to the store's stamp alone. But SQLite writes a checkpoint's first page first, so a crash in one, and then a lost log, would have left a half-copied store in silence. That is why *copying* exists.
 - We then meant to clear the mark after a checkpoint. A log that was damaged after that would have been replayed in part over its own checkpoint. *Copied* sets such a log aside, and reports no loss.
 - The first test on a real wallet passed without the fix. Until a wallet's first checkpoint its log holds the rise of its generation, whose loss `data.generation` already shows.
 
@@ -43,4 +44,4 @@ If *copied* cannot be saved, the checkpoint fails and the log stays.
 
 - A disk that loses or damages the mark along with the log's end is like an earlier image. So the runbook still counts a file system that `fsck` has repaired as an old disk.
 - A copy of a running folder, made file by file, may have a mark that is ahead of its log. It starts as blank, or as restored, which it is.
-- If a wallet dies within a checkpoint, and another program such as an earlier release then opens its store, the next start counts as restored though nothing was lost.
+- A log that an earlier release left may lack the first page. If a wallet dies while it copies that log, and the earlier release then finishes the copy and never changes that page, the next start calls the store damaged. Removing `wallet.db-mark` ends that.

@@ -1,7 +1,5 @@
 #include "service/folder/store_file.h"
 
-#include <spdlog/spdlog.h>
-
 #include "crypto/hash.h"
 #include "service/clerks/provenance.h"
 #include "service/folder/seed_file.h"
@@ -35,12 +33,14 @@ crypto::Key store_key(const notes::Seed& seed) {
 
 // Opening the store removes the signs of the loss. A generation far ahead of the store's shows it
 // even if a crash comes before the store has recorded it.
-void record_lost_writes(const fs::path& data) {
+Result<> record_lost_writes(const fs::path& data) {
   constexpr uint64_t kFarAhead = 1'000'000;
-  if (const Result<> written = write_generation(data, read_generation(data) + kFarAhead);
-      !written) {
-    spdlog::warn("{}", written.error().message);
-  }
+  const Result<> written = write_generation(data, read_generation(data) + kFarAhead);
+  if (written) return {};
+  return fail("storage",
+              "the wallet's store has lost its last writes, and the wallet starts only once it has "
+              "recorded that: " +
+                  written.error().message);
 }
 
 }  // namespace
@@ -64,7 +64,8 @@ Result<> check_is_alone(const fs::path& data) {
 }
 
 Result<std::shared_ptr<wallet::Storage>> open_store_file(
-    const fs::path& folder, const notes::Seed& seed, const std::function<void()>& on_lost_writes) {
+    const fs::path& folder, const notes::Seed& seed,
+    const std::function<Result<>()>& on_lost_writes) {
   PLEDGER_TRY(check_generation_is_readable(folder));
   return wallet::open_database(folder / kStoreFile, store_key(seed), on_lost_writes);
 }
@@ -80,7 +81,7 @@ Result<std::shared_ptr<wallet::Storage>> open_storage(const fs::path& data,
   bool has_lost_writes = false;
   auto storage = open_store_file(data, seed, [&] {
     has_lost_writes = true;
-    record_lost_writes(data);
+    return record_lost_writes(data);
   });
   PLEDGER_TRY(storage);
   auto provenance = Provenance::load(**storage);

@@ -26,7 +26,7 @@ Result<std::shared_ptr<wallet::Storage>> open_storage(const std::filesystem::pat
 // `on_lost_writes`.
 Result<std::shared_ptr<wallet::Storage>> open_store_file(
     const std::filesystem::path& data, const notes::Seed& seed,
-    const std::function<void()>& on_lost_writes = {});
+    const std::function<Result<>()>& on_lost_writes = {});
 
 // Reads every page of a copy of the store, and fails if it is missing, empty or damaged.
 Result<> check_store_copy(const std::filesystem::path& file, const notes::Seed& seed);

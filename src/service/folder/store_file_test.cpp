@@ -6,6 +6,7 @@
 #include "base/temp_dir.h"
 #include "service/clerks/provenance.h"
 #include "service/folder/seed_file.h"
+#include "wallet/store/leftover_log.h"
 
 namespace pledger::service {
 namespace {
@@ -58,6 +59,28 @@ TEST_F(UnmarkedStore, AGenerationThatCannotBeReadIsNotTakenForNone) {
     ASSERT_FALSE(storage);
     EXPECT_NE(storage.error().message.find(file), std::string::npos);
   }
+}
+
+TEST(StoreFile, LostWritesThatCannotBeRecordedAreNotForgotten) {
+  const TempDir folder;
+  const notes::Seed seed = notes::random_seed();
+  const fs::path live = folder.path() / "live";
+  const fs::path data = folder.path() / "data";
+  const fs::path obstacle = folder.path() / "data.generation.draft";
+  fs::create_directory(live);
+  const auto running = open_storage(live, seed).value();
+  ASSERT_TRUE(running->apply_and_sync({.tables = {{"table", {{Bytes{1}, Bytes{2}}}}}}));
+  fs::copy(live, data);
+  fs::resize_file(wallet::log_of(data / kStoreFile), 0);
+  fs::create_directory(obstacle);
+  ASSERT_FALSE(write_generation(data, 1));
+
+  const auto refused = open_storage(data, seed);
+  ASSERT_FALSE(refused);
+  EXPECT_NE(refused.error().message.find("has lost its last writes"), std::string::npos);
+  fs::remove(obstacle);
+  EXPECT_EQ(Provenance::load(*open_storage(data, seed).value())->stage,
+            Provenance::Stage::put_back);
 }
 
 }  // namespace

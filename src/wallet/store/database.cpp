@@ -81,7 +81,8 @@ class Database final : public Storage {
     if (log_ != nullptr && checkpoint()) (void)mark_.remove();
   }
 
-  Result<> open(const std::filesystem::path& file, const std::function<void()>& on_lost_writes) {
+  Result<> open(const std::filesystem::path& file,
+                const std::function<Result<>()>& on_lost_writes) {
     auto connection = sql::Connection::open(file, guard_.name());
     PLEDGER_TRY(connection);
     connection_ = std::move(*connection);
@@ -90,10 +91,15 @@ class Database final : public Storage {
     PLEDGER_TRY(holding_file_lock([&] { return settle_files(file); }));
     const auto verdict = holding_file_lock([&] { return judge_leftover_log(file); });
     PLEDGER_TRY(verdict);
+    if (verdict->is_half_copied) {
+      spdlog::error("{} is damaged or missing, and {} says that a crash left it half copied",
+                    log_of(file).string(), mark_of(file).filename().string());
+      return fail(damaged_store());
+    }
     if (verdict->has_lost_writes) {
       spdlog::warn("{} is damaged, missing or not this store's, which lacks the last writes",
                    log_of(file).string());
-      if (on_lost_writes) on_lost_writes();
+      if (on_lost_writes) PLEDGER_TRY(on_lost_writes());
     }
     if (std::error_code missing;
         !verdict->may_be_replayed && std::filesystem::exists(log_of(file), missing)) {
@@ -102,7 +108,7 @@ class Database final : public Storage {
     PLEDGER_TRY(mark_.open(file, guard_, connection_.main_file(), verdict->mark));
     log_pages_ = static_cast<int>(verdict->frames);
     PLEDGER_TRY(set_up(connection_, key_));
-    PLEDGER_TRY(guard_.watch_growth(file));
+    PLEDGER_TRY(guard_.watch_writes(file));
     log_ = connection_.log_file();
     if (verdict->has_lost_writes) PLEDGER_TRY(check_pages());
     if (log_pages_ > 0) (void)mark_.make_room();  // On a full disk the first write tries again.
@@ -277,8 +283,9 @@ class Database final : public Storage {
   }
 
   Result<> mark_as_copying() {
-    if (!mark_.has_room() || mark_.is_at(LogMark::Stage::copying)) return {};
+    if (!mark_.has_room()) return {};
     if (log_ == nullptr) return fail("storage", "a store that did not open keeps its log");
+    if (mark_.is_at(LogMark::Stage::copying)) return {};
     PLEDGER_TRY(mark_frames());
     PLEDGER_TRY(mark_.note_stage(LogMark::Stage::copying));
     return mark_.sync();
@@ -377,7 +384,7 @@ class Database final : public Storage {
 
 Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file,
                                                const crypto::Key& key,
-                                               const std::function<void()>& on_lost_writes) {
+                                               const std::function<Result<>()>& on_lost_writes) {
   auto database = std::make_shared<Database>(key);
   const Result<> opened = database->open(file, on_lost_writes);
   if (!opened) return fail(database->has_failed_read() ? unreadable_store() : opened.error());

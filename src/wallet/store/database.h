@@ -10,10 +10,12 @@ namespace pledger::wallet {
 // Storage in one SQLCipher file and its write-ahead log, made if absent, with every page encrypted.
 // All that it shows is durable. If the log is damaged, cut short, missing or another file's, the
 // store opens as of an earlier moment, and `on_lost_writes` runs first, while the signs are there.
+// If that fails, so does the opening, and they stay. A store that needs its log to finish a
+// checkpoint is damaged without it.
 // Errors: `wrong_key`, `in_use` by another wallet, `unknown_version`, `storage`.
-Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file,
-                                               const crypto::Key& key,
-                                               const std::function<void()>& on_lost_writes = {});
+Result<std::shared_ptr<Storage>> open_database(
+    const std::filesystem::path& file, const crypto::Key& key,
+    const std::function<Result<>()>& on_lost_writes = {});
 
 // Reads every page in use of a store that is not open. Fails if it is missing, empty or damaged.
 Result<> check_database(const std::filesystem::path& file, const crypto::Key& key);

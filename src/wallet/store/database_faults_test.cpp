@@ -12,6 +12,7 @@
 #include "testing/seeds.h"
 #include "wallet/store/database.h"
 #include "wallet/store/file_layer.h"
+#include "wallet/store/growth_check.h"
 #include "wallet/store/leftover_log.h"
 #include "wallet/store/pages.h"
 
@@ -52,8 +53,9 @@ class ThinVolume final : public sql::FileLayer {
     if (!before_step(file.kind, /*is_sync=*/false)) return SQLITE_IOERR_TRUNCATE;
     Image& image = images_[file.kind];
     image.stored.resize(std::min<size_t>(image.stored.size(), size));
-    std::erase_if(image.unwritten,
-                  [&](size_t block) { return block * kPageBytes >= size_t(size); });
+    const auto is_cut_off = [&](size_t block) { return block * kPageBytes >= size_t(size); };
+    std::erase_if(image.unwritten, is_cut_off);
+    std::erase_if(image.holes, is_cut_off);
     return FileLayer::truncate(file, size);
   }
   int sync(File file, int) override {
@@ -92,6 +94,7 @@ class ThinVolume final : public sql::FileLayer {
     Bytes stored{};
     std::vector<std::pair<size_t, Bytes>> dirty{};
     std::set<size_t> unwritten{};  // Blocks.
+    std::set<size_t> holes{};      // Those that are still new to the disk.
   };
 
   int write_back(Image& image) const {
@@ -101,12 +104,14 @@ class ThinVolume final : public sql::FileLayer {
       for (size_t done = 0, count = 0; done < content.size(); done += count) {
         const size_t at = offset + done;
         count = std::min(content.size() - done, kPageBytes - at % kPageBytes);
-        if (is_full && at / kPageBytes >= allotted) {
+        if (is_full && (at / kPageBytes >= allotted || image.holes.contains(at / kPageBytes))) {
+          image.holes.insert(at / kPageBytes);
           image.unwritten.insert(at / kPageBytes);
           status = SQLITE_IOERR_FSYNC;
         }
         if (hides_failures) image.stored.resize(std::max(image.stored.size(), at + count));
         if (image.unwritten.contains(at / kPageBytes)) continue;
+        image.holes.erase(at / kPageBytes);
         image.stored.resize(std::max(image.stored.size(), at + count));
         std::copy_n(&content[done], count, &image.stored[at]);
       }
@@ -131,9 +136,17 @@ class ThinVolume final : public sql::FileLayer {
 
 class DatabaseFaults : public ::testing::Test {
  protected:
-  std::shared_ptr<Storage> open(const fs::path& path) {
+  Result<std::shared_ptr<Storage>> try_to_open(const fs::path& path) {
     has_lost_writes = false;
-    return open_database(path, key, [this] { has_lost_writes = true; }).value();
+    return open_database(path, key, [this]() -> Result<> {
+      has_lost_writes = true;
+      return {};
+    });
+  }
+  std::shared_ptr<Storage> open(const fs::path& path) { return try_to_open(path).value(); }
+  bool is_called_damaged(const fs::path& path) {
+    const auto database = try_to_open(path);
+    return !database && database.error().message == damaged_store().message;
   }
   // Returns whether a wallet would have acknowledged it.
   bool save(Storage& storage, size_t value_bytes = 100) {
@@ -166,6 +179,20 @@ class DatabaseFaults : public ::testing::Test {
     database.reset();
     copy_store(cache, file);
     database = open(file);
+  }
+  // Returns what a kill would leave before each write and sync of a checkpoint that adds no page.
+  std::vector<fs::path> kills_within_a_checkpoint() {
+    std::vector<fs::path> left;
+    ThinVolume volume(file);
+    auto database = open(file);
+    EXPECT_TRUE(database->apply_and_sync({.tables = {{"table", {{Bytes{'1'}, Bytes(100, 8)}}}}}));
+    EXPECT_TRUE(database->apply_and_sync({.tables = {{"table", {{Bytes{'9'}, Bytes(100, 8)}}}}}));
+    volume.before_step = [&](ThinVolume::Kind kind, bool) {
+      if (kind == ThinVolume::Kind::main) left.push_back(killed());
+      return true;
+    };
+    database.reset();
+    return left;
   }
   // Syncs of one commit and of several, a checkpoint, a log that is used again, and a close.
   void live_a_life(size_t& acknowledged) {
@@ -238,6 +265,47 @@ TEST_F(DatabaseFaults, NewPagesThatTheDiskDropsInSilenceLoseNothingThatWasAcknow
     EXPECT_GE(rows_in(*open(other)), acknowledged);
     EXPECT_FALSE(has_lost_writes);
     EXPECT_TRUE(check_database(other, key));
+  }
+}
+
+TEST_F(DatabaseFaults, RestartsWhileTheDiskStillDropsNewPagesLoseNothingThatWasAcknowledged) {
+  for (const int saved_before : {5, 600}) {
+    file = new_name();
+    size_t acknowledged = 0;
+    {
+      ThinVolume volume(file);
+      auto database = try_to_open(file);
+      save_many(**database, saved_before);
+      acknowledged = rows_in(**database);
+      volume.is_full = volume.hides_failures = true;
+      for (int start = 0; start < 3; ++start) {
+        while (database && acknowledged < 1500 && save(**database, 3000)) ++acknowledged;
+        ASSERT_LT(acknowledged, 1500) << saved_before;
+        const fs::path cache = killed();
+        database = nullptr;
+        copy_store(cache, file);
+        database = try_to_open(file);
+      }
+      volume.write_what_a_power_cut_leaves(other);
+    }
+    ASSERT_TRUE(check_database(other, key)) << saved_before;
+    EXPECT_GE(rows_in(*open(other)), acknowledged);
+  }
+}
+
+TEST(GrowthCheck, SeesADroppedBlockThatHoldsOnlyTheLastBytesOfAPage) {
+  constexpr int64_t kOffset = kLogHeaderBytes + 511 * (kFrameHeaderBytes + kPageBytes) - kPageBytes;
+  const TempDir folder;
+  ASSERT_TRUE(write_file(folder.path() / "log", {}));
+  GrowthCheck growth;
+  ASSERT_TRUE(growth.watch(folder.path() / "log"));
+  for (const size_t dropped : {size_t{0}, kOffset % kPageBytes}) {
+    const auto read = [&](std::span<uint8_t> out, int64_t) {
+      std::ranges::fill(out, 7);
+      std::ranges::fill(out.last(dropped), 0);
+      return true;
+    };
+    EXPECT_EQ(growth.are_on_disk({kOffset}, read), dropped == 0);
   }
 }
 
@@ -381,17 +449,74 @@ TEST_F(DatabaseFaults, OnlyALogThatIsLostIsReportedAfterAKillOrAPowerCutAtAnySte
       EXPECT_EQ(acknowledged, 7);
     }
     size_t reported = 0;
+    size_t refused = 0;
     for (const auto& [store, acknowledged, is_sound] : all) {
       if (!is_sound) fs::remove(log_of(store));
-      has_lost_writes = false;
-      const auto database = open_database(store, key, [this] { has_lost_writes = true; });
-      reported += has_lost_writes ? 1 : 0;
-      if (!is_sound && has_lost_writes) continue;
-      ASSERT_FALSE(has_lost_writes) << store;
+      const auto database = try_to_open(store);
+      if (!is_sound && !database) {
+        ASSERT_TRUE(is_called_damaged(store)) << store;
+        ++refused;
+        continue;
+      }
       ASSERT_TRUE(database) << store;
+      if (!is_sound && has_lost_writes) {
+        // It is just as the last whole checkpoint left it, before any row or after the fifth.
+        const size_t rows = rows_in(**database);
+        ASSERT_TRUE(rows == 0 || rows == 5) << store;
+        ASSERT_TRUE((*database)->back_up(other)) << store;
+        ++reported;
+        continue;
+      }
+      ASSERT_FALSE(has_lost_writes) << store;
       ASSERT_GE(rows_in(**database), acknowledged) << store;
     }
     EXPECT_GT(reported, 10);
+    EXPECT_GT(refused, 2);
+  }
+}
+
+TEST_F(DatabaseFaults, AHalfCopiedStoreWithoutItsWholeLogIsDamagedAtEveryStart) {
+  save_many(*open(file), 100);
+  const std::vector<fs::path> left = kills_within_a_checkpoint();
+  ASSERT_GE(left.size(), 4);
+  for (const fs::path& store : std::span(left).first(left.size() - 1)) {
+    change(log_of(store), [](Bytes& log) { log.at(200) ^= 1; });
+    EXPECT_TRUE(is_called_damaged(store)) << store;
+    EXPECT_TRUE(is_called_damaged(store)) << store;
+    change(log_of(store), [](Bytes& log) { log.at(200) ^= 1; });
+    EXPECT_EQ(open(store)->get("table", Bytes{'9'}).value(), Bytes(100, 8));
+    EXPECT_FALSE(has_lost_writes);
+  }
+}
+
+TEST_F(DatabaseFaults, AWholeCheckpointThatWasNotYetMarkedNeedsNoLog) {
+  save_many(*open(file), 100);
+  const fs::path store = kills_within_a_checkpoint().back();
+  fs::resize_file(log_of(store), fs::file_size(log_of(store)) - 1);
+  EXPECT_EQ(open(store)->get("table", Bytes{'9'}).value(), Bytes(100, 8));
+  EXPECT_FALSE(has_lost_writes);
+}
+
+// As an earlier release would, which leaves the mark alone.
+TEST_F(DatabaseFaults, ACheckpointThatAnotherProgramFinishedIsNoFault) {
+  save_many(*open(file), 100);
+  for (const fs::path& store : kills_within_a_checkpoint()) {
+    fs::rename(mark_of(store), other);
+    open(store);
+    fs::rename(other, mark_of(store));
+    EXPECT_EQ(open(store)->get("table", Bytes{'9'}).value(), Bytes(100, 8));
+    EXPECT_FALSE(has_lost_writes) << store;
+  }
+}
+
+TEST_F(DatabaseFaults, TheMarkOfAHalfCopiedStoreDoesNotCondemnAnotherInItsPlace) {
+  save_many(*open(file), 50);
+  fs::copy_file(file, other);
+  save_many(*open(file), 50);
+  for (const fs::path& store : kills_within_a_checkpoint()) {
+    fs::remove(log_of(store));
+    fs::copy_file(other, store, fs::copy_options::overwrite_existing);
+    EXPECT_EQ(rows_in(*open(store)), 50);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "wallet/store/file_guard.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "wallet/store/leftover_log.h"
 #include "wallet/store/storage.h"
@@ -13,7 +14,8 @@ void FileGuard::watch_checkpoints(std::function<Result<>()> on_copying,
   on_copied_ = std::move(on_copied);
 }
 
-Result<> FileGuard::watch_growth(const std::filesystem::path& store) {
+Result<> FileGuard::watch_writes(const std::filesystem::path& store) {
+  holds_first_page_back_ = true;
   PLEDGER_TRY(growth_of({.kind = Kind::main}).watch(store));
   return growth_of({.kind = Kind::log}).watch(log_of(store));
 }
@@ -61,6 +63,10 @@ bool FileGuard::is_sound(File file, ByteView page, int64_t offset) {
 int FileGuard::write(File file, ByteView content, int64_t offset) {
   if (!check_can_write()) return SQLITE_IOERR_WRITE;
   if (file.kind == Kind::main && on_copying_ && !on_copying_()) return SQLITE_IOERR_WRITE;
+  if (file.kind == Kind::main && offset == 0 && holds_first_page_back_) {
+    first_page_ = to_bytes(content);
+    return SQLITE_OK;
+  }
   const int status = FileLayer::write(file, content, offset);
   if (status == SQLITE_OK) growth_of(file).note_write(content.size(), offset);
   return status;
@@ -75,7 +81,15 @@ int FileGuard::truncate(File file, int64_t size) {
 
 int FileGuard::sync(File file, int flags) {
   if (!sync_alone(file, flags)) return SQLITE_IOERR_FSYNC;
-  return file.kind != Kind::main || !on_copied_ || on_copied_() ? SQLITE_OK : SQLITE_IOERR_FSYNC;
+  if (file.kind != Kind::main) return SQLITE_OK;
+  const bool is_copied = write_first_page(file, flags) && (!on_copied_ || on_copied_());
+  return is_copied ? SQLITE_OK : SQLITE_IOERR_FSYNC;
+}
+
+// SQLite reads the page from the log until the checkpoint's sync has succeeded.
+bool FileGuard::write_first_page(File file, int flags) {
+  const Bytes page = std::exchange(first_page_, {});
+  return page.empty() || (FileLayer::write(file, page, 0) == SQLITE_OK && sync_alone(file, flags));
 }
 
 // One at a time, or a second could succeed while the first is on its way with the only report.

@@ -26,8 +26,9 @@ class FileGuard final : public sql::FileLayer {
   // log. These run before each such write and after that sync. If they fail, so does it.
   void watch_checkpoints(std::function<Result<>()> on_copying, std::function<Result<>()> on_copied);
 
-  // From now on a sync also fails if the disk lacks new pages. The store's lock must be held.
-  Result<> watch_growth(const std::filesystem::path& store);
+  // From now on a sync also fails if the disk lacks new pages, and a checkpoint writes the first
+  // page only once all its others are durable. The store's lock must be held.
+  Result<> watch_writes(const std::filesystem::path& store);
 
   // Any thread may use these five.
   void note_failed_sync() { has_failed_sync_ = true; }
@@ -45,12 +46,15 @@ class FileGuard final : public sql::FileLayer {
   int read_below(File file, std::span<uint8_t> out, int64_t offset);
   bool is_sound(File file, ByteView page, int64_t offset);
   bool sync_alone(File file, int flags);
+  bool write_first_page(File file, int flags);
   GrowthCheck& growth_of(File file) { return growth_.at(static_cast<size_t>(file.kind)); }
 
   const crypto::Key key_;
   File main_{};
   std::function<Result<>()> on_copying_;
   std::function<Result<>()> on_copied_;
+  bool holds_first_page_back_ = false;
+  Bytes first_page_;  // That of the checkpoint under way, or of one that will be tried again.
   std::optional<PageKeys> keys_;
   std::array<GrowthCheck, 3> growth_;  // By kind. That of other files watches nothing.
   std::mutex sync_mutex_;

@@ -12,7 +12,7 @@ namespace {
 
 // Linux caches a file in aligned pieces of up to this size, and drops only whole ones.
 constexpr int64_t kLargestFolioBytes = 2 << 20;
-constexpr size_t kEdgeBytes = 16;
+constexpr size_t kEdgeBytes = 8;  // The least that a page of the log has in either of its blocks.
 
 bool is_zeros(ByteView bytes) {
   return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
@@ -22,11 +22,9 @@ bool is_zeros(ByteView bytes) {
 
 Result<> GrowthCheck::watch(const std::filesystem::path& file) {
   file_.reset(std::fopen(file.c_str(), "rbe"));
-  std::error_code error;
-  const auto size = static_cast<int64_t>(std::filesystem::file_size(file, error));
-  if (!file_ || error) return fail("storage", "cannot read " + file.string());
+  if (!file_) return fail("storage", "cannot read " + file.string());
   const std::scoped_lock lock(mutex_);
-  checked_bytes_ = size;
+  checked_bytes_ = 0;
   return {};
 }
 

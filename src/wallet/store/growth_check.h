@@ -19,7 +19,9 @@ class GrowthCheck {
  public:
   using ReadPage = std::function<bool(std::span<uint8_t> out, int64_t offset)>;
 
-  // It keeps the file open, since closing it would end this process's POSIX locks on it.
+  // At first every page counts as new, since the file's size may include pages that were dropped
+  // before a restart. It keeps the file open, since closing it would end this process's POSIX
+  // locks.
   Result<> watch(const std::filesystem::path& file);
 
   // Any thread may use these three.

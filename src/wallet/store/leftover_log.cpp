@@ -77,16 +77,21 @@ std::optional<uint32_t> stamp_in(ByteView first_page, const crypto::Key& key) {
   return PageKeys(key, first_page).application_id(first_page);
 }
 
-// A checkpoint of another program's, or another file in the store's place, outdates the mark.
-bool is_about(const LogMark& mark, ByteView first_page) {
-  return first_page.size() == kPageBytes &&
-         (mark.stage == LogMark::Stage::copying ||
-          std::ranges::equal(mark.store_id, first_page.subspan(kStoreIdOffset)));
-}
-
 bool has_id_of(const LogMark& mark, ByteView log) {
   return log.size() >= kLogHeaderBytes &&
          std::ranges::equal(mark.log_id, log.subspan(kLogIdOffset, mark.log_id.size()));
+}
+
+// A checkpoint of another program's, or another file in the store's place, outdates the mark.
+std::optional<LogMark> as_it_stands(std::optional<LogMark> mark, ByteView log, ByteView first_page,
+                                    bool is_first_page_sound) {
+  if (!mark || first_page.size() != kPageBytes) return std::nullopt;
+  if (std::ranges::equal(mark->store_id, first_page.subspan(kStoreIdOffset))) return mark;
+  if (mark->stage != LogMark::Stage::copying) return std::nullopt;
+  if (!is_first_page_sound) return mark;
+  if (!has_id_of(*mark, log)) return std::nullopt;
+  mark->stage = LogMark::Stage::copied;  // A checkpoint writes the first page last.
+  return mark;
 }
 
 LogVerdict judge_by_mark(const LogMark& mark, ByteView log, uint32_t frames) {
@@ -97,7 +102,7 @@ LogVerdict judge_by_mark(const LogMark& mark, ByteView log, uint32_t frames) {
   }
   if (mark.stage == LogMark::Stage::written) return {.has_lost_writes = true, .frames = frames};
   // A part of the log would undo some pages of its checkpoint and not others.
-  return {.has_lost_writes = mark.stage == LogMark::Stage::copying, .may_be_replayed = false};
+  return {.is_half_copied = mark.stage == LogMark::Stage::copying, .may_be_replayed = false};
 }
 
 }  // namespace
@@ -120,19 +125,20 @@ LogVerdict judge_log(ByteView log, const std::optional<LogMark>& mark, ByteView 
   constexpr LogVerdict kUnusable{.has_lost_writes = true, .may_be_replayed = false};
   const LogContents contents = read_log(log);
   if (first_page.empty()) return contents.frames > 0 ? kUnusable : LogVerdict{};
-  // A power cut may tear the last commit, which nobody was told of.
-  const LogVerdict verdict =
-      mark && is_about(*mark, first_page)
-          ? judge_by_mark(*mark, log, contents.frames)
-          : LogVerdict{.has_lost_writes = contents.commits_left_out > 1, .frames = contents.frames};
   const std::optional<uint32_t> logs = stamp_in(contents.first_page, key);
   const std::optional<uint32_t> stores = stamp_in(first_page, key);
-  if (!logs || !stores) return verdict;
+  const std::optional<LogMark> true_mark = as_it_stands(mark, log, first_page, stores.has_value());
+  // A power cut may tear the last commit, which nobody was told of.
+  const LogVerdict verdict =
+      true_mark
+          ? judge_by_mark(*true_mark, log, contents.frames)
+          : LogVerdict{.has_lost_writes = contents.commits_left_out > 1, .frames = contents.frames};
+  if (verdict.is_half_copied || !logs || !stores) return verdict;
   if (!std::ranges::equal(first_page.first(kPageSaltBytes),
                           contents.first_page.first(kPageSaltBytes))) {
     return kUnusable;
   }
-  // A checkpoint has begun to copy this log, so a part of it would undo some pages and not others.
+  // A checkpoint has copied this log, or begun to, so a part of it would undo only some pages.
   if (*logs == *stores) return verdict.has_lost_writes && *logs != 0 ? kUnusable : verdict;
   return *logs != 0 && *logs >> 16 == (*stores & kHalf) ? verdict : kUnusable;
 }

@@ -31,7 +31,7 @@ uint32_t stamp_after(uint32_t stamp);
 struct LogMark {
   enum class Stage : uint8_t {
     written,  // The store's file needs these frames, for as long as it has `store_id`.
-    copying,  // A checkpoint has begun, so it needs them whatever its first page holds.
+    copying,  // A checkpoint has begun, and until it replaces `store_id` the file is a mix.
     copied,   // It has them all, and the log may go.
   };
   friend constexpr Stage last_value(Stage) { return Stage::copied; }
@@ -43,6 +43,7 @@ struct LogMark {
 };
 
 struct LogVerdict {
+  bool is_half_copied = false;   // The store has old and new pages, and the log cannot mend that.
   bool has_lost_writes = false;  // It has or had commits that will not be in the store.
   bool may_be_replayed = true;
   uint32_t frames = 0;          // Those that will be.
