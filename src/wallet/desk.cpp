@@ -140,11 +140,10 @@ bool Desk::starts_a_round(const Order& order, const SharedRecord& earlier) const
 Result<Desk::Checked> Desk::check(Order order) const {
   auto ref = notes::normalise_ref(order.ref);
   PLEDGER_TRY(ref);
-  // A request that was first entered elsewhere keeps the reference that it had there.
-  auto earlier = order.entered_ms ? parts_.book.find_exactly(order.operation, *ref)
-                                  : parts_.book.find(order.operation, *ref);
+  auto earlier = order.has_exact_ref ? parts_.book.find_exactly(order.operation, *ref)
+                                     : parts_.book.find(order.operation, *ref);
   PLEDGER_TRY(earlier);
-  order.ref = order.entered_ms ? std::move(*ref) : notes::plain_ref(std::move(*ref));
+  order.ref = order.has_exact_ref ? std::move(*ref) : notes::plain_ref(std::move(*ref));
   if (*earlier) order.ref = (*earlier)->request().ref;
   // A repeat gets its answer even if the contract would not take the request today.
   const Request asked = order.request();

@@ -48,10 +48,12 @@ Result<> Approvals::enter(const wallet::Request& request, const std::string& cle
 }
 
 Result<> Approvals::enter_many(std::span<const wallet::Request> requests, const std::string& clerk,
-                               wallet::FileId file, bool try_again) {
+                               wallet::FileId file, bool try_again,
+                               std::optional<uint64_t> entered_ms) {
   std::vector<wallet::Order> orders;
   for (const wallet::Request& request : requests) {
     orders.push_back(order_for(request, clerk, try_again));
+    orders.back().entered_ms = entered_ms;
   }
   return wallet_.enter_file(std::move(orders), {}, {}, file);
 }

@@ -28,7 +28,7 @@ class Approvals {
                  Duration patience, Callback<const wallet::Answer&> done);
   // Rows of a file, in order. `find` tells what each became.
   Result<> enter_many(std::span<const wallet::Request> requests, const std::string& clerk,
-                      wallet::FileId file, bool try_again = false);
+                      wallet::FileId file, bool try_again, std::optional<uint64_t> entered_ms);
 
   // The approver restates each request, so an approval holds for that content and no other.
   Result<> approve(std::span<const wallet::Request> requests, const Clerk& approver);

@@ -25,6 +25,7 @@ Result<> move_one(wallet::Wallet& wallet, const Held& held) {
   order.try_again = held.try_again;
   order.needs_approval = true;
   order.entered_ms = held.entered_ms;
+  order.has_exact_ref = true;
   PLEDGER_TRY(wallet.enter(std::move(order), {}));
   if (held.rejected_by.empty()) return {};
   return wallet.decline({&request, 1}, *version1::upgraded(held).outcome, held.rejected_by);

@@ -45,8 +45,9 @@ struct Order {
   Bytes details;
   // If the order makes a new request, that request is held until a second clerk decides on it.
   bool needs_approval = false;
-  // Only for a request that was first entered elsewhere. Otherwise the time is now.
-  std::optional<uint64_t> entered_ms;
+  std::optional<uint64_t> entered_ms;  // If it is not now.
+  // For a request that was first entered elsewhere, and keeps the reference that it had there.
+  bool has_exact_ref = false;
 
   Request request() const { return {operation, ref, amount, to, 0, details}; }
 };

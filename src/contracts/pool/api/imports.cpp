@@ -312,9 +312,13 @@ Result<> Imports::enter(const Import& import, size_t first, std::span<const shee
     must_wait |= ending->has_value();
   }
   if (must_wait) return fail("catching_up", "an earlier attempt is still being withdrawn");
+  // A request from after a clerk's removal would pass for a namesake's. Other rows keep their own
+  // time, which tells apart the entries of two copies that go on with one file.
+  const bool is_orphan = context_.audit_trail.was_removed_since(import.clerk, import.entered_ms);
+  const auto entered_ms = is_orphan ? std::optional(import.entered_ms) : std::nullopt;
   return engine.enter_pairs(wallet_, payments, [&] {
     return context_.approvals.enter_many(requests, import.clerk, file_of(import.id),
-                                         import.is_retry);
+                                         import.is_retry, entered_ms);
   });
 }
 

@@ -36,5 +36,36 @@ TEST(Wiring, ANamesakeIsNotToldToWireWhatCommitsAfterItsClerkWasRemoved) {
   EXPECT_EQ(wirers, (std::map<std::string, std::string>{{"OLD", "another"}, {"OWN", "you"}}));
 }
 
+// A file keeps only some thousands of unanswered rows, and enters the others later.
+TEST(Wiring, NobodyIsToldToWireALateRowOfARemovedClerksFile) {
+  TestService bank(consortium::kAlder);
+  const auto hire = [&]() -> std::string {
+    bank.call("administrator", "POST /v1/clerks", {{"name", "ann"}, {"roles", {"enter"}}});
+    return bank.call("administrator", "POST /v1/clerks/ann/token").json().at("token");
+  };
+  bank.ledger.commit(consortium::kMill, {pool::Operation::pay, "P", {5}, consortium::kAlder});
+  bank.loop.run_for(2s);
+  const json payment = bank.call("viewer", "GET /v1/payments").json().at("payments").at(0);
+  const std::string id = payment.at("id");
+  std::string sheet = "reference,operation,amount,counterparty\n";
+  for (int row = 0; row < 7000; ++row) sheet += "D-" + std::to_string(row) + ",draw,0.01,\n";
+  sheet += id + ",accept,0.05," + std::string(payment.at("from")) + "\n";
+  const std::string show = "GET /v1/requests?operation=accept&ref=" + id;
+
+  bank.set_validators(wallet::FakeNetwork::Health::silent);
+  ASSERT_EQ(bank.send(TestService::request_by(hire(), "POST /v1/imports", sheet)).code(), "");
+  ASSERT_EQ(bank.call("administrator", "DELETE /v1/clerks/ann").code(), "");
+  bank.loop.run_for(1s);
+  ASSERT_EQ(bank.call("viewer", show).code(), "not_found");
+  bank.set_validators(wallet::FakeNetwork::Health::up);
+  bank.loop.run_for(120s);
+
+  for (const std::string& clerk : {hire(), std::string("viewer")}) {
+    const json wire = bank.call(clerk, show).json().at("wire");
+    EXPECT_EQ(wire["by"], "another");
+    EXPECT_NE(std::string(wire["message"]).find("administrator"), std::string::npos) << wire;
+  }
+}
+
 }  // namespace
 }  // namespace pledger::service

@@ -1,0 +1,18 @@
+# MONEY-5: the late rows of a removed clerk's file told her namesake to wire
+
+**Found by** the second tester of the fixes of who wires, on real processes.
+
+**How it showed.** A clerk uploaded 7,000 draws and an acceptance, and was removed while the file was under way. Colleagues read that she wires it, so nobody did.
+A new clerk of her name read "You accepted it, so you wire 100.00".
+
+**Cause.** [MONEY-3](MONEY-3-a-removed-clerks-name.md)'s fix asks whether the name was removed since the request was entered. A file enters its rows a slice at a time, so a late row was entered after the removal.
+
+**Fix.** Once a file's clerk has been removed, its remaining rows are entered with the time of the upload. An order's time no longer implies that its reference is taken exactly, which has its own flag.
+
+**Not chosen.** Giving every row the time of the upload was not built. A transaction's salt digests each entry's clerk and time, so two copies from one image, each going on with the same file, would both take a late acceptance for their own.
+
+**Cost.** For such rows, `entered_at` is the time of the upload.
+
+**Test.** `Wiring.NobodyIsToldToWireALateRowOfARemovedClerksFile` failed without the fix.
+
+**Left.** By reading, an image from before a removal has lost it. Restoring one brings the first clerk back, so the administrator must remove her again before adding her namesake.
