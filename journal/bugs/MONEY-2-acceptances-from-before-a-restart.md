@@ -7,9 +7,9 @@
 
 **Cause.** `StopGate` knew only this run's drafts. The new run drafted the stop ahead of acceptances that the last run had sent. By the same mistake, a stop that was on its way could be followed by the new run's acceptances.
 
-**Fix.** The table `on_their_way.1` lists the stops and acceptances that may have been sent, and never both kinds on one line. After a start those that are listed are planned at once, and the other kind waits in the line's queue until they are in a seal.
+**Fix.** The table `on_their_way.1` lists the stops and acceptances that may have been sent, and both kinds on one line only for a single transaction. After a start those that are listed are planned at once, and the other kind waits in the line's queue until they are in a seal.
 A draft with no rival is listed when it is drafted, so the sync that every proof awaits covers it. One with a rival is listed when its turn comes, in the write that takes the rival off the list.
-A transaction with both kinds is listed as its stop. The attempts that release 0.3 saved count as listed acceptances.
+A transaction with both kinds was first listed as its stop, which caused [MONEY-6](MONEY-6-a-stop-that-shared-a-proof.md). The attempts that release 0.3 saved count as listed acceptances.
 
 **Not chosen.** None of these was built.
 

@@ -176,6 +176,8 @@ void Engine::on_entered(const wallet::RecordView& record) {
 void Engine::admit(const wallet::RecordView& record, bool is_kept_back) {
   const auto& [ticket, file, state, ruling] = record->saved;
   records_[ticket] = record;
+  // A stop that may have been sent keeps its turn on the line, though it is not planned yet.
+  is_kept_back |= !ruling && stop_gate_->was_sent(ticket) && stop_gate_->holds_back(*record);
   const LedgerRequest request = from_wallet(state.request);
   if (request.operation == Operation::release) releases_.insert(ticket);
   const Rank rank = order_->rank_of(ticket);
@@ -240,7 +242,12 @@ void Engine::on_settled(const wallet::RequestRecord& record) {
   overtakers_->on_settled(record.ticket(), rank);
   order_->on_settled(record.ticket());
   places_->on_settled(record.ticket());
-  stop_gate_->on_settled(record.ticket());
+  for (const wallet::Ticket stop : stop_gate_->on_settled(record.ticket())) {
+    const auto found = records_.find(stop);
+    if (found == records_.end()) continue;
+    const wallet::RecordView freed = found->second;
+    if (!freed->saved.ruling && !freed->state().outcome) admit(freed, false);
+  }
   admission_->on_settled(record);
   const std::optional<wallet::Ticket> draw = draw_awaited_by(record.ticket());
   pairs_->on_settled(record.ticket());

@@ -178,6 +178,35 @@ TEST(StopsAcrossRestarts, NoAcceptanceOfTheWalletsOwnCommitsAfterItsStop) {
   EXPECT_EQ(stories_by_whether_all_commit.size(), 2U);
 }
 
+// A draw keeps the only prover busy, so the acceptance and the stop share the next transaction.
+TEST(StopsAcrossRestarts, AStopDoesNotOvertakeAnAcceptanceThatSharedItsProof) {
+  for (int story = 0; story < 12; ++story) {
+    SCOPED_TRACE(story);
+    TestWorld world(consortium::sample_consortium(), 1);
+    world.ledger.commit(kMill, {pay, "A", {5}, kAlder});
+    TestParty bank(world, kAlder);
+    Order acceptance = answer(accept, book_of(bank).payments().open().begin()->second);
+    acceptance.clerk = "ann";
+    bank.enter(pool::draw("KEEPS THE PROVER BUSY", 1));
+    world.loop.run_for(500ms);
+    bank.enter(acceptance);
+    const Order stopping = send(stop, "S", 0, kMill);
+    ASSERT_TRUE(story % 2 == 0 ? bank->enter(stopping, {}) : bank->enter_file({stopping}, {}, {}));
+    world.loop.run_for(1s);
+    ASSERT_FALSE(bank->store().list("on_their_way.1").value().empty());
+    for (int restarts = 1 + story % 3; restarts > 0; --restarts) {
+      for (auto& validator : world.network.validators) validator.extra_delay = 3s;
+      world.loop.run_for(100ms + story / 6 * 1500ms);
+      for (auto& validator : world.network.validators) validator.extra_delay = {};
+      bank.cut_power_and_restart();
+      bank.wait_until_ready();
+    }
+    world.loop.run_for(20s);
+    EXPECT_THAT(distances_from_stop(bank, {acceptance}), ElementsAre(::testing::Le(0)));
+    EXPECT_THAT(bank->store().list("on_their_way.1").value(), ::testing::IsEmpty());
+  }
+}
+
 TEST_F(LineOrder, AStopWaitsForAnAcceptanceWhoseAttemptTheLastReleaseSaved) {
   const Order acceptance = answer(accept, paid("A", 10));
   world.set_health(FakeNetwork::Health::silent);
@@ -194,6 +223,48 @@ TEST_F(LineOrder, AStopWaitsForAnAcceptanceWhoseAttemptTheLastReleaseSaved) {
   world.set_health(FakeNetwork::Health::up);
   rest();
   EXPECT_THAT(distances_from_stop(alder, {acceptance}), ElementsAre(::testing::Lt(0)));
+}
+
+// A file's stop overtakes another file's acceptances, and is held up on its way at a restart.
+std::vector<int64_t> distances_across_restart(bool is_stop_listed) {
+  std::vector<int64_t> distances;
+  for (Duration pause = 1s; pause < 4s; pause += 125ms) {
+    TestWorld world(consortium::sample_consortium(), 1);
+    for (const char* ref : {"A", "B", "C", "D", "E"}) {
+      world.ledger.commit(kMill, {pay, ref, {5}, kAlder});
+    }
+    TestParty bank(world, kAlder, {.share_transactions = false});
+    std::vector<Order> rows;
+    for (const auto& [place, each] : book_of(bank).payments().open()) {
+      rows.push_back(answer(accept, each));
+    }
+    EXPECT_TRUE(bank->enter_file(rows, {}, {}, 7));
+    world.loop.run_for(200ms);
+    EXPECT_TRUE(bank->enter_file({send(stop, "S", 0, kMill)}, {}, {}, 8));
+    world.loop.run_for(pause);
+    for (auto& validator : world.network.validators) validator.extra_delay = 3s;
+    world.loop.run_for(300ms);
+    for (auto& validator : world.network.validators) validator.extra_delay = {};
+    if (bank.state_of(stop, "S").outcome) break;
+    const wallet::Ticket ticket = bank->pending().rbegin()->first;
+    if (!is_stop_listed) bank->store().erase("on_their_way.1", wallet::ordered_key(ticket));
+    bank->store().when_durable([] {});
+    world.loop.run_for(100ms);
+    bank.cut_power_and_restart();
+    bank.wait_until_ready();
+    world.loop.run_for(700ms);
+    for (auto& validator : world.network.validators) validator.extra_delay = 3s;
+    world.loop.run_for(30s);
+    std::ranges::copy(distances_from_stop(bank, rows), std::back_inserter(distances));
+  }
+  return distances;
+}
+
+// Release 0.3 saved nothing of a stop's attempt, so the test erases what this release saves.
+TEST(StopsAcrossRestarts, NoAcceptanceCommitsAfterAStopThatTheLastReleaseSent) {
+  EXPECT_THAT(distances_across_restart(true), Each(::testing::Le(0)));
+  const std::vector<int64_t> distances = distances_across_restart(false);
+  testing::expect_known_bug("MONEY-9", [&] { EXPECT_THAT(distances, Each(::testing::Le(0))); });
 }
 
 // The ledger knows no lines, and a wallet cannot know what another store has sent.

@@ -21,20 +21,26 @@ void StopGate::on_entered(const wallet::RequestRecord& record) {
   remember({record.request().to.value(), false, record.ticket()});
 }
 
-void StopGate::on_settled(wallet::Ticket ticket) {
+std::vector<wallet::Ticket> StopGate::on_settled(wallet::Ticket ticket) {
   const auto row = from_earlier_run_.extract(ticket);
-  if (!row) return;
+  if (!row) return {};
   by_line_.erase(row.mapped());
   host_.store().erase(kOnTheirWayTable, wallet::ordered_key(ticket));
+  const MemberId line = row.mapped().line;
+  if (row.mapped().is_stop || has_listed(line, false)) return {};
+  std::vector<wallet::Ticket> freed;
+  for (auto next = by_line_.lower_bound({line}); next != by_line_.end() && next->line == line;
+       ++next) {
+    freed.push_back(next->ticket);
+  }
+  return freed;
 }
 
 bool StopGate::holds_back(const wallet::RequestRecord& record) const {
   const Operation operation = from_wallet(record.request().operation);
-  if (operation != Operation::stop && operation != Operation::accept) return false;
-  const Row rival{record.request().to.value(), operation != Operation::stop};
-  const auto next = by_line_.lower_bound(rival);
-  return next != by_line_.end() && next->line == rival.line && next->is_stop == rival.is_stop &&
-         !was_sent(record.ticket());
+  if (operation == Operation::stop) return has_listed(record.request().to.value(), false);
+  return operation == Operation::accept && !was_sent(record.ticket()) &&
+         has_listed(record.request().to.value(), true);
 }
 
 void StopGate::on_drafted(const wallet::Draft& draft) {
@@ -48,7 +54,7 @@ void StopGate::on_drafted(const wallet::Draft& draft) {
     (operation == Operation::stop ? passing.stops : passing.acceptances)
         .push_back(record->ticket());
   }
-  if (passing.listed().empty()) return;
+  if (passing.stops.empty() && passing.acceptances.empty()) return;
   // The outbox syncs the store during the proof, so most drafts need no sync of their own.
   const auto is_rival = [&](const auto& each) { return passing.clashes_with(each.second); };
   if (std::ranges::none_of(drafts_, is_rival)) list(passing, true);
@@ -91,6 +97,19 @@ bool StopGate::Passing::clashes_with(const Passing& other) const {
                                 (!acceptances.empty() && !other.stops.empty()));
 }
 
+std::vector<StopGate::Row> StopGate::Passing::rows() const {
+  std::vector<Row> all;
+  all.reserve(stops.size() + acceptances.size());
+  for (const wallet::Ticket ticket : stops) all.push_back({line, true, ticket});
+  for (const wallet::Ticket ticket : acceptances) all.push_back({line, false, ticket});
+  return all;
+}
+
+bool StopGate::has_listed(MemberId line, bool is_stop) const {
+  const auto next = by_line_.lower_bound({line, is_stop});
+  return next != by_line_.end() && next->line == line && next->is_stop == is_stop;
+}
+
 void StopGate::remember(const Row& row) {
   from_earlier_run_[row.ticket] = row;
   by_line_.insert(row);
@@ -98,16 +117,16 @@ void StopGate::remember(const Row& row) {
 
 void StopGate::list(Passing& passing, bool is_durable_in_time) {
   passing.listing = std::make_shared<bool>(is_durable_in_time);
-  for (const wallet::Ticket ticket : passing.listed()) {
-    host_.store().put(kOnTheirWayTable, wallet::ordered_key(ticket),
-                      encode(Row{passing.line, !passing.stops.empty(), ticket}));
+  for (const Row& row : passing.rows()) {
+    host_.store().put(kOnTheirWayTable, wallet::ordered_key(row.ticket), encode(row));
   }
 }
 
 void StopGate::unlist(Passing& passing) {
   if (!std::exchange(passing.listing, nullptr)) return;
-  for (const wallet::Ticket ticket : passing.listed()) {
-    if (!was_sent(ticket)) host_.store().erase(kOnTheirWayTable, wallet::ordered_key(ticket));
+  for (const Row& row : passing.rows()) {
+    if (!was_sent(row.ticket))
+      host_.store().erase(kOnTheirWayTable, wallet::ordered_key(row.ticket));
   }
 }
 

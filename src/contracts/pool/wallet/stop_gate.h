@@ -3,8 +3,9 @@
 // judged against the stop. Acceptances that are in no draft yet hold no stop up.
 //
 // A transaction outlives the run that sent it. So the store lists the stops and acceptances that
-// may be on their way, and on one line it never lists both kinds. After a restart those that are
-// listed go first, and the other kind is not planned until they are in a seal.
+// may be on their way, and on one line it lists both kinds only for a single transaction. After a
+// restart the listed acceptances go first, then the listed stops, and then any other acceptance.
+// Each is planned only once those before it are in a seal.
 #pragma once
 
 #include "contracts/pool/rules/request.h"
@@ -24,7 +25,8 @@ class StopGate {
   explicit StopGate(wallet::Host& host) : host_(host) {}
   Result<> load();
   void on_entered(const wallet::RequestRecord& record);
-  void on_settled(wallet::Ticket ticket);
+  // Returns the stops that an earlier run may have sent, and whose wait this ends.
+  std::vector<wallet::Ticket> on_settled(wallet::Ticket ticket);
 
   // Whether an earlier run may have sent this stop or acceptance.
   bool was_sent(wallet::Ticket ticket) const { return from_earlier_run_.contains(ticket); }
@@ -55,12 +57,10 @@ class StopGate {
     std::shared_ptr<bool> listing;
 
     bool clashes_with(const Passing& other) const;
-    // One that has both kinds counts as its stop, since that commits in it or makes it void.
-    const std::vector<wallet::Ticket>& listed() const {
-      return stops.empty() ? acceptances : stops;
-    }
+    std::vector<Row> rows() const;
   };
 
+  bool has_listed(MemberId line, bool is_stop) const;
   void remember(const Row& row);
   void list(Passing& passing, bool is_durable_in_time);
   void unlist(Passing& passing);
