@@ -6,7 +6,7 @@
 
 **Cause.** Release 0.3 saved nothing of a pair that had ended, so the upgrade could link only those under way. A wallet that was rebuilt from its seed, or a second copy, had the same gap.
 
-**Fix.** Where no pair is saved, `Pairs::pair_of` takes a failed draw and a withdrawn or rejected payment for one, if they share reference, amount, round and clerk. The page and a retry's receipts both read that.
+**Fix.** Where no pair is saved, `Pairs::pair_of` takes a failed draw and a withdrawn or rejected payment for one, if they share reference, amount, round and clerk. The page and a retry's receipts both read that. [MONEY-8](MONEY-8-a-forgotten-pair-of-unequal-rounds.md) eased the rule on rounds.
 
 **Not chosen.** A migration would read every answer at the upgrade, and would not help a wallet that is rebuilt later.
 

@@ -82,6 +82,24 @@ TEST_F(Paired, AFailedPairIsOneThingThoughTheStoreHasNoRecordOfIt) {
   EXPECT_EQ(draw_and_pay(again).json()["pay"]["status"], "committed");
 }
 
+TEST_F(Paired, AForgottenPairIsOneThingThoughItsDrawHadFailedAloneBefore) {
+  json again = pair("F", "800");
+  const json alone = enter(half("draw", again)).json();
+  again.update({{"try_again", true}, {"after_receipt", alone["receipt"]["position"]}});
+  ASSERT_EQ(draw_and_pay(again).json()["pay"]["status"], "rejected");
+  loop.run_for(5s);
+  const std::vector<wallet::Row> saved = storage->list("pairs.1", {}).value();
+  ASSERT_EQ(saved.size(), 2U);
+  wallet::WriteBatch forgetting;
+  for (const wallet::Row& row : saved) forgetting.tables["pairs.1"][row.key] = std::nullopt;
+  ASSERT_TRUE(storage->apply_and_sync(forgetting));
+  cut_power_and_restart();
+  wait_until_ready();
+  for (const char* operation : {"draw", "pay"}) {
+    EXPECT_TRUE(state_of(operation, "F").contains("pair")) << operation;
+  }
+}
+
 TEST_F(Paired, ItCanBeTriedAgainAsSoonAsOneHalfHasFailed) {
   require_approval_above("100");
   for (const std::string first : {"draw", "pay"}) {

@@ -40,9 +40,12 @@ Result<std::optional<Pair>> failed_pair_of(const wallet::Wallet& wallet,
   const wallet::RequestState& pay = is_draw ? **other : half;
   const bool is_turned_down =
       pay.outcome == wallet::Outcome::withdrawn || pay.outcome == wallet::Outcome::rejected;
-  const bool is_pair = is_turned_down && draw.clerk == pay.clerk &&
-                       draw.request.amount == pay.request.amount &&
-                       draw.request.round == pay.request.round;
+  // Each half takes its own next round, so an earlier try of one alone makes them differ.
+  const bool is_one_try = draw.request.round == pay.request.round ||
+                          pay.position == draw.position ||
+                          (pay.declined_by.empty() && pay.position > draw.position);
+  const bool is_pair = is_turned_down && is_one_try && draw.clerk == pay.clerk &&
+                       draw.request.amount == pay.request.amount;
   return is_pair ? std::optional(Pair{draw.request, pay.request}) : std::nullopt;
 }
 
