@@ -1,5 +1,6 @@
 """A draw-and-pay is one row, one decision and one try on every screen, also after a reload."""
 
+import re
 import unittest
 from typing import Any
 
@@ -25,8 +26,14 @@ class PairsPageTest(ClerkCase):
 
     def expect_one_row(self, pattern: str, within: str) -> None:
         """In one look, since a list is empty for a moment while its filter changes."""
-        only_once = r"\A(?!.*INV-1.*INV-1)"
-        self.page.expect(f"(?s){only_once}.*Draw and pay to {BANK}.*INV-1.*{pattern}", within)
+        text = ""
+
+        def shows_it() -> object:
+            nonlocal text
+            text = self.page.text(within)
+            return re.search(f"(?s)Draw and pay to {BANK}.*INV-1.*{pattern}", text)
+        self.page.persist(shows_it, f"{pattern!r} in {within}")
+        self.assertEqual(text.count("INV-1"), 1, text)
 
     def test_a_refused_pair_is_one_row_and_is_tried_again_whole(self) -> None:
         page = self.page

@@ -173,6 +173,7 @@ class WiringPageTest(ClerkCase):
         upload = dana("beginImport", sheet_of(*everything))["id"]
         eventually(lambda: dana("showImport", id=upload)["awaiting_approval"] == 6, "the file")
         self.accept("RETRIED")
+        page.expect("Entered: accept RETRIED")
 
         # The other copy needs no approval, so it decides two of them first. The return gives the
         # ledger a new root, by which the new leader knows that the acceptance is no lost one.
@@ -191,7 +192,8 @@ class WiringPageTest(ClerkCase):
         page.driver.refresh()
         page.expect("RETRIED", "#accepted")
         views = erp("acceptPayments", {"ids": everything}, wait=60)["requests"]
-        wires = {view["ref"]: view["wire"] for view in views if "wire" in view}
+        wires = {view["ref"]: view["wire"] for view in views if view["operation"] == "accept"}
+        self.assertEqual([one for one in everything if one not in wires], [returned])
         told = {"page": [one for one in everything if one in page.text("#accepted")],
                 "file": dana.to_wire_by_result(upload),
                 "call": [one for one, wire in wires.items() if wire["by"] == "you"],
