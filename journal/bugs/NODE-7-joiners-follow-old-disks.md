@@ -10,7 +10,7 @@ The count of logged updates also never fell when entries were cut, so the joiner
 
 **Fix.**
 
-- Once the set has had an update, a leader or candidate sends each message as a `Bid`, which says how many updates its log holds. A validator that knows of more answers with the news, and its consensus never sees the message or its term.
+- Once the set has had an update, a leader or candidate sends each message as a `LeadMessage`, which says how many updates its log holds. A validator that knows of more answers with the news, and its consensus never sees the message or its term.
 - A validator also learns of updates from its own log at a start, since an entry that changes the voters shows that the updates before it have committed. So a joiner is safe even if the file beside its keys was not yet written.
 - The count of logged updates follows the log when it is cut.
 - A validator listens for a second after its disk is open, since it hears no `VotersReport` before. That lead came from reading, and has no test of its own.

@@ -13,6 +13,11 @@ A follower that merely lags does not start again, since its own leader brings th
 **Not chosen.** Blank disks cannot be used, since three of five are never a quorum. That is why wiping failed. Letting the founders vote for any log with the update is not enough either.
 They would be a trusted majority, and could elect a joiner that is behind another. And both histories may have used one term for other entries, which consensus would take for a match.
 
+**What is left.** Founders that went on for long enough to store seals of their own still stop the cluster, and the joiners keep the true ledger. That is part of [CORE-14](CORE-14-joiners-that-redial-slowly.md).
+We do not have them erase those seals, since a majority would lose its shards, and the only record of calls that it had confirmed. The runbook has a way out, which needs an image for each founder that cannot be wiped.
+By reading, consensus could also take such a seal's entry for the true log's, if both histories have the same term at its index. We could not stage that. Release 0.3 does not start again by itself.
+
 **Cost.** A validator that was cut off through a whole update, and comes back to another leader, is away for half a second and the time to open its disk. It then counts as restarted until it has rejoined.
 
-**Tests.** `LateJoiners.BringBackFoundersThatHeldAnElectionInWhateverTerm` failed before. The tester's scripts pass.
+**Tests.** `LateJoiners.BringBackFoundersThatHeldAnElectionInWhateverTerm` failed before. The tester's scripts pass. `KeepTheTrueLedgerThoughBothHistoriesAreInOneTerm` has founders with a seal that is not yet stored.
+`FoundersOnOldDisks.DoNotMakeTheJoinersEraseTheTrueLedger` now also asks that the cluster resumes, which is expected to fail, and `ComeBackToTheTrueLedgerOnceTheirOwnSealsAreGone` follows the runbook.

@@ -16,7 +16,7 @@ inline constexpr uint8_t kOldestWireVersion = 2;
 inline constexpr uint8_t kFirstWithCouriers = 3;
 inline constexpr uint8_t kFirstWithCallOffs = 4;
 inline constexpr uint8_t kFirstWithVotersReports = 4;
-inline constexpr uint8_t kFirstWithBids = 4;
+inline constexpr uint8_t kFirstWithLeadMessages = 4;
 inline constexpr uint8_t kWireVersion = 4;
 inline constexpr size_t kMaxIdsInMessage = 1024;
 
@@ -118,12 +118,12 @@ struct Fragment {
   Bytes bytes;
 };
 
-using Message =
-    std::variant<order::Message, CheckRequest, CheckReply, BodyCopy, BodiesWanted, Proposal,
-                 SealsWanted, SealCopies, SealClaim, Fragment, Mark, MarkWanted, CheckDeclined,
-                 Ping, Pong, EmptySealWanted, HoldingWanted, HoldingReport, SegmentsWanted,
-                 SegmentCopies, BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted,
-                 SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody, VotersReport, Bid>;
+using Message = std::variant<order::Message, CheckRequest, CheckReply, BodyCopy, BodiesWanted,
+                             Proposal, SealsWanted, SealCopies, SealClaim, Fragment, Mark,
+                             MarkWanted, CheckDeclined, Ping, Pong, EmptySealWanted, HoldingWanted,
+                             HoldingReport, SegmentsWanted, SegmentCopies, BlocksWanted, BlocksCopy,
+                             SnapshotWanted, SnapshotCopy, SpentWanted, SpentCopy, SetNews,
+                             ChangeReport, FormatReport, SignedBody, VotersReport, LeadMessage>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);

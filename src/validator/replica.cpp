@@ -80,7 +80,7 @@ void Replica::receive(ValidatorId from, Message message) {
   std::visit(
       Overloaded{
           [&](order::Message& inner) { commits_.ordering.receive(from, std::move(inner)); },
-          [&](Bid& bid) { commits_.ordering.receive(from, std::move(bid)); },
+          [&](LeadMessage& lead) { commits_.ordering.receive(from, std::move(lead)); },
           [&](CheckRequest& request) { batches_.cosigning.receive(from, std::move(request)); },
           [&](CheckReply& reply) { batches_.signing.receive(from, std::move(reply)); },
           [&](const CheckDeclined& declined) { batches_.signing.receive(from, declined); },

@@ -18,10 +18,19 @@ class NoShowsTest(unittest.TestCase):
             additions += ["--add", str(keys / "validator.json"),
                           reserve_address(cluster.ports), reserve_address(cluster.ports)]
 
+        def await_set(members: str, voters: int) -> None:
+            line = f"the validators are now {members}, of whom {voters} vote"
+            log = cluster.folder / validator_name(0) / "log"
+            eventually(lambda: line in log.read_text(), line)
+
         cluster.run("change-validators", *additions)
+        await_set("0, 1, 2, 3, 4, 5, 6, 7, 8", voters=3)
         eventually(lambda: "absent-0 has yet to catch up" in cluster.run("status"), "the admission")
         cluster.run("change-validators", *(f"--remove={name}" for name in names))
+        await_set("0, 1, 2", voters=3)
         eventually(lambda: "changing" not in cluster.run("status"), "the change to end")
+        cluster.run("add-validator")
+        await_set("0, 1, 2, 9", voters=4)
         cluster.run("remove-validator", validator_name(2))
         cluster.run("stop")
         audit = pledger("audit", cluster.folder / validator_name(0) / "data",

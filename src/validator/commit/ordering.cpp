@@ -32,7 +32,7 @@ const order::Saved& checked(order::Saved& saved, Context& context, const Head& h
   return saved;
 }
 
-bool is_bid(const order::Message& message) {
+bool is_to_lead(const order::Message& message) {
   return std::holds_alternative<order::Append>(message.body) ||
          std::holds_alternative<order::RequestVote>(message.body);
 }
@@ -93,35 +93,35 @@ order::Core& Ordering::tell() {
 // An earlier release says nothing of its updates, and this one only once it has any.
 void Ordering::receive(ValidatorId from, order::Message message) {
   const uint32_t version = context_.transport.version_for(from);
-  if (is_bid(message) && (version == 0 || version >= kFirstWithBids)) {
-    return receive(from, Bid{.message = std::move(message)});
+  if (is_to_lead(message) && (version == 0 || version >= kFirstWithLeadMessages)) {
+    return receive(from, LeadMessage{.message = std::move(message)});
   }
   if (started_) deliver(from, std::move(message));
 }
 
-void Ordering::receive(ValidatorId from, Bid bid) {
-  if (!started_ || !may_heed(from, bid)) return;
-  const bool is_append = std::holds_alternative<order::Append>(bid.message.body);
-  const auto leader = std::pair(bid.message.term, std::optional(from));
-  deliver(from, std::move(bid.message));
-  if (is_append && leader == std::pair(core_.term(), core_.leader())) vouched_version_ = bid.held;
+void Ordering::receive(ValidatorId from, LeadMessage lead) {
+  if (!started_ || !may_heed(from, lead)) return;
+  const bool is_append = std::holds_alternative<order::Append>(lead.message.body);
+  const auto leader = std::pair(lead.message.term, std::optional(from));
+  deliver(from, std::move(lead.message));
+  if (is_append && leader == std::pair(core_.term(), core_.leader())) vouched_version_ = lead.held;
 }
 
-bool Ordering::may_heed(ValidatorId from, const Bid& bid) {
+bool Ordering::may_heed(ValidatorId from, const LeadMessage& lead) {
   const uint64_t known = context_.validators()->version();
   // Whatever its term, it would have this validator give up an entry that has committed.
-  if (bid.held < known) {
-    context_.send(from, context_.news_since(bid.known));
+  if (lead.held < known) {
+    context_.send(from, context_.news_since(lead.known));
     return false;
   }
-  if (bid.known <= std::max(held_version(), vouched_version_) ||
+  if (lead.known <= std::max(held_version(), vouched_version_) ||
       core_.last().index <= opened_after_ ||
-      (core_.leader() == from && core_.term() == bid.message.term)) {
+      (core_.leader() == from && core_.term() == lead.message.term)) {
     return true;
   }
   // This validator has missed an update, and may since have been one of a quorum that all missed
   // it. It would then take their entries for committed, and itself for trusted.
-  if (known < bid.known) {
+  if (known < lead.known) {
     context_.send(from, SetNews{known});
   } else {
     events_.fault({"missed_change", "the validators have changed without this one"});
@@ -163,10 +163,11 @@ uint64_t Ordering::held_version() const {
 
 void Ordering::send(ValidatorId to, order::Message message) const {
   const uint64_t held = held_version();
-  if (held == 0 || !is_bid(message) || context_.transport.version_for(to) < kFirstWithBids) {
+  if (held == 0 || !is_to_lead(message) ||
+      context_.transport.version_for(to) < kFirstWithLeadMessages) {
     return context_.send(to, std::move(message));
   }
-  context_.send(to, Bid{held, context_.validators()->version(), std::move(message)});
+  context_.send(to, LeadMessage{held, context_.validators()->version(), std::move(message)});
 }
 
 std::optional<std::string> Ordering::problem() const {

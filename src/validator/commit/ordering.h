@@ -44,7 +44,7 @@ class Ordering {
   bool leads() const { return core_.leader() == context_.self(); }
 
   void receive(ValidatorId from, order::Message message);
-  void receive(ValidatorId from, Bid bid);
+  void receive(ValidatorId from, LeadMessage lead);
   void receive(const VotersReport& report) { later_voters_.receive(report); }
   // More bodies are held, or replay or the disk has room for more.
   void unblock();
@@ -54,7 +54,7 @@ class Ordering {
   bool is_listening() const;
   uint64_t held_version() const;
   bool lacks_known_update() const { return held_version() < context_.validators()->version(); }
-  bool may_heed(ValidatorId from, const Bid& bid);
+  bool may_heed(ValidatorId from, const LeadMessage& lead);
   void deliver(ValidatorId from, order::Message message);
   void send(ValidatorId to, order::Message message) const;
   void drain();

@@ -29,7 +29,7 @@ struct VotersReport {
 
 // A leader's or a candidate's message, once the set has had an update. Terms alone cannot tell the
 // true ledger from one that has grown from disks from before a change.
-struct Bid {
+struct LeadMessage {
   uint64_t held = 0;   // The version of the set that the sender's seals and log come to.
   uint64_t known = 0;  // The version that the sender knows to have committed.
   order::Message message;

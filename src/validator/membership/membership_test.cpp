@@ -236,6 +236,37 @@ TEST(LateJoiners, BringBackFoundersThatHeldAnElectionInWhateverTerm) {
   }
 }
 
+// The founders' history also has a seal of its own, which only their logs hold so far.
+TEST(LateJoiners, KeepTheTrueLedgerThoughBothHistoriesAreInOneTerm) {
+  Policy policy = tiny_policy();
+  policy.seals_in_log = Policy{}.seals_in_log;
+  Story story(3, 2, policy);
+  Cluster& cluster = story.cluster;
+  Changes changes(story);
+  ASSERT_EQ(story.leader(), 0);
+  const std::array images{cluster.disk(1), cluster.disk(2)};
+  cluster.kill(0);
+  ASSERT_TRUE(story.settle());
+  const ledger::Transaction spend = story.transaction();
+  const protocol::Reply first = story.call(1, spend);
+  ASSERT_TRUE(is_committed(first) && story.fill_seals(1, 4));
+  changes.start(changes.order(2, {}));
+  ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
+  const Status truth = cluster.status(3);
+
+  for (const ValidatorId id : {1, 2, 3, 4}) cluster.kill(id);
+  for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id - 1];
+  changes.start({0, 1, 2});
+  story.loop.run_for(7s);
+  ASSERT_TRUE(story.fill_seals(0, 1));
+  story.loop.run_for(5s);
+  ASSERT_EQ(cluster.status(0).order.term, truth.order.term);
+  changes.start({3, 4});
+  ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
+  EXPECT_EQ(cluster.status(0).position, truth.position);
+  EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
+}
+
 TEST(ChangingValidators, ARestartThatAMajorityHasTrustedNeedNotListenAnyLonger) {
   Story story(3);
   story.cluster.policy().listens_before_voting = 60s;
@@ -252,7 +283,6 @@ TEST(ChangingValidators, ARestartThatAMajorityHasTrustedNeedNotListenAnyLonger) 
 class FoundersOnOldDisks : public ::testing::Test {
  protected:
   void SetUp() override {
-    const std::array images{cluster.disk(1), cluster.disk(2)};
     cluster.kill(0);
     ASSERT_TRUE(story.settle());
     changes.start(changes.order(2, {}));
@@ -261,6 +291,7 @@ class FoundersOnOldDisks : public ::testing::Test {
     story.loop.run_for(2s);
     truth = cluster.status(3);
     ASSERT_TRUE(story.fill_seals(1, 1));  // That seal is then on the disks, and not only in logs.
+    last_position = cluster.status(1).position;
     for (const ValidatorId id : {3, 4}) cluster.keep_known_set(id);
     for (const ValidatorId id : {1, 2, 3, 4}) cluster.kill(id);
     for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id - 1];
@@ -272,7 +303,9 @@ class FoundersOnOldDisks : public ::testing::Test {
   Story story{3};
   Cluster& cluster = story.cluster;
   Changes changes{story};
+  const std::array<store::MemoryFileSystem, 2> images{cluster.disk(1), cluster.disk(2)};
   Status truth;
+  ledger::Position last_position = 0;
   bool has_committed = false;
 };
 
@@ -310,6 +343,21 @@ TEST_F(FoundersOnOldDisks, DoNotMakeTheJoinersEraseTheTrueLedger) {
     EXPECT_GE(cluster.status(id).position, truth.position);
     EXPECT_NE(cluster.status(id).seal_hash, cluster.status(0).seal_hash);
   }
+  pledger::testing::expect_known_bug("CORE-14", [&] { EXPECT_TRUE(story.settle()); });
+}
+
+// As the runbook has it. Three blank disks of five would never be a quorum.
+TEST_F(FoundersOnOldDisks, ComeBackToTheTrueLedgerOnceTheirOwnSealsAreGone) {
+  ASSERT_TRUE(story.fill_seals(0, truth.seal));
+  changes.start({3, 4});
+  story.loop.run_for(30s);
+  for (const ValidatorId id : {0, 1, 2}) cluster.kill(id);
+  cluster.disk(0) = cluster.disk(1) = {};
+  cluster.disk(2) = images[1];
+  changes.start({0, 1, 2});
+  ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
+  EXPECT_EQ(cluster.status(0).position, last_position);
+  EXPECT_TRUE(story.fill_seals(0, 1));
 }
 
 TEST_F(FoundersOnOldDisks, SayWhyTheyWillNotLeadOnceTheyHaveHeardOfTheChange) {
