@@ -8,6 +8,9 @@
 
 **Fix.** Damage makes maintenance due, so the validator starts again from its disk at once, finds the run bad, and takes a snapshot or its own seals. A third scrub reads the runs in turn.
 
+**What turned out wrong.** With the scrub alone, a validator that started on a bad sector became ready, and withdrew some seconds later to mend it. Seven of 800 seeds of the simulator caught it then.
+So a start also reads the runs of a small set. With a large one, that withdrawal still comes when the scrub reaches the sector.
+
 **Cost.** That scrub reads at the others' pace, and one run a second at most. The start after a failed read reads every run. If every validator has a bad run and history is coded, they now all find out, and none has a snapshot to give.
 
 **Test.** `Scrub.ARottedRunOfNullifiersIsMendedWithNoReaderAsking`.

@@ -41,7 +41,7 @@ Result<> NullifierStore::load() {
   PLEDGER_TRY(file);
   auto tree = RunTree::load(disk_, file->runs, sizes_.filter_budget_bytes);
   PLEDGER_TRY(tree);
-  PLEDGER_TRY(check_suspect_runs(*tree));
+  if (disk_.open(kSuspectRunsName, Open::read)) PLEDGER_TRY(check_runs(*tree));
   for (const RunLabel& label : file->runs) next_run_ = std::max(next_run_, label.number + 1);
   hashes_ = RecentHashes(file->key);
   saved_state_ = std::move(file->state);
@@ -49,8 +49,13 @@ Result<> NullifierStore::load() {
   return {};
 }
 
-Result<> NullifierStore::check_suspect_runs(const RunTree& tree) {
-  if (!disk_.open(kSuspectRunsName, Open::read)) return {};
+Result<> NullifierStore::check_up_to(uint64_t most_entries) {
+  uint64_t entries = 0;
+  for (const RunLabel& label : tree_->labels()) entries += label.entries;
+  return entries <= most_entries ? check_runs(*tree_) : Result<>{};
+}
+
+Result<> NullifierStore::check_runs(const RunTree& tree) {
   for (const auto& run : tree.runs()) PLEDGER_TRY(run->read_entries(disk_));
   return {};
 }

@@ -31,6 +31,9 @@ class NullifierStore final : public ledger::SpentSet {
   // Makes the next `open` start empty.
   static Result<> erase(FileSystem& disk);
 
+  // Reads every run, unless they have more entries than this.
+  Result<> check_up_to(uint64_t most_entries);
+
   // What was frozen with the nullifiers that are on disk; empty if none are. Not for use while
   // `maintain` runs.
   const Bytes& saved_state() const { return saved_state_; }
@@ -77,7 +80,7 @@ class NullifierStore final : public ledger::SpentSet {
       : disk_(disk), sizes_(sizes), active_(room_for(sizes.run_entries)) {}
   static size_t room_for(size_t entries) { return entries + entries / 8; }
   Result<> load();
-  Result<> check_suspect_runs(const RunTree& tree);
+  Result<> check_runs(const RunTree& tree);
   Result<> remove_unlisted_runs();
   Result<> save_frozen();
   Result<> merge(const RunTree::Merge& due);

@@ -41,6 +41,7 @@ Result<> StoredLedger::restore() {
   auto nullifiers = NullifierStore::open(disk_, sizes_.nullifiers);
   PLEDGER_TRY(nullifiers);
   nullifiers_ = std::move(*nullifiers);
+  PLEDGER_TRY(nullifiers_->check_up_to(sizes_.checked_nullifiers));
   std::optional<ledger::Checkpoint> checkpoint;
   if (!nullifiers_->saved_state().empty()) {
     auto saved = decode<SavedState>(nullifiers_->saved_state());

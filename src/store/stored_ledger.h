@@ -15,6 +15,7 @@ struct Sizes {
   size_t checkpoint_nullifiers = NullifierStore::kRunEntries;
   uint64_t checkpoint_seals = 4096;
   NullifierSizes nullifiers;
+  uint64_t checked_nullifiers = 1 << 18;  // Opening reads a set of up to this many through.
 };
 
 // It keeps no thread. One thread uses `ledger`, `keep` and `hold`; another calls `maintain`.

@@ -103,16 +103,20 @@ TEST_F(StoredLedgerTest, AFullDiskStillOpensAndFreeingSpaceIsEnough) {
 
 TEST_F(StoredLedgerTest, DamagedNullifiersAreNeverBelievedAndAreRebuiltFromTheArchive) {
   const MemoryFileSystem sound = full_history();
+  Sizes unchecked = sample::kTinySizes;
+  unchecked.checked_nullifiers = 0;  // As a large set is.
   size_t found_while_running = 0;
   for (const uint64_t seed : test_seeds(0, 199)) {
     SCOPED_TRACE(seed);
     MemoryFileSystem disk = sound;
     ASSERT_TRUE(disk.damage(seed, seed % 4 == 0 ? kCheckpointName : kRunPrefix));
+    MemoryFileSystem checked_at_opening = disk;
+    expect_whole_history(*open(checked_at_opening));
     try {
-      expect_whole_history(*open(disk));
+      expect_whole_history(*StoredLedger::open(disk, history_.id, unchecked).value());
     } catch (const NullifiersUnreadable&) {
       ++found_while_running;
-      expect_whole_history(*open(disk));
+      expect_whole_history(*StoredLedger::open(disk, history_.id, unchecked).value());
     }
   }
   EXPECT_GT(found_while_running, 50);
