@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include <random>
+
 #include "sheets/reading_test.h"
 
 namespace pledger::sheets {
@@ -301,6 +303,37 @@ TEST(Totals, ANumberInItsLabelDoesNotMakeOneAnInvoice) {
   EXPECT_EQ(read(kApart + "Total Oil 417,5.00,,\nTotal Oil 418,7.00,,").size(), 2);
 }
 
+TEST(Totals, TheirWordMayStandAnywhereAndBatchesVouchForEachOther) {
+  const std::string rows = "A-101,100.00,,\nA-102,250.00,,\nA-103,75.50,,\n";
+  for (const std::string label : {"C-1001 Total", "Sub Total C-1001", "Total - C-1001",
+                                  "Customer total C-1001", "Summe Kunde 1001"}) {
+    EXPECT_THAT(failure(fmt::format("{}{}{},175.50", kApart, rows, label)).bad_rows,
+                ElementsAre(is_bad(5, "total")))
+        << label;
+  }
+  const std::string two = "A-99,10.00,,\nA-100,20.00,,\nBatch 4710,30.00,,\n";
+  const std::string three = rows + "Batch 4711,425.50,,\n";
+  EXPECT_EQ(read(kApart + two + three, kLeavingOut).size(), 5);
+  EXPECT_EQ(read(kApart + three + two, kLeavingOut).size(), 5);
+}
+
+TEST(Totals, LongExportsHaveNoneByChance) {
+  std::mt19937 random(1);
+  constexpr std::string_view kLetters = "ABCDEFGHJKLMNPQRSTUVWXYZ23456789";
+  std::string codes = kHeadings;
+  std::string small = kHeadings;
+  std::string equal = kHeadings;
+  for (int row = 0; row < 5'000; ++row) {
+    for (int place = 0; place < 8; ++place) codes += kLetters[random() % kLetters.size()];
+    codes += fmt::format("X,draw,{}.00\n", 500 * (1 + random() % 6));
+    small += fmt::format("INV-{},draw,{}.{:02}\n", 10'000 + row, 1 + random() % 9, random() % 100);
+    equal += fmt::format("INV-{},draw,500.00\n", 10'000 + row);
+  }
+  EXPECT_EQ(read(codes).size(), 5'000);
+  EXPECT_EQ(read(small + "PO/2027/88,draw,15000.00").size(), 5'001);
+  EXPECT_EQ(read(equal + "INV-1100A,draw,20000.00").size(), 5'001);
+}
+
 TEST(Totals, APeriodStandsOutAmongReferencesOfTheSameShape) {
   const std::string rows = "A-1,33.33,,\nA-2,33.33,,\nA-3,33.33,,\n";
   for (const std::string period : {"Mar-2027", "March-27", "Q1-2027"}) {
@@ -383,6 +416,36 @@ TEST(Amounts, ARowWhoseWordsAndNumbersHaveMovedDoesNotDrawItsNeighbour) {
   }
 }
 
+TEST(Amounts, AShiftShowsInAnyColumnAndOddWordsAloneAreNone) {
+  const std::string totals = "ref,type,customer,invoice total,amount,note\n";
+  for (const std::string& file : std::vector<std::string>{
+           totals + "A,draw,Acme,1000.00,900.00\nB,draw,Citibank, N.A.,600.00,500.00",
+           totals + "A,draw,Acme,1000.00,900.00,urgent\nB,draw,Birch, Inc,600.00,500.00",
+           "ref,type,customer,date,invoice total,amount,note\nA,draw,Acme,2027-03-01,10.00,9.00\n"
+           "B,draw,Birch, Inc,2027-03-02,6.00,5.00",
+           "ref,type,date,invoice total,amount,note\n\nB,draw,March 1, 2027,600.00,500.00,",
+           "ref,type,buyer,invoice total (USD),amount,x\n\nB,draw,Birch, Inc,600.00,500.00",
+           "ref,type,date,amount,balance\nA,draw,2027-03-01,9.00,9.00\nB,draw,5.00,14.00"}) {
+    EXPECT_THAT(failure(file).bad_rows, ElementsAre(is_bad(3, "cells"))) << file;
+  }
+  for (const std::string column : {"VAT", "Fee", "Gross/Net", "Currency of amount"}) {
+    for (const std::string other : {"Exempt", "0.00"}) {
+      const std::string file = fmt::format(
+          "ref,type,customer,{},amount,balance\nA,draw,Acme,{},9.00,9.00\n"
+          "B,draw,Birch,{},5.00,14.00",
+          column, column.ends_with("amount") ? "USD" : other,
+          column.ends_with("amount") ? "USD" : "Exempt");
+      EXPECT_EQ(read(file).size(), 2) << file;
+    }
+  }
+  EXPECT_EQ(
+      read("ref,type,buyer,VAT,amount,fee\nA,draw,Acme,1.00,9.00,\nB,draw,Birch,Exempt,5,2").size(),
+      2);
+  EXPECT_EQ(read("ref,type,customer,date,amount,x\nA,draw,1001,20270301,9\nB,draw,1002,20270302,5")
+                .size(),
+            2);
+}
+
 TEST(Amounts, HeadingsThatGiveOnlyTheChangedOnesPutRowsInDoubt) {
   for (const std::string top :
        {",,Fee,Amount", ",,Fee,", ",,Gebühr,Betrag", "April,,Cost,Amount"}) {
@@ -459,6 +522,29 @@ TEST(Currencies, AWordForDollarsDoesNotExcuseTheRestOfAUnit) {
         "Amounts in full US dollars", "Amounts in units", "Amounts in US Dollars ($)",
         "Amounts in green are paid", "Amounts in the table below", "Importes en dólares",
         "Montants en dollars US", "Amounts in actual USD", "Amounts in $ US"}) {
+    EXPECT_EQ(code_of(title + table), "accepted") << title;
+  }
+}
+
+TEST(Currencies, NoPunctuationHidesAUnitOrMakesOneOfDollars) {
+  const std::string table = "\nref,type,amount\nA,draw,1250";
+  for (const std::string title :
+       {"Amounts in minor currency units.", "Amounts in units of 1000",
+        "Amounts in USD (minor units)", "Amounts in the local currency", "Amounts in USD thous.",
+        "Amounts in minor units - March 2027", "All amounts are in local currency units.",
+        "Amounts in the smallest currency unit", "Amounts in USD mil", "Amounts in dollars Cdn",
+        "Amounts x100", "Amount in minor units", "Amounts reported in minor units",
+        "(Amounts in RM)"}) {
+    EXPECT_THAT(failure(title + table).bad_rows, ElementsAre(is_bad(1, "plain dollars"))) << title;
+  }
+  for (const std::string title :
+       {"(Amounts in USD)", "Drawdowns March 2027 (amounts in USD)", "(All amounts in US dollars)",
+        "Amounts in USD:", "All amounts in US funds", "Amounts in USD*", "[Amounts in USD]",
+        "Amounts in US currency", "Amounts in $USD", "Amounts in USD$",
+        "Amounts in base currency (USD)", "Amounts in USD (unaudited)",
+        "Amounts in USD for all business units", "Amounts in USD. Prepared by the trade unit",
+        "Amounts in USD - Business unit North", "Amounts in red are in dispute.",
+        "(amounts in brackets)"}) {
     EXPECT_EQ(code_of(title + table), "accepted") << title;
   }
 }

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "sheets/contradictions.h"
+#include "sheets/misfits.h"
 #include "sheets/old_pairs.h"
 #include "sheets/qualifiers.h"
 #include "sheets/splits.h"

@@ -69,11 +69,16 @@ std::vector<Likeness> exponent_forms_of(const std::string& ref) {
   return {likeness_of(general), likeness_of(fmt::format("{:.2E}", number))};
 }
 
-// Without its accents, without its punctuation, and as its digits alone.
+// Without its prefix, its accents or its punctuation, and as its digits alone.
 std::vector<Likeness> stripped_forms_of(const std::string& ref) {
   static const RE2 kSeveralNumbers(R"(\d\D+\d)");
   std::string text = ref;
+  static const RE2 kFromFirstDigit(R"(\D+(\d.*\D.*))");
+  static const RE2 kAfterFirstWord(R"(\pL+[^\pL\d]+(\pL.*\d{3}.*))");
   std::vector<Likeness> forms;
+  for (const RE2* prefixed : {&kFromFirstDigit, &kAfterFirstWord}) {
+    if (std::string rest; RE2::FullMatch(ref, *prefixed, &rest)) forms.push_back(likeness_of(rest));
+  }
   if (!std::ranges::all_of(ref, absl::ascii_isascii)) {
     UErrorCode status = U_ZERO_ERROR;
     const icu::Normalizer2* splitter = icu::Normalizer2::getNFDInstance(status);
@@ -160,22 +165,35 @@ void Lookalikes::add(uint32_t row, const pool::LedgerRequest& request,
   contents_.insert(content);
   mark(Role::exact, absl::HashOf(ref));
   mark(Role::reference, likeness);
-  for (const Likeness other : remains_of(ref)) mark(Role::other, other);
+  const std::vector<Likeness> remains = remains_of(ref);
+  for (const Likeness other : remains) mark(Role::other, other);
   for (const Likeness other : other_cells) mark(Role::other, other);
 
   // A list may have been pasted under itself, after a spreadsheet had dropped its zeros. One file
   // has one encoding, so here a letter or a sign that differs is meant to.
-  static const RE2 kPlain(R"([\d.,]+|[A-Z][-A-Z\d./ _]*\d)");
+  static const RE2 kPlain(R"([\d.,]+|\d[-\d]*|[A-Z][-A-Z\d./ _]*\d)");
   if (!RE2::FullMatch(ref, kPlain)) return;
-  const auto [first, is_new] = firsts_.try_emplace(absl::HashOf(content, likeness), row, ref);
-  if (is_new) return;
-  problems_[place] = fmt::format("it may repeat row {}, which has {} and the same amount: {}",
-                                 first->second.first, in_quotes(first->second.second), kPutItRight);
+  const auto object_to = [&](Role role, Likeness text) {
+    const auto first = firsts_.find(absl::HashOf(content, role, text));
+    if (first == firsts_.end()) return;
+    const auto& [first_row, first_ref] = plain_refs_[first->second];
+    problems_[place] = fmt::format("it may repeat row {}, which has {} and the same amount: {}",
+                                   first_row, in_quotes(first_ref), kPutItRight);
+  };
+  for (const Likeness other : remains) object_to(Role::reference, other);
+  object_to(Role::other, likeness);
+  object_to(Role::reference, likeness);
+  firsts_.try_emplace(absl::HashOf(content, Role::reference, likeness), plain_refs_.size());
+  for (const Likeness other : remains) {
+    firsts_.try_emplace(absl::HashOf(content, Role::other, other), plain_refs_.size());
+  }
+  plain_refs_.emplace_back(row, ref);
 }
 
 void Lookalikes::finish() {
   std::ranges::sort(marks_);
-  firsts_.clear();
+  firsts_ = {};
+  plain_refs_ = {};
 }
 
 std::span<const Lookalikes::Mark> Lookalikes::find(const pool::LedgerRequest& request, Role role,

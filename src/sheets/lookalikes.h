@@ -2,6 +2,7 @@
 // an export may put them in another column, so a new reference alone does not make a row new.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <map>
@@ -45,7 +46,8 @@ class Lookalikes {
 
   std::vector<Mark> marks_;
   absl::flat_hash_set<uint64_t> contents_;
-  std::map<uint64_t, std::pair<uint32_t, std::string>> firsts_;
+  std::vector<std::pair<uint32_t, std::string>> plain_refs_;  // With their rows.
+  absl::flat_hash_map<uint64_t, size_t> firsts_;              // Places in those.
   std::map<Place, std::string> problems_;  // Empty for one that is known by its own reference.
 };
 

@@ -72,34 +72,6 @@ class ShiftFinder {
   bool has_short_row_ = false;
 };
 
-// A cell too many or too few moves words into a column of numbers, or a number into one of words.
-// That shows a shift where the count of the row's cells does not.
-class MisfitFinder {
- public:
-  explicit MisfitFinder(const Layout& layout);
-
-  void look_at(const Record& record);
-  // The rows whose amount may be the number of a neighbouring column.
-  std::vector<size_t> misfit_rows() const;
-
- private:
-  struct Suspect {
-    size_t row = 0;
-    size_t width = 0;
-  };
-
-  const Layout& layout_;
-  std::optional<size_t> before_;  // The column before the amounts, if it is ignored.
-  bool is_headed_as_money_ = false;
-  std::vector<Suspect> with_words_;
-  std::vector<size_t> short_with_number_;
-  size_t least_width_ = SIZE_MAX;
-  bool has_number_before_ = false;
-  // These two are from the rows that have a cell for every heading.
-  bool full_has_number_before_ = false;
-  bool full_has_words_then_numbers_ = false;
-};
-
 // Whether the two cells are such as "12" and "000.00".
 bool is_split_at_thousands(std::string_view head, std::string_view tail);
 

@@ -1,6 +1,7 @@
 #include "sheets/totals.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/numeric/int128.h>
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
@@ -38,25 +39,46 @@ std::string form_of(std::string_view reference) {
 class Run {
  public:
   void add(const Summand& row) {
+    // A row that sums its batch does not show that invoices are written so.
+    if (batch_summed_by(row) == 0) ordinary_forms_.insert(form_of(row.reference));
     sums_.push_back(sums_.back() + row.amount.cents);
     size_t& last = last_with_form_[form_of(row.reference)];
     latest_alike_ = last + 2 == sums_.size() ? latest_alike_ + 1 : 1;
     last = sums_.size() - 1;
+    ++since_total_;
+    last_length_ = row.reference.size();
   }
+  void note_total() { since_total_ = 0; }
 
   // Whether the row is the total of at least `fewest` of the latest ones.
   bool is_summed_by(const Summand& row, size_t fewest) const {
     const size_t count = count_summed(row.amount, mentions_a_total(row.reference));
-    // Three rows that are written alike are seldom summed by chance by one that is like no other.
-    const bool is_odd_one =
-        count > 2 && count <= latest_alike_ && !last_with_form_.contains(form_of(row.reference));
-    return count >= fewest && (is_odd_one || is_label_over(row, count));
+    return count >= fewest && is_label_over(row, count);
+  }
+
+  // How many rows its batch has, if it is written like no invoice and has their exact sum. A batch
+  // is all the latest rows that are written alike, or those of them since the last total.
+  size_t batch_summed_by(const Summand& row) const {
+    for (const size_t count : {std::min(since_total_, latest_alike_), latest_alike_}) {
+      if (count > 1 && sums_.back() - sums_[sums_.size() - 1 - count] == row.amount.cents) {
+        return may_be_random_code(row) || ordinary_forms_.contains(form_of(row.reference)) ? 0
+                                                                                           : count;
+      }
+    }
+    return 0;
   }
 
   // Whether the row is labelled as a total of all these rows and others would be.
   bool is_label_over_all(const Summand& row) const { return is_label_over(row, sums_.size() + 1); }
 
  private:
+  // Among codes of one length, any may happen to have a form of its own.
+  bool may_be_random_code(const Summand& row) const {
+    constexpr size_t kShortestCode = 6;
+    return last_with_form_.size() > 1 && last_length_ >= kShortestCode &&
+           row.reference.size() == last_length_ && row.reference.find(' ') == row.reference.npos;
+  }
+
   bool is_label_over(const Summand& row, size_t count) const {
     if (row.hint == Hint::strong || mentions_a_total(row.reference)) return true;
     // A report may put the count of the rows where their references are.
@@ -64,7 +86,8 @@ class Run {
     if (count == 1) return is_count && row.hint != Hint::none;
     const std::string form = form_of(row.reference);
     const auto same = last_with_form_.find(form);
-    const bool stands_out = same == last_with_form_.end() || same->second + count < sums_.size();
+    const bool stands_out = !may_be_random_code(row) &&
+                            (same == last_with_form_.end() || same->second + count < sums_.size());
     if (row.hint != Hint::none) return true;
     return stands_out && (!has_document_number(row.reference) ||
                           std::ranges::count(terms_in(row.reference), std::to_string(count)) > 0);
@@ -83,7 +106,10 @@ class Run {
 
   std::vector<absl::int128> sums_{0};
   absl::flat_hash_map<std::string, size_t> last_with_form_;
+  absl::flat_hash_set<std::string> ordinary_forms_;
   size_t latest_alike_ = 0;  // How many of the latest rows have one form.
+  size_t since_total_ = 0;
+  size_t last_length_ = 0;
 };
 
 // Looks for the totals that stand under their rows, or else for those that stand over them.
@@ -93,6 +119,12 @@ void find_sums(std::span<const Summand> rows, bool are_under, std::vector<bool>&
   std::map<pool::Operation, Run> all;
   const size_t fewest = are_under ? 1 : 2;
   absl::int128 net = 0;  // Draws less repayments.
+  // Two rows are summed by chance too often, unless a longer batch has a total that begins alike.
+  absl::flat_hash_set<std::string_view> words_of_batches;
+  std::vector<size_t> sums_of_two;
+  const auto first_word = [](const Summand& row) {
+    return row.reference.substr(0, row.reference.find(' '));
+  };
   for (size_t step = 0; step < rows.size(); ++step) {
     const size_t index = are_under ? step : rows.size() - 1 - step;
     const Summand& row = rows[index];
@@ -102,12 +134,22 @@ void find_sums(std::span<const Summand> rows, bool are_under, std::vector<bool>&
     const int sign = row.operation == draw ? 1 : row.operation == repay ? -1 : 0;
     const bool is_net = all.contains(draw) && all.contains(repay) &&
                         net * sign == row.amount.cents && of_all.is_label_over_all(row);
-    are_totals[index] = !row.is_request && (is_net || of_sound.is_summed_by(row, fewest) ||
-                                            of_all.is_summed_by(row, fewest));
-    if (are_totals[index]) continue;
+    const size_t batch = of_all.batch_summed_by(row);
+    are_totals[index] =
+        !row.is_request && (is_net || batch > 2 || of_sound.is_summed_by(row, fewest) ||
+                            of_all.is_summed_by(row, fewest));
+    if (batch > 2) words_of_batches.insert(first_word(row));
+    if (batch == 2 && !row.is_request) sums_of_two.push_back(index);
+    if (are_totals[index]) {
+      of_all.note_total();
+      continue;
+    }
     net += sign * row.amount.cents;
     of_all.add(row);
     if (!row.is_bad) of_sound.add(row);
+  }
+  for (const size_t index : sums_of_two) {
+    if (words_of_batches.contains(first_word(rows[index]))) are_totals[index] = true;
   }
 }
 
@@ -118,10 +160,11 @@ bool is_total_of_a_period(std::string_view reference) {
   return RE2::FullMatch(fold(reference), kJoined, &period) && is_of_time(period);
 }
 
-// As "Total account 40001" and "Total C-1001" are. "Total 4417" may be an invoice.
+// Of a reference that mentions a total: as "Total account 40001" and "C-1001 Total" are.
+// "Total 4417" and "A-3 balance" may be invoices.
 bool is_total_of_a_name(std::string_view reference) {
-  static const RE2 kNamed(R"((?:sub|grand )?-?totals?:? +\pL.*)");
-  return RE2::FullMatch(fold(reference), kNamed);
+  static const RE2 kOfAnInvoice(R"(\pL+:? \d+|.*\b(?:balance|saldo|solde)\b.*)");
+  return !RE2::FullMatch(fold(reference), kOfAnInvoice);
 }
 
 // As "Balance from February" and "Saldo per 01.03.2027" are.

@@ -138,24 +138,46 @@ bool has_sign_of_letters(const std::string& text) {
   return RE2::PartialMatch(text, kLed, &sign) && currencies().signs.contains(sign);
 }
 
-// What ends "Amounts in" is a unit, whether or not it is known, unless all of it is plain dollars
-// or it begins as a remark does. So is a longer ending that closes with a unit's noun. Any other,
-// as in "Amounts in red are overdue", is a remark.
+// Whether an ending that names dollars says more than that, as "Aus dollars" and "USD mil" do.
+bool qualifies_dollars(const std::string& before, const std::string& after) {
+  static const RE2 kPlainBefore(
+      R"((?:(?:the|whole|full|actual|exact|net|gross|base|reporting|functional|currency|)"
+      R"(u|s|us|united|states|american) )*)");
+  static const RE2 kOtherAfter(R"(\b(?:units?|minor|thous\pL*|mill?|cdn|can|cents)\b)");
+  return !RE2::FullMatch(before, kPlainBefore) ||
+         RE2::PartialMatch(absl::StrReplaceAll(after, {{"and cents", ""}}), kOtherAfter);
+}
+
+// What follows "Amounts in" is a unit, whether or not it is known, if it has a unit's noun, or is
+// short and does not begin as a remark does. "Amounts in red are overdue" is a remark.
 bool states_unknown_unit(const std::string& text) {
   static const RE2 kStated(
-      R"(\b(?:(?:amounts|figures|values|sums)(?: (?:are|is|shown|stated|given|expressed))*|)"
-      R"(beträge|montants|importes|importi|bedragen) (?:in|en) )"
-      R"(([^\s,;(]+(?: [^\s,;(]+)??|(?:[^\s,;(]+ ){2,3}(?:units?|dollars?|usd|currency|cents)))"
-      R"( *(?:$|[,;(]| (?:unless|except|only)\b))");
+      R"(\b(amounts?|figures|values|sums|beträge|montants|importes|importi|bedragen))"
+      R"((?: (?:are|is|shown|stated|given|expressed|reported))* (?:in|en) (.+?))"
+      R"((?:$|[,;:]| [-–] |\. \pL+ \pL+ | (?:unless|except|only|at|as|for|per|from|by|on|with)\b))");
+  static const RE2 kNoWord(R"([^\pL\d$]+)");
   static const RE2 kDollars(
-      R"((?:(?:whole|full|actual|exact|net|gross) )?(?:(?:u\.?s\.?|united states|american)[ -]?)?)"
-      R"((?:d[oó]ll?ar\pL*|u\.?s\.?d|\$)(?: and cents| \S+)?\.?)");
+      R"((.*?)(?:\b(?:d[oó]ll?ar\pL*|usd|u s d|us funds|us currency)\b|\$)(.*))");
+  static const RE2 kNoun(R"(\b(?:units?|currency|currencies)\b)");
+  static const RE2 kVerb(R"(\b(?:are|is|were|have|will|should|must)\b)");
   static const RE2 kRemark(
       R"((?:actuals|full|total|arrears|transit|dispute|words|figures|bold|red|brackets|)"
-      R"(parentheses|units|column|order|this|the)\b.*|\S+ (?:order|column))");
-  std::string unit;
-  return RE2::PartialMatch(text, kStated, &unit) && !RE2::FullMatch(unit, kDollars) &&
-         !RE2::FullMatch(unit, kRemark) && !std::ranges::all_of(terms_in(unit), is_of_time);
+      R"(parentheses|column|order|this|the)\b.*|\S+ (?:order|column)|\S+ \S+ .*)");
+  std::string subject;
+  std::string ending;
+  if (!RE2::PartialMatch(text, kStated, &subject, &ending)) return false;
+  if (std::ranges::all_of(terms_in(ending), is_of_time)) return false;
+  RE2::GlobalReplace(&ending, kNoWord, " ");
+  absl::StripAsciiWhitespace(&ending);
+  if (ending == "units" || RE2::PartialMatch(ending, kVerb)) return false;
+  std::string before;
+  std::string after;
+  if (RE2::FullMatch(ending, kDollars, &before, &after)) {
+    return qualifies_dollars(before.empty() || before.ends_with(' ') ? before : before + ' ',
+                             after);
+  }
+  return RE2::PartialMatch(ending, kNoun) ||
+         (subject != "amount" && !RE2::FullMatch(ending, kRemark));
 }
 
 // Drops the phrases that name a unit, and are known to say nothing of the amounts.
@@ -238,7 +260,7 @@ std::optional<std::string_view> unit_in_note(std::string_view whole) {
           fmt::format(R"((?:usd ?|us\$ ?|\$ ?|百)?(?:['’]?{}\b|{}))", kMultiples, kMultipleSigns)) +
       R"(|(?:^|\D)['’$]000s?\b|\b(?:hundreds|thousands|millions) of\b|)"
       R"((?:^|[^\d ]|\b20\d\d) *\b(?:usd ?(?:k|mm?|mn|bn)|[kmt] ?usd)(?:$|[ ),;]+(?:$|\pL))|)"
-      R"(\b(?:amounts?|figures|values|usd)[ :(]*[x×] ?1[,.' ]?000|)"
+      R"(\b(?:amounts?|figures|values|usd)[ :(]*[x×] ?1[,.' ]?00|)"
       R"((?:^|[^\d ]) *(?:тыс|млн)(?:\PL|яч))");
   static const RE2 kBareNumber(R"(-?[\d.,'$ ]*(?:[1-9]|0[.,]0)[\d.,'$ ]*)");
   const std::string text = fold(note);

@@ -71,6 +71,16 @@ TEST_F(Lookalike, AReferenceThatLostItsPunctuationPrefixOrAccentIsNotDrawnAgain)
   EXPECT_EQ(alike_in("SO-17,draw,1\n202-70417,draw,1\n"), "");
 }
 
+TEST_F(Lookalike, AReferenceThatLostOnlyItsPrefixIsNotDrawnAgainEvenFromOneFile) {
+  upload("INV-2027-0419,draw,1\n2027-0420,draw,1\nINV-4417-2,draw,1\nINV-A517,draw,1\n");
+  ASSERT_EQ(drawn(), "304.00");
+  EXPECT_EQ(alike_in("2027-0419,draw,1\nINV-2027-0420,draw,1\n4417-2,draw,1\nA517,draw,1\n"),
+            "2-5");
+  EXPECT_EQ(alike_in("2027-0517,draw,8\n20270517,draw,8\n20270518,draw,8\n2027-0518,draw,8\n"),
+            "3,5");
+  EXPECT_EQ(alike_in("SO-2027-0419,draw,1\n4417,draw,8\n4417-2,draw,8\n4417-3,draw,8\n"), "");
+}
+
 TEST_F(Lookalike, AnotherAmountOperationOrNumberIsNoRepeat) {
   upload("000417,draw,1\n1-11,draw,1\n2027.01,draw,1\nINV-900,draw,1\n123456789012345678,draw,1\n");
   ASSERT_EQ(drawn(), "305.00");
