@@ -258,6 +258,10 @@ The file of a bug that is fixed in part says what is left.
 | [REC-8: the page's list of entries did not stay true through a restore](bugs/REC-8-the-list-of-entries-through-a-restore.md) | Fixed |
 | [REC-9: after a restore, a pair that had failed since the backup was two rows](bugs/REC-9-a-failed-pair-after-a-restore.md) | Fixed |
 | [REC-10: a pair that was tried again at a second copy drew with no payment](bugs/REC-10-a-late-withdrawal-took-the-next-payment.md) | Fixed |
+| [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
+| [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
+| [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |
+| [SHEET-6 to 8: totals by customer were drawn, and long exports had totals by chance](bugs/SHEET-6-totals-missed-and-made-up.md) | Fixed |
 | [STALL-1: a leader aborted when its log worked again](bugs/STALL-1-abort-after-a-failed-log-write.md) | Fixed |
 | [STALL-2: one hung disk blocked every election](bugs/STALL-2-hung-disk-blocks-elections.md) | Fixed |
 | [STALL-3: a leader that could not save seals kept the lead](bugs/STALL-3-leader-that-cannot-save-seals.md) | Fixed |

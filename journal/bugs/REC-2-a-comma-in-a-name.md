@@ -14,3 +14,5 @@ or the heading is of money and no row has a number there. A number there is a sh
 **Cost.** In a file whose rows omit cells, a full row with words among its column's numbers, such as an order called `Verbal`, is refused if a number follows its amount.
 
 **Test.** `Amounts.ARowWhoseWordsAndNumbersHaveMovedDoesNotDrawItsNeighbour` failed before.
+
+**What turned out wrong.** This rule both refused sound files and missed shifts. [SHEET-2](SHEET-2-shifts-by-kinds.md) replaces it.
