@@ -151,13 +151,13 @@ The file of a bug that is fixed in part says what is left.
 | [CLIENT-17: two forms of a row that were uploaded at one moment were both drawn](bugs/CLIENT-17-two-uploads-at-one-moment.md) | Fixed |
 | [CORE-1: a validator that took a snapshot lost its standing](bugs/CORE-1-a-snapshot-cost-the-standing.md) | Fixed |
 | [CORE-2: an expired proposal was enacted across an election](bugs/CORE-2-expired-act-at-an-election.md) | Fixed |
-| [CORE-3: a damaged inode keeps a validator from starting (open)](bugs/CORE-3-a-damaged-inode.md) | Open |
+| [CORE-3: a damaged inode kept a validator from starting](bugs/CORE-3-a-damaged-inode.md) | Fixed in part |
 | [CORE-4: a name's first address hid its others](bugs/CORE-4-first-address-hides-the-others.md) | Fixed |
-| [CORE-5: catching up needed twice the bandwidth of following](bugs/CORE-5-catching-up-on-a-narrow-link.md) | Fixed in part |
+| [CORE-5: catching up needed twice the bandwidth of following](bugs/CORE-5-catching-up-on-a-narrow-link.md) | Fixed |
 | [CORE-6: a snapshot never arrived over a slow link](bugs/CORE-6-snapshot-on-a-slow-link.md) | Fixed |
 | [CORE-7: the removal of a validator waits for holders of old history](bugs/CORE-7-removal-waits-for-holders.md) | Kept by design |
 | [CORE-8: a joiner whose `validator-set` was damaged could not start](bugs/CORE-8-a-joiners-damaged-set.md) | Fixed |
-| [CORE-13: a log that was lost with its mark, or cut short, passed for a whole one](bugs/CORE-13-a-log-lost-with-its-mark.md) | Fixed in part |
+| [CORE-13: a log that was lost with its mark, or cut short, passed for a whole one](bugs/CORE-13-a-log-lost-with-its-mark.md) | Fixed |
 | [CORE-14: founders on old disks beat the joiners' next dial, and the joiners then erased the true ledger](bugs/CORE-14-joiners-that-redial-slowly.md) | Fixed in part |
 | [CORE-15: status counted validators below their reserve as margin](bugs/CORE-15-low-disks-count-as-margin.md) | Fixed |
 | [FILE-1: another column was taken for the reference](bugs/FILE-1-another-reference-column.md) | Fixed |
@@ -180,8 +180,8 @@ The file of a bug that is fixed in part says what is left.
 | [GUARD-9: consents were dropped, lapsed early or were used up for nothing](bugs/GUARD-9-consents-lost.md) | Fixed |
 | [GUARD-10: guesses, a password's length, and a session that outlived a suspend](bugs/GUARD-10-guesses-and-sessions.md) | Fixed |
 | [GUARD-11: a suspended bank could win an auction](bugs/GUARD-11-suspended-winner.md) | Fixed |
-| [GUARD-12: an act too large, a post after a new key, and joiners that never came](bugs/GUARD-12-admissions-posts-and-no-shows.md) | Fixed in part |
-| [GUARD-13: the pace of a rebuild shows roughly how much a member has to save (open)](bugs/GUARD-13-pace-of-a-rebuild.md) | Open |
+| [GUARD-12: an act too large, a post after a new key, and joiners that never came](bugs/GUARD-12-admissions-posts-and-no-shows.md) | Fixed |
+| [GUARD-13: the pace of a rebuild showed where a member was busy](bugs/GUARD-13-pace-of-a-rebuild.md) | Fixed |
 | [GUARD-14: an image from before an unmarked change brings a clerk back](bugs/GUARD-14-image-before-an-unmarked-change.md) | Open |
 | [GUARD-15: a member's own lock left proposals open, and a later release's post vanished](bugs/GUARD-15-own-locks-and-later-posts.md) | Fixed |
 | [GUARD-16: three ways for a secret to reach a disk in the clear](bugs/GUARD-16-secrets-on-disk.md) | Fixed |
@@ -190,7 +190,7 @@ The file of a bug that is fixed in part says what is left.
 | [LOSS-2: a log built on a frame that was only in memory](bugs/LOSS-2-unsynced-frames.md) | Fixed |
 | [LOSS-3: a restart after a failed sync lost later requests](bugs/LOSS-3-restart-after-a-failed-sync.md) | Fixed |
 | [LOSS-4: views showed what was not saved](bugs/LOSS-4-unsaved-request-shown.md) | Fixed |
-| [LOSS-5: a disk that had lost its log passed for a whole one](bugs/LOSS-5-lost-log-files.md) | Fixed in part |
+| [LOSS-5: a disk that had lost its log passed for a whole one](bugs/LOSS-5-lost-log-files.md) | Fixed |
 | [LOSS-6: a true answer to the runbook's question reversed a spend](bugs/LOSS-6-blank-disks-and-the-override.md) | Fixed |
 | [LOSS-7: two running copies of one validator accepted a nullifier twice](bugs/LOSS-7-two-copies-of-a-validator.md) | Fixed in part |
 | [LOSS-8: two old disks of five reversed a spend](bugs/LOSS-8-images-from-before-a-change.md) | Fixed in part |
@@ -200,7 +200,7 @@ The file of a bug that is fixed in part says what is left.
 | [LOSS-12: `status --gone` passed for a name that the ledger never had](bugs/LOSS-12-gone-for-an-unknown-name.md) | Fixed |
 | [LOSS-13: a wiped validator copied a wrong history, and both served it](bugs/LOSS-13-a-copied-wrong-history.md) | Fixed |
 | [LOSS-14: a validator that had diverged and was ahead never noticed](bugs/LOSS-14-diverged-and-ahead.md) | Fixed |
-| [LOSS-15: one bad bit in the write-ahead log dropped later requests in silence](bugs/LOSS-15-bad-bit-in-the-log.md) | Fixed in part |
+| [LOSS-15: one bad bit in the write-ahead log dropped later requests in silence](bugs/LOSS-15-bad-bit-in-the-log.md) | Fixed |
 | [LOSS-16: a lost oldest index was never noticed](bugs/LOSS-16-lost-oldest-index.md) | Fixed |
 | [LOSS-17: old images of a group's members passed for whole](bugs/LOSS-17-old-images-of-a-group.md) | Fixed in part |
 | [LOSS-18: an interrupted `go-alone` ruined the last member, and a failed `form` replaced the certificates](bugs/LOSS-18-interrupted-group-commands.md) | Fixed |
@@ -209,9 +209,19 @@ The file of a bug that is fixed in part says what is left.
 | [MONEY-2: after a restart, a wallet's own acceptances committed after its stop](bugs/MONEY-2-acceptances-from-before-a-restart.md) | Fixed |
 | [MONEY-3: a new clerk with a removed clerk's name was told to wire](bugs/MONEY-3-a-removed-clerks-name.md) | Fixed |
 | [MONEY-4: a draw-and-pay that failed under 0.3 was still split on the page](bugs/MONEY-4-a-pair-that-failed-under-0.3.md) | Fixed |
+| [MONEY-5: the late rows of a removed clerk's file told her namesake to wire](bugs/MONEY-5-late-rows-of-a-removed-clerks-file.md) | Fixed |
+| [MONEY-6: after a restart, a stop overtook the acceptances that shared its proof](bugs/MONEY-6-a-stop-that-shared-a-proof.md) | Fixed |
+| [MONEY-8: a rebuilt wallet split a failed pair whose draw had failed alone before](bugs/MONEY-8-a-forgotten-pair-of-unequal-rounds.md) | Fixed |
+| [MONEY-9: an acceptance can commit after a stop that release 0.3 sent](bugs/MONEY-9-a-stop-that-0.3-sent.md) | Open |
+| [NODE-1: a read error that passed made a sound disk blank for good](bugs/NODE-1-a-passing-read-error.md) | Fixed |
+| [NODE-2: a sync of seals that failed cost a validator its standing](bugs/NODE-2-a-failed-sync-cost-the-standing.md) | Fixed |
+| [NODE-3: damaged nullifiers were neither scrubbed nor mended](bugs/NODE-3-damaged-nullifiers-were-not-mended.md) | Fixed |
 | [NODE-5: two members that had lost only their stores waited for good](bugs/NODE-5-two-lost-stores.md) | Fixed |
 | [NODE-6: a validator died when the reader of its log went away](bugs/NODE-6-a-closed-log.md) | Fixed |
+| [NODE-7: joiners followed a leader on old disks, and dropped a confirmed draw](bugs/NODE-7-joiners-follow-old-disks.md) | Fixed |
+| [NODE-8: founders on old disks stopped the cluster for good by holding an election](bugs/NODE-8-founders-that-held-an-election.md) | Fixed in part |
 | [NODE-9: `group replace` took a blank successor for the third member](bugs/NODE-9-a-blank-third-member.md) | Fixed |
+| [NODE-10: a committed removal lapsed if the joiners came while its call-off waited](bugs/NODE-10-call-off-overtaken.md) | Fixed |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
 | [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
 | [OPS-3: a group that was declared restored served old tokens at first](bugs/OPS-3-restored-group-serves-old-tokens.md) | Fixed |
@@ -283,18 +293,23 @@ The file of a bug that is fixed in part says what is left.
 | [STALL-18: a hung backup folder was never reported, and kept the wallet from ending](bugs/STALL-18-hung-backup-folder.md) | Fixed |
 | [STALL-18: no alert fired for a group's backups, one misnamed job or full disks](bugs/STALL-18-silent-alerts.md) | Fixed |
 | [STALL-19: each empty seal made a wallet fetch the files ahead of it again](bugs/STALL-19-empty-seals-fetch-again.md) | Fixed |
+| [STALL-20: a voter whose disk hung backed a candidate that could not win](bugs/STALL-20-hung-voter-backs-a-loser.md) | Fixed |
+| [STALL-21: a bad sector at the start of a member's store kept it down for good](bugs/STALL-21-bad-first-sector-of-a-members-store.md) | Fixed |
 | [STORE-1 and CORE-12: the restart after a failed sync left a hole in a wallet's store](bugs/STORE-1-a-restart-left-a-hole-in-the-store.md) | Fixed |
 | [STORE-2, CORE-11 and CORE-16: a log that was written again in place](bugs/STORE-2-a-log-with-a-hole.md) | Fixed |
 | [STORE-3: a group's member that met damage as it started never started](bugs/STORE-3-a-damaged-member-never-started.md) | Fixed |
 | [STORE-4: an unconfirmed wallet asked for a consent that it would not take](bugs/STORE-4-consents-while-restored.md) | Fixed |
-| [STORE-5: a lost last block of a wallet's log dropped a request in silence](bugs/STORE-5-the-note-was-lost-with-its-commit.md) | Fixed in part |
+| [STORE-5: a lost last block of a wallet's log dropped a request in silence](bugs/STORE-5-the-note-was-lost-with-its-commit.md) | Fixed |
 | [STORE-6: a copy that a wallet ran beside under 0.3 counts as never met](bugs/STORE-6-copies-met-before-the-upgrade.md) | Kept by design |
 | [STORE-7: the manual said that a member with an emptied disk catches up](bugs/STORE-7-an-emptied-member.md) | Fixed |
 | [STORE-8: a disk image that ran short destroyed a store, with no failed sync](bugs/STORE-8-a-short-write-that-passed.md) | Fixed |
+| [STORE-9: a restart while the pool was still full destroyed the store](bugs/STORE-9-a-restart-on-a-full-pool.md) | Fixed |
+| [STORE-10: a half-copied store was used](bugs/STORE-10-a-half-copied-store-was-used.md) | Fixed |
+| [STORE-11: on a full disk, the loss of a wallet's log was noticed and then forgotten](bugs/STORE-11-a-loss-forgotten-on-a-full-disk.md) | Fixed |
 | [TEST-1: the property test of a file's order passed by luck](bugs/TEST-1-a-property-that-passed-by-luck.md) | Fixed |
 | [TEST-2: five tests passed only on their pinned random stream](bugs/TEST-2-pinned-streams.md) | Fixed |
-| [TEST-3: tests of the planner, the lines and the pace had become weaker](bugs/TEST-3-weakened-planner-tests.md) | Fixed |
 | [TEST-3: a second reading of every test that changed after release 0.3](bugs/TEST-3-second-reading.md) | Fixed |
+| [TEST-3: tests of the planner, the lines and the pace had become weaker](bugs/TEST-3-weakened-planner-tests.md) | Fixed |
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
 | [TEST-5: slips in the manual](bugs/TEST-5-slips-in-the-manual.md) | Fixed |
 | [TEST-6: the simulator called a true refusal false](bugs/TEST-6-a-true-refusal-called-false.md) | Fixed |
