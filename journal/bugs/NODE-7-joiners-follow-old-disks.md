@@ -21,3 +21,4 @@ A follower with the first copy would then refuse the true leader for ever. Sendi
 **Cost.** Two numbers in each message of a leader, on a ledger whose validators have changed. A peer of release 0.3 is not checked.
 
 **Tests.** `LateJoiners.FollowNoLeaderThatLacksTheChange` and `KnowOfTheChangeFromTheirLogsAlone` failed before. The tester's scripts pass.
+The planted bug `lead-from-before-a-change` now takes out this guard too, since either of the two stops it. Seeds 396, 522 and 965 on three validators then found two histories.
