@@ -15,6 +15,7 @@ and exchanges the two folders in one step. The store already mends a file that i
 
 **What is left.** A data folder that is a mount point cannot be exchanged, and one with a folder inside it is not. The validator then stays down if it needs the file. Its log and its status say to run `fsck` or to give it an empty folder, and if the file is `identity` it exits with those words.
 Moving into a folder below the mount point would work, but every tool and every step of the runbook would have to follow it there. `FileSystem.AFolderThatCannotBeRenewedIsLeftAsItWas` has the check that is expected to fail.
+Nothing can be mended on a file system that turns read-only ([STORE-12](STORE-12-a-look-that-ended-all-writing.md)), and a wallet's own store is not renewed ([STORE-13](STORE-13-a-damaged-inode-of-the-mark.md)).
 
 **Cost.** One `stat` of each file at each start.
 

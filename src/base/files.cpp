@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -119,6 +120,15 @@ Result<> settle_on_disk(const std::filesystem::path& path) {
   if (!file && errno == ENOENT) return {};
   if (!file || settle_on_disk(::fileno(file.get())) != 0) return io_error("sync", path);
   return {};
+}
+
+bool is_corruption(int number) { return number == EUCLEAN || number == EBADMSG; }
+
+Result<> check_inode(const std::filesystem::path& path) {
+  struct stat status{};
+  if (::fstatat(AT_FDCWD, path.c_str(), &status, 0) == 0 || !is_corruption(errno)) return {};
+  return fail("storage", "the inode of " + path.string() +
+                             " is damaged, so unmount its file system and run fsck");
 }
 
 Result<> sync_folder_of(const std::filesystem::path& path) {

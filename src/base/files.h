@@ -40,6 +40,12 @@ int settle_on_disk(int descriptor);
 // The same by name, if there is such a file. It ends this process's POSIX locks on it.
 Result<> settle_on_disk(const std::filesystem::path& path);
 
+// Whether this `errno` is how Linux says that a file system's own records are wrong, or fail their
+// checksum. `EIO` is not, since it may pass.
+bool is_corruption(int number);
+// Fails, with advice, only if the file's inode is damaged. Such a file cannot even be removed.
+Result<> check_inode(const std::filesystem::path& path);
+
 // Makes it durable that a file or folder is at `path`, or that it is gone.
 Result<> sync_folder_of(const std::filesystem::path& path);
 

@@ -15,6 +15,7 @@
 #include "store/memory_file_system.h"
 #include "store/new_folder.h"
 #include "testing/known_bug.h"
+#include "testing/ruined_inode.h"
 #include "testing/seeds.h"
 
 namespace pledger::store {
@@ -66,6 +67,21 @@ TEST(FileSystem, ARenewedFolderKeepsItsSoundFilesAndLeavesTheRuinedBehind) {
     EXPECT_EQ(std::filesystem::status(data).permissions(), std::filesystem::perms::owner_all);
     EXPECT_EQ(open_folder(data).error().code, "folder_in_use");
   }
+}
+
+TEST(FileSystem, AFileThatWasSetAsideIsLookedAtOnlyIfTheFolderMustBeRenewed) {
+  const TempDir temp;
+  const std::filesystem::path data = temp.path() / "data";
+  const auto disk = open_folder(data).value();
+  {
+    const pledger::testing::RuinedInode ruin(data / "damaged-000000000001-log-000000000001");
+    EXPECT_TRUE(disk->empty_ruined_files());
+    EXPECT_EQ(ruin.looks(), 0);
+  }
+  const pledger::testing::RuinedInode ruin(data / "log-000000000002");
+  EXPECT_TRUE(disk->empty_ruined_files());
+  EXPECT_EQ(read_whole(*disk, "log-000000000002"), Bytes());
+  EXPECT_EQ(disk->list("").value().size(), 2);
 }
 
 // The inner folder stands for the `lost+found` of a mount point, which a test cannot make.

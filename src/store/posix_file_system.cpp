@@ -11,6 +11,7 @@
 #include "base/descriptor.h"
 #include "base/files.h"
 #include "store/file_system.h"
+#include "store/names.h"
 #include "store/new_folder.h"
 
 namespace pledger::store {
@@ -26,9 +27,6 @@ struct alignas(kBlockBytes) DirectBuffer {
 };
 
 constexpr const char* kRunFsck = "stop this node and run fsck, or give it an empty folder";
-
-// How Linux says that a file system's own records are wrong, or fail their checksum.
-bool is_corruption(int number) { return number == EUCLEAN || number == EBADMSG; }
 
 tl::unexpected<Error> failure(std::string_view action, const fs::path& path, int number = errno) {
   const char* code = kIoError;
@@ -189,6 +187,12 @@ class PosixFileSystem final : public FileSystem {
     PLEDGER_TRY(require_writable());
     const auto names = list("");
     PLEDGER_TRY(names);
+    // With `errors=remount-ro`, meeting a damaged inode ends all writing. So a file that was set
+    // aside, which nothing opens, is left alone unless the folder must be renewed.
+    const auto needs_renewal = [&](const std::string& name) {
+      return !name.starts_with(kSetAsidePrefix) && is_ruined(name);
+    };
+    if (std::ranges::none_of(*names, needs_renewal)) return {};
     std::vector<std::string> sound;
     std::vector<std::string> ruined;
     for (const std::string& name : *names) (is_ruined(name) ? ruined : sound).push_back(name);

@@ -8,6 +8,8 @@
 #include "service/folder/store_file.h"
 #include "store/checked_file.h"
 #include "store/names.h"
+#include "testing/known_bug.h"
+#include "testing/ruined_inode.h"
 #include "wallet/testing/old_draws.h"
 
 namespace pledger::group {
@@ -66,6 +68,15 @@ TEST(MemberDisk, AStoreIsOpenedAgainOnlyOnceEveryPageReadsWhole) {
   EXPECT_EQ(read_file(store), bad);
   ASSERT_TRUE(write_file(store, whole));
   EXPECT_TRUE(disk->open_store_if_whole());
+}
+
+TEST(MemberDisk, OneWhoseStoreHasADamagedInodeGoesOnWithoutIt) {
+  const TempDir data;
+  const notes::Seed seed = notes::random_seed();
+  ASSERT_TRUE(found_store(*service::open_store_file(data.path(), seed).value(), GroupId{{1}}));
+  const pledger::testing::RuinedInode ruin(data.path() / service::kStoreFile);
+  const auto storage = open_member_disk(data.path(), seed).value()->open_store();
+  pledger::testing::expect_known_bug("CORE-3", [&] { EXPECT_TRUE(storage); });
 }
 
 TEST(MemberDisk, OneThatHasLostItsLogAndTheMarkOfItIsBlank) {

@@ -1,5 +1,6 @@
 #include "service/folder/store_file.h"
 
+#include "base/files.h"
 #include "crypto/hash.h"
 #include "service/clerks/provenance.h"
 #include "service/folder/seed_file.h"
@@ -100,6 +101,7 @@ Result<std::shared_ptr<wallet::Storage>> open_storage(const fs::path& data,
 
 Result<> check_store_is_there(const fs::path& data) {
   if (is_in_group(data)) return {};  // It gets a copy from another member.
+  PLEDGER_TRY(check_inode(data / kStoreFile));
   std::error_code missing;
   if (fs::file_size(data / kStoreFile, missing) == 0 || missing) return fail(lost_store(data));
   return {};

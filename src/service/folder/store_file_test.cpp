@@ -6,6 +6,7 @@
 #include "base/temp_dir.h"
 #include "service/clerks/provenance.h"
 #include "service/folder/seed_file.h"
+#include "testing/ruined_inode.h"
 #include "wallet/store/leftover_log.h"
 
 namespace pledger::service {
@@ -59,6 +60,12 @@ TEST_F(UnmarkedStore, AGenerationThatCannotBeReadIsNotTakenForNone) {
     ASSERT_FALSE(storage);
     EXPECT_NE(storage.error().message.find(file), std::string::npos);
   }
+}
+
+TEST(StoreFile, OneWithADamagedInodeIsNotCalledMissing) {
+  const TempDir data;
+  const pledger::testing::RuinedInode ruin(data.path() / kStoreFile);
+  EXPECT_NE(check_store_is_there(data.path()).error().message.find("fsck"), std::string::npos);
 }
 
 TEST(StoreFile, LostWritesThatCannotBeRecordedAreNotForgotten) {

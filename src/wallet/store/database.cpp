@@ -83,6 +83,8 @@ class Database final : public Storage {
 
   Result<> open(const std::filesystem::path& file,
                 const std::function<Result<>()>& on_lost_writes) {
+    PLEDGER_TRY(check_inode(file));
+    PLEDGER_TRY(check_inode(log_of(file)));
     auto connection = sql::Connection::open(file, guard_.name());
     PLEDGER_TRY(connection);
     connection_ = std::move(*connection);

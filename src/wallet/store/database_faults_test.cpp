@@ -9,6 +9,7 @@
 
 #include "base/files.h"
 #include "base/temp_dir.h"
+#include "testing/ruined_inode.h"
 #include "testing/seeds.h"
 #include "wallet/store/database.h"
 #include "wallet/store/file_layer.h"
@@ -562,6 +563,29 @@ TEST_F(DatabaseFaults, AMarkThatIsOutdatedOrBadIsNoFault) {
   change(mark_of(damaged), [](Bytes& mark) { mark.at(4) ^= 1; });
   EXPECT_EQ(rows_in(*open(damaged)), 5);
   EXPECT_FALSE(has_lost_writes);
+}
+
+TEST_F(DatabaseFaults, AMarkWithADamagedInodeIsNoFaultAndAnotherTakesItsPlace) {
+  save_many(*open(file), 5);
+  const pledger::testing::RuinedInode ruin(fs::path(file).concat("-mark"));
+  const auto database = open(file);
+  EXPECT_FALSE(has_lost_writes);
+  save_many(*database, 5);
+  fs::copy_file(file, other);
+  fs::copy_file(mark_of(file), mark_of(other));
+  EXPECT_EQ(rows_in(*open(other)), 5);
+  EXPECT_TRUE(has_lost_writes);
+}
+
+TEST_F(DatabaseFaults, AStoreOrLogWithADamagedInodeAsksForFsck) {
+  for (const char* ending : {"", "-wal"}) {
+    file = new_name();
+    open(file);
+    const pledger::testing::RuinedInode ruin(fs::path(file).concat(ending));
+    const auto database = try_to_open(file);
+    ASSERT_FALSE(database) << ending;
+    EXPECT_NE(database.error().message.find("fsck"), std::string::npos) << ending;
+  }
 }
 
 TEST_F(DatabaseFaults, ABadBitInALogWithNoMarkIsStillReported) {

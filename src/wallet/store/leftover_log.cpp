@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/files.h"
 #include "crypto/random.h"
 
 namespace pledger::wallet {
@@ -112,7 +113,9 @@ std::filesystem::path log_of(const std::filesystem::path& store) {
 }
 
 std::filesystem::path mark_of(const std::filesystem::path& store) {
-  return std::filesystem::path(store).concat("-mark");
+  std::filesystem::path mark = std::filesystem::path(store).concat("-mark");
+  if (!check_inode(mark)) mark.concat("2");  // SQLite finds the store by the last hyphen.
+  return mark;
 }
 
 uint32_t stamp_after(uint32_t stamp) {

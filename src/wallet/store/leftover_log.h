@@ -19,6 +19,7 @@ inline constexpr size_t kLogIdOffset = 16;
 inline constexpr size_t kStoreIdOffset = kPageBytes - 32;
 
 std::filesystem::path log_of(const std::filesystem::path& store);
+// While the usual name has a damaged inode, the mark has another.
 std::filesystem::path mark_of(const std::filesystem::path& store);
 
 // A *stamp* ties a log to its store. The first write after each checkpoint puts a new one in the
