@@ -36,6 +36,11 @@ void Supervisor::receive(ValidatorId from, Message message) {
     snapshot_->receive(from, std::move(message));
   } else if (const auto* sent = std::get_if<order::Message>(&message); sent != nullptr && watch_) {
     watch_->hear(from, *sent, context_.now());
+  } else if (const auto* lead = std::get_if<LeadMessage>(&message); lead != nullptr && watch_) {
+    // A ledger that lacks a committed update can mend nobody.
+    if (lead->held >= context_.validators()->version()) {
+      watch_->hear(from, lead->message, context_.now());
+    }
   }
 }
 
