@@ -295,6 +295,8 @@ The file of a bug that is fixed in part says what is left.
 | [STALL-19: each empty seal made a wallet fetch the files ahead of it again](bugs/STALL-19-empty-seals-fetch-again.md) | Fixed |
 | [STALL-20: a voter whose disk hung backed a candidate that could not win](bugs/STALL-20-hung-voter-backs-a-loser.md) | Fixed |
 | [STALL-21: a bad sector at the start of a member's store kept it down for good](bugs/STALL-21-bad-first-sector-of-a-members-store.md) | Fixed |
+| [STALL-22: a wallet kept calling a validator that refused, while two sound ones served](bugs/STALL-22-a-refusing-validator-came-first.md) | Fixed |
+| [STALL-23: after a change of validators, a bad sector was never mended](bugs/STALL-23-a-bad-sector-after-a-change.md) | Fixed |
 | [STORE-1 and CORE-12: the restart after a failed sync left a hole in a wallet's store](bugs/STORE-1-a-restart-left-a-hole-in-the-store.md) | Fixed |
 | [STORE-2, CORE-11 and CORE-16: a log that was written again in place](bugs/STORE-2-a-log-with-a-hole.md) | Fixed |
 | [STORE-3: a group's member that met damage as it started never started](bugs/STORE-3-a-damaged-member-never-started.md) | Fixed |

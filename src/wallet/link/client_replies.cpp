@@ -43,7 +43,8 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
   if (observer_) observer_(copy.validator, *reply);
   if (is_final(copy.kind, reply->answer)) return on_answer(copy, *reply);
   obstacles_.on_declined(reply->answer, loop_.now());
-  picker_.on_declined(copy.validator, loop_.now());
+  reply->answer == Answer::unavailable ? picker_.on_unavailable(copy.validator, loop_.now())
+                                       : picker_.on_declined(copy.validator, loop_.now());
   on_copy_failed(copy, reply->answer == Answer::busy);
 }
 

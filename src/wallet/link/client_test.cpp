@@ -94,6 +94,20 @@ TEST_F(ClientTest, AQuietWalletIsQuickWith29ValidatorsRefusing) {
   EXPECT_LE(p99_of_one_a_minute(), 100ms);
 }
 
+TEST(ValidatorChoice, OneThatKeepsRefusingGivesWayToThoseThatFailedOnce) {
+  const testing::VirtualLoop loop;
+  Instant now = loop.now();
+  ValidatorPicker picker(3);
+  picker.on_failed(0, now);
+  picker.on_failed(1, now);
+  int tries = 0;
+  for (; tries < 30 && picker.choose(now, {}) == 2; ++tries, now += 200ms) {
+    picker.on_unavailable(2, now);
+  }
+  EXPECT_GT(tries, 1);
+  EXPECT_LT(tries, 8);
+}
+
 TEST_F(ClientTest, AQuietWalletIsQuickWithASiteAndItsRelaySilent) {
   set_first(20, {silent});
   network.relays[0].silent = true;

@@ -131,6 +131,15 @@ void ValidatorPicker::on_declined(uint32_t validator, Instant now) {
   standings_[validator].avoided_until = now + kAvoidedAfterDeclining;
 }
 
+// Otherwise one whose disk hangs would always be tried before sound ones that had failed once.
+void ValidatorPicker::on_unavailable(uint32_t validator, Instant now) {
+  Standing& standing = standings_[validator];
+  if (now > standing.avoided_until + kShortMemory) standing.last_pause = {};
+  standing.last_pause =
+      std::clamp<Duration>(2 * standing.last_pause, kAvoidedAfterDeclining, kShortMemory);
+  standing.avoided_until = now + standing.last_pause;
+}
+
 void ValidatorPicker::on_failed(uint32_t validator, Instant now) {
   standings_[validator].answered_at.reset();
   standings_[validator].avoided_until = now + kShortMemory;

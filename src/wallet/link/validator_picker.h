@@ -39,6 +39,7 @@ class ValidatorPicker {
   void on_overdue(uint32_t validator) { standings_[validator].answered_at.reset(); }
   // It replied that it cannot serve just now.
   void on_declined(uint32_t validator, Instant now);
+  void on_unavailable(uint32_t validator, Instant now);
   // No reply came.
   void on_failed(uint32_t validator, Instant now);
   // Validators that were nearer than `way` have probably been lost together with their relays.
@@ -50,6 +51,7 @@ class ValidatorPicker {
     Duration expected_wait{};
     Duration way = Duration::max();
     Instant avoided_until = Instant::min();
+    Duration last_pause{};  // It doubles while the validator keeps saying `unavailable`.
     uint32_t copies_out = 0;
 
     bool answered_within(Duration span, Instant now) const {
