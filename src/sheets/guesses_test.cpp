@@ -417,12 +417,12 @@ TEST(Amounts, ARowWhoseWordsAndNumbersHaveMovedDoesNotDrawItsNeighbour) {
 }
 
 TEST(Amounts, AShiftShowsInAnyColumnAndOddWordsAloneAreNone) {
+  const std::string dated = "ref,type,customer,date,invoice total,amount,note\n";
   const std::string totals = "ref,type,customer,invoice total,amount,note\n";
   for (const std::string& file : std::vector<std::string>{
            totals + "A,draw,Acme,1000.00,900.00\nB,draw,Citibank, N.A.,600.00,500.00",
            totals + "A,draw,Acme,1000.00,900.00,urgent\nB,draw,Birch, Inc,600.00,500.00",
-           "ref,type,customer,date,invoice total,amount,note\nA,draw,Acme,2027-03-01,10.00,9.00\n"
-           "B,draw,Birch, Inc,2027-03-02,6.00,5.00",
+           dated + "A,draw,Acme,2027-03-01,10.00,9.00\nB,draw,Birch, Inc,2027-03-02,6.00,5.00",
            "ref,type,date,invoice total,amount,note\n\nB,draw,March 1, 2027,600.00,500.00,",
            "ref,type,buyer,invoice total (USD),amount,x\n\nB,draw,Birch, Inc,600.00,500.00",
            "ref,type,date,amount,balance\nA,draw,2027-03-01,9.00,9.00\nB,draw,5.00,14.00"}) {
