@@ -209,11 +209,11 @@ The file of a bug that is fixed in part says what is left.
 | [MONEY-2: after a restart, a wallet's own acceptances committed after its stop](bugs/MONEY-2-acceptances-from-before-a-restart.md) | Fixed |
 | [MONEY-3: a new clerk with a removed clerk's name was told to wire](bugs/MONEY-3-a-removed-clerks-name.md) | Fixed |
 | [MONEY-4: a draw-and-pay that failed under 0.3 was still split on the page](bugs/MONEY-4-a-pair-that-failed-under-0.3.md) | Fixed |
-| [MONEY-5: the late rows of a removed clerk's file told her namesake to wire](bugs/MONEY-5-late-rows-of-a-removed-clerks-file.md) | Fixed |
+| [MONEY-5: the late rows of a removed clerk's file told her namesake to wire](bugs/MONEY-5-late-rows-of-a-removed-clerks-file.md) | Fixed in part |
 | [MONEY-6: after a restart, a stop overtook the acceptances that shared its proof](bugs/MONEY-6-a-stop-that-shared-a-proof.md) | Fixed |
-| [MONEY-8: a rebuilt wallet split a failed pair whose draw had failed alone before](bugs/MONEY-8-a-forgotten-pair-of-unequal-rounds.md) | Fixed |
+| [MONEY-8: a rebuilt wallet split a failed pair whose draw had failed alone before](bugs/MONEY-8-a-forgotten-pair-of-unequal-rounds.md) | Fixed in part |
 | [MONEY-9: an acceptance can commit after a stop that release 0.3 sent](bugs/MONEY-9-a-stop-that-0.3-sent.md) | Open |
-| [NODE-1: a read error that passed made a sound disk blank for good](bugs/NODE-1-a-passing-read-error.md) | Fixed |
+| [NODE-1: a read error that passed made a sound disk blank for good](bugs/NODE-1-a-passing-read-error.md) | Fixed in part |
 | [NODE-2: a sync of seals that failed cost a validator its standing](bugs/NODE-2-a-failed-sync-cost-the-standing.md) | Fixed |
 | [NODE-3: damaged nullifiers were neither scrubbed nor mended](bugs/NODE-3-damaged-nullifiers-were-not-mended.md) | Fixed |
 | [NODE-5: two members that had lost only their stores waited for good](bugs/NODE-5-two-lost-stores.md) | Fixed |
@@ -263,11 +263,11 @@ The file of a bug that is fixed in part says what is left.
 | [REC-3: a reference that had lost its punctuation was drawn again](bugs/REC-3-lost-punctuation.md) | Fixed |
 | [REC-4: a total whose label had a number was drawn](bugs/REC-4-totals-with-numbers.md) | Fixed |
 | [REC-5: trying a pair again as soon as its draw was refused got a false conflict](bugs/REC-5-a-retry-that-came-too-soon.md) | Fixed |
-| [REC-6: a returned row that was being tried again still counted as committed](bugs/REC-6-a-returned-row-that-was-tried-again.md) | Fixed |
+| [REC-6: a returned row that was being tried again still counted as committed](bugs/REC-6-a-returned-row-that-was-tried-again.md) | Fixed in part |
 | [REC-7: Try again on the page never worked for a corrected draw-and-pay row](bugs/REC-7-try-again-for-a-corrected-pair.md) | Fixed |
 | [REC-8: the page's list of entries did not stay true through a restore](bugs/REC-8-the-list-of-entries-through-a-restore.md) | Fixed |
 | [REC-9: after a restore, a pair that had failed since the backup was two rows](bugs/REC-9-a-failed-pair-after-a-restore.md) | Fixed |
-| [REC-10: a pair that was tried again at a second copy drew with no payment](bugs/REC-10-a-late-withdrawal-took-the-next-payment.md) | Fixed |
+| [REC-10: a pair that was tried again at a second copy drew with no payment](bugs/REC-10-a-late-withdrawal-took-the-next-payment.md) | Fixed in part |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |

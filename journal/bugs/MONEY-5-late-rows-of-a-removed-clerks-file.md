@@ -15,4 +15,5 @@ A new clerk of her name read "You accepted it, so you wire 100.00".
 
 **Test.** `Wiring.NobodyIsToldToWireALateRowOfARemovedClerksFile` failed without the fix.
 
-**Left.** By reading, an image from before a removal has lost it. Restoring one brings the first clerk back, so the administrator must remove her again before adding her namesake.
+**Left.** An image from before a removal has lost it. Restoring one brings the first clerk back, so the administrator must remove her again before adding her namesake.
+A namesake who is only given a new token is told to wire what the first clerk accepted. `Wiring.ANamesakeIsNotToldToWireAfterAnImageFromBeforeTheRemovalIsPutBack` is expected to fail. No fix was tried.

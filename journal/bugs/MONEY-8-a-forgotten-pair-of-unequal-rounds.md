@@ -8,7 +8,8 @@
 
 **Fix.** With unequal rounds, a failed draw and a payment are a pair if they ended in one transaction, or if the payment ended later and no clerk is known to have turned it down.
 
-**Left.** This comes from reading, and was not reproduced. If the rounds differ and the payment was turned down in an earlier transaction than the draw, a wallet with no record still shows two requests. On the ledger that looks just like a failed pair and then a draw by itself.
+**Left.** If the rounds differ and the payment was turned down in an earlier transaction than the draw, a wallet with no record still shows two requests. On the ledger that looks just like a failed pair and then a draw by itself.
 Taking it for a pair would also hide that another copy's withdrawal may still come, as in REC-10.
+`Paired.AForgottenPairOfUnequalRoundsIsOneThingThoughItsPaymentEndedFirst` is expected to fail. It needs a refusal of the draw that is slow on its way. In every try without that delay, the payment ended with its draw or after it.
 
 **Test.** `Paired.AForgottenPairIsOneThingThoughItsDrawHadFailedAloneBefore` failed without the fix.

@@ -11,6 +11,7 @@ A retry of such rows that is sent twice gets the first one's answer, as for refu
 
 **Cost.** One entry of a hash table for each payment of a file with pairs that has been asked about.
 
-**Limit.** As for a refused row, a try that is not a file's shows in the counts only once it has been approved or has an outcome.
+**What is left.** As for a refused row, a try that is not a file's shows in the counts only once it has been approved or has an outcome.
+`Retrying.ARowThatASingleCallTriesAgainIsCountedAsAwaitingApproval` shows it for a refused row, and is expected to fail. No fix was tried.
 
 **Tests.** `Retrying.AReturnedRowThatIsTriedAgainStandsAsItsNewPayment`.

@@ -9,6 +9,7 @@
 
 #include "base/files.h"
 #include "base/temp_dir.h"
+#include "testing/known_bug.h"
 #include "testing/ruined_inode.h"
 #include "testing/seeds.h"
 #include "wallet/store/database.h"
@@ -357,6 +358,29 @@ TEST_F(DatabaseFaults, ARestartAfterAFailedCheckpointLeavesNoHoleInTheStore) {
   EXPECT_GE(rows_in(*open(other)), acknowledged + 20);
 }
 
+// Fails the reads past the first page of each store that is opened while it lives.
+class UnreadableVolume final : public sql::FileLayer {
+ public:
+  UnreadableVolume() { sqlite3_vfs_register(sqlite3_vfs_find(name()), /*makeDflt=*/1); }
+  ~UnreadableVolume() override { sqlite3_vfs_register(sqlite3_vfs_find("unix"), /*makeDflt=*/1); }
+
+  int read(File file, std::span<uint8_t> out, int64_t offset) override {
+    if (file.kind == Kind::main && size_t(offset) >= kPageBytes) return SQLITE_IOERR_READ;
+    return FileLayer::read(file, out, offset);
+  }
+};
+
+TEST_F(DatabaseFaults, AFailedReadOfABackupsCopyDoesNotStopTheLiveStore) {
+  const auto database = open(file);
+  save_many(*database, 5);
+  {
+    UnreadableVolume volume;
+    ASSERT_FALSE(database->back_up(other));
+  }
+  ASSERT_EQ(rows_in(*open(killed())), 5);
+  pledger::testing::expect_known_bug("NODE-1", [&] { EXPECT_TRUE(save(*database)); });
+}
+
 TEST_F(DatabaseFaults, AKillAtAnyMomentIsNotTakenForALoss) {
   const auto database = open(file);
   for (int round = 0; round < 40; ++round) {
@@ -563,6 +587,22 @@ TEST_F(DatabaseFaults, AMarkThatIsOutdatedOrBadIsNoFault) {
   change(mark_of(damaged), [](Bytes& mark) { mark.at(4) ^= 1; });
   EXPECT_EQ(rows_in(*open(damaged)), 5);
   EXPECT_FALSE(has_lost_writes);
+}
+
+TEST_F(DatabaseFaults, AFailedReadOfTheMarkDoesNotHideALostLog) {
+  const auto database = open(file);
+  save_many(*database, 5);
+  const auto is_loss_noticed = [&](bool can_read_mark) {
+    const fs::path store = killed();
+    fs::remove(log_of(store));
+    if (!can_read_mark) {
+      fs::remove(mark_of(store));
+      fs::create_directory(mark_of(store));  // It opens and syncs, and each read fails.
+    }
+    return !try_to_open(store) || has_lost_writes;
+  };
+  ASSERT_TRUE(is_loss_noticed(true));
+  pledger::testing::expect_known_bug("NODE-1", [&] { EXPECT_TRUE(is_loss_noticed(false)); });
 }
 
 TEST_F(DatabaseFaults, AMarkWithADamagedInodeIsNoFaultAndAnotherTakesItsPlace) {

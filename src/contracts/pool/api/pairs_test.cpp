@@ -6,6 +6,7 @@
 #include "consortium/act_check.h"
 #include "contracts/pool/wallet/engine.h"
 #include "service/testing/story.h"
+#include "testing/known_bug.h"
 #include "testing/seeds.h"
 
 namespace pledger::service {
@@ -37,6 +38,16 @@ class Paired : public Story {
     loop.run_for(20s);
     return "/v1/imports/" + begun.json().at("id").get<std::string>();
   }
+  void restart_without_the_saved_pair() {
+    loop.run_for(5s);
+    const std::vector<wallet::Row> saved = storage->list("pairs.1", {}).value();
+    ASSERT_EQ(saved.size(), 2U);
+    wallet::WriteBatch forgetting;
+    for (const wallet::Row& row : saved) forgetting.tables["pairs.1"][row.key] = std::nullopt;
+    ASSERT_TRUE(storage->apply_and_sync(forgetting));
+    cut_power_and_restart();
+    wait_until_ready();
+  }
   double longest_wait_s() {
     const std::string text = call("viewer", "GET /metrics").text;
     const std::string name = "\npledger_wallet_oldest_request_seconds ";
@@ -61,14 +72,7 @@ TEST_F(Paired, EitherReceiptNamesTheAttemptThatIsTriedAgainOnce) {
 TEST_F(Paired, AFailedPairIsOneThingThoughTheStoreHasNoRecordOfIt) {
   const json refused = draw_and_pay(pair("F", "800")).json();
   ASSERT_EQ(refused["pay"]["status"], "rejected");
-  loop.run_for(5s);
-  const std::vector<wallet::Row> saved = storage->list("pairs.1", {}).value();
-  ASSERT_EQ(saved.size(), 2U);
-  wallet::WriteBatch forgetting;
-  for (const wallet::Row& row : saved) forgetting.tables["pairs.1"][row.key] = std::nullopt;
-  ASSERT_TRUE(storage->apply_and_sync(forgetting));
-  cut_power_and_restart();
-  wait_until_ready();
+  ASSERT_NO_FATAL_FAILURE(restart_without_the_saved_pair());
   const json whole{{"attempt", 0}, {"counterparty", "alder"}, {"drawn", false}};
   for (const char* operation : {"draw", "pay"}) {
     EXPECT_EQ(state_of(operation, "F")["pair"], whole);
@@ -87,17 +91,31 @@ TEST_F(Paired, AForgottenPairIsOneThingThoughItsDrawHadFailedAloneBefore) {
   const json alone = enter(half("draw", again)).json();
   again.update({{"try_again", true}, {"after_receipt", alone["receipt"]["position"]}});
   ASSERT_EQ(draw_and_pay(again).json()["pay"]["status"], "rejected");
-  loop.run_for(5s);
-  const std::vector<wallet::Row> saved = storage->list("pairs.1", {}).value();
-  ASSERT_EQ(saved.size(), 2U);
-  wallet::WriteBatch forgetting;
-  for (const wallet::Row& row : saved) forgetting.tables["pairs.1"][row.key] = std::nullopt;
-  ASSERT_TRUE(storage->apply_and_sync(forgetting));
-  cut_power_and_restart();
-  wait_until_ready();
+  ASSERT_NO_FATAL_FAILURE(restart_without_the_saved_pair());
   for (const char* operation : {"draw", "pay"}) {
     EXPECT_TRUE(state_of(operation, "F").contains("pair")) << operation;
   }
+}
+
+TEST_F(Paired, AForgottenPairOfUnequalRoundsIsOneThingThoughItsPaymentEndedFirst) {
+  const json whole = pair("F", "800");
+  const json alone = enter(half("draw", whole)).json();
+  require_approval_above("10");
+  ASSERT_EQ(draw_and_pay(retry_of(whole, alone), 0).status, 202);
+  // The draw's refusal is slow on its way, so the payment's rejection overtakes it.
+  for (auto& validator : network.validators) validator.extra_delay = 5s;
+  ASSERT_EQ(decide("approver", "approve", half("draw", whole)).status, 200);
+  ASSERT_EQ(decide("approver", "reject", half("pay", whole)).status, 200);
+  loop.run_for(1500ms);
+  for (auto& validator : network.validators) validator.extra_delay = {};
+  loop.run_for(20s);
+  ASSERT_LT(state_of("pay", "F").at("receipt").at("position"),
+            state_of("draw", "F").at("receipt").at("position"));
+  ASSERT_TRUE(state_of("draw", "F").contains("pair"));
+  ASSERT_NO_FATAL_FAILURE(restart_without_the_saved_pair());
+  const json shown = state_of("draw", "F");
+  ASSERT_EQ(shown.at("status"), "refused");
+  testing::expect_known_bug("MONEY-8", [&] { EXPECT_TRUE(shown.contains("pair")); });
 }
 
 TEST_F(Paired, ItCanBeTriedAgainAsSoonAsOneHalfHasFailed) {
@@ -208,6 +226,14 @@ TEST_F(PairedAtTwoCopies, ADrawThatAwaitsApprovalIsWithdrawnIfItsPaymentFailsEls
   draw_and_pay(pair("F", "500"), 0);
   fail_at_other({pool::Operation::pay});
   EXPECT_EQ(state_of("draw", "F")["status"], "rejected");
+}
+
+TEST_F(PairedAtTwoCopies, ADrawOnItsWayDoesNotCommitAloneIfItsPaymentFailsElsewhere) {
+  enter_at_other({pool::Operation::pay});
+  ASSERT_EQ(draw_and_pay(pair("F", "500"), 0).status, 202);
+  const std::string total = drawn();
+  const bool is_paid = state_of("pay", "F").at("status") == "committed";
+  testing::expect_known_bug("REC-10", [&] { EXPECT_EQ(total, is_paid ? "800.00" : "300.00"); });
 }
 
 TEST_F(PairedAtTwoCopies, AFailedPairIsOneThingAtTheCopyThatDidNotEnterIt) {

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "service/testing/story.h"
+#include "testing/known_bug.h"
 
 namespace pledger::service {
 namespace {
@@ -70,6 +71,20 @@ TEST_F(Retrying, AReturnedRowThatIsTriedAgainStandsAsItsNewPayment) {
             retry.json()["id"]);
   ASSERT_EQ(decide("approver", "reject", pay).status, 200);
   expect_counts("2 committed, 0 held, 1 rejected", "1 committed, 0 held, 1 rejected");
+}
+
+TEST_F(Retrying, ARowThatASingleCallTriesAgainIsCountedAsAwaitingApproval) {
+  const std::string path = "/v1/imports/" + upload("a,draw,750\n").json()["id"].get<std::string>();
+  enter(draw("settles it", "1"));
+  ASSERT_EQ(drawn(), "301.00");
+  ASSERT_EQ(get(path)["refused"], 1);
+  require_approval_above("10");
+  json again = draw("a", "750");
+  again["try_again"] = true;
+  ASSERT_EQ(call("enterer", "POST /v1/requests", again).json()["status"], "awaiting_approval");
+  loop.run_for(10s);
+  const json held = get(path).at("awaiting_approval");
+  testing::expect_known_bug("REC-6", [&] { EXPECT_EQ(held, 1); });
 }
 
 TEST_F(Retrying, ACallAboutAFileWaitsUntilItsRowsHaveBeenCountedAgain) {

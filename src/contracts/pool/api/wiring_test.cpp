@@ -1,4 +1,5 @@
 #include "service/testing/story.h"
+#include "testing/known_bug.h"
 
 namespace pledger::service {
 namespace {
@@ -65,6 +66,38 @@ TEST(Wiring, NobodyIsToldToWireALateRowOfARemovedClerksFile) {
     EXPECT_EQ(wire["by"], "another");
     EXPECT_NE(std::string(wire["message"]).find("administrator"), std::string::npos) << wire;
   }
+}
+
+TEST(Wiring, ANamesakeIsNotToldToWireAfterAnImageFromBeforeTheRemovalIsPutBack) {
+  TestService bank(consortium::kAlder);
+  const auto hire = [&]() -> std::string {
+    bank.call("administrator", "POST /v1/clerks", {{"name", "ann"}, {"roles", {"enter"}}});
+    return bank.call("administrator", "POST /v1/clerks/ann/token").json().at("token");
+  };
+  bank.ledger.commit(consortium::kMill, {pool::Operation::pay, "P", {5}, consortium::kAlder});
+  bank.loop.run_for(2s);
+  const std::string id = bank.call("viewer", "GET /v1/payments").json()["payments"].at(0)["id"];
+  const auto wirer_shown_to = [&](const std::string& clerk) -> json {
+    return bank.call(clerk, "GET /v1/requests?operation=accept&ref=" + id).json().at("wire")["by"];
+  };
+  bank.call(hire(), "POST /v1/payments/accept?wait=30", {{"ids", json::array({id})}});
+  bank.loop.run_for(5s);
+  const auto image = bank.storage->after_power_cut();
+  ASSERT_EQ(bank.call("administrator", "DELETE /v1/clerks/ann").code(), "");
+  ASSERT_EQ(wirer_shown_to(hire()), "another");
+
+  bank.put_back(image);
+  bank.wait_until_ready();
+  // The list has an ann, as it should, so the administrator only gives her a new token.
+  json stated{{"clerks", json::array()}, {"approval_above", nullptr}};
+  const json clerks = bank.call("admin", "GET /v1/clerks").json().at("clerks");
+  for (const json& one : clerks) {
+    stated["clerks"].push_back({{"name", one["name"]}, {"roles", one["roles"]}});
+  }
+  ASSERT_EQ(bank.call("admin", "POST /v1/restore/confirm", stated).code(), "");
+  const json wirer =
+      wirer_shown_to(bank.call("admin", "POST /v1/clerks/ann/token").json().at("token"));
+  testing::expect_known_bug("MONEY-5", [&] { EXPECT_NE(wirer, "you"); });
 }
 
 }  // namespace
