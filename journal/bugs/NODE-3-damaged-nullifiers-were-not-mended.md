@@ -11,6 +11,9 @@
 **What turned out wrong.** With the scrub alone, a validator that started on a bad sector became ready, and withdrew some seconds later to mend it. Seven of 800 seeds of the simulator caught it then.
 So a start also reads the runs of a small set. With a large one, that withdrawal still comes when the scrub reaches the sector.
 
-**Cost.** That scrub reads at the others' pace, and one run a second at most. The start after a failed read reads every run. If every validator has a bad run and history is coded, they now all find out, and none has a snapshot to give.
+**Cost.** That scrub reads at the others' pace, and one run a second at most. The start after a failed read reads every run.
+
+**What is left.** If every validator has a bad run and history is coded, they now all find out, and none has a snapshot to give, so nothing commits.
+`Snapshot.ACodedClusterGoesOnThoughEveryValidatorHasABadRunOfNullifiers` is expected to fail. No fix was tried.
 
 **Test.** `Scrub.ARottedRunOfNullifiersIsMendedWithNoReaderAsking`.

@@ -3,6 +3,7 @@
 #include "store/ageing.h"
 #include "store/names.h"
 #include "store/snapshot.h"
+#include "testing/known_bug.h"
 #include "validator/testing/coded_story.h"
 
 namespace pledger::validator::testing {
@@ -196,6 +197,25 @@ TEST(Snapshot, AClusterThatWasAgedWithShardsStartsWithABlankValidator) {
   EXPECT_EQ(story.metric(6, "snapshots_fetched_total"), 1);
   EXPECT_EQ(story.shards(6), shards);
   EXPECT_TRUE(story.fill_seals(6, 2));
+}
+
+TEST(Snapshot, ACodedClusterGoesOnThoughEveryValidatorHasABadRunOfNullifiers) {
+  const auto goes_on_with_bad_runs_at = [](ValidatorId damaged) {
+    CodedStory story;
+    EXPECT_TRUE(story.grow_old());
+    for (ValidatorId id = 0; id < damaged; ++id) {
+      EXPECT_GT(story.status(id).history.whole_from, 1);
+      store::MemoryFileSystem& disk = story.cluster.disk(id);
+      const std::string run = disk.list(store::kRunPrefix)->front();
+      EXPECT_TRUE(disk.open(run, store::Open::update).value()->write(100, as_bytes("rot")));
+    }
+    story.loop.run_for(30s);
+    return story.settle(60s) &&
+           is_committed(story.call(0, story.transaction(story.newest_anchor(0))));
+  };
+  ASSERT_TRUE(goes_on_with_bad_runs_at(1));
+  const bool goes_on = goes_on_with_bad_runs_at(7);
+  pledger::testing::expect_known_bug("NODE-3", [&] { EXPECT_TRUE(goes_on); });
 }
 
 }  // namespace
