@@ -268,6 +268,7 @@ The file of a bug that is fixed in part says what is left.
 | [REC-8: the page's list of entries did not stay true through a restore](bugs/REC-8-the-list-of-entries-through-a-restore.md) | Fixed |
 | [REC-9: after a restore, a pair that had failed since the backup was two rows](bugs/REC-9-a-failed-pair-after-a-restore.md) | Fixed |
 | [REC-10: a pair that was tried again at a second copy drew with no payment](bugs/REC-10-a-late-withdrawal-took-the-next-payment.md) | Fixed in part |
+| [REC-11 to 15: the rules of SHEET-1 to 8 refused sound files, and let a total and a unit through](bugs/REC-11-second-round-of-the-readers-rules.md) | Fixed |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |

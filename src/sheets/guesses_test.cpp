@@ -549,6 +549,44 @@ TEST(Currencies, NoPunctuationHidesAUnitOrMakesOneOfDollars) {
   }
 }
 
+TEST(Currencies, OnlyWhatStandsNextToTheDollarsQualifiesThem) {
+  const std::string table = "\"\nref,type,amount\nA,draw,1250";
+  for (const std::string ending :
+       {", thousands", " - thousands", ", 000s", ": cents", " - minor units"}) {
+    EXPECT_EQ(code_of(fmt::format("\"Amounts in USD{}{}", ending, table)), "bad_rows") << ending;
+  }
+  for (const std::string title :
+       {"Amounts in U.S. dollars unless otherwise stated", "Amounts in U.S. dollars as of 31 March",
+        "Drawdown amounts in March 2027 (USD)", "Amounts in reporting currency: USD",
+        "Amounts in account currency (USD)", "Amounts in USD | Business unit: Exports",
+        "Amounts in USD (Acme Paper Mill)"}) {
+    EXPECT_EQ(code_of(fmt::format("\"{}{}", title, table)), "accepted") << title;
+  }
+}
+
+TEST(Amounts, HeadingsAloneDoNotMakeWholeRowsShifted) {
+  for (const std::string top : {"ref,type,description,customer,country,amount,VAT",
+                                "ref,type,branch,customer,country,amount,fee"}) {
+    EXPECT_EQ(
+        read(top + "\nA,draw,Steel,10023,DE,9.00,4.50\nB,draw,Parts,10024,FR,5.00,2.50").size(), 2)
+        << top;
+  }
+  EXPECT_EQ(read("ref,type,customer,price terms,amount,fee\nA,draw,Acme,FOB,9.00,5.00").at(0),
+            "draw A 9.00");
+}
+
+TEST(Totals, TheLengthOfALabelAndAWordAfterAnInvoicesNumberDecideNothing) {
+  const std::string rows =
+      "INV-101,100.10,,\nINV-102,250.25,,\nINV-102A,10.00,,\nINV-103,333.33,,\n";
+  for (const std::string label : {"Siemens", "Overall"}) {
+    EXPECT_THAT(failure(fmt::format("{}{}{},693.68", kApart, rows, label)).bad_rows,
+                ElementsAre(is_bad(6, "total")));
+  }
+  for (const std::string words : {"lump sum", "Soma Ltd", "C/F"}) {
+    EXPECT_EQ(read(fmt::format("{}{}INV-104 {},77.00", kApart, rows, words)).size(), 5) << words;
+  }
+}
+
 TEST(Cells, ALongOneIsRefusedBeforeItIsRead) {
   EXPECT_THAT(failure(kHeadings + "A,draw," + std::string(300, '1')).bad_rows,
               ElementsAre(is_bad(2, "too long")));

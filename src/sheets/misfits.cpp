@@ -21,7 +21,7 @@ MisfitFinder::MisfitFinder(const Layout& layout)
   static const RE2 kOfRemarks(R"(\b(?:note|remark|comment|description|memo)s?\b)");
   static const RE2 kOfCodes(R"(\b(?:currency|ccy|type|status|code|no|number|id)\b)");
   static const RE2 kOfDates(R"(\bdate\b)");
-  static const RE2 kOfMoney(R"(\b(?:total|amount|price|balance)\b)");
+  static const RE2 kOfMoney(R"(\b(?:total|amount|price|balance)(?:\W+(?:in )?(?:usd|\$))?\W*$)");
   static const RE2 kOfNames(R"(\b(?:customer|buyer|client|debtor|name)\b)");
   if (first_amount_ + 2 >= kMostColumnsCompared) return;
   columns_.resize(std::min(layout.headings.size(), kMostColumnsCompared));
@@ -33,9 +33,10 @@ MisfitFinder::MisfitFinder(const Layout& layout)
     column.headed_as = says(kOfRemarks) ? kText
                        : says(kOfDates) ? kDate
                        : says(kOfMoney) ? kNumber
-                       : says(kOfNames) ? kText
                                         : kBlank;
-    column.is_headed_as_filled = column.headed_as != kBlank && !says(kOfRemarks);
+    // A customer may be given by name or by number.
+    column.is_headed_as_filled =
+        !says(kOfRemarks) && (column.headed_as != kBlank || says(kOfNames));
   }
 }
 

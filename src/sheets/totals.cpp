@@ -75,8 +75,9 @@ class Run {
   // Among codes of one length, any may happen to have a form of its own.
   bool may_be_random_code(const Summand& row) const {
     constexpr size_t kShortestCode = 6;
-    return last_with_form_.size() > 1 && last_length_ >= kShortestCode &&
-           row.reference.size() == last_length_ && row.reference.find(' ') == row.reference.npos;
+    const bool forms_vary = last_with_form_.size() >= std::clamp<size_t>(sums_.size() - 1, 2, 3);
+    return forms_vary && last_length_ >= kShortestCode && row.reference.size() == last_length_ &&
+           row.reference.find(' ') == row.reference.npos;
   }
 
   bool is_label_over(const Summand& row, size_t count) const {
@@ -161,10 +162,12 @@ bool is_total_of_a_period(std::string_view reference) {
 }
 
 // Of a reference that mentions a total: as "Total account 40001" and "C-1001 Total" are.
-// "Total 4417" and "A-3 balance" may be invoices.
+// "Total 4417" and "A-3 lump sum" may be invoices.
 bool is_total_of_a_name(std::string_view reference) {
-  static const RE2 kOfAnInvoice(R"(\pL+:? \d+|.*\b(?:balance|saldo|solde)\b.*)");
-  return !RE2::FullMatch(fold(reference), kOfAnInvoice);
+  static const RE2 kPlainWord(R"(tota(?:l|ux|al)|summe|razem|итого)");
+  static const RE2 kOfAnInvoice(R"(\pL+:? \d+)");
+  const std::string text = fold(reference);
+  return RE2::PartialMatch(text, kPlainWord) && !RE2::FullMatch(text, kOfAnInvoice);
 }
 
 // As "Balance from February" and "Saldo per 01.03.2027" are.

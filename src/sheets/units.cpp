@@ -138,14 +138,26 @@ bool has_sign_of_letters(const std::string& text) {
   return RE2::PartialMatch(text, kLed, &sign) && currencies().signs.contains(sign);
 }
 
-// Whether an ending that names dollars says more than that, as "Aus dollars" and "USD mil" do.
+// Whether the words around dollars say more than that, as in "Aus dollars" and "USD mil".
 bool qualifies_dollars(const std::string& before, const std::string& after) {
-  static const RE2 kPlainBefore(
-      R"((?:(?:the|whole|full|actual|exact|net|gross|base|reporting|functional|currency|)"
-      R"(u|s|us|united|states|american) )*)");
-  static const RE2 kOtherAfter(R"(\b(?:units?|minor|thous\pL*|mill?|cdn|can|cents)\b)");
-  return !RE2::FullMatch(before, kPlainBefore) ||
-         RE2::PartialMatch(absl::StrReplaceAll(after, {{"and cents", ""}}), kOtherAfter);
+  static const RE2 kPlain(
+      "the|whole|full|actual|exact|net|gross|u|s|us|united|states|american|currency");
+  static const RE2 kOfCurrency(R"(\S+ currency\b)");
+  static const RE2 kOtherAfter(
+      fmt::format(R"(^ *(?:in |x ?)?(?:units? of|minor|thous|mill?|cdn|can|{})\b)", kMultiples));
+  std::string rest = before;
+  RE2::Replace(&rest, kOfCurrency, "");
+  const auto is_plain = [](const std::string& term) {
+    return RE2::FullMatch(term, kPlain) || is_of_time(term);
+  };
+  return !std::ranges::all_of(terms_in(rest), is_plain) || RE2::PartialMatch(after, kOtherAfter);
+}
+
+std::string only_words_of(std::string text) {
+  static const RE2 kNoWord(R"([^\pL\d$]+)");
+  RE2::GlobalReplace(&text, kNoWord, " ");
+  absl::StripAsciiWhitespace(&text);
+  return text;
 }
 
 // What follows "Amounts in" is a unit, whether or not it is known, if it has a unit's noun, or is
@@ -153,9 +165,8 @@ bool qualifies_dollars(const std::string& before, const std::string& after) {
 bool states_unknown_unit(const std::string& text) {
   static const RE2 kStated(
       R"(\b(amounts?|figures|values|sums|beträge|montants|importes|importi|bedragen))"
-      R"((?: (?:are|is|shown|stated|given|expressed|reported))* (?:in|en) (.+?))"
-      R"((?:$|[,;:]| [-–] |\. \pL+ \pL+ | (?:unless|except|only|at|as|for|per|from|by|on|with)\b))");
-  static const RE2 kNoWord(R"([^\pL\d$]+)");
+      R"((?: (?:are|is|shown|stated|given|expressed|reported))* (?:in|en) ((.+?))"
+      R"((?:$|(?:[,;:|]| [-–] |\. \pL+ \pL+ | (?:unless|except|only|at|as|for|per|from|by|on|with)\b).*)))");
   static const RE2 kDollars(
       R"((.*?)(?:\b(?:d[oó]ll?ar\pL*|usd|u s d|us funds|us currency)\b|\$)(.*))");
   static const RE2 kNoun(R"(\b(?:units?|currency|currencies)\b)");
@@ -164,17 +175,17 @@ bool states_unknown_unit(const std::string& text) {
       R"((?:actuals|full|total|arrears|transit|dispute|words|figures|bold|red|brackets|)"
       R"(parentheses|column|order|this|the)\b.*|\S+ (?:order|column)|\S+ \S+ .*)");
   std::string subject;
-  std::string ending;
-  if (!RE2::PartialMatch(text, kStated, &subject, &ending)) return false;
-  if (std::ranges::all_of(terms_in(ending), is_of_time)) return false;
-  RE2::GlobalReplace(&ending, kNoWord, " ");
-  absl::StripAsciiWhitespace(&ending);
+  std::string rest;
+  std::string phrase;  // The start of the rest.
+  if (!RE2::PartialMatch(text, kStated, &subject, &rest, &phrase)) return false;
+  if (std::ranges::all_of(terms_in(phrase), is_of_time)) return false;
+  const std::string ending = only_words_of(phrase);
   if (ending == "units" || RE2::PartialMatch(ending, kVerb)) return false;
   std::string before;
   std::string after;
-  if (RE2::FullMatch(ending, kDollars, &before, &after)) {
-    return qualifies_dollars(before.empty() || before.ends_with(' ') ? before : before + ' ',
-                             after);
+  if (RE2::FullMatch(only_words_of(rest), kDollars, &before, &after) &&
+      before.size() <= ending.size() + 1) {
+    return qualifies_dollars(before, after);
   }
   return RE2::PartialMatch(ending, kNoun) ||
          (subject != "amount" && !RE2::FullMatch(ending, kRemark));
