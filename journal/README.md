@@ -222,6 +222,8 @@ The file of a bug that is fixed in part says what is left.
 | [NODE-8: founders on old disks stopped the cluster for good by holding an election](bugs/NODE-8-founders-that-held-an-election.md) | Fixed in part |
 | [NODE-9: `group replace` took a blank successor for the third member](bugs/NODE-9-a-blank-third-member.md) | Fixed |
 | [NODE-10: a committed removal lapsed if the joiners came while its call-off waited](bugs/NODE-10-call-off-overtaken.md) | Fixed |
+| [NODE-11: a validator that missed an update gives up its standing, so one dead validator of three stops the cluster](bugs/NODE-11-a-missed-update-costs-the-standing.md) | Open |
+| [NODE-12: a relay switches its feed to the founders' fork, and keeps it once the true ledger is back](bugs/NODE-12-a-relay-keeps-the-founders-fork.md) | Open |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
 | [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
 | [OPS-3: a group that was declared restored served old tokens at first](bugs/OPS-3-restored-group-serves-old-tokens.md) | Fixed |

@@ -5,6 +5,7 @@
 
 #include "relay/test_validators.h"
 #include "testing/captured_log.h"
+#include "testing/known_bug.h"
 #include "testing/seeded_random.h"
 #include "testing/virtual_loop.h"
 #include "testing/virtual_process.h"
@@ -33,6 +34,7 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
     std::function<void(ledger::SealFiles&)> alter;
     bool is_cut_off = false;  // From the others, so it has no new seal.
     bool has_later_release = false;
+    bool lacks_update = false;  // It refuses any request that asks for one.
   };
 
   void request(const ledger::SharedSet&, ValidatorId to, const net::HttpRequest& request,
@@ -53,6 +55,9 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
     const bool is_feed = protocol::parse_feed_path(request.path()).has_value();
     if (request.method == "POST") reply.headers.emplace_back(protocol::kPaceHeader, "encrypted");
     if (validator.is_cut_off) reply = {is_feed ? 204U : 503U};
+    if (validator.lacks_update && net::find_header(request.headers, protocol::kUpdatesHeader)) {
+      reply = {503};
+    }
     if (validator.has_later_release && reply.status == 200 &&
         (is_feed || protocol::parse_updates_path(request.path()))) {
       Bytes body(100, 99);
@@ -142,6 +147,25 @@ TEST_F(RelayCoreTest, ItTellsAValidatorHowManyUpdatesItsLedgerMustHaveToTakeACal
   start(0, feed.without_the_last());
   ASSERT_EQ(call(0), 200);
   EXPECT_EQ(net::find_header(headers_of_last_call, protocol::kUpdatesHeader), "1");
+}
+
+TEST_F(RelayCoreTest, ItServesTheTrueLedgerOnceFoundersOnOldDisksHaveGivenUpALongerOne) {
+  start(0, feed.without_the_last());
+  expect_true_files({feed.close_seal()});
+
+  feed.switch_history();
+  for (Validator& validator : validators) validator.lacks_update = true;
+  for (int seals = 0; seals < 12; ++seals) feed.close_seal();
+  loop.run_for(10s);
+
+  feed.switch_history();
+  for (Validator& validator : validators) validator.lacks_update = false;
+  const ledger::SealNumber seal = feed.close_seal();
+  loop.run_for(30s);
+  testing::expect_known_bug("NODE-12", [&] { expect_true_files({seal}); });
+
+  start(0, feed.without_the_last());
+  expect_true_files({seal});
 }
 
 TEST_F(RelayCoreTest, ItSaysWhyItServesNoSealOfALaterFormat) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <mutex>
 
 #include "crypto/random.h"
@@ -24,13 +25,21 @@ class TestValidators {
   // Returns its number.
   ledger::SealNumber close_seal() {
     const std::scoped_lock lock(mutex_);
-    chain_.seals.push_back(chain_.ledger.seal({chain_.seals.size(), 1}, 1, true).value());
-    return chain_.seals.size();
+    chain_->seals.push_back(chain_->ledger.seal({chain_->seals.size(), term_}, 1, true).value());
+    return chain_->seals.size();
+  }
+
+  // Changes to a rival history that the same validators sign, or back again.
+  void switch_history() {
+    const std::scoped_lock lock(mutex_);
+    std::swap(chain_, rival_);
+    term_ = term_ == 1 ? 2 : 1;
+    if (!chain_) chain_ = std::make_unique<ledger::sample::Chain>();
   }
 
   ledger::SealFiles files_of(ledger::SealNumber seal) const {
     const std::scoped_lock lock(mutex_);
-    return chain_.seals.at(seal - 1).files;
+    return chain_->seals.at(seal - 1).files;
   }
 
   // The founders' set, after an update that drops the last of them.
@@ -49,7 +58,7 @@ class TestValidators {
       uint32_t id, std::string_view path,
       const std::function<void(ledger::SealFiles&)>& alter = nullptr) const {
     const std::scoped_lock lock(mutex_);
-    const ledger::SealNumber last = chain_.seals.size();
+    const ledger::SealNumber last = chain_->seals.size();
     if (path == protocol::kNewestSealPath)
       return net::make_reply(200, "text/plain", std::to_string(last));
     if (protocol::parse_updates_path(path)) return net::HttpReply{};
@@ -59,7 +68,7 @@ class TestValidators {
     Bytes body;
     ledger::SealHeader header;
     for (auto seal = range->first; seal <= last && seal < range->first + range->count; ++seal) {
-      ledger::SealFiles files = chain_.seals[seal - 1].files;
+      ledger::SealFiles files = chain_->seals[seal - 1].files;
       if (alter) alter(files);
       header = ledger::read_header(files.front()).value();
       fanout::append_file(body, *range, files[index_of(range->part)]);
@@ -73,7 +82,9 @@ class TestValidators {
  private:
   mutable std::mutex mutex_;
   std::deque<crypto::Signer> signers_;
-  ledger::sample::Chain chain_;
+  std::unique_ptr<ledger::sample::Chain> chain_ = std::make_unique<ledger::sample::Chain>();
+  std::unique_ptr<ledger::sample::Chain> rival_;
+  uint64_t term_ = 1;
 };
 
 }  // namespace pledger::relay

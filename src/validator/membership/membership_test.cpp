@@ -267,6 +267,34 @@ TEST(LateJoiners, KeepTheTrueLedgerThoughBothHistoriesAreInOneTerm) {
   EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
 }
 
+// A follower is cut off, and comes back just as another of the three dies. No disk is old.
+bool commits_after_absence(bool misses_update, bool leader_dies) {
+  Story story(3);
+  Cluster& cluster = story.cluster;
+  const ValidatorId leader = story.leader();
+  const ValidatorId absent = (leader + 1) % 3;
+  const ValidatorId other = (leader + 2) % 3;
+  EXPECT_TRUE(story.fill_seals(leader, 1));
+  cluster.cut_off({absent});
+  story.loop.run_for(3s);
+  if (misses_update) Changes(story).order(1, {});
+  EXPECT_TRUE(is_committed(story.call(leader, story.transaction())));
+
+  cluster.kill(leader_dies ? leader : other);
+  cluster.heal();
+  story.loop.run_for(30s);
+  return is_committed(story.call(leader_dies ? other : leader, story.transaction()));
+}
+
+TEST(ChangingValidators, OneThatMissedAnUpdateStillMakesAQuorumOfTwo) {
+  for (const bool leader_dies : {true, false}) {
+    SCOPED_TRACE(leader_dies);
+    EXPECT_TRUE(commits_after_absence(false, leader_dies));
+    const bool commits = commits_after_absence(true, leader_dies);
+    pledger::testing::expect_known_bug("NODE-11", [&] { EXPECT_TRUE(commits); });
+  }
+}
+
 TEST(ChangingValidators, ARestartThatAMajorityHasTrustedNeedNotListenAnyLonger) {
   Story story(3);
   story.cluster.policy().listens_before_voting = 60s;
