@@ -126,6 +126,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [figures-of-release-0.1](figures-of-release-0.1.md) | The figures that were published with 0.1, with unlimited provers | A record. [Today's](../docs/performance.md) replace them |
 | [figures-of-release-0.2](figures-of-release-0.2.md) | The quarter-end as it was published with 0.2, on a shared feed | A record |
 | [twenty-thousand-again](twenty-thousand-again.md) | Win back format 2's rate by batch sums, coding that gives way, and a quicker table of keys | The changes do. The figures are those of 0.2 |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | Time the peak on 0.3 and with the fixes of 0.4 | A record. The runs with the fixes failed, so their cost is unknown |
 
 ## Bugs
 
