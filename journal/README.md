@@ -272,6 +272,8 @@ The file of a bug that is fixed in part says what is left.
 | [REC-9: after a restore, a pair that had failed since the backup was two rows](bugs/REC-9-a-failed-pair-after-a-restore.md) | Fixed |
 | [REC-10: a pair that was tried again at a second copy drew with no payment](bugs/REC-10-a-late-withdrawal-took-the-next-payment.md) | Fixed in part |
 | [REC-11 to 15: the rules of SHEET-1 to 8 refused sound files, and let a total and a unit through](bugs/REC-11-second-round-of-the-readers-rules.md) | Fixed |
+| [REC-16: an earlier payment that had been withdrawn passed for a pair's own](bugs/REC-16-an-earlier-withdrawn-payment.md) | Fixed |
+| [REC-17: a retry that is over the line uses up the payment's reference](bugs/REC-17-a-refused-retry-uses-a-reference.md) | Open |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |
@@ -322,6 +324,7 @@ The file of a bug that is fixed in part says what is left.
 | [TEST-5: slips in the manual](bugs/TEST-5-slips-in-the-manual.md) | Fixed |
 | [TEST-6: the simulator called a true refusal false](bugs/TEST-6-a-true-refusal-called-false.md) | Fixed |
 | [TEST-7: the simulator's old disks from before a change never struck](bugs/TEST-7-a-fault-that-never-struck.md) | Fixed |
+| [TEST-8: the benchmark of the peak ran out of file descriptors](bugs/TEST-8-the-benchmark-ran-out-of-files.md) | Fixed |
 | [WIRE-1: `wallet accept` exited 0 for two clerks](bugs/WIRE-1-two-commands-told-to-wire.md) | Fixed |
 | [WIRE-2: asking after an acceptance gave another request's success](bugs/WIRE-2-anothers-answer-to-an-acceptance.md) | Fixed |
 | [WIRE-3: a file of acceptances told two clerks to wire, or none](bugs/WIRE-3-files-of-acceptances.md) | Fixed |

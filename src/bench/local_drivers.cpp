@@ -13,7 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 uint32_t drivers_needed(const cluster::Layout& layout, size_t wallets, bool direct_feed) {
-  constexpr size_t kFilesOfStore = 2;
+  constexpr size_t kFilesOfStore = 5;         // The store and its log, twice each, and the mark.
   constexpr size_t kConnectionsToServer = 2;  // Calls and the feed may each have one.
   const size_t own_files = 100 + 4 * size_t{usable_cores()};
 

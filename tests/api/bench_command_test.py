@@ -40,6 +40,17 @@ class BenchTest(unittest.TestCase):
         self.assertIn("at most 1 at once", report)
         self.assertIn("cpu in 1 wallets, delay in 3", report)
 
+    def test_wallets_are_divided_by_the_files_that_they_hold(self) -> None:
+        """The limit leaves 600 for wallets, which is too few for one driver."""
+        own_files = 100 + 4 * len(os.sched_getaffinity(0))
+        with tempfile.TemporaryDirectory() as folder:
+            workload = Path(folder, "workload")
+            bench("generate", "--workload", workload, "--banks=2", "--exporters=98", "--rate=5",
+                  "--seconds=1")
+            report = bench("--workload", workload, "--results", Path(folder, "results"),
+                           "--prover=delay", most_files=own_files + 602)
+        self.assertIn("every answer is right", report)
+
     def test_every_answer_is_right_when_the_leader_of_the_busiest_wallet_is_killed(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
             workload, kept = Path(folder, "workload"), Path(folder, "run")

@@ -166,6 +166,15 @@ class PairedAtTwoCopies : public Paired {
     enter_at_other(operations);
     loop.run_for(10s);
   }
+  void withdraw_a_payment_at_other() {
+    const wallet::Request pay{to_wallet(pool::Operation::pay), "F", {80'000}, consortium::kAlder};
+    wallet::Order order = wallet::order_of(pay, "ana");
+    order.needs_approval = true;
+    ASSERT_TRUE(other_->enter(order, {}));
+    loop.run_for(1s);
+    ASSERT_TRUE(other_->decline({&pay, 1}, wallet::Outcome::withdrawn, "ana"));
+    loop.run_for(10s);
+  }
   // The other copy stops before it has withdrawn the payment.
   void leave_a_pair_half_ended() {
     enter_at_other(kBoth);
@@ -201,6 +210,23 @@ TEST_F(PairedAtTwoCopies, ALateWithdrawalLeavesTheNextAttemptWhole) {
   const Response second = draw_and_pay(retry_of(pair("F", "50"), state_of("draw", "F")));
   ASSERT_EQ(second.status, 202) << second.text;
   expect_drawn_and_paid_once_the_other_has_run(pair("F", "50"));
+}
+
+TEST_F(PairedAtTwoCopies, AnEarlierPaymentThatWasWithdrawnDoesNotPassForThePairsOwn) {
+  withdraw_a_payment_at_other();
+  leave_a_pair_half_ended();
+  require_approval_above("10");
+  const Response second = draw_and_pay(retry_of(pair("F", "50"), state_of("draw", "F")));
+  ASSERT_EQ(second.status, 202) << second.text;
+  expect_drawn_and_paid_once_the_other_has_run(pair("F", "50"));
+}
+
+TEST_F(PairedAtTwoCopies, ARetryThatIsOverTheLineLeavesThePaymentsReferenceFree) {
+  fail_at_other({pool::Operation::draw});
+  const Response retry = draw_and_pay(retry_of(pair("F", "9000000"), state_of("draw", "F")));
+  ASSERT_EQ(retry.code(), "over_line");
+  const Response pay = call("enterer", "GET /v1/requests?operation=pay&ref=F");
+  testing::expect_known_bug("REC-17", [&] { EXPECT_EQ(pay.status, 404); });
 }
 
 TEST_F(PairedAtTwoCopies, ALateWithdrawalLeavesAFilesNextAttemptWhole) {

@@ -149,7 +149,7 @@ Result<std::optional<wallet::Request>> Engine::end_last_attempt(
   PLEDGER_TRY(draw);
   PLEDGER_TRY(pay);
   if (!*draw) return std::nullopt;
-  if (pairs_->may_await_withdrawal(wallet, **draw, *pay)) {
+  if (Pairs::may_await_withdrawal(**draw, *pay)) {
     // It stands for the other copy's payment, so it has no clerk. Pairs withdraws it at once.
     wallet::Order order = wallet::order_of(next_payment, {});
     order.amount = (*draw)->request.amount;

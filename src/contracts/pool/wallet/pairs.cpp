@@ -164,12 +164,11 @@ Result<std::optional<Pair>> Pairs::pair_of(const wallet::Wallet& wallet,
   return pair;
 }
 
-bool Pairs::may_await_withdrawal(const wallet::Wallet& wallet, const wallet::RequestState& draw,
-                                 const std::optional<wallet::RequestState>& pay) const {
+bool Pairs::may_await_withdrawal(const wallet::RequestState& draw,
+                                 const std::optional<wallet::RequestState>& pay) {
   if (!has_failed(draw) || !draw.clerk.empty()) return false;
   if (!pay) return true;
-  return has_failed(*pay) && pay->position < draw.position &&
-         !failed_pair_of(wallet, draw).value_or(std::nullopt);
+  return has_failed(*pay) && pay->position < draw.position;
 }
 
 std::optional<wallet::Request> Pairs::half_that_is_ending(const wallet::RequestState& draw,

@@ -54,8 +54,8 @@ class Pairs {
                                       const wallet::RequestState& half) const;
   // Whether the draw failed at another copy of the wallet, or before a restore, and the withdrawal
   // of a payment for it may be still to come. That would use up the round of the next payment.
-  bool may_await_withdrawal(const wallet::Wallet& wallet, const wallet::RequestState& draw,
-                            const std::optional<wallet::RequestState>& pay) const;
+  static bool may_await_withdrawal(const wallet::RequestState& draw,
+                                   const std::optional<wallet::RequestState>& pay);
   // The half that this wallet is withdrawing, or soon will, because the other has failed.
   std::optional<wallet::Request> half_that_is_ending(const wallet::RequestState& draw,
                                                      const wallet::RequestState& pay) const;
