@@ -8,4 +8,4 @@
 
 **Fix.** It counts five, and the summary keeps the program's last error.
 
-**Test.** `test_wallets_are_divided_by_the_files_that_they_hold` failed before.
+**Test.** `test_wallets_are_divided_by_the_files_that_they_hold` had not ended after a minute before the fix, and takes ten seconds with it.
