@@ -1,7 +1,8 @@
+# Each of these runs a whole cluster whose waits are judged, so few other tests run beside it.
 function(pledger_fault_test name)
   add_test(NAME ${name} COMMAND ${PROJECT_SOURCE_DIR}/tests/watch_children
                                 /usr/bin/python3 -B -m ${ARGN})
-  set_tests_properties(${name} PROPERTIES TIMEOUT 1500 PROCESSORS 4 ENVIRONMENT
+  set_tests_properties(${name} PROPERTIES TIMEOUT 1500 PROCESSORS 5 ENVIRONMENT
                        "PLEDGER=${CMAKE_BINARY_DIR}/pledger;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests")
 endfunction()
 
