@@ -161,6 +161,11 @@ The file of a bug that is fixed in part says what is left.
 | [CORE-13: a log that was lost with its mark, or cut short, passed for a whole one](bugs/CORE-13-a-log-lost-with-its-mark.md) | Fixed |
 | [CORE-14: founders on old disks beat the joiners' next dial, and the joiners then erased the true ledger](bugs/CORE-14-joiners-that-redial-slowly.md) | Fixed in part |
 | [CORE-15: status counted validators below their reserve as margin](bugs/CORE-15-low-disks-count-as-margin.md) | Fixed |
+| [DISK-1: one failed read of a backup's copy stopped a sound wallet](bugs/DISK-1-a-failed-read-of-a-backup.md) | Fixed |
+| [DISK-2: one failed read of the mark hid the loss of a wallet's log](bugs/DISK-2-a-failed-read-of-the-mark.md) | Fixed |
+| [DISK-3: a group at work does not go on after read errors pass](bugs/DISK-3-a-failed-read-during-a-sync.md) | Open |
+| [DISK-4: read errors on the nullifiers that lasted over two minutes ended a coded ledger](bugs/DISK-4-long-read-errors-on-nullifiers.md) | Fixed |
+| [DISK-5: read errors that lasted over two minutes emptied the newest index everywhere](bugs/DISK-5-long-read-errors-on-an-index.md) | Fixed |
 | [FILE-1: another column was taken for the reference](bugs/FILE-1-another-reference-column.md) | Fixed |
 | [FILE-2: an export that was saved again was drawn twice](bugs/FILE-2-respelt-references.md) | Fixed |
 | [FILE-3: rows were dropped in silence](bugs/FILE-3-rows-dropped-in-silence.md) | Fixed |

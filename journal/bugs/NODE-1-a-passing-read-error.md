@@ -18,13 +18,11 @@ Waiting only for a leader would hang a restart of all three, whose quorum needs 
 
 **Cost.** A truly bad sector is mended five seconds later. `go-alone` refuses a log that it cannot read, where it used to go on without those entries.
 
-**What is left.** With too few peers, a validator gives up an index or a checkpoint after two minutes, so that a lone one can still rebuild from its seals. That takes a disk that fails reads for so long and still takes writes.
+**What is left.** With too few peers, a validator that has its seals from the first gives up its checkpoint and nullifiers after two minutes, so that a lone one can still rebuild them. DISK-4 and DISK-5 narrowed that limit. Reaching it takes a disk that fails reads for so long and still takes writes.
 A wallet on one machine that meets a read error still needs a restart, which its message now asks for. So does a member whose read fails while it checks the new pages of a sync, which counts as a failed sync. Neither loses anything.
 An inode that gives `EIO` for good keeps a node trying.
 
-Two places in a wallet's store still make the first mistake. Each has a test that is expected to fail, and no fix was tried.
-A failed read of a backup's new copy marks the live store as damaged until a restart (`DatabaseFaults.AFailedReadOfABackupsCopyDoesNotStopTheLiveStore`).
-A failed read of `wallet.db-mark` is taken for no mark, so a log that is lost at the same start goes unnoticed (`DatabaseFaults.AFailedReadOfTheMarkDoesNotHideALostLog`).
+DISK-1 and DISK-2 mended the same mistake in two more places of a wallet's store.
 
 **Tests.** `PassingFaults.ReadErrorsAtAMajorityLoseNothing` and `PassingFaults.NullifiersThatCannotBeRead*` and `GroupTest.StoresThatAllFailedGoOnOnceOneReadsWholeAgain` on fake disks, and `passing_faults_test.py` on a group's real processes, fail without the fix.
 The tests beside them show that a lasting fault is still mended, and that errors which come to one validator after another end nothing.

@@ -13,7 +13,7 @@ inline constexpr const char* kUnreadable = "unreadable";  // For now. Nothing ha
 // The files that do not count as damaged when they cannot be read.
 enum class Doubt : uint8_t {
   all,
-  promises,  // The log and the identity, without which the disk is blank.
+  promises,  // Those that the disk alone cannot make again, and the node cannot start without.
   none,
 };
 

@@ -269,13 +269,14 @@ class Database final : public Storage {
   Result<LogVerdict> judge_leftover_log(const std::filesystem::path& file) {
     std::error_code error;
     const bool is_missing = !std::filesystem::exists(log_of(file), error) && !error;
-    const std::optional<LogMark> mark = read_mark(file);
-    if (is_missing && !mark) return LogVerdict{};
+    const auto mark = read_mark(file);
+    if (is_missing && mark && !*mark) return LogVerdict{};
     const auto pages = parts_of(connection_.main_file(), kPageBytes);
     const auto first_page = pages.and_then([](const NextPart& next) { return next(); });
     const auto content = is_missing ? Bytes() : read_file(log_of(file));
     if (!first_page || !content) return fail(unreadable_store());
-    return judge_log(*content, mark, *first_page, key_);
+    if (!mark && !first_page->empty()) return fail(mark.error());  // A new store needs no mark.
+    return judge_log(*content, mark.value_or(std::nullopt), *first_page, key_);
   }
 
   // Only just after a sync of the log, which is also how each checkpoint begins.
@@ -353,7 +354,7 @@ class Database final : public Storage {
     return history_table::append(connection_, batch.history);
   }
 
-  // The copy has this store's very bytes, so its damage is this store's.
+  // The copy has this store's very bytes, so its damage is this store's. A failed read is not.
   Result<> check_copy(const std::filesystem::path& file) {
     std::error_code ignored;
     std::filesystem::remove(log_of(file), ignored);
@@ -362,6 +363,7 @@ class Database final : public Storage {
     if (Result<> checked = copy.open(file, {}).and_then([&] { return copy.check_pages(); });
         !checked) {
       std::filesystem::remove(file, ignored);
+      if (copy.has_failed_read()) return fail("storage", "cannot read " + file.string());
       if (copy.damage()) return noting_damage(checked);
       return checked;
     }

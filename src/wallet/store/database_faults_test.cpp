@@ -370,6 +370,40 @@ class UnreadableVolume final : public sql::FileLayer {
   }
 };
 
+// Once armed, it fails every read from the next sync on.
+class VolumeUnreadableAfterSync final : public sql::FileLayer {
+ public:
+  VolumeUnreadableAfterSync() { sqlite3_vfs_register(sqlite3_vfs_find(name()), /*makeDflt=*/1); }
+  ~VolumeUnreadableAfterSync() override {
+    sqlite3_vfs_register(sqlite3_vfs_find("unix"), /*makeDflt=*/1);
+  }
+
+  int sync(File file, int flags) override {
+    is_failing_ = is_armed;
+    return FileLayer::sync(file, flags);
+  }
+  int read(File file, std::span<uint8_t> out, int64_t offset) override {
+    return is_failing_ ? SQLITE_IOERR_READ : FileLayer::read(file, out, offset);
+  }
+
+  bool is_armed = false;
+
+ private:
+  bool is_failing_ = false;
+};
+
+// A member of a group opens its store again after a failed read, and never after a failed sync.
+TEST_F(DatabaseFaults, AReadThatFailsAfterASoundSyncCountsAsAFailedRead) {
+  VolumeUnreadableAfterSync volume;
+  const auto database = open(file);
+  save_many(*database, 5);
+  volume.is_armed = true;
+  ASSERT_FALSE(save(*database));
+  pledger::testing::expect_known_bug("DISK-3", [&] {
+    EXPECT_EQ(database->damage().value_or(Error{}).message, unreadable_store().message);
+  });
+}
+
 TEST_F(DatabaseFaults, AFailedReadOfABackupsCopyDoesNotStopTheLiveStore) {
   const auto database = open(file);
   save_many(*database, 5);
@@ -378,7 +412,7 @@ TEST_F(DatabaseFaults, AFailedReadOfABackupsCopyDoesNotStopTheLiveStore) {
     ASSERT_FALSE(database->back_up(other));
   }
   ASSERT_EQ(rows_in(*open(killed())), 5);
-  pledger::testing::expect_known_bug("NODE-1", [&] { EXPECT_TRUE(save(*database)); });
+  EXPECT_TRUE(save(*database));
 }
 
 TEST_F(DatabaseFaults, AKillAtAnyMomentIsNotTakenForALoss) {
@@ -602,7 +636,12 @@ TEST_F(DatabaseFaults, AFailedReadOfTheMarkDoesNotHideALostLog) {
     return !try_to_open(store) || has_lost_writes;
   };
   ASSERT_TRUE(is_loss_noticed(true));
-  pledger::testing::expect_known_bug("NODE-1", [&] { EXPECT_TRUE(is_loss_noticed(false)); });
+  EXPECT_TRUE(is_loss_noticed(false));
+}
+
+TEST_F(DatabaseFaults, AMarkThatCannotBeReadDoesNotStopANewStore) {
+  fs::create_directory(mark_of(file));
+  EXPECT_TRUE(try_to_open(file));
 }
 
 TEST_F(DatabaseFaults, AMarkWithADamagedInodeIsNoFaultAndAnotherTakesItsPlace) {

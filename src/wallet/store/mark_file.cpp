@@ -4,6 +4,7 @@
 #include "base/files.h"
 #include "crypto/hash.h"
 #include "wallet/store/sql.h"
+#include "wallet/store/storage.h"
 
 namespace pledger::wallet {
 namespace {
@@ -34,10 +35,13 @@ Result<> write_beneath(sqlite3_file* layered, ByteView bytes) {
 
 }  // namespace
 
-std::optional<LogMark> read_mark(const std::filesystem::path& store) {
-  const auto found = read_file(mark_of(store)).and_then([](const Bytes& bytes) {
-    return decode_versioned<CheckedMark>(kMarkVersion, bytes);
-  });
+Result<std::optional<LogMark>> read_mark(const std::filesystem::path& store) {
+  const std::filesystem::path file = mark_of(store);
+  std::error_code error;
+  if (!std::filesystem::exists(file, error) && !error) return std::nullopt;
+  const auto bytes = read_file(file);
+  if (!bytes) return fail(unreadable_store());
+  const auto found = decode_versioned<CheckedMark>(kMarkVersion, *bytes);
   if (!found || found->hash != hash_of(found->mark)) return std::nullopt;
   return found->mark;
 }

@@ -42,7 +42,8 @@ class MarkFile {
   LogMark mark_;
 };
 
-// What the file beside `store` holds. One that is missing, torn or unreadable says nothing.
-std::optional<LogMark> read_mark(const std::filesystem::path& store);
+// What the file beside `store` holds. One that is missing or torn says nothing. A read that fails
+// may pass, so it is an error.
+Result<std::optional<LogMark>> read_mark(const std::filesystem::path& store);
 
 }  // namespace pledger::wallet
