@@ -19,10 +19,10 @@ Waiting only for a leader would hang a restart of all three, whose quorum needs 
 **Cost.** A truly bad sector is mended five seconds later. `go-alone` refuses a log that it cannot read, where it used to go on without those entries.
 
 **What is left.** With too few peers, a validator that has its seals from the first gives up its checkpoint and nullifiers after two minutes, so that a lone one can still rebuild them. DISK-4 and DISK-5 narrowed that limit. Reaching it takes a disk that fails reads for so long and still takes writes.
-A wallet on one machine that meets a read error still needs a restart, which its message now asks for. So does a member whose read fails while it checks the new pages of a sync, which counts as a failed sync. Neither loses anything.
+A wallet on one machine that meets a read error still needs a restart, which its message now asks for. It loses nothing.
 An inode that gives `EIO` for good keeps a node trying.
 
-DISK-1 and DISK-2 mended the same mistake in two more places of a wallet's store.
+DISK-1 to DISK-3 mended the same mistake in three more places of a wallet's store.
 
 **Tests.** `PassingFaults.ReadErrorsAtAMajorityLoseNothing` and `PassingFaults.NullifiersThatCannotBeRead*` and `GroupTest.StoresThatAllFailedGoOnOnceOneReadsWholeAgain` on fake disks, and `passing_faults_test.py` on a group's real processes, fail without the fix.
 The tests beside them show that a lasting fault is still mended, and that errors which come to one validator after another end nothing.

@@ -63,6 +63,7 @@ void Applier::run(Work work, Done done) {
           lifetime_.guard([this, done = std::move(done)](auto result) {
             is_busy_ = false;
             job_began_.reset();
+            if (is_damaged()) has_failed_sync_ = false;
             if (result) {
               failure_.reset();
               done(std::move(*result));
@@ -95,6 +96,8 @@ void Applier::apply_waiting() {
 }
 
 // After a failed sync the kernel may have dropped the data, so only a restart clears the failure.
+// A store that is damaged or unreadable is never used again: it is replaced, or opened from the
+// disk as a restart would open it.
 void Applier::sync_store() {
   has_failed_sync_ = true;
   run([storage = storage_,

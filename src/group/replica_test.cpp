@@ -365,6 +365,45 @@ TEST_F(GroupTest, StoresThatAllFailedGoOnOnceOneReadsWholeAgain) {
   }
 }
 
+TEST_F(GroupTest, StoresWhoseSyncsAllMetAFailedReadGoOnOnceItHasPassed) {
+  const NodeId first = settled_leader();
+  for (Machine& machine : machines) machine.disk->storage().fail_read_in_next_sync();
+  int rows = 0;  // A member syncs its store before it cuts its log.
+  while (rows < 40 && machines[first].leads &&
+         commit(first, row(std::to_string(rows), kKeptLogBytes / 8))) {
+    ++rows;
+  }
+  loop.run_for(20s);
+  ASSERT_TRUE(std::ranges::none_of(machines, &Machine::leads));
+
+  for (Machine& machine : machines) machine.disk->let_damage_pass();
+  loop.run_for(20s);
+  const std::optional<NodeId> next = leader();
+  ASSERT_TRUE(next);
+  ASSERT_TRUE(commit(*next, row("b")));
+  loop.run_for(1s);
+  for (NodeId id = 0; id < kMembers; ++id) {
+    EXPECT_TRUE(has(id, std::to_string(rows - 1)) && has(id, "b"));
+  }
+}
+
+TEST_F(GroupTest, AStoreWhoseSyncReallyFailedIsNotOpenedAgain) {
+  const NodeId first = settled_leader();
+  const NodeId unlucky = (first + 1) % kMembers;
+  wallet::MemoryStorage& storage = machines[unlucky].disk->storage();
+  machines[unlucky].disk->let_damage_pass();
+  storage.cut_power_after(0);
+  for (int index = 0; index < 40; ++index) {
+    ASSERT_TRUE(commit(first, row(std::to_string(index), kKeptLogBytes / 8)));
+  }
+  ASSERT_FALSE(storage.has_power());
+  const size_t syncs = storage.syncs();
+  storage.cut_power_after(1000);
+  loop.run_for(60s);
+  ASSERT_TRUE(machines[unlucky].replica->applier().failure());
+  EXPECT_EQ(storage.syncs(), syncs);
+}
+
 TEST_F(GroupTest, ALeaderWhoseWalletFallsSilentMakesWay) {
   const NodeId first = settled_leader();
   for (int beat = 0; beat < 4; ++beat) {

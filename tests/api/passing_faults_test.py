@@ -6,7 +6,7 @@ import unittest
 from contextlib import closing
 from pathlib import Path
 
-from described import Client
+from described import Client, Refusal
 from local_cluster import LocalCluster, eventually, group_status
 from promises.program import PLEDGER, serve
 
@@ -64,6 +64,31 @@ class PassingFaultsTest(unittest.TestCase):
             (folder / "failing").write_text("")
         self.await_whole()
         self.assertIn("kept", [clerk["name"] for clerk in self.admin("listClerks")["clerks"]])
+
+    def test_a_group_at_work_goes_on_once_read_errors_have_passed(self) -> None:
+        for folder in self.folders:
+            self.start(folder)
+        self.await_whole()
+        entered: list[str] = []
+
+        def enter(wait: int = 0) -> None:
+            ref = f"INV-{len(entered)}"
+            self.admin("enterRequest", {"operation": "draw", "ref": ref, "amount": "2"}, wait=wait)
+            entered.append(ref)
+        enter(wait=60)  # The pages are now in memory, so the first read to fail is that of a sync.
+        for folder in self.folders:
+            (folder / "failing").write_text(STORE)
+        with self.assertRaises(Refusal):
+            while len(entered) < 2000:  # A checkpoint comes long before.
+                enter()
+        for folder in self.folders:
+            (folder / "failing").write_text("")
+        processes = dict(self.running)
+        self.await_whole()
+        self.assertEqual(self.running, processes)
+        enter()
+        for ref in entered:
+            self.assertEqual(self.admin("showRequest", operation="draw", ref=ref)["ref"], ref)
 
     def test_one_member_gives_up_what_stays_unreadable(self) -> None:
         for unlucky, unreadable in zip(self.folders, (LOG, STORE)):

@@ -9,7 +9,6 @@
 
 #include "base/files.h"
 #include "base/temp_dir.h"
-#include "testing/known_bug.h"
 #include "testing/ruined_inode.h"
 #include "testing/seeds.h"
 #include "wallet/store/database.h"
@@ -43,6 +42,9 @@ class ThinVolume final : public sql::FileLayer {
     sqlite3_vfs_register(sqlite3_vfs_find("unix"), /*makeDflt=*/1);
   }
 
+  int read(File file, std::span<uint8_t> out, int64_t offset) override {
+    return before_read() ? FileLayer::read(file, out, offset) : SQLITE_IOERR_READ;
+  }
   int write(File file, ByteView content, int64_t offset) override {
     if (!before_step(file.kind, /*is_sync=*/false)) return SQLITE_FULL;
     // A new store has a journal for a moment, before it has a mark.
@@ -89,6 +91,7 @@ class ThinVolume final : public sql::FileLayer {
   bool hides_failures = false;  // As a loop device does with the end of a write that ran short.
   // Runs before each write, truncation and sync, which fails if it returns false.
   std::function<bool(Kind kind, bool is_sync)> before_step = [](Kind, bool) { return true; };
+  std::function<bool()> before_read = [] { return true; };  // The same for each read.
 
  private:
   struct Image {
@@ -370,38 +373,60 @@ class UnreadableVolume final : public sql::FileLayer {
   }
 };
 
-// Once armed, it fails every read from the next sync on.
-class VolumeUnreadableAfterSync final : public sql::FileLayer {
- public:
-  VolumeUnreadableAfterSync() { sqlite3_vfs_register(sqlite3_vfs_find(name()), /*makeDflt=*/1); }
-  ~VolumeUnreadableAfterSync() override {
-    sqlite3_vfs_register(sqlite3_vfs_find("unix"), /*makeDflt=*/1);
+// A member of a group opens its store again after a failed read. A lone wallet is restarted.
+TEST_F(DatabaseFaults, AReadThatFailsAnywhereCountsAsAFailedReadAndLosesNothing) {
+  size_t stopped = 0;
+  for (size_t first_bad = 0, reads = 0; first_bad <= reads; ++first_bad) {
+    file = new_name();
+    ThinVolume volume(file);
+    auto database = open(file);
+    save_many(*database, 2);
+    sqlite3_vfs_register(sqlite3_vfs_find("unix"), /*makeDflt=*/1);  // For the backup's copy.
+    reads = 0;
+    volume.before_read = [&] { return reads++ != first_bad; };
+    size_t acknowledged = 2;
+    for (const bool is_checkpointed : {false, true, false}) {
+      if (is_checkpointed) (void)database->back_up(other);
+      acknowledged += save(*database) ? 1 : 0;
+    }
+    volume.before_read = [] { return true; };
+    if (acknowledged < 5) {
+      ++stopped;
+      ASSERT_EQ(database->damage().value_or(Error{}).message, unreadable_store().message);
+      EXPECT_FALSE(save(*database));
+    }
+    database.reset();
+    sqlite3_vfs_register(sqlite3_vfs_find(volume.name()), /*makeDflt=*/1);
+    EXPECT_GE(rows_in(*open(file)), acknowledged);
+    EXPECT_FALSE(has_lost_writes);
   }
+  EXPECT_GT(stopped, 10);
+}
 
-  int sync(File file, int flags) override {
-    is_failing_ = is_armed;
-    return FileLayer::sync(file, flags);
-  }
-  int read(File file, std::span<uint8_t> out, int64_t offset) override {
-    return is_failing_ ? SQLITE_IOERR_READ : FileLayer::read(file, out, offset);
-  }
+TEST_F(DatabaseFaults, NewPagesThatCouldNotBeReadBackAreNeverTakenForDurable) {
+  ThinVolume volume(file);
+  auto database = open(file);
+  save_many(*database, 5);
+  volume.is_full = volume.hides_failures = true;
+  ASSERT_TRUE(database->apply({.tables = {{"table", {{Bytes{0}, Bytes(100'000)}}}}}));
+  volume.before_read = [] { return false; };
+  EXPECT_FALSE(database->sync());
+  volume.before_read = [] { return true; };
+  volume.is_full = false;
+  EXPECT_FALSE(database->sync());
+  database.reset();
+  EXPECT_EQ(rows_in(*open(file)), 5);
+}
 
-  bool is_armed = false;
-
- private:
-  bool is_failing_ = false;
-};
-
-// A member of a group opens its store again after a failed read, and never after a failed sync.
-TEST_F(DatabaseFaults, AReadThatFailsAfterASoundSyncCountsAsAFailedRead) {
-  VolumeUnreadableAfterSync volume;
+TEST_F(DatabaseFaults, ASyncThatReallyFailedIsNotTakenForAFailedRead) {
+  ThinVolume volume(file);
   const auto database = open(file);
   save_many(*database, 5);
-  volume.is_armed = true;
-  ASSERT_FALSE(save(*database));
-  pledger::testing::expect_known_bug("DISK-3", [&] {
-    EXPECT_EQ(database->damage().value_or(Error{}).message, unreadable_store().message);
-  });
+  volume.is_full = true;
+  ASSERT_TRUE(database->apply({.tables = {{"table", {{Bytes{0}, Bytes(100'000)}}}}}));
+  volume.before_read = [] { return false; };
+  EXPECT_FALSE(database->sync());
+  EXPECT_FALSE(database->damage());
 }
 
 TEST_F(DatabaseFaults, AFailedReadOfABackupsCopyDoesNotStopTheLiveStore) {

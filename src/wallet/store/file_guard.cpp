@@ -7,6 +7,11 @@
 #include "wallet/store/storage.h"
 
 namespace pledger::wallet {
+namespace {
+
+bool is_failed_read(int status) { return status != SQLITE_OK && status != SQLITE_IOERR_SHORT_READ; }
+
+}  // namespace
 
 void FileGuard::watch_checkpoints(std::function<Result<>()> on_copying,
                                   std::function<Result<>()> on_copied) {
@@ -45,7 +50,13 @@ int FileGuard::read(File file, std::span<uint8_t> out, int64_t offset) {
 
 int FileGuard::read_below(File file, std::span<uint8_t> out, int64_t offset) {
   const int status = FileLayer::read(file, out, offset);
-  if (status != SQLITE_OK && status != SQLITE_IOERR_SHORT_READ) has_failed_read_ = true;
+  if (is_failed_read(status)) has_failed_read_ = true;
+  return status;
+}
+
+int FileGuard::read_back(File file, std::span<uint8_t> out, int64_t offset) {
+  const int status = read_below(file, out, offset);
+  if (is_failed_read(status)) note_damage();
   return status;
 }
 
@@ -98,7 +109,7 @@ bool FileGuard::sync_alone(File file, int flags) {
   GrowthCheck& growth = growth_of(file);
   const std::vector<int64_t> new_pages = growth.take_new_pages();
   const auto read = [&](std::span<uint8_t> out, int64_t offset) {
-    return FileLayer::read(file, out, offset) == SQLITE_OK;
+    return read_back(file, out, offset) == SQLITE_OK;
   };
   if (!has_failed_sync_ &&
       (FileLayer::sync(file, flags) != SQLITE_OK || !growth.are_on_disk(new_pages, read))) {

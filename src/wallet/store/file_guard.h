@@ -37,6 +37,10 @@ class FileGuard final : public sql::FileLayer {
   std::optional<Error> damage() const;
   Result<> check_can_write() const;
 
+  // For a read without which a sync cannot be trusted. Its caller ends all syncs if it fails. The
+  // store then counts as unreadable, so it is worth opening again, which trusts only the disk.
+  int read_back(File file, std::span<uint8_t> out, int64_t offset);
+
   int read(File file, std::span<uint8_t> out, int64_t offset) override;
   int write(File file, ByteView content, int64_t offset) override;
   int truncate(File file, int64_t size) override;

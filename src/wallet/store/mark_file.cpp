@@ -75,6 +75,7 @@ Result<> MarkFile::open_file() {
 
 Result<> MarkFile::make_room() {
   if (file_) return {};
+  PLEDGER_TRY(read_beneath(main_file_, mark_.store_id, kStoreIdOffset));
   Result<> made = open_file().and_then([&] { return write(); }).and_then([&] { return sync(); });
   if (!made) std::ignore = remove();
   return made;
@@ -93,13 +94,13 @@ Result<> MarkFile::note_frames(sqlite3_file* log, uint32_t frames) {
   if (is_at(LogMark::Stage::copied)) mark_.stage = LogMark::Stage::written;
   mark_.frames = frames;
   return or_stop_writing(
-      read_beneath(log, mark_.log_id, kLogIdOffset).and_then([&] { return write(); }));
+      read_back(log, mark_.log_id, kLogIdOffset).and_then([&] { return update(); }));
 }
 
 Result<> MarkFile::note_stage(LogMark::Stage stage) {
   if (!file_) return {};
   mark_.stage = stage;
-  return or_stop_writing(write());
+  return or_stop_writing(update());
 }
 
 Result<> MarkFile::sync() {
@@ -107,8 +108,16 @@ Result<> MarkFile::sync() {
   return sql::result_of(file_->pMethods->xSync(file_.get(), SQLITE_SYNC_NORMAL));
 }
 
+Result<> MarkFile::read_back(sqlite3_file* layered, std::span<uint8_t> out, int64_t offset) {
+  return sql::result_of(guard_->read_back(sql::FileLayer::beneath(layered), out, offset));
+}
+
+Result<> MarkFile::update() {
+  PLEDGER_TRY(read_back(main_file_, mark_.store_id, kStoreIdOffset));
+  return write();
+}
+
 Result<> MarkFile::write() {
-  PLEDGER_TRY(read_beneath(main_file_, mark_.store_id, kStoreIdOffset));
   return write_beneath(file_.get(),
                        encode_versioned(kMarkVersion, CheckedMark{mark_, hash_of(mark_)}));
 }

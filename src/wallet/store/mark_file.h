@@ -32,6 +32,8 @@ class MarkFile {
   };
 
   Result<> open_file();
+  Result<> read_back(sqlite3_file* layered, std::span<uint8_t> out, int64_t offset);
+  Result<> update();
   Result<> write();
   Result<> or_stop_writing(Result<> result);
 

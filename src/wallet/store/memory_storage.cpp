@@ -36,6 +36,10 @@ Result<> MemoryStorage::sync() {
     has_power_ = false;
     return fail("storage", "the power is cut");
   }
+  if (std::exchange(fails_read_in_sync_, false)) {
+    has_met_damage_ = true;
+    return fail(unreadable_store());
+  }
   ++syncs_;
   undo_.clear();
   synced_history_ = contents_.history.size();
@@ -129,6 +133,11 @@ std::optional<Error> MemoryStorage::damage() const {
 void MemoryStorage::damage_table(std::string table) {
   const std::scoped_lock lock(mutex_);
   damaged_table_ = std::move(table);
+}
+
+void MemoryStorage::fail_read_in_next_sync() {
+  const std::scoped_lock lock(mutex_);
+  fails_read_in_sync_ = true;
 }
 
 void MemoryStorage::set_full(bool full) {

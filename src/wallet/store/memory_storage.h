@@ -25,6 +25,8 @@ class MemoryStorage final : public Storage {
   void set_full(bool full);
   // From now on `get` fails for this table, as if its pages were damaged.
   void damage_table(std::string table);
+  // As when new pages cannot be read back. It counts as damage from then on.
+  void fail_read_in_next_sync();
   // The power fails just before the sync after these many more. Later syncs fail.
   void cut_power_after(size_t syncs);
   bool has_power() const;
@@ -60,6 +62,7 @@ class MemoryStorage final : public Storage {
   bool full_ = false;
   std::optional<std::string> damaged_table_;
   bool has_met_damage_ = false;
+  bool fails_read_in_sync_ = false;
 };
 
 }  // namespace pledger::wallet
