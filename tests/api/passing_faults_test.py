@@ -71,13 +71,12 @@ class PassingFaultsTest(unittest.TestCase):
         self.await_whole()
         entered: list[str] = []
 
-        def enter(wait: int = 0) -> None:
+        def enter() -> None:
             ref = f"INV-{len(entered)}"
-            self.admin("enterRequest", {"operation": "draw", "ref": ref, "amount": "2"}, wait=wait)
+            self.admin("enterRequest", {"operation": "draw", "ref": ref, "amount": "2"})
             entered.append(ref)
-        enter(wait=60)  # The pages are now in memory, so the first read to fail is that of a sync.
-        for folder in self.folders:
-            (folder / "failing").write_text(STORE)
+        for folder in self.folders:  # Its pages are in memory, so only a sync reads this file.
+            (folder / "failing").write_text(f"{STORE}-wal")
         with self.assertRaises(Refusal):
             while len(entered) < 2000:  # A checkpoint comes long before.
                 enter()

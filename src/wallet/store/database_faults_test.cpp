@@ -9,6 +9,7 @@
 
 #include "base/files.h"
 #include "base/temp_dir.h"
+#include "testing/captured_log.h"
 #include "testing/ruined_inode.h"
 #include "testing/seeds.h"
 #include "wallet/store/database.h"
@@ -479,6 +480,16 @@ TEST_F(DatabaseFaults, ABadBitInTheLogIsReportedAsLostWrites) {
     EXPECT_LT(rows_in(*open(damaged)), tried);
     EXPECT_TRUE(has_lost_writes) << place;
   }
+}
+
+TEST_F(DatabaseFaults, ALossIsLoggedWhereTheRestOfTheProgramLogs) {
+  const auto database = open(file);
+  save_many(*database, 2);
+  const fs::path damaged = killed();
+  fs::remove(log_of(damaged));
+  const pledger::testing::CapturedLog log;
+  open(damaged);
+  EXPECT_EQ(log.count("lacks the last writes"), 1);
 }
 
 TEST_F(DatabaseFaults, NoLostBlockOfTheLogDropsACommitInSilence) {
