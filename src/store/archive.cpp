@@ -38,9 +38,13 @@ void Archive::find_first() {
   for (SealNumber next = first(); disk_.open(numbered_name(kRepairPrefix, next - 1), Open::read);
        next = first()) {
     const std::lock_guard lock(mutex_);
-    if (segments_.empty()) return;
-    if (segments_.front() - mended_ == next) ++mended_;
+    if (first_indexed() - mended_ == next) ++mended_;
   }
+}
+
+// With no index, the next seal to be synced starts one.
+SealNumber Archive::first_indexed() const {
+  return segments_.empty() ? durable_ + 1 : segments_.front();
 }
 
 Result<> Archive::find_last() {
@@ -53,7 +57,7 @@ Result<> Archive::find_last() {
 
 SealNumber Archive::first() const {
   const std::lock_guard lock(mutex_);
-  return segments_.empty() ? durable_ + 1 : segments_.front() - mended_;
+  return first_indexed() - mended_;
 }
 
 SealNumber Archive::last() const {
@@ -174,12 +178,15 @@ Result<> Archive::write_held() {
 
 Result<> Archive::repair(SealNumber number, const SealFiles& files) {
   const auto held = read(number);
-  if (held && *held == files) return {};
-  if (held) return fail("diverged", "the archive holds a different " + seal_name(number));
-  if (held.error().code == kNotFound) return fail(held.error());
-  // A file of its own: the segment may be shared by hard links, or lie on a bad sector.
-  PLEDGER_TRY(save_checked(disk_, numbered_name(kRepairPrefix, number), kRepairVersion, files));
-  find_first();
+  if (held && *held != files) {
+    return fail("diverged", "the archive holds a different " + seal_name(number));
+  }
+  if (!held) {
+    if (held.error().code == kNotFound) return fail(held.error());
+    // A file of its own: the segment may be shared by hard links, or lie on a bad sector.
+    PLEDGER_TRY(save_checked(disk_, numbered_name(kRepairPrefix, number), kRepairVersion, files));
+  }
+  find_first();  // An earlier try may have left the file and then failed.
   return {};
 }
 

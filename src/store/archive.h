@@ -59,6 +59,7 @@ class Archive {
 
   Archive(FileSystem& disk, uint64_t segment_bytes) : disk_(disk), segment_bytes_(segment_bytes) {}
   Result<> find_last();
+  ledger::SealNumber first_indexed() const;  // Needs `mutex_`.
   void find_first();
   Result<Place> locate(ledger::SealNumber number) const;
   Result<Bytes> read_in_place(ledger::SealNumber number, size_t part) const;

@@ -175,5 +175,35 @@ TEST_F(ArchiveTest, BeginsAgainAtTheFirstSealOnceALostOldestIndexIsMended) {
   EXPECT_EQ(open(disk)->first(), 1);
 }
 
+TEST_F(ArchiveTest, StillBeginsAtAMendedSealWhenTheOnlyIndexAfterItIsEmptied) {
+  MemoryFileSystem disk;
+  fill_and_check(disk);
+  std::vector<std::string> indexes = disk.list(kIndexPrefix).value();
+  for (size_t at = 0; at + 1 < indexes.size(); ++at) ASSERT_TRUE(disk.remove(indexes[at]));
+  fill_and_check(disk);
+  disk.ruin_first_sector(indexes.back());
+  const auto archive = open(disk);
+  EXPECT_EQ(archive->first(), 1);
+  for (const auto& seal : history_.seals) ASSERT_TRUE(archive->put(seal.files));
+  ASSERT_TRUE(archive->sync());
+  EXPECT_EQ(archive->first(), 1);
+}
+
+TEST_F(ArchiveTest, CountsAMendedSealWhoseFirstSavingSeemedToFail) {
+  MemoryFileSystem filled;
+  fill_and_check(filled);
+  ASSERT_TRUE(filled.remove(filled.list(kIndexPrefix)->front()));
+  for (size_t changes = 0; changes < 8; ++changes) {
+    MemoryFileSystem disk = filled;
+    const auto archive = open(disk);
+    const ledger::SealNumber lost = archive->first() - 1;
+    disk.fail_after(changes);
+    std::ignore = archive->put(history_.seals[lost - 1].files);
+    disk.fail_after(UINT64_MAX);
+    ASSERT_TRUE(archive->put(history_.seals[lost - 1].files));
+    EXPECT_EQ(archive->first(), lost) << changes;
+  }
+}
+
 }  // namespace
 }  // namespace pledger::store
