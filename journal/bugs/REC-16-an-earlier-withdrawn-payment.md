@@ -11,3 +11,4 @@
 **Cost.** A pair whose payment was rejected first gets one needless withdrawal when another copy tries it again.
 
 **Test.** `PairedAtTwoCopies.AnEarlierPaymentThatWasWithdrawnDoesNotPassForThePairsOwn` failed before.
+The tester's script passes.

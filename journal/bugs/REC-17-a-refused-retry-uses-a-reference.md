@@ -6,6 +6,8 @@
 
 **Cause.** The wallet withdraws the payment that another copy may have left open before it checks the line.
 
-**Why it is open.** It was found late, and no fix was tried. Checking the line first should cure it.
+**Fix.** The call is checked first, and one that would be refused withdraws nothing. It still waits for a withdrawal that is under way, since that frees a part of the line.
 
-**Test.** `PairedAtTwoCopies.ARetryThatIsOverTheLineLeavesThePaymentsReferenceFree` is expected to fail.
+**Cost.** None. If the line shrinks during the withdrawal, the call gets `over_line` after it, and the payment then needs `try_again` like any that was withdrawn.
+
+**Test.** `PairedAtTwoCopies.ARetryThatIsOverTheLineLeavesThePaymentsReferenceFree` failed before. The tester's script passes.

@@ -151,9 +151,10 @@ Result<std::optional<wallet::Request>> end_last_attempt(Context& context, const 
   for (const wallet::Request& half : {asked.draw, asked.pay}) {
     const auto last = context.approvals.find(name_of(half));
     PLEDGER_TRY(last);
-    if (*last && asked.retry.starts_afresh(context, *last)) {
-      return context.wallet.contract<pool::Engine>().end_last_attempt(context.wallet, asked.pay);
-    }
+    if (!*last || !asked.retry.starts_afresh(context, *last)) continue;
+    // A call that will be refused must not use up the payment's reference.
+    return context.wallet.contract<pool::Engine>().end_last_attempt(
+        context.wallet, asked.pay, check_pair(context, asked).has_value());
   }
   return std::nullopt;
 }

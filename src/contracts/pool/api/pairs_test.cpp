@@ -226,7 +226,7 @@ TEST_F(PairedAtTwoCopies, ARetryThatIsOverTheLineLeavesThePaymentsReferenceFree)
   const Response retry = draw_and_pay(retry_of(pair("F", "9000000"), state_of("draw", "F")));
   ASSERT_EQ(retry.code(), "over_line");
   const Response pay = call("enterer", "GET /v1/requests?operation=pay&ref=F");
-  testing::expect_known_bug("REC-17", [&] { EXPECT_EQ(pay.status, 404); });
+  EXPECT_EQ(pay.status, 404);
 }
 
 TEST_F(PairedAtTwoCopies, ALateWithdrawalLeavesAFilesNextAttemptWhole) {

@@ -142,14 +142,15 @@ Result<> Engine::enter_pairs(const wallet::Wallet& wallet,
   return entered;
 }
 
-Result<std::optional<wallet::Request>> Engine::end_last_attempt(
-    wallet::Wallet& wallet, const wallet::Request& next_payment) {
+Result<std::optional<wallet::Request>> Engine::end_last_attempt(wallet::Wallet& wallet,
+                                                                const wallet::Request& next_payment,
+                                                                bool may_withdraw) {
   const auto draw = wallet.find(to_wallet(Operation::draw), next_payment.ref);
   auto pay = wallet.find(next_payment.operation, next_payment.ref);
   PLEDGER_TRY(draw);
   PLEDGER_TRY(pay);
   if (!*draw) return std::nullopt;
-  if (Pairs::may_await_withdrawal(**draw, *pay)) {
+  if (may_withdraw && Pairs::may_await_withdrawal(**draw, *pay)) {
     // It stands for the other copy's payment, so it has no clerk. Pairs withdraws it at once.
     wallet::Order order = wallet::order_of(next_payment, {});
     order.amount = (*draw)->request.amount;

@@ -49,9 +49,10 @@ class Engine final : public wallet::Contract {
                        absl::FunctionRef<Result<>()> enter);
   // Call it before a draw-and-pay is tried again. It gives the half of the last attempt whose
   // outcome must be waited for first, if any. If another copy of the wallet may owe a withdrawal,
-  // this makes it.
+  // this makes it, if it `may_withdraw`.
   Result<std::optional<wallet::Request>> end_last_attempt(wallet::Wallet& wallet,
-                                                          const wallet::Request& next_payment);
+                                                          const wallet::Request& next_payment,
+                                                          bool may_withdraw = true);
   const Pairs& pairs() const { return *pairs_; }
 
   // Whether the request is a payment to a bank that has committed.
