@@ -15,5 +15,16 @@ A new clerk of her name read "You accepted it, so you wire 100.00".
 
 **Test.** `Wiring.NobodyIsToldToWireALateRowOfARemovedClerksFile` failed without the fix.
 
-**Left.** An image from before a removal has lost it. Restoring one brings the first clerk back, so the administrator must remove her again before adding her namesake.
-A namesake who is only given a new token is told to wire what the first clerk accepted. `Wiring.ANamesakeIsNotToldToWireAfterAnImageFromBeforeTheRemovalIsPutBack` is expected to fail. No fix was tried.
+## After a restore
+
+An image from before a removal has lost it, so a namesake who was only given a new token was told to wire what the first clerk accepted.
+
+**Fix.** A restore may have lost the removal of any name. So an acceptance that was entered before a restore was confirmed has `wire.by` `unknown`, and keeps its clerk's name for the administrator. So do the later rows of a file from before then.
+The time comes from the audit trail's entry for the confirmation.
+
+**Not chosen.** Doubting names only when the ledger shows a mark that the store has lost would spare most restores. But a removal that got 202 has no mark, and release 0.3 made none. It was not built.
+
+**Cost.** After any restore, the true clerk too is sent to an administrator about earlier acceptances, and the page no longer lists them under "Accepted by you". The runbook has that step.
+A restore that nobody notices or declares is [GUARD-14](GUARD-14-image-before-an-unmarked-change.md).
+
+**Test.** `Wiring.ANamesakeIsNotToldToWireAfterAnImageFromBeforeTheRemovalIsPutBack` failed before.

@@ -201,8 +201,7 @@ Result<> confirm_restore(Context& context, const Call::Ptr& call) {
                 "these are not the clerks, roles and approval amount that are in force");
   }
   PLEDGER_TRY(context.restore.confirm());
-  context.reply_to_change_of_access(call, "confirmed the clerks and policy after a restore",
-                                    json::object());
+  context.reply_to_change_of_access(call, AuditTrail::kConfirmedRestore, json::object());
   return {};
 }
 

@@ -18,7 +18,7 @@ Result<uint64_t> count_in(const std::optional<Bytes>& row) {
 Result<> AuditTrail::load() {
   const auto entries = store_.list_as<Entry>(kEntriesTable);
   PLEDGER_TRY(entries);
-  for (const Entry& entry : *entries) note_removal(entry);
+  for (const Entry& entry : *entries) note(entry);
   return store_.get(kCountTable, kOnlyRow).and_then(count_in).map([&](uint64_t count) {
     count_ = count;
   });
@@ -28,10 +28,11 @@ void AuditTrail::add(std::string clerk, std::string action) {
   const Entry entry{++count_, loop_.unix_time_ms(), std::move(clerk), std::move(action)};
   store_.put(kEntriesTable, wallet::ordered_key(entry.number), encode(entry));
   store_.put(kCountTable, kOnlyRow, encode(entry.number));
-  note_removal(entry);
+  note(entry);
 }
 
-void AuditTrail::note_removal(const Entry& entry) {
+void AuditTrail::note(const Entry& entry) {
+  if (entry.action == kConfirmedRestore) last_restored_ms_ = entry.unix_time_ms;
   if (!entry.action.starts_with(kRemoved)) return;
   uint64_t& last_ms = last_removed_ms_[entry.action.substr(kRemoved.size())];
   last_ms = std::max(last_ms, entry.unix_time_ms);

@@ -23,6 +23,9 @@ class AuditTrail {
   static constexpr const char* kEndedApprovals = "stopped requiring approvals";
   // The action of removing a clerk is this and the name. Stored entries are read by it.
   static constexpr std::string_view kRemoved = "removed ";
+  // Likewise.
+  static constexpr const char* kConfirmedRestore =
+      "confirmed the clerks and policy after a restore";
 
   AuditTrail(const Loop& loop, wallet::Store& store) : loop_(loop), store_(store) {}
   Result<> load();
@@ -37,14 +40,18 @@ class AuditTrail {
   Result<std::vector<Entry>> list(uint64_t before, size_t most) const;
   // Whether the clerk who had this name at that time has been removed. Another may have it now.
   bool was_removed_since(std::string_view name, uint64_t unix_time_ms) const;
+  // Whether a restore has been confirmed since that time. It may have lost the removal of any
+  // clerk.
+  bool was_restored_since(uint64_t unix_time_ms) const { return last_restored_ms_ > unix_time_ms; }
 
  private:
-  void note_removal(const Entry& entry);
+  void note(const Entry& entry);
 
   const Loop& loop_;
   wallet::Store& store_;
   uint64_t count_ = 0;
   std::map<std::string, uint64_t, std::less<>> last_removed_ms_;
+  uint64_t last_restored_ms_ = 0;
 };
 
 }  // namespace pledger::service

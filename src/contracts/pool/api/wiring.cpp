@@ -18,6 +18,12 @@ std::string how_to_wire(const Context& context, const wallet::Request& acceptanc
 
 std::string instruction(const Context& context, Wirer wirer, const RequestState& state) {
   if (wirer == Wirer::you) return how_to_wire(context, state.request);
+  if (wirer == Wirer::unknown && state.clerk != wallet::kUnknownClerk) {
+    return fmt::format(
+        "Do not wire it. A clerk called {} accepted it before the wallet was restored, so ask an "
+        "administrator whether it was wired.",
+        state.clerk);
+  }
   if (wirer == Wirer::unknown) {
     return "Do not wire it. The wallet cannot tell who accepted it, so ask an administrator.";
   }
@@ -32,10 +38,10 @@ std::string instruction(const Context& context, Wirer wirer, const RequestState&
                      state.clerk.empty() ? "A clerk of another copy of the wallet" : state.clerk);
 }
 
-// An entry of history has the time of its seal, and a clerk may be removed before that.
+// An entry of history has the time of its seal, and a name may change hands before that.
 Result<RequestState> with_time_of_entry(const Context& context, RequestState state) {
   if (state.outcome != wallet::Outcome::committed ||
-      !context.audit_trail.was_removed_since(state.clerk, 0)) {
+      !may_have_changed_hands(context, state.clerk, 0)) {
     return state;
   }
   const auto saved = context.wallet.find(state.request.operation, state.request.ref);
@@ -48,24 +54,30 @@ Result<RequestState> with_time_of_entry(const Context& context, RequestState sta
 Wirer who_wires(const Context& context, std::string_view caller, std::string_view clerk,
                 uint64_t entered_ms) {
   if (clerk == wallet::kUnknownClerk) return Wirer::unknown;
-  const bool is_callers = !clerk.empty() && clerk == caller &&
-                          !context.audit_trail.was_removed_since(clerk, entered_ms);
-  return is_callers ? Wirer::you : Wirer::another;
+  if (clerk.empty() || context.audit_trail.was_removed_since(clerk, entered_ms)) {
+    return Wirer::another;
+  }
+  if (may_have_changed_hands(context, clerk, entered_ms)) return Wirer::unknown;
+  return clerk == caller ? Wirer::you : Wirer::another;
+}
+
+bool may_have_changed_hands(const Context& context, std::string_view clerk, uint64_t since_ms) {
+  return context.audit_trail.was_removed_since(clerk, since_ms) ||
+         context.audit_trail.was_restored_since(since_ms) || context.restore.is_unconfirmed();
 }
 
 void add_wiring(const Context& context, std::string_view caller, const RequestState& shown,
                 nlohmann::json& view) {
   if (shown.request.operation != to_wallet(pool::Operation::accept)) return;
   constexpr std::array kNames{"you", "another", "unknown", "nobody"};
-  const Result<RequestState> state = with_time_of_entry(context, shown);
-  Wirer wirer = Wirer::unknown;
-  if (state) {
-    wirer = state->outcome == wallet::Outcome::committed
-                ? who_wires(context, caller, state->clerk, state->entered_ms)
-                : Wirer::nobody;
-  }
+  RequestState unreadable = shown;
+  unreadable.clerk = wallet::kUnknownClerk;
+  const RequestState state = with_time_of_entry(context, shown).value_or(unreadable);
+  const Wirer wirer = state.outcome == wallet::Outcome::committed
+                          ? who_wires(context, caller, state.clerk, state.entered_ms)
+                          : Wirer::nobody;
   view["wire"] = {{"by", kNames.at(static_cast<size_t>(wirer))},
-                  {"message", instruction(context, wirer, state.value_or(shown))}};
+                  {"message", instruction(context, wirer, state)}};
 }
 
 }  // namespace pledger::service

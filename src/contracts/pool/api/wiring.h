@@ -12,6 +12,9 @@ enum class Wirer : uint8_t { you, another, unknown, nobody };
 Wirer who_wires(const Context& context, std::string_view caller, std::string_view clerk,
                 uint64_t entered_ms);
 
+// Whether another person may now have the name that a clerk had at that time.
+bool may_have_changed_hands(const Context& context, std::string_view clerk, uint64_t since_ms);
+
 // Adds `wire` to the view of an acceptance, and leaves any other request's as it is.
 void add_wiring(const Context& context, std::string_view caller, const RequestState& shown,
                 nlohmann::json& view);

@@ -1,5 +1,4 @@
 #include "service/testing/story.h"
-#include "testing/known_bug.h"
 
 namespace pledger::service {
 namespace {
@@ -95,9 +94,24 @@ TEST(Wiring, ANamesakeIsNotToldToWireAfterAnImageFromBeforeTheRemovalIsPutBack) 
     stated["clerks"].push_back({{"name", one["name"]}, {"roles", one["roles"]}});
   }
   ASSERT_EQ(bank.call("admin", "POST /v1/restore/confirm", stated).code(), "");
-  const json wirer =
-      wirer_shown_to(bank.call("admin", "POST /v1/clerks/ann/token").json().at("token"));
-  testing::expect_known_bug("MONEY-5", [&] { EXPECT_NE(wirer, "you"); });
+  const std::string namesake = bank.call("admin", "POST /v1/clerks/ann/token").json().at("token");
+  bank.ledger.commit(consortium::kMill, {pool::Operation::pay, "OWN", {5}, consortium::kAlder});
+  bank.loop.run_for(2s);
+  const json own = bank.call(namesake, "GET /v1/payments?status=awaiting").json()["payments"].at(0);
+  bank.call(namesake, "POST /v1/payments/accept?wait=30", {{"ids", json::array({own["id"]})}});
+  for (int run = 0; run < 2; ++run) {
+    bank.loop.run_for(5s);
+    EXPECT_EQ(wirer_shown_to(namesake), "unknown");
+    const json history = bank.call(namesake, "GET /v1/history?operation=accept").json();
+    std::map<std::string, std::string> wirers;
+    for (const json& entry : history.at("entries")) {
+      wirers[entry["payment"]["ref"]] =
+          history["for_you"].at(entry["sequence"].dump())["wire"]["by"];
+    }
+    EXPECT_EQ(wirers, (std::map<std::string, std::string>{{"P", "unknown"}, {"OWN", "you"}}));
+    bank.cut_power_and_restart();
+    bank.wait_until_ready();
+  }
 }
 
 }  // namespace
