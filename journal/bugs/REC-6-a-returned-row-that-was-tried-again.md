@@ -11,7 +11,8 @@ A retry of such rows that is sent twice gets the first one's answer, as for refu
 
 **Cost.** One entry of a hash table for each payment of a file with pairs that has been asked about.
 
-**What is left.** As for a refused row, a try that is not a file's shows in the counts only once it has been approved or has an outcome.
-`Retrying.ARowThatASingleCallTriesAgainIsCountedAsAwaitingApproval` shows it for a refused row, and is expected to fail. No fix was tried.
+**A try that is not a file's.** A file heard of a new round only from a later file's rows, so a single call's try showed only once it was approved or had an outcome.
+The wallet now tells of each single request that is in a later round, also after a start, and files count it as they count a later file's. One with another amount makes the row a conflict at once.
+The news comes in a task of its own, so that it follows the outcome of the round before. It costs two reads of the store for each such try.
 
-**Tests.** `Retrying.AReturnedRowThatIsTriedAgainStandsAsItsNewPayment`.
+**Tests.** `Retrying.AReturnedRowThatIsTriedAgainStandsAsItsNewPayment` and `ARowThatASingleCallTriesAgainIsCountedAsAwaitingApproval` failed before. `APairThatASingleCallTriesAgainIsCountedAsAwaitingApproval` covers `by_row`.

@@ -214,6 +214,11 @@ class RunningWallet final : public Wallet, Host {
   void on_entered(const SharedRecord& record) {
     contract_of(record->request()).on_entered(record);
     outbox_->wake();
+    if (record->request().round == 0 || record->saved.file != 0 || !observers_.on_tried_again)
+      return;
+    ports_.loop.post(lifetime_.guard([this, record] {
+      if (!record->state().outcome) observers_.on_tried_again(record->state());
+    }));
   }
 
   // In a task of its own, so that those who are told may enter more.

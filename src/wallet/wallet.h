@@ -52,6 +52,9 @@ struct Observers {
   std::function<void(const RequestState&)> on_outcome;
   // A request no longer awaits approval, and has no outcome yet. It must not call the wallet.
   std::function<void(const RequestState&)> on_hold_ended;
+  // A single request is in a later round than its first, and has no outcome yet. This follows
+  // `on_outcome` for the round before. It may be told more than once, and is after each start.
+  std::function<void(const RequestState&)> on_tried_again;
   // A line was added to the history. That is up to a seal after the outcome.
   std::function<void(const HistoryEntry&)> on_history;
   // A transaction committed, this long after it was first sent.

@@ -62,6 +62,7 @@ class Plugin {
                               const wallet::RequestState& /*state*/,
                               nlohmann::json& /*view*/) const {}
   virtual void on_hold_ended(const wallet::RequestState& /*state*/) {}
+  virtual void on_tried_again(const wallet::RequestState& /*state*/) {}
   virtual void on_outcome(const wallet::RequestState& /*state*/) {}
 };
 

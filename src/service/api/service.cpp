@@ -20,6 +20,10 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
            [this](const wallet::RequestState& state) {
              for (const auto& plugin : plugins_.all()) plugin->on_hold_ended(state);
            },
+       .on_tried_again =
+           [this](const wallet::RequestState& state) {
+             for (const auto& plugin : plugins_.all()) plugin->on_tried_again(state);
+           },
        .on_history = [this](const wallet::HistoryEntry&) { context_->events.on_history(); },
        .on_other_store = [this] { context_->restore.on_other_store(); }});
   PLEDGER_TRY(wallet);

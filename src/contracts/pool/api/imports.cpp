@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "contracts/pool/api/imports_upgrade.h"
+#include "contracts/pool/api/wiring.h"
 #include "contracts/pool/wallet/engine.h"
 
 namespace pledger::service {
@@ -208,6 +209,13 @@ void Imports::on_hold_ended(const RequestState& state) {
   for (auto entry = first; entry != last; ++entry) set_hold(entry->second, Hold::none);
 }
 
+void Imports::on_tried_again(const RequestState& state) {
+  const RequestName name = filing_name(state.request);
+  if (unsettled_.contains(name)) return;  // A file's row follows this round already.
+  revise_setbacks(state);
+  if (auto setbacks = tables_.setbacks(name)) retried_.begin(state, std::move(*setbacks), {});
+}
+
 void Imports::set_hold(Place& place, Hold hold) {
   Awaiting& awaiting = place.open->awaiting;
   const Hold before = std::exchange(place.hold, hold);
@@ -312,9 +320,9 @@ Result<> Imports::enter(const Import& import, size_t first, std::span<const shee
     must_wait |= ending->has_value();
   }
   if (must_wait) return fail("catching_up", "an earlier attempt is still being withdrawn");
-  // A request from after a clerk's removal would pass for a namesake's. Other rows keep their own
-  // time, which tells apart the entries of two copies that go on with one file.
-  const bool is_orphan = context_.audit_trail.was_removed_since(import.clerk, import.entered_ms);
+  // A request from after a removal or a restore would pass for a namesake's. Other rows keep their
+  // own time, which tells apart the entries of two copies that go on with one file.
+  const bool is_orphan = may_have_changed_hands(context_, import.clerk, import.entered_ms);
   const auto entered_ms = is_orphan ? std::optional(import.entered_ms) : std::nullopt;
   return engine.enter_pairs(wallet_, payments, [&] {
     return context_.approvals.enter_many(requests, import.clerk, file_of(import.id),
@@ -336,7 +344,9 @@ void Imports::follow(Place place, const RequestState& state) {
     const bool is_setback = ending && ending != Ending::committed;
     if (is_setback) setbacks->push_back({id, place.index, asked, *ending});
     if (is_setback || stale > 0) tables_.set_setbacks(name, *setbacks);
-    if (!ending) retried_.begin(import, state, std::move(*setbacks));
+    if (!ending)
+      retried_.begin(state, std::move(*setbacks),
+                     import.is_retry ? std::optional(id) : std::nullopt);
   }
   if (!ending) {
     if (state.is_held)

@@ -62,6 +62,7 @@ class Imports {
   ImportTables& tables() { return tables_; }
 
   void on_hold_ended(const RequestState& state);
+  void on_tried_again(const RequestState& state);
   void on_final(const RequestState& state);
 
   // Hears of each request that a row begins to wait for.

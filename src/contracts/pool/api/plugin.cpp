@@ -36,6 +36,12 @@ void PoolPlugin::on_hold_ended(const wallet::RequestState& state) {
   import_row_counts->on_changed(state);
 }
 
+void PoolPlugin::on_tried_again(const wallet::RequestState& state) {
+  imports->on_tried_again(state);
+  import_aftermath->on_changed(state);
+  import_row_counts->on_changed(state);
+}
+
 void PoolPlugin::on_outcome(const wallet::RequestState& state) {
   imports->on_final(state);
   import_aftermath->on_changed(state);

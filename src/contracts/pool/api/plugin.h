@@ -30,6 +30,7 @@ class PoolPlugin final : public Plugin {
   void add_for_caller(const Context& context, const Clerk& caller, const RequestState& state,
                       nlohmann::json& view) const override;
   void on_hold_ended(const wallet::RequestState& state) override;
+  void on_tried_again(const wallet::RequestState& state) override;
   void on_outcome(const wallet::RequestState& state) override;
 
   std::optional<Imports> imports;

@@ -2,8 +2,8 @@
 
 namespace pledger::service {
 
-void RetriedSetbacks::begin(const Import& later, const RequestState& state,
-                            std::vector<Setback> setbacks) {
+void RetriedSetbacks::begin(const RequestState& state, std::vector<Setback> setbacks,
+                            const std::optional<ImportId>& retry) {
   const RequestName name = filing_name(state.request);
   end(name);
   std::erase_if(setbacks,
@@ -11,7 +11,7 @@ void RetriedSetbacks::begin(const Import& later, const RequestState& state,
   if (setbacks.empty()) return;
   Round& round = rounds_[name] = {std::move(setbacks)};
   if (state.is_held) round.held_for = state.clerk;
-  if (later.is_retry) round.retry = later.id;
+  round.retry = retry;
   count(round, 1);
 }
 

@@ -1,5 +1,5 @@
-// The rows that a file has counted as failed, and that a later file is asking afresh. They are in
-// memory only, since a restart follows the later file's rows again.
+// The rows that a file has counted as failed, and that a later file or call is asking afresh. They
+// are in memory only, since a restart follows those requests again.
 #pragma once
 
 #include "contracts/pool/api/import_tables.h"
@@ -8,8 +8,9 @@ namespace pledger::service {
 
 class RetriedSetbacks {
  public:
-  // `later` follows `state`, which has no outcome. `setbacks` are all those under its reference.
-  void begin(const Import& later, const RequestState& state, std::vector<Setback> setbacks);
+  // `state` has no outcome, and `setbacks` are all those under its reference.
+  void begin(const RequestState& state, std::vector<Setback> setbacks,
+             const std::optional<ImportId>& retry);
   void on_hold_ended(const RequestName& name);
   void end(const RequestName& name);
 

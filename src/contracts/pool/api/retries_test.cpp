@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include "service/testing/story.h"
-#include "testing/known_bug.h"
 
 namespace pledger::service {
 namespace {
@@ -82,9 +81,39 @@ TEST_F(Retrying, ARowThatASingleCallTriesAgainIsCountedAsAwaitingApproval) {
   json again = draw("a", "750");
   again["try_again"] = true;
   ASSERT_EQ(call("enterer", "POST /v1/requests", again).json()["status"], "awaiting_approval");
+  const auto expect_counts = [&](const std::string& counts) {
+    for (int run = 0; run < 2; ++run) {
+      const json import = get(path);
+      EXPECT_EQ(fmt::format("{} refused, {} held, {} pending, {} conflicts",
+                            import["refused"].dump(), import["awaiting_approval"].dump(),
+                            import["pending"].dump(), import["conflicts"].dump()),
+                counts);
+      cut_power_and_restart();
+      wait_until_ready();
+    }
+  };
+  expect_counts("0 refused, 1 held, 0 pending, 0 conflicts");
+  decide("approver", "approve", draw("a", "750"));
   loop.run_for(10s);
-  const json held = get(path).at("awaiting_approval");
-  testing::expect_known_bug("REC-6", [&] { EXPECT_EQ(held, 1); });
+  expect_counts("1 refused, 0 held, 0 pending, 0 conflicts");
+  again["amount"] = "20";
+  ASSERT_EQ(call("enterer", "POST /v1/requests", again).json()["status"], "awaiting_approval");
+  expect_counts("0 refused, 0 held, 0 pending, 1 conflicts");
+}
+
+TEST_F(Retrying, APairThatASingleCallTriesAgainIsCountedAsAwaitingApproval) {
+  const std::string file = "ref,type,amount,to\na,draw-and-pay,800,alder\n";
+  const std::string path =
+      "/v1/imports/" +
+      send(request_by("enterer", "POST /v1/imports", file)).json()["id"].get<std::string>();
+  loop.run_for(20s);
+  ASSERT_EQ(get(path).at("by_row")["refused"], 1);
+  require_approval_above("10");
+  const json again{{"ref", "a"}, {"amount", "800"}, {"counterparty", "alder"}, {"try_again", true}};
+  ASSERT_EQ(call("enterer", "POST /v1/draw-and-pay", again).status, 202);
+  const json import = get(path);
+  EXPECT_EQ(import["awaiting_approval"], 2);
+  EXPECT_EQ(import["by_row"]["awaiting_approval"], 1);
 }
 
 TEST_F(Retrying, ACallAboutAFileWaitsUntilItsRowsHaveBeenCountedAgain) {
