@@ -124,6 +124,32 @@ TEST(PassingFaults, AFailureToSaveSealsCostsNoStanding) {
   }
 }
 
+// The volume is full just while the seals are synced, so the disk loses sectors of them.
+TEST(PassingFaults, ASyncOfSealsThatFailsCostsNoStanding) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(seed);
+    Story story(3, 2, with_one_file_of_seals());
+    const ValidatorId failing = seed % 2 == 0 ? story.leader() : story.follower(0);
+    story.cluster.kill(story.follower(1));
+    ASSERT_TRUE(story.fill_seals(failing, 3));
+    story.cluster.set_hanging(failing, Cluster::Thread::archive, true);
+    const ledger::Transaction unsynced = story.transaction();
+    const protocol::Reply first = story.call(failing, unsynced);
+    ASSERT_TRUE(is_committed(first) && story.fill_seals(failing, tiny_policy().seals_in_log));
+
+    store::MemoryFileSystem& disk = story.cluster.disk(failing);
+    disk.fail_syncs(seed);
+    story.cluster.set_hanging(failing, Cluster::Thread::archive, false);
+    ASSERT_TRUE(story.loop.run_until([&] { return story.metric(failing, kRestarts) > 0; }, 5s));
+    ASSERT_EQ(story.status(failing).problem, "the volume under the disk is full");
+    disk.fail_syncs({});
+
+    ASSERT_TRUE(story.settle());
+    EXPECT_EQ(story.call(failing, unsynced).receipt, first.receipt);
+    EXPECT_TRUE(is_committed(story.call(failing, story.transaction())));
+  }
+}
+
 TEST(PassingFaults, ADiskThatComesBackOldFromAFailureIsNotTrusted) {
   Story story(3, 2, with_one_file_of_seals());
   const ValidatorId failing = story.follower(0);

@@ -218,8 +218,11 @@ class RunbookTest(unittest.TestCase):
     def replace_a_leaked_seed(self) -> None:
         site = self.site
         site.wallet.follow("A leaked seed")
+        seeds = set()
         for _ in range(2):  # As after a proposal that another act has voided.
             site.wallet.follow("A leaked seed", 1, ROLE="bank")
+            seeds.add((site.wallet.safe / "new/seed").read_text())
+        self.assertEqual(len(seeds), 1)
         self.enact_the_proposal()
         site.bar(site.wallet.state / "member.pem", FLOODER, "alder")
         site.wallet.follow("Moving to the new seed")

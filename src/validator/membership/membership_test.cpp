@@ -3,6 +3,7 @@
 #include "ledger/sample.h"
 #include "protocol/envelope.h"
 #include "protocol/routes.h"
+#include "store/names.h"
 #include "testing/known_bug.h"
 #include "validator/testing/coded_story.h"
 
@@ -140,7 +141,8 @@ TEST(ChangingValidators, OldDisksGiveNoVoteBeforeTheJoinersHaveHadTimeToConnect)
   EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
 }
 
-TEST(ChangingValidators, TwoDisksOfFiveFromTheMiddleOfTheChangeReverseNothing) {
+// `restart` starts all five again.
+void expect_no_reversal_by_disks_from_the_middle(Callback<Story&> restart) {
   Story story(3);
   Cluster& cluster = story.cluster;
   Changes changes(story);
@@ -161,11 +163,46 @@ TEST(ChangingValidators, TwoDisksOfFiveFromTheMiddleOfTheChangeReverseNothing) {
   for (const ValidatorId id : {1, 2, 3, 4}) cluster.kill(id);
   for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id - 1];
   cluster.policy().listens_before_voting = 4s;
-  changes.start({0, 1, 2});
-  story.loop.run_for(2s);
-  changes.start({3, 4});
+  restart(story);
   ASSERT_TRUE(story.settle());
   EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
+}
+
+TEST(ChangingValidators, TwoDisksOfFiveFromTheMiddleOfTheChangeReverseNothing) {
+  expect_no_reversal_by_disks_from_the_middle([](Story& story) {
+    for (const ValidatorId id : {0, 1, 2}) story.cluster.start(id);
+    story.loop.run_for(2s);
+    for (const ValidatorId id : {3, 4}) story.cluster.start(id);
+  });
+}
+
+// The founders' time to listen has passed by then, and they heard no report during it.
+TEST(ChangingValidators, DisksFromTheMiddleOfTheChangeThatAreSlowToOpenReverseNothing) {
+  for (Duration opening = 6s; opening < 6500ms; opening += 100ms) {
+    SCOPED_TRACE(opening.count());
+    expect_no_reversal_by_disks_from_the_middle([opening](Story& story) {
+      Cluster& cluster = story.cluster;
+      for (const ValidatorId id : cluster.all()) cluster.start(id);
+      for (const ValidatorId id : {0, 1, 2}) cluster.set_hanging(id, Cluster::Thread::replay, true);
+      story.loop.run_for(opening);
+      for (const ValidatorId id : {0, 1, 2})
+        cluster.set_hanging(id, Cluster::Thread::replay, false);
+    });
+  }
+}
+
+TEST(ChangingValidators, ALogWithABadSectorIsGivenUpAfterAChangeToo) {
+  Story story(3);
+  Changes changes(story);
+  changes.start(changes.order(2, {}));
+  ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
+  const ValidatorId harmed = story.follower();
+  story.cluster.kill(harmed);
+  store::MemoryFileSystem& disk = story.cluster.disk(harmed);
+  disk.ruin_first_sector(disk.list(store::kLogPrefix)->back());
+  story.cluster.start(harmed);
+  ASSERT_TRUE(story.settle());
+  EXPECT_TRUE(is_committed(story.call(harmed, story.transaction())));
 }
 
 // Founder 0 misses the change. The other two are put back, and the founders elect a leader before

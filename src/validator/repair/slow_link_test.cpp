@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "protocol/routes.h"
+#include "store/names.h"
 #include "validator/testing/coded_story.h"
 #include "validator/timing.h"
 
@@ -97,6 +98,70 @@ TEST(SlowLink, EachPortionOfASnapshotIsSentOnce) {
   EXPECT_EQ(story.metric(blank, "restarts_total"), 0);
   ASSERT_GT(link.portions.size(), 32);
   EXPECT_EQ(std::ranges::max(link.portions | std::views::values), 1);
+}
+
+TEST(SlowLink, ADamagedSealThatIsComingSlowlyIsAskedForOnce) {
+  Policy policy = tiny_policy();
+  policy.fragment_bytes = 100;
+  Story story(3, 2, policy);
+  ASSERT_TRUE(story.fill_seals(0, 20) && story.settle());
+  const ValidatorId damaged = story.follower();
+  story.cluster.kill(damaged);  // So that it has no seal in memory.
+  story.cluster.start(damaged);
+  ASSERT_TRUE(story.settle());
+
+  std::map<ledger::SealNumber, int> asks;
+  Instant free_at;
+  story.cluster.set_network([&](ValidatorId, ValidatorId, ByteView bytes) {
+    if (is_a<SealsWanted>(bytes)) ++asks[std::get<SealsWanted>(*decode_message(bytes)).first];
+    if (!is_a<Fragment>(bytes)) return Duration(1ms);
+    free_at = std::max(free_at, story.loop.now()) + 200ms;
+    return free_at - story.loop.now();
+  });
+  store::MemoryFileSystem& disk = story.cluster.disk(damaged);
+  const auto file = disk.open(disk.list(store::kSealsPrefix)->front(), store::Open::update).value();
+  ASSERT_TRUE(file->write(file->size().value() / 2, as_bytes("rot")));
+  const auto serves_all = [&] {
+    return std::ranges::all_of(ledger::kParts, [&](ledger::Part part) {
+      const std::string path = protocol::feed_path({1, 20, part});
+      return story.get(damaged, path).body == story.get(story.leader(), path).body;
+    });
+  };
+  const Instant began = story.loop.now();
+  for (int tries = 0; tries < 100 && !serves_all(); ++tries) story.loop.run_for(100ms);
+  EXPECT_TRUE(serves_all());
+  ASSERT_GT(story.loop.now() - began, 1s);
+  ASSERT_EQ(asks.size(), 1);
+  EXPECT_EQ(asks.begin()->second, 1);
+}
+
+// Readers ask for every coded seal at once, and each holder needs `gap` for each shard.
+int most_holders_asked_for_one_chunk(Duration gap) {
+  CodedStory story;
+  EXPECT_TRUE(story.grow_old() && story.grow_old());
+  const ValidatorId server = story.follower();
+  story.cluster.kill(server);
+  story.cluster.start(server);
+  EXPECT_TRUE(story.settle_coding());
+  std::map<uint64_t, int> asks;
+  std::map<ValidatorId, Instant> free_at;
+  story.cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {
+    if (from == server && is_a<BlocksWanted>(bytes))
+      ++asks[std::get<BlocksWanted>(*decode_message(bytes)).request];
+    if (to != server || !is_a<BlocksCopy>(bytes)) return Duration(1ms);
+    free_at[from] = std::max(free_at[from], story.loop.now()) + gap;
+    return free_at[from] - story.loop.now();
+  });
+  for (ledger::SealNumber first = 2; first < story.status(server).history.whole_from; first += 10) {
+    story.cluster.request(server, {.target = protocol::feed_path({first, 1})}, [](const auto&) {});
+  }
+  story.loop.run_for(10s);
+  EXPECT_GT(asks.size(), 5);
+  return asks.empty() ? 0 : std::ranges::max(asks | std::views::values);
+}
+
+TEST(SlowLink, AShardThatIsQueuedBehindAnotherIsNotAskedForElsewhere) {
+  EXPECT_EQ(most_holders_asked_for_one_chunk(150ms), most_holders_asked_for_one_chunk(1ms));
 }
 
 TEST(SlowLink, AReaderOfManyCodedSegmentsSoonGetsTheFirstOfThem) {
