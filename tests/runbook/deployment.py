@@ -125,6 +125,28 @@ class Deployment:
         wallet.follow("Configure a wallet")
         wallet.run("sed -i 's/^proving_ms.*/proving_ms = 20/' /var/lib/pledger/*/wallet.toml")
 
+    def enact_the_proposal(self, *other_signers: Machine) -> None:
+        heading = "Signing and enacting a proposal"
+        for bank in other_signers:
+            bank.receive(self.wallet.home / "proposal.json")
+            bank.follow(heading)
+            self.wallet.receive(*bank.home.glob("*.signature"))
+        self.wallet.follow(heading)
+        self.wallet.follow(heading, 1)
+        for bank in other_signers:
+            (self.wallet.home / f"{bank.variables['NAME']}.signature").unlink()
+
+    def admit_a_bank(self, name: str) -> Machine:
+        bank = self.add_machine(name, LISTEN=self.reserve_address())
+        bank.follow("Make each member's keys", ROLE="bank")
+        self.wallet.receive(bank.home / f"{name}.member.json")
+        self.wallet.follow("A bank leaves or joins", BANK=name)
+        self.enact_the_proposal()
+        self.configure_wallet(bank)
+        bank.follow("Start a wallet")
+        self.await_wallet(bank)
+        return bank
+
     def ask_wallet(self, arguments: str) -> str:
         login = self.login or self.wallet.state / "wallet/admin.toml"
         return self.wallet.run(f'timeout {PATIENCE_S} "$PLEDGER" wallet {arguments} --json',

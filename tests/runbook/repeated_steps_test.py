@@ -1,6 +1,5 @@
 """Steps of the runbook that are taken a second time, or with a setting that the manual offers."""
 
-import json
 import re
 import unittest
 from contextlib import ExitStack
@@ -10,6 +9,7 @@ from deployment import Deployment
 from local_cluster import SOURCE, eventually, is_ready
 from machine import Machine
 
+BANKS = "A bank leaves or joins"
 DRAFT = "Draft the genesis", 0
 
 
@@ -21,25 +21,21 @@ class RepeatedStepsTest(unittest.TestCase):
         with patch.dict(Machine.blocks, {DRAFT: draft}):
             self.site.set_up()
 
-    def administer(self, command: str) -> str:
-        return self.wallet.run(f"pledger {command} --login /var/lib/pledger/wallet/admin.toml")
-
-    def enact(self) -> None:
-        for place in (0, 1):
-            self.wallet.follow("Signing and enacting a proposal", place)
+    def begin_a_new_sum(self, *other_signers: Machine) -> set[str]:
+        """Gives the shares that the bank has kept so far."""
+        self.wallet.follow(BANKS, 2)
+        self.site.enact_the_proposal(*other_signers)
+        self.wallet.follow(BANKS, 3)
+        return {file.read_text() for file in self.wallet.home.glob("*.share")}
 
     def test_a_second_new_sum_keeps_the_last_share_of_the_first(self) -> None:
-        kept = []
-        for ref in ("INV-1", "INV-2"):
-            self.site.ask_wallet(f"draw {ref} 5.00")
-            self.wallet.follow("A bank leaves or joins", 2)
-            self.enact()
-            self.wallet.follow("A bank leaves or joins", 3)
-            kept.append({file.read_text() for file in self.wallet.home.glob("*.share")})
-        self.assertEqual([len(shares) for shares in kept], [1, 2])
-        self.assertLess(kept[0], kept[1])
-        seal = json.loads(self.administer("total list --json"))["periods"][-1]["seal"]
-        self.assertIn(": 10.00", self.administer(f"total open {seal} ./*.share"))
+        birch = self.site.admit_a_bank("birch")
+        first, = self.begin_a_new_sum(birch)
+        self.wallet.follow(BANKS, 1, BANK="birch")
+        self.site.enact_the_proposal(birch)
+        kept = self.begin_a_new_sum()
+        self.assertIn(first, kept)
+        self.assertEqual(len(kept), 2)
 
     def test_a_wallet_with_the_companys_own_certificate_is_restarted(self) -> None:
         heading = "A wallet's certificates"

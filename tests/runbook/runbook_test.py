@@ -187,28 +187,13 @@ class RunbookTest(unittest.TestCase):
         self.await_commits()
         self.bring_back(validators[::3])
 
-    def enact_the_proposal(self) -> None:
-        self.site.wallet.follow("Signing and enacting a proposal")
-        self.site.wallet.follow("Signing and enacting a proposal", 1)
-
     def change_the_banks(self) -> None:
         """The first bank that joins also retires, and its vote is needed for that."""
         site, heading = self.site, "A bank leaves or joins"
-        birch = site.add_machine("birch", LISTEN=site.reserve_address())
-        birch.follow("Make each member's keys", ROLE="bank")
-        site.wallet.receive(birch.home / "birch.member.json")
-        site.wallet.follow(heading, BANK="birch")
-        self.enact_the_proposal()
-        site.configure_wallet(birch)
-        birch.follow("Start a wallet")
-        site.await_wallet(birch)
+        birch = site.admit_a_bank("birch")
         for place in (2, 1):
             site.wallet.follow(heading, place, BANK="birch")
-            birch.receive(site.wallet.home / "proposal.json")
-            birch.follow("Signing and enacting a proposal")
-            site.wallet.receive(birch.home / "birch.signature")
-            self.enact_the_proposal()
-        (site.wallet.home / "birch.signature").unlink()
+            site.enact_the_proposal(birch)
         birch.switch_off()
         site.wallet.follow(heading, 3)
         self.assertIn(f": {len(self.drawn)}.00", site.wallet.run(
@@ -223,7 +208,7 @@ class RunbookTest(unittest.TestCase):
             site.wallet.follow("A leaked seed", 1, ROLE="bank")
             seeds.add((site.wallet.safe / "new/seed").read_text())
         self.assertEqual(len(seeds), 1)
-        self.enact_the_proposal()
+        site.enact_the_proposal()
         site.bar(site.wallet.state / "member.pem", FLOODER, "alder")
         site.wallet.follow("Moving to the new seed")
         with self.assertRaises(AssertionError):
