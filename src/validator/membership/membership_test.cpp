@@ -191,6 +191,58 @@ TEST(ChangingValidators, DisksFromTheMiddleOfTheChangeThatAreSlowToOpenReverseNo
   }
 }
 
+bool asks_for_a_vote(ByteView bytes) {
+  const Message message = decode_message(bytes).value();
+  const auto* lead = std::get_if<LeadMessage>(&message);
+  const auto* sent = lead != nullptr ? &lead->message : std::get_if<order::Message>(&message);
+  return sent != nullptr && std::holds_alternative<order::RequestVote>(sent->body);
+}
+
+// Only founder 1 can ask for votes, and only it hears the joiners' `Warning`. So the other founders
+// would elect it, and nothing but its own restraint keeps it from leading. Other news passes.
+template <class Warning>
+void warn_only_the_candidate(Cluster& cluster) {
+  const auto arrives = [](ValidatorId from, ValidatorId to, ByteView bytes) {
+    if (is_a<Warning>(bytes)) return to == 1 || to >= 3;
+    return is_a<SetNews>(bytes) || (from < 3 && to < 3 && (from == 1 || !asks_for_a_vote(bytes)));
+  };
+  cluster.set_network([arrives](ValidatorId from, ValidatorId to, ByteView bytes) {
+    return arrives(from, to, bytes) ? std::optional<Duration>(1ms) : std::nullopt;
+  });
+}
+
+TEST(ChangingValidators, OneThatHearsOfLaterVotersDoesNotLeadThoughItWouldBeElected) {
+  expect_no_reversal_by_disks_from_the_middle([](Story& story) {
+    warn_only_the_candidate<VotersReport>(story.cluster);
+    for (const ValidatorId id : story.cluster.all()) story.cluster.start(id);
+    story.loop.run_for(15s);
+    EXPECT_FALSE(story.status(1).order.leader);
+    story.cluster.heal();
+  });
+}
+
+TEST(ChangingValidators, OneWhoseLogLacksAKnownChangeDoesNotLeadThoughItWouldBeElected) {
+  for (const bool is_warned : {false, true}) {
+    SCOPED_TRACE(is_warned);
+    Story story(3);
+    Cluster& cluster = story.cluster;
+    Changes changes(story);
+    const std::array images{cluster.disk(0), cluster.disk(1), cluster.disk(2)};
+    changes.start(changes.order(2, {}));
+    ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
+    for (const ValidatorId id : cluster.all()) cluster.kill(id);
+    for (const ValidatorId id : {0, 1, 2}) cluster.disk(id) = images[id];
+
+    cluster.policy().listens_before_voting = 4s;
+    warn_only_the_candidate<SetNews>(cluster);
+    changes.start({0, 1, 2});
+    if (is_warned) changes.start({3, 4});
+    story.loop.run_for(15s);
+    ASSERT_EQ(cluster.status(1).validators->version() > 0, is_warned);
+    EXPECT_EQ(cluster.status(1).order.leader == 1, !is_warned);
+  }
+}
+
 TEST(ChangingValidators, ALogWithABadSectorIsGivenUpAfterAChangeToo) {
   Story story(3);
   Changes changes(story);
