@@ -14,3 +14,5 @@ That left one which commits after the catch-up, and [MONEY-1](MONEY-1-a-late-acc
 **Cost.** A copy that was merely down shows `(unknown)` for what another accepted meanwhile. The other copy still names its clerk.
 
 **Tests.** `Acceptances.AStoreThatLacksTheEntryDoesNotSayThatAnotherCopyWires`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The test fails if such an acceptance is not marked as unknown.

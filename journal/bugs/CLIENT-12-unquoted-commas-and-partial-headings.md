@@ -18,3 +18,5 @@ such a row is refused, and giving the amount two decimals settles it. `Amounts.W
 If every row has all its cells and the other rows have such amounts and fees too, the file is byte for byte a sound request for 12.00, and is read as one.
 
 **Tests.** `Amounts.AnUnquotedCommaMovesNoOtherValueIntoTheirPlace`, `Amounts.HeadingsThatGiveOnlyTheChangedOnesPutRowsInDoubt`, and three changes in `changed_files_test`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). Both unit tests fail with the reader from before the fix.

@@ -14,3 +14,5 @@ Each number of three digits or more inside a reference counts as what may be lef
 **Cost.** `417` needs the clerk's word if `INV-2027-0417` has the same amount.
 
 **Tests.** `Lookalike.AReferenceThatASpreadsheetGarbledOrCutIsNotDrawnAgain`, and `open_in_the_wrong_encoding` in `changed_files_test`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The unit test fails if no other encoding is tried.

@@ -15,3 +15,5 @@ Under the headings, a text with a reference and an amount in any order is a bad 
 A remark on a row of its own, such as `Limit 500000.00 under facility F-12`, must be deleted or left out. Reading 200,000 remarks takes 3.1 s, where it took 1.5 s.
 
 **Tests.** `Strays.ACellWithAReferenceAndAnAmountIsNoRemark`, `Workbook.ASheetWithNoOperationsIsJudgedByTheOneThatIsRead`, and `paste_as_words` in `changed_files_test`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). Both unit tests fail with the reader from before the fix.

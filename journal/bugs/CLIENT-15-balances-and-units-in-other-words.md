@@ -14,3 +14,5 @@ A currency's sign or short name counts beside a word for money. Signs of letters
 **What no check can see.** A balance with an ordinary reference, and no word for a balance that the wallet knows, looks like any request. The preview's totals show it.
 
 **Tests.** `Balances.OneIsKnownByItsDateOrByStandingFirst`, `Currencies.AUnitNeedNotBeKnownToRefuseAFile`, and two changes in `changed_files_test`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). Both unit tests fail with the reader from before the fix.

@@ -14,3 +14,5 @@ A few phrases are known to say nothing of the amounts: a filter, a place, the cu
 **Cost.** An unquoted `12,120` in a row that omits its days is read as 12.
 
 **Tests.** The second halves of the tests of CLIENT-12, CLIENT-14 and CLIENT-15. Of 384 saved-again variants and sample workbooks, none that was read before is refused or read otherwise.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The reader from before the fix refuses titles that the tests accept, such as `Currency: All`.

@@ -13,3 +13,5 @@
 **Cost.** An upload waits for the checks of up to three others, each of which reads the wallet's history.
 
 **Test.** `Lookalike.TwoFormsOfARowThatAreUploadedAtOneMomentAreDrawnOnce`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The test fails if uploads do not take turns.

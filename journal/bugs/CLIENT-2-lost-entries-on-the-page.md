@@ -9,3 +9,5 @@
 **Fix.** Such an entry shows as Lost, and asks to be entered again. So does one whose reference now has only an earlier round.
 
 **Tests.** `test_an_entry_that_a_restore_has_lost_is_not_pending_for_good` in `tests/browser/offline_test.py`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The test fails if the page leaves a lost entry as it was.

@@ -11,3 +11,5 @@
 **Not chosen.** Answering once would part the answers from the ids that callers match them to.
 
 **Tests.** `test_a_list_that_has_one_payment_twice_tells_nobody_to_wire_twice` in `tests/api/wiring_test.py`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The test fails without the check for a repeated id.

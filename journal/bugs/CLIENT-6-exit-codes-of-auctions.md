@@ -9,3 +9,5 @@
 **Fix.** They wait and exit as any request's command does.
 
 **Tests.** `test_an_auctions_move_has_the_exit_codes_of_any_request` in `tests/api/wiring_test.py`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The test fails if the command ignores the status of its request.

@@ -7,3 +7,5 @@
 **Fix.** The old key must not read the award. So a wallet whose key was replaced no longer answers about auctions, and says `locked`, with the advice to use the new seed. A member that is only locked still reads them.
 
 **Tests.** `AuctionApi.AWalletWhoseKeyWasReplacedDoesNotSayWhoWon`. `Auctions.OnlyTheFirstBidCountsAcrossANewKeyAndThatKeySeesTheAward` shows that the new key sees the award of a bid that the old one made.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The first test fails without the check of the key.

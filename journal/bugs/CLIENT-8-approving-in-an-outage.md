@@ -11,3 +11,5 @@
 **Cost.** Meanwhile an acceptance shows its payment's id without the payer's reference.
 
 **Tests.** `test_an_approval_needs_no_word_from_the_ledger` in `tests/browser/offline_test.py`. It puts those two answers in the browser's `fetch`, since the moment cannot be hit at will.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The test fails if the read of a payment must succeed.

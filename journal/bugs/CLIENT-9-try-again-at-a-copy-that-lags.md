@@ -11,3 +11,5 @@
 **Cost.** A retry that follows its refusal at once waits for a seal. A command takes its receipt from the copy that it calls, so at one that lags it reports the newer refusal, exits 2 and makes no attempt.
 
 **Tests.** `test_a_copy_that_lags_tries_again_after_the_receipt_that_it_was_given` in `tests/api/wiring_test.py`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The test fails on release 0.3.

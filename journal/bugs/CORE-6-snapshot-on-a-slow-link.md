@@ -12,4 +12,4 @@
 
 **Cost.** A lost portion is asked for again only when the others have stopped coming.
 
-**Test.** `SlowLink.EachPortionOfASnapshotIsSentOnce` failed before. The change to the repair of seals has no test of its own.
+**Test.** `SlowLink.EachPortionOfASnapshotIsSentOnce` failed before. `ADamagedSealThatIsComingSlowlyIsAskedForOnce` came later, and fails without the change to the repair of seals.

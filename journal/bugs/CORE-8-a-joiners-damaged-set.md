@@ -7,3 +7,5 @@
 **Fix.** The fix of LOSS-8 put a second copy beside the keys, and a start takes the newer of the two. That cured this too, so only a test was added. A joiner that loses both copies still needs `join`.
 
 **Test.** `test_a_joiner_whose_set_is_damaged_starts_with_nobody_to_ask`, which fails if both copies are damaged.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The test fails if a start reads only the copy in the data folder.

@@ -28,3 +28,5 @@ These ways were not chosen:
 
 **Tests.** `Tripling.JoinersThatNeverCameCanBeRemovedHoweverManyTheyAre` was expected to fail, and now passes. `ChangingValidators.ATriplingIsCalledOffOnceNoMemberThatIsUpHasAnEarlierRelease` fails without the command. `no_shows_test.py` has real processes and the audit.
 We also ran it once with a validator and a borrower's wallet of release 0.3. The removal waited while that validator was up, and the wallet went on drawing. The validator halted on its return, and caught up once it was upgraded.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). With no call-off ever due, `no_shows_test.py` waits in vain for the joiners to go.

@@ -13,3 +13,5 @@ Remembering the lock in a listener was the other way, and could not tell a propo
 A slot with a later version is overwritten only when no other is free. The wallet does not stop, or one bank could stop them all.
 
 **Tests.** `Agenda.AMembersOwnLockVoidsEarlierProposalsAboutMembersAndNoOthers` and `Agenda.NamesABankWhosePostOnlyALaterReleaseReadsAndKeepsThatPost`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). Each test fails without its half of the fix.

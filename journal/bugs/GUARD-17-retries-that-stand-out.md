@@ -17,3 +17,5 @@ would repeat a committed seed, and its mark would be `spent` for good.
 **Test.** `PutBack.AMarkThatIsProvedAgainSharesAsMuchWithItsFirstTryAsADrawDoes`, for two marks, a draw and a refusal.
 
 **Cost.** One hash for each transaction. A retry that is grouped differently, or spends other notes, still shows what it has in common with the failed one.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The test fails with the salt for a seed.

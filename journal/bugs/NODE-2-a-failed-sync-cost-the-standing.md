@@ -13,4 +13,5 @@ A validator that diverged or was stranded still rejoins.
 
 **Cost.** None.
 
-**Tests.** `PassingFaults.AFailureToSaveSealsCostsNoStanding`, and `PassingFaults.NullifiersThatCannotBeRead*` with a write unfinished. `PassingFaults.ADiskThatComesBackOldFromAFailureIsNotTrusted` guards the other side.
+**Tests.** `PassingFaults.ASyncOfSealsThatFailsCostsNoStanding`, `AFailureToSaveSealsCostsNoStanding` with a failed write, and `NullifiersThatCannotBeRead*` with a write unfinished. All three fail if no continuity is left.
+`PassingFaults.ADiskThatComesBackOldFromAFailureIsNotTrusted` guards the other side.

@@ -17,3 +17,5 @@ So a start also reads the runs of a small set. With a large one, that withdrawal
 `Snapshot.ACodedClusterGoesOnThoughEveryValidatorHasABadRunOfNullifiers` is expected to fail. No fix was tried.
 
 **Test.** `Scrub.ARottedRunOfNullifiersIsMendedWithNoReaderAsking`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The test fails if the scrub reads no run.

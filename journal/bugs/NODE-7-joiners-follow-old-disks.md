@@ -13,7 +13,7 @@ The count of logged updates also never fell when entries were cut, so the joiner
 - Once the set has had an update, a leader or candidate sends each message as a `LeadMessage`, which says how many updates its log holds. A validator that knows of more answers with the news, and its consensus never sees the message or its term.
 - A validator also learns of updates from its own log at a start, since an entry that changes the voters shows that the updates before it have committed. So a joiner is safe even if the file beside its keys was not yet written.
 - The count of logged updates follows the log when it is cut.
-- A validator listens for a second after its disk is open, since it hears no `VotersReport` before. That lead came from reading, and has no test of its own.
+- A validator listens for a second after its disk is open, since it hears no `VotersReport` before. That lead came from reading. `ChangingValidators.DisksFromTheMiddleOfTheChangeThatAreSlowToOpenReverseNothing` came later, and fails without that second.
 
 **Not chosen.** The tester proposed never to cut an entry that records an update which is known to have committed. But a leader may log an update and fall, and the next may commit the same update at another index.
 A follower with the first copy would then refuse the true leader for ever. Sending the news first on each connection would not stop entries that were already on their way.

@@ -11,3 +11,5 @@
 **Tried.** The first version took names exactly as issued. The test showed that the log escapes quotes and backslashes, so a name that was copied from it would have barred nobody. The file now has them as the log does.
 
 **Tests.** `runbook_test.py` bars `Mill & "Loom" a/s, \1`, and checks that a bad list leaves the relay serving with its old one.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The test fails if the block puts the names into a `sed` command, as the old one did.

@@ -16,3 +16,5 @@
 **Cost.** Nobody can sign in on that page until the wallet has ended the last session. The browser's own list of visited addresses still has a search.
 
 **Tests.** `tests/browser/true_screens_test.py` has one for each.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The tests of the double click, the sign-out and Back fail on release 0.3. Those of the reserve, the withdrawn draw, the second return and the retried file fail with the page's fix undone.

@@ -15,3 +15,5 @@ row and reference (`sheets/old_pairs.cpp`). A flaw in either, or two different a
 
 **Tests.** `RoundTrip.TheWalletsOwnReasonDoesNotCancelARow`, `RoundTrip.TheTwoLinesOfADrawAndPayInAnOldResultAreOneRowInAnyOrder`, and
 `Pairs.AResultHasOneRowForEachAndIsTriedAgainWhole`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). Both `RoundTrip` tests fail with the reader from before the fix.

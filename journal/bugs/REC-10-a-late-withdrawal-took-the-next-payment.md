@@ -26,3 +26,5 @@ If so it withdraws a payment in the next round, and the attempt begins once that
 
 **Tests.** `PairedAtTwoCopies.ALateWithdrawalLeavesTheNextAttemptWhole`, `ALateWithdrawalLeavesAFilesNextAttemptWhole` and `ADrawThatAwaitsApprovalIsWithdrawnIfItsPaymentFailsElsewhere`.
 The tester's script waits for the late withdrawal to end the new payment, which it no longer does. With that wait moved to the first copy's own payment, both halves commit.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The first two tests fail if no payment stands in for the other copy's, and the third if the held draw is not withdrawn.

@@ -12,3 +12,5 @@ At a copy that had not entered the pair, the draw's receipt never served.
 **Cost.** Such a call may take a proof's time longer than its `wait`.
 
 **Tests.** `Paired.ItCanBeTriedAgainAsSoonAsOneHalfHasFailed` and `PairedAtTwoCopies.TheDrawsReceiptServesThoughTheHalvesHaveHadOtherRounds`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The first test fails if the call does not wait. The second fails only if [MONEY-4](MONEY-4-a-pair-that-failed-under-0.3.md)'s fix is taken out too, since either rule now finds the attempt.

@@ -9,3 +9,5 @@
 **Fix.** The page names no receipt where it has none, as it did for a plain row. It costs nothing.
 
 **Tests.** `test_a_corrected_pair_is_tried_again_from_its_file` in `tests/browser/pairs_page_test.py`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The test fails if the page names receipt 0.

@@ -9,3 +9,5 @@
 **Fix.** The confirmation reads the session again and draws the screen afresh. An entry whose receipt is unchanged is the same entry. It costs nothing.
 
 **Tests.** `test_an_entry_that_a_restore_has_lost_is_not_pending_for_good` in `tests/browser/offline_test.py` now goes on through the confirmation, with a payment.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The test fails with the reload, and also if an entry is not known by its receipt.

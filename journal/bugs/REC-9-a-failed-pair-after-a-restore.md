@@ -9,3 +9,5 @@
 **Fix.** That of [MONEY-4](MONEY-4-a-pair-that-failed-under-0.3.md), which knows a failed pair by its halves.
 
 **Tests.** `PairedAtTwoCopies.AFailedPairIsOneThingAtTheCopyThatDidNotEnterIt`. A restored wallet knows such a pair as that copy does.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The test fails if `pair_of` knows only saved pairs.

@@ -7,7 +7,7 @@
 
 **Fix.** It does, and heeds the leader only if its log has every known update.
 
-**Test.** The simulator's lone fault `ruin_sectors`: none of those 600 seeds shows it now.
+**Test.** The simulator's lone fault `ruin_sectors`: none of those 600 seeds shows it now. `ChangingValidators.ALogWithABadSectorIsGivenUpAfterAChangeToo` came later, and fails without the fix.
 
 **What is left.** One of 1,600 further seeds had two founders on disks from before a change, and an unreadable checkpoint at one of them. Nobody led within the 30 s that the simulator allows.
 By reading, that is NODE-1's wait of two minutes with too few peers. It has no test of its own.

@@ -15,5 +15,5 @@
 
 **Cost.** A validator that trickles can hold up a range of old seals for 30 s, where it could for 1 s. New seals are not affected.
 
-**Tests.** `BusyFeed.OldSealsArriveThoughRelaysSuddenlyNeedLongForEach`, `RelayCoreTest.AnOldRangeThatIsComingSlowlyIsAskedForOnce` and `SlowLink.AReaderOfManyCodedSegmentsSoonGetsTheFirstOfThem` failed before. The change for queued shards has no test of its own.
+**Tests.** `BusyFeed.OldSealsArriveThoughRelaysSuddenlyNeedLongForEach`, `RelayCoreTest.AnOldRangeThatIsComingSlowlyIsAskedForOnce` and `SlowLink.AReaderOfManyCodedSegmentsSoonGetsTheFirstOfThem` failed before. `SlowLink.AShardThatIsQueuedBehindAnotherIsNotAskedForElsewhere` came later, and fails without the change for queued shards.
 On the testers' cases the wallet now catches up in 48 to 56 s, where the link needs 27, and in 9 s.

@@ -9,3 +9,5 @@
 **Fix.** The manual and the message say to replace the member. The tester's script still fails, since it expects a member with no keys to catch up.
 
 **Test.** `MemberDisk.AnEmptiedFolderSaysWhatToDo` checks the message.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The test fails without the new message.

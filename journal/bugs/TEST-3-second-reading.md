@@ -46,7 +46,7 @@ The helpers that found a whole ledger were not moved to a later folder. That wou
 
 ## What is left
 
-- Of the 29 planted bugs, ten were hunted and nine were caught. **2,000 seeds did not catch `lead-from-before-a-change`.** The script allows 20,000, and newer guards may now cover that bug.
+- Of the 29 planted bugs, ten were hunted and nine were caught. 2,000 seeds did not catch `lead-from-before-a-change`, for the reason in [TEST-7](TEST-7-a-fault-that-never-struck.md).
 - The simulator judges an auction's refusals only once they are on the ledger. A first planted bug, which refused every award at its entry, passed 2,000 seeds.
 
 ## Testers' scripts that can no longer pass
@@ -63,3 +63,41 @@ Each bug's file says why, and each reason is sound.
 | WIRE-14 | As strict, with no race | Passes when it demands `not_rejected`, and both true outcomes |
 | LOSS-18 | Stricter, since it runs the runbook's own block | Passes with the block's `mkdir` |
 | STORE-7 | It checks only the message. The runbook's test replaces a member, and `wallet_group_test` has the script's control | Not run: a member without its key must not be let in |
+
+# The changes from faebc84 to aa82a57
+
+**Read by** another reader, who wrote none of them. No test file was deleted, and no deadline, size or seed of an existing test was loosened. Files that are not named here only gained tests or options.
+
+## Weaker, and now mended
+
+| File | What was weaker | Now |
+| --- | --- | --- |
+| passing_faults_test.cpp | NODE-2's test had traded its failed sync of the seals for a failed write | `ASyncOfSealsThatFailsCostsNoStanding` fails just that sync, at a leader and at a follower, and checks that this is what stopped the validator |
+| The planted bug `lead-from-before-a-change` | It takes out two guards. That is right for a planted bug, whose job is to show that the simulator's checks can fail, and either guard stops it. But with only a candidate's own restraint taken out, every test of changing validators passed | Each of three guards fails a test when it alone is taken out: `LateJoiners.*` for a follower's refusal, `OneWhoseLogLacksAKnownChange…` for a missed update, and `OneThatHearsOfLaterVoters…` for a `VotersReport` |
+| runbook_test.py | OPS-15's test checked only a file's name, and OPS-16's did not check that the seed is kept | [OPS-15](OPS-15-a-last-share-overwritten.md) has the new tests |
+
+## Changed, and as strict
+
+| File | Verdict |
+| --- | --- |
+| tests/sim/validators.\*, scheduler.\* | They only add hung disks and a delay on slow links. The replay thread does not hang with the disk, though it writes seals, so only the fault harness shows that |
+| tests/sim/faults.cpp, machine_faults.cpp, group.cpp | Each has one more fault to choose, so seeds tell other stories, and each older fault is a little rarer |
+| tests/sim/change_faults.cpp | It is stricter, since its fault now strikes ([TEST-7](TEST-7-a-fault-that-never-struck.md)) |
+| tests/sim/leak_check.cpp | It skips a sector only if that cannot be read. Any other failed read still stops the run |
+| tests/faults/rig.py, disk.py, group_faults.py, tests/promises/processes.py | They add names, a preloaded disk and faults. The old faults are as they were, though a seed now meets them in another order. `Chance.expect` checks nothing in a storm, but only new checks use it |
+| tests/faults/CMakeLists.txt | Each fault test reserves five cores in place of four. No limit or workload changed, but fewer other tests compete with it, so CI's machine is a little kinder |
+| offline_test.py, pairs_page_test.py, wiring_page_test.py | They keep every check, and add some |
+| pairs_test.cpp, replica_test.cpp, membership_test.cpp, no_shows_test.py | Old tests only moved lines into helpers, or gained checks |
+| log_test.cpp, stored_ledger_test.cpp | An expected failure became a plain test. Damaged nullifiers are still met while running, and now at opening too |
+| database_faults_test.cpp | A store without its log may now be refused as damaged. One that opens must be exactly at a checkpoint, where any content passed. DISK-3's expected failure gave way to a test that fails each read in turn, with the same demand |
+| retries_test.cpp, wiring_test.cpp | Expected failures became plain tests that demand more |
+| guesses_test.cpp | Two invoices got other amounts, since [REC-4](REC-4-totals-with-numbers.md) refuses the old ones on purpose. A new test pins that refusal |
+
+## Tests that were seen to fail only later
+
+The files of 43 bugs named a test, but did not say that it had failed without the fix, or said so untried. For each, the reader undid the fix or its deciding line, or ran the old program or text.
+A test of each then failed, and its file says which. Four parts of fixes had no unit test, and now have one that fails without them: CORE-6, NODE-7, STALL-9 and STALL-23. OPS-17 had no test at all.
+
+Running a test of the API against release 0.3 mostly proves nothing, since it fails at the first new field of an answer.
+
+**Still without such a test.** OPS-9 and most of TEST-5 changed only prose. CLIENT-3's test stops at another bug's abort without its fix. Where a file names several tests, only those that it says failed were tried.

@@ -14,3 +14,5 @@ A command takes a later answer for its own only while the clerk and the time of 
 **Cost.** A command exits 1 for any acceptance at a wallet of an earlier release, which sends no `wire`. Two machines with one token are still one clerk.
 
 **Tests.** `test_the_command_fails_for_the_clerk_who_lost_however_long_it_waited` in `tests/api/wiring_test.py`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The test fails if the command does not read `wire.by`.

@@ -13,3 +13,5 @@ For a payment from a bank, the page's dialog and the wallet's instruction say so
 
 **Tests.** `test_a_bank_that_has_borrowed_wires_its_repayment_once` in `tests/api/wiring_test.py` follows the steps, and `test_for_a_banks_payment_the_dialog_says_that_its_wire_pays_back` is in `tests/browser/wiring_page_test.py`.
 The tester's script has the old steps written into it, so it still fails.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The API's test fails without the instruction for a bank's payment.

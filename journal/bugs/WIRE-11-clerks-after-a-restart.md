@@ -19,3 +19,5 @@ A store that lacks some of them names no clerk, and shows `(unknown)` for an acc
 **What is left is safe.** No fix is possible for that one: its transaction is the same whichever copy made it, and to name the saved clerk would tell two copies' clerks to wire.
 Nobody is told to wire it, and whoever asks is sent to an administrator. The last test above shows that it gets `(unknown)`, and `tests/api/late_transactions_test.py` shows what a clerk is then told.
 A late transaction after a restore was [MONEY-1](MONEY-1-a-late-acceptance-after-a-restore.md).
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The first test fails if the salt is not believed.

@@ -13,3 +13,5 @@
 **Cost.** Such files have new formats, which earlier releases say they do not know. Their files stay good. The id shows how many requests to the same bank came earlier in the transaction.
 
 **Tests.** `Receipts.ProveWhichOfATransactionsPaymentsTheyAreOf`, and `test_a_payments_receipt_and_extract_give_the_id_that_its_acceptance_names` in `tests/api/wiring_test.py`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The API's test fails if entries have no `payment`.

@@ -13,3 +13,5 @@
 **Cost.** A program that rejects several requests at once must read `not_rejected`.
 
 **Tests.** `Approval.ARejectionThatIsTooLateForOneAnswersForEach` and `Approval.ADecisionTakesAnySpellingOfTheReference`. The record tester's script takes any answer but 409 for a race that it lost, so it now ends unstaged, and prints the list.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). Each test fails without its half of the fix.

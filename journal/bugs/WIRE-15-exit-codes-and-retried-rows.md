@@ -11,3 +11,5 @@
 **Cost.** A row that a clerk tries again by itself, outside any file, still counts as failed until its new outcome.
 
 **Tests.** `Retrying.ARowThatIsBeingTriedAgainIsOpenAndItsRetryMayBeSentAgain`, `test_an_auctions_move_has_the_exit_codes_of_any_request` in `tests/api/wiring_test.py`, and the undone stop in `tests/api/lines_test.py`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The first test fails without `RetriedSetbacks`, and the second if the command ignores the status.

@@ -9,3 +9,5 @@
 **Fix.** Signing out with no session succeeds. Calls about files wait for the count.
 
 **Tests.** `Access.SigningOutNeedsThePagesTokenAndMayBeDoneTwice` and `Retrying.ACallAboutAFileWaitsUntilItsRowsHaveBeenCountedAgain`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). Each test fails without its half of the fix.

@@ -11,3 +11,5 @@
 **Cost.** One more row for each acceptance or return that fails. Failures that an earlier release wrote over are gone, and get `conflict`.
 
 **Tests.** `test_asking_after_an_acceptance_never_gives_the_return` and `test_a_colleagues_second_attempt_is_not_the_first_clerks_success` in `tests/api/wiring_test.py`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The first test fails if a name means the newest round of either operation.

@@ -11,3 +11,5 @@
 **Cost.** A result depends on who downloads it, so a clerk must not wire by a colleague's.
 
 **Tests.** `test_of_two_who_upload_one_file_only_the_first_wires` and `test_whoever_tries_a_files_acceptances_again_wires_them` in `tests/api/wiring_test.py`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). Both tests fail if the counts are judged for the first uploader.

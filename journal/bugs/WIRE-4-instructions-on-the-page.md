@@ -12,3 +12,5 @@
 
 **Tests.** `tests/browser/wiring_page_test.py`, in Chromium at a group, has a lost answer and a pending one. In its last test four clerks decide the same payments by the page, a file, the API and commands,
 with approvals, a rejection, a retry, lost answers, a takeover and a second copy. Each accepted payment must have exactly one clerk who is told to wire.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The tests of the lost answer and the pending one fail if the page takes `repeat` for another clerk.

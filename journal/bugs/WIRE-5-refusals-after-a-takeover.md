@@ -13,3 +13,5 @@
 **Cost.** A call that was wrong from the start gets `no_answer` too, if it meets a takeover.
 
 **Tests.** `ForwarderTest.ACallThatMayHaveTakenEffectIsNeverRefused`, and `test_a_list_that_is_sent_again_is_answered_for_each_payment` in `tests/api/wiring_test.py`.
+
+**Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). Each test fails without its half of the fix.
