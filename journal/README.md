@@ -279,6 +279,7 @@ The file of a bug that is fixed in part says what is left.
 | [REC-11 to 15: the rules of SHEET-1 to 8 refused sound files, and let a total and a unit through](bugs/REC-11-second-round-of-the-readers-rules.md) | Fixed |
 | [REC-16: an earlier payment that had been withdrawn passed for a pair's own](bugs/REC-16-an-earlier-withdrawn-payment.md) | Fixed |
 | [REC-17: a retry that is over the line uses up the payment's reference](bugs/REC-17-a-refused-retry-uses-a-reference.md) | Open |
+| [REC-20 to 24: the fixes of REC-11 to 15 let other currencies, multiples, totals and shifted amounts through](bugs/REC-20-the-readers-third-round.md) | Fixed |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |

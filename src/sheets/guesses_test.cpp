@@ -12,10 +12,6 @@ namespace {
 
 const ReadOptions kLeavingOut{.leaves_out_bad_rows = true};
 
-std::string code_of(const std::string& file, const ReadOptions& options = {}) {
-  return failure(file, options).error.code;
-}
-
 TEST(Columns, TwoThatCouldHoldTheReferencesAreAskedAboutIfTheyDiffer) {
   const std::string top = "Invoice No,Ref,Type,Amount\n";
   EXPECT_THAT(read(top + "I-1,PO-7,draw,5"), ElementsAre(HasSubstr(R"("Ref" and "Invoice No")")));

@@ -38,6 +38,10 @@ inline ReadError failure(const std::string& file, const ReadOptions& options = {
   return sheet ? ReadError{{"accepted", ""}} : sheet.error();
 }
 
+inline std::string code_of(const std::string& file, const ReadOptions& options = {}) {
+  return failure(file, options).error.code;
+}
+
 inline auto is_bad(uint32_t row, const std::string& why) {
   return ::testing::FieldsAre(row, HasSubstr(why), ::testing::_);
 }

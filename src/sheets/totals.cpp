@@ -46,6 +46,7 @@ class Run {
     latest_alike_ = last + 2 == sums_.size() ? latest_alike_ + 1 : 1;
     last = sums_.size() - 1;
     ++since_total_;
+    latest_as_long_ = last_length_ == row.reference.size() ? latest_as_long_ + 1 : 1;
     last_length_ = row.reference.size();
   }
   void note_total() { since_total_ = 0; }
@@ -61,8 +62,9 @@ class Run {
   size_t batch_summed_by(const Summand& row) const {
     for (const size_t count : {std::min(since_total_, latest_alike_), latest_alike_}) {
       if (count > 1 && sums_.back() - sums_[sums_.size() - 1 - count] == row.amount.cents) {
-        return may_be_random_code(row) || ordinary_forms_.contains(form_of(row.reference)) ? 0
-                                                                                           : count;
+        return may_be_random_code(row, count) || ordinary_forms_.contains(form_of(row.reference))
+                   ? 0
+                   : count;
       }
     }
     return 0;
@@ -73,10 +75,11 @@ class Run {
 
  private:
   // Among codes of one length, any may happen to have a form of its own.
-  bool may_be_random_code(const Summand& row) const {
+  bool may_be_random_code(const Summand& row, size_t count) const {
     constexpr size_t kShortestCode = 6;
     const bool forms_vary = last_with_form_.size() >= std::clamp<size_t>(sums_.size() - 1, 2, 3);
-    return forms_vary && last_length_ >= kShortestCode && row.reference.size() == last_length_ &&
+    return forms_vary && latest_as_long_ >= std::min(count, sums_.size() - 1) &&
+           last_length_ >= kShortestCode && row.reference.size() == last_length_ &&
            row.reference.find(' ') == row.reference.npos;
   }
 
@@ -87,7 +90,7 @@ class Run {
     if (count == 1) return is_count && row.hint != Hint::none;
     const std::string form = form_of(row.reference);
     const auto same = last_with_form_.find(form);
-    const bool stands_out = !may_be_random_code(row) &&
+    const bool stands_out = !may_be_random_code(row, count) &&
                             (same == last_with_form_.end() || same->second + count < sums_.size());
     if (row.hint != Hint::none) return true;
     return stands_out && (!has_document_number(row.reference) ||
@@ -111,6 +114,7 @@ class Run {
   size_t latest_alike_ = 0;  // How many of the latest rows have one form.
   size_t since_total_ = 0;
   size_t last_length_ = 0;
+  size_t latest_as_long_ = 0;  // How many of the latest references have that length.
 };
 
 // Looks for the totals that stand under their rows, or else for those that stand over them.
@@ -161,13 +165,16 @@ bool is_total_of_a_period(std::string_view reference) {
   return RE2::FullMatch(fold(reference), kJoined, &period) && is_of_time(period);
 }
 
-// Of a reference that mentions a total: as "Total account 40001" and "C-1001 Total" are.
-// "Total 4417" and "A-3 lump sum" may be invoices.
+// Of a reference that mentions a total: as "Total account 40001" and "C-1001 Sum" are.
+// "Total 4417", "A-3 balance" and "A-3 Soma Ltd" may be invoices.
 bool is_total_of_a_name(std::string_view reference) {
-  static const RE2 kPlainWord(R"(tota(?:l|ux|al)|summe|razem|итого)");
   static const RE2 kOfAnInvoice(R"(\pL+:? \d+)");
-  const std::string text = fold(reference);
-  return RE2::PartialMatch(text, kPlainWord) && !RE2::FullMatch(text, kOfAnInvoice);
+  static const RE2 kOtherSense(
+      R"(\b(?:balance|saldo|solde|lump sum)\b|(\d) (?:[bc]/f|s[ou]mm?a \pL+))");
+  std::string text = fold(reference);
+  if (RE2::FullMatch(text, kOfAnInvoice)) return false;
+  RE2::GlobalReplace(&text, kOtherSense, R"(\1)");
+  return mentions_a_total(text);
 }
 
 // As "Balance from February" and "Saldo per 01.03.2027" are.

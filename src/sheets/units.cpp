@@ -33,6 +33,8 @@ constexpr std::string_view kMultipleSigns =
 constexpr std::string_view kMoneyWords =
     "(?:amount|draw|repay|account|facilit|loan|ledger|statement|report|figure|value|invoice|"
     "payment|limit|denominated|export|list)";
+constexpr std::string_view kOpensAnAside =
+    R"((?:unless|except|only|at|as|for|per|from|by|on|with)\b)";
 
 constexpr std::string_view kInOtherCurrency = "in another currency than dollars";
 constexpr std::string_view kInMultiples = "in thousands, millions or another multiple";
@@ -138,19 +140,56 @@ bool has_sign_of_letters(const std::string& text) {
   return RE2::PartialMatch(text, kLed, &sign) && currencies().signs.contains(sign);
 }
 
-// Whether the words around dollars say more than that, as in "Aus dollars" and "USD mil".
-bool qualifies_dollars(const std::string& before, const std::string& after) {
-  static const RE2 kPlain(
-      "the|whole|full|actual|exact|net|gross|u|s|us|united|states|american|currency");
-  static const RE2 kOfCurrency(R"(\S+ currency\b)");
-  static const RE2 kOtherAfter(
-      fmt::format(R"(^ *(?:in |x ?)?(?:units? of|minor|thous|mill?|cdn|can|{})\b)", kMultiples));
-  std::string rest = before;
-  RE2::Replace(&rest, kOfCurrency, "");
-  const auto is_plain = [](const std::string& term) {
+// A word that is a unit only beside the dollars, as in "USD mil" and "dollars Cdn". Past
+// punctuation it must stand alone, since "USD - Mill Road" and "USD, can include VAT" are remarks.
+bool has_unit_after_dollars(const std::string& text) {
+  static const RE2 kUnit(fmt::format(
+      R"((?:d[oó]ll?ar\pL*|usd|u\.s\.d\.?|us funds|us currency|\$))"
+      R"((?:[^\pL\d]*(?:in )?units? of\b|[ (]*{0}\b|[^\pL\d]+{0}\b *(?:$|[^\pL ]|{1})))",
+      fmt::format("(?:in |x ?)?(?:minor|thous|mill?|cdn|can|{})", kMultiples), kOpensAnAside));
+  return RE2::PartialMatch(text, kUnit);
+}
+
+// Turns "local currency (USD)" into "USD". The dollars must be all that is said of the currency,
+// unlike in "local currency (USD rate 1.08)". "Canadian currency ($)" is left as it is too.
+std::string with_currency_named(std::string text) {
+  static const RE2 kNamed(
+      R"(\b(?:(?:\pL+ )?currency[ :(,–-]+(?:usd|u\.?s\.? ?(?:dollars?|\$))|)"
+      R"((?:reporting|account|base|functional|transaction|document) currency[ :(,–-]+(?:dollars?|\$)))"
+      R"(( *(?:$|[)\]*|;,]|\.(?: |$)|unless\b)))");
+  static const RE2 kIsLed(R"(\b(?:in|en) currency\b)");
+  RE2::Replace(&text, kIsLed, "in the currency");
+  RE2::Replace(&text, kNamed, R"(usd\1)");
+  return text;
+}
+
+// Whether the words before dollars say more than that, as in "Aus dollars".
+bool qualifies_dollars(const std::string& before) {
+  static const RE2 kPlain("the|whole|full|actual|exact|net|gross|u|s|us|united|states|american");
+  return !std::ranges::all_of(terms_in(before), [](const std::string& term) {
     return RE2::FullMatch(term, kPlain) || is_of_time(term);
-  };
-  return !std::ranges::all_of(terms_in(rest), is_plain) || RE2::PartialMatch(after, kOtherAfter);
+  });
+}
+
+// Drops "and cents", "cents included" and the like, which say how exact dollars are.
+std::string without_remarks_on_cents(std::string text) {
+  static const RE2 kRemark(
+      R"((?:\b(?:and|with|without|no|incl\pL*\.?|excl\pL*\.?|rounded to(?: whole)?|\d\d?)|&) cents\b|)"
+      R"(\bcents (?:are |is |not )*(?:included|omitted|dropped|ignored|rounded|truncated)\b)");
+  RE2::GlobalReplace(&text, kRemark, "");
+  return text;
+}
+
+// In a note about amounts these words give a multiple wherever they stand. A needless refusal
+// costs a clerk one cell, and a multiple that is missed draws the wrong money.
+bool has_multiple_of_amounts(const std::string& text) {
+  static const RE2 kOfAmounts(R"(\b(?:amounts?|figures|values|sums|usd|dollars?)\b|\$)");
+  static const RE2 kMultiple(
+      R"(\b(?:hundreds|thousands|millions|billions|lakhs|crores|cents|pennies|)"
+      R"((?:minor|smallest)(?: currency)? units?|nearest (?:thousand|million)|)"
+      R"((?:divided|multiplied|scaled) by (?:a |one )?(?:1[,.' ]?0+|hundred|thousand|million))\b|)"
+      R"(\bin 1(?:[,.' ]?0)+ ?(?:us|dollar|\$))");
+  return RE2::PartialMatch(text, kOfAmounts) && RE2::PartialMatch(text, kMultiple);
 }
 
 std::string only_words_of(std::string text) {
@@ -164,11 +203,12 @@ std::string only_words_of(std::string text) {
 // short and does not begin as a remark does. "Amounts in red are overdue" is a remark.
 bool states_unknown_unit(const std::string& text) {
   static const RE2 kStated(
-      R"(\b(amounts?|figures|values|sums|beträge|montants|importes|importi|bedragen))"
-      R"((?: (?:are|is|shown|stated|given|expressed|reported))* (?:in|en) ((.+?))"
-      R"((?:$|(?:[,;:|]| [-–] |\. \pL+ \pL+ | (?:unless|except|only|at|as|for|per|from|by|on|with)\b).*)))");
+      fmt::format(R"(\b(amounts?|figures|values|sums|beträge|montants|importes|importi|bedragen))"
+                  R"((?: (?:are|is|shown|stated|given|expressed|reported))* (?:in|en) ((.+?))"
+                  R"((?:$|(?:[,;:|]| [-–] |\. \pL+ \pL+ | {}).*)))",
+                  kOpensAnAside));
   static const RE2 kDollars(
-      R"((.*?)(?:\b(?:d[oó]ll?ar\pL*|usd|u s d|us funds|us currency)\b|\$)(.*))");
+      R"((.*?)(?:\b(?:d[oó]ll?ar\pL*|usd|u s d|us funds|us currency)\b|\$).*)");
   static const RE2 kNoun(R"(\b(?:units?|currency|currencies)\b)");
   static const RE2 kVerb(R"(\b(?:are|is|were|have|will|should|must)\b)");
   static const RE2 kRemark(
@@ -177,15 +217,15 @@ bool states_unknown_unit(const std::string& text) {
   std::string subject;
   std::string rest;
   std::string phrase;  // The start of the rest.
-  if (!RE2::PartialMatch(text, kStated, &subject, &rest, &phrase)) return false;
+  if (!RE2::PartialMatch(with_currency_named(text), kStated, &subject, &rest, &phrase))
+    return false;
   if (std::ranges::all_of(terms_in(phrase), is_of_time)) return false;
   const std::string ending = only_words_of(phrase);
   if (ending == "units" || RE2::PartialMatch(ending, kVerb)) return false;
   std::string before;
-  std::string after;
-  if (RE2::FullMatch(only_words_of(rest), kDollars, &before, &after) &&
+  if (RE2::FullMatch(only_words_of(rest), kDollars, &before) &&
       before.size() <= ending.size() + 1) {
-    return qualifies_dollars(before, after);
+    return qualifies_dollars(before) || has_unit_after_dollars(rest);
   }
   return RE2::PartialMatch(ending, kNoun) ||
          (subject != "amount" && !RE2::FullMatch(ending, kRemark));
@@ -274,9 +314,9 @@ std::optional<std::string_view> unit_in_note(std::string_view whole) {
       R"(\b(?:amounts?|figures|values|usd)[ :(]*[x×] ?1[,.' ]?00|)"
       R"((?:^|[^\d ]) *(?:тыс|млн)(?:\PL|яч))");
   static const RE2 kBareNumber(R"(-?[\d.,'$ ]*(?:[1-9]|0[.,]0)[\d.,'$ ]*)");
-  const std::string text = fold(note);
+  const std::string text = without_remarks_on_cents(fold(note));
   if (RE2::FullMatch(text, kBareNumber)) return std::nullopt;
-  if (RE2::PartialMatch(text, kMultiple)) return kInMultiples;
+  if (RE2::PartialMatch(text, kMultiple) || has_multiple_of_amounts(text)) return kInMultiples;
   std::string labelled;
   if ((RE2::PartialMatch(text, kLabelled, &labelled) && is_not_dollars(labelled)) ||
       RE2::PartialMatch(text, kSign) || names_currency(note, false) ||
