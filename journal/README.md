@@ -126,7 +126,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [figures-of-release-0.1](figures-of-release-0.1.md) | The figures that were published with 0.1, with unlimited provers | A record. [Today's](../docs/performance.md) replace them |
 | [figures-of-release-0.2](figures-of-release-0.2.md) | The quarter-end as it was published with 0.2, on a shared feed | A record |
 | [twenty-thousand-again](twenty-thousand-again.md) | Win back format 2's rate by batch sums, coding that gives way, and a quicker table of keys | The changes do. The figures are those of 0.2 |
-| [cost-of-the-fixes](cost-of-the-fixes.md) | Time the peak on 0.3 and with the fixes of 0.4 | A record. The runs with the fixes failed, so their cost is unknown |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | Time the peak on 0.3 and with the fixes of 0.4 | A record. They take 10 to 18% more CPU time, and add 0.4 s near a limit |
 
 ## Bugs
 
@@ -280,6 +280,9 @@ The file of a bug that is fixed in part says what is left.
 | [REC-16: an earlier payment that had been withdrawn passed for a pair's own](bugs/REC-16-an-earlier-withdrawn-payment.md) | Fixed |
 | [REC-17: a retry that is over the line uses up the payment's reference](bugs/REC-17-a-refused-retry-uses-a-reference.md) | Open |
 | [REC-20 to 24: the fixes of REC-11 to 15 let other currencies, multiples, totals and shifted amounts through](bugs/REC-20-the-readers-third-round.md) | Fixed |
+| [REC-25: a draw-and-pay was tried again as two loose requests if a file once had its halves as two rows](bugs/REC-25-two-rows-that-became-a-pair.md) | Fixed |
+| [REC-26: a lost answer to Try again on a corrected row asked afresh twice](bugs/REC-26-a-retry-that-named-no-receipt.md) | Fixed |
+| [REC-28 and 30: `pledger import` gave up at a restart, and called a row failed that was pending](bugs/REC-28-imports-that-gave-up.md) | Fixed |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |

@@ -1,6 +1,6 @@
 // Getting a clerk's orders to the wallet, in the order of entry, and reading what became of them.
 // An order makes a list of requests, its parts: a draw and its payment, or else just one.
-import { call, get, isSignedInAs, pause } from "./api.js";
+import { call, get, isSignedInAs, newestEntry, pause } from "./api.js";
 import { isOpen } from "./standing.js";
 
 const queues = new Map(); // By clerk: a promise that settles once the last order has an answer.
@@ -26,6 +26,14 @@ async function send(order) {
   return pay ? [draw, pay] : [draw];
 }
 
+// A retry must name the answer that it follows, or sending it twice would ask afresh twice. Where
+// the clerk saw no receipt, that is the wallet's newest answer, if it has given any.
+async function withRetryBound(order) {
+  if (!order.try_again || (order.after_receipt ?? null) !== null) return order;
+  const { position } = await newestEntry();
+  return { ...order, try_again: position !== undefined, after_receipt: position };
+}
+
 // Sending an order twice enters it once, so it is sent until the wallet answers. After a lost
 // answer the wallet calls it a repeat, though it may be new. What the wallet held before the first
 // try tells the two apart.
@@ -39,6 +47,7 @@ async function sendUntilAnswered(clerk, order, onTrouble) {
     let isSent = false;
     try {
       if (!isSignedInAs(clerk)) continue;
+      order = await withRetryBound(order);
       before ??= await Promise.all(operations.map((operation) => find(operation, order.ref)));
       if (!isSignedInAs(clerk)) continue;
       isSent = true;

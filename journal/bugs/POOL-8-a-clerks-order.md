@@ -29,7 +29,7 @@ Two more seeds had a resumption tried again, and committed, ahead of the stop th
 and a file's stops and resumptions wait for earlier single ones.
 
 **Cost.** These are from `planning_bench` on the workloads of [note-choice.md](../note-choice.md), with the default seed, before and after all of POOL-8 to POOL-14.
-Cells are the p99, p99.9 and maximum in seconds. They were not measured on real processes.
+Cells are the p99, p99.9 and maximum in seconds. [The cost of the fixes](../cost-of-the-fixes.md) has runs on real processes.
 
 | Traffic | Before | After |
 | --- | --- | --- |

@@ -28,7 +28,7 @@ NETWORK = """
 
 
 class OfflineTest(ClerkCase):
-    exporters = 4
+    exporters = 5
     banks = 2
 
     def start_as(self, party: str) -> None:
@@ -37,6 +37,20 @@ class OfflineTest(ClerkCase):
 
     def set_network(self, name: str, value: object) -> None:
         self.page.driver.execute_script("window[arguments[0]] = arguments[1]", name, value)
+
+    def test_a_lost_answer_to_trying_a_corrected_row_again_makes_one_round(self) -> None:
+        page, file = self.page, self.folder / "rows.csv"
+        self.start_as("exporter-0005")
+        for amount in (2_000_000, 3_000_000):
+            file.write_text(f"Reference,Operation,Amount\nCHANGED,draw,{amount}\n")
+            self.command("import", file, exits=2)
+        page.go("Upload")
+        page.click("See why")
+        self.set_network("loseAnswer", True)
+        page.click("Try again CHANGED")
+        page.agree()
+        self.expect_answer("CHANGED.*Refused")
+        self.assertEqual(len(self.api()("showHistory", search="CHANGED")["entries"]), 2)
 
     def test_entries_reach_the_wallet_in_the_order_that_they_were_typed(self) -> None:
         page = self.page

@@ -18,6 +18,7 @@ using nlohmann::json;
 constexpr std::chrono::minutes kTimeout{5};          // Time for the longest statement.
 constexpr size_t kMaxAnswerBytes = size_t{2} << 30;  // Room for the longest statement.
 constexpr std::chrono::milliseconds kPause{250};
+constexpr std::chrono::milliseconds kLongestPause{2000};
 // A proxy in front of a group hangs up on its callers while the group changes its leader.
 constexpr std::chrono::seconds kPatienceToConnect{10};
 
@@ -126,27 +127,35 @@ Result<> ApiClient::bind_retry(json& order) const {
   });
 }
 
-Result<> ApiClient::check_release() const {
+Result<net::HttpResponse> ApiClient::send_patiently(const net::HttpRequest& request,
+                                                    const OnDelay& on_delay,
+                                                    bool was_reached) const {
   const auto give_up_at = std::chrono::steady_clock::now() + kPatienceToConnect;
-  for (bool reached = false;; std::this_thread::sleep_for(kPause)) {
-    const Result<json> session = get("/v1/session");
-    if (session) {
-      if (series_of(session->value("release", "")) >= series_of(release())) return {};
-      return fail("old_wallet",
-                  fmt::format("the wallet runs an earlier release than this command's {}, so "
-                              "nothing was entered. Restart the wallet to upgrade it",
-                              release()));
-    }
-    reached = reached || session.error().code != "unreachable";
-    if (!is_passing(session.error()) ||
-        (!reached && std::chrono::steady_clock::now() >= give_up_at)) {
-      return fail(session.error());
-    }
+  for (auto pause = kPause;; pause = std::min(2 * pause, kLongestPause)) {
+    Result<net::HttpResponse> response = send(request);
+    if (response && response->status < 400) return response;
+    const Error error = response.and_then(read_response).error();
+    // Room among the pending may take an approver, and so days.
+    if (!is_passing(error) || error.code == "too_many_pending") return response;
+    was_reached = was_reached || error.code != "unreachable";
+    if (!was_reached && std::chrono::steady_clock::now() >= give_up_at) return response;
+    if (on_delay) on_delay(error.message);
+    std::this_thread::sleep_for(pause);
   }
 }
 
-Result<json> ApiClient::enter(const json& order,
-                              const std::function<void(std::string_view)>& on_delay,
+Result<> ApiClient::check_release() const {
+  const Result<json> session =
+      send_patiently({.method = "GET", .target = "/v1/session"}, {}, false).and_then(read_response);
+  PLEDGER_TRY(session);
+  if (series_of(session->value("release", "")) >= series_of(release())) return {};
+  return fail("old_wallet",
+              fmt::format("the wallet runs an earlier release than this command's {}, so "
+                          "nothing was entered. Restart the wallet to upgrade it",
+                          release()));
+}
+
+Result<json> ApiClient::enter(const json& order, const OnDelay& on_delay,
                               const std::string& path) const {
   json sent = order;
   Begun begun;

@@ -12,6 +12,8 @@ namespace pledger::service {
 // An error reply comes back as an Error with the API's own code.
 class ApiClient {
  public:
+  using OnDelay = std::function<void(std::string_view why)>;
+
   static Result<ApiClient> open(const std::filesystem::path& login_file);
 
   Result<nlohmann::json> get(const std::string& target) const { return call("GET", target, {}); }
@@ -23,6 +25,10 @@ class ApiClient {
                               const nlohmann::json& body) const;
   // For bodies that are not JSON. Any status is a response.
   Result<net::HttpResponse> send(net::HttpRequest request) const;
+  // For a request that does nothing twice. It is sent again through a restart or a takeover, but
+  // only for some seconds if the wallet has never been reached.
+  Result<net::HttpResponse> send_patiently(const net::HttpRequest& request, const OnDelay& on_delay,
+                                           bool was_reached) const;
 
   // Fails with `old_wallet` if the wallet runs an earlier release than this program. It is for
   // calls that such a wallet would take, and mean something else by. It is as patient as `enter`.
@@ -33,8 +39,7 @@ class ApiClient {
   // tells `on_delay` why it is still waiting. It gives up only if it has not reached the wallet
   // once in its first seconds. However often it sends `try_again`, that asks afresh at most once.
   // Another `path` may enter several requests, and then has one `status` for all.
-  Result<nlohmann::json> enter(const nlohmann::json& order,
-                               const std::function<void(std::string_view)>& on_delay = {},
+  Result<nlohmann::json> enter(const nlohmann::json& order, const OnDelay& on_delay = {},
                                const std::string& path = "/v1/requests") const;
 
  private:

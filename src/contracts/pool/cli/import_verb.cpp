@@ -41,8 +41,22 @@ Result<Bytes> read_within_limit(const std::string& file) {
   return read_file(file);
 }
 
-Result<net::HttpResponse> send_file(const Caller& caller, std::string path,
-                                    const ImportOptions& options, const Bytes& content) {
+// Once the wallet has answered, its being away only delays the command.
+Result<net::HttpResponse> outlast_restarts(const Caller& caller, const net::HttpRequest& request) {
+  std::string shown;
+  const auto say = [&](std::string_view why) {
+    if (std::exchange(shown, why) != why) fmt::print(stderr, "{}\n", why);
+  };
+  return caller.api.send_patiently(request, say, true);
+}
+
+Result<json> look_up(const Caller& caller, const std::string& target) {
+  return outlast_restarts(caller, {.method = "GET", .target = target})
+      .and_then(service::read_response);
+}
+
+net::HttpRequest request_with_file(std::string path, const ImportOptions& options,
+                                   const Bytes& content) {
   std::vector<std::pair<std::string, std::string>> query = {
       {"name", std::filesystem::path(options.file).filename()},
       {"decimal", options.decimal},
@@ -55,10 +69,10 @@ Result<net::HttpResponse> send_file(const Caller& caller, std::string path,
   for (const auto& option : sheets::kMappingOptions) {
     query.emplace_back(option.name, options.read.mapping.*option.value);
   }
-  return caller.api.send({.method = "POST",
-                          .target = service::with_query(std::move(path), query),
-                          .headers = {{"Content-Type", "application/octet-stream"}},
-                          .body = content});
+  return {.method = "POST",
+          .target = service::with_query(std::move(path), query),
+          .headers = {{"Content-Type", "application/octet-stream"}},
+          .body = content};
 }
 
 Result<json> answer_to_file(const net::HttpResponse& response) {
@@ -79,19 +93,15 @@ Result<json> preview_here(const ImportOptions& options, const Bytes& content) {
 Result<json> preview(const Result<Caller>& caller, const ImportOptions& options,
                      const Bytes& content) {
   const auto response = caller.and_then([&](const Caller& wallet) {
-    return send_file(wallet, "/v1/import-previews", options, content);
+    return wallet.api.send(request_with_file("/v1/import-previews", options, content));
   });
   const bool was_read = response && (response->status == 200 || response->status == 422);
   return was_read ? answer_to_file(*response) : preview_here(options, content);
 }
 
 Result<json> upload(const Caller& caller, const ImportOptions& options, const Bytes& content) {
-  return send_file(caller, "/v1/imports", options, content)
-      .and_then(answer_to_file)
-      .map_error([](Error error) {
-        if (service::is_passing(error)) error.message += ". Importing again does nothing twice";
-        return error;
-      });
+  return outlast_restarts(caller, request_with_file("/v1/imports", options, content))
+      .and_then(answer_to_file);
 }
 
 std::string path_of(const json& import) { return "/v1/imports/" + text_of(import, "id"); }
@@ -103,7 +113,6 @@ bool is_success(const json& import) {
              [&](const char* count) { return import.value(count, 0) == 0; });
 }
 
-// The wallet has the whole file, so its being away only delays this.
 Result<json> watch(const Caller& caller, json import) {
   std::string shown;
   for (int idle_looks = 0; import["pending"] != 0; ++idle_looks) {
@@ -114,9 +123,9 @@ Result<json> watch(const Caller& caller, json import) {
     }
     if (import["awaiting_approval"] != 0 && idle_looks >= kLooksWithoutProgress) break;
     std::this_thread::sleep_for(kBetweenLooks);
-    const auto newer = caller.api.get(path_of(import));
-    if (!newer && !service::is_passing(newer.error())) return newer;
-    if (newer) import.update(*newer);
+    const auto newer = look_up(caller, path_of(import));
+    PLEDGER_TRY(newer);
+    import.update(*newer);
   }
   return import;
 }
@@ -125,14 +134,21 @@ Result<json> try_again(const Caller& caller, const std::vector<std::string>& kin
   if (is_success(import)) return import;
   const std::string target =
       service::with_query(path_of(import) + "/retry", {{"rows", absl::StrJoin(kinds, ",")}});
-  const auto retry = caller.api.call("POST", target, json::object());
+  // Sent twice, this could try a row twice. So a wallet that is away ends the command.
+  const auto retry = caller.api.call("POST", target, json::object()).map_error([](Error error) {
+    if (service::is_passing(error)) {
+      error.message += ". The rows may have been tried again: import without --try-again to see";
+    }
+    return error;
+  });
   if (!retry && retry.error().code == "no_change") return import;
   PLEDGER_TRY(retry);
   const auto watched = watch(caller, *retry);
-  const auto newer = watched.and_then([&](const json&) { return caller.api.get(path_of(import)); });
+  const auto newer =
+      watched.and_then([&](const json&) { return look_up(caller, path_of(import)); });
   PLEDGER_TRY(newer);
   import.update(*newer);
-  return import;
+  return watch(caller, std::move(import));  // A row may have just been approved.
 }
 
 Result<> save_result(const Caller& caller, const json& import, const std::string& file) {
@@ -141,9 +157,9 @@ Result<> save_result(const Caller& caller, const json& import, const std::string
   for (const std::string known : {"csv", "xlsx"}) {
     if (absl::EndsWithIgnoreCase(file, "." + known)) format = known;
   }
-  const auto response = caller.api.send(
-      {.method = "GET",
-       .target = service::with_query(path_of(import) + "/result", {{"format", format}})});
+  const auto response = outlast_restarts(
+      caller, {.method = "GET",
+               .target = service::with_query(path_of(import) + "/result", {{"format", format}})});
   PLEDGER_TRY(response);
   if (response->status != 200) PLEDGER_TRY(service::read_response(*response));
   return write_file(file, response->body, Access::owner_only);
@@ -151,7 +167,7 @@ Result<> save_result(const Caller& caller, const json& import, const std::string
 
 Result<> report(const Caller& caller, const json& import) {
   if (!is_success(import)) {
-    const auto setbacks = caller.api.get(path_of(import) + "/setbacks");
+    const auto setbacks = look_up(caller, path_of(import) + "/setbacks");
     PLEDGER_TRY(setbacks);
     for (const json& row : (*setbacks)["rows"]) {
       fmt::print(stderr, "row {}: {}\n", text_of(row, "row"), describe(row));
