@@ -1,4 +1,4 @@
-# MONEY-9: an acceptance can commit after a stop that release 0.3 sent (open)
+# MONEY-9: an acceptance can commit after a stop that release 0.3 sent
 
 **Found by** tracing a lead of the second tester of the fixes of who wires, whose random runs had 7 acceptances after a stop in the round that spanned an upgrade.
 
@@ -10,8 +10,19 @@ Two other stories kept their order: a stop that is entered singly behind a file 
 
 **Cause.** Release 0.3 saved the attempts of acceptances, but not of stops.
 
-**Considered, and not built.** The upgrade could list every pending stop as on its way. A stop that 0.3 had not sent would then overtake its own clerk's acceptances, the earlier rows of its file and an earlier resumption. That is likelier than this bug.
+**Fix.** After any start, `Admission::resume_switches` gives stops and resumptions their turns before any acceptance. A stop whose turn has come counts as sent, so it follows the acceptances that may be on their way, and all others follow it.
+A stop that must wait for its own clerk's or file's unsent acceptance, or for a resumption, keeps its place. The same rule covers an image that has a stop, but is from before it was sent.
 
-**How to avoid it.** Let a bank's stops and acceptances be answered before upgrading its wallet. One clerk is still told to wire each acceptance.
+| Other option | Why not |
+| --- | --- |
+| List every pending stop as on its way | One that 0.3 had not sent would overtake its own clerk's acceptances, the earlier rows of its file and an earlier resumption. Not built |
+| Send nothing until the old roots have expired | An idle ledger makes no seals, so they may never expire. Not built |
+| Let a stop wait for its clerk's acceptances that were sent, as it does in a running wallet | This was built first. Release 0.3 did not wait for those, so a file's acceptance could still go while its stop was on its way |
 
-**Test.** `StopsAcrossRestarts.NoAcceptanceCommitsAfterAStopThatTheLastReleaseSent` is expected to fail.
+**Cost.** After a restart, a colleague's acceptance that was entered before a stop and was in no proof yet is refused. Without a restart it might have got through.
+
+**What no fix can reach.** If 0.3 sent both the acceptance and the stop, both are valid transactions that have left the wallet, and the ledger takes them in either order. One clerk is still told to wire each acceptance.
+Release 0.3 also let a single stop pass its own clerk's acceptance that was waiting for a cut. The store does not show whether it had sent that stop, so the clerk's order is kept.
+
+**Tests.** `StopsAcrossRestarts.NoAcceptanceCommitsAfterAStopThatTheLastReleaseSent` failed before, and `LineOrder.AStopThatMayHaveBeenSentFollowsOnlyTheAcceptancesThatMayHaveBeen` failed with the first try.
+`AStopThatCannotHaveBeenSentKeepsItsPlaceAcrossARestart` guards against the first option.

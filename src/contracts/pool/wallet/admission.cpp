@@ -19,6 +19,7 @@ bool is_bank(const wallet::Follower& follower, MemberId id) {
 }  // namespace
 
 void Admission::on_entered(const wallet::RecordView& record, bool was_sent) {
+  resume_switches();
   // The last of a line's stops and resumptions decides, so one whose turn has come goes first.
   if (is_switch(from_wallet(record->request().operation))) advance();
   const Ticket ticket = record->ticket();
@@ -78,6 +79,7 @@ void Admission::on_settled(const wallet::RequestRecord& record) {
 
 void Admission::advance() {
   if (!host_.ready()) return;
+  resume_switches();
   while (!outdated_.empty()) {
     const MemberId other = outdated_.extract(outdated_.begin()).value();
     const auto queue = queues_.find(other);
@@ -86,6 +88,39 @@ void Admission::advance() {
       continue;
     }
     for (const Rank rank : std::set(queue->second.waiting())) take_turn(order_.ticket_at(rank));
+  }
+}
+
+// Release 0.3 listed no stop as on its way, and an image may be older than the listing. So after a
+// start, a stop whose turn has come counts as sent, before any acceptance takes its turn.
+void Admission::resume_switches() {
+  if (!host_.ready() || std::exchange(has_resumed_, true)) return;
+  std::vector<const Queued*> switches;
+  std::map<MemberId, LineQueue> lines;
+  for (const auto& [ticket, queued] : queued_) {
+    const LineQueue& queue = queues_.at(queued.other);
+    const LineQueue::Item& item = queue.at(queued.rank);
+    if (!is_switch(item.request.operation) || item.stage != Stage::waiting) continue;
+    switches.push_back(&queued);
+    lines.try_emplace(queued.other, queue);
+  }
+  // Release 0.3 did not wait for the acceptances that it had sent. The gate does that now.
+  for (const auto& [ticket, queued] : queued_) {
+    const bool is_acceptance = queued.record->request().operation == to_wallet(Operation::accept);
+    if (is_acceptance && stop_gate_.was_sent(ticket) && lines.contains(queued.other)) {
+      lines.at(queued.other).erase(queued.rank);
+    }
+  }
+  std::ranges::sort(switches, {}, &Queued::rank);
+  for (const Queued* queued : switches) {
+    LineQueue& line = lines.at(queued->other);
+    if (line.turn_of(book_, queued->rank).must_wait) continue;
+    set_stage(queued->record->ticket(), Stage::going);
+    line.put(book_, queued->rank, queues_.at(queued->other).at(queued->rank));
+    if (line.at(queued->rank).request.operation == Operation::stop) {
+      stop_gate_.count_as_sent(*queued->record);
+    }
+    admit_(queued->record, false);
   }
 }
 

@@ -22,7 +22,7 @@ class Admission {
   using Admit = Callback<const wallet::RecordView&, bool /*is_kept_back*/>;
 
   Admission(wallet::Host& host, const LineBook& book, const EntryOrder& order, Pairs& pairs,
-            const StopGate& stop_gate, Admit admit)
+            StopGate& stop_gate, Admit admit)
       : host_(host),
         book_(book),
         order_(order),
@@ -70,6 +70,7 @@ class Admission {
   void withdraw_held_draw(const Pairs::Link& link);
   bool is_queued_and_approved(wallet::Ticket ticket) const;
   void set_stage(wallet::Ticket ticket, Stage stage);
+  void resume_switches();
   void take_turn(wallet::Ticket ticket);
   void dequeue(wallet::Ticket ticket);
 
@@ -77,12 +78,13 @@ class Admission {
   const LineBook& book_;
   const EntryOrder& order_;
   Pairs& pairs_;
-  const StopGate& stop_gate_;
+  StopGate& stop_gate_;
   Admit admit_;
   std::map<wallet::Ticket, Queued> queued_;
   std::map<MemberId, LineQueue> queues_;
   std::set<MemberId> with_waiting_;  // Queues that may have a request waiting.
   std::set<MemberId> outdated_;      // Those of them for `advance` to look at.
+  bool has_resumed_ = false;
   Lifetime lifetime_;
 };
 

@@ -263,8 +263,42 @@ std::vector<int64_t> distances_across_restart(bool is_stop_listed) {
 // Release 0.3 saved nothing of a stop's attempt, so the test erases what this release saves.
 TEST(StopsAcrossRestarts, NoAcceptanceCommitsAfterAStopThatTheLastReleaseSent) {
   EXPECT_THAT(distances_across_restart(true), Each(::testing::Le(0)));
-  const std::vector<int64_t> distances = distances_across_restart(false);
-  testing::expect_known_bug("MONEY-9", [&] { EXPECT_THAT(distances, Each(::testing::Le(0))); });
+  EXPECT_THAT(distances_across_restart(false), Each(::testing::Le(0)));
+}
+
+// Release 0.3 sent a single stop without waiting for its clerk's acceptance.
+TEST_F(LineOrder, AStopThatMayHaveBeenSentFollowsOnlyTheAcceptancesThatMayHaveBeen) {
+  std::vector orders{answer(accept, paid("A", 10)), answer(accept, paid("B", 10)),
+                     send(stop, "S", 0, kMill)};
+  orders[2].clerk = orders[1].clerk;
+  world.set_health(FakeNetwork::Health::silent);
+  ASSERT_TRUE(alder->enter_file({orders[0]}, {}, {}));
+  world.loop.run_for(3s);
+  alder.enter(orders[1]);
+  world.loop.run_for(3s);
+  alder.enter(orders[2]);
+  alder->store().erase("on_their_way.1", wallet::ordered_key(alder->pending().begin()->first));
+  alder->store().when_durable([] {});
+  world.loop.run_for(1s);
+  alder.cut_power_and_restart();
+  world.set_health(FakeNetwork::Health::up);
+  rest();
+  EXPECT_THAT(outcomes(alder, {orders[1], orders[2]}), Each(committed));
+  EXPECT_THAT(distances_from_stop(alder, {orders[1]}), ElementsAre(::testing::Lt(0)));
+  EXPECT_EQ(line().paid_out, Amount{10});
+}
+
+TEST_F(LineOrder, AStopThatCannotHaveBeenSentKeepsItsPlaceAcrossARestart) {
+  const std::vector rows{answer(accept, paid("A", 10)), answer(accept, paid("B", 10)),
+                         send(stop, "S", 0, kMill)};
+  ASSERT_TRUE(alder->enter_file({held(rows[0]), rows[1], rows[2]}, {}, {}));
+  rest();
+  alder.cut_power_and_restart();
+  alder.wait_until_ready();
+  rest();
+  approve(alder, rows[0]);
+  rest();
+  EXPECT_THAT(outcomes(alder, rows), Each(committed));
 }
 
 // The ledger knows no lines, and a wallet cannot know what another store has sent.

@@ -21,6 +21,10 @@ void StopGate::on_entered(const wallet::RequestRecord& record) {
   remember({record.request().to.value(), false, record.ticket()});
 }
 
+void StopGate::count_as_sent(const wallet::RequestRecord& stop) {
+  remember({stop.request().to.value(), true, stop.ticket()});
+}
+
 std::vector<wallet::Ticket> StopGate::on_settled(wallet::Ticket ticket) {
   const auto row = from_earlier_run_.extract(ticket);
   if (!row) return {};

@@ -25,6 +25,8 @@ class StopGate {
   explicit StopGate(wallet::Host& host) : host_(host) {}
   Result<> load();
   void on_entered(const wallet::RequestRecord& record);
+  // For a stop that an earlier run may have sent, though the store does not list it.
+  void count_as_sent(const wallet::RequestRecord& stop);
   // Returns the stops that an earlier run may have sent, and whose wait this ends.
   std::vector<wallet::Ticket> on_settled(wallet::Ticket ticket);
 
