@@ -254,6 +254,38 @@ TEST_F(PairedAtTwoCopies, ADrawThatAwaitsApprovalIsWithdrawnIfItsPaymentFailsEls
   EXPECT_EQ(state_of("draw", "F")["status"], "rejected");
 }
 
+TEST_F(PairedAtTwoCopies, ADrawThatIsBeingProvedIsWithdrawnIfItsPaymentFailsElsewhere) {
+  enter_at_other({pool::Operation::pay});
+  loop.run_for(900ms);
+  ASSERT_EQ(draw_and_pay(pair("F", "500"), 0).status, 202);
+  EXPECT_EQ(drawn(), "300.00");
+  EXPECT_EQ(state_of("draw", "F")["status"], "rejected");
+}
+
+// The first row may take all the room, so the pair waits for its approver.
+TEST_F(PairedAtTwoCopies, ADrawThatWaitsInAFileIsWithdrawnIfItsPaymentFailsElsewhere) {
+  require_approval_above("600");
+  import("ref,type,amount,to\nfirst,draw,700,\nF,draw-and-pay,500,alder\n");
+  ASSERT_EQ(state_of("draw", "F")["status"], "pending");
+  fail_at_other({pool::Operation::pay});
+  ASSERT_EQ(decide("approver", "reject", draw("first", "700")).status, 200);
+  EXPECT_EQ(drawn(), "300.00");
+  EXPECT_EQ(state_of("draw", "F")["status"], "rejected");
+}
+
+TEST_F(PairedAtTwoCopies, ARestartDoesNotForgetThatADrawHasLostItsPayment) {
+  enter_at_other({pool::Operation::pay});
+  loop.run_for(900ms);
+  ASSERT_EQ(draw_and_pay(pair("F", "500"), 0).status, 202);
+  ASSERT_TRUE(loop.run_until([&] { return !storage->list("unpaid_draws.1", {})->empty(); }, 5s));
+  ASSERT_EQ(state_of("draw", "F")["status"], "pending");
+  cut_power_and_restart();
+  wait_until_ready();
+  EXPECT_EQ(drawn(), "300.00");
+  loop.run_for(10s);
+  EXPECT_TRUE(storage->list("unpaid_draws.1", {})->empty());
+}
+
 TEST_F(PairedAtTwoCopies, ADrawOnItsWayDoesNotCommitAloneIfItsPaymentFailsElsewhere) {
   enter_at_other({pool::Operation::pay});
   ASSERT_EQ(draw_and_pay(pair("F", "500"), 0).status, 202);

@@ -62,6 +62,8 @@ void Admission::on_settled(const wallet::RequestRecord& record) {
   const Pairs::Link* own = pairs_.link_of(record.ticket());
   if (own != nullptr && own->stage == Pairs::Stage::drawing && !is_paid(*own, record.state())) {
     withdraw_held_draw(*own);
+    const bool is_last = pairs_.links_to(own->draw).back().pay == own->pay;
+    if (own->bank && is_last && queued_.contains(own->draw)) pairs_.on_unpaid(own->draw);
   }
   for (const Pairs::Link& link : pairs_.links_to(record.ticket())) {
     const auto queued = queued_.find(link.pay);
@@ -222,6 +224,7 @@ bool Admission::must_fit(Ticket ticket) const {
 }
 
 std::optional<Outcome> Admission::refusal_of(Ticket ticket) const {
+  if (pairs_.unpaid().contains(ticket)) return Outcome::withdrawn;
   const Queued& queued = queued_.at(ticket);
   return refusal_on_line(book_, queues_.at(queued.other).at(queued.rank).request);
 }

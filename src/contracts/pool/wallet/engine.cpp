@@ -258,6 +258,7 @@ void Engine::on_settled(const wallet::RequestRecord& record) {
 std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& head,
                                                      std::span<const wallet::Draft::Id> young) {
   admission_->advance();
+  withdraw_unpaid_draws();
   const notes::KeyNumber key_number = host_->follower().self()->key_number();
   std::optional<Job> job = planner().renew(holdings_->under_keys_before(key_number));
   if (!job) job = planner_.next(head.registry(), host_->cores(), young);
@@ -292,6 +293,16 @@ void Engine::confirm(const Job& job) {
     planner_.on_confirmed(mark);
     host_->wake();
   }));
+}
+
+// One that is in a job is withdrawn at the job's review, unless it has been sent.
+void Engine::withdraw_unpaid_draws() {
+  save_rulings();  // A refusal that the planner has fixed stands.
+  for (const wallet::Ticket ticket : pairs_->unpaid()) {
+    const wallet::RecordView draw = records_.at(ticket);
+    if (draw->saved.ruling || draw->state().outcome) continue;
+    if (!planner_.has_job(order_->rank_of(ticket))) admission_->refuse(draw, Outcome::withdrawn);
+  }
 }
 
 // Later requests are judged without these, so a file's order and the reserve depend on them.

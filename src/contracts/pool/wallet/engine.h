@@ -94,6 +94,7 @@ class Engine final : public wallet::Contract {
   wallet::Review review_on_lines(wallet::Draft::Id draft);
   void move_notes(ledger::Position position, const Effects& effects);
   void add_note(const plan::Piece& piece);
+  void withdraw_unpaid_draws();
   void save_rulings();
   void save_places();
   wallet::Draft draft_of(const plan::Job& job, const wallet::SealView& head) const;

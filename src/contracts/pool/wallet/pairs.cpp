@@ -12,6 +12,7 @@ using wallet::Ticket;
 
 constexpr std::string_view kLinksTable = "payment_links.1";  // By the payment's ticket.
 constexpr std::string_view kHalvesTable = "pairs.1";         // By reference, operation and round.
+constexpr std::string_view kUnpaidTable = "unpaid_draws.1";  // By ticket.
 // Release 0.3 kept the payment of each pair that was under way, by its reference.
 constexpr std::string_view kOldPairsTable = "paired_payments.1";
 
@@ -55,6 +56,9 @@ Result<> Pairs::load() {
   const auto links = host_.store().list_as<Link>(kLinksTable);
   PLEDGER_TRY(links);
   for (const Link& link : *links) remember(link);
+  const auto unpaid = host_.store().list_as<Ticket>(kUnpaidTable);
+  PLEDGER_TRY(unpaid);
+  unpaid_.insert(unpaid->begin(), unpaid->end());
   return convert_old_pairs();
 }
 
@@ -130,7 +134,17 @@ void Pairs::on_drawn(const RequestRecord& pay) {
   save(link);
 }
 
+void Pairs::on_unpaid(Ticket draw) {
+  unpaid_.insert(draw);
+  host_.store().put(kUnpaidTable, wallet::ordered_key(draw), encode(draw));
+}
+
+void Pairs::forget_unpaid(Ticket draw) {
+  if (unpaid_.erase(draw) > 0) host_.store().erase(kUnpaidTable, wallet::ordered_key(draw));
+}
+
 void Pairs::on_settled(Ticket ticket) {
+  forget_unpaid(ticket);
   const auto link = links_.extract(ticket);
   if (!link) return;
   drawing_.erase({link.mapped().draw, ticket});
@@ -195,6 +209,7 @@ void Pairs::remember(const Link& link) {
 
 void Pairs::save(const Link& link) {
   remember(link);
+  forget_unpaid(link.draw);
   host_.store().put(kLinksTable, wallet::ordered_key(link.pay), encode(link));
 }
 

@@ -44,11 +44,15 @@ class Pairs {
   void follow_pending_draw(const wallet::RequestRecord& pay);
   // The payment's draw has committed, and is in a seal.
   void on_drawn(const wallet::RequestRecord& pay);
+  // The payment for which this draw was entered has ended, and paid nothing out for it.
+  void on_unpaid(wallet::Ticket draw);
   void on_settled(wallet::Ticket ticket);
 
   const Link* link_of(wallet::Ticket pay) const;
   // The links to a draw that is in no seal yet. Only the newest can have an undecided payment.
   std::vector<Link> links_to(wallet::Ticket draw) const;
+  // Such draws, until they are in a seal or get another payment.
+  const absl::btree_set<wallet::Ticket>& unpaid() const { return unpaid_; }
   // For this round of a draw or a payment, however old.
   Result<std::optional<Pair>> pair_of(const wallet::Wallet& wallet,
                                       const wallet::RequestState& half) const;
@@ -66,6 +70,7 @@ class Pairs {
   Result<> convert_old_pairs();
   void join(const wallet::RequestRecord& draw, const wallet::RequestRecord& pay);
   void join_earlier_draw(const wallet::Wallet& wallet, const wallet::RequestRecord& pay);
+  void forget_unpaid(wallet::Ticket draw);
   void remember(const Link& link);
   void save(const Link& link);
   void save(const wallet::Request& half, const Pair& pair);
@@ -73,6 +78,7 @@ class Pairs {
   wallet::Host& host_;
   absl::btree_map<wallet::Ticket, Link> links_;
   absl::btree_set<std::pair<wallet::Ticket /*draw*/, wallet::Ticket /*pay*/>> drawing_;
+  absl::btree_set<wallet::Ticket> unpaid_;
 };
 
 }  // namespace pledger::pool
