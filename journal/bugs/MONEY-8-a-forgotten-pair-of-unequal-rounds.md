@@ -8,8 +8,9 @@
 
 **Fix.** With unequal rounds, a failed draw and a payment are a pair if they ended in one transaction, or if the payment ended later and no clerk is known to have turned it down.
 
-**Left.** If the rounds differ and the payment was turned down in an earlier transaction than the draw, a wallet with no record still shows two requests. On the ledger that looks just like a failed pair and then a draw by itself.
-Taking it for a pair would also hide that another copy's withdrawal may still come, as in REC-10.
-`Paired.AForgottenPairOfUnequalRoundsIsOneThingThoughItsPaymentEndedFirst` is expected to fail. It needs a refusal of the draw that is slow on its way. In every try without that delay, the payment ended with its draw or after it.
+**A payment that ended first.** A slow refusal of the draw let the payment's rejection overtake it. On the ledger that looks just like a failed pair and then a draw by itself, so no rule of the reader can cure it.
+The writer now keeps the order instead. Where the rounds differ, a payment that is turned down is planned only once its draw is in a seal. That draw is withdrawn unless it has been sent, so the rejection waits for no approver.
 
-**Test.** `Paired.AForgottenPairIsOneThingThoughItsDrawHadFailedAloneBefore` failed without the fix.
+**Cost.** Such a rejection takes one more proof. A pair that release 0.3 ended in the other order stays two requests in a rebuilt wallet, since the ledger holds nothing that tells.
+
+**Tests.** `Paired.AForgottenPairIsOneThingThoughItsDrawHadFailedAloneBefore`, `PairedAtTwoCopies.APairOfUnequalRoundsIsOneThingThoughItsDrawWasSlowToFail` and `APaymentThatIsRejectedEndsItsDrawFirstEvenAcrossARestart` failed without their fixes.

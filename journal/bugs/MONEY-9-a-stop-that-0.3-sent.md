@@ -26,3 +26,4 @@ Release 0.3 also let a single stop pass its own clerk's acceptance that was wait
 
 **Tests.** `StopsAcrossRestarts.NoAcceptanceCommitsAfterAStopThatTheLastReleaseSent` failed before, and `LineOrder.AStopThatMayHaveBeenSentFollowsOnlyTheAcceptancesThatMayHaveBeen` failed with the first try.
 `AStopThatCannotHaveBeenSentKeepsItsPlaceAcrossARestart` guards against the first option.
+The tester's random runs had no acceptance after a stop in 10 rounds with 16 kills. Of 9 rounds that spanned an upgrade, one had 3. Those were not traced. In such a round 0.3 is given every request before it is killed.

@@ -21,8 +21,12 @@ If so it withdraws a payment in the next round, and the attempt begins once that
 
 **Cost.** Such a retry takes one more proof. If the other copy's draw had no payment, the history gains a withdrawn payment with no clerk. Its bank is the one that the retry names.
 
-**What is left.** If another copy ends a payment of its own under the same reference and round while this copy's draw is approved or on its way, the draw commits alone.
-`PairedAtTwoCopies.ADrawOnItsWayDoesNotCommitAloneIfItsPaymentFailsElsewhere` is expected to fail. No fix was tried.
+**A draw that has not been sent.** A draw that needed no approval still went ahead after its payment had ended, even if it had waited for hours in a file or behind an outage.
+`Pairs` now saves that such a draw is unpaid. It is withdrawn at once, or at the review of the proof that has it, unless it gets another payment first. So is one whose payment a clerk has turned down.
+`ADrawThatIsBeingProvedIsWithdrawnIfItsPaymentFailsElsewhere`, `ADrawThatWaitsInAFileIsWithdrawnIfItsPaymentFailsElsewhere` and `ARestartDoesNotForgetThatADrawHasLostItsPayment` failed before.
+
+**What is left.** If another copy ends a payment of its own under the same reference and round between this copy's sending of the draw and the commit of its payment, the draw commits alone.
+`PairedAtTwoCopies.ADrawOnItsWayDoesNotCommitAloneIfItsPaymentFailsElsewhere` is expected to fail.
 
 **Tests.** `PairedAtTwoCopies.ALateWithdrawalLeavesTheNextAttemptWhole`, `ALateWithdrawalLeavesAFilesNextAttemptWhole` and `ADrawThatAwaitsApprovalIsWithdrawnIfItsPaymentFailsElsewhere`.
 The tester's script waits for the late withdrawal to end the new payment, which it no longer does. With that wait moved to the first copy's own payment, both halves commit.

@@ -97,27 +97,6 @@ TEST_F(Paired, AForgottenPairIsOneThingThoughItsDrawHadFailedAloneBefore) {
   }
 }
 
-TEST_F(Paired, AForgottenPairOfUnequalRoundsIsOneThingThoughItsPaymentEndedFirst) {
-  const json whole = pair("F", "800");
-  const json alone = enter(half("draw", whole)).json();
-  require_approval_above("10");
-  ASSERT_EQ(draw_and_pay(retry_of(whole, alone), 0).status, 202);
-  // The draw's refusal is slow on its way, so the payment's rejection overtakes it.
-  for (auto& validator : network.validators) validator.extra_delay = 5s;
-  ASSERT_EQ(decide("approver", "approve", half("draw", whole)).status, 200);
-  ASSERT_EQ(decide("approver", "reject", half("pay", whole)).status, 200);
-  loop.run_for(1500ms);
-  for (auto& validator : network.validators) validator.extra_delay = {};
-  loop.run_for(20s);
-  ASSERT_LT(state_of("pay", "F").at("receipt").at("position"),
-            state_of("draw", "F").at("receipt").at("position"));
-  ASSERT_TRUE(state_of("draw", "F").contains("pair"));
-  ASSERT_NO_FATAL_FAILURE(restart_without_the_saved_pair());
-  const json shown = state_of("draw", "F");
-  ASSERT_EQ(shown.at("status"), "refused");
-  testing::expect_known_bug("MONEY-8", [&] { EXPECT_TRUE(shown.contains("pair")); });
-}
-
 TEST_F(Paired, ItCanBeTriedAgainAsSoonAsOneHalfHasFailed) {
   require_approval_above("100");
   for (const std::string first : {"draw", "pay"}) {
@@ -182,6 +161,10 @@ class PairedAtTwoCopies : public Paired {
     other_.reset();
     others_storage_ = others_storage_->after_power_cut();
     loop.run_for(10s);
+  }
+  bool other_knows_a_pair() {
+    const wallet::RequestState draw = other_->find(to_wallet(pool::Operation::draw), "F")->value();
+    return other_->contract<pool::Engine>().pairs().pair_of(*other_, draw)->has_value();
   }
   void expect_drawn_and_paid_once_the_other_has_run(const json& whole) {
     start_other();
@@ -300,6 +283,40 @@ TEST_F(PairedAtTwoCopies, AFailedPairIsOneThingAtTheCopyThatDidNotEnterIt) {
   for (const char* operation : {"draw", "pay"}) EXPECT_EQ(state_of(operation, "F")["pair"], whole);
 }
 
+// Like a wallet that is rebuilt from the seed, the other copy has only the ledger to go by.
+TEST_F(PairedAtTwoCopies, APairOfUnequalRoundsIsOneThingThoughItsDrawWasSlowToFail) {
+  const json whole = pair("F", "800");
+  const json alone = enter(half("draw", whole)).json();
+  require_approval_above("10");
+  ASSERT_EQ(draw_and_pay(retry_of(whole, alone), 0).status, 202);
+  // The draw's refusal is slow on its way, so the payment's rejection could overtake it.
+  for (auto& validator : network.validators) validator.extra_delay = 5s;
+  ASSERT_EQ(decide("approver", "approve", half("draw", whole)).status, 200);
+  ASSERT_EQ(decide("approver", "reject", half("pay", whole)).code(), "");
+  loop.run_for(1500ms);
+  for (auto& validator : network.validators) validator.extra_delay = {};
+  loop.run_for(20s);
+  ASSERT_EQ(state_of("draw", "F").at("status"), "refused");
+  ASSERT_EQ(state_of("pay", "F").at("status"), "rejected");
+  EXPECT_TRUE(other_knows_a_pair());
+}
+
+TEST_F(PairedAtTwoCopies, APaymentThatIsRejectedEndsItsDrawFirstEvenAcrossARestart) {
+  const json whole = pair("F", "800");
+  const json alone = enter(half("draw", whole)).json();
+  require_approval_above("10");
+  ASSERT_EQ(draw_and_pay(retry_of(whole, alone), 0).status, 202);
+  set_validators(wallet::FakeNetwork::Health::silent);
+  ASSERT_EQ(decide("approver", "reject", half("pay", whole)).status, 202);
+  cut_power_and_restart();
+  set_validators(wallet::FakeNetwork::Health::up);
+  wait_until_ready();
+  loop.run_for(20s);
+  EXPECT_GT(state_of("pay", "F").at("receipt").at("position"),
+            state_of("draw", "F").at("receipt").at("position"));
+  EXPECT_TRUE(other_knows_a_pair());
+}
+
 TEST_F(Paired, ADrawAndAPaymentThatFailedApartAreNoPair) {
   const json whole = pair("F", "800");
   for (const char* operation : {"draw", "pay"}) {
@@ -363,6 +380,14 @@ TEST_F(Paired, NoPaymentCommitsWithoutItsDrawWhateverIsDecidedOrTriedAgain) {
   }
   EXPECT_GT(paid[true], 0);
   EXPECT_GT(paid[false], 30);
+  // Nothing waits but for an approver.
+  const json awaiting = get("/v1/approvals?limit=200").at("requests");
+  for (const json& request : awaiting) {
+    const json whole = pair(request["ref"], request["amount"]);
+    decide("approver", "approve", half(request["operation"], whole));
+  }
+  loop.run_for(30s);
+  EXPECT_EQ(get("/v1/requests/pending").at("requests"), json::array());
 }
 
 TEST_F(Paired, APaymentThatWaitsForItsDrawsApproverIsNoSlowAnswer) {

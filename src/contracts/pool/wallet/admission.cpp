@@ -28,7 +28,7 @@ void Admission::on_entered(const wallet::RecordView& record, bool was_sent) {
   if (item.request.operation == Operation::draw) item.request.to = bank_of(ticket);
   const Pairs::Link* link = pairs_.link_of(ticket);
   const bool is_behind_draw = link != nullptr && link->stage == Pairs::Stage::drawing;
-  if (is_behind_draw && record->saved.ruling) withdraw_held_draw(*link);
+  if (is_behind_draw && record->saved.ruling) withdraw_draw(*link);
   if (!is_undecided(*record) || !item.request.to) return admit_(record, false);
 
   if (is_behind_draw) {
@@ -61,9 +61,7 @@ void Admission::on_settled(const wallet::RequestRecord& record) {
   // Another copy of the wallet may have used the payment's round up.
   const Pairs::Link* own = pairs_.link_of(record.ticket());
   if (own != nullptr && own->stage == Pairs::Stage::drawing && !is_paid(*own, record.state())) {
-    withdraw_held_draw(*own);
-    const bool is_last = pairs_.links_to(own->draw).back().pay == own->pay;
-    if (own->bank && is_last && queued_.contains(own->draw)) pairs_.on_unpaid(own->draw);
+    withdraw_draw(*own);
   }
   for (const Pairs::Link& link : pairs_.links_to(record.ticket())) {
     const auto queued = queued_.find(link.pay);
@@ -189,10 +187,13 @@ bool Admission::is_paid(const Pairs::Link& link, const wallet::RequestState& pay
 }
 
 // A draw that was entered for a payment has no purpose once that has been turned down.
-void Admission::withdraw_held_draw(const Pairs::Link& link) {
+void Admission::withdraw_draw(const Pairs::Link& link) {
   const auto draw = queued_.find(link.draw);
-  if (link.bank && draw != queued_.end() && draw->second.record->state().is_held) {
+  if (!link.bank || draw == queued_.end()) return;
+  if (draw->second.record->state().is_held) {
     refuse(wallet::RecordView(draw->second.record), Outcome::withdrawn);
+  } else if (pairs_.links_to(link.draw).back().pay == link.pay) {
+    pairs_.on_unpaid(link.draw);
   }
 }
 

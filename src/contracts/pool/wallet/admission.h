@@ -5,7 +5,7 @@
 // that proving hides the wait for a quorum, and are judged again before their transaction is sent.
 //
 // A payment waits for the draw that Pairs links it to, and is withdrawn if that fails. A draw that
-// was entered for a payment is withdrawn if that ends before the draw has been sent.
+// was entered for a payment is withdrawn if that fails before the draw has been sent.
 #pragma once
 
 #include "contracts/pool/wallet/line_queue.h"
@@ -68,7 +68,7 @@ class Admission {
 
   std::optional<MemberId> bank_of(wallet::Ticket draw) const;
   bool is_paid(const Pairs::Link& link, const wallet::RequestState& pay) const;
-  void withdraw_held_draw(const Pairs::Link& link);
+  void withdraw_draw(const Pairs::Link& link);
   bool is_queued_and_approved(wallet::Ticket ticket) const;
   void set_stage(wallet::Ticket ticket, Stage stage);
   void resume_switches();

@@ -175,8 +175,11 @@ void Engine::on_entered(const wallet::RecordView& record) {
 }
 
 void Engine::admit(const wallet::RecordView& record, bool is_kept_back) {
-  const auto& [ticket, file, state, ruling] = record->saved;
+  const auto& [ticket, file, state, saved_ruling] = record->saved;
   records_[ticket] = record;
+  const bool is_put_off = ends_after_its_draw(ticket);
+  const std::optional<wallet::Outcome> ruling = is_put_off ? std::nullopt : saved_ruling;
+  is_kept_back |= is_put_off;
   // A stop that may have been sent keeps its turn on the line, though it is not planned yet.
   is_kept_back |= !ruling && stop_gate_->was_sent(ticket) && stop_gate_->holds_back(*record);
   const LedgerRequest request = from_wallet(state.request);
@@ -217,6 +220,15 @@ std::optional<wallet::Ticket> Engine::draw_awaited_by(wallet::Ticket pay) const 
   return is_awaited ? std::optional(link->draw) : std::nullopt;
 }
 
+// A wallet with no record knows a failed pair of unequal rounds only if its payment did not end
+// first. So such a payment that has been turned down is planned once its draw is in a seal.
+bool Engine::ends_after_its_draw(wallet::Ticket pay) const {
+  const std::optional<wallet::Ticket> draw = draw_awaited_by(pay);
+  if (!draw || !pairs_->link_of(pay)->bank || !records_.contains(pay)) return false;
+  const wallet::RequestRecord& record = *records_.at(pay);
+  return record.saved.ruling && record.request().round != records_.at(*draw)->request().round;
+}
+
 // A release may have been entered before the cut that it serves was read.
 void Engine::share_reserve() {
   planner_.set_reserve(book_->reserve(), book_->excess_room());
@@ -237,8 +249,15 @@ bool Engine::is_releasing_to(MemberId bank) const {
 
 void Engine::on_settled(const wallet::RequestRecord& record) {
   const Rank rank = order_->rank_of(record.ticket());
+  std::vector<wallet::RecordView> put_off;
+  for (const Pairs::Link& link : pairs_->links_to(record.ticket())) {
+    if (ends_after_its_draw(link.pay)) put_off.push_back(records_.at(link.pay));
+  }
   planner_.settle(rank);
   records_.erase(record.ticket());
+  for (const wallet::RecordView& pay : put_off) {
+    if (!pay->state().outcome) admit(pay, false);
+  }
   releases_.erase(record.ticket());
   overtakers_->on_settled(record.ticket(), rank);
   order_->on_settled(record.ticket());

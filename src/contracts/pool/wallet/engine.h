@@ -88,6 +88,7 @@ class Engine final : public wallet::Contract {
   }
   void admit(const wallet::RecordView& record, bool is_kept_back);
   std::optional<wallet::Ticket> draw_awaited_by(wallet::Ticket pay) const;
+  bool ends_after_its_draw(wallet::Ticket pay) const;
   void share_reserve();
   bool is_releasing_to(MemberId bank) const;
   void confirm(const plan::Job& job);

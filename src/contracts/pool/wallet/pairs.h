@@ -44,7 +44,7 @@ class Pairs {
   void follow_pending_draw(const wallet::RequestRecord& pay);
   // The payment's draw has committed, and is in a seal.
   void on_drawn(const wallet::RequestRecord& pay);
-  // The payment for which this draw was entered has ended, and paid nothing out for it.
+  // The payment for which this draw was entered has been turned down, or has lost its reference.
   void on_unpaid(wallet::Ticket draw);
   void on_settled(wallet::Ticket ticket);
 
