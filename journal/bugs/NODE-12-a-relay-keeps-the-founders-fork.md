@@ -1,15 +1,21 @@
-# NODE-12: a relay switches its feed to the founders' fork, and keeps it once the true ledger is back
+# NODE-12: a relay switched its feed to the founders' fork, and kept it once the true ledger was back
 
-**Open.** It needs the disk images that the runbook forbids, and a second relay that missed the change, as in [CORE-14](CORE-14-joiners-that-redial-slowly.md).
+**Found by** the tester of changes of validators. It needs the disk images that the runbook forbids, and a second relay that missed the change, as in [CORE-14](CORE-14-joiners-that-redial-slowly.md).
 
-**Found by** the tester of changes of validators.
+**How it showed.** Founders on old disks made more seals than the true ledger had. The joiners started, and [brought back the true ledger](NODE-8-founders-that-held-an-election.md). The relay that had seen the change still served the fork, and said that it was ready.
+A running wallet committed but stayed `catching_up`. A wallet that was rebuilt through that relay showed the fork's balances.
 
-**How it shows.** Founders on old disks make more seals than the true ledger has. The joiners start, and [bring back the true ledger](NODE-8-founders-that-held-an-election.md). The relay that saw the change still serves the fork, and says that it is ready.
-A running wallet commits but stays `catching_up`, until the relay is restarted. A wallet that is rebuilt through that relay shows the fork's balances, and its feed stops. Restarting the relay did not mend that wallet.
+**Cause.** Only calls carried `Pledger-Updates`, so the feed was also taken from validators whose ledger lacked a known update. The relay then waited for a seal past the fork's last.
 
-**Cause.** `Mirror::publish` answers a seal that does not follow by starting again 8 seals earlier, from the same validators. Only calls carry `Pledger-Updates`, so the feed is also taken from validators whose ledger lacks a known update.
-The relay then waits for a seal past the fork's last.
+**Fix.**
 
-**Not tried.** Reads of the feed could carry that header too, and a validator that lacks the update could refuse them.
+- A relay's reads of seals and its probes carry that header too, and a validator whose ledger has fewer updates answers 503. With only such validators up, the relay is not ready.
+- The relay that missed the change had the same fault once it heard of it. So a relay now drops the seals that it holds at every update, and not only at a removal. While it holds none, it does not stay ahead of the validators' newest seal.
 
-**Test.** `RelayCoreTest.ItServesTheTrueLedgerOnceFoundersOnOldDisksHaveGivenUpALongerOne` is expected to fail. It also shows that a restart of the relay cures it.
+**Not chosen.** A relay could keep its seals until the next one fails to follow. But an idle ledger makes no next seal, and a rebuilt wallet would read the fork meanwhile.
+
+**What is left.** A relay that knows of no change serves the fork for as long as that is so, which is CORE-14. A wallet that has read the fork must be rebuilt. Validators of release 0.3 ignore the header.
+
+**Cost.** After each update, wallets that are a few seals behind are served from the validators. For a moment, a validator that has yet to replay the update gives the relay no seal.
+
+**Tests.** `RelayCoreTest.ItServesTheTrueLedgerOnceFoundersOnOldDisksHaveGivenUpALongerOne`, `ItDropsTheFoundersSealsWhenItHearsLateOfTheChange` and `FoundersOnOldDisks.GiveNoSealToARelayThatHasSeenTheChange` fail without it. The tester's scripts pass.

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include "fanout/known_updates.h"
 #include "protocol/pace.h"
 #include "protocol/routes.h"
 
@@ -49,10 +50,8 @@ void Calls::pass_on(uint32_t validator, Bytes envelope, Callback<net::HttpReply>
   }
   const auto id = static_cast<ValidatorId>(validator);
   if (roster_.standing_of(id).is_lost) return respond(unreachable());
-  net::HttpRequest request{"POST", protocol::call_path(id), {}, std::move(envelope)};
-  if (validators->version() > 0) {
-    request.headers.emplace_back(protocol::kUpdatesHeader, std::to_string(validators->version()));
-  }
+  const net::HttpRequest request = fanout::with_known_updates(
+      {"POST", protocol::call_path(id), {}, std::move(envelope)}, *validators);
   upstream_.request(validators, id, request, kCallTimeout,
                     lifetime_.guard([this, id, respond = std::move(respond)](
                                         Result<net::HttpResponse> response) mutable {
@@ -64,11 +63,13 @@ void Calls::pass_on(uint32_t validator, Bytes envelope, Callback<net::HttpReply>
 
 void Calls::keep_probing() {
   const ledger::SharedSet validators = roster_.validators();
+  const net::HttpRequest probe =
+      fanout::with_known_updates({.target = protocol::kNewestSealPath}, *validators);
   const Instant now = loop_.now();
   for (const ValidatorId id : validators->members()) {
     if (watches_[id].probed_at) continue;
     watches_[id].probed_at = now;
-    upstream_.request(validators, id, {.target = protocol::kNewestSealPath}, kLongSilence,
+    upstream_.request(validators, id, probe, kLongSilence,
                       lifetime_.guard(std::bind_front(&Calls::on_probed, this, id)), nullptr);
   }
   loop_.after(kProbeGap, lifetime_.guard([this] { keep_probing(); }));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fanout/known_updates.h"
+
 namespace pledger::relay {
 namespace {
 
@@ -59,8 +61,10 @@ void Canvass::ask(ValidatorId id) {
                        .emplace(id, Ask{std::make_shared<net::RequestControl>(),
                                         net::Progress(ports_.loop.now())})
                        .first->second;
-  ports_.upstream.request(ports_.roster.validators(), id,
-                          {.target = protocol::feed_path(plan_.range)}, kLongestTransfer,
+  const ledger::SharedSet validators = ports_.roster.validators();
+  const net::HttpRequest request =
+      fanout::with_known_updates({.target = protocol::feed_path(plan_.range)}, *validators);
+  ports_.upstream.request(validators, id, request, kLongestTransfer,
                           lifetime_.guard(std::bind_front(&Canvass::on_response, this, id)),
                           ask.control);
 }

@@ -31,7 +31,9 @@ Mirror::Mirror(const FeedPorts& ports, fanout::RecentSeals& recent)
 
 void Mirror::keep_watch() {
   const auto newest = ports_.roster.newest_seal();
-  if (newest && (!has_started_ || *newest > recent_.last() + kMostBehind)) {
+  // The seals that it has dropped may have been of a longer history that the validators gave up.
+  const bool may_be_ahead = !last_hash_ && newest < recent_.last();
+  if (newest && (!has_started_ || may_be_ahead || *newest > recent_.last() + kMostBehind)) {
     start_after(*newest - std::min(*newest, kSealsBeforeStart));
   }
   if (newest || has_started_) {

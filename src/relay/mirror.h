@@ -13,7 +13,7 @@ class Mirror {
  public:
   Mirror(const FeedPorts& ports, fanout::RecentSeals& recent);
 
-  // Drops every seal that is held. Call it when their signers may have been removed.
+  // Drops every seal that is held. Call it when the validators have changed.
   void start_again() { start_after(recent_.last()); }
 
   bool has_started() const { return has_started_; }  // For any thread.

@@ -149,13 +149,14 @@ void Relay::handle_operator(const net::HttpRequest& request, Callback<net::HttpR
   });
 }
 
-// Wallets give no weight to the signature of a validator that has left.
+// Wallets give no weight to the signature of a validator that has left. And if this relay hears of
+// the change late, its seals may be from founders on disks from before it.
 void Relay::on_new_validators(const ledger::SharedSet& validators) {
   const ledger::SharedSet before = std::exchange(signers_, validators);
   if (!std::ranges::includes(validators->members(), before->members())) {
     old_seals_.forget_genesis();
-    if (mirror_.has_started()) mirror_.start_again();
   }
+  if (mirror_.has_started()) mirror_.start_again();
   ports_.on_new_validators(validators);
 }
 

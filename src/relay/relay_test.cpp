@@ -5,7 +5,6 @@
 
 #include "relay/test_validators.h"
 #include "testing/captured_log.h"
-#include "testing/known_bug.h"
 #include "testing/seeded_random.h"
 #include "testing/virtual_loop.h"
 #include "testing/virtual_process.h"
@@ -54,6 +53,9 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
     auto reply = feed.answer(to, request.path(), validator.alter).value_or(net::HttpReply{});
     const bool is_feed = protocol::parse_feed_path(request.path()).has_value();
     if (request.method == "POST") reply.headers.emplace_back(protocol::kPaceHeader, "encrypted");
+    if (const auto first = protocol::parse_updates_path(request.path()); first && announced) {
+      reply = fanout::updates_reply(*announced, *first);
+    }
     if (validator.is_cut_off) reply = {is_feed ? 204U : 503U};
     if (validator.lacks_update && net::find_header(request.headers, protocol::kUpdatesHeader)) {
       reply = {503};
@@ -126,6 +128,7 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
   TestValidators feed{kValidators};
   std::array<Validator, kValidators> validators;
   std::array<std::vector<std::function<void()>>, kValidators> calls_out;
+  ledger::SharedSet announced;  // By the validators, if they have changed.
   std::map<std::string, size_t> asked;
   net::Headers headers_of_last_call;
   size_t hang_ups = 0;
@@ -144,28 +147,56 @@ TEST_F(RelayCoreTest, ItNamesAValidatorWhoseListItCannotReadOnceAndGoesOn) {
 }
 
 TEST_F(RelayCoreTest, ItTellsAValidatorHowManyUpdatesItsLedgerMustHaveToTakeACall) {
-  start(0, feed.without_the_last());
+  start(0, feed.with_the_last_leaving());
   ASSERT_EQ(call(0), 200);
   EXPECT_EQ(net::find_header(headers_of_last_call, protocol::kUpdatesHeader), "1");
 }
 
 TEST_F(RelayCoreTest, ItServesTheTrueLedgerOnceFoundersOnOldDisksHaveGivenUpALongerOne) {
-  start(0, feed.without_the_last());
-  expect_true_files({feed.close_seal()});
+  start(0, feed.with_the_last_leaving());
+  const ledger::SealNumber first = feed.close_seal();
+  expect_true_files({first});
 
   feed.switch_history();
   for (Validator& validator : validators) validator.lacks_update = true;
-  for (int seals = 0; seals < 12; ++seals) feed.close_seal();
+  for (int seals = 0; seals < 80; ++seals) feed.close_seal();
   loop.run_for(10s);
+  EXPECT_EQ(fetch({.target = "/readyz"}).status, 503);
+  EXPECT_EQ(fetch({first + 1}).status, 503);
+  EXPECT_EQ(fetch({.first = first, .part = Part::evidence}).status, 503);
 
   feed.switch_history();
   for (Validator& validator : validators) validator.lacks_update = false;
   const ledger::SealNumber seal = feed.close_seal();
-  loop.run_for(30s);
-  testing::expect_known_bug("NODE-12", [&] { expect_true_files({seal}); });
-
-  start(0, feed.without_the_last());
+  loop.run_for(1s);
+  expect_true_files({first});
   expect_true_files({seal});
+}
+
+TEST_F(RelayCoreTest, ItDropsTheFoundersSealsWhenItHearsLateOfTheChange) {
+  feed.close_seal();
+  const ledger::SealNumber true_last = feed.close_seal();
+  feed.switch_history();
+  while (feed.close_seal() < true_last) continue;
+  for (const int more_seals : {0, 12}) {
+    SCOPED_TRACE(more_seals);
+    for (int seals = 0; seals < more_seals; ++seals) feed.close_seal();
+    announced = nullptr;
+    start();
+
+    feed.switch_history();
+    announced = feed.with_the_last_leaving();
+    loop.run_for(2s);
+    expect_true_files({true_last});
+    if (more_seals > 0) {
+      const ledger::SealNumber next = feed.close_seal();
+      loop.run_for(1s);
+      asked.clear();
+      expect_true_files({next});
+      EXPECT_EQ(asked[protocol::feed_path({next})], 0);  // It mirrors the true ledger again.
+    }
+    feed.switch_history();
+  }
 }
 
 TEST_F(RelayCoreTest, ItSaysWhyItServesNoSealOfALaterFormat) {

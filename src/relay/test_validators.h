@@ -42,11 +42,11 @@ class TestValidators {
     return chain_->seals.at(seal - 1).files;
   }
 
-  // The founders' set, after an update that drops the last of them.
-  ledger::SharedSet without_the_last() const {
+  // The founders' set, after an update that takes the vote from the last of them.
+  ledger::SharedSet with_the_last_leaving() const {
     const ledger::SharedSet founders = ledger::ValidatorSet::of_founders(charter);
     const ledger::ValidatorIds rest(founders->members().begin(), founders->members().end() - 1);
-    ledger::SignedUpdate made{{0, {}, rest, rest}};
+    ledger::SignedUpdate made{{0, {}, founders->members(), rest}};
     for (const ledger::ValidatorId id : founders->members()) {
       made.signatures.push_back({id, signers_[id].sign(hash_of(founders->ledger(), made.update))});
     }

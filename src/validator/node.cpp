@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "crypto/random.h"
+#include "fanout/known_updates.h"
 #include "fanout/seal_replies.h"
 #include "ledger/system_fields.h"
 #include "net/process_metrics.h"
@@ -91,8 +92,11 @@ struct Node::Parts {
     });
   }
 
-  void get(std::string_view path, HttpRespond respond) {
-    if (const auto range = protocol::parse_feed_path(path)) {
+  void get(const net::HttpRequest& request, HttpRespond respond) {
+    const std::string_view path = request.path();
+    if (fanout::updates_known_to_sender(request) > feed.updates()) {
+      respond(fanout::lacks_update_reply());
+    } else if (const auto range = protocol::parse_feed_path(path)) {
       feed.get(*range, std::move(respond));
     } else if (const auto first = protocol::parse_updates_path(path)) {
       serve_updates(*first, std::move(respond));
@@ -138,7 +142,7 @@ Node::Node(Setup setup, const Ports& ports)
 Node::~Node() = default;
 
 void Node::handle(const net::HttpRequest& request, Callback<net::HttpReply> respond) {
-  if (request.method == "GET") return parts_->get(request.path(), std::move(respond));
+  if (request.method == "GET") return parts_->get(request, std::move(respond));
   if (request.method == "POST") return parts_->post(request, std::move(respond));
   respond(no_such_route());
 }

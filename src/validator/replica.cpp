@@ -228,6 +228,7 @@ void Replica::update_state() {
   if (commit_when_trusted_ && *commit_when_trusted_ <= head().applied) {
     commits_.cross_check.want(*commit_when_trusted_);
   }
+  feed_.set_updates(head().validators->set->version());
   FeedServer::State state = FeedServer::State::closed;
   if (is_trusted() && context_.phase_of(context_.self()) == ledger::Phase::voting)
     state = is_ready() ? FeedServer::State::live : FeedServer::State::cut_off;

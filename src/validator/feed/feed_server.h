@@ -27,6 +27,9 @@ class FeedServer {
   // Starts afresh, closed. `archive` is null while the node has no storage open.
   void reset(std::shared_ptr<const store::Archive> archive, ledger::SealNumber last);
   void set_state(State state);
+  // How many updates of the validators' set the ledger has.
+  void set_updates(uint64_t updates) { updates_ = updates; }
+  uint64_t updates() const { return updates_; }
   void publish(std::vector<SharedSealed> seals);
 
   void get(const protocol::FeedRange& range, HttpRespond respond);
@@ -50,6 +53,7 @@ class FeedServer {
   Loop& loop_;
   ReadSeals read_elsewhere_;
   std::shared_ptr<const store::Archive> archive_;
+  std::atomic<uint64_t> updates_ = 0;
   fanout::ReplyPacer pacer_;
   fanout::RecentSeals recent_;
   // The bytes of replies from the archive that are being read or sent.

@@ -1,7 +1,6 @@
 #include "validator/intake/calls.h"
 
-#include <absl/strings/numbers.h>
-
+#include "fanout/known_updates.h"
 #include "protocol/envelope.h"
 
 namespace pledger::validator {
@@ -27,13 +26,6 @@ Checked check_shape(const ledger::LedgerId& ledger, Result<protocol::Call> call)
   }
   auto submission = submission_of(ledger, std::move(record));
   return submission ? Checked(std::move(*submission)) : Malformed{};
-}
-
-// Nobody has signed it, but it can hold up only this call.
-uint64_t updates_known_to_sender(const net::HttpRequest& request) {
-  const std::string text(net::find_header(request.headers, protocol::kUpdatesHeader).value_or(""));
-  uint64_t updates = 0;
-  return absl::SimpleAtoi(text, &updates) ? updates : 0;
 }
 
 net::HttpReply marked_as_fault(net::HttpReply reply) {
@@ -106,28 +98,26 @@ void Calls::serve(const net::HttpRequest& request, HttpRespond respond) {
     return respond(
         marked_as_fault(net::error_reply(400, opened.error().code, opened.error().message)));
   }
-  context_.threads.loop.post([this, call = check_shape(ledger, std::move(opened->call)),
-                              key = opened->reply_key, updates = updates_known_to_sender(request),
-                              respond = std::move(respond)]() mutable {
-    Replica* replica = supervisor_.replica();
-    // Not `unavailable`, which would say that no earlier copy of this call was taken.
-    if (replica != nullptr && replica->head().validators->set->version() < updates) {
-      return respond(
-          net::error_reply(503, "behind", "its ledger lacks a change of the validators"));
-    }
-    Respond answer =
-        encrypting_replies(key, std::holds_alternative<Submission>(call), std::move(respond));
-    if (replica != nullptr) note_load(*replica);
-    if (std::holds_alternative<Malformed>(call)) return answer({Answer::invalid});
-    if (replica == nullptr) return answer({Answer::unavailable});
-    if (auto* submission = std::get_if<Submission>(&call)) {
-      return replica->submit(std::move(*submission), std::move(answer));
-    }
-    if (auto* act = std::get_if<ledger::Act>(&call)) {
-      return replica->submit(std::move(*act), std::move(answer));
-    }
-    replica->confirm(std::get<protocol::Confirm>(call), std::move(answer));
-  });
+  context_.threads.loop.post(
+      [this, call = check_shape(ledger, std::move(opened->call)), key = opened->reply_key,
+       updates = fanout::updates_known_to_sender(request), respond = std::move(respond)]() mutable {
+        Replica* replica = supervisor_.replica();
+        if (replica != nullptr && replica->head().validators->set->version() < updates) {
+          return respond(fanout::lacks_update_reply());
+        }
+        Respond answer =
+            encrypting_replies(key, std::holds_alternative<Submission>(call), std::move(respond));
+        if (replica != nullptr) note_load(*replica);
+        if (std::holds_alternative<Malformed>(call)) return answer({Answer::invalid});
+        if (replica == nullptr) return answer({Answer::unavailable});
+        if (auto* submission = std::get_if<Submission>(&call)) {
+          return replica->submit(std::move(*submission), std::move(answer));
+        }
+        if (auto* act = std::get_if<ledger::Act>(&call)) {
+          return replica->submit(std::move(*act), std::move(answer));
+        }
+        replica->confirm(std::get<protocol::Confirm>(call), std::move(answer));
+      });
 }
 
 }  // namespace pledger::validator
