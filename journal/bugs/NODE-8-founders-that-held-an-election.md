@@ -17,7 +17,7 @@ They would be a trusted majority, and could elect a joiner that is behind anothe
 We do not have them erase those seals, since a majority would lose its shards, and the only record of calls that it had confirmed. The runbook has a way out, which needs an image for each founder that cannot be wiped.
 By reading, consensus could also take such a seal's entry for the true log's, if both histories have the same term at its index. We could not stage that. Release 0.3 does not start again by itself.
 
-**Cost.** A validator that was cut off through a whole update, and comes back to another leader, is away for half a second and the time to open its disk. It then counts as restarted until it has rejoined. If it is needed for a quorum, commits stop, which is [NODE-11](NODE-11-a-missed-update-costs-the-standing.md).
+**Cost.** A validator that was cut off through a whole update, and comes back to another leader, is away for half a second and the time to open its disk. At first it also counted as restarted, so commits stopped if it was needed for a quorum. That was [NODE-11](NODE-11-a-missed-update-costs-the-standing.md).
 
 **Tests.** `LateJoiners.BringBackFoundersThatHeldAnElectionInWhateverTerm` failed before. The tester's scripts pass. `KeepTheTrueLedgerThoughBothHistoriesAreInOneTerm` has founders with a seal that is not yet stored.
 `FoundersOnOldDisks.DoNotMakeTheJoinersEraseTheTrueLedger` now also asks that the cluster resumes, which is expected to fail, and `ComeBackToTheTrueLedgerOnceTheirOwnSealsAreGone` follows the runbook.

@@ -222,7 +222,8 @@ std::optional<Continuity> Core::continuity() const {
 
 void Core::continue_from(const Continuity& earlier) {
   Local& local = parts_->local;
-  if (local.log.hard_state() != earlier.hard_state || !local.log.matches(earlier.synced)) return;
+  if (local.log.hard_state() != earlier.hard_state) return;
+  if (earlier.synced && !local.log.matches(*earlier.synced)) return;
   local.recovery = earlier.recovery;
   local.last_read = earlier.last_read;
 }
@@ -334,6 +335,12 @@ Point Core::last() const { return parts_->local.log.last(); }
 const Membership& Core::membership() const { return parts_->local.log.membership(); }
 
 Nonce Core::nonce() const { return parts_->local.recovery.nonce(); }
+
+Standing Core::standing() const { return parts_->local.recovery.standing(); }
+
+std::optional<Nonce> Core::newest_start(NodeId node) const {
+  return parts_->local.log.newest_start(node);
+}
 
 std::optional<Nonce> Core::trusted_nonce(NodeId voter, Instant now) const {
   return parts_->leader ? parts_->leader->trusted_nonce(voter, now) : std::nullopt;

@@ -59,7 +59,9 @@ struct Continuity {
   Recovery recovery;
   ReadId last_read = 0;  // A leader remembers which reads it has confirmed to this nonce.
   HardState hard_state;
-  Point synced;  // It has promised nothing past this.
+  // It has promised nothing past this. A host may leave it out if it knows of a committed entry
+  // that this node never held: a quorum without this node then has all that it acknowledged.
+  std::optional<Point> synced;
 };
 
 class Core {
@@ -142,6 +144,8 @@ class Core {
   Point last() const;
   const Membership& membership() const;  // The newest in this node's log.
   Nonce nonce() const;
+  Standing standing() const;
+  std::optional<Nonce> newest_start(NodeId node) const;  // By the rejoins that this log has held.
   // On a leader: the nonce of a voter that is trusted and keeps up. No later start of that voter
   // has its rejoin in the log.
   std::optional<Nonce> trusted_nonce(NodeId voter, Instant now) const;

@@ -118,6 +118,15 @@ void Leader::repeat_rejoins(Index through) {
   }
 }
 
+// Release 0.3 does not repeat them, so a start may be in no log. One that holds all that has
+// committed has done what a rejoin asks.
+void Leader::log_unknown_starts(Instant now) {
+  if (local_.commit < first_index_) return;
+  for (const auto& [id, voter] : peers_) {
+    if (voter.is_fit(local_, now) && !local_.log.newest_start(id)) append(Rejoin{id, voter.nonce});
+  }
+}
+
 void Leader::on_ack(const Sender& from, const Ack& ack, Instant now) {
   if (ack.matched > local_.log.last().index || ack.serial >= next_serial_) return;
   if (!peers_.contains(from.id)) return;
@@ -156,6 +165,7 @@ bool Leader::advance(Instant now) {
   if (now < heartbeat_at_) return true;
   track_peers(now);
   repeat_rejoins(local_.log.base().index);
+  log_unknown_starts(now);
   note_overdue(now);
   check_contact(now);
   local_.majority_time_ms = majority_time_ms(now);

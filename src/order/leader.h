@@ -39,6 +39,7 @@ class Leader {
   Point append(Payload payload);
   void meet(const Sender& voter);
   void repeat_rejoins(Index through);
+  void log_unknown_starts(Instant now);
   void ask_read(Progress& voter, ReadId read);
   template <class SupportOf>
   uint64_t highest_supported(SupportOf support_of);

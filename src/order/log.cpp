@@ -63,10 +63,14 @@ bool Log::has_named(NodeId id) const {
   return std::ranges::any_of(memberships_, [&](const auto& one) { return one.second.has(id); });
 }
 
+std::optional<Nonce> Log::newest_start(NodeId node) const {
+  const auto found = starts_.find(node);
+  if (found == starts_.end() || found->second.empty()) return std::nullopt;
+  return found->second.rbegin()->second;
+}
+
 bool Log::has_other_start(const Rejoin& start) const {
-  const auto found = starts_.find(start.node);
-  return found != starts_.end() && !found->second.empty() &&
-         found->second.rbegin()->second != start.nonce;
+  return newest_start(start.node).value_or(start.nonce) != start.nonce;
 }
 
 void Log::note_entry(Index index, const Entry& entry) {

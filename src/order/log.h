@@ -35,6 +35,7 @@ class Log {
   // Entries that this start never held are not known.
   using Starts = std::map<Index, Nonce>;
   const std::map<NodeId, Starts>& starts() const { return starts_; }
+  std::optional<Nonce> newest_start(NodeId node) const;
   // Whether the node's newest known rejoin is of another start than this one.
   bool has_other_start(const Rejoin& start) const;
 

@@ -30,7 +30,7 @@ Metrics::Metrics()
       shards_rebuilt(counter("shards_rebuilt", "Shards made from other validators' shards")),
       snapshots_fetched(counter("snapshots_fetched", "Snapshots taken from peers")),
       bad_messages(counter("bad_messages", "Messages from peers that were refused")),
-      restarts(counter("restarts", "Times that a storage fault made the validator start again")),
+      restarts(counter("restarts", "Times that the validator started again from its disk")),
       pace_seconds(gauge("pace_seconds",
                          "The least gap between transactions that it last asked of wallets")),
       pending_records(gauge("pending_records", "Records taken and not yet judged")),

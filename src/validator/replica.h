@@ -32,9 +32,7 @@ class Replica {
     commits_.ordering.tell().lower_max_old_disks(count);
   }
 
-  std::optional<order::Continuity> continuity() const {
-    return commits_.ordering.core().continuity();
-  }
+  std::optional<order::Continuity> continuity() const { return commits_.ordering.continuity(); }
   const Head& head() const { return commits_.replay.head(); }
   // The newest that a peer has vouched for, or number 0. Only this may be named to a client.
   NamedSeal cross_checked_seal() const {

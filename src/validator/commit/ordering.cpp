@@ -96,11 +96,13 @@ void Ordering::receive(ValidatorId from, order::Message message) {
   if (is_to_lead(message) && (version == 0 || version >= kFirstWithLeadMessages)) {
     return receive(from, LeadMessage{.message = std::move(message)});
   }
-  if (started_) deliver(from, std::move(message));
+  if (started_ && !has_missed_change_) deliver(from, std::move(message));
 }
 
 void Ordering::receive(ValidatorId from, LeadMessage lead) {
-  if (!started_ || !may_heed(from, lead)) return;
+  if (!started_ || has_missed_change_ || !may_heed(from, lead)) return;
+  if (core_.standing() != order::Standing::trusted)
+    met_version_ = std::max(met_version_, lead.held);
   const bool is_append = std::holds_alternative<order::Append>(lead.message.body);
   const auto leader = std::pair(lead.message.term, std::optional(from));
   deliver(from, std::move(lead.message));
@@ -124,9 +126,29 @@ bool Ordering::may_heed(ValidatorId from, const LeadMessage& lead) {
   if (known < lead.known) {
     context_.send(from, SetNews{known});
   } else {
-    events_.fault({"missed_change", "the validators have changed without this one"});
+    start_again(lead);
   }
   return false;
+}
+
+void Ordering::start_again(const LeadMessage& lead) {
+  // A term that is still being saved would cost its standing. The sender will ask again.
+  if (core_.standing() == order::Standing::trusted && !core_.continuity()) return;
+  has_missed_change_ = true;
+  is_named_ = lead.start == core_.nonce();
+  events_.fault({kMissedChange, "the validators have changed without this one"});
+}
+
+// A start whose rejoin is in the true log, and which never met a leader with the update that it
+// lacks, was running before that update. So no earlier start can have promised the update or what
+// follows it. Any other may be on an old disk, and trusted only by founders that missed the change.
+std::optional<order::Continuity> Ordering::continuity() const {
+  std::optional<order::Continuity> continuity = core_.continuity();
+  if (!continuity || met_version_ > held_version()) return std::nullopt;
+  if (!has_missed_change_) return continuity;
+  if (!is_named_) return std::nullopt;
+  continuity->synced.reset();
+  return continuity;
 }
 
 void Ordering::deliver(ValidatorId from, order::Message message) {
@@ -167,7 +189,8 @@ void Ordering::send(ValidatorId to, order::Message message) const {
       context_.transport.version_for(to) < kFirstWithLeadMessages) {
     return context_.send(to, std::move(message));
   }
-  context_.send(to, LeadMessage{held, context_.validators()->version(), std::move(message)});
+  context_.send(to, LeadMessage{held, context_.validators()->version(), core_.newest_start(to),
+                                std::move(message)});
 }
 
 std::optional<std::string> Ordering::problem() const {

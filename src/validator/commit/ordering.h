@@ -12,6 +12,8 @@
 
 namespace pledger::validator {
 
+inline constexpr const char* kMissedChange = "missed_change";
+
 // Drives the consensus core: gives it time, carries out its writes and messages, keeps the body
 // store in step with its log, and passes what commits to replay.
 class Ordering {
@@ -41,6 +43,7 @@ class Ordering {
   // neither saves nor acknowledges that entry, so the command commits only if a majority knows it.
   const std::optional<std::string>& halt() const { return halt_; }
   std::optional<std::string> problem() const;  // A halt, or why it will not end an election.
+  std::optional<order::Continuity> continuity() const;  // As the core's, for the next replica.
   bool leads() const { return core_.leader() == context_.self(); }
 
   void receive(ValidatorId from, order::Message message);
@@ -55,6 +58,7 @@ class Ordering {
   uint64_t held_version() const;
   bool lacks_known_update() const { return held_version() < context_.validators()->version(); }
   bool may_heed(ValidatorId from, const LeadMessage& lead);
+  void start_again(const LeadMessage& lead);
   void deliver(ValidatorId from, order::Message message);
   void send(ValidatorId to, order::Message message) const;
   void drain();
@@ -84,7 +88,11 @@ class Ordering {
   Alarm wake_alarm_;  // Apart from the last, or each message would set a new timer.
   Alarm fetch_alarm_;
   bool started_ = false;
-  uint64_t set_version_ = 0;              // Of the members that the core was last told.
+  // The most updates held by a leader or candidate that it answered before it was trusted.
+  uint64_t met_version_ = 0;
+  bool has_missed_change_ = false;  // It then hears nothing more, and is about to start again.
+  bool is_named_ = false;           // The log that has the change names this start as its newest.
+  uint64_t set_version_ = 0;        // Of the members that the core was last told.
   std::optional<Instant> waiting_since_;  // For bodies.
   std::optional<std::string> halt_;
   std::pair<order::Term, std::optional<ValidatorId>> known_leader_;

@@ -32,6 +32,7 @@ struct VotersReport {
 struct LeadMessage {
   uint64_t held = 0;   // The version of the set that the sender's seals and log come to.
   uint64_t known = 0;  // The version that the sender knows to have committed.
+  std::optional<order::Nonce> start;  // The receiver's newest, by the sender's log.
   order::Message message;
 };
 

@@ -14,6 +14,12 @@ using namespace std::chrono_literals;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
+Policy policy_with_long_log() {
+  Policy policy = tiny_policy();
+  policy.seals_in_log = Policy{}.seals_in_log;
+  return policy;
+}
+
 // The governors of a story.
 class Changes {
  public:
@@ -266,9 +272,7 @@ struct LateJoiners {
 };
 
 void expect_true_ledger_after(const LateJoiners& late) {
-  Policy policy = tiny_policy();
-  policy.seals_in_log = Policy{}.seals_in_log;
-  Story story(3, 2, policy);
+  Story story(3, 2, policy_with_long_log());
   Cluster& cluster = story.cluster;
   Changes changes(story);
   std::array images{cluster.disk(1), cluster.disk(2)};
@@ -327,9 +331,7 @@ TEST(LateJoiners, BringBackFoundersThatHeldAnElectionInWhateverTerm) {
 
 // The founders' history also has a seal of its own, which only their logs hold so far.
 TEST(LateJoiners, KeepTheTrueLedgerThoughBothHistoriesAreInOneTerm) {
-  Policy policy = tiny_policy();
-  policy.seals_in_log = Policy{}.seals_in_log;
-  Story story(3, 2, policy);
+  Story story(3, 2, policy_with_long_log());
   Cluster& cluster = story.cluster;
   Changes changes(story);
   ASSERT_EQ(story.leader(), 0);
@@ -356,32 +358,176 @@ TEST(LateJoiners, KeepTheTrueLedgerThoughBothHistoriesAreInOneTerm) {
   EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
 }
 
-// A follower is cut off, and comes back just as another of the three dies. No disk is old.
-bool commits_after_absence(bool misses_update, bool leader_dies) {
+// A minority is cut off, and comes back just as another validator dies. No disk is old.
+struct Absence {
+  ValidatorId validators = 3;
+  bool leader_dies = false;
+};
+
+void expect_commits_after(const Absence& absence) {
+  Story story(absence.validators, 2, policy_with_long_log());
+  Cluster& cluster = story.cluster;
+  const ValidatorId leader = story.leader();
+  const ValidatorId other = story.follower();
+  std::vector<ValidatorId> absent;
+  while (absent.size() < absence.validators / 2U)
+    absent.push_back(story.follower(absent.size() + 1));
+  const ledger::Transaction spend = story.transaction();
+  const protocol::Reply first = story.call(leader, spend);
+  ASSERT_TRUE(is_committed(first) && story.fill_seals(leader, 2));
+  cluster.cut_off(absent);
+  story.loop.run_for(3s);
+  Changes(story).order(1, {});
+  ASSERT_TRUE(is_committed(story.call(leader, story.transaction())));
+
+  cluster.kill(absence.leader_dies ? leader : other);
+  cluster.heal();
+  ASSERT_TRUE(story.settle(3s));
+  for (const ValidatorId id : absent) {
+    EXPECT_TRUE(is_committed(story.call(id, story.transaction())));
+    EXPECT_EQ(story.call(id, spend).receipt, first.receipt);
+  }
+}
+
+TEST(ChangingValidators, ThoseThatMissedAnUpdateStillMakeAQuorum) {
+  for (const ValidatorId validators : {3, 5}) {
+    for (const bool leader_dies : {true, false}) {
+      SCOPED_TRACE(::testing::Message() << validators << " " << leader_dies);
+      expect_commits_after({validators, leader_dies});
+    }
+  }
+}
+
+// The leader has its word for entries that it then drops.
+TEST(ChangingValidators, OneThatMissedAnUpdateCatchesUpWithTheSameLeader) {
+  Story story(3, 2, policy_with_long_log());
+  const ValidatorId leader = story.leader();
+  const ValidatorId absent = story.follower();
+  const order::Term term = story.status(leader).order.term;
+  ASSERT_TRUE(story.fill_seals(leader, 1) && story.settle());
+  ASSERT_TRUE(is_committed(story.call(absent, story.transaction())));
+  story.cluster.cut_off({absent});
+  story.loop.run_for(3s);
+  Changes(story).order(1, {});
+  story.cluster.heal();
+  ASSERT_TRUE(story.settle(3s));
+  EXPECT_EQ(story.metric(absent, "restarts_total"), 1);
+  EXPECT_EQ(story.status(absent).order.term, term);
+}
+
+// A later term reaches it first, and its disk is slow to save that.
+TEST(ChangingValidators, OneThatMissedAnUpdateKeepsItsStandingThoughItIsSavingATerm) {
   Story story(3);
   Cluster& cluster = story.cluster;
   const ValidatorId leader = story.leader();
-  const ValidatorId absent = (leader + 1) % 3;
-  const ValidatorId other = (leader + 2) % 3;
-  EXPECT_TRUE(story.fill_seals(leader, 1));
+  const ValidatorId absent = story.follower();
+  const ValidatorId other = story.follower(1);
   cluster.cut_off({absent});
   story.loop.run_for(3s);
-  if (misses_update) Changes(story).order(1, {});
-  EXPECT_TRUE(is_committed(story.call(leader, story.transaction())));
+  Changes(story).order(1, {});
+  cluster.pause(leader);
+  story.loop.run_for(3s);
+  cluster.resume(leader);
+  story.loop.run_for(3s);
+  const order::Term term = story.status(other).order.term;
+  ASSERT_GT(term, story.status(absent).order.term);
 
-  cluster.kill(leader_dies ? leader : other);
+  cluster.kill(leader);
+  cluster.set_hanging(absent, Cluster::Thread::log, true);
+  cluster.set_network([](ValidatorId, ValidatorId, ByteView bytes) {
+    return is_a<order::Message>(bytes) ? std::optional(1ms) : std::nullopt;
+  });
+  ASSERT_TRUE(story.loop.run_until([&] { return story.status(absent).order.term == term; }, 2s));
   cluster.heal();
-  story.loop.run_for(30s);
-  return is_committed(story.call(leader_dies ? other : leader, story.transaction()));
+  story.loop.run_for(2s);
+  cluster.set_hanging(absent, Cluster::Thread::log, false);
+  EXPECT_TRUE(story.settle(5s));
 }
 
-TEST(ChangingValidators, OneThatMissedAnUpdateStillMakesAQuorumOfTwo) {
-  for (const bool leader_dies : {true, false}) {
-    SCOPED_TRACE(leader_dies);
-    EXPECT_TRUE(commits_after_absence(false, leader_dies));
-    const bool commits = commits_after_absence(true, leader_dies);
-    pledger::testing::expect_known_bug("NODE-11", [&] { EXPECT_TRUE(commits); });
+// Founder 0 is cut off through the change, and never stops.
+class FoundersThatTrustOneAnother : public ::testing::Test {
+ protected:
+  void grow() {
+    cluster.cut_off({0});
+    story.loop.run_for(2s);
+    changes.start(changes.order(2, {}));
+    story.loop.run_for(10s);
+    ASSERT_EQ(story.status(3).order.membership, (order::Membership{{0, 1, 2, 3, 4}}));
   }
+
+  // The founders go on alone. Then joiner 3 comes back, and they must not be a quorum with it.
+  void expect_no_leader_without_joiner_four() {
+    cluster.kill(4);
+    cluster.cut_off({3});
+    story.loop.run_for(7s);
+    for (const ValidatorId id : {0, 1, 2}) ASSERT_TRUE(is_trusted(id));
+    cluster.heal();
+    story.loop.run_for(10s);
+    EXPECT_FALSE(cluster.newest_leader());
+    for (const ValidatorId id : {0, 1, 2}) EXPECT_EQ(is_trusted(id), id == 0);
+    cluster.start(4);
+    ASSERT_TRUE(story.settle());
+  }
+
+  void put_back(ValidatorId id) {
+    cluster.kill(id);
+    cluster.disk(id) = images[id - 1];
+    cluster.start(id);
+  }
+  bool is_trusted(ValidatorId id) const {
+    return cluster.status(id).order.standing == order::Standing::trusted;
+  }
+
+  Story story{3, 2, policy_with_long_log()};
+  Cluster& cluster = story.cluster;
+  Changes changes{story};
+  std::array<store::MemoryFileSystem, 2> images{cluster.disk(1), cluster.disk(2)};
+};
+
+TEST_F(FoundersThatTrustOneAnother, ElectNoJoinerThatIsBehindAnother) {
+  grow();
+  cluster.cut_off({0, 3});
+  const ledger::Transaction spend = story.transaction();
+  const protocol::Reply first = story.call(4, spend);
+  ASSERT_TRUE(is_committed(first));
+  for (const ValidatorId id : {1, 2}) put_back(id);
+  expect_no_leader_without_joiner_four();
+  EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
+}
+
+// An image with seals and no entries answers the true leader, which logs its rejoin. It hears only
+// that leader's heartbeats, and so nothing of the change.
+TEST_F(FoundersThatTrustOneAnother, GainNothingByARejoinFromAfterTheChange) {
+  ASSERT_TRUE(story.fill_seals(0, 1) && story.settle());
+  cluster.kill(2);
+  cluster.disk(2) = {};
+  cluster.set_network([](ValidatorId, ValidatorId to, ByteView bytes) {
+    return to == 2 && is_a<order::Message>(bytes) ? std::nullopt : std::optional(1ms);
+  });
+  cluster.start(2);
+  story.loop.run_for(2s);
+  images[1] = cluster.disk(2);
+  cluster.heal();
+  ASSERT_TRUE(story.settle());
+  grow();
+
+  cluster.set_network([](ValidatorId from, ValidatorId to, ByteView bytes) {
+    const Message message = decode_message(bytes).value();
+    const auto* lead = std::get_if<LeadMessage>(&message);
+    const auto* append =
+        lead != nullptr ? std::get_if<order::Append>(&lead->message.body) : nullptr;
+    const bool is_heartbeat = append != nullptr && append->entries.empty();
+    const bool is_lost = from == 0 || to == 0 || (to == 2 && !is_heartbeat);
+    return is_lost ? std::nullopt : std::optional(1ms);
+  });
+  cluster.kill(2);
+  story.loop.run_for(3s);
+  const order::Index before = story.status(3).order.last;
+  cluster.disk(2) = images[1];
+  cluster.start(2);
+  ASSERT_TRUE(story.loop.run_until([&] { return story.status(3).order.last > before; }, 5s));
+  put_back(1);
+  expect_no_leader_without_joiner_four();
 }
 
 TEST(ChangingValidators, ARestartThatAMajorityHasTrustedNeedNotListenAnyLonger) {
@@ -450,6 +596,22 @@ TEST_F(FoundersOnOldDisks, TakeNoCallFromARelayThatHasSeenTheChange) {
   changes.start({3});
   story.loop.run_for(1s);
   EXPECT_EQ(status_of_call(3), 200);
+}
+
+TEST_F(FoundersOnOldDisks, GiveNoSealToARelayThatHasSeenTheChange) {
+  const net::Headers seen{{protocol::kUpdatesHeader, std::to_string(truth.validators->version())}};
+  for (const std::string& path :
+       {protocol::feed_path({1}), std::string(protocol::kNewestSealPath)}) {
+    EXPECT_EQ(story.get(0, path).status, 200);
+    EXPECT_EQ(story.request(0, {"GET", path, seen}).status, 503);
+  }
+
+  for (const ValidatorId id : {0, 1, 2}) cluster.kill(id);
+  for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id - 1];
+  cluster.disk(0) = {};
+  changes.start(cluster.all());
+  ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
+  EXPECT_EQ(story.request(1, {"GET", protocol::feed_path({truth.seal}), seen}).status, 200);
 }
 
 TEST_F(FoundersOnOldDisks, DoNotMakeTheJoinersEraseTheTrueLedger) {

@@ -129,7 +129,8 @@ void Supervisor::fetched_snapshot(const Result<>& fetched) {
 }
 
 void Supervisor::restart(const Error& error) {
-  if (replica_ && (error.code == store::kIoError || error.code == store::kDamaged)) {
+  if (replica_ && (error.code == store::kIoError || error.code == store::kDamaged ||
+                   error.code == kMissedChange)) {
     continuity_ = replica_->continuity();
   }
   close();
