@@ -101,3 +101,5 @@ A test of each then failed, and its file says which. Four parts of fixes had no 
 Running a test of the API against release 0.3 mostly proves nothing, since it fails at the first new field of an answer.
 
 **Still without such a test.** OPS-9 and most of TEST-5 changed only prose. CLIENT-3's test stops at another bug's abort without its fix. Where a file names several tests, only those that it says failed were tried.
+
+That reader's own edits to `runbook_test.py`, `deployment.py` and `membership_test.cpp` were then read by someone else. They only move steps into helpers and add checks.
