@@ -119,6 +119,19 @@ std::vector<Likeness> remains_of(const std::string& ref) {
   return {likeness_of(std::to_string(kept) + zeros), likeness_of(std::to_string(rounded) + zeros)};
 }
 
+std::string read_as(const std::string& bytes, const char* encoding) {
+  std::string text;
+  return icu::UnicodeString(bytes.c_str(), encoding).toUTF8String(text);
+}
+
+// None if the encoding lacks one of its characters, for which ICU writes Ctrl-Z.
+std::optional<std::string> written_in(const icu::UnicodeString& text, const char* encoding) {
+  constexpr size_t kMostBytesForAUnit = 4;
+  std::string bytes(text.length() * kMostBytesForAUnit, '\0');
+  bytes.resize(text.extract(0, text.length(), bytes.data(), bytes.size(), encoding));
+  return bytes.find('\x1A') == bytes.npos ? std::optional(bytes) : std::nullopt;
+}
+
 uint64_t content_of(const pool::LedgerRequest& request) {
   return absl::HashOf(request.operation, request.amount.cents, request.to);
 }
@@ -136,14 +149,16 @@ std::vector<Likeness> likenesses_in_other_encodings(const std::string& reference
   if (std::ranges::any_of(ascii, absl::ascii_isalnum)) found.push_back(likeness_of(ascii));
   const auto wide = icu::UnicodeString::fromUTF8(reference);
   for (const char* page : {"windows-1252", "windows-1250", "windows-1251", "macintosh"}) {
-    std::string garbled;
-    icu::UnicodeString(reference.c_str(), page).toUTF8String(garbled);
-    found.push_back(likeness_of(garbled));
-    std::string bytes(reference.size(), '\0');
-    bytes.resize(wide.extract(0, wide.length(), bytes.data(), bytes.size(), page));
-    // ICU writes Ctrl-Z for a character that the page lacks.
-    if (notes::is_utf8(bytes) && bytes.find('\x1A') == bytes.npos) {
-      found.push_back(likeness_of(bytes));
+    found.push_back(likeness_of(read_as(reference, page)));
+    const auto bytes = written_in(wide, page);
+    if (bytes && notes::is_utf8(*bytes)) found.push_back(likeness_of(*bytes));
+  }
+  // Windows-1252 shows some bytes as digits or letters of ASCII, as it shows "ł" as "³".
+  for (const char* page :
+       {"windows-1250", "iso-8859-2", "windows-1251", "windows-1253", "windows-1256",
+        "windows-1257", "windows-874", "shift_jis", "gbk", "big5", "euc-kr"}) {
+    if (const auto bytes = written_in(wide, page)) {
+      found.push_back(likeness_of(read_as(*bytes, "windows-1252")));
     }
   }
   std::ranges::sort(found);

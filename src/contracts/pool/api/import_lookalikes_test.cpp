@@ -54,6 +54,15 @@ TEST_F(Lookalike, AReferenceThatASpreadsheetGarbledOrCutIsNotDrawnAgain) {
   EXPECT_EQ(alike_in("Möller-18,draw,1\nINV-2028-0417,draw,1\n450001234567-2,draw,1\n"), "");
 }
 
+// Read as Windows-1252, these gained digits or letters of ASCII.
+TEST_F(Lookalike, AReferenceThatWasFirstReadInTheWrongEncodingIsNotDrawnAgain) {
+  for (const char* ref : {"³4010", "¹-4020", "¼4030", "ƒ\\ƒj4040", "¹4050"}) enter(draw(ref, "1"));
+  ASSERT_EQ(drawn(), "305.00");
+  EXPECT_EQ(alike_in("ł4010,draw,1\ną-4020,draw,1\nĽ4030,draw,1\nソニ4040,draw,1\n№4050,draw,1\n"),
+            "2-6");
+  EXPECT_EQ(alike_in("ł4011,draw,1\nż4010,draw,1\n"), "");
+}
+
 TEST_F(Lookalike, AReferenceThatLostItsPunctuationPrefixOrAccentIsNotDrawnAgain) {
   const std::vector<std::pair<std::string, std::string>> spellings = {
       {"2027-0417", "20270417"},  {"20270418", "2027-0418"},     {"INV-2027-0419", "INV20270419"},
