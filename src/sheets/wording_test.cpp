@@ -84,5 +84,14 @@ TEST(Wording, AHeadingOfMoneyShowsAShiftWhereverItsWordStands) {
   }
 }
 
+TEST(Wording, ARowThatLacksItsCustomerDoesNotDrawItsFee) {
+  const std::string top = "Reference,Operation,Customer,Amount,Fee\nC-1,draw,Acme,900.00\n";
+  EXPECT_THAT(failure(top + "C-2,draw,700.00,5.00").bad_rows, ElementsAre(is_bad(3, "")));
+  for (const std::string row :
+       {"C-2,draw,10023,700.00,5.00", "C-2,draw,,700.00", "C-2,draw,3M,7"}) {
+    EXPECT_EQ(code_of(top + row), "accepted") << row;
+  }
+}
+
 }  // namespace
 }  // namespace pledger::sheets
