@@ -96,7 +96,8 @@ bool MisfitFinder::is_misfit(const Shape& shape, size_t rows) const {
       const bool may_join = cell(index) == kText && cell(index + 1) != kBlank;
       if (may_have_surplus && may_join && saved_by_joining > 0) return true;
       // A number among names may be the amount, so for it a reading that is as good is enough.
-      const int needed = now > 0 && cell(index) == kNumber ? 0 : 1;
+      const int needed =
+          now > 0 && cell(index) == kNumber && columns_[index].rows[kText] > 0 ? 0 : 1;
       if (may_lack_cell && saved_by_filling + now - cost(index, kBlank) >= needed) return true;
     }
     saved_by_joining += now - cost(index, cell(index + 1));
