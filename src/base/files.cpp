@@ -21,8 +21,13 @@ struct CloseFile {
 using File = std::unique_ptr<std::FILE, CloseFile>;
 
 tl::unexpected<Error> io_error(std::string_view action, const std::filesystem::path& path) {
-  return fail("io", fmt::format("cannot {} {}: {}", action, path.string(),
-                                std::generic_category().message(errno)));
+  return fail("io",
+              fmt::format("cannot {} {}: {}", action, path.string(), explain_file_error(errno)));
+}
+
+int error_of_inode(const std::filesystem::path& path) {
+  struct stat status{};
+  return ::fstatat(AT_FDCWD, path.c_str(), &status, 0) == 0 ? 0 : errno;
 }
 
 Result<> write_parts(const std::filesystem::path& path, std::FILE* file, const NextPart& next) {
@@ -124,11 +129,24 @@ Result<> settle_on_disk(const std::filesystem::path& path) {
 
 bool is_corruption(int number) { return number == EUCLEAN || number == EBADMSG; }
 
+std::string explain_file_error(int number) {
+  constexpr const char* kStep = "run fsck, as \"A damaged file system\" in the runbook says";
+  if (is_corruption(number)) return fmt::format("its file system is damaged, so {}", kStep);
+  const std::string words = std::generic_category().message(number);
+  if (number == EROFS) return fmt::format("{}. If it turned so by itself, {}", words, kStep);
+  if (number == EIO) return fmt::format("{}. If that lasts, {}", words, kStep);
+  return words;
+}
+
+bool has_damaged_inode(const std::filesystem::path& path) {
+  return is_corruption(error_of_inode(path));
+}
+
 Result<> check_inode(const std::filesystem::path& path) {
-  struct stat status{};
-  if (::fstatat(AT_FDCWD, path.c_str(), &status, 0) == 0 || !is_corruption(errno)) return {};
-  return fail("storage", "the inode of " + path.string() +
-                             " is damaged, so unmount its file system and run fsck");
+  const int number = error_of_inode(path);
+  if (!is_corruption(number) && number != EIO) return {};
+  return fail("storage", fmt::format("cannot read the inode of {}: {}", path.string(),
+                                     explain_file_error(number)));
 }
 
 Result<> sync_folder_of(const std::filesystem::path& path) {

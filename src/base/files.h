@@ -43,7 +43,11 @@ Result<> settle_on_disk(const std::filesystem::path& path);
 // Whether this `errno` is how Linux says that a file system's own records are wrong, or fail their
 // checksum. `EIO` is not, since it may pass.
 bool is_corruption(int number);
-// Fails, with advice, only if the file's inode is damaged. Such a file cannot even be removed.
+// The words for an `errno` of a file, with the runbook's step if the fault is the file system's.
+std::string explain_file_error(int number);
+// Such a file can be neither opened, renamed nor removed.
+bool has_damaged_inode(const std::filesystem::path& path);
+// Fails, with advice, only if the file's inode is damaged or cannot be read.
 Result<> check_inode(const std::filesystem::path& path);
 
 // Makes it durable that a file or folder is at `path`, or that it is gone.

@@ -10,6 +10,7 @@
 #include "discovery/discovery.h"
 #include "proof/mock.h"
 #include "store/names.h"
+#include "store/new_folder.h"
 
 namespace pledger::cli {
 namespace {
@@ -67,7 +68,8 @@ Result<audit::FetchSeals> feed_of(const ledger::Charter& charter, const std::str
 // By default, the validator that last ran on the first folder.
 Result<audit::FetchSeals> feed_for(const ledger::Charter& charter, const AuditOptions& options) {
   if (!options.validator.empty()) return feed_of(charter, options.validator);
-  return read_text_file(fs::path(options.folders.front()) / store::kAddressName)
+  return store::files_of(options.folders.front())
+      .and_then([](const fs::path& files) { return read_text_file(files / store::kAddressName); })
       .and_then([&](const std::string& address) { return feed_of(charter, address); })
       .value_or(nullptr);
 }

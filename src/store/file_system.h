@@ -64,6 +64,7 @@ class FileSystem {
   virtual bool is_view() const { return false; }  // Whether it refuses every change.
 };
 
+// These two find the files of a folder that has been renewed within.
 // Makes the folder if need be, and locks it for as long as the result lives: a second caller gets
 // `folder_in_use`.
 Result<std::unique_ptr<FileSystem>> open_folder(const std::filesystem::path& folder);

@@ -14,7 +14,6 @@
 #include "store/identity.h"
 #include "store/memory_file_system.h"
 #include "store/new_folder.h"
-#include "testing/known_bug.h"
 #include "testing/ruined_inode.h"
 #include "testing/seeds.h"
 
@@ -84,18 +83,59 @@ TEST(FileSystem, AFileThatWasSetAsideIsLookedAtOnlyIfTheFolderMustBeRenewed) {
   EXPECT_EQ(disk->list("").value().size(), 2);
 }
 
-// The inner folder stands for the `lost+found` of a mount point, which a test cannot make.
-TEST(FileSystem, AFolderThatCannotBeRenewedIsLeftAsItWas) {
+// No folder can be made beside it, and its files could not move out of a mount point either.
+TEST(FileSystem, AFolderThatMustStayInItsPlaceIsRenewedWithin) {
+  const TempDir temp;
+  const std::filesystem::path data = std::filesystem::canonical(temp.path()) / "data";
+  ASSERT_TRUE(write_file(data / "sound", as_bytes("kept")));
+  ASSERT_TRUE(write_file(data / "lost+found" / "file", {}));
+  ASSERT_TRUE(write_file(data / "renewed.draft" / "sound", as_bytes("left by a crash")));
+  auto disk = open_folder(data).value();
+  {
+    pledger::testing::RuinedInode ruin(data / "ruined");
+    ruin.refuse_folders_at(data.string() + ".");
+    ASSERT_TRUE(disk->empty_ruined_files());
+    ASSERT_EQ(read_whole(*disk, "ruined"), Bytes());
+    EXPECT_EQ(disk->list("").value(), (std::vector<std::string>{"ruined", "sound"}));
+    EXPECT_EQ(open_folder(data).error().code, "folder_in_use");
+    ASSERT_TRUE(replace_whole(*disk, "ruined", as_bytes("mended")));
+    EXPECT_EQ(as_text(read_whole(*view_folder(data).value(), "ruined").value()), "mended");
+    EXPECT_FALSE(exists(data / "sound"));
+  }
+  disk.reset();
+  ASSERT_TRUE(write_file(data / "ruined", as_bytes("brought back by fsck")));
+  disk = open_folder(data).value();
+  EXPECT_EQ(as_text(read_whole(*disk, "ruined").value()), "mended");
+
+  const pledger::testing::RuinedInode second(data / kRenewedFolder / "ruined");
+  ASSERT_TRUE(disk->empty_ruined_files());
+  EXPECT_EQ(read_whole(*view_folder(data).value(), "ruined"), Bytes());
+  EXPECT_EQ(as_text(read_whole(*disk, "sound").value()), "kept");
+}
+
+TEST(FileSystem, ADamagedInodeOnADiskThatTurnedReadOnlyIsRefusedWithTheRunbooksStep) {
   const TempDir temp;
   const std::filesystem::path data = temp.path() / "data";
-  ASSERT_TRUE(write_file(data / "file", as_bytes("kept")));
-  ASSERT_TRUE(write_file(data / "inner" / "file", as_bytes("kept")));
-  const Descriptor folder(::open(data.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  const std::vector<std::string> sound{"file", "inner"};
-  const auto aside = renew_folder(data, folder.get(), sound, {});
-  pledger::testing::expect_known_bug("CORE-3", [&] { EXPECT_TRUE(aside); });
-  EXPECT_TRUE(aside || aside.error().code == kFolderKept);
-  EXPECT_EQ(view_folder(data).value()->list(""), sound);
+  ASSERT_TRUE(write_file(data / "sound", as_bytes("kept")));
+  const auto disk = open_folder(data).value();
+  pledger::testing::RuinedInode ruin(data / "log-000000000001");
+  ruin.refuse_folders_at("");
+  const Result<> emptied = disk->empty_ruined_files();
+  ASSERT_FALSE(emptied);
+  for (const char* words : {"log-000000000001", "Read-only", "\"A damaged file system\""}) {
+    EXPECT_NE(emptied.error().message.find(words), std::string::npos) << words;
+  }
+  EXPECT_EQ(disk->list("").value(), (std::vector<std::string>{"log-000000000001", "sound"}));
+}
+
+TEST(FileSystem, AnInodeThatCannotBeReadIsKeptSinceThatMayPass) {
+  const TempDir temp;
+  const std::filesystem::path data = temp.path() / "data";
+  const auto disk = open_folder(data).value();
+  const pledger::testing::RuinedInode ruin(data / "log-000000000001", EIO);
+  ASSERT_TRUE(disk->empty_ruined_files());
+  EXPECT_GT(ruin.looks(), 0);
+  EXPECT_FALSE(read_whole(*disk, "log-000000000001"));
   EXPECT_EQ(view_folder(temp.path()).value()->list("").value().size(), 1);
 }
 

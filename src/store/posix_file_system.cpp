@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/descriptor.h"
 #include "base/files.h"
@@ -26,16 +27,12 @@ struct alignas(kBlockBytes) DirectBuffer {
   std::array<uint8_t, 1 << 20> bytes;
 };
 
-constexpr const char* kRunFsck = "stop this node and run fsck, or give it an empty folder";
-
 tl::unexpected<Error> failure(std::string_view action, const fs::path& path, int number = errno) {
   const char* code = kIoError;
   if (number == ENOSPC || number == EDQUOT) code = kDiskFull;
   if (number == ENOENT) code = kNotFound;
-  const std::string reason = is_corruption(number)
-                                 ? fmt::format("its file system is damaged, so {}", kRunFsck)
-                                 : std::generic_category().message(number);
-  return fail(code, fmt::format("cannot {} {}: {}", action, path.string(), reason));
+  return fail(code,
+              fmt::format("cannot {} {}: {}", action, path.string(), explain_file_error(number)));
 }
 
 Result<> checked(int status, std::string_view action, const fs::path& path) {
@@ -136,7 +133,7 @@ class PosixFile final : public File {
 class PosixFileSystem final : public FileSystem {
  public:
   PosixFileSystem(int descriptor, fs::path path, bool writable)
-      : folder_(descriptor), path_(std::move(path)), writable_(writable) {}
+      : folder_(descriptor), first_path_(std::move(path)), writable_(writable) {}
 
   Result<std::unique_ptr<File>> open(const std::string& name, Open mode) override {
     if (mode != Open::read) PLEDGER_TRY(require_writable());
@@ -144,21 +141,21 @@ class PosixFileSystem final : public FileSystem {
     int flags = O_CLOEXEC | (mode == Open::read ? O_RDONLY : O_RDWR);
     if (mode == Open::create) flags |= O_CREAT | O_EXCL;
     const int descriptor = ::openat(folder_.get(), name.c_str(), flags, 0640);
-    if (descriptor < 0) return failure("open", path_ / name);
-    auto file = std::make_unique<PosixFile>(descriptor, path_ / name);
+    if (descriptor < 0) return failure("open", path() / name);
+    auto file = std::make_unique<PosixFile>(descriptor, path() / name);
     if (mode == Open::update)
-      PLEDGER_TRY(checked(settle_on_disk(descriptor), "sync", path_ / name));
+      PLEDGER_TRY(checked(settle_on_disk(descriptor), "sync", path() / name));
     return file;
   }
 
   Result<std::vector<std::string>> list(std::string_view prefix) override {
     std::vector<std::string> names;
     std::error_code error;
-    for (fs::directory_iterator entry(path_, error), end; entry != end; entry.increment(error)) {
+    for (fs::directory_iterator entry(path(), error), end; entry != end; entry.increment(error)) {
       std::string name = entry->path().filename();
       if (name.starts_with(prefix)) names.push_back(std::move(name));
     }
-    if (error) return failure("list", path_, error.value());
+    if (error) return failure("list", path(), error.value());
     std::ranges::sort(names);
     return names;
   }
@@ -166,20 +163,20 @@ class PosixFileSystem final : public FileSystem {
   Result<> rename(const std::string& from, const std::string& to) override {
     PLEDGER_TRY(require_writable());
     return checked(::renameat(folder_.get(), from.c_str(), folder_.get(), to.c_str()), "rename",
-                   path_ / from);
+                   path() / from);
   }
 
   Result<> remove(const std::string& name) override {
     PLEDGER_TRY(require_writable());
     if (::unlinkat(folder_.get(), name.c_str(), 0) == 0 || errno == ENOENT) return {};
-    return failure("remove", path_ / name);
+    return failure("remove", path() / name);
   }
 
-  Result<> sync_names() override { return checked(::fsync(folder_.get()), "sync", path_); }
+  Result<> sync_names() override { return checked(::fsync(folder_.get()), "sync", path()); }
 
   Result<uint64_t> free_bytes() override {
     struct statvfs status{};
-    PLEDGER_TRY(checked(::fstatvfs(folder_.get(), &status), "measure", path_));
+    PLEDGER_TRY(checked(::fstatvfs(folder_.get(), &status), "measure", path()));
     return uint64_t{status.f_bavail} * status.f_frsize;
   }
 
@@ -198,17 +195,18 @@ class PosixFileSystem final : public FileSystem {
     for (const std::string& name : *names) (is_ruined(name) ? ruined : sound).push_back(name);
     if (ruined.empty()) return {};
     const std::string found =
-        fmt::format("in {} the inode of {} is damaged", path_.string(), fmt::join(ruined, ", "));
-    const auto aside = renew_folder(path_, folder_.get(), sound, ruined);
-    if (aside) {
-      spdlog::error("{}, so that counts as lost. It is now in {}, for fsck to clear", found,
-                    aside->string());
-    } else if (aside.error().code != kFolderKept) {
-      return fail(aside.error());
-    } else if (!std::exchange(has_told_of_ruin_, true)) {  // The node may do without those files.
-      spdlog::error("{}, and the folder cannot be renewed ({}), so {}", found,
-                    aside.error().message, kRunFsck);
+        fmt::format("in {} the inode of {} is damaged", path().string(), fmt::join(ruined, ", "));
+    const auto left_in = renew(sound, ruined);
+    if (left_in) {
+      spdlog::error("{}, so that counts as lost. It is left in {}, for fsck to clear", found,
+                    left_in->string());
+      return {};
     }
+    const std::string problem =
+        fmt::format("{}, and the folder cannot be renewed: {}", found, left_in.error().message);
+    if (left_in.error().code != kFolderKept) return fail(left_in.error().code, problem);
+    // The node may do without those files.
+    if (!std::exchange(has_told_of_ruin_, true)) spdlog::error("{}", problem);
     return {};
   }
 
@@ -216,14 +214,33 @@ class PosixFileSystem final : public FileSystem {
 
   Result<> lock() {
     if (::flock(folder_.get(), LOCK_EX | LOCK_NB) == 0) return {};
-    if (errno != EWOULDBLOCK) return failure("lock", path_);
-    return fail("folder_in_use", "another process is using " + path_.string() + "; stop it first");
+    if (errno != EWOULDBLOCK) return failure("lock", path());
+    return fail("folder_in_use", "another process is using " + path().string() + "; stop it first");
   }
 
  private:
   Result<> require_writable() const {
     if (writable_) return {};
-    return failure("change", path_, EROFS);
+    return fail(kIoError, "cannot change " + path().string() + ", which is open only to be read");
+  }
+
+  // Other threads may read files during a renewal.
+  fs::path path() const {
+    fs::path path = first_path_;
+    for (int left = renewals_within_; left > 0; --left) path /= kRenewedFolder;
+    return path;
+  }
+
+  // Returns where the ruined files are afterwards.
+  Result<fs::path> renew(std::span<const std::string> sound, std::span<const std::string> ruined) {
+    fs::path old = path();
+    auto aside = renew_folder(old, folder_.get(), sound, ruined);
+    if (aside || aside.error().code != kFolderKept) return aside;
+    PLEDGER_TRY(renew_within(old, folder_.get(), sound, ruined));
+    ++renewals_within_;
+    PLEDGER_TRY(sync_folder_of(path()));
+    for (const std::string& name : sound) ::unlink((old / name).c_str());
+    return old;
   }
 
   // Not for `EIO`, which may pass: the node keeps trying, and its disk stays whole.
@@ -234,7 +251,8 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Descriptor folder_;
-  fs::path path_;
+  const fs::path first_path_;
+  std::atomic<int> renewals_within_ = 0;
   bool writable_;
   bool has_told_of_ruin_ = false;
 };
@@ -262,14 +280,21 @@ Result<> make_folder(const fs::path& folder) {
 Result<std::unique_ptr<FileSystem>> open_folder(const fs::path& folder) {
   if (folder.empty()) return fail(kNotFound, "the folder's name is empty");
   PLEDGER_TRY(make_folder(fs::absolute(folder)));
-  auto disk = attach(folder, true);
-  PLEDGER_TRY(disk);
-  PLEDGER_TRY((*disk)->lock());
-  return std::move(*disk);
+  for (fs::path place = folder;;) {
+    auto disk = attach(place, true);
+    PLEDGER_TRY(disk);
+    PLEDGER_TRY((*disk)->lock());
+    const auto files = files_of(place);  // Only now can no other process renew it.
+    PLEDGER_TRY(files);
+    if (*files == place) return std::move(*disk);
+    place = *files;
+  }
 }
 
 Result<std::unique_ptr<FileSystem>> view_folder(const fs::path& folder) {
-  return attach(folder, false);
+  const auto files = files_of(folder);
+  PLEDGER_TRY(files);
+  return attach(*files, false);
 }
 
 }  // namespace pledger::store

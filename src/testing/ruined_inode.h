@@ -1,19 +1,23 @@
 // Plays a damaged inode on a real file system, for the test program that includes this.
 #pragma once
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <filesystem>
+#include <optional>
+#include <string>
 
 namespace pledger::testing {
 
-// While it lives, `fstatat` of the file gives `EUCLEAN`, and opening it fails too.
+// While it lives, `fstatat` of the file gives `error`, and opening it fails too.
 class RuinedInode {
  public:
-  explicit RuinedInode(const std::filesystem::path& file) : name_(file.filename()) {
+  explicit RuinedInode(const std::filesystem::path& file, int error = EUCLEAN)
+      : name_(file.filename()), error_(error) {
     std::filesystem::remove(file);
     std::filesystem::create_symlink(name_, file);
     current_ = this;
@@ -25,28 +29,50 @@ class RuinedInode {
   // Each look would turn a file system with `errors=remount-ro` read-only.
   int looks() const { return looks_; }
 
-  static bool is_met_at(const char* path) {
-    if (current_ == nullptr || std::filesystem::path(path).filename() != current_->name_) {
-      return false;
+  // No folder can be made whose path begins with this, as on a read-only file system.
+  void refuse_folders_at(std::string start) { refused_ = std::move(start); }
+
+  // These two return the error to give, or 0. A sound file may take the name later.
+  static int error_of(const char* path, const struct stat& link) {
+    if (current_ == nullptr || !S_ISLNK(link.st_mode) ||
+        std::filesystem::path(path).filename() != current_->name_) {
+      return 0;
     }
     ++current_->looks_;
-    return true;
+    return current_->error_;
+  }
+  static int error_of_new_folder(std::string_view path) {
+    return current_ != nullptr && current_->refused_ && path.starts_with(*current_->refused_)
+               ? EROFS
+               : 0;
   }
 
  private:
   static inline RuinedInode* current_ = nullptr;
   std::filesystem::path name_;
+  int error_;
+  std::optional<std::string> refused_;
   int looks_ = 0;
 };
 
 }  // namespace pledger::testing
 
-// Stands in for the C library's.
+// These stand in for the C library's.
 extern "C" [[gnu::used]] inline int fstatat(int folder, const char* path, struct stat* status,
                                             int flags) noexcept {
-  if (pledger::testing::RuinedInode::is_met_at(path)) {
-    errno = EUCLEAN;
+  struct stat link{};
+  ::syscall(SYS_newfstatat, folder, path, &link, flags | AT_SYMLINK_NOFOLLOW);
+  if (const int error = pledger::testing::RuinedInode::error_of(path, link); error != 0) {
+    errno = error;
     return -1;
   }
   return static_cast<int>(::syscall(SYS_newfstatat, folder, path, status, flags));
+}
+
+extern "C" [[gnu::used]] inline int mkdir(const char* path, mode_t mode) noexcept {
+  if (const int error = pledger::testing::RuinedInode::error_of_new_folder(path); error != 0) {
+    errno = error;
+    return -1;
+  }
+  return static_cast<int>(::syscall(SYS_mkdirat, AT_FDCWD, path, mode));
 }

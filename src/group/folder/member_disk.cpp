@@ -1,10 +1,13 @@
 #include "group/folder/member_disk.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "base/descriptor.h"
 #include "base/files.h"
 #include "service/clerks/provenance.h"
 #include "service/folder/store_file.h"
+#include "store/new_folder.h"
 #include "wallet/store/leftover_log.h"
 #include "wallet/upgrade/old_rows.h"
 
@@ -16,6 +19,33 @@ namespace fs = std::filesystem;
 // The seed has opened the member's file by now, so a wrong key can only be a bad first page.
 bool is_damage(const Error& error) {
   return error.code == "wrong_key" || error.message == wallet::damaged_store().message;
+}
+
+Result<std::unique_ptr<store::FileSystem>> lock_log_folder(const fs::path& data) {
+  auto folder = store::open_folder(data / kLogFolder);
+  if (!folder && folder.error().code == "folder_in_use") {
+    return fail("in_use", "this member of the group is running: stop it first");
+  }
+  return folder;
+}
+
+// A damaged inode cannot be set aside, so all else moves to a new data folder. The store, its log
+// and its mark stay behind together, since one without the others might pass for a whole store.
+Result<> leave_store_behind(const fs::path& data) {
+  std::vector<std::string> sound;
+  std::vector<std::string> ruined;
+  const auto names = store::view_folder(data).and_then([](auto view) { return view->list(""); });
+  PLEDGER_TRY(names);
+  for (const std::string& name : *names) {
+    if (name.starts_with(service::kStoreFile)) continue;
+    (has_damaged_inode(data / name) ? ruined : sound).push_back(name);
+  }
+  const Descriptor folder(::open(data.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (folder.get() < 0) return fail("storage", explain_file_error(errno));
+  return store::renew_folder(data, folder.get(), sound, ruined).map([](const fs::path& aside) {
+    spdlog::error("the store has a damaged inode. It is left in {}, and this member needs a copy",
+                  aside.string());
+  });
 }
 
 class MemberDisk final : public Disk {
@@ -65,28 +95,39 @@ class MemberDisk final : public Disk {
   }
 
   Result<> write_copy(wallet::Storage& storage) override {
-    return storage.back_up(data_ / kLogFolder / kCopyToGive);
+    return in_log_folder(kCopyToGive).and_then([&](const fs::path& copy) {
+      return storage.back_up(copy);
+    });
   }
 
   Result<> check_copy_taken() override {
-    return service::check_store_copy(data_ / kLogFolder / kCopyTaken, seed_);
+    return in_log_folder(kCopyTaken).and_then([&](const fs::path& copy) {
+      return service::check_store_copy(copy, seed_);
+    });
   }
 
   // A crash may undo the renaming. The store is then behind the log, and takes another copy.
   Result<> adopt_copy() override {
-    const fs::path copy = data_ / kLogFolder / kCopyTaken;
+    const auto copy = in_log_folder(kCopyTaken);
+    PLEDGER_TRY(copy);
     const fs::path store = data_ / service::kStoreFile;
     std::error_code error;
-    if (fs::exists(copy, error)) {
+    if (fs::exists(*copy, error)) {
       fs::remove(wallet::log_of(store), error);
       if (!error) fs::remove(wallet::mark_of(store), error);
-      if (!error) fs::rename(copy, store, error);
+      if (!error) fs::rename(*copy, store, error);
     }
     if (error) return fail("storage", "cannot replace " + store.string() + ": " + error.message());
     return {};
   }
 
  private:
+  Result<fs::path> in_log_folder(const char* name) const {
+    return store::files_of(data_ / kLogFolder).map([&](const fs::path& files) {
+      return files / name;
+    });
+  }
+
   Result<std::shared_ptr<wallet::Storage>> open_existing_store() {
     auto storage = service::open_store_file(data_, seed_);
     PLEDGER_TRY(storage);
@@ -113,11 +154,20 @@ class MemberDisk final : public Disk {
 }  // namespace
 
 Result<std::unique_ptr<Disk>> open_member_disk(const fs::path& data, const notes::Seed& seed) {
-  auto folder = store::open_folder(data / kLogFolder);
-  if (!folder && folder.error().code == "folder_in_use") {
-    return fail("in_use", "this member of the group is running: stop it first");
-  }
+  auto folder = lock_log_folder(data);
   PLEDGER_TRY(folder);
+  const fs::path store = data / service::kStoreFile;
+  if (has_damaged_inode(store) || has_damaged_inode(wallet::log_of(store)) ||
+      has_damaged_inode(wallet::mark_of(store))) {
+    if (const Result<> left = leave_store_behind(data); !left) {
+      return fail("storage",
+                  fmt::format("cannot open {}: {}. Its folder could not be renewed: {}",
+                              store.string(), explain_file_error(EUCLEAN), left.error().message));
+    }
+    folder->reset();
+    folder = lock_log_folder(data);
+    PLEDGER_TRY(folder);
+  }
   return std::make_unique<MemberDisk>(data, seed, std::move(*folder));
 }
 

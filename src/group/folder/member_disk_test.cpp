@@ -8,7 +8,7 @@
 #include "service/folder/store_file.h"
 #include "store/checked_file.h"
 #include "store/names.h"
-#include "testing/known_bug.h"
+#include "store/new_folder.h"
 #include "testing/ruined_inode.h"
 #include "wallet/testing/old_draws.h"
 
@@ -70,13 +70,56 @@ TEST(MemberDisk, AStoreIsOpenedAgainOnlyOnceEveryPageReadsWhole) {
   EXPECT_TRUE(disk->open_store_if_whole());
 }
 
-TEST(MemberDisk, OneWhoseStoreHasADamagedInodeGoesOnWithoutIt) {
-  const TempDir data;
+TEST(MemberDisk, OneWhoseStoreHasADamagedInodeGoesOnWithoutItAndKeepsItsLog) {
+  for (const char* name : {"wallet.db", "wallet.db-wal"}) {
+    const TempDir home;
+    const auto data = home.path() / "data";
+    const notes::Seed seed = notes::random_seed();
+    const GroupId group{{1}};
+    ASSERT_TRUE(found_log(open_member_disk(data, seed).value()->folder(), group));
+    ASSERT_TRUE(found_store(*service::open_store_file(data, seed).value(), group));
+    ASSERT_TRUE(write_file(data / service::kMemberFile, as_bytes("its keys")));
+    const pledger::testing::RuinedInode ruin(data / name);
+
+    const auto disk = open_member_disk(data, seed).value();
+    const auto storage = disk->open_store();
+    ASSERT_TRUE(storage) << name;
+    EXPECT_EQ(Applied::load(**storage, group).value().point.index, 0);
+    order::Saved saved;
+    ASSERT_TRUE(open_log(disk->folder(), group, 1000, saved));
+    EXPECT_FALSE(saved.hard_state.blank);
+    EXPECT_EQ(read_text_file(data / service::kMemberFile), "its keys");
+    EXPECT_TRUE(exists(symlink_status(home.path() / "data.damaged-1" / service::kStoreFile)));
+    EXPECT_EQ(open_member_disk(data, seed).error().code, "in_use");
+  }
+}
+
+TEST(MemberDisk, OneThatCannotLeaveADamagedInodeIsRefusedWithTheRunbooksStep) {
+  const TempDir home;
+  const auto data = home.path() / "data";
   const notes::Seed seed = notes::random_seed();
-  ASSERT_TRUE(found_store(*service::open_store_file(data.path(), seed).value(), GroupId{{1}}));
-  const pledger::testing::RuinedInode ruin(data.path() / service::kStoreFile);
-  const auto storage = open_member_disk(data.path(), seed).value()->open_store();
-  pledger::testing::expect_known_bug("CORE-3", [&] { EXPECT_TRUE(storage); });
+  ASSERT_TRUE(open_member_disk(data, seed).value()->open_store());
+  pledger::testing::RuinedInode ruin(data / "wallet.db-wal");
+  ruin.refuse_folders_at("");
+  const auto disk = open_member_disk(data, seed);
+  ASSERT_FALSE(disk);
+  EXPECT_NE(disk.error().message.find("\"A damaged file system\""), std::string::npos);
+  EXPECT_TRUE(exists(data / service::kStoreFile));
+}
+
+TEST(MemberDisk, ACopyIsTakenInALogFolderThatWasRenewedWithin) {
+  const TempDir giver;
+  const TempDir taker;
+  const notes::Seed seed = notes::random_seed();
+  std::filesystem::create_directories(taker.path() / kLogFolder / store::kRenewedFolder);
+  const auto disk = open_member_disk(taker.path(), seed).value();
+  const auto given = service::open_store_file(giver.path(), seed).value();
+  ASSERT_TRUE(found_store(*given, GroupId{{1}}));
+  ASSERT_TRUE(disk->write_copy(*given));
+  ASSERT_TRUE(disk->folder().rename(kCopyToGive, kCopyTaken));
+  ASSERT_TRUE(disk->check_copy_taken());
+  ASSERT_TRUE(disk->adopt_copy());
+  EXPECT_EQ(Applied::load(*disk->open_store().value(), GroupId{{1}}).value().point, kFounding);
 }
 
 TEST(MemberDisk, OneThatHasLostItsLogAndTheMarkOfItIsBlank) {

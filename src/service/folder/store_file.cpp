@@ -54,6 +54,7 @@ bool is_in_group(const fs::path& data) {
 fs::path sign_of_group(const fs::path& data) { return (data / "").parent_path().concat(".group"); }
 
 Result<> check_is_alone(const fs::path& data) {
+  PLEDGER_TRY(check_inode(data / kMemberFile));
   if (std::error_code missing; !is_in_group(data) && !fs::exists(sign_of_group(data), missing)) {
     return {};
   }

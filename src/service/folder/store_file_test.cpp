@@ -63,9 +63,19 @@ TEST_F(UnmarkedStore, AGenerationThatCannotBeReadIsNotTakenForNone) {
 }
 
 TEST(StoreFile, OneWithADamagedInodeIsNotCalledMissing) {
+  for (const int error : {EUCLEAN, EIO}) {
+    const TempDir data;
+    const pledger::testing::RuinedInode ruin(data.path() / kStoreFile, error);
+    EXPECT_NE(check_store_is_there(data.path()).error().message.find("fsck"), std::string::npos);
+  }
+}
+
+TEST(StoreFile, AMemberWhoseKeysHaveADamagedInodeIsNotTakenForALoneWallet) {
   const TempDir data;
-  const pledger::testing::RuinedInode ruin(data.path() / kStoreFile);
-  EXPECT_NE(check_store_is_there(data.path()).error().message.find("fsck"), std::string::npos);
+  const pledger::testing::RuinedInode ruin(data.path() / kMemberFile);
+  const Result<> alone = check_is_alone(data.path());
+  ASSERT_FALSE(alone);
+  EXPECT_NE(alone.error().message.find("fsck"), std::string::npos);
 }
 
 TEST(StoreFile, LostWritesThatCannotBeRecordedAreNotForgotten) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/identity.h"
+#include "store/new_folder.h"
 #include "validator/server/config.h"
 #include "validator/setup.h"
 
@@ -20,7 +21,7 @@ inline constexpr const char* kSetFile = "validator-set";
 
 // The copy beside the keys outlasts a data folder that is put back from before a change.
 inline std::array<std::filesystem::path, 2> set_files(const Config& config) {
-  return {config.keys / kSetFile, config.data / kSetFile};
+  return {config.keys / kSetFile, store::files_of(config.data).value_or(config.data) / kSetFile};
 }
 
 // Checks that the genesis, the keys and the addresses belong together, and changes nothing.

@@ -85,6 +85,7 @@ class Database final : public Storage {
                 const std::function<Result<>()>& on_lost_writes) {
     PLEDGER_TRY(check_inode(file));
     PLEDGER_TRY(check_inode(log_of(file)));
+    PLEDGER_TRY(check_inode(mark_of(file)));
     auto connection = sql::Connection::open(file, guard_.name());
     PLEDGER_TRY(connection);
     connection_ = std::move(*connection);

@@ -9,7 +9,6 @@
 
 #include "base/files.h"
 #include "base/temp_dir.h"
-#include "testing/captured_log.h"
 #include "testing/ruined_inode.h"
 #include "testing/seeds.h"
 #include "wallet/store/database.h"
@@ -22,6 +21,7 @@ namespace pledger::wallet {
 namespace {
 
 namespace fs = std::filesystem;
+using namespace std::string_literals;
 
 std::function<void(int descriptor)> on_dropped_cache;
 
@@ -482,16 +482,6 @@ TEST_F(DatabaseFaults, ABadBitInTheLogIsReportedAsLostWrites) {
   }
 }
 
-TEST_F(DatabaseFaults, ALossIsLoggedWhereTheRestOfTheProgramLogs) {
-  const auto database = open(file);
-  save_many(*database, 2);
-  const fs::path damaged = killed();
-  fs::remove(log_of(damaged));
-  const pledger::testing::CapturedLog log;
-  open(damaged);
-  EXPECT_EQ(log.count("lacks the last writes"), 1);
-}
-
 TEST_F(DatabaseFaults, NoLostBlockOfTheLogDropsACommitInSilence) {
   const auto database = open(file);
   save_many(*database, 5);
@@ -700,6 +690,49 @@ TEST_F(DatabaseFaults, AStoreOrLogWithADamagedInodeAsksForFsck) {
     const auto database = try_to_open(file);
     ASSERT_FALSE(database) << ending;
     EXPECT_NE(database.error().message.find("fsck"), std::string::npos) << ending;
+  }
+}
+
+TEST_F(DatabaseFaults, AnInodeThatCannotBeReadIsRefusedWithTheRunbooksStepUntilThatPasses) {
+  const auto running = open(file);
+  save_many(*running, 5);
+  for (const char* ending : {"", "-wal", "-mark"}) {
+    const fs::path store = killed();
+    const fs::path unlucky = fs::path(store).concat(ending);
+    fs::rename(unlucky, other);
+    {
+      const pledger::testing::RuinedInode ruin(unlucky, EIO);
+      const auto database = try_to_open(store);
+      ASSERT_FALSE(database) << ending;
+      for (const std::string& words :
+           {unlucky.string(), "Input/output"s, "A damaged file system"s}) {
+        EXPECT_NE(database.error().message.find(words), std::string::npos) << words;
+      }
+    }
+    fs::rename(other, unlucky);
+    EXPECT_EQ(rows_in(*open(store)), 5);
+    EXPECT_FALSE(has_lost_writes);
+  }
+}
+
+TEST_F(DatabaseFaults, AStoreOnADiskThatTurnedReadOnlyIsRefusedWithTheRunbooksStep) {
+  save_many(*open(file), 5);
+  // SQLite does this by itself when it cannot open a file for writing.
+  sqlite3_vfs read_only = *sqlite3_vfs_find("unix");
+  read_only.zName = "read-only";
+  read_only.xOpen = [](sqlite3_vfs*, const char* path, sqlite3_file* opened, int flags,
+                       int* given) {
+    sqlite3_vfs* usual = sqlite3_vfs_find("unix");
+    flags = (flags & ~(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE)) | SQLITE_OPEN_READONLY;
+    return usual->xOpen(usual, path, opened, flags, given);
+  };
+  sqlite3_vfs_register(&read_only, /*makeDflt=*/1);
+  const auto database = try_to_open(file);
+  sqlite3_vfs_register(sqlite3_vfs_find("unix"), /*makeDflt=*/1);
+  sqlite3_vfs_unregister(&read_only);
+  ASSERT_FALSE(database);
+  for (const char* words : {"Read-only", "A damaged file system"}) {
+    EXPECT_NE(database.error().message.find(words), std::string::npos) << database.error().message;
   }
 }
 

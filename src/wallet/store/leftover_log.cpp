@@ -114,7 +114,7 @@ std::filesystem::path log_of(const std::filesystem::path& store) {
 
 std::filesystem::path mark_of(const std::filesystem::path& store) {
   std::filesystem::path mark = std::filesystem::path(store).concat("-mark");
-  if (!check_inode(mark)) mark.concat("2");  // SQLite finds the store by the last hyphen.
+  if (has_damaged_inode(mark)) mark.concat("2");  // SQLite finds the store by the last hyphen.
   return mark;
 }
 

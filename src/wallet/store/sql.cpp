@@ -1,5 +1,8 @@
 #include "wallet/store/sql.h"
 
+#include <unistd.h>
+
+#include "base/files.h"
 #include "wallet/store/file_layer.h"
 #include "wallet/store/storage.h"
 
@@ -14,6 +17,11 @@ Result<Connection> Connection::open(const std::filesystem::path& file, const cha
   Connection connection;
   connection.handle_.reset(handle);
   if (status != SQLITE_OK) return fail(error_of(status));
+  // SQLite settles for reading, and would later say only "disk I/O error".
+  if (sqlite3_db_readonly(handle, "main") == 1) {
+    const int number = ::access(file.c_str(), W_OK) == 0 ? EROFS : errno;
+    return fail("storage", "cannot write " + file.string() + ": " + explain_file_error(number));
+  }
   return connection;
 }
 
