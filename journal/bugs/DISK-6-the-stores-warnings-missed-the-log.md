@@ -8,4 +8,4 @@
 
 **Fix.** It links spdlog. `nm` finds no other such copy in `pledger`.
 
-**Test.** `DatabaseFaults.ALossIsLoggedWhereTheRestOfTheProgramLogs` fails without the fix.
+**Test.** `test_a_lost_log_is_told_of_on_the_standard_error` in `store_faults_test.py` fails without the fix. A first test, in the store's own test program, passed without it too, and was removed.

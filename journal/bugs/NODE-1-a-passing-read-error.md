@@ -20,7 +20,7 @@ Waiting only for a leader would hang a restart of all three, whose quorum needs 
 
 **What is left.** With too few peers, a validator that has its seals from the first gives up its checkpoint and nullifiers after two minutes, so that a lone one can still rebuild them. DISK-4 and DISK-5 narrowed that limit. Reaching it takes a disk that fails reads for so long and still takes writes.
 A wallet on one machine that meets a read error still needs a restart, which its message now asks for. It loses nothing.
-An inode that gives `EIO` for good keeps a node trying.
+An inode that gives `EIO` for good keeps a node down, with the runbook's step in its log ([CORE-3](CORE-3-a-damaged-inode.md)).
 
 DISK-1 to DISK-3 mended the same mistake in three more places of a wallet's store.
 

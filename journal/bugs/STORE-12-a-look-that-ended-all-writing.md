@@ -10,8 +10,10 @@
 
 **Not chosen.** Looking only after an opening has failed would put off the same end for the validator's other files, which it reads sooner or later. Where the file system stays writable, it would put off their repair.
 
-**What is left.** With `errors=remount-ro`, a damaged inode of a file in use keeps a validator down until `fsck` has run, as its log says. No program can write there. This is a part of CORE-3.
+**Where refusing is right.** With `errors=remount-ro`, a damaged inode of a file in use keeps a node down until `fsck` has run. No program can write there, and a node that cannot write may neither vote nor acknowledge.
+Whoever mounted it so has asked for just that. A validator exits at once with the file, the words "Read-only file system" and the runbook's step, where it used to keep trying. A wallet names the cause and the step too: SQLite opens such a store for reading in silence, and fails later.
+Both were seen on an ext4 image, and the wallet was ready again after `fsck` of its mark.
 
-**Test.** `FileSystem.AFileThatWasSetAsideIsLookedAtOnlyIfTheFolderMustBeRenewed` failed before.
+**Tests.** `FileSystem.AFileThatWasSetAsideIsLookedAtOnlyIfTheFolderMustBeRenewed` failed before. `FileSystem.ADamagedInodeOnADiskThatTurnedReadOnlyIsRefusedWithTheRunbooksStep` and `DatabaseFaults.AStoreOnADiskThatTurnedReadOnlyIsRefusedWithTheRunbooksStep` have the refusals.
 
 **Cost.** A second `stat` of some files when a folder is renewed.

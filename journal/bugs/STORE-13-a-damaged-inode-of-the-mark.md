@@ -8,11 +8,20 @@
 
 **Fix.** While the usual name has a damaged inode, the mark is `wallet.db-mark2`, so the log keeps its witness. One that is left over is outdated by the next checkpoint.
 The first try, `wallet.db-mark-spare`, could not be made: SQLite copies the permissions of the file whose name ends at the last hyphen.
-A damaged inode of the store or its log is named as such, with the advice to run `fsck`.
+A member with a damaged inode of `wallet.db` or `wallet.db-wal` renews its data folder as in [CORE-3](CORE-3-a-damaged-inode.md), keeps its keys and the group's log, and takes a copy.
+All of the store's files stay behind in `data.damaged-N`, since a store without its log and its mark might pass for a whole one. An inode that gave `EIO` made a lone wallet call its store missing, and advise a rebuild. It is now named as what it is.
 
-**What is left.** A member with a damaged inode of `wallet.db` or `wallet.db-wal` stays down until `fsck` has run, where it could take a copy. The renewal of [CORE-3](CORE-3-a-damaged-inode.md) cannot exchange a wallet's data folder, which has folders inside it.
-That was not tried. `MemberDisk.OneWhoseStoreHasADamagedInodeGoesOnWithoutIt` is expected to fail, as a part of CORE-3.
+**Where refusing is right.** These exit at once with the file, the cause and the runbook's step, and change nothing.
+
+- A lone wallet whose store or log has a damaged inode. There is no other copy. Starting without the log would drop acknowledged requests that `fsck` may bring back, so that choice is its operator's. If `fsck` clears the log, the mark shows the loss, and the wallet counts as restored.
+- A mark whose inode or content gives `EIO`. Only the mark tells a whole log from one that is cut short, or a sound store from a half-copied one ([DISK-2](DISK-2-a-failed-read-of-the-mark.md)), and the error may pass.
+- A member whose seed or keys have a damaged inode. It cannot prove who it is, so it must be replaced.
+
+**What is left.** A member whose data folder is itself a mount point also refuses, since its store's path is known to the runbook and to a wallet that goes on alone. The manual's layout has no such folder.
+A mark with a damaged inode says nothing, so the loss of the log's end in the same crash would not be noticed.
 
 **Tests.** `DatabaseFaults.AMarkWithADamagedInodeIsNoFaultAndAnotherTakesItsPlace`, `DatabaseFaults.AStoreOrLogWithADamagedInodeAsksForFsck` and `StoreFile.OneWithADamagedInodeIsNotCalledMissing` failed before.
+`MemberDisk.OneWhoseStoreHasADamagedInodeGoesOnWithoutItAndKeepsItsLog` was expected to fail until the member's fix. `MemberDisk.OneThatCannotLeaveADamagedInodeIsRefusedWithTheRunbooksStep` and
+`DatabaseFaults.AnInodeThatCannotBeReadIsRefusedWithTheRunbooksStepUntilThatPasses` have the refusals. On an ext4 image a real member came back within a second from a damaged inode of each of the six files of its store and the group's log.
 
 **Cost.** A few calls of `stat` at each opening.

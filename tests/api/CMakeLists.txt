@@ -3,7 +3,7 @@ if(PLEDGER_TESTS)
   set_target_properties(failing_reads PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
   target_compile_options(failing_reads PRIVATE -fno-sanitize=all)
   target_link_options(failing_reads PRIVATE -fno-sanitize=all LINKER:--defsym=pread=failing_pread
-                      LINKER:--defsym=pread64=failing_pread)
+                      LINKER:--defsym=pread64=failing_pread LINKER:--defsym=openat=failing_openat)
 
   pledger_python_test(api_test)
   pledger_python_test(backups_test)

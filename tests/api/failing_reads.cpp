@@ -1,5 +1,6 @@
 // A library to preload. While the file that FAILING_READS names exists, every `pread` of a file
-// whose path holds that file's text fails with EIO. No byte is harmed.
+// whose path holds that file's text fails with EIO. No byte is harmed. If the text is `inode:NAME`,
+// it is each `openat` of that name that fails, as when its inode cannot be read.
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -9,16 +10,31 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <string_view>
 
 namespace {
 
-bool read_fails(int descriptor) {
+using Rule = std::array<char, 64>;
+
+bool read_rule(Rule& text) {
   const char* rule = std::getenv("FAILING_READS");
   const int file = rule == nullptr ? -1 : ::open(rule, O_RDONLY | O_CLOEXEC);
   if (file < 0) return false;
-  std::array<char, 64> part{};
-  const bool has_part = ::read(file, part.data(), part.size() - 1) > 0;
+  const bool has_text = ::read(file, text.data(), text.size() - 1) > 0;
   ::close(file);
+  return has_text;
+}
+
+bool open_fails(const char* name) {
+  constexpr std::string_view kInode = "inode:";
+  Rule rule{};
+  return read_rule(rule) && std::string_view(rule.data()).starts_with(kInode) &&
+         std::strcmp(&rule[kInode.size()], name) == 0;
+}
+
+bool read_fails(int descriptor) {
+  Rule part{};
+  const bool has_part = read_rule(part);
   std::array<char, 32> link{};
   std::array<char, 4096> path{};
   return has_part && std::snprintf(link.data(), link.size(), "/proc/self/fd/%d", descriptor) > 0 &&
@@ -30,6 +46,12 @@ bool read_fails(int descriptor) {
 
 extern "C" ssize_t failing_pread(int descriptor, void* out, size_t size, off_t offset) {
   if (!read_fails(descriptor)) return ::syscall(SYS_pread64, descriptor, out, size, offset);
+  errno = EIO;
+  return -1;
+}
+
+extern "C" int failing_openat(int folder, const char* name, int flags, mode_t mode) {
+  if (!open_fails(name)) return static_cast<int>(::syscall(SYS_openat, folder, name, flags, mode));
   errno = EIO;
   return -1;
 }

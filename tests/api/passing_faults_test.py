@@ -1,4 +1,4 @@
-"""A wallet group whose disks fail reads, for a while or for good, and harm no byte."""
+"""A wallet group and a validator whose disks fail reads, for a while or for good, and harm no byte."""
 
 import os
 import subprocess
@@ -7,12 +7,45 @@ from contextlib import closing
 from pathlib import Path
 
 from described import Client, Refusal
-from local_cluster import LocalCluster, eventually, group_status
+from local_cluster import LocalCluster, eventually, group_status, validator_name
 from promises.program import PLEDGER, serve
 
 PARTY = "exporter-0001"
 LOG = "/group/log-"
 STORE = "/wallet.db"
+
+
+def serve_failing(kind: str, folder: Path, failing: str) -> "subprocess.Popen[bytes]":
+    (folder / "failing").write_text(failing)
+    (folder / "log").write_text("")
+    return serve(kind, folder / f"{kind}.toml", folder / "log", [
+        "env", f"LD_PRELOAD={Path(PLEDGER).absolute().with_name('libfailing_reads.so')}",
+        f"FAILING_READS={folder / 'failing'}",
+        f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"])
+
+
+class UnreadableInodeTest(unittest.TestCase):
+    def test_a_validator_names_the_runbooks_step_and_keeps_its_files(self) -> None:
+        cluster = self.enterContext(closing(LocalCluster(1, validators=1)))
+        cluster.run("start")
+        admin = Client(cluster.login_file(PARTY))
+        draw = {"operation": "draw", "ref": "before", "amount": "2"}
+        self.assertEqual(admin("enterRequest", draw, wait=60)["status"], "committed")
+        cluster.run("stop", "--only", validator_name(0))
+        folder = cluster.folder / validator_name(0)
+        for name in ("identity", "log-000000000001"):
+            before = (folder / "data" / name).read_bytes()
+            with serve_failing("validator", folder, f"inode:{name}") as validator:
+                try:
+                    eventually(lambda: "runbook" in (folder / "log").read_text(), "the advice")
+                finally:
+                    validator.kill()
+            self.assertRegex((folder / "log").read_text(),
+                             f'{name}: Input/output error.*"A damaged file system"')
+            self.assertEqual((folder / "data" / name).read_bytes(), before)
+        cluster.run("start")
+        self.assertEqual(admin("enterRequest", draw | {"ref": "after"}, wait=60)["status"],
+                         "committed")
 
 
 class PassingFaultsTest(unittest.TestCase):
@@ -28,12 +61,7 @@ class PassingFaultsTest(unittest.TestCase):
         self.addCleanup(self.kill_all)
 
     def start(self, folder: Path, failing: str = "") -> None:
-        (folder / "failing").write_text(failing)
-        (folder / "log").write_text("")
-        self.running[folder] = serve("wallet", folder / "wallet.toml", folder / "log", [
-            "env", f"LD_PRELOAD={Path(PLEDGER).absolute().with_name('libfailing_reads.so')}",
-            f"FAILING_READS={folder / 'failing'}",
-            f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"])
+        self.running[folder] = serve_failing("wallet", folder, failing)
 
     def kill_all(self) -> None:
         while self.running:

@@ -28,7 +28,7 @@ def has_ended(pid: int) -> bool:
 
 
 class StoreFaultsTest(WalletCase):
-    exporters = 6
+    exporters = 7
 
     def pid(self) -> int:
         return int((self.folder / "pid").read_text().split()[0])
@@ -92,6 +92,16 @@ class StoreFaultsTest(WalletCase):
         self.reset_admin()
         self.start()
         self.assertTrue(self.admin("showSession")["restored"])
+
+    def test_a_lost_log_is_told_of_on_the_standard_error(self) -> None:
+        self.admin.hire("only-in-the-log", "view")
+        self.end_with(signal.SIGKILL)
+        (self.data / "wallet.db-wal").unlink()
+        log = self.folder / "log"
+        log.write_text("")
+        with self.cluster.wallet_run_by_hand(self.folder):
+            eventually(lambda: "serving clerks" in log.read_text(), "the start")
+        self.assertRegex(log.read_text(), "Z warning .*lacks the last writes")
 
     def test_copies_of_a_damaged_store_do_not_push_out_the_sound_backups(self) -> None:
         place = self.schedule_backups()
