@@ -14,7 +14,12 @@ So a start also reads the runs of a small set. With a large one, that withdrawal
 **Cost.** That scrub reads at the others' pace, and one run a second at most. The start after a failed read reads every run.
 
 **What is left.** If every validator has a bad run and history is coded, they now all find out, and none has a snapshot to give, so nothing commits.
-`Snapshot.ACodedClusterGoesOnThoughEveryValidatorHasABadRunOfNullifiers` is expected to fail. No fix was tried.
+`Snapshot.ACodedClusterGoesOnThoughEveryValidatorHasABadRunOfNullifiers` is expected to fail. No fix was built. The data is all there, since every nullifier is in a seal, and two ways to it were read through:
+
+- Let a validator with no checkpoint serve coded seals by the record in its `snapshot` file, so that ordinary catching up replays them. The archive would keep each as a `repair-N` file, which is twenty times the room that coding leaves, and each disk would fill.
+- A job like the fetching of a snapshot, which takes the state from the validator's own `snapshot` file and the nullifiers from the shards. That is sound, since the snapshot's hash checks the result. It is a new way of recovery, and must know that no peer has a snapshot to give.
+
+Until then, the shards and the `snapshot` files of such a cluster must be kept.
 
 **Test.** `Scrub.ARottedRunOfNullifiersIsMendedWithNoReaderAsking`.
 

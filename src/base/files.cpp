@@ -132,7 +132,7 @@ bool is_corruption(int number) { return number == EUCLEAN || number == EBADMSG; 
 std::string explain_file_error(int number) {
   constexpr const char* kStep = "run fsck, as \"A damaged file system\" in the runbook says";
   if (is_corruption(number)) return fmt::format("its file system is damaged, so {}", kStep);
-  const std::string words = std::generic_category().message(number);
+  std::string words = std::generic_category().message(number);
   if (number == EROFS) return fmt::format("{}. If it turned so by itself, {}", words, kStep);
   if (number == EIO) return fmt::format("{}. If that lasts, {}", words, kStep);
   return words;
