@@ -1,4 +1,4 @@
-"""A wallet group and a validator whose disks fail reads, for a while or for good, and harm no byte."""
+"""A group and a validator whose disks fail reads, for a while or for good, and harm no byte."""
 
 import os
 import subprocess
