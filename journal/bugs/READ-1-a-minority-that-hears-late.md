@@ -7,7 +7,9 @@ It judges and confirms nothing, so this costs a client time and never a right an
 
 **Cause.** A follower dates its contact with a quorum from when it reads the leader's message, and cannot tell how long that was on its way.
 
-**Not tried.** The leader could echo the follower's clock. That changes the validators' messages, and would bring more `unavailable` across distant sites and under load.
+**Tried, and not kept.** We had the leader echo the follower's clock, and the follower date its contact by that echo. The other tests of consensus and of validators passed, and so did 500 seeds of the simulator.
+But the follower of the test below then counted itself out of the quorum before any split, while the cluster was sound. No rule can avoid that: until the queue has drained, it reads the same bytes with or without a split.
+So the choice is between `unknown` for a few seconds after a split, and `unavailable` for as long as a link is congested. The echo also changes the two commonest messages, which a rolling upgrade would have to carry in both forms.
 
 **Test.** `Election.AFollowerBehindALongQueueKnowsOfItsMinorityWithinTwoSeconds` is expected to fail at 2 s, and demands that the follower knows by 3.1 s.
 The simulator may report this as "a minority did not answer `unavailable`". None of 5,000 seeds did.
