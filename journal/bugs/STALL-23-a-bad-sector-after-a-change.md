@@ -10,4 +10,4 @@
 **Test.** The simulator's lone fault `ruin_sectors`: none of those 600 seeds shows it now. `ChangingValidators.ALogWithABadSectorIsGivenUpAfterAChangeToo` came later, and fails without the fix.
 
 **What is left.** One of 1,600 further seeds had two founders on disks from before a change, and an unreadable checkpoint at one of them. Nobody led within the 30 s that the simulator allows.
-By reading, that is NODE-1's wait of two minutes with too few peers. It has no test of its own.
+We took that for NODE-1's wait of two minutes with too few peers. It has the signs of [STALL-24](STALL-24-voters-that-do-not-campaign.md).

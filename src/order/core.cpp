@@ -169,7 +169,8 @@ void Core::receive(NodeId from, Message message, Instant now) {
                           std::holds_alternative<Ping>(message.body);
   if (!is_request && message.to_nonce != local.recovery.nonce()) return;
 
-  parts.heard_at[from] = now;
+  // A node that runs no core may ping too, and is still waited for.
+  if (!std::holds_alternative<Ping>(message.body)) parts.heard_at[from] = now;
   if (message.term > local.term()) parts.raise_term(message.term, now);
   if (message.term < local.term()) {
     if (is_request) local.send(from, message.nonce, Outdated{});

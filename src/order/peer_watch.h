@@ -17,7 +17,7 @@ class PeerWatch {
 
   void hear(NodeId from, const Message& message, Instant now);
   // Whether the others have a leader without this node, or would be a quorum with it blank.
-  bool others_can_mend(const NodeIds& voters, Instant now) const;
+  bool others_can_mend(const Membership& membership, Instant now) const;
   Instant silent_since() const { return silent_since_; }
 
  private:

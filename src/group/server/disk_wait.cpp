@@ -35,7 +35,7 @@ class Listener {
   bool others_can_mend() {
     bool can = false;
     loop_.call([&] {
-      can = watch_.others_can_mend(order::Membership::of_founders(kMembers).voters, loop_.now());
+      can = watch_.others_can_mend(order::Membership::of_founders(kMembers), loop_.now());
     });
     return can;
   }

@@ -4,7 +4,6 @@ namespace pledger::validator {
 namespace {
 
 constexpr Duration kVotersReportGap = 500ms;  // Longer than an election, which so costs no more.
-constexpr Duration kVotersReportLife = 4 * kVotersReportGap;
 static_assert(LaterVoters::kTimeToHear >= 2 * kVotersReportGap);
 
 }  // namespace
@@ -28,7 +27,7 @@ void LaterVoters::receive(const VotersReport& report) {
   if (report.membership == core_.membership() || !is_behind(core_.last(), report.last)) return;
   if (now < heard_until_ && is_behind(report.last, furthest_)) return;
   furthest_ = report.last;
-  heard_until_ = now + kVotersReportLife;
+  heard_until_ = now + kReportLife;
 }
 
 bool LaterVoters::outrank(order::Point log) const {

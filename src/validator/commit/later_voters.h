@@ -11,6 +11,7 @@ namespace pledger::validator {
 class LaterVoters {
  public:
   static constexpr Duration kTimeToHear = std::chrono::seconds(1);  // Of every voter that reports.
+  static constexpr Duration kReportLife = 2 * kTimeToHear;
 
   LaterVoters(const Context& context, const order::Core& core)
       : context_(context), core_(core), report_at_(context.now()) {}

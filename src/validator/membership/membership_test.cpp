@@ -648,6 +648,96 @@ TEST_F(FoundersOnOldDisks, SayWhyTheyWillNotLeadOnceTheyHaveHeardOfTheChange) {
   EXPECT_THAT(cluster.status(0).problem.value_or(""), HasSubstr("lacks a change"));
 }
 
+// Restarts every validator that is up, after `harm` has been done to their disks.
+void restart_all(Story& story, const std::function<void()>& harm) {
+  std::vector<ValidatorId> ids = story.cluster.all();
+  std::erase_if(ids, [&](ValidatorId id) { return !story.cluster.is_up(id); });
+  for (const ValidatorId id : ids) story.cluster.keep_known_set(id);
+  for (const ValidatorId id : ids) story.cluster.kill(id);
+  harm();
+  for (const ValidatorId id : ids) story.cluster.start(id);
+}
+
+void ruin_newest(store::MemoryFileSystem& disk, const char* prefix) {
+  disk.ruin_first_sector(disk.list(prefix)->back());
+}
+
+bool keeps_its_log(Story& story, ValidatorId id) {
+  return story.cluster.disk(id).list(store::kSetAsidePrefix)->empty();
+}
+
+TEST(UnreadableDuringAChange, AVoterThatMissedAnUpdateCountsThoughItDoesNotCampaign) {
+  for (const char* prefix : {store::kLogPrefix, store::kIndexPrefix}) {
+    SCOPED_TRACE(prefix);
+    Story story(3);
+    story.cluster.kill(2);
+    ASSERT_TRUE(story.settle());
+    Changes(story).order(1, {});
+    const ledger::Transaction spend = story.transaction();
+    const protocol::Reply first = story.call(0, spend);
+    ASSERT_TRUE(is_committed(first));
+
+    restart_all(story, [&] { ruin_newest(story.cluster.disk(0), prefix); });
+    story.cluster.start(2);
+    story.loop.run_for(4s);
+    EXPECT_THAT(story.status(1).order.waiting_for, ::testing::Contains(0));
+    ASSERT_TRUE(story.settle());
+    EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
+  }
+}
+
+TEST(UnreadableDuringAChange, JoinersThatNoLogCountsYetAreNotWaitedFor) {
+  Story story(3);
+  Cluster& cluster = story.cluster;
+  Changes changes(story);
+  changes.start(changes.order(2, {}));
+  ASSERT_TRUE(story.loop.run_until(
+      [&] { return cluster.status(story.leader()).validators->voters().size() == 5; }, 10s));
+  const ValidatorId harmed = story.follower();
+  for (const ValidatorId id : {0, 1, 2}) {
+    ASSERT_EQ(cluster.status(id).order.membership, order::Membership::of_founders(3));
+  }
+  restart_all(story, [&] { ruin_newest(cluster.disk(harmed), store::kLogPrefix); });
+  ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
+  EXPECT_TRUE(story.fill_seals(harmed, 1));
+}
+
+TEST(UnreadableDuringAChange, ErrorsThatPassMakeNoMajorityOfTheOldVotersBlank) {
+  Story story(3);
+  Cluster& cluster = story.cluster;
+  Changes changes(story);
+  const auto is_joint = [&](ValidatorId id) {
+    return cluster.status(id).order.membership.is_joint();
+  };
+  // No follower is heard once it has the first entry of the change, so the second is not made.
+  cluster.set_network([&](ValidatorId from, ValidatorId, ByteView bytes) {
+    const bool is_lost = is_a<order::Message>(bytes) && is_joint(from);
+    return is_lost ? std::nullopt : std::optional<Duration>(1ms);
+  });
+  changes.start(changes.order(2, {}));
+  ASSERT_TRUE(
+      story.loop.run_until([&] { return std::ranges::all_of(cluster.all(), is_joint); }, 10s));
+  story.loop.run_for(100ms);
+  cluster.heal();
+  restart_all(story, [&] {
+    for (const ValidatorId id : {0, 1}) cluster.disk(id).fail_reads(store::kLogPrefix);
+  });
+  story.loop.run_for(30s);
+  for (const ValidatorId id : {0, 1}) {
+    EXPECT_TRUE(keeps_its_log(story, id));
+    cluster.disk(id).fail_reads({});
+  }
+  ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
+  EXPECT_TRUE(story.fill_seals(0, 1));
+}
+
+TEST_F(FoundersOnOldDisks, AreNoReasonForTheJoinersToGiveUpLogsThatTheyCannotRead) {
+  for (const ValidatorId id : {3, 4}) cluster.disk(id).fail_reads(store::kLogPrefix);
+  changes.start({3, 4});
+  story.loop.run_for(30s);
+  for (const ValidatorId id : {3, 4}) EXPECT_TRUE(keeps_its_log(story, id));
+}
+
 TEST(ChangingValidators, ADeadOneAndTheLeaderLeave) {
   Story story(5);
   Changes changes(story);

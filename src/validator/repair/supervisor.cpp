@@ -8,8 +8,6 @@ namespace pledger::validator {
 namespace {
 
 constexpr Duration kRestartDelay = 500ms;
-// With too few peers to be heard, only this long a fault gives up what the disk can make again.
-constexpr Duration kLongestDoubt = 120s;
 
 }  // namespace
 
@@ -34,13 +32,8 @@ void Supervisor::receive(ValidatorId from, Message message) {
     context_.send(from, SealCopies{.first = seals->first});
   } else if (snapshot_) {
     snapshot_->receive(from, std::move(message));
-  } else if (const auto* sent = std::get_if<order::Message>(&message); sent != nullptr && watch_) {
-    watch_->hear(from, *sent, context_.now());
-  } else if (const auto* lead = std::get_if<LeadMessage>(&message); lead != nullptr && watch_) {
-    // A ledger that lacks a committed update can mend nobody.
-    if (lead->held >= context_.validators()->version()) {
-      watch_->hear(from, lead->message, context_.now());
-    }
+  } else if (doubt_) {
+    doubt_->receive(from, message);
   }
 }
 
@@ -59,17 +52,9 @@ void Supervisor::after_writes(Task task) const {
   });
 }
 
-store::Doubt Supervisor::doubt() const {
-  const Instant now = context_.now();
-  if (!watch_) return store::Doubt::all;
-  const ledger::ValidatorIds& voters = context_.validators()->voters();
-  if (watch_->others_can_mend({voters.begin(), voters.end()}, now)) return store::Doubt::none;
-  return now - watch_->silent_since() < kLongestDoubt ? store::Doubt::all : store::Doubt::promises;
-}
-
 void Supervisor::open() {
-  const auto open_disk = [&context = context_, erase = must_erase_,
-                          doubt = doubt()]() -> Result<Storage> {
+  const store::Doubt doubt = doubt_ ? doubt_->doubt() : store::Doubt::all;
+  const auto open_disk = [&context = context_, erase = must_erase_, doubt]() -> Result<Storage> {
     context.wary_disk.set_doubt(doubt);
     if (erase) PLEDGER_TRY(erase_storage(context.disk, context.rules.ledger()));
     return open_storage(context.disk, context.setup, context.verifier);
@@ -84,10 +69,10 @@ void Supervisor::opened(Result<Storage> storage) {
   // While it runs, what cannot be read is only fetched again, or left to the next opening.
   context_.wary_disk.set_doubt(store::Doubt::none);
   if (!storage) {
-    if (!watch_ && storage.error().code == store::kUnreadable) watch_.emplace(context_.now());
+    if (!doubt_ && storage.error().code == store::kUnreadable) doubt_.emplace(context_);
     return restart(storage.error());
   }
-  watch_.reset();
+  doubt_.reset();
   PLEDGER_CHECK(!replica_ && !snapshot_);  // Only one of them writes the disk at a time.
   must_erase_ = false;
   problem_.reset();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "order/peer_watch.h"
+#include "validator/repair/disk_doubt.h"
 #include "validator/repair/snapshot_fetch.h"
 #include "validator/replica.h"
 
@@ -21,7 +21,6 @@ class Supervisor {
 
  private:
   void after_writes(Task task) const;
-  store::Doubt doubt() const;
   void open();
   void opened(Result<Storage> storage);
   void close();
@@ -36,7 +35,7 @@ class Supervisor {
   std::unique_ptr<SnapshotFetch> snapshot_;
   std::optional<std::string> problem_;
   std::optional<order::Continuity> continuity_;  // From one replica to the next.
-  std::optional<order::PeerWatch> watch_;        // From an unreadable file until the storage opens.
+  std::optional<DiskDoubt> doubt_;               // From an unreadable file until the storage opens.
   bool must_erase_ = false;
 };
 

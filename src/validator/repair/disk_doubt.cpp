@@ -1,0 +1,57 @@
+#include "validator/repair/disk_doubt.h"
+
+#include "validator/commit/later_voters.h"
+
+namespace pledger::validator {
+namespace {
+
+// With too few peers to be heard, only this long a fault gives up what the disk can make again.
+constexpr Duration kLongestDoubt = 120s;
+constexpr Duration kStandingAskGap = 250ms;
+
+}  // namespace
+
+void DiskDoubt::receive(ValidatorId from, const Message& message) {
+  if (const auto* sent = std::get_if<order::Message>(&message)) {
+    watch_.hear(from, *sent, context_.now());
+  } else if (const auto* lead = std::get_if<LeadMessage>(&message)) {
+    // A ledger that lacks a committed update can mend nobody.
+    if (lead->held >= context_.validators()->version()) {
+      watch_.hear(from, lead->message, context_.now());
+    }
+  } else if (const auto* report = std::get_if<VotersReport>(&message)) {
+    note(*report);
+    ask_for_standings();
+  }
+}
+
+void DiskDoubt::note(const VotersReport& report) {
+  if (context_.now() < furthest_until_ && is_behind(report.last, furthest_.last)) return;
+  furthest_ = report;
+  furthest_until_ = context_.now() + LaterVoters::kReportLife;
+}
+
+// A voter whose log is behind a change does not campaign, but would vote for one that reports. It
+// is asked only while there is such a one to elect. Any core answers a ping, in whatever term.
+void DiskDoubt::ask_for_standings() {
+  // An election that does not need this validator is left to end in a leader.
+  if (context_.now() < ask_at_ || !furthest_.membership.has(context_.self())) return;
+  ask_at_ = context_.now() + kStandingAskGap;
+  for (const ValidatorId voter : furthest_.membership.all()) {
+    if (voter != context_.self()) context_.send(voter, order::Message{.body = order::Ping{}});
+  }
+}
+
+// During a change, the voters that an election needs are not those of the newest set.
+order::Membership DiskDoubt::electors() const {
+  if (context_.now() < furthest_until_) return furthest_.membership;
+  return {context_.validators()->voters()};
+}
+
+store::Doubt DiskDoubt::doubt() const {
+  const Instant now = context_.now();
+  if (watch_.others_can_mend(electors(), now)) return store::Doubt::none;
+  return now - watch_.silent_since() < kLongestDoubt ? store::Doubt::all : store::Doubt::promises;
+}
+
+}  // namespace pledger::validator
