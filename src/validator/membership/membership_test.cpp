@@ -398,6 +398,22 @@ TEST(ChangingValidators, ThoseThatMissedAnUpdateStillMakeAQuorum) {
   }
 }
 
+TEST(ChangingValidators, OneThatMissedAWholeChangeAndManySealsMakesAQuorumWithTheJoiners) {
+  Story story(3);
+  Changes changes(story);
+  story.cluster.cut_off({0});
+  story.loop.run_for(3s);
+  ASSERT_TRUE(story.fill_seals(1, 20));
+  changes.start(changes.order(2, {}));
+  story.loop.run_for(10s);
+  ASSERT_TRUE(story.fill_seals(3, 20));
+
+  for (const ValidatorId id : {1, 2}) story.cluster.kill(id);
+  story.cluster.heal();
+  ASSERT_TRUE(story.settle());
+  EXPECT_TRUE(story.fill_seals(0, 1));
+}
+
 // The leader has its word for entries that it then drops.
 TEST(ChangingValidators, OneThatMissedAnUpdateCatchesUpWithTheSameLeader) {
   Story story(3, 2, policy_with_long_log());
