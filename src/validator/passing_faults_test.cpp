@@ -86,6 +86,27 @@ TEST(PassingFaults, ALogWithABadSectorIsGivenUpWithOrWithoutALeader) {
   }
 }
 
+// Some of these must mend the seals before their checkpoint, and then open the disk again.
+TEST(PassingFaults, BadSectorsInTwoIndexesCostOnlyOneWait) {
+  Policy policy = tiny_policy();
+  policy.sizes.segment_bytes = 24 << 10;
+  policy.sizes.checkpoint_seals = 7;
+  policy.seals_in_log = Policy{}.seals_in_log;
+  for (size_t seals = 20; seals < 36; ++seals) {
+    Story story(3, 2, policy);
+    ASSERT_TRUE(story.fill_seals(0, seals) && story.settle());
+    const ValidatorId harmed = story.follower();
+    story.cluster.kill(harmed);
+    store::MemoryFileSystem& disk = story.cluster.disk(harmed);
+    const std::vector<std::string> indexes = disk.list(store::kIndexPrefix).value();
+    ASSERT_GT(indexes.size(), 1);
+    disk.ruin_first_sector(indexes.rbegin()[0]);
+    disk.ruin_first_sector(indexes.rbegin()[1]);
+    story.cluster.start(harmed);
+    EXPECT_TRUE(story.settle(9s)) << seals;
+  }
+}
+
 TEST(PassingFaults, CheckpointsWithBadSectorsEverywhereAreMadeAgainInTheEnd) {
   Story story(3);
   ASSERT_TRUE(story.fill_seals(0, 20));

@@ -72,7 +72,8 @@ void Supervisor::opened(Result<Storage> storage) {
     if (!doubt_ && storage.error().code == store::kUnreadable) doubt_.emplace(context_);
     return restart(storage.error());
   }
-  doubt_.reset();
+  // A replica that must mend recent seals never votes, so the next opening need not wait again.
+  if (storage->ledger->damaged_recent_seals().empty()) doubt_.reset();
   PLEDGER_CHECK(!replica_ && !snapshot_);  // Only one of them writes the disk at a time.
   must_erase_ = false;
   problem_.reset();

@@ -35,7 +35,7 @@ class Supervisor {
   std::unique_ptr<SnapshotFetch> snapshot_;
   std::optional<std::string> problem_;
   std::optional<order::Continuity> continuity_;  // From one replica to the next.
-  std::optional<DiskDoubt> doubt_;               // From an unreadable file until the storage opens.
+  std::optional<DiskDoubt> doubt_;  // From an unreadable file until a replica may vote.
   bool must_erase_ = false;
 };
 
