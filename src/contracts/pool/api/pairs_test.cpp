@@ -6,7 +6,6 @@
 #include "consortium/act_check.h"
 #include "contracts/pool/wallet/engine.h"
 #include "service/testing/story.h"
-#include "testing/known_bug.h"
 #include "testing/seeds.h"
 
 namespace pledger::service {
@@ -274,8 +273,29 @@ TEST_F(PairedAtTwoCopies, ADrawOnItsWayDoesNotCommitAloneIfItsPaymentFailsElsewh
   ASSERT_EQ(draw_and_pay(pair("F", "500"), 0).status, 202);
   const std::string total = drawn();
   const bool is_paid = state_of("pay", "F").at("status") == "committed";
-  testing::expect_known_bug("REC-10", [&] { EXPECT_EQ(total, is_paid ? "800.00" : "300.00"); });
+  EXPECT_EQ(total, is_paid ? "800.00" : "300.00");
 }
+
+// Whichever copy is first, and by however little.
+class RacingAnotherCopy : public PairedAtTwoCopies, public ::testing::WithParamInterface<int> {};
+
+TEST_P(RacingAnotherCopy, BothHalvesCommitOrNeitherDoes) {
+  const std::chrono::milliseconds lead(GetParam() * 100 - 1500);
+  if (lead >= 0ms) enter_at_other({pool::Operation::pay});
+  loop.run_for(std::max(lead, 0ms));
+  draw_and_pay(pair("F", "500"), 0);
+  loop.run_for(std::max(-lead, 0ms));
+  if (lead < 0ms) enter_at_other({pool::Operation::pay});
+  if (GetParam() % 3 == 0) {
+    loop.run_for(1s);
+    cut_power_and_restart();
+    wait_until_ready();
+  }
+  const std::string total = drawn();
+  EXPECT_EQ(total, state_of("pay", "F").at("status") == "committed" ? "800.00" : "300.00");
+  EXPECT_EQ(get("/v1/requests/pending").at("requests"), json::array());
+}
+INSTANTIATE_TEST_SUITE_P(Leads, RacingAnotherCopy, ::testing::Range(0, 26));
 
 TEST_F(PairedAtTwoCopies, AFailedPairIsOneThingAtTheCopyThatDidNotEnterIt) {
   fail_at_other(kBoth);
@@ -393,7 +413,8 @@ TEST_F(Paired, NoPaymentCommitsWithoutItsDrawWhateverIsDecidedOrTriedAgain) {
 TEST_F(Paired, APaymentThatWaitsForItsDrawsApproverIsNoSlowAnswer) {
   require_approval_above("10");
   const json whole = pair("a", "20");
-  draw_and_pay(whole, 0);
+  // Entered apart, they take a transaction each.
+  for (const char* operation : {"draw", "pay"}) enter(half(operation, whole));
   ASSERT_EQ(decide("approver", "approve", half("pay", whole)).status, 200);
   loop.run_for(60s);
   EXPECT_EQ(longest_wait_s(), 0);

@@ -206,10 +206,22 @@ void Engine::admit(const wallet::RecordView& record, bool is_kept_back) {
                   .note = note != released_.end() ? std::optional(note->second) : std::nullopt,
                   .cash = admission_->cash_of(ticket),
                   .lead = ruling ? plan::Lead::none : overtakers_->lead_of(*record),
-                  .place = is_resumed ? std::optional(places_->of(*record, rank)) : std::nullopt});
+                  .place = is_resumed ? std::optional(places_->of(*record, rank)) : std::nullopt,
+                  .payment = payment_with(ticket)});
   if (const auto draw = draw_awaited_by(ticket))
-    planner_.set_cash(order_->rank_of(*draw), admission_->cash_of(*draw));
+    planner_.set_cash(order_->rank_of(*draw), admission_->cash_of(*draw), payment_with(*draw));
   host_->wake();
+}
+
+// Another copy of the wallet could use the payment's reference between two transactions. So a
+// payment goes with the draw that was entered for it, unless it still awaits approval.
+std::optional<LedgerRequest> Engine::payment_with(wallet::Ticket draw) const {
+  if (admission_->cash_of(draw) != plan::Cash::for_payment) return std::nullopt;
+  const std::vector<Pairs::Link> links = pairs_->links_to(draw);
+  if (!links.back().bank || !records_.contains(links.back().pay)) return std::nullopt;
+  const wallet::RequestRecord& pay = *records_.at(links.back().pay);
+  const bool is_due = !pay.state().is_held && !pay.state().outcome && !pay.saved.ruling;
+  return is_due ? std::optional(from_wallet(pay.request())) : std::nullopt;
 }
 
 std::optional<wallet::Ticket> Engine::draw_awaited_by(wallet::Ticket pay) const {
@@ -271,7 +283,9 @@ void Engine::on_settled(const wallet::RequestRecord& record) {
   admission_->on_settled(record);
   const std::optional<wallet::Ticket> draw = draw_awaited_by(record.ticket());
   pairs_->on_settled(record.ticket());
-  if (draw) planner_.set_cash(order_->rank_of(*draw), admission_->cash_of(*draw));
+  if (const auto job = job_of_payment_.extract(record.ticket())) planner_.forget(job.mapped());
+  if (draw)
+    planner_.set_cash(order_->rank_of(*draw), admission_->cash_of(*draw), payment_with(*draw));
 }
 
 std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& head,
@@ -340,7 +354,7 @@ void Engine::save_places() {
   if (started) places_->save(*started);
 }
 
-wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) const {
+wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
   wallet::Draft draft{.id = job.id, .is_full = job.is_full, .replaces = job.replaces};
   Plan plan{.anchor = head.anchor(), .outputs = job.outputs};
   std::vector<wallet::RecordView> entries;
@@ -349,6 +363,12 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) con
     plan.decisions.push_back({from_wallet(record->request()), outcome});
     draft.items.push_back({record, to_wallet(outcome)});
     entries.push_back(record);
+    if (std::ranges::count(job.paying, rank) == 0) continue;
+    const wallet::RecordView& pay = records_.at(pairs_->links_to(record->ticket()).back().pay);
+    job_of_payment_[pay->ticket()] = job.id;
+    plan.decisions.push_back({from_wallet(pay->request()), Outcome::committed});
+    draft.items.push_back({pay, wallet::Outcome::committed});
+    entries.push_back(pay);
   }
   for (const Piece& piece : job.inputs) {
     plan.inputs.push_back(holdings_->input(piece.id, host_->follower()));

@@ -98,7 +98,8 @@ class Engine final : public wallet::Contract {
   void withdraw_unpaid_draws();
   void save_rulings();
   void save_places();
-  wallet::Draft draft_of(const plan::Job& job, const wallet::SealView& head) const;
+  wallet::Draft draft_of(const plan::Job& job, const wallet::SealView& head);
+  std::optional<LedgerRequest> payment_with(wallet::Ticket draw) const;
   void tidy_later();
   void enter_unasked(size_t slices_left);
 
@@ -121,6 +122,7 @@ class Engine final : public wallet::Contract {
     bool is_confirmed = false;
   };
   std::map<wallet::Draft::Id, std::shared_ptr<LineCheck>> line_checks_;
+  std::map<wallet::Ticket, plan::JobId> job_of_payment_;  // Of those that go with their draws.
   std::set<wallet::Ticket> releases_;
   // Released notes with room to be returned. In a freeze, a return has to spend that very note.
   std::map<ledger::Position, plan::Piece> released_;

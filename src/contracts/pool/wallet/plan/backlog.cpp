@@ -115,10 +115,11 @@ void Backlog::erase(Ticket ticket) {
   sent_.erase(ticket);
 }
 
-void Backlog::set_cash(Ticket draw, Cash cash) {
+void Backlog::set_cash(Ticket draw, Cash cash, const std::optional<LedgerRequest>& payment) {
   Entry& entry = at(draw);
   if (entry.is_in_flight) count_in_flight(entry, false);
   entry.want.cash = cash;
+  entry.want.payment = payment;
   entry.change = entry.want.change();
   if (entry.is_in_flight) count_in_flight(entry, true);
 }

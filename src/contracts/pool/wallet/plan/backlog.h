@@ -62,7 +62,9 @@ struct Entry {
   // Single requests get space first, and then the files and floods in turn.
   std::pair<bool, JobId> precedence() const { return {is_row, last_served}; }
   Sums change_with_reserve() const { return change - from_reserve; }
-  Sums change_of_notes() const { return change_with_reserve() + want.earmark(); }
+  Sums change_of_notes() const {
+    return change_with_reserve() + (want.payment ? Sums{} : want.earmark());
+  }
   bool is_waiting() const { return outcome && !job; }
   bool commits() const { return outcome == Outcome::committed; }
   bool is_refused() const { return outcome && !commits(); }
@@ -112,7 +114,8 @@ class Backlog {
   void enter(Entry entry);
   void erase(Ticket ticket);  // It must have no job.
   Entry& at(Ticket ticket) { return entries_.at(ticket); }
-  void set_cash(Ticket draw, Cash cash);  // It may be in a job.
+  void set_cash(Ticket draw, Cash cash,
+                const std::optional<LedgerRequest>& payment);  // It may be in a job.
   void assign(const Job& job);
   // The job will never be sent, but keeps its requests until it is released.
   void discount(const Job& job);

@@ -9,7 +9,9 @@ bool Basket::has(const Entry& entry) const {
 }
 
 bool Basket::has_space_for(const Entry& entry) const {
-  return !is_full() && space_.fits({entry.want.request, *entry.outcome});
+  Batch space = space_;
+  return !is_full() && space.add({entry.want.request, *entry.outcome}) &&
+         (!entry.commits() || !entry.want.payment || space.add({*entry.want.payment}));
 }
 
 // What the earlier requests that are neither here nor in flight need.
@@ -52,6 +54,7 @@ void Basket::add(const Entry& entry) {
   entries_.push_back(&entry);
   space_.add({entry.want.request, *entry.outcome});
   if (!entry.commits()) return;
+  if (entry.want.payment) space_.add({*entry.want.payment});
   change_ += entry.change;
   change_of_notes_ += entry.change_of_notes();
   least_ -= entry.change.losses();

@@ -147,6 +147,7 @@ Job job_of(const Purse& purse) {
   Job job{.inputs = purse.inputs()};
   for (const Entry* entry : purse.basket().entries()) {
     job.items.push_back({entry->want.ticket, *entry->outcome});
+    if (entry->commits() && entry->want.payment) job.paying.push_back(entry->want.ticket);
   }
   return job;
 }

@@ -101,10 +101,12 @@ void Gate::set_reserved(Ticket ticket, const Balances& reserved, Backlog& line) 
   want.reserved = reserved;
 }
 
-void Gate::set_cash(Ticket draw, Cash cash, Backlog& line) {
-  if (!kept_in_.contains(draw)) return line.set_cash(draw, cash);
+void Gate::set_cash(Ticket draw, Cash cash, const std::optional<LedgerRequest>& payment,
+                    Backlog& line) {
+  if (!kept_in_.contains(draw)) return line.set_cash(draw, cash, payment);
   Want want = take_out(draw, line);
   want.cash = cash;
+  want.payment = payment;
   keep(std::move(want), line);
 }
 

@@ -28,7 +28,7 @@ class Gate {
   void enter(Want want, Backlog& line);
   void erase(Ticket ticket, Backlog& line);
   void set_reserved(Ticket ticket, const Balances& reserved, Backlog& line);
-  void set_cash(Ticket draw, Cash cash, Backlog& line);
+  void set_cash(Ticket draw, Cash cash, const std::optional<LedgerRequest>& payment, Backlog& line);
   // Moves rows into the line until enough are waiting there.
   void let_in(Backlog& line);
   // A job commits the entry.

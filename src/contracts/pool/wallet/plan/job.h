@@ -68,6 +68,9 @@ struct Want {
   // For a request from before a restart. The planner gives any other one a place.
   std::optional<Place> place{};
 
+  // Of a draw: the payment that commits in the same transaction, and takes its cash.
+  std::optional<LedgerRequest> payment{};
+
   LaneId lane_id() const { return {lane, in_file}; }
   bool was_sent() const { return lead != Lead::none; }
   // What it adds to the cash that is kept for payments or the room that is set aside, and to the
@@ -91,8 +94,9 @@ struct Job {
   };
 
   JobId id = 0;
-  std::vector<Item> items;    // The inputs cover each committed one in its turn.
-  std::vector<Piece> inputs;  // All sealed.
+  std::vector<Item> items;       // The inputs cover each committed one in its turn.
+  std::vector<Ticket> paying{};  // The draws among them that bring their Want::payment.
+  std::vector<Piece> inputs;     // All sealed.
   std::vector<Output> outputs;
   bool is_full = false;   // It had no space for another request, or a note that one needs.
   bool is_merge = false;  // Its inputs were chosen for a request that needs more than six notes.

@@ -100,8 +100,8 @@ void Planner::set_reserved(Ticket ticket, const Balances& reserved) {
   is_judged_ = false;
 }
 
-void Planner::set_cash(Ticket draw, Cash cash) {
-  gate_.set_cash(draw, cash, backlog_);
+void Planner::set_cash(Ticket draw, Cash cash, const std::optional<LedgerRequest>& payment) {
+  gate_.set_cash(draw, cash, payment, backlog_);
   is_judged_ = false;
 }
 

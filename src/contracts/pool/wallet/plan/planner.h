@@ -46,7 +46,7 @@ class Planner {
   // Changes Want::reserved, even of a request that is in a job.
   void set_reserved(Ticket ticket, const Balances& reserved);
   // Changes Want::cash of a draw, even in a job.
-  void set_cash(Ticket draw, Cash cash);
+  void set_cash(Ticket draw, Cash cash, const std::optional<LedgerRequest>& payment = {});
   // Keeps a note that was just added for the request that will name it, and that one alone.
   void set_aside(const Piece& piece);
   void set_bar(Bar bar);
