@@ -128,9 +128,8 @@ Result<std::vector<bool>> check_pair(const Context& context, const DrawAndPay& a
   const auto pay = context.approvals.find(name_of(asked.pay));
   PLEDGER_TRY(draw);
   PLEDGER_TRY(pay);
-  const Retry retry = for_both_halves(context, asked.retry, *draw, *pay);
-  const bool is_new_draw = retry.starts_afresh(context, *draw);
-  const bool is_new_pay = retry.starts_afresh(context, *pay);
+  const bool is_new_draw = asked.retry.starts_afresh(context, *draw);
+  const bool is_new_pay = asked.retry.starts_afresh(context, *pay);
   if ((!is_new_draw && !same_content((*draw)->request, asked.draw)) ||
       (!is_new_pay && !same_content((*pay)->request, asked.pay))) {
     return fail("conflict", "this reference was already used for another amount or counterparty");
@@ -144,6 +143,19 @@ Result<std::vector<bool>> check_pair(const Context& context, const DrawAndPay& a
     return std::vector{is_new_draw, true};
   }
   return fail("over_line", why_not_taken(engine_of(context), *asked.pay.to));
+}
+
+// The draw holds the reference if it is in the way, and otherwise the payment does.
+Result<> send_conflict(const Context& context, Call& call, const DrawAndPay& asked,
+                       const Error& conflict) {
+  auto holder = context.approvals.find(name_of(asked.draw));
+  PLEDGER_TRY(holder);
+  if (asked.retry.starts_afresh(context, *holder) || same_content((*holder)->request, asked.draw)) {
+    holder = context.approvals.find(name_of(asked.pay));
+  }
+  return holder.map([&](const std::optional<RequestState>& state) {
+    call.send_error(conflict, {{"request", view_for(context, call, state.value())}});
+  });
 }
 
 // The half that must end before the call can try again, if the caller has seen the other fail.
@@ -163,6 +175,9 @@ Result<std::optional<wallet::Request>> end_last_attempt(Context& context, const 
 // the draw has committed.
 Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& asked) {
   const Result<std::vector<bool>> is_new = check_pair(context, asked);
+  if (!is_new && is_new.error().code == "conflict") {
+    return send_conflict(context, *call, asked, is_new.error());
+  }
   PLEDGER_TRY(is_new);
   const std::array both{asked.draw, asked.pay};
   const auto shape = [](const json& views) -> json {
@@ -174,7 +189,7 @@ Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& a
   });
 }
 
-Result<> enter_in_turn(Context& context, const Call::Ptr& call, const DrawAndPay& asked,
+Result<> enter_in_turn(Context& context, const Call::Ptr& call, DrawAndPay asked,
                        bool has_caught_up = false);
 
 // The outcome arrives while the wallet is reading a seal, so the call goes on in a task of its own.
@@ -194,8 +209,14 @@ Result<> enter_after(Context& context, const Call::Ptr& call, const DrawAndPay& 
   return context.wallet.when_final(ending, kPatience, context.lifetime.guard(go_on));
 }
 
-Result<> enter_in_turn(Context& context, const Call::Ptr& call, const DrawAndPay& asked,
+Result<> enter_in_turn(Context& context, const Call::Ptr& call, DrawAndPay asked,
                        bool has_caught_up) {
+  const auto draw = context.approvals.find(name_of(asked.draw));
+  const auto pay = context.approvals.find(name_of(asked.pay));
+  PLEDGER_TRY(draw);
+  PLEDGER_TRY(pay);
+  // Ending the last attempt may replace the payment whose receipt the caller named.
+  asked.retry = for_both_halves(context, asked.retry, *draw, *pay);
   const auto ending = end_last_attempt(context, asked);
   PLEDGER_TRY(ending);
   if (*ending) return enter_after(context, call, asked, **ending);

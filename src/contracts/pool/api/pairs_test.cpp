@@ -130,7 +130,7 @@ class PairedAtTwoCopies : public Paired {
       for (const pool::Operation operation : operations) {
         wallet::Order order = wallet::order_of(pay, "ana");
         order.operation = to_wallet(operation);
-        if (operation == pool::Operation::draw) order.to.reset();
+        if (operation != pool::Operation::pay) order.to.reset();
         order.try_again = true;
         PLEDGER_TRY(other_->enter(order, {}));
       }
@@ -211,6 +211,17 @@ TEST_F(PairedAtTwoCopies, ARetryThatIsOverTheLineLeavesThePaymentsReferenceFree)
   EXPECT_EQ(pay.status, 404);
 }
 
+// On the ledger, this is a pair whose payment was turned down while its draw's refusal was slow.
+TEST_F(PairedAtTwoCopies, ThePaymentsReceiptServesThoughThePaymentEndedFirst) {
+  withdraw_a_payment_at_other();
+  fail_at_other({pool::Operation::draw});
+  const json again = retry_of(pair("F", "50"), state_of("pay", "F"));
+  const Response second = draw_and_pay(again);
+  ASSERT_EQ(second.status, 200) << second.text;
+  EXPECT_EQ(second.json()["pay"]["status"], "committed");
+  EXPECT_EQ(draw_and_pay(again).json()["pay"]["receipt"], second.json()["pay"]["receipt"]);
+}
+
 TEST_F(PairedAtTwoCopies, ALateWithdrawalLeavesAFilesNextAttemptWhole) {
   fail_at_other(kBoth);
   leave_a_pair_half_ended();
@@ -280,6 +291,7 @@ TEST_F(PairedAtTwoCopies, ADrawOnItsWayDoesNotCommitAloneIfItsPaymentFailsElsewh
 class RacingAnotherCopy : public PairedAtTwoCopies, public ::testing::WithParamInterface<int> {};
 
 TEST_P(RacingAnotherCopy, BothHalvesCommitOrNeitherDoes) {
+  fail_at_other({pool::Operation::repay});  // Or the other copy's request would pass for a restore.
   const std::chrono::milliseconds lead(GetParam() * 100 - 1500);
   if (lead >= 0ms) enter_at_other({pool::Operation::pay});
   loop.run_for(std::max(lead, 0ms));
@@ -335,6 +347,22 @@ TEST_F(PairedAtTwoCopies, APaymentThatIsRejectedEndsItsDrawFirstEvenAcrossAResta
   EXPECT_GT(state_of("pay", "F").at("receipt").at("position"),
             state_of("draw", "F").at("receipt").at("position"));
   EXPECT_TRUE(other_knows_a_pair());
+}
+
+TEST_F(Paired, AConflictHasTheRequestThatHoldsTheReference) {
+  const auto holder_against = [&](const json& whole) {
+    const Response refusal = draw_and_pay(whole);
+    EXPECT_EQ(refusal.code(), "conflict");
+    const json holder = refusal.json().at("error").at("request");
+    return holder.at("operation").get<std::string>() + " " + holder.at("amount").get<std::string>();
+  };
+  draw_and_pay(pair("both", "30"));
+  EXPECT_EQ(holder_against(pair("both", "20")), "draw 30.00");
+  json elsewhere = pair("both", "30");
+  elsewhere["counterparty"] = "birch";
+  EXPECT_EQ(holder_against(elsewhere), "pay 30.00");
+  enter(half("pay", pair("plain", "5")));
+  EXPECT_EQ(holder_against(pair("plain", "5")), "pay 5.00");
 }
 
 TEST_F(Paired, ADrawAndAPaymentThatFailedApartAreNoPair) {
