@@ -396,7 +396,8 @@ paths:
       x-role: enter
       summary: Draw, and pay the cash to a bank so that it pays out. Sending it again is safe.
       description: >
-        It enters a `draw` and a `pay` under one `ref`. The payment is withdrawn if the draw does not
+        It enters a `draw` and a `pay` under one `ref`. They commit in one transaction, unless the draw
+        is approved first. The payment is withdrawn if the draw does not
         commit. If the line would not take the payment after the party's pending and held ones, it fails
         with `over_line`. If that is so only when the draw's turn comes, the draw gets `no_room`.
         With `try_again` it first waits until both halves of the last attempt have ended, whatever `wait`

@@ -25,8 +25,12 @@ If so it withdraws a payment in the next round, and the attempt begins once that
 `Pairs` now saves that such a draw is unpaid. It is withdrawn at once, or at the review of the proof that has it, unless it gets another payment first. So is one whose payment a clerk has turned down.
 `ADrawThatIsBeingProvedIsWithdrawnIfItsPaymentFailsElsewhere`, `ADrawThatWaitsInAFileIsWithdrawnIfItsPaymentFailsElsewhere` and `ARestartDoesNotForgetThatADrawHasLostItsPayment` failed before.
 
-**What is left.** If another copy ends a payment of its own under the same reference and round between this copy's sending of the draw and the commit of its payment, the draw commits alone.
-`PairedAtTwoCopies.ADrawOnItsWayDoesNotCommitAloneIfItsPaymentFailsElsewhere` is expected to fail.
+**A draw that has been sent.** That left the time between the draw's sending and the payment's commit, which no check before sending can close. So a draw now brings its payment along in the same transaction,
+which holds both request keys and commits whole or not at all. The planner still judges only the draw, whose cash was never anyone else's. It keeps space for the payment, and cuts no note for the cash.
+`ADrawOnItsWayDoesNotCommitAloneIfItsPaymentFailsElsewhere` failed with the first step alone, and `RacingAnotherCopy` tries 26 timings.
+
+Both halves then have one receipt, a proof sooner. A transaction has one counterparty, so pairs for different banks no longer share their draws' transaction. A file that alternates between banks, and needs its rows run in order, takes a proof for each change of bank.
+A draw that is approved and sent while its payment still awaits approval goes alone, as the approver asked. That payment can still be rejected, or lose its reference, and the pair then says that the amount was drawn.
 
 **Tests.** `PairedAtTwoCopies.ALateWithdrawalLeavesTheNextAttemptWhole`, `ALateWithdrawalLeavesAFilesNextAttemptWhole` and `ADrawThatAwaitsApprovalIsWithdrawnIfItsPaymentFailsElsewhere`.
 The tester's script waits for the late withdrawal to end the new payment, which it no longer does. With that wait moved to the first copy's own payment, both halves commit.

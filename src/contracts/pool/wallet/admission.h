@@ -4,8 +4,8 @@
 // the draw of a draw-and-pay must also fit the line. They are planned as soon as they seem to, so
 // that proving hides the wait for a quorum, and are judged again before their transaction is sent.
 //
-// A payment waits for the draw that Pairs links it to, and is withdrawn if that fails. A draw that
-// was entered for a payment is withdrawn if that fails before the draw has been sent.
+// A payment goes with the draw that Pairs links it to or after it, and is withdrawn if that fails.
+// A draw that was entered for a payment is withdrawn if that fails before the draw has been sent.
 #pragma once
 
 #include "contracts/pool/wallet/line_queue.h"

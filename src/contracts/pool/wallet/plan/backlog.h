@@ -114,8 +114,8 @@ class Backlog {
   void enter(Entry entry);
   void erase(Ticket ticket);  // It must have no job.
   Entry& at(Ticket ticket) { return entries_.at(ticket); }
-  void set_cash(Ticket draw, Cash cash,
-                const std::optional<LedgerRequest>& payment);  // It may be in a job.
+  // The draw may be in a job.
+  void set_cash(Ticket draw, Cash cash, const std::optional<LedgerRequest>& payment);
   void assign(const Job& job);
   // The job will never be sent, but keeps its requests until it is released.
   void discount(const Job& job);

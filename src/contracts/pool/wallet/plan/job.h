@@ -45,7 +45,7 @@ enum class Lead : uint8_t {
 enum class Cash : uint8_t {
   common,
   for_payment,  // Of such a draw.
-  awaited,      // Of its payment, which is held until the draw is sealed.
+  awaited,      // Of its payment, which is held until the draw is sealed, or goes with it.
   funded,       // Of the payment from then on.
 };
 
@@ -67,7 +67,6 @@ struct Want {
   Lead lead{};  // From before a restart. That transaction may still commit.
   // For a request from before a restart. The planner gives any other one a place.
   std::optional<Place> place{};
-
   // Of a draw: the payment that commits in the same transaction, and takes its cash.
   std::optional<LedgerRequest> payment{};
 

@@ -45,7 +45,7 @@ class Planner {
   void set_reserve(const Balances& reserve, Amount set_aside = {});
   // Changes Want::reserved, even of a request that is in a job.
   void set_reserved(Ticket ticket, const Balances& reserved);
-  // Changes Want::cash of a draw, even in a job.
+  // Changes Want::cash and Want::payment of a draw, even in a job. That job stays as it is.
   void set_cash(Ticket draw, Cash cash, const std::optional<LedgerRequest>& payment = {});
   // Keeps a note that was just added for the request that will name it, and that one alone.
   void set_aside(const Piece& piece);
