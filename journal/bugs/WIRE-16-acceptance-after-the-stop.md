@@ -14,7 +14,17 @@
 
 **Tests.** `LineOrder.NoAcceptanceOfTheWalletsOwnCommitsAfterAColleaguesStop`. The same bug across a restart was [MONEY-2](MONEY-2-acceptances-from-before-a-restart.md).
 
-**Still open.** An acceptance that another copy has on its way can commit after a stop. So can one that a restore has made the wallet forget, or that an earlier release sent before the upgrade without the store showing it.
-The wallet cannot know of these, and the ledger knows no lines. Holding the stop's answer back until the old roots expire would take 16 s and change no outcome. For the ledger to refuse them, every acceptance on a line would have to spend one note, so that they went one at a time.
-Neither was built. The harm is bounded: the payment was within the line, counts as paid out, and no two clerks are told to wire it.
+**Still open.** An acceptance that another copy has on its way can commit after a stop. So can one that a restore has made the wallet forget. A stop that a restore has left unlisted is covered by [MONEY-9](MONEY-9-a-stop-that-0.3-sent.md)'s fix.
+
+The stopping wallet cannot know of such an acceptance, so only the ledger can refuse it. The ledger takes two of the pool's transactions in either order unless they share a nullifier or a request key.
+An acceptance has only its payment's key, and that payment may be newer than the stop's proof. So no stop can be sure to share anything with an acceptance as it is made today.
+
+| Option | Result |
+| --- | --- |
+| Return every payment that awaits before the stop is sent, which uses up those keys | Tried at its best, on virtual time, with no payment awaiting when the stop is proved. In 1 of 63 timings a payment came while the stop was on its way, and another copy's acceptance of it committed after the stop |
+| Hold the stop's answer until the old roots have expired | It changes no outcome, and an idle ledger's roots never expire. Not built |
+| Count an acceptance after a stop as void | Its clerk is told to wire on its receipt, its key is used, and old ledgers would read differently. Not built |
+| Have every acceptance and stop of a line spend one note | This would cure it. It needs a kind of note for a line, which the relation does not have, and a line would take one transaction of acceptances at a time. Not built |
+
+The harm is bounded: the payment was within the line, counts as paid out, and no two clerks are told to wire it.
 `LineOrder.AnotherCopysAcceptanceThatIsOnItsWayAtAStopIsStillWiredOnce` checks that, and its check of the order is expected to fail.
