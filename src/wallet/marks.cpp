@@ -1,5 +1,7 @@
 #include "wallet/marks.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "crypto/hash.h"
@@ -93,6 +95,13 @@ Result<> Marks::want(Storage& storage) {
   return storage.apply_and_sync({.tables = {{kTable, {{kOnlyRow, encode(*saved)}}}}});
 }
 
+void Marks::want_for_held(const RecordsByTicket& held) {
+  if (held.empty() || held.rbegin()->first <= last_held_) return;
+  last_held_ = held.rbegin()->first;
+  wanted_for_held_ = saved_.drafted + 1;
+  host_->wake();
+}
+
 void Marks::when_recorded(Duration patience, Callback<bool> done) {
   const uint64_t id = next_waiter_++;
   waiters_[id] = {saved_.wanted, std::move(done)};
@@ -107,7 +116,8 @@ void Marks::become_another_store() {
 
 // The outbox sends nothing before the writes behind it are durable, and so not before its number.
 std::optional<Draft> Marks::next(const SealView& head) {
-  if (are_recorded() || std::exchange(is_in_flight_, true)) return std::nullopt;
+  const bool is_wanted = saved_.recorded < std::max(saved_.wanted, wanted_for_held_);
+  if (!is_wanted || std::exchange(is_in_flight_, true)) return std::nullopt;
   ++saved_.drafted;
   save();
   const ledger::Salt salt = salt_of(host_->key(), {saved_.store, saved_.drafted});
@@ -150,6 +160,9 @@ void Marks::on_read(ledger::Position position) {
 }
 
 void Marks::on_recorded(uint32_t number) {
+  if (saved_.recorded < wanted_for_held_ && wanted_for_held_ <= number) {
+    spdlog::info("the ledger has a mark of the requests that await approval");
+  }
   saved_.recorded = std::max(saved_.recorded, number);
   save();
   for (const auto& [id, waiter] : waiters_) {

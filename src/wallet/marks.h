@@ -36,7 +36,10 @@ class Marks final : public Contract {
   void want();
   // The same, in the storage of a wallet that is not running.
   static Result<> want(Storage& storage);
-  // Whether the ledger holds every mark that was wanted.
+  // Has a mark made for the requests that await approval, if one is new since the last call. Nobody
+  // waits for that mark, and a restart forgets it.
+  void want_for_held(const RecordsByTicket& held);
+  // Whether the ledger holds every mark that `want` asked for.
   bool are_recorded() const { return saved_.recorded >= saved_.wanted; }
   // Tells `done` whether the marks wanted so far were recorded within `patience`.
   void when_recorded(Duration patience, Callback<bool> done);
@@ -82,6 +85,8 @@ class Marks final : public Contract {
   Saved saved_;
   std::set<uint32_t> others_;       // The other stores whose marks it has read.
   ledger::Position last_read_ = 0;  // Of the member's newest mark, whichever store made it.
+  std::optional<Ticket> last_held_;
+  uint32_t wanted_for_held_ = 0;
   bool is_in_flight_ = false;
   std::map<uint64_t, Waiter> waiters_;
   uint64_t next_waiter_ = 0;

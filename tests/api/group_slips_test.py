@@ -220,22 +220,37 @@ class GroupSlipsTest(unittest.TestCase):
         self.await_whole()
         self.assertIn("HELD", self.wallet("approvals"))
 
-    def test_two_old_disks_do_not_pass_for_a_whole_group(self) -> None:
+    def hold_a_draw_on_two_disks(self, **settings: int) -> None:
+        """Takes their images first."""
         self.start_group()
         self.kill(0, 1, 2)
         for member in (0, 1):
             self.take_image(member)
+            configure(self.folders[member] / "wallet.toml", **settings)
         self.start(0, 1, 2)
         self.await_whole()
         self.kill(2)
         self.wallet("draw", "held", "500.00", exits=3)
+
+    def put_both_back(self) -> str:
+        """Gives the group's state, and what awaits approval."""
         self.kill(0, 1)
         for member in (0, 1):
             self.put_back(member)
         self.start(0, 1, 2)
         self.await_whole()
         eventually(lambda: is_ready(self.addresses[0], self.folders[0]), "the group")
-        seen = self.get(0, "/readyz") + self.get(0, "/v1/approvals")
+        return self.get(0, "/readyz") + self.get(0, "/v1/approvals")
+
+    def test_two_old_disks_do_not_pass_for_a_whole_group(self) -> None:
+        self.hold_a_draw_on_two_disks()
+        eventually(lambda: any("a mark of the requests" in (folder / "log").read_text()
+                               for folder in self.folders), "the draw's mark")
+        self.assertRegex(self.put_both_back(), "^restored")
+
+    def test_two_old_disks_are_noticed_before_the_mark_has_committed(self) -> None:
+        self.hold_a_draw_on_two_disks(proving_ms=60_000)
+        seen = self.put_both_back()
         with known_bug("LOSS-17"):
             self.assertRegex(seen, "^restored|HELD")
 

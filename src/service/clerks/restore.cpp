@@ -22,7 +22,7 @@ Result<> Restore::load() {
   }
   if (provenance_.stage == put_back) end_credentials();
   advance_generation();
-  marks_.observe({.on_lost = [this] { on_put_back("a change of clerks or policy"); },
+  marks_.observe({.on_lost = [this] { on_put_back("a mark of this wallet"); },
                   .on_foreign = std::bind_front(&Restore::on_others_mark, this)});
   return {};
 }
