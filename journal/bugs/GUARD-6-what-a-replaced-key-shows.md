@@ -32,15 +32,40 @@ A bank whose key is replaced while an auction is open leaves three choices:
 A bank relies on the ledger to refuse a second pledge of an invoice, whatever the member's wallet does. An invoice that was pledged before the act left a nullifier that the old key computes from its reference.
 A later pledge must either publish that value too, or prove in private that the ledger lacks it. The ledger has nothing to prove that against. For the same reason the old key sees when its own notes are spent.
 
-We first wrote that no cure is possible without a new ledger format. That was too strong: the last two ways below need no change to a validator. None was built.
+No change to a wallet alone can cure it. `pledge/1` takes any pledge whose marker is unspent, so a pledge that hides the marker leaves it for a second one, which the program of 0.3 can prove.
+A cure must therefore shut that relation out by an act, and still count the pledges that were made under it. It need not change a validator.
+
+### The attempt: a book of pledges
+
+[The patch](GUARD-6-a-book-of-pledges.patch) applies to 5d9559a. In its `pledge/2`, each member has one note with the root of all that it has pledged. A pledge spends that note, proves that the invoice is absent, and makes the next.
+A new key then needs nothing more, since it inherits notes. For the past, the banks withdraw `pledge/1` and publish its markers once, and each pledge proves absence from those in private.
+
+| Part | Result |
+| --- | --- |
+| The relation | It works. No nullifier depends on the invoice. An old book, a second book, a book that omits the invoice and another spelling all fail, also after a new key |
+| The wallet, on a ledger that never had `pledge/1` | It works on the real programs, through a restore from the seed, a new key and a restart. `changes/old_key_reads_later_moves` passes once it deploys `pledge/2` |
+| The move from `pledge/1` | It works in the ledger's own code, with acts that the test forces. Old invoices stay pledged, and the old contract commits nothing |
+| A list that lacks one old pledge | **That invoice is pledged twice.** The test's list is read just before the last old pledge. Only the detail files name a row's contract, so no wallet could check the act as it checks the others |
+| Deploying `pledge/1` later, which a bank on 0.3 can propose and sign | **An invoice is pledged twice** |
+| What the old key still sees | When the member first pledges after the act, since that spends the old book or opens one. It does not see which invoice |
+| Speed | A member's pledges go one after another. With two provers and proofs of a second, 16 took 18.6 s in place of 8.6 s, in one run of each |
+
+The two failures are the last two tests of the patch. Closing them takes two new kinds of act, at which wallets of 0.3 stop, and a rule against deploying `pledge/1` again. Each signing bank must also read every detail file since that contract was deployed.
+Those parts were not built, nor was a reader for the old contract's rows. The list must fit an act, and every wallet would keep it for ever.
+
+So the attempt lost. Where it is complete, nobody has yet used the contract. Where somebody has, one wrong list would let a bank lend against an invoice that another holds, and the bug only shows a guessed reference and its time to a holder of the first key.
+For a consortium that has not deployed `pledge/1`, this is the design to build on.
+
+### Ways that were not built
 
 | Way | Why not |
 | --- | --- |
 | A marker from the new key | A member could pledge every invoice again by asking for a new key, which is worse |
 | The new key's marker only for references that are first used after the act | Only the wallet knows which those are, and an altered one would call an old invoice new. The contract takes any reference, so none is provably new |
 | As for bids, allow only one key for each invoice | An invoice has no listing that could name the key. If the pledge named it, each bank would have to check the invoice's date by hand |
-| Keep each member's pledges in a note, and prove absence from that | It lacks the pledges that are already on a ledger, and nothing proves that a member has added them all |
+| A marker from the spending key, which no viewing key gives | The old markers are already made, a seed's thief would still compute it, and a member that has lost its seed could not |
+| No pledges at all after a new key | It is sound, but takes the contract for good from each member that replaces a key. References that cannot be guessed hide as much |
 | Send the old marker only to the bank, which looks for it in the detail files | It is sound only if every bank looks. One on 0.3 does not, and one that was admitted later has skipped those files. Either would accept a second pledge in silence |
-| The act of a new key carries a root of all pledges' nullifiers so far, and later pledges prove absence under it | This is the sound one. The member must be locked first, and each signing bank must read all details to check the root. It changes the act and the member's record, at which wallets of 0.3 stop, and it does nothing for keys that are already replaced. It is a new protocol, and we had no time to build and review one |
+| The act of a new key carries a root of all pledges' nullifiers so far, and later pledges prove absence under it | It is sound, and pledges stay parallel. But the member must be locked first, and each signing bank must read all details at every new key, where the book needs that once. It changes the act and the member's record, and does nothing for keys that are already replaced |
 
 So `changes/old_key_reads_later_moves` still fails, for the pledge alone, and `Pledging.AReplacedKeyDoesNotRecogniseALaterPledge` is expected to fail.
