@@ -12,3 +12,6 @@
 
 **Test.** `PairedAtTwoCopies.AnEarlierPaymentThatWasWithdrawnDoesNotPassForThePairsOwn` failed before.
 The tester's script passes.
+
+**The same mistake.** An earlier payment that had been returned also passed for the pair's own, since it had not failed. Any earlier payment that may be tried again now counts alike.
+`AnEarlierPaymentThatWasReturnedDoesNotPassForThePairsOwn` failed before.

@@ -203,6 +203,20 @@ TEST_F(PairedAtTwoCopies, AnEarlierPaymentThatWasWithdrawnDoesNotPassForThePairs
   expect_drawn_and_paid_once_the_other_has_run(pair("F", "50"));
 }
 
+TEST_F(PairedAtTwoCopies, AnEarlierPaymentThatWasReturnedDoesNotPassForThePairsOwn) {
+  ASSERT_EQ(enter(half("pay", pair("F", "5"))).json()["status"], "committed");
+  loop.run_for(5s);
+  const std::string id = state_of("pay", "F")["payment"]["id"];
+  ledger.commit(consortium::kAlder,
+                {pool::Operation::return_payment, id, {500}, consortium::kMill});
+  loop.run_for(5s);
+  leave_a_pair_half_ended();
+  require_approval_above("10");
+  const Response second = draw_and_pay(retry_of(pair("F", "50"), state_of("draw", "F")));
+  ASSERT_EQ(second.status, 202) << second.text;
+  expect_drawn_and_paid_once_the_other_has_run(pair("F", "50"));
+}
+
 TEST_F(PairedAtTwoCopies, ARetryThatIsOverTheLineLeavesThePaymentsReferenceFree) {
   fail_at_other({pool::Operation::draw});
   const Response retry = draw_and_pay(retry_of(pair("F", "9000000"), state_of("draw", "F")));

@@ -150,7 +150,8 @@ Result<std::optional<wallet::Request>> Engine::end_last_attempt(wallet::Wallet& 
   PLEDGER_TRY(draw);
   PLEDGER_TRY(pay);
   if (!*draw) return std::nullopt;
-  if (may_withdraw && Pairs::may_await_withdrawal(**draw, *pay)) {
+  const bool has_free_round = !*pay || may_try_again(**pay);
+  if (may_withdraw && has_free_round && Pairs::may_await_withdrawal(**draw, *pay)) {
     // It stands for the other copy's payment, so it has no clerk. Pairs withdraws it at once.
     wallet::Order order = wallet::order_of(next_payment, {});
     order.amount = (*draw)->request.amount;

@@ -182,7 +182,7 @@ bool Pairs::may_await_withdrawal(const wallet::RequestState& draw,
                                  const std::optional<wallet::RequestState>& pay) {
   if (!has_failed(draw) || !draw.clerk.empty()) return false;
   if (!pay) return true;
-  return has_failed(*pay) && pay->position < draw.position;
+  return pay->outcome && pay->position < draw.position;
 }
 
 std::optional<wallet::Request> Pairs::half_that_is_ending(const wallet::RequestState& draw,
