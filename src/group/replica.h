@@ -54,6 +54,7 @@ class Replica {
   // Whether an election may explain its having no leader, so that its clerks should wait. Otherwise
   // it may be cut off, and they are better served by another member.
   bool expects_leader() const;
+  const order::Core& core() const { return core_; }
   order::Term term() const { return core_.term(); }
   order::Status status() const { return core_.status(ports_.loop.now()); }
   bool needs_copy() const { return taker_.is_needed(); }

@@ -13,7 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, id, role, term, trusted, ready, ser
                                    position, coded_through, holds_all_shards, shards_missing,
                                    coding, may_fail, waiting_for, disk_low, clock_error_ms,
                                    certificate_expiry, problem, phase, change, format_awaits,
-                                   commits_are_stuck, release)
+                                   commits_are_stuck, release, no_link_to)
 
 namespace {
 
@@ -26,7 +26,9 @@ Result<Standing> read_standing(const Result<net::HttpResponse>& response, size_t
     for (const char* words : {"problem", "change", "release"}) {
       if (json[words].is_null()) json[words] = "";
     }
-    json.emplace("commits_are_stuck", false);  // A validator that is not upgraded yet lacks it.
+    // A validator that is not upgraded yet lacks these.
+    json.emplace("commits_are_stuck", false);
+    json.emplace("no_link_to", nlohmann::json::array());
     auto standing = json.get<Standing>();
     if (standing.id == id) return standing;
     return fail("wrong_validator",
@@ -44,7 +46,7 @@ std::string state_of(const Standing& standing) {
   return standing.serving ? standing.role : "no leader";
 }
 
-std::string warnings_of(const Standing& standing) {
+std::string warnings_of(const Standing& standing, const Survey& survey) {
   constexpr std::chrono::days kNotice{30};
   const auto soon =
       std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() + kNotice);
@@ -52,6 +54,12 @@ std::string warnings_of(const Standing& standing) {
   if (standing.shards_missing > 0) {
     warnings += fmt::format("  it lacks {} shards", standing.shards_missing);
   }
+  std::vector<uint32_t> unlinked = standing.no_link_to;
+  std::erase_if(unlinked, [&](uint32_t id) {  // One that is down has its own row.
+    return id >= survey.validators.size() || !survey.validators[id];
+  });
+  if (!unlinked.empty())
+    warnings += fmt::format("  it has no link to {}", fmt::join(unlinked, ", "));
   if (standing.disk_low) warnings += "  its disk is nearly full";
   if (standing.clock_error_ms != 0) {
     warnings += fmt::format("  its clock is {} s {} the majority's",
@@ -158,7 +166,7 @@ std::string to_text(const Survey& survey) {
     const Result<Standing>& one = survey.validators[id];
     const std::string address = to_string(survey.addresses[id]);
     text += one ? fmt::format(kRow, id, address, state_of(*one), one->term, one->seal,
-                              one->position, warnings_of(*one))
+                              one->position, warnings_of(*one, survey))
                 : fmt::format("{:>3}  {:<24} down ({})\n", id, address, one.error().message);
   }
   if (const Standing* leader = survey.leader(); leader != nullptr && !leader->change.empty()) {

@@ -34,6 +34,7 @@ struct Standing {
   std::vector<std::string> format_awaits;  // The voters that a new format waits for.
   bool commits_are_stuck = false;          // It leads, but no majority saves its entries.
   std::string release;                     // Empty before 0.3.
+  std::vector<uint32_t> no_link_to;        // Voters. Empty before 0.4.
 };
 
 struct Survey {

@@ -3,6 +3,7 @@
 
 #include "ledger/seal.h"
 #include "ledger/wanted_format.h"
+#include "order/link_watch.h"
 #include "order/message.h"
 #include "validator/batches/batch.h"
 #include "validator/history/history_messages.h"
@@ -17,6 +18,7 @@ inline constexpr uint8_t kFirstWithCouriers = 3;
 inline constexpr uint8_t kFirstWithCallOffs = 4;
 inline constexpr uint8_t kFirstWithVotersReports = 4;
 inline constexpr uint8_t kFirstWithLeadMessages = 4;
+inline constexpr uint8_t kFirstWithLinkReports = 4;
 inline constexpr uint8_t kWireVersion = 4;
 inline constexpr size_t kMaxIdsInMessage = 1024;
 
@@ -118,12 +120,13 @@ struct Fragment {
   Bytes bytes;
 };
 
-using Message = std::variant<order::Message, CheckRequest, CheckReply, BodyCopy, BodiesWanted,
-                             Proposal, SealsWanted, SealCopies, SealClaim, Fragment, Mark,
-                             MarkWanted, CheckDeclined, Ping, Pong, EmptySealWanted, HoldingWanted,
-                             HoldingReport, SegmentsWanted, SegmentCopies, BlocksWanted, BlocksCopy,
-                             SnapshotWanted, SnapshotCopy, SpentWanted, SpentCopy, SetNews,
-                             ChangeReport, FormatReport, SignedBody, VotersReport, LeadMessage>;
+using Message =
+    std::variant<order::Message, CheckRequest, CheckReply, BodyCopy, BodiesWanted, Proposal,
+                 SealsWanted, SealCopies, SealClaim, Fragment, Mark, MarkWanted, CheckDeclined,
+                 Ping, Pong, EmptySealWanted, HoldingWanted, HoldingReport, SegmentsWanted,
+                 SegmentCopies, BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted,
+                 SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody, VotersReport,
+                 LeadMessage, order::LinkReport>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);

@@ -106,6 +106,9 @@ void Replica::receive(ValidatorId from, Message message) {
           [&](const SpentWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },
           [&](const ChangeReport& report) { reconfiguration_.receive(from, report); },
           [&](const VotersReport& report) { commits_.ordering.receive(report); },
+          [&](order::LinkReport& report) {
+            commits_.links.receive(from, std::move(report), context_.now());
+          },
           [&](const FormatReport& report) { commits_.format_switch.receive(from, report); },
           [](const SetNews&) {},  // The node has taken it.
           // The supervisor answers the first two, and the others come too late for its snapshot.
@@ -148,9 +151,10 @@ void Replica::confirm(const protocol::Confirm& call, Respond respond) {
 
 Status Replica::status() const {
   const HistoryStatus history = old_seals_.status();
-  const order::Status order = commits_.ordering.core().status(context_.now());
+  const order::Status order = commits_.links.status(context_.now());
   return {.id = context_.self(),
           .order = order,
+          .no_link_to = commits_.links.unlinked(),
           .history = history,
           .serving = is_ready(),
           .ready = is_ready() && history.holds_all_shards && !order.is_stuck &&

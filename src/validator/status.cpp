@@ -63,6 +63,7 @@ std::string to_json(const Status& status, const Setup& setup, const ledger::Ledg
       {"coding", status.history.coding},
       {"may_fail", status.may_fail()},
       {"waiting_for", order.waiting_for},
+      {"no_link_to", status.no_link_to},
       {"max_old_disks", order.max_old_disks},
       {"challenge", std::to_string(status.challenge)},
   };

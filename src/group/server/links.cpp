@@ -99,6 +99,7 @@ void Links::on_frame(NodeId from, ByteView bytes) {
                         },
                         [&](Roster& roster) { adopt(roster); },
                         [&](service::Repair& restore) { spread(restore); },
+                        [&](order::LinkReport& report) { handlers_.on_report(from, report); },
                         [&](ReachMessage& message) { handlers_.on_reach(from, message); }},
              *frame);
 }

@@ -5,6 +5,7 @@
 #include "group/server/parcels.h"
 #include "group/server/reach.h"
 #include "net/mesh.h"
+#include "order/link_watch.h"
 #include "service/clerks/repair.h"
 
 namespace pledger::group {
@@ -20,6 +21,7 @@ class Links {
     std::function<void(NodeId, ReachMessage)> on_reach;
     std::function<void(NodeId)> on_closed;
     std::function<void(NodeId)> on_receiving = [](NodeId) {};  // As in net::MeshHandlers.
+    std::function<void(NodeId, const order::LinkReport&)> on_report = [](NodeId, const auto&) {};
   };
 
   Links(net::EventLoop& loop, MemberFile file, Member member, std::string listen_host,
@@ -28,6 +30,7 @@ class Links {
 
   void send(NodeId to, Message message);
   void send(NodeId to, ReachMessage message) { send_frame(to, message); }
+  void send(NodeId to, const order::LinkReport& report) { send_frame(to, report); }
   // A parcel to this member itself arrives in a later task.
   void send(NodeId to, Parcel parcel);
   bool can_reach(NodeId member) const;
@@ -40,7 +43,8 @@ class Links {
   const std::vector<service::Repair>& restores() const { return restores_; }
 
  private:
-  using Frame = std::variant<Message, Slice, Roster, ReachMessage, service::Repair>;
+  using Frame =
+      std::variant<Message, Slice, Roster, ReachMessage, service::Repair, order::LinkReport>;
 
   bool send_frame(NodeId to, const Frame& frame);
   void on_frame(NodeId from, ByteView bytes);

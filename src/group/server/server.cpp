@@ -104,21 +104,35 @@ class Process final : public service::Server {
         loop_, materials_.endpoints, self_,
         [this](NodeId to, ReachMessage message) { links_->send(to, message); },
         [this] { replica_->resign(); });
+    link_watch_.emplace(
+        self_, replica_->core(),
+        order::LinkWatch::Ports{
+            [this](NodeId member) { return links_->can_reach(member); },
+            [this](NodeId to, const order::LinkReport& report) { links_->send(to, report); }});
     links_.emplace(loop_, file, member, config_.listen.host,
                    Links::Handlers{std::bind_front(&Replica::receive, replica_.get()),
                                    std::bind_front(&Process::on_parcel, this),
                                    std::bind_front(&Reach::receive, &*reach_),
                                    std::bind_front(&Process::on_closed, this),
-                                   std::bind_front(&Replica::receiving_from, replica_.get())});
+                                   std::bind_front(&Replica::receiving_from, replica_.get()),
+                                   [this](NodeId from, const order::LinkReport& report) {
+                                     link_watch_->receive(from, report, loop_.now());
+                                   }});
     const RepairFile repair_file(config_.data, materials_.seed);
     const auto waiting = repair_file.load();
     PLEDGER_TRY(waiting);
     if (*waiting && (*waiting)->is_restore) links_->spread(**waiting);
     PLEDGER_TRY(links_->open());
+    watch_links();
     note_generation_later();
     roster_search_.emplace(loop_, *links_, self_, key_of_group(materials_.seed));
     repairs_.emplace(loop_, repair_file, forwarder_, *links_);
     return {};
+  }
+
+  void watch_links() {
+    loop_.after(std::chrono::milliseconds(50), [this] { watch_links(); });
+    link_watch_->tick(loop_.now());
   }
 
   // The leader's service does the same for itself. So whoever leads next can tell if all three
@@ -140,12 +154,14 @@ class Process final : public service::Server {
       if (request.path() == "/livez")
         return channel->send(net::make_reply(200, "text/plain", "live\n"));
       if (request.path() == "/groupz")
-        return channel->send(status_reply(self_, *replica_, links_->roster()));
+        return channel->send(status_reply(self_, *replica_, link_watch_->status(loop_.now()),
+                                          link_watch_->unlinked(), links_->roster()));
       if (request.path() == kRosterPath)
         return channel->send(roster_reply(links_->roster(), key_of_group(materials_.seed)));
       if (request.path() == "/metrics") {
-        channel = service::with_process_metrics(std::move(channel), materials_.certificates,
-                                                metrics_text(self_, *replica_));
+        channel = service::with_process_metrics(
+            std::move(channel), materials_.certificates,
+            metrics_text(self_, *replica_, link_watch_->status(loop_.now())));
       }
     }
     const bool may_repeat = router_.may_repeat(request);
@@ -218,6 +234,7 @@ class Process final : public service::Server {
   net::WorkerPool closing_{"closing", 1};
   std::unique_ptr<Replica> replica_;
   std::optional<Reach> reach_;
+  std::optional<order::LinkWatch> link_watch_;
   std::optional<Links> links_;
   Forwarder forwarder_;
   std::optional<RosterSearch> roster_search_;

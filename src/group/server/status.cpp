@@ -24,12 +24,12 @@ NodeId may_fail(const Replica& replica, const order::Status& status) {
 
 }  // namespace
 
-net::HttpReply status_reply(NodeId self, const Replica& replica, const Roster& roster) {
+net::HttpReply status_reply(NodeId self, const Replica& replica, const order::Status& status,
+                            const order::NodeIds& unlinked, const Roster& roster) {
   std::vector<std::string> others;
   for (size_t member = 0; member < roster.seats.size(); ++member) {
     if (member != self) others.push_back(to_string(roster.seats[member].address));
   }
-  const order::Status status = replica.status();
   return service::guarded(
       service::json_reply({{"member", self},
                            {"release", release()},
@@ -39,12 +39,12 @@ net::HttpReply status_reply(NodeId self, const Replica& replica, const Roster& r
                            {"blank", status.standing == order::Standing::blank},
                            {"may_fail", may_fail(replica, status)},
                            {"waiting_for", status.waiting_for},
+                           {"no_link_to", unlinked},
                            {"others", others}},
                           status.in_quorum ? kOk : kUnavailable));
 }
 
-std::string metrics_text(NodeId self, const Replica& replica) {
-  const order::Status status = replica.status();
+std::string metrics_text(NodeId self, const Replica& replica, const order::Status& status) {
   std::vector<prometheus::MetricFamily> families;
   const auto add = [&](const std::string& name, double value, std::string help) {
     families.push_back({"pledger_wallet_group_" + name,

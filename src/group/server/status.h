@@ -9,9 +9,10 @@ namespace pledger::group {
 
 // The answer to /groupz: 200 if this member can bring a call to a leader, and otherwise 503. Anyone
 // may ask, so it shows nothing of how busy the party is.
-net::HttpReply status_reply(NodeId self, const Replica& replica, const Roster& roster);
+net::HttpReply status_reply(NodeId self, const Replica& replica, const order::Status& status,
+                            const order::NodeIds& unlinked, const Roster& roster);
 
 // This member's gauges, which it adds to the leader's answer to /metrics.
-std::string metrics_text(NodeId self, const Replica& replica);
+std::string metrics_text(NodeId self, const Replica& replica, const order::Status& status);
 
 }  // namespace pledger::group

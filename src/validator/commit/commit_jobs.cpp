@@ -21,6 +21,14 @@ CommitJobs::CommitJobs(Context& context, Storage& storage, BatchJobs& batches, E
                 .read_confirmed = std::move(events.read_confirmed),
                 .seals_wanted = std::move(events.seals_wanted),
                 .fault = std::ref(fault)}),
+      links(context.self(), ordering.core(),
+            {.reaches = [&context](ValidatorId peer) { return context.transport.reaches(peer); },
+             .send =
+                 [&context](ValidatorId to, const order::LinkReport& report) {
+                   if (context.transport.version_for(to) >= kFirstWithLinkReports) {
+                     context.send(to, report);
+                   }
+                 }}),
       proposer(context, batches.cadence, batches.bodies, batches.exchange, ordering, sealing),
       sealing(context, ordering, replay,
               {.format = std::bind_front(&FormatSwitch::due, &format_switch),
@@ -49,6 +57,7 @@ void CommitJobs::progressed(Progress progress) {
 
 void CommitJobs::tick(Instant now) {
   clock_check.tick(ordering.core().majority_time_ms(now));
+  links.tick(now);
   sealing.tick();
   upkeep.tick();
   format_switch.tick();

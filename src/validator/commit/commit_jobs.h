@@ -37,6 +37,7 @@ struct CommitJobs {
   Replay replay;
   CrossCheck cross_check;
   Ordering ordering;
+  order::LinkWatch links;
   Proposer proposer;
   Sealing sealing;
   FormatSwitch format_switch;
