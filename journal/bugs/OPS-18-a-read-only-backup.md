@@ -4,8 +4,8 @@
 
 **How it showed.** `wallet check --backup` said "disk I/O error".
 
-**Cause.** The check opens the store as a wallet would, which writes beside it.
+**Cause.** The check opened the store as a wallet would, which writes beside it.
 
-**Fix.** It names that cause, and says to check a copy, as the runbook's restore does. A second, read-only way to open a store would not check what a wallet will meet.
+**Fix.** At first it only named that cause, and said to check a copy. Since [OPS-37](OPS-37-a-check-that-wrote.md) the check writes nothing.
 
-**Test.** `test_the_check_of_a_backup_on_a_read_only_mount_names_that_cause` failed before.
+**Test.** `test_a_backup_on_a_read_only_mount_passes_its_check` failed before.

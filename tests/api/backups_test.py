@@ -92,17 +92,16 @@ class BackupsTest(WalletCase):
         pledger("wallet", "confirm-restore", "--yes", "--login", self.login)
         eventually(lambda: self.backups()[-1] > saved[-1], "a new backup")
 
-    def test_the_check_of_a_backup_on_a_read_only_mount_names_that_cause(self) -> None:
+    def test_a_backup_on_a_read_only_mount_passes_its_check(self) -> None:
         backup = pledger("wallet", "backup", "--login", self.login).stdout.strip()
         mount = self.folder / "mount"
         mount.mkdir()
-        script = ('mount -t tmpfs tmpfs "$1" && cp "$0"/* "$1" && "${@:2}" && '
-                  'mount --options-mode=ignore -o remount,ro "$1" && echo mounted && "${@:2}"')
-        done = run_exiting(1, "unshare", "--map-root-user", "--mount", "bash", "-c", script, backup,
+        script = ('mount -t tmpfs tmpfs "$1" && cp "$0"/* "$1" && '
+                  'mount --options-mode=ignore -o remount,ro "$1" && "${@:2}"')
+        done = run_exiting(0, "unshare", "--map-root-user", "--mount", "bash", "-c", script, backup,
                            mount, PLEDGER, "wallet", "check", "--config", self.config, "--backup",
                            mount)
-        self.assertIn("mounted", done.stdout)
-        self.assertIn("Copy the backup to a folder that can be written", done.stderr)
+        self.assertIn("is whole", done.stdout)
 
 
 if __name__ == "__main__":

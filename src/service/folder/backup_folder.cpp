@@ -3,7 +3,6 @@
 #include <absl/time/time.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -87,12 +86,7 @@ Result<> check_restorable(const Config& config, const fs::path& folder) {
   if (const auto own = load_seed(config); own && own->reveal() != seed->reveal()) {
     return fail("wrong_backup", folder.string() + " has another seed than this wallet");
   }
-  if (::access(folder.c_str(), W_OK) != 0) {
-    return fail("storage", "the check opens the store as a wallet would, and cannot write in " +
-                               folder.string() +
-                               ". Copy the backup to a folder that can be written, and check that");
-  }
-  return check_store_copy(folder / kStoreFile, *seed);
+  return check_backups_store(folder, *seed);
 }
 
 Result<std::vector<std::string>> BackupFolder::own_names() const {

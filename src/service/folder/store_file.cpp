@@ -76,6 +76,10 @@ Result<> check_store_copy(const fs::path& file, const notes::Seed& seed) {
   return wallet::check_database(file, store_key(seed));
 }
 
+Result<> check_backups_store(const fs::path& folder, const notes::Seed& seed) {
+  return wallet::check_backup_file(folder / kStoreFile, store_key(seed));
+}
+
 Result<std::shared_ptr<wallet::Storage>> open_storage(const fs::path& data,
                                                       const notes::Seed& seed) {
   PLEDGER_TRY(check_is_alone(data));

@@ -30,6 +30,8 @@ Result<std::shared_ptr<wallet::Storage>> open_store_file(
 
 // Reads every page of a copy of the store, and fails if it is missing, empty or damaged.
 Result<> check_store_copy(const std::filesystem::path& file, const notes::Seed& seed);
+// The same for the store in a backup's folder, which stays as it is.
+Result<> check_backups_store(const std::filesystem::path& folder, const notes::Seed& seed);
 
 // Fails with `no_store` if the store's file is missing or empty. It opens nothing.
 Result<> check_store_is_there(const std::filesystem::path& data);

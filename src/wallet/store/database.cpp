@@ -55,19 +55,37 @@ Result<NextPart> parts_of(sqlite3_file* layered, int64_t part_bytes = 64 << 10) 
   };
 }
 
-Result<> set_up(sql::Connection& connection, const crypto::Key& key) {
+Result<> unlock(sql::Connection& connection, const crypto::Key& key) {
   // A key in this form is used as it is, without the slow stretching that a password needs.
   PLEDGER_TRY(connection.script("PRAGMA key = \"x'" + to_hex(key.reveal()) + "'\""));
-  PLEDGER_TRY(connection.script(kCipher));
-  PLEDGER_TRY(connection.script(kSettings));
+  return connection.script(kCipher);
+}
+
+// 0 for a new store.
+Result<uint64_t> known_version(sql::Connection& connection) {
   const auto version = connection.number("PRAGMA user_version");
-  if (!version) return fail(version.error());
+  PLEDGER_TRY(version);
+  if (*version == 0U || *version == kFormatVersion) return **version;
+  return fail("unknown_version", "the wallet's store was written by a later release");
+}
+
+Result<> check_has_content(const std::filesystem::path& file) {
+  if (std::error_code missing; std::filesystem::file_size(file, missing) == 0 || missing) {
+    return fail("storage", file.string() + " is missing or empty");
+  }
+  return {};
+}
+
+Result<> set_up(sql::Connection& connection, const crypto::Key& key) {
+  PLEDGER_TRY(unlock(connection, key));
+  PLEDGER_TRY(connection.script(kSettings));
+  const auto version = known_version(connection);
+  PLEDGER_TRY(version);
   if (*version == 0U) {
     return connection.script(fmt::format("BEGIN; {} {} PRAGMA user_version = {}; COMMIT;",
                                          kRowsSchema, history_table::kSchema, kFormatVersion));
   }
-  if (*version == kFormatVersion) return connection.script(history_table::kSchema);
-  return fail("unknown_version", "the wallet's store was written by a later release");
+  return connection.script(history_table::kSchema);
 }
 
 class Database final : public Storage {
@@ -118,6 +136,16 @@ class Database final : public Storage {
     PLEDGER_TRY(sync());
     PLEDGER_TRY(sync_folder_of(file));
     return begin_new_log();
+  }
+
+  // Only `check_pages` may follow.
+  Result<> open_to_read(const std::filesystem::path& file) {
+    auto connection = sql::Connection::open_to_read(file, guard_.name());
+    PLEDGER_TRY(connection);
+    connection_ = std::move(*connection);
+    guard_.take_salt_from(connection_.main_file());
+    PLEDGER_TRY(unlock(connection_, key_));
+    return known_version(connection_).map([](uint64_t) {});
   }
 
   Result<> check_pages() {
@@ -397,11 +425,15 @@ Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file
 }
 
 Result<> check_database(const std::filesystem::path& file, const crypto::Key& key) {
-  if (std::error_code missing; std::filesystem::file_size(file, missing) == 0 || missing) {
-    return fail("storage", file.string() + " is missing or empty");
-  }
+  PLEDGER_TRY(check_has_content(file));
   Database database(key);
   return database.open(file, {}).and_then([&] { return database.check_pages(); });
+}
+
+Result<> check_backup_file(const std::filesystem::path& file, const crypto::Key& key) {
+  PLEDGER_TRY(check_has_content(file));
+  Database database(key);
+  return database.open_to_read(file).and_then([&] { return database.check_pages(); });
 }
 
 }  // namespace pledger::wallet

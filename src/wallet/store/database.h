@@ -19,5 +19,7 @@ Result<std::shared_ptr<Storage>> open_database(
 
 // Reads every page in use of a store that is not open. Fails if it is missing, empty or damaged.
 Result<> check_database(const std::filesystem::path& file, const crypto::Key& key);
+// The same for a store that is one file, as a backup is. It writes nothing, and ignores any log.
+Result<> check_backup_file(const std::filesystem::path& file, const crypto::Key& key);
 
 }  // namespace pledger::wallet

@@ -16,6 +16,7 @@
 #include "wallet/store/growth_check.h"
 #include "wallet/store/leftover_log.h"
 #include "wallet/store/pages.h"
+#include "wallet/store/sql.h"
 
 namespace pledger::wallet {
 namespace {
@@ -769,6 +770,26 @@ TEST_F(DatabaseFaults, ALogIsNotReplayedOverAnOlderCopyOfItsStore) {
   EXPECT_TRUE(has_lost_writes);
 }
 
+TEST_F(DatabaseFaults, TheCheckOfABackupWritesNothingAndNoticesAShortFile) {
+  ASSERT_TRUE(save(*open(file), 20'000));
+  {  // As in a store of an earlier release, which an opening would stamp.
+    auto connection = sql::Connection::open(file).value();
+    ASSERT_TRUE(connection.script("PRAGMA key = \"x'" + to_hex(key.reveal()) + "'\";" +
+                                  "PRAGMA cipher_compatibility = 3; PRAGMA cipher_page_size = 4096;"
+                                  "PRAGMA application_id = 0"));
+  }
+  const Bytes sound = read_file(file).value();
+  const fs::path backup = file.parent_path() / "a backup?%41#" / "wallet.db";
+  ASSERT_TRUE(write_file(backup, sound));
+  EXPECT_TRUE(check_backup_file(backup, key));
+  EXPECT_TRUE(read_file(backup).value() == sound);
+  EXPECT_EQ(std::distance(fs::directory_iterator(backup.parent_path()), {}), 1);
+  for (size_t size = 0; size < sound.size(); size += kPageBytes / 2) {
+    ASSERT_TRUE(write_file(backup, ByteView(sound).first(size)));
+    EXPECT_FALSE(check_backup_file(backup, key)) << size;
+  }
+}
+
 // SQLCipher alone would read the last page of a long value as zeros, with no error.
 TEST_F(DatabaseFaults, NoDamagedPageGivesAWrongValueOrPassesForABackup) {
   ASSERT_TRUE(save(*open(file), 20'000));
@@ -781,6 +802,7 @@ TEST_F(DatabaseFaults, NoDamagedPageGivesAWrongValueOrPassesForABackup) {
       content[at + 1000] ^= 1;
       if (is_zeroed) std::fill_n(&content[at], kPageBytes, 0);
       ASSERT_TRUE(write_file(file, content));
+      EXPECT_FALSE(check_backup_file(file, key)) << at;
       EXPECT_FALSE(check_database(file, key)) << at;
 
       const auto database = open(file);

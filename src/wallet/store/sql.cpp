@@ -1,5 +1,6 @@
 #include "wallet/store/sql.h"
 
+#include <absl/strings/str_replace.h>
 #include <unistd.h>
 
 #include "base/files.h"
@@ -9,19 +10,30 @@
 namespace pledger::wallet::sql {
 
 Result<Connection> Connection::open(const std::filesystem::path& file, const char* layer) {
-  configure_library();
-  sqlite3* handle = nullptr;
-  const int status =
-      sqlite3_open_v2(file.c_str(), &handle,
-                      SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, layer);
-  Connection connection;
-  connection.handle_.reset(handle);
-  if (status != SQLITE_OK) return fail(error_of(status));
+  auto connection = open_with(file.c_str(), SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE, layer);
+  PLEDGER_TRY(connection);
   // SQLite settles for reading, and would later say only "disk I/O error".
-  if (sqlite3_db_readonly(handle, "main") == 1) {
+  if (sqlite3_db_readonly(connection->handle_.get(), "main") == 1) {
     const int number = ::access(file.c_str(), W_OK) == 0 ? EROFS : errno;
     return fail("storage", "cannot write " + file.string() + ": " + explain_file_error(number));
   }
+  return connection;
+}
+
+Result<Connection> Connection::open_to_read(const std::filesystem::path& file, const char* layer) {
+  const std::string path =
+      absl::StrReplaceAll(file.string(), {{"%", "%25"}, {"?", "%3F"}, {"#", "%23"}, {"/", "%2F"}});
+  return open_with(("file:" + path + "?immutable=1").c_str(),
+                   SQLITE_OPEN_READONLY | SQLITE_OPEN_URI, layer);
+}
+
+Result<Connection> Connection::open_with(const char* name, int flags, const char* layer) {
+  configure_library();
+  sqlite3* handle = nullptr;
+  const int status = sqlite3_open_v2(name, &handle, flags | SQLITE_OPEN_NOMUTEX, layer);
+  Connection connection;
+  connection.handle_.reset(handle);
+  if (status != SQLITE_OK) return fail(error_of(status));
   return connection;
 }
 

@@ -32,6 +32,9 @@ class Connection {
   // `layer` names a FileLayer.
   static Result<Connection> open(const std::filesystem::path& file, const char* layer = nullptr);
 
+  // It reads that one file, takes no lock, and writes nothing, not even beside it.
+  static Result<Connection> open_to_read(const std::filesystem::path& file, const char* layer);
+
   // Runs any number of statements that take no values.
   Result<> script(const std::string& text);
 
@@ -82,6 +85,7 @@ class Connection {
     void operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
   };
 
+  static Result<Connection> open_with(const char* name, int flags, const char* layer);
   sqlite3_stmt* compiled(const char* text);
   sqlite3_file* file(int which) const;
   Error last_error() const { return error_of(sqlite3_errcode(handle_.get())); }
