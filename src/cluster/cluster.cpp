@@ -6,9 +6,11 @@
 #include <ranges>
 
 #include "base/files.h"
+#include "discovery/discovery.h"
 #include "net/http_client.h"
 #include "process/process.h"
 #include "service/folder/folder.h"
+#include "validator/server/member.h"
 
 namespace pledger::cluster {
 namespace {
@@ -60,6 +62,16 @@ bool serves_without_room(const net::Address& validator, const net::Tls& tls) {
   return status.value("serving", false) && status.value("disk_low", false);
 }
 
+// The layout's set may be from before a change, so this goes by what the validator has saved.
+bool knows_it_was_removed(const Layout& layout, Part part) {
+  if (part.kind != Kind::validator) return false;
+  const auto config = config::load<validator::Config>(layout.config_of(part));
+  return config && std::ranges::any_of(validator::set_files(*config), [&](const auto& file) {
+           const ledger::SharedSet set = discovery::load_set(layout.charter(), file);
+           return part.index < set->ever().size() && !set->is_member(part.index);
+         });
+}
+
 }  // namespace
 
 Cluster::Cluster(Layout layout, RunOptions options)
@@ -78,7 +90,10 @@ Cluster::~Cluster() {
 Result<> Cluster::start(std::chrono::seconds limit) {
   for (const Kind kind : kKinds) {
     for (const Part part : layout_.parts(kind)) PLEDGER_TRY(start(part));
-    for (const Part part : layout_.parts(kind)) PLEDGER_TRY(await_ready(part, limit));
+    for (const Part part : layout_.parts(kind)) {
+      Result<> ready = await_ready(part, limit);
+      if (!ready && !knows_it_was_removed(layout_, part)) return ready;
+    }
   }
   return {};
 }
@@ -110,6 +125,7 @@ Result<> Cluster::await_ready(Part part, std::chrono::seconds limit) const {
     if (!pid_of(part)) return failed("is not running");
     const auto response = net::fetch(address, *tls, {.target = "/readyz"}, 2s);
     if (response && response->status == 200) return {};
+    if (knows_it_was_removed(layout_, part)) return failed("has been removed");
     if (part.kind == Kind::validator && serves_without_room(address, *tls)) return {};
     std::this_thread::sleep_for(kPollInterval);
   }

@@ -20,14 +20,6 @@ using namespace std::chrono_literals;
 
 constexpr std::chrono::minutes kPatience{10};  // A joiner must fetch the whole ledger.
 
-std::vector<net::Address> member_addresses(const Layout& layout) {
-  std::vector<net::Address> addresses;
-  for (const Part part : layout.parts(Kind::validator)) {
-    addresses.push_back(layout.addresses().validators[part.index]);
-  }
-  return addresses;
-}
-
 Result<ledger::Act> sign_as_the_banks(const Layout& layout, const ledger::Fields& fields,
                                       const ledger::ValidatorChange& change) {
   ledger::WantedValidators wanted(layout.charter(), fields);
@@ -124,6 +116,14 @@ Result<Layout> open_up_to_date(const fs::path& folder) {
 }
 
 }  // namespace
+
+std::vector<net::Address> member_addresses(const Layout& layout) {
+  std::vector<net::Address> addresses;
+  for (const Part part : layout.parts(Kind::validator)) {
+    addresses.push_back(layout.addresses().validators[part.index]);
+  }
+  return addresses;
+}
 
 Result<Part> add_validator(const fs::path& folder) {
   const auto layout = open_up_to_date(folder);

@@ -7,6 +7,9 @@
 
 namespace pledger::cluster {
 
+// Where to ask for updates of the set.
+std::vector<net::Address> member_addresses(const Layout& layout);
+
 // Makes its keys and its folder, enacts its admission, starts it, and waits until it votes. It goes
 // on running after this process.
 Result<Part> add_validator(const std::filesystem::path& folder);

@@ -91,6 +91,15 @@ class ChangingValidatorsTest(unittest.TestCase):
             refusal = pledger("status", "--config", config, guard, "", exits=105)
             self.assertIn(f"after {guard} is empty", refusal.stderr)
 
+    def test_the_clusters_verbs_pass_over_one_that_only_an_act_has_removed(self) -> None:
+        self.start(4)
+        self.cluster.run("change-validators", "--remove=validator-00")
+        log = self.cluster.folder / validator_name(0) / "log"
+        eventually(lambda: "has been removed" in log.read_text(), "the removal")
+        self.await_margin(1)
+        self.cluster.run("stop")
+        self.assertIn("3 of 3 validators answer", self.cluster.run("start"))
+
     def test_a_joiner_whose_set_is_damaged_starts_with_nobody_to_ask(self) -> None:
         self.start(3)
         self.cluster.run("add-validator")

@@ -6,6 +6,7 @@
 #include "cluster/files.h"
 #include "cluster/sample.h"
 #include "cluster/validator_changes.h"
+#include "discovery/discovery.h"
 #include "service/folder/folder.h"
 #include "validator/server/keys.h"
 
@@ -75,13 +76,23 @@ nlohmann::json describe(const Cluster& cluster, const status::Survey& survey) {
   return all;
 }
 
+// The layout's set lacks what `change-validators` or a wallet has enacted.
+Result<status::Survey> survey_present_validators(const Layout& layout) {
+  const std::vector<net::Address>& addresses = layout.addresses().validators;
+  const ledger::SharedSet set =
+      discovery::ask_for_updates(layout.validators(), cluster::member_addresses(layout));
+  return discovery::trust_members(*set).map(
+      [&](const net::Tls& tls) { return status::take_survey(set, addresses, tls); });
+}
+
 Result<> show(const Cluster& cluster, bool json) {
-  const status::Survey survey = cluster.survey();
+  const auto survey = survey_present_validators(cluster.layout());
+  PLEDGER_TRY(survey);
   if (json) {
-    fmt::print("{}\n", describe(cluster, survey).dump(2));
+    fmt::print("{}\n", describe(cluster, *survey).dump(2));
     return {};
   }
-  fmt::print("{}\n", to_text(survey));
+  fmt::print("{}\n", to_text(*survey));
   const Layout& layout = cluster.layout();
   for (const Part part : layout.parts()) {
     if (part.kind == Kind::validator) continue;
