@@ -1581,6 +1581,7 @@ paths:
                   blank: {type: boolean, description: "It is new or has lost its log, and so does not count yet."}
                   may_fail: {type: integer}
                   waiting_for: {type: array, items: {type: integer}}
+                  no_link_to: {type: array, items: {type: integer}, description: The members to which this one has no connection.}
                   others: {type: array, items: {type: string}}
                 additionalProperties: false
         "503": *group
@@ -2011,12 +2012,13 @@ components:
         problem: {type: string, description: Why this wallet would not sign it now.}
         enacted: {type: boolean, description: Only in the answer to a signature.}
     Period:
-      required: [seal, act, time, too_soon]
+      required: [seal, act, time, too_soon, closes_sum]
       properties:
         seal: {type: integer}
         act: {type: integer}
         time: {type: string}
         too_soon: {type: boolean, description: No bank gives its share for it.}
+        closes_sum: {type: boolean, description: "`new-sum` named it, so its shares are the last shares of a sum."}
     Offer:
       type: object
       required: [bank, rate, position]

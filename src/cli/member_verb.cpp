@@ -26,6 +26,12 @@ struct PublicFile {
   std::string fingerprint;
 };
 
+Result<notes::ViewingKey> read_replaced(const KeysOptions& options) {
+  return read_file(options.replaced).and_then([](const Bytes& text) {
+    return notes::import_viewing_key(as_text(text));
+  });
+}
+
 Result<PublicFile> public_file_of(const KeysOptions& options, const notes::SpendingKey& key) {
   const Result<notes::Role> role = notes::parse_role(options.role);
   PLEDGER_TRY(role);
@@ -34,15 +40,43 @@ Result<PublicFile> public_file_of(const KeysOptions& options, const notes::Spend
     const auto enrolment = consortium::enrolment_of(options.name, *role, key);
     return PublicFile{kMemberFile, to_document(enrolment), fingerprint_of(enrolment)};
   }
-  return read_file(options.replaced)
-      .and_then([](const Bytes& text) { return notes::import_viewing_key(as_text(text)); })
-      .map([&](const notes::ViewingKey& replaced) {
-        const auto change = consortium::new_key_of(options.name, *role, key, replaced);
-        return PublicFile{kNewKeyFile, to_document(change), fingerprint_of(change)};
-      });
+  return read_replaced(options).map([&](const notes::ViewingKey& replaced) {
+    const auto change = consortium::new_key_of(options.name, *role, key, replaced);
+    return PublicFile{kNewKeyFile, to_document(change), fingerprint_of(change)};
+  });
+}
+
+void print_fingerprint(const std::string& fingerprint) {
+  fmt::print("Its fingerprint is {}. Tell the banks that by another channel.\n", fingerprint);
+}
+
+// What an earlier run has made in this folder, to replace the same key.
+std::optional<consortium::NewKey> earlier_new_key(const KeysOptions& options) {
+  if (options.replaced.empty()) return std::nullopt;
+  const auto replaced = read_replaced(options);
+  const auto earlier = read_json(options.folder / kNewKeyFile).and_then(consortium::read_new_key);
+  if (!replaced || !earlier || earlier->replaces != address_of(*replaced)) return std::nullopt;
+  return *earlier;
+}
+
+// The banks may have enacted that seed's key already, so only a name or a role is put right.
+Result<> keep_new_seed(const KeysOptions& options, const consortium::NewKey& earlier) {
+  const auto seed = read_text_file(options.folder / kSeedFile).and_then(notes::import_seed);
+  PLEDGER_TRY(seed);
+  const Result<PublicFile> published = public_file_of(options, notes::spending_key(*seed));
+  PLEDGER_TRY(published);
+  const fs::path file = options.folder / published->name;
+  const bool is_same =
+      earlier.member.name == options.name &&
+      earlier.member.bank.has_value() == (notes::parse_role(options.role) == notes::Role::bank);
+  if (!is_same) PLEDGER_TRY(write_json(file, published->document));
+  fmt::print("The new seed in {} is kept. Publish {}.\n", options.folder.string(), file.string());
+  print_fingerprint(is_same ? fingerprint_of(earlier) : published->fingerprint);
+  return {};
 }
 
 Result<> make_keys(const KeysOptions& options) {
+  if (const auto earlier = earlier_new_key(options)) return keep_new_seed(options, *earlier);
   const notes::Seed seed = notes::random_seed();
   const notes::SpendingKey key = notes::spending_key(seed);
   const Result<PublicFile> published = public_file_of(options, key);
@@ -64,8 +98,7 @@ Result<> make_keys(const KeysOptions& options) {
   fmt::print(
       "Keep {} secret too, in another place: if the seed is lost, only it saves the balances.\n",
       viewing_file.string());
-  fmt::print("Its fingerprint is {}. Tell the banks that by another channel.\n",
-             published->fingerprint);
+  print_fingerprint(published->fingerprint);
   return {};
 }
 

@@ -19,8 +19,9 @@ struct TotalOptions {
 void print_periods(const json& answer) {
   if (answer["periods"].empty()) fmt::print("No period has ended yet.\n");
   for (const json& period : answer["periods"]) {
-    fmt::print("seal {}  {}  named by act {}{}\n", text_of(period, "seal"), text_of(period, "time"),
-               text_of(period, "act"),
+    fmt::print("seal {}  {}  named by act {}{}{}\n", text_of(period, "seal"),
+               text_of(period, "time"), text_of(period, "act"),
+               period.value("closes_sum", false) ? ", which closed a sum" : "",
                period["too_soon"] == true ? ", too soon after the last to be opened" : "");
   }
 }

@@ -49,11 +49,19 @@ Result<> form(const fs::path& file, const GroupOptions& options) {
 
 Result<> replace(const fs::path& file, const GroupOptions& options) {
   if (options.addresses.size() != 1) return fail("bad_option", "give one --address");
-  PLEDGER_TRY(group::replace(file, options.member, {options.addresses[0], options.into}));
+  const auto replaced = group::replace(file, options.member, {options.addresses[0], options.into});
+  PLEDGER_TRY(replaced);
   fmt::print(
       "The old member {} is shut out. Move {} to {}, and start it there.\n"
       "Leave the other two running until its /groupz says that it is trusted.\n",
       options.member, options.into.string(), options.addresses[0].host);
+  if (!replaced->is_host_certified) {
+    fmt::print(stderr,
+               "The wallet's certificate does not name {}, so a client that calls it there will "
+               "refuse it.\nReplace it again under a name that the certificate has, or give the "
+               "members a certificate for all three.\n",
+               options.addresses[0].host);
+  }
   return {};
 }
 
@@ -64,8 +72,13 @@ Result<> go_alone(const fs::path& file, const GroupOptions& options) {
                 "nothing was changed. Starting all three members loses nothing. If two of them "
                 "will not come back, give --accept-loss");
   }
-  const auto newest_ms = group::go_alone(file);
-  PLEDGER_TRY(newest_ms);
+  const auto left = group::go_alone(file);
+  PLEDGER_TRY(left);
+  const std::optional<uint64_t> newest_ms = *left;
+  if (!newest_ms) {
+    fmt::print("This wallet is on one machine already, so nothing was changed.\n");
+    return {};
+  }
   fmt::print(
       "This is now a wallet on one machine, with the group's changes up to {}.\n"
       "Never start the other two again. This one counts as restored: start it, sign in with the "

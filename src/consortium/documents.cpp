@@ -109,13 +109,6 @@ Raise raise_in(Reader& in) {
   return raise;
 }
 
-Result<NewKey> read_new_key(const Json& document) {
-  return read_document(document, "new-key", [](Reader& in) {
-    return NewKey{in.value_of("member", read_enrolment(in.object("member"))),
-                  in.hex<notes::Address>("replaces"), in.hex<Bytes>("wrapped_key")};
-  });
-}
-
 NewKey new_key_in(Reader& in) {
   NewKey change = in.value_of("key", read_new_key(in.object("key")));
   if (in.has("consent")) change.consent = in.hex<ledger::Transaction>("consent");
@@ -231,6 +224,13 @@ Json to_document(const Proposal& proposal) {
                  {"version", proposal.version},
                  {"expires", format_time(proposal.expires_unix_ms)}});
   return new_document("proposal", fields);
+}
+
+Result<NewKey> read_new_key(const Json& document) {
+  return read_document(document, "new-key", [](Reader& in) {
+    return NewKey{in.value_of("member", read_enrolment(in.object("member"))),
+                  in.hex<notes::Address>("replaces"), in.hex<Bytes>("wrapped_key")};
+  });
 }
 
 Result<Proposal> read_proposal(const Json& document) {

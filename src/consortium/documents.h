@@ -29,6 +29,7 @@ Json to_document(const Share& share);
 // Each fails with `bad_document`.
 Result<Enrolment> read_enrolment(const Json& document);
 Result<Founding> read_founding(const Json& document);
+Result<NewKey> read_new_key(const Json& document);
 Result<OpeningFile> read_opening(const Json& document);
 Result<Proposal> read_proposal(const Json& document);
 Result<Signature> read_signature(const Json& document);

@@ -3,17 +3,22 @@
 
 #include "consortium/api/routes.h"
 #include "consortium/discrete_log.h"
+#include "consortium/sums.h"
 
 namespace pledger::service {
 namespace {
 
 using namespace consortium;
 
-Json period_json(const PeriodEnd& end) {
+Json period_json(const PublicView& view, const PeriodEnd& end) {
+  const bool closes_sum = std::ranges::any_of(sums_of(view.fields), [&](const Sum& sum) {
+    return sum.closing_act != 0 && sum.closing_act == end.act;
+  });
   return {{"seal", end.seal},
           {"act", end.act},
           {"time", time_text(end.unix_time_ms)},
-          {"too_soon", end.too_soon}};
+          {"too_soon", end.too_soon},
+          {"closes_sum", closes_sum}};
 }
 
 Result<PeriodEnd> period_of(const Context& context, const Call& call) {
@@ -24,9 +29,11 @@ Result<PeriodEnd> period_of(const Context& context, const Call& call) {
 }
 
 Result<> list_periods(Context& context, const Call::Ptr& call) {
-  return with_fresh_view(context, call, [&context, call](const PublicView&) -> Result<> {
+  return with_fresh_view(context, call, [&context, call](const PublicView& view) -> Result<> {
     Json periods = Json::array();
-    for (const PeriodEnd& end : period_ends_of(context).all()) periods.push_back(period_json(end));
+    for (const PeriodEnd& end : period_ends_of(context).all()) {
+      periods.push_back(period_json(view, end));
+    }
     call->reply({{"periods", periods}});
     return {};
   });
@@ -61,20 +68,21 @@ Result<> open(Context& context, const Call::Ptr& call) {
   const auto shares =
       read_object(json_in(*call), [](Reader& in) { return in.items("shares", read_share); });
   PLEDGER_TRY(shares);
-  return with_fresh_view(
-      context, call, [&context, call, shares](const PublicView& view) -> Result<> {
-        const Result<PeriodEnd> end = period_of(context, *call);
-        PLEDGER_TRY(end);
-        const Result<Combined> combined = combine_shares(view, *end, *shares);
-        PLEDGER_TRY(combined);
-        return context.slow_calls.run(
-            call, [combined, end, most = view.pool->capacity()](const std::stop_token& stop) {
-              return amount_json(*combined, most, stop).map([&](Json&& answer) {
-                answer.update(period_json(*end));
-                return json_reply(answer);
-              });
-            });
-      });
+  return with_fresh_view(context, call,
+                         [&context, call, shares](const PublicView& view) -> Result<> {
+                           const Result<PeriodEnd> end = period_of(context, *call);
+                           PLEDGER_TRY(end);
+                           const Result<Combined> combined = combine_shares(view, *end, *shares);
+                           PLEDGER_TRY(combined);
+                           return context.slow_calls.run(
+                               call, [combined, period = period_json(view, *end),
+                                      most = view.pool->capacity()](const std::stop_token& stop) {
+                                 return amount_json(*combined, most, stop).map([&](Json&& answer) {
+                                   answer.update(period);
+                                   return json_reply(answer);
+                                 });
+                               });
+                         });
 }
 
 }  // namespace

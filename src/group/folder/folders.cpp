@@ -193,25 +193,39 @@ Result<> write_founder(const Source& source, wallet::Storage& storage, const New
   return make_log(data_of(partial), member.roster.group);
 }
 
-// Null if the member does not answer. It only decides refusals, so it needs no proof of who gave
-// it.
-Result<nlohmann::json> ask_status(const Roster& roster, NodeId id) {
+// Null if no member answers there. It only decides refusals, so it needs no proof of who gave it.
+Result<nlohmann::json> ask_status_at(const net::Address& address) {
   const auto tls = net::Tls::make({.any_host = true, .admits_strangers = true});
   PLEDGER_TRY(tls);
-  const auto response =
-      net::fetch(roster.seats[id].address, *tls, {.target = "/groupz"}, std::chrono::seconds(3));
+  const auto response = net::fetch(address, *tls, {.target = "/groupz"}, std::chrono::seconds(3));
   if (!response) return nlohmann::json();
   auto status = nlohmann::json::parse(response->body, nullptr, false);
-  return status.is_object() && status["member"] == id ? status : nlohmann::json();
+  return status.is_object() && status.contains("member") ? status : nlohmann::json();
 }
 
+// Null if that member does not answer at its address.
+Result<nlohmann::json> ask_status(const Roster& roster, NodeId id) {
+  return ask_status_at(roster.seats[id].address).map([&](const nlohmann::json& status) {
+    return !status.is_null() && status["member"] == id ? status : nlohmann::json();
+  });
+}
+
+// If another member answers at its address, the two may have been given each other's machines.
 Result<> check_is_gone(const Roster& roster, NodeId id) {
-  const auto status = ask_status(roster, id);
+  net::Address address = roster.seats[id].address;
+  auto status = ask_status_at(address);
   PLEDGER_TRY(status);
-  if (status->is_null()) return {};
+  for (NodeId other = 0; other < kMembers; ++other) {
+    if (other == id || (*status)["member"] != other) continue;
+    address = roster.seats[other].address;
+    status = ask_status_at(address);
+    break;
+  }
+  PLEDGER_TRY(status);
+  if ((*status)["member"] != id) return {};
   return fail("alive", fmt::format("member {} is running at {}, so nothing was changed. If it is "
                                    "really to be given up, stop it first",
-                                   id, to_string(roster.seats[id].address)));
+                                   id, to_string(address)));
 }
 
 // A new member's disk is blank, so it counts only once the other two have elected a leader.
@@ -330,7 +344,7 @@ Result<> form(const fs::path& config_file, const NewGroup& group) {
   return MemberFile(source->config.data, source->seed).save(first);
 }
 
-Result<> replace(const fs::path& config_file, NodeId id, const NewMember& member) {
+Result<Replaced> replace(const fs::path& config_file, NodeId id, const NewMember& member) {
   const auto source = Source::open(config_file);
   PLEDGER_TRY(source);
   const MemberFile file(source->config.data, source->seed);
@@ -350,7 +364,9 @@ Result<> replace(const fs::path& config_file, NodeId id, const NewMember& member
   PLEDGER_TRY(check_addresses(roster));
   PLEDGER_TRY(write_folder(*source, member, {id, authority, roster}));
   PLEDGER_TRY(write_login(source->folder, source->folder, *survivor));
-  return file.save(*survivor);
+  PLEDGER_TRY(file.save(*survivor));
+  const auto certificate = read_text_file(source->config.certificate);
+  return Replaced{certificate && net::names_host(*certificate, member.address.host)};
 }
 
 Result<bool> reset_administrator(const fs::path& config_file, bool is_restore) {
@@ -372,10 +388,11 @@ Result<> end_approvals(const fs::path& config_file) {
   });
 }
 
-Result<uint64_t> go_alone(const fs::path& config_file) {
+Result<std::optional<uint64_t>> go_alone(const fs::path& config_file) {
   const auto source = Source::open(config_file);
   PLEDGER_TRY(source);
   const fs::path& data = source->config.data;
+  if (!is_leaving(data) && service::check_is_alone(data)) return std::nullopt;
   const bool has_left = is_leaving(data) && !service::is_in_group(data);
   const auto applied =
       has_left ? service::open_store_file(data, source->seed).and_then([](const auto& storage) {

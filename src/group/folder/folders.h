@@ -21,9 +21,15 @@ struct NewGroup {
 // Makes a stopped wallet member 0, and writes the other two folders with all that it holds.
 Result<> form(const std::filesystem::path& config_file, const NewGroup& group);
 
+struct Replaced {
+  // Otherwise it serves the group, but a client that calls it directly refuses its certificate.
+  bool is_host_certified = false;
+};
+
 // Writes a folder for a new machine in seat `id`, unless the old one answers. The member of
 // `config_file`, which may be running, then shuts the old machine out and tells the third member.
-Result<> replace(const std::filesystem::path& config_file, NodeId id, const NewMember& member);
+Result<Replaced> replace(const std::filesystem::path& config_file, NodeId id,
+                         const NewMember& member);
 
 // As `reset-admin` and `end-approvals` on one machine, but the member must be running, and the
 // leader makes the change. A restore may also be declared on a stopped member. The first then
@@ -34,7 +40,8 @@ Result<> end_approvals(const std::filesystem::path& config_file);
 // Makes a stopped member a wallet on one machine. It counts as restored, since the other two may
 // have committed more. Returns when the newest change that it holds was made, or 0.
 // It refuses while another member runs. If it is interrupted, a second call finishes the job.
-Result<uint64_t> go_alone(const std::filesystem::path& config_file);
+// For a wallet that is on one machine already, it does nothing and returns nothing.
+Result<std::optional<uint64_t>> go_alone(const std::filesystem::path& config_file);
 // Whether that is yet to be done. The store may hold what the group never committed.
 bool is_leaving(const std::filesystem::path& data);
 
