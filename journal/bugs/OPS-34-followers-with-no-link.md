@@ -20,3 +20,5 @@ A link to a voter that does not count anyway costs nothing, so a restart costs o
 **Test.** Both of `missing_links_test.py` failed before. `link_watch_test.cpp` has the counts among 3 to 60, and a restart.
 
 **Cost.** Nothing is sent while all are linked. Otherwise each follower sends and gets one small message a second. Validators of 0.3 neither report nor are told, so until the upgrade ends a link between two of them is missed, and under such a leader the count falls by one at most, at the link's ends.
+
+**Restarts of real validators.** With one of 60 restarted, three times, the leader never said less than 28. Five went from 0.3 to this release one at a time, and the margin was back within a second of each start. A new leader may say 0 for a moment, as it did before this fix.
