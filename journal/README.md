@@ -163,9 +163,10 @@ The file of a bug that is fixed in part says what is left.
 | [CORE-15: status counted validators below their reserve as margin](bugs/CORE-15-low-disks-count-as-margin.md) | Fixed |
 | [DISK-1: one failed read of a backup's copy stopped a sound wallet](bugs/DISK-1-a-failed-read-of-a-backup.md) | Fixed |
 | [DISK-2: one failed read of the mark hid the loss of a wallet's log](bugs/DISK-2-a-failed-read-of-the-mark.md) | Fixed |
-| [DISK-3: a group at work does not go on after read errors pass](bugs/DISK-3-a-failed-read-during-a-sync.md) | Open |
+| [DISK-3: a group at work did not go on after read errors had passed](bugs/DISK-3-a-failed-read-during-a-sync.md) | Fixed |
 | [DISK-4: read errors on the nullifiers that lasted over two minutes ended a coded ledger](bugs/DISK-4-long-read-errors-on-nullifiers.md) | Fixed |
 | [DISK-5: read errors that lasted over two minutes emptied the newest index everywhere](bugs/DISK-5-long-read-errors-on-an-index.md) | Fixed |
+| [DISK-6: the warnings of a wallet's store missed its log](bugs/DISK-6-the-stores-warnings-missed-the-log.md) | Fixed |
 | [FILE-1: another column was taken for the reference](bugs/FILE-1-another-reference-column.md) | Fixed |
 | [FILE-2: an export that was saved again was drawn twice](bugs/FILE-2-respelt-references.md) | Fixed |
 | [FILE-3: rows were dropped in silence](bugs/FILE-3-rows-dropped-in-silence.md) | Fixed |
@@ -215,10 +216,10 @@ The file of a bug that is fixed in part says what is left.
 | [MONEY-2: after a restart, a wallet's own acceptances committed after its stop](bugs/MONEY-2-acceptances-from-before-a-restart.md) | Fixed |
 | [MONEY-3: a new clerk with a removed clerk's name was told to wire](bugs/MONEY-3-a-removed-clerks-name.md) | Fixed |
 | [MONEY-4: a draw-and-pay that failed under 0.3 was still split on the page](bugs/MONEY-4-a-pair-that-failed-under-0.3.md) | Fixed |
-| [MONEY-5: the late rows of a removed clerk's file told her namesake to wire](bugs/MONEY-5-late-rows-of-a-removed-clerks-file.md) | Fixed in part |
+| [MONEY-5: the late rows of a removed clerk's file told her namesake to wire](bugs/MONEY-5-late-rows-of-a-removed-clerks-file.md) | Fixed |
 | [MONEY-6: after a restart, a stop overtook the acceptances that shared its proof](bugs/MONEY-6-a-stop-that-shared-a-proof.md) | Fixed |
 | [MONEY-8: a rebuilt wallet split a failed pair whose draw had failed alone before](bugs/MONEY-8-a-forgotten-pair-of-unequal-rounds.md) | Fixed in part |
-| [MONEY-9: an acceptance can commit after a stop that release 0.3 sent](bugs/MONEY-9-a-stop-that-0.3-sent.md) | Open |
+| [MONEY-9: an acceptance can commit after a stop that release 0.3 sent](bugs/MONEY-9-a-stop-that-0.3-sent.md) | Fixed in part |
 | [NODE-1: a read error that passed made a sound disk blank for good](bugs/NODE-1-a-passing-read-error.md) | Fixed in part |
 | [NODE-2: a sync of seals that failed cost a validator its standing](bugs/NODE-2-a-failed-sync-cost-the-standing.md) | Fixed |
 | [NODE-3: damaged nullifiers were neither scrubbed nor mended](bugs/NODE-3-damaged-nullifiers-were-not-mended.md) | Fixed in part |
@@ -228,8 +229,8 @@ The file of a bug that is fixed in part says what is left.
 | [NODE-8: founders on old disks stopped the cluster for good by holding an election](bugs/NODE-8-founders-that-held-an-election.md) | Fixed in part |
 | [NODE-9: `group replace` took a blank successor for the third member](bugs/NODE-9-a-blank-third-member.md) | Fixed |
 | [NODE-10: a committed removal lapsed if the joiners came while its call-off waited](bugs/NODE-10-call-off-overtaken.md) | Fixed |
-| [NODE-11: a validator that missed an update gives up its standing, so one dead validator of three stops the cluster](bugs/NODE-11-a-missed-update-costs-the-standing.md) | Open |
-| [NODE-12: a relay switches its feed to the founders' fork, and keeps it once the true ledger is back](bugs/NODE-12-a-relay-keeps-the-founders-fork.md) | Open |
+| [NODE-11: a validator that missed an update gave up its standing, so one dead validator of three stopped the cluster](bugs/NODE-11-a-missed-update-costs-the-standing.md) | Fixed in part |
+| [NODE-12: a relay switched its feed to the founders' fork, and kept it once the true ledger was back](bugs/NODE-12-a-relay-keeps-the-founders-fork.md) | Fixed |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
 | [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
 | [OPS-3: a group that was declared restored served old tokens at first](bugs/OPS-3-restored-group-serves-old-tokens.md) | Fixed |
@@ -248,6 +249,14 @@ The file of a bug that is fixed in part says what is left.
 | [OPS-19: `group replace` hung while the backup mount hung](bugs/OPS-19-replace-and-a-hung-mount.md) | Fixed |
 | [OPS-20: a padded statement stalled its check](bugs/OPS-20-a-padded-statement.md) | Fixed |
 | [OPS-21: two dead members were both replaced, and the group never served](bugs/OPS-21-two-replacements.md) | Fixed |
+| [OPS-30: a local cluster went on counting a validator that an act had removed](bugs/OPS-30-a-leaver-in-a-local-cluster.md) | Fixed |
+| [OPS-31: a mistyped name stuck to a member's new key](bugs/OPS-31-a-new-key-under-a-wrong-name.md) | Fixed |
+| [OPS-32: a last share that was given late was another period's](bugs/OPS-32-a-late-last-share.md) | Fixed |
+| [OPS-33: `group replace` said nothing of a host that the certificate lacked](bugs/OPS-33-a-successor-that-the-certificate-lacks.md) | Fixed |
+| [OPS-34: `may_fail` was 1 although two followers had no link](bugs/OPS-34-followers-with-no-link.md) | Fixed |
+| [OPS-35: two blocks for a group did harm when they were run again](bugs/OPS-35-a-groups-blocks-run-again.md) | Fixed |
+| [OPS-36: a sound store is called damaged after a forbidden return to 0.3](bugs/OPS-36-false-damage-after-a-way-back.md) | Fixed |
+| [OPS-37: the check of a backup wrote to it](bugs/OPS-37-a-check-that-wrote.md) | Fixed |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
 | [POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result](bugs/POOL-3-result-splits-a-pair.md) | Fixed |
@@ -271,18 +280,20 @@ The file of a bug that is fixed in part says what is left.
 | [REC-3: a reference that had lost its punctuation was drawn again](bugs/REC-3-lost-punctuation.md) | Fixed |
 | [REC-4: a total whose label had a number was drawn](bugs/REC-4-totals-with-numbers.md) | Fixed |
 | [REC-5: trying a pair again as soon as its draw was refused got a false conflict](bugs/REC-5-a-retry-that-came-too-soon.md) | Fixed |
-| [REC-6: a returned row that was being tried again still counted as committed](bugs/REC-6-a-returned-row-that-was-tried-again.md) | Fixed in part |
+| [REC-6: a returned row that was being tried again still counted as committed](bugs/REC-6-a-returned-row-that-was-tried-again.md) | Fixed |
 | [REC-7: Try again on the page never worked for a corrected draw-and-pay row](bugs/REC-7-try-again-for-a-corrected-pair.md) | Fixed |
 | [REC-8: the page's list of entries did not stay true through a restore](bugs/REC-8-the-list-of-entries-through-a-restore.md) | Fixed |
 | [REC-9: after a restore, a pair that had failed since the backup was two rows](bugs/REC-9-a-failed-pair-after-a-restore.md) | Fixed |
-| [REC-10: a pair that was tried again at a second copy drew with no payment](bugs/REC-10-a-late-withdrawal-took-the-next-payment.md) | Fixed in part |
+| [REC-10: a pair that was tried again at a second copy drew with no payment](bugs/REC-10-a-late-withdrawal-took-the-next-payment.md) | Fixed |
 | [REC-11 to 15: the rules of SHEET-1 to 8 refused sound files, and let a total and a unit through](bugs/REC-11-second-round-of-the-readers-rules.md) | Fixed |
 | [REC-16: an earlier payment that had been withdrawn passed for a pair's own](bugs/REC-16-an-earlier-withdrawn-payment.md) | Fixed |
-| [REC-17: a retry that is over the line uses up the payment's reference](bugs/REC-17-a-refused-retry-uses-a-reference.md) | Open |
+| [REC-17: a retry that is over the line uses up the payment's reference](bugs/REC-17-a-refused-retry-uses-a-reference.md) | Fixed |
 | [REC-20 to 24: the fixes of REC-11 to 15 let other currencies, multiples, totals and shifted amounts through](bugs/REC-20-the-readers-third-round.md) | Fixed |
 | [REC-25: a draw-and-pay was tried again as two loose requests if a file once had its halves as two rows](bugs/REC-25-two-rows-that-became-a-pair.md) | Fixed |
 | [REC-26: a lost answer to Try again on a corrected row asked afresh twice](bugs/REC-26-a-retry-that-named-no-receipt.md) | Fixed |
+| [REC-27: a draw-and-pay's `conflict` did not say what holds the reference](bugs/REC-27-a-pairs-conflict-named-no-request.md) | Fixed |
 | [REC-28 and 30: `pledger import` gave up at a restart, and called a row failed that was pending](bugs/REC-28-imports-that-gave-up.md) | Fixed |
+| [REC-29: at another copy, the payment's receipt did not try a pair again](bugs/REC-29-the-payments-receipt-at-another-copy.md) | Fixed |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |
@@ -313,6 +324,10 @@ The file of a bug that is fixed in part says what is left.
 | [STALL-21: a bad sector at the start of a member's store kept it down for good](bugs/STALL-21-bad-first-sector-of-a-members-store.md) | Fixed |
 | [STALL-22: a wallet kept calling a validator that refused, while two sound ones served](bugs/STALL-22-a-refusing-validator-came-first.md) | Fixed |
 | [STALL-23: after a change of validators, a bad sector was never mended](bugs/STALL-23-a-bad-sector-after-a-change.md) | Fixed |
+| [STALL-24: a validator with a bad sector waited for voters that were up, but silent](bugs/STALL-24-voters-that-do-not-campaign.md) | Fixed |
+| [STALL-25: a validator mended one seal for ever, and was never ready](bugs/STALL-25-a-mended-seal-was-not-counted.md) | Fixed |
+| [STALL-26: read errors that passed, in the middle of a change, stopped the cluster for good](bugs/STALL-26-two-old-voters-went-blank.md) | Fixed |
+| [STALL-27: bad sectors in two indexes made a validator wait twice](bugs/STALL-27-two-waits-for-one-disk.md) | Fixed |
 | [STORE-1 and CORE-12: the restart after a failed sync left a hole in a wallet's store](bugs/STORE-1-a-restart-left-a-hole-in-the-store.md) | Fixed |
 | [STORE-2, CORE-11 and CORE-16: a log that was written again in place](bugs/STORE-2-a-log-with-a-hole.md) | Fixed |
 | [STORE-3: a group's member that met damage as it started never started](bugs/STORE-3-a-damaged-member-never-started.md) | Fixed |
