@@ -149,6 +149,14 @@ class GroupSlipsTest(unittest.TestCase):
                    "the successor to run with no leader")
         self.assertIn("go-alone", self.replace(2, exits=1))
 
+        on_itself = ("group", "replace", "--member=2", "--address", self.addresses[2],
+                     "--into", str(self.into / "second"))
+        self.assertIn("member 1 is blank", self.on(1, *on_itself, exits=1))
+        self.kill(1)
+        self.assertIn("this member is stopped", self.on(1, *on_itself, exits=1))
+        self.start(1, 2)
+        self.await_whole()
+
     def test_going_alone_can_be_finished_after_it_was_cut_short(self) -> None:
         self.start_group()
         self.wallet("draw", "held", "500.00", exits=3)

@@ -228,21 +228,37 @@ Result<> check_is_gone(const Roster& roster, NodeId id) {
                                    id, to_string(address)));
 }
 
+Result<bool> member_is_running(const Source& source) {
+  const auto disk = open_member_disk(source.config.data, source.seed);
+  if (!disk && disk.error().code != "in_use") return fail(disk.error());
+  return !disk;
+}
+
+auto refusal_for_blank(NodeId blank, NodeId replaced) {
+  return fail("alone", fmt::format("member {} is blank, and a new member needs both others, so "
+                                   "nothing was changed. Bring member {} back. If it is lost, stop "
+                                   "member {} and run `pledger wallet group go-alone` on member {}",
+                                   blank, replaced, blank, 0 + 1 + 2 - blank - replaced));
+}
+
 // A new member's disk is blank, so it counts only once the other two have elected a leader.
-Result<> check_third_is_left(const Member& survivor, NodeId replaced) {
+Result<> check_two_are_left(const Source& source, const Member& survivor, NodeId replaced) {
   auto own = ask_status(survivor.roster, survivor.self);
   PLEDGER_TRY(own);
-  if (own->is_null() || !(*own)["leader"].is_null()) return {};
+  const bool answers = !own->is_null();
+  if (!answers && member_is_running(source) == false) {
+    return fail("stopped",
+                "this member is stopped, and a new member needs both others, so nothing was "
+                "changed. Start it, and run this again");
+  }
+  if ((*own)["blank"] == true) return refusal_for_blank(survivor.self, replaced);
   const NodeId third = 0 + 1 + 2 - survivor.self - replaced;
   auto status = ask_status(survivor.roster, third);
   PLEDGER_TRY(status);
-  if (!status->is_null()) {
-    if ((*status)["blank"] != true) return {};
-    return fail("alone", fmt::format("member {} is blank, and a new member needs both others, so "
-                                     "nothing was changed. Bring member {} back. If it is lost, "
-                                     "stop member {} and run `pledger wallet group go-alone`",
-                                     third, replaced, third));
-  }
+  const bool third_answers = !status->is_null();
+  if ((*status)["blank"] == true) return refusal_for_blank(third, replaced);
+  if (third_answers || !answers || !(*own)["leader"].is_null())
+    return {};  // A firewall may hide it.
   return fail("alone", fmt::format("member {} does not answer either, and a new member needs both "
                                    "others, so nothing was changed. Start that member. If it is "
                                    "lost too, run `pledger wallet group go-alone`",
@@ -280,9 +296,9 @@ Result<Applied> leave_group(const Source& source) {
 // Whether the leader has made it. Only word of a restore is left waiting.
 Result<bool> repair(const Source& source, const service::Repair& repair) {
   using namespace std::chrono_literals;
-  const auto disk = open_member_disk(source.config.data, source.seed).map([](const auto&) {});
-  const bool is_running = !disk && disk.error().code == "in_use";
-  if (!is_running) PLEDGER_TRY(disk);
+  const auto running = member_is_running(source);
+  PLEDGER_TRY(running);
+  const bool is_running = *running;
   if (!is_running && !repair.is_restore) {
     return fail("stopped",
                 "this member is stopped, so nothing was changed. Only a group that serves can make "
@@ -358,7 +374,7 @@ Result<Replaced> replace(const fs::path& config_file, NodeId id, const NewMember
   PLEDGER_TRY(check_is_free(member.folder));
   Roster& roster = survivor->roster;
   PLEDGER_TRY(check_is_gone(roster, id));
-  PLEDGER_TRY(check_third_is_left(*survivor, id));
+  PLEDGER_TRY(check_two_are_left(*source, *survivor, id));
   const net::Identity authority = fill_seat(roster, id, member.address);
   ++roster.seats[id].replacements;
   PLEDGER_TRY(check_addresses(roster));
