@@ -299,6 +299,7 @@ The file of a bug that is fixed in part says what is left.
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |
 | [SHEET-6 to 8: totals by customer were drawn, and long exports had totals by chance](bugs/SHEET-6-totals-missed-and-made-up.md) | Fixed |
 | [SHEET-9: a file that was first read in the wrong encoding was drawn again in the right one](bugs/SHEET-9-a-wrong-encoding-made-digits.md) | Fixed |
+| [SHEET-12 to 18: more wordings that were read wrongly, or refused needlessly](bugs/SHEET-12-the-readers-fourth-round.md) | Fixed in part |
 | [STALL-1: a leader aborted when its log worked again](bugs/STALL-1-abort-after-a-failed-log-write.md) | Fixed |
 | [STALL-2: one hung disk blocked every election](bugs/STALL-2-hung-disk-blocks-elections.md) | Fixed |
 | [STALL-3: a leader that could not save seals kept the lead](bugs/STALL-3-leader-that-cannot-save-seals.md) | Fixed |

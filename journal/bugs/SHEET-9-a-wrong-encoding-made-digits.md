@@ -6,6 +6,6 @@
 
 **Cause.** A reference is like another if they differ only outside ASCII. But Windows-1252 shows the byte of `ł` as `³`, which a reference keeps as the digit 3.
 
-**Fix.** A new reference with letters outside ASCII is also compared as Windows-1252 would have shown it in each of eleven encodings. Other wrong encodings are covered only where they add nothing of ASCII.
+**Fix.** A new reference with letters outside ASCII is also compared as Windows-1252 would have shown it in each of the common encodings. Other wrong encodings are covered only where they add nothing of ASCII.
 
 **Test.** `Lookalike.AReferenceThatWasFirstReadInTheWrongEncodingIsNotDrawnAgain` failed before.

@@ -153,13 +153,16 @@ std::vector<Likeness> likenesses_in_other_encodings(const std::string& reference
     const auto bytes = written_in(wide, page);
     if (bytes && notes::is_utf8(*bytes)) found.push_back(likeness_of(*bytes));
   }
-  // Windows-1252 shows some bytes as digits or letters of ASCII, as it shows "ł" as "³".
-  for (const char* page :
-       {"windows-1250", "iso-8859-2", "windows-1251", "windows-1253", "windows-1256",
-        "windows-1257", "windows-874", "shift_jis", "gbk", "big5", "euc-kr"}) {
+  // Windows-1252 shows some bytes as digits or letters of ASCII, as it shows "ł" as "³". Either
+  // upload may have been the one that was read so.
+  const auto as_western = written_in(wide, "windows-1252");
+  for (const char* page : {"windows-1250", "iso-8859-2", "windows-1251", "windows-1253",
+                           "windows-1254", "windows-1256", "windows-1257", "windows-874",
+                           "macintosh", "ibm850", "shift_jis", "gbk", "big5", "euc-kr"}) {
     if (const auto bytes = written_in(wide, page)) {
       found.push_back(likeness_of(read_as(*bytes, "windows-1252")));
     }
+    if (as_western) found.push_back(likeness_of(read_as(*as_western, page)));
   }
   std::ranges::sort(found);
   found.erase(std::ranges::unique(found).begin(), found.end());

@@ -21,8 +21,11 @@ MisfitFinder::MisfitFinder(const Layout& layout)
   static const RE2 kOfRemarks(R"(\b(?:note|remark|comment|description|memo)s?\b)");
   static const RE2 kOfCodes(R"(\b(?:currency|ccy|type|status|code|no|number|id)\b)");
   static const RE2 kOfDates(R"(\bdate\b)");
-  static const RE2 kOfMoney(R"(\b(?:total|amount|price|balance)\b)");
-  static const RE2 kOfTerms(R"(\b(?:terms?|list|basis|group|category|unit|words)\b)");
+  // As "Unit Price" and "Total incl. VAT" are, and "Price Level" and "Total Weight" are not.
+  static const RE2 kOfMoney(
+      R"(\b(?:total|amount|price|balance)(?:\W*$|\W+(?:(?:in )?(?:usd\b|\$)|per \pL|)"
+      R"((?:due|owed|owing|open|outstanding|remaining|invoiced?|billed|paid|payable|value|cost|net|gross|)"
+      R"(vat|tax|each|(?:in|ex|inc|exc|incl|excl|including|excluding|with|without|before|after|of|to)\W+\pL+)\W*$)))");
   static const RE2 kOfNames(R"(\b(?:customer|buyer|client|debtor|name)\b)");
   if (first_amount_ + 2 >= kMostColumnsCompared) return;
   columns_.resize(std::min(layout.headings.size(), kMostColumnsCompared));
@@ -31,10 +34,10 @@ MisfitFinder::MisfitFinder(const Layout& layout)
     const auto says = [&](const RE2& words) { return RE2::PartialMatch(heading, words); };
     if (!layout.ignores(index) || says(kOfCodes)) continue;
     Column& column = columns_[index];
-    column.headed_as = says(kOfRemarks)                    ? kText
-                       : says(kOfDates)                    ? kDate
-                       : says(kOfMoney) && !says(kOfTerms) ? kNumber
-                                                           : kBlank;
+    column.headed_as = says(kOfRemarks) ? kText
+                       : says(kOfDates) ? kDate
+                       : says(kOfMoney) ? kNumber
+                                        : kBlank;
     // A customer may be given by name or by number.
     column.is_headed_as_filled =
         !says(kOfRemarks) && (column.headed_as != kBlank || says(kOfNames));

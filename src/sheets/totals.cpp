@@ -46,8 +46,7 @@ class Run {
     latest_alike_ = last + 2 == sums_.size() ? latest_alike_ + 1 : 1;
     last = sums_.size() - 1;
     ++since_total_;
-    latest_as_long_ = last_length_ == row.reference.size() ? latest_as_long_ + 1 : 1;
-    last_length_ = row.reference.size();
+    ++rows_of_length_[row.reference.size()];
   }
   void note_total() { since_total_ = 0; }
 
@@ -62,9 +61,8 @@ class Run {
   size_t batch_summed_by(const Summand& row) const {
     for (const size_t count : {std::min(since_total_, latest_alike_), latest_alike_}) {
       if (count > 1 && sums_.back() - sums_[sums_.size() - 1 - count] == row.amount.cents) {
-        return may_be_random_code(row, count) || ordinary_forms_.contains(form_of(row.reference))
-                   ? 0
-                   : count;
+        return may_be_random_code(row) || ordinary_forms_.contains(form_of(row.reference)) ? 0
+                                                                                           : count;
       }
     }
     return 0;
@@ -75,11 +73,13 @@ class Run {
 
  private:
   // Among codes of one length, any may happen to have a form of its own.
-  bool may_be_random_code(const Summand& row, size_t count) const {
+  bool may_be_random_code(const Summand& row) const {
     constexpr size_t kShortestCode = 6;
     const bool forms_vary = last_with_form_.size() >= std::clamp<size_t>(sums_.size() - 1, 2, 3);
-    return forms_vary && latest_as_long_ >= std::min(count, sums_.size() - 1) &&
-           last_length_ >= kShortestCode && row.reference.size() == last_length_ &&
+    const auto as_long = rows_of_length_.find(row.reference.size());
+    const bool is_usual_length =
+        as_long != rows_of_length_.end() && 3 * as_long->second > 2 * (sums_.size() - 1);
+    return forms_vary && is_usual_length && row.reference.size() >= kShortestCode &&
            row.reference.find(' ') == row.reference.npos;
   }
 
@@ -90,7 +90,7 @@ class Run {
     if (count == 1) return is_count && row.hint != Hint::none;
     const std::string form = form_of(row.reference);
     const auto same = last_with_form_.find(form);
-    const bool stands_out = !may_be_random_code(row, count) &&
+    const bool stands_out = !may_be_random_code(row) &&
                             (same == last_with_form_.end() || same->second + count < sums_.size());
     if (row.hint != Hint::none) return true;
     return stands_out && (!has_document_number(row.reference) ||
@@ -113,8 +113,7 @@ class Run {
   absl::flat_hash_set<std::string> ordinary_forms_;
   size_t latest_alike_ = 0;  // How many of the latest rows have one form.
   size_t since_total_ = 0;
-  size_t last_length_ = 0;
-  size_t latest_as_long_ = 0;  // How many of the latest references have that length.
+  absl::flat_hash_map<size_t, size_t> rows_of_length_;  // By the length of their references.
 };
 
 // Looks for the totals that stand under their rows, or else for those that stand over them.
@@ -158,6 +157,32 @@ void find_sums(std::span<const Summand> rows, bool are_under, std::vector<bool>&
   }
 }
 
+// Totals by customer need not stand by their rows, but together they equal all the other rows.
+void find_summary(std::span<const Summand> rows, std::vector<bool>& are_totals) {
+  struct Sides {
+    std::vector<size_t> labelled;
+    size_t others = 0;
+    absl::int128 difference = 0;
+  };
+  std::map<pool::Operation, Sides> by_operation;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const Summand& row = rows[index];
+    if (are_totals[index] || !row.operation) continue;
+    Sides& sides = by_operation[*row.operation];
+    if (!row.is_request && mentions_a_total(row.reference)) {
+      sides.labelled.push_back(index);
+      sides.difference += row.amount.cents;
+    } else {
+      ++sides.others;
+      sides.difference -= row.amount.cents;
+    }
+  }
+  for (const auto& [operation, sides] : by_operation) {
+    if (sides.difference != 0 || sides.others <= sides.labelled.size()) continue;
+    for (const size_t index : sides.labelled) are_totals[index] = true;
+  }
+}
+
 // As "Total-Q1" and "TOTAL2027" are. "TOTAL-77" may be an invoice.
 bool is_total_of_a_period(std::string_view reference) {
   static const RE2 kJoined(fmt::format(R"({}[-_/]?(\D.+|.{{3,}}))", kTotals));
@@ -170,10 +195,11 @@ bool is_total_of_a_period(std::string_view reference) {
 bool is_total_of_a_name(std::string_view reference) {
   static const RE2 kOfAnInvoice(R"(\pL+:? \d+)");
   static const RE2 kOtherSense(
-      R"(\b(?:balance|saldo|solde|lump sum)\b|(\d) (?:[bc]/f|s[ou]mm?a \pL+))");
+      R"(\b(?:balance|saldo|solde|(?:lump|fixed|contract|provisional) sum|gesamt(?:rechnung|lieferung))\b|)"
+      R"(tổng công ty|[^合小総總总累集 ][計计]|(\d) (?:[bc]/f|s[ou]mm?a( \pL)))");
   std::string text = fold(reference);
   if (RE2::FullMatch(text, kOfAnInvoice)) return false;
-  RE2::GlobalReplace(&text, kOtherSense, R"(\1)");
+  RE2::GlobalReplace(&text, kOtherSense, R"(\1\2)");
   return mentions_a_total(text);
 }
 
@@ -250,6 +276,7 @@ std::vector<bool> find_totals(std::span<const Summand> rows) {
                          (is_labelled || is_opening || (has_gap && row.hint == Hint::strong)));
     is_first &= !row.operation;
   }
+  find_summary(rows, are_totals);
   find_sums(rows, true, are_totals);
   find_sums(rows, false, are_totals);
   return are_totals;

@@ -19,7 +19,7 @@ namespace {
 constexpr std::string_view kShortNames =
     "(?:euros?|yen|yuan|rmb|cnh|renminbi|(?:pounds? )?sterling|rupees?|francs?|pesos?|руб|рублях)";
 constexpr std::string_view kSigns =
-    R"((?:[^\P{Sc}$]|\b(?:a|au|c|ca|can|cdn|ec|hk|mx|mex|nt|nz|r|s|sg)\$|\$ ?(?:ca|cdn|au)\b|円|元|원))";
+    R"((?:[^\P{Sc}$]|\b(?:a|au|c|ca|can|cdn|ec|hk|mx|mex|nt|nz|r|s|sg)\$|\$ ?(?:ca|cdn|au|nz|hk)\b|\$[ac]\b|\b(?:canadian|cdn|australian) funds|円|元|원))";
 constexpr std::string_view kPlainCodes = "(?:eur|gbp|jpy|cny|chf|inr)";
 constexpr std::string_view kCurrencyLabel =
     "(?:currency|ccy|währung|devise|monnaie|moneda|moeda|divisa|valuta|waluta|валюта|通貨|币种|"
@@ -140,23 +140,38 @@ bool has_sign_of_letters(const std::string& text) {
   return RE2::PartialMatch(text, kLed, &sign) && currencies().signs.contains(sign);
 }
 
-// A word that is a unit only beside the dollars, as in "USD mil" and "dollars Cdn". Past
-// punctuation it must stand alone, since "USD - Mill Road" and "USD, can include VAT" are remarks.
+// A word that is a unit only beside the dollars, as in "USD mil" and "dollars (Canadian)". Past
+// punctuation, one with another sense must stand alone: "USD - Mill Road" is a remark.
 bool has_unit_after_dollars(const std::string& text) {
+  static const RE2 kAfter(
+      R"((?:d[oó]ll?ar\pL*|usd|u\.s\.d\.?|us funds|us currency|\$)([^\pL\d]*)(?:(?:in|en) |x ?)?)"
+      R"((units? of|[\pL\d][\pL\d,]*\b)(.*))");
   static const RE2 kUnit(fmt::format(
-      R"((?:d[oó]ll?ar\pL*|usd|u\.s\.d\.?|us funds|us currency|\$))"
-      R"((?:[^\pL\d]*(?:in )?units? of\b|[ (]*{0}\b|[^\pL\d]+{0}\b *(?:$|[^\pL ]|{1})))",
-      fmt::format("(?:in |x ?)?(?:minor|thous|mill?|cdn|can|{})", kMultiples), kOpensAnAside));
-  return RE2::PartialMatch(text, kUnit);
+      "units? of|minor|thous|mill?|cdn|can|canadian|australian|nz|hk|[km]|mm|{}", kMultiples));
+  static const RE2 kOtherSense("minor|mill|can|canadian|australian|thousand|miles|[km]");
+  static const RE2 kEnds(fmt::format(R"( *(?:\.?$|\.?[^\pL. ]|funds\b|{}).*)", kOpensAnAside));
+  re2::StringPiece rest = text;
+  std::string between;
+  std::string word;
+  for (re2::StringPiece later; RE2::PartialMatch(rest, kAfter, &between, &word, &later);
+       rest = later) {
+    const bool is_close = between.find_first_not_of(' ') == between.npos;
+    if (RE2::FullMatch(word, kUnit) &&
+        (is_close || !RE2::FullMatch(word, kOtherSense) || RE2::FullMatch(later, kEnds))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // Turns "local currency (USD)" into "USD". The dollars must be all that is said of the currency,
 // unlike in "local currency (USD rate 1.08)". "Canadian currency ($)" is left as it is too.
 std::string with_currency_named(std::string text) {
   static const RE2 kNamed(
-      R"(\b(?:(?:\pL+ )?currency[ :(,–-]+(?:usd|u\.?s\.? ?(?:dollars?|\$))|)"
-      R"((?:reporting|account|base|functional|transaction|document) currency[ :(,–-]+(?:dollars?|\$)))"
-      R"(( *(?:$|[)\]*|;,]|\.(?: |$)|unless\b)))");
+      R"(\b(?:your |company's )?(?:(?:company code |\pL+ )?currency(?:[ :([="–-]+|, (?:which is )?))"
+      R"((?:usd(?: - us dollars?| ?\(?\$)?|(?:u\.?s\.?|united states) ?(?:dollars?|\$))|)"
+      R"((?:reporting|account|accounting|base|functional|home|company|ledger) currency[ :(,–-]+(?:dollars?|\$)))"
+      R"(( *(?:$|[)\]*|;"]|only$|\.(?: |$)|(?:for|[-–]) (?:\pL+ )?20\d\d$|(?:unless|as at|as of|(?:ex|in)cl\pL*)\b)))");
   static const RE2 kIsLed(R"(\b(?:in|en) currency\b)");
   RE2::Replace(&text, kIsLed, "in the currency");
   RE2::Replace(&text, kNamed, R"(usd\1)");
@@ -171,11 +186,13 @@ bool qualifies_dollars(const std::string& before) {
   });
 }
 
-// Drops "and cents", "cents included" and the like, which say how exact dollars are.
-std::string without_remarks_on_cents(std::string text) {
+// Drops what only says how dollars are written, as "and cents" and "no thousands separator" do.
+std::string without_remarks_on_form(std::string text) {
   static const RE2 kRemark(
-      R"((?:\b(?:and|with|without|no|incl\pL*\.?|excl\pL*\.?|rounded to(?: whole)?|\d\d?)|&) cents\b|)"
-      R"(\bcents (?:are |is |not )*(?:included|omitted|dropped|ignored|rounded|truncated)\b)");
+      R"((?:\b(?:and|with|without|no|incl\pL*\.?|excl\pL*\.?|rounded to(?: whole)?|nearest|few|for|show|hide|\d\d?) |& |/)cents\b|)"
+      R"(\bcents (?:are |is |not )*(?:(?:in|ex)cluded|omitted|dropped|ignored|rounded|truncated|suppressed)\b|)"
+      R"(\bcents (?:are |not )*shown(?:$|[^\pL ])|\b(?:in )?cents(?: per |/)(?:lb|kg|pound|bushel|unit)\b|)"
+      R"(\bthousands? separators?\b|\bnot (?:in )?(?:cents|thousands|millions)\b)");
   RE2::GlobalReplace(&text, kRemark, "");
   return text;
 }
@@ -183,13 +200,19 @@ std::string without_remarks_on_cents(std::string text) {
 // In a note about amounts these words give a multiple wherever they stand. A needless refusal
 // costs a clerk one cell, and a multiple that is missed draws the wrong money.
 bool has_multiple_of_amounts(const std::string& text) {
-  static const RE2 kOfAmounts(R"(\b(?:amounts?|figures|values|sums|usd|dollars?)\b|\$)");
+  static const RE2 kOfAmounts(
+      R"(\b(?:amounts?|figures|values|sums|usd|dollars?|round(?:ed|ing)|scal(?:e|ed|ing)|display units?)\b|\$|^divide)");
   static const RE2 kMultiple(
-      R"(\b(?:hundreds|thousands|millions|billions|lakhs|crores|cents|pennies|)"
+      R"(\b(?:hundreds|hundredths|thousands|millions|billions|lakhs|crores|cents|pennies|1?,?000s|)"
       R"((?:minor|smallest)(?: currency)? units?|nearest (?:thousand|million)|)"
-      R"((?:divided|multiplied|scaled) by (?:a |one )?(?:1[,.' ]?0+|hundred|thousand|million))\b|)"
+      R"(implied decimals?|(?:no|without) decimal point|)"
+      R"((?:divide|multipl|scale)\pL* by (?:a |one )?(?:1[,.' ]?0+|hundred|thousand|million))\b|)"
+      R"((?:\b(?:nearest|scale|scaling|factor):? \$?|(?:usd|\$) ?[/*] ?)1[,.' ]?000\b|)"
       R"(\bin 1(?:[,.' ]?0)+ ?(?:us|dollar|\$))");
-  return RE2::PartialMatch(text, kOfAmounts) && RE2::PartialMatch(text, kMultiple);
+  static const RE2 kSumInWords(
+      R"(\bin words\b|^say |\b(?:one|two|three|four|five|six|seven|eight|nine|ten|eleven|twelve|\pL+teen|(?:twen|thir|for|fif|six|seven|eigh|nine)ty) (?:hundred|thousand|lakhs?|million|cents)\b.* only\.?$)");
+  return !RE2::PartialMatch(text, kSumInWords) && RE2::PartialMatch(text, kOfAmounts) &&
+         RE2::PartialMatch(text, kMultiple);
 }
 
 std::string only_words_of(std::string text) {
@@ -202,13 +225,13 @@ std::string only_words_of(std::string text) {
 // What follows "Amounts in" is a unit, whether or not it is known, if it has a unit's noun, or is
 // short and does not begin as a remark does. "Amounts in red are overdue" is a remark.
 bool states_unknown_unit(const std::string& text) {
-  static const RE2 kStated(
-      fmt::format(R"(\b(amounts?|figures|values|sums|beträge|montants|importes|importi|bedragen))"
-                  R"((?: (?:are|is|shown|stated|given|expressed|reported))* (?:in|en) ((.+?))"
-                  R"((?:$|(?:[,;:|]| [-–] |\. \pL+ \pL+ | {}).*)))",
-                  kOpensAnAside));
+  static const RE2 kStated(fmt::format(
+      R"(\b(amounts?|figures|values|sums|beträge|montants|importes|importi|bedragen|cifras))"
+      R"((?: (?:are|is|shown|stated|given|expressed|reported|displayed|presented|denominated))* (?:in|en) ((.+?))"
+      R"((?:$|(?:[,;:|]| [-–] |\. \pL+ \pL+ | {}).*)))",
+      kOpensAnAside));
   static const RE2 kDollars(
-      R"((.*?)(?:\b(?:d[oó]ll?ar\pL*|usd|u s d|us funds|us currency)\b|\$).*)");
+      R"((.*?)(?:\b(?:d[oó]ll?ar\pL*|usd|u s d|us funds|(?:u ?s|united states) currency)\b|\$).*)");
   static const RE2 kNoun(R"(\b(?:units?|currency|currencies)\b)");
   static const RE2 kVerb(R"(\b(?:are|is|were|have|will|should|must)\b)");
   static const RE2 kRemark(
@@ -307,14 +330,14 @@ std::optional<std::string_view> unit_in_note(std::string_view whole) {
   static const RE2 kSign(phrase(kSigns));
   static const RE2 kLabelled(fmt::format(R"({} ?[:=] *(\S.*))", kCurrencyLabel));
   static const RE2 kMultiple(
-      phrase(
-          fmt::format(R"((?:usd ?|us\$ ?|\$ ?|百)?(?:['’]?{}\b|{}))", kMultiples, kMultipleSigns)) +
+      phrase(fmt::format(R"((?:usd ?|us\$? ?|\$ ?|百)?(?:['’]?{}\b|{}))", kMultiples,
+                         kMultipleSigns)) +
       R"(|(?:^|\D)['’$]000s?\b|\b(?:hundreds|thousands|millions) of\b|)"
       R"((?:^|[^\d ]|\b20\d\d) *\b(?:usd ?(?:k|mm?|mn|bn)|[kmt] ?usd)(?:$|[ ),;]+(?:$|\pL))|)"
       R"(\b(?:amounts?|figures|values|usd)[ :(]*[x×] ?1[,.' ]?00|)"
       R"((?:^|[^\d ]) *(?:тыс|млн)(?:\PL|яч))");
   static const RE2 kBareNumber(R"(-?[\d.,'$ ]*(?:[1-9]|0[.,]0)[\d.,'$ ]*)");
-  const std::string text = without_remarks_on_cents(fold(note));
+  const std::string text = without_remarks_on_form(fold(note));
   if (RE2::FullMatch(text, kBareNumber)) return std::nullopt;
   if (RE2::PartialMatch(text, kMultiple) || has_multiple_of_amounts(text)) return kInMultiples;
   std::string labelled;
@@ -328,6 +351,10 @@ std::optional<std::string_view> unit_in_note(std::string_view whole) {
 
 std::optional<std::string_view> unit_after_label(std::string_view label, std::string_view cell) {
   static const RE2 kLabel(fmt::format(R"((?:\pL+ )?{} ?(:?))", kCurrencyLabel));
+  static const RE2 kOpensAUnit(
+      R"((?:(?:all )?amounts (?:are )?in|(?:scale|scaling|rounding)(?: factor)?) ?:?)");
+  if (RE2::FullMatch(fold(label), kOpensAUnit))
+    return unit_in_note(fmt::format("{} {}", label, cell));
   std::string colon;
   if (!RE2::FullMatch(fold(label), kLabel, &colon)) return std::nullopt;
   // Without a colon, the two may be headings of a block above the table.

@@ -1,5 +1,6 @@
 // Wordings that are close to each other, where one must be refused and the other read.
 #include "sheets/reading_test.h"
+#include "testing/known_bug.h"
 
 namespace pledger::sheets {
 namespace {
@@ -48,18 +49,99 @@ TEST(Wording, AMultipleCountsAnywhereInANoteAboutAmounts) {
   }
 }
 
+TEST(Wording, NoLaterWordHidesAUnit) {
+  for (const std::string_view title :
+       {"Amounts in USD, 000s omitted", "Amounts in USD - 000 omitted",
+        "Amounts in dollars, Cdn funds", "Amounts in $ - Cdn funds",
+        "Beträge in USD - Mio gerundet", "Amounts in USD, in million rounded"}) {
+    EXPECT_EQ(verdict_under(title), "bad_rows") << title;
+  }
+}
+
+TEST(Wording, AUnitIsKnownAsReportsGiveIt) {
+  for (const std::string_view title :
+       {"Amounts are displayed in local currency", "Amounts presented in local currency",
+        "Amounts are denominated in foreign currency", "Amounts in $NZ", "Canadian funds",
+        "Cifras en M.N.", "Amounts in $A", "Amounts in $ (NZ)", "Amounts in dollars (Canadian)",
+        "Amounts in USD (K)", "Amounts in USD (M)", "US$m", "Scale: Thousands",
+        "Rounding factor: 1000", "Rounded to thousands", "Amounts in USD / 1,000",
+        "Amounts in USD with 2 implied decimals",
+        "Amounts in USD including cents, no decimal point",
+        "Amounts in local currency, USD, and group currency"}) {
+    EXPECT_EQ(verdict_under(title), "bad_rows") << title;
+  }
+}
+
+TEST(Wording, AUnitMayStandInTheCellAfterItsLabel) {
+  const std::string table = "\nref,type,amount\nA,draw,1250";
+  for (const std::string title : {"Amounts in,local currency", "Scaling,1000"}) {
+    EXPECT_EQ(code_of(title + table), "bad_rows") << title;
+  }
+  for (const std::string title :
+       {"Amounts in,USD", "Amounts in:,US dollars", "Scaling,1", "Rounding,None"}) {
+    EXPECT_EQ(code_of(title + table), "accepted") << title;
+  }
+}
+
+TEST(Wording, AUnitInWordsThatTheReaderDoesNotKnowIsRefused) {
+  testing::expect_known_bug("SHEET-17",
+                            [] { EXPECT_EQ(verdict_under("Summat tuhansina"), "bad_rows"); });
+}
+
+TEST(Wording, ARemarkOnHowDollarsAreWrittenIsNoUnit) {
+  for (const std::string_view title :
+       {"Amount: numbers only, no $ sign or thousands separator",
+        "Amounts may differ by a few cents due to rounding",
+        "Amounts in dollars, not cents",
+        "Amounts in USD, not in thousands",
+        "Amounts in USD (cents shown)",
+        "Amount in words: One thousand two hundred fifty dollars and fifty cents",
+        "Amounts in USD, prices in cents per lb",
+        "Amounts in base currency: USD - US Dollar",
+        "Amounts in base currency (United States Dollar)",
+        "Amounts in reporting currency USD excluding VAT",
+        "Amounts in home currency ($)",
+        "Amounts in U.S. currency",
+        "Amounts in company code currency (USD)",
+        "Amounts in your base currency (USD)",
+        "Amounts in reporting currency: USD - March 2027",
+        "USD One Thousand and Fifty Cents Only",
+        "Amount must use a point for cents",
+        "Amounts in USD. Fees rise by 1,000.00 in March",
+        "Amounts in USD (M. Smith)",
+        "Amounts received in advance"}) {
+    EXPECT_EQ(verdict_under(title), "accepted") << title;
+  }
+}
+
 TEST(Wording, ACustomersTotalIsRefusedInAnyLanguage) {
   const std::string rows =
       "ref,type,amount\nD-100,draw,100.10\nD-101,draw,250.25\nD-102,draw,333.33\nD-103,draw,41\n";
   for (const std::string_view label :
        {"Total C-1001", "Sum C-1001", "C-1001 Sum", "Gesamt C-1001", "C-1001 Ergebnis",
         "C-1001 Acme Ergebnis", "Summa C-1001", "Celkem C-1001", "Итог C-1001", "C-1001 集計",
-        "Toplam C-1001", "Somme C-1001"}) {
+        "Toplam C-1001", "Somme C-1001", "10001 Suma total"}) {
     EXPECT_EQ(code_of(fmt::format("{}{},draw,433.43", rows, label)), "bad_rows") << label;
   }
   for (const std::string_view invoice :
-       {"D-104 lump sum", "D-104 Soma Ltd", "D-104 C/F", "D-104 balance (summer)"}) {
+       {"D-104 lump sum", "D-104 Soma Ltd", "D-104 C/F", "D-104 balance (summer)", "D-104 設計",
+        "D-104 温度计", "D-104 Tổng công ty May 10", "Gesamtrechnung 2027-505",
+        "D-104 contract sum"}) {
     EXPECT_EQ(code_of(fmt::format("{}{},draw,77", rows, invoice)), "accepted") << invoice;
+  }
+}
+
+TEST(Wording, RowsThatAddUpToAllTheOthersAreTotalsHoweverTheyAreNamed) {
+  const std::string rows =
+      "ref,type,amount\nD-100,draw,100.10\nD-101,draw,250.25\nD-102,draw,333.33\nD-103,draw,41\n";
+  for (const std::string_view word : {"Total ", "Subtotal ", "Balance C-"}) {
+    EXPECT_THAT(
+        failure(fmt::format("{0}{1}1001,draw,433.43\n{1}1002,draw,291.25", rows, word)).bad_rows,
+        ElementsAre(is_bad(6, "total"), is_bad(7, "total")))
+        << word;
+    EXPECT_EQ(code_of(fmt::format("{0}{1}1001,draw,433.43\n{1}1002,draw,290", rows, word)),
+              "accepted")
+        << word;
   }
 }
 
@@ -73,13 +155,27 @@ TEST(Wording, AHeadingOfMoneyShowsAShiftWhereverItsWordStands) {
   ReadOptions stated;
   stated.mapping.amount_column = "Amount";
   for (const std::string_view heading :
-       {"Invoice Total", "Total incl. VAT", "Balance Due", "Total Invoiced"}) {
+       {"Invoice Total", "Total incl. VAT", "Balance Due", "Total Invoiced", "Unit Price",
+        "List Price", "Price per Unit"}) {
     EXPECT_EQ(code_of(fmt::format("Reference,Operation,Customer,{},Amount,Fee\n"
                                   "A-1,draw,Birch, Inc,800.00,700.00\n"
                                   "A-2,draw,Birch, Inc,600.00,500.00",
                                   heading),
                       stated),
               "bad_rows")
+        << heading;
+  }
+}
+
+TEST(Wording, WordsUnderAHeadingThatOnlyMentionsMoneyAreNoShift) {
+  for (const std::string_view heading :
+       {"Price Level", "Price Book", "Total Weight", "Price Includes Tax", "Balance Sheet Account",
+        "Price per"}) {
+    EXPECT_EQ(
+        code_of(fmt::format("Reference,Operation,Customer,{},Amount,Fee\n"
+                            "A-1,draw,Birch,Words,700.00,5.00\nA-2,draw,Acme,Words,500.00,4.00",
+                            heading)),
+        "accepted")
         << heading;
   }
 }

@@ -63,6 +63,12 @@ TEST_F(Lookalike, AReferenceThatWasFirstReadInTheWrongEncodingIsNotDrawnAgain) {
   EXPECT_EQ(alike_in("ł4011,draw,1\nż4010,draw,1\n"), "");
 }
 
+TEST_F(Lookalike, AReferenceThatIsLaterReadInTheWrongEncodingIsNotDrawnAgain) {
+  for (const char* ref : {"İST-202", "發票303", "N¼ 404"}) enter(draw(ref, "1"));
+  ASSERT_EQ(drawn(), "303.00");
+  EXPECT_EQ(alike_in("ÝST-202,draw,1\nµo²¼303,draw,1\nNº 404,draw,1\n"), "2-4");
+}
+
 TEST_F(Lookalike, AReferenceThatLostItsPunctuationPrefixOrAccentIsNotDrawnAgain) {
   const std::vector<std::pair<std::string, std::string>> spellings = {
       {"2027-0417", "20270417"},  {"20270418", "2027-0418"},     {"INV-2027-0419", "INV20270419"},
