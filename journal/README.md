@@ -231,6 +231,7 @@ The file of a bug that is fixed in part says what is left.
 | [NODE-10: a committed removal lapsed if the joiners came while its call-off waited](bugs/NODE-10-call-off-overtaken.md) | Fixed |
 | [NODE-11: a validator that missed an update gave up its standing, so one dead validator of three stopped the cluster](bugs/NODE-11-a-missed-update-costs-the-standing.md) | Fixed in part |
 | [NODE-12: a relay switched its feed to the founders' fork, and kept it once the true ledger was back](bugs/NODE-12-a-relay-keeps-the-founders-fork.md) | Fixed |
+| [NODE-24: `group replace` passed on a member that was itself blank](bugs/NODE-24-replace-on-a-blank-member.md) | Fixed |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
 | [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
 | [OPS-3: a group that was declared restored served old tokens at first](bugs/OPS-3-restored-group-serves-old-tokens.md) | Fixed |
@@ -252,10 +253,10 @@ The file of a bug that is fixed in part says what is left.
 | [OPS-30: a local cluster went on counting a validator that an act had removed](bugs/OPS-30-a-leaver-in-a-local-cluster.md) | Fixed |
 | [OPS-31: a mistyped name stuck to a member's new key](bugs/OPS-31-a-new-key-under-a-wrong-name.md) | Fixed |
 | [OPS-32: a last share that was given late was another period's](bugs/OPS-32-a-late-last-share.md) | Fixed |
-| [OPS-33: `group replace` said nothing of a host that the certificate lacked](bugs/OPS-33-a-successor-that-the-certificate-lacks.md) | Fixed |
+| [OPS-33: `group replace` said nothing of a host that the certificate lacked](bugs/OPS-33-a-successor-that-the-certificate-lacks.md) | Fixed in part |
 | [OPS-34: `may_fail` was 1 although two followers had no link](bugs/OPS-34-followers-with-no-link.md) | Fixed |
 | [OPS-35: two blocks for a group did harm when they were run again](bugs/OPS-35-a-groups-blocks-run-again.md) | Fixed |
-| [OPS-36: a sound store is called damaged after a forbidden return to 0.3](bugs/OPS-36-false-damage-after-a-way-back.md) | Fixed |
+| [OPS-36: a sound store is called damaged after a forbidden return to 0.3](bugs/OPS-36-false-damage-after-a-way-back.md) | Kept by design |
 | [OPS-37: the check of a backup wrote to it](bugs/OPS-37-a-check-that-wrote.md) | Fixed |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
