@@ -19,7 +19,8 @@ Applier::Applier(Parts parts, std::shared_ptr<wallet::Storage> storage, const Ap
       storage_(std::move(storage)),
       applied_(applied),
       received_(applied.point.index),
-      synced_(applied.point.index) {}
+      synced_(applied.point.index),
+      is_closed_(!storage_) {}
 
 void Applier::add(const std::vector<order::Committed>& committed) {
   for (const auto& [point, payload] : committed) {
@@ -115,21 +116,21 @@ void Applier::read_store_again() {
   if (now < *read_again_at_ || storage_.use_count() > 1) return;
   read_again_at_.reset();
   is_closed_ = true;
-  using Store = std::shared_ptr<wallet::Storage>;
   run(
       [old = std::move(storage_), &disk = parts_.disk,
-       applied = applied_]() mutable -> Result<Store> {
+       applied = applied_]() mutable -> Result<Opened> {
         old.reset();
         auto storage = disk.open_store_if_whole();
         PLEDGER_TRY(storage);
         const auto found = Applied::load(**storage, applied.group);
-        if (!found || found->point != applied.point) return fail(wallet::damaged_store());
-        return storage;
+        if (!found || found->point.index < applied.point.index) {
+          return fail(wallet::damaged_store());
+        }
+        return Opened{*storage, *found};
       },
-      [this](Store storage) {
+      [this](Opened opened) {
         spdlog::info("this member's store reads whole again");
-        storage_ = std::move(storage);
-        is_closed_ = false;
+        on_opened(std::move(opened));
       });
 }
 
@@ -147,13 +148,16 @@ void Applier::replace_store() {
           return Opened{*storage, applied};
         });
       },
-      std::bind_front(&Applier::on_replaced, this));
+      [this](Opened opened) {
+        spdlog::info("took a copy of the store from another member");
+        on_opened(std::move(opened));
+      });
 }
 
-void Applier::on_replaced(Opened opened) {
+// A copy that came while the store was being read again is dropped, since it may hold less.
+void Applier::on_opened(Opened opened) {
   const order::Index index = opened.applied.point.index;
   PLEDGER_CHECK(index >= applied_.point.index);
-  spdlog::info("took a copy of the store from another member");
   is_adopting_ = is_closed_ = false;
   read_again_at_.reset();
   storage_ = std::move(opened.storage);

@@ -20,6 +20,7 @@ class Applier {
     Task on_change;  // In anything that the getters return.
   };
 
+  // With no `storage`, the store counts as damaged, and as having reached nothing.
   Applier(Parts parts, std::shared_ptr<wallet::Storage> storage, const Applied& applied);
 
   void add(const std::vector<order::Committed>& committed);
@@ -53,7 +54,7 @@ class Applier {
   void sync_store();
   void read_store_again();
   void replace_store();
-  void on_replaced(Opened opened);
+  void on_opened(Opened opened);
   template <class Work, class Done>
   void run(Work work, Done done);
   void next_after(Duration pause);
@@ -68,7 +69,7 @@ class Applier {
   std::shared_ptr<const std::vector<Step>> applying_;  // Kept for the next try if it fails.
   std::optional<Instant> job_began_;
   std::optional<Instant> read_again_at_;
-  bool is_closed_ = false;  // For damage.
+  bool is_closed_;  // For damage.
   bool wants_sync_ = false;
   bool is_adopting_ = false;
   bool is_busy_ = false;

@@ -155,6 +155,8 @@ void CopyTaker::ask() {
   if (!is_needed()) return;
   alarm_.ring_by(ports_.loop.now() + kAskAgain);
   if (is_writing_ || ports_.applier.is_adopting()) return;
+  // With no log and no open store, only a leader can say which copy would do.
+  if (least_reach() == 0) return;
   asked_at_ = ports_.loop.now();
   ports_.send(giver_, CopyWanted{least_reach(), copy_, offset_});
 }

@@ -12,6 +12,8 @@ namespace pledger::group {
 
 inline constexpr const char* kCopyToGive = "copy-to-give";
 inline constexpr const char* kCopyTaken = "copy-taken";
+// The code of a store that cannot be read, and stays in its place while the member goes on without.
+inline constexpr const char* kStoreStaysClosed = "store_stays_closed";
 
 // A real folder, or memory in tests and the simulator.
 class Disk {
@@ -20,11 +22,12 @@ class Disk {
 
   // Holds the log and the two copies.
   virtual store::FileSystem& folder() = 0;
-  // At first a log or a store that cannot be read gives kUnreadable, and is not set aside.
+  // At first a log or a store that cannot be read gives kUnreadable. With no doubt, such a log is
+  // set aside, and such a store gives kStoreStaysClosed.
   virtual void set_doubt(store::Doubt /*doubt*/) {}
   // Makes an empty store if there is none.
   virtual Result<std::shared_ptr<wallet::Storage>> open_store() = 0;
-  // For a store that was closed for damage. Fails, and sets nothing aside, unless it reads whole.
+  // For a store that is closed for damage. Fails, and sets nothing aside, unless it reads whole.
   virtual Result<std::shared_ptr<wallet::Storage>> open_store_if_whole() = 0;
   // How large a copy of the store would be.
   virtual Result<uint64_t> store_bytes() = 0;

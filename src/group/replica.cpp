@@ -46,12 +46,15 @@ Result<std::unique_ptr<Replica>> Replica::open(Setup setup, Ports ports, Events 
       open_log(ports.disk.folder(), setup.group, setup.kept_log_bytes / kSegmentsKept, found.saved);
   PLEDGER_TRY(log);
   found.log = std::make_shared<store::OrderLog>(std::move(*log));
-  auto storage = ports.disk.open_store();
-  PLEDGER_TRY(storage);
-  found.storage = std::move(*storage);
-  const auto applied = Applied::load(*found.storage, setup.group);
-  PLEDGER_TRY(applied);
-  found.applied = *applied;
+  found.applied = {setup.group};
+  if (auto storage = ports.disk.open_store()) {
+    found.storage = std::move(*storage);
+    const auto applied = Applied::load(*found.storage, setup.group);
+    PLEDGER_TRY(applied);
+    found.applied = *applied;
+  } else if (storage.error().code != kStoreStaysClosed) {
+    return fail(storage.error());
+  }
   const order::Index base = found.saved.base.index;
   std::unique_ptr<Replica> replica(
       new Replica(std::move(setup), std::move(ports), std::move(events), std::move(found)));

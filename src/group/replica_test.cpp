@@ -365,6 +365,49 @@ TEST_F(GroupTest, StoresThatAllFailedGoOnOnceOneReadsWholeAgain) {
   }
 }
 
+TEST_F(GroupTest, MembersThatAllStartWithClosedStoresGoOnOnceAnyOneReads) {
+  for (NodeId lucky = 0; lucky < kMembers; ++lucky) {
+    const NodeId first = settled_leader();
+    const std::string name = std::to_string(lucky);
+    ASSERT_TRUE(commit(first, row(name)));
+    for (int index = 0; index < 40; ++index) {  // So that no log has that row.
+      ASSERT_TRUE(commit(first, row("filler", kKeptLogBytes / 8)));
+    }
+    for (NodeId id = 0; id < kMembers; ++id) {
+      stop(id);
+      machines[id].disk->keep_store_closed();
+      start(id);
+    }
+    loop.run_for(30s);
+    ASSERT_TRUE(std::ranges::none_of(machines, &Machine::leads));
+
+    machines[lucky].disk->let_damage_pass();
+    loop.run_for(60s);
+    ASSERT_TRUE(commit(leader().value(), row("after")));
+    loop.run_for(1s);
+    for (NodeId id = 0; id < kMembers; ++id) {
+      EXPECT_FALSE(machines[id].replica->needs_copy());
+      EXPECT_TRUE(has(id, name) && has(id, "after"));
+    }
+  }
+}
+
+TEST_F(GroupTest, AMemberWithNoLogAndAClosedStoreTakesNoCopyThatALeaderHasNotAskedFor) {
+  ASSERT_TRUE(commit(settled_leader(), row("a")));
+  loop.run_for(1s);
+  for (NodeId id = 0; id < kMembers; ++id) stop(id);
+  machines[0].disk->put_back({.storage = machines[0].disk->image(1).storage});
+  machines[0].disk->keep_store_closed();
+  start(0);
+  start(1);
+  loop.run_for(30s);
+  EXPECT_EQ(machines[0].disk->copies_adopted(), 0U);
+  start(2);
+  loop.run_for(30s);
+  EXPECT_EQ(machines[0].disk->copies_adopted(), 1U);
+  EXPECT_TRUE(has(0, "a"));
+}
+
 TEST_F(GroupTest, StoresWhoseSyncsAllMetAFailedReadGoOnOnceItHasPassed) {
   const NodeId first = settled_leader();
   for (Machine& machine : machines) machine.disk->storage().fail_read_in_next_sync();

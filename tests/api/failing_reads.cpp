@@ -1,6 +1,7 @@
 // A library to preload. While the file that FAILING_READS names exists, every `pread` of a file
 // whose path holds that file's text fails with EIO. No byte is harmed. If the text is `inode:NAME`,
-// it is each `openat` of that name that fails, as when its inode cannot be read.
+// it is each `openat` of that name that fails, as when its inode cannot be read. If it is
+// `tail:TEXT`, the first block of each such file can be read, as if it were cached.
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -32,20 +33,25 @@ bool open_fails(const char* name) {
          std::strcmp(&rule[kInode.size()], name) == 0;
 }
 
-bool read_fails(int descriptor) {
-  Rule part{};
-  const bool has_part = read_rule(part);
+bool read_fails(int descriptor, size_t end) {
+  constexpr std::string_view kTail = "tail:";
+  Rule rule{};
+  if (!read_rule(rule)) return false;
+  const bool is_tail = std::string_view(rule.data()).starts_with(kTail);
+  if (is_tail && end <= 4096) return false;
   std::array<char, 32> link{};
   std::array<char, 4096> path{};
-  return has_part && std::snprintf(link.data(), link.size(), "/proc/self/fd/%d", descriptor) > 0 &&
+  return std::snprintf(link.data(), link.size(), "/proc/self/fd/%d", descriptor) > 0 &&
          ::readlink(link.data(), path.data(), path.size() - 1) > 0 &&
-         std::strstr(path.data(), part.data()) != nullptr;
+         std::strstr(path.data(), &rule[is_tail ? kTail.size() : 0]) != nullptr;
 }
 
 }  // namespace
 
 extern "C" ssize_t failing_pread(int descriptor, void* out, size_t size, off_t offset) {
-  if (!read_fails(descriptor)) return ::syscall(SYS_pread64, descriptor, out, size, offset);
+  if (!read_fails(descriptor, offset + size)) {
+    return ::syscall(SYS_pread64, descriptor, out, size, offset);
+  }
   errno = EIO;
   return -1;
 }

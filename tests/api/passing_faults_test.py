@@ -1,27 +1,11 @@
 """A group and a validator whose disks fail reads, for a while or for good, and harm no byte."""
 
-import os
-import subprocess
 import unittest
 from contextlib import closing
-from pathlib import Path
 
 from described import Client, Refusal
-from local_cluster import LocalCluster, eventually, group_status, validator_name
-from promises.program import PLEDGER, serve
-
-PARTY = "exporter-0001"
-LOG = "/group/log-"
-STORE = "/wallet.db"
-
-
-def serve_failing(kind: str, folder: Path, failing: str) -> "subprocess.Popen[bytes]":
-    (folder / "failing").write_text(failing)
-    (folder / "log").write_text("")
-    return serve(kind, folder / f"{kind}.toml", folder / "log", [
-        "env", f"LD_PRELOAD={Path(PLEDGER).absolute().with_name('libfailing_reads.so')}",
-        f"FAILING_READS={folder / 'failing'}",
-        f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"])
+from failing_group import LOG, PARTY, STORE, FailingGroup, serve_failing
+from local_cluster import LocalCluster, eventually, validator_name
 
 
 class UnreadableInodeTest(unittest.TestCase):
@@ -48,38 +32,7 @@ class UnreadableInodeTest(unittest.TestCase):
                          "committed")
 
 
-class PassingFaultsTest(unittest.TestCase):
-    def setUp(self) -> None:
-        cluster = self.enterContext(closing(LocalCluster(1, validators=1,
-                                                         options=[f"--group={PARTY}"])))
-        cluster.run("start")
-        self.admin = Client(cluster.login_file(PARTY))
-        self.admin.hire("kept", "view")
-        self.folders = sorted(cluster.folder.glob(f"wallets/{PARTY}*"))
-        cluster.run("stop", "--only", *(f"wallets/{one.name}" for one in self.folders))
-        self.running: dict[Path, subprocess.Popen[bytes]] = {}
-        self.addCleanup(self.kill_all)
-
-    def start(self, folder: Path, failing: str = "") -> None:
-        self.running[folder] = serve_failing("wallet", folder, failing)
-
-    def kill_all(self) -> None:
-        while self.running:
-            with self.running.popitem()[1] as process:
-                process.kill()
-
-    def set_aside(self, folder: Path) -> list[str]:
-        return [one.name for one in (folder / "data").rglob("*damaged*")]
-
-    def await_whole(self) -> None:
-        def is_whole() -> bool:
-            for folder, process in list(self.running.items()):
-                if process.poll() is not None:  # As its service manager would.
-                    self.start(folder, (folder / "failing").read_text())
-            status = group_status(self.admin.address, self.folders[0] / "authority.pem")
-            return bool(status.get("may_fail") == 1)
-        eventually(is_whole, "all three members to be trusted")
-
+class PassingFaultsTest(FailingGroup):
     def test_errors_that_a_majority_shares_lose_nothing(self) -> None:
         for folder, failing in zip(self.folders, (LOG, STORE, "")):
             self.start(folder, failing)

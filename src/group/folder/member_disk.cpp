@@ -48,6 +48,23 @@ Result<> leave_store_behind(const fs::path& data) {
   });
 }
 
+// It takes a name that is free, and leaves an empty store where it is.
+Result<> set_aside(const fs::path& store) {
+  std::error_code error;
+  if (fs::file_size(store, error) == 0 || error == std::errc::no_such_file_or_directory) return {};
+  fs::path aside = fs::path(store).concat(".damaged");
+  for (int count = 2; fs::exists(aside, error); ++count) {
+    aside = fmt::format("{}.damaged-{}", store.string(), count);
+  }
+  if (error) return fail("storage", "cannot look for " + aside.string() + ": " + error.message());
+  spdlog::error("{} is damaged. It is set aside as {}, and a copy will take its place",
+                store.string(), aside.filename().string());
+  // The store goes first, since without its log it might pass for a whole one.
+  PLEDGER_TRY(rename_durably(store, aside));
+  if (!fs::exists(wallet::log_of(store), error)) return {};
+  return rename_durably(wallet::log_of(store), wallet::log_of(aside));
+}
+
 class MemberDisk final : public Disk {
  public:
   MemberDisk(fs::path data, const notes::Seed& seed, std::unique_ptr<store::FileSystem> folder)
@@ -61,30 +78,28 @@ class MemberDisk final : public Disk {
   }
 
   // A member whose store is too damaged to open goes on as if it had none, and so takes a copy.
+  // One that merely fails to read may be the last sound one, whatever the others seem to have.
   Result<std::shared_ptr<wallet::Storage>> open_store() override {
     auto storage = open_existing_store();
-    if (storage) return storage;
-    const bool has_failed_read = storage.error().message == wallet::unreadable_store().message;
-    if (has_failed_read && doubts_store_) {
+    if (!storage && is_damage(storage.error())) {
+      PLEDGER_TRY(set_aside(data_ / service::kStoreFile));
+      storage = open_existing_store();
+    }
+    if (storage || storage.error().message != wallet::unreadable_store().message) return storage;
+    if (doubts_store_) {
       return fail(store::kUnreadable,
                   "wallet.db cannot be read, and is kept until others can replace it");
     }
-    if (!has_failed_read && !is_damage(storage.error())) return storage;
-    const fs::path store = data_ / service::kStoreFile;
-    const fs::path aside = fs::path(store).concat(".damaged");
-    spdlog::error("{} is damaged. It is set aside as {}, and this member needs a copy",
-                  store.string(), aside.filename().string());
-    // The store goes first, since without its log it might pass for a whole one.
-    PLEDGER_TRY(rename_durably(store, aside));
-    if (std::error_code missing; fs::exists(wallet::log_of(store), missing)) {
-      PLEDGER_TRY(rename_durably(wallet::log_of(store), wallet::log_of(aside)));
-    }
-    return open_existing_store();
+    spdlog::error("wallet.db cannot be read. It stays closed until it can, or a copy has come");
+    stays_closed_ = true;
+    return fail(kStoreStaysClosed, "wallet.db cannot be read");
   }
 
   Result<std::shared_ptr<wallet::Storage>> open_store_if_whole() override {
     PLEDGER_TRY(service::check_store_copy(data_ / service::kStoreFile, seed_));
-    return open_existing_store();
+    auto storage = open_existing_store();
+    if (storage) stays_closed_ = false;
+    return storage;
   }
 
   Result<uint64_t> store_bytes() override {
@@ -113,6 +128,8 @@ class MemberDisk final : public Disk {
     const fs::path store = data_ / service::kStoreFile;
     std::error_code error;
     if (fs::exists(*copy, error)) {
+      if (stays_closed_) PLEDGER_TRY(set_aside(store));
+      stays_closed_ = false;
       fs::remove(wallet::log_of(store), error);
       if (!error) fs::remove(wallet::mark_of(store), error);
       if (!error) fs::rename(*copy, store, error);
@@ -149,6 +166,7 @@ class MemberDisk final : public Disk {
   std::unique_ptr<store::FileSystem> folder_;
   store::WaryDisk wary_folder_{*folder_};
   bool doubts_store_ = true;
+  bool stays_closed_ = false;  // Nobody knows what the store holds, so a copy does not erase it.
 };
 
 }  // namespace

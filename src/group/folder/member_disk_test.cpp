@@ -53,6 +53,21 @@ TEST(MemberDisk, AStoreThatIsTooDamagedToOpenIsSetAside) {
   }
 }
 
+TEST(MemberDisk, AStoreThatWasSetAsideIsNeverOverwritten) {
+  const TempDir data;
+  const notes::Seed seed = notes::random_seed();
+  const auto store = data.path() / service::kStoreFile;
+  std::map<std::string, Bytes> kept;
+  for (const char* name : {"wallet.db.damaged", "wallet.db.damaged-2", "wallet.db.damaged-3"}) {
+    ASSERT_TRUE(found_store(*service::open_store_file(data.path(), seed).value(), GroupId{{1}}));
+    Bytes& bytes = kept[name] = read_file(store).value();
+    bytes.at(1000) ^= 1;
+    ASSERT_TRUE(write_file(store, bytes));
+    ASSERT_TRUE(open_member_disk(data.path(), seed).value()->open_store());
+  }
+  for (const auto& [name, bytes] : kept) EXPECT_EQ(read_file(data.path() / name), bytes);
+}
+
 TEST(MemberDisk, AStoreIsOpenedAgainOnlyOnceEveryPageReadsWhole) {
   const TempDir data;
   const notes::Seed seed = notes::random_seed();

@@ -22,6 +22,7 @@ MemoryDisk::MemoryDisk(Copies& copies, const GroupId& group, const wallet::Memor
 
 // The pointer has a count of its own, since a member waits until it is the only holder.
 Result<std::shared_ptr<wallet::Storage>> MemoryDisk::open_store() {
+  if (stays_closed_) return fail(kStoreStaysClosed, "the store cannot be read");
   PLEDGER_TRY(now_.storage->sync());
   return std::shared_ptr<wallet::Storage>(now_.storage.get(), [kept = now_.storage](auto*) {});
 }
@@ -30,6 +31,7 @@ Result<std::shared_ptr<wallet::Storage>> MemoryDisk::open_store_if_whole() {
   if (!has_damage_passed_) return fail(wallet::damaged_store());
   PLEDGER_TRY(now_.storage->sync());
   now_.storage = now_.storage->after_power_cut();
+  stays_closed_ = false;
   return open_store();
 }
 
@@ -47,6 +49,7 @@ Result<> MemoryDisk::adopt_copy() {
   if (!file) return {};
   now_.storage = copies_.at(decode<CopyFile>(*file).value().place)->after_power_cut();
   ++copies_adopted_;
+  stays_closed_ = false;
   return now_.folder.remove(kCopyTaken);
 }
 

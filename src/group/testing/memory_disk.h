@@ -32,6 +32,11 @@ class MemoryDisk final : public Disk {
 
   wallet::MemoryStorage& storage() { return *now_.storage; }
   void let_damage_pass() { has_damage_passed_ = true; }  // It was only a read that failed.
+  // Until the damage passes, or a copy comes.
+  void keep_store_closed() {
+    stays_closed_ = true;
+    has_damage_passed_ = false;
+  }
   Image image(uint64_t seed) const;
   void put_back(const Image& image);  // While the member is down.
   size_t copies_adopted() const { return copies_adopted_; }
@@ -41,6 +46,7 @@ class MemoryDisk final : public Disk {
   Image now_;
   size_t copies_adopted_ = 0;
   bool has_damage_passed_ = false;
+  bool stays_closed_ = false;
 };
 
 }  // namespace pledger::group
