@@ -39,8 +39,9 @@ Result<status::Survey> survey_newest(const status::Config& config, ledger::Share
     if (id >= config.validators.size()) addresses.push_back(discovery::address_of(*set, {}, id));
   }
   set = discovery::ask_for_updates(set, addresses);
-  return discovery::trust_members(*set).map(
-      [&](const net::Tls& tls) { return status::take_survey(set, config.validators, tls); });
+  return discovery::trust_members(*set, discovery::Expired::admitted).map([&](const net::Tls& tls) {
+    return status::take_survey(set, config.validators, tls);
+  });
 }
 
 Result<> judge(const status::Survey& survey, const StatusOptions& options) {

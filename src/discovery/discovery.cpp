@@ -38,8 +38,8 @@ net::Address address_of(const ledger::ValidatorSet& set, std::span<const net::Ad
   return net::parse_address(set.ever().at(id).*which).value_or(net::Address{"invalid", 0});
 }
 
-Result<net::Tls> trust_members(const ledger::ValidatorSet& set) {
-  net::TlsOptions options{.any_host = true};
+Result<net::Tls> trust_members(const ledger::ValidatorSet& set, Expired expired) {
+  net::TlsOptions options{.any_host = true, .admits_expired = expired == Expired::admitted};
   for (const ledger::ValidatorId id : set.members()) {
     // One joiner's unreadable root must not cut off the others.
     const std::string& root = set.ever()[id].info.authority_pem;

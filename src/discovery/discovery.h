@@ -17,8 +17,10 @@ net::Address address_of(const ledger::ValidatorSet& set, std::span<const net::Ad
                         size_t id,
                         std::string ledger::Joiner::* which = &ledger::Joiner::client_address);
 
+enum class Expired : uint8_t { refused, admitted };  // See net::TlsOptions::admits_expired.
+
 // Trusts each member by its root, wherever it runs.
-Result<net::Tls> trust_members(const ledger::ValidatorSet& set);
+Result<net::Tls> trust_members(const ledger::ValidatorSet& set, Expired expired = Expired::refused);
 Result<net::Tls> trust_one(const ledger::ValidatorInfo& validator);
 // Only for fetching updates, which prove themselves.
 const net::Tls& trust_anyone();

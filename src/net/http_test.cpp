@@ -455,6 +455,19 @@ TEST_F(HttpTest, AMemberCannotPoseAsAServer) {
   EXPECT_THAT(fetch(address, trust, post(1)).error().message, HasSubstr("purpose"));
 }
 
+TEST_F(HttpTest, AClientThatAdmitsAnExpiredCertificateStillChecksItsIssuer) {
+  const Leaf expired{.name = "validator", .lifetime = std::chrono::days(-1)};
+  options.tls = Tls::make({issue(authority, expired).value()}).value();
+  serve();
+  const auto fetch_trusting = [&](const Identity& root) {
+    const TlsOptions lenient{.roots_pem = {root.certificate_pem}, .admits_expired = true};
+    return fetch(address, Tls::make(lenient).value(), post(1));
+  };
+  EXPECT_FALSE(fetch(address, trust, post(1)));
+  EXPECT_FALSE(fetch_trusting(make_authority("stranger")));
+  EXPECT_TRUE(fetch_trusting(authority));
+}
+
 TEST_F(HttpTest, AServerWithRootsAdmitsOnlyTheirClientsAndKnowsThemByName) {
   options.tls = Tls::make({identity, {authority.certificate_pem}}).value();
   serve();

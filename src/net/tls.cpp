@@ -35,6 +35,15 @@ int admit_stranger(int is_verified, X509_STORE_CTX* check) {
          (error != X509_V_ERR_CERT_HAS_EXPIRED && error != X509_V_ERR_CERT_NOT_YET_VALID);
 }
 
+int admit_expired(int is_verified, X509_STORE_CTX* check) {
+  if (is_verified == 1 || X509_STORE_CTX_get_error(check) != X509_V_ERR_CERT_HAS_EXPIRED ||
+      X509_STORE_CTX_get_error_depth(check) != 0) {
+    return is_verified;
+  }
+  X509_STORE_CTX_set_error(check, X509_V_OK);
+  return 1;
+}
+
 }  // namespace
 
 Tls Tls::none() {
@@ -64,6 +73,8 @@ Result<Tls> Tls::make(const TlsOptions& options) {
   for (const std::string& roots : options.roots_pem) PLEDGER_TRY(trust(context, roots));
   if (options.admits_strangers) {
     SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, admit_stranger);
+  } else if (options.admits_expired) {
+    SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, admit_expired);
   }
   return tls;
 }

@@ -22,6 +22,8 @@ struct TlsOptions {
   // The handshake then succeeds with a peer whom no root vouches for. Use it only to exchange what
   // proves itself.
   bool admits_strangers = false;
+  // The peer's own certificate may have expired. Use it only to ask a server how it is.
+  bool admits_expired = false;
 };
 
 // TLS 1.3 settings for either end of a connection. Copies are cheap, and any thread may use them.

@@ -110,6 +110,9 @@ class Core {
   // While this is false the node votes and follows, but neither leads nor campaigns. It is for a
   // host that knows of a committed entry which the log lacks.
   void set_may_lead(bool may_lead);
+  // While this is true the node hands the lead on, whenever a voter is fit to take it. It stands in
+  // elections as usual, so the cluster commits whenever it otherwise would.
+  void set_shuns_lead(bool shuns_lead);
   // This node's calendar. The core only passes it on, and times nothing by it.
   void set_unix_time(uint64_t unix_time_ms);
   // Starts a linearizable read. The core keeps asking, across leaders, until `Output::read`

@@ -255,8 +255,25 @@ std::optional<NodeId> Leader::fit_rival(Instant now) const {
   return fit == voters.end() ? std::nullopt : std::optional(*fit);
 }
 
+// The heir may shun the lead too, so it goes round the voters, and to another each time that it
+// comes back. Where all shun it, each keeps it for longer and longer.
+std::optional<NodeId> Leader::heir_of_shunned_lead(Instant now) const {
+  const unsigned doublings = std::min(local_.leads_shunned, kMaxStuckDoublings);
+  if (!local_.shuns_lead || now - elected_at_ < local_.config.stuck_after * (1U << doublings)) {
+    return std::nullopt;
+  }
+  NodeIds fit = local_.log.all_voters();
+  std::ranges::rotate(fit, std::ranges::upper_bound(fit, local_.config.self));
+  std::erase_if(fit, [&](NodeId id) {
+    return id == local_.config.self || !peers_.at(id).is_fit(local_, now);
+  });
+  return fit.empty() ? std::nullopt : std::optional(fit[local_.leads_shunned % fit.size()]);
+}
+
 std::optional<NodeId> Leader::successor(Instant now) const {
-  return has_left() ? fit_rival(now) : succession_.successor();
+  if (has_left()) return fit_rival(now);
+  const std::optional<NodeId> quicker = succession_.successor();
+  return quicker ? quicker : heir_of_shunned_lead(now);
 }
 
 // The successor needs the whole log, or a voter that has more could refuse it.
@@ -267,6 +284,7 @@ bool Leader::hand_over(Instant now) {
   Append last = next_append(voter, Occasion::broadcast, now);
   const bool is_whole = last.hands_over = voter.sent == local_.log.last().index;
   local_.send(*successor, voter.nonce, std::move(last));
+  if (is_whole && local_.shuns_lead) ++local_.leads_shunned;
   return is_whole;
 }
 

@@ -56,6 +56,7 @@ class Leader {
   bool is_slow(Instant now);
   bool resign_if_stuck(Instant now);
   std::optional<NodeId> fit_rival(Instant now) const;
+  std::optional<NodeId> heir_of_shunned_lead(Instant now) const;
   std::optional<NodeId> successor(Instant now) const;
   bool hand_over(Instant now);
 

@@ -79,7 +79,9 @@ struct Local {
   std::optional<Instant> host_busy_since;  // See Core::set_host_busy_since.
   unsigned stuck_resignations = 0;         // Lately.
   Instant resigned_stuck_at;
-  bool may_lead = true;  // See Core::set_may_lead.
+  bool may_lead = true;     // See Core::set_may_lead.
+  bool shuns_lead = false;  // See Core::set_shuns_lead.
+  unsigned leads_shunned = 0;
   ReadId last_read = 0;
   ConfirmedRead confirmed_read;
   std::optional<Instant> quorum_contact_at;

@@ -180,5 +180,31 @@ TEST(Succession, ASuccessorThatLaterSlowsHandsOverToo) {
   }
 }
 
+TEST(ShunnedLead, GoesRoundUntilItReachesANodeThatKeepsIt) {
+  Running cluster(5);
+  const Nodes nodes = cluster.leader_and_next(4);
+  for (const NodeId id : cluster.all_but({nodes[4]})) cluster.touch(id).set_shuns_lead(true);
+  cluster.load(15s, 50ms);
+  EXPECT_EQ(cluster.leader(), nodes[4]);
+  const Term term = cluster.status(nodes[4]).term;
+  cluster.load(60s, 50ms);
+  EXPECT_EQ(cluster.status(nodes[4]).term, term);
+}
+
+TEST(ShunnedLead, AClusterInWhichAllShunItCommitsThroughout) {
+  for (const NodeId dead : {0, 1}) {
+    Running cluster(3);
+    const Nodes first = cluster.leader_and_next(1);
+    const Nodes running = dead == 0 ? cluster.all() : cluster.all_but({first[1]});
+    if (dead == 1) cluster.crash(first[1]);
+    for (const NodeId id : running) cluster.touch(id).set_shuns_lead(true);
+    const Term term = cluster.status(first[0]).term;
+    for (const Instant end = cluster.now() + 300s; cluster.now() < end; cluster.run_for(100ms)) {
+      ASSERT_TRUE(cluster.commits_on(running, 500ms));
+    }
+    EXPECT_LE(cluster.status(first[0]).term, term + 15);
+  }
+}
+
 }  // namespace
 }  // namespace pledger::order::testing

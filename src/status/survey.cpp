@@ -30,6 +30,11 @@ Result<Standing> read_standing(const Result<net::HttpResponse>& response, size_t
     json.emplace("commits_are_stuck", false);
     json.emplace("no_link_to", nlohmann::json::array());
     auto standing = json.get<Standing>();
+    // It goes on over the connections that it has, but counts in no margin.
+    const auto now = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
+    if (standing.problem.empty() && standing.certificate_expiry < now) {
+      standing.problem = "its certificate has expired, so it can make no new connection";
+    }
     if (standing.id == id) return standing;
     return fail("wrong_validator",
                 fmt::format("validator {} answers at this address", standing.id));

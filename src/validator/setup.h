@@ -56,7 +56,7 @@ struct Setup {
   order::NodeId self = 0;
   Secrets secrets;
   Policy policy;
-  std::chrono::sys_seconds certificate_expiry;  // Only shown.
+  std::chrono::sys_seconds certificate_expiry;  // Zero if it has no certificate, as in tests.
   // The newest that this machine knows of. Null stands for the founders, so a joiner needs one.
   ledger::SharedSet validators;
   discovery::ConfiguredAddresses addresses;  // Only for judging those of joiners.

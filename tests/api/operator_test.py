@@ -11,6 +11,7 @@ from pathlib import Path
 
 from described import Client
 from local_cluster import eventually, pledger, running_cluster, validator_name
+from promises.processes import wrong_clock
 from promises.program import PLEDGER, configure, run, run_exiting
 from wallet_case import WalletCase
 
@@ -225,6 +226,18 @@ class ClosedLogTest(unittest.TestCase):
                 self.assertIsNone(part.poll())
             finally:
                 part.terminate()
+
+
+class ExpiredValidatorsTest(unittest.TestCase):
+    def test_status_asks_them_too_and_counts_them_in_no_margin(self) -> None:
+        cluster = self.enterContext(running_cluster(exporters=1))
+
+        def status_in_400_days() -> str:
+            return subprocess.run([*wrong_clock(400 * 86400), PLEDGER, "cluster", "status",
+                                   cluster.folder], capture_output=True, text=True).stdout
+        eventually(lambda: all(words in said for said in [status_in_400_days()] for words in (
+            "can commit. 3 of 3 validators answer, and 0 more may fail",
+            "its certificate has expired")), "a true status")
 
 
 def expire(file: Path, authority: Path) -> None:

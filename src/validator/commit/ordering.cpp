@@ -218,7 +218,11 @@ void Ordering::drain() {
   const bool has_every_update = !lacks_known_update();
   if (has_every_update) later_voters_.report_if_due();
   core_.set_may_lead(has_every_update && !is_listening() && !later_voters_.outrank(core_.last()));
-  core_.set_unix_time(context_.threads.loop.unix_time_ms());
+  const uint64_t unix_time_ms = context_.threads.loop.unix_time_ms();
+  core_.set_unix_time(unix_time_ms);
+  // Its old connections last, but a peer that restarts could not reach it, and so could not rejoin.
+  const int64_t expiry_s = context_.setup.certificate_expiry.time_since_epoch().count();
+  core_.set_shuns_lead(expiry_s != 0 && std::cmp_greater(unix_time_ms / 1000, expiry_s));
   order::Output output = core_.drain(now);
   wake_alarm_.ring_by(output.wake_at);
   if (output.write) write(std::move(*output.write));

@@ -42,6 +42,11 @@ class Machines {
   // The newest that it tells its peers it speaks, to play an earlier release.
   void set_wire_version(ValidatorId id, uint32_t version) { machines_[id].wire_version = version; }
 
+  // For its next start. The network here has no handshakes, so nothing refuses the certificate.
+  void set_certificate_expiry(ValidatorId id, std::chrono::sys_seconds expiry) {
+    machines_[id].certificate_expiry = expiry;
+  }
+
   Policy& policy() { return policy_; }  // For every later start.
 
   // Of those that think they lead, the one in the highest term.
@@ -71,6 +76,7 @@ class Machines {
     std::unique_ptr<Node> node;
     ledger::SharedSet validators;  // A joiner keeps this beside its keys.
     std::optional<uint32_t> wire_version;
+    std::chrono::sys_seconds certificate_expiry;
   };
 
   std::shared_ptr<const ledger::Genesis> genesis_;
