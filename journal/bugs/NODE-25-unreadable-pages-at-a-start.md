@@ -8,4 +8,4 @@
 
 **Fix.** That of [DISK-3](DISK-3-a-failed-read-during-a-sync.md). With no other change, the tester's script no longer showed the bug.
 
-**Test.** `test_a_member_that_can_read_only_the_first_block_takes_a_copy` in `unreadable_stores_test.py` has the tester's case. It was written after the fix, and was not run on the code before it.
+**Test.** `test_a_member_that_can_read_only_the_first_block_takes_a_copy` in `unreadable_stores_test.py` has the tester's case. It also needs the fix of [NODE-22](NODE-22-an-empty-store-over-a-kept-one.md), and was not run on the code before DISK-3's.
