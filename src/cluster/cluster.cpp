@@ -146,9 +146,8 @@ std::optional<int> Cluster::pid_of(Part part) const {
 }
 
 status::Survey Cluster::survey() const {
-  const auto tls = discovery::trust_members(*layout_.validators(), discovery::Expired::admitted);
   return status::take_survey(layout_.validators(), layout_.addresses().validators,
-                             tls.value_or(layout_.validator_tls()));
+                             layout_.validator_tls());
 }
 
 Result<Part> Cluster::leader(std::chrono::seconds limit) const {

@@ -81,8 +81,9 @@ Result<status::Survey> survey_present_validators(const Layout& layout) {
   const std::vector<net::Address>& addresses = layout.addresses().validators;
   const ledger::SharedSet set =
       discovery::ask_for_updates(layout.validators(), cluster::member_addresses(layout));
-  return discovery::trust_members(*set).map(
-      [&](const net::Tls& tls) { return status::take_survey(set, addresses, tls); });
+  return discovery::trust_members(*set, discovery::Expired::admitted).map([&](const net::Tls& tls) {
+    return status::take_survey(set, addresses, tls);
+  });
 }
 
 Result<> show(const Cluster& cluster, bool json) {
