@@ -13,8 +13,8 @@ class Archive {
  public:
   static constexpr uint64_t kSegmentBytes = 256 << 20;
 
-  // Reads only the list of files and the last index, which it makes durable. `disk` must outlive
-  // it.
+  // Reads only the list of files and the end of the last index, which it makes durable. `disk`
+  // must outlive it.
   static Result<std::unique_ptr<Archive>> open(FileSystem& disk,
                                                uint64_t segment_bytes = kSegmentBytes);
 

@@ -9,22 +9,6 @@ namespace {
 
 constexpr uint8_t kIndexVersion = 1;
 constexpr size_t kEntryBytes = 37;  // A version, a slot and a checksum.
-constexpr size_t kSmallestSectorBytes = 512;
-
-// Zeros stand for the sectors that cannot be read.
-Result<Bytes> read_around_bad_sectors(FileSystem& disk, const std::string& name) {
-  const auto file = disk.open(name, Open::read);
-  PLEDGER_TRY(file);
-  const auto size = (*file)->size();
-  PLEDGER_TRY(size);
-  Bytes bytes(*size);
-  for (size_t at = 0; at < bytes.size(); at += kSmallestSectorBytes) {
-    const auto sector = (*file)->read(at, std::min(kSmallestSectorBytes, bytes.size() - at));
-    if (!sector && sector.error().code != kDamaged) return fail(sector.error());
-    if (sector) std::ranges::copy(*sector, bytes.data() + at);
-  }
-  return bytes;
-}
 
 Bytes entries_of(ledger::SealNumber first, std::span<const SealSlot> slots) {
   Bytes entries;
@@ -41,22 +25,25 @@ ArchiveIndex::ArchiveIndex(FileSystem& disk, ledger::SealNumber segment)
     : disk_(disk), segment_(segment), name_(numbered_name(kIndexPrefix, segment)) {}
 
 // Bad entries at the end are torn writes. Any before a good one are damage, which reading finds.
+// One that cannot be read counts, since it may be good, and room is made for an entry only once its
+// seal is durable. A torn one that counted for that reason goes on counting once its seal is
+// mended.
 Result<size_t> ArchiveIndex::recover() const {
   // A kill or a failed sync may have left some entries only in the kernel's memory.
-  if (!disk_.is_view()) PLEDGER_TRY(disk_.open(name_, Open::update));
-  auto entries = read_whole(disk_, name_);
-  const bool has_bad_sector = !entries && entries.error().code == kDamaged;
-  if (has_bad_sector) entries = read_around_bad_sectors(disk_, name_);
-  PLEDGER_TRY(entries);
-  const auto is_whole = [&](size_t at) {
-    const ByteView entry = ByteView(*entries).subspan(at * kEntryBytes, kEntryBytes);
-    return without_checksum(entry, segment_ + at).has_value();
-  };
-  size_t count = entries->size() / kEntryBytes;
-  while (count > 0 && !is_whole(count - 1)) --count;
-  if (disk_.is_view()) return count;
-  entries->resize(count * kEntryBytes);
-  PLEDGER_TRY(has_bad_sector ? replace_whole(disk_, name_, *entries) : disk_.sync_names());
+  const auto file = disk_.open(name_, disk_.is_view() ? Open::read : Open::update);
+  PLEDGER_TRY(file);
+  const auto size = (*file)->size();
+  PLEDGER_TRY(size);
+  size_t count = *size / kEntryBytes;
+  for (; count > 0; --count) {
+    const ledger::SealNumber number = segment_ + count - 1;
+    const auto entry = (*file)->read((count - 1) * kEntryBytes, kEntryBytes);
+    if (entry && without_checksum(*entry, number)) break;
+    if (disk_.open(numbered_name(kRepairPrefix, number), Open::read)) break;
+    if (!entry && entry.error().code != kDamaged) return fail(entry.error());
+    if (!entry) break;
+  }
+  if (!disk_.is_view()) PLEDGER_TRY(disk_.sync_names());
   return count;
 }
 

@@ -18,6 +18,7 @@ inline constexpr const char* kSealsPrefix = "seals-";
 inline constexpr const char* kIndexPrefix = "index-";
 inline constexpr const char* kRepairPrefix = "repair-";
 inline constexpr const char* kRunPrefix = "spent-";
+inline constexpr const char* kKeptCheckpointPrefix = "kept-checkpoint-";
 inline constexpr const char* kSegmentPrefix = "segment-";
 inline constexpr const char* kShardPrefix = "shard-";
 inline constexpr const char* kShardDraftPrefix = "draft-shard-";

@@ -1,7 +1,5 @@
 #include "store/nullifier_checkpoint.h"
 
-#include "store/names.h"
-
 namespace pledger::store {
 namespace {
 
@@ -9,12 +7,12 @@ constexpr uint8_t kCheckpointVersion = 2;
 
 }  // namespace
 
-Result<NullifierCheckpoint> NullifierCheckpoint::load(FileSystem& disk) {
-  const auto version = read_range(disk, kCheckpointName, 0, sizeof kCheckpointVersion);
+Result<NullifierCheckpoint> NullifierCheckpoint::load(FileSystem& disk, const std::string& name) {
+  const auto version = read_range(disk, name, 0, sizeof kCheckpointVersion);
   PLEDGER_TRY(version);
   if (version->front() < kCheckpointVersion)
     return fail(kNotFound, "the checkpoint is of an older version");
-  return load_checked<NullifierCheckpoint>(disk, kCheckpointName, kCheckpointVersion);
+  return load_checked<NullifierCheckpoint>(disk, name, kCheckpointVersion);
 }
 
 Result<> NullifierCheckpoint::save(FileSystem& disk) const {

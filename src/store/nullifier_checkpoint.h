@@ -1,6 +1,7 @@
 // What the nullifier store and its import share: their sizes, and the file that lists the runs.
 #pragma once
 
+#include "store/names.h"
 #include "store/run.h"
 
 namespace pledger::store {
@@ -19,7 +20,8 @@ struct NullifierCheckpoint {
   Bytes state;  // The ledger's, as of the same seal.
 
   // One of version 1 is kNotFound, so that the set is built again from the seals.
-  static Result<NullifierCheckpoint> load(FileSystem& disk);
+  static Result<NullifierCheckpoint> load(FileSystem& disk,
+                                          const std::string& name = kCheckpointName);
   // Makes the runs' names durable first.
   Result<> save(FileSystem& disk) const;
 };

@@ -1,11 +1,10 @@
 #include "store/nullifier_store.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
 #include "base/check.h"
 #include "crypto/random.h"
+#include "store/kept_checkpoints.h"
 #include "store/names.h"
 #include "store/nullifier_transfer.h"
 
@@ -18,6 +17,11 @@ constexpr size_t kMaxUnsavedRuns = 12;
 // Far enough ahead to hide a miss in the cache, and near enough to be there still.
 constexpr size_t kPrefetchAhead = 8;
 
+Result<> check_runs(FileSystem& disk, const RunTree& tree) {
+  for (const auto& run : tree.runs()) PLEDGER_TRY(run->read_entries(disk));
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<NullifierStore>> NullifierStore::open(FileSystem& disk,
@@ -25,23 +29,34 @@ Result<std::unique_ptr<NullifierStore>> NullifierStore::open(FileSystem& disk,
   std::unique_ptr<NullifierStore> store(new NullifierStore(disk, sizes));
   if (const auto loaded = store->load(); !loaded) {
     if (!is_lost(loaded.error())) return fail(loaded.error());
-    PLEDGER_TRY(erase(disk));
+    PLEDGER_TRY(set_checkpoint_aside(disk));
     store->hashes_ = RecentHashes(crypto::random<HashKey>());
     store->adopt(RunTree({}, sizes.filter_budget_bytes));
   }
+  const auto first_free = first_free_run(disk);
+  PLEDGER_TRY(first_free);
+  store->next_run_ = std::max(store->next_run_, *first_free);
   PLEDGER_TRY(store->remove_unlisted_runs());
   if (disk.open(kSuspectRunsName, Open::read)) PLEDGER_TRY(disk.remove(kSuspectRunsName));
   return store;
 }
 
-Result<> NullifierStore::erase(FileSystem& disk) { return disk.remove(kCheckpointName); }
+// One run at a time, since a store that is open may have all the memory that filters are allowed.
+Result<> NullifierStore::check(FileSystem& disk, const NullifierCheckpoint& checkpoint) {
+  for (const RunLabel& label : checkpoint.runs) {
+    const auto tree = RunTree::load(disk, {label}, SIZE_MAX);
+    PLEDGER_TRY(tree);
+    PLEDGER_TRY(check_runs(disk, *tree));
+  }
+  return {};
+}
 
 Result<> NullifierStore::load() {
   auto file = NullifierCheckpoint::load(disk_);
   PLEDGER_TRY(file);
   auto tree = RunTree::load(disk_, file->runs, sizes_.filter_budget_bytes);
   PLEDGER_TRY(tree);
-  if (disk_.open(kSuspectRunsName, Open::read)) PLEDGER_TRY(check_runs(*tree));
+  if (disk_.open(kSuspectRunsName, Open::read)) PLEDGER_TRY(check_runs(disk_, *tree));
   for (const RunLabel& label : file->runs) next_run_ = std::max(next_run_, label.number + 1);
   hashes_ = RecentHashes(file->key);
   saved_state_ = std::move(file->state);
@@ -52,12 +67,7 @@ Result<> NullifierStore::load() {
 Result<> NullifierStore::check_up_to(uint64_t most_entries) {
   uint64_t entries = 0;
   for (const RunLabel& label : tree_->labels()) entries += label.entries;
-  return entries <= most_entries ? check_runs(*tree_) : Result<>{};
-}
-
-Result<> NullifierStore::check_runs(const RunTree& tree) {
-  for (const auto& run : tree.runs()) PLEDGER_TRY(run->read_entries(disk_));
-  return {};
+  return entries <= most_entries ? check_runs(disk_, *tree_) : Result<>{};
 }
 
 void NullifierStore::adopt(RunTree tree) {
@@ -74,17 +84,12 @@ std::shared_ptr<const RunTree> NullifierStore::shared_tree() const {
 }
 
 Result<> NullifierStore::remove_unlisted_runs() {
-  auto numbers = list_numbers(disk_, kRunPrefix);
-  PLEDGER_TRY(numbers);
-  absl::flat_hash_set<uint64_t> listed;
-  for (const RunLabel& label : tree_->labels()) listed.insert(label.number);
-  std::erase_if(*numbers, [&](uint64_t number) { return listed.contains(number); });
-  // Or a crash could bring back an older checkpoint, which needs them.
-  if (!numbers->empty()) PLEDGER_TRY(disk_.sync_names());
-  for (const uint64_t number : *numbers) {
-    PLEDGER_TRY(disk_.remove(numbered_name(kRunPrefix, number)));
-  }
-  return {};
+  return remove_other_runs(disk_, tree_->labels());
+}
+
+Result<> NullifierStore::remove_kept() {
+  PLEDGER_TRY(remove_all(disk_, kKeptCheckpointPrefix));
+  return remove_unlisted_runs();
 }
 
 void NullifierStore::foresee(std::span<const ledger::Nullifier> nullifiers) {

@@ -25,11 +25,12 @@ class NullifierStore final : public ledger::SpentSet {
   // Freezing this many at once writes deep runs directly, which halves what a bulk load writes.
   static constexpr size_t kBulkEntries = 15 * kRunEntries;
 
-  // Starts empty if the checkpoint, a run or a filter is missing or damaged, or of version 1.
+  // Starts empty if the checkpoint, a run or a filter is missing or damaged, or of version 1. The
+  // checkpoint is then set aside.
   static Result<std::unique_ptr<NullifierStore>> open(FileSystem& disk,
                                                       const NullifierSizes& sizes = {});
-  // Makes the next `open` start empty.
-  static Result<> erase(FileSystem& disk);
+  // Reads every run and filter that the checkpoint lists, and changes nothing.
+  static Result<> check(FileSystem& disk, const NullifierCheckpoint& checkpoint);
 
   // Reads every run, unless they have more entries than this.
   Result<> check_up_to(uint64_t most_entries);
@@ -62,6 +63,8 @@ class NullifierStore final : public ledger::SpentSet {
   bool overloaded() const;
   // Saves what is frozen, calling `before_saving` first, or else does one merge.
   Result<> maintain(const std::function<Result<>()>& before_saving = {});
+  // Removes the checkpoints that were set aside, and their runs. Not while `maintain` runs.
+  Result<> remove_kept();
 
  private:
   struct Frozen {
@@ -80,7 +83,6 @@ class NullifierStore final : public ledger::SpentSet {
       : disk_(disk), sizes_(sizes), active_(room_for(sizes.run_entries)) {}
   static size_t room_for(size_t entries) { return entries + entries / 8; }
   Result<> load();
-  Result<> check_runs(const RunTree& tree);
   Result<> remove_unlisted_runs();
   Result<> save_frozen();
   Result<> merge(const RunTree::Merge& due);

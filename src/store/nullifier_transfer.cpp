@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "store/kept_checkpoints.h"
 #include "store/names.h"
 
 namespace pledger::store {
@@ -70,8 +71,12 @@ Result<NullifierImport> NullifierImport::begin(FileSystem& disk, const ledger::S
   PLEDGER_TRY(range_of_portion(0, portion_count));
   // The checkpoint goes first, and for good, since the new runs reuse the names that it lists.
   PLEDGER_TRY(remove_all(disk, kCheckpointName));
-  PLEDGER_TRY(remove_all(disk, kRunPrefix));
-  return NullifierImport(disk, expected, portion_count, sizes);
+  PLEDGER_TRY(remove_other_runs(disk, {}));
+  return first_free_run(disk).map([&](uint64_t first_run) {
+    NullifierImport import(disk, expected, portion_count, sizes);
+    import.next_run_ = first_run;
+    return import;
+  });
 }
 
 Result<> NullifierImport::add(ByteView bytes) {
@@ -94,7 +99,7 @@ Result<> NullifierImport::write_run() {
   if (!entries_.empty()) {
     const bool with_filter =
         filter_blocks_for(entries_.size()) * sizeof(FilterBlock) <= filter_room_bytes_;
-    const auto run = Run::write(*disk_, checkpoint_.runs.size() + 1, range_, entries_, with_filter);
+    const auto run = Run::write(*disk_, next_run_++, range_, entries_, with_filter);
     PLEDGER_TRY(run);
     checkpoint_.runs.push_back(run->label());
     filter_room_bytes_ -= filter_bytes(run->label());

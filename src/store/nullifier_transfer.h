@@ -21,7 +21,7 @@ Result<Bytes> read_portion(FileSystem& disk, const HashKey& key, const RunTree::
 // there is empty. After any error, begin again.
 class NullifierImport {
  public:
-  // Erases the disk's set.
+  // Erases the set that is in use, which must be older than the new one. Kept ones stay.
   static Result<NullifierImport> begin(FileSystem& disk, const ledger::SpentHash& expected,
                                        uint32_t portion_count, const NullifierSizes& sizes = {});
 
@@ -40,6 +40,7 @@ class NullifierImport {
   ledger::SpentHash received_;
   uint32_t portion_count_;
   uint32_t next_portion_ = 0;
+  uint64_t next_run_ = 1;
   size_t filter_room_bytes_;
   HashRange range_;  // Of the run that is being gathered.
   std::vector<Bytes> packed_;

@@ -1,8 +1,11 @@
 #include "store/stored_ledger.h"
 
-#include "ledger/recent_keys.h"
+#include <algorithm>
+#include <ranges>
 
 #include "base/check.h"
+#include "ledger/recent_keys.h"
+#include "store/kept_checkpoints.h"
 #include "store/snapshot.h"
 
 namespace pledger::store {
@@ -16,6 +19,14 @@ struct SavedState {
   ledger::Checkpoint checkpoint;
 };
 
+tl::unexpected<Error> wrong_ledger() {
+  return fail("wrong_ledger", "this folder holds another ledger's seals");
+}
+
+bool has_request_keys(const Archive& archive, ledger::SealNumber number) {
+  return archive.read(number, ledger::Part::scan) && archive.read(number, ledger::Part::evidence);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<StoredLedger>> StoredLedger::open(FileSystem& disk,
@@ -26,13 +37,63 @@ Result<std::unique_ptr<StoredLedger>> StoredLedger::open(FileSystem& disk,
   auto archive = Archive::open(disk, sizes.segment_bytes);
   PLEDGER_TRY(archive);
   stored->archive_ = std::move(*archive);
+  PLEDGER_TRY(stored->take_back_kept());
   auto restored = stored->restore();
   if (!restored && restored.error().code == kDamaged) {
-    PLEDGER_TRY(NullifierStore::erase(disk));
+    PLEDGER_TRY(set_checkpoint_aside(disk));
     restored = stored->restore();
   }
   PLEDGER_TRY(restored);
   return stored;
+}
+
+Result<ledger::SealNumber> StoredLedger::seal_of(const NullifierCheckpoint& checkpoint) const {
+  const auto saved = decode<SavedState>(checkpoint.state);
+  PLEDGER_TRY(saved);
+  if (saved->id != id_) return wrong_ledger();
+  return saved->checkpoint.header.number;
+}
+
+// The newest from which the ledger could start with nothing to mend.
+std::optional<uint64_t> StoredLedger::usable_kept_after(ledger::SealNumber seal) const {
+  std::optional<uint64_t> newest;
+  for (const uint64_t number :
+       list_numbers(disk_, kKeptCheckpointPrefix).value_or(std::vector<uint64_t>{})) {
+    const auto kept = load_kept_checkpoint(disk_, number);
+    const ledger::SealNumber last = kept ? seal_of(*kept).value_or(0) : 0;
+    if (last <= seal) continue;
+    const auto recent = std::views::iota(ledger::RecentKeys::first_kept(last), last + 1);
+    if (std::ranges::all_of(recent, [&](auto one) { return has_request_keys(*archive_, one); }) &&
+        NullifierStore::check(disk_, *kept)) {
+      newest = number;
+      seal = last;
+    }
+  }
+  return newest;
+}
+
+Result<> StoredLedger::take_back_kept() {
+  const auto in_use = NullifierCheckpoint::load(disk_);
+  if (!in_use && !is_lost(in_use.error())) return fail(in_use.error());
+  const auto seal = in_use && !in_use->state.empty() ? seal_of(*in_use) : 0;
+  PLEDGER_TRY(seal);
+  const std::optional<uint64_t> kept = usable_kept_after(*seal);
+  if (!kept) return {};
+  if (!in_use) PLEDGER_TRY(set_checkpoint_aside(disk_));  // It may be newer still.
+  return take_checkpoint_back(disk_, *kept);
+}
+
+Result<> StoredLedger::remove_kept_if_replaced() {
+  if (replaces_kept_ == 0 || saved_seal_ < replaces_kept_) return {};
+  return nullifiers_->remove_kept().map([&] { replaces_kept_ = 0; });
+}
+
+bool StoredLedger::can_pass(ledger::SealNumber head) const {
+  if (!damaged_recent_seals_.empty()) {
+    return std::ranges::all_of(damaged_recent_seals_,
+                               [&](auto number) { return has_request_keys(*archive_, number); });
+  }
+  return archive_->read(head + 1) || usable_kept_after(head);
 }
 
 Result<> StoredLedger::restore() {
@@ -46,7 +107,7 @@ Result<> StoredLedger::restore() {
   if (!nullifiers_->saved_state().empty()) {
     auto saved = decode<SavedState>(nullifiers_->saved_state());
     PLEDGER_TRY(saved);
-    if (saved->id != id_) return fail("wrong_ledger", "this folder holds another ledger's seals");
+    if (saved->id != id_) return wrong_ledger();
     if (const ledger::SealHeader& saved_head = saved->checkpoint.header;
         saved_head.number > archive_->last()) {
       has_lost_filler_ = saved_head.number > 1 && saved_head.closed_at.index == 0;
@@ -59,6 +120,11 @@ Result<> StoredLedger::restore() {
   new_snapshot_.reset();
   snapshot_end_ =
       snapshot().map([](const auto& one) { return one.checkpoint.header.end; }).value_or(0);
+  const auto kept = disk_.list(kKeptCheckpointPrefix);
+  PLEDGER_TRY(kept);
+  // Their own seals may be unreadable, but no checkpoint is saved before its seals are.
+  replaces_kept_ = kept->empty() ? 0 : std::max<ledger::SealNumber>(archive_->last(), 1);
+  PLEDGER_TRY(remove_kept_if_replaced());
   PLEDGER_TRY(absorb_tail());
   return recall_request_keys();
 }
@@ -107,7 +173,8 @@ void StoredLedger::cut_checkpoint_if_due() {
   if (auto snapshot = ledger_->take_snapshot()) {
     new_snapshot_ = std::make_shared<const ledger::Snapshot>(std::move(*snapshot));
   }
-  const bool due = new_snapshot_ ||
+  const ledger::SealNumber replaces_kept = replaces_kept_;
+  const bool due = new_snapshot_ || (cut_.seal < replaces_kept && head >= replaces_kept) ||
                    nullifiers_->added_since_freeze() >= sizes_.checkpoint_nullifiers ||
                    head - cut_.seal >= sizes_.checkpoint_seals;
   if (due && !nullifiers_->has_frozen() && is_all_archived()) cut_checkpoint();
@@ -132,10 +199,19 @@ Result<ledger::Snapshot> StoredLedger::snapshot() const {
   auto snapshot = load_snapshot(disk_);
   // Unless a new one has been saved meanwhile.
   if (!snapshot && is_lost(snapshot.error())) snapshot_end_.compare_exchange_strong(offered, 0);
+  if (!snapshot && snapshot.error().code != kNotFound) is_snapshot_unread_ = true;
   if (snapshot && snapshot->checkpoint.header.number > saved_seal_) {
     return fail(kNotFound, "the snapshot's nullifiers are not saved yet");
   }
   return snapshot;
+}
+
+void StoredLedger::retry_snapshot() const {
+  if (!is_snapshot_unread_.exchange(false)) return;
+  ledger::Position none = 0;
+  if (const auto found = snapshot()) {
+    snapshot_end_.compare_exchange_strong(none, found->checkpoint.header.end);
+  }
 }
 
 bool StoredLedger::needs_maintenance() const { return nullifiers_->needs_maintenance(); }
@@ -154,7 +230,7 @@ Result<> StoredLedger::maintain() {
   if (!saving) return {};
   saved_seal_ = saving->seal;
   if (saving->snapshot) snapshot_end_ = saving->snapshot->checkpoint.header.end;
-  return {};
+  return remove_kept_if_replaced();
 }
 
 Result<> StoredLedger::save() {

@@ -22,8 +22,9 @@ struct Sizes {
 class StoredLedger {
  public:
   // Loads the checkpoint and absorbs the seals after it, from the first if the checkpoint or the
-  // nullifiers are damaged. It stops before a damaged seal, so the head may be below
-  // archive().last(): go on from the head. On an empty disk the head is 0: `found`, then `keep`.
+  // nullifiers are damaged. A checkpoint that was set aside is taken back if it is newer and can be
+  // used. It stops before a damaged seal, so the head may be below archive().last(): go on from the
+  // head. On an empty disk the head is 0: `found`, then `keep`.
   static Result<std::unique_ptr<StoredLedger>> open(
       FileSystem& disk, const ledger::LedgerId& id, const Sizes& sizes = {},
       ledger::FillerRule filler = ledger::FillerRule::refused);
@@ -59,12 +60,15 @@ class StoredLedger {
   // memory.
   bool overloaded() const;
 
-  // These three may be called from any thread.
+  // These five may be called from any thread.
   // No restart needs the seals up to this one.
   ledger::SealNumber unneeded_through() const { return ledger::before_window(saved_seal_); }
   // The newest whose nullifiers are all saved, so that they can be exported.
   Result<ledger::Snapshot> snapshot() const;
   ledger::Position snapshot_end() const { return snapshot_end_; }  // 0 if none can be read.
+  void retry_snapshot() const;  // Offers it again if it could not be read, and now can be.
+  // Whether opening again would get past this head, since something can now be read. It is slow.
+  bool can_pass(ledger::SealNumber head) const;
 
   // What a NullifierImport must finish with, for `open` to start from this checkpoint.
   static Bytes state_of(const ledger::LedgerId& id, const ledger::Checkpoint& checkpoint);
@@ -83,6 +87,10 @@ class StoredLedger {
   StoredLedger(FileSystem& disk, const ledger::LedgerId& id, const Sizes& sizes,
                ledger::FillerRule filler)
       : disk_(disk), id_(id), sizes_(sizes), filler_(filler) {}
+  Result<ledger::SealNumber> seal_of(const NullifierCheckpoint& checkpoint) const;
+  std::optional<uint64_t> usable_kept_after(ledger::SealNumber seal) const;
+  Result<> take_back_kept();
+  Result<> remove_kept_if_replaced();
   Result<> restore();
   Result<> absorb_tail();
   Result<> recall_request_keys();
@@ -102,7 +110,10 @@ class StoredLedger {
   bool has_lost_filler_ = false;
   Cut cut_;  // The last. It changes only while the nullifiers have nothing frozen.
   std::atomic<ledger::SealNumber> saved_seal_ = 0;
+  // A checkpoint from this seal on replaces all that are kept. 0 if none is.
+  std::atomic<ledger::SealNumber> replaces_kept_ = 0;
   mutable std::atomic<ledger::Position> snapshot_end_ = 0;
+  mutable std::atomic<bool> is_snapshot_unread_ = false;
 };
 
 }  // namespace pledger::store

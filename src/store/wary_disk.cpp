@@ -31,19 +31,12 @@ class WaryFile final : public File {
   std::string name_;
 };
 
-// Old seals are dropped from the front, each segment's index first.
-bool has_first_seal(FileSystem& disk) {
-  return disk.open(numbered_name(kIndexPrefix, 1), Open::read).has_value();
-}
-
 }  // namespace
 
 bool WaryDisk::doubts(std::string_view name) const {
   const Doubt doubt = doubt_;
   if (doubt != Doubt::promises) return doubt == Doubt::all;
-  // Only a replay of every seal makes these again.
-  if (name == kCheckpointName || name.starts_with(kRunPrefix)) return !has_first_seal(disk_);
-  return name == kIdentityName || name.starts_with(kLogPrefix) || name.starts_with(kIndexPrefix);
+  return name == kIdentityName || name.starts_with(kLogPrefix);
 }
 
 Result<std::unique_ptr<File>> WaryDisk::open(const std::string& name, Open mode) {

@@ -13,7 +13,7 @@ inline constexpr const char* kUnreadable = "unreadable";  // For now. Nothing ha
 // The files that do not count as damaged when they cannot be read.
 enum class Doubt : uint8_t {
   all,
-  promises,  // Those that the disk alone cannot make again, and the node cannot start without.
+  promises,  // Those whose loss makes the disk blank. Any other is used again once it reads.
   none,
 };
 

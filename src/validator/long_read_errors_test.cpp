@@ -1,7 +1,12 @@
-// Read errors that outlast the longest doubt.
+// Read errors that outlast a validator's doubt, so that it starts without what it cannot read.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+#include <random>
+
 #include "store/names.h"
+#include "testing/seeds.h"
 #include "validator/testing/coded_story.h"
 
 namespace pledger::validator::testing {
@@ -9,11 +14,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
-void fail_reads_everywhere(Story& story, const char* prefix, Duration span) {
+void restart(Story& story, ValidatorId id) {
+  if (story.cluster.is_up(id)) story.cluster.kill(id);
+  story.cluster.start(id);
+}
+
+void fail_reads_everywhere(Story& story, const char* prefix, Duration span, Duration gap = {}) {
   for (ValidatorId id = 0; id < story.cluster.size(); ++id) {
-    story.cluster.kill(id);
     story.cluster.disk(id).fail_reads(prefix);
-    story.cluster.start(id);
+    restart(story, id);
+    if (gap > 0s) story.loop.run_for(gap);
   }
   story.loop.run_for(span);
   for (ValidatorId id = 0; id < story.cluster.size(); ++id) story.cluster.disk(id).fail_reads({});
@@ -40,6 +50,127 @@ TEST(LongReadErrors, ALedgerKeepsTheSealsOfItsNewestIndex) {
   ASSERT_TRUE(story.fill_seals(0, 20));
   fail_reads_everywhere(story, store::kIndexPrefix, 130s);
   EXPECT_TRUE(commits_again(story));
+}
+
+TEST(LongReadErrors, UnreadableSealsAndANewDiskCostNobodyTheCheckpoint) {
+  CodedStory story;
+  ASSERT_TRUE(story.grow_old());
+  story.wipe(6);
+  fail_reads_everywhere(story, store::kSealsPrefix, 150s);
+  EXPECT_TRUE(commits_again(story));
+}
+
+TEST(LongReadErrors, AnIndexThatEachStartsWithoutInTurnIsUsedAgain) {
+  Policy policy = tiny_policy();
+  policy.sizes.segment_bytes = 1 << 20;
+  Story story(5, 2, policy);
+  ASSERT_TRUE(story.fill_seals(0, 20) && story.settle());
+  for (ValidatorId id = 0; id < 5; ++id) story.cluster.disk(id).fail_reads(store::kIndexPrefix);
+  fail_reads_everywhere(story, store::kIndexPrefix, 5s, 15s);
+  EXPECT_TRUE(commits_again(story));
+}
+
+TEST(LongReadErrors, ALoneValidatorGoesOnWithNoRestart) {
+  for (const char* prefix : {store::kSealsPrefix, store::kIndexPrefix}) {
+    Story story(1, 1);
+    ASSERT_TRUE(story.fill_seals(0, 20));
+    fail_reads_everywhere(story, prefix, 130s);
+    EXPECT_TRUE(commits_again(story)) << prefix;
+  }
+}
+
+// Storms of read errors that harm no byte.
+class ReadStorm {
+ public:
+  ReadStorm(Story& story, uint64_t seed) : story_(story), random_(seed) {}
+
+  void run() {
+    std::vector<ValidatorId> order(story_.cluster.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::shuffle(order, random_);
+    if (const uint64_t odd_one = below(3); odd_one > 0) {
+      story_.cluster.kill(order[0]);
+      ASSERT_TRUE(story_.settle() && story_.fill_seals(order[1], 12));
+      if (odd_one == 2) story_.cluster.disk(order[0]) = {};
+    }
+    for (uint64_t waves = 1 + below(2); waves > 0; --waves) wave(order);
+    for (const ValidatorId id : order) {
+      story_.cluster.disk(id).fail_reads({});
+      if (!story_.cluster.is_up(id)) story_.cluster.start(id);
+    }
+  }
+
+ private:
+  uint64_t below(uint64_t limit) { return random_() % limit; }
+  template <class Item>
+  Item one_of(std::initializer_list<Item> items) {
+    return items.begin()[below(items.size())];
+  }
+
+  std::string any_files() {
+    return one_of<const char*>({store::kSealsPrefix, store::kSealsPrefix, store::kIndexPrefix,
+                                store::kIndexPrefix, store::kRunPrefix, store::kRunPrefix,
+                                store::kCheckpointName, store::kLogPrefix, store::kIdentityName,
+                                store::kShardPrefix, store::kSegmentPrefix, "s", ""});
+  }
+
+  void wave(std::vector<ValidatorId> order) {
+    const std::string shared = any_files();
+    const bool is_shared = below(4) > 0;
+    for (const ValidatorId id : order) {
+      if (is_shared || below(4) > 0) {
+        story_.cluster.disk(id).fail_reads(is_shared ? shared : any_files());
+      }
+    }
+    std::ranges::shuffle(order, random_);
+    const Duration gap = one_of<Duration>({0s, 0s, 2s, 7s, 15s});
+    for (const ValidatorId id : order) {
+      if (below(8) > 0) restart(story_, id);
+      story_.loop.run_for(gap);
+      if (gap > 0s && story_.cluster.is_up(id)) story_.call(id, story_.transaction());
+    }
+    story_.loop.run_for(one_of<Duration>({1s, 20s, 140s, 140s}));
+  }
+
+  Story& story_;
+  std::mt19937_64 random_;
+};
+
+void expect_commits_after_storm(Story& story, uint64_t seed, const ledger::Transaction& first,
+                                const protocol::Reply& reply) {
+  SCOPED_TRACE(fmt::format("seed {}", seed));
+  ASSERT_TRUE(is_committed(reply));
+  ASSERT_NO_FATAL_FAILURE(ReadStorm(story, seed).run());
+  ASSERT_TRUE(commits_again(story));
+  for (ValidatorId id = 0; id < story.cluster.size(); ++id) {
+    EXPECT_EQ(story.call(id, first).receipt, reply.receipt);
+  }
+  story.loop.run_for(1s);
+  for (ValidatorId id = 0; id < story.cluster.size(); ++id) {
+    EXPECT_TRUE(story.cluster.disk(id).list("kept-")->empty());
+  }
+}
+
+TEST(LongReadErrors, AnyStormIsFollowedByCommits) {
+  for (const uint64_t seed : pledger::testing::test_seeds(12)) {
+    Policy policy = tiny_policy();
+    if (seed % 4 < 2) policy.sizes.segment_bytes = 1 << 20;
+    Story story(3 + seed % 3, 2, policy);
+    const ledger::Transaction first = story.transaction();
+    const protocol::Reply reply = story.call(0, first);
+    ASSERT_TRUE(story.fill_seals(0, 20 + seed % 7));
+    expect_commits_after_storm(story, seed, first, reply);
+  }
+}
+
+TEST(LongReadErrors, AnyStormIsFollowedByCommitsWithCodedHistory) {
+  for (const uint64_t seed : pledger::testing::test_seeds(6)) {
+    CodedStory story;
+    const ledger::Transaction first = story.transaction();
+    const protocol::Reply reply = story.call(0, first);
+    ASSERT_TRUE(story.grow_old());
+    expect_commits_after_storm(story, seed, first, reply);
+  }
 }
 
 }  // namespace

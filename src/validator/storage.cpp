@@ -10,10 +10,11 @@ namespace {
 
 // Whatever else an operator keeps in the folder is not this program's to erase. Shards and their
 // descriptions stay too: each is checked against the agreed hash before it counts.
-constexpr std::array kLedgerFiles{
-    store::kNewestLogPrefix, store::kLogPrefix,   store::kSparePrefix,
-    store::kCheckpointName,  store::kRunPrefix,   store::kRepairPrefix,
-    store::kIndexPrefix,     store::kSealsPrefix, store::kSnapshotName};
+constexpr std::array kLedgerFiles{store::kNewestLogPrefix, store::kLogPrefix,
+                                  store::kSparePrefix,     store::kKeptCheckpointPrefix,
+                                  store::kCheckpointName,  store::kRunPrefix,
+                                  store::kRepairPrefix,    store::kIndexPrefix,
+                                  store::kSealsPrefix,     store::kSnapshotName};
 
 // The tool that made a test genesis holds every key, so its many proofs would show nothing.
 Result<> verify_proofs(const ledger::Genesis& genesis, const proof::Verifier& verifier) {

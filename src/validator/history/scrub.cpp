@@ -142,7 +142,10 @@ RunScrub::RunScrub(Context& context, std::shared_ptr<store::StoredLedger> stored
 void RunScrub::step() {
   offload(
       context_.threads.readers, context_.threads.loop,
-      [stored = stored_, turn = turn_++] { return stored->nullifiers().scrub(turn); },
+      [stored = stored_, turn = turn_++] {
+        stored->retry_snapshot();
+        return stored->nullifiers().scrub(turn);
+      },
       lifetime_.guard([this](size_t bytes) {
         alarm_.ring_by(context_.now() + std::max(kRunGap, time_to_scrub(context_, bytes)));
       }));

@@ -5,7 +5,8 @@
 namespace pledger::validator {
 namespace {
 
-// With too few peers to be heard, only this long a fault gives up what the disk can make again.
+// With too few peers to be heard, only after this long does it start without a file that holds no
+// promise.
 constexpr Duration kLongestDoubt = 120s;
 constexpr Duration kStandingAskGap = 250ms;
 

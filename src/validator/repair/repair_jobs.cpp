@@ -1,5 +1,7 @@
 #include "validator/repair/repair_jobs.h"
 
+#include "store/kept_checkpoints.h"
+
 namespace pledger::validator {
 
 RepairJobs::RepairJobs(Context& context, const Storage& storage, const CatchUp::History& history,
@@ -10,6 +12,7 @@ RepairJobs::RepairJobs(Context& context, const Storage& storage, const CatchUp::
       events_(std::move(events)),
       awaited_seals_(stored_->damaged_recent_seals()),
       awaited_since_(context.now()),
+      look_at_(context.now() + kHistoryPatience),
       catch_up_(context,
                 {commits.replay.head(),
                  [&commits] {
@@ -37,6 +40,7 @@ std::optional<Message> RepairJobs::join(ValidatorId from, const Fragment& fragme
 }
 
 void RepairJobs::progressed(const Progress& progress) {
+  if (progress.absorbed) look_at_ = context_.now() + kHistoryPatience;
   agreement_.progressed(progress);
   catch_up_.progressed(progress);
 }
@@ -52,7 +56,26 @@ void RepairJobs::report_lost_oldest_seals() {
   }
 }
 
+// What this validator could not read may be the only copy, so it does not wait for peers alone.
+void RepairJobs::look_at_own_disk() {
+  if (awaited_seals_.empty() && catch_up_.has_whole_history()) return;
+  if (is_looking_ || context_.now() < look_at_) return;
+  is_looking_ = true;
+  const ledger::SealNumber head = commits_.replay.head().seal.number;
+  offload(
+      context_.threads.readers, context_.threads.loop,
+      [stored = stored_, head] { return stored->can_pass(head); },
+      lifetime_.guard([this, head, began = context_.now()](bool can_pass) {
+        is_looking_ = false;
+        look_at_ = context_.now() + kHistoryPatience + (context_.now() - began);
+        if (can_pass && head == commits_.replay.head().seal.number) {
+          events_.fault({store::kDamaged, "what could not be read can be read again"});
+        }
+      }));
+}
+
 void RepairJobs::tick() {
+  look_at_own_disk();
   catch_up_.tick();
   report_lost_oldest_seals();
   seal_repair_.tick();
@@ -96,7 +119,7 @@ void RepairJobs::repaired(ledger::SealNumber number) {
 void RepairJobs::give_up_awaited_seal() {
   if (context_.now() - awaited_since_ < kHistoryPatience) return;
   context_.threads.archive.run(
-      [&disk = context_.disk] { std::ignore = store::NullifierStore::erase(disk); });
+      [&disk = context_.disk] { std::ignore = store::set_checkpoint_aside(disk); });
   events_.fault({store::kDamaged, "a recent seal is damaged, and a peer lacks it too"});
 }
 

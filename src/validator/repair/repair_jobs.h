@@ -46,6 +46,7 @@ class RepairJobs {
   void repaired(ledger::SealNumber number);
   void give_up_awaited_seal();
   void report_lost_oldest_seals();
+  void look_at_own_disk();
 
   Context& context_;
   std::shared_ptr<store::StoredLedger> stored_;
@@ -55,6 +56,8 @@ class RepairJobs {
   // mended from the newest down, so that each copy is checked against the seal after it.
   std::deque<ledger::SealNumber> awaited_seals_;
   Instant awaited_since_;  // For the first of them.
+  Instant look_at_;
+  bool is_looking_ = false;
 
   CatchUp catch_up_;
   FragmentSender fragment_sender_;
@@ -63,6 +66,7 @@ class RepairJobs {
   SnapshotServer snapshot_server_;
   SealRepair seal_repair_;
   Agreement agreement_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pledger::validator
