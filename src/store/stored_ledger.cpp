@@ -126,6 +126,10 @@ Result<> StoredLedger::restore() {
   replaces_kept_ = kept->empty() ? 0 : std::max<ledger::SealNumber>(archive_->last(), 1);
   PLEDGER_TRY(remove_kept_if_replaced());
   PLEDGER_TRY(absorb_tail());
+  // So that an idle ledger frees their room too. On a full disk, `maintain` tries again.
+  if (replaces_kept_ != 0 && ledger_->head().number >= replaces_kept_) {
+    if (auto saved = save(); !saved && saved.error().code != kDiskFull) return saved;
+  }
   return recall_request_keys();
 }
 

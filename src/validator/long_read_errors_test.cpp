@@ -152,7 +152,7 @@ void expect_commits_after_storm(Story& story, uint64_t seed, const ledger::Trans
 }
 
 TEST(LongReadErrors, AnyStormIsFollowedByCommits) {
-  for (const uint64_t seed : pledger::testing::test_seeds(12)) {
+  for (const uint64_t seed : test_seeds(1, 12)) {
     Policy policy = tiny_policy();
     if (seed % 4 < 2) policy.sizes.segment_bytes = 1 << 20;
     Story story(3 + seed % 3, 2, policy);
@@ -164,7 +164,7 @@ TEST(LongReadErrors, AnyStormIsFollowedByCommits) {
 }
 
 TEST(LongReadErrors, AnyStormIsFollowedByCommitsWithCodedHistory) {
-  for (const uint64_t seed : pledger::testing::test_seeds(6)) {
+  for (const uint64_t seed : test_seeds(1, 6)) {
     CodedStory story;
     const ledger::Transaction first = story.transaction();
     const protocol::Reply reply = story.call(0, first);
