@@ -175,13 +175,22 @@ TEST_F(ArchiveTest, BeginsAgainAtTheFirstSealOnceALostOldestIndexIsMended) {
   EXPECT_EQ(open(disk)->first(), 1);
 }
 
+TEST_F(ArchiveTest, AnIndexThatCannotBeReadStillCountsItsSealsAndIsNotChanged) {
+  MemoryFileSystem disk;
+  fill_and_check(disk);
+  disk.fail_reads(kIndexPrefix);
+  EXPECT_EQ(open(disk)->last(), history_.seals.size());
+  disk.fail_reads({});
+  EXPECT_EQ(open(disk)->read(history_.seals.size()), history_.seals.back().files);
+}
+
 TEST_F(ArchiveTest, StillBeginsAtAMendedSealWhenTheOnlyIndexAfterItIsEmptied) {
   MemoryFileSystem disk;
   fill_and_check(disk);
   std::vector<std::string> indexes = disk.list(kIndexPrefix).value();
   for (size_t at = 0; at + 1 < indexes.size(); ++at) ASSERT_TRUE(disk.remove(indexes[at]));
   fill_and_check(disk);
-  disk.ruin_first_sector(indexes.back());
+  ASSERT_TRUE(disk.open(indexes.back(), Open::create));
   const auto archive = open(disk);
   EXPECT_EQ(archive->first(), 1);
   for (const auto& seal : history_.seals) ASSERT_TRUE(archive->put(seal.files));

@@ -5,7 +5,9 @@
 #include "ledger/recent_keys.h"
 #include "store/memory_file_system.h"
 #include "store/names.h"
+#include "store/nullifier_transfer.h"
 #include "store/sample_history.h"
+#include "store/snapshot.h"
 #include "testing/seeds.h"
 
 namespace pledger::store {
@@ -143,6 +145,59 @@ TEST_F(StoredLedgerTest, ACheckpointBeyondTheArchiveIsDropped) {
   EXPECT_EQ(stored->ledger().head().number, stored->archive().last());
   ASSERT_TRUE(history_.feed(*stored));
   expect_whole_history(*stored);
+}
+
+// With no first seals, as once history is coded, nothing else could give the nullifiers.
+TEST_F(StoredLedgerTest, ACheckpointThatCouldNotBeReadIsTakenBackAfterAPowerCutAtAnyWrite) {
+  const sample::History history(ledger::kWindowSeals + 20);
+  MemoryFileSystem sound;
+  ASSERT_TRUE(history.feed(*open(sound)) && open(sound)->save());
+  ASSERT_TRUE(open(sound)->archive().drop_through(15));
+  for (const char* prefix : {kCheckpointName, kRunPrefix}) {
+    for (uint64_t changes = 0; changes < 8; ++changes) {
+      MemoryFileSystem disk = sound;
+      disk.fail_reads(prefix);
+      for (const bool is_readable : {false, true}) {
+        if (is_readable) disk.fail_reads({});
+        disk.fail_after(changes);
+        if (const auto stored = StoredLedger::open(disk, history.id, sample::kTinySizes)) {
+          EXPECT_EQ((*stored)->ledger().head().number > 0, is_readable);
+        }
+        disk.cut_power(changes);
+      }
+      const auto stored = open(disk);
+      EXPECT_EQ(stored->ledger().head_hash(), history.ledger.head_hash());
+      EXPECT_EQ(submit(*stored, history.transactions[0]), (Receipt{Verdict::committed, 1}));
+      EXPECT_TRUE(disk.list(kKeptCheckpointPrefix)->empty());
+    }
+  }
+}
+
+TEST_F(StoredLedgerTest, AKeptCheckpointOutlastsAnImportAndGoesOnceOneAsNewIsSaved) {
+  MemoryFileSystem disk = full_history();
+  ASSERT_TRUE(open(disk)->save());
+  const std::vector<std::string> runs = disk.list(kRunPrefix).value();
+  disk.fail_reads("s");  // The seals and the runs.
+  EXPECT_EQ(open(disk)->ledger().head().number, 0);
+  ASSERT_TRUE(NullifierImport::begin(disk, {}, 1));
+  EXPECT_EQ(disk.list(kRunPrefix), runs);
+  disk.fail_reads(kRunPrefix);
+  expect_whole_history(*open(disk));
+  EXPECT_TRUE(disk.list(kKeptCheckpointPrefix)->empty());
+  EXPECT_GT(disk.list(kRunPrefix)->front(), runs.back());
+}
+
+TEST_F(StoredLedgerTest, ASnapshotIsOfferedAgainOnceItCanBeRead) {
+  MemoryFileSystem disk = full_history();
+  const auto stored = open(disk);
+  ASSERT_TRUE(stored->save() && save_snapshot(disk, {stored->ledger().checkpoint()}));
+  disk.fail_reads(kSnapshotName);
+  const auto reopened = open(disk);
+  reopened->retry_snapshot();
+  EXPECT_EQ(reopened->snapshot_end(), 0);
+  disk.fail_reads({});
+  reopened->retry_snapshot();
+  EXPECT_EQ(reopened->snapshot_end(), history_.ledger.head().end);
 }
 
 TEST_F(StoredLedgerTest, ARestartReadsNoSealBeforeTheWindow) {

@@ -19,14 +19,28 @@ void restart(Story& story, ValidatorId id) {
   story.cluster.start(id);
 }
 
-void fail_reads_everywhere(Story& story, const char* prefix, Duration span, Duration gap = {}) {
+// For each validator, how the names of its unreadable files start. Files made later can be read.
+using Unreadable = std::vector<std::optional<std::string>>;
+
+void fail_reads(Story& story, const Unreadable& unreadable) {
   for (ValidatorId id = 0; id < story.cluster.size(); ++id) {
-    story.cluster.disk(id).fail_reads(prefix);
+    story.cluster.disk(id).fail_reads(unreadable[id]);
+  }
+}
+
+void restart_with_read_errors(Story& story, const Unreadable& unreadable, Duration span,
+                              Duration gap = {}) {
+  fail_reads(story, unreadable);
+  for (ValidatorId id = 0; id < story.cluster.size(); ++id) {
     restart(story, id);
     if (gap > 0s) story.loop.run_for(gap);
   }
   story.loop.run_for(span);
-  for (ValidatorId id = 0; id < story.cluster.size(); ++id) story.cluster.disk(id).fail_reads({});
+  fail_reads(story, Unreadable(story.cluster.size()));
+}
+
+void fail_reads_everywhere(Story& story, const char* prefix, Duration span, Duration gap = {}) {
+  restart_with_read_errors(story, Unreadable(story.cluster.size(), prefix), span, gap);
 }
 
 bool commits_again(Story& story) { return story.settle(120s) && story.fill_seals(0, 1); }
@@ -52,11 +66,14 @@ TEST(LongReadErrors, ALedgerKeepsTheSealsOfItsNewestIndex) {
   EXPECT_TRUE(commits_again(story));
 }
 
-TEST(LongReadErrors, UnreadableSealsAndANewDiskCostNobodyTheCheckpoint) {
+TEST(LongReadErrors, UnreadableSealsAndOneThatIsBehindCostNobodyTheCheckpoint) {
   CodedStory story;
   ASSERT_TRUE(story.grow_old());
-  story.wipe(6);
-  fail_reads_everywhere(story, store::kSealsPrefix, 150s);
+  story.cluster.kill(6);
+  ASSERT_TRUE(story.settle() && story.fill_seals(0, 8));
+  Unreadable unreadable(7, store::kSealsPrefix);
+  unreadable[6].reset();
+  restart_with_read_errors(story, unreadable, 200s);
   EXPECT_TRUE(commits_again(story));
 }
 
@@ -65,7 +82,6 @@ TEST(LongReadErrors, AnIndexThatEachStartsWithoutInTurnIsUsedAgain) {
   policy.sizes.segment_bytes = 1 << 20;
   Story story(5, 2, policy);
   ASSERT_TRUE(story.fill_seals(0, 20) && story.settle());
-  for (ValidatorId id = 0; id < 5; ++id) story.cluster.disk(id).fail_reads(store::kIndexPrefix);
   fail_reads_everywhere(story, store::kIndexPrefix, 5s, 15s);
   EXPECT_TRUE(commits_again(story));
 }
@@ -88,10 +104,11 @@ class ReadStorm {
     std::vector<ValidatorId> order(story_.cluster.size());
     std::iota(order.begin(), order.end(), 0);
     std::ranges::shuffle(order, random_);
-    if (const uint64_t odd_one = below(3); odd_one > 0) {
+    if (const uint64_t odd_one = below(4); odd_one > 0) {
       story_.cluster.kill(order[0]);
-      ASSERT_TRUE(story_.settle() && story_.fill_seals(order[1], 12));
-      if (odd_one == 2) story_.cluster.disk(order[0]) = {};
+      ASSERT_TRUE(story_.settle() && story_.fill_seals(order[1], 6 + below(8)));
+      if (below(3) > 0) spared_ = order[0];
+      if (odd_one == 3) story_.cluster.disk(order[0]) = {};
     }
     for (uint64_t waves = 1 + below(2); waves > 0; --waves) wave(order);
     for (const ValidatorId id : order) {
@@ -108,32 +125,52 @@ class ReadStorm {
   }
 
   std::string any_files() {
-    return one_of<const char*>({store::kSealsPrefix, store::kSealsPrefix, store::kIndexPrefix,
-                                store::kIndexPrefix, store::kRunPrefix, store::kRunPrefix,
-                                store::kCheckpointName, store::kLogPrefix, store::kIdentityName,
-                                store::kShardPrefix, store::kSegmentPrefix, "s", ""});
+    return one_of<const char*>({store::kSealsPrefix, store::kSealsPrefix, store::kSealsPrefix,
+                                store::kIndexPrefix, store::kIndexPrefix, store::kIndexPrefix,
+                                store::kRunPrefix, store::kRunPrefix, store::kCheckpointName,
+                                store::kLogPrefix, store::kIdentityName, store::kShardPrefix,
+                                store::kSegmentPrefix, "s", ""});
+  }
+
+  void elapse(const Unreadable& unreadable, Duration span) {
+    constexpr Duration kStep = 500ms;
+    for (; span > 0s; span -= kStep) {
+      if (do_new_files_fail_) fail_reads(story_, unreadable);
+      story_.loop.run_for(kStep);
+    }
   }
 
   void wave(std::vector<ValidatorId> order) {
-    const std::string shared = any_files();
-    const bool is_shared = below(4) > 0;
+    Unreadable unreadable(order.size(), any_files());
+    if (below(5) == 0) {
+      for (auto& files : unreadable) files = below(4) > 0 ? any_files() : Unreadable::value_type{};
+    }
+    if (spared_) unreadable[*spared_].reset();
+    do_new_files_fail_ = below(3) == 0;
+    fail_reads(story_, unreadable);
+    std::ranges::shuffle(order, random_);
+    const Duration gap = one_of<Duration>({0s, 0s, 2s, 7s, 15s, 15s});
     for (const ValidatorId id : order) {
-      if (is_shared || below(4) > 0) {
-        story_.cluster.disk(id).fail_reads(is_shared ? shared : any_files());
+      if (below(16) > 0) restart(story_, id);
+      elapse(unreadable, gap);
+      if (gap > 0s && below(3) == 0 && story_.cluster.is_up(id)) {
+        story_.call(id, story_.transaction());
       }
     }
-    std::ranges::shuffle(order, random_);
-    const Duration gap = one_of<Duration>({0s, 0s, 2s, 7s, 15s});
-    for (const ValidatorId id : order) {
-      if (below(8) > 0) restart(story_, id);
-      story_.loop.run_for(gap);
-      if (gap > 0s && story_.cluster.is_up(id)) story_.call(id, story_.transaction());
+    elapse(unreadable, one_of<Duration>({1s, 20s, 200s, 200s}));
+    // The errors may come and go before they end.
+    for (uint64_t turns = below(2) * below(40); turns > 0; --turns) {
+      Unreadable some = unreadable;
+      for (auto& files : some) files = below(4) > 0 ? files : std::nullopt;
+      fail_reads(story_, some);
+      story_.loop.run_for(500ms);
     }
-    story_.loop.run_for(one_of<Duration>({1s, 20s, 140s, 140s}));
   }
 
   Story& story_;
   std::mt19937_64 random_;
+  std::optional<ValidatorId> spared_;  // It is behind or has a new disk, and its reads work.
+  bool do_new_files_fail_ = false;
 };
 
 void expect_commits_after_storm(Story& story, uint64_t seed, const ledger::Transaction& first,
@@ -152,9 +189,9 @@ void expect_commits_after_storm(Story& story, uint64_t seed, const ledger::Trans
 }
 
 TEST(LongReadErrors, AnyStormIsFollowedByCommits) {
-  for (const uint64_t seed : test_seeds(1, 12)) {
+  for (const uint64_t seed : test_seeds(1, 20)) {
     Policy policy = tiny_policy();
-    if (seed % 4 < 2) policy.sizes.segment_bytes = 1 << 20;
+    if (seed % 4 > 0) policy.sizes.segment_bytes = 1 << 20;
     Story story(3 + seed % 3, 2, policy);
     const ledger::Transaction first = story.transaction();
     const protocol::Reply reply = story.call(0, first);
