@@ -10,6 +10,8 @@
 
 **Cost.** A validator with coded history and a truly bad sector there stays down until enough peers are heard. It could not have rebuilt alone.
 
-**What is left.** Runs with wrong bytes at every validator are NODE-3's remainder. A validator that does give its runs up removes them, and does not first check that all its seals can be read.
+**What is left.** Runs with wrong bytes at every validator are NODE-3's remainder.
+
+**Replaced** by [NODE-20](NODE-20-unreadable-seals-and-a-laggard.md)'s fix, which keeps the checkpoint aside. The rule about seal 1 and its cost are gone, and the test stays.
 
 **Test.** `LongReadErrors.ACodedLedgerKeepsItsNullifiers` fails without the fix.

@@ -10,4 +10,6 @@
 
 **Cost.** A validator with a truly bad sector in an index that its start reads stays down until enough peers are heard. One with no peers needs a backup.
 
+**Replaced** by [NODE-21](NODE-21-menders-that-gave-up-too.md)'s fix, which never cuts an index. That rule and its cost are gone, and the test stays.
+
 **Test.** `LongReadErrors.ALedgerKeepsTheSealsOfItsNewestIndex` fails without the fix.

@@ -18,7 +18,7 @@ Waiting only for a leader would hang a restart of all three, whose quorum needs 
 
 **Cost.** A truly bad sector is mended five seconds later. `go-alone` refuses a log that it cannot read, where it used to go on without those entries.
 
-**What is left.** With too few peers, a validator that has its seals from the first gives up its checkpoint and nullifiers after two minutes, so that a lone one can still rebuild them. DISK-4 and DISK-5 narrowed that limit. Reaching it takes a disk that fails reads for so long and still takes writes.
+**What is left.** Giving up an index or a checkpoint is no longer final, since [NODE-20](NODE-20-unreadable-seals-and-a-laggard.md) and [NODE-21](NODE-21-menders-that-gave-up-too.md).
 A wallet on one machine that meets a read error still needs a restart, which its message now asks for. It loses nothing.
 An inode that gives `EIO` for good keeps a node down, with the runbook's step in its log ([CORE-3](CORE-3-a-damaged-inode.md)).
 

@@ -73,6 +73,7 @@ std::optional<uint64_t> StoredLedger::usable_kept_after(ledger::SealNumber seal)
 }
 
 Result<> StoredLedger::take_back_kept() {
+  if (const auto names = disk_.list(kKeptCheckpointPrefix); names && names->empty()) return {};
   const auto in_use = NullifierCheckpoint::load(disk_);
   if (!in_use && !is_lost(in_use.error())) return fail(in_use.error());
   const auto seal = in_use && !in_use->state.empty() ? seal_of(*in_use) : 0;

@@ -68,12 +68,16 @@ TEST(LongReadErrors, ALedgerKeepsTheSealsOfItsNewestIndex) {
 
 TEST(LongReadErrors, UnreadableSealsAndOneThatIsBehindCostNobodyTheCheckpoint) {
   CodedStory story;
-  ASSERT_TRUE(story.grow_old());
   story.cluster.kill(6);
-  ASSERT_TRUE(story.settle() && story.fill_seals(0, 8));
+  ASSERT_TRUE(story.settle() && story.grow_old());
+  // It hears of no snapshot, so it goes on saying that it lacks the recent seals.
+  story.cluster.set_network([](ValidatorId, ValidatorId to, ByteView bytes) {
+    return to == 6 && is_a<SealCopies>(bytes) ? std::nullopt : std::optional<Duration>(1ms);
+  });
   Unreadable unreadable(7, store::kSealsPrefix);
   unreadable[6].reset();
   restart_with_read_errors(story, unreadable, 200s);
+  story.cluster.heal();
   EXPECT_TRUE(commits_again(story));
 }
 
@@ -106,7 +110,7 @@ class ReadStorm {
     std::ranges::shuffle(order, random_);
     if (const uint64_t odd_one = below(4); odd_one > 0) {
       story_.cluster.kill(order[0]);
-      ASSERT_TRUE(story_.settle() && story_.fill_seals(order[1], 6 + below(8)));
+      ASSERT_TRUE(story_.settle() && story_.fill_seals(order[1], one_of<size_t>({8, 12, 40})));
       if (below(3) > 0) spared_ = order[0];
       if (odd_one == 3) story_.cluster.disk(order[0]) = {};
     }
