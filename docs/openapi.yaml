@@ -194,7 +194,7 @@ paths:
     post:
       operationId: consent
       x-role: approve
-      summary: Consent to a change by restating it. The administrator may then make it, once.
+      summary: Consent to a change by restating it. The administrator may then make it once, within a day.
       requestBody: {required: true, content: {application/json: {schema: *change}}}
       responses:
         "200": *done
@@ -574,7 +574,7 @@ paths:
           in: query
           description: >-
             Rows such as `4,7-9` that are new requests, although each has the operation and amount
-            of another whose reference is like its own, or is in another of its cells.
+            of another whose reference is like its own or is in another of its cells, or looks like a total.
           schema: {type: string}
         - {name: reference_column, in: query, schema: {type: string}}
         - {name: operation_column, in: query, schema: {type: string}}
@@ -1050,7 +1050,7 @@ paths:
       operationId: takeUp
       tags: [consortium]
       x-role: approve
-      summary: Make this bank's opening for a raise.  Another share for the same proposal is a conflict.
+      summary: Make this bank's opening for a raise. Another share for the same proposal is a conflict.
       requestBody:
         required: true
         content:
@@ -1687,7 +1687,7 @@ components:
               ledger:
                 required: [name, test]
                 properties: {name: {type: string}, test: {type: boolean}}
-              release: {type: string, description: "The wallet's, such as 0.3.0."}
+              release: {type: string, description: "The wallet's, such as 0.4.0."}
               restored: {type: boolean, description: A restore awaits confirmation.}
               csrf_token: &text-or-null {type: [string, "null"]}
             additionalProperties: false
@@ -1960,7 +1960,7 @@ components:
         releases_not_kept: *count
         accepted_by_others:
           <<: *count
-          description: Acceptances that another clerk than the caller made first, and wires.
+          description: Acceptances that are not the caller's to wire, since `wire.by` is `another` or `unknown`.
     Member:
       type: object
       required: [name, role, suspended, locked, retired]
@@ -1979,7 +1979,7 @@ components:
         has_token: {type: boolean}
       additionalProperties: false
     Document:
-      description: A file that members pass on unchanged. docs/governance.md lists the kinds.
+      description: A file that members pass on unchanged. docs/formats.md lists the kinds.
       required: [format]
       properties:
         format: {type: string, pattern: '^pledger-[a-z-]+/1$'}

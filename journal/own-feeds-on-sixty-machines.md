@@ -6,7 +6,7 @@ Validators had 4 cores, relays 2, and the drivers of the 3,040 wallets 6 or 8, e
 machines' cores and carries about 2.5 Gbit/s for each. Unless a row says otherwise, a run had 2,000 requests a second for 30 s on a young ledger, with the `delay` prover,
 and every answer was right. Waits are the p99 from entry to answer. Tuning was on nine validators, since the feed does not depend on their number.
 
-**This round's baseline is `be87c90`**, which has HAProxy and the honest benchmark. It never finished a run: not in 200 s on nine validators, and not in
+**The baseline is `be87c90`**, which has HAProxy and the honest benchmark. It never finished a run: not in 200 s on nine validators, and not in
 two minutes on sixty. It delivered about a tenth of the feed that was wanted. [The new relay](relay-reads-once.md) alone took that to 1.21 s.
 
 ## Calls and the feed on one link

@@ -97,7 +97,7 @@ took at most 0.40 s and the minority 1.20 s, and after healing all committed wit
 
 ## A second reading, after the work on speed
 
-We listed the promises afresh from the brief and the docs before looking at the check, and then read
+We listed the promises afresh from the requirements and the docs before looking at the check, and then read
 every change made for speed.
 
 ### What the check had missed
@@ -237,7 +237,7 @@ in both.
 
 ## A third reading, after lines, groups and changes of keys
 
-We listed the promises afresh from the brief and the docs, and then compared.
+We listed the promises afresh from the requirements and the docs, and then compared.
 
 ### What the check had missed
 

@@ -20,4 +20,4 @@ The wallet starts at the same time in both, with the same disk and the same ledg
 
 **What was done.** Prometheus is outside that disk. `PledgerAccessUnrecorded` fires when a change has had no mark for two minutes, and its remedy says to declare any restore with `reset-admin --restored`.
 
-**Tests.** The cases "an unmarked change" and "a mark under way" of `tests/monitoring/rules_test.py`. `PutBack.AnImageFromBeforeAChangeThatHasNoMarkIsNoticed` is expected to fail, and so is `known/image_before_an_unmarked_change`.
+**Tests.** The cases "an unmarked change" and "a mark under way" of `tests/monitoring/rules_test.py`. `PutBack.AnImageFromBeforeAChangeThatHasNoMarkIsNoticed` is expected to fail, and so is the tester's script.

@@ -43,7 +43,7 @@ A new key then needs nothing more, since it inherits notes. For the past, the ba
 | Part | Result |
 | --- | --- |
 | The relation | It works. No nullifier depends on the invoice. An old book, a second book, a book that omits the invoice and another spelling all fail, also after a new key |
-| The wallet, on a ledger that never had `pledge/1` | It works on the real programs, through a restore from the seed, a new key and a restart. `changes/old_key_reads_later_moves` passes once it deploys `pledge/2` |
+| The wallet, on a ledger that never had `pledge/1` | It works on the real programs, through a restore from the seed, a new key and a restart. The tester's script passes once it deploys `pledge/2` |
 | The move from `pledge/1` | It works in the ledger's own code, with acts that the test forces. Old invoices stay pledged, and the old contract commits nothing |
 | A list that lacks one old pledge | **That invoice is pledged twice.** The test's list is read just before the last old pledge. Only the detail files name a row's contract, so no wallet could check the act as it checks the others |
 | Deploying `pledge/1` later, which a bank on 0.3 can propose and sign | **An invoice is pledged twice** |
@@ -68,4 +68,4 @@ For a consortium that has not deployed `pledge/1`, this is the design to build o
 | Send the old marker only to the bank, which looks for it in the detail files | It is sound only if every bank looks. One on 0.3 does not, and one that was admitted later has skipped those files. Either would accept a second pledge in silence |
 | The act of a new key carries a root of all pledges' nullifiers so far, and later pledges prove absence under it | It is sound, and pledges stay parallel. But the member must be locked first, and each signing bank must read all details at every new key, where the book needs that once. It changes the act and the member's record, and does nothing for keys that are already replaced |
 
-So `changes/old_key_reads_later_moves` still fails, for the pledge alone, and `Pledging.AReplacedKeyDoesNotRecogniseALaterPledge` is expected to fail.
+So the tester's script still fails, for the pledge alone, and `Pledging.AReplacedKeyDoesNotRecogniseALaterPledge` is expected to fail.

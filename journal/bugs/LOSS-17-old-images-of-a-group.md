@@ -30,4 +30,4 @@ Waiting for the mark only while the ledger is in reach would close the short gap
 After `go-alone`, a command with an old login file first tries the two dead members, for up to a second.
 
 **Tests.** `test_an_image_from_before_the_forming_does_not_pass_for_the_group` and `test_two_old_disks_do_not_pass_for_a_whole_group` failed before. `test_two_old_disks_are_noticed_before_the_mark_has_committed` is expected to fail.
-`known/group_with_two_old_disks` passes, since it leaves a second for the mark, and its proofs take 10 ms.
+The tester's script passes, since it leaves a second for the mark, and its proofs take 10 ms.

@@ -1,6 +1,6 @@
 # LOSS-18: the runbook's restore stopped if the data folder was gone
 
-This is one of the row's three parts.
+This is one of LOSS-18's three parts.
 
 **Found by** the tester of the operator's tools.
 

@@ -1,6 +1,6 @@
 # STALL-18: a half-approved draw-and-pay paged someone
 
-This is the row's part about pairs.
+This is STALL-18's part about pairs.
 
 **Found by** the tester who did a quarter of a user's work.
 

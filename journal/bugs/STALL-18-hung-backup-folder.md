@@ -1,6 +1,6 @@
 # STALL-18: a hung backup folder was never reported, and kept the wallet from ending
 
-This is the row's part about the backup mount.
+This is STALL-18's part about the backup mount.
 
 **Found by** the tester of the operator's tools.
 
