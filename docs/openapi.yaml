@@ -622,7 +622,7 @@ paths:
                   first_rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
                   need_approval: *count
                   earlier:
-                    description: The import that already has these rows.
+                    description: The import that already has these rows, under the same numbers.
                     anyOf: [{$ref: "#/components/schemas/Import"}, {type: "null"}]
                 unevaluatedProperties: false
         default: *error
@@ -635,7 +635,7 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/Spreadsheet"}
       responses:
         "200":
-          description: These rows were uploaded before, and nothing is entered again.
+          description: These rows were uploaded before under the same numbers, and nothing is entered again.
           content: &begun
             application/json:
               schema:

@@ -8,5 +8,6 @@
 
 **Fix.** Two rows that only look like a pair add a mark to the hash. Marking the pairs would have been simpler, but would have renamed every stored import that has one.
 A stored import that has two such rows gets a new name if it is uploaded again, which enters nothing twice.
+The mark missed imports of release 0.3, and the fix of [SHEET-20](SHEET-20-21-a-file-taken-for-another-with-its-requests.md) replaced it.
 
 **Test.** `test_a_pair_whose_halves_were_once_two_rows_is_tried_again_as_one` in `tests/api/import_command_test.py` failed before.

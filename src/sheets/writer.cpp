@@ -73,10 +73,12 @@ bool takes_files_in_memory(const std::string& folder) {
   return file.get() >= 0 && ::fstatfs(file.get(), &kind) == 0 && kind.f_type == TMPFS_MAGIC;
 }
 
+// Asking again would not help, so its code is not one that callers wait out.
 auto unwritten(std::string_view why) {
-  return fail("storage", fmt::format("the workbook could not be written ({}): ask for CSV, or give "
-                                     "the wallet more room in /dev/shm",
-                                     why));
+  return fail("too_large",
+              fmt::format("the workbook could not be written ({}): ask for CSV, or give "
+                          "the wallet more room in /dev/shm",
+                          why));
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ TEST(WorkbookWriter, WritesNoRowsToADiskWhenItsFolderInMemoryIsMissing) {
   EXPECT_TRUE(book.finish());
   const Result<Bytes> written = book.finish({}, "/dev/shm/no/such/folder");
   ASSERT_FALSE(written);
-  EXPECT_EQ(written.error().code, "storage");
+  EXPECT_EQ(written.error().code, "too_large");
 }
 
 }  // namespace

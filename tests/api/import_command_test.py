@@ -1,11 +1,11 @@
-"""`pledger import` beside a restart, an approval, and an earlier form of its file."""
+"""`pledger import` beside a restart, a lost answer, an approval, and its file in another form."""
 
 import socket
 import unittest
 from collections.abc import Callable
 from contextlib import closing
 
-from bank_clerks import BANK, MILL, Clerk
+from bank_clerks import BANK, MILL, Clerk, ask_for, sheet_of
 from described import Client
 from gate import Gate
 from local_cluster import LocalCluster, eventually, validator_name
@@ -33,6 +33,57 @@ class ImportCommandTest(unittest.TestCase):
 
     def write(self, rows: str) -> None:
         self.file.write_text("Reference,Operation,Amount,Counterparty\n" + rows)
+
+    def clerk_who_gets_through_every_second_time(self) -> Clerk:
+        gate = self.enterContext(closing(WatchedGate(self.admin.address)))
+
+        def take_turns() -> None:
+            does_cut = not gate.cuts()
+            gate.cuts = lambda: does_cut
+        gate.before_call = take_turns
+        return Clerk(self.admin, "bob", address=gate.address)
+
+    def test_it_prints_the_wallets_reading_though_the_wallet_was_away(self) -> None:
+        top = "Reference,Operation,Amount,Financed\n"
+        self.file.write_text(top + "A-1,draw,1000.00,800.00\n")
+        Clerk(self.admin, "ann").run("import", self.file, "--amount-column", "Financed")
+        self.file.write_text(top + "A-2,draw,3000.00,2400.00\n")
+        told = self.clerk_who_gets_through_every_second_time().run("import", self.file)
+        self.assertIn("2400.00", told)
+        self.assertNotIn("3000.00", told)
+
+    def test_a_retry_that_did_not_reach_the_wallet_is_sent_again(self) -> None:
+        self.write("LATE,repay,50.00,\n")
+        Clerk(self.admin, "ann").run("import", self.file, exits=2)
+        self.admin("enterRequest", {"operation": "draw", "ref": "CASH", "amount": "80"}, wait=60)
+        self.clerk_who_gets_through_every_second_time().run("import", self.file, "--try-again")
+        self.assertEqual(self.admin("showBalances")["drawn"], "30.00")
+
+    def test_a_retry_whose_answer_was_lost_is_not_sent_again(self) -> None:
+        gate = self.enterContext(closing(Gate(self.admin.address)))
+        ann = Clerk(self.admin, "ann", address=gate.address)
+        self.write("LATE,repay,50.00,\n")
+        self.lose_an_answer(gate, self.admin, once_imports_are=2)
+        told = ann.run("import", self.file, "--try-again", exits=1)
+        self.assertIn("may have been tried again", told)
+        self.assertEqual(len(self.admin("listImports")["imports"]), 2)
+
+    def lose_an_answer(self, gate: Gate, admin: Client, once_imports_are: int) -> None:
+        def cuts_once() -> bool:
+            is_saved = len(admin("listImports")["imports"]) == once_imports_are
+            if is_saved:
+                gate.cuts = lambda: False
+            return is_saved
+        gate.cuts = cuts_once
+
+    def test_an_upload_whose_answer_was_lost_is_not_called_a_repeat(self) -> None:
+        bank = Client(self.cluster.login_file(BANK))
+        gate = self.enterContext(closing(Gate(bank.address)))
+        bea = Clerk(bank, "bea", address=gate.address)
+        self.file.write_bytes(sheet_of(ask_for(self.cluster, "FIRST", bank)))
+        self.lose_an_answer(gate, bank, once_imports_are=1)
+        self.assertNotIn("imported before", bea.run("import", self.file))
+        self.assertIn("imported before", bea.run("import", self.file))
 
     def test_it_waits_until_a_restarted_wallet_has_caught_up(self) -> None:
         ann = Clerk(self.admin, "ann")

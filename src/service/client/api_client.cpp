@@ -128,8 +128,8 @@ Result<> ApiClient::bind_retry(json& order) const {
 }
 
 Result<net::HttpResponse> ApiClient::send_patiently(const net::HttpRequest& request,
-                                                    const OnDelay& on_delay,
-                                                    bool was_reached) const {
+                                                    const OnDelay& on_delay, bool was_reached,
+                                                    const MayResend& may_resend) const {
   const auto give_up_at = std::chrono::steady_clock::now() + kPatienceToConnect;
   for (auto pause = kPause;; pause = std::min(2 * pause, kLongestPause)) {
     Result<net::HttpResponse> response = send(request);
@@ -137,6 +137,7 @@ Result<net::HttpResponse> ApiClient::send_patiently(const net::HttpRequest& requ
     const Error error = response.and_then(read_response).error();
     // Room among the pending may take an approver, and so days.
     if (!is_passing(error) || error.code == "too_many_pending") return response;
+    if (may_resend && !may_resend(error)) return response;
     was_reached = was_reached || error.code != "unreachable";
     if (!was_reached && std::chrono::steady_clock::now() >= give_up_at) return response;
     if (on_delay) on_delay(error.message);
@@ -193,6 +194,13 @@ bool is_passing(const Error& error) {
       "catching_up", "too_many_pending", "too_many_connections", "no_answer",
       "no_leader",   "storage"};
   return kCodes.contains(error.code);
+}
+
+bool leaves_doubt(const Error& passing) {
+  static const std::set<std::string> kTurnedAway = {"unreachable",          "busy",
+                                                    "catching_up",          "too_many_pending",
+                                                    "too_many_connections", "no_leader"};
+  return !kTurnedAway.contains(passing.code);
 }
 
 std::string with_query(std::string path,

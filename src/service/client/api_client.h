@@ -13,6 +13,7 @@ namespace pledger::service {
 class ApiClient {
  public:
   using OnDelay = std::function<void(std::string_view why)>;
+  using MayResend = std::function<bool(const Error& passing)>;
 
   static Result<ApiClient> open(const std::filesystem::path& login_file);
 
@@ -26,9 +27,11 @@ class ApiClient {
   // For bodies that are not JSON. Any status is a response.
   Result<net::HttpResponse> send(net::HttpRequest request) const;
   // For a request that does nothing twice. It is sent again through a restart or a takeover, but
-  // only for some seconds if the wallet has never been reached.
+  // only for some seconds if the wallet has never been reached. Any other request needs
+  // `may_resend`, which is asked after each passing error.
   Result<net::HttpResponse> send_patiently(const net::HttpRequest& request, const OnDelay& on_delay,
-                                           bool was_reached) const;
+                                           bool was_reached,
+                                           const MayResend& may_resend = {}) const;
 
   // Fails with `old_wallet` if the wallet runs an earlier release than this program. It is for
   // calls that such a wallet would take, and mean something else by. It is as patient as `enter`.
@@ -58,6 +61,9 @@ Result<nlohmann::json> read_response(const net::HttpResponse& response);
 
 // Whether the same call may succeed later.
 bool is_passing(const Error& error);
+
+// Whether a call that failed with this passing error may yet have changed something.
+bool leaves_doubt(const Error& passing);
 
 // `path?name=value&…`, leaving out empty values.
 std::string with_query(std::string path,

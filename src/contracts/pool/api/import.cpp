@@ -1,21 +1,11 @@
 #include "contracts/pool/api/import.h"
 
+#include <algorithm>
+
 #include "contracts/pool/wallet/codes.h"
 #include "crypto/hash.h"
 
 namespace pledger::service {
-namespace {
-
-// Two rows may hold the very requests of one draw-and-pay, and yet make another file.
-bool only_looks_like_a_pair(std::span<const sheets::Row> rows, size_t index) {
-  if (index + 1 == rows.size() || sheets::begins_pair(rows, index)) return false;
-  const pool::LedgerRequest& first = rows[index].request;
-  const pool::LedgerRequest& second = rows[index + 1].request;
-  return first.operation == pool::Operation::draw && second.operation == pool::Operation::pay &&
-         first.ref == second.ref;
-}
-
-}  // namespace
 
 std::optional<Ending> ending_of(const pool::LedgerRequest& request, const RequestState& state) {
   if (!same_content(to_wallet(request), state.request)) return Ending::conflict;
@@ -37,12 +27,15 @@ size_t Import::rows() const {
 
 ImportId id_of(std::span<const sheets::Row> rows, std::span<const sheets::BadRow> left_out) {
   crypto::Hasher hasher("pledger.import");
-  for (size_t index = 0; index < rows.size(); ++index) {
-    encode_to(hasher, rows[index].request);
-    if (only_looks_like_a_pair(rows, index)) encode_to(hasher, std::string("apart"));
-  }
+  for (const sheets::Row& row : rows) encode_to(hasher, row.request);
   for (const sheets::BadRow& row : left_out) encode_to(hasher, row.number);
   return {hasher.finish()};
+}
+
+ImportId id_by_numbers(const ImportId& id, std::span<const sheets::Row> rows) {
+  std::vector<uint32_t> numbers(rows.size());
+  std::ranges::transform(rows, numbers.begin(), &sheets::Row::number);
+  return crypto::hash<ImportId>("pledger.import.numbers", id, numbers);
 }
 
 }  // namespace pledger::service

@@ -48,6 +48,8 @@ struct Source {
 };
 
 ImportId id_of(std::span<const sheets::Row> rows, std::span<const sheets::BadRow> left_out = {});
+// For a file whose `id` is taken by an import that has its requests under other row numbers.
+ImportId id_by_numbers(const ImportId& id, std::span<const sheets::Row> rows);
 
 // Accepting and returning one payment are one request, so rows wait for either under one key.
 inline RequestName filing_name(const wallet::Request& request) {

@@ -106,6 +106,36 @@ void in_turn(Context& context, const Call::Ptr& call, const std::shared_ptr<Uplo
   }));
 }
 
+// The rows' numbers say which requests are one draw-and-pay, and where the clerk finds them. So a
+// file is the stored import of its requests only if those agree too. This compares them from
+// `first` on, and then calls `kThen` with the upload under its final id.
+template <auto kThen>
+Result<> identify(Context& context, const Call::Ptr& call, Upload upload, Slots::Slot held,
+                  size_t first = 0) {
+  const ImportTables& tables = imports_of(context).tables();
+  const std::span<const sheets::Row> rows = upload.sheet.rows;
+  const auto earlier = tables.find(upload.id);
+  const auto last = tables.slice(upload.id, rows.size() - 1);
+  const auto stored = tables.slice(upload.id, first);
+  PLEDGER_TRY(earlier);
+  PLEDGER_TRY(last);
+  PLEDGER_TRY(stored);
+  // An import that finished under release 0.1 lacks rows, and takes those of this file.
+  if (!*earlier || last->empty()) return kThen(context, call, std::move(upload));
+  const size_t end = std::min(first + ImportTables::kSliceRows, rows.size());
+  if (!std::ranges::equal(*stored, rows.subspan(first, end - first), {}, &sheets::Row::number,
+                          &sheets::Row::number)) {
+    upload.id = id_by_numbers(upload.id, rows);
+  } else if (end < rows.size()) {
+    context.in_next_slice(
+        call, [&context, call, upload = std::move(upload), held = std::move(held), end]() mutable {
+          return identify<kThen>(context, call, std::move(upload), std::move(held), end);
+        });
+    return {};
+  }
+  return kThen(context, call, std::move(upload));
+}
+
 // Reads the body off the loop, then calls `kThen(context, call, upload)` if every row is sound.
 template <auto kThen, bool kEnters>
 Result<> with_upload(Context& context, const Call::Ptr& call) {
@@ -135,12 +165,15 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
     const auto check = [=, &context, held = *slot] {
       check_against_wallet(
           context, call, upload->sheet, [=, &context, still_held = held](Objections found) {
-            if (found.bad_rows.empty()) return kThen(context, call, std::move(*upload));
+            if (found.bad_rows.empty()) {
+              return identify<kThen>(context, call, std::move(*upload), still_held);
+            }
             return context.offload(
                 context.setup.workers, pool_of(context).upload_slots, call,
                 [=] { return without(found, std::move(*upload), *call, options); },
-                [&context, call](std::optional<Upload> sound) {
-                  return sound ? kThen(context, call, std::move(*sound)) : Result<>();
+                [&context, call, still_held](std::optional<Upload> sound) {
+                  return sound ? identify<kThen>(context, call, std::move(*sound), still_held)
+                               : Result<>();
                 });
           });
     };

@@ -52,6 +52,21 @@ TEST_F(Importing, TheSameRowsCountOnceHoweverTheyComeAgain) {
   EXPECT_EQ(get("/v1/imports/" + longer + "/setbacks")["rows"][0]["reason"]["code"], "conflict");
 }
 
+TEST_F(Importing, ARowThatHasMovedIsListedUnderItsNumberInEachFile) {
+  std::string rows;
+  for (int row = 0; row < 600; ++row) rows += fmt::format("r{},draw,0.01\n", row);
+  const std::string files[] = {rows + "too much,draw,900\n", rows + ",,\ntoo much,draw,900\n"};
+  const std::string ids[] = {upload(files[0]).json()["id"], upload(files[1]).json()["id"]};
+  ASSERT_EQ(drawn(), "306.00");
+  for (const int form : {0, 1}) {
+    EXPECT_EQ(get("/v1/imports/" + ids[form] + "/setbacks")["rows"][0]["row"], 602 + form);
+    const json again = upload(files[form]).json();
+    EXPECT_EQ(again["id"], ids[form]);
+    EXPECT_EQ(again["repeat"], true);
+  }
+  EXPECT_EQ(drawn(), "306.00");
+}
+
 TEST_F(Importing, ItCarriesOnAfterPowerCutsAndCountsEachRowOnce) {
   std::string rows;
   for (int row = 0; row < 1'200; ++row) rows += fmt::format("r{},draw,0.01\n", row);

@@ -17,7 +17,9 @@ namespace pledger::cli {
 namespace {
 
 using nlohmann::json;
+using namespace std::string_view_literals;
 
+constexpr const char* kPreviews = "/v1/import-previews";
 constexpr std::chrono::milliseconds kBetweenLooks{500};
 // Rows that depend on one awaiting approval stay pending until a person decides.
 constexpr int kLooksWithoutProgress = 20;
@@ -42,12 +44,13 @@ Result<Bytes> read_within_limit(const std::string& file) {
 }
 
 // Once the wallet has answered, its being away only delays the command.
-Result<net::HttpResponse> outlast_restarts(const Caller& caller, const net::HttpRequest& request) {
+Result<net::HttpResponse> outlast_restarts(const Caller& caller, const net::HttpRequest& request,
+                                           const service::ApiClient::MayResend& may_resend = {}) {
   std::string shown;
   const auto say = [&](std::string_view why) {
     if (std::exchange(shown, why) != why) fmt::print(stderr, "{}\n", why);
   };
-  return caller.api.send_patiently(request, say, true);
+  return caller.api.send_patiently(request, say, true, may_resend);
 }
 
 Result<json> look_up(const Caller& caller, const std::string& target) {
@@ -90,18 +93,42 @@ Result<json> preview_here(const ImportOptions& options, const Bytes& content) {
 
 // A wallet also knows the members, the layouts used before, and which rows it has. But a file can
 // be checked with none, so a wallet that does not get as far as reading it is no error yet.
-Result<json> preview(const Result<Caller>& caller, const ImportOptions& options,
-                     const Bytes& content) {
+Result<json> preview_anywhere(const Result<Caller>& caller, const ImportOptions& options,
+                              const Bytes& content) {
   const auto response = caller.and_then([&](const Caller& wallet) {
-    return wallet.api.send(request_with_file("/v1/import-previews", options, content));
+    return wallet.api.send(request_with_file(kPreviews, options, content));
   });
   const bool was_read = response && (response->status == 200 || response->status == 422);
   return was_read ? answer_to_file(*response) : preview_here(options, content);
 }
 
-Result<json> upload(const Caller& caller, const ImportOptions& options, const Bytes& content) {
-  return outlast_restarts(caller, request_with_file("/v1/imports", options, content))
+// What is printed of a file that is to be entered is the wallet's own reading.
+Result<json> preview_at_wallet(const Result<Caller>& caller, const ImportOptions& options,
+                               const Bytes& content) {
+  PLEDGER_TRY(caller);
+  // An earlier release would read the file by its own rules.
+  PLEDGER_TRY(caller->api.check_release());
+  return outlast_restarts(*caller, request_with_file(kPreviews, options, content))
       .and_then(answer_to_file);
+}
+
+// `is_new` says that the preview found no import of this file.
+Result<json> upload(const Caller& caller, const ImportOptions& options, const Bytes& content,
+                    bool is_new) {
+  bool may_be_saved = false;
+  const auto note_doubt = [&](const Error& error) {
+    may_be_saved |= service::leaves_doubt(error);
+    return true;
+  };
+  auto import =
+      outlast_restarts(caller, request_with_file("/v1/imports", options, content), note_doubt)
+          .and_then(answer_to_file);
+  if (!import || !is_new || !may_be_saved || (*import)["repeat"] == false) return import;
+  // Sending it again after a lost answer is not the clerk's repeat.
+  const auto session = look_up(caller, "/v1/session");
+  PLEDGER_TRY(session);
+  (*import)["repeat"] = text_of(*import, "entered_by") != text_of(*session, "name");
+  return import;
 }
 
 std::string path_of(const json& import) { return "/v1/imports/" + text_of(import, "id"); }
@@ -134,13 +161,22 @@ Result<json> try_again(const Caller& caller, const std::vector<std::string>& kin
   if (is_success(import)) return import;
   const std::string target =
       service::with_query(path_of(import) + "/retry", {{"rows", absl::StrJoin(kinds, ",")}});
-  // Sent twice, this could try a row twice. So a wallet that is away ends the command.
-  const auto retry = caller.api.call("POST", target, json::object()).map_error([](Error error) {
-    if (service::is_passing(error)) {
-      error.message += ". The rows may have been tried again: import without --try-again to see";
-    }
-    return error;
-  });
+  // Taken twice, this could try a row twice. So it is sent again only if it was not taken.
+  const auto retry =
+      outlast_restarts(caller,
+                       {.method = "POST",
+                        .target = target,
+                        .headers = {{"Content-Type", "application/json"}},
+                        .body = to_bytes(as_bytes("{}"sv))},
+                       std::not_fn(service::leaves_doubt))
+          .and_then(service::read_response)
+          .map_error([](Error error) {
+            if (service::is_passing(error) && service::leaves_doubt(error)) {
+              error.message +=
+                  ". The rows may have been tried again: import without --try-again to see";
+            }
+            return error;
+          });
   if (!retry && retry.error().code == "no_change") return import;
   PLEDGER_TRY(retry);
   const auto watched = watch(caller, *retry);
@@ -188,7 +224,8 @@ Result<> run_import(ImportOptions options) {
   const auto content = read_within_limit(options.file);
   PLEDGER_TRY(content);
   const Result<Caller> caller = options.caller.connect();
-  const Result<json> found = preview(caller, options, *content);
+  const Result<json> found = options.only_preview ? preview_anywhere(caller, options, *content)
+                                                  : preview_at_wallet(caller, options, *content);
   PLEDGER_TRY(found);
   // With --json, standard output has nothing but the JSON.
   print_reading(options.caller.wants_json ? stderr : stdout, *found);
@@ -198,10 +235,9 @@ Result<> run_import(ImportOptions options) {
     fmt::print("{}\n", totals_in(*found).dump());
   }
   if (options.only_preview) return {};
-  PLEDGER_TRY(caller);
-  // An earlier release would read the file by its own rules.
-  PLEDGER_TRY(caller->api.check_release());
-  auto import = upload(*caller, options, *content).and_then(std::bind_front(watch, *caller));
+  const bool is_new = found->value("earlier", json()).is_null();
+  auto import =
+      upload(*caller, options, *content, is_new).and_then(std::bind_front(watch, *caller));
   if (options.try_again)
     import = import.and_then(std::bind_front(try_again, *caller, options.rows_to_try));
   PLEDGER_TRY(import);
