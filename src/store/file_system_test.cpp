@@ -87,20 +87,20 @@ TEST(FileSystem, AFileThatWasSetAsideIsLookedAtOnlyIfTheFolderMustBeRenewed) {
 TEST(FileSystem, AFolderThatMustStayInItsPlaceIsRenewedWithin) {
   const TempDir temp;
   const std::filesystem::path data = std::filesystem::canonical(temp.path()) / "data";
-  ASSERT_TRUE(write_file(data / "sound", as_bytes("kept")));
+  ASSERT_TRUE(write_file(data / "snapshot", as_bytes("kept")));
   ASSERT_TRUE(write_file(data / "lost+found" / "file", {}));
-  ASSERT_TRUE(write_file(data / "renewed.draft" / "sound", as_bytes("left by a crash")));
+  ASSERT_TRUE(write_file(data / "renewed.draft" / "snapshot", as_bytes("left by a crash")));
   auto disk = open_folder(data).value();
   {
     pledger::testing::RuinedInode ruin(data / "ruined");
     ruin.refuse_folders_at(data.string() + ".");
     ASSERT_TRUE(disk->empty_ruined_files());
     ASSERT_EQ(read_whole(*disk, "ruined"), Bytes());
-    EXPECT_EQ(disk->list("").value(), (std::vector<std::string>{"ruined", "sound"}));
+    EXPECT_EQ(disk->list("").value(), (std::vector<std::string>{"ruined", "snapshot"}));
     EXPECT_EQ(open_folder(data).error().code, "folder_in_use");
     ASSERT_TRUE(replace_whole(*disk, "ruined", as_bytes("mended")));
     EXPECT_EQ(as_text(read_whole(*view_folder(data).value(), "ruined").value()), "mended");
-    EXPECT_FALSE(exists(data / "sound"));
+    EXPECT_FALSE(exists(data / "snapshot"));
   }
   disk.reset();
   ASSERT_TRUE(write_file(data / "ruined", as_bytes("brought back by fsck")));
@@ -110,7 +110,55 @@ TEST(FileSystem, AFolderThatMustStayInItsPlaceIsRenewedWithin) {
   const pledger::testing::RuinedInode second(data / kRenewedFolder / "ruined");
   ASSERT_TRUE(disk->empty_ruined_files());
   EXPECT_EQ(read_whole(*view_folder(data).value(), "ruined"), Bytes());
-  EXPECT_EQ(as_text(read_whole(*disk, "sound").value()), "kept");
+  EXPECT_EQ(as_text(read_whole(*disk, "snapshot").value()), "kept");
+}
+
+TEST(FileSystem, TheOperatorsFilesKeepTheirPathsWhenAFolderIsRenewedWithin) {
+  const TempDir temp;
+  const std::filesystem::path data = std::filesystem::canonical(temp.path()) / "data";
+  const std::array theirs{"genesis", "log-of-repairs-2027", "snapshot.tar"};
+  for (const char* name : theirs) ASSERT_TRUE(write_file(data / name, as_bytes("theirs")));
+  ASSERT_TRUE(write_file(data / "log-000000000001", as_bytes("kept")));
+  {
+    const auto disk = open_folder(data).value();
+    pledger::testing::RuinedInode ruin(data / "ruined");
+    ruin.refuse_folders_at(data.string() + ".");
+    ASSERT_TRUE(disk->empty_ruined_files());
+  }
+  EXPECT_FALSE(exists(data / "log-000000000001"));
+  ASSERT_TRUE(open_folder(data));
+  for (const char* name : theirs) EXPECT_EQ(read_text_file(data / name), "theirs");
+}
+
+TEST(FileSystem, WhatACrashLeftOfARenewalWithinIsRemovedAtTheNextStart) {
+  const TempDir temp;
+  const std::filesystem::path data = temp.path() / "data";
+  ASSERT_TRUE(write_file(data / "renewed.draft-1" / "identity", {}));
+  ASSERT_TRUE(write_file(data / "identity", as_bytes("kept")));
+  ASSERT_TRUE(open_folder(data));
+  EXPECT_FALSE(exists(data / "renewed.draft-1"));
+
+  create_directory(data / kRenewedFolder);
+  create_hard_link(data / "identity", data / kRenewedFolder / "identity");
+  ASSERT_TRUE(write_file(data / kRenewedFolder / "checkpoint", {}));
+  ASSERT_TRUE(write_file(data / "checkpoint", as_bytes("the only copy")));
+  const auto disk = open_folder(data).value();
+  EXPECT_FALSE(exists(data / "identity"));
+  EXPECT_EQ(as_text(read_whole(*disk, "identity").value()), "kept");
+  EXPECT_EQ(read_text_file(data / "checkpoint"), "the only copy");
+}
+
+// A folder that is not empty stands for the link to a damaged inode.
+TEST(FileSystem, ADraftThatCannotBeRemovedDoesNotPreventARenewalWithin) {
+  const TempDir temp;
+  const std::filesystem::path data = std::filesystem::canonical(temp.path()) / "data";
+  ASSERT_TRUE(write_file(data / "renewed.draft-1" / "stuck" / "file", {}));
+  const auto disk = open_folder(data).value();
+  ASSERT_TRUE(exists(data / "renewed.draft-1"));
+  pledger::testing::RuinedInode ruin(data / "ruined");
+  ruin.refuse_folders_at(data.string() + ".");
+  ASSERT_TRUE(disk->empty_ruined_files());
+  EXPECT_EQ(read_whole(*disk, "ruined"), Bytes());
 }
 
 TEST(FileSystem, ADamagedInodeOnADiskThatTurnedReadOnlyIsRefusedWithTheRunbooksStep) {

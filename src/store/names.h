@@ -1,6 +1,10 @@
 // The files of a validator's folder. docs/storage.md describes them.
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <string_view>
+
 namespace pledger::store {
 
 inline constexpr const char* kIdentityName = "identity";
@@ -22,5 +26,19 @@ inline constexpr const char* kKeptCheckpointPrefix = "kept-checkpoint-";
 inline constexpr const char* kSegmentPrefix = "segment-";
 inline constexpr const char* kShardPrefix = "shard-";
 inline constexpr const char* kShardDraftPrefix = "draft-shard-";
+
+// Whether a file is one of the above, and so not one that the operator keeps in the folder.
+inline bool is_stores_name(std::string_view name) {
+  constexpr std::array kNames{kIdentityName, kCheckpointName, kSuspectRunsName, kSnapshotName,
+                              kAddressName};
+  constexpr std::array kPrefixes{kLogPrefix,     kNewestLogPrefix, kSetAsidePrefix,
+                                 kSparePrefix,   kSealsPrefix,     kIndexPrefix,
+                                 kRepairPrefix,  kRunPrefix,       kKeptCheckpointPrefix,
+                                 kSegmentPrefix, kShardPrefix,     kShardDraftPrefix};
+  return std::ranges::find(kNames, name) != kNames.end() ||
+         std::ranges::any_of(kPrefixes, [&](std::string_view prefix) {
+           return name.starts_with(prefix) && name.find_first_of("0123456789") == prefix.size();
+         });
+}
 
 }  // namespace pledger::store

@@ -12,12 +12,39 @@
 #include "base/descriptor.h"
 #include "base/files.h"
 #include "store/file_system.h"
+#include "store/names.h"
 
 namespace pledger::store {
 namespace {
 
 using Path = std::filesystem::path;
 using FileNames = std::span<const std::string>;
+
+constexpr const char* kRenewalDraftPrefix = "renewed.draft";
+constexpr int kMaxRenewalDrafts = 100;
+
+// As many as can be listed. No inode of theirs is looked at.
+std::vector<Path> entries_of(const Path& folder) {
+  std::vector<Path> entries;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder, error), end; entry != end;
+       entry.increment(error)) {
+    entries.push_back(entry->path());
+  }
+  return entries;
+}
+
+// An earlier draft cannot be removed while it has a link to a damaged inode.
+Path unused_draft(const Path& folder) {
+  for (int count = 1;; ++count) {
+    Path draft = folder / fmt::format("{}-{}", kRenewalDraftPrefix, count);
+    std::error_code error;
+    if (symlink_status(draft, error).type() == std::filesystem::file_type::not_found ||
+        count == kMaxRenewalDrafts) {
+      return draft;
+    }
+  }
+}
 
 bool is_inner_folder(const Path& path) {
   std::error_code left_to_link;
@@ -104,14 +131,27 @@ Result<Path> renew_folder(const Path& folder, int descriptor, FileNames sound, F
 
 Result<> renew_within(const Path& folder, int descriptor, FileNames sound, FileNames ruined) {
   const Path place = folder / kRenewedFolder;
-  const Path draft = Path(place).concat(".draft");
+  const Path draft = unused_draft(folder);
   std::vector<std::string> files(sound.begin(), sound.end());
   std::erase_if(files, [&](const std::string& name) { return is_inner_folder(folder / name); });
-  std::error_code left_to_mkdir;
-  remove_all(draft, left_to_mkdir);
   const int number = move_to_new_folder(folder, draft, place, 0, descriptor, files, ruined);
   if (number == 0) return {};
   return fail(number == EROFS ? kIoError : kFolderKept, explain_file_error(number));
+}
+
+void tidy_up_renewal(const Path& folder, const Path& files) {
+  // A process that died just after the move may not have made it durable.
+  const bool has_moved = files != folder && sync_folder_of(folder / kRenewedFolder);
+  std::error_code ignored;
+  for (const Path& entry : entries_of(folder)) {
+    const std::string name = entry.filename();
+    if (name.starts_with(kRenewalDraftPrefix) && is_inner_folder(entry)) {
+      for (const Path& link : entries_of(entry)) remove(link, ignored);
+      remove(entry, ignored);
+    } else if (has_moved && is_stores_name(name) && equivalent(entry, files / name, ignored)) {
+      remove(entry, ignored);
+    }
+  }
 }
 
 // An error must not pass for no such folder, or the node would start on the names that it has left.

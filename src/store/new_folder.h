@@ -22,10 +22,15 @@ Result<std::filesystem::path> renew_folder(const std::filesystem::path& folder, 
 inline constexpr const char* kRenewedFolder = "renewed";
 
 // The same for a folder that must stay where it is, such as a mount point. The new one is
-// kRenewedFolder within it, and inner folders stay behind. The caller syncs `folder`, and only then
-// removes the old names of the `sound` files. A read-only folder gives kIoError.
+// kRenewedFolder within it, and inner folders stay behind. The caller syncs `folder`, and then
+// calls `tidy_up_renewal`. A read-only folder gives kIoError.
 Result<> renew_within(const std::filesystem::path& folder, int descriptor,
                       std::span<const std::string> sound, std::span<const std::string> ruined);
+
+// Removes what it can of the drafts that `renew_within` has left in `folder`, and the old names of
+// the store's files that are now in `files`. Any other file keeps its name. The caller holds a lock
+// that keeps other processes from renewing the folder.
+void tidy_up_renewal(const std::filesystem::path& folder, const std::filesystem::path& files);
 
 // Where a folder's files are: itself, unless it has been renewed within.
 Result<std::filesystem::path> files_of(const std::filesystem::path& folder);

@@ -239,7 +239,7 @@ class PosixFileSystem final : public FileSystem {
     PLEDGER_TRY(renew_within(old, folder_.get(), sound, ruined));
     ++renewals_within_;
     PLEDGER_TRY(sync_folder_of(path()));
-    for (const std::string& name : sound) ::unlink((old / name).c_str());
+    tidy_up_renewal(old, path());
     return old;
   }
 
@@ -286,6 +286,7 @@ Result<std::unique_ptr<FileSystem>> open_folder(const fs::path& folder) {
     PLEDGER_TRY((*disk)->lock());
     const auto files = files_of(place);  // Only now can no other process renew it.
     PLEDGER_TRY(files);
+    tidy_up_renewal(place, *files);
     if (*files == place) return std::move(*disk);
     place = *files;
   }
