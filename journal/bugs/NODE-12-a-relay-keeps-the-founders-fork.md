@@ -11,6 +11,7 @@ A running wallet committed but stayed `catching_up`. A wallet that was rebuilt t
 
 - A relay's reads of seals and its probes carry that header too, and a validator whose ledger has fewer updates answers 503. With only such validators up, the relay is not ready.
 - The relay that missed the change had the same fault once it heard of it. So a relay now drops the seals that it holds at every update, and not only at a removal. While it holds none, it does not stay ahead of the validators' newest seal.
+- A wallet without relays sent no such header at all, as the tester saw by reading. Its calls and reads of seals now do. `HttpsTransport.WithoutRelaysItsCallsAndReadsOfSealsSayHowManyUpdatesItHasSeen` failed before.
 
 **Not chosen.** A relay could keep its seals until the next one fails to follow. But an idle ledger makes no next seal, and a rebuilt wallet would read the fork meanwhile.
 

@@ -15,9 +15,9 @@ std::optional<uint32_t> parse_call_path(std::string_view path);
 // be opened, or is `invalid`. It lets a relay name and limit the sender.
 inline constexpr const char* kFaultHeader = "Pledger-Fault";
 
-// On a relay's calls and reads of seals: how many updates of the validators' set it has seen proof
-// of. A validator whose ledger has fewer answers 503, since it may be among disks from before a
-// change.
+// On the calls and reads of seals of a relay, or of a wallet without one: how many updates of the
+// validators' set it has seen proof of. A validator whose ledger has fewer answers 503, since it
+// may be among disks from before a change.
 inline constexpr const char* kUpdatesHeader = "Pledger-Updates";
 
 // GET /v1/seals/FIRST/COUNT/PART. Status 200 carries that part of seals FIRST onwards: at least

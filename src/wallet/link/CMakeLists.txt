@@ -1,2 +1,2 @@
-pledger_part(wallet_link DEPS pledger_discovery pledger_protocol pledger_net
+pledger_part(wallet_link DEPS pledger_discovery pledger_fanout pledger_protocol pledger_net
              TEST_DEPS pledger_wallet_testing pledger_relay)

@@ -1,6 +1,7 @@
 #include "wallet/link/https_transport.h"
 
 #include "discovery/discovery.h"
+#include "fanout/known_updates.h"
 
 namespace pledger::wallet {
 namespace {
@@ -30,9 +31,9 @@ class HttpsTransport final : public Transport {
   void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
             Callback<Response> done) override {
     client(Use::calls, is_direct() ? validator : route)
-        .request({.method = "POST",
-                  .target = protocol::call_path(validator),
-                  .body = std::move(envelope)},
+        .request(with_updates({.method = "POST",
+                               .target = protocol::call_path(validator),
+                               .body = std::move(envelope)}),
                  timeout, responding_to(std::move(done)));
   }
 
@@ -44,8 +45,8 @@ class HttpsTransport final : public Transport {
   void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
            const net::SharedControl& control, Callback<Response> done) override {
     client(Use::feed, server_of(source))
-        .request({.target = protocol::feed_path(range)}, timeout, responding_to(std::move(done)),
-                 control);
+        .request(with_updates({.target = protocol::feed_path(range)}), timeout,
+                 responding_to(std::move(done)), control);
   }
 
   void get_updates(uint32_t source, uint64_t first, Duration timeout,
@@ -65,6 +66,12 @@ class HttpsTransport final : public Transport {
   enum class Use : uint8_t { calls, feed, updates };
 
   bool is_direct() const { return endpoints_->relays.empty(); }
+
+  // A relay does this for the wallets behind it.
+  net::HttpRequest with_updates(net::HttpRequest request) const {
+    if (!validators_) return request;
+    return fanout::with_known_updates(std::move(request), *validators_);
+  }
 
   // The number of sources never changes, so each stands for one of the present voters.
   uint32_t server_of(uint32_t source) const {

@@ -6,6 +6,7 @@
 
 #include "net/http_server.h"
 #include "net/ports.h"
+#include "relay/test_validators.h"
 
 namespace pledger::wallet {
 namespace {
@@ -37,6 +38,41 @@ TEST(HttpsTransport, WithoutRelaysAnUnknownJoinerMayGiveUpdatesButNothingElse) {
   });
   EXPECT_EQ(updates_status.get(), Response::kOk);
   EXPECT_EQ(seals_status.get(), Response::kNone);
+  loop.stop();
+}
+
+// Founders on disks from before the change then refuse it.
+TEST(HttpsTransport, WithoutRelaysItsCallsAndReadsOfSealsSayHowManyUpdatesItHasSeen) {
+  const auto ports = net::ReservedPorts::reserve(1).value();
+  const net::Address address{"127.0.0.1", ports.first()};
+  const net::Identity authority = net::make_authority("founder");
+  const net::Identity founder = net::issue(authority, {.name = "v"}).value();
+  const auto refuse_if_it_knows = [](const net::HttpRequest& request,
+                                     const net::Responder& responder) {
+    const bool knows = net::find_header(request.headers, protocol::kUpdatesHeader) == "1";
+    responder.send({knows ? 503U : 200U});
+  };
+  const auto server =
+      net::HttpServer::open({.listen = address, .tls = net::Tls::make({founder}).value()},
+                            refuse_if_it_knows)
+          .value();
+  const net::Tls tls =
+      net::Tls::make({.roots_pem = {authority.certificate_pem}, .any_host = true}).value();
+
+  net::EventLoop loop("test");
+  const auto transport = open_https_transport(
+      loop, std::make_shared<Endpoints>(Endpoints{.validators = {address}, .tls = tls}));
+  transport->follow(relay::TestValidators(3).with_the_last_leaving());
+  std::promise<int> call;
+  std::promise<int> seals;
+  auto call_status = call.get_future();
+  auto seals_status = seals.get_future();
+  loop.post([&] {
+    transport->post(0, 0, {1}, 30s, [&](const Response& got) { call.set_value(got.status); });
+    transport->get(0, {1}, 30s, nullptr, [&](const Response& got) { seals.set_value(got.status); });
+  });
+  EXPECT_EQ(call_status.get(), 503);
+  EXPECT_EQ(seals_status.get(), 503);
   loop.stop();
 }
 
