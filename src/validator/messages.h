@@ -19,6 +19,7 @@ inline constexpr uint8_t kFirstWithCallOffs = 4;
 inline constexpr uint8_t kFirstWithVotersReports = 4;
 inline constexpr uint8_t kFirstWithLeadMessages = 4;
 inline constexpr uint8_t kFirstWithLinkReports = 4;
+inline constexpr uint8_t kFirstWithRejoinsWanted = 4;
 inline constexpr uint8_t kWireVersion = 4;
 inline constexpr size_t kMaxIdsInMessage = 1024;
 
@@ -112,6 +113,11 @@ struct FormatReport {
   ledger::Format newest{};  // That the sender's release can write.
 };
 
+// Asks the leader to log each node's newest rejoin again, unless the sender's log will hold it.
+struct RejoinsWanted {
+  order::Index base = 0;  // Of that log.
+};
+
 // Part of an encoded Message.
 struct Fragment {
   uint64_t message = 0;  // The same in all its fragments.
@@ -126,7 +132,7 @@ using Message =
                  Ping, Pong, EmptySealWanted, HoldingWanted, HoldingReport, SegmentsWanted,
                  SegmentCopies, BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted,
                  SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody, VotersReport,
-                 LeadMessage, order::LinkReport>;
+                 LeadMessage, order::LinkReport, RejoinsWanted>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);

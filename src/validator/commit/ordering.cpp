@@ -8,6 +8,8 @@
 namespace pledger::validator {
 namespace {
 
+constexpr Duration kRejoinsWantedGap = 500ms;
+
 order::Config config_of(const Context& context) {
   order::Config config = context.setup.policy.order;
   config.self = context.self();
@@ -151,6 +153,21 @@ std::optional<order::Continuity> Ordering::continuity() const {
   return continuity;
 }
 
+// A log that has skipped entries by fetching seals, or has been opened again, may lack a member's
+// rejoin. As a candidate, this validator could then not name that member's start.
+void Ordering::ask_for_rejoins(Instant now) {
+  const std::optional<ValidatorId> leader = core_.leader();
+  if (!leader || leads() || log_base_ == 0) return;
+  if (now < asks_for_rejoins_at_ && log_base_ == rejoins_asked_for_) return;
+  asks_for_rejoins_at_ = now + kRejoinsWantedGap;
+  rejoins_asked_for_ = log_base_;
+  const auto has_rejoin = [&](ValidatorId id) { return core_.newest_start(id).has_value(); };
+  if (!std::ranges::all_of(context_.validators()->members(), has_rejoin) &&
+      context_.transport.version_for(*leader) >= kFirstWithRejoinsWanted) {
+    context_.send(*leader, RejoinsWanted{log_base_});
+  }
+}
+
 void Ordering::deliver(ValidatorId from, order::Message message) {
   if (const auto* request = std::get_if<order::RequestVote>(&message.body)) {
     has_a_past_ |= request->last.index > 0 && core_.last().index == 0;
@@ -228,6 +245,7 @@ void Ordering::drain() {
   if (output.write) write(std::move(*output.write));
   for (auto& [to, message] : output.messages) send(to, std::move(message));
   if (leads()) vouched_version_ = held_version();
+  ask_for_rejoins(now);
   hand_to_replay(output.committed);
   note_waiting(output.waiting_for_bodies, now);
   // Only now is every body that the core counted on named, and so safe from being forgotten.

@@ -414,6 +414,69 @@ TEST(ChangingValidators, OneThatMissedAWholeChangeAndManySealsMakesAQuorumWithTh
   EXPECT_TRUE(story.fill_seals(0, 1));
 }
 
+// Seals hold no rejoins, and the one that survives must name the start of the one that is absent.
+class ASurvivorThatSkippedTheRejoins : public ::testing::Test {
+ protected:
+  void fall_behind() {
+    cluster.cut_off({survivor});
+    story.loop.run_for(3s);
+    ASSERT_TRUE(story.fill_seals(leader, 21));
+  }
+
+  void connect_all_but(std::optional<ValidatorId> away) {
+    cluster.set_network([this, away](ValidatorId from, ValidatorId to, ByteView bytes) {
+      const bool is_lost = from == away || to == away || (!may_ask && is_a<RejoinsWanted>(bytes));
+      return is_lost ? std::nullopt : std::optional(1ms);
+    });
+  }
+
+  void catch_up() {
+    connect_all_but(std::nullopt);
+    ASSERT_TRUE(story.settle());
+    ASSERT_EQ(story.leader(), leader);
+  }
+
+  bool commits_once_the_leader_dies() {
+    connect_all_but(absent);
+    story.loop.run_for(3s);
+    changes.order(1, {});
+    cluster.kill(leader);
+    cluster.heal();
+    return story.settle(3s) && is_committed(story.call(absent, story.transaction()));
+  }
+
+  Story story{3, 2, policy_with_long_log()};
+  Cluster& cluster = story.cluster;
+  Changes changes{story};
+  const ValidatorId leader = story.leader();
+  const ValidatorId survivor = story.follower();
+  const ValidatorId absent = story.follower(1);
+  bool may_ask = true;
+};
+
+TEST_F(ASurvivorThatSkippedTheRejoins, MakesAQuorumWithOneThatMissedAnUpdate) {
+  fall_behind();
+  catch_up();
+  EXPECT_TRUE(commits_once_the_leader_dies());
+}
+
+TEST_F(ASurvivorThatSkippedTheRejoins, DoesSoAfterItHasStartedAgainFromItsDisk) {
+  fall_behind();
+  changes.order(1, {});
+  catch_up();
+  ASSERT_EQ(story.metric(survivor, "restarts_total"), 1);
+  EXPECT_TRUE(commits_once_the_leader_dies());
+}
+
+// As if the leader died before it could answer.
+TEST_F(ASurvivorThatSkippedTheRejoins, DoesSoThoughItsRequestForThemWasNeverAnswered) {
+  may_ask = false;
+  fall_behind();
+  catch_up();
+  pledger::testing::expect_known_bug("NODE-30",
+                                     [&] { EXPECT_TRUE(commits_once_the_leader_dies()); });
+}
+
 // The leader has its word for entries that it then drops.
 TEST(ChangingValidators, OneThatMissedAnUpdateCatchesUpWithTheSameLeader) {
   Story story(3, 2, policy_with_long_log());

@@ -1,0 +1,19 @@
+# NODE-30: a validator that had once fetched seals could not name a laggard, so one death of three stopped commits
+
+**Fixed but for one round trip.** It is what was left of [NODE-11](NODE-11-a-missed-update-costs-the-standing.md). **Found by** the tester of changes of validators.
+
+**How it showed.** One of three was paused for 21 seals and caught up. 20 s later another was paused, an act admitted a joiner, and the leader died. The laggard gave up its standing, and nothing committed, in 4 runs of 4. A joiner as the survivor did the same.
+
+**Cause.** Seals hold no rejoins, so a log that skips entries knows no starts. The leader logged them again only as it dropped its own log, which on a quiet ledger is never, or for a new start, just before the fetch that then skipped them.
+
+**Fix.** A follower whose log lacks a member's rejoin sends `RejoinsWanted` with its log's base, at once and then twice a second. The leader logs again the newest rejoins up to that base, so a repeated request adds nothing.
+The rule for keeping a standing is unchanged. This also covers a survivor that started again from its disk before it fetched, which showed the bug too.
+
+**Not chosen.** The tester proposed that the leader notice the skip. But acknowledgements do not always show one, and a new leader has not seen it. Keeping the old names through a fetch would take a newer start for a superseded one.
+
+**What is left.** The stop remains if the leader dies, or is of release 0.3, before the survivor has its answer. Closing that needs the rejoins in the seals, or a fetch that brings them. It was not tried.
+
+**Cost.** An entry for each member after a fetch. While a member has no rejoin anywhere, as a joiner that never started, each follower sends two small messages a second.
+
+**Tests.** `ASurvivorThatSkippedTheRejoins.MakesAQuorumWithOneThatMissedAnUpdate` and `DoesSoAfterItHasStartedAgainFromItsDisk` fail when the requests are lost. `DoesSoThoughItsRequestForThemWasNeverAnswered` is expected to fail.
+The tester's script no longer shows the bug, and 2,000 fresh seeds of the simulator with 3 to 5 validators broke no promise.
