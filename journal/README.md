@@ -343,6 +343,7 @@ The file of a bug that is fixed in part says what is left.
 | [STORE-11: on a full disk, the loss of a wallet's log was noticed and then forgotten](bugs/STORE-11-a-loss-forgotten-on-a-full-disk.md) | Fixed |
 | [STORE-12: the look for damaged inodes stopped a validator that did not need the file](bugs/STORE-12-a-look-that-ended-all-writing.md) | Fixed in part |
 | [STORE-13: a damaged inode of `wallet.db-mark` kept a sound wallet from starting](bugs/STORE-13-a-damaged-inode-of-the-mark.md) | Fixed in part |
+| [STORE-14: a thin volume that dropped part of a write made validators and members blank](bugs/STORE-14-validators-did-not-read-back.md) | Fixed |
 | [TEST-1: the property test of a file's order passed by luck](bugs/TEST-1-a-property-that-passed-by-luck.md) | Fixed |
 | [TEST-2: five tests passed only on their pinned random stream](bugs/TEST-2-pinned-streams.md) | Fixed |
 | [TEST-3: a second reading of every test that changed after release 0.3](bugs/TEST-3-second-reading.md) | Fixed |

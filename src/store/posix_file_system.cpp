@@ -14,18 +14,14 @@
 #include "store/file_system.h"
 #include "store/names.h"
 #include "store/new_folder.h"
+#include "store/read_back.h"
 
 namespace pledger::store {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kBlockBytes = 4096;  // Direct writes start and end at multiples of this.
 constexpr size_t kLeastDirectBytes = 64 << 10;
-
-struct alignas(kBlockBytes) DirectBuffer {
-  std::array<uint8_t, 1 << 20> bytes;
-};
 
 tl::unexpected<Error> failure(std::string_view action, const fs::path& path, int number = errno) {
   const char* code = kIoError;
@@ -53,7 +49,8 @@ void gather(std::span<const ByteView> pieces, size_t skipped, std::span<uint8_t>
 
 class PosixFile final : public File {
  public:
-  PosixFile(int descriptor, fs::path path) : descriptor_(descriptor), path_(std::move(path)) {}
+  PosixFile(int descriptor, int direct, fs::path path)
+      : descriptor_(descriptor), read_back_(direct), path_(std::move(path)) {}
 
   Result<uint64_t> size() const override {
     struct stat status{};
@@ -79,12 +76,14 @@ class PosixFile final : public File {
   }
 
   Result<> write(uint64_t offset, ByteView bytes) override {
+    read_back_.forget(offset, bytes.size());
     for (size_t done = 0; done < bytes.size();) {
       const ssize_t count =
           ::pwrite(descriptor_.get(), bytes.data() + done, bytes.size() - done, offset + done);
       if (count < 0 && errno != EINTR) return failure("write", path_);
       done += std::max<ssize_t>(count, 0);
     }
+    read_back_.remember(offset, bytes);
     return {};
   }
 
@@ -99,10 +98,10 @@ class PosixFile final : public File {
     }
     const auto buffer = std::make_unique_for_overwrite<DirectBuffer>();
     for (uint64_t at = offset; at < end;) {
-      const bool whole_blocks = at % kBlockBytes == 0 && end - at >= kBlockBytes;
-      const size_t size =
-          whole_blocks ? std::min(buffer->bytes.size(), (end - at) / kBlockBytes * kBlockBytes)
-                       : std::min(end - at, kBlockBytes - at % kBlockBytes);
+      const bool whole_blocks = at % kDiskBlockBytes == 0 && end - at >= kDiskBlockBytes;
+      const size_t size = whole_blocks ? std::min(buffer->bytes.size(),
+                                                  (end - at) / kDiskBlockBytes * kDiskBlockBytes)
+                                       : std::min(end - at, kDiskBlockBytes - at % kDiskBlockBytes);
       const std::span part = std::span(buffer->bytes).first(size);
       gather(pieces, at - offset, part);
       PLEDGER_TRY(whole_blocks ? write_direct(at, part) : write(at, part));
@@ -112,7 +111,13 @@ class PosixFile final : public File {
   }
 
   Result<> sync() override {
+    const ReadBack::Pieces written = read_back_.take();
     if (synced_) synced_ = checked(::fdatasync(descriptor_.get()), "sync", path_);
+    if (synced_ && read_back_.has_lost_any(written)) {
+      synced_ = fail(kDiskFull, fmt::format("cannot sync {}: the disk dropped part of a write, as "
+                                            "a thin volume does when its pool is full",
+                                            path_.string()));
+    }
     return synced_;
   }
 
@@ -126,6 +131,7 @@ class PosixFile final : public File {
   }
 
   Descriptor descriptor_;
+  ReadBack read_back_;
   fs::path path_;
   Result<> synced_;  // A failure stays, since Linux would report it only once.
 };
@@ -142,7 +148,10 @@ class PosixFileSystem final : public FileSystem {
     if (mode == Open::create) flags |= O_CREAT | O_EXCL;
     const int descriptor = ::openat(folder_.get(), name.c_str(), flags, 0640);
     if (descriptor < 0) return failure("open", path() / name);
-    auto file = std::make_unique<PosixFile>(descriptor, path() / name);
+    const int direct = mode == Open::read
+                           ? -1
+                           : ::openat(folder_.get(), name.c_str(), O_CLOEXEC | O_RDONLY | O_DIRECT);
+    auto file = std::make_unique<PosixFile>(descriptor, direct, path() / name);
     if (mode == Open::update)
       PLEDGER_TRY(checked(settle_on_disk(descriptor), "sync", path() / name));
     return file;

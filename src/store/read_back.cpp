@@ -1,0 +1,57 @@
+#include "store/read_back.h"
+
+#include <absl/hash/hash.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+namespace pledger::store {
+
+void ReadBack::forget(uint64_t offset, size_t size) {
+  if (size == 0) return;
+  const std::scoped_lock lock(mutex_);
+  unsynced_.erase(unsynced_.lower_bound(offset / kDiskBlockBytes),
+                  unsynced_.upper_bound((offset + size - 1) / kDiskBlockBytes));
+}
+
+void ReadBack::remember(uint64_t offset, ByteView written) {
+  const std::scoped_lock lock(mutex_);
+  while (!written.empty()) {
+    const size_t size = std::min(written.size(), kDiskBlockBytes - offset % kDiskBlockBytes);
+    unsynced_[offset / kDiskBlockBytes] = {offset, size,
+                                           absl::HashOf(as_text(written.first(size)))};
+    offset += size;
+    written = written.subspan(size);
+  }
+}
+
+ReadBack::Pieces ReadBack::take() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(unsynced_, {});
+}
+
+bool ReadBack::has_lost_any(const Pieces& pieces) const {
+  if (direct_.get() < 0 || pieces.empty()) return false;
+  // One for each thread, since a log syncs hundreds of times a second.
+  thread_local const auto buffer = std::make_unique_for_overwrite<DirectBuffer>();
+  const size_t most_blocks = buffer->bytes.size() / kDiskBlockBytes;
+  for (auto first = pieces.begin(); first != pieces.end();) {
+    const auto end = pieces.lower_bound(first->first + most_blocks);
+    const uint64_t start = first->first * kDiskBlockBytes;
+    const size_t size = (std::prev(end)->first + 1) * kDiskBlockBytes - start;
+    const ssize_t count = ::pread(direct_.get(), buffer->bytes.data(), size, start);
+    const ByteView found = ByteView(buffer->bytes).first(std::max<ssize_t>(count, 0));
+    for (; first != end; ++first) {
+      const Piece& piece = first->second;
+      if (piece.offset - start + piece.size > found.size()) continue;
+      if (absl::HashOf(as_text(found.subspan(piece.offset - start, piece.size))) != piece.hash) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace pledger::store
