@@ -231,7 +231,13 @@ The file of a bug that is fixed in part says what is left.
 | [NODE-10: a committed removal lapsed if the joiners came while its call-off waited](bugs/NODE-10-call-off-overtaken.md) | Fixed |
 | [NODE-11: a validator that missed an update gave up its standing, so one dead validator of three stopped the cluster](bugs/NODE-11-a-missed-update-costs-the-standing.md) | Fixed in part |
 | [NODE-12: a relay switched its feed to the founders' fork, and kept it once the true ledger was back](bugs/NODE-12-a-relay-keeps-the-founders-fork.md) | Fixed |
+| [NODE-20: unreadable seals and one validator that was behind ended a coded ledger](bugs/NODE-20-unreadable-seals-and-a-laggard.md) | Fixed |
+| [NODE-21: validators that had given their index up counted as menders, so all gave it up](bugs/NODE-21-menders-that-gave-up-too.md) | Fixed |
+| [NODE-21 in a group: a member gave up a sound store for copies that nobody could give](bugs/NODE-21-stores-of-a-group.md) | Fixed |
+| [NODE-22: an empty store was renamed over `wallet.db.damaged`](bugs/NODE-22-an-empty-store-over-a-kept-one.md) | Fixed |
+| [NODE-23: a leader whose certificate had expired kept the lead](bugs/NODE-23-a-leader-whose-certificate-expired.md) | Fixed |
 | [NODE-24: `group replace` passed on a member that was itself blank](bugs/NODE-24-replace-on-a-blank-member.md) | Fixed |
+| [NODE-25: a member with unreadable pages exited at every start](bugs/NODE-25-unreadable-pages-at-a-start.md) | Fixed |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
 | [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
 | [OPS-3: a group that was declared restored served old tokens at first](bugs/OPS-3-restored-group-serves-old-tokens.md) | Fixed |
@@ -300,7 +306,9 @@ The file of a bug that is fixed in part says what is left.
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |
 | [SHEET-6 to 8: totals by customer were drawn, and long exports had totals by chance](bugs/SHEET-6-totals-missed-and-made-up.md) | Fixed |
 | [SHEET-9: a file that was first read in the wrong encoding was drawn again in the right one](bugs/SHEET-9-a-wrong-encoding-made-digits.md) | Fixed |
+| [SHEET-10, 11 and 19: `pledger import` printed wrong totals, never ended, or claimed a repeat](bugs/SHEET-10-11-19-import-beside-a-restart.md) | Fixed |
 | [SHEET-12 to 18: more wordings that were read wrongly, or refused needlessly](bugs/SHEET-12-the-readers-fourth-round.md) | Fixed in part |
+| [SHEET-20 and 21: a file was taken for a stored import whose rows were paired or numbered otherwise](bugs/SHEET-20-21-a-file-taken-for-another-with-its-requests.md) | Fixed |
 | [STALL-1: a leader aborted when its log worked again](bugs/STALL-1-abort-after-a-failed-log-write.md) | Fixed |
 | [STALL-2: one hung disk blocked every election](bugs/STALL-2-hung-disk-blocks-elections.md) | Fixed |
 | [STALL-3: a leader that could not save seals kept the lead](bugs/STALL-3-leader-that-cannot-save-seals.md) | Fixed |
@@ -370,3 +378,4 @@ The file of a bug that is fixed in part says what is left.
 | [WIRE-15: exit codes and counts differed from the manual's](bugs/WIRE-15-exit-codes-and-retried-rows.md) | Fixed |
 | [WIRE-16: an acceptance committed after its own wallet's stop was answered](bugs/WIRE-16-acceptance-after-the-stop.md) | Fixed in part |
 | [WIRE-17: a sign-out and a file's progress got errors across a takeover](bugs/WIRE-17-sign-outs-and-progress-at-a-takeover.md) | Fixed |
+| [WIRE-18: the manual's program wired by the clerk's name](bugs/WIRE-18-the-manual-wired-by-name.md) | Fixed |
