@@ -238,6 +238,9 @@ The file of a bug that is fixed in part says what is left.
 | [NODE-23: a leader whose certificate had expired kept the lead](bugs/NODE-23-a-leader-whose-certificate-expired.md) | Fixed |
 | [NODE-24: `group replace` passed on a member that was itself blank](bugs/NODE-24-replace-on-a-blank-member.md) | Fixed |
 | [NODE-25: a member with unreadable pages exited at every start](bugs/NODE-25-unreadable-pages-at-a-start.md) | Fixed |
+| [NODE-30: a validator that had once fetched seals could not name a laggard, so one death of three stopped commits](bugs/NODE-30-a-survivor-that-had-fetched-seals.md) | Fixed in part |
+| [NODE-31: a draft that a crash left in a data folder prevented the next mending](bugs/NODE-31-a-draft-that-a-crash-left.md) | Fixed |
+| [NODE-32: the move to `data/renewed` took the operator's own files with it](bugs/NODE-32-the-operators-files-moved-too.md) | Fixed |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
 | [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
 | [OPS-3: a group that was declared restored served old tokens at first](bugs/OPS-3-restored-group-serves-old-tokens.md) | Fixed |
