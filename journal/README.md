@@ -126,7 +126,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [figures-of-release-0.1](figures-of-release-0.1.md) | The figures that were published with 0.1, with unlimited provers | A record. [Today's](../docs/performance.md) replace them |
 | [figures-of-release-0.2](figures-of-release-0.2.md) | The quarter-end as it was published with 0.2, on a shared feed | A record |
 | [twenty-thousand-again](twenty-thousand-again.md) | Win back format 2's rate by batch sums, coding that gives way, and a quicker table of keys | The changes do. The figures are those of 0.2 |
-| [cost-of-the-fixes](cost-of-the-fixes.md) | Time the peak on 0.3 and with the fixes of 0.4 | A record. They take 10 to 18% more CPU time, and add 0.4 s near a limit |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | Time the peak on 0.3 and with the fixes of 0.4 | A record. They take 10 to 20% more CPU time, and add 0.4 s near a limit |
 
 ## Bugs
 
@@ -241,6 +241,7 @@ The file of a bug that is fixed in part says what is left.
 | [NODE-30: a validator that had once fetched seals could not name a laggard, so one death of three stopped commits](bugs/NODE-30-a-survivor-that-had-fetched-seals.md) | Fixed in part |
 | [NODE-31: a draft that a crash left in a data folder prevented the next mending](bugs/NODE-31-a-draft-that-a-crash-left.md) | Fixed |
 | [NODE-32: the move to `data/renewed` took the operator's own files with it](bugs/NODE-32-the-operators-files-moved-too.md) | Fixed |
+| [NODE-40: kept checkpoints piled up until the disk was full](bugs/NODE-40-kept-checkpoints-piled-up.md) | Fixed |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
 | [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
 | [OPS-3: a group that was declared restored served old tokens at first](bugs/OPS-3-restored-group-serves-old-tokens.md) | Fixed |
@@ -267,6 +268,10 @@ The file of a bug that is fixed in part says what is left.
 | [OPS-35: two blocks for a group did harm when they were run again](bugs/OPS-35-a-groups-blocks-run-again.md) | Fixed |
 | [OPS-36: a sound store is called damaged after a forbidden return to 0.3](bugs/OPS-36-false-damage-after-a-way-back.md) | Kept by design |
 | [OPS-37: the check of a backup wrote to it](bugs/OPS-37-a-check-that-wrote.md) | Fixed |
+| [OPS-40: an old group that merely started made its successor count as restored](bugs/OPS-40-an-old-group-that-marked.md) | Fixed |
+| [OPS-41: after `fsck` the spare mark was ignored, and a cut log passed for whole](bugs/OPS-41-the-spare-mark-after-fsck.md) | Fixed |
+| [OPS-42: the check of a backup called two kinds of bad one whole](bugs/OPS-42-bad-backups-that-passed.md) | Fixed in part |
+| [OPS-43: two runs of `member keys` on one folder both succeeded](bugs/OPS-43-two-runs-made-keys.md) | Fixed |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
 | [POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result](bugs/POOL-3-result-splits-a-pair.md) | Fixed |
@@ -304,6 +309,8 @@ The file of a bug that is fixed in part says what is left.
 | [REC-27: a draw-and-pay's `conflict` did not say what holds the reference](bugs/REC-27-a-pairs-conflict-named-no-request.md) | Fixed |
 | [REC-28 and 30: `pledger import` gave up at a restart, and called a row failed that was pending](bugs/REC-28-imports-that-gave-up.md) | Fixed |
 | [REC-29: at another copy, the payment's receipt did not try a pair again](bugs/REC-29-the-payments-receipt-at-another-copy.md) | Fixed |
+| [REC-40: a wallet that has met a second copy does not notice an image that lacks its own requests](bugs/REC-40-an-image-after-a-second-copy.md) | Open |
+| [REC-41: a restart just after first meeting a second copy counted as a restore](bugs/REC-41-a-restart-just-after-a-meeting.md) | Fixed |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |
@@ -382,3 +389,4 @@ The file of a bug that is fixed in part says what is left.
 | [WIRE-16: an acceptance committed after its own wallet's stop was answered](bugs/WIRE-16-acceptance-after-the-stop.md) | Fixed in part |
 | [WIRE-17: a sign-out and a file's progress got errors across a takeover](bugs/WIRE-17-sign-outs-and-progress-at-a-takeover.md) | Fixed |
 | [WIRE-18: the manual's program wired by the clerk's name](bugs/WIRE-18-the-manual-wired-by-name.md) | Fixed |
+| [WIRE-19: an import's summary said that another clerk wires what nobody was told to wire](bugs/WIRE-19-a-summary-that-named-a-wirer.md) | Fixed |

@@ -25,6 +25,14 @@ Release 0.3 (59d64fe) and 3fb44a4 were built with `scripts/build` on a virtual m
 The peak fills that machine, and its host was busy during `roomy`, so those waits show no difference either way. On a quieter host 0.3 had 1.22 to 1.41 s, as below.
 The second sync adds about a millisecond to a commit. The 0.4 s near a limit is probably the price of [one clerk's order](bugs/POOL-8-a-clerks-order.md), since requests no longer overtake there.
 
+`roomy` was run again in the same way at bbeffe4, which also [reads back each sync](bugs/STORE-14-validators-did-not-read-back.md) of a validator. Every answer was right.
+
+| `roomy` | 59d64fe | bbeffe4 |
+| --- | --- | --- |
+| The p99 wait, in seconds | 1.373, 1.260, 1.309 | 1.418, 1.401, 1.382 |
+| The p99 from submission to commit, in ms | 185, 121, 155 | 294, 249, 230 |
+| CPU seconds | 1,139, 1,103, 1,129 | 1,351, 1,339, 1,421 |
+
 ## The first try, in which the new code failed
 
 Release 0.3 (59d64fe) and 8181588 were built with `scripts/build` on an otherwise idle virtual machine of 32 cores. They ran in turn, three times each with no warm-up, and each run was allowed 130 s for both commands.

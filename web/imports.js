@@ -22,7 +22,7 @@ const counts = [
   ["payments_accepted", "committed", "accepted by the bank"],
   ["payments_returned", "refused", "returned by the bank"],
   ["releases_not_kept", "refused", "not kept by the bank"],
-  ["accepted_by_others", "refused", "accepted by another clerk: do not wire"],
+  ["accepted_by_others", "refused", "accepted, but not yours to wire"],
 ];
 // The rows that can be tried again together, with the count that may hold some.
 const retries = {

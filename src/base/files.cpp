@@ -44,6 +44,8 @@ Result<> write_parts(const std::filesystem::path& path, std::FILE* file, const N
   }
 }
 
+}  // namespace
+
 // A new folder is only as durable as its entry in the folder above.
 Result<> make_folders(const std::filesystem::path& folder) {
   std::error_code reported_by_open;
@@ -52,8 +54,6 @@ Result<> make_folders(const std::filesystem::path& folder) {
   if (!std::filesystem::create_directory(folder, reported_by_open)) return {};
   return sync_folder_of(folder);
 }
-
-}  // namespace
 
 Result<Bytes> read_file(const std::filesystem::path& path) {
   const File file(std::fopen(path.c_str(), "rbe"));

@@ -13,6 +13,9 @@ enum class Access { owner_only, everyone };
 Result<Bytes> read_file(const std::filesystem::path& path);
 Result<std::string> read_text_file(const std::filesystem::path& path);
 
+// Makes a folder and those above it, durably. Its path must be absolute.
+Result<> make_folders(const std::filesystem::path& folder);
+
 // Replaces the file whole or not at all, durably, making its folder if need be.
 Result<> write_file(const std::filesystem::path& path, ByteView content,
                     Access access = Access::everyone);

@@ -1,6 +1,9 @@
 // `pledger member`: a party's keys, before it joins a consortium and after they have leaked.
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
+#include "base/descriptor.h"
 #include "cli/member_files.h"
 #include "cli/verbs.h"
 #include "consortium/documents.h"
@@ -75,12 +78,24 @@ Result<> keep_new_seed(const KeysOptions& options, const consortium::NewKey& ear
   return {};
 }
 
+// Two runs at once would each print a fingerprint, and one would overwrite the other's seed.
+Result<Descriptor> lock_keys_folder(const fs::path& folder) {
+  PLEDGER_TRY(make_folders(fs::absolute(folder / kSeedFile).parent_path()));
+  Descriptor held(::open((folder / ".").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (held.get() >= 0 && ::flock(held.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    return fail("folder_in_use", "another process is using " + folder.string());
+  }
+  return held;
+}
+
 Result<> make_keys(const KeysOptions& options) {
   if (const auto earlier = earlier_new_key(options)) return keep_new_seed(options, *earlier);
   const notes::Seed seed = notes::random_seed();
   const notes::SpendingKey key = notes::spending_key(seed);
   const Result<PublicFile> published = public_file_of(options, key);
   PLEDGER_TRY(published);
+  const Result<Descriptor> held = lock_keys_folder(options.folder);
+  PLEDGER_TRY(held);
   const fs::path seed_file = options.folder / kSeedFile;
   const fs::path viewing_file = options.folder / kViewingKeyFile;
   for (const fs::path& file : {seed_file, viewing_file}) {

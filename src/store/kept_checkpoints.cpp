@@ -13,12 +13,13 @@ Result<> set_checkpoint_aside(FileSystem& disk) {
   const auto in_use = disk.list(kCheckpointName);
   PLEDGER_TRY(in_use);
   if (!std::ranges::count(*in_use, kCheckpointName)) return {};
+  const auto kept = disk.list(kKeptCheckpointPrefix);
+  PLEDGER_TRY(kept);
+  if (!kept->empty()) return disk.remove(kCheckpointName);
   const auto runs = list_numbers(disk, kRunPrefix);
   PLEDGER_TRY(runs);
-  const auto first_free = first_free_run(disk);
-  PLEDGER_TRY(first_free);
-  const std::string name = numbered_name(
-      kKeptCheckpointPrefix, std::max(*first_free, runs->empty() ? 0 : runs->back() + 1));
+  const std::string name =
+      numbered_name(kKeptCheckpointPrefix, (runs->empty() ? 0 : runs->back()) + 1);
   spdlog::warn("the checkpoint is kept as {} until it can be used again or is replaced", name);
   return disk.rename(kCheckpointName, name);
 }

@@ -8,7 +8,9 @@
 
 namespace pledger::store {
 
-// Afterwards the disk has no checkpoint in use.
+// Afterwards the disk has no checkpoint in use. Only one is kept, or a lasting fault would fill the
+// disk. Any that fails after it came from a peer that has a newer one, or from seals that are still
+// here, and is removed.
 Result<> set_checkpoint_aside(FileSystem& disk);
 
 // Fails with kDamaged if a run that it lists was missing when it was set aside.
@@ -16,7 +18,7 @@ Result<NullifierCheckpoint> load_kept_checkpoint(FileSystem& disk, uint64_t numb
 // In place of the checkpoint in use.
 Result<> take_checkpoint_back(FileSystem& disk, uint64_t number);
 
-// The runs with lower numbers belong to kept checkpoints, and must be left alone.
+// The runs with lower numbers belong to the kept checkpoint, and must be left alone.
 Result<uint64_t> first_free_run(FileSystem& disk);
 // Removes the runs that are neither listed nor kept.
 Result<> remove_other_runs(FileSystem& disk, std::span<const RunLabel> listed);

@@ -63,7 +63,7 @@ class NullifierStore final : public ledger::SpentSet {
   bool overloaded() const;
   // Saves what is frozen, calling `before_saving` first, or else does one merge.
   Result<> maintain(const std::function<Result<>()>& before_saving = {});
-  // Removes the checkpoints that were set aside, and their runs. Not while `maintain` runs.
+  // Removes the checkpoint that was set aside, and its runs. Not while `maintain` runs.
   Result<> remove_kept();
 
  private:

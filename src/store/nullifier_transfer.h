@@ -21,7 +21,7 @@ Result<Bytes> read_portion(FileSystem& disk, const HashKey& key, const RunTree::
 // there is empty. After any error, begin again.
 class NullifierImport {
  public:
-  // Erases the set that is in use, which must be older than the new one. Kept ones stay.
+  // Erases the set that is in use, which must be older than the new one. A kept one stays.
   static Result<NullifierImport> begin(FileSystem& disk, const ledger::SpentHash& expected,
                                        uint32_t portion_count, const NullifierSizes& sizes = {});
 

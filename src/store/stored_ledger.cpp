@@ -1,7 +1,6 @@
 #include "store/stored_ledger.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/check.h"
 #include "ledger/recent_keys.h"
@@ -54,22 +53,18 @@ Result<ledger::SealNumber> StoredLedger::seal_of(const NullifierCheckpoint& chec
   return saved->checkpoint.header.number;
 }
 
-// The newest from which the ledger could start with nothing to mend.
+// The kept checkpoint's number, if the ledger could start from it with nothing to mend.
 std::optional<uint64_t> StoredLedger::usable_kept_after(ledger::SealNumber seal) const {
-  std::optional<uint64_t> newest;
-  for (const uint64_t number :
-       list_numbers(disk_, kKeptCheckpointPrefix).value_or(std::vector<uint64_t>{})) {
-    const auto kept = load_kept_checkpoint(disk_, number);
-    const ledger::SealNumber last = kept ? seal_of(*kept).value_or(0) : 0;
-    if (last <= seal) continue;
-    const auto recent = std::views::iota(ledger::RecentKeys::first_kept(last), last + 1);
-    if (std::ranges::all_of(recent, [&](auto one) { return has_request_keys(*archive_, one); }) &&
-        NullifierStore::check(disk_, *kept)) {
-      newest = number;
-      seal = last;
-    }
+  const auto numbers = list_numbers(disk_, kKeptCheckpointPrefix);
+  if (!numbers || numbers->empty()) return {};
+  const auto kept = load_kept_checkpoint(disk_, numbers->back());
+  const ledger::SealNumber last = kept ? seal_of(*kept).value_or(0) : 0;
+  if (last <= seal) return {};
+  for (auto number = ledger::RecentKeys::first_kept(last); number <= last; ++number) {
+    if (!has_request_keys(*archive_, number)) return {};
   }
-  return newest;
+  if (!NullifierStore::check(disk_, *kept)) return {};
+  return numbers->back();
 }
 
 Result<> StoredLedger::take_back_kept() {
@@ -79,9 +74,7 @@ Result<> StoredLedger::take_back_kept() {
   const auto seal = in_use && !in_use->state.empty() ? seal_of(*in_use) : 0;
   PLEDGER_TRY(seal);
   const std::optional<uint64_t> kept = usable_kept_after(*seal);
-  if (!kept) return {};
-  if (!in_use) PLEDGER_TRY(set_checkpoint_aside(disk_));  // It may be newer still.
-  return take_checkpoint_back(disk_, *kept);
+  return kept ? take_checkpoint_back(disk_, *kept) : Result<>{};
 }
 
 Result<> StoredLedger::remove_kept_if_replaced() {
@@ -123,11 +116,11 @@ Result<> StoredLedger::restore() {
       snapshot().map([](const auto& one) { return one.checkpoint.header.end; }).value_or(0);
   const auto kept = disk_.list(kKeptCheckpointPrefix);
   PLEDGER_TRY(kept);
-  // Their own seals may be unreadable, but no checkpoint is saved before its seals are.
+  // Its own seal may be unknown, but no checkpoint is saved before its seals are.
   replaces_kept_ = kept->empty() ? 0 : std::max<ledger::SealNumber>(archive_->last(), 1);
   PLEDGER_TRY(remove_kept_if_replaced());
   PLEDGER_TRY(absorb_tail());
-  // So that an idle ledger frees their room too. On a full disk, `maintain` tries again.
+  // So that an idle ledger frees its room too. On a full disk, `maintain` tries again.
   if (replaces_kept_ != 0 && ledger_->head().number >= replaces_kept_) {
     if (auto saved = save(); !saved && saved.error().code != kDiskFull) return saved;
   }

@@ -62,7 +62,9 @@ class StoredLedger {
 
   // These five may be called from any thread.
   // No restart needs the seals up to this one.
-  ledger::SealNumber unneeded_through() const { return ledger::before_window(saved_seal_); }
+  ledger::SealNumber unneeded_through() const {
+    return replaces_kept_ != 0 ? 0 : ledger::before_window(saved_seal_);
+  }
   // The newest whose nullifiers are all saved, so that they can be exported.
   Result<ledger::Snapshot> snapshot() const;
   ledger::Position snapshot_end() const { return snapshot_end_; }  // 0 if none can be read.
@@ -110,7 +112,7 @@ class StoredLedger {
   bool has_lost_filler_ = false;
   Cut cut_;  // The last. It changes only while the nullifiers have nothing frozen.
   std::atomic<ledger::SealNumber> saved_seal_ = 0;
-  // A checkpoint from this seal on replaces all that are kept. 0 if none is.
+  // A checkpoint from this seal on replaces the one that is kept. 0 if none is.
   std::atomic<ledger::SealNumber> replaces_kept_ = 0;
   mutable std::atomic<ledger::Position> snapshot_end_ = 0;
   mutable std::atomic<bool> is_snapshot_unread_ = false;

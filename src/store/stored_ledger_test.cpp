@@ -187,6 +187,25 @@ TEST_F(StoredLedgerTest, AKeptCheckpointOutlastsAnImportAndGoesOnceOneAsNewIsSav
   EXPECT_GT(disk.list(kRunPrefix)->front(), runs.back());
 }
 
+TEST_F(StoredLedgerTest, OnlyTheFirstCheckpointIsKeptHoweverManyFailAfterIt) {
+  MemoryFileSystem disk = full_history();
+  ASSERT_TRUE(open(disk)->save());
+  const std::vector<std::string> runs = disk.list(kRunPrefix).value();
+  for (int turn = 0; turn < 3; ++turn) {
+    disk.fail_reads("s");  // The seals and the runs.
+    const auto stored = open(disk);
+    EXPECT_EQ(disk.list(kRunPrefix), runs);
+    for (ledger::SealNumber number = 1; number < 10; ++number) {
+      ASSERT_TRUE(stored->ledger().absorb(ledger::read_seal(history_.files(number)).value()));
+    }
+    ASSERT_TRUE(stored->save());
+    ASSERT_GT(disk.list(kRunPrefix)->size(), runs.size());
+  }
+  disk.fail_reads({});
+  expect_whole_history(*open(disk));
+  EXPECT_EQ(disk.list(kRunPrefix), runs);
+}
+
 TEST_F(StoredLedgerTest, ASnapshotIsOfferedAgainOnceItCanBeRead) {
   MemoryFileSystem disk = full_history();
   const auto stored = open(disk);

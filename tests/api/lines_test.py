@@ -245,7 +245,7 @@ class LinesTest(unittest.TestCase):
             return told.stdout + told.stderr
 
         bea("acceptPayments", {"ids": [hers]}, wait=60)
-        self.assertIn("another clerk, who wires them: 1", upload(hers, own, exits=2))
+        self.assertIn("Accepted, but not yours to wire: 1", upload(hers, own, exits=2))
         self.assertEqual([row["reason"] for row in rows_in(result.read_text())],
                          ["Do not wire it. bea accepted it first, and wires it.", ""])
         upload(own, exits=0)

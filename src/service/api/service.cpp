@@ -42,6 +42,8 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
 }
 
 // A key that is no member's yet may turn out to replace one, and then has a whole past to read.
+bool Service::awaits_confirmation() const { return context_->restore.is_unconfirmed(); }
+
 void Service::await_catching_up() {
   static constexpr std::chrono::milliseconds kBetweenLooks(250);
   wallet_->when_ready([this] {

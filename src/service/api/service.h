@@ -20,6 +20,7 @@ class Service {
 
   const Router& router() const { return router_; }
   wallet::Wallet& wallet() { return *wallet_; }
+  bool awaits_confirmation() const;  // Of a restore.
 
  private:
   explicit Service(Plugins plugins) : plugins_(std::move(plugins)), router_(plugins_) {}

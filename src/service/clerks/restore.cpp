@@ -31,7 +31,8 @@ void Restore::on_other_store() {
   if (provenance_.has_met_other_copy || (!has_caught_up_ && is_unconfirmed())) return;
   if (has_caught_up_) {
     provenance_.has_met_other_copy = true;
-    return provenance_.save(store_);
+    provenance_.save(store_);
+    return store_.when_durable([] {});  // At once, or a restart would take that copy for a restore.
   }
   on_put_back("a transaction of this party");
 }

@@ -145,7 +145,10 @@ class Database final : public Storage {
     connection_ = std::move(*connection);
     guard_.take_salt_from(connection_.main_file());
     PLEDGER_TRY(unlock(connection_, key_));
-    return known_version(connection_).map([](uint64_t) {});
+    const auto version = known_version(connection_);
+    PLEDGER_TRY(version);
+    if (*version == 0U) return fail("storage", file.string() + " holds no store");
+    return {};
   }
 
   Result<> check_pages() {

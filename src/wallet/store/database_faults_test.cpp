@@ -9,6 +9,7 @@
 
 #include "base/files.h"
 #include "base/temp_dir.h"
+#include "testing/known_bug.h"
 #include "testing/ruined_inode.h"
 #include "testing/seeds.h"
 #include "wallet/store/database.h"
@@ -683,6 +684,17 @@ TEST_F(DatabaseFaults, AMarkWithADamagedInodeIsNoFaultAndAnotherTakesItsPlace) {
   EXPECT_TRUE(has_lost_writes);
 }
 
+TEST_F(DatabaseFaults, TheOtherMarkStillCountsOnceFsckHasClearedTheFirst) {
+  save_many(*open(file), 5);
+  const pledger::testing::RuinedInode ruin(fs::path(file).concat("-mark"));
+  const auto database = open(file);
+  save_many(*database, 5);
+  fs::copy_file(file, other);
+  fs::copy_file(mark_of(file), fs::path(other).concat("-mark2"));
+  EXPECT_EQ(rows_in(*open(other)), 5);
+  EXPECT_TRUE(has_lost_writes);
+}
+
 TEST_F(DatabaseFaults, AStoreOrLogWithADamagedInodeAsksForFsck) {
   for (const char* ending : {"", "-wal"}) {
     file = new_name();
@@ -788,6 +800,25 @@ TEST_F(DatabaseFaults, TheCheckOfABackupWritesNothingAndNoticesAShortFile) {
     ASSERT_TRUE(write_file(backup, ByteView(sound).first(size)));
     EXPECT_FALSE(check_backup_file(backup, key)) << size;
   }
+  ASSERT_TRUE(write_file(backup, ByteView(sound).first(1)));  // SQLite takes it for a new store.
+  EXPECT_FALSE(check_backup_file(backup, key));
+}
+
+TEST_F(DatabaseFaults, ABackupWithAPageOfAnEarlierOneFailsItsCheck) {
+  const auto put = [&](std::string_view value) {
+    const WriteBatch batch{
+        .tables = {{"t", {{to_bytes(as_bytes("key")), to_bytes(as_bytes(value))}}}}};
+    EXPECT_TRUE(open(file)->apply_and_sync(batch));
+    return read_file(file).value();
+  };
+  const Bytes earlier = put("old");
+  Bytes mixed = put("new");
+  ASSERT_EQ(earlier.size(), mixed.size());
+  ASSERT_TRUE(check_backup_file(file, key));
+  std::copy(earlier.begin() + kPageBytes, earlier.end(), mixed.begin() + kPageBytes);
+  ASSERT_TRUE(write_file(other, mixed));
+  pledger::testing::expect_known_bug("OPS-42",
+                                     [&] { EXPECT_FALSE(check_backup_file(other, key)); });
 }
 
 // SQLCipher alone would read the last page of a long value as zeros, with no error.

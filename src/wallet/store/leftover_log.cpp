@@ -113,9 +113,14 @@ std::filesystem::path log_of(const std::filesystem::path& store) {
 }
 
 std::filesystem::path mark_of(const std::filesystem::path& store) {
-  std::filesystem::path mark = std::filesystem::path(store).concat("-mark");
-  if (has_damaged_inode(mark)) mark.concat("2");  // SQLite finds the store by the last hyphen.
-  return mark;
+  const std::filesystem::path usual = std::filesystem::path(store).concat("-mark");
+  // SQLite finds the store by the last hyphen.
+  const std::filesystem::path spare = std::filesystem::path(store).concat("-mark2");
+  if (has_damaged_inode(usual)) return spare;
+  // The spare may still be in use when `fsck` has cleared the usual name.
+  std::error_code error;
+  const bool is_cleared = !std::filesystem::exists(usual, error) && !error;
+  return is_cleared && std::filesystem::exists(spare, error) ? spare : usual;
 }
 
 uint32_t stamp_after(uint32_t stamp) {

@@ -106,12 +106,11 @@ std::string progress_line(const json& import) {
        {"pending", "awaiting_approval", "refused", "rejected", "conflicts", "left_out"}) {
     if (import.value(kind, 0) != 0) line += fmt::format(", {} {}", text_of(import, kind), kind);
   }
-  for (const auto& [name, words] :
-       {std::pair{"payments_awaiting", "Payments that await the bank"},
-        {"payments_accepted", "Payments accepted"},
-        {"payments_returned", "Payments returned"},
-        {"releases_not_kept", "Releases that the bank did not keep"},
-        {"accepted_by_others", "Accepted first by another clerk, who wires them"}}) {
+  for (const auto& [name, words] : {std::pair{"payments_awaiting", "Payments that await the bank"},
+                                    {"payments_accepted", "Payments accepted"},
+                                    {"payments_returned", "Payments returned"},
+                                    {"releases_not_kept", "Releases that the bank did not keep"},
+                                    {"accepted_by_others", "Accepted, but not yours to wire"}}) {
     if (import.value(name, 0) != 0) line += fmt::format(". {}: {}", words, text_of(import, name));
   }
   return absl::StrReplaceAll(line, {{"_", " "}});
