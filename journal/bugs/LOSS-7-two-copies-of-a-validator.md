@@ -29,3 +29,5 @@ but a lagging follower could then never make a majority with a node that had fet
 
 **Tests.** `Recovery.AFrozenMachineThatWasReplacedCountsForNothingWhenItWakes` and `Recovery.AnOlderCopyHaltsForAsLongAsTheNewerOneAnswers` failed before the fix.
 Storms now have second copies, as in `Storm.SecondCopiesOfANodeKeepEveryPromise`. Of 500 such storms of three nodes, 10 failed before the fix. After it, 10,000 each of three, four and five nodes passed.
+`Recovery.AFrozenMachineCountsForNothingWithOneThatHasJustFetchedSeals` shows what is left, in the consensus core alone, and is expected to fail: a commit is reversed.
+Since [NODE-30](NODE-30-a-survivor-that-had-fetched-seals.md) a validator asks for the rejoins that it skipped, so that moment is about one round trip. In that test the node had known the new start before it fetched seals, so keeping what it knew might close that case. That has not been tried.

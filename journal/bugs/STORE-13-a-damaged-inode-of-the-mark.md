@@ -18,7 +18,7 @@ All of the store's files stay behind in `data.damaged-N`, since a store without 
 - A member whose seed or keys have a damaged inode. It cannot prove who it is, so it must be replaced.
 
 **What is left.** A member whose data folder is itself a mount point also refuses, since its store's path is known to the runbook and to a wallet that goes on alone. The manual's layout has no such folder.
-A mark with a damaged inode says nothing, so the loss of the log's end in the same crash would not be noticed.
+A mark with a damaged inode says nothing, so the loss of the log's end in the same crash would not be noticed. `DatabaseFaults.ALogThatIsLostWithTheInodeOfItsMarkIsNoticed` is expected to fail.
 
 **Tests.** `DatabaseFaults.AMarkWithADamagedInodeIsNoFaultAndAnotherTakesItsPlace`, `DatabaseFaults.AStoreOrLogWithADamagedInodeAsksForFsck` and `StoreFile.OneWithADamagedInodeIsNotCalledMissing` failed before.
 `MemberDisk.OneWhoseStoreHasADamagedInodeGoesOnWithoutItAndKeepsItsLog` was expected to fail until the member's fix. `MemberDisk.OneThatCannotLeaveADamagedInodeIsRefusedWithTheRunbooksStep` and

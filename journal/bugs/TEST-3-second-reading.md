@@ -103,3 +103,9 @@ Running a test of the API against release 0.3 mostly proves nothing, since it fa
 **Still without such a test.** OPS-9 and most of TEST-5 changed only prose. CLIENT-3's test stops at another bug's abort without its fix. Where a file names several tests, only those that it says failed were tried.
 
 That reader's own edits to `runbook_test.py`, `deployment.py` and `membership_test.cpp` were then read by someone else. They only move steps into helpers and add checks.
+
+## The tests that changed after 37d61f7
+
+The testers of the record of requests and of groups read these, up to 47deccc. Most were as strict or stricter. Five had lost a case, and each has it back:
+a pair that waits for its draw's approver, NODE-11's control and its short log, NODE-12's restart of the relay, that a lost log is told of only once, and a backup's check on a writable mount.
+`AForgottenPairOfUnequalRounds` stays narrower, since the order that it asserted can no longer happen.

@@ -1,6 +1,7 @@
 // Restarts on intact, old and empty disks.
 #include "order/testing/fixture.h"
 #include "order/testing/solo.h"
+#include "testing/known_bug.h"
 
 namespace pledger::order::testing {
 namespace {
@@ -206,6 +207,30 @@ TEST(Recovery, AFrozenMachineThatWasReplacedCountsForNothingWhenItWakes) {
       expect_only_the_new_copy_to_count(turn, since);
     }
   }
+}
+
+// Seals hold no rejoins, so a node that has just fetched some no longer knows the new copy's start.
+TEST(Recovery, AFrozenMachineCountsForNothingWithOneThatHasJustFetchedSeals) {
+  auto running = std::make_unique<Running>(3);
+  Running& cluster = *running;
+  const Nodes nodes = cluster.leader_and_next(2);
+  const NodeId leader = nodes[0];
+  const NodeId copied = nodes[1];
+  const NodeId behind = nodes[2];
+  cluster.replace_frozen(copied);
+  ASSERT_TRUE(cluster.commits_on(cluster.all()));
+  cluster.isolate({behind});
+  ASSERT_TRUE(cluster.commits_on({leader, copied}));
+  for (const NodeId id : {leader, copied}) cluster.compact(id);
+  cluster.heal();
+  ASSERT_TRUE(cluster.run_until([&] { return !cluster.node(behind).core->newest_start(copied); }));
+
+  cluster.isolate({leader});
+  cluster.swap_copies(copied);
+  pledger::testing::expect_known_bug("LOSS-7", [&] {
+    EXPECT_FALSE(cluster.commits_on({behind}, 8s));
+    running.reset();  // This checks that no commit was reversed.
+  });
 }
 
 TEST(Recovery, AnOlderCopyHaltsForAsLongAsTheNewerOneAnswers) {

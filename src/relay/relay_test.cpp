@@ -171,6 +171,9 @@ TEST_F(RelayCoreTest, ItServesTheTrueLedgerOnceFoundersOnOldDisksHaveGivenUpALon
   loop.run_for(1s);
   expect_true_files({first});
   expect_true_files({seal});
+
+  start(0, feed.with_the_last_leaving());
+  expect_true_files({seal});
 }
 
 TEST_F(RelayCoreTest, ItDropsTheFoundersSealsWhenItHearsLateOfTheChange) {

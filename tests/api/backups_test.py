@@ -96,12 +96,12 @@ class BackupsTest(WalletCase):
         backup = pledger("wallet", "backup", "--login", self.login).stdout.strip()
         mount = self.folder / "mount"
         mount.mkdir()
-        script = ('mount -t tmpfs tmpfs "$1" && cp "$0"/* "$1" && '
+        script = ('mount -t tmpfs tmpfs "$1" && cp "$0"/* "$1" && "${@:2}" && '
                   'mount --options-mode=ignore -o remount,ro "$1" && "${@:2}"')
         done = run_exiting(0, "unshare", "--map-root-user", "--mount", "bash", "-c", script, backup,
                            mount, PLEDGER, "wallet", "check", "--config", self.config, "--backup",
                            mount)
-        self.assertIn("is whole", done.stdout)
+        self.assertEqual(done.stdout.count("is whole"), 2)
 
 
 if __name__ == "__main__":

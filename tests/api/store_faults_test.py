@@ -102,6 +102,7 @@ class StoreFaultsTest(WalletCase):
         with self.cluster.wallet_run_by_hand(self.folder):
             eventually(lambda: "serving clerks" in log.read_text(), "the start")
         self.assertRegex(log.read_text(), "Z warning .*lacks the last writes")
+        self.assertEqual(log.read_text().count("lacks the last writes"), 1)
 
     def test_copies_of_a_damaged_store_do_not_push_out_the_sound_backups(self) -> None:
         place = self.schedule_backups()

@@ -362,10 +362,13 @@ TEST(LateJoiners, KeepTheTrueLedgerThoughBothHistoriesAreInOneTerm) {
 struct Absence {
   ValidatorId validators = 3;
   bool leader_dies = false;
+  bool has_update = true;
+  bool has_long_log = true;
 };
 
 void expect_commits_after(const Absence& absence) {
-  Story story(absence.validators, 2, policy_with_long_log());
+  Story story = absence.has_long_log ? Story(absence.validators, 2, policy_with_long_log())
+                                     : Story(absence.validators);
   Cluster& cluster = story.cluster;
   const ValidatorId leader = story.leader();
   const ValidatorId other = story.follower();
@@ -377,7 +380,7 @@ void expect_commits_after(const Absence& absence) {
   ASSERT_TRUE(is_committed(first) && story.fill_seals(leader, 2));
   cluster.cut_off(absent);
   story.loop.run_for(3s);
-  Changes(story).order(1, {});
+  if (absence.has_update) Changes(story).order(1, {});
   ASSERT_TRUE(is_committed(story.call(leader, story.transaction())));
 
   cluster.kill(absence.leader_dies ? leader : other);
@@ -394,6 +397,10 @@ TEST(ChangingValidators, ThoseThatMissedAnUpdateStillMakeAQuorum) {
     for (const bool leader_dies : {true, false}) {
       SCOPED_TRACE(::testing::Message() << validators << " " << leader_dies);
       expect_commits_after({validators, leader_dies});
+      expect_commits_after(
+          {.validators = validators, .leader_dies = leader_dies, .has_update = false});
+      expect_commits_after(
+          {.validators = validators, .leader_dies = leader_dies, .has_long_log = false});
     }
   }
 }

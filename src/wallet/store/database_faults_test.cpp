@@ -684,6 +684,16 @@ TEST_F(DatabaseFaults, AMarkWithADamagedInodeIsNoFaultAndAnotherTakesItsPlace) {
   EXPECT_TRUE(has_lost_writes);
 }
 
+TEST_F(DatabaseFaults, ALogThatIsLostWithTheInodeOfItsMarkIsNoticed) {
+  const auto database = open(file);
+  save_many(*database, 5);
+  const fs::path store = killed();
+  fs::remove(log_of(store));
+  const pledger::testing::RuinedInode ruin(fs::path(store).concat("-mark"));
+  const bool is_noticed = !try_to_open(store) || has_lost_writes;
+  pledger::testing::expect_known_bug("STORE-13", [&] { EXPECT_TRUE(is_noticed); });
+}
+
 TEST_F(DatabaseFaults, TheOtherMarkStillCountsOnceFsckHasClearedTheFirst) {
   save_many(*open(file), 5);
   const pledger::testing::RuinedInode ruin(fs::path(file).concat("-mark"));

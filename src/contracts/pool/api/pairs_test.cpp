@@ -469,5 +469,21 @@ TEST_F(Paired, APaymentThatWaitsForItsDrawsApproverIsNoSlowAnswer) {
   EXPECT_THAT(longest_s, ::testing::AllOf(::testing::Gt(1), ::testing::Lt(5)));
 }
 
+TEST_F(Paired, NorIsOneThatWasEnteredWithItsDraw) {
+  require_approval_above("10");
+  const json whole = pair("a", "20");
+  draw_and_pay(whole, 0);
+  ASSERT_EQ(decide("approver", "approve", half("pay", whole)).status, 200);
+  loop.run_for(60s);
+  EXPECT_EQ(longest_wait_s(), 0);
+  ASSERT_EQ(decide("approver", "approve", half("draw", whole)).status, 200);
+  double longest_s = 0;
+  for (int look = 0; look < 50; ++look, loop.run_for(100ms)) {
+    longest_s = std::max(longest_s, longest_wait_s());
+  }
+  EXPECT_EQ(state_of("pay", "a")["status"], "committed");
+  EXPECT_LT(longest_s, 5);
+}
+
 }  // namespace
 }  // namespace pledger::service
