@@ -13,7 +13,9 @@
 #include "store/checked_file.h"
 #include "store/identity.h"
 #include "store/memory_file_system.h"
+#include "store/names.h"
 #include "store/new_folder.h"
+#include "testing/known_bug.h"
 #include "testing/ruined_inode.h"
 #include "testing/seeds.h"
 
@@ -37,6 +39,12 @@ void expect_the_contract(FileSystem& disk) {
   ASSERT_TRUE(disk.remove("b2"));
   EXPECT_EQ(disk.list("").value().size(), 1);
   EXPECT_GT(disk.free_bytes().value(), 0);
+}
+
+TEST(FileSystem, AnOperatorsDatedFileIsNotTakenForTheStores) {
+  ASSERT_TRUE(is_stores_name("log-000000000001"));
+  pledger::testing::expect_known_bug("NODE-50",
+                                     [] { EXPECT_FALSE(is_stores_name("log-2027-01-07.txt")); });
 }
 
 TEST(FileSystem, TheFakeAndTheRealOneAgree) {

@@ -694,6 +694,13 @@ TEST_F(DatabaseFaults, ALogThatIsLostWithTheInodeOfItsMarkIsNoticed) {
   pledger::testing::expect_known_bug("STORE-13", [&] { EXPECT_TRUE(is_noticed); });
 }
 
+TEST_F(DatabaseFaults, TheOtherMarkIsUsedOnceFsckHasMendedTheFirst) {
+  const fs::path spare = fs::path(file).concat("-mark2");
+  ASSERT_TRUE(write_file(fs::path(file).concat("-mark"), as_bytes("stale")));
+  ASSERT_TRUE(write_file(spare, as_bytes("newer")));
+  pledger::testing::expect_known_bug("STORE-16", [&] { EXPECT_EQ(mark_of(file), spare); });
+}
+
 TEST_F(DatabaseFaults, TheOtherMarkStillCountsOnceFsckHasClearedTheFirst) {
   save_many(*open(file), 5);
   const pledger::testing::RuinedInode ruin(fs::path(file).concat("-mark"));

@@ -115,7 +115,7 @@ std::filesystem::path log_of(const std::filesystem::path& store) {
 std::filesystem::path mark_of(const std::filesystem::path& store) {
   const std::filesystem::path usual = std::filesystem::path(store).concat("-mark");
   // SQLite finds the store by the last hyphen.
-  const std::filesystem::path spare = std::filesystem::path(store).concat("-mark2");
+  std::filesystem::path spare = std::filesystem::path(store).concat("-mark2");
   if (has_damaged_inode(usual)) return spare;
   // The spare may still be in use when `fsck` has cleared the usual name.
   std::error_code error;
