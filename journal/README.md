@@ -242,7 +242,7 @@ The file of a bug that is fixed in part says what is left.
 | [NODE-31: a draft that a crash left in a data folder prevented the next mending](bugs/NODE-31-a-draft-that-a-crash-left.md) | Fixed |
 | [NODE-32: the move to `data/renewed` took the operator's own files with it](bugs/NODE-32-the-operators-files-moved-too.md) | Fixed |
 | [NODE-40: kept checkpoints piled up until the disk was full](bugs/NODE-40-kept-checkpoints-piled-up.md) | Fixed |
-| [NODE-50: an operator's dated file loses its path at the move to `data/renewed`](bugs/NODE-50-a-dated-file-that-moved.md) | Open |
+| [NODE-50: an operator's dated file loses its path at the move to `data/renewed`](bugs/NODE-50-a-dated-file-that-moved.md) | Fixed |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
 | [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
 | [OPS-3: a group that was declared restored served old tokens at first](bugs/OPS-3-restored-group-serves-old-tokens.md) | Fixed |
@@ -364,7 +364,7 @@ The file of a bug that is fixed in part says what is left.
 | [STORE-13: a damaged inode of `wallet.db-mark` kept a sound wallet from starting](bugs/STORE-13-a-damaged-inode-of-the-mark.md) | Fixed in part |
 | [STORE-14: a thin volume that dropped part of a write made validators and members blank](bugs/STORE-14-validators-did-not-read-back.md) | Fixed |
 | [STORE-15: a backup to a thin volume that fills counts as whole](bugs/STORE-15-a-backup-on-a-thin-volume.md) | Open |
-| [STORE-16: the spare mark is ignored if `fsck` mends the usual one](bugs/STORE-16-a-mended-mark.md) | Open |
+| [STORE-16: the spare mark is ignored if `fsck` mends the usual one](bugs/STORE-16-a-mended-mark.md) | Fixed |
 | [TEST-1: the property test of a file's order passed by luck](bugs/TEST-1-a-property-that-passed-by-luck.md) | Fixed |
 | [TEST-2: five tests passed only on their pinned random stream](bugs/TEST-2-pinned-streams.md) | Fixed |
 | [TEST-3: a second reading of every test that changed after release 0.3](bugs/TEST-3-second-reading.md) | Fixed |

@@ -26,7 +26,7 @@ A false "blank" at a majority ends the ledger. So a witness, which the code call
 
 1. It is written only after what it tells of is durable. It is rewritten in place, so it needs no room after the first time, and that room is taken before the data is written.
 2. It names the very file that it means: a segment by its random salt, and a wallet's log by its salts and by the store's first page. An earlier release, a backup or a copy that changes those outdates it.
-3. One that is missing, torn, unreadable or outdated says nothing.
+3. One that is missing, torn, unreadable or outdated says nothing. A wallet, whose false alarm costs only a confirmation, [takes a damaged inode for a loss](bugs/STORE-13-a-damaged-inode-of-the-mark.md).
 
 A validator's mark is the file `newest-log-N`, which was empty. A segment's first frame needs no mark, since no segment is named without one. A start marks the end that it finds, as it may acknowledge that.
 

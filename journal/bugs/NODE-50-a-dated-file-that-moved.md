@@ -1,11 +1,14 @@
 # NODE-50: an operator's dated file loses its path at the move to `data/renewed`
 
-**Open.** No fix has been tried.
-
 **Found by** the tester of the fixes of STORE-14, OPS-41 and NODE-32.
 
 **How it shows.** A file such as `log-2027-01-07.txt` is afterwards only in `data/renewed`.
 
-**Cause.** `is_stores_name` asks only that a digit follows the prefix.
+**Cause.** `is_stores_name` asked only that a digit follows the prefix.
 
-**Test.** `FileSystem.AnOperatorsDatedFileIsNotTakenForTheStores` is expected to fail.
+**The same mistake elsewhere** was worse, and was in 0.3 too. The store listed its files by their prefixes alone. So a validator that erased its ledger also removed an operator's `snapshot.tar` or `log-2027.txt`,
+and the log took a file such as `spare-parts.txt` for its next segment and wrote over it.
+
+**Fix.** A name is the store's only if it is one of its fixed names, or a prefix and a number of twelve digits or more. Whatever removes, renames or reuses the files of a prefix lists them through `list_own`, which asks that.
+
+**Tests.** `FileSystem.AnOperatorsDatedFileIsNotTakenForTheStores` and `Log.AnOperatorsFilesAreNeitherReusedNorSetAsideNorRemoved` failed before.

@@ -11,16 +11,21 @@ The first try, `wallet.db-mark-spare`, could not be made: SQLite copies the perm
 A member with a damaged inode of `wallet.db` or `wallet.db-wal` renews its data folder as in [CORE-3](CORE-3-a-damaged-inode.md), keeps its keys and the group's log, and takes a copy.
 All of the store's files stay behind in `data.damaged-N`, since a store without its log and its mark might pass for a whole one. An inode that gave `EIO` made a lone wallet call its store missing, and advise a rebuild. It is now named as what it is.
 
-**Where refusing is right.** These exit at once with the file, the cause and the runbook's step, and change nothing.
+**The second fix.** At first a damaged mark said nothing, so a log that was lost in the same crash passed unnoticed, and two files that were made together often share a block of inodes.
+A mark exists only while its wallet runs, so a damaged one means a crash and an unknown end. A lone wallet now counts as restored then, and records that even before it refuses another damaged file.
+An empty spare stays after a stop, so that this happens once. It costs one confirmation where the log was whole. `DatabaseFaults.ALogThatIsLostWithTheInodeOfItsMarkIsNoticed` failed before.
+
+**Where refusing is right.** These exit at once with the file, the cause and the runbook's step, and leave the store's files as they are.
 
 - A lone wallet whose store or log has a damaged inode. There is no other copy. Starting without the log would drop acknowledged requests that `fsck` may bring back, so that choice is its operator's. If `fsck` clears the log, the mark shows the loss, and the wallet counts as restored.
 - A mark whose inode or content gives `EIO`. Only the mark tells a whole log from one that is cut short, or a sound store from a half-copied one ([DISK-2](DISK-2-a-failed-read-of-the-mark.md)), and the error may pass.
 - A member whose seed or keys have a damaged inode. It cannot prove who it is, so it must be replaced.
 
 **What is left.** A member whose data folder is itself a mount point also refuses, since its store's path is known to the runbook and to a wallet that goes on alone. The manual's layout has no such folder.
-A mark with a damaged inode says nothing, so the loss of the log's end in the same crash would not be noticed. `DatabaseFaults.ALogThatIsLostWithTheInodeOfItsMarkIsNoticed` is expected to fail.
+If `fsck` clears both the log and the mark before the wallet has seen their damage, the folder is that of a wallet that was stopped in good order. It is then like an earlier image, which shows only by what the ledger has.
+A third witness would move this gap and not close it, since `fsck` may clear that too. `DatabaseFaults.ALogThatFsckClearsTogetherWithItsMarkIsNoticed` is expected to fail.
 
-**Tests.** `DatabaseFaults.AMarkWithADamagedInodeIsNoFaultAndAnotherTakesItsPlace`, `DatabaseFaults.AStoreOrLogWithADamagedInodeAsksForFsck` and `StoreFile.OneWithADamagedInodeIsNotCalledMissing` failed before.
+**Tests.** `DatabaseFaults.AMarkWithADamagedInodeCountsAsALossOnceAndAnotherTakesItsPlace`, `DatabaseFaults.AStoreOrLogWithADamagedInodeAsksForFsck` and `StoreFile.OneWithADamagedInodeIsNotCalledMissing` failed before.
 `MemberDisk.OneWhoseStoreHasADamagedInodeGoesOnWithoutItAndKeepsItsLog` was expected to fail until the member's fix. `MemberDisk.OneThatCannotLeaveADamagedInodeIsRefusedWithTheRunbooksStep` and
 `DatabaseFaults.AnInodeThatCannotBeReadIsRefusedWithTheRunbooksStepUntilThatPasses` have the refusals. On an ext4 image a real member came back within a second from a damaged inode of each of the six files of its store and the group's log.
 

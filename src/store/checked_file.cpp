@@ -6,6 +6,8 @@
 
 #include <limits>
 
+#include "store/names.h"
+
 #include "base/check.h"
 
 namespace pledger::store {
@@ -36,7 +38,13 @@ std::optional<ByteView> without_checksum(ByteView bytes, uint64_t context) {
 }
 
 std::string numbered_name(std::string_view prefix, uint64_t number) {
-  return fmt::format("{}{:012}", prefix, number);
+  return fmt::format("{}{:0{}}", prefix, number, kNumberDigits);
+}
+
+Result<std::vector<std::string>> list_own(FileSystem& disk, std::string_view prefix) {
+  auto names = disk.list(prefix);
+  if (names) std::erase_if(*names, [](const std::string& name) { return !is_stores_name(name); });
+  return names;
 }
 
 Result<std::vector<uint64_t>> list_numbers(FileSystem& disk, std::string_view prefix) {
@@ -83,7 +91,7 @@ Result<> replace_whole(FileSystem& disk, const std::string& name, ByteView conte
 }
 
 Result<> remove_all(FileSystem& disk, std::string_view prefix) {
-  const auto names = disk.list(prefix);
+  const auto names = list_own(disk, prefix);
   PLEDGER_TRY(names);
   for (const std::string& name : *names) PLEDGER_TRY(disk.remove(name));
   return disk.sync_names();

@@ -17,6 +17,8 @@ std::optional<ByteView> without_checksum(ByteView bytes, uint64_t context = 0);
 
 // These sort as their numbers do.
 std::string numbered_name(std::string_view prefix, uint64_t number);
+// The store's files whose names begin so, in order. An operator's files are left out.
+Result<std::vector<std::string>> list_own(FileSystem& disk, std::string_view prefix);
 // Of the files so named, in rising order.
 Result<std::vector<uint64_t>> list_numbers(FileSystem& disk, std::string_view prefix);
 
@@ -28,7 +30,7 @@ Result<Bytes> read_whole(FileSystem& disk, const std::string& name);
 Result<Bytes> read_range(FileSystem& disk, const std::string& name, uint64_t offset, size_t size);
 // Atomic and durable.
 Result<> replace_whole(FileSystem& disk, const std::string& name, ByteView content);
-// Durable.
+// Of what `list_own` gives. Durable.
 Result<> remove_all(FileSystem& disk, std::string_view prefix);
 
 template <class T>

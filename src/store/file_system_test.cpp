@@ -15,7 +15,6 @@
 #include "store/memory_file_system.h"
 #include "store/names.h"
 #include "store/new_folder.h"
-#include "testing/known_bug.h"
 #include "testing/ruined_inode.h"
 #include "testing/seeds.h"
 
@@ -42,9 +41,14 @@ void expect_the_contract(FileSystem& disk) {
 }
 
 TEST(FileSystem, AnOperatorsDatedFileIsNotTakenForTheStores) {
-  ASSERT_TRUE(is_stores_name("log-000000000001"));
-  pledger::testing::expect_known_bug("NODE-50",
-                                     [] { EXPECT_FALSE(is_stores_name("log-2027-01-07.txt")); });
+  for (const char* name : {"log-000000000001", "seals-1000000000000", "checkpoint",
+                           "damaged-000000000001-log-000000000007"}) {
+    EXPECT_TRUE(is_stores_name(name)) << name;
+  }
+  for (const char* name : {"log-2027-01-07.txt", "log-20270107", "log-202701071200.txt", "log-",
+                           "damaged-2027-notes", "snapshot.tar"}) {
+    EXPECT_FALSE(is_stores_name(name)) << name;
+  }
 }
 
 TEST(FileSystem, TheFakeAndTheRealOneAgree) {

@@ -14,7 +14,7 @@ constexpr uint8_t kIdentityVersion = 1;
 
 Result<> init_disk(FileSystem& disk, const ledger::LedgerId& ledger) {
   for (const char* prefix : {kIdentityName, kLogPrefix}) {
-    const auto names = disk.list(prefix);
+    const auto names = list_own(disk, prefix);
     PLEDGER_TRY(names);
     if (!names->empty()) {
       return fail("already_initialised", "this folder already holds a validator's data");

@@ -86,7 +86,7 @@ uint64_t visit_frames(ByteView segment, uint64_t salt, const std::function<void(
 Result<> mark_newest(FileSystem& disk, SegmentNumber number) {
   if (number == 0) return remove_all(disk, kNewestLogPrefix);
   const std::string name = numbered_name(kNewestLogPrefix, number);
-  const auto marks = disk.list(kNewestLogPrefix);
+  const auto marks = list_own(disk, kNewestLogPrefix);
   PLEDGER_TRY(marks);
   if (marks->empty()) {
     PLEDGER_TRY(disk.open(name, Open::create));
@@ -168,7 +168,7 @@ Result<> Log::replay(SegmentNumber number, bool is_last, const Visitor& visit) {
 }
 
 Result<> Log::set_aside(FileSystem& disk) {
-  const auto earlier = disk.list(kSetAsidePrefix);
+  const auto earlier = list_own(disk, kSetAsidePrefix);
   PLEDGER_TRY(earlier);
   std::string prefix;
   const auto has_prefix = [&](const std::string& name) { return name.starts_with(prefix); };
@@ -176,7 +176,7 @@ Result<> Log::set_aside(FileSystem& disk) {
     prefix = numbered_name(kSetAsidePrefix, number) + "-";
   }
   // Newest first: if this is interrupted, what is left is a log as it once was.
-  const auto names = disk.list(kLogPrefix);
+  const auto names = list_own(disk, kLogPrefix);
   PLEDGER_TRY(names);
   for (auto name = names->rbegin(); name != names->rend(); ++name) {
     PLEDGER_TRY(disk.rename(*name, prefix + *name));
@@ -218,7 +218,7 @@ Result<> Log::mark_end(uint64_t end) {
 
 Result<> Log::write_in_new_segment(std::span<const ByteView> records) {
   PLEDGER_TRY(settle_doubt());
-  const auto spares = disk_->list(kSparePrefix);
+  const auto spares = list_own(*disk_, kSparePrefix);
   PLEDGER_TRY(spares);
   const std::string spare = spares->empty() ? numbered_name(kSparePrefix, 0) : spares->front();
   auto next = fill_spare(spare, spares->empty() ? Open::create : Open::update, records);
@@ -260,7 +260,7 @@ Result<> Log::drop_before(SegmentNumber first_kept) {
   PLEDGER_TRY(settle_doubt());
   for (; oldest_ < std::min(first_kept, current_.number); ++oldest_) {
     const std::string name = numbered_name(kLogPrefix, oldest_);
-    const auto spares = disk_->list(kSparePrefix);
+    const auto spares = list_own(*disk_, kSparePrefix);
     PLEDGER_TRY(spares);
     names_in_doubt_ = true;
     PLEDGER_TRY(spares->size() < kMaxSpares && disk_->open(name, Open::read)

@@ -354,5 +354,18 @@ TEST(Log, ASpareWithABadSectorIsGivenUp) {
   EXPECT_EQ(write_until_failure(*opened.log, 6), kGroups);
 }
 
+TEST(Log, AnOperatorsFilesAreNeitherReusedNorSetAsideNorRemoved) {
+  MemoryFileSystem disk;
+  const std::vector<std::string> names{"log-2027.txt", "newest-log-notes", "spare-parts.txt"};
+  for (const std::string& name : names) ASSERT_TRUE(replace_whole(disk, name, as_bytes("mine")));
+  Opened opened(disk);
+  ASSERT_EQ(write_until_failure(opened.log.value(), 0), kGroups);
+  ASSERT_TRUE(Log::set_aside(disk));
+  ASSERT_TRUE(remove_all(disk, kLogPrefix));
+  for (const std::string& name : names) {
+    EXPECT_EQ(read_whole(disk, name), to_bytes(as_bytes("mine"))) << name;
+  }
+}
+
 }  // namespace
 }  // namespace pledger::store

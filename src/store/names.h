@@ -27,6 +27,8 @@ inline constexpr const char* kSegmentPrefix = "segment-";
 inline constexpr const char* kShardPrefix = "shard-";
 inline constexpr const char* kShardDraftPrefix = "draft-shard-";
 
+inline constexpr size_t kNumberDigits = 12;  // At least.
+
 // Whether a file is one of the above, and so not one that the operator keeps in the folder.
 inline bool is_stores_name(std::string_view name) {
   constexpr std::array kNames{kIdentityName, kCheckpointName, kSuspectRunsName, kSnapshotName,
@@ -35,10 +37,14 @@ inline bool is_stores_name(std::string_view name) {
                                  kSparePrefix,   kSealsPrefix,     kIndexPrefix,
                                  kRepairPrefix,  kRunPrefix,       kKeptCheckpointPrefix,
                                  kSegmentPrefix, kShardPrefix,     kShardDraftPrefix};
-  return std::ranges::find(kNames, name) != kNames.end() ||
-         std::ranges::any_of(kPrefixes, [&](std::string_view prefix) {
-           return name.starts_with(prefix) && name.find_first_of("0123456789") == prefix.size();
-         });
+  if (std::ranges::find(kNames, name) != kNames.end()) return true;
+  return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) {
+    if (!name.starts_with(prefix)) return false;
+    const size_t end = std::min(name.find_first_not_of("0123456789", prefix.size()), name.size());
+    const bool has_right_end =
+        prefix == kSetAsidePrefix ? name.substr(end).starts_with('-') : end == name.size();
+    return end - prefix.size() >= kNumberDigits && has_right_end;
+  });
 }
 
 }  // namespace pledger::store

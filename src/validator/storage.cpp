@@ -97,7 +97,7 @@ Result<> erase_storage(store::FileSystem& disk, const ledger::LedgerId& ledger) 
   PLEDGER_TRY(disk.empty_ruined_files());
   PLEDGER_TRY(store::save_identity(disk, {ledger, true}));
   for (const char* prefix : kLedgerFiles) {
-    const auto names = disk.list(prefix);
+    const auto names = store::list_own(disk, prefix);
     PLEDGER_TRY(names);
     for (const std::string& name : *names) PLEDGER_TRY(disk.remove(name));
   }

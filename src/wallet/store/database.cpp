@@ -101,6 +101,13 @@ class Database final : public Storage {
 
   Result<> open(const std::filesystem::path& file,
                 const std::function<Result<>()>& on_lost_writes) {
+    // Before any refusal, since the `fsck` that it asks for may clear this sign.
+    const bool lacks_mark = has_lost_its_mark(file);
+    if (lacks_mark) {
+      spdlog::warn("the mark of {} has a damaged inode, so the last writes may be lost",
+                   log_of(file).string());
+      if (on_lost_writes) PLEDGER_TRY(on_lost_writes());
+    }
     PLEDGER_TRY(check_inode(file));
     PLEDGER_TRY(check_inode(log_of(file)));
     PLEDGER_TRY(check_inode(mark_of(file)));
@@ -131,7 +138,7 @@ class Database final : public Storage {
     PLEDGER_TRY(set_up(connection_, key_));
     PLEDGER_TRY(guard_.watch_writes(file));
     log_ = connection_.log_file();
-    if (verdict->has_lost_writes) PLEDGER_TRY(check_pages());
+    if (verdict->has_lost_writes || lacks_mark) PLEDGER_TRY(check_pages());
     if (log_pages_ > 0) (void)mark_.make_room();  // On a full disk the first write tries again.
     PLEDGER_TRY(sync());
     PLEDGER_TRY(sync_folder_of(file));

@@ -672,9 +672,13 @@ TEST_F(DatabaseFaults, AMarkThatCannotBeReadDoesNotStopANewStore) {
   EXPECT_TRUE(try_to_open(file));
 }
 
-TEST_F(DatabaseFaults, AMarkWithADamagedInodeIsNoFaultAndAnotherTakesItsPlace) {
+TEST_F(DatabaseFaults, AMarkWithADamagedInodeCountsAsALossOnceAndAnotherTakesItsPlace) {
   save_many(*open(file), 5);
   const pledger::testing::RuinedInode ruin(fs::path(file).concat("-mark"));
+  EXPECT_EQ(rows_in(*open(file)), 5);
+  EXPECT_TRUE(std::exchange(has_lost_writes, false));
+  EXPECT_EQ(rows_in(*open(file)), 5);
+  EXPECT_FALSE(has_lost_writes);
   const auto database = open(file);
   EXPECT_FALSE(has_lost_writes);
   save_many(*database, 5);
@@ -690,15 +694,31 @@ TEST_F(DatabaseFaults, ALogThatIsLostWithTheInodeOfItsMarkIsNoticed) {
   const fs::path store = killed();
   fs::remove(log_of(store));
   const pledger::testing::RuinedInode ruin(fs::path(store).concat("-mark"));
+  EXPECT_TRUE(try_to_open(store));
+  EXPECT_TRUE(has_lost_writes);
+}
+
+TEST_F(DatabaseFaults, ALogThatFsckClearsTogetherWithItsMarkIsNoticed) {
+  const auto database = open(file);
+  save_many(*database, 5);
+  const fs::path store = killed();
+  fs::remove(log_of(store));
+  fs::remove(mark_of(store));
   const bool is_noticed = !try_to_open(store) || has_lost_writes;
   pledger::testing::expect_known_bug("STORE-13", [&] { EXPECT_TRUE(is_noticed); });
 }
 
 TEST_F(DatabaseFaults, TheOtherMarkIsUsedOnceFsckHasMendedTheFirst) {
-  const fs::path spare = fs::path(file).concat("-mark2");
-  ASSERT_TRUE(write_file(fs::path(file).concat("-mark"), as_bytes("stale")));
-  ASSERT_TRUE(write_file(spare, as_bytes("newer")));
-  pledger::testing::expect_known_bug("STORE-16", [&] { EXPECT_EQ(mark_of(file), spare); });
+  save_many(*open(file), 5);
+  const pledger::testing::RuinedInode ruin(fs::path(file).concat("-mark"));
+  const auto database = open(file);
+  save_many(*database, 5);
+  fs::copy_file(file, other);
+  fs::copy_file(mark_of(file), fs::path(other).concat("-mark2"));
+  ASSERT_TRUE(write_file(fs::path(other).concat("-mark"), as_bytes("stale")));
+  has_lost_writes = false;
+  EXPECT_EQ(rows_in(*open(other)), 5);
+  EXPECT_TRUE(has_lost_writes);
 }
 
 TEST_F(DatabaseFaults, TheOtherMarkStillCountsOnceFsckHasClearedTheFirst) {
@@ -708,6 +728,7 @@ TEST_F(DatabaseFaults, TheOtherMarkStillCountsOnceFsckHasClearedTheFirst) {
   save_many(*database, 5);
   fs::copy_file(file, other);
   fs::copy_file(mark_of(file), fs::path(other).concat("-mark2"));
+  has_lost_writes = false;
   EXPECT_EQ(rows_in(*open(other)), 5);
   EXPECT_TRUE(has_lost_writes);
 }

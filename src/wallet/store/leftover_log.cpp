@@ -106,21 +106,38 @@ LogVerdict judge_by_mark(const LogMark& mark, ByteView log, uint32_t frames) {
   return {.is_half_copied = mark.stage == LogMark::Stage::copying, .may_be_replayed = false};
 }
 
+std::filesystem::path usual_mark_of(const std::filesystem::path& store) {
+  return std::filesystem::path(store).concat("-mark");
+}
+
+// SQLite finds the store by the last hyphen.
+std::filesystem::path spare_mark_of(const std::filesystem::path& store) {
+  return std::filesystem::path(store).concat("-mark2");
+}
+
+bool may_exist(const std::filesystem::path& file) {
+  std::error_code error;
+  return std::filesystem::exists(file, error) || error;
+}
+
 }  // namespace
 
 std::filesystem::path log_of(const std::filesystem::path& store) {
   return std::filesystem::path(store).concat("-wal");
 }
 
+bool needs_spare_mark(const std::filesystem::path& store) {
+  return has_damaged_inode(usual_mark_of(store));
+}
+
+bool has_lost_its_mark(const std::filesystem::path& store) {
+  return needs_spare_mark(store) && !may_exist(spare_mark_of(store));
+}
+
+// A spare that exists is the newer one, whatever `fsck` has made of the usual name since.
 std::filesystem::path mark_of(const std::filesystem::path& store) {
-  const std::filesystem::path usual = std::filesystem::path(store).concat("-mark");
-  // SQLite finds the store by the last hyphen.
-  std::filesystem::path spare = std::filesystem::path(store).concat("-mark2");
-  if (has_damaged_inode(usual)) return spare;
-  // The spare may still be in use when `fsck` has cleared the usual name.
-  std::error_code error;
-  const bool is_cleared = !std::filesystem::exists(usual, error) && !error;
-  return is_cleared && std::filesystem::exists(spare, error) ? spare : usual;
+  const bool is_spare = needs_spare_mark(store) || may_exist(spare_mark_of(store));
+  return is_spare ? spare_mark_of(store) : usual_mark_of(store);
 }
 
 uint32_t stamp_after(uint32_t stamp) {

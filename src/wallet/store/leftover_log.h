@@ -19,8 +19,11 @@ inline constexpr size_t kLogIdOffset = 16;
 inline constexpr size_t kStoreIdOffset = kPageBytes - 32;
 
 std::filesystem::path log_of(const std::filesystem::path& store);
-// While the usual name has a damaged inode, the mark has another.
+// While the usual name has a damaged inode, the mark has a spare one.
 std::filesystem::path mark_of(const std::filesystem::path& store);
+bool needs_spare_mark(const std::filesystem::path& store);
+// No spare has taken the damaged mark's place yet, so nothing says whether the log is whole.
+bool has_lost_its_mark(const std::filesystem::path& store);
 
 // A *stamp* ties a log to its store. The first write after each checkpoint puts a new one in the
 // store's header, with a half that is random and a half that names the stamp before.

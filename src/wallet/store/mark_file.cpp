@@ -54,6 +54,7 @@ void MarkFile::Close::operator()(sqlite3_file* file) const {
 Result<> MarkFile::open(const std::filesystem::path& store, FileGuard& guard,
                         sqlite3_file* main_file, const std::optional<LogMark>& found) {
   path_ = std::filesystem::absolute(mark_of(store));
+  is_spare_needed_ = needs_spare_mark(store);
   guard_ = &guard;
   main_file_ = main_file;
   if (!found) return remove();
@@ -86,6 +87,8 @@ Result<> MarkFile::remove() {
   std::error_code error;
   std::filesystem::remove(path_, error);
   if (error) return fail("storage", "cannot remove " + path_ + ": " + error.message());
+  // An empty spare tells the next start that the damaged mark has been allowed for.
+  if (is_spare_needed_ && open_file()) file_.reset();
   return {};
 }
 

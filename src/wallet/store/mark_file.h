@@ -38,6 +38,7 @@ class MarkFile {
   Result<> or_stop_writing(Result<> result);
 
   std::string path_;  // SQLite keeps a pointer to it.
+  bool is_spare_needed_ = false;
   FileGuard* guard_ = nullptr;
   sqlite3_file* main_file_ = nullptr;
   std::unique_ptr<sqlite3_file, Close> file_;
