@@ -6,6 +6,22 @@
 
 **Cause.** SQLite takes one byte for a new store. And each page is authenticated by itself, so an earlier page in its own place is sound.
 
-**Fix.** A backup with no version is refused. `DatabaseFaults.TheCheckOfABackupWritesNothingAndNoticesAShortFile` failed before.
+**Fix.** A backup with no version is refused. And a new backup's `wallet.db` ends, after its last page, with 48 bytes: a label and the SHA-256 of all before it.
+The check verifies that. So does whatever opens the file as a wallet's store, and it then cuts the checksum off, durably, before the first write.
+Backups of earlier releases have none, and are known by their stamp, which is 0. A file with a stamp and no checksum fails the check: it is a backup that lost its end, one that was
+copied in part over an earlier release's, or a plain copy of a data folder.
 
-**Still open.** Noticing the earlier page needs a checksum of the whole file beside it, which backups of earlier releases lack. It has not been built. `DatabaseFaults.ABackupWithAPageOfAnEarlierOneFailsItsCheck` is expected to fail.
+| Other option | Why not |
+| --- | --- |
+| A file beside the store, which was the first plan | A restore that takes `wallet.db` alone, or follows an earlier runbook, would leave it behind. One that was left in `data/` would condemn the next store |
+| A row in the store | Writing it changes the pages that it covers |
+| Pass any file that has no checksum | A copy over an earlier release's backup that stops half way has new pages and no checksum |
+
+**Limits.** A mix of two backups that are both from earlier releases still passes, since nothing in them says which pages belong together. A wallet that is given a store with no checksum
+cannot tell it from its own, so only the check refuses a backup that has lost its checksum.
+
+**Cost.** Making a backup hashes it twice, and checking or restoring it once. `wallet check --backup` no longer passes a plain copy of a data folder.
+
+**Tests.** `DatabaseFaults.TheCheckOfABackupWritesNothingAndNoticesAShortFile` failed before the first fix.
+`BackupsChecksum.ABackupWithAPageOfAnEarlierOneFailsItsCheckAndIsNotRestored` and `OneThatWasCopiedOverAnotherInPartFailsItsCheck` fail without the second.
+They replace an expected failure that mixed two closed stores, where they mix two real backups. A backup that release 0.3 made was checked and restored by hand, and `tests/api/backups_test.py` checks the stores of 0.1, 0.2 and 0.3.

@@ -1,5 +1,6 @@
 #include "base/files.h"
 
+#include <absl/hash/hash.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
@@ -8,6 +9,7 @@
 #include <cstdio>
 #include <memory>
 #include <utility>
+#include <vector>
 
 namespace pledger {
 namespace {
@@ -30,18 +32,46 @@ int error_of_inode(const std::filesystem::path& path) {
   return ::fstatat(AT_FDCWD, path.c_str(), &status, 0) == 0 ? 0 : errno;
 }
 
-Result<> write_parts(const std::filesystem::path& path, std::FILE* file, const NextPart& next) {
+struct WrittenPart {
+  size_t size;
+  size_t hash;
+};
+using WrittenParts = std::vector<WrittenPart>;
+
+Result<WrittenParts> write_parts(const std::filesystem::path& path, File file,
+                                 const NextPart& next) {
+  WrittenParts written;
   for (size_t unsynced = 0;;) {
     const Result<ByteView> part = next();
     PLEDGER_TRY(part);
     if (part->empty() || unsynced >= kMostUnsyncedBytes) {
-      if (std::fflush(file) != 0 || ::fsync(::fileno(file)) != 0) return io_error("write", path);
+      if (std::fflush(file.get()) != 0 || ::fsync(::fileno(file.get())) != 0) {
+        return io_error("write", path);
+      }
       unsynced = 0;
     }
-    if (part->empty()) return {};
-    if (std::fwrite(part->data(), part->size(), 1, file) != 1) return io_error("write", path);
+    if (part->empty()) return written;
+    if (std::fwrite(part->data(), part->size(), 1, file.get()) != 1) return io_error("write", path);
     unsynced += part->size();
+    written.push_back({part->size(), absl::HashOf(as_text(*part))});
   }
+}
+
+// A thin volume that fills may drop part of a write, and still report that it was synced.
+Result<> read_back(const std::filesystem::path& path, const std::string& draft,
+                   const WrittenParts& written) {
+  const File file(std::fopen(draft.c_str(), "rbe"));
+  if (!file || settle_on_disk(::fileno(file.get())) != 0) return io_error("read back", path);
+  Bytes found;
+  for (const WrittenPart& part : written) {
+    found.resize(part.size);
+    const size_t size = std::fread(found.data(), 1, found.size(), file.get());
+    if (std::ferror(file.get()) != 0) return io_error("read back", path);
+    if (size != part.size || absl::HashOf(as_text(found)) != part.hash) {
+      return fail(dropped_write(path));
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -83,10 +113,12 @@ Result<> write_file_in_parts(const std::filesystem::path& path, const NextPart& 
   const int mode = access == Access::owner_only ? 0600 : 0644;
   const int descriptor = ::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
   if (descriptor < 0) return io_error("write", path);
-  const File file(::fdopen(descriptor, "wb"));
+  File file(::fdopen(descriptor, "wb"));
   if (!file) return io_error("write", path);
   Result<> written =
-      write_parts(path, file.get(), next).and_then([&] { return rename_durably(draft, path); });
+      write_parts(path, std::move(file), next)
+          .and_then([&](const WrittenParts& parts) { return read_back(path, draft, parts); })
+          .and_then([&] { return rename_durably(draft, path); });
   if (!written) ::unlink(draft.c_str());  // It may be what fills the disk.
   return written;
 }
@@ -123,8 +155,16 @@ int settle_on_disk(int descriptor) {
 Result<> settle_on_disk(const std::filesystem::path& path) {
   const File file(std::fopen(path.c_str(), "rbe"));
   if (!file && errno == ENOENT) return {};
-  if (!file || settle_on_disk(::fileno(file.get())) != 0) return io_error("sync", path);
+  if (!file) return io_error("sync", path);
+  // A file system that can only be read, such as a disc's, has no sync.
+  if (settle_on_disk(::fileno(file.get())) != 0 && errno != EINVAL) return io_error("sync", path);
   return {};
+}
+
+Error dropped_write(const std::filesystem::path& path) {
+  return {"io", fmt::format("cannot write {}: its disk did not keep what was written. If that is a "
+                            "thin volume, give its pool room",
+                            path.string())};
 }
 
 bool is_corruption(int number) { return number == EUCLEAN || number == EBADMSG; }

@@ -16,7 +16,8 @@ Result<std::string> read_text_file(const std::filesystem::path& path);
 // Makes a folder and those above it, durably. Its path must be absolute.
 Result<> make_folders(const std::filesystem::path& folder);
 
-// Replaces the file whole or not at all, durably, making its folder if need be.
+// Replaces the file whole or not at all, durably, making its folder if need be. The content is
+// read back from the disk before it takes the name.
 Result<> write_file(const std::filesystem::path& path, ByteView content,
                     Access access = Access::everyone);
 
@@ -42,6 +43,8 @@ Result<> rename_durably(const std::filesystem::path& from, const std::filesystem
 int settle_on_disk(int descriptor);
 // The same by name, if there is such a file. It ends this process's POSIX locks on it.
 Result<> settle_on_disk(const std::filesystem::path& path);
+// For a file that read otherwise from the disk than it was written.
+Error dropped_write(const std::filesystem::path& path);
 
 // Whether this `errno` is how Linux says that a file system's own records are wrong, or fail their
 // checksum. `EIO` is not, since it may pass.

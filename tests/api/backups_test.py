@@ -3,17 +3,20 @@
 import re
 import shutil
 import unittest
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 from described import Client
-from local_cluster import eventually, pledger
+from failing_group import failing_disk, serve_failing
+from local_cluster import SOURCE, eventually, pledger
 from promises.program import PLEDGER, run_exiting
 from wallet_case import WalletCase
 
 
 class BackupsTest(WalletCase):
-    exporters = 2
+    exporters = 6
 
     def setUp(self) -> None:
         super().setUp()
@@ -102,6 +105,54 @@ class BackupsTest(WalletCase):
                            mount, PLEDGER, "wallet", "check", "--config", self.config, "--backup",
                            mount)
         self.assertEqual(done.stdout.count("is whole"), 2)
+
+    def test_a_backup_of_an_earlier_release_needs_no_checksum(self) -> None:
+        for release in ("0.1", "0.2", "0.3"):
+            old = SOURCE / "tests/fixtures" / release / "wallets/exporter-0001"
+            done = pledger("wallet", "check", "--config", old / "wallet.toml", "--backup",
+                           old / "data")
+            self.assertIn("is whole", done.stdout)
+
+    @contextmanager
+    def on_a_disk_that_drops_writes(self) -> Iterator[Path]:
+        """Gives the file that says which writes, as failing_reads.cpp describes."""
+        self.stop()
+        with serve_failing("wallet", self.folder, "") as wallet:
+            try:
+                eventually(lambda: "serving clerks" in (self.folder / "log").read_text(), "a start")
+                yield self.folder / "failing"
+            finally:
+                wallet.terminate()
+
+    def test_a_copy_that_the_place_drops_in_silence_pushes_out_no_sound_backup(self) -> None:
+        self.place.mkdir()
+        self.schedule(200)
+        with self.on_a_disk_that_drops_writes() as rule:
+            for name in ("wallet.db", "seed.sealed"):
+                self.await_backups(3)
+                rule.write_text(f"dropped:Z/{name}")
+                eventually(lambda: self.status()["problem"], "the problem")
+                self.assertIn(f"{name}: its disk did not keep", self.status()["problem"])
+                self.assertEqual(len(self.backups()), 2)
+                for backup in self.backups():
+                    pledger("wallet", "check", "--config", self.config, "--backup", backup)
+                rule.write_text("")
+
+    def test_a_copy_that_the_wallets_own_disk_drops_is_no_damage_to_its_store(self) -> None:
+        with self.on_a_disk_that_drops_writes() as rule:
+            eventually(lambda: self.metric("ready"), "the wallet to catch up")
+            rule.write_text("dropped:Z/wallet.db")
+            self.assertIn("its disk did not keep", self.admin.refusal("backUp")["message"])
+            rule.write_text("")
+            self.admin("backUp")
+
+    def test_the_check_reads_from_the_disk(self) -> None:
+        rule = self.folder / "failing"
+        for name in ("wallet.db", "seed.sealed"):
+            backup = self.admin("backUp")["folder"]
+            rule.write_text(f"dropped:Z/{name}")
+            run_exiting(1, *failing_disk(rule), PLEDGER, "wallet", "check", "--config", self.config,
+                        "--backup", backup)
 
 
 if __name__ == "__main__":

@@ -15,13 +15,17 @@ LOG = "/group/log-"
 STORE = "/wallet.db"
 
 
+def failing_disk(rule: Path) -> list[str]:
+    """Put this before a command. failing_reads.cpp says what `rule` may hold."""
+    return ["env", f"LD_PRELOAD={Path(PLEDGER).absolute().with_name('libfailing_reads.so')}",
+            f"FAILING_READS={rule}",
+            f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"]
+
+
 def serve_failing(kind: str, folder: Path, failing: str) -> "subprocess.Popen[bytes]":
     (folder / "failing").write_text(failing)
     (folder / "log").write_text("")
-    return serve(kind, folder / f"{kind}.toml", folder / "log", [
-        "env", f"LD_PRELOAD={Path(PLEDGER).absolute().with_name('libfailing_reads.so')}",
-        f"FAILING_READS={folder / 'failing'}",
-        f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"])
+    return serve(kind, folder / f"{kind}.toml", folder / "log", failing_disk(folder / "failing"))
 
 
 class FailingGroup(unittest.TestCase):

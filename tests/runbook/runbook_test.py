@@ -17,6 +17,7 @@ from pathlib import Path
 from threading import Event
 
 from deployment import Deployment, as_logged
+from failing_group import failing_disk
 from local_cluster import SOURCE, eventually
 from machine import Machine
 from validator_changes import ValidatorChanges
@@ -239,6 +240,15 @@ class RunbookTest(unittest.TestCase):
         site.await_wallet()
         site.wallet.run('rm "$BACKUPS" && mv "$BACKUPS-away" "$BACKUPS"')
 
+    def back_up_to_a_disk_that_drops_writes(self) -> None:
+        wallet = self.site.wallet
+        rule = wallet.home / "failing"
+        rule.write_text("dropped:-backups/.partial-")
+        variables = dict(setting.split("=", 1) for setting in failing_disk(rule)[1:])
+        with self.assertRaisesRegex(AssertionError, "wallet.db differ"):
+            wallet.follow("Backing up a wallet", 1, **variables)
+        wallet.run('rm -r "$BACKUPS"/.partial-*')
+
     def find_half_a_backup(self) -> None:
         wallet = self.site.wallet
         wallet.run('all=("$BACKUPS"/*Z) && cp -a "${all[-1]}" "$BACKUPS/99990101T000000.000Z" && '
@@ -255,6 +265,8 @@ class RunbookTest(unittest.TestCase):
         site.issue("member", site.wallet)
         site.wallet.follow("A wallet's certificates")
         site.await_wallet()
+        site.wallet.run('mkdir -p "$BACKUPS"')
+        self.back_up_to_a_disk_that_drops_writes()
         site.wallet.follow("Backing up a wallet")
         site.await_wallet()
         site.wallet.follow("Backing up a wallet", 1)

@@ -60,7 +60,7 @@ Backups::Backups(Loop& loop, wallet::Wallet& wallet, const Restore& restore, Wor
 void Backups::make(const fs::path& folder, Callback<Result<>> done) {
   auto finish = [this, folder, done = std::move(done)](const Result<>& copied) mutable {
     auto mark = [seed = seed_, folder, copied] {
-      Result<> marked = copied.and_then([&] { return mark_as_backup(folder, seed); });
+      Result<> marked = copied.and_then([&] { return finish_backup(folder, seed); });
       if (!marked) discard(folder);  // Half a backup must not pass for one.
       return marked;
     };

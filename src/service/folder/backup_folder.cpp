@@ -81,6 +81,7 @@ Result<> check_restorable(const Config& config, const fs::path& folder) {
   PLEDGER_TRY(check_is_alone(config.data));
   Config restored = config;
   restored.data = folder;
+  PLEDGER_TRY(settle_on_disk(folder / kSeedFile));
   const auto seed = load_seed(restored);
   PLEDGER_TRY(seed);
   if (const auto own = load_seed(config); own && own->reveal() != seed->reveal()) {

@@ -4,6 +4,7 @@
 #include "crypto/hash.h"
 #include "service/clerks/provenance.h"
 #include "service/folder/seed_file.h"
+#include "wallet/store/backup_checksum.h"
 #include "wallet/store/database.h"
 #include "wallet/store/leftover_log.h"
 #include "wallet/upgrade/old_rows.h"
@@ -69,6 +70,7 @@ Result<std::shared_ptr<wallet::Storage>> open_store_file(
     const fs::path& folder, const notes::Seed& seed,
     const std::function<Result<>()>& on_lost_writes) {
   PLEDGER_TRY(check_generation_is_readable(folder));
+  PLEDGER_TRY(wallet::check_and_remove_checksum(folder / kStoreFile));
   return wallet::open_database(folder / kStoreFile, store_key(seed), on_lost_writes);
 }
 
@@ -77,7 +79,10 @@ Result<> check_store_copy(const fs::path& file, const notes::Seed& seed) {
 }
 
 Result<> check_backups_store(const fs::path& folder, const notes::Seed& seed) {
-  return wallet::check_backup_file(folder / kStoreFile, store_key(seed));
+  const fs::path file = folder / kStoreFile;
+  PLEDGER_TRY(settle_on_disk(file));
+  PLEDGER_TRY(wallet::check_backup_file(file, store_key(seed)));
+  return wallet::check_checksum(file, store_key(seed));
 }
 
 Result<std::shared_ptr<wallet::Storage>> open_storage(const fs::path& data,
@@ -132,6 +137,11 @@ Result<> mark_as_backup(const fs::path& folder, const notes::Seed& seed) {
     return fail("storage", "cannot write " + (folder / kStoreFile).string());
   }
   return {};
+}
+
+Result<> finish_backup(const fs::path& folder, const notes::Seed& seed) {
+  PLEDGER_TRY(mark_as_backup(folder, seed));
+  return wallet::add_checksum(folder / kStoreFile);
 }
 
 }  // namespace pledger::service

@@ -23,14 +23,15 @@ Result<std::shared_ptr<wallet::Storage>> open_storage(const std::filesystem::pat
                                                       const notes::Seed& seed);
 
 // The same with no change to its rows, for a member of a group. `open_database` says when it calls
-// `on_lost_writes`.
+// `on_lost_writes`. A backup that was put in the store's place must match its checksum.
 Result<std::shared_ptr<wallet::Storage>> open_store_file(
     const std::filesystem::path& data, const notes::Seed& seed,
     const std::function<Result<>()>& on_lost_writes = {});
 
 // Reads every page of a copy of the store, and fails if it is missing, empty or damaged.
 Result<> check_store_copy(const std::filesystem::path& file, const notes::Seed& seed);
-// The same for the store in a backup's folder, which stays as it is.
+// The same for the store in a backup's folder, which stays as it is. It reads from the disk, and
+// also checks the backup's checksum.
 Result<> check_backups_store(const std::filesystem::path& folder, const notes::Seed& seed);
 
 // Fails with `no_store` if the store's file is missing or empty. It opens nothing.
@@ -39,5 +40,7 @@ Error lost_store(const std::filesystem::path& data);
 
 // Records in the copy of the store in `folder` that a wallet which opens it has been restored.
 Result<> mark_as_backup(const std::filesystem::path& folder, const notes::Seed& seed);
+// The same, and then ends the copy with its checksum, after which it must not be opened.
+Result<> finish_backup(const std::filesystem::path& folder, const notes::Seed& seed);
 
 }  // namespace pledger::service

@@ -62,6 +62,71 @@ TEST_F(UnmarkedStore, AGenerationThatCannotBeReadIsNotTakenForNone) {
   }
 }
 
+class BackupsChecksum : public ::testing::Test {
+ protected:
+  // Returns the store of a backup that is made once the only row has this value.
+  Bytes back_up_with(uint8_t value) const {
+    fs::create_directory(live);
+    const auto storage = open_storage(live, seed).value();
+    EXPECT_TRUE(storage->apply_and_sync({.tables = {{"table", {{Bytes{1}, Bytes{value}}}}}}));
+    EXPECT_TRUE(storage->back_up(file));
+    EXPECT_TRUE(finish_backup(backup, seed));
+    return read_file(file).value();
+  }
+
+  TempDir folder;
+  fs::path live = folder.path() / "data";
+  fs::path backup = folder.path() / "backup";
+  fs::path file = backup / kStoreFile;
+  notes::Seed seed = notes::random_seed();
+};
+
+TEST_F(BackupsChecksum, ABackupWithAPageOfAnEarlierOneFailsItsCheckAndIsNotRestored) {
+  const Bytes earlier = back_up_with(1);
+  const Bytes later = back_up_with(2);
+  ASSERT_EQ(earlier.size(), later.size());
+  ASSERT_TRUE(check_backups_store(backup, seed));
+  size_t mixes = 0;
+  for (size_t at = 0; at + wallet::kPageBytes <= later.size(); at += wallet::kPageBytes) {
+    Bytes mixed = later;
+    std::copy_n(&earlier[at], wallet::kPageBytes, &mixed[at]);
+    if (mixed == later) continue;
+    ++mixes;
+    ASSERT_TRUE(write_file(file, mixed));
+    EXPECT_FALSE(check_backups_store(backup, seed)) << at;
+    EXPECT_FALSE(open_storage(backup, seed)) << at;
+    EXPECT_TRUE(read_file(file).value() == mixed) << at;
+  }
+  EXPECT_GE(mixes, 2);
+}
+
+TEST_F(BackupsChecksum, OneThatWasCopiedOverAnotherInPartFailsItsCheck) {
+  const Bytes earlier = back_up_with(1);
+  const Bytes later = back_up_with(2);
+  // An earlier release's backup ends with its last page.
+  for (const size_t size : {earlier.size(), earlier.size() - earlier.size() % wallet::kPageBytes}) {
+    Bytes mixed = to_bytes(ByteView(earlier).first(size));
+    std::copy_n(later.begin(), wallet::kPageBytes, mixed.begin());
+    ASSERT_TRUE(write_file(file, mixed));
+    EXPECT_FALSE(check_backups_store(backup, seed)) << size;
+  }
+}
+
+TEST_F(BackupsChecksum, ItIsGoneOnceTheBackupIsAWalletsStore) {
+  back_up_with(1);
+  const fs::path killed = folder.path() / "killed";
+  {
+    const auto restored = open_storage(backup, seed).value();
+    EXPECT_EQ(fs::file_size(file) % wallet::kPageBytes, 0);
+    EXPECT_EQ(restored->get("table", Bytes{1}).value(), Bytes{1});
+    ASSERT_TRUE(restored->apply_and_sync({.tables = {{"table", {{Bytes{1}, Bytes{2}}}}}}));
+    fs::copy(backup, killed);
+  }
+  for (const fs::path& data : {backup, killed}) {
+    EXPECT_EQ(open_storage(data, seed).value()->get("table", Bytes{1}).value(), Bytes{2});
+  }
+}
+
 TEST(StoreFile, OneWithADamagedInodeIsNotCalledMissing) {
   for (const int error : {EUCLEAN, EIO}) {
     const TempDir data;

@@ -842,23 +842,6 @@ TEST_F(DatabaseFaults, TheCheckOfABackupWritesNothingAndNoticesAShortFile) {
   EXPECT_FALSE(check_backup_file(backup, key));
 }
 
-TEST_F(DatabaseFaults, ABackupWithAPageOfAnEarlierOneFailsItsCheck) {
-  const auto put = [&](std::string_view value) {
-    const WriteBatch batch{
-        .tables = {{"t", {{to_bytes(as_bytes("key")), to_bytes(as_bytes(value))}}}}};
-    EXPECT_TRUE(open(file)->apply_and_sync(batch));
-    return read_file(file).value();
-  };
-  const Bytes earlier = put("old");
-  Bytes mixed = put("new");
-  ASSERT_EQ(earlier.size(), mixed.size());
-  ASSERT_TRUE(check_backup_file(file, key));
-  std::copy(earlier.begin() + kPageBytes, earlier.end(), mixed.begin() + kPageBytes);
-  ASSERT_TRUE(write_file(other, mixed));
-  pledger::testing::expect_known_bug("OPS-42",
-                                     [&] { EXPECT_FALSE(check_backup_file(other, key)); });
-}
-
 // SQLCipher alone would read the last page of a long value as zeros, with no error.
 TEST_F(DatabaseFaults, NoDamagedPageGivesAWrongValueOrPassesForABackup) {
   ASSERT_TRUE(save(*open(file), 20'000));
