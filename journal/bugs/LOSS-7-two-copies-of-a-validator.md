@@ -19,15 +19,33 @@ The new copy's rejoin is on a majority without it. Any later quorum meets that m
 
 - Halting for good fails: a late acknowledgement from a dead start can put its rejoin after the living one's. So a halted start watches the age of the leader's contact with its id, and rejoins under a new nonce once that shows that no other copy answers.
 - Ignoring a superseded vote altogether was safe, but 9 of 3,000 storms never recovered. The survivor was needed to elect the leader that would have told it.
-- Saving the newest rejoins with the log's base would change a record that 0.3 must read after a step back, and would not reach a node that fetches seals.
 
-**What is left.** Seals hold no rejoins. A node that has just skipped entries by fetching seals knows no newest start until the leader logs them again, which it does as the log is next dropped.
-If that node is cut off in that moment with an old copy that it then needs for a majority, it believes the copy. So does a node of an earlier release. Doubting every start that is not known would close this,
-but a lagging follower could then never make a majority with a node that had fetched seals, so the loss of one validator of three would stop the ledger. Closing it wholly takes rejoins in the seals, which is a new ledger format.
+**The second fix.** Seals hold no rejoins, so a node that had just skipped entries by fetching seals knew no newest start. Cut off with an old copy in that moment, it believed the copy, and a commit was reversed.
+A node that restarted after it had dropped a rejoin, and before the leader had logged it again, had the same gap.
+
+- A log that has skipped refuses every `Append` until it has `NewestStarts` as of its base. A refusal already says where to resume, so the leader answers each one with the starts as of there, and a lost message is made up for.
+- Until then the node does not lead. Its log ends at a commit, so any quorum has a voter that held that entry and can lead in its place.
+  It leads only if every voter supports it and will rejoin, which a new wallet group needs, or on the operators' word about old disks.
+- The starts are saved with the log's base. They are in a record of their own, at index zero, which release 0.3 passes over.
+
+**Not chosen for it.**
+
+- Keeping what was known through the fetch passes the first test. But of five nodes, one may skip the new copy's rejoin without ever holding it, and would then vouch for the old copy.
+- Starts that come with the leader's offer stop short, since a fetch goes on to a peer's newest seal. Starts that come with the seals would need two more protocols to change, for snapshots and for a group's copies.
+- Doubting every start that is not known, and nothing else, stops the ledger once a log has grown past its skip. Holding that log at the skip is what makes the doubt free.
+- We first thought that only rejoins in the seals, and so a new ledger format, could close this.
+
+**What is left.** A node of release 0.3 believes an old copy. So may one of this release that skipped entries under a leader of 0.3, or has a disk from 0.3, until a leader of this release has logged the rejoins again.
+A node that leads without the starts on the operators' word does not know those of the voters that are away.
 
 **Cost.** Under load, one more small entry for each validator whenever the log has been dropped past the last. If both copies keep running and take each other's connections, they may take turns, which is safe.
+The second fix adds a kind of message, sent only in answer to a refusal, and about 20 bytes for each node whenever the log's base is saved.
 
 **Tests.** `Recovery.AFrozenMachineThatWasReplacedCountsForNothingWhenItWakes` and `Recovery.AnOlderCopyHaltsForAsLongAsTheNewerOneAnswers` failed before the fix.
 Storms now have second copies, as in `Storm.SecondCopiesOfANodeKeepEveryPromise`. Of 500 such storms of three nodes, 10 failed before the fix. After it, 10,000 each of three, four and five nodes passed.
-`Recovery.AFrozenMachineCountsForNothingWithOneThatHasJustFetchedSeals` shows what is left, in the consensus core alone, and is expected to fail: a commit is reversed.
-Since [NODE-30](NODE-30-a-survivor-that-had-fetched-seals.md) a validator asks for the rejoins that it skipped, so that moment is about one round trip. In that test the node had known the new start before it fetched seals, so keeping what it knew might close that case. That has not been tried.
+
+Without the second fix, `Recovery.AFrozenMachineCountsForNothingWithOneThatHasJustFetchedSeals` and `AFrozenMachineCountsForNothingWithOneThatSkippedItsSuccessorsRejoin` each reverse a commit,
+and `ARestartForgetsNoStartThatWasCompactedAway` fails. Storms now also check that a leader knows a start of every voter that has rejoined, and three of the storm tests fail that check without the fix.
+With it, 10,000 storms each of three, four and five nodes passed, with copies and without. Real validators of 0.3 and of this release fell behind under each other's lead and caught up, and 0.3 opened a log with starts.
+
+`Election.SealsThatArriveDuringACampaignEndIt` had a log that had just skipped win with two trusted votes, which is this bug. It now checks that those votes do not elect it, and that two recovering ones do.

@@ -19,7 +19,7 @@ It logged "the validators have changed without this one", started again from its
 **Not chosen.** We first thought that the leader must prove the laggard's log to be a prefix of its own. Terms cannot show that, since both histories may use one term, and a hash over entries is lost when the log is dropped.
 A seal that both hold could date the start, but an idle ledger makes none. If every standing were kept, the founders could elect a joiner that is behind another, and lose a confirmed spend.
 
-**What is left.** A validator still rejoins as after a restart if the first sender's log does not name it. That takes a sender that has fetched seals and has yet to get [the rejoins](NODE-30-a-survivor-that-had-fetched-seals.md), or a leader of 0.3 that has dropped its rejoin.
+**What is left.** A validator still rejoins as after a restart if the first sender's log does not name it. That takes a sender that [fetched seals under a leader of 0.3](NODE-30-a-survivor-that-had-fetched-seals.md), or a leader of 0.3 that has dropped its rejoin.
 A leader of 0.3 does not go back for dropped entries, so such a follower catches up only at the next election or when that leader drops its log. A validator that meets a disk fault while it lacks an update also loses its standing.
 
 **Cost.** Nine more bytes in each message of a leader, on a ledger whose validators have changed. The laggard is still away for half a second and the time to open its disk.

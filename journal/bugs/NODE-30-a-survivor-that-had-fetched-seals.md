@@ -1,6 +1,6 @@
 # NODE-30: a validator that had once fetched seals could not name a laggard, so one death of three stopped commits
 
-**Fixed but for one round trip.** It is what was left of [NODE-11](NODE-11-a-missed-update-costs-the-standing.md). **Found by** the tester of changes of validators.
+**Fixed, but for leaders of release 0.3.** It is what was left of [NODE-11](NODE-11-a-missed-update-costs-the-standing.md). **Found by** the tester of changes of validators.
 
 **How it showed.** One of three was paused for 21 seals and caught up. 20 s later another was paused, an act admitted a joiner, and the leader died. The laggard gave up its standing, and nothing committed, in 4 runs of 4. A joiner as the survivor did the same.
 
@@ -11,9 +11,13 @@ The rule for keeping a standing is unchanged. This also covers a survivor that s
 
 **Not chosen.** The tester proposed that the leader notice the skip. But acknowledgements do not always show one, and a new leader has not seen it. Keeping the old names through a fetch would take a newer start for a superseded one.
 
-**What is left.** The stop remains if the leader dies, or is of release 0.3, before the survivor has its answer. Closing that needs the rejoins in the seals, or a fetch that brings them. It was not tried.
+**The second fix.** The stop remained if the leader died before it had answered. Now a log that has skipped [takes no entry until it has the starts](LOSS-7-two-copies-of-a-validator.md), and saves them.
+So a survivor that holds an update can name the laggard. `RejoinsWanted` remains for logs that lost starts to release 0.3.
+
+**What is left.** A leader of 0.3 sends no starts, and its followers must go on without them. The stop remains if the survivor skipped entries under such a leader, and no leader of this release has followed.
 
 **Cost.** An entry for each member after a fetch. While a member has no rejoin anywhere, as a joiner that never started, each follower sends two small messages a second.
 
-**Tests.** `ASurvivorThatSkippedTheRejoins.MakesAQuorumWithOneThatMissedAnUpdate` and `DoesSoAfterItHasStartedAgainFromItsDisk` fail when the requests are lost. `DoesSoThoughItsRequestForThemWasNeverAnswered` is expected to fail.
+**Tests.** `ASurvivorThatSkippedTheRejoins.MakesAQuorumWithOneThatMissedAnUpdate` and `DoesSoAfterItHasStartedAgainFromItsDisk` failed before the first fix, and `DoesSoThoughItsRequestForThemWasNeverAnswered` fails without the second.
+`MakesThatQuorumAfterALeaderOfAnEarlierRelease` shows what is left, and is expected to fail.
 The tester's script no longer shows the bug, and 2,000 fresh seeds of the simulator with 3 to 5 validators broke no promise.

@@ -198,6 +198,9 @@ void Core::receive(NodeId from, Message message, Instant now) {
                  [&](const Score& score) {
                    if (parts.leader) parts.leader->succession().on_score(sender, score);
                  },
+                 [&](const NewestStarts& newest) {
+                   if (parts.follower) parts.follower->on_starts(sender, newest);
+                 },
              },
              message.body);
 }

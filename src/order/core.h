@@ -114,7 +114,7 @@ class Core {
   // elections as usual, so the cluster commits whenever it otherwise would.
   void set_shuns_lead(bool shuns_lead);
   // On a leader: logs again each node's newest rejoin that is no later than `through`. It is for a
-  // follower whose log begins there, since seals hold no rejoins.
+  // follower whose log begins there, and which lost some to release 0.3.
   void repeat_rejoins(Index through);
   // This node's calendar. The core only passes it on, and times nothing by it.
   void set_unix_time(uint64_t unix_time_ms);
@@ -137,7 +137,8 @@ class Core {
   void compact(Index index);
   // The host's durable seals now reach `point`, so entries up to it will not be handed out.
   // Nothing is handed out until they reach the log's base, though the node votes and may lead.
-  // `membership` is as of that point, and none stands for the founders.
+  // `membership` is as of that point, and none stands for the founders. A log that skips entries
+  // for this waits for a leader's NewestStarts, and meanwhile leaves the lead to others.
   void restore(Point point, const std::optional<Membership>& membership = {});
 
   // The operator's promise that at most `count` disks are old, besides those that are blank. If it
@@ -151,7 +152,7 @@ class Core {
   const Membership& membership() const;  // The newest in this node's log.
   Nonce nonce() const;
   Standing standing() const;
-  std::optional<Nonce> newest_start(NodeId node) const;  // By the rejoins that this log has held.
+  std::optional<Nonce> newest_start(NodeId node) const;  // As of the end of this log.
   // On a leader: the nonce of a voter that is trusted and keeps up. No later start of that voter
   // has its rejoin in the log.
   std::optional<Nonce> trusted_nonce(NodeId voter, Instant now) const;

@@ -180,11 +180,23 @@ void Election::begin(Stage stage, Instant now) {
   local_.send_to_all(RequestVote{stage, local_.log.last(), turn(), is_appointed_});
 }
 
+// A log that lacks the starts cannot tell an old copy from a new one. It need not lead: it ends at
+// a commit, so every quorum has a voter whose log is as long. It does when every voter is to rejoin
+// anyway, as in a group that was just founded, or when the operators vouch for the disks.
+bool Election::may_lead_without_starts() const {
+  if (local_.promised_old_disks) return true;
+  return std::ranges::all_of(local_.log.all_voters(), [&](NodeId id) {
+    const auto found = supporters_.find(id);
+    return found != supporters_.end() && found->second.voter.standing != Standing::trusted;
+  });
+}
+
 bool Election::has_quorum() {
   // Writes are ordered, so once its own vote is synced, so is the log that it campaigned on.
   if (stage_ == Stage::vote && !local_.log.hard_state_synced()) return false;
   const Sender self{local_.config.self, local_.recovery.nonce(), local_.recovery.standing()};
   supporters_[self.id] = {self, local_.log.last()};
+  if (local_.log.lacks_starts() && !may_lead_without_starts()) return false;
   return local_.quorum().is_met_by([&](NodeId id) {
     const auto found = supporters_.find(id);
     return found == supporters_.end() ? std::nullopt
@@ -210,6 +222,8 @@ std::optional<Victory> Election::advance(Instant now) {
   }
   if (now >= campaign_at_ && !(stage_ && has_quorum())) {
     is_appointed_ = false;
+    // A pre-vote would make rivals wait for one that will hardly win.
+    if (local_.log.lacks_starts()) first_stage_ = Stage::probe;
     may_campaign() ? begin(first_stage_, now) : withdraw(now);
   }
   while (stage_ && has_quorum()) {

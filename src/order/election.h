@@ -54,6 +54,7 @@ class Election {
   void wait(Duration span, Instant now);
   void accept(NodeId leader, Instant now);
   void begin(Stage stage, Instant now);
+  bool may_lead_without_starts() const;
   bool has_quorum();
   bool waits_for_disk(Instant now) const;
   bool would_support(const Sender& from, const RequestVote& request, Instant now) const;

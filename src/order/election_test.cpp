@@ -202,6 +202,8 @@ TEST(Election, SealsThatArriveDuringACampaignEndIt) {
   EXPECT_EQ(node.status().role, Role::follower);
   EXPECT_EQ(node.disk.base, (Point{40, 1}));
   node.win({{1}, {2}});
+  EXPECT_FALSE(node.core.leader());  // Either may be an old copy, for all that it knows.
+  node.win({{1, Standing::recovering}, {2, Standing::recovering}});
   EXPECT_EQ(node.last<Append>(1)->previous, (Point{40, 1}));
 }
 

@@ -66,6 +66,14 @@ void Following::on_append(Append append, bool is_for_this_start, Instant now) {
   local_.note_margin(append.may_fail);
 }
 
+void Following::on_starts(const Sender& from, const NewestStarts& newest) {
+  Log& log = local_.log;
+  const bool is_leaders = from.id == leader_.id && from.nonce == leader_.nonce;
+  if (is_leaders && log.lacks_starts() && newest.as_of == log.base()) {
+    log.learn_starts(newest.starts);
+  }
+}
+
 void Following::note_contact(const Append& append, Instant now) {
   const Instant at = now - std::chrono::milliseconds(append.contact_age_ms);
   local_.quorum_contact_at = std::max(local_.quorum_contact_at, std::optional(at));
@@ -92,6 +100,7 @@ bool Following::take_appointment() {
 }
 
 bool Following::accept(Point previous, std::vector<Entry> entries) {
+  if (local_.log.lacks_starts()) return false;
   if (!has(previous)) {
     if (!local_.log.matches(previous)) return false;
     pending_.clear();

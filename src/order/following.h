@@ -17,6 +17,7 @@ class Following {
   std::vector<Bytes> missing(size_t limit) const;
 
   void on_append(Append append, bool is_for_this_start, Instant now);
+  void on_starts(const Sender& from, const NewestStarts& newest);
   void on_trial(const Trial& trial, Instant now) { probe_.emplace(local_, trial.trial, now); }
   void on_pong(const Sender& from, const Pong& pong, Instant now);
   // A log that grew during an election could turn its voter against a candidate it had backed.

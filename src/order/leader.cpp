@@ -109,7 +109,7 @@ void Leader::meet(const Sender& sender) {
   repeat_rejoins(local_.commit);  // It may skip those by fetching seals.
 }
 
-// Seals hold no rejoins, so the log must go on saying which start of each node is the newest.
+// Release 0.3 neither saves nor sends the starts as of a base, so the log goes on saying them.
 void Leader::repeat_rejoins(Index through) {
   for (const auto& [id, starts] : local_.log.starts()) {
     if (peers_.contains(id) && !starts.empty() && starts.rbegin()->first <= through) {
@@ -139,6 +139,11 @@ void Leader::on_ack(const Sender& from, const Ack& ack, Instant now) {
   voter.heard_at = now;
   voter.unix_time_ms = ack.unix_time_ms;
   voter.acknowledge(ack, local_.log, next_serial_);
+  // It may have skipped to there, and then refuses every Append until one of these arrives.
+  if (ack.resume && ack.resume->index > 0 && local_.log.matches(*ack.resume)) {
+    local_.send(from.id, from.nonce,
+                NewestStarts{*ack.resume, local_.log.starts_at(ack.resume->index)});
+  }
   ask_read(voter, ack.read);
 }
 

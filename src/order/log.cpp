@@ -15,10 +15,12 @@ Log::Log(Saved saved, NodeId founders)
       founders_(Membership::of_founders(founders)),
       memberships_{{base_.index, saved.base_membership.value_or(founders_)}},
       all_voters_(membership().all()),
+      lacks_starts_(base_.index > 0 && entries_.empty() && saved.base_starts.empty()),
       // The mark must reach the disk before anything that would make it pass for a whole one.
       hard_state_changed_(hard_state_.blank),
       written_index_(last().index),
       synced_index_(last().index) {
+  for (const auto& [index, rejoin] : saved.base_starts) starts_[rejoin.node][index] = rejoin.nonce;
   for (Index index = base_.index + 1; index <= last().index; ++index) note_entry(index, at(index));
   if (hard_state_.term < last().term) {
     set_hard_state({.term = last().term, .blank = hard_state_.blank});
@@ -73,6 +75,25 @@ bool Log::has_other_start(const Rejoin& start) const {
   return newest_start(start.node).value_or(start.nonce) != start.nonce;
 }
 
+std::vector<Start> Log::starts_at(Index index) const {
+  PLEDGER_CHECK(index >= base_.index);
+  std::vector<Start> newest;
+  for (const auto& [node, starts] : starts_) {
+    const auto later = starts.upper_bound(index);
+    if (later == starts.begin()) continue;
+    const auto& [at, nonce] = *std::prev(later);
+    newest.push_back({at, {node, nonce}});
+  }
+  return newest;
+}
+
+void Log::learn_starts(const std::vector<Start>& at_base) {
+  PLEDGER_CHECK(lacks_starts_);
+  for (const auto& [index, rejoin] : at_base) starts_[rejoin.node][index] = rejoin.nonce;
+  lacks_starts_ = false;
+  base_changed_ = true;
+}
+
 void Log::note_entry(Index index, const Entry& entry) {
   if (const auto* rejoin = std::get_if<Rejoin>(&entry.payload)) {
     starts_[rejoin->node][index] = rejoin->nonce;
@@ -86,6 +107,7 @@ void Log::note_entry(Index index, const Entry& entry) {
 void Log::append(Entry entry) {
   note_entry(last().index + 1, entry);
   entries_.push_back(std::move(entry));
+  lacks_starts_ = false;  // See Election::may_lead_without_starts.
   entries_changed_ = true;
 }
 
@@ -119,7 +141,8 @@ void Log::set_base(Point base, Membership membership) {
 void Log::reset(Point base, const std::optional<Membership>& membership) {
   entries_.clear();
   memberships_.clear();
-  starts_.clear();
+  starts_.clear();  // Any of them may have been superseded in what is skipped.
+  lacks_starts_ = true;
   set_base(base, membership.value_or(founders_));
   all_voters_ = this->membership().all();
   rewrite_from(base.index + 1);
@@ -144,6 +167,7 @@ std::optional<Write> Log::take_write(Instant now) {
   if (std::exchange(base_changed_, false)) {
     write.base = base_;
     if (membership_at(base_.index) != founders_) write.base_membership = membership_at(base_.index);
+    write.base_starts = starts_at(base_.index);
   }
   write.entries.assign(entries_.begin() + (write.first - base_.index - 1), entries_.end());
   entries_changed_ = false;

@@ -31,13 +31,17 @@ class Log {
   Point latest_within(Point limit) const;
   // Zero if the log lacks it.
   Index find(const Rejoin& rejoin) const;
-  // Each node's rejoins by their indexes: those in the log, and the last that was compacted away.
-  // Entries that this start never held are not known.
+  // Each node's rejoins by their indexes: those in the log, and the last up to its base. That one
+  // may be missing where release 0.3 dropped it.
   using Starts = std::map<Index, Nonce>;
   const std::map<NodeId, Starts>& starts() const { return starts_; }
   std::optional<Nonce> newest_start(NodeId node) const;
   // Whether the node's newest known rejoin is of another start than this one.
   bool has_other_start(const Rejoin& start) const;
+  std::vector<Start> starts_at(Index index) const;  // Each node's newest. From the base on.
+  // It has skipped to its base, and has yet to learn the starts as of there. It has no entries.
+  bool lacks_starts() const { return lacks_starts_; }
+  void learn_starts(const std::vector<Start>& at_base);
 
   // The newest in the log, committed or not, and the index of its entry or else of the base.
   const Membership& membership() const { return memberships_.rbegin()->second; }
@@ -82,6 +86,7 @@ class Log {
   std::map<Index, Membership> memberships_;  // At the base, and at each entry that changes it.
   NodeIds all_voters_;
   std::map<NodeId, Starts> starts_;
+  bool lacks_starts_;
 
   bool hard_state_changed_;
   bool base_changed_ = false;

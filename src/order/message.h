@@ -79,7 +79,15 @@ struct Score {
   uint32_t microseconds = 0;
 };
 
-using Body = std::variant<RequestVote, VoteReply, Append, Ack, Outdated, Trial, Ping, Pong, Score>;
+// Each node's newest start as of the point that an Ack asked to resume after. Seals hold no
+// rejoins, so a log that has skipped to that point takes no entry until it has this.
+struct NewestStarts {
+  Point as_of;
+  std::vector<Start> starts;
+};
+
+using Body = std::variant<RequestVote, VoteReply, Append, Ack, Outdated, Trial, Ping, Pong, Score,
+                          NewestStarts>;
 
 struct Message {
   Term term = 0;

@@ -1,7 +1,6 @@
 // Restarts on intact, old and empty disks.
 #include "order/testing/fixture.h"
 #include "order/testing/solo.h"
-#include "testing/known_bug.h"
 
 namespace pledger::order::testing {
 namespace {
@@ -211,8 +210,7 @@ TEST(Recovery, AFrozenMachineThatWasReplacedCountsForNothingWhenItWakes) {
 
 // Seals hold no rejoins, so a node that has just fetched some no longer knows the new copy's start.
 TEST(Recovery, AFrozenMachineCountsForNothingWithOneThatHasJustFetchedSeals) {
-  auto running = std::make_unique<Running>(3);
-  Running& cluster = *running;
+  Running cluster(3);
   const Nodes nodes = cluster.leader_and_next(2);
   const NodeId leader = nodes[0];
   const NodeId copied = nodes[1];
@@ -227,10 +225,116 @@ TEST(Recovery, AFrozenMachineCountsForNothingWithOneThatHasJustFetchedSeals) {
 
   cluster.isolate({leader});
   cluster.swap_copies(copied);
-  pledger::testing::expect_known_bug("LOSS-7", [&] {
-    EXPECT_FALSE(cluster.commits_on({behind}, 8s));
-    running.reset();  // This checks that no commit was reversed.
-  });
+  EXPECT_FALSE(cluster.commits_on({behind}, 8s));
+}
+
+// `behind` is away from before the copy is replaced, and it alone has the last commit on its side.
+void expect_a_skipped_start_to_count(bool starts_arrive) {
+  Running cluster(5);
+  const Nodes nodes = cluster.leader_and_next(4);
+  const NodeId copied = nodes[1];
+  const NodeId behind = nodes[2];
+  const NodeId other = nodes[3];
+  const Nodes holders{nodes[0], copied, nodes[4]};
+  cluster.isolate({behind});
+  cluster.replace_frozen(copied);
+  ASSERT_TRUE(cluster.commits_on(cluster.all_but({behind})));
+  cluster.isolate({other});
+  ASSERT_TRUE(cluster.commits_on(holders));
+  for (const NodeId id : holders) cluster.compact(id);
+  cluster.heal();
+  cluster.isolate({other});
+  // No entry reaches it, so neither does a rejoin that is logged again.
+  cluster.filter = [&](NodeId, const Outgoing& outgoing) {
+    const auto* append = std::get_if<Append>(&outgoing.message.body);
+    if (append != nullptr) return outgoing.to != behind || append->entries.empty();
+    return starts_arrive || !std::holds_alternative<NewestStarts>(outgoing.message.body);
+  };
+  cluster.run_for(2s);
+  ASSERT_EQ(cluster.status(behind).last, cluster.status(nodes[0]).base);
+
+  cluster.filter = {};
+  cluster.heal();
+  cluster.isolate({behind, other});
+  ASSERT_TRUE(cluster.commits_on(holders));
+  cluster.heal();
+  cluster.isolate({behind, other, copied});
+  cluster.swap_copies(copied);
+  EXPECT_FALSE(cluster.commits_on({behind}, 8s));
+
+  cluster.heal();
+  cluster.swap_copies(copied);
+  EXPECT_TRUE(cluster.commits_on(cluster.all(), 10s));
+}
+
+TEST(Recovery, AFrozenMachineCountsForNothingWithOneThatSkippedItsSuccessorsRejoin) {
+  for (const bool starts_arrive : {true, false}) {
+    SCOPED_TRACE(starts_arrive);
+    expect_a_skipped_start_to_count(starts_arrive);
+  }
+}
+
+TEST(Recovery, OneThatLacksTheStartsStillMakesAMajorityOnceTheLeaderDies) {
+  Running cluster(3);
+  const Nodes nodes = cluster.leader_and_next(2);
+  const NodeId behind = nodes[1];
+  cluster.isolate({behind});
+  ASSERT_TRUE(cluster.commits_on({nodes[0], nodes[2]}));
+  cluster.compact(nodes[0]);
+  cluster.heal();
+  cluster.isolate({nodes[2]});  // So the two logs end alike, and `behind` has the first turn.
+  cluster.filter = [](NodeId, const Outgoing& outgoing) {
+    return !std::holds_alternative<NewestStarts>(outgoing.message.body);
+  };
+  cluster.run_for(300ms);
+  ASSERT_EQ(cluster.status(behind).last, cluster.status(nodes[2]).last);
+
+  cluster.crash(nodes[0]);
+  cluster.filter = {};
+  cluster.heal();
+  EXPECT_TRUE(cluster.commits_on({behind, nodes[2]}, 1s));
+}
+
+TEST(Recovery, ALogThatSkippedTakesEntriesOnlyAfterTheStartsAsOfItsBase) {
+  Solo node(3);
+  node.core.restore({9, 1});
+  Append append{.serial = 1, .previous = {9, 1}, .entries = {command_in(1)}};
+  node.hear({1}, 1, append);
+  node.hear({1}, 1, NewestStarts{{5, 1}, {{3, {2, 20}}}});
+  ++append.serial;
+  node.hear({1}, 1, append);
+  EXPECT_EQ(node.status().last, 9);
+  EXPECT_EQ(node.last<Ack>(1)->resume, (Point{9, 1}));
+
+  node.hear({1}, 1, NewestStarts{{9, 1}, {{7, {2, 21}}}});
+  ++append.serial;
+  node.hear({1}, 1, append);
+  EXPECT_EQ(node.status().last, 10);
+  EXPECT_EQ(Solo(3, node.disk).core.newest_start(2), 21);
+}
+
+// The leader still holds those rejoins, so it has not logged them again.
+TEST(Recovery, ARestartForgetsNoStartThatWasCompactedAway) {
+  Running cluster(3);
+  const Nodes nodes = cluster.leader_and_next(2);
+  cluster.compact(nodes[1]);
+  cluster.run_for(10ms);
+  cluster.restart(nodes[1]);
+  EXPECT_EQ(cluster.node(nodes[1]).core->newest_start(nodes[2]), cluster.node(nodes[2]).nonce);
+}
+
+TEST(Recovery, ALogThatLacksTheStartsLeadsOnlyWithEveryVoterOrTheOperatorsWord) {
+  const auto leads = [](NodeId supporters, bool is_promised) {
+    Solo node(4, {.hard_state = {1}, .base = {9, 1}});
+    if (is_promised) node.core.lower_max_old_disks(0);
+    std::vector<Peer> peers;
+    for (const NodeId id : range(1, supporters + 1)) peers.push_back({id, Standing::recovering});
+    node.win(peers);
+    return node.status().role == Role::leader;
+  };
+  EXPECT_FALSE(leads(2, false));
+  EXPECT_TRUE(leads(2, true));
+  EXPECT_TRUE(leads(3, false));
 }
 
 TEST(Recovery, AnOlderCopyHaltsForAsLongAsTheNewerOneAnswers) {

@@ -31,6 +31,7 @@ void apply(const Write& write, Saved& saved) {
     entries.erase(entries.begin(), entries.begin() + dropped);
     saved.base = *write.base;
     saved.base_membership = write.base_membership;
+    saved.base_starts = write.base_starts;
   }
   PLEDGER_CHECK(write.first > saved.base.index);
   const size_t kept = write.first - saved.base.index - 1;

@@ -42,6 +42,13 @@ struct Rejoin {
   bool operator==(const Rejoin&) const = default;
 };
 
+// A rejoin that has committed, for a log that does not hold its entry.
+struct Start {
+  Index index = 0;
+  Rejoin rejoin;
+  bool operator==(const Start&) const = default;
+};
+
 // The host's own bytes. They may name bodies that travel apart from the log.
 struct Command {
   Bytes bytes;
@@ -91,6 +98,7 @@ struct Write {
   Index first = 0;            // Drop every entry from here on (often none), then add `entries`.
   std::vector<Entry> entries;
   std::optional<Membership> base_membership;  // With `base`, as in Saved.
+  std::vector<Start> base_starts;             // Likewise.
   bool operator==(const Write&) const = default;
 };
 
@@ -102,6 +110,7 @@ struct Saved {
   Point base;
   std::vector<Entry> entries;                 // From base.index + 1.
   std::optional<Membership> base_membership;  // As of `base`. None stands for the founders.
+  std::vector<Start> base_starts;             // Each node's newest as of `base`, if it is known.
   bool operator==(const Saved&) const = default;
 };
 

@@ -40,6 +40,7 @@ class OrderLog {
     order::HardState hard_state;
     order::Point base;
     std::optional<order::Membership> base_membership;
+    std::vector<order::Start> base_starts;
     std::map<SegmentNumber, order::Index> last_entries;  // The highest in each segment.
 
     void add(SegmentNumber segment, const order::Write& write);

@@ -20,6 +20,7 @@ inline constexpr uint8_t kFirstWithVotersReports = 4;
 inline constexpr uint8_t kFirstWithLeadMessages = 4;
 inline constexpr uint8_t kFirstWithLinkReports = 4;
 inline constexpr uint8_t kFirstWithRejoinsWanted = 4;
+inline constexpr uint8_t kFirstWithNewestStarts = 4;
 inline constexpr uint8_t kWireVersion = 4;
 inline constexpr size_t kMaxIdsInMessage = 1024;
 

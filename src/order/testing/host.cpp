@@ -31,7 +31,14 @@ void Cluster::drain(NodeId id) {
   Node& node = nodes_[id];
   node.is_drain_due = false;
   Output output = node.core->drain(now());
-  if (node.core->leader() == id) promises_.on_leading(id, node.nonce, node.core->term());
+  if (node.core->leader() == id) {
+    promises_.on_leading(id, node.nonce, node.core->term());
+    for (const NodeId voter : node.core->membership().all()) {
+      promises_.require(
+          node.core->newest_start(voter) || !promises_.has_rejoined(voter, node.applied),
+          "a leader knows a start of every voter that has rejoined");
+    }
+  }
   if (output.write) {
     node.unsynced.push_back(std::move(*output.write));
     later(id, conditions.sync + (extra_sync ? extra_sync(id) : 0ms), [this, id] { sync(id); });

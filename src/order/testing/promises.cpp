@@ -21,6 +21,11 @@ void Promises::on_leading(NodeId node, Nonce nonce, Term term) {
   require(leaders_.try_emplace(term, leader).first->second == leader, "one leader a term");
 }
 
+bool Promises::has_rejoined(NodeId node, Index by) const {
+  const auto first = first_rejoins_.find(node);
+  return first != first_rejoins_.end() && first->second <= by;
+}
+
 bool Promises::is_on_a_majority(Point point, const NodeIds& voters) {
   const std::set<NodeId>& holders = ever_durable_[{point.index, point.term}];
   const size_t count =
@@ -47,6 +52,9 @@ void Promises::on_committed(const Committed& committed, Index applied_before) {
                               : after->is_joint() && after->voters == before.voters,
             "a change is two entries");
     memberships_[index] = *after;
+  }
+  if (const auto* rejoin = std::get_if<Rejoin>(&entry.payload)) {
+    first_rejoins_.try_emplace(rejoin->node, index);
   }
   ever_durable_.erase({index, term});
   committed_.push_back(entry);

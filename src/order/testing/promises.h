@@ -26,6 +26,7 @@ class Promises {
   const Membership& membership() const { return memberships_.rbegin()->second; }
   size_t changes() const { return memberships_.size() / 2; }
   const std::set<std::string>& broken() const { return broken_; }
+  bool has_rejoined(NodeId node, Index by) const;
 
  private:
   bool is_on_a_majority(Point point, const NodeIds& voters);
@@ -35,6 +36,7 @@ class Promises {
   std::map<std::pair<Index, Term>, std::set<NodeId>> ever_durable_;
   std::map<Term, Vote> leaders_;
   std::set<std::string> broken_;
+  std::map<NodeId, Index> first_rejoins_;
 };
 
 }  // namespace pledger::order::testing

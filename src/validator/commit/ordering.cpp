@@ -98,7 +98,14 @@ void Ordering::receive(ValidatorId from, order::Message message) {
   if (is_to_lead(message) && (version == 0 || version >= kFirstWithLeadMessages)) {
     return receive(from, LeadMessage{.message = std::move(message)});
   }
-  if (started_ && !has_missed_change_) deliver(from, std::move(message));
+  if (!started_ || has_missed_change_) return;
+  // Such a leader sends no starts, so this log must go on without them.
+  const auto* append = std::get_if<order::Append>(&message.body);
+  if (append != nullptr && version < kFirstWithNewestStarts) {
+    deliver(from, {message.term, message.nonce, message.standing, core_.nonce(),
+                   order::NewestStarts{.as_of = append->previous}});
+  }
+  deliver(from, std::move(message));
 }
 
 void Ordering::receive(ValidatorId from, LeadMessage lead) {
@@ -153,7 +160,7 @@ std::optional<order::Continuity> Ordering::continuity() const {
   return continuity;
 }
 
-// A log that has skipped entries by fetching seals, or has been opened again, may lack a member's
+// A log that release 0.3 wrote, or that skipped entries under a leader of it, may lack a member's
 // rejoin. As a candidate, this validator could then not name that member's start.
 void Ordering::ask_for_rejoins(Instant now) {
   const std::optional<ValidatorId> leader = core_.leader();
@@ -201,6 +208,10 @@ uint64_t Ordering::held_version() const {
 }
 
 void Ordering::send(ValidatorId to, order::Message message) const {
+  if (std::holds_alternative<order::NewestStarts>(message.body) &&
+      context_.transport.version_for(to) < kFirstWithNewestStarts) {
+    return;
+  }
   const uint64_t held = held_version();
   if (held == 0 || !is_to_lead(message) ||
       context_.transport.version_for(to) < kFirstWithLeadMessages) {

@@ -480,6 +480,21 @@ TEST_F(ASurvivorThatSkippedTheRejoins, DoesSoThoughItsRequestForThemWasNeverAnsw
   may_ask = false;
   fall_behind();
   catch_up();
+  EXPECT_TRUE(commits_once_the_leader_dies());
+}
+
+TEST_F(ASurvivorThatSkippedTheRejoins, FollowsALeaderOfAnEarlierReleaseThatSendsNoStarts) {
+  cluster.set_wire_version(leader, kFirstWithNewestStarts - 1);
+  fall_behind();
+  catch_up();
+  cluster.kill(absent);
+  EXPECT_TRUE(is_committed(story.call(survivor, story.transaction())));
+}
+
+TEST_F(ASurvivorThatSkippedTheRejoins, MakesThatQuorumAfterALeaderOfAnEarlierRelease) {
+  cluster.set_wire_version(leader, kFirstWithNewestStarts - 1);
+  fall_behind();
+  catch_up();
   pledger::testing::expect_known_bug("NODE-30",
                                      [&] { EXPECT_TRUE(commits_once_the_leader_dies()); });
 }
