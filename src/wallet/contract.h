@@ -5,6 +5,7 @@
 
 #include "wallet/history/history.h"
 #include "wallet/outbox/proving.h"
+#include "wallet/requests/authorship.h"
 #include "wallet/requests/catalogue.h"
 #include "wallet/requests/record.h"
 #include "wallet/review.h"
@@ -41,6 +42,7 @@ class Host {
   virtual const notes::SpendingKey& key() const = 0;
   virtual Loop& loop() = 0;
   virtual Store& store() = 0;
+  virtual StoreId store_id() const = 0;
   virtual Follower& follower() = 0;
   // Whether it has caught up since it opened.
   virtual bool ready() const = 0;

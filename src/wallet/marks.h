@@ -46,6 +46,7 @@ class Marks final : public Contract {
   // For a store that was put back. Its original may still be running, or be put back in turn, and
   // the two must not take each other's marks for their own.
   void become_another_store();
+  StoreId store_id() const { return saved_.store; }
 
   const Vocabulary& vocabulary() const override { return vocabulary_; }
   Result<> open(Host& host) override;
@@ -63,7 +64,7 @@ class Marks final : public Contract {
   // Marks are numbered as they are drafted, which is only after catching up. So a store that was
   // put back meets the marks that it lost before it can use their numbers again.
   struct Saved {
-    uint32_t store = 0;  // Zero until the wallet first runs.
+    StoreId store = 0;  // Zero until the wallet first runs.
     uint32_t drafted = 0;
     uint32_t wanted = 0;  // This mark, or any later one, covers all that was asked for.
     uint32_t recorded = 0;

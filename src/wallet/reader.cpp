@@ -31,6 +31,8 @@ void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
   for (const Finding& finding : findings) {
     std::vector<HistoryLine> lines = read(seal, finding);
     const Book::Source source = source_of(seal, finding, lines);
+    if (source.origin.is_forgotten && parts_.observers.on_forgotten)
+      parts_.observers.on_forgotten();
     for (HistoryLine& line : lines) {
       HistoryEntry& entry = history_.add(seal.header, finding.position, std::move(line));
       if (const auto* decision = std::get_if<Decision>(&entry.what))
@@ -93,7 +95,8 @@ Book::Source Reader::source_of(const SealView& seal, const Finding& finding,
     if (decision != nullptr) entries.push_back(parts_.book.find_unsealed(decision->request));
   }
   return {finding.scan->leaf,
-          origin_of(parts_.key, finding.scan->delivery.salt, seal.header.number, entries),
+          origin_of(parts_.host.key(), parts_.host.store_id(), finding.scan->delivery.salt,
+                    seal.header.number, entries),
           finding.position, seal.header.unix_time_ms};
 }
 

@@ -9,7 +9,7 @@ class Reader final : public Listener {
  public:
   struct Parts {
     Loop& loop;
-    const notes::SpendingKey& key;
+    const Host& host;
     const Contracts& contracts;
     const Catalogue& catalogue;
     Store& store;

@@ -68,12 +68,13 @@ Result<Built> SimpleContract::build_with_outcome(const SealView& head, const Rec
   PLEDGER_TRY(sender);
   const auto earlier_keys = earlier_keys_of(head.fields, head.registry(), viewing_key_);
   PLEDGER_TRY(earlier_keys);
-  notes::Frame frame{.key = host_->key(),
-                     .sender = *sender,
-                     .salt = salt_for(host_->key(), head.header.number, {&record, 1}),
-                     .requests = {encode(request.operation, request.ref, request.round)},
-                     .memo = encode_versioned(kMemoVersion, decision),
-                     .earlier_keys = *earlier_keys};
+  notes::Frame frame{
+      .key = host_->key(),
+      .sender = *sender,
+      .salt = salt_for(host_->key(), host_->store_id(), head.header.number, {&record, 1}),
+      .requests = {encode(request.operation, request.ref, request.round)},
+      .memo = encode_versioned(kMemoVersion, decision),
+      .earlier_keys = *earlier_keys};
   if (decision.outcome == Outcome::committed) return build(head, request, std::move(frame));
   auto witness = std::make_shared<notes::DeclineWitness>(vocabulary().id, std::move(frame));
   return notes::assemble({head.ledger, witness->id}, witness->frame, head.anchor(),

@@ -2,6 +2,7 @@
 
 #include "notes/ref.h"
 #include "wallet/desk.h"
+#include "wallet/marks.h"
 #include "wallet/reader.h"
 #include "wallet/upgrade/tables.h"
 
@@ -20,6 +21,13 @@ Catalogue catalogue_of(const Contracts& contracts) {
   return Catalogue(std::move(vocabularies));
 }
 
+const Marks* marks_among(const Contracts& contracts) {
+  for (const auto& contract : contracts) {
+    if (const auto* marks = dynamic_cast<const Marks*>(contract.get())) return marks;
+  }
+  return nullptr;
+}
+
 class RunningWallet final : public Wallet, Host {
  public:
   RunningWallet(const notes::Seed& seed, std::shared_ptr<const Client::Validators> ledger,
@@ -30,6 +38,7 @@ class RunningWallet final : public Wallet, Host {
         store_(ports_.loop, ports_.disk, ports_.storage, ports_.replication),
         client_(ports_.loop, ports_.transport, std::move(ledger), &ports_.scanning),
         contracts_(std::move(contracts)),
+        marks_(marks_among(contracts_)),
         catalogue_(catalogue_of(contracts_)),
         book_(
             ports_.loop, store_, catalogue_,
@@ -37,7 +46,7 @@ class RunningWallet final : public Wallet, Host {
         desk_({ports_.loop, store_, book_, contracts_, catalogue_, counters_, options.max_pending,
                options.check_may_act, std::bind_front(&RunningWallet::check, this),
                std::bind_front(&RunningWallet::on_entered, this)}),
-        reader_({ports_.loop, key_, contracts_, catalogue_, store_, book_, observers_}) {}
+        reader_({ports_.loop, *this, contracts_, catalogue_, store_, book_, observers_}) {}
 
   Result<> open() {
     PLEDGER_TRY(upgrade_tables(store_));
@@ -164,6 +173,7 @@ class RunningWallet final : public Wallet, Host {
 
  private:
   const notes::SpendingKey& key() const override { return key_; }
+  StoreId store_id() const override { return marks_ != nullptr ? marks_->store_id() : 0; }
   Loop& loop() override { return ports_.loop; }
   bool is_ledger_busy() const override { return outbox_->is_ledger_busy(); }
   size_t cores() const override { return ports_.proving.slots(); }
@@ -239,6 +249,7 @@ class RunningWallet final : public Wallet, Host {
   Store store_;
   Client client_;
   Contracts contracts_;
+  const Marks* marks_;  // Or null.
   Catalogue catalogue_;
   Book book_;
   Desk desk_;

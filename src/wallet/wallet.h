@@ -61,6 +61,10 @@ struct Observers {
   std::function<void(Duration)> on_commit;
   // A request got its outcome from a transaction that this store, as it stands, did not make.
   std::function<void()> on_other_store;
+  // This store made a transaction, and has forgotten its requests, so it was put back. It runs
+  // while the seal is being read, so its writes are atomic with it. It needs Marks among the
+  // contracts.
+  std::function<void()> on_forgotten;
 };
 
 // Used from one loop. Callbacks run later than the call, and never after destruction, which acts

@@ -6,7 +6,6 @@ from contextlib import closing
 
 from bank_clerks import BANK, Clerk, second_copy
 from described import Client
-from known_bug import known_bug
 from local_cluster import LocalCluster, eventually
 
 ONLY_THE_BANK = ("--only", f"wallets/{BANK}")
@@ -62,9 +61,7 @@ class SecondCopyTest(unittest.TestCase):
 
     def test_such_an_image_is_noticed_after_a_copy_has_gone_too(self) -> None:
         self.meet_a_copy_and_stop(waits_for_the_disk=True)
-        code = self.code_of_a_draw_that_an_image_lacks()
-        with known_bug("REC-40"):
-            self.assertEqual(code, "not_signed_in")
+        self.assertEqual(self.code_of_a_draw_that_an_image_lacks(), "not_signed_in")
 
 
 if __name__ == "__main__":

@@ -34,6 +34,20 @@ class PutBack : public Story {
         *met, {"administrator", {Role::administer}, "", hash_token("administrator")}));
     return met;
   }
+  // Another store of the party, which enters requests while the first is stopped.
+  Image new_copy() {
+    const Image copy = std::make_shared<wallet::MemoryStorage>();
+    EXPECT_TRUE(Staff::install(*copy, {"enterer", {Role::enter}, "", hash_token("enterer")}));
+    EXPECT_TRUE(Provenance{.has_met_other_copy = true}.save(*copy));
+    return copy;
+  }
+  // Its draw is on its way when the machine fails, and arrives 20 s later.
+  void lose_a_slow_draw(const std::string& ref) {
+    for (auto& validator : network.validators) validator.extra_delay = 20s;
+    begin(request_by("enterer", "POST /v1/requests", draw(ref, "1").dump()));
+    loop.run_for(2s);
+    for (auto& validator : network.validators) validator.extra_delay = {};
+  }
   Response administer(std::string_view line, const json& body = {}) {
     return call("administrator", line, body);
   }
@@ -152,6 +166,60 @@ TEST_F(PutBack, AnImageFromBeforeARestoreIsNoticedAtAPartyWithTwoCopies) {
 
   EXPECT_TRUE(is_restored_on(image));
   EXPECT_EQ(enter(draw("a", "1")).code(), "not_signed_in");
+}
+
+TEST_F(PutBack, AWalletWithASecondCopyMissesItsOwnRequestsAndNotTheOthers) {
+  Image first = after_meeting_other_copies(take_image());
+  ASSERT_FALSE(is_restored_on(new_copy()));
+  ASSERT_EQ(enter(draw("other", "1")).status, 200);
+  EXPECT_FALSE(is_restored_on(first));
+  first = take_image();
+  ASSERT_EQ(enter(draw("own", "1")).status, 200);
+  EXPECT_FALSE(is_restored_on(storage));
+  EXPECT_TRUE(is_restored_on(first));
+  EXPECT_EQ(enter(draw("a", "1")).code(), "not_signed_in");
+}
+
+TEST_F(PutBack, ALostRequestThatCommitsAfterTheImageHasCaughtUpIsNoticed) {
+  const Image before = take_image();
+  lose_a_slow_draw("lost");
+  ASSERT_FALSE(is_restored_on(before));
+  ASSERT_EQ(drawn(), "301.00");
+  EXPECT_EQ(enter(draw("a", "1")).code(), "not_signed_in");
+}
+
+TEST_F(PutBack, ALostRequestIsNoticedThoughAClerkHasEnteredItAgain) {
+  const Image before = take_image();
+  lose_a_slow_draw("lost");
+  ASSERT_FALSE(is_restored_on(before));
+  ASSERT_EQ(call("administrator", "PUT /v1/policy", {{"approval_above", "0.50"}}).status, 200);
+  ASSERT_EQ(enter(draw("lost", "1")).status, 202);
+  ASSERT_EQ(drawn(), "301.00");
+  EXPECT_EQ(enter(draw("a", "1")).code(), "not_signed_in");
+}
+
+TEST_F(PutBack, ARequestThatCommitsLongAfterACrashIsNoRestore) {
+  lose_a_slow_draw("late");
+  ASSERT_FALSE(is_restored_on(storage));
+  ASSERT_EQ(drawn(), "301.00");
+  EXPECT_EQ(enter(draw("a", "1")).status, 200);
+}
+
+TEST_F(PutBack, ACrashAtAnyMomentOfARequestIsNoRestoreThoughAnotherCopyEntersItToo) {
+  Image first = after_meeting_other_copies(take_image());
+  Image second = new_copy();
+  ASSERT_FALSE(is_restored_on(first));
+  for (Duration moment{}; moment < 3s; moment += 100ms) {
+    const json order = draw(std::to_string(moment / 1ms), "1");
+    begin(request_by("enterer", "POST /v1/requests", order.dump()));
+    loop.run_for(moment);
+    first = storage->after_power_cut();
+    ASSERT_FALSE(is_restored_on(second));
+    ASSERT_EQ(enter(order).status, 200);
+    second = storage->after_power_cut();
+    ASSERT_FALSE(is_restored_on(first));
+  }
+  EXPECT_EQ(drawn(), "330.00");
 }
 
 TEST_F(PutBack, AMarkLooksLikeADrawAndIsInNoHistory) {

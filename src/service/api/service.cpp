@@ -25,7 +25,8 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
              for (const auto& plugin : plugins_.all()) plugin->on_tried_again(state);
            },
        .on_history = [this](const wallet::HistoryEntry&) { context_->events.on_history(); },
-       .on_other_store = [this] { context_->restore.on_other_store(); }});
+       .on_other_store = [this] { context_->restore.on_other_store(); },
+       .on_forgotten = [this] { context_->restore.on_forgotten_request(); }});
   PLEDGER_TRY(wallet);
   wallet_ = std::move(*wallet);
   context_ = std::make_unique<Context>(std::move(setup), loop, *wallet_, proving, plugins_);

@@ -20,8 +20,8 @@ struct Provenance {
   // The operator gave `admin` new credentials after the wallet last caught up, so they are not
   // stale.
   bool has_new_administrator = false;
-  // Another wallet with the same seed has run beside this one, so a request on the ledger that this
-  // store does not know is no sign of a restore.
+  // Another wallet with the same seed has run beside this one, so a request that another store
+  // made is no sign of a restore.
   bool has_met_other_copy = false;
 
   // A store with no record has the default one.

@@ -1,6 +1,7 @@
 #include "wallet/requests/authorship.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "crypto/hash.h"
 #include "crypto/random.h"
@@ -8,57 +9,82 @@
 namespace pledger::wallet {
 namespace {
 
-// Two salts are equal by chance only if their nonces are, and they are for the same entries.
-using SaltNonce = std::array<uint8_t, 6>;
-struct EntriesSalt {
-  SaltNonce nonce;
-  std::array<uint8_t, 4> check;  // Says that there is a digest.
-  std::array<uint8_t, 5> digest;
-  uint8_t root = 0;  // The low byte of its seal's number, plus a pad.
+// Two salts are equal by chance only if their nonces and digests are.
+using SaltNonce = std::array<uint8_t, 5>;
+using EntriesDigest = std::array<uint8_t, 4>;
+using ShortStoreId = std::array<uint8_t, 3>;
+struct Maker {
+  std::array<uint8_t, 3> zeros{};  // They say that the salt is of this kind.
+  ShortStoreId store{};
+  uint8_t root = 0;  // The low byte of its seal's number.
 };
 static_assert(ledger::kWindowSeals < 256);
+using MaskedMaker = std::array<uint8_t, 7>;
+struct EntriesSalt {
+  SaltNonce nonce;
+  EntriesDigest digest;
+  MaskedMaker maker;
+};
 
-void fill_from_hash(std::span<uint8_t> out, std::string_view domain, const auto&... values) {
+template <class Out>
+Out start_of_hash(std::string_view domain, const auto&... values) {
   const auto hash = crypto::hash<std::array<uint8_t, 32>>(domain, values...);
+  Out out;
   std::copy_n(hash.begin(), out.size(), out.begin());
+  return out;
 }
 
-EntriesSalt entries_salt(const notes::SpendingKey& key, const SaltNonce& nonce,
-                         std::span<const RecordView> entries) {
+ShortStoreId shortened(StoreId store) {
+  return {static_cast<uint8_t>(store), static_cast<uint8_t>(store >> 8),
+          static_cast<uint8_t>(store >> 16)};
+}
+
+EntriesDigest digest_of(const notes::SpendingKey& key, const SaltNonce& nonce,
+                        std::span<const RecordView> entries) {
   std::vector<Bytes> sorted;
   for (const RecordView& entry : entries) {
-    if (!entry) continue;
     const Request& request = entry->request();
     sorted.push_back(encode(request.operation, request.ref, request.round, entry->state().clerk,
                             entry->state().entered_ms));
   }
   std::ranges::sort(sorted);
-  EntriesSalt salt{.nonce = nonce};
-  fill_from_hash(salt.check, "pledger.wallet.entries.check", key.reveal(), nonce);
-  fill_from_hash({&salt.root, 1}, "pledger.wallet.entries.root", key.reveal(), nonce);
-  fill_from_hash(salt.digest, "pledger.wallet.entries.digest", key.reveal(), nonce, sorted);
-  return salt;
+  return start_of_hash<EntriesDigest>("pledger.wallet.entries.digest", key.reveal(), nonce, sorted);
+}
+
+// A busy member repeats a nonce. If the pad came from that alone, anyone could link those two.
+MaskedMaker with_entries_pad(const notes::SpendingKey& key, const SaltNonce& nonce,
+                             const EntriesDigest& digest, ByteView bytes) {
+  auto pad = start_of_hash<MaskedMaker>("pledger.wallet.entries.pad", key.reveal(), nonce, digest);
+  std::ranges::transform(pad, bytes, pad.begin(), std::bit_xor<uint8_t>());
+  return pad;
 }
 
 }  // namespace
 
-ledger::Salt salt_for(const notes::SpendingKey& key, ledger::SealNumber root,
+ledger::Salt salt_for(const notes::SpendingKey& key, StoreId store, ledger::SealNumber root,
                       std::span<const RecordView> entries) {
   if (entries.empty()) return crypto::random<ledger::Salt>();
-  EntriesSalt salt = entries_salt(key, crypto::random<SaltNonce>(), entries);
-  salt.root += static_cast<uint8_t>(root);
+  const auto nonce = crypto::random<SaltNonce>();
+  const EntriesDigest digest = digest_of(key, nonce, entries);
+  const Maker maker{.store = shortened(store), .root = static_cast<uint8_t>(root)};
+  const EntriesSalt salt{nonce, digest, with_entries_pad(key, nonce, digest, encode(maker))};
   return decode<ledger::Salt>(encode(salt)).value();
 }
 
-Origin origin_of(const notes::SpendingKey& key, const ledger::Salt& salt, ledger::SealNumber seal,
-                 std::span<const RecordView> entries) {
-  const auto stated = decode<EntriesSalt>(encode(salt)).value();
-  const EntriesSalt own = entries_salt(key, stated.nonce, entries);
-  if (stated.check != own.check) return {Authorship::unstated, ledger::before_window(seal)};
-  const auto age = static_cast<uint8_t>(seal - (stated.root - own.root));
+Origin origin_of(const notes::SpendingKey& key, StoreId store, const ledger::Salt& salt,
+                 ledger::SealNumber seal, std::span<const RecordView> entries) {
+  const auto [nonce, digest, masked] = decode<EntriesSalt>(encode(salt)).value();
+  const Maker maker = decode<Maker>(with_entries_pad(key, nonce, digest, masked)).value();
+  if (entries.empty() || maker.zeros != Maker().zeros) {
+    return {Authorship::unstated, ledger::before_window(seal)};
+  }
+  const auto age = static_cast<uint8_t>(seal - maker.root);
   const ledger::SealNumber root = seal - std::min<ledger::SealNumber>(age, seal);
-  if (std::ranges::count(entries, nullptr) > 0) return {Authorship::unclear, root};
-  return {stated.digest == own.digest ? Authorship::own : Authorship::anothers, root};
+  const bool names_this_store = maker.store == shortened(store);
+  if (std::ranges::count(entries, nullptr) > 0)
+    return {Authorship::unclear, root, names_this_store};
+  if (digest == digest_of(key, nonce, entries)) return {Authorship::own, root};
+  return {Authorship::anothers, root, names_this_store};
 }
 
 }  // namespace pledger::wallet

@@ -1,7 +1,7 @@
 // Whose entries a transaction was made from. Any copy of a wallet may get a request through, and a
 // store may be older than the attempt that did. So a transaction's salt holds a digest of its
-// entries' clerks and times, and says which seal it was made at. It looks random to anyone without
-// the spending key.
+// entries' clerks and times, and says which store made it and at which seal. It looks random to
+// anyone without the spending key.
 #pragma once
 
 #include "ledger/transaction.h"
@@ -9,6 +9,9 @@
 #include "wallet/requests/record.h"
 
 namespace pledger::wallet {
+
+// A store chooses its own at random, and a new one when it is restored.
+using StoreId = uint32_t;
 
 enum class Authorship : uint8_t {
   own,
@@ -21,14 +24,17 @@ struct Origin {
   Authorship authorship{};
   // The seal whose root it names. If the salt does not say, the oldest that it can have named.
   ledger::SealNumber root = 0;
+  // This very store made it, from entries that it no longer has. Entries are durable before they
+  // are sent, so no crash or takeover leads to that.
+  bool is_forgotten = false;
 };
 
 // A fresh salt for a transaction that answers `entries`, and names the root of this seal.
-ledger::Salt salt_for(const notes::SpendingKey& key, ledger::SealNumber root,
+ledger::Salt salt_for(const notes::SpendingKey& key, StoreId store, ledger::SealNumber root,
                       std::span<const RecordView> entries);
 
 // For a transaction in `seal`. `entries` has this store's record for each of its requests, or null.
-Origin origin_of(const notes::SpendingKey& key, const ledger::Salt& salt, ledger::SealNumber seal,
-                 std::span<const RecordView> entries);
+Origin origin_of(const notes::SpendingKey& key, StoreId store, const ledger::Salt& salt,
+                 ledger::SealNumber seal, std::span<const RecordView> entries);
 
 }  // namespace pledger::wallet

@@ -6,6 +6,7 @@
 #include "consortium/act_check.h"
 #include "contracts/pool/wallet/engine.h"
 #include "service/testing/story.h"
+#include "testing/known_bug.h"
 #include "testing/seeds.h"
 
 namespace pledger::service {
@@ -159,6 +160,16 @@ class PairedAtTwoCopies : public Paired {
     EXPECT_TRUE(loop.run_until([&] { return other_->pending().size() == 1; }, 60s));
     other_.reset();
     others_storage_ = others_storage_->after_power_cut();
+    loop.run_for(10s);
+  }
+  // As release 0.3 ends a half of F, at a copy that is gone.
+  void end_under_release_0_3(pool::Operation operation, uint16_t round) {
+    const bool is_draw = operation == pool::Operation::draw;
+    const auto to = is_draw ? std::nullopt : std::optional(consortium::kAlder);
+    const pool::Decision decision{{operation, "F", {80'000}, to, round},
+                                  is_draw ? pool::Outcome::no_room : pool::Outcome::rejected};
+    const pool::Plan plan{.anchor = ledger.anchor(), .decisions = {decision}};
+    ASSERT_TRUE(ledger.submit(ledger.prove(consortium::kMill, plan).value()));
     loop.run_for(10s);
   }
   bool other_knows_a_pair() {
@@ -361,6 +372,21 @@ TEST_F(PairedAtTwoCopies, APaymentThatIsRejectedEndsItsDrawFirstEvenAcrossAResta
   EXPECT_GT(state_of("pay", "F").at("receipt").at("position"),
             state_of("draw", "F").at("receipt").at("position"));
   EXPECT_TRUE(other_knows_a_pair());
+}
+
+TEST_F(PairedAtTwoCopies, APairOfUnequalRoundsThatAnEarlierReleaseEndedDrawFirstIsOneThing) {
+  end_under_release_0_3(pool::Operation::draw, 0);
+  end_under_release_0_3(pool::Operation::draw, 1);
+  end_under_release_0_3(pool::Operation::pay, 0);
+  EXPECT_TRUE(other_knows_a_pair());
+}
+
+TEST_F(PairedAtTwoCopies, APairOfUnequalRoundsThatAnEarlierReleaseEndedPaymentFirstIsOneThing) {
+  end_under_release_0_3(pool::Operation::draw, 0);
+  end_under_release_0_3(pool::Operation::pay, 0);
+  end_under_release_0_3(pool::Operation::draw, 1);
+  const bool is_pair = other_knows_a_pair();
+  pledger::testing::expect_known_bug("MONEY-8", [&] { EXPECT_TRUE(is_pair); });
 }
 
 TEST_F(Paired, AConflictHasTheRequestThatHoldsTheReference) {

@@ -376,12 +376,13 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
   }
   // The follower stops at a seal whose keys it cannot read, so it never becomes the head.
   plan.earlier_keys = earlier_keys_of(head.fields, head.registry(), viewing_key_).value();
-  draft.build = [state = state_of(head), key = host_->key(), plan = std::move(plan),
-                 salt = wallet::salt_for(host_->key(), head.header.number, entries)] {
-    return build(state, key, plan, salt).map([](Unproved&& built) {
-      return wallet::Built{std::move(built.statement), std::move(built.witness)};
-    });
-  };
+  draft.build =
+      [state = state_of(head), key = host_->key(), plan = std::move(plan),
+       salt = wallet::salt_for(host_->key(), host_->store_id(), head.header.number, entries)] {
+        return build(state, key, plan, salt).map([](Unproved&& built) {
+          return wallet::Built{std::move(built.statement), std::move(built.witness)};
+        });
+      };
   return draft;
 }
 
