@@ -18,6 +18,7 @@ is that a restored store looks just like one that was only stopped for a while.
 | A counter in the store and in a file beside `data/` | Any older copy of the folder | A snapshot of the whole machine. Kept |
 | The same, treating a missing file as a restore | New machines too | A container whose only volume is `data/` would lock itself at every start. Dropped |
 | Requests on the ledger that the store did not make | Snapshots, and `init` with a used seed | A snapshot with no request since. A party that runs two copies would be locked at each start, so a wallet that has met another copy while running ignores this sign. Kept |
+| Requests on the ledger whose salt names this store, and which it lacks | Snapshots at a party with two copies, and a lost request that commits late | Requests that 0.3 made. Kept: see [REC-40](bugs/REC-40-an-image-after-a-second-copy.md) |
 | The shape of the files | Backups of 0.1 | A backup that lost its permissions on the way. Kept, only for stores with no counter |
 | A mark on the ledger after each change | Snapshots with no request since | A change whose mark has not committed. Kept: see below |
 

@@ -14,3 +14,4 @@ The writer now keeps the order instead. Where the rounds differ, a payment that 
 **Cost.** Such a rejection takes one more proof. A pair that release 0.3 ended in the other order stays two requests in a rebuilt wallet, since the ledger holds nothing that tells.
 
 **Tests.** `Paired.AForgottenPairIsOneThingThoughItsDrawHadFailedAloneBefore`, `PairedAtTwoCopies.APairOfUnequalRoundsIsOneThingThoughItsDrawWasSlowToFail` and `APaymentThatIsRejectedEndsItsDrawFirstEvenAcrossARestart` failed without their fixes.
+`PairedAtTwoCopies.APairOfUnequalRoundsThatAnEarlierReleaseEndedPaymentFirstIsOneThing` shows what is left, and is expected to fail. Its control, with the draw first, passes.

@@ -47,8 +47,12 @@ void Restore::on_others_mark(bool was_met) {
   advance_generation();
 }
 
+// A group's leader that was replaced without knowing it lacks what its successor made. It can save
+// nothing and answer nobody, so only its log could mislead.
 void Restore::on_put_back(std::string_view sign) {
-  spdlog::warn("the ledger shows {} that the wallet's store does not know of", sign);
+  store_.when_durable([sign = std::string(sign)] {
+    spdlog::warn("the ledger shows {} that the wallet's store does not know of", sign);
+  });
   end_credentials();
   advance_generation();
 }
