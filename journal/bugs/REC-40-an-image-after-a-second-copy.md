@@ -37,3 +37,5 @@ A request that release 0.3 made names no store, so a wallet that has met a copy 
 
 **Tests.** `test_such_an_image_is_noticed_after_a_copy_has_gone_too` in `tests/api/second_copy_test.py` failed without the fix. So did `PutBack.AWalletWithASecondCopyMissesItsOwnRequestsAndNotTheOthers`,
 `ALostRequestThatCommitsAfterTheImageHasCaughtUpIsNoticed` and `ALostRequestIsNoticedThoughAClerkHasEnteredItAgain`. `ARequestThatCommitsLongAfterACrashIsNoRestore` and `ACrashAtAnyMomentOfARequestIsNoRestoreThoughAnotherCopyEntersItToo` guard the other side.
+
+A script outside the suite had eight clients race for references at two copies, one of them a group in half the runs, while it killed, stopped and paused them. No call was answered `restored` or `not_signed_in`.
