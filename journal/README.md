@@ -199,7 +199,7 @@ The file of a bug that is fixed in part says what is left.
 | [LOSS-4: views showed what was not saved](bugs/LOSS-4-unsaved-request-shown.md) | Fixed |
 | [LOSS-5: a disk that had lost its log passed for a whole one](bugs/LOSS-5-lost-log-files.md) | Fixed |
 | [LOSS-6: a true answer to the runbook's question reversed a spend](bugs/LOSS-6-blank-disks-and-the-override.md) | Fixed |
-| [LOSS-7: two running copies of one validator accepted a nullifier twice](bugs/LOSS-7-two-copies-of-a-validator.md) | Fixed in part |
+| [LOSS-7: two running copies of one validator accepted a nullifier twice](bugs/LOSS-7-two-copies-of-a-validator.md) | Fixed, except beside 0.3 |
 | [LOSS-8: two old disks of five reversed a spend](bugs/LOSS-8-images-from-before-a-change.md) | Fixed in part |
 | [LOSS-9: a backup was mixed with the old write-ahead log](bugs/LOSS-9-backup-under-an-old-log.md) | Fixed |
 | [LOSS-10: copies of a damaged store pushed out the sound backups](bugs/LOSS-10-damaged-backups.md) | Fixed |
@@ -238,7 +238,7 @@ The file of a bug that is fixed in part says what is left.
 | [NODE-23: a leader whose certificate had expired kept the lead](bugs/NODE-23-a-leader-whose-certificate-expired.md) | Fixed |
 | [NODE-24: `group replace` passed on a member that was itself blank](bugs/NODE-24-replace-on-a-blank-member.md) | Fixed |
 | [NODE-25: a member with unreadable pages exited at every start](bugs/NODE-25-unreadable-pages-at-a-start.md) | Fixed |
-| [NODE-30: a validator that had once fetched seals could not name a laggard, so one death of three stopped commits](bugs/NODE-30-a-survivor-that-had-fetched-seals.md) | Fixed in part |
+| [NODE-30: a validator that had once fetched seals could not name a laggard, so one death of three stopped commits](bugs/NODE-30-a-survivor-that-had-fetched-seals.md) | Fixed, except beside 0.3 |
 | [NODE-31: a draft that a crash left in a data folder prevented the next mending](bugs/NODE-31-a-draft-that-a-crash-left.md) | Fixed |
 | [NODE-32: the move to `data/renewed` took the operator's own files with it](bugs/NODE-32-the-operators-files-moved-too.md) | Fixed |
 | [NODE-40: kept checkpoints piled up until the disk was full](bugs/NODE-40-kept-checkpoints-piled-up.md) | Fixed |
@@ -271,8 +271,10 @@ The file of a bug that is fixed in part says what is left.
 | [OPS-37: the check of a backup wrote to it](bugs/OPS-37-a-check-that-wrote.md) | Fixed |
 | [OPS-40: an old group that merely started made its successor count as restored](bugs/OPS-40-an-old-group-that-marked.md) | Fixed |
 | [OPS-41: after `fsck` the spare mark was ignored, and a cut log passed for whole](bugs/OPS-41-the-spare-mark-after-fsck.md) | Fixed |
-| [OPS-42: the check of a backup called two kinds of bad one whole](bugs/OPS-42-bad-backups-that-passed.md) | Fixed in part |
+| [OPS-42: the check of a backup called two kinds of bad one whole](bugs/OPS-42-bad-backups-that-passed.md) | Fixed |
 | [OPS-43: two runs of `member keys` on one folder both succeeded](bugs/OPS-43-two-runs-made-keys.md) | Fixed |
+| [OPS-50: a wallet without relays asked too few validators](bugs/OPS-50-a-wallet-without-relays-asked-too-few.md) | Fixed |
+| [OPS-51: `group replace` shut out the only member with a store](bugs/OPS-51-the-only-member-with-a-store-was-replaced.md) | Fixed |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
 | [POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result](bugs/POOL-3-result-splits-a-pair.md) | Fixed |
@@ -312,6 +314,8 @@ The file of a bug that is fixed in part says what is left.
 | [REC-29: at another copy, the payment's receipt did not try a pair again](bugs/REC-29-the-payments-receipt-at-another-copy.md) | Fixed |
 | [REC-40: a wallet that has met a second copy does not notice an image that lacks its own requests](bugs/REC-40-an-image-after-a-second-copy.md) | Open |
 | [REC-41: a restart just after first meeting a second copy counted as a restore](bugs/REC-41-a-restart-just-after-a-meeting.md) | Fixed |
+| [REC-50: a draw-and-pay was refused for claims that took nothing of its line](bugs/REC-50-a-pair-refused-for-claims-that-took-nothing.md) | Fixed |
+| [REC-51: who wires went by a clock that can step back](bugs/REC-51-who-wires-by-a-wrong-clock.md) | Fixed |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |
@@ -363,7 +367,7 @@ The file of a bug that is fixed in part says what is left.
 | [STORE-12: the look for damaged inodes stopped a validator that did not need the file](bugs/STORE-12-a-look-that-ended-all-writing.md) | Fixed in part |
 | [STORE-13: a damaged inode of `wallet.db-mark` kept a sound wallet from starting](bugs/STORE-13-a-damaged-inode-of-the-mark.md) | Fixed in part |
 | [STORE-14: a thin volume that dropped part of a write made validators and members blank](bugs/STORE-14-validators-did-not-read-back.md) | Fixed |
-| [STORE-15: a backup to a thin volume that fills counts as whole](bugs/STORE-15-a-backup-on-a-thin-volume.md) | Open |
+| [STORE-15: a backup to a thin volume that filled counted as whole](bugs/STORE-15-a-backup-on-a-thin-volume.md) | Fixed |
 | [STORE-16: the spare mark is ignored if `fsck` mends the usual one](bugs/STORE-16-a-mended-mark.md) | Fixed |
 | [TEST-1: the property test of a file's order passed by luck](bugs/TEST-1-a-property-that-passed-by-luck.md) | Fixed |
 | [TEST-2: five tests passed only on their pinned random stream](bugs/TEST-2-pinned-streams.md) | Fixed |

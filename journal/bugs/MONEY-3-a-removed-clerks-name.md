@@ -11,7 +11,7 @@ The trail has release 0.3's removals too. An entry of history has only the time 
 
 **Not chosen.** Never giving a name out again would break programs that remove a clerk and add it back. The time at which each clerk was added would leave every new clerk at the mercy of a clock that steps back.
 
-**Cost.** A start reads the audit trail. A clerk who is removed and added again must ask an administrator about earlier acceptances. The rule goes by the wallet's clock, so it misses a removal
-if that clock has stepped back to before the acceptance, and it knows none that release 0.2 made.
+**Cost.** A start reads the audit trail. A clerk who is removed and added again must ask an administrator about earlier acceptances. The rule knows no removal that release 0.2 made.
+It first went by the wallet's clock, which was [REC-51](REC-51-who-wires-by-a-wrong-clock.md).
 
 **Tests.** `NamesakeTest` in `tests/api/wiring_test.py` failed before the fix, and covers commands, files and a restart. `Wiring.ANamesakeIsNotToldToWireWhatCommitsAfterItsClerkWasRemoved` covers the history, which the page reads.

@@ -6,6 +6,7 @@
 #include "crypto/random.h"
 #include "fanout/seal_replies.h"
 #include "ledger/sample.h"
+#include "net/address.h"
 #include "protocol/feed_signature.h"
 
 namespace pledger::relay {
@@ -46,11 +47,16 @@ class TestValidators {
   ledger::SharedSet with_the_last_leaving() const {
     const ledger::SharedSet founders = ledger::ValidatorSet::of_founders(charter);
     const ledger::ValidatorIds rest(founders->members().begin(), founders->members().end() - 1);
-    ledger::SignedUpdate made{{0, {}, founders->members(), rest}};
-    for (const ledger::ValidatorId id : founders->members()) {
-      made.signatures.push_back({id, signers_[id].sign(hash_of(founders->ledger(), made.update))});
-    }
-    return advanced(founders, std::array{made});
+    return after({0, {}, founders->members(), rest});
+  }
+
+  // The founders' set, after an update that adds a voter.
+  ledger::SharedSet with_a_joiner_at(const net::Address& address, std::string authority_pem) const {
+    ledger::ValidatorIds all = ledger::ValidatorSet::of_founders(charter)->members();
+    all.push_back(static_cast<ledger::ValidatorId>(all.size()));
+    ledger::Joiner joiner{.client_address = to_string(address)};
+    joiner.info.authority_pem = std::move(authority_pem);
+    return after({0, {joiner}, all, all});
   }
 
   // None if the path is of neither. `alter` changes each seal's files before they are signed.
@@ -80,6 +86,15 @@ class TestValidators {
   ledger::Charter charter{.name = "test", .verifiers = 1};
 
  private:
+  ledger::SharedSet after(ledger::SetUpdate update) const {
+    const ledger::SharedSet founders = ledger::ValidatorSet::of_founders(charter);
+    ledger::SignedUpdate made{std::move(update)};
+    for (const ledger::ValidatorId id : founders->members()) {
+      made.signatures.push_back({id, signers_[id].sign(hash_of(founders->ledger(), made.update))});
+    }
+    return advanced(founders, std::array{made});
+  }
+
   mutable std::mutex mutex_;
   std::deque<crypto::Signer> signers_;
   std::unique_ptr<ledger::sample::Chain> chain_ = std::make_unique<ledger::sample::Chain>();

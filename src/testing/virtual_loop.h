@@ -12,8 +12,9 @@ class VirtualLoop final : public Loop, public Workers {
  public:
   Instant now() const override { return now_; }
   uint64_t unix_time_ms() const override {
-    return kStartUnixMs + now_.time_since_epoch() / std::chrono::milliseconds(1);
+    return kStartUnixMs + (now_.time_since_epoch() + clock_error_) / std::chrono::milliseconds(1);
   }
+  void set_clock_error(Duration error) { clock_error_ = error; }  // Of `unix_time_ms` alone.
   void post(Task task) override { after({}, std::move(task)); }
   void after(Duration delay, Task task) override {
     tasks_.emplace(now_ + std::max(delay, Duration{}), std::move(task));
@@ -43,6 +44,7 @@ class VirtualLoop final : public Loop, public Workers {
  private:
   static constexpr uint64_t kStartUnixMs = 1'800'000'000'000;
   Instant now_;
+  Duration clock_error_{};
   std::multimap<Instant, Task> tasks_;  // Equal times keep their order.
 };
 

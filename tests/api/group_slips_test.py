@@ -158,6 +158,18 @@ class GroupSlipsTest(unittest.TestCase):
         self.start(1, 2)
         self.await_whole()
 
+    def test_the_only_member_with_a_store_is_not_replaced(self) -> None:
+        self.start_group()
+        self.kill(0, 1, 2)
+        for folder in self.folders[:2]:
+            for file in (folder / "data").glob("wallet.db*"):
+                file.unlink()
+        self.start(0, 1)
+        eventually(lambda: all(self.status(member).get("state") == "copying" for member in (0, 1)),
+                   "both members to ask for a copy")
+        self.assertIn("Bring member 2 back", self.replace(2, exits=1))
+        self.assertFalse((self.into / "successor-2").exists())
+
     def test_going_alone_can_be_finished_after_it_was_cut_short(self) -> None:
         self.start_group()
         self.wallet("draw", "held", "500.00", exits=3)

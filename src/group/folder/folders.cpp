@@ -257,6 +257,13 @@ Result<> check_two_are_left(const Source& source, const Member& survivor, NodeId
   PLEDGER_TRY(status);
   const bool third_answers = !status->is_null();
   if ((*status)["blank"] == true) return refusal_for_blank(third, replaced);
+  if ((*own)["state"] == "copying" && (*status)["state"] == "copying") {
+    return fail("alone",
+                fmt::format("both other members need a copy of the store, which only "
+                            "member {0} can give, so nothing was changed. Bring member {0} "
+                            "back. If it is lost, restore a backup",
+                            replaced));
+  }
   if (third_answers || !answers || !(*own)["leader"].is_null())
     return {};  // A firewall may hide it.
   return fail("alone", fmt::format("member {} does not answer either, and a new member needs both "

@@ -79,7 +79,13 @@ Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Provin
       backups(loop, wallet, restore, this->setup.workers, this->setup.seed, this->setup.data,
               this->setup.backups),
       fresh_seal(loop, wallet.client(), wallet.follower()),
-      approvals(loop, wallet),
+      approvals(loop, wallet,
+                [this](wallet::Operation operation, const std::string& clerk) {
+                  const Plugin& owner = this->plugins.owner_of(operation, this->wallet.catalogue());
+                  return owner.leaves_its_clerk_a_duty(operation)
+                             ? std::optional(audit_trail.date_entry_by(clerk))
+                             : std::nullopt;
+                }),
       events(loop, wallet, plugins, authenticator) {}
 
 void Context::close_period(uint64_t until_ms, Callback<Result<uint64_t>> done) {

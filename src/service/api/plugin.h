@@ -61,6 +61,8 @@ class Plugin {
   virtual void add_for_caller(const Context& /*context*/, const Clerk& /*caller*/,
                               const wallet::RequestState& /*state*/,
                               nlohmann::json& /*view*/) const {}
+  // Whether `add_for_caller` must tell the request's own clerk from a namesake.
+  virtual bool leaves_its_clerk_a_duty(wallet::Operation /*operation*/) const { return false; }
   virtual void on_hold_ended(const wallet::RequestState& /*state*/) {}
   virtual void on_tried_again(const wallet::RequestState& /*state*/) {}
   virtual void on_outcome(const wallet::RequestState& /*state*/) {}

@@ -36,6 +36,7 @@ wallet::Order Approvals::order_for(const wallet::Request& request, const std::st
                                    bool try_again) const {
   wallet::Order order = wallet::order_of(request, clerk);
   order.try_again = try_again;
+  order.entered_ms = dater_(request.operation, clerk);
   const size_t contract = wallet_.catalogue().index_of_contract(request.operation);
   order.needs_approval = needs_approval(wallet_.contracts()[contract]->stake(request), threshold_);
   return order;
@@ -53,7 +54,7 @@ Result<> Approvals::enter_many(std::span<const wallet::Request> requests, const 
   std::vector<wallet::Order> orders;
   for (const wallet::Request& request : requests) {
     orders.push_back(order_for(request, clerk, try_again));
-    orders.back().entered_ms = entered_ms;
+    if (entered_ms) orders.back().entered_ms = entered_ms;
   }
   return wallet_.enter_file(std::move(orders), {}, {}, file);
 }

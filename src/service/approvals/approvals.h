@@ -11,7 +11,11 @@ namespace pledger::service {
 // Requests come with their `ref` normalised. An error means that nothing changed.
 class Approvals {
  public:
-  Approvals(Loop& loop, wallet::Wallet& wallet) : loop_(loop), wallet_(wallet) {}
+  // The time of entry for a clerk's request, if it is not simply the clock's.
+  using Dater = std::function<std::optional<uint64_t>(wallet::Operation, const std::string& clerk)>;
+
+  Approvals(Loop& loop, wallet::Wallet& wallet, Dater dater)
+      : loop_(loop), wallet_(wallet), dater_(std::move(dater)) {}
 
   Result<> load();
 
@@ -55,6 +59,7 @@ class Approvals {
 
   Loop& loop_;
   wallet::Wallet& wallet_;
+  Dater dater_;
   std::optional<notes::Amount> threshold_;
   Lifetime lifetime_;
 };

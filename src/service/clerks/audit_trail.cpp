@@ -7,6 +7,9 @@ namespace {
 
 constexpr const char* kEntriesTable = "audit_trail.1";  // By number.
 constexpr const char* kCountTable = "audit_trail_count.1";
+// By number: an entry again, with the time that counts, if its own was behind the last one dated.
+constexpr const char* kRedatedTable = "audit_trail_redated.1";
+constexpr const char* kLastDatedTable = "audit_trail_last_dated.1";
 const Bytes kOnlyRow = {0};
 
 Result<uint64_t> count_in(const std::optional<Bytes>& row) {
@@ -16,23 +19,48 @@ Result<uint64_t> count_in(const std::optional<Bytes>& row) {
 }  // namespace
 
 Result<> AuditTrail::load() {
-  const auto entries = store_.list_as<Entry>(kEntriesTable);
-  PLEDGER_TRY(entries);
-  for (const Entry& entry : *entries) note(entry);
+  for (const char* table : {kEntriesTable, kRedatedTable}) {
+    const auto entries = store_.list_as<Entry>(table);
+    PLEDGER_TRY(entries);
+    for (const Entry& entry : *entries) note(entry);
+  }
+  const auto last_dated = store_.get_as<uint64_t>(kLastDatedTable, kOnlyRow);
+  PLEDGER_TRY(last_dated);
+  last_dated_ms_ = last_dated->value_or(0);
   return store_.get(kCountTable, kOnlyRow).and_then(count_in).map([&](uint64_t count) {
     count_ = count;
   });
 }
 
 void AuditTrail::add(std::string clerk, std::string action) {
-  const Entry entry{++count_, loop_.unix_time_ms(), std::move(clerk), std::move(action)};
+  Entry entry{++count_, loop_.unix_time_ms(), std::move(clerk), std::move(action)};
   store_.put(kEntriesTable, wallet::ordered_key(entry.number), encode(entry));
   store_.put(kCountTable, kOnlyRow, encode(entry.number));
+  if (entry.unix_time_ms <= last_dated_ms_) {
+    entry.unix_time_ms = last_dated_ms_ + 1;
+    store_.put(kRedatedTable, wallet::ordered_key(entry.number), encode(entry));
+  }
   note(entry);
 }
 
+uint64_t AuditTrail::date_entry_by(std::string_view name) {
+  const auto removed = last_removed_ms_.find(name);
+  const uint64_t first_ms =
+      std::max(last_restored_ms_, removed == last_removed_ms_.end() ? 0 : removed->second + 1);
+  uint64_t dated_ms = loop_.unix_time_ms();
+  // Two copies tell their entries apart by these times, so they must not all get the same.
+  if (dated_ms < first_ms) dated_ms = first_ms + dated_ms % 1000;
+  if (dated_ms > last_dated_ms_) {
+    last_dated_ms_ = dated_ms;
+    store_.put(kLastDatedTable, kOnlyRow, encode(dated_ms));
+  }
+  return dated_ms;
+}
+
 void AuditTrail::note(const Entry& entry) {
-  if (entry.action == kConfirmedRestore) last_restored_ms_ = entry.unix_time_ms;
+  if (entry.action == kConfirmedRestore) {
+    last_restored_ms_ = std::max(last_restored_ms_, entry.unix_time_ms);
+  }
   if (!entry.action.starts_with(kRemoved)) return;
   uint64_t& last_ms = last_removed_ms_[entry.action.substr(kRemoved.size())];
   last_ms = std::max(last_ms, entry.unix_time_ms);

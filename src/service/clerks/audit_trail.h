@@ -38,6 +38,9 @@ class AuditTrail {
 
   // Those numbered below `before`, the newest first.
   Result<std::vector<Entry>> list(uint64_t before, size_t most) const;
+  // The time to give a request or a file that the next two will be asked about. It is the clock's,
+  // unless that has stepped back, and always falls on the right side of each removal and restore.
+  uint64_t date_entry_by(std::string_view name);
   // Whether the clerk who had this name at that time has been removed. Another may have it now.
   bool was_removed_since(std::string_view name, uint64_t unix_time_ms) const;
   // Whether a restore has been confirmed since that time. It may have lost the removal of any
@@ -52,6 +55,7 @@ class AuditTrail {
   uint64_t count_ = 0;
   std::map<std::string, uint64_t, std::less<>> last_removed_ms_;
   uint64_t last_restored_ms_ = 0;
+  uint64_t last_dated_ms_ = 0;
 };
 
 }  // namespace pledger::service

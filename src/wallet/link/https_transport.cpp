@@ -1,5 +1,8 @@
 #include "wallet/link/https_transport.h"
 
+#include <numeric>
+
+#include "crypto/random.h"
 #include "discovery/discovery.h"
 #include "fanout/known_updates.h"
 
@@ -46,14 +49,15 @@ class HttpsTransport final : public Transport {
            const net::SharedControl& control, Callback<Response> done) override {
     client(Use::feed, server_of(source))
         .request(with_updates({.target = protocol::feed_path(range)}), timeout,
-                 responding_to(std::move(done)), control);
+                 responding_to(moving_on_after_failure(source, std::move(done))), control);
   }
 
   void get_updates(uint32_t source, uint64_t first, Duration timeout,
                    Callback<Response> done) override {
-    client(is_direct() ? Use::updates : Use::feed, server_of(source))
-        .request({.target = protocol::updates_path(first)}, timeout,
-                 responding_to(std::move(done)));
+    net::HttpClient& asked =
+        is_direct() ? client(Use::updates, any_validator()) : client(Use::feed, source);
+    asked.request({.target = protocol::updates_path(first)}, timeout,
+                  responding_to(std::move(done)));
   }
 
   void follow(const ledger::SharedSet& validators) override {
@@ -75,7 +79,32 @@ class HttpsTransport final : public Transport {
 
   // The number of sources never changes, so each stands for one of the present voters.
   uint32_t server_of(uint32_t source) const {
-    return validators_ ? validators_->voters()[source % validators_->voters().size()] : source;
+    if (!validators_) return source;
+    const ledger::ValidatorIds& voters = validators_->voters();
+    return voters[(source + (*moves_)[source] * sources()) % voters.size()];
+  }
+
+  // Where the voters outnumber the sources, one that fails makes way for another.
+  Callback<Response> moving_on_after_failure(uint32_t source, Callback<Response> done) const {
+    if (!validators_ || validators_->voters().size() <= sources()) return done;
+    return [moves = moves_, source, before = (*moves_)[source],
+            done = std::move(done)](Response response) mutable {
+      if (response.status != Response::kOk && response.status != Response::kNotYet) {
+        (*moves)[source] = std::max((*moves)[source], before + 1);
+      }
+      done(std::move(response));
+    };
+  }
+
+  // Of those that are listed or known to vote, since all of either kind may have left.
+  uint32_t any_validator() const {
+    std::vector<uint32_t> servers(sources());
+    std::iota(servers.begin(), servers.end(), 0);
+    if (validators_) {
+      std::ranges::copy_if(validators_->voters(), std::back_inserter(servers),
+                           [this](uint32_t voter) { return voter >= sources(); });
+    }
+    return servers[crypto::random_below(servers.size())];
   }
 
   net::Address address_of(uint32_t server) const {
@@ -108,6 +137,9 @@ class HttpsTransport final : public Transport {
   net::EventLoop& loop_;
   std::shared_ptr<const Endpoints> endpoints_;
   ledger::SharedSet validators_;  // Null with relays, and until the validators first change.
+  // How often each source has moved on to another voter.
+  std::shared_ptr<std::vector<uint64_t>> moves_ =
+      std::make_shared<std::vector<uint64_t>>(sources());
   // The flag is for a known joiner. A client that was opened before it was known does not trust it.
   std::map<std::tuple<Use, uint32_t, bool>, std::unique_ptr<net::HttpClient>> clients_;
 };

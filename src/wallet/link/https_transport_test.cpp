@@ -76,5 +76,57 @@ TEST(HttpsTransport, WithoutRelaysItsCallsAndReadsOfSealsSayHowManyUpdatesItHasS
   loop.stop();
 }
 
+// Its list has one address. Of the voters that it learns of, `live` is the only one that answers.
+class OneLiveValidator : public ::testing::Test {
+ protected:
+  ~OneLiveValidator() override { loop.stop(); }
+
+  // Whether any of many tries, one after another, is answered.
+  bool gets_an_answer(const std::function<void(Callback<Response>)>& ask) {
+    for (int tries = 0; tries < 200; ++tries) {
+      const auto status = std::make_shared<std::promise<int>>();
+      auto answer = status->get_future();
+      loop.post([&ask, status] {
+        ask([status](const Response& got) { status->set_value(got.status); });
+      });
+      if (answer.get() == Response::kOk) return true;
+    }
+    return false;
+  }
+
+  net::ReservedPorts ports = net::ReservedPorts::reserve(2).value();
+  net::Address dead{"127.0.0.1", ports.first()};
+  net::Address live{"127.0.0.1", static_cast<uint16_t>(ports.first() + 1)};
+  net::Identity authority = net::make_authority("operator");
+  std::unique_ptr<net::HttpServer> server =
+      net::HttpServer::open(
+          {.listen = live,
+           .tls = net::Tls::make({net::issue(authority, {.name = "v"}).value()}).value()},
+          [](const net::HttpRequest&, const net::Responder& responder) { responder.send({200}); })
+          .value();
+  net::Tls tls =
+      net::Tls::make({.roots_pem = {authority.certificate_pem}, .any_host = true}).value();
+  net::EventLoop loop{"test"};
+  std::unique_ptr<Transport> transport;
+};
+
+TEST_F(OneLiveValidator, UpdatesComeFromAListedAddressThatIsNoKnownVoters) {
+  transport = open_https_transport(loop, std::make_shared<Endpoints>(Endpoints{
+                                             .validators = {dead, dead, dead, live}, .tls = tls}));
+  transport->follow(relay::TestValidators(3).with_the_last_leaving());
+  EXPECT_TRUE(gets_an_answer(
+      [&](Callback<Response> done) { transport->get_updates(3, 1, 30s, std::move(done)); }));
+}
+
+TEST_F(OneLiveValidator, SealsAndUpdatesComeFromAVoterBeyondTheLengthOfTheList) {
+  transport = open_https_transport(
+      loop, std::make_shared<Endpoints>(Endpoints{.validators = {dead}, .tls = tls}));
+  transport->follow(relay::TestValidators(1).with_a_joiner_at(live, authority.certificate_pem));
+  EXPECT_TRUE(gets_an_answer(
+      [&](Callback<Response> done) { transport->get_updates(0, 1, 30s, std::move(done)); }));
+  EXPECT_TRUE(gets_an_answer(
+      [&](Callback<Response> done) { transport->get(0, {1}, 30s, nullptr, std::move(done)); }));
+}
+
 }  // namespace
 }  // namespace pledger::wallet

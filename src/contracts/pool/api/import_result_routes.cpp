@@ -254,7 +254,8 @@ struct RetriedRows {
           context, call, under_way ? under_way : imports_of(context).retry_of(import.id));
     const Result<Source> source = source_of(context, import);
     PLEDGER_TRY(source);
-    Import retry{{}, import.name, call->clerk.name, context.loop.unix_time_ms()};
+    Import retry{
+        {}, import.name, call->clerk.name, context.audit_trail.date_entry_by(call->clerk.name)};
     retry.is_retry = true;
     auto name_it = [retry, rows = std::move(rows), rounds = std::move(rounds)]() mutable {
       crypto::Hasher hasher("pledger.import.retry");

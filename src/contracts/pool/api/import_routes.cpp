@@ -254,8 +254,8 @@ Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
   sheets::Sheet& sheet = upload.sheet;
   PLEDGER_TRY(check_encoding_is_sure(sheet));
   PLEDGER_TRY(imports_of(context).tables().remember(std::move(sheet.layout)));
-  begin_once(context, call,
-             {upload.id, upload.name, call->clerk.name, context.loop.unix_time_ms(), sheet.sums},
+  const uint64_t entered_ms = context.audit_trail.date_entry_by(call->clerk.name);
+  begin_once(context, call, {upload.id, upload.name, call->clerk.name, entered_ms, sheet.sums},
              std::move(sheet.rows), {sheet.encoding.empty(), std::move(sheet.left_out)},
              std::move(upload.turn));
   return {};

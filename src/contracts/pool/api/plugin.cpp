@@ -112,6 +112,10 @@ void PoolPlugin::add_present(const wallet::Wallet& wallet, const RequestState& s
   add_pair(wallet, state, view);
 }
 
+bool PoolPlugin::leaves_its_clerk_a_duty(wallet::Operation operation) const {
+  return operation == to_wallet(pool::Operation::accept);
+}
+
 void PoolPlugin::add_for_caller(const Context& context, const Clerk& caller,
                                 const RequestState& state, nlohmann::json& view) const {
   add_wiring(context, caller.name, state, view);

@@ -29,6 +29,7 @@ class PoolPlugin final : public Plugin {
                    nlohmann::json& view) const override;
   void add_for_caller(const Context& context, const Clerk& caller, const RequestState& state,
                       nlohmann::json& view) const override;
+  bool leaves_its_clerk_a_duty(wallet::Operation operation) const override;
   void on_hold_ended(const wallet::RequestState& state) override;
   void on_tried_again(const wallet::RequestState& state) override;
   void on_outcome(const wallet::RequestState& state) override;

@@ -3,6 +3,15 @@
 namespace pledger::service {
 namespace {
 
+void confirm_restore(TestService& bank) {
+  json stated{{"clerks", json::array()}, {"approval_above", nullptr}};
+  const json clerks = bank.call("admin", "GET /v1/clerks").json().at("clerks");
+  for (const json& one : clerks) {
+    stated["clerks"].push_back({{"name", one["name"]}, {"roles", one["roles"]}});
+  }
+  ASSERT_EQ(bank.call("admin", "POST /v1/restore/confirm", stated).code(), "");
+}
+
 // The page lists what a clerk wires from the history, whose entries have the times of their seals.
 TEST(Wiring, ANamesakeIsNotToldToWireWhatCommitsAfterItsClerkWasRemoved) {
   using consortium::kAlder;
@@ -88,12 +97,7 @@ TEST(Wiring, ANamesakeIsNotToldToWireAfterAnImageFromBeforeTheRemovalIsPutBack) 
   bank.put_back(image);
   bank.wait_until_ready();
   // The list has an ann, as it should, so the administrator only gives her a new token.
-  json stated{{"clerks", json::array()}, {"approval_above", nullptr}};
-  const json clerks = bank.call("admin", "GET /v1/clerks").json().at("clerks");
-  for (const json& one : clerks) {
-    stated["clerks"].push_back({{"name", one["name"]}, {"roles", one["roles"]}});
-  }
-  ASSERT_EQ(bank.call("admin", "POST /v1/restore/confirm", stated).code(), "");
+  confirm_restore(bank);
   const std::string namesake = bank.call("admin", "POST /v1/clerks/ann/token").json().at("token");
   bank.ledger.commit(consortium::kMill, {pool::Operation::pay, "OWN", {5}, consortium::kAlder});
   bank.loop.run_for(2s);
@@ -113,6 +117,72 @@ TEST(Wiring, ANamesakeIsNotToldToWireAfterAnImageFromBeforeTheRemovalIsPutBack) 
     bank.wait_until_ready();
   }
 }
+
+// Each payment is accepted by a call, or by a file.
+class WiringByAWrongClock : public ::testing::TestWithParam<bool> {
+ protected:
+  std::string hire() {
+    bank.call("administrator", "POST /v1/clerks", {{"name", "ann"}, {"roles", {"enter"}}});
+    return bank.call("administrator", "POST /v1/clerks/ann/token").json().at("token");
+  }
+  void fire() { ASSERT_EQ(bank.call("administrator", "DELETE /v1/clerks/ann").code(), ""); }
+  void restart() {
+    bank.loop.run_for(5s);
+    bank.cut_power_and_restart();
+    bank.wait_until_ready();
+  }
+  // Gives the id of a new payment, which the clerk has accepted.
+  std::string accepted_by(const std::string& clerk, const std::string& ref) {
+    bank.ledger.commit(consortium::kMill, {pool::Operation::pay, ref, {5}, consortium::kAlder});
+    bank.loop.run_for(2s);
+    const json payment = bank.call(clerk, "GET /v1/payments?status=awaiting").json()["payments"][0];
+    std::string id = payment.at("id");
+    if (GetParam()) {
+      const std::string sheet = "reference,operation,amount,counterparty\n" + id + ",accept,0.05," +
+                                std::string(payment.at("from")) + "\n";
+      bank.send(TestService::request_by(clerk, "POST /v1/imports", sheet));
+    } else {
+      bank.call(clerk, "POST /v1/payments/accept?wait=30", {{"ids", json::array({id})}});
+    }
+    bank.loop.run_for(5s);
+    return id;
+  }
+  json wirer_of(const std::string& id, const std::string& asker) {
+    return bank.call(asker, "GET /v1/requests?operation=accept&ref=" + id).json().at("wire")["by"];
+  }
+
+  TestService bank{consortium::kAlder};
+};
+
+TEST_P(WiringByAWrongClock, ANamesakeDoesNotWireWhatWasAcceptedWhileItWasAhead) {
+  const std::string leaver = hire();
+  bank.loop.set_clock_error(48h);
+  const std::string old = accepted_by(leaver, "OLD");
+  ASSERT_EQ(wirer_of(old, leaver), "you");
+  bank.loop.set_clock_error({});
+  restart();
+  fire();
+  const std::string namesake = hire();
+  EXPECT_EQ(wirer_of(old, namesake), "another");
+  restart();
+  EXPECT_EQ(wirer_of(old, namesake), "another");
+  EXPECT_EQ(wirer_of(accepted_by(namesake, "OWN"), namesake), "you");
+}
+
+TEST_P(WiringByAWrongClock, AClerkWiresThoughARestoreWasConfirmedWhileItWasAhead) {
+  hire();
+  const auto image = bank.storage->after_power_cut();
+  fire();
+  bank.put_back(image);
+  bank.wait_until_ready();
+  bank.loop.set_clock_error(48h);
+  confirm_restore(bank);
+  bank.loop.set_clock_error({});
+  const std::string clerk = bank.call("admin", "POST /v1/clerks/ann/token").json().at("token");
+  EXPECT_EQ(wirer_of(accepted_by(clerk, "OWN"), clerk), "you");
+}
+
+INSTANTIATE_TEST_SUITE_P(InAFile, WiringByAWrongClock, ::testing::Bool());
 
 }  // namespace
 }  // namespace pledger::service

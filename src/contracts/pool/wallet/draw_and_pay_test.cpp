@@ -212,6 +212,41 @@ TEST_F(DrawAndPay, AFilesRowsTakeTheLineInOrder) {
   EXPECT_EQ(outcomes("FOURTH"), Outcomes(no_room, withdrawn));
 }
 
+TEST_F(DrawAndPay, ACutAndItsReleaseCountOnceAgainstARow) {
+  enter_rows(pair("FITS", 6'000, true));
+  rest();
+  const size_t before = mill->pending().size();
+  world.ledger.commit(kBirch, {Operation::cut, "C", {4'000}, kMill});
+  const auto is_releasing = [&] { return mill->pending().size() > before; };
+  ASSERT_TRUE(world.loop.run_until(is_releasing, 15s));
+  approve_both("FITS");
+  rest();
+  EXPECT_EQ(outcomes("FITS"), Outcomes(committed, committed));
+}
+
+TEST_F(DrawAndPay, ARowIsNotRefusedForALaterPaymentThatFails) {
+  mill.ask(send(Operation::pay, "ALL THE CASH", mill.balances().cash.cents, consortium::kAlder));
+  enter_rows(pair("FITS", 6'000, true));
+  rest();
+  const SharedTold mistake = mill.enter(send(Operation::pay, "MISTAKE", 5'000, kBirch));
+  approve_both("FITS");
+  rest();
+  EXPECT_EQ(mistake->outcome(), no_cash);
+  EXPECT_EQ(outcomes("FITS"), Outcomes(committed, committed));
+}
+
+TEST_F(DrawAndPay, ARowIsRefusedOnceALaterPaymentHasTakenItsLine) {
+  enter_rows(pair("TOO LATE", 6'000, true));
+  rest();
+  enter(pair("LATER", 4'000));
+  mill.ask(draw("CASH", 1'000));
+  const SharedTold payment = mill.enter(send(Operation::pay, "LAST", 1'000, kBirch));
+  approve_both("TOO LATE");
+  rest();
+  EXPECT_EQ(payment->outcome(), committed);
+  EXPECT_EQ(outcomes("TOO LATE"), Outcomes(no_room, withdrawn));
+}
+
 TEST_F(DrawAndPay, AFilesRowsThatAllFitGoTogether) {
   for (int row = 0; row < 200; ++row) enter_rows(pair(std::to_string(row), 50));
   mill.settle();

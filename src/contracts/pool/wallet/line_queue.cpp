@@ -58,7 +58,11 @@ void LineQueue::count(Rank rank, const Item& item, bool is_added) {
   }
   if (item.stage == Stage::going) going_.at(size_t(operation)).count(rank, amount, is_added);
   const bool has_claimed = item.stage == Stage::going || item.is_promised;
-  if (has_claimed && item.claim > Amount{}) claims_.count(rank, item.claim, is_added);
+  if (has_claimed && item.claim > Amount{}) {
+    claims_.count(rank, item.claim, is_added);
+    if (operation == release) releases_.count(rank, item.claim, is_added);
+    if (item.stage == Stage::held) held_claims_.count(rank, item.claim, is_added);
+  }
   if (!item.is_in_file() && item.stage < Stage::waiting) return;
   if (!item.is_in_file() && item.stage == Stage::waiting) {
     waiting_singles_[operation].count(rank, amount, is_added);
@@ -139,21 +143,31 @@ LineQueue::Turn LineQueue::turn_to_claim(const LineBook& book, Rank rank) const 
   const bool is_draw = item.request.operation == draw;
   const Amount claim = claim_of(book, item.request);
   if (item.is_promised || claim == Amount{}) return {};
-  const Cents left = book.borrowed_from(*item.request.to).available().cents - claims_.sum;
+  const CreditLine line = book.borrowed_from(*item.request.to);
+  // A release goes to the cut first, and that is already off what is available.
+  const Cents whole = line.available().cents + std::min<Cents>(line.cut.cents, releases_.sum);
+  const Cents left = whole - claims_.sum;
   const Lane& lane = lanes_.at(item.lane);
   if (lane.unclaimed.sum > left && lane.unclaimed.has_before(rank)) return {.must_wait = true};
   if (claim.cents <= left) return {};
   if (!item.is_in_file() && !is_draw) return {.must_wait = lane.claimed.has_before(rank)};
-  const auto may_be_held_up = [](const auto& each) {
-    const auto& claimed = each.second.claimed.ranks;
-    return !claimed.empty() && each.second.unclaimed.has_before(*claimed.rbegin());
-  };
-  if (claims_.has_before(rank) ||
-      (!item.is_in_file() && std::ranges::none_of(lanes_, may_be_held_up))) {
+  // The claims in its way may yet fail, so it waits for them wherever they are sure to end.
+  if (claims_.has_before(rank) || claim.cents <= whole - claims_held_up(item)) {
     return {.must_wait = true};
   }
   // Only later requests are in its way, and they may be waiting for this one.
   return {.refusal = is_draw ? std::optional(Outcome::no_room) : std::nullopt};
+}
+
+// The sum of the claims that may be waiting for another's turn, or for an approval that `item` must
+// not wait for.
+LineQueue::Cents LineQueue::claims_held_up(const Item& item) const {
+  Cents sum = item.is_in_file() ? held_claims_.sum : 0;
+  for (const auto& [id, lane] : lanes_) {
+    const std::set<Rank>& claimed = lane.claimed.ranks;
+    if (!claimed.empty() && lane.unclaimed.has_before(*claimed.rbegin())) sum += lane.claimed.sum;
+  }
+  return sum;
 }
 
 }  // namespace pledger::pool

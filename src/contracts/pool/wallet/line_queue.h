@@ -75,6 +75,7 @@ class LineQueue {
   bool follows_another(const CreditLine& lent, Rank rank) const;
   bool depends_on_going(const CreditLine& lent, Rank rank) const;
   Turn turn_to_claim(const LineBook& book, Rank rank) const;
+  Cents claims_held_up(const Item& item) const;
 
   std::map<Rank, Item> items_;
   // These follow from `items_`.
@@ -83,6 +84,8 @@ class LineQueue {
   std::map<Operation, Tally> waiting_singles_;
   std::array<Tally, size_t(last_value(Operation{})) + 1> going_;
   Tally claims_;
+  Tally releases_;     // A part of `claims_`.
+  Tally held_claims_;  // Likewise.
   Cents paying_ = 0;
 };
 
