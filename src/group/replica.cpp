@@ -16,6 +16,8 @@ constexpr size_t kGrowthForCopy = 16;
 constexpr Duration kStall = std::chrono::milliseconds(100);
 // Each vote waits for a disk, so on busy machines an election can take several tries.
 constexpr Duration kLongestElection = std::chrono::seconds(5);
+// How long a member without a store leads, to hand on its log. A long log may take several turns.
+constexpr Duration kTurnWithoutStore = std::chrono::seconds(1);
 // The wallet's loop reads the disk too, but it also has long tasks of its own.
 constexpr Duration kLongestWalletTask = std::chrono::seconds(7);
 
@@ -77,7 +79,8 @@ Replica::Replica(Setup setup, Ports ports, Events events, Found found)
       giver_(copy_ports()),
       taker_(copy_ports(), setup_.self),
       drain_alarm_(ports_.loop, [this] { drain(); }),
-      wake_alarm_(ports_.loop, [this] { drain(); }) {
+      wake_alarm_(ports_.loop, [this] { drain(); }),
+      leader_changed_at_(ports_.loop.now()) {
   tell().restore(applier_.applied());
 }
 
@@ -136,8 +139,7 @@ void Replica::drain() {
   const bool has_stalled = now - kStall > wake_at_;
   notice_damage();
   core_.set_host_busy_since(busy_since());
-  // A member whose log is whole votes, even while its store is still to come.
-  core_.set_may_lead(applier_.applied().index >= status().base);
+  core_.set_may_lead(may_lead(now));
   order::Output output = core_.drain(now);
   wake_at_ = output.wake_at;
   wake_alarm_.ring_by(wake_at_);
@@ -157,6 +159,16 @@ void Replica::drain() {
   applier_.add(output.committed);
   if (output.fetch_seals) taker_.need(output.fetch_seals->index, core_.leader());
   if (output.read) release_confirmed(output.read->through);
+}
+
+// A member whose log is whole votes, even while its store is still to come. It cannot run the
+// wallet, so it leaves the lead to others. But its log may be the only one that could be elected,
+// and the others' stores may be too far behind to copy. So if nobody else leads, it takes a turn.
+bool Replica::may_lead(Instant now) const {
+  if (applier_.applied().index >= status().base) return true;
+  const std::optional<NodeId> leader = known_leader_.second;
+  if (!leader) return now - leader_changed_at_ >= kLongestElection;
+  return leader == setup_.self && now - leader_changed_at_ < kTurnWithoutStore;
 }
 
 void Replica::on_logged(std::optional<uint64_t> sequence) {
@@ -208,6 +220,7 @@ bool Replica::has_news_of_leader() const {
 
 void Replica::notice_leader() {
   const auto leader = std::pair(core_.term(), core_.leader());
+  if (leader.second != known_leader_.second) leader_changed_at_ = ports_.loop.now();
   if (std::exchange(known_leader_, leader) == leader) return;
   if (leader.second) {
     spdlog::info("member {} leads term {}", *leader.second, leader.first);

@@ -71,6 +71,7 @@ class Replica {
   CopyPorts copy_ports();
   order::Core& tell();
   void drain();
+  bool may_lead(Instant now) const;
   void on_logged(std::optional<uint64_t> sequence);
   void on_applied();
   void report_disk();
@@ -96,6 +97,7 @@ class Replica {
   bool log_fails_ = false;
   bool was_damaged_ = false;
   std::pair<order::Term, std::optional<NodeId>> known_leader_;
+  Instant leader_changed_at_;  // To another member or to none, whatever the term.
   Instant wake_at_ = Instant::max();
   std::optional<Instant> election_began_;  // Until there is a leader.
   bool runs_wallet_ = false;

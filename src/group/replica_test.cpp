@@ -130,6 +130,31 @@ class GroupTest : public ::testing::Test {
     return {behind, successor};
   }
 
+  // Returns the leader, whose log begins after all that the others' stores hold.
+  NodeId lead_far_ahead_of_the_other_stores() {
+    const NodeId first = settled_leader();
+    for (const NodeId id : {(first + 1) % kMembers, (first + 2) % kMembers}) {
+      machines[id].store_thread->pause();
+    }
+    for (int index = 0; index < 40; ++index) {
+      EXPECT_TRUE(commit(first, row(std::to_string(index), kKeptLogBytes / 8)));
+    }
+    return first;
+  }
+
+  void lose_store(NodeId id) { machines[id].disk->put_back({machines[id].disk->folder()}); }
+
+  void start_all_and_expect(const std::string& row_key) {
+    for (NodeId id = 0; id < kMembers; ++id) start(id);
+    const std::optional<NodeId> next = leader();
+    ASSERT_TRUE(next);
+    EXPECT_TRUE(commit(*next, row("after")));
+    loop.run_for(10s);
+    for (NodeId id = 0; id < kMembers; ++id) {
+      EXPECT_TRUE(has(id, "0") && has(id, row_key) && has(id, "after")) << id;
+    }
+  }
+
   testing::VirtualLoop loop;
   const crypto::Key key = crypto::random_key();
   MemoryDisk::Copies copies;
@@ -231,6 +256,59 @@ TEST_F(GroupTest, TwoMembersThatLostOnlyTheirStoresTakeCopiesAndServe) {
   EXPECT_TRUE(commit(leader().value(), row("after")));
   loop.run_for(1s);
   for (NodeId id = 0; id < kMembers; ++id) EXPECT_TRUE(has(id, "39") && has(id, "after")) << id;
+}
+
+TEST_F(GroupTest, AMemberThatLostItsStoreHandsOnTheLongestLog) {
+  const NodeId first = lead_far_ahead_of_the_other_stores();
+  stop((first + 1) % kMembers);
+  stop((first + 2) % kMembers);
+  ASSERT_FALSE(commit(first, row("in one log")));
+  stop(first);
+  lose_store(first);
+  start_all_and_expect("39");
+}
+
+TEST_F(GroupTest, AWriteThatOnlyAMemberWithoutAStoreStillHoldsIsKept) {
+  const NodeId first = lead_far_ahead_of_the_other_stores();
+  const NodeId old = (first + 1) % kMembers;
+  stop((first + 2) % kMembers);
+  const MemoryDisk::Image image = machines[old].disk->image(1);
+  ASSERT_TRUE(commit(first, row("acknowledged")));
+  stop(old);
+  stop(first);
+  machines[old].disk->put_back(image);
+  machines[first].disk->keep_store_closed();
+  start_all_and_expect("acknowledged");
+}
+
+TEST_F(GroupTest, TwoMembersWithoutStoresHandTheirLogsToTheThird) {
+  const NodeId first = lead_far_ahead_of_the_other_stores();
+  const NodeId second = (first + 1) % kMembers;
+  stop((first + 2) % kMembers);
+  machines[second].store_thread->resume();
+  loop.run_for(1s);  // So that it cuts its log too.
+  ASSERT_TRUE(commit(first, row("acknowledged")));
+  for (const NodeId id : {first, second}) {
+    stop(id);
+    lose_store(id);
+  }
+  start_all_and_expect("acknowledged");
+}
+
+TEST_F(GroupTest, AMemberThatHasHandedOnItsLogMakesWayWhileItsCopyIsStillToCome) {
+  const NodeId first = lead_far_ahead_of_the_other_stores();
+  stop((first + 1) % kMembers);
+  stop((first + 2) % kMembers);
+  ASSERT_FALSE(commit(first, row("in one log")));
+  stop(first);
+  lose_store(first);
+  loses_copies = true;
+  for (NodeId id = 0; id < kMembers; ++id) start(id);
+  const std::optional<NodeId> next = leader();
+  ASSERT_TRUE(next);
+  EXPECT_TRUE(commit(*next, row("after")));
+  EXPECT_TRUE(has(*next, "39"));
+  EXPECT_TRUE(machines[first].replica->needs_copy());
 }
 
 TEST_F(GroupTest, OnASlowLinkEachPartOfACopyIsSentOnceAndTheLeaderStays) {
