@@ -41,6 +41,26 @@ Result<std::unique_ptr<NullifierStore>> NullifierStore::open(FileSystem& disk,
   return store;
 }
 
+Result<std::unique_ptr<NullifierStore>> NullifierStore::draft(FileSystem& disk,
+                                                              const NullifierSizes& sizes) {
+  const auto numbers = list_numbers(disk, kRunPrefix);
+  PLEDGER_TRY(numbers);
+  const auto first_free = first_free_run(disk);
+  PLEDGER_TRY(first_free);
+  std::unique_ptr<NullifierStore> store(new NullifierStore(disk, sizes));
+  store->hashes_ = RecentHashes(crypto::random<HashKey>());
+  store->adopt(RunTree({}, sizes.filter_budget_bytes));
+  store->next_run_ = std::max(*first_free, (numbers->empty() ? 0 : numbers->back()) + 1);
+  store->beside_.emplace();
+  for (const uint64_t number : *numbers) store->beside_->push_back({.number = number});
+  return store;
+}
+
+Result<> NullifierStore::publish(Bytes state) {
+  PLEDGER_CHECK(beside_ && !has_frozen_ && added_ == 0);
+  return NullifierCheckpoint{hashes_.key(), tree_->labels(), std::move(state)}.save(disk_);
+}
+
 // One run at a time, since a store that is open may have all the memory that filters are allowed.
 Result<> NullifierStore::check(FileSystem& disk, const NullifierCheckpoint& checkpoint) {
   for (const RunLabel& label : checkpoint.runs) {
@@ -84,7 +104,9 @@ std::shared_ptr<const RunTree> NullifierStore::shared_tree() const {
 }
 
 Result<> NullifierStore::remove_unlisted_runs() {
-  return remove_other_runs(disk_, tree_->labels());
+  std::vector<RunLabel> listed = tree_->labels();
+  if (beside_) listed.insert(listed.end(), beside_->begin(), beside_->end());
+  return remove_other_runs(disk_, listed);
 }
 
 Result<> NullifierStore::remove_kept() {
@@ -213,7 +235,9 @@ Result<> NullifierStore::merge(const RunTree::Merge& due) {
 Result<> NullifierStore::extend(RunTree::Runs runs, const Lot& lot, const Bytes& state) {
   auto saved = write_runs(runs, lot);
   RunTree tree(std::move(runs), sizes_.filter_budget_bytes);
-  if (saved) saved = NullifierCheckpoint{hashes_.key(), tree.labels(), state}.save(disk_);
+  if (saved && !beside_) {
+    saved = NullifierCheckpoint{hashes_.key(), tree.labels(), state}.save(disk_);
+  }
   if (!saved) {
     if (saved.error().code == kDiskFull) PLEDGER_TRY(remove_unlisted_runs());
     return saved;

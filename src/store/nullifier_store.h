@@ -29,6 +29,12 @@ class NullifierStore final : public ledger::SpentSet {
   // checkpoint is then set aside.
   static Result<std::unique_ptr<NullifierStore>> open(FileSystem& disk,
                                                       const NullifierSizes& sizes = {});
+  // An empty one beside whatever the disk has. Until `publish` it saves no checkpoint, and removes
+  // only its own runs.
+  static Result<std::unique_ptr<NullifierStore>> draft(FileSystem& disk,
+                                                       const NullifierSizes& sizes = {});
+  // Makes a draft, which must have nothing unsaved, the set in use. That is the end of the draft.
+  Result<> publish(Bytes state);
   // Reads every run and filter that the checkpoint lists, and changes nothing.
   static Result<> check(FileSystem& disk, const NullifierCheckpoint& checkpoint);
 
@@ -99,6 +105,7 @@ class NullifierStore final : public ledger::SpentSet {
 
   Bytes saved_state_;
   uint64_t next_run_ = 1;
+  std::optional<std::vector<RunLabel>> beside_;  // Only for a draft: the runs that were there.
 
   mutable std::mutex
       mutex_;  // Held to change these two, and to read them while `maintain` may run.

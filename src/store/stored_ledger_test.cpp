@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/recent_keys.h"
+#include "store/ledger_remake.h"
 #include "store/memory_file_system.h"
 #include "store/names.h"
 #include "store/nullifier_transfer.h"
@@ -51,8 +52,48 @@ class StoredLedgerTest : public ::testing::Test {
     return disk;
   }
 
+  // From every seal, as if the next one recorded this hash.
+  Result<> remake(FileSystem& disk, const ledger::CheckpointHash& hash) const {
+    LedgerRemake remake(disk, history_.id, sample::kTinySizes, ledger::FillerRule::refused,
+                        {history_.seals.size() + 1, {.snapshot = hash}});
+    for (const auto& seal : history_.seals) PLEDGER_TRY(remake.absorb(seal.files));
+    return {};
+  }
+
   const sample::History history_{14};
 };
+
+TEST_F(StoredLedgerTest, ARemakeThatDoesNotMatchItsHashChangesNoFile) {
+  MemoryFileSystem before = full_history();
+  MemoryFileSystem disk = before;
+  const Result<> remade = remake(disk, {});
+  ASSERT_FALSE(remade);
+  EXPECT_EQ(remade.error().code, "mismatched");
+  const std::vector<std::string> names = before.list("").value();
+  for (const std::string& name : names) {
+    EXPECT_EQ(read_whole(disk, name).value_or(Bytes{}), read_whole(before, name).value()) << name;
+  }
+  EXPECT_GT(disk.list("")->size(), names.size());
+  expect_whole_history(*open(disk));
+  EXPECT_EQ(disk.list("").value(), names);
+}
+
+TEST_F(StoredLedgerTest, APowerCutAtAnyWriteOfARemakeLeavesTheOldCheckpointOrTheNew) {
+  const MemoryFileSystem sound = full_history();
+  const ledger::Checkpoint newest = history_.ledger.checkpoint();
+  bool finished = false;
+  for (uint64_t changes = 0; !finished; ++changes) {
+    SCOPED_TRACE(changes);
+    MemoryFileSystem disk = sound;
+    disk.fail_after(changes);
+    finished = remake(disk, hash_of(newest)).has_value();
+    disk.cut_power(changes);
+    const NullifierCheckpoint saved = NullifierCheckpoint::load(disk).value();
+    ASSERT_TRUE(NullifierStore::check(disk, saved));
+    ASSERT_TRUE(!finished || saved.state == StoredLedger::state_of(history_.id, newest));
+    expect_whole_history(*open(disk));
+  }
+}
 
 TEST_F(StoredLedgerTest, APowerCutAtAnyWriteKeepsEveryDurableSealAndItsNullifiers) {
   bool finished = false;

@@ -42,6 +42,11 @@ Replica::Replica(Context& context, Storage storage, FeedServer& feed, ShardServe
                 .snapshot_wanted =
                     [this](ValidatorId from) {
                       if (!std::exchange(has_ended_, true)) endings_.snapshot_wanted(from);
+                    },
+                .remaking_wanted =
+                    [this](Remaking::Start start) {
+                      if (!std::exchange(has_ended_, true))
+                        endings_.remaking_wanted(std::move(start));
                     }}),
       reconfiguration_(context, commits_.ordering, head(),
                        {.is_current = std::bind_front(&Replica::is_current, this),

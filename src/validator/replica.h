@@ -13,10 +13,11 @@ namespace pledger::validator {
 // on the node's loop.
 class Replica {
  public:
-  // After either of these it answers nobody, and should be destroyed by a later task.
+  // After any of these it answers nobody, and should be destroyed by a later task.
   struct Endings {
     Callback<const Error&> fault;
     Callback<ValidatorId> snapshot_wanted;  // From that peer.
+    Callback<Remaking::Start> remaking_wanted;
   };
 
   Replica(Context& context, Storage storage, FeedServer& feed, ShardServer& shard_server,

@@ -25,7 +25,12 @@ RepairJobs::RepairJobs(Context& context, const Storage& storage, const CatchUp::
       seal_server_(context, read, fragment_sender_),
       snapshot_server_(context, storage.ledger, fragment_sender_),
       seal_repair_(context, storage.archive(), std::bind_front(&RepairJobs::repaired, this)),
-      agreement_(context, commits.replay, read, events_.fault) {
+      agreement_(context, commits.replay, read, events_.fault),
+      dead_end_(context, storage.archive(), commits.replay.head(),
+                [this](store::CodingRecord record) {
+                  events_.remaking_wanted(
+                      {stored_, commits_.replay.head().seal.number, std::move(record)});
+                }) {
   if (!awaited_seals_.empty()) seal_repair_.report(awaited_seals_.front());
 }
 
@@ -80,6 +85,7 @@ void RepairJobs::tick() {
   report_lost_oldest_seals();
   seal_repair_.tick();
   agreement_.tick();
+  if (awaited_seals_.empty()) dead_end_.tick();
 }
 
 // A snapshot would fill the leader's link, which every commit crosses.
@@ -92,6 +98,7 @@ void RepairJobs::receive(ValidatorId from, const SealsWanted& wanted) {
 }
 
 void RepairJobs::receive(ValidatorId from, SealCopies copies) {
+  if (copies.first == kHeadWanted.first) return dead_end_.heard(from, copies.last);
   if (copies.last == 0) return catch_up_.receive(from, std::move(copies));
   if (catch_up_.prefers_snapshot(copies)) return events_.snapshot_wanted(from);
   if (awaits_seal(copies.first) && copies.last < copies.first) return give_up_awaited_seal();

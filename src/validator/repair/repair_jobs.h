@@ -3,6 +3,7 @@
 #include "validator/commit/commit_jobs.h"
 #include "validator/repair/agreement.h"
 #include "validator/repair/catch_up.h"
+#include "validator/repair/remaking.h"
 #include "validator/repair/seal_repair.h"
 #include "validator/repair/seal_server.h"
 #include "validator/repair/snapshot_server.h"
@@ -16,10 +17,11 @@ inline constexpr Duration kHistoryPatience = 3s;
 // lack, and notice if its ledger differs from theirs.
 class RepairJobs {
  public:
-  // After either of these the replica should end.
+  // After any of these the replica should end.
   struct Events {
     std::function<void(const Error&)> fault;
     Callback<ValidatorId> snapshot_wanted;  // From that peer.
+    Callback<Remaking::Start> remaking_wanted;
   };
 
   RepairJobs(Context& context, const Storage& storage, const CatchUp::History& history,
@@ -66,6 +68,7 @@ class RepairJobs {
   SnapshotServer snapshot_server_;
   SealRepair seal_repair_;
   Agreement agreement_;
+  DeadEnd dead_end_;
   Lifetime lifetime_;
 };
 

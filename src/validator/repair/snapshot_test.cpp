@@ -3,7 +3,6 @@
 #include "store/ageing.h"
 #include "store/names.h"
 #include "store/snapshot.h"
-#include "testing/known_bug.h"
 #include "validator/testing/coded_story.h"
 
 namespace pledger::validator::testing {
@@ -214,8 +213,7 @@ TEST(Snapshot, ACodedClusterGoesOnThoughEveryValidatorHasABadRunOfNullifiers) {
            is_committed(story.call(0, story.transaction(story.newest_anchor(0))));
   };
   ASSERT_TRUE(goes_on_with_bad_runs_at(1));
-  const bool goes_on = goes_on_with_bad_runs_at(7);
-  pledger::testing::expect_known_bug("NODE-3", [&] { EXPECT_TRUE(goes_on); });
+  EXPECT_TRUE(goes_on_with_bad_runs_at(7));
 }
 
 }  // namespace

@@ -32,6 +32,8 @@ void Supervisor::receive(ValidatorId from, Message message) {
     context_.send(from, SealCopies{.first = seals->first});
   } else if (snapshot_) {
     snapshot_->receive(from, std::move(message));
+  } else if (remaking_) {
+    remaking_->receive(from, std::move(message));
   } else if (doubt_) {
     doubt_->receive(from, message);
   }
@@ -39,7 +41,7 @@ void Supervisor::receive(ValidatorId from, Message message) {
 
 Status Supervisor::status() const {
   if (replica_) return replica_->status();
-  return {.id = context_.self(), .catching_up = snapshot_ != nullptr, .problem = problem_};
+  return {.id = context_.self(), .catching_up = snapshot_ || remaking_, .problem = problem_};
 }
 
 // Passing through each thread that writes the disk waits out the work that is left there. The task
@@ -74,7 +76,8 @@ void Supervisor::opened(Result<Storage> storage) {
   }
   // A replica that must mend recent seals never votes, so the next opening need not wait again.
   if (storage->ledger->damaged_recent_seals().empty()) doubt_.reset();
-  PLEDGER_CHECK(!replica_ && !snapshot_);  // Only one of them writes the disk at a time.
+  // Only one of them writes the disk at a time.
+  PLEDGER_CHECK(!replica_ && !snapshot_ && !remaking_);
   must_erase_ = false;
   problem_.reset();
   storage->log_contents.continuity = std::exchange(continuity_, std::nullopt);
@@ -82,7 +85,11 @@ void Supervisor::opened(Result<Storage> storage) {
   Replica::Endings endings{
       .fault = [this, &loop](const Error& error) { loop.post([this, error] { restart(error); }); },
       .snapshot_wanted =
-          [this, &loop](ValidatorId peer) { loop.post([this, peer] { fetch_snapshot(peer); }); }};
+          [this, &loop](ValidatorId peer) { loop.post([this, peer] { fetch_snapshot(peer); }); },
+      .remaking_wanted =
+          [this, &loop](Remaking::Start start) {
+            loop.post([this, start = std::move(start)]() mutable { remake(std::move(start)); });
+          }};
   replica_ = std::make_unique<Replica>(context_, std::move(*storage), feed_, shard_server_,
                                        std::move(endings));
   spdlog::info("recovering from seal {}", replica_->head().seal.number);
@@ -91,6 +98,7 @@ void Supervisor::opened(Result<Storage> storage) {
 void Supervisor::close() {
   replica_.reset();
   snapshot_.reset();
+  remaking_.reset();
   feed_.reset(nullptr, 0);
 }
 
@@ -110,6 +118,26 @@ void Supervisor::fetch_snapshot(ValidatorId peer) {
 void Supervisor::fetched_snapshot(const Result<>& fetched) {
   if (!fetched) return restart(fetched.error());
   context_.metrics.snapshots_fetched.Increment();
+  close();
+  open();
+}
+
+void Supervisor::remake(Remaking::Start start) {
+  continuity_ = replica_->continuity();
+  close();
+  Loop& loop = context_.threads.loop;
+  after_writes([this, &loop, start = std::move(start)] {
+    loop.post([this, &loop, start] {
+      remaking_ =
+          std::make_unique<Remaking>(context_, start, shard_server_, [this, &loop](Result<> ended) {
+            loop.post([this, ended = std::move(ended)] { remade(ended); });
+          });
+    });
+  });
+}
+
+void Supervisor::remade(const Result<>& ended) {
+  if (!ended) return restart(ended.error());
   close();
   open();
 }

@@ -9,7 +9,8 @@ namespace pledger::validator {
 // Opens the storage and runs a replica on it. After a fault it starts another, which keeps the
 // first one's standing if the disk was at fault, or as Ordering::continuity allows after a missed
 // update; after divergence it erases the disk first. In place of a replica that is far behind, it
-// fetches a snapshot. At what only a later release can read, it halts.
+// fetches a snapshot, or makes its state again if no peer has one. At what only a later release can
+// read, it halts.
 class Supervisor {
  public:
   Supervisor(Context& context, FeedServer& feed);
@@ -27,12 +28,15 @@ class Supervisor {
   void restart(const Error& error);
   void fetch_snapshot(ValidatorId peer);
   void fetched_snapshot(const Result<>& fetched);
+  void remake(Remaking::Start start);
+  void remade(const Result<>& ended);
 
   Context& context_;
   FeedServer& feed_;
   ShardServer shard_server_;
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<SnapshotFetch> snapshot_;
+  std::unique_ptr<Remaking> remaking_;
   std::optional<std::string> problem_;
   std::optional<order::Continuity> continuity_;  // From one replica to the next.
   std::optional<DiskDoubt> doubt_;  // From an unreadable file until a replica may vote.

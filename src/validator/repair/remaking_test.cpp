@@ -1,0 +1,154 @@
+// Coded clusters in which no validator that is up has sound nullifiers.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "store/names.h"
+#include "validator/testing/coded_story.h"
+
+namespace pledger::validator::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+class BadRuns : public ::testing::Test {
+ protected:
+  static Policy with_merges() {
+    Policy policy = coding_policy();
+    policy.sizes.nullifiers.run_entries = 16;
+    return policy;
+  }
+
+  void kill_all() {
+    for (const ValidatorId id : story_.cluster.all()) {
+      if (story_.cluster.is_up(id)) story_.cluster.kill(id);
+    }
+  }
+
+  void start_with_bad_runs(const std::vector<ValidatorId>& ids) {
+    for (const ValidatorId id : ids) {
+      store::MemoryFileSystem& disk = story_.cluster.disk(id);
+      const std::vector<std::string> runs = disk.list(store::kRunPrefix).value();
+      for (const std::string& run : runs) {
+        ASSERT_TRUE(disk.open(run, store::Open::update).value()->write(100, as_bytes("rot")));
+      }
+      story_.cluster.start(id);
+    }
+  }
+
+  // Each that has begun to make its nullifiers again then gets nowhere.
+  void withhold_shards() {
+    story_.cluster.set_network([this](ValidatorId from, ValidatorId, ByteView bytes) {
+      if (is_a<BlocksWanted>(bytes)) askers_.insert(from);
+      return is_a<BlocksCopy>(bytes) ? std::nullopt : std::optional<Duration>(1ms);
+    });
+  }
+
+  void expect_old_verdicts_and_new_commits() {
+    ASSERT_TRUE(story_.settle(120s));
+    for (const ValidatorId id : story_.cluster.all()) {
+      if (!story_.cluster.is_up(id)) continue;
+      EXPECT_EQ(story_.call(id, oldest_).receipt, first_reply_.receipt);
+      ledger::Transaction again = story_.transaction(story_.newest_anchor(id));
+      again.statement.nullifiers[1] = oldest_.statement.nullifiers[1];
+      EXPECT_EQ(story_.call(id, story_.proved(again)).receipt.verdict, ledger::Verdict::spent);
+      EXPECT_TRUE(story_.fill_seals(id, 1));
+      EXPECT_TRUE(story_.cluster.disk(id).list(store::kKeptCheckpointPrefix)->empty());
+    }
+  }
+
+  void SetUp() override { ASSERT_TRUE(is_committed(first_reply_) && story_.grow_old()); }
+
+  std::set<ValidatorId> askers_;  // For shards.
+  CodedStory story_{7, with_merges()};
+  const ledger::Transaction oldest_ = story_.transaction();
+  const protocol::Reply first_reply_ = story_.call(0, oldest_);
+};
+
+TEST_F(BadRuns, TheShardsAloneGiveEveryVerdictAndNoCodedSealIsKept) {
+  kill_all();
+  for (const ValidatorId id : story_.cluster.all()) {
+    ASSERT_TRUE(story_.cluster.disk(id).remove(store::kSnapshotName));
+  }
+  start_with_bad_runs(story_.cluster.all());
+  expect_old_verdicts_and_new_commits();
+  for (const ValidatorId id : story_.cluster.all()) {
+    EXPECT_LE(story_.cluster.disk(id).list(store::kRepairPrefix)->size(), 1);  // The genesis's.
+  }
+}
+
+TEST_F(BadRuns, ABareMajorityWithLostDescriptionsGoesOn) {
+  kill_all();
+  for (const ValidatorId id : {0, 1, 2, 3}) {
+    ASSERT_TRUE(story_.cluster.disk(id).remove(store::numbered_name(store::kSegmentPrefix, id)));
+  }
+  start_with_bad_runs({0, 1, 2, 3});
+  expect_old_verdicts_and_new_commits();
+}
+
+TEST_F(BadRuns, AMinorityMayBeBlankToo) {
+  kill_all();
+  for (const ValidatorId id : {4, 5, 6}) story_.wipe(id);
+  start_with_bad_runs({0, 1, 2, 3});
+  expect_old_verdicts_and_new_commits();
+}
+
+TEST_F(BadRuns, TheOnlySoundValidatorMayBeFarBehind) {
+  story_.cluster.kill(6);
+  ASSERT_TRUE(story_.settle() && story_.grow_old());
+  kill_all();
+  story_.cluster.start(6);
+  start_with_bad_runs({0, 1, 2, 3, 4, 5});
+  expect_old_verdicts_and_new_commits();
+}
+
+TEST_F(BadRuns, PowerCutsMeanwhileCostOnlyTime) {
+  kill_all();
+  start_with_bad_runs(story_.cluster.all());
+  for (uint64_t changes = 0; changes < 60; changes += 1 + changes / 2) {
+    story_.loop.run_for(1s);
+    for (const ValidatorId id : story_.cluster.all()) story_.cluster.disk(id).fail_after(changes);
+    story_.loop.run_for(6s);
+    kill_all();
+    for (const ValidatorId id : story_.cluster.all()) {
+      story_.cluster.disk(id).cut_power(changes + id);
+      story_.cluster.start(id);
+    }
+  }
+  expect_old_verdicts_and_new_commits();
+}
+
+TEST_F(BadRuns, OneSoundPeerSparesEveryoneTheShards) {
+  kill_all();
+  withhold_shards();
+  story_.cluster.start(6);
+  start_with_bad_runs({0, 1, 2, 3, 4, 5});
+  expect_old_verdicts_and_new_commits();
+  for (ValidatorId id = 0; id < 6; ++id) EXPECT_EQ(story_.metric(id, "snapshots_fetched_total"), 1);
+}
+
+TEST_F(BadRuns, ASoundPeerThatComesBackEndsTheRemaking) {
+  kill_all();
+  withhold_shards();
+  start_with_bad_runs({0, 1, 2, 3, 4, 5});
+  story_.loop.run_for(20s);
+  ASSERT_EQ(askers_.size(), 6);
+  story_.cluster.start(6);
+  expect_old_verdicts_and_new_commits();
+}
+
+TEST_F(BadRuns, RunsThatCanBeReadAgainEndTheRemaking) {
+  kill_all();
+  withhold_shards();
+  for (const ValidatorId id : story_.cluster.all()) {
+    story_.cluster.disk(id).fail_reads(store::kRunPrefix);
+    story_.cluster.start(id);
+  }
+  story_.loop.run_for(150s);
+  ASSERT_EQ(askers_.size(), 7);
+  for (const ValidatorId id : story_.cluster.all()) story_.cluster.disk(id).fail_reads({});
+  expect_old_verdicts_and_new_commits();
+}
+
+}  // namespace
+}  // namespace pledger::validator::testing
