@@ -25,13 +25,17 @@ class BadRuns : public ::testing::Test {
     }
   }
 
+  void rot_runs(ValidatorId id) {
+    store::MemoryFileSystem& disk = story_.cluster.disk(id);
+    const std::vector<std::string> runs = disk.list(store::kRunPrefix).value();
+    for (const std::string& run : runs) {
+      ASSERT_TRUE(disk.open(run, store::Open::update).value()->write(100, as_bytes("rot")));
+    }
+  }
+
   void start_with_bad_runs(const std::vector<ValidatorId>& ids) {
     for (const ValidatorId id : ids) {
-      store::MemoryFileSystem& disk = story_.cluster.disk(id);
-      const std::vector<std::string> runs = disk.list(store::kRunPrefix).value();
-      for (const std::string& run : runs) {
-        ASSERT_TRUE(disk.open(run, store::Open::update).value()->write(100, as_bytes("rot")));
-      }
+      rot_runs(id);
       story_.cluster.start(id);
     }
   }
@@ -77,12 +81,22 @@ TEST_F(BadRuns, TheShardsAloneGiveEveryVerdictAndNoCodedSealIsKept) {
   }
 }
 
-TEST_F(BadRuns, ABareMajorityWithLostDescriptionsGoesOn) {
+// Four that had restarted would be too few, so this shows that each stays trusted.
+TEST_F(BadRuns, ABareMajorityThatIsRunningGoesOn) {
+  for (const ValidatorId id : {4, 5, 6}) story_.cluster.kill(id);
+  ASSERT_TRUE(story_.settle());
+  for (const ValidatorId id : {0, 1, 2, 3}) rot_runs(id);
+  story_.loop.run_for(30s);
+  expect_old_verdicts_and_new_commits();
+}
+
+TEST_F(BadRuns, EachMayHaveLostASegmentsDescriptionToo) {
   kill_all();
-  for (const ValidatorId id : {0, 1, 2, 3}) {
-    ASSERT_TRUE(story_.cluster.disk(id).remove(store::numbered_name(store::kSegmentPrefix, id)));
+  for (const ValidatorId id : story_.cluster.all()) {
+    const std::string name = store::numbered_name(store::kSegmentPrefix, id % 2);
+    ASSERT_TRUE(story_.cluster.disk(id).remove(name));
   }
-  start_with_bad_runs({0, 1, 2, 3});
+  start_with_bad_runs(story_.cluster.all());
   expect_old_verdicts_and_new_commits();
 }
 
