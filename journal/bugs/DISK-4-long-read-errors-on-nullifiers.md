@@ -10,7 +10,7 @@
 
 **Cost.** A validator with coded history and a truly bad sector there stays down until enough peers are heard. It could not have rebuilt alone.
 
-**What is left.** Runs with wrong bytes at every validator are NODE-3's remainder.
+Runs with wrong bytes at every validator were the remainder of [NODE-3](NODE-3-damaged-nullifiers-were-not-mended.md).
 
 **Replaced** by [NODE-20](NODE-20-unreadable-seals-and-a-laggard.md)'s fix, which keeps the checkpoint aside. The rule about seal 1 and its cost are gone, and the test stays.
 

@@ -3,8 +3,8 @@
 namespace pledger::validator {
 namespace {
 
-// Together they are less than a stranded validator waits, which then votes and soon starts again.
-constexpr Duration kWaitForPeers = 3s;
+// Together they are less than kHistoryPatience, after which a trusted validator loses its standing.
+constexpr Duration kWaitForPeers = 1s;
 constexpr Duration kWaitForHeads = 1s;
 
 }  // namespace
