@@ -312,7 +312,7 @@ The file of a bug that is fixed in part says what is left.
 | [REC-27: a draw-and-pay's `conflict` did not say what holds the reference](bugs/REC-27-a-pairs-conflict-named-no-request.md) | Fixed |
 | [REC-28 and 30: `pledger import` gave up at a restart, and called a row failed that was pending](bugs/REC-28-imports-that-gave-up.md) | Fixed |
 | [REC-29: at another copy, the payment's receipt did not try a pair again](bugs/REC-29-the-payments-receipt-at-another-copy.md) | Fixed |
-| [REC-40: a wallet that has met a second copy does not notice an image that lacks its own requests](bugs/REC-40-an-image-after-a-second-copy.md) | Open |
+| [REC-40: a wallet that had met a second copy did not notice an image that lacked its own requests](bugs/REC-40-an-image-after-a-second-copy.md) | Fixed |
 | [REC-41: a restart just after first meeting a second copy counted as a restore](bugs/REC-41-a-restart-just-after-a-meeting.md) | Fixed |
 | [REC-50: a draw-and-pay was refused for claims that took nothing of its line](bugs/REC-50-a-pair-refused-for-claims-that-took-nothing.md) | Fixed |
 | [REC-51: who wires went by a clock that can step back](bugs/REC-51-who-wires-by-a-wrong-clock.md) | Fixed |
@@ -324,6 +324,8 @@ The file of a bug that is fixed in part says what is left.
 | [SHEET-10, 11 and 19: `pledger import` printed wrong totals, never ended, or claimed a repeat](bugs/SHEET-10-11-19-import-beside-a-restart.md) | Fixed |
 | [SHEET-12 to 18: more wordings that were read wrongly, or refused needlessly](bugs/SHEET-12-the-readers-fourth-round.md) | Fixed in part |
 | [SHEET-20 and 21: a file was taken for a stored import whose rows were paired or numbered otherwise](bugs/SHEET-20-21-a-file-taken-for-another-with-its-requests.md) | Fixed |
+| [SHEET-22: a long file lost its order when it was uploaded again while under way](bugs/SHEET-22-two-uploads-of-one-long-file.md) | Fixed |
+| [SHEET-23 to 25: more headings, totals and titles that were read wrongly, or refused needlessly](bugs/SHEET-23-the-readers-fifth-round.md) | Fixed in part |
 | [STALL-1: a leader aborted when its log worked again](bugs/STALL-1-abort-after-a-failed-log-write.md) | Fixed |
 | [STALL-2: one hung disk blocked every election](bugs/STALL-2-hung-disk-blocks-elections.md) | Fixed |
 | [STALL-3: a leader that could not save seals kept the lead](bugs/STALL-3-leader-that-cannot-save-seals.md) | Fixed |

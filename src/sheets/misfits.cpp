@@ -21,11 +21,12 @@ MisfitFinder::MisfitFinder(const Layout& layout)
   static const RE2 kOfRemarks(R"(\b(?:note|remark|comment|description|memo)s?\b)");
   static const RE2 kOfCodes(R"(\b(?:currency|ccy|type|status|code|no|number|id)\b)");
   static const RE2 kOfDates(R"(\bdate\b)");
-  // As "Unit Price" and "Total incl. VAT" are, and "Price Level" and "Total Weight" are not.
-  static const RE2 kOfMoney(
-      R"(\b(?:total|amount|price|balance)(?:\W*$|\W+(?:(?:in )?(?:usd\b|\$)|per \pL|)"
-      R"((?:due|owed|owing|open|outstanding|remaining|invoiced?|billed|paid|payable|value|cost|net|gross|)"
-      R"(vat|tax|each|(?:in|ex|inc|exc|incl|excl|including|excluding|with|without|before|after|of|to)\W+\pL+)\W*$)))");
+  static const RE2 kOfMoney(R"(\b(?:total|amount|price|balance|(?:invoice|order) value)\b)");
+  // As in "Price Level", "Total Weight" and "Terms of Price".
+  static const RE2 kOtherSense(
+      R"(\b(?:level|book|weight|volume|includes|sheet|account|words|terms?|basis|group|class|)"
+      R"(category|tier|band|method|source|rule|plan|option|reason|flag|approved|checked)\b|)"
+      R"(\b(?:price (?:list|unit|per\W*$)|unit of)|\?)");
   static const RE2 kOfNames(R"(\b(?:customer|buyer|client|debtor|name)\b)");
   if (first_amount_ + 2 >= kMostColumnsCompared) return;
   columns_.resize(std::min(layout.headings.size(), kMostColumnsCompared));
@@ -34,10 +35,10 @@ MisfitFinder::MisfitFinder(const Layout& layout)
     const auto says = [&](const RE2& words) { return RE2::PartialMatch(heading, words); };
     if (!layout.ignores(index) || says(kOfCodes)) continue;
     Column& column = columns_[index];
-    column.headed_as = says(kOfRemarks) ? kText
-                       : says(kOfDates) ? kDate
-                       : says(kOfMoney) ? kNumber
-                                        : kBlank;
+    column.headed_as = says(kOfRemarks)                       ? kText
+                       : says(kOfDates)                       ? kDate
+                       : says(kOfMoney) && !says(kOtherSense) ? kNumber
+                                                              : kBlank;
     // A customer may be given by name or by number.
     column.is_headed_as_filled =
         !says(kOfRemarks) && (column.headed_as != kBlank || says(kOfNames));
@@ -45,7 +46,8 @@ MisfitFinder::MisfitFinder(const Layout& layout)
 }
 
 MisfitFinder::Kind MisfitFinder::kind_of(std::string_view cell) {
-  static const RE2 kNumeric(R"([-(]?(?:USD ?|\$ ?)?\d[\d,.' ]*(?: ?USD| ?\$|\))?)");
+  static const RE2 kNumeric(
+      R"([-(]?(?:USD ?|\$ ?)?\d[\d,.' ]*(?: ?USD| ?\$|\))?(?:(?: ?/ ?|per | per )[A-Za-z]{1,6})?)");
   static const RE2 kDay(R"(\d{1,4}[-/.](?:\d\d?|[A-Za-z]{3})[-/.]\d{1,4}(?:[ T].*)?)");
   static const RE2 kStandIn(R"((?i)|-+|n/a|tb[acd])");
   const re2::StringPiece text(cell.data(), cell.size());

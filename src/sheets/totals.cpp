@@ -183,6 +183,29 @@ void find_summary(std::span<const Summand> rows, std::vector<bool>& are_totals) 
   }
 }
 
+// One "Total 4417" may be an invoice. Several that close a file of other references are totals by
+// customer, though they need not add up to anything.
+void find_closing_totals(std::span<const Summand> rows, std::vector<bool>& are_totals) {
+  static const RE2 kNumbered(R"((?:sub-?)?total:? \d+)");
+  const auto is_numbered = [](const Summand& row) {
+    return RE2::FullMatch(fold(row.reference), kNumbered);
+  };
+  std::vector<size_t> closing;
+  size_t end = rows.size();
+  for (; end > 0; --end) {
+    const Summand& row = rows[end - 1];
+    if (is_numbered(row)) {
+      closing.push_back(end - 1);
+    } else if (row.operation && !are_totals[end - 1]) {
+      break;
+    }
+  }
+  if (closing.size() < 2 || end == 0 || std::ranges::any_of(rows.first(end), is_numbered)) return;
+  for (const size_t index : closing) {
+    if (!rows[index].is_request) are_totals[index] = true;
+  }
+}
+
 // As "Total-Q1" and "TOTAL2027" are. "TOTAL-77" may be an invoice.
 bool is_total_of_a_period(std::string_view reference) {
   static const RE2 kJoined(fmt::format(R"({}[-_/]?(\D.+|.{{3,}}))", kTotals));
@@ -277,6 +300,7 @@ std::vector<bool> find_totals(std::span<const Summand> rows) {
     is_first &= !row.operation;
   }
   find_summary(rows, are_totals);
+  find_closing_totals(rows, are_totals);
   find_sums(rows, true, are_totals);
   find_sums(rows, false, are_totals);
   return are_totals;

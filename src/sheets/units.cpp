@@ -201,13 +201,13 @@ std::string without_remarks_on_form(std::string text) {
 // costs a clerk one cell, and a multiple that is missed draws the wrong money.
 bool has_multiple_of_amounts(const std::string& text) {
   static const RE2 kOfAmounts(
-      R"(\b(?:amounts?|figures|values|sums|usd|dollars?|round(?:ed|ing)|scal(?:e|ed|ing)|display units?)\b|\$|^divide)");
+      R"(\b(?:amounts?|figures|values|sums|usd|dollars?|round(?:ed|ing)|scal(?:e|ed|ing)|display units?)\b|\$|^divide|^multiplier)");
   static const RE2 kMultiple(
       R"(\b(?:hundreds|hundredths|thousands|millions|billions|lakhs|crores|cents|pennies|1?,?000s|)"
       R"((?:minor|smallest)(?: currency)? units?|nearest (?:thousand|million)|)"
       R"(implied decimals?|(?:no|without) decimal point|)"
-      R"((?:divide|multipl|scale)\pL* by (?:a |one )?(?:1[,.' ]?0+|hundred|thousand|million))\b|)"
-      R"((?:\b(?:nearest|scale|scaling|factor):? \$?|(?:usd|\$) ?[/*] ?)1[,.' ]?000\b|)"
+      R"((?:divide|multipl|scale)\pL*(?: all| the)*(?: amounts?| figures| values)? by (?:a |one )?(?:1[,.' ]?0+|hundred|thousand|million))\b|)"
+      R"((?:\b(?:nearest|scale|scaling|factor|multiplier):? \$?|(?:usd|\$) ?[/*] ?)1[,.' ]?000\b|)"
       R"(\bin 1(?:[,.' ]?0)+ ?(?:us|dollar|\$))");
   static const RE2 kSumInWords(
       R"(\bin words\b|^say |\b(?:one|two|three|four|five|six|seven|eight|nine|ten|eleven|twelve|\pL+teen|(?:twen|thir|for|fif|six|seven|eigh|nine)ty) (?:hundred|thousand|lakhs?|million|cents)\b.* only\.?$)");
@@ -252,6 +252,14 @@ bool states_unknown_unit(const std::string& text) {
   }
   return RE2::PartialMatch(ending, kNoun) ||
          (subject != "amount" && !RE2::FullMatch(ending, kRemark));
+}
+
+// As in "All prices in local currency", unless the dollar is named too.
+bool is_in_local_currency(const std::string& text) {
+  static const RE2 kLocal(
+      R"((?:^in |\b(?:amounts?|prices|figures|values|sums)\b.*(?:\bin |\bto |\())(?:local|foreign) currency\)?\.?$)");
+  static const RE2 kDollars(R"(usd|dollar|\$|\bnot?\b)");
+  return RE2::PartialMatch(text, kLocal) && !RE2::PartialMatch(text, kDollars);
 }
 
 // Drops the phrases that name a unit, and are known to say nothing of the amounts.
@@ -343,7 +351,8 @@ std::optional<std::string_view> unit_in_note(std::string_view whole) {
   std::string labelled;
   if ((RE2::PartialMatch(text, kLabelled, &labelled) && is_not_dollars(labelled)) ||
       RE2::PartialMatch(text, kSign) || names_currency(note, false) ||
-      has_currency_beside_money(text) || has_sign_of_letters(note) || states_unknown_unit(text)) {
+      has_currency_beside_money(text) || has_sign_of_letters(note) || states_unknown_unit(text) ||
+      is_in_local_currency(text)) {
     return kInOtherCurrency;
   }
   return std::nullopt;

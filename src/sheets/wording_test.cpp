@@ -59,15 +59,30 @@ TEST(Wording, NoLaterWordHidesAUnit) {
 }
 
 TEST(Wording, AUnitIsKnownAsReportsGiveIt) {
-  for (const std::string_view title :
-       {"Amounts are displayed in local currency", "Amounts presented in local currency",
-        "Amounts are denominated in foreign currency", "Amounts in $NZ", "Canadian funds",
-        "Cifras en M.N.", "Amounts in $A", "Amounts in $ (NZ)", "Amounts in dollars (Canadian)",
-        "Amounts in USD (K)", "Amounts in USD (M)", "US$m", "Scale: Thousands",
-        "Rounding factor: 1000", "Rounded to thousands", "Amounts in USD / 1,000",
-        "Amounts in USD with 2 implied decimals",
-        "Amounts in USD including cents, no decimal point",
-        "Amounts in local currency, USD, and group currency"}) {
+  for (const std::string_view title : {"Amounts are displayed in local currency",
+                                       "Amounts presented in local currency",
+                                       "Amounts are denominated in foreign currency",
+                                       "Amounts in $NZ",
+                                       "Canadian funds",
+                                       "Cifras en M.N.",
+                                       "Amounts in $A",
+                                       "Amounts in $ (NZ)",
+                                       "Amounts in dollars (Canadian)",
+                                       "Amounts in USD (K)",
+                                       "Amounts in USD (M)",
+                                       "US$m",
+                                       "Scale: Thousands",
+                                       "Rounding factor: 1000",
+                                       "Rounded to thousands",
+                                       "Amounts in USD / 1,000",
+                                       "Amounts in USD with 2 implied decimals",
+                                       "Amounts in USD including cents, no decimal point",
+                                       "Amounts in local currency, USD, and group currency",
+                                       "All prices in local currency",
+                                       "Amounts (local currency)",
+                                       "Amounts are converted to local currency",
+                                       "Divide all amounts by 100",
+                                       "Multiplier: 1000"}) {
     EXPECT_EQ(verdict_under(title), "bad_rows") << title;
   }
 }
@@ -139,10 +154,29 @@ TEST(Wording, RowsThatAddUpToAllTheOthersAreTotalsHoweverTheyAreNamed) {
         failure(fmt::format("{0}{1}1001,draw,433.43\n{1}1002,draw,291.25", rows, word)).bad_rows,
         ElementsAre(is_bad(6, "total"), is_bad(7, "total")))
         << word;
-    EXPECT_EQ(code_of(fmt::format("{0}{1}1001,draw,433.43\n{1}1002,draw,290", rows, word)),
-              "accepted")
-        << word;
   }
+  EXPECT_EQ(code_of(rows + "Balance C-1001,draw,433.43\nBalance C-1002,draw,290"), "accepted");
+}
+
+// They may be net of a repayment, or be given only for some customers.
+TEST(Wording, SeveralTotalsThatCloseAFileNeedNotAddUp) {
+  const std::string rows =
+      "ref,type,amount\nD-100,draw,100.10\nD-101,draw,250.25\nD-102,draw,333.33\nD-103,draw,41\n";
+  for (const std::string_view word : {"Total", "Subtotal"}) {
+    const std::string file = fmt::format("{0}{1} 1001,draw,433.43\n{1} 1002,draw,290", rows, word);
+    EXPECT_THAT(failure(file).bad_rows, ElementsAre(is_bad(6, "total"), is_bad(7, "total")))
+        << word;
+    EXPECT_EQ(read(file, {.different_rows = {{6, 7}}}).size(), 6) << word;
+  }
+  EXPECT_EQ(code_of("ref,type,amount\nTotal 1001,draw,433.43\nTotal 1002,draw,290"), "accepted");
+  EXPECT_EQ(code_of(rows + "Total 1001,draw,7\nTotal 1002,draw,9\nD-104,draw,5"), "accepted");
+}
+
+TEST(Wording, ACustomersBalanceThatAddsUpToNothingIsRefused) {
+  const std::string code = code_of(
+      "ref,type,amount\nD-100,draw,100.10\nD-101,draw,250.25\nD-102,draw,333.33\nD-103,draw,41\n"
+      "D-104,draw,7\nBalance C-1001,draw,433.43\nBalance C-1002,draw,291.25");
+  testing::expect_known_bug("SHEET-24", [&] { EXPECT_EQ(code, "bad_rows"); });
 }
 
 TEST(Wording, ALabelIsNoRandomCodeAmongReferencesOfOtherLengths) {
@@ -156,7 +190,8 @@ TEST(Wording, AHeadingOfMoneyShowsAShiftWhereverItsWordStands) {
   stated.mapping.amount_column = "Amount";
   for (const std::string_view heading :
        {"Invoice Total", "Total incl. VAT", "Balance Due", "Total Invoiced", "Unit Price",
-        "List Price", "Price per Unit"}) {
+        "List Price", "Price per Unit", "Total Due (USD)", "Total incl. 20% VAT", "Price FOB",
+        "Total Invoice Value", "Invoice Value", "Total to be paid"}) {
     EXPECT_EQ(code_of(fmt::format("Reference,Operation,Customer,{},Amount,Fee\n"
                                   "A-1,draw,Birch, Inc,800.00,700.00\n"
                                   "A-2,draw,Birch, Inc,600.00,500.00",
@@ -177,6 +212,16 @@ TEST(Wording, WordsUnderAHeadingThatOnlyMentionsMoneyAreNoShift) {
                             heading)),
         "accepted")
         << heading;
+  }
+}
+
+TEST(Wording, APriceWithItsUnitIsNoShift) {
+  for (const std::string_view price : {"$4.50/lb", "USD 4.50 per kg"}) {
+    EXPECT_EQ(code_of(fmt::format("Reference,Operation,Customer,Unit Price,Amount,Fee\n"
+                                  "A-1,draw,Birch,{0},700.00,5.00\nA-2,draw,Acme,{0},500.00,4.00",
+                                  price)),
+              "accepted")
+        << price;
   }
 }
 

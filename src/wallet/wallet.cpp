@@ -116,6 +116,15 @@ class RunningWallet final : public Wallet, Host {
           return record ? std::optional(record->state()) : std::nullopt;
         });
   }
+
+  Result<FileId> file_awaiting(Operation operation, std::string_view ref) const override {
+    if (!is_ready_) return catching_up();
+    return notes::normalise_ref(ref)
+        .and_then([&](const std::string& normal) { return book_.find(operation, normal); })
+        .map([](const SharedRecord& record) {
+          return record && !record->state().outcome ? record->saved.file : 0;
+        });
+  }
   Result<std::optional<RequestState>> find_last_of(Operation operation,
                                                    std::string_view ref) const override {
     if (!is_ready_) return catching_up();

@@ -116,6 +116,8 @@ class Wallet {
 
   virtual Result<std::optional<RequestState>> find(Operation operation,
                                                    std::string_view ref) const = 0;
+  // The file in which that request was entered, while it has no outcome. Otherwise zero.
+  virtual Result<FileId> file_awaiting(Operation operation, std::string_view ref) const = 0;
   // Where two operations share their references, `find` gives the newest round of either. This
   // gives that of `operation` itself.
   virtual Result<std::optional<RequestState>> find_last_of(Operation operation,

@@ -1,6 +1,7 @@
 #include "contracts/pool/api/imports.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 #include "contracts/pool/api/imports_upgrade.h"
@@ -11,6 +12,7 @@ namespace pledger::service {
 namespace {
 
 constexpr std::chrono::milliseconds kBetweenLooks{25};
+constexpr std::chrono::milliseconds kBehindAnother{250};
 constexpr size_t kRowsSavedAtOnce = 16 * Slicer::kRows;
 constexpr std::chrono::seconds kAfterError{1};
 // The planner looks at every waiting request for each proof, so a file keeps only so many rows
@@ -261,8 +263,16 @@ Result<> Imports::feed(Open& open) {
   const bool is_last = first + rows->size() == open.import.rows();
   if (!is_last && rows->back().request.operation == pool::Operation::draw) rows->pop_back();
   const size_t end = first + rows->size();
+  if (unanswered == 0) open.file = 0;
+  PLEDGER_TRY(find_file(open, *rows));
   if (open.entered < end) {
-    PLEDGER_TRY(enter(open.import, open.entered, std::span(*rows).subspan(open.entered - first)));
+    const Result<bool> must_wait = is_behind_another(open, *rows);
+    PLEDGER_TRY(must_wait);
+    if (*must_wait) {
+      feed_later(id, kBehindAnother);
+      return {};
+    }
+    PLEDGER_TRY(enter(open, open.entered, std::span(*rows).subspan(open.entered - first)));
     open.entered = end;
     tables_.set_entered(id, end);
   }
@@ -298,7 +308,42 @@ Result<bool> Imports::has_moved_on(const Import& retry, size_t index,
   return *round ? (*state)->request.round > **round : (*state)->entered_ms > retry.entered_ms;
 }
 
-Result<> Imports::enter(const Import& import, size_t first, std::span<const sheets::Row> rows) {
+Result<wallet::FileId> Imports::file_awaiting(const sheets::Row& row) const {
+  const RequestName name = filing_name(to_wallet(row.request));
+  return wallet_.file_awaiting(name.first, name.second);
+}
+
+// The wallet keeps the order only within one file. So an import whose rows are under way in another
+// enters the rest as a part of that one.
+Result<> Imports::find_file(Open& open, std::span<const sheets::Row> rows) const {
+  for (const sheets::Row& row : rows) {
+    if (open.file != 0) break;
+    const auto file = file_awaiting(row);
+    PLEDGER_TRY(file);
+    open.file = *file;
+  }
+  return {};
+}
+
+// One that has a file of its own by then must not overtake the other, and enter its rows for it.
+Result<bool> Imports::is_behind_another(const Open& open, std::span<const sheets::Row> rows) const {
+  std::set<wallet::FileId> being_entered;
+  for (const auto& [id, other] : open_) {
+    if (other.file != 0 && other.file != open.file && other.entered < other.import.rows()) {
+      being_entered.insert(other.file);
+    }
+  }
+  if (being_entered.empty()) return false;
+  for (const sheets::Row& row : rows) {
+    const auto file = file_awaiting(row);
+    PLEDGER_TRY(file);
+    if (being_entered.contains(*file)) return true;
+  }
+  return false;
+}
+
+Result<> Imports::enter(Open& open, size_t first, std::span<const sheets::Row> rows) {
+  const Import& import = open.import;
   std::vector<wallet::Request> requests;
   std::vector<wallet::Request> payments;
   auto& engine = wallet_.contract<pool::Engine>();
@@ -324,9 +369,10 @@ Result<> Imports::enter(const Import& import, size_t first, std::span<const shee
   // own time, which tells apart the entries of two copies that go on with one file.
   const bool is_orphan = may_have_changed_hands(context_, import.clerk, import.entered_ms);
   const auto entered_ms = is_orphan ? std::optional(import.entered_ms) : std::nullopt;
+  if (open.file == 0) open.file = file_of(import.id);
   return engine.enter_pairs(wallet_, payments, [&] {
-    return context_.approvals.enter_many(requests, import.clerk, file_of(import.id),
-                                         import.is_retry, entered_ms);
+    return context_.approvals.enter_many(requests, import.clerk, open.file, import.is_retry,
+                                         entered_ms);
   });
 }
 

@@ -42,6 +42,40 @@ TEST_F(Importing, ARefusedRowThatLaterCommittedIsNoSetbackAfterARestart) {
   EXPECT_EQ(get("/v1/imports/" + id + "/setbacks")["rows"], json::array());
 }
 
+// Each row is covered only in its turn, and the file is too long to be entered at once.
+class ALongFile : public Story, public ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(NewRowsOnTop, ALongFile, ::testing::Values(0, 300));
+
+TEST_P(ALongFile, KeepsItsOrderWhenALongerOneFollowsIt) {
+  constexpr int kRows = 14000;
+  std::string rows = "first,draw,0.01\n";
+  for (int row = 0; row < kRows; ++row) {
+    rows += fmt::format("r-{},{},{}\n", row, row % 2 == 0 ? "draw" : "repay", 600 + row / 2 % 50);
+  }
+  std::string on_top;
+  for (int row = 0; row < GetParam(); ++row) on_top += fmt::format("new-{},draw,0.01\n", row);
+  set_validators(wallet::FakeNetwork::Health::silent);
+  const std::string id = upload(rows).json()["id"];
+  loop.run_for(1s);
+  const std::string longer = upload(on_top + rows + "last,draw,0.02\n").json()["id"];
+  loop.run_for(1s);
+  set_validators(wallet::FakeNetwork::Health::up);
+  loop.run_for(600s);
+  EXPECT_EQ(get("/v1/imports/" + id)["committed"], kRows + 1);
+  EXPECT_EQ(get("/v1/imports/" + longer)["committed"], kRows + 2 + GetParam());
+  EXPECT_EQ(drawn(), to_string(notes::Amount{30'003 + GetParam()}));
+}
+
+TEST_F(Importing, ANewRowWaitsForOneThatAnEarlierFileLeftAwaitingApproval) {
+  require_approval_above("500");
+  upload("a,draw,600\n");
+  const std::string longer = upload("a,draw,600\nb,repay,400\n").json()["id"];
+  loop.run_for(20s);
+  decide("approver", "approve", draw("a", "600"));
+  EXPECT_EQ(drawn(), "500.00");
+  EXPECT_EQ(get("/v1/imports/" + longer)["committed"], 2);
+}
+
 TEST_F(Importing, TheSameRowsCountOnceHoweverTheyComeAgain) {
   const std::string id = upload("a,draw,1\nb,draw,2\n").json()["id"];
   EXPECT_EQ(upload("A,Draw,1.00\nB,DRAW,$2\n", "both").json()["id"], id);
