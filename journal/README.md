@@ -222,7 +222,7 @@ The file of a bug that is fixed in part says what is left.
 | [MONEY-9: an acceptance can commit after a stop that release 0.3 sent](bugs/MONEY-9-a-stop-that-0.3-sent.md) | Fixed in part |
 | [NODE-1: a read error that passed made a sound disk blank for good](bugs/NODE-1-a-passing-read-error.md) | Fixed in part |
 | [NODE-2: a sync of seals that failed cost a validator its standing](bugs/NODE-2-a-failed-sync-cost-the-standing.md) | Fixed |
-| [NODE-3: damaged nullifiers were neither scrubbed nor mended](bugs/NODE-3-damaged-nullifiers-were-not-mended.md) | Fixed in part |
+| [NODE-3: damaged nullifiers were neither scrubbed nor mended](bugs/NODE-3-damaged-nullifiers-were-not-mended.md) | Fixed |
 | [NODE-5: two members that had lost only their stores waited for good](bugs/NODE-5-two-lost-stores.md) | Fixed |
 | [NODE-6: a validator died when the reader of its log went away](bugs/NODE-6-a-closed-log.md) | Fixed |
 | [NODE-7: joiners followed a leader on old disks, and dropped a confirmed draw](bugs/NODE-7-joiners-follow-old-disks.md) | Fixed |
@@ -271,7 +271,7 @@ The file of a bug that is fixed in part says what is left.
 | [OPS-37: the check of a backup wrote to it](bugs/OPS-37-a-check-that-wrote.md) | Fixed |
 | [OPS-40: an old group that merely started made its successor count as restored](bugs/OPS-40-an-old-group-that-marked.md) | Fixed |
 | [OPS-41: after `fsck` the spare mark was ignored, and a cut log passed for whole](bugs/OPS-41-the-spare-mark-after-fsck.md) | Fixed |
-| [OPS-42: the check of a backup called two kinds of bad one whole](bugs/OPS-42-bad-backups-that-passed.md) | Fixed |
+| [OPS-42: the check of a backup called two kinds of bad one whole](bugs/OPS-42-bad-backups-that-passed.md) | Fixed in part |
 | [OPS-43: two runs of `member keys` on one folder both succeeded](bugs/OPS-43-two-runs-made-keys.md) | Fixed |
 | [OPS-50: a wallet without relays asked too few validators](bugs/OPS-50-a-wallet-without-relays-asked-too-few.md) | Fixed |
 | [OPS-51: `group replace` shut out the only member with a store](bugs/OPS-51-the-only-member-with-a-store-was-replaced.md) | Fixed |
@@ -316,6 +316,7 @@ The file of a bug that is fixed in part says what is left.
 | [REC-41: a restart just after first meeting a second copy counted as a restore](bugs/REC-41-a-restart-just-after-a-meeting.md) | Fixed |
 | [REC-50: a draw-and-pay was refused for claims that took nothing of its line](bugs/REC-50-a-pair-refused-for-claims-that-took-nothing.md) | Fixed |
 | [REC-51: who wires went by a clock that can step back](bugs/REC-51-who-wires-by-a-wrong-clock.md) | Fixed |
+| [REC-53: a payment's id must be typed as it is, and a command may call its own entry a repeat](bugs/REC-53-two-answers-that-are-kept.md) | Kept by design |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |
@@ -355,6 +356,7 @@ The file of a bug that is fixed in part says what is left.
 | [STALL-25: a validator mended one seal for ever, and was never ready](bugs/STALL-25-a-mended-seal-was-not-counted.md) | Fixed |
 | [STALL-26: read errors that passed, in the middle of a change, stopped the cluster for good](bugs/STALL-26-two-old-voters-went-blank.md) | Fixed |
 | [STALL-27: bad sectors in two indexes made a validator wait twice](bugs/STALL-27-two-waits-for-one-disk.md) | Fixed |
+| [STALL-28: one lost store stopped a wallet's group for good](bugs/STALL-28-the-longest-log-had-no-store.md) | Fixed |
 | [STORE-1 and CORE-12: the restart after a failed sync left a hole in a wallet's store](bugs/STORE-1-a-restart-left-a-hole-in-the-store.md) | Fixed |
 | [STORE-2, CORE-11 and CORE-16: a log that was written again in place](bugs/STORE-2-a-log-with-a-hole.md) | Fixed |
 | [STORE-3: a group's member that met damage as it started never started](bugs/STORE-3-a-damaged-member-never-started.md) | Fixed |

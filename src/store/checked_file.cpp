@@ -48,7 +48,7 @@ Result<std::vector<std::string>> list_own(FileSystem& disk, std::string_view pre
 }
 
 Result<std::vector<uint64_t>> list_numbers(FileSystem& disk, std::string_view prefix) {
-  const auto names = disk.list(prefix);
+  const auto names = list_own(disk, prefix);
   PLEDGER_TRY(names);
   std::vector<uint64_t> numbers;
   for (const std::string& name : *names) {

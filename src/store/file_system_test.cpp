@@ -41,12 +41,12 @@ void expect_the_contract(FileSystem& disk) {
 }
 
 TEST(FileSystem, AnOperatorsDatedFileIsNotTakenForTheStores) {
-  for (const char* name : {"log-000000000001", "seals-1000000000000", "checkpoint",
+  for (const char* name : {"log-000000000001", "seals-099999999999", "checkpoint",
                            "damaged-000000000001-log-000000000007"}) {
     EXPECT_TRUE(is_stores_name(name)) << name;
   }
-  for (const char* name : {"log-2027-01-07.txt", "log-20270107", "log-202701071200.txt", "log-",
-                           "damaged-2027-notes", "snapshot.tar"}) {
+  for (const char* name : {"log-2027-01-07.txt", "log-20270107", "log-202701071200",
+                           "log-202701071200.txt", "log-", "damaged-2027-notes", "snapshot.tar"}) {
     EXPECT_FALSE(is_stores_name(name)) << name;
   }
 }

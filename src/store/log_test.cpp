@@ -356,10 +356,12 @@ TEST(Log, ASpareWithABadSectorIsGivenUp) {
 
 TEST(Log, AnOperatorsFilesAreNeitherReusedNorSetAsideNorRemoved) {
   MemoryFileSystem disk;
-  const std::vector<std::string> names{"log-2027.txt", "newest-log-notes", "spare-parts.txt"};
+  const std::vector<std::string> names{"log-2027.txt", "log-202701071200", "newest-log-notes",
+                                       "spare-parts.txt"};
   for (const std::string& name : names) ASSERT_TRUE(replace_whole(disk, name, as_bytes("mine")));
   Opened opened(disk);
   ASSERT_EQ(write_until_failure(opened.log.value(), 0), kGroups);
+  ASSERT_TRUE(Opened(disk).log);
   ASSERT_TRUE(Log::set_aside(disk));
   ASSERT_TRUE(remove_all(disk, kLogPrefix));
   for (const std::string& name : names) {

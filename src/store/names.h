@@ -27,7 +27,8 @@ inline constexpr const char* kSegmentPrefix = "segment-";
 inline constexpr const char* kShardPrefix = "shard-";
 inline constexpr const char* kShardDraftPrefix = "draft-shard-";
 
-inline constexpr size_t kNumberDigits = 12;  // At least.
+// No count comes near the first digit, so a zero there tells a number from a date and time.
+inline constexpr size_t kNumberDigits = 12;
 
 // Whether a file is one of the above, and so not one that the operator keeps in the folder.
 inline bool is_stores_name(std::string_view name) {
@@ -43,7 +44,7 @@ inline bool is_stores_name(std::string_view name) {
     const size_t end = std::min(name.find_first_not_of("0123456789", prefix.size()), name.size());
     const bool has_right_end =
         prefix == kSetAsidePrefix ? name.substr(end).starts_with('-') : end == name.size();
-    return end - prefix.size() >= kNumberDigits && has_right_end;
+    return end - prefix.size() == kNumberDigits && name[prefix.size()] == '0' && has_right_end;
   });
 }
 

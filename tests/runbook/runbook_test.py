@@ -247,7 +247,7 @@ class RunbookTest(unittest.TestCase):
         variables = dict(setting.split("=", 1) for setting in failing_disk(rule)[1:])
         with self.assertRaisesRegex(AssertionError, "wallet.db differ"):
             wallet.follow("Backing up a wallet", 1, **variables)
-        wallet.run('rm -r "$BACKUPS"/.partial-*')
+        wallet.run('rm -r "$BACKUPS"/.partial-* && rmdir "$BACKUPS"')
 
     def find_half_a_backup(self) -> None:
         wallet = self.site.wallet
