@@ -58,4 +58,13 @@ std::vector<ledger::Seal> read_ledger(World& world, Validators& validators) {
   return is_whole ? seals : std::vector<ledger::Seal>{};
 }
 
+std::optional<ledger::SealHeader> read_newest_header(World& world, Validators& validators) {
+  for (const ValidatorId id : validators.present()) {
+    const Bytes body = fetch(world, validators.node(id), {validators.status(id).seal});
+    if (body.empty()) continue;
+    return ledger::read_header(protocol::split_feed_files(body).value().front()).value();
+  }
+  return std::nullopt;
+}
+
 }  // namespace pledger::sim

@@ -8,5 +8,6 @@ namespace pledger::sim {
 // Reads every validator's feed from the genesis. Each must give the same bytes, and all of them
 // unless its disk was damaged. Empty if some seal is nowhere to be had.
 std::vector<ledger::Seal> read_ledger(World& world, Validators& validators);
+std::optional<ledger::SealHeader> read_newest_header(World& world, Validators& validators);
 
 }  // namespace pledger::sim

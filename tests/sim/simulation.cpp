@@ -218,8 +218,10 @@ class Simulation {
     report_[Count::seals] = seals.size();
     report_[Count::transactions] = seals.back().header.end - seals.front().header.end;
     report_[Count::terms] = validators_.status(validators_.present().front()).order.term;
-    if (report_.violations.empty())
-      LoneFaults(world_, validators_, relays_, seals.back().header).try_one();
+    if (!report_.violations.empty()) return;
+    // Seals went on while the ledger was read, so its last root may soon be too old to prove by.
+    const auto newest = read_newest_header(world_, validators_).value_or(seals.back().header);
+    LoneFaults(world_, validators_, relays_, newest).try_one();
   }
 
   World world_;
