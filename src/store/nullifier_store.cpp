@@ -103,8 +103,16 @@ std::shared_ptr<const RunTree> NullifierStore::shared_tree() const {
   return tree_;
 }
 
-Result<> NullifierStore::remove_unlisted_runs() {
-  std::vector<RunLabel> listed = tree_->labels();
+// A save may fail after its checkpoint has taken the old one's place.
+Result<> NullifierStore::remove_runs_of_failed_saves() {
+  if (beside_) return remove_unlisted_runs();
+  auto on_disk = NullifierCheckpoint::load(disk_);
+  if (on_disk) return remove_unlisted_runs(std::move(on_disk->runs));
+  return on_disk.error().code == kNotFound ? remove_unlisted_runs() : fail(on_disk.error());
+}
+
+Result<> NullifierStore::remove_unlisted_runs(std::vector<RunLabel> listed) {
+  std::ranges::copy(tree_->labels(), std::back_inserter(listed));
   if (beside_) listed.insert(listed.end(), beside_->begin(), beside_->end());
   return remove_other_runs(disk_, listed);
 }
@@ -239,7 +247,7 @@ Result<> NullifierStore::extend(RunTree::Runs runs, const Lot& lot, const Bytes&
     saved = NullifierCheckpoint{hashes_.key(), tree.labels(), state}.save(disk_);
   }
   if (!saved) {
-    if (saved.error().code == kDiskFull) PLEDGER_TRY(remove_unlisted_runs());
+    if (saved.error().code == kDiskFull) PLEDGER_TRY(remove_runs_of_failed_saves());
     return saved;
   }
   adopt(std::move(tree));

@@ -89,7 +89,8 @@ class NullifierStore final : public ledger::SpentSet {
       : disk_(disk), sizes_(sizes), active_(room_for(sizes.run_entries)) {}
   static size_t room_for(size_t entries) { return entries + entries / 8; }
   Result<> load();
-  Result<> remove_unlisted_runs();
+  Result<> remove_runs_of_failed_saves();
+  Result<> remove_unlisted_runs(std::vector<RunLabel> listed = {});  // Besides the tree's.
   Result<> save_frozen();
   Result<> merge(const RunTree::Merge& due);
   Result<> extend(RunTree::Runs runs, const Lot& lot, const Bytes& state);

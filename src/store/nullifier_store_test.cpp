@@ -39,9 +39,13 @@ class CountingDisk final : public FileSystem {
     return inner_.rename(from, to);
   }
   Result<> remove(const std::string& name) override { return inner_.remove(name); }
-  Result<> sync_names() override { return inner_.sync_names(); }
+  Result<> sync_names() override {
+    if (syncs_until_full > 0 && --syncs_until_full == 0) return fail(kDiskFull, "the disk is full");
+    return inner_.sync_names();
+  }
   Result<uint64_t> free_bytes() override { return inner_.free_bytes(); }
 
+  size_t syncs_until_full = 0;  // Of the folder. Only that one fails.
   size_t reads = 0;
   size_t unforeseen_reads = 0;
   std::set<std::pair<std::string, uint64_t>> foreseen;
@@ -181,6 +185,29 @@ TEST(NullifierStore, AFullSizeRunIsLoadedAgain) {
   store->freeze({});
   settle(*store);
   expect_holds(*NullifierStore::open(disk).value(), kHeld, kHeld - 5000, kHeld + 5000);
+}
+
+TEST(NullifierStore, KeepsTheRunsOfACheckpointWhoseNameCouldNotBeSynced) {
+  constexpr uint64_t kHeld = RunTree::kRunsPerMerge * kRunEntries;
+  for (const bool merges : {false, true}) {
+    CountingDisk disk;
+    const auto store = NullifierStore::open(disk, kSizes).value();
+    for (uint64_t held = 0; held < kHeld; held += kRunEntries) {
+      ASSERT_TRUE(held == 0 || store->maintain());
+      store->add(entries(held, held + kRunEntries));
+      store->freeze(encode(held));
+    }
+    ASSERT_TRUE(!merges || store->maintain());
+    // The first sync comes before the checkpoint's rename, and the second after it.
+    for (const size_t failing : {1, 2, 1, 2, 2}) {
+      disk.syncs_until_full = failing;
+      ASSERT_EQ(store->maintain().error().code, kDiskFull);
+      const NullifierCheckpoint saved = NullifierCheckpoint::load(disk).value();
+      ASSERT_TRUE(NullifierStore::check(disk, saved)) << merges;
+      EXPECT_LE(disk.list(kRunPrefix)->size(), RunTree::kRunsPerMerge + saved.runs.size());
+    }
+    expect_holds(*NullifierStore::open(disk, kSizes).value(), kHeld, 0, kHeld + 10);
+  }
 }
 
 TEST(NullifierStore, AMergeDoesNotPassDamageOn) {
