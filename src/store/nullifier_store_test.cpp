@@ -40,8 +40,9 @@ class CountingDisk final : public FileSystem {
   }
   Result<> remove(const std::string& name) override { return inner_.remove(name); }
   Result<> sync_names() override {
-    if (syncs_until_full > 0 && --syncs_until_full == 0) return fail(kDiskFull, "the disk is full");
-    return inner_.sync_names();
+    const bool is_full = syncs_until_full == 1;
+    if (syncs_until_full > 0) --syncs_until_full;
+    return is_full ? fail(kDiskFull, "the disk is full") : inner_.sync_names();
   }
   Result<uint64_t> free_bytes() override { return inner_.free_bytes(); }
 
