@@ -13,7 +13,7 @@ Result<> set_checkpoint_aside(FileSystem& disk) {
   const auto in_use = disk.list(kCheckpointName);
   PLEDGER_TRY(in_use);
   if (!std::ranges::count(*in_use, kCheckpointName)) return {};
-  const auto kept = disk.list(kKeptCheckpointPrefix);
+  const auto kept = list_own(disk, kKeptCheckpointPrefix);
   PLEDGER_TRY(kept);
   if (!kept->empty()) return disk.remove(kCheckpointName);
   const auto runs = list_numbers(disk, kRunPrefix);

@@ -68,7 +68,7 @@ std::optional<uint64_t> StoredLedger::usable_kept_after(ledger::SealNumber seal)
 }
 
 Result<> StoredLedger::take_back_kept() {
-  if (const auto names = disk_.list(kKeptCheckpointPrefix); names && names->empty()) return {};
+  if (const auto names = list_own(disk_, kKeptCheckpointPrefix); names && names->empty()) return {};
   const auto in_use = NullifierCheckpoint::load(disk_);
   if (!in_use && !is_lost(in_use.error())) return fail(in_use.error());
   const auto seal = in_use && !in_use->state.empty() ? seal_of(*in_use) : 0;
@@ -114,7 +114,7 @@ Result<> StoredLedger::restore() {
   new_snapshot_.reset();
   snapshot_end_ =
       snapshot().map([](const auto& one) { return one.checkpoint.header.end; }).value_or(0);
-  const auto kept = disk_.list(kKeptCheckpointPrefix);
+  const auto kept = list_own(disk_, kKeptCheckpointPrefix);
   PLEDGER_TRY(kept);
   // Its own seal may be unknown, but no checkpoint is saved before its seals are.
   replaces_kept_ = kept->empty() ? 0 : std::max<ledger::SealNumber>(archive_->last(), 1);

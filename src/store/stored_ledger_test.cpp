@@ -247,6 +247,20 @@ TEST_F(StoredLedgerTest, OnlyTheFirstCheckpointIsKeptHoweverManyFailAfterIt) {
   EXPECT_EQ(disk.list(kRunPrefix), runs);
 }
 
+TEST_F(StoredLedgerTest, AnOperatorsCopyIsNotTakenForAKeptCheckpoint) {
+  MemoryFileSystem disk = full_history();
+  ASSERT_TRUE(open(disk)->save());
+  const std::string copy = numbered_name(kKeptCheckpointPrefix, 2) + ".bak";
+  ASSERT_TRUE(replace_whole(disk, copy, read_whole(disk, kCheckpointName).value()));
+  const std::vector<std::string> runs = disk.list(kRunPrefix).value();
+  disk.fail_reads("s");  // The seals and the runs.
+  EXPECT_EQ(open(disk)->ledger().head().number, 0);
+  EXPECT_EQ(disk.list(kRunPrefix), runs);
+  disk.fail_reads({});
+  expect_whole_history(*open(disk));
+  EXPECT_EQ(disk.list(kKeptCheckpointPrefix), std::vector{copy});
+}
+
 TEST_F(StoredLedgerTest, ASnapshotIsOfferedAgainOnceItCanBeRead) {
   MemoryFileSystem disk = full_history();
   const auto stored = open(disk);
