@@ -37,6 +37,6 @@ It ends as soon as a peer has got further or the kept checkpoint reads, so a wro
 
 **Cost.** Each such validator reads and replays all history, until the first has finished. It was tried with 60,000 notes, and not timed on a large ledger. A restart begins it anew.
 
-**What is left.** A validator cannot finish while one of its own seals between the coded ones and that record is damaged, since its peers serve none meanwhile. It is enough that one validator can.
+**What it missed.** A validator could not finish while one of its own seals between the coded ones and that record was damaged. That is [NODE-60](NODE-60-a-damaged-seal-beside-bad-runs.md).
 
 **Tests.** `Snapshot.ACodedClusterGoesOnThoughEveryValidatorHasABadRunOfNullifiers`, `BadRuns.*`, and `bad_runs_test.py` on seven real validators. `StoredLedgerTest.*Remake*` covers a wrong hash and power cuts.

@@ -3,12 +3,15 @@
 #include "validator/batches/body_exchange.h"
 #include "validator/history/seal_reader.h"
 #include "validator/repair/dead_end.h"
+#include "validator/repair/seal_repair.h"
+#include "validator/repair/seal_server.h"
 
 namespace pledger::validator {
 
 // The way out of a DeadEnd: replays all history from the shards, keeping none of its seals, to make
 // the checkpoint whose hash the ledger recorded. No replica runs meanwhile. It is slow, so it ends
-// as soon as a peer has got further, or this disk would.
+// as soon as a peer has got further, or this disk would. Each peer may be doing the same with a
+// damaged seal of its own, so they mend each other's.
 class Remaking {
  public:
   struct Start {
@@ -23,6 +26,7 @@ class Remaking {
   void receive(ValidatorId from, Message message);
 
  private:
+  void serve(ValidatorId from, const SealsWanted& wanted);
   void read();
   void absorb(std::vector<ledger::SealFiles> seals);
   void look_at_own_disk();
@@ -44,6 +48,10 @@ class Remaking {
   ShardFetch fetch_;
   ShardKeeper keeper_;
   SealReader reader_;
+  FragmentSender fragment_sender_;
+  FragmentJoiner joiner_;
+  SealServer seal_server_;
+  SealRepair seal_repair_;
   BodyRefusal body_refusal_;
   Alarm ticker_;
   Lifetime lifetime_;

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "store/ledger_remake.h"
 #include "store/names.h"
 #include "validator/testing/coded_story.h"
 
@@ -13,6 +14,8 @@ using namespace std::chrono_literals;
 
 class BadRuns : public ::testing::Test {
  protected:
+  explicit BadRuns(const Policy& policy = with_merges()) : story_(7, policy) {}
+
   static Policy with_merges() {
     Policy policy = coding_policy();
     policy.sizes.nullifiers.run_entries = 16;
@@ -31,6 +34,31 @@ class BadRuns : public ::testing::Test {
     for (const std::string& run : runs) {
       ASSERT_TRUE(disk.open(run, store::Open::update).value()->write(100, as_bytes("rot")));
     }
+  }
+
+  void rot_seal(ValidatorId id, ledger::SealNumber number) {
+    store::MemoryFileSystem& disk = story_.cluster.disk(id);
+    const auto archive = store::Archive::open(disk).value();
+    const Bytes scan = archive->read(number, ledger::Part::scan).value();
+    const std::vector<std::string> names = disk.list(store::kSealsPrefix).value();
+    for (const std::string& name : names) {
+      const Bytes file = store::read_whole(disk, name).value();
+      const auto found = std::ranges::search(file, scan);
+      if (found.empty()) continue;
+      const auto opened = disk.open(name, store::Open::update).value();
+      ASSERT_TRUE(opened->write(found.begin() - file.begin(), as_bytes("rot")));
+    }
+    ASSERT_FALSE(archive->read(number));
+  }
+
+  // It is between the coded seals and the one that recorded them, and not the same for all.
+  void rot_one_recent_seal_each() {
+    store::MemoryFileSystem& disk = story_.cluster.disk(0);
+    const auto record =
+        store::find_coding_record(disk, *store::Archive::open(disk).value()).value();
+    const uint64_t whole = record.seal - record.coded.through - 1;
+    ASSERT_GE(whole, 2);
+    for (const ValidatorId id : story_.cluster.all()) rot_seal(id, record.seal - 1 - id % whole);
   }
 
   void start_with_bad_runs(const std::vector<ValidatorId>& ids) {
@@ -64,7 +92,7 @@ class BadRuns : public ::testing::Test {
   void SetUp() override { ASSERT_TRUE(is_committed(first_reply_) && story_.grow_old()); }
 
   std::set<ValidatorId> askers_;  // For shards.
-  CodedStory story_{7, with_merges()};
+  CodedStory story_;
   const ledger::Transaction oldest_ = story_.transaction();
   const protocol::Reply first_reply_ = story_.call(0, oldest_);
 };
@@ -97,6 +125,36 @@ TEST_F(BadRuns, EachMayHaveLostASegmentsDescriptionToo) {
     ASSERT_TRUE(story_.cluster.disk(id).remove(name));
   }
   start_with_bad_runs(story_.cluster.all());
+  expect_old_verdicts_and_new_commits();
+}
+
+class BadRunsAndLongSeals : public BadRuns {
+ protected:
+  BadRunsAndLongSeals() : BadRuns(with_fragments()) {}
+
+  static Policy with_fragments() {
+    Policy policy = with_merges();
+    policy.fragment_bytes = 500;
+    return policy;
+  }
+};
+
+TEST_F(BadRunsAndLongSeals, EachMayHaveADamagedRecentSealToo) {
+  kill_all();
+  ASSERT_NO_FATAL_FAILURE(rot_one_recent_seal_each());
+  start_with_bad_runs(story_.cluster.all());
+  expect_old_verdicts_and_new_commits();
+}
+
+TEST_F(BadRuns, RunsCanBeReadAgainButEachHasADamagedRecentSeal) {
+  kill_all();
+  ASSERT_NO_FATAL_FAILURE(rot_one_recent_seal_each());
+  for (const ValidatorId id : story_.cluster.all()) {
+    story_.cluster.disk(id).fail_reads(store::kRunPrefix);
+    story_.cluster.start(id);
+  }
+  story_.loop.run_for(130s);
+  for (const ValidatorId id : story_.cluster.all()) story_.cluster.disk(id).fail_reads({});
   expect_old_verdicts_and_new_commits();
 }
 

@@ -27,13 +27,13 @@ void Supervisor::receive(ValidatorId from, Message message) {
     shard_server_.serve(from, *segments);
   } else if (replica_) {
     replica_->receive(from, std::move(message));
+  } else if (remaking_) {
+    remaking_->receive(from, std::move(message));
   } else if (const auto* seals = std::get_if<SealsWanted>(&message)) {
     // After many disks were lost, half of the peers that it asks may be fetching snapshots.
     context_.send(from, SealCopies{.first = seals->first});
   } else if (snapshot_) {
     snapshot_->receive(from, std::move(message));
-  } else if (remaking_) {
-    remaking_->receive(from, std::move(message));
   } else if (doubt_) {
     doubt_->receive(from, message);
   }
