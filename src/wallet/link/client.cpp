@@ -161,6 +161,13 @@ void Client::follow_validators() {
   if (std::exchange(set_, newest) == newest) return;
   picker_.choose_among(set_->voters());
   transport_.follow(set_);
+  if (set_observer_) set_observer_(*set_);
+}
+
+void Client::observe_validators(SetObserver observer) {
+  follow_validators();
+  set_observer_ = std::move(observer);
+  set_observer_(*set_);
 }
 
 // Busy validators take records by chance, and an unlucky one would wait until its root was stale.

@@ -57,6 +57,12 @@ class Client {
   using Observer = Callback<uint32_t, const protocol::Reply&>;
   void observe(Observer observer) { observer_ = std::move(observer); }
 
+  // Turns to the newest set that `validators()` knows, as it does before each copy of a call.
+  void follow_validators();
+  // Tells `observer` of the present set now, and of each later one before a call is sent under it.
+  using SetObserver = Callback<const ledger::ValidatorSet&>;
+  void observe_validators(SetObserver observer);
+
   // The slower of the paces that the validators and this wallet's relays publish.
   Duration pace() const;
   Duration pace_of_validators() const;
@@ -105,7 +111,6 @@ class Client {
   void leave_route(uint32_t route);
   void send_overdue();
   bool is_in_outage() const;
-  void follow_validators();
   void send_oldest_first(CallId id, OpenCall& open);
   void send_copy(CallId id, OpenCall& open);
   uint32_t next_route(OpenCall& open) const;
@@ -139,6 +144,7 @@ class Client {
   std::deque<std::pair<CallId, uint64_t>> overdue_;  // Waiting for `budget_`, with their timers.
   bool will_send_overdue_ = false;
   Observer observer_;
+  SetObserver set_observer_;
   Counts counts_;
   Lifetime lifetime_;
 };

@@ -29,6 +29,10 @@ Result<> KnownValidators::learn(const ledger::Fields& fields) const {
   return check_next_update(*set(), fields);
 }
 
+void KnownValidators::learn(std::span<const ledger::SignedUpdate> updates) const {
+  adopt(advanced(set(), updates));
+}
+
 void KnownValidators::ask(Transport& transport, uint32_t source, Instant now) const {
   {
     const std::scoped_lock lock(mutex_);
@@ -43,7 +47,7 @@ void KnownValidators::ask(Transport& transport, uint32_t source, Instant now) co
 
 void KnownValidators::on_answer(ByteView answer) const {
   const auto updates = ledger::decode_updates(answer);
-  if (updates) adopt(advanced(set(), *updates));
+  if (updates) learn(*updates);
   const std::scoped_lock lock(mutex_);
   if (updates || updates.error().code != ledger::kNeedsUpgrade) return obstacle_.reset();
   if (!obstacle_) spdlog::error("a relay says that {}", updates.error().message);

@@ -21,6 +21,8 @@ class KnownValidators : public std::enable_shared_from_this<KnownValidators> {
   // From a seal's public fields, which is the usual way. It fails if they hold an update that only
   // a later release can read, after which the set may name validators that have left.
   Result<> learn(const ledger::Fields& fields) const;
+  // From a list that was kept. Those that do not prove themselves are passed over.
+  void learn(std::span<const ledger::SignedUpdate> updates) const;
   // For when the feed cannot tell, since its signer is unknown or nobody that is known answers. It
   // does nothing if somebody has just asked.
   void ask(Transport& transport, uint32_t source, Instant now) const;

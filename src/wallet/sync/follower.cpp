@@ -15,6 +15,8 @@
 namespace pledger::wallet {
 namespace {
 
+constexpr std::string_view kUpdatesTable = "sync.updates";
+
 // A running wallet that meets a second copy turns back only at a multiple of this since its start.
 constexpr Duration kTurningInterval = std::chrono::seconds(3);
 
@@ -53,6 +55,7 @@ class FeedFollower final : public Follower {
     PLEDGER_TRY(waypoint);
     PLEDGER_TRY(tree_.load());
     PLEDGER_TRY(keyring_.load());
+    PLEDGER_TRY(load_updates());
     head_ = waypoint_ = *waypoint;
     details_ = DetailNeed(bookmark_.details_for_others());
     read_from_waypoint();
@@ -115,6 +118,26 @@ class FeedFollower final : public Follower {
     return first_confirmed_ && end >= first_confirmed_->receipt.position;
   }
 
+  // The waypoint may be from before a change of validators. Founders on disks as old refuse only a
+  // wallet that tells them of the change, so it must do so from its first call and read.
+  Result<> load_updates() {
+    const auto updates = ports_.store.list_as<ledger::SignedUpdate>(kUpdatesTable);
+    PLEDGER_TRY(updates);
+    saved_updates_ = updates->size();
+    ports_.client.validators().learn(*updates);
+    ports_.client.observe_validators(
+        lifetime_.guard([this](const ledger::ValidatorSet& set) { save_updates(set); }));
+    return {};
+  }
+
+  void save_updates(const ledger::ValidatorSet& set) {
+    if (set.version() <= saved_updates_) return;
+    for (const ledger::SignedUpdate& update : set.updates_from(saved_updates_)) {
+      ports_.store.put(kUpdatesTable, ordered_key(saved_updates_++), encode(update));
+    }
+    ports_.store.when_durable([] {});
+  }
+
   void read_from_waypoint() {
     const bool may_skip = !ports_.needs_every_row && !ports_.hides_member;
     feed_.emplace(ports_.loop, ports_.workers, ports_.client, ports_.check_acts,
@@ -138,6 +161,7 @@ class FeedFollower final : public Follower {
   }
 
   void receive(const Result<SharedSeal>& seal) {
+    ports_.client.follow_validators();  // So an update is saved no later than the seal that has it.
     if (!seal) {
       failure_ = seal.error();
       return work_off_backlog();
@@ -377,6 +401,7 @@ class FeedFollower final : public Follower {
   Lifetime lifetime_;
   std::optional<Feed> feed_;
   Bookmark bookmark_;
+  uint64_t saved_updates_ = 0;
   SparseTree tree_;
   DetailNeed details_;
   std::optional<SealScanner> scanner_;
