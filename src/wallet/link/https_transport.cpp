@@ -41,7 +41,7 @@ class HttpsTransport final : public Transport {
   }
 
   void ping(uint32_t route, Duration timeout, Callback<Response> done) override {
-    client(Use::calls, route)
+    client(is_direct() ? Use::unproven : Use::calls, route)
         .request({.target = "/readyz"}, timeout, responding_to(std::move(done)));
   }
 
@@ -55,7 +55,7 @@ class HttpsTransport final : public Transport {
   void get_updates(uint32_t source, uint64_t first, Duration timeout,
                    Callback<Response> done) override {
     net::HttpClient& asked =
-        is_direct() ? client(Use::updates, any_validator()) : client(Use::feed, source);
+        is_direct() ? client(Use::unproven, any_validator()) : client(Use::feed, source);
     asked.request({.target = protocol::updates_path(first)}, timeout,
                   responding_to(std::move(done)));
   }
@@ -65,9 +65,10 @@ class HttpsTransport final : public Transport {
   }
 
  private:
-  // Each has its own connections, so that no call waits behind a seal. Updates prove themselves, so
-  // they may come from a joiner that only they will make known.
-  enum class Use : uint8_t { calls, feed, updates };
+  // Each has its own connections, so that no call waits behind a seal. A joiner that is not yet
+  // known may give updates, which prove themselves. It may also answer a ping, which decides only
+  // which member of a group leads: the other members read no feed, so they know no joiner.
+  enum class Use : uint8_t { calls, feed, unproven };
 
   bool is_direct() const { return endpoints_->relays.empty(); }
 
@@ -115,7 +116,7 @@ class HttpsTransport final : public Transport {
   }
 
   net::Tls tls_for(Use use, uint32_t server) const {
-    if (use == Use::updates) return discovery::trust_anyone();
+    if (use == Use::unproven) return discovery::trust_anyone();
     if (!validators_ || server < validators_->founders()) return endpoints_->tls;
     return discovery::trust_one(validators_->ever()[server].info).value_or(endpoints_->tls);
   }

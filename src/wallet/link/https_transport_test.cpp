@@ -13,7 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(HttpsTransport, WithoutRelaysAnUnknownJoinerMayGiveUpdatesButNothingElse) {
+TEST(HttpsTransport, WithoutRelaysAnUnknownJoinerMayGiveUpdatesAndAnswerPingsButNothingElse) {
   const auto ports = net::ReservedPorts::reserve(1).value();
   const net::Address address{"127.0.0.1", ports.first()};
   const net::Identity joiner = net::issue(net::make_authority("joiner"), {.name = "v"}).value();
@@ -29,14 +29,18 @@ TEST(HttpsTransport, WithoutRelaysAnUnknownJoinerMayGiveUpdatesButNothingElse) {
   const auto transport = open_https_transport(
       loop, std::make_shared<Endpoints>(Endpoints{.validators = {address}, .tls = founders}));
   std::promise<int> updates;
+  std::promise<int> ping;
   std::promise<int> seals;
+  auto ping_status = ping.get_future();
   auto updates_status = updates.get_future();
   auto seals_status = seals.get_future();
   loop.post([&] {
     transport->get_updates(0, 0, 30s, [&](const Response& got) { updates.set_value(got.status); });
+    transport->ping(0, 30s, [&](const Response& got) { ping.set_value(got.status); });
     transport->get(0, {1}, 30s, nullptr, [&](const Response& got) { seals.set_value(got.status); });
   });
   EXPECT_EQ(updates_status.get(), Response::kOk);
+  EXPECT_EQ(ping_status.get(), Response::kOk);
   EXPECT_EQ(seals_status.get(), Response::kNone);
   loop.stop();
 }
