@@ -113,6 +113,34 @@ class GroupSlipsTest(unittest.TestCase):
         self.start(0, 1, 2)
         self.await_whole()
 
+    def test_a_form_that_ended_between_the_two_folders_can_be_run_again(self) -> None:
+        self.into.mkdir()
+        self.folders[2].touch()  # So the second folder cannot be put in place.
+        self.form(exits=1)
+        self.assertTrue((self.folders[1] / "wallet.toml").exists())
+        self.folders[2].unlink()
+        self.folders[2].mkdir()
+        (self.folders[2] / "notes").touch()
+        self.form(exits=1)
+        (self.folders[2] / "notes").unlink()  # What it did not make is still there.
+        self.start_group()
+
+    def test_a_form_that_ended_among_the_certificates_is_finished(self) -> None:
+        key = self.folders[0] / "authority-key.pem"
+        key.unlink()
+        key.mkdir()  # It is written after the authority, and before the wallet's certificate.
+        self.form("--host=wallet.example", exits=1)
+        key.rmdir()
+        self.assertTrue((self.folders[0] / "data/group.member").exists())
+        self.assertIn("run it again", self.on(0, "run", exits=1))
+        self.form("--host=wallet.example")
+        self.start(0, 1, 2)
+        self.await_whole()
+        self.kill(0, 1, 2)
+        self.form(exits=1)
+        self.start(0, 1, 2)
+        self.await_whole()
+
     def test_a_members_folder_is_made_without_a_look_at_the_backups_mount(self) -> None:
         """That mount may hang. A link that is followed shows that it was looked at."""
         mount = self.cluster.folder / "mount"
@@ -157,6 +185,18 @@ class GroupSlipsTest(unittest.TestCase):
         self.assertIn("this member is stopped", self.on(1, *on_itself, exits=1))
         self.start(1, 2)
         self.await_whole()
+
+    def test_a_replaced_members_folder_does_not_pass_for_its_successor(self) -> None:
+        self.start_group()
+        old = self.folders[2] / "wallet.toml"
+        self.kill(2)
+        self.replace(2)
+        self.start(2)
+        self.await_whole()
+        self.kill(1)
+        refused = pledger("wallet", "group", "replace", "--config", old, "--member=1", "--address",
+                          self.addresses[1], "--into", self.into / "second", exits=1)
+        self.assertIn("this member is stopped", refused.stderr)
 
     def test_the_only_member_with_a_store_is_not_replaced(self) -> None:
         self.start_group()

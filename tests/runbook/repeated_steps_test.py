@@ -88,6 +88,12 @@ class RepeatedStepsTest(unittest.TestCase):
         self.assertIn("on one machine already", self.site.wallet.follow("Going on alone"))
         self.site.await_wallet()
 
+    def test_a_new_group_is_formed_though_the_safe_has_a_folder_of_the_last(self) -> None:
+        unused = self.wallet.safe / "members/member-2"
+        unused.mkdir(parents=True)
+        (unused / "wallet.toml").touch()
+        WalletGroup(self.site).form()
+
     def test_a_wallet_with_the_companys_own_certificate_is_restarted(self) -> None:
         heading = "A wallet's certificates"
         self.wallet.run(

@@ -27,6 +27,13 @@ using NewCertificates = std::optional<service::Certificates>;
 
 // In the data of a member that has begun to go on alone, and not finished.
 constexpr const char* kLeavingFile = "group.leaving";
+// In the data of a wallet that has begun to form a group, and not finished. It holds a Forming.
+constexpr const char* kFormingFile = "group.forming";
+
+struct Forming {
+  GroupId group;
+  NewCertificates certificates;
+};
 
 // An existing wallet's folder.
 struct Source {
@@ -193,6 +200,34 @@ Result<> write_founder(const Source& source, wallet::Storage& storage, const New
   return make_log(data_of(partial), member.roster.group);
 }
 
+Result<Forming> load_forming(const Source& source) {
+  return read_file(source.config.data / kFormingFile).and_then(decode<Forming>);
+}
+
+// A folder from a try that did not make this wallet a member belongs to a group that never served.
+Result<> discard_earlier_try(const Source& source, const NewMember& target) {
+  const auto forming = load_forming(source);
+  const auto member = MemberFile(data_of(target), source.seed).load();
+  if (!forming || !member || member->roster.group != forming->group) return {};
+  PLEDGER_TRY(remove_tree(partial_of(target)));
+  PLEDGER_TRY(rename_durably(target.folder, partial_of(target)));
+  return remove_tree(partial_of(target));
+}
+
+// What clerks see changes only once the wallet is a member. It can be done again.
+Result<> finish_forming(const Source& source) {
+  const auto forming = load_forming(source);
+  PLEDGER_TRY(forming);
+  const auto member = MemberFile(source.config.data, source.seed).load();
+  PLEDGER_TRY(member);
+  PLEDGER_TRY(write_login(source.folder, source.folder, *member));
+  if (const NewCertificates& certificates = forming->certificates) {
+    PLEDGER_TRY(certificates->write(source.folder, source.config));
+  }
+  PLEDGER_TRY(remove_tree(source.config.data / kFormingFile));
+  return sync_folder_of(source.config.data / kFormingFile);
+}
+
 // Null if no member answers there. It only decides refusals, so it needs no proof of who gave it.
 Result<nlohmann::json> ask_status_at(const net::Address& address) {
   const auto tls = net::Tls::make({.any_host = true, .admits_strangers = true});
@@ -246,7 +281,8 @@ Result<> check_two_are_left(const Source& source, const Member& survivor, NodeId
   auto own = ask_status(survivor.roster, survivor.self);
   PLEDGER_TRY(own);
   const bool answers = !own->is_null();
-  if (!answers && member_is_running(source) == false) {
+  // Whether or not it answers, since its successor may have its address.
+  if (member_is_running(source) == false) {
     return fail("stopped",
                 "this member is stopped, and a new member needs both others, so nothing was "
                 "changed. Start it, and run this again");
@@ -329,6 +365,8 @@ Result<bool> repair(const Source& source, const service::Repair& repair) {
 Result<> form(const fs::path& config_file, const NewGroup& group) {
   const auto source = Source::open(config_file);
   PLEDGER_TRY(source);
+  const fs::path& data = source->config.data;
+  if (is_forming(data)) return finish_forming(*source);
   const net::Address& listen = source->config.listen;
   if (group.first.port != listen.port) {
     return fail(
@@ -338,18 +376,21 @@ Result<> form(const fs::path& config_file, const NewGroup& group) {
   Roster roster{crypto::random<GroupId>(), std::vector<Seat>(kMembers)};
   std::array<net::Identity, kMembers> authorities{fill_seat(roster, 0, group.first)};
   for (NodeId id = 1; id < kMembers; ++id) {
-    PLEDGER_TRY(check_is_free(group.others[id - 1].folder));
     authorities[id] = fill_seat(roster, id, group.others[id - 1].address);
   }
   PLEDGER_TRY(check_addresses(roster));
   const auto storage = open_for_forming(*source);
   PLEDGER_TRY(storage);
+  for (const NewMember& other : group.others) PLEDGER_TRY(discard_earlier_try(*source, other));
+  for (const NewMember& other : group.others) PLEDGER_TRY(check_is_free(other.folder));
   const auto certificates = prepare_certificate(*source, roster, group.hosts);
   PLEDGER_TRY(certificates);
+  PLEDGER_TRY(write_file(data / kFormingFile, encode(Forming{roster.group, *certificates}),
+                         Access::owner_only));
   // An image of this machine from before today then finds that it is a restored one.
   PLEDGER_TRY(wallet::Marks::want(**storage));
   PLEDGER_TRY(found_store(**storage, roster.group));
-  Result<> written = make_log(source->config.data, roster.group);
+  Result<> written = make_log(data, roster.group);
   for (NodeId id = 1; id < kMembers && written; ++id) {
     written = write_founder(*source, **storage, group.others[id - 1], {id, authorities[id], roster},
                             *certificates);
@@ -359,12 +400,10 @@ Result<> form(const fs::path& config_file, const NewGroup& group) {
     if (!written) (void)remove_tree(partial_of(other));  // Otherwise the next try does.
   }
   PLEDGER_TRY(written);
-  const Member first{0, authorities[0], roster};
-  PLEDGER_TRY(remove_tree(source->config.data / kLeavingFile));
-  PLEDGER_TRY(write_login(source->folder, source->folder, first));
-  if (*certificates) PLEDGER_TRY((*certificates)->write(source->folder, source->config));
-  // Last, so that after a failure the wallet still runs on one machine.
-  return MemberFile(source->config.data, source->seed).save(first);
+  PLEDGER_TRY(remove_tree(data / kLeavingFile));
+  // After a failure up to here the wallet still runs on one machine, as it did.
+  PLEDGER_TRY(MemberFile(data, source->seed).save({0, authorities[0], roster}));
+  return finish_forming(*source);
 }
 
 Result<Replaced> replace(const fs::path& config_file, NodeId id, const NewMember& member) {
@@ -425,9 +464,15 @@ Result<std::optional<uint64_t>> go_alone(const fs::path& config_file) {
   PLEDGER_TRY(applied);
   PLEDGER_TRY(remove_tree(data / kLogFolder));
   PLEDGER_TRY(remove_tree(data / kRepairFile));
+  PLEDGER_TRY(remove_tree(data / kFormingFile));
   PLEDGER_TRY(service::reset_administrator(config_file, true));
   PLEDGER_TRY(remove_tree(data / kLeavingFile));
   return applied->unix_time_ms;
+}
+
+bool is_forming(const fs::path& data) {
+  std::error_code missing;
+  return service::is_in_group(data) && fs::exists(data / kFormingFile, missing);
 }
 
 bool is_leaving(const fs::path& data) {

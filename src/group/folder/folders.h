@@ -19,7 +19,10 @@ struct NewGroup {
 };
 
 // Makes a stopped wallet member 0, and writes the other two folders with all that it holds.
+// If it is interrupted, a second call begins afresh, or finishes the job if the wallet is a member.
 Result<> form(const std::filesystem::path& config_file, const NewGroup& group);
+// Whether the latter is yet to be done. The member may lack the certificate that the others have.
+bool is_forming(const std::filesystem::path& data);
 
 struct Replaced {
   // Otherwise it serves the group, but a client that calls it directly refuses its certificate.

@@ -50,6 +50,9 @@ class Process final : public service::Server {
     if (is_leaving(config_.data)) {
       return fail("leaving", "`pledger wallet group go-alone` was interrupted: run it again");
     }
+    if (is_forming(config_.data)) {
+      return fail("forming", "`pledger wallet group form` was interrupted: run it again");
+    }
     if (const auto sign = service::sign_of_group(config_.data); !read_file(sign)) {
       if (const Result<> written = write_file(sign, {}); !written) {
         spdlog::warn("{}", written.error().message);
