@@ -31,12 +31,12 @@ void Admission::on_entered(const wallet::RecordView& record, bool was_sent) {
   if (is_behind_draw && record->saved.ruling) withdraw_draw(*link);
   if (!is_undecided(*record) || !item.request.to) return admit_(record, false);
 
+  // A payment's draw has had its turn for it. Earlier refusals may be waiting for its cash to go.
+  const bool has_had_turn = was_sent || (link != nullptr && link->stage == Pairs::Stage::funded);
   if (is_behind_draw) {
     item.stage = Stage::behind_draw;
   } else {
     item.is_promised = link != nullptr && link->bank.has_value();
-    // A payment's draw has had its turn for it. Earlier refusals may be waiting for its cash to go.
-    const bool has_had_turn = was_sent || (link != nullptr && link->stage == Pairs::Stage::funded);
     item.stage = record->state().is_held ? Stage::held
                  : has_had_turn          ? Stage::going
                                          : Stage::waiting;
@@ -44,7 +44,7 @@ void Admission::on_entered(const wallet::RecordView& record, bool was_sent) {
   const MemberId other = *item.request.to;
   item.is_to_bank = is_bank(host_.follower(), other);
   const Rank rank = order_.rank_of(ticket);
-  queued_[ticket] = {record, other, rank};
+  queued_[ticket] = {record, other, rank, has_had_turn};
   queues_[other].put(book_, rank, item);
   // Just after a start the book may be far behind, and the other saved requests are still to come.
   if (item.stage == Stage::waiting && host_.ready()) take_turn(ticket);
@@ -114,7 +114,7 @@ void Admission::resume_switches() {
   std::ranges::sort(switches, {}, &Queued::rank);
   for (const Queued* queued : switches) {
     LineQueue& line = lines.at(queued->other);
-    if (line.turn_of(book_, queued->rank).must_wait) continue;
+    if (turn_of(line, queued->rank).must_wait) continue;
     set_stage(queued->record->ticket(), Stage::going);
     line.put(book_, queued->rank, queues_.at(queued->other).at(queued->rank));
     if (line.at(queued->rank).request.operation == Operation::stop) {
@@ -128,7 +128,7 @@ void Admission::resume_switches() {
 // have read yet.
 void Admission::take_turn(Ticket ticket) {
   Queued& queued = queued_.at(ticket);
-  const LineQueue::Turn turn = queues_.at(queued.other).turn_of(book_, queued.rank);
+  const LineQueue::Turn turn = turn_of(queues_.at(queued.other), queued.rank);
   if (turn.must_wait) return;
   if (!turn.refusal) {
     if (stop_gate_.holds_back(*queued.record)) return;
@@ -147,6 +147,13 @@ void Admission::take_turn(Ticket ticket) {
   }));
 }
 
+LineQueue::Turn Admission::turn_of(const LineQueue& queue, Rank rank) const {
+  return queue.turn_of(book_, rank, [this](plan::LaneId lane, Rank claim) {
+    return std::ranges::any_of(
+        queues_, [&](const auto& each) { return each.second.has_unclaimed_before(lane, claim); });
+  });
+}
+
 void Admission::set_stage(Ticket ticket, Stage stage) {
   const Queued& queued = queued_.at(ticket);
   LineQueue& queue = queues_.at(queued.other);
@@ -158,6 +165,7 @@ void Admission::set_stage(Ticket ticket, Stage stage) {
 void Admission::dequeue(Ticket ticket) {
   const auto queued = queued_.extract(ticket);
   if (!queued) return;
+  recalled_.erase(ticket);
   const auto queue = queues_.find(queued.mapped().other);
   queue->second.erase(queued.mapped().rank);
   if (!queue->second.waiting().empty()) outdated_.insert(queue->first);
@@ -169,10 +177,40 @@ void Admission::make_way_for_return(const wallet::RecordView& answer) {
   if (answer->state().is_held) return refuse(answer, Outcome::withdrawn);
   const Ticket ticket = answer->ticket();
   if (!is_undecided(*answer) || !must_fit(ticket) || !refusal_of(ticket)) return;
-  set_stage(ticket, Stage::waiting);
-  with_waiting_.insert(queued_.at(ticket).other);
-  admit_(answer, true);
+  send_back(ticket);
   take_turn(ticket);
+}
+
+void Admission::recall_excess(std::span<const Ticket> tickets,
+                              absl::FunctionRef<bool(Ticket)> is_unsent) {
+  const auto may_recall = [&](Rank rank) {
+    const Ticket ticket = order_.ticket_at(rank);
+    const Queued& queued = queued_.at(ticket);
+    return !queued.keeps_turn && is_undecided(*queued.record) && is_unsent(ticket);
+  };
+  std::set<MemberId> lines;
+  for (const Ticket ticket : tickets) {
+    if (const auto queued = queued_.find(ticket); queued != queued_.end()) {
+      lines.insert(queued->second.other);
+    }
+  }
+  for (const MemberId other : lines) {
+    for (const Rank rank : queues_.at(other).recall_excess(book_, may_recall)) {
+      recalled_.insert(order_.ticket_at(rank));
+      host_.wake();
+    }
+  }
+}
+
+void Admission::send_back(Ticket ticket) {
+  recalled_.erase(ticket);
+  const Queued& queued = queued_.at(ticket);
+  // The planner has refused it meanwhile, so it keeps no place on the line.
+  if (!is_undecided(*queued.record)) return dequeue(ticket);
+  set_stage(ticket, Stage::waiting);
+  with_waiting_.insert(queued.other);
+  outdated_.insert(queued.other);
+  admit_(queued.record, true);
 }
 
 std::optional<MemberId> Admission::bank_of(Ticket draw) const {

@@ -4,6 +4,9 @@
 // the draw of a draw-and-pay must also fit the line. They are planned as soon as they seem to, so
 // that proving hides the wait for a quorum, and are judged again before their transaction is sent.
 //
+// Draws that fitted their line together may cease to. The newest that are unsent are then recalled,
+// and take their turn again.
+//
 // A payment goes with the draw that Pairs links it to or after it, and is withdrawn if that fails.
 // A draw that was entered for a payment is withdrawn if that fails before the draw has been sent.
 #pragma once
@@ -46,6 +49,13 @@ class Admission {
   // The refusal that such a request has earned since. It is certain once the wallet has read all
   // that had committed when the request was let through.
   std::optional<Outcome> refusal_of(wallet::Ticket ticket) const;
+  // Recalls what no longer fits the lines of these requests, as far as it `is_unsent`.
+  void recall_excess(std::span<const wallet::Ticket> tickets,
+                     absl::FunctionRef<bool(wallet::Ticket)> is_unsent);
+  // No transaction that has one of these may be sent.
+  const std::set<wallet::Ticket>& recalled() const { return recalled_; }
+  // Makes a request that was let through wait again. It must be in no job.
+  void send_back(wallet::Ticket ticket);
   // The request must be in no job.
   void refuse(const wallet::RecordView& record, Outcome outcome);
 
@@ -62,7 +72,8 @@ class Admission {
   struct Queued {
     wallet::RecordView record;
     MemberId other = 0;
-    Rank rank = 0;  // Its key in the queue.
+    Rank rank = 0;            // Its key in the queue.
+    bool keeps_turn = false;  // An earlier run may have sent it, or its draw has committed.
     Doubt doubt = Doubt::none;
   };
 
@@ -70,6 +81,7 @@ class Admission {
   bool is_paid(const Pairs::Link& link, const wallet::RequestState& pay) const;
   void withdraw_draw(const Pairs::Link& link);
   bool is_queued_and_approved(wallet::Ticket ticket) const;
+  LineQueue::Turn turn_of(const LineQueue& queue, Rank rank) const;
   void set_stage(wallet::Ticket ticket, Stage stage);
   void resume_switches();
   void take_turn(wallet::Ticket ticket);
@@ -85,6 +97,7 @@ class Admission {
   std::map<MemberId, LineQueue> queues_;
   std::set<MemberId> with_waiting_;  // Queues that may have a request waiting.
   std::set<MemberId> outdated_;      // Those of them for `advance` to look at.
+  std::set<wallet::Ticket> recalled_;
   bool has_resumed_ = false;
   Lifetime lifetime_;
 };

@@ -247,6 +247,93 @@ TEST_F(DrawAndPay, ARowIsRefusedOnceALaterPaymentHasTakenItsLine) {
   EXPECT_EQ(outcomes("TOO LATE"), Outcomes(no_room, withdrawn));
 }
 
+TEST_F(DrawAndPay, RowsThatWereLetThroughBeforeACutTakeWhatIsLeftInOrder) {
+  for (int row = 0; row < 200; ++row) enter_rows(pair(std::to_string(row), 50));
+  world.loop.run_for(100ms);
+  world.ledger.commit(kBirch, {Operation::cut, "C", {4'000}, kMill});
+  mill.settle();
+  for (int row = 0; row < 200; ++row) {
+    ASSERT_EQ(outcomes(std::to_string(row)),
+              row < 120 ? Outcomes(committed, committed) : Outcomes(no_room, withdrawn))
+        << row;
+  }
+}
+
+TEST_F(DrawAndPay, RowsThatWereLetThroughLeaveTheLineToAColleaguesPayment) {
+  for (int row = 0; row < 200; ++row) enter_rows(pair(std::to_string(row), 50));
+  world.loop.run_for(100ms);
+  mill.enter(send(Operation::pay, "URGENT", 4'000, kBirch));
+  mill.settle();
+  for (int row = 0; row < 200; ++row) {
+    ASSERT_EQ(outcomes(std::to_string(row)),
+              row < 120 ? Outcomes(committed, committed) : Outcomes(no_room, withdrawn))
+        << row;
+  }
+  EXPECT_EQ(book_of(mill).borrowed_from(kBirch).awaiting, Amount{10'000});
+}
+
+TEST_F(DrawAndPay, RowsThatMadeWayForAPaymentGoOnceItHasFailed) {
+  mill.ask(send(Operation::pay, "ALL THE CASH", mill.balances().cash.cents, consortium::kAlder));
+  for (int row = 0; row < 200; ++row) enter_rows(pair(std::to_string(row), 50));
+  world.loop.run_for(100ms);
+  const SharedTold mistake = mill.enter(send(Operation::pay, "MISTAKE", 4'000, kBirch));
+  mill.settle();
+  EXPECT_EQ(mistake->outcome(), no_cash);
+  EXPECT_EQ(book_of(mill).borrowed_from(kBirch).awaiting, Amount{10'000});
+}
+
+TEST_F(DrawAndPay, AfterACutARowStaysAheadOfALaterPaymentOfItsFile) {
+  enter_rows(pair("FIRST", 6'000));
+  enter_rows(pair("SECOND", 2'000));
+  ASSERT_TRUE(mill->enter_file({send(Operation::pay, "LAST", 2'000, kBirch)}, {}, {}, 1));
+  world.loop.run_for(100ms);
+  world.ledger.commit(kBirch, {Operation::cut, "C", {3'000}, kMill});
+  mill.settle();
+  EXPECT_EQ(outcomes("FIRST"), Outcomes(committed, committed));
+  EXPECT_EQ(outcomes("SECOND"), Outcomes(no_room, withdrawn));
+  EXPECT_EQ(book_of(mill).borrowed_from(kBirch).awaiting, Amount{6'000});
+}
+
+// The cut reserves room, and what is left covers only one of the two. The clerk's release is behind
+// her pair, and keeps the wallet from ending the reserve with one of its own.
+TEST_F(DrawAndPay, AnEarlierRowDoesNotYieldToOneThatWasRecalled) {
+  mill.ask(draw("MOST", 70'000));
+  rest();
+  enter_rows(pair("EARLIER", 4'000, true));
+  enter(pair("LATER", 5'000));
+  Order release = send(Operation::release, "LAST", 1'000, kBirch);
+  release.clerk = "ana";
+  mill.enter(release);
+  approve_both("EARLIER");
+  world.loop.run_for(100ms);
+  world.ledger.commit(kBirch, {Operation::cut, "C", {4'000}, kMill});
+  mill.settle();
+  EXPECT_EQ(outcomes("EARLIER"), Outcomes(committed, committed));
+  EXPECT_EQ(outcomes("LATER"), Outcomes(no_room, withdrawn));
+}
+
+// Each file's second row has a line that the other's first needs, and depends on its own first.
+TEST_F(DrawAndPay, TwoFilesDoNotWaitForEachOtherAcrossTwoLines) {
+  mill.ask(draw("MOST", 70'000));
+  mill.ask(send(Operation::pay, "LEVEL", 90'000, consortium::kAlder));
+  rest();
+  ASSERT_EQ(mill.balances().room, Amount{10'000});
+  ASSERT_EQ(book_of(mill).borrowed_from(consortium::kAlder).available(), Amount{10'000});
+  const auto enter_row = [&](const std::string& ref, MemberId bank, int file, bool is_held) {
+    std::vector both = pair(ref, 6'000, is_held);
+    both[1].to = bank;
+    enter_pair(mill, both, file);
+  };
+  enter_row("A1", kBirch, 1, true);
+  enter_row("B1", consortium::kAlder, 2, true);
+  enter_row("A2", consortium::kAlder, 1, false);
+  enter_row("B2", kBirch, 2, false);
+  rest();
+  approve_both("A1");
+  approve_both("B1");
+  mill.settle();
+}
+
 TEST_F(DrawAndPay, AFilesRowsThatAllFitGoTogether) {
   for (int row = 0; row < 200; ++row) enter_rows(pair(std::to_string(row), 50));
   mill.settle();

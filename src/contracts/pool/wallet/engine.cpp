@@ -291,6 +291,7 @@ void Engine::on_settled(const wallet::RequestRecord& record) {
 
 std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& head,
                                                      std::span<const wallet::Draft::Id> young) {
+  send_back_recalled();
   admission_->advance();
   withdraw_unpaid_draws();
   const notes::KeyNumber key_number = host_->follower().self()->key_number();
@@ -302,7 +303,13 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
   save_rulings();
   save_places();
   if (!job) return std::nullopt;
-  for (const plan::JobId replaced : job->replaces) line_checks_.erase(replaced);
+  for (const plan::JobId replaced : job->replaces) {
+    line_checks_.erase(replaced);
+    unsent_.erase(replaced);
+  }
+  std::vector<wallet::Ticket>& tickets = unsent_[job->id];
+  for (const Job::Item& item : job->items) tickets.push_back(order_->ticket_at(item.ticket));
+  std::ranges::sort(tickets);
   confirm(*job);
   for (const auto& [rank, lead] : planner_.leads_of(job->id, overtakers_->oldest_kept_back())) {
     overtakers_->on_drafted(*record_at(rank), lead);
@@ -423,12 +430,43 @@ void Engine::enter_unasked(size_t slices_left) {
 
 Review Engine::review(wallet::Draft::Id draft) {
   using enum StopGate::Stage;
+  // First, since the planner may keep the draft waiting for a request that waits for these.
+  if (has_recalled(draft)) {
+    planner_.forget(draft);
+    return Review::drop;
+  }
   Review review = planner().review(draft);
   if (stop_gate_->set_stage(draft, review == Review::wait ? held_back : coming)) host_->wake();
   if (review != Review::send) return review;
   review = stop_gate_->let_through(draft) ? review_on_lines(draft) : Review::wait;
-  if (review == Review::send) stop_gate_->set_stage(draft, sent);
+  if (review != Review::send) return review;
+  stop_gate_->set_stage(draft, sent);
+  unsent_.erase(draft);
   return review;
+}
+
+// A cut or a payment may have left too little of a line for all the draws that were let through.
+bool Engine::has_recalled(wallet::Draft::Id draft) {
+  const std::vector<wallet::Ticket>& tickets = unsent_.at(draft);
+  admission_->recall_excess(tickets, [this](wallet::Ticket ticket) {
+    const auto has_it = [&](const auto& each) {
+      return std::ranges::binary_search(each.second, ticket);
+    };
+    return !records_.at(ticket)->has_attempt || std::ranges::any_of(unsent_, has_it);
+  });
+  return std::ranges::any_of(
+      tickets, [this](wallet::Ticket ticket) { return admission_->recalled().contains(ticket); });
+}
+
+// One that is in a job gets here after the job's review.
+void Engine::send_back_recalled() {
+  if (admission_->recalled().empty()) return;
+  save_rulings();  // A refusal that the planner has fixed stands.
+  for (const wallet::Ticket ticket : std::set(admission_->recalled())) {
+    if (planner_.has_job(order_->rank_of(ticket))) continue;
+    overtakers_->on_recalled(ticket);
+    admission_->send_back(ticket);
+  }
 }
 
 // Another copy of the wallet, or the other side, may have changed a line unseen.
@@ -450,6 +488,7 @@ Review Engine::review_on_lines(wallet::Draft::Id draft) {
 
 void Engine::on_dropped(wallet::Draft::Id draft) {
   line_checks_.erase(draft);
+  unsent_.erase(draft);
   stop_gate_->on_gone(draft);
   planner_.fail(draft);
 }

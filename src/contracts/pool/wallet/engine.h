@@ -93,6 +93,8 @@ class Engine final : public wallet::Contract {
   bool is_releasing_to(MemberId bank) const;
   void confirm(const plan::Job& job);
   wallet::Review review_on_lines(wallet::Draft::Id draft);
+  bool has_recalled(wallet::Draft::Id draft);
+  void send_back_recalled();
   void move_notes(ledger::Position position, const Effects& effects);
   void add_note(const plan::Piece& piece);
   void withdraw_unpaid_draws();
@@ -122,6 +124,8 @@ class Engine final : public wallet::Contract {
     bool is_confirmed = false;
   };
   std::map<wallet::Draft::Id, std::shared_ptr<LineCheck>> line_checks_;
+  // The requests of each draft that has not been sent, sorted.
+  std::map<wallet::Draft::Id, std::vector<wallet::Ticket>> unsent_;
   std::map<wallet::Ticket, plan::JobId> job_of_payment_;  // Of those that go with their draws.
   std::set<wallet::Ticket> releases_;
   // Released notes with room to be returned. In a freeze, a return has to spend that very note.

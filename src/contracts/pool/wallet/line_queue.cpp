@@ -1,5 +1,7 @@
 #include "contracts/pool/wallet/line_queue.h"
 
+#include <limits>
+
 #include "contracts/pool/wallet/line_rules.h"
 
 namespace pledger::pool {
@@ -64,7 +66,7 @@ void LineQueue::count(Rank rank, const Item& item, bool is_added) {
     if (item.stage == Stage::held) held_claims_.count(rank, item.claim, is_added);
   }
   if (!item.is_in_file() && item.stage < Stage::waiting) return;
-  if (!item.is_in_file() && item.stage == Stage::waiting) {
+  if (!item.is_in_file() && item.stage != Stage::going) {
     waiting_singles_[operation].count(rank, amount, is_added);
   }
 
@@ -94,7 +96,31 @@ bool LineQueue::has_later_switch(Operation operation, Rank rank) const {
           std::ranges::any_of(waiting->second.ranks, is_later_opposite));
 }
 
-LineQueue::Turn LineQueue::turn_of(const LineBook& book, Rank rank) const {
+bool LineQueue::has_unclaimed_before(plan::LaneId lane, Rank rank) const {
+  const auto found = lanes_.find(lane);
+  return found != lanes_.end() && found->second.unclaimed.has_before(rank);
+}
+
+// Draws give way to any claim, and other requests only to earlier claims of their own lane.
+std::vector<Rank> LineQueue::recall_excess(const LineBook& book,
+                                           absl::FunctionRef<bool(Rank)> may_recall) {
+  std::vector<Rank> recalled;
+  for (Rank end = std::numeric_limits<Rank>::max(); !going(draw).ranks.empty();) {
+    if (!claims_.has_before(end)) break;
+    const Rank rank = end = *std::prev(claims_.ranks.lower_bound(end));
+    Item item = at(rank);
+    if (claims_.sum <= claimable(book, *item.request.to)) break;
+    if (item.is_promised || !may_recall(rank)) continue;
+    if (item.request.operation != draw && !lanes_.at(item.lane).claimed.has_before(rank)) continue;
+    item.stage = Stage::recalled;
+    put(book, rank, std::move(item));
+    recalled.push_back(rank);
+  }
+  return recalled;
+}
+
+LineQueue::Turn LineQueue::turn_of(const LineBook& book, Rank rank,
+                                   HasUnclaimed has_unclaimed) const {
   const LedgerRequest& request = at(rank).request;
   const CreditLine lent = book.lent_to(*request.to);
   const std::optional<Outcome> refusal = refusal_on_line(book, request);
@@ -104,7 +130,7 @@ LineQueue::Turn LineQueue::turn_of(const LineBook& book, Rank rank) const {
     return {.must_wait = true};
   }
   return refusal || !claims(request.operation) ? Turn{.refusal = refusal}
-                                               : turn_to_claim(book, rank);
+                                               : turn_to_claim(book, rank, has_unclaimed);
 }
 
 // A request must also leave the outcomes of the earlier ones in its lane alone. It need not do so
@@ -137,22 +163,27 @@ bool LineQueue::depends_on_going(const CreditLine& lent, Rank rank) const {
          (is_going(write_off) || going(accept).has_before(rank) || going(pay).has_before(rank));
 }
 
+// A release goes to the cut first, and that is already off what is available.
+LineQueue::Cents LineQueue::claimable(const LineBook& book, MemberId bank) const {
+  const CreditLine line = book.borrowed_from(bank);
+  return line.available().cents + std::min<Cents>(line.cut.cents, releases_.sum);
+}
+
 // Of payments and releases that do not all fit the line, the bank takes those that come first.
-LineQueue::Turn LineQueue::turn_to_claim(const LineBook& book, Rank rank) const {
+LineQueue::Turn LineQueue::turn_to_claim(const LineBook& book, Rank rank,
+                                         HasUnclaimed has_unclaimed) const {
   const Item& item = at(rank);
   const bool is_draw = item.request.operation == draw;
   const Amount claim = claim_of(book, item.request);
   if (item.is_promised || claim == Amount{}) return {};
-  const CreditLine line = book.borrowed_from(*item.request.to);
-  // A release goes to the cut first, and that is already off what is available.
-  const Cents whole = line.available().cents + std::min<Cents>(line.cut.cents, releases_.sum);
+  const Cents whole = claimable(book, *item.request.to);
   const Cents left = whole - claims_.sum;
   const Lane& lane = lanes_.at(item.lane);
   if (lane.unclaimed.sum > left && lane.unclaimed.has_before(rank)) return {.must_wait = true};
   if (claim.cents <= left) return {};
   if (!item.is_in_file() && !is_draw) return {.must_wait = lane.claimed.has_before(rank)};
   // The claims in its way may yet fail, so it waits for them wherever they are sure to end.
-  if (claims_.has_before(rank) || claim.cents <= whole - claims_held_up(item)) {
+  if (claims_.has_before(rank) || claim.cents <= whole - claims_held_up(item, has_unclaimed)) {
     return {.must_wait = true};
   }
   // Only later requests are in its way, and they may be waiting for this one.
@@ -160,12 +191,12 @@ LineQueue::Turn LineQueue::turn_to_claim(const LineBook& book, Rank rank) const 
 }
 
 // The sum of the claims that may be waiting for another's turn, or for an approval that `item` must
-// not wait for.
-LineQueue::Cents LineQueue::claims_held_up(const Item& item) const {
+// not wait for. The planner keeps a lane in order across lines, so that turn may be on another.
+LineQueue::Cents LineQueue::claims_held_up(const Item& item, HasUnclaimed has_unclaimed) const {
   Cents sum = item.is_in_file() ? held_claims_.sum : 0;
   for (const auto& [id, lane] : lanes_) {
     const std::set<Rank>& claimed = lane.claimed.ranks;
-    if (!claimed.empty() && lane.unclaimed.has_before(*claimed.rbegin())) sum += lane.claimed.sum;
+    if (!claimed.empty() && has_unclaimed(id, *claimed.rbegin())) sum += lane.claimed.sum;
   }
   return sum;
 }

@@ -8,6 +8,8 @@
 // two wait for each other, and none waits for an approval in a file other than its own.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "contracts/pool/wallet/entry_order.h"
 #include "contracts/pool/wallet/line_book.h"
 
@@ -19,6 +21,7 @@ class LineQueue {
     held,         // It awaits approval.
     behind_draw,  // A payment whose draw has no sealed outcome yet.
     waiting,      // For its turn, or for its refusal to be certain.
+    recalled,     // It was going, and will wait again as soon as it is in no job.
     going,        // The planner has it.
   };
   struct Item {
@@ -38,6 +41,10 @@ class LineQueue {
     std::optional<Outcome> refusal;  // As far as the book shows, which may be behind the ledger.
   };
 
+  // Whether a lane has a request before this rank that has yet to claim its line, whichever that
+  // is.
+  using HasUnclaimed = absl::FunctionRef<bool(plan::LaneId, Rank)>;
+
   // Adds a request, or replaces it.
   void put(const LineBook& book, Rank rank, Item item);
   void erase(Rank rank);
@@ -50,8 +57,13 @@ class LineQueue {
   // Whether a stop or resumption other than `operation` came after `rank`, and is not held.
   bool has_later_switch(Operation operation, Rank rank) const;
 
+  bool has_unclaimed_before(plan::LaneId lane, Rank rank) const;
+
   // For a request that is waiting.
-  Turn turn_of(const LineBook& book, Rank rank) const;
+  Turn turn_of(const LineBook& book, Rank rank, HasUnclaimed has_unclaimed) const;
+  // While draws are going and the claims exceed the line, this recalls the newest that `may_recall`
+  // allows and that would have waited had it come now. It returns those.
+  std::vector<Rank> recall_excess(const LineBook& book, absl::FunctionRef<bool(Rank)> may_recall);
 
  private:
   using Cents = plan::Sums::Cents;
@@ -74,8 +86,9 @@ class LineQueue {
   const Tally& going(Operation operation) const { return going_.at(size_t(operation)); }
   bool follows_another(const CreditLine& lent, Rank rank) const;
   bool depends_on_going(const CreditLine& lent, Rank rank) const;
-  Turn turn_to_claim(const LineBook& book, Rank rank) const;
-  Cents claims_held_up(const Item& item) const;
+  Cents claimable(const LineBook& book, MemberId bank) const;
+  Turn turn_to_claim(const LineBook& book, Rank rank, HasUnclaimed has_unclaimed) const;
+  Cents claims_held_up(const Item& item, HasUnclaimed has_unclaimed) const;
 
   std::map<Rank, Item> items_;
   // These follow from `items_`.

@@ -24,6 +24,8 @@ class Overtakers {
   // A transaction that commits the request is about to be proved. The outbox sends none before the
   // store's writes so far are on disk.
   void on_drafted(const wallet::RequestRecord& record, plan::Lead lead);
+  // None of its transactions can commit, so no request need yield to it.
+  void on_recalled(wallet::Ticket ticket) { erase(ticket); }
   void on_settled(wallet::Ticket ticket, Rank rank);
 
   plan::Lead lead_of(const wallet::RequestRecord& record) const;
