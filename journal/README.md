@@ -243,6 +243,8 @@ The file of a bug that is fixed in part says what is left.
 | [NODE-32: the move to `data/renewed` took the operator's own files with it](bugs/NODE-32-the-operators-files-moved-too.md) | Fixed |
 | [NODE-40: kept checkpoints piled up until the disk was full](bugs/NODE-40-kept-checkpoints-piled-up.md) | Fixed |
 | [NODE-50: an operator's dated file loses its path at the move to `data/renewed`](bugs/NODE-50-a-dated-file-that-moved.md) | Fixed |
+| [NODE-60: with bad runs and a damaged recent seal at every validator, nothing committed](bugs/NODE-60-a-damaged-seal-beside-bad-runs.md) | Fixed |
+| [NODE-61: a full disk after the checkpoint's rename removed that checkpoint's runs](bugs/NODE-61-a-full-disk-after-the-checkpoints-rename.md) | Fixed |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
 | [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
 | [OPS-3: a group that was declared restored served old tokens at first](bugs/OPS-3-restored-group-serves-old-tokens.md) | Fixed |
@@ -275,6 +277,10 @@ The file of a bug that is fixed in part says what is left.
 | [OPS-43: two runs of `member keys` on one folder both succeeded](bugs/OPS-43-two-runs-made-keys.md) | Fixed |
 | [OPS-50: a wallet without relays asked too few validators](bugs/OPS-50-a-wallet-without-relays-asked-too-few.md) | Fixed |
 | [OPS-51: `group replace` shut out the only member with a store](bugs/OPS-51-the-only-member-with-a-store-was-replaced.md) | Fixed |
+| [OPS-52: a restarted wallet forgot a change of validators, and believed founders on old disks](bugs/OPS-52-a-restart-forgot-the-change-of-validators.md) | Fixed |
+| [OPS-53: the pings of a group without relays trusted only founders](bugs/OPS-53-pings-that-trusted-only-founders.md) | Fixed |
+| [OPS-54: `group form` could not always be run again, and `group replace` passed on a replaced member](bugs/OPS-54-three-slips-in-forming-and-replacing.md) | Fixed in part |
+| [OPS-55: an interrupted `validator init` often cannot be run again](bugs/OPS-55-an-interrupted-init.md) | Kept by design |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
 | [POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result](bugs/POOL-3-result-splits-a-pair.md) | Fixed |
@@ -316,6 +322,7 @@ The file of a bug that is fixed in part says what is left.
 | [REC-41: a restart just after first meeting a second copy counted as a restore](bugs/REC-41-a-restart-just-after-a-meeting.md) | Fixed |
 | [REC-50: a draw-and-pay was refused for claims that took nothing of its line](bugs/REC-50-a-pair-refused-for-claims-that-took-nothing.md) | Fixed |
 | [REC-51: who wires went by a clock that can step back](bugs/REC-51-who-wires-by-a-wrong-clock.md) | Fixed |
+| [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed in part |
 | [REC-53: a payment's id must be typed as it is, and a command may call its own entry a repeat](bugs/REC-53-two-answers-that-are-kept.md) | Kept by design |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
@@ -357,6 +364,7 @@ The file of a bug that is fixed in part says what is left.
 | [STALL-26: read errors that passed, in the middle of a change, stopped the cluster for good](bugs/STALL-26-two-old-voters-went-blank.md) | Fixed |
 | [STALL-27: bad sectors in two indexes made a validator wait twice](bugs/STALL-27-two-waits-for-one-disk.md) | Fixed |
 | [STALL-28: one lost store stopped a wallet's group for good](bugs/STALL-28-the-longest-log-had-no-store.md) | Fixed |
+| [STALL-29: the only member with a store said that one member may fail](bugs/STALL-29-the-only-store-said-one-may-fail.md) | Fixed |
 | [STORE-1 and CORE-12: the restart after a failed sync left a hole in a wallet's store](bugs/STORE-1-a-restart-left-a-hole-in-the-store.md) | Fixed |
 | [STORE-2, CORE-11 and CORE-16: a log that was written again in place](bugs/STORE-2-a-log-with-a-hole.md) | Fixed |
 | [STORE-3: a group's member that met damage as it started never started](bugs/STORE-3-a-damaged-member-never-started.md) | Fixed |

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "crypto/random.h"
 #include "store/checked_file.h"
 
@@ -70,8 +72,15 @@ CopyGiver::CopyGiver(CopyPorts ports)
   remove_copy();  // An earlier run may have been killed while it gave one.
 }
 
+bool CopyGiver::has_the_only_store() const {
+  const auto is_recent = [this](const auto& ask) {
+    return ports_.loop.now() < ask.second + kKeepUnwanted;
+  };
+  return std::ranges::count_if(asked_at_, is_recent) == kMembers - 1;
+}
+
 void CopyGiver::on_wanted(NodeId taker, const CopyWanted& wanted) {
-  wanted_at_ = ports_.loop.now();
+  wanted_at_ = asked_at_[taker] = ports_.loop.now();
   if (is_making_ || wanted_at_ < paused_until_) return;
   if (!copy_ || copy_->reaches < wanted.needed) {
     const Applier& applier = ports_.applier;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "base/alarm.h"
 #include "group/applier.h"
@@ -27,6 +28,8 @@ class CopyGiver {
   void on_wanted(NodeId taker, const CopyWanted& wanted);
   // The taker will need the log from the copy on.
   bool is_giving() const { return is_making_ || copy_; }
+  // Whether both other members have lately asked for a copy.
+  bool has_the_only_store() const;
 
  private:
   void make();
@@ -37,6 +40,7 @@ class CopyGiver {
   std::optional<CopyPart> copy_;  // With no bytes.
   bool is_making_ = false;
   Instant wanted_at_;
+  std::map<NodeId, Instant> asked_at_;  // By taker.
   Instant paused_until_;  // After a copy could not be made.
   Alarm alarm_;
   Lifetime lifetime_;

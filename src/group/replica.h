@@ -58,6 +58,11 @@ class Replica {
   order::Term term() const { return core_.term(); }
   order::Status status() const { return core_.status(ports_.loop.now()); }
   bool needs_copy() const { return taker_.is_needed(); }
+  // A member with a log and no store votes, but could not run the wallet.
+  NodeId may_fail() const {
+    const order::Status now = status();
+    return needs_copy() || now.is_stuck || giver_.has_the_only_store() ? 0 : now.may_fail;
+  }
   const Applier& applier() const { return applier_; }
 
  private:

@@ -67,6 +67,7 @@ class GroupTest : public ::testing::Test {
     EXPECT_TRUE(machines[from].replica) << "a server has no links until its replica is open";
     if (machines[from].is_cut_off || machines[to].is_cut_off) return;
     if (loses_copies && std::holds_alternative<CopyWanted>(message)) return;
+    if (loses_parts && std::holds_alternative<CopyPart>(message)) return;
     Instant& free_at = link_free_at[from][to];
     const Duration queued = std::max(free_at - loop.now(), Duration{});
     const Duration takes = time_for_each_byte * static_cast<int64_t>(encoded_size(message));
@@ -160,6 +161,7 @@ class GroupTest : public ::testing::Test {
   MemoryDisk::Copies copies;
   std::array<Machine, kMembers> machines;
   bool loses_copies = false;
+  bool loses_parts = false;
   Duration time_for_each_byte{};
   std::array<std::array<Instant, kMembers>, kMembers> link_free_at{};
   size_t parts_sent = 0;
@@ -279,6 +281,28 @@ TEST_F(GroupTest, AWriteThatOnlyAMemberWithoutAStoreStillHoldsIsKept) {
   machines[old].disk->put_back(image);
   machines[first].disk->keep_store_closed();
   start_all_and_expect("acknowledged");
+}
+
+TEST_F(GroupTest, TheOnlyMemberWithAStoreSaysThatNoneMayFail) {
+  const NodeId first = settled_leader();
+  for (int index = 0; index < 40; ++index) {
+    ASSERT_TRUE(commit(first, row(std::to_string(index), kKeptLogBytes / 8)));
+  }
+  loses_parts = true;
+  for (const NodeId id : {(first + 1) % kMembers, (first + 2) % kMembers}) {
+    loop.run_for(10s);
+    EXPECT_EQ(machines[first].replica->may_fail(), 1);
+    stop(id);
+    lose_store(id);
+    start(id);
+  }
+  for (int second = 0; second < 30; ++second) {
+    loop.run_for(1s);
+    ASSERT_EQ(machines[first].replica->may_fail(), 0) << second;
+  }
+  loses_parts = false;
+  loop.run_for(30s);
+  EXPECT_EQ(machines[first].replica->may_fail(), 1);
 }
 
 TEST_F(GroupTest, TwoMembersWithoutStoresHandTheirLogsToTheThird) {

@@ -17,11 +17,6 @@ std::string_view state_of(const Replica& replica, const order::Status& status) {
   return status.standing == order::Standing::trusted ? "trusted" : "recovering";
 }
 
-// A member with a log and no store votes, but could not run the wallet.
-NodeId may_fail(const Replica& replica, const order::Status& status) {
-  return replica.needs_copy() || status.is_stuck ? 0 : status.may_fail;
-}
-
 }  // namespace
 
 net::HttpReply status_reply(NodeId self, const Replica& replica, const order::Status& status,
@@ -37,7 +32,7 @@ net::HttpReply status_reply(NodeId self, const Replica& replica, const order::St
                            {"term", status.term},
                            {"state", state_of(replica, status)},
                            {"blank", status.standing == order::Standing::blank},
-                           {"may_fail", may_fail(replica, status)},
+                           {"may_fail", replica.may_fail()},
                            {"waiting_for", status.waiting_for},
                            {"no_link_to", unlinked},
                            {"others", others}},
@@ -54,7 +49,7 @@ std::string metrics_text(NodeId self, const Replica& replica, const order::Statu
   };
   add("leads", status.leader == self,
       "Whether this member leads. The other metrics are the leader's.");
-  add("may_fail", may_fail(replica, status),
+  add("may_fail", replica.may_fail(),
       "How many more members may fail with the wallet going on.");
   add("term", status.term, "It rises with each election.");
   add("unapplied_entries",

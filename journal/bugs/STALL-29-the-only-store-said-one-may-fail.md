@@ -1,0 +1,13 @@
+# STALL-29: the only member with a store said that one member may fail
+
+**Found by** the tester of the fix of [STALL-28](STALL-28-the-longest-log-had-no-store.md), and it is older than that fix.
+
+**How it showed.** Both followers had lost their stores and were taking copies. The leader's `/groupz` gave `may_fail` 1, and after it was killed nobody served until it returned.
+
+**Cause.** A member's margin allowed only for its own store.
+
+**Fix.** A member that both others have asked for a copy in the last ten seconds gives 0.
+
+**Cost.** After two copies at once, the margin comes back up to ten seconds late.
+
+**Test.** `GroupTest.TheOnlyMemberWithAStoreSaysThatNoneMayFail` fails without the fix. The tester's script was not kept, so it was not run again.
