@@ -281,6 +281,7 @@ The file of a bug that is fixed in part says what is left.
 | [OPS-53: the pings of a group without relays trusted only founders](bugs/OPS-53-pings-that-trusted-only-founders.md) | Fixed |
 | [OPS-54: `group form` could not always be run again, and `group replace` passed on a replaced member](bugs/OPS-54-three-slips-in-forming-and-replacing.md) | Fixed in part |
 | [OPS-55: an interrupted `validator init` often cannot be run again](bugs/OPS-55-an-interrupted-init.md) | Kept by design |
+| [OPS-56: a command's output replaced a device or a pipe](bugs/OPS-56-a-device-replaced-by-a-file.md) | Fixed |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
 | [POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result](bugs/POOL-3-result-splits-a-pair.md) | Fixed |

@@ -32,6 +32,13 @@ int error_of_inode(const std::filesystem::path& path) {
   return ::fstatat(AT_FDCWD, path.c_str(), &status, 0) == 0 ? 0 : errno;
 }
 
+// The link /dev/stdout leads to a plain file while the output is redirected.
+bool is_stream(const std::filesystem::path& path) {
+  std::error_code unknown;
+  return std::filesystem::is_other(path, unknown) ||
+         std::filesystem::read_symlink(path, unknown).parent_path() == "/proc/self/fd";
+}
+
 struct WrittenPart {
   size_t size;
   size_t hash;
@@ -107,6 +114,9 @@ Result<> write_file(const std::filesystem::path& path, ByteView content, Access 
 
 Result<> write_file_in_parts(const std::filesystem::path& path, const NextPart& next,
                              Access access) {
+  if (is_stream(path)) {
+    return fail("io", path.string() + " is a device or a pipe, so give the name of a file");
+  }
   PLEDGER_TRY(make_folders(std::filesystem::absolute(path).parent_path()));
   const auto draft = path.string() + ".draft";
   ::unlink(draft.c_str());  // A leftover would keep its old permissions.

@@ -17,7 +17,7 @@ Result<std::string> read_text_file(const std::filesystem::path& path);
 Result<> make_folders(const std::filesystem::path& folder);
 
 // Replaces the file whole or not at all, durably, making its folder if need be. The content is
-// read back from the disk before it takes the name.
+// read back from the disk before it takes the name. A device or a pipe is refused.
 Result<> write_file(const std::filesystem::path& path, ByteView content,
                     Access access = Access::everyone);
 

@@ -151,8 +151,9 @@ class BackupsTest(WalletCase):
         for name in ("wallet.db", "seed.sealed"):
             backup = self.admin("backUp")["folder"]
             rule.write_text(f"dropped:Z/{name}")
-            run_exiting(1, *failing_disk(rule), PLEDGER, "wallet", "check", "--config", self.config,
-                        "--backup", backup)
+            check = [PLEDGER, "wallet", "check", "--config", self.config, "--backup", backup]
+            run_exiting(0, *check)
+            self.assertIn(name, run_exiting(1, *failing_disk(rule), *check).stderr)
 
 
 if __name__ == "__main__":
