@@ -41,7 +41,7 @@ class CopyGiver {
   bool is_making_ = false;
   Instant wanted_at_;
   std::map<NodeId, Instant> asked_at_;  // By taker.
-  Instant paused_until_;  // After a copy could not be made.
+  Instant paused_until_;                // After a copy could not be made.
   Alarm alarm_;
   Lifetime lifetime_;
 };

@@ -49,8 +49,7 @@ std::string metrics_text(NodeId self, const Replica& replica, const order::Statu
   };
   add("leads", status.leader == self,
       "Whether this member leads. The other metrics are the leader's.");
-  add("may_fail", replica.may_fail(),
-      "How many more members may fail with the wallet going on.");
+  add("may_fail", replica.may_fail(), "How many more members may fail with the wallet going on.");
   add("term", status.term, "It rises with each election.");
   add("unapplied_entries",
       status.commit - std::min(status.commit, replica.applier().applied().index),
