@@ -49,3 +49,6 @@ and `ARestartForgetsNoStartThatWasCompactedAway` fails. Storms now also check th
 With it, 10,000 storms each of three, four and five nodes passed, with copies and without. Real validators of 0.3 and of this release fell behind under each other's lead and caught up, and 0.3 opened a log with starts.
 
 `Election.SealsThatArriveDuringACampaignEndIt` had a log that had just skipped win with two trusted votes, which is this bug. It now checks that those votes do not elect it, and that two recovering ones do.
+
+`AReplacedValidatorThatWakes.ConfirmsNoSecondSpend` runs both copies as whole validators. `ConfirmsNoSecondSpendAfterALeaderOfAnEarlierRelease` shows what is left, and is expected to fail:
+a follower has skipped entries under a leader that speaks as 0.3 does, and both sides confirm a spend of the same nullifiers.

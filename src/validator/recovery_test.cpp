@@ -8,6 +8,7 @@
 #include "store/checked_file.h"
 #include "store/identity.h"
 #include "store/names.h"
+#include "testing/known_bug.h"
 #include "testing/seeds.h"
 #include "validator/messages.h"
 #include "validator/operator_command.h"
@@ -335,6 +336,103 @@ TEST(Recovery, AValidatorThatLostItsSealsKeepsTheOnlyCopyOfACommit) {
   for (const ValidatorId id : {0, 1, 2}) story.cluster.start(id);
   ASSERT_TRUE(story.settle());
   EXPECT_EQ(story.status(0).position, reply.receipt.position + 1);
+}
+
+// A blank machine with a validator's keys, while the cluster keeps the one that it replaced.
+class Successor final : public Transport {
+ public:
+  Successor(Story& story, ValidatorId id, uint32_t wire_version)
+      : story_(story), id_(id), wire_version_(wire_version), process_(story.loop) {
+    Cluster& cluster = story.cluster;
+    auto& one = process_;
+    node_.emplace(Setup{std::make_shared<const ledger::Genesis>(cluster.genesis()), id,
+                        cluster.secrets(id), cluster.policy()},
+                  Ports{{one, one, one, one, one, one, one, one}, *this, disk_, verifier_});
+  }
+
+  bool is_ready() { return node_->status().ready; }
+
+  // These reach each other and this machine. The rest reach each other and the old one.
+  void share_a_side_with(const std::vector<ValidatorId>& side) {
+    side_ = side;
+    story_.cluster.set_network([this](ValidatorId from, ValidatorId to, ByteView bytes) {
+      if (to == id_ && is_near(from)) {
+        process_.after(1ms, [this, from, copy = to_bytes(bytes)] { node_->receive(from, copy); });
+      }
+      return is_near(from) == is_near(to) ? std::optional(1ms) : std::nullopt;
+    });
+  }
+
+  void send(ValidatorId to, SharedBytes message) override {
+    if (!is_near(to)) return;
+    process_.after(1ms, [this, to, message] { story_.cluster.node(to).receive(id_, *message); });
+  }
+  uint32_t version_for(ValidatorId) const override { return wire_version_; }
+  size_t queued_bytes(ValidatorId) const override { return 0; }
+  void follow(const ledger::SharedSet&) override {}
+
+ private:
+  bool is_near(ValidatorId id) const { return std::ranges::count(side_, id) > 0; }
+
+  Story& story_;
+  ValidatorId id_;
+  uint32_t wire_version_;
+  std::vector<ValidatorId> side_;
+  pledger::testing::VirtualProcess process_;
+  store::MemoryFileSystem disk_;
+  FixedVerdict verifier_{true};
+  std::optional<Node> node_;
+};
+
+// One of three freezes and is replaced, and another then skips the successor's rejoin by fetching
+// seals. The frozen one wakes with that one, while the leader goes on with the successor.
+class AReplacedValidatorThatWakes : public ::testing::Test {
+ protected:
+  void replace_and_skip(uint32_t leaders_version) {
+    cluster.set_wire_version(leader, leaders_version);
+    cluster.pause(frozen);
+    successor.emplace(story, frozen, leaders_version);
+    successor->share_a_side_with({leader, behind});
+    ASSERT_TRUE(story.loop.run_until([&] { return successor->is_ready(); }, 10s));
+
+    successor->share_a_side_with({leader});
+    story.loop.run_for(3s);
+    ASSERT_TRUE(story.fill_seals(leader, 21));
+    successor->share_a_side_with({leader, behind});
+    story.loop.run_for(5s);
+    ASSERT_GT(story.metric(behind, "seals_fetched_total"), 0);
+    ASSERT_EQ(story.status(behind).seal_hash, story.status(leader).seal_hash);
+  }
+
+  protocol::Reply spend_on_both_sides() {
+    const ledger::Transaction first = story.transaction();
+    ledger::Transaction second = story.transaction();
+    second.statement.nullifiers = first.statement.nullifiers;
+    successor->share_a_side_with({leader});
+    EXPECT_TRUE(is_committed(story.call(leader, first)));
+    cluster.resume(frozen);
+    story.loop.run_for(10s);
+    return story.call(behind, story.proved(second));
+  }
+
+  // The log is long, so the leader does not drop it and log the rejoins again meanwhile.
+  Story story{3, 2, Policy{}};
+  Cluster& cluster = story.cluster;
+  const ValidatorId leader = story.leader();
+  const ValidatorId frozen = story.follower();
+  const ValidatorId behind = story.follower(1);
+  std::optional<Successor> successor;
+};
+
+TEST_F(AReplacedValidatorThatWakes, ConfirmsNoSecondSpend) {
+  ASSERT_NO_FATAL_FAILURE(replace_and_skip(kWireVersion));
+  EXPECT_FALSE(is_committed(spend_on_both_sides()));
+}
+
+TEST_F(AReplacedValidatorThatWakes, ConfirmsNoSecondSpendAfterALeaderOfAnEarlierRelease) {
+  ASSERT_NO_FATAL_FAILURE(replace_and_skip(kFirstWithNewestStarts - 1));
+  const protocol::Reply second = spend_on_both_sides();
+  pledger::testing::expect_known_bug("LOSS-7", [&] { EXPECT_FALSE(is_committed(second)); });
 }
 
 TEST(Recovery, ALeaderThatCannotGetItsSealsLeavesTheOthersToServe) {
