@@ -28,3 +28,6 @@ So two files, each with rows for two banks, could wait for each other for ever. 
 
 **Tests.** In `DrawAndPay`, `RowsThatWereLetThroughBeforeACutTakeWhatIsLeftInOrder`, `RowsThatWereLetThroughLeaveTheLineToAColleaguesPayment`, `AfterACutARowStaysAheadOfALaterPaymentOfItsFile`
 and `TwoFilesDoNotWaitForEachOtherAcrossTwoLines` failed before. `AnEarlierRowDoesNotYieldToOneThatWasRecalled` failed with the first version. The tester's two cases pass.
+
+`NothingIsDrawnIfTheLineIsCutWhileThePairIsOnItsWay` and `RowsThatWereLetThroughBeforeARestartTakeOnlyWhatACutHasLeft` show the two limits, and are expected to fail.
+The second needs no held row. Of ten plain rows that were being proved at the restart, nine drew where six fitted, and the one that was refused was the first.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "contracts/pool/wallet/test_lines.h"
+#include "testing/known_bug.h"
 
 namespace pledger::pool {
 namespace {
@@ -270,6 +271,36 @@ TEST_F(DrawAndPay, RowsThatWereLetThroughLeaveTheLineToAColleaguesPayment) {
         << row;
   }
   EXPECT_EQ(book_of(mill).borrowed_from(kBirch).awaiting, Amount{10'000});
+}
+
+// The ledger knows no lines, so it commits the pair after the cut.
+TEST_F(DrawAndPay, NothingIsDrawnIfTheLineIsCutWhileThePairIsOnItsWay) {
+  const Amount room = mill.balances().room;
+  enter(pair("A", 8'000));
+  world.loop.run_for(900ms);  // Its proof is nearly done.
+  for (auto& validator : world.network.validators) validator.extra_delay = 100ms;
+  world.network.called.clear();
+  ASSERT_TRUE(world.loop.run_until([&] { return !world.network.called.empty(); }, 1s));
+  ASSERT_EQ(mill.on_ledger().room, room);
+  world.ledger.commit(kBirch, {Operation::cut, "C", {4'000}, kMill});
+  mill.settle();
+  ASSERT_EQ(book_of(mill).borrowed_from(kBirch).available(), Amount{6'000});
+  const Outcomes ended = outcomes("A");
+  testing::expect_known_bug("REC-52", [&] { EXPECT_NE(ended.first, committed); });
+}
+
+// They were only being proved, but after a restart the wallet takes them for sent.
+TEST_F(DrawAndPay, RowsThatWereLetThroughBeforeARestartTakeOnlyWhatACutHasLeft) {
+  for (int row = 0; row < 10; ++row) enter_rows(pair(std::to_string(row), 1'000));
+  world.loop.run_for(500ms);
+  mill.cut_power_and_restart();
+  world.ledger.commit(kBirch, {Operation::cut, "C", {4'000}, kMill});
+  mill.wait_until_ready();
+  mill.settle();
+  int drawn = 0;
+  for (int row = 0; row < 10; ++row) drawn += outcomes(std::to_string(row)).first == committed;
+  ASSERT_GE(drawn, 6);
+  testing::expect_known_bug("REC-52", [&] { EXPECT_EQ(drawn, 6); });
 }
 
 TEST_F(DrawAndPay, RowsThatMadeWayForAPaymentGoOnceItHasFailed) {
