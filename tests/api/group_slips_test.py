@@ -1,6 +1,7 @@
 """A wallet group whose operator is interrupted, or picks the wrong machine or an old image."""
 
 import shutil
+import socket
 import ssl
 import subprocess
 import time
@@ -16,7 +17,7 @@ from known_bug import known_bug
 from local_cluster import (LocalCluster, eventually, group_status, is_ready, pledger,
                            reserve_two_addresses)
 from promises.processes import wrong_clock
-from promises.program import configure, serve
+from promises.program import PLEDGER, configure, serve
 
 PARTY = "exporter-0001"
 YEAR_S = 365 * 86400
@@ -197,6 +198,31 @@ class GroupSlipsTest(unittest.TestCase):
         refused = pledger("wallet", "group", "replace", "--config", old, "--member=1", "--address",
                           self.addresses[1], "--into", self.into / "second", exits=1)
         self.assertIn("this member is stopped", refused.stderr)
+
+    def test_a_replaced_member_that_runs_again_does_not_pass_for_its_successor(self) -> None:
+        self.start_group()
+        self.folders.append(old := self.folders[2])
+        self.kill(2)
+        self.replace(2)
+        self.start(2)
+        self.await_whole()
+        host, port = "127.0.0.2", int(self.addresses[2].partition(":")[2])  # The old machine.
+
+        def listens() -> bool:
+            with socket.socket() as caller:
+                return caller.connect_ex((host, port)) == 0
+        configure(old / "wallet.toml", listen=f"{host}:{port}")
+        self.start(3)
+        eventually(listens, "the replaced member to listen")
+        self.kill(1)
+        done = subprocess.run(
+            [PLEDGER, "wallet", "group", "replace", "--config", old / "wallet.toml", "--member=1",
+             "--address", self.addresses[1], "--into", self.into / "second"],
+            capture_output=True, text=True)
+        self.assertIn(done.returncode, (0, 1), done.stderr)
+        self.assertIsNone(self.running[3].poll())
+        with known_bug("OPS-54"):
+            self.assertEqual(done.returncode, 1, "it made a member that the group will refuse")
 
     def test_the_only_member_with_a_store_is_not_replaced(self) -> None:
         self.start_group()
