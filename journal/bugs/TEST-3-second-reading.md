@@ -109,3 +109,34 @@ That reader's own edits to `runbook_test.py`, `deployment.py` and `membership_te
 The testers of the record of requests and of groups read these, up to 47deccc. Most were as strict or stricter. Five had lost a case, and each has it back:
 a pair that waits for its draw's approver, NODE-11's control and its short log, NODE-12's restart of the relay, that a lost log is told of only once, and a backup's check on a writable mount.
 `AForgottenPairOfUnequalRounds` stays narrower, since the order that it asserted can no longer happen.
+
+## The tests that changed in 87afe15, in 5845c0d, and from 47deccc to 3ed1db0f
+
+**Read by** a second reader, who wrote none of them. The reader went through each commit, so tests that were added and then changed in that span are here too.
+No time limit, size or seed was changed to make a test pass. Two tests had their workload changed, and each lost a case. Only `bad_runs_test.py` was run.
+
+### Narrower
+
+| Test | Verdict |
+| --- | --- |
+| bad_runs_test.py, in 644ef28d | The new draw was the rebuilt wallet's, and is now another wallet's. The first form was wrong: it fails because a restored wallet must be confirmed. But nothing here now draws from a wallet that was rebuilt after the remaking. With `confirm-restore` added, the first form passes |
+| `BadRuns.ABareMajorityWithLostDescriptionsGoesOn`, in 644ef28d | It restarted four of seven, and the manual says that so few must wait. So it was wrong. One successor has a bare majority that keeps running, and another has lost descriptions at all seven. Neither has both at once |
+
+### As strict
+
+| Test | Verdict |
+| --- | --- |
+| The simulator's last probe, in 8ee204bc | It keeps its twelve calls, its 10 s and its faults. Only its root is newer. A root that is too old is rightly refused, so [TEST-9](TEST-9-a-probe-with-an-old-root.md) was the test's fault. One more read comes first, so the probe starts a little later |
+| `give-up-at-a-bad-sector`, in 8ee204bc | It plants the same bug in today's code, and names the same promise. Every planted patch applies. The reader did not hunt it |
+| The control of totals in wording_test.cpp, in 286b5c16 | It accepted closing rows `Total 1001` and `Total 1002` that missed the sum, which is SHEET-24. Those very files must now be refused by row, and read once the clerk names the rows. `Balance C-1001` keeps the old control, and two controls are new. The lists of titles and headings only grew |
+| guesses_test.cpp, in 87afe15 | A helper moved, unchanged |
+| offline_test.py, in 5845c0d | It has one more exporter, for a new test |
+| `Election.SealsThatArriveDuringACampaignEndIt` | Its first checks and its last are the same. The win between them was LOSS-7. It now requires that those votes fail, and that two recovering ones succeed |
+| `DatabaseFaults.AMarkWithADamagedInode…` | It required no loss, and now requires one just once, as the changelog says. Its later checks are the same. `TheOtherMark…` has the spare in the first run after the damage |
+| Expected failures of LOSS-7, NODE-3, NODE-50, OPS-42, REC-40 and STORE-16 | Each became a plain test that demands as much or more. Those of OPS-42 and STORE-16 were written anew. OPS-42 keeps an expected failure for older backups |
+| file_system_test.cpp | The file `sound` became `snapshot`, since only the store's own names now move. A new test has the operator's files. A name of thirteen digits is no longer the store's, on purpose |
+| writer_test.cpp, lines_test.py | They follow a new error code and a new wording. Both are as exact |
+| backups_test.py | It has an exporter for each new test. The check must now pass on a writable mount too |
+| runbook_test.py | A new step comes before the first backup. It removes its folder, so the runbook's `mkdir` is still needed |
+| membership_test.cpp, https_transport_test.cpp, log_test.cpp, wiring_test.cpp | They keep every case, and most add some |
+| The fakes and helpers | They add faults that are off by default, or move lines. The storms have one more check |
