@@ -122,6 +122,8 @@ No time limit, size or seed was changed to make a test pass. Two tests had their
 | bad_runs_test.py, in 644ef28d | The new draw was the rebuilt wallet's, and is now another wallet's. The first form was wrong: it fails because a restored wallet must be confirmed. But nothing here now draws from a wallet that was rebuilt after the remaking. With `confirm-restore` added, the first form passes |
 | `BadRuns.ABareMajorityWithLostDescriptionsGoesOn`, in 644ef28d | It restarted four of seven, and the manual says that so few must wait. So it was wrong. One successor has a bare majority that keeps running, and another has lost descriptions at all seven. Neither has both at once |
 
+Both cases are back. The draw is the rebuilt wallet's again, and `BadRuns.ABareMajorityThatIsRunningMayLoseDescriptionsToo` has both faults at once.
+
 ### As strict
 
 | Test | Verdict |

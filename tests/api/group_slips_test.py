@@ -17,7 +17,7 @@ from known_bug import known_bug
 from local_cluster import (LocalCluster, eventually, group_status, is_ready, pledger,
                            reserve_two_addresses)
 from promises.processes import wrong_clock
-from promises.program import PLEDGER, configure, serve
+from promises.program import PLEDGER, configure, run_exiting, serve
 
 PARTY = "exporter-0001"
 YEAR_S = 365 * 86400
@@ -134,6 +134,9 @@ class GroupSlipsTest(unittest.TestCase):
         key.rmdir()
         self.assertTrue((self.folders[0] / "data/group.member").exists())
         self.assertIn("run it again", self.on(0, "run", exits=1))
+        for members, into in ((self.addresses[::-1], self.into), (self.addresses, self.into / "x")):
+            self.assertIn("Finish it with the same", self.on(
+                0, "group", "form", "--members", ",".join(members), "--into", into, exits=1))
         self.form("--host=wallet.example")
         self.start(0, 1, 2)
         self.await_whole()
@@ -141,6 +144,19 @@ class GroupSlipsTest(unittest.TestCase):
         self.form(exits=1)
         self.start(0, 1, 2)
         self.await_whole()
+
+    def test_a_certificate_that_cannot_be_replaced_is_refused_before_the_forming(self) -> None:
+        company = self.cluster.folder / "company"
+        company.mkdir()
+        own = shutil.copy(self.folders[0] / "server.pem", company)
+        configure(self.folders[0] / "wallet.toml", certificate=str(own))
+        authority = (self.folders[0] / "authority.pem").read_text()
+        run_exiting(1, "unshare", "--map-root-user", "--mount", "sh", "-c",
+                    'mount --bind -o ro "$0" "$0" || exit 9; exec "$@"', company,
+                    PLEDGER, "wallet", "group", "form", "--config", self.folders[0] / "wallet.toml",
+                    "--members", ",".join(self.addresses), "--into", self.into, "--host=a.example")
+        self.assertEqual((self.folders[0] / "authority.pem").read_text(), authority)
+        self.start_group()
 
     def test_a_members_folder_is_made_without_a_look_at_the_backups_mount(self) -> None:
         """That mount may hang. A link that is followed shows that it was looked at."""

@@ -41,9 +41,10 @@ class BadRunsTest(unittest.TestCase):
         cluster.run("start", "--only", *names)
         self.assertIn("the nullifiers are made again", cluster.logs())
 
-        self.assertEqual(ask(cluster, CLERK, "draw", "NEW-1", "1.00")["status"], "committed")
         cluster.rebuild_wallet(RESTORED)
         self.assertEqual(history_of(cluster, RESTORED), history)
+        pledger("wallet", "confirm-restore", "--yes", "--login", cluster.login_file(RESTORED))
+        self.assertEqual(ask(cluster, RESTORED, "draw", "NEW-1", "1.00")["status"], "committed")
         eventually(lambda: not any(cluster.folder.glob("*/*/data/kept-*")), "the bad runs to go")
         cluster.run("stop")
         audit = pledger("audit", *folders, "--genesis", cluster.folder / "genesis")

@@ -1,6 +1,7 @@
 #include "group/folder/folders.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -32,8 +33,18 @@ constexpr const char* kFormingFile = "group.forming";
 
 struct Forming {
   GroupId group;
+  std::string plan;
   NewCertificates certificates;
 };
+
+std::string plan_of(const NewGroup& group) {
+  std::string plan = "member 0 at " + to_string(group.first);
+  for (const NewMember& other : group.others) {
+    plan += fmt::format(", {} for {}", fs::absolute(other.folder).lexically_normal().string(),
+                        to_string(other.address));
+  }
+  return plan;
+}
 
 // An existing wallet's folder.
 struct Source {
@@ -157,6 +168,11 @@ Result<> make_log(const fs::path& data, const GroupId& group) {
 Result<NewCertificates> prepare_certificate(const Source& source, const Roster& roster,
                                             std::vector<std::string> hosts) {
   if (!hosts.empty()) {
+    // The new one is written only once the wallet is a member, which is too late to refuse.
+    if (::access(source.config.certificate.parent_path().c_str(), W_OK) != 0 && errno != ENOENT) {
+      return fail("bad_host", fmt::format("--host would replace {}, whose folder cannot be written",
+                                          source.config.certificate.string()));
+    }
     for (const Seat& seat : roster.seats) hosts.push_back(seat.address.host);
     return service::Certificates::make(source.config, hosts);
   }
@@ -215,9 +231,14 @@ Result<> discard_earlier_try(const Source& source, const NewMember& target) {
 }
 
 // What clerks see changes only once the wallet is a member. It can be done again.
-Result<> finish_forming(const Source& source) {
+Result<> finish_forming(const Source& source, const NewGroup& group) {
   const auto forming = load_forming(source);
   PLEDGER_TRY(forming);
+  if (forming->plan != plan_of(group)) {
+    return fail("exists", fmt::format("an interrupted form has made {}. Finish it with the same "
+                                      "--members and --into",
+                                      forming->plan));
+  }
   const auto member = MemberFile(source.config.data, source.seed).load();
   PLEDGER_TRY(member);
   PLEDGER_TRY(write_login(source.folder, source.folder, *member));
@@ -366,7 +387,7 @@ Result<> form(const fs::path& config_file, const NewGroup& group) {
   const auto source = Source::open(config_file);
   PLEDGER_TRY(source);
   const fs::path& data = source->config.data;
-  if (is_forming(data)) return finish_forming(*source);
+  if (is_forming(data)) return finish_forming(*source, group);
   const net::Address& listen = source->config.listen;
   if (group.first.port != listen.port) {
     return fail(
@@ -385,7 +406,8 @@ Result<> form(const fs::path& config_file, const NewGroup& group) {
   for (const NewMember& other : group.others) PLEDGER_TRY(check_is_free(other.folder));
   const auto certificates = prepare_certificate(*source, roster, group.hosts);
   PLEDGER_TRY(certificates);
-  PLEDGER_TRY(write_file(data / kFormingFile, encode(Forming{roster.group, *certificates}),
+  PLEDGER_TRY(write_file(data / kFormingFile,
+                         encode(Forming{roster.group, plan_of(group), *certificates}),
                          Access::owner_only));
   // An image of this machine from before today then finds that it is a restored one.
   PLEDGER_TRY(wallet::Marks::want(**storage));
@@ -403,7 +425,7 @@ Result<> form(const fs::path& config_file, const NewGroup& group) {
   PLEDGER_TRY(remove_tree(data / kLeavingFile));
   // After a failure up to here the wallet still runs on one machine, as it did.
   PLEDGER_TRY(MemberFile(data, source->seed).save({0, authorities[0], roster}));
-  return finish_forming(*source);
+  return finish_forming(*source, group);
 }
 
 Result<Replaced> replace(const fs::path& config_file, NodeId id, const NewMember& member) {

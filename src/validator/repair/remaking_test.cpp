@@ -5,6 +5,7 @@
 
 #include "store/ledger_remake.h"
 #include "store/names.h"
+#include "testing/known_bug.h"
 #include "validator/testing/coded_story.h"
 
 namespace pledger::validator::testing {
@@ -34,6 +35,11 @@ class BadRuns : public ::testing::Test {
     for (const std::string& run : runs) {
       ASSERT_TRUE(disk.open(run, store::Open::update).value()->write(100, as_bytes("rot")));
     }
+  }
+
+  void lose_a_description(ValidatorId id) {
+    const std::string name = store::numbered_name(store::kSegmentPrefix, id % 2);
+    ASSERT_TRUE(story_.cluster.disk(id).remove(name));
   }
 
   void rot_seal(ValidatorId id, ledger::SealNumber number) {
@@ -118,12 +124,20 @@ TEST_F(BadRuns, ABareMajorityThatIsRunningGoesOn) {
   expect_old_verdicts_and_new_commits();
 }
 
+TEST_F(BadRuns, ABareMajorityThatIsRunningMayLoseDescriptionsToo) {
+  for (const ValidatorId id : {4, 5, 6}) story_.cluster.kill(id);
+  ASSERT_TRUE(story_.settle());
+  for (const ValidatorId id : {0, 1, 2, 3}) {
+    lose_a_description(id);
+    rot_runs(id);
+  }
+  story_.loop.run_for(30s);
+  expect_old_verdicts_and_new_commits();
+}
+
 TEST_F(BadRuns, EachMayHaveLostASegmentsDescriptionToo) {
   kill_all();
-  for (const ValidatorId id : story_.cluster.all()) {
-    const std::string name = store::numbered_name(store::kSegmentPrefix, id % 2);
-    ASSERT_TRUE(story_.cluster.disk(id).remove(name));
-  }
+  for (const ValidatorId id : story_.cluster.all()) lose_a_description(id);
   start_with_bad_runs(story_.cluster.all());
   expect_old_verdicts_and_new_commits();
 }
@@ -197,6 +211,21 @@ TEST_F(BadRuns, OneSoundPeerSparesEveryoneTheShards) {
   start_with_bad_runs({0, 1, 2, 3, 4, 5});
   expect_old_verdicts_and_new_commits();
   for (ValidatorId id = 0; id < 6; ++id) EXPECT_EQ(story_.metric(id, "snapshots_fetched_total"), 1);
+}
+
+TEST_F(BadRuns, TheOnlyPeerWithSoundRunsMayHaveADamagedRecentSeal) {
+  kill_all();
+  store::MemoryFileSystem& disk = story_.cluster.disk(6);
+  const auto record = store::find_coding_record(disk, *store::Archive::open(disk).value()).value();
+  ASSERT_NO_FATAL_FAILURE(rot_seal(6, record.coded.through + 1));
+  story_.cluster.start(6);
+  start_with_bad_runs({0, 1, 2, 3, 4, 5});
+  pledger::testing::expect_known_bug("NODE-62", [&] { EXPECT_TRUE(story_.settle(120s)); });
+
+  story_.cluster.kill(6);
+  story_.loop.run_for(120s);
+  story_.cluster.start(6);
+  expect_old_verdicts_and_new_commits();
 }
 
 TEST_F(BadRuns, ASoundPeerThatComesBackEndsTheRemaking) {

@@ -1,0 +1,13 @@
+# OPS-60: a second `group form` ignored its arguments
+
+**Found by** the tester of the fix of [OPS-54](OPS-54-three-slips-in-forming-and-replacing.md), which caused the first two rows.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| With `--host` and a company's certificate in a read-only folder, `form` failed for good, and the wallet would not start | The certificates are written only after the wallet has become a member | It refuses before it changes anything |
+| After an interruption, a run with other `--members` or `--into` exited 0, and named folders that did not exist | It finished the first run's work, whatever it was given | `data/group.forming` holds the addresses and folders, and a run with others is refused |
+| After a kill or a disk error in its last moments, the second run said that the wallet was a member already | The first run had finished, but the runbook said only to run the block again | The runbook gives the remaining steps |
+
+**Not chosen.** `form` could exit 0 on any member. The block would then remove the members' folders from the safe when it is pasted twice.
+
+**Tests.** `test_a_certificate_that_cannot_be_replaced_is_refused_before_the_forming` and `test_a_form_that_ended_among_the_certificates_is_finished` fail without the fix. The tester's scripts for the first two rows pass.
