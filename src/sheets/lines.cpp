@@ -24,7 +24,8 @@ constexpr std::string_view kTooWide =
     "there are more cells than headings: put a cell that holds the separator in quotes";
 constexpr std::string_view kMisfit =
     "its cells do not seem to be under their headings: give it one cell for each heading, and put "
-    "a cell that holds the separator in quotes";
+    "a cell that holds the separator in quotes, or if they are in place, delete the unused columns "
+    "before the amount";
 constexpr std::string_view kSplit =
     "the amount seems to be split at a comma: put all of it in one pair of quotes, or if the next "
     "cell is no part of it, give it two decimals";

@@ -12,6 +12,24 @@ namespace {
 
 constexpr size_t kMostColumnsCompared = 64;
 
+// As "Account Balance" is, and "Balance Sheet Account" and "Terms of Price" are not.
+bool is_of_numbers(const std::string& heading) {
+  static const std::string kOtherThings =
+      "level|book|weight|volume|includes|sheet|account|words|terms?|basis|group|class|category|"
+      "tier|band|method|source|rule|plan|option|reason|flag|approved|checked";
+  static const RE2 kFromLastWordOfMoney(
+      R"((?s).*\b((?:(?:sub)?totals?|amount|price|balance|(?:invoice|order|net) value)\b.*))");
+  static const RE2 kOtherSenseBefore(R"(\b(?:(?:)" + kOtherThings + R"() (?:of|for)\b|unit of))");
+  static const RE2 kOtherSenseAfter(
+      R"(\b(?:)" + kOtherThings +
+      R"()\b|^price (?:list|unit|(?:per|uom|incoterms?|formula)\W*$)|\?)");
+  static const RE2 kStillMoney(R"(^\pL+ per \pL|^(?:total|amount) approved$)");
+  std::string ending;
+  return RE2::FullMatch(heading, kFromLastWordOfMoney, &ending) &&
+         !RE2::PartialMatch(heading, kOtherSenseBefore) &&
+         (!RE2::PartialMatch(ending, kOtherSenseAfter) || RE2::PartialMatch(ending, kStillMoney));
+}
+
 }  // namespace
 
 MisfitFinder::MisfitFinder(const Layout& layout)
@@ -21,12 +39,8 @@ MisfitFinder::MisfitFinder(const Layout& layout)
   static const RE2 kOfRemarks(R"(\b(?:note|remark|comment|description|memo)s?\b)");
   static const RE2 kOfCodes(R"(\b(?:currency|ccy|type|status|code|no|number|id)\b)");
   static const RE2 kOfDates(R"(\bdate\b)");
-  static const RE2 kOfMoney(R"(\b(?:total|amount|price|balance|(?:invoice|order) value)\b)");
-  // As in "Price Level", "Total Weight" and "Terms of Price".
-  static const RE2 kOtherSense(
-      R"(\b(?:level|book|weight|volume|includes|sheet|account|words|terms?|basis|group|class|)"
-      R"(category|tier|band|method|source|rule|plan|option|reason|flag|approved|checked)\b|)"
-      R"(\b(?:price (?:list|unit|per\W*$)|unit of)|\?)");
+  static const RE2 kOfMeasures(
+      R"(\b(?:qty|quantity|packages|containers|tenor|validity|due in|discount|change)\b|%)");
   static const RE2 kOfNames(R"(\b(?:customer|buyer|client|debtor|name)\b)");
   if (first_amount_ + 2 >= kMostColumnsCompared) return;
   columns_.resize(std::min(layout.headings.size(), kMostColumnsCompared));
@@ -35,10 +49,13 @@ MisfitFinder::MisfitFinder(const Layout& layout)
     const auto says = [&](const RE2& words) { return RE2::PartialMatch(heading, words); };
     if (!layout.ignores(index) || says(kOfCodes)) continue;
     Column& column = columns_[index];
-    column.headed_as = says(kOfRemarks)                       ? kText
-                       : says(kOfDates)                       ? kDate
-                       : says(kOfMoney) && !says(kOtherSense) ? kNumber
-                                                              : kBlank;
+    column.headed_as = says(kOfRemarks)         ? kText
+                       : says(kOfDates)         ? kDate
+                       : is_of_numbers(heading) ? kNumber
+                                                : kBlank;
+    column.follows_name =
+        index > 0 && RE2::PartialMatch(fold(layout.headings[index - 1]), kOfNames);
+    column.is_of_measures = says(kOfMeasures);
     // A customer may be given by name or by number.
     column.is_headed_as_filled =
         !says(kOfRemarks) && (column.headed_as != kBlank || says(kOfNames));
@@ -55,6 +72,15 @@ MisfitFinder::Kind MisfitFinder::kind_of(std::string_view cell) {
   return RE2::FullMatch(text, kDay) ? kDate : RE2::FullMatch(text, kNumeric) ? kNumber : kText;
 }
 
+bool MisfitFinder::Column::takes_for_number(std::string_view cell) const {
+  static const RE2 kDollars(R"(^(?:USD|US ?\$|\$) ?\d)");
+  static const RE2 kMeasure(R"(^-?\d)");
+  const re2::StringPiece text(cell.data(), cell.size());
+  return headed_as == kNumber && follows_name &&
+         (RE2::PartialMatch(text, kDollars) ||
+          (is_of_measures && RE2::PartialMatch(text, kMeasure)));
+}
+
 void MisfitFinder::look_at(const Record& record) {
   if (columns_.empty()) return;
   const size_t named = layout_.headings.size();
@@ -63,7 +89,12 @@ void MisfitFinder::look_at(const Record& record) {
   Shape shape(std::min(record.cells.size(), columns_.size() + 1));
   for (size_t index = 0; index < shape.size(); ++index) shape[index] = kind_of(record.cells[index]);
   for (size_t index = 0; index < columns_.size(); ++index) {
-    ++columns_[index].rows[index < shape.size() ? shape[index] : kBlank];
+    Column& column = columns_[index];
+    if (index < shape.size() && shape[index] == kText &&
+        column.takes_for_number(record.cells[index])) {
+      shape[index] = kNumber;
+    }
+    ++column.rows[index < shape.size() ? shape[index] : kBlank];
   }
   rows_of_[std::move(shape)].push_back(record.row);
 }

@@ -185,10 +185,10 @@ void find_summary(std::span<const Summand> rows, std::vector<bool>& are_totals) 
 
 // One "Total 4417" may be an invoice. Several that close a file of other references are totals by
 // customer, though they need not add up to anything.
-void find_closing_totals(std::span<const Summand> rows, std::vector<bool>& are_totals) {
-  static const RE2 kNumbered(R"((?:sub-?)?total:? \d+)");
-  const auto is_numbered = [](const Summand& row) {
-    return RE2::FullMatch(fold(row.reference), kNumbered);
+void find_closing_totals(std::span<const Summand> rows, const RE2& label,
+                         std::vector<bool>& are_totals) {
+  const auto is_numbered = [&](const Summand& row) {
+    return RE2::FullMatch(fold(row.reference), label);
   };
   std::vector<size_t> closing;
   size_t end = rows.size();
@@ -300,9 +300,14 @@ std::vector<bool> find_totals(std::span<const Summand> rows) {
     is_first &= !row.operation;
   }
   find_summary(rows, are_totals);
-  find_closing_totals(rows, are_totals);
+  static const RE2 kTotal(R"((?:sub-?)?total:? \d+)");
+  static const RE2 kSum(R"((?:(?:sub-?)?totals|sum|(?:zwischen|gesamt)?summe):? \d+)");
+  find_closing_totals(rows, kTotal, are_totals);
   find_sums(rows, true, are_totals);
   find_sums(rows, false, are_totals);
+  // Only now is a last row such as "Net" known for a total, and so the rows above it as closing.
+  find_closing_totals(rows, kTotal, are_totals);
+  find_closing_totals(rows, kSum, are_totals);
   return are_totals;
 }
 

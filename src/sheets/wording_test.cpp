@@ -172,6 +172,28 @@ TEST(Wording, SeveralTotalsThatCloseAFileNeedNotAddUp) {
   EXPECT_EQ(code_of(rows + "Total 1001,draw,7\nTotal 1002,draw,9\nD-104,draw,5"), "accepted");
 }
 
+TEST(Wording, ClosingTotalsAreKnownByOtherWordsAndAboveTheirOwnSum) {
+  const std::string rows =
+      "ref,type,amount\nD-100,draw,100.10\nD-101,draw,250.25\nD-102,draw,333.33\nD-103,draw,41\n";
+  for (const std::string_view word : {"Total", "Totals", "Sum", "Summe"}) {
+    const std::string file = fmt::format("{0}{1} 1001,draw,433.43\n{1} 1002,draw,290", rows, word);
+    EXPECT_EQ(code_of(file), "bad_rows") << word;
+    EXPECT_EQ(read(file, {.different_rows = {{6, 7}}}).size(), 6) << word;
+    EXPECT_THAT(failure(file + "\nNet,draw,723.43").bad_rows,
+                ElementsAre(is_bad(6, "total"), is_bad(7, "total"), is_bad(8, "total")))
+        << word;
+  }
+  EXPECT_EQ(code_of(rows + "Sum 7,draw,9\nD-104,draw,5\nTotal 1001,draw,433\nTotal 1002,draw,290"),
+            "bad_rows");
+}
+
+TEST(Wording, ALoneClosingTotalThatAddsUpToNothingIsRefused) {
+  const std::string code = code_of(
+      "ref,type,amount\nD-100,draw,100.10\nD-101,draw,250.25\nD-102,draw,333.33\nD-103,draw,41\n"
+      "Total 17001,draw,433.43");
+  testing::expect_known_bug("SHEET-24", [&] { EXPECT_EQ(code, "bad_rows"); });
+}
+
 TEST(Wording, ACustomersBalanceThatAddsUpToNothingIsRefused) {
   const std::string code = code_of(
       "ref,type,amount\nD-100,draw,100.10\nD-101,draw,250.25\nD-102,draw,333.33\nD-103,draw,41\n"
@@ -213,6 +235,69 @@ TEST(Wording, WordsUnderAHeadingThatOnlyMentionsMoneyAreNoShift) {
         "accepted")
         << heading;
   }
+}
+
+// Every row has an unquoted comma and no fee, so only the heading shows that its cells have moved.
+std::string verdict_on_shift_under(std::string_view heading) {
+  ReadOptions stated;
+  stated.mapping.amount_column = "Amount";
+  return code_of(fmt::format("Reference,Operation,Customer,{},Amount,Fee\n"
+                             "A-1,draw,Birch, Inc,800.00,700.00\n"
+                             "A-2,draw,Birch, Inc,600.00,500.00",
+                             heading),
+                 stated);
+}
+
+std::string sound_file_with(std::string_view heading, std::string_view cell) {
+  return fmt::format(
+      "Reference,Operation,Customer,{0},Amount,Fee\n"
+      "A-1,draw,Birch,{1},700.00,5.00\nA-2,draw,Acme,{1},500.00,4.00",
+      heading, cell);
+}
+
+TEST(Wording, AWordBeforeThatOfMoneyHidesNoShift) {
+  for (const std::string_view heading :
+       {"Account Balance", "Approved Amount", "Book Balance", "Group Total", "Price List Total",
+        "Total Account Balance (USD)", "Price per Volume", "Total Approved", "Subtotal",
+        "Net Value", "Total Qty", "Total Discount", "Balance Aging"}) {
+    EXPECT_EQ(verdict_on_shift_under(heading), "bad_rows") << heading;
+  }
+}
+
+TEST(Wording, ACellThatSuitsItsHeadingIsNoShift) {
+  for (const auto& [heading, cell] : {std::pair{"Total Qty", "500 kg"},
+                                      {"Total Packages", "12 cartons"},
+                                      {"Total Discount", "2%"},
+                                      {"Advance % of Invoice Value", "80%"},
+                                      {"Invoice Value", "US$ 800.00"},
+                                      {"Unit Price", "$4.50 each"},
+                                      {"Price UOM", "kg"},
+                                      {"Price Incoterms", "FOB"},
+                                      {"Terms of Price", "FOB"},
+                                      {"Reason for Price Change", "Freight"}}) {
+    EXPECT_EQ(code_of(sound_file_with(heading, cell)), "accepted") << heading;
+  }
+}
+
+TEST(Wording, TheEndOfADescriptionIsNotTakenForAMeasure) {
+  EXPECT_EQ(code_of("Reference,Operation,Goods,Total Qty,Amount,Fee\n"
+                    "A-1,draw,Bolts, 12 cartons,80,70.00\nA-2,draw,Nuts, 4 cartons,60,50.00"),
+            "bad_rows");
+}
+
+TEST(Wording, ASoundRowThatSeemsShiftedIsToldAWayOut) {
+  EXPECT_THAT(failure(sound_file_with("Invoice Total", "see contract")).bad_rows,
+              ElementsAre(is_bad(2, "delete the unused columns"), is_bad(3, "")));
+}
+
+TEST(Wording, AShiftIsRefusedUnderAHeadingWithNoWordOfMoney) {
+  const std::string code = verdict_on_shift_under("Outstanding");
+  testing::expect_known_bug("SHEET-28", [&] { EXPECT_EQ(code, "bad_rows"); });
+}
+
+TEST(Wording, WordsUnderAnUnknownHeadingThatMentionsMoneyAreNoShift) {
+  const std::string code = code_of(sound_file_with("Price Zone", "East"));
+  testing::expect_known_bug("SHEET-28", [&] { EXPECT_EQ(code, "accepted"); });
 }
 
 TEST(Wording, APriceWithItsUnitIsNoShift) {
