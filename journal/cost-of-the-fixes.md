@@ -33,6 +33,15 @@ The second sync adds about a millisecond to a commit. The 0.4 s near a limit is 
 | The p99 from submission to commit, in ms | 185, 121, 155 | 294, 249, 230 |
 | CPU seconds | 1,139, 1,103, 1,129 | 1,351, 1,339, 1,421 |
 
+It was run once more at a019cf7, which has all but the last small fixes. Every answer was right. The host was busy at first, so only the third pair's waits can be compared.
+
+| `roomy` | 59d64fe | a019cf7 |
+| --- | --- | --- |
+| The p99 wait, in seconds | 1.809, 1.850, 1.229 | 1.944, 1.396, 1.282 |
+| The p99 from submission to commit, in ms | 409, 406, 89 | 495, 236, 181 |
+| CPU seconds | 1,162, 1,149, 1,092 | 1,474, 1,362, 1,295 |
+| Seconds that the cores waited for the host | 98, 56, 1 | 247, 15, 4 |
+
 ## The first try, in which the new code failed
 
 Release 0.3 (59d64fe) and 8181588 were built with `scripts/build` on an otherwise idle virtual machine of 32 cores. They ran in turn, three times each with no warm-up, and each run was allowed 130 s for both commands.
