@@ -64,6 +64,8 @@ std::optional<Mark> mark_in(const notes::SpendingKey& key, const ledger::Salt& s
   return check == check_of(key, nonce, mark) ? std::optional(mark) : std::nullopt;
 }
 
+StoreId random_store_id() { return 1 + crypto::random_below(UINT32_MAX); }
+
 }  // namespace
 
 Result<> Marks::open(Host& host) {
@@ -95,6 +97,14 @@ Result<> Marks::want(Storage& storage) {
   return storage.apply_and_sync({.tables = {{kTable, {{kOnlyRow, encode(*saved)}}}}});
 }
 
+Result<> Marks::name_new_store(Storage& storage) {
+  const auto row = storage.get(kTable, kOnlyRow);
+  PLEDGER_TRY(row);
+  if (*row) return {};
+  const Saved saved{.store = random_store_id()};
+  return storage.apply_and_sync({.tables = {{kTable, {{kOnlyRow, encode(saved)}}}}});
+}
+
 void Marks::want_for_held(const RecordsByTicket& held) {
   if (held.empty() || held.rbegin()->first <= last_held_) return;
   last_held_ = held.rbegin()->first;
@@ -110,7 +120,7 @@ void Marks::when_recorded(Duration patience, Callback<bool> done) {
 }
 
 void Marks::become_another_store() {
-  saved_.store = 1 + crypto::random_below(UINT32_MAX);
+  saved_.store = random_store_id();
   save();
 }
 

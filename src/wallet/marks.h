@@ -36,6 +36,8 @@ class Marks final : public Contract {
   void want();
   // The same, in the storage of a wallet that is not running.
   static Result<> want(Storage& storage);
+  // Gives a new store its id before it first runs, so that an image of it knows its own marks.
+  static Result<> name_new_store(Storage& storage);
   // Has a mark made for the requests that await approval, if one is new since the last call. Nobody
   // waits for that mark, and a restart forgets it.
   void want_for_held(const RecordsByTicket& held);
@@ -64,7 +66,7 @@ class Marks final : public Contract {
   // Marks are numbered as they are drafted, which is only after catching up. So a store that was
   // put back meets the marks that it lost before it can use their numbers again.
   struct Saved {
-    StoreId store = 0;  // Zero until the wallet first runs.
+    StoreId store = 0;  // Zero if an earlier release made the store, until it runs.
     uint32_t drafted = 0;
     uint32_t wanted = 0;  // This mark, or any later one, covers all that was asked for.
     uint32_t recorded = 0;

@@ -1,12 +1,15 @@
 """What a wallet takes for a restore once it has met a second copy of itself."""
 
 import shutil
+import tomllib
 import unittest
 from contextlib import closing
 
 from bank_clerks import BANK, Clerk, second_copy
 from described import Client
-from local_cluster import LocalCluster, eventually
+from known_bug import known_bug
+from local_cluster import LocalCluster, eventually, is_ready
+from promises.program import configure
 
 ONLY_THE_BANK = ("--only", f"wallets/{BANK}")
 
@@ -62,6 +65,21 @@ class SecondCopyTest(unittest.TestCase):
     def test_such_an_image_is_noticed_after_a_copy_has_gone_too(self) -> None:
         self.meet_a_copy_and_stop(waits_for_the_disk=True)
         self.assertEqual(self.code_of_a_draw_that_an_image_lacks(), "not_signed_in")
+
+    def test_a_copy_beside_which_the_first_sent_nothing_is_not_restored_by_a_stop(self) -> None:
+        with second_copy(self.cluster) as (other, _):
+            other("enterRequest", draw("OTHER"), wait=60)
+            eventually(lambda: not self.code_of("OTHER"), "the other copy's draw")
+        self.ann("enterRequest", draw("FIRST"), wait=60)
+        folder = other.login_file.parent
+        address = tomllib.loads((folder / "wallet.toml").read_text())["listen"]
+        relay = tomllib.loads((self.cluster.folder / "cluster.toml").read_text())["relays"][0]
+        configure(folder / "wallet.toml", relays=[relay])
+        with self.cluster.wallet_run_by_hand(folder):
+            eventually(lambda: is_ready(address, folder), "the second copy")
+            code = other.refusal("showSession")["code"]
+        with known_bug("OPS-58"):
+            self.assertIsNone(code)
 
 
 if __name__ == "__main__":

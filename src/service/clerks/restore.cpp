@@ -22,7 +22,7 @@ Result<> Restore::load() {
   }
   if (provenance_.stage == put_back) end_credentials();
   advance_generation();
-  marks_.observe({.on_lost = [this] { on_put_back("a mark of this wallet"); },
+  marks_.observe({.on_lost = [this] { on_forgotten("a mark of this wallet"); },
                   .on_foreign = std::bind_front(&Restore::on_others_mark, this)});
   return {};
 }
@@ -45,6 +45,13 @@ void Restore::on_others_mark(bool was_met) {
   spdlog::warn("the ledger shows a store of this party that this one has never met");
   suspend_clerks();
   advance_generation();
+}
+
+// This store has run since its image was taken, so credentials that were new then may have been
+// ended. Those of `reset-admin --restored` are safe, since that gives the store another id.
+void Restore::on_forgotten(std::string_view sign) {
+  provenance_.has_new_administrator = false;
+  on_put_back(sign);
 }
 
 // A group's leader that was replaced without knowing it lacks what its successor made. It can save

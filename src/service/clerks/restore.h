@@ -23,7 +23,7 @@ class Restore {
   // The ledger holds a request or a mark under the party's key that another store made.
   void on_other_store();
   // It holds a request that this store made, and has forgotten.
-  void on_forgotten_request() { on_put_back("a request of this wallet"); }
+  void on_forgotten_request() { on_forgotten("a request of this wallet"); }
   void on_caught_up();
   // Call it in the task that changes a clerk or the policy.
   void on_change_of_access();
@@ -39,6 +39,7 @@ class Restore {
 
  private:
   void on_others_mark(bool was_met);
+  void on_forgotten(std::string_view sign);
   void on_put_back(std::string_view sign);
   void end_credentials();
   void suspend_clerks();

@@ -39,6 +39,7 @@ Result<> make_administrator(const fs::path& folder, const Config& config, const 
       (after_restore == AfterRestore::if_store_is_empty && !*has_clerks)) {
     provenance->note_put_back();
   }
+  if (!*has_clerks) PLEDGER_TRY(wallet::Marks::name_new_store(**storage));
   // A new wallet has no earlier credentials, and confirming a restore makes a mark of its own.
   if (*has_clerks && provenance->stage == Provenance::Stage::current) {
     PLEDGER_TRY(wallet::Marks::want(**storage));

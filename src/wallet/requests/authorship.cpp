@@ -83,8 +83,12 @@ Origin origin_of(const notes::SpendingKey& key, StoreId store, const ledger::Sal
   const bool names_this_store = maker.store == shortened(store);
   if (std::ranges::count(entries, nullptr) > 0)
     return {Authorship::unclear, root, names_this_store};
-  if (digest == digest_of(key, nonce, entries)) return {Authorship::own, root};
-  return {Authorship::anothers, root, names_this_store};
+  if (digest != digest_of(key, nonce, entries)) {
+    return {Authorship::anothers, root, names_this_store};
+  }
+  // A store sends nothing that awaits approval, so this one has forgotten a clerk's decision.
+  const auto is_held = [](const RecordView& entry) { return entry->state().is_held; };
+  return {Authorship::own, root, names_this_store && std::ranges::any_of(entries, is_held)};
 }
 
 }  // namespace pledger::wallet

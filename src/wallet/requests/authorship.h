@@ -24,8 +24,8 @@ struct Origin {
   Authorship authorship{};
   // The seal whose root it names. If the salt does not say, the oldest that it can have named.
   ledger::SealNumber root = 0;
-  // This very store made it, from entries that it no longer has. Entries are durable before they
-  // are sent, so no crash or takeover leads to that.
+  // This very store made it, from entries that it no longer has, or that still await approval.
+  // Entries and decisions are durable before they are sent, so no crash or takeover leads to that.
   bool is_forgotten = false;
 };
 
