@@ -51,6 +51,7 @@ class Call {
   const net::HttpRequest request;
   std::string parameter;  // What stood for the route's {placeholder}.
   Clerk clerk;            // As of the call's arrival. Nameless on a route that is open to anyone.
+  uint64_t audit_entries_at_arrival = 0;
 
  private:
   std::unique_ptr<Channel> channel_;

@@ -152,6 +152,13 @@ void Context::reply_to_change_of_access(Call::Ptr call, std::string action, nloh
       });
 }
 
+Result<> check_not_removed(const Context& context, const Call& call) {
+  if (context.audit_trail.was_removed_after_entry(call.clerk.name, call.audit_entries_at_arrival)) {
+    return fail("not_signed_in", "an administrator removed your access while this call waited");
+  }
+  return {};
+}
+
 Result<wallet::SharedSeal> current_seal(const Context& context) {
   if (context.wallet.ready()) return context.wallet.follower().head();
   return fail(why_behind(context));

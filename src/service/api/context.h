@@ -106,6 +106,10 @@ struct Context {
   Lifetime lifetime;
 };
 
+// Fails with `not_signed_in` if the call's clerk has been removed since it arrived. Another may
+// have the name by now, and whatever is entered under it from then on would pass for theirs.
+Result<> check_not_removed(const Context& context, const Call& call);
+
 // The newest seal. Fails with `catching_up` until the wallet is ready.
 Result<wallet::SharedSeal> current_seal(const Context& context);
 

@@ -31,7 +31,7 @@ json for_caller(const Context& context, const Call& call, std::span<const Histor
                              entry.position};
     json added;
     for (const auto& plugin : context.plugins.all()) {
-      plugin->add_for_caller(context, call.clerk, state, added);
+      plugin->add_for_caller(context, call, state, added);
     }
     if (!added.is_null()) all[std::to_string(entry.sequence)] = std::move(added);
   }

@@ -99,13 +99,14 @@ Error held_by_another_operation(const Context& context, const RequestState& hold
 nlohmann::json view_for(const Context& context, const Call& call, const RequestState& state) {
   nlohmann::json view = context.views().state(state);
   for (const auto& plugin : context.plugins.all()) {
-    plugin->add_for_caller(context, call.clerk, state, view);
+    plugin->add_for_caller(context, call, state, view);
   }
   return view;
 }
 
 Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,
                         bool try_again, Duration patience, Callback<const wallet::Answer&> done) {
+  PLEDGER_TRY(check_not_removed(context, call));
   const std::string& clerk = call.clerk.name;
   const auto known = context.approvals.find(name_of(request));
   PLEDGER_TRY(known);

@@ -58,7 +58,7 @@ class Plugin {
                            nlohmann::json& /*view*/) const {}
   // Adds what a request means for the clerk who asks. Events and statements are the same for every
   // clerk, and so have none of it.
-  virtual void add_for_caller(const Context& /*context*/, const Clerk& /*caller*/,
+  virtual void add_for_caller(const Context& /*context*/, const Call& /*call*/,
                               const wallet::RequestState& /*state*/,
                               nlohmann::json& /*view*/) const {}
   // Whether `add_for_caller` must tell the request's own clerk from a namesake.

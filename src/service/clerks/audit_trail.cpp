@@ -36,6 +36,9 @@ void AuditTrail::add(std::string clerk, std::string action) {
   Entry entry{++count_, loop_.unix_time_ms(), std::move(clerk), std::move(action)};
   store_.put(kEntriesTable, wallet::ordered_key(entry.number), encode(entry));
   store_.put(kCountTable, kOnlyRow, encode(entry.number));
+  if (entry.action.starts_with(kRemoved)) {
+    last_removal_numbers_[entry.action.substr(kRemoved.size())] = entry.number;
+  }
   if (entry.unix_time_ms <= last_dated_ms_) {
     entry.unix_time_ms = last_dated_ms_ + 1;
     store_.put(kRedatedTable, wallet::ordered_key(entry.number), encode(entry));
@@ -69,6 +72,11 @@ void AuditTrail::note(const Entry& entry) {
 bool AuditTrail::was_removed_since(std::string_view name, uint64_t unix_time_ms) const {
   const auto found = last_removed_ms_.find(name);
   return found != last_removed_ms_.end() && found->second >= unix_time_ms;
+}
+
+bool AuditTrail::was_removed_after_entry(std::string_view name, uint64_t number) const {
+  const auto found = last_removal_numbers_.find(name);
+  return found != last_removal_numbers_.end() && found->second > number;
 }
 
 Result<> AuditTrail::add(wallet::Storage& storage, std::string action) {

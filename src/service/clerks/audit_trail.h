@@ -43,6 +43,9 @@ class AuditTrail {
   uint64_t date_entry_by(std::string_view name);
   // Whether the clerk who had this name at that time has been removed. Another may have it now.
   bool was_removed_since(std::string_view name, uint64_t unix_time_ms) const;
+  // The same, for the moment at which `count` gave this number. No clock has a part in it.
+  bool was_removed_after_entry(std::string_view name, uint64_t number) const;
+  uint64_t count() const { return count_; }
   // Whether a restore has been confirmed since that time. It may have lost the removal of any
   // clerk.
   bool was_restored_since(uint64_t unix_time_ms) const { return last_restored_ms_ > unix_time_ms; }
@@ -54,6 +57,7 @@ class AuditTrail {
   wallet::Store& store_;
   uint64_t count_ = 0;
   std::map<std::string, uint64_t, std::less<>> last_removed_ms_;
+  std::map<std::string, uint64_t, std::less<>> last_removal_numbers_;  // Only those since `load`.
   uint64_t last_restored_ms_ = 0;
   uint64_t last_dated_ms_ = 0;
 };

@@ -35,8 +35,7 @@ json with_counts(const Context& context, json view, const ImportAftermath::Count
                  const Call& call) {
   size_t by_others = 0;
   for (const auto& [entry, count] : counts.acceptances) {
-    if (who_wires(context, call.clerk.name, entry.first, entry.second) != Wirer::you)
-      by_others += count;
+    if (who_wires(context, call, entry.first, entry.second) != Wirer::you) by_others += count;
   }
   const auto add = [&view](std::string_view name, int64_t change) {
     view[name] = std::max<int64_t>(0, view[name].get<int64_t>() + change);

@@ -69,14 +69,14 @@ bool is_anothers_acceptance(const Context& context, const Call& call, const shee
                             const RequestState& state) {
   return row.request.operation == pool::Operation::accept &&
          ending_of(row.request, state) == Ending::committed &&
-         who_wires(context, call.clerk.name, state.clerk, state.entered_ms) != Wirer::you;
+         who_wires(context, call, state.clerk, state.entered_ms) != Wirer::you;
 }
 
 json result_of(const Context& context, const Call& call, const sheets::Row& row,
                const MaybeState& state) {
   json view = row_json(context, row, state, "pending");
   if (!state || !is_anothers_acceptance(context, call, row, *state)) return view;
-  add_wiring(context, call.clerk.name, *state, view);
+  add_wiring(context, call, *state, view);
   view["reason"] = {{"code", "accepted_by_another"}, {"message", view["wire"]["message"]}};
   return view;
 }
@@ -254,6 +254,7 @@ struct RetriedRows {
           context, call, under_way ? under_way : imports_of(context).retry_of(import.id));
     const Result<Source> source = source_of(context, import);
     PLEDGER_TRY(source);
+    PLEDGER_TRY(check_not_removed(context, *call));
     Import retry{
         {}, import.name, call->clerk.name, context.audit_trail.date_entry_by(call->clerk.name)};
     retry.is_retry = true;

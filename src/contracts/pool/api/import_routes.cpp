@@ -252,6 +252,7 @@ Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
 
 Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
   sheets::Sheet& sheet = upload.sheet;
+  PLEDGER_TRY(check_not_removed(context, *call));
   PLEDGER_TRY(check_encoding_is_sure(sheet));
   PLEDGER_TRY(imports_of(context).tables().remember(std::move(sheet.layout)));
   const uint64_t entered_ms = context.audit_trail.date_entry_by(call->clerk.name);

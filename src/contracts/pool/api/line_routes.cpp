@@ -211,6 +211,7 @@ Result<> enter_after(Context& context, const Call::Ptr& call, const DrawAndPay& 
 
 Result<> enter_in_turn(Context& context, const Call::Ptr& call, DrawAndPay asked,
                        bool has_caught_up) {
+  PLEDGER_TRY(check_not_removed(context, *call));  // Before the last attempt is ended.
   const auto draw = context.approvals.find(name_of(asked.draw));
   const auto pay = context.approvals.find(name_of(asked.pay));
   PLEDGER_TRY(draw);

@@ -116,9 +116,9 @@ bool PoolPlugin::leaves_its_clerk_a_duty(wallet::Operation operation) const {
   return operation == to_wallet(pool::Operation::accept);
 }
 
-void PoolPlugin::add_for_caller(const Context& context, const Clerk& caller,
-                                const RequestState& state, nlohmann::json& view) const {
-  add_wiring(context, caller.name, state, view);
+void PoolPlugin::add_for_caller(const Context& context, const Call& call, const RequestState& state,
+                                nlohmann::json& view) const {
+  add_wiring(context, call, state, view);
   // An entry of history cannot have it, since that must read the same on a copy of the wallet.
   if (state.outcome != wallet::Outcome::committed && !view.contains("pair"))
     add_pair(context.wallet, state, view);

@@ -27,7 +27,7 @@ class PoolPlugin final : public Plugin {
                    nlohmann::json& view) const override;
   void add_present(const wallet::Wallet& wallet, const RequestState& state,
                    nlohmann::json& view) const override;
-  void add_for_caller(const Context& context, const Clerk& caller, const RequestState& state,
+  void add_for_caller(const Context& context, const Call& call, const RequestState& state,
                       nlohmann::json& view) const override;
   bool leaves_its_clerk_a_duty(wallet::Operation operation) const override;
   void on_hold_ended(const wallet::RequestState& state) override;

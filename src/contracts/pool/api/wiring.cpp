@@ -16,7 +16,8 @@ std::string how_to_wire(const Context& context, const wallet::Request& acceptanc
   return order + " If this pays back what you owe that bank, send no other wire for that.";
 }
 
-std::string instruction(const Context& context, Wirer wirer, const RequestState& state) {
+std::string instruction(const Context& context, const Call& call, Wirer wirer,
+                        const RequestState& state) {
   if (wirer == Wirer::you) return how_to_wire(context, state.request);
   if (wirer == Wirer::unknown && state.clerk != wallet::kUnknownClerk) {
     return fmt::format(
@@ -33,6 +34,9 @@ std::string instruction(const Context& context, Wirer wirer, const RequestState&
         "Do not wire it. A clerk called {} accepted it and has since been removed, so ask an "
         "administrator whether it was wired.",
         state.clerk);
+  }
+  if (state.clerk == call.clerk.name) {
+    return "Do not wire it. You have been removed, and another clerk of your name accepted it.";
   }
   return fmt::format("Do not wire it. {} accepted it first, and wires it.",
                      state.clerk.empty() ? "A clerk of another copy of the wallet" : state.clerk);
@@ -51,14 +55,14 @@ Result<RequestState> with_time_of_entry(const Context& context, RequestState sta
 
 }  // namespace
 
-Wirer who_wires(const Context& context, std::string_view caller, std::string_view clerk,
+Wirer who_wires(const Context& context, const Call& call, std::string_view clerk,
                 uint64_t entered_ms) {
   if (clerk == wallet::kUnknownClerk) return Wirer::unknown;
   if (clerk.empty() || context.audit_trail.was_removed_since(clerk, entered_ms)) {
     return Wirer::another;
   }
   if (may_have_changed_hands(context, clerk, entered_ms)) return Wirer::unknown;
-  return clerk == caller ? Wirer::you : Wirer::another;
+  return clerk == call.clerk.name && check_not_removed(context, call) ? Wirer::you : Wirer::another;
 }
 
 bool may_have_changed_hands(const Context& context, std::string_view clerk, uint64_t since_ms) {
@@ -66,7 +70,7 @@ bool may_have_changed_hands(const Context& context, std::string_view clerk, uint
          context.audit_trail.was_restored_since(since_ms) || context.restore.is_unconfirmed();
 }
 
-void add_wiring(const Context& context, std::string_view caller, const RequestState& shown,
+void add_wiring(const Context& context, const Call& call, const RequestState& shown,
                 nlohmann::json& view) {
   if (shown.request.operation != to_wallet(pool::Operation::accept)) return;
   constexpr std::array kNames{"you", "another", "unknown", "nobody"};
@@ -74,10 +78,10 @@ void add_wiring(const Context& context, std::string_view caller, const RequestSt
   unreadable.clerk = wallet::kUnknownClerk;
   const RequestState state = with_time_of_entry(context, shown).value_or(unreadable);
   const Wirer wirer = state.outcome == wallet::Outcome::committed
-                          ? who_wires(context, caller, state.clerk, state.entered_ms)
+                          ? who_wires(context, call, state.clerk, state.entered_ms)
                           : Wirer::nobody;
   view["wire"] = {{"by", kNames.at(static_cast<size_t>(wirer))},
-                  {"message", instruction(context, wirer, state)}};
+                  {"message", instruction(context, call, wirer, state)}};
 }
 
 }  // namespace pledger::service

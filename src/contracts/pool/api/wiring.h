@@ -8,15 +8,15 @@ namespace pledger::service {
 
 enum class Wirer : uint8_t { you, another, unknown, nobody };
 
-// For a committed acceptance that `clerk` entered at that time, as `caller` sees it.
-Wirer who_wires(const Context& context, std::string_view caller, std::string_view clerk,
+// For a committed acceptance that `clerk` entered at that time, as the caller sees it.
+Wirer who_wires(const Context& context, const Call& call, std::string_view clerk,
                 uint64_t entered_ms);
 
 // Whether another person may now have the name that a clerk had at that time.
 bool may_have_changed_hands(const Context& context, std::string_view clerk, uint64_t since_ms);
 
 // Adds `wire` to the view of an acceptance, and leaves any other request's as it is.
-void add_wiring(const Context& context, std::string_view caller, const RequestState& shown,
+void add_wiring(const Context& context, const Call& call, const RequestState& shown,
                 nlohmann::json& view);
 
 }  // namespace pledger::service

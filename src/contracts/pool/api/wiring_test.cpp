@@ -184,5 +184,95 @@ TEST_P(WiringByAWrongClock, AClerkWiresThoughARestoreWasConfirmedWhileItWasAhead
 
 INSTANTIATE_TEST_SUITE_P(InAFile, WiringByAWrongClock, ::testing::Bool());
 
+// A clerk called ann is removed, and another gets her name, while a call of hers is open.
+class RemovedDuringACall : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    bank.ledger.commit(consortium::kMill, {pool::Operation::pay, "P", {5}, consortium::kAlder});
+    bank.loop.run_for(2s);
+    const json payment = bank.call("viewer", "GET /v1/payments").json().at("payments").at(0);
+    id = payment.at("id");
+    acceptance_row = id + ",accept,0.05," + std::string(payment.at("from")) + "\n";
+    leaver = hire();
+  }
+  std::string hire() {
+    bank.call("administrator", "POST /v1/clerks", {{"name", "ann"}, {"roles", {"enter"}}});
+    return bank.call("administrator", "POST /v1/clerks/ann/token").json().at("token");
+  }
+  // The removal is in force at once, before the loop has run.
+  void fire() { bank.begin(TestService::request_by("administrator", "DELETE /v1/clerks/ann")); }
+  void expect_refusal_after_removal(std::string_view line, std::string_view body) {
+    const auto open = bank.begin(TestService::request_by(leaver, line, body));
+    ASSERT_EQ(open->status, 0U) << open->text;
+    fire();
+    bank.loop.run_for(10s);
+    EXPECT_EQ(open->status, 401U) << open->text;
+  }
+  json accept_as_namesake(const std::string& namesake) {
+    const json body{{"ids", json::array({id})}};
+    return bank.call(namesake, "POST /v1/payments/accept?wait=30", body).json()["requests"].at(0);
+  }
+  void expect_payment_left_to_namesake() {
+    const json acceptance = accept_as_namesake(hire());
+    EXPECT_EQ(acceptance["repeat"], false);
+    EXPECT_EQ(acceptance["wire"]["by"], "you");
+  }
+
+  const std::string headings = "reference,operation,amount,counterparty\n";
+  TestService bank{consortium::kAlder};
+  std::string id;
+  std::string acceptance_row;
+  std::string leaver;
+};
+
+TEST_F(RemovedDuringACall, AnAcceptanceThatWaitedForTheLedgerIsNotEntered) {
+  // The wallet has not read as far as this receipt, so it catches up first.
+  const json body{{"ids", json::array({id})}, {"try_again", true}, {"after_receipt", 1'000'000}};
+  expect_refusal_after_removal("POST /v1/payments/accept?wait=30", body.dump());
+  expect_payment_left_to_namesake();
+}
+
+TEST_F(RemovedDuringACall, AFileThatWasBeingReadIsNotEntered) {
+  expect_refusal_after_removal("POST /v1/imports", headings + acceptance_row);
+  expect_payment_left_to_namesake();
+}
+
+TEST_F(RemovedDuringACall, RowsThatWereBeingChosenAreNotTriedAgain) {
+  std::string sheet = headings;
+  for (int row = 0; row < 600; ++row) sheet += "R-" + std::to_string(row) + ",repay,1.00,\n";
+  const std::string file =
+      bank.send(TestService::request_by(leaver, "POST /v1/imports", sheet)).json().at("id");
+  bank.loop.run_for(30s);
+  expect_refusal_after_removal("POST /v1/imports/" + file + "/retry", "");
+  EXPECT_EQ(bank.call("viewer", "GET /v1/imports").json().at("imports").size(), 1U);
+}
+
+TEST_F(RemovedDuringACall, ASlowDownloadDoesNotShowHerNamesakesAcceptanceAsHers) {
+  std::string sheet = headings;
+  for (int row = 0; row < 9000; ++row) {
+    sheet += "A-REFERENCE-THAT-IS-LONG-" + std::to_string(row) + ",draw,0.01,\n";
+  }
+  bank.set_validators(wallet::FakeNetwork::Health::silent);
+  const std::string file =
+      bank.send(TestService::request_by("enterer", "POST /v1/imports", sheet + acceptance_row))
+          .json()
+          .at("id");
+  const auto download =
+      bank.begin(TestService::request_by(leaver, "GET /v1/imports/" + file + "/result"));
+  download->unread.emplace();
+  fire();
+  const std::string namesake = hire();
+  bank.call(namesake, "POST /v1/payments/accept", {{"ids", json::array({id})}});
+  bank.set_validators(wallet::FakeNetwork::Health::up);
+  bank.loop.run_for(120s);
+  ASSERT_EQ(accept_as_namesake(namesake)["wire"]["by"], "you");
+  ASSERT_FALSE(download->is_whole);
+
+  download->unread.reset();
+  bank.loop.run_for(5s);
+  ASSERT_TRUE(download->is_whole);
+  EXPECT_NE(download->text.find("Do not wire it. You have been removed"), std::string::npos);
+}
+
 }  // namespace
 }  // namespace pledger::service
