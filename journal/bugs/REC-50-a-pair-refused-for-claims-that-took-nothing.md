@@ -12,3 +12,5 @@ Those are the claims behind an unclaimed request of their own lane, and for a fi
 **Cost.** Such a row gets its answer after the later request's, which is about one proof.
 
 **Tests.** `DrawAndPay.ACutAndItsReleaseCountOnceAgainstARow` and `ARowIsNotRefusedForALaterPaymentThatFails` failed before. `ARowIsRefusedOnceALaterPaymentHasTakenItsLine` has the other side. The tester's two cases pass.
+
+**Later.** This wait could be endless, and [REC-55](REC-55-two-files-waited-for-ever.md) narrowed it.

@@ -129,6 +129,7 @@ void Admission::resume_switches() {
 void Admission::take_turn(Ticket ticket) {
   Queued& queued = queued_.at(ticket);
   const LineQueue::Turn turn = turn_of(queues_.at(queued.other), queued.rank);
+  if (turn.is_for_later_claims) behind_later_claims_.insert(queued.other);
   if (turn.must_wait) return;
   if (!turn.refusal) {
     if (stop_gate_.holds_back(*queued.record)) return;
@@ -148,10 +149,7 @@ void Admission::take_turn(Ticket ticket) {
 }
 
 LineQueue::Turn Admission::turn_of(const LineQueue& queue, Rank rank) const {
-  return queue.turn_of(book_, rank, [this](plan::LaneId lane, Rank claim) {
-    return std::ranges::any_of(
-        queues_, [&](const auto& each) { return each.second.has_unclaimed_before(lane, claim); });
-  });
+  return queue.turn_of(book_, rank, [this](Rank claim) { return planner_.is_ending(claim); });
 }
 
 void Admission::set_stage(Ticket ticket, Stage stage) {

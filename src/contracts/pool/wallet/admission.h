@@ -13,7 +13,7 @@
 
 #include "contracts/pool/wallet/line_queue.h"
 #include "contracts/pool/wallet/pairs.h"
-#include "contracts/pool/wallet/plan/job.h"
+#include "contracts/pool/wallet/plan/planner.h"
 #include "contracts/pool/wallet/stop_gate.h"
 
 namespace pledger::pool {
@@ -26,12 +26,13 @@ class Admission {
   using Admit = Callback<const wallet::RecordView&, bool /*is_kept_back*/>;
 
   Admission(wallet::Host& host, const LineBook& book, const EntryOrder& order, Pairs& pairs,
-            StopGate& stop_gate, Admit admit)
+            StopGate& stop_gate, const plan::Planner& planner, Admit admit)
       : host_(host),
         book_(book),
         order_(order),
         pairs_(pairs),
         stop_gate_(stop_gate),
+        planner_(planner),
         admit_(std::move(admit)) {}
 
   // One that `was_sent` before a restart has had its turn.
@@ -39,6 +40,8 @@ class Admission {
   void on_settled(const wallet::RequestRecord& record);
   // The book has changed, so requests that wait may have their turn.
   void on_book_changed() { outdated_ = with_waiting_; }
+  // Call it now and then, since a claim ceases to be ending if its transaction is dropped.
+  void recheck_later_claims() { outdated_.merge(std::exchange(behind_later_claims_, {})); }
   // Lets through or refuses the waiting requests whose turn has come. Call it before planning.
   void advance();
   // Ends an answer that would keep the wallet from returning its payment. It must be in no job.
@@ -92,11 +95,14 @@ class Admission {
   const EntryOrder& order_;
   Pairs& pairs_;
   StopGate& stop_gate_;
+  const plan::Planner& planner_;
   Admit admit_;
   std::map<wallet::Ticket, Queued> queued_;
   std::map<MemberId, LineQueue> queues_;
   std::set<MemberId> with_waiting_;  // Queues that may have a request waiting.
   std::set<MemberId> outdated_;      // Those of them for `advance` to look at.
+  // Those where a request has waited for later claims since `recheck_later_claims`.
+  std::set<MemberId> behind_later_claims_;
   std::set<wallet::Ticket> recalled_;
   bool has_resumed_ = false;
   Lifetime lifetime_;

@@ -365,6 +365,75 @@ TEST_F(DrawAndPay, TwoFilesDoNotWaitForEachOtherAcrossTwoLines) {
   mill.settle();
 }
 
+// Birch borrows from Alder. The later pair has the line, and depends on the grant above it. That
+// follows the cut, which needs the first file's grant, which depends on the first pair.
+TEST_F(DrawAndPay, TwoFilesDoNotWaitForEachOtherThroughAGrantAndACut) {
+  world.ledger.commit(consortium::kAlder, {Operation::grant, "LINE", {10'000}, kBirch});
+  TestParty birch{world, kBirch};
+  rest();
+  ASSERT_EQ(birch.ask(draw("MOST", birch.balances().room.cents - 7'000)).outcome(), committed);
+  const auto enter_pair_in = [&](int file, std::vector<Order> both) {
+    both[1].to = consortium::kAlder;
+    enter_pair(birch, both, file);
+  };
+  enter_pair_in(1, pair("FIRST", 6'000, true));
+  ASSERT_TRUE(birch->enter_file({send(Operation::grant, "G1", 2'000, kMill)}, {}, {}, 1));
+  ASSERT_TRUE(birch->enter_file(
+      {send(Operation::cut, "C", 11'500, kMill), send(Operation::grant, "G2", 4'200, kMill)}, {},
+      {}, 2));
+  enter_pair_in(2, pair("LATER", 4'500));
+  rest();
+  for (const Operation half : {Operation::draw, Operation::pay}) {
+    const wallet::Request request = birch.state_of(half, "FIRST").request;
+    ASSERT_TRUE(birch->approve({&request, 1}, "approver"));
+  }
+  birch.settle();
+}
+
+TEST_F(DrawAndPay, ARowDoesNotWaitForAnApprovalInALaterFile) {
+  enter_rows(pair("FIRST", 6'000, true));
+  Order big = draw("BIG", 78'000);
+  big.needs_approval = true;
+  ASSERT_TRUE(mill->enter_file({big}, {}, {}, 2));
+  enter_pair(mill, pair("LATER", 4'500), 2);
+  rest();
+  approve_both("FIRST");
+  rest();
+  EXPECT_TRUE(outcomes("FIRST").first.has_value());
+  EXPECT_FALSE(outcomes("LATER").first.has_value());
+}
+
+TEST_F(DrawAndPay, ARowIsNotRefusedForAPaymentThatFailsWhateverBecomesOfTheRowAboveIt) {
+  mill.ask(send(Operation::pay, "ALL THE CASH", mill.balances().cash.cents, consortium::kAlder));
+  enter_rows(pair("FITS", 6'000, true));
+  rest();
+  Order held = send(Operation::pay, "HELD", 7'000, consortium::kAlder);
+  held.needs_approval = true;
+  ASSERT_TRUE(mill->enter_file({held, send(Operation::pay, "MISTAKE", 5'000, kBirch)}, {}, {}, 2));
+  approve_both("FITS");
+  rest();
+  EXPECT_EQ(outcome_of(mill.state_of(Operation::pay, "MISTAKE")), no_cash);
+  EXPECT_EQ(outcomes("FITS"), Outcomes(committed, committed));
+}
+
+// The later payment has a place on the line, and no outcome until the draw above it is decided.
+TEST_F(DrawAndPay, ARowIsNotRefusedForAPaymentThatFailsAfterARejectionInItsFile) {
+  mill.ask(send(Operation::pay, "ALL THE CASH", mill.balances().cash.cents, consortium::kAlder));
+  enter_rows(pair("FITS", 6'000, true));
+  Order funds = draw("FUNDS", 5'000);
+  funds.needs_approval = true;
+  ASSERT_TRUE(mill->enter_file({funds, send(Operation::pay, "LATER", 5'000, kBirch)}, {}, {}, 2));
+  rest();
+  approve_both("FITS");
+  rest();
+  const wallet::Request request = funds.request();
+  ASSERT_TRUE(mill->decline({&request, 1}, wallet::Outcome::rejected, "approver"));
+  mill.settle();
+  ASSERT_EQ(outcome_of(mill.state_of(Operation::pay, "LATER")), no_cash);
+  const Outcomes ended = outcomes("FITS");
+  testing::expect_known_bug("REC-56", [&] { EXPECT_EQ(ended, Outcomes(committed, committed)); });
+}
+
 TEST_F(DrawAndPay, AFilesRowsThatAllFitGoTogether) {
   for (int row = 0; row < 200; ++row) enter_rows(pair(std::to_string(row), 50));
   mill.settle();

@@ -73,7 +73,7 @@ Result<> Engine::open(wallet::Host& host) {
   PLEDGER_TRY(pairs_.emplace(host).load());
   PLEDGER_TRY(order_.emplace(host).load());
   PLEDGER_TRY(stop_gate_.emplace(host).load());
-  admission_.emplace(host, *book_, *order_, *pairs_, *stop_gate_,
+  admission_.emplace(host, *book_, *order_, *pairs_, *stop_gate_, planner_,
                      std::bind_front(&Engine::admit, this));
   PLEDGER_TRY(overtakers_.emplace(host.store()).load());
   const auto started = places_.emplace(host.store()).load();
@@ -397,6 +397,7 @@ void Engine::tidy_later() {
   const Duration pause(crypto::random_below(2 * plan::kTidyPause.count()));
   host_->loop().after(pause, lifetime_.guard([this] {
     is_time_to_tidy_ = true;
+    admission_->recheck_later_claims();
     enter_unasked(kMostUnaskedAtOnce / Slicer::kRows);
     host_->wake();
     tidy_later();

@@ -63,7 +63,6 @@ void LineQueue::count(Rank rank, const Item& item, bool is_added) {
   if (has_claimed && item.claim > Amount{}) {
     claims_.count(rank, item.claim, is_added);
     if (operation == release) releases_.count(rank, item.claim, is_added);
-    if (item.stage == Stage::held) held_claims_.count(rank, item.claim, is_added);
   }
   if (!item.is_in_file() && item.stage < Stage::waiting) return;
   if (!item.is_in_file() && item.stage != Stage::going) {
@@ -96,11 +95,6 @@ bool LineQueue::has_later_switch(Operation operation, Rank rank) const {
           std::ranges::any_of(waiting->second.ranks, is_later_opposite));
 }
 
-bool LineQueue::has_unclaimed_before(plan::LaneId lane, Rank rank) const {
-  const auto found = lanes_.find(lane);
-  return found != lanes_.end() && found->second.unclaimed.has_before(rank);
-}
-
 // Draws give way to any claim, and other requests only to earlier claims of their own lane.
 std::vector<Rank> LineQueue::recall_excess(const LineBook& book,
                                            absl::FunctionRef<bool(Rank)> may_recall) {
@@ -119,8 +113,7 @@ std::vector<Rank> LineQueue::recall_excess(const LineBook& book,
   return recalled;
 }
 
-LineQueue::Turn LineQueue::turn_of(const LineBook& book, Rank rank,
-                                   HasUnclaimed has_unclaimed) const {
+LineQueue::Turn LineQueue::turn_of(const LineBook& book, Rank rank, IsEnding is_ending) const {
   const LedgerRequest& request = at(rank).request;
   const CreditLine lent = book.lent_to(*request.to);
   const std::optional<Outcome> refusal = refusal_on_line(book, request);
@@ -130,7 +123,7 @@ LineQueue::Turn LineQueue::turn_of(const LineBook& book, Rank rank,
     return {.must_wait = true};
   }
   return refusal || !claims(request.operation) ? Turn{.refusal = refusal}
-                                               : turn_to_claim(book, rank, has_unclaimed);
+                                               : turn_to_claim(book, rank, is_ending);
 }
 
 // A request must also leave the outcomes of the earlier ones in its lane alone. It need not do so
@@ -171,7 +164,7 @@ LineQueue::Cents LineQueue::claimable(const LineBook& book, MemberId bank) const
 
 // Of payments and releases that do not all fit the line, the bank takes those that come first.
 LineQueue::Turn LineQueue::turn_to_claim(const LineBook& book, Rank rank,
-                                         HasUnclaimed has_unclaimed) const {
+                                         IsEnding is_ending) const {
   const Item& item = at(rank);
   const bool is_draw = item.request.operation == draw;
   const Amount claim = claim_of(book, item.request);
@@ -182,23 +175,17 @@ LineQueue::Turn LineQueue::turn_to_claim(const LineBook& book, Rank rank,
   if (lane.unclaimed.sum > left && lane.unclaimed.has_before(rank)) return {.must_wait = true};
   if (claim.cents <= left) return {};
   if (!item.is_in_file() && !is_draw) return {.must_wait = lane.claimed.has_before(rank)};
-  // The claims in its way may yet fail, so it waits for them wherever they are sure to end.
-  if (claims_.has_before(rank) || claim.cents <= whole - claims_held_up(item, has_unclaimed)) {
-    return {.must_wait = true};
+  if (claims_.has_before(rank)) return {.must_wait = true};
+  // Only later claims are in its way. They may yet fail, so it waits for those that end without it.
+  Cents at_best = left;
+  for (const Rank later : claims_.ranks) {
+    const Item& other = at(later);
+    if (other.stage == Stage::held ? item.is_in_file() : !is_ending(later)) continue;
+    at_best += other.claim.cents;
+    if (claim.cents <= at_best) return {.must_wait = true, .is_for_later_claims = true};
   }
-  // Only later requests are in its way, and they may be waiting for this one.
+  // The others may be waiting for this one.
   return {.refusal = is_draw ? std::optional(Outcome::no_room) : std::nullopt};
-}
-
-// The sum of the claims that may be waiting for another's turn, or for an approval that `item` must
-// not wait for. The planner keeps a lane in order across lines, so that turn may be on another.
-LineQueue::Cents LineQueue::claims_held_up(const Item& item, HasUnclaimed has_unclaimed) const {
-  Cents sum = item.is_in_file() ? held_claims_.sum : 0;
-  for (const auto& [id, lane] : lanes_) {
-    const std::set<Rank>& claimed = lane.claimed.ranks;
-    if (!claimed.empty() && has_unclaimed(id, *claimed.rbegin())) sum += lane.claimed.sum;
-  }
-  return sum;
 }
 
 }  // namespace pledger::pool

@@ -4,8 +4,9 @@
 // order. So a request is kept back here for as long as overtaking another could change what either
 // does to a line. Most pairs cannot, and go together.
 //
-// A request waits only for an earlier one, or for one that is under way and needs no money. So no
-// two wait for each other, and none waits for an approval in a file other than its own.
+// A request waits only for an earlier one, or for one that is under way and needs no money, or for
+// a later claim that is ending without it. So no two wait for each other, and no row waits for an
+// approval in a later file.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -38,12 +39,12 @@ class LineQueue {
   };
   struct Turn {
     bool must_wait = false;
-    std::optional<Outcome> refusal;  // As far as the book shows, which may be behind the ledger.
+    bool is_for_later_claims = false;  // The wait holds only while those are ending.
+    std::optional<Outcome> refusal;    // As far as the book shows, which may be behind the ledger.
   };
 
-  // Whether a lane has a request before this rank that has yet to claim its line, whichever that
-  // is.
-  using HasUnclaimed = absl::FunctionRef<bool(plan::LaneId, Rank)>;
+  // Whether a request that is going needs no other to have its turn, or to be approved.
+  using IsEnding = absl::FunctionRef<bool(Rank)>;
 
   // Adds a request, or replaces it.
   void put(const LineBook& book, Rank rank, Item item);
@@ -57,10 +58,8 @@ class LineQueue {
   // Whether a stop or resumption other than `operation` came after `rank`, and is not held.
   bool has_later_switch(Operation operation, Rank rank) const;
 
-  bool has_unclaimed_before(plan::LaneId lane, Rank rank) const;
-
   // For a request that is waiting.
-  Turn turn_of(const LineBook& book, Rank rank, HasUnclaimed has_unclaimed) const;
+  Turn turn_of(const LineBook& book, Rank rank, IsEnding is_ending) const;
   // While draws are going and the claims exceed the line, this recalls the newest that `may_recall`
   // allows and that would have waited had it come now. It returns those.
   std::vector<Rank> recall_excess(const LineBook& book, absl::FunctionRef<bool(Rank)> may_recall);
@@ -87,8 +86,7 @@ class LineQueue {
   bool follows_another(const CreditLine& lent, Rank rank) const;
   bool depends_on_going(const CreditLine& lent, Rank rank) const;
   Cents claimable(const LineBook& book, MemberId bank) const;
-  Turn turn_to_claim(const LineBook& book, Rank rank, HasUnclaimed has_unclaimed) const;
-  Cents claims_held_up(const Item& item, HasUnclaimed has_unclaimed) const;
+  Turn turn_to_claim(const LineBook& book, Rank rank, IsEnding is_ending) const;
 
   std::map<Rank, Item> items_;
   // These follow from `items_`.
@@ -97,8 +95,7 @@ class LineQueue {
   std::map<Operation, Tally> waiting_singles_;
   std::array<Tally, size_t(last_value(Operation{})) + 1> going_;
   Tally claims_;
-  Tally releases_;     // A part of `claims_`.
-  Tally held_claims_;  // Likewise.
+  Tally releases_;  // A part of `claims_`.
   Cents paying_ = 0;
 };
 

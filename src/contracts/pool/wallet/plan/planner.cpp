@@ -132,6 +132,16 @@ bool Planner::has_job(Ticket ticket) const {
   return found != backlog_.entries().end() && found->second.job;
 }
 
+bool Planner::is_ending(Ticket ticket) const {
+  const auto found = backlog_.entries().find(ticket);
+  if (found == backlog_.entries().end()) return false;
+  const Entry& entry = found->second;
+  if (!entry.job) return entry.is_refused() && entry.is_ready;
+  return std::ranges::all_of(jobs_.at(*entry.job).job.items, [this](const Job::Item& item) {
+    return backlog_.entries().at(item.ticket).is_ready;
+  });
+}
+
 void Planner::unfund(Ticket ticket) {
   if (const auto payment = funded_.extract(ticket)) funds_ += payment.mapped().earmark();
 }

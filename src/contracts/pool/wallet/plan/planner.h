@@ -54,6 +54,9 @@ class Planner {
   // A request that awaited approval is entered again once that is decided.
   void enter(Want want);
   bool has_job(Ticket ticket) const;
+  // Whether, as last judged, the request needs none that is held or kept back to get an outcome. It
+  // is in a job that has no doubtful refusal, or has no job yet and is refused beyond doubt.
+  bool is_ending(Ticket ticket) const;
   // Take a mark, ask a quorum how far the ledger has committed, read that far, and give it back.
   // No refusal is sent before that has been done for it.
   Mark mark();

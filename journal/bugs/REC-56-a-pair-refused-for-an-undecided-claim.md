@@ -1,0 +1,19 @@
+# REC-56: a draw-and-pay is refused for a later claim that has no outcome yet
+
+**Found by** the tester of the record of requests. It is open in part.
+
+**How it showed.** A file's draw-and-pay got `no_room` with its whole line free. A later file had a payment to the same bank that got `no_cash`, below a row that awaited approval.
+Rows that were recalled after a cut were refused in the same way.
+
+**Cause.** Since [REC-52](REC-52-pairs-overshot-a-line-that-had-shrunk.md), a claim counted as held up whenever its lane had an unclaimed row on any line, and a draw does not wait for such a claim.
+
+**Fixed in part.** With [REC-55](REC-55-two-files-waited-for-ever.md), a draw waits if the planner has refused the later claim beyond doubt or has it in a job, whatever else its file holds.
+
+**What is left.** A later claim whose outcome depends on an approval, or which is in no job yet, still gets the draw refused, and may then fail. Nothing is drawn, and the pair can be tried again.
+Release 0.3 refuses a file's row for any later claim. But it recalls no rows, and its single draws wait for more claims than they do now.
+
+**Tried.** Waiting for such claims is what made two files wait for ever. The case of the expected failure waited for the other file's approver until REC-55 was fixed, and then committed.
+
+**The whole fix** would recall the later unsent claims in favour of the earlier draw, so that it neither waits nor is refused. That changes which request gets a line, and needs long random testing.
+
+**Tests.** `DrawAndPay.ARowIsNotRefusedForAPaymentThatFailsWhateverBecomesOfTheRowAboveIt` failed before. `ARowIsNotRefusedForAPaymentThatFailsAfterARejectionInItsFile` is expected to fail.
