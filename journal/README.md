@@ -331,6 +331,8 @@ The file of a bug that is fixed in part says what is left.
 | [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed in part |
 | [REC-53: a payment's id must be typed as it is, and a command may call its own entry a repeat](bugs/REC-53-two-answers-that-are-kept.md) | Kept by design |
 | [REC-54: a call that waited across its clerk's removal was dated after it](bugs/REC-54-a-call-that-outlived-its-clerk.md) | Fixed |
+| [REC-55: two files waited for each other for ever](bugs/REC-55-two-files-waited-for-ever.md) | Fixed |
+| [REC-56: a draw-and-pay is refused for a later claim that has no outcome yet](bugs/REC-56-a-pair-refused-for-an-undecided-claim.md) | Fixed in part |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |
