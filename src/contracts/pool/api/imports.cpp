@@ -262,17 +262,16 @@ Result<> Imports::feed(Open& open) {
   // The halves of a draw-and-pay go to the desk together, so a slice never ends between them.
   const bool is_last = first + rows->size() == open.import.rows();
   if (!is_last && rows->back().request.operation == pool::Operation::draw) rows->pop_back();
+  const Result<size_t> free_rows = count_free_rows(open, *rows);
+  PLEDGER_TRY(free_rows);
+  if (*free_rows == 0) {
+    feed_later(id, kBehindAnother);
+    return {};
+  }
+  rows->resize(*free_rows);
   const size_t end = first + rows->size();
-  if (unanswered == 0) open.file = 0;
-  PLEDGER_TRY(find_file(open, *rows));
   if (open.entered < end) {
-    const Result<bool> must_wait = is_behind_another(open, *rows);
-    PLEDGER_TRY(must_wait);
-    if (*must_wait) {
-      feed_later(id, kBehindAnother);
-      return {};
-    }
-    PLEDGER_TRY(enter(open, open.entered, std::span(*rows).subspan(open.entered - first)));
+    PLEDGER_TRY(enter(open.import, open.entered, std::span(*rows).subspan(open.entered - first)));
     open.entered = end;
     tables_.set_entered(id, end);
   }
@@ -308,42 +307,28 @@ Result<bool> Imports::has_moved_on(const Import& retry, size_t index,
   return *round ? (*state)->request.round > **round : (*state)->entered_ms > retry.entered_ms;
 }
 
-Result<wallet::FileId> Imports::file_awaiting(const sheets::Row& row) const {
-  const RequestName name = filing_name(to_wallet(row.request));
-  return wallet_.file_awaiting(name.first, name.second);
-}
-
-// The wallet keeps the order only within one file. So an import whose rows are under way in another
-// enters the rest as a part of that one.
-Result<> Imports::find_file(Open& open, std::span<const sheets::Row> rows) const {
-  for (const sheets::Row& row : rows) {
-    if (open.file != 0) break;
-    const auto file = file_awaiting(row);
-    PLEDGER_TRY(file);
-    open.file = *file;
-  }
-  return {};
-}
-
-// One that has a file of its own by then must not overtake the other, and enter its rows for it.
-Result<bool> Imports::is_behind_another(const Open& open, std::span<const sheets::Row> rows) const {
+// The wallet keeps the order only within one file. So an import must not overtake another that has
+// rows left, and enter them for it. It stops at the first row that the other has under way, whose
+// answer depends on no row that either has yet to enter.
+Result<size_t> Imports::count_free_rows(const Open& open, std::span<const sheets::Row> rows) const {
   std::set<wallet::FileId> being_entered;
   for (const auto& [id, other] : open_) {
-    if (other.file != 0 && other.file != open.file && other.entered < other.import.rows()) {
-      being_entered.insert(other.file);
-    }
+    if (other.entered < other.import.rows()) being_entered.insert(file_of(id));
   }
-  if (being_entered.empty()) return false;
-  for (const sheets::Row& row : rows) {
-    const auto file = file_awaiting(row);
+  being_entered.erase(file_of(open.import.id));
+  if (being_entered.empty()) return rows.size();
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (open.followed + index < open.entered) continue;
+    const RequestName name = filing_name(to_wallet(rows[index].request));
+    const auto file = wallet_.file_awaiting(name.first, name.second);
     PLEDGER_TRY(file);
-    if (being_entered.contains(*file)) return true;
+    if (!being_entered.contains(*file)) continue;
+    return index > 0 && sheets::begins_pair(rows, index - 1) ? index - 1 : index;
   }
-  return false;
+  return rows.size();
 }
 
-Result<> Imports::enter(Open& open, size_t first, std::span<const sheets::Row> rows) {
-  const Import& import = open.import;
+Result<> Imports::enter(const Import& import, size_t first, std::span<const sheets::Row> rows) {
   std::vector<wallet::Request> requests;
   std::vector<wallet::Request> payments;
   auto& engine = wallet_.contract<pool::Engine>();
@@ -369,10 +354,9 @@ Result<> Imports::enter(Open& open, size_t first, std::span<const sheets::Row> r
   // own time, which tells apart the entries of two copies that go on with one file.
   const bool is_orphan = may_have_changed_hands(context_, import.clerk, import.entered_ms);
   const auto entered_ms = is_orphan ? std::optional(import.entered_ms) : std::nullopt;
-  if (open.file == 0) open.file = file_of(import.id);
   return engine.enter_pairs(wallet_, payments, [&] {
-    return context_.approvals.enter_many(requests, import.clerk, open.file, import.is_retry,
-                                         entered_ms);
+    return context_.approvals.enter_many(requests, import.clerk, file_of(import.id),
+                                         import.is_retry, entered_ms);
   });
 }
 

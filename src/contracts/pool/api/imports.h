@@ -79,7 +79,6 @@ class Imports {
     uint64_t entered = 0;  // Rows that the desk has taken, in this run or an earlier one.
     size_t followed = 0;   // Rows that are in `import.tally` or in `unsettled_`.
     Awaiting awaiting{};
-    wallet::FileId file = 0;  // That of its unanswered rows, if they are any file's.
 
     Result<Import> counted() const;
   };
@@ -108,11 +107,10 @@ class Imports {
   void feed_later(const ImportId& id, Duration delay = {});
   Result<> feed(Open& open);
   Result<bool> has_moved_on(const Import& retry, size_t index, const sheets::Row& row) const;
-  Result<wallet::FileId> file_awaiting(const sheets::Row& row) const;
-  Result<> find_file(Open& open, std::span<const sheets::Row> rows) const;
-  Result<bool> is_behind_another(const Open& open, std::span<const sheets::Row> rows) const;
+  // How many of the import's next `rows` need not wait for another import.
+  Result<size_t> count_free_rows(const Open& open, std::span<const sheets::Row> rows) const;
   // `first` is the index of the first of `rows`.
-  Result<> enter(Open& open, size_t first, std::span<const sheets::Row> rows);
+  Result<> enter(const Import& import, size_t first, std::span<const sheets::Row> rows);
   void follow(Place place, const RequestState& state);
   void revise_setbacks(const RequestState& state);
   void recount(const Setback& setback, Ending ending);
