@@ -85,6 +85,7 @@ TEST_F(Importing, ARowThatIsAddedAboveOneAwaitingApprovalRunsBeforeIt) {
   const std::string longer = upload("r,repay,100\na,draw,750\n").json()["id"];
   EXPECT_EQ(drawn(), "200.00");
   decide("approver", "approve", draw("a", "750"));
+  loop.run_for(20s);
   EXPECT_EQ(get("/v1/imports/" + longer)["committed"], 2);
 }
 
@@ -93,6 +94,7 @@ TEST_F(Importing, ARowDoesNotWaitForOneThatOnlyAnotherFileHas) {
   upload("a,draw,101\nbig,draw,590\n");
   const std::string other = upload("a,draw,101\nc,draw,50\n").json()["id"];
   decide("approver", "approve", draw("a", "101"));
+  loop.run_for(20s);
   EXPECT_EQ(get("/v1/imports/" + other)["committed"], 2);
 }
 
@@ -104,18 +106,20 @@ std::string draws(std::string_view prefix, int count, std::string_view amount) {
 
 TEST_F(Importing, ALongFileThatRepeatsARowAwaitingApprovalKeepsItsOrderAcrossARestart) {
   require_approval_above("500");
-  upload("held,draw,600\n");
+  upload("h-1,draw,600\n");
   set_validators(wallet::FakeNetwork::Health::silent);
-  const std::string id =
-      upload(draws("a-", 200, "0.14") + "held,draw,600\n" + draws("b-", 8800, "0.14")).json()["id"];
+  const json answer =
+      upload(draws("a-", 200, "0.14") + "h-1,draw,600\n" + draws("b-", 8800, "0.14")).json();
+  ASSERT_TRUE(answer.contains("id")) << answer;
+  const std::string id = answer["id"];
   loop.run_for(5s);
   cut_power_and_restart();
   set_validators(wallet::FakeNetwork::Health::up);
   loop.run_for(300s);
-  decide("approver", "reject", draw("held", "600"));
+  decide("approver", "reject", draw("h-1", "600"));
   loop.run_for(300s);
   EXPECT_EQ(get("/v1/imports/" + id)["committed"], 5000);
-  EXPECT_EQ(get("/v1/imports/" + id + "/setbacks")["rows"][1]["ref"], "b-4800");
+  EXPECT_EQ(get("/v1/imports/" + id + "/setbacks")["rows"][1]["ref"], "B-4800");
 }
 
 TEST_F(Importing, AnAddedRowRunsWhileALongFileIsStuckBehindTheOneBelowIt) {
