@@ -14,4 +14,4 @@ Two imports can wait at each other's rows, but those are entered already and get
 
 **Cost.** The joining had cured one form of [SHEET-27](SHEET-27-no-order-behind-another-uploads-row.md), which is back as in 0.3. Its test is now expected to fail.
 
-**Tests.** In `imports_test.cpp`, `ARowThatIsAddedAboveOneAwaitingApprovalRunsBeforeIt` and the four after it.
+**Tests.** In `imports_test.cpp`, `ARowThatIsAddedAboveOneAwaitingApprovalRunsBeforeIt` and the three after it failed before. `TwoLongFilesThatHaveEachOthersRowsBothEnd` guards the wait.

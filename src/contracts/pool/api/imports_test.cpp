@@ -105,18 +105,19 @@ std::string draws(std::string_view prefix, int count, std::string_view amount) {
 }
 
 TEST_F(Importing, ALongFileThatRepeatsARowAwaitingApprovalKeepsItsOrderAcrossARestart) {
-  require_approval_above("500");
-  upload("h-1,draw,600\n");
-  set_validators(wallet::FakeNetwork::Health::silent);
+  require_approval_above("0.14");
+  upload("h-1,draw,0.15\n");
   const json answer =
-      upload(draws("a-", 200, "0.14") + "h-1,draw,600\n" + draws("b-", 8800, "0.14")).json();
+      upload(draws("a-", 200, "0.14") + "h-1,draw,0.15\n" + draws("b-", 8800, "0.14")).json();
   ASSERT_TRUE(answer.contains("id")) << answer;
   const std::string id = answer["id"];
+  while (get("/v1/imports/" + id)["committed"] < 300) loop.run_for(1ms);
+  set_validators(wallet::FakeNetwork::Health::silent);
   loop.run_for(5s);
   cut_power_and_restart();
   set_validators(wallet::FakeNetwork::Health::up);
-  loop.run_for(300s);
-  decide("approver", "reject", draw("h-1", "600"));
+  wait_until_ready();
+  decide("approver", "reject", draw("h-1", "0.15"));
   loop.run_for(300s);
   EXPECT_EQ(get("/v1/imports/" + id)["committed"], 5000);
   EXPECT_EQ(get("/v1/imports/" + id + "/setbacks")["rows"][1]["ref"], "B-4800");
