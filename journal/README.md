@@ -343,6 +343,8 @@ The file of a bug that is fixed in part says what is left.
 | [SHEET-20 and 21: a file was taken for a stored import whose rows were paired or numbered otherwise](bugs/SHEET-20-21-a-file-taken-for-another-with-its-requests.md) | Fixed |
 | [SHEET-22: a long file lost its order when it was uploaded again while under way](bugs/SHEET-22-two-uploads-of-one-long-file.md) | Fixed |
 | [SHEET-23 to 25: more headings, totals and titles that were read wrongly, or refused needlessly](bugs/SHEET-23-the-readers-fifth-round.md) | Fixed in part |
+| [SHEET-26: a file that repeated another upload's row lost its order](bugs/SHEET-26-rows-entered-as-part-of-another-file.md) | Fixed |
+| [SHEET-27: a row does not wait for one above it that another upload or a single request entered](bugs/SHEET-27-no-order-behind-another-uploads-row.md) | Open |
 | [SHEET-28: headings of money were misread both ways, and some closing totals were drawn](bugs/SHEET-28-headings-misread-both-ways.md) | Fixed in part |
 | [STALL-1: a leader aborted when its log worked again](bugs/STALL-1-abort-after-a-failed-log-write.md) | Fixed |
 | [STALL-2: one hung disk blocked every election](bugs/STALL-2-hung-disk-blocks-elections.md) | Fixed |

@@ -14,3 +14,4 @@ So the choice is between `unknown` for a few seconds after a split, and `unavail
 **Test.** `Election.AFollowerBehindALongQueueKnowsOfItsMinorityWithinTwoSeconds` is expected to fail at 2 s, and demands that the follower knows by 3.1 s.
 The simulator may report this as "a minority did not answer `unavailable`". One of 8,000 fresh seeds did at 1fef465, `--validators 6 --seeds 9107655`.
 There the queue was a pause: the follower slept for five seconds, was cut off meanwhile, and on waking took its leader's waiting messages for new ones for a second.
+The trace of `--validators 5 --seeds 12006302` at 29f4184 has the same pause and cut.
