@@ -286,7 +286,7 @@ The file of a bug that is fixed in part says what is left.
 | [OPS-57: an image kept the credentials of an `admin` who had since been removed](bugs/OPS-57-an-image-kept-a-new-administrator.md) | Fixed in part |
 | [OPS-58: a sound second copy is called restored](bugs/OPS-58-a-sound-second-copy-is-called-restored.md) | Open |
 | [OPS-59: an image that lacked only an approval passed unnoticed](bugs/OPS-59-an-image-that-lacked-an-approval.md) | Fixed |
-| [OPS-60: a second `group form` ignored its arguments](bugs/OPS-60-a-second-form-ignored-its-arguments.md) | Fixed |
+| [OPS-60: a second `group form` ignored its arguments](bugs/OPS-60-a-second-form-ignored-its-arguments.md) | Fixed in part |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
 | [POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result](bugs/POOL-3-result-splits-a-pair.md) | Fixed |

@@ -8,6 +8,6 @@
 
 **Fix.** `write_file` refuses a device, a pipe, a socket and a link to a standard stream, and says to name a file. An import's rows are entered by then, and running it again only saves the result.
 
-**Not chosen.** Following links would let whoever owns a data folder steer what root's commands write.
+**Not chosen.** Following links would let whoever owns a data folder steer what root's commands write. So an operator's own link to `/dev/stdout` is replaced like any link to a file, while the output is redirected to one.
 
 **Test.** `Files.APipeOrAStandardStreamIsNotReplacedByAFile` fails without the fix.

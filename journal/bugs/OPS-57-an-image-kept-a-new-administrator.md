@@ -18,6 +18,7 @@ The refusal of a password names that command. The runbook already asks for `--re
 
 **Still open.** If the store took another id after the image and before its first forgotten mark or request, the image sees only another store's signs, and spares `admin`.
 That is so for an image from between a restore (`wallet restore`, `reset-admin --restored`, or `wallet init` with a used seed) and the next catching up, and for a store that an earlier release made and that has never run.
+The tester of this fix showed it for an image from just after `wallet init` too, when a second copy's mark is the first sign. That mark spares `admin` and changes the store's id, so its own marks then look foreign.
 `reset-admin --restored` after putting an image back cures it.
 
 | Not chosen, and not built | Why not |

@@ -10,4 +10,4 @@
 
 **Cost.** After two copies at once, the margin comes back up to ten seconds late.
 
-**Test.** `GroupTest.TheOnlyMemberWithAStoreSaysThatNoneMayFail` fails without the fix. The tester's script was not kept, so it was not run again.
+**Test.** `GroupTest.TheOnlyMemberWithAStoreSaysThatNoneMayFail` fails without the fix. The finder's script was not kept. A new tester showed the case on real processes before the fix, and a margin of 0 after it.

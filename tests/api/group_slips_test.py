@@ -126,17 +126,33 @@ class GroupSlipsTest(unittest.TestCase):
         (self.folders[2] / "notes").unlink()  # What it did not make is still there.
         self.start_group()
 
-    def test_a_form_that_ended_among_the_certificates_is_finished(self) -> None:
+    def end_a_form_among_the_certificates(self) -> None:
         key = self.folders[0] / "authority-key.pem"
         key.unlink()
         key.mkdir()  # It is written after the authority, and before the wallet's certificate.
         self.form("--host=wallet.example", exits=1)
         key.rmdir()
+
+    def test_a_form_whose_folders_are_gone_is_not_called_finished(self) -> None:
+        self.end_a_form_among_the_certificates()
+        shutil.rmtree(self.into)
+        done = subprocess.run(
+            [PLEDGER, "wallet", "group", "form", "--config", self.folders[0] / "wallet.toml",
+             "--members", ",".join(self.addresses), "--into", self.into, "--host=wallet.example"],
+            capture_output=True, text=True)
+        self.assertIn(done.returncode, (0, 1), done.stderr)
+        with known_bug("OPS-60"):
+            self.assertEqual(done.returncode == 0, self.folders[1].exists())
+
+    def test_a_form_that_ended_among_the_certificates_is_finished(self) -> None:
+        self.end_a_form_among_the_certificates()
         self.assertTrue((self.folders[0] / "data/group.member").exists())
         self.assertIn("run it again", self.on(0, "run", exits=1))
         for members, into in ((self.addresses[::-1], self.into), (self.addresses, self.into / "x")):
             self.assertIn("Finish it with the same", self.on(
-                0, "group", "form", "--members", ",".join(members), "--into", into, exits=1))
+                0, "group", "form", "--members", ",".join(members), "--into", into,
+                "--host=wallet.example", exits=1))
+        self.form("--host=another.example", exits=1)
         self.form("--host=wallet.example")
         self.start(0, 1, 2)
         self.await_whole()

@@ -43,6 +43,7 @@ std::string plan_of(const NewGroup& group) {
     plan += fmt::format(", {} for {}", fs::absolute(other.folder).lexically_normal().string(),
                         to_string(other.address));
   }
+  for (const std::string& host : group.hosts) plan += ", a certificate for " + host;
   return plan;
 }
 
@@ -236,7 +237,7 @@ Result<> finish_forming(const Source& source, const NewGroup& group) {
   PLEDGER_TRY(forming);
   if (forming->plan != plan_of(group)) {
     return fail("exists", fmt::format("an interrupted form has made {}. Finish it with the same "
-                                      "--members and --into",
+                                      "--members, --into and --host",
                                       forming->plan));
   }
   const auto member = MemberFile(source.config.data, source.seed).load();
