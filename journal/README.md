@@ -403,6 +403,7 @@ The file of a bug that is fixed in part says what is left.
 | [TEST-7: the simulator's old disks from before a change never struck](bugs/TEST-7-a-fault-that-never-struck.md) | Fixed |
 | [TEST-8: the benchmark of the peak ran out of file descriptors](bugs/TEST-8-the-benchmark-ran-out-of-files.md) | Fixed |
 | [TEST-9: the simulator's last probe used a root that had left the window](bugs/TEST-9-a-probe-with-an-old-root.md) | Fixed |
+| [TEST-10: no test held the guard that a group's new leader applies its log before it serves](bugs/TEST-10-a-guard-that-no-test-held.md) | Fixed in part |
 | [WIRE-1: `wallet accept` exited 0 for two clerks](bugs/WIRE-1-two-commands-told-to-wire.md) | Fixed |
 | [WIRE-2: asking after an acceptance gave another request's success](bugs/WIRE-2-anothers-answer-to-an-acceptance.md) | Fixed |
 | [WIRE-3: a file of acceptances told two clerks to wire, or none](bugs/WIRE-3-files-of-acceptances.md) | Fixed |

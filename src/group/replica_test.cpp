@@ -176,6 +176,19 @@ TEST_F(GroupTest, ASuccessorStartsFromAllThatCommitted) {
   EXPECT_TRUE(commit(second, row("next")));
 }
 
+TEST_F(GroupTest, ASuccessorWhoseStoreIsBehindServesOnlyOnceItHasCaughtUp) {
+  const NodeId first = lead_far_ahead_of_the_other_stores();
+  stop(first);
+  const Replica& other = *machines[(first + 1) % kMembers].replica;
+  ASSERT_TRUE(loop.run_until([&] { return other.leader().value_or(first) != first; }, 5s));
+  const NodeId second = other.leader().value();
+  loop.run_for(20ms);
+  ASSERT_FALSE(has(second, "39"));
+  machines[second].store_thread->resume();
+  ASSERT_EQ(leader(), second);
+  EXPECT_TRUE(has(second, "39"));
+}
+
 TEST_F(GroupTest, ALeaderThatIsCutOffCommitsAndConfirmsNothing) {
   const NodeId first = settled_leader();
   machines[first].is_cut_off = true;
