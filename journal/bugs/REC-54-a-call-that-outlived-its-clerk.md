@@ -17,3 +17,5 @@ Identifying the caller again would also refuse a call whose session had merely e
 **Cost.** One look-up in memory for each request. Nothing that is stored changes. A call whose clerk only lost a role or a token meanwhile still goes on, and so does one that posts a proposal or a signature, which bears no clerk's name.
 
 **Tests.** The four of `RemovedDuringACall` fail without the check. In the tester's two cases the call now gets 401.
+
+**What the first fix left.** Its tester found that a file's retry waited for a worker after the check, and then entered its rows. It now checks again. `NorAreRowsThatWaitedForAWorker` failed before.

@@ -17,3 +17,6 @@ Release 0.3 refuses a file's row for any later claim. But it recalls no rows, an
 **The whole fix** would recall the later unsent claims in favour of the earlier draw, so that it neither waits nor is refused. That changes which request gets a line, and needs long random testing.
 
 **Tests.** `DrawAndPay.ARowIsNotRefusedForAPaymentThatFailsWhateverBecomesOfTheRowAboveIt` failed before. `ARowIsNotRefusedForAPaymentThatFailsAfterARejectionInItsFile` is expected to fail.
+
+**What the narrowing cost.** The tester of REC-55's fix showed two more forms. A file's pair is refused for a later file's payments that are in no job yet and then fail, as on 0.3.
+And a single pair that a cut has recalled is refused for a later payment behind an approval, in two runs of three, where 0.3 commits it. Undoing the recall would let pairs overshoot their line again, which leaves debt and is worse.

@@ -15,3 +15,6 @@ Two imports can wait at each other's rows, but those are entered already and get
 **Cost.** The joining had cured one form of [SHEET-27](SHEET-27-no-order-behind-another-uploads-row.md), which is back as in 0.3. Its test is now expected to fail.
 
 **Tests.** In `imports_test.cpp`, `ARowThatIsAddedAboveOneAwaitingApprovalRunsBeforeIt` and the three after it failed before. `TwoLongFilesThatHaveEachOthersRowsBothEnd` guards the wait.
+
+**A fault in this fix.** Its tester found that `pledger import` never ended for a file that repeated the held row behind which a long file was stuck. The import waited before that row, and so never counted it as awaiting approval.
+It now passes rows that await approval. `ARowThatALongFileIsStuckBehindAwaitsApprovalInALaterFileToo` failed before.

@@ -11,3 +11,5 @@
 **Cost.** After two copies at once, the margin comes back up to ten seconds late.
 
 **Test.** `GroupTest.TheOnlyMemberWithAStoreSaysThatNoneMayFail` fails without the fix. The finder's script was not kept. A new tester showed the case on real processes before the fix, and a margin of 0 after it.
+
+**A fault in this fix.** Its first form read the margin afresh from the core, and so lost the allowance for missing links. `missing_links_test` caught that.

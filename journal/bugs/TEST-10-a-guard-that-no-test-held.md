@@ -7,3 +7,5 @@
 **Fix.** `GroupTest.ASuccessorWhoseStoreIsBehindServesOnlyOnceItHasCaughtUp` stages that. It failed 200 times of 200 with the bug planted, and passed 200 times without it.
 
 **What is left.** We did not find out why the simulator misses it, nor try the script's default of 20,000 seeds.
+
+The same run ended at `shorten-the-root-window`, which no longer compiled, since the ring of request keys needs a window that is a power of two. That patch now shortens only the list of roots.

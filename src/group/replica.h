@@ -59,9 +59,9 @@ class Replica {
   order::Status status() const { return core_.status(ports_.loop.now()); }
   bool needs_copy() const { return taker_.is_needed(); }
   // A member with a log and no store votes, but could not run the wallet.
-  NodeId may_fail() const {
-    const order::Status now = status();
-    return needs_copy() || now.is_stuck || giver_.has_the_only_store() ? 0 : now.may_fail;
+  // `seen` is its status, once the caller has allowed for missing links.
+  NodeId may_fail(const order::Status& seen) const {
+    return needs_copy() || seen.is_stuck || giver_.has_the_only_store() ? 0 : seen.may_fail;
   }
   const Applier& applier() const { return applier_; }
 

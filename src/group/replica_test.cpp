@@ -301,21 +301,22 @@ TEST_F(GroupTest, TheOnlyMemberWithAStoreSaysThatNoneMayFail) {
   for (int index = 0; index < 40; ++index) {
     ASSERT_TRUE(commit(first, row(std::to_string(index), kKeptLogBytes / 8)));
   }
+  const Replica& keeper = *machines[first].replica;
   loses_parts = true;
   for (const NodeId id : {(first + 1) % kMembers, (first + 2) % kMembers}) {
     loop.run_for(10s);
-    EXPECT_EQ(machines[first].replica->may_fail(), 1);
+    EXPECT_EQ(keeper.may_fail(keeper.status()), 1);
     stop(id);
     lose_store(id);
     start(id);
   }
   for (int second = 0; second < 30; ++second) {
     loop.run_for(1s);
-    ASSERT_EQ(machines[first].replica->may_fail(), 0) << second;
+    ASSERT_EQ(keeper.may_fail(keeper.status()), 0) << second;
   }
   loses_parts = false;
   loop.run_for(30s);
-  EXPECT_EQ(machines[first].replica->may_fail(), 1);
+  EXPECT_EQ(keeper.may_fail(keeper.status()), 1);
 }
 
 TEST_F(GroupTest, TwoMembersWithoutStoresHandTheirLogsToTheThird) {

@@ -39,8 +39,6 @@ MisfitFinder::MisfitFinder(const Layout& layout)
   static const RE2 kOfRemarks(R"(\b(?:note|remark|comment|description|memo)s?\b)");
   static const RE2 kOfCodes(R"(\b(?:currency|ccy|type|status|code|no|number|id)\b)");
   static const RE2 kOfDates(R"(\bdate\b)");
-  static const RE2 kOfMeasures(
-      R"(\b(?:qty|quantity|packages|containers|tenor|validity|due in|discount|change)\b|%)");
   static const RE2 kOfNames(R"(\b(?:customer|buyer|client|debtor|name)\b)");
   if (first_amount_ + 2 >= kMostColumnsCompared) return;
   columns_.resize(std::min(layout.headings.size(), kMostColumnsCompared));
@@ -53,9 +51,6 @@ MisfitFinder::MisfitFinder(const Layout& layout)
                        : says(kOfDates)         ? kDate
                        : is_of_numbers(heading) ? kNumber
                                                 : kBlank;
-    column.follows_name =
-        index > 0 && RE2::PartialMatch(fold(layout.headings[index - 1]), kOfNames);
-    column.is_of_measures = says(kOfMeasures);
     // A customer may be given by name or by number.
     column.is_headed_as_filled =
         !says(kOfRemarks) && (column.headed_as != kBlank || says(kOfNames));
@@ -72,15 +67,6 @@ MisfitFinder::Kind MisfitFinder::kind_of(std::string_view cell) {
   return RE2::FullMatch(text, kDay) ? kDate : RE2::FullMatch(text, kNumeric) ? kNumber : kText;
 }
 
-bool MisfitFinder::Column::takes_for_number(std::string_view cell) const {
-  static const RE2 kDollars(R"(^(?:USD|US ?\$|\$) ?\d)");
-  static const RE2 kMeasure(R"(^-?\d)");
-  const re2::StringPiece text(cell.data(), cell.size());
-  return headed_as == kNumber && follows_name &&
-         (RE2::PartialMatch(text, kDollars) ||
-          (is_of_measures && RE2::PartialMatch(text, kMeasure)));
-}
-
 void MisfitFinder::look_at(const Record& record) {
   if (columns_.empty()) return;
   const size_t named = layout_.headings.size();
@@ -89,12 +75,7 @@ void MisfitFinder::look_at(const Record& record) {
   Shape shape(std::min(record.cells.size(), columns_.size() + 1));
   for (size_t index = 0; index < shape.size(); ++index) shape[index] = kind_of(record.cells[index]);
   for (size_t index = 0; index < columns_.size(); ++index) {
-    Column& column = columns_[index];
-    if (index < shape.size() && shape[index] == kText &&
-        column.takes_for_number(record.cells[index])) {
-      shape[index] = kNumber;
-    }
-    ++column.rows[index < shape.size() ? shape[index] : kBlank];
+    ++columns_[index].rows[index < shape.size() ? shape[index] : kBlank];
   }
   rows_of_[std::move(shape)].push_back(record.row);
 }

@@ -24,12 +24,7 @@ class MisfitFinder {
   struct Column {
     Kind headed_as = kBlank;  // Blank if its heading says nothing.
     bool is_headed_as_filled = false;
-    bool follows_name = false;
-    bool is_of_measures = false;
     std::array<size_t, kKinds> rows{};
-
-    // As "Total Qty" takes "500 kg". After anything but a name, that may be a cell that moved.
-    bool takes_for_number(std::string_view cell) const;
   };
 
   static Kind kind_of(std::string_view cell);

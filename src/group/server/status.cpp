@@ -32,7 +32,7 @@ net::HttpReply status_reply(NodeId self, const Replica& replica, const order::St
                            {"term", status.term},
                            {"state", state_of(replica, status)},
                            {"blank", status.standing == order::Standing::blank},
-                           {"may_fail", replica.may_fail()},
+                           {"may_fail", replica.may_fail(status)},
                            {"waiting_for", status.waiting_for},
                            {"no_link_to", unlinked},
                            {"others", others}},
@@ -49,7 +49,8 @@ std::string metrics_text(NodeId self, const Replica& replica, const order::Statu
   };
   add("leads", status.leader == self,
       "Whether this member leads. The other metrics are the leader's.");
-  add("may_fail", replica.may_fail(), "How many more members may fail with the wallet going on.");
+  add("may_fail", replica.may_fail(status),
+      "How many more members may fail with the wallet going on.");
   add("term", status.term, "It rises with each election.");
   add("unapplied_entries",
       status.commit - std::min(status.commit, replica.applier().applied().index),

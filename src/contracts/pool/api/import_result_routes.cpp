@@ -269,6 +269,7 @@ struct RetriedRows {
     return context.offload(
         context.setup.workers, pool_of(context).upload_slots, call, std::move(name_it),
         [&context = context, call, is_workbook = source->is_workbook](auto named) {
+          if (Result<> is_there = check_not_removed(context, *call); !is_there) return is_there;
           auto& [whole, its_rows, its_rounds] = named;
           imports_of(context).tables().put_rounds(whole.id, its_rounds);
           begin_once(context, call, whole, std::move(its_rows), {is_workbook});

@@ -73,6 +73,8 @@ TEST_F(Importing, ANewRowWaitsForOneThatAnEarlierFileLeftAwaitingApproval) {
   const std::string longer = upload("a,draw,600\nb,repay,400\n").json()["id"];
   loop.run_for(20s);
   decide("approver", "approve", draw("a", "600"));
+  loop.run_for(20s);
+  EXPECT_EQ(get("/v1/imports/" + longer)["pending"], 0);
   testing::expect_known_bug("SHEET-27", [&] {
     EXPECT_EQ(drawn(), "500.00");
     EXPECT_EQ(get("/v1/imports/" + longer)["committed"], 2);
@@ -130,6 +132,15 @@ TEST_F(Importing, AnAddedRowRunsWhileALongFileIsStuckBehindTheOneBelowIt) {
   const std::string other = upload("r,repay,100\na,draw,700\n").json()["id"];
   loop.run_for(20s);
   EXPECT_EQ(get("/v1/imports/" + other)["committed"], 1);
+}
+
+TEST_F(Importing, ARowThatALongFileIsStuckBehindAwaitsApprovalInALaterFileToo) {
+  require_approval_above("500");
+  upload("a,draw,700\n" + draws("b-", 7000, "0.01"));
+  loop.run_for(5s);
+  const std::string other = upload("a,draw,700\nown,draw,600\n").json()["id"];
+  loop.run_for(20s);
+  EXPECT_EQ(get("/v1/imports/" + other)["awaiting_approval"], 2);
 }
 
 // Each waits for rows of the other, which get their answers however far either has come.

@@ -247,6 +247,15 @@ TEST_F(RemovedDuringACall, RowsThatWereBeingChosenAreNotTriedAgain) {
   EXPECT_EQ(bank.call("viewer", "GET /v1/imports").json().at("imports").size(), 1U);
 }
 
+TEST_F(RemovedDuringACall, NorAreRowsThatWaitedForAWorker) {
+  const std::string sheet = std::string(headings) + "R-1,repay,1.00,\n";
+  const std::string file =
+      bank.send(TestService::request_by(leaver, "POST /v1/imports", sheet)).json().at("id");
+  bank.loop.run_for(30s);
+  expect_refusal_after_removal("POST /v1/imports/" + file + "/retry", "");
+  EXPECT_EQ(bank.call("viewer", "GET /v1/imports").json().at("imports").size(), 1U);
+}
+
 TEST_F(RemovedDuringACall, ASlowDownloadDoesNotShowHerNamesakesAcceptanceAsHers) {
   std::string sheet = headings;
   for (int row = 0; row < 9000; ++row) {
