@@ -20,3 +20,5 @@ Release 0.3 refuses a file's row for any later claim. But it recalls no rows, an
 
 **What the narrowing cost.** The tester of REC-55's fix showed two more forms. A file's pair is refused for a later file's payments that are in no job yet and then fail, as on 0.3.
 And a single pair that a cut has recalled is refused for a later payment behind an approval, in two runs of three, where 0.3 commits it. Undoing the recall would let pairs overshoot their line again, which leaves debt and is worse.
+
+**Leads.** Random files showed two more orders once each, and neither was traced. Around a cut, two rows were refused while a later and larger row of their file committed, which 38 replays did not repeat. And an approved first row was refused, apparently for a later row of its own file.
