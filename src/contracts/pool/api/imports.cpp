@@ -323,7 +323,7 @@ Result<size_t> Imports::count_free_rows(const Open& open, std::span<const sheets
     const auto file = wallet_.file_awaiting(name.first, name.second);
     PLEDGER_TRY(file);
     if (!being_entered.contains(*file)) continue;
-    // Its uploader must learn that it awaits approval. Such rows do not slow the other's entering.
+    // Its uploader must learn that it awaits approval.
     const auto state = look_up(rows[index]);
     PLEDGER_TRY(state);
     if (*state && (*state)->is_held) continue;

@@ -143,6 +143,19 @@ TEST_F(Importing, ARowThatALongFileIsStuckBehindAwaitsApprovalInALaterFileToo) {
   EXPECT_EQ(get("/v1/imports/" + other)["awaiting_approval"], 2);
 }
 
+TEST_F(Importing, ThatRowAwaitsApprovalThereBelowOneThatIsStuckToo) {
+  require_approval_above("500");
+  upload("a,draw,700\n" + draws("b-", 7000, "0.01"));
+  loop.run_for(5s);
+  const std::string other = upload("b-5,draw,0.01\na,draw,700\n").json()["id"];
+  loop.run_for(20s);
+  const json awaiting = get("/v1/imports/" + other)["awaiting_approval"];
+  testing::expect_known_bug("SHEET-29", [&] { EXPECT_EQ(awaiting, 1); });
+  decide("approver", "reject", draw("a", "700"));
+  loop.run_for(300s);
+  EXPECT_EQ(get("/v1/imports/" + other)["committed"], 1);
+}
+
 // Each waits for rows of the other, which get their answers however far either has come.
 TEST_F(Importing, TwoLongFilesThatHaveEachOthersRowsBothEnd) {
   constexpr int kRows = 6400;
