@@ -152,8 +152,11 @@ std::optional<std::vector<HistoryLine>> Marks::read(const SealView&, const Findi
   on_read(finding.position);
   if (mark->store != saved_.store) {
     const bool was_met = !others_.insert(mark->store).second;
-    if (!was_met) host_->store().put(kOthersTable, encode(mark->store), encode(mark->store));
-    observer_.on_foreign(was_met);
+    if (!was_met) {
+      host_->store().put(kOthersTable, encode(mark->store), encode(mark->store));
+      host_->store().when_durable([] {});  // At once, or a restart would find that store new.
+    }
+    observer_.on_foreign(finding.position, was_met);
   } else if (mark->number > saved_.drafted) {
     observer_.on_lost();
   } else {

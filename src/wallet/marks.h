@@ -24,7 +24,7 @@ class Marks final : public Contract {
   struct Observer {
     Task on_lost = [] {};  // This store made a mark, and has forgotten it.
     // Another store of the same member made one. It is told whether that store was met before.
-    Callback<bool> on_foreign = [](bool) {};
+    std::function<void(ledger::Position, bool)> on_foreign = [](ledger::Position, bool) {};
   };
 
   Marks(const ledger::ContractId& borrowed, BuildBlank build_blank)

@@ -60,7 +60,9 @@ struct Observers {
   // A transaction committed, this long after it was first sent.
   std::function<void(Duration)> on_commit;
   // A request got its outcome from a transaction that this store, as it stands, did not make.
-  std::function<void()> on_other_store;
+  std::function<void(ledger::Position)> on_other_store;
+  // The ledger has reached this position, and the wallet will read it a few seconds late.
+  std::function<void(ledger::Position)> on_passed_over;
   // This store made a transaction, and has forgotten its requests, so it was put back. It runs
   // while the seal is being read, so its writes are atomic with it. It needs Marks among the
   // contracts.

@@ -41,12 +41,15 @@ class PutBack : public Story {
     EXPECT_TRUE(Provenance{.has_met_other_copy = true}.save(*copy));
     return copy;
   }
-  // Its draw is on its way when the machine fails, and arrives 20 s later.
-  void lose_a_slow_draw(const std::string& ref) {
-    for (auto& validator : network.validators) validator.extra_delay = 20s;
-    begin(request_by("enterer", "POST /v1/requests", draw(ref, "1").dump()));
+  // Its transaction is on its way when the machine fails, and arrives after the delay.
+  void send_slowly(net::HttpRequest request, Duration delay = 20s) {
+    for (auto& validator : network.validators) validator.extra_delay = delay;
+    begin(std::move(request));
     loop.run_for(2s);
     for (auto& validator : network.validators) validator.extra_delay = {};
+  }
+  void lose_a_slow_draw(const std::string& ref) {
+    send_slowly(request_by("enterer", "POST /v1/requests", draw(ref, "1").dump()));
   }
   Response administer(std::string_view line, const json& body = {}) {
     return call("administrator", line, body);
@@ -220,6 +223,55 @@ TEST_F(PutBack, ACrashAtAnyMomentOfARequestIsNoRestoreThoughAnotherCopyEntersItT
     ASSERT_FALSE(is_restored_on(first));
   }
   EXPECT_EQ(drawn(), "330.00");
+}
+
+// The first copy is running when the second's transaction commits, and crashes 0.6 s later. It has
+// stopped reading detail files by then, so it waits for up to 3 s before it reads that seal.
+class CrashAfterAnotherCopys : public PutBack, public ::testing::WithParamInterface<int> {
+ protected:
+  bool is_restored_after(const Image& first, const net::HttpRequest& request) {
+    for (int seal = 0; seal < 200; ++seal) ledger.seal(true);
+    const Image second = new_copy();
+    EXPECT_TRUE(Staff::install(*second, {"other", {Role::administer}, "", hash_token("other")}));
+    EXPECT_FALSE(is_restored_on(second));
+    loop.run_for(5s);
+    send_slowly(request, std::chrono::seconds(20 + GetParam()));
+    EXPECT_FALSE(is_restored_on(first));
+    const ledger::Position end = ledger.seals().back().header.end;
+    EXPECT_TRUE(loop.run_until([&] { return ledger.seals().back().header.end > end; }, 60s));
+    loop.run_for(600ms);
+    return is_restored_on(storage);
+  }
+};
+
+TEST_P(CrashAfterAnotherCopys, FirstRequestIsNoRestore) {
+  EXPECT_FALSE(is_restored_after(
+      take_image(), request_by("enterer", "POST /v1/requests", draw("other", "1").dump())));
+}
+
+TEST_P(CrashAfterAnotherCopys, FirstMarkIsNoRestoreButALaterUnknownStoreIs) {
+  EXPECT_FALSE(is_restored_after(after_meeting_other_copies(take_image()),
+                                 request_by("other", "DELETE /v1/clerks/enterer")));
+  const Image first = take_image();
+  put_back(first->after_power_cut());
+  wait_until_ready();
+  ASSERT_EQ(call("admin", "DELETE /v1/clerks/enterer").status, 200);
+  EXPECT_TRUE(is_restored_on(first));
+}
+
+INSTANTIATE_TEST_SUITE_P(PutBack, CrashAfterAnotherCopys, ::testing::Range(0, 3));
+
+TEST_F(PutBack, ACrashSoonAfterReadingANewCopysMarkIsNoRestore) {
+  const Image first = after_meeting_other_copies(take_image());
+  const Image second = new_copy();
+  ASSERT_TRUE(Staff::install(*second, {"other", {Role::administer}, "", hash_token("other")}));
+  ASSERT_FALSE(is_restored_on(second));
+  send_slowly(request_by("other", "DELETE /v1/clerks/enterer"));
+  ASSERT_FALSE(is_restored_on(first));
+  const ledger::Position end = ledger.seals().back().header.end;
+  ASSERT_TRUE(loop.run_until([&] { return ledger.seals().back().header.end > end; }, 60s));
+  loop.run_for(600ms);
+  EXPECT_FALSE(is_restored_on(storage));
 }
 
 TEST_F(PutBack, AMarkLooksLikeADrawAndIsInNoHistory) {

@@ -25,7 +25,8 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
              for (const auto& plugin : plugins_.all()) plugin->on_tried_again(state);
            },
        .on_history = [this](const wallet::HistoryEntry&) { context_->events.on_history(); },
-       .on_other_store = [this] { context_->restore.on_other_store(); },
+       .on_other_store = [this](ledger::Position at) { context_->restore.on_other_store(at); },
+       .on_passed_over = [this](ledger::Position end) { context_->restore.on_passed_over(end); },
        .on_forgotten = [this] { context_->restore.on_forgotten_request(); }});
   PLEDGER_TRY(wallet);
   wallet_ = std::move(*wallet);

@@ -9,11 +9,15 @@ using enum Provenance::Stage;
 // The other members' files may be a little ahead of the one that showed a restore. The count leaps
 // past them all, so that the next leader does not find the same restore again.
 constexpr uint64_t kLeap = 1'000'000;
+constexpr const char* kPassedOverTable = "passed_over.1";  // It has one row, with no key.
 
 Result<> Restore::load() {
   const auto loaded = Provenance::load(store_);
   PLEDGER_TRY(loaded);
   provenance_ = *loaded;
+  const auto passed_over = store_.get_as<ledger::Position>(kPassedOverTable, {});
+  PLEDGER_TRY(passed_over);
+  passed_over_ = passed_over->value_or(0);
   // A leader holds all that its group ever committed, unless every member's disk was put back.
   if (const uint64_t seen = store_.is_replicated() ? read_generation(data_) : 0;
       provenance_.generation < seen) {
@@ -27,21 +31,28 @@ Result<> Restore::load() {
   return {};
 }
 
-void Restore::on_other_store() {
-  if (provenance_.has_met_other_copy || (!has_caught_up_ && is_unconfirmed())) return;
-  if (has_caught_up_) {
+void Restore::on_other_store(ledger::Position position) {
+  if (provenance_.has_met_other_copy) return;
+  if (was_running_at(position)) {
     provenance_.has_met_other_copy = true;
     provenance_.save(store_);
     return store_.when_durable([] {});  // At once, or a restart would take that copy for a restore.
   }
-  on_put_back("a transaction of this party");
+  if (!is_unconfirmed()) on_put_back("a transaction of this party");
+}
+
+void Restore::on_passed_over(ledger::Position end) {
+  if (!has_caught_up_ || end <= passed_over_) return;
+  passed_over_ = end;
+  store_.put(kPassedOverTable, {}, encode(end));
+  store_.when_durable([] {});
 }
 
 // A store that first marked while this one was away may be its successor. This one keeps its id, or
 // two copies that run in turn would each be new to the other for ever.
-void Restore::on_others_mark(bool was_met) {
-  if (!provenance_.has_met_other_copy) return on_other_store();
-  if (was_met || has_caught_up_ || is_unconfirmed()) return;
+void Restore::on_others_mark(ledger::Position position, bool was_met) {
+  if (!provenance_.has_met_other_copy) return on_other_store(position);
+  if (was_met || was_running_at(position) || is_unconfirmed()) return;
   spdlog::warn("the ledger shows a store of this party that this one has never met");
   suspend_clerks();
   advance_generation();

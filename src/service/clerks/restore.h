@@ -21,7 +21,9 @@ class Restore {
   Result<> load();
 
   // The ledger holds a request or a mark under the party's key that another store made.
-  void on_other_store();
+  void on_other_store(ledger::Position position);
+  // The wallet has seen the ledger reach this position, and has yet to read it.
+  void on_passed_over(ledger::Position end);
   // It holds a request that this store made, and has forgotten.
   void on_forgotten_request() { on_forgotten("a request of this wallet"); }
   void on_caught_up();
@@ -38,7 +40,11 @@ class Restore {
   Result<> confirm();
 
  private:
-  void on_others_mark(bool was_met);
+  // Then whichever store made that transaction ran beside this one, and is not its successor.
+  bool was_running_at(ledger::Position position) const {
+    return has_caught_up_ || position < passed_over_;
+  }
+  void on_others_mark(ledger::Position position, bool was_met);
   void on_forgotten(std::string_view sign);
   void on_put_back(std::string_view sign);
   void end_credentials();
@@ -52,6 +58,7 @@ class Restore {
   std::filesystem::path data_;
   Provenance provenance_;
   bool has_caught_up_ = false;
+  ledger::Position passed_over_ = 0;
 };
 
 }  // namespace pledger::service
