@@ -583,6 +583,13 @@ TEST(Totals, TheLengthOfALabelAndAWordAfterAnInvoicesNumberDecideNothing) {
   }
 }
 
+TEST(Cells, AStopOrAResumptionMayHaveTheZeroThatAResultGivesIt) {
+  const std::string headings = "reference,operation,amount,counterparty\n";
+  EXPECT_THAT(read(headings + "A,stop,0.00,mill\nB,resume,0,mill\nC,draw,5.00,"),
+              ElementsAre("stop A 0.00", "resume B 0.00", "draw C 5.00"));
+  EXPECT_THAT(failure(headings + "C,draw,0.00,").bad_rows, ElementsAre(is_bad(2, "zero")));
+}
+
 TEST(Cells, ALongOneIsRefusedBeforeItIsRead) {
   EXPECT_THAT(failure(kHeadings + "A,draw," + std::string(300, '1')).bad_rows,
               ElementsAre(is_bad(2, "too long")));

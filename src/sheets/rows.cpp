@@ -143,8 +143,11 @@ class RowReader {
                "is not the word for a draw, a repayment or another operation");
     }
     const bool needs_none = verb == Verb{Operation::stop} || verb == Verb{Operation::resume};
+    // A result gives those the amount 0.00.
+    const bool has_none =
+        is_blank(line.amount) || (number && number->find_first_not_of("0.,") == std::string::npos);
     const Result<notes::Amount> amount =
-        needs_none && is_blank(line.amount) ? notes::Amount{} : amount_of(line, number);
+        needs_none && has_none ? notes::Amount{} : amount_of(line, number);
     if (!amount) complain("amount", line.amount, amount.error().message);
     if (!ref || !verb) return;
     std::vector<pool::LedgerRequest> requests;
