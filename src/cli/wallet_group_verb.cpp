@@ -5,6 +5,7 @@
 #include "cli/options.h"
 #include "group/folder/folders.h"
 #include "service/folder/folder.h"
+#include "service/folder/seed_file.h"
 
 namespace pledger::cli {
 namespace {
@@ -99,7 +100,7 @@ void add_group_verbs(CLI::App& wallet) {
   auto options = std::make_shared<GroupOptions>();
   const auto add = [&](const char* name, const char* help, auto action) {
     return &add_configured(group, name, help, [options, action](const fs::path& file) {
-      return action(file, *options);
+      return service::check_user_owns_wallet(file).and_then([&] { return action(file, *options); });
     });
   };
 

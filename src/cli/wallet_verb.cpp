@@ -116,6 +116,7 @@ void report_repair(bool is_made) {
 }
 
 Result<> reset_admin(const fs::path& file, bool is_restore) {
+  PLEDGER_TRY(service::check_user_owns_wallet(file));
   const auto config = config::load<Config>(file);
   PLEDGER_TRY(config);
   if (!service::is_in_group(config->data)) return service::reset_administrator(file, is_restore);
@@ -124,6 +125,7 @@ Result<> reset_admin(const fs::path& file, bool is_restore) {
 
 // For when no approver can sign in to consent. Whoever can do this has the seed anyway.
 Result<> end_approvals(const fs::path& file) {
+  PLEDGER_TRY(service::check_user_owns_wallet(file));
   const auto config = config::load<Config>(file);
   PLEDGER_TRY(config);
   if (service::is_in_group(config->data)) {
@@ -135,6 +137,11 @@ Result<> end_approvals(const fs::path& file) {
   PLEDGER_TRY(wallet::Marks::want(**storage));
   PLEDGER_TRY(service::AuditTrail::add(**storage, service::AuditTrail::kEndedApprovals));
   return service::Approvals::remove_threshold(**storage);
+}
+
+Result<> renew(const fs::path& file) {
+  PLEDGER_TRY(service::check_user_owns_wallet(file));
+  return service::renew_certificate(file);
 }
 
 Result<> print_seed(const fs::path& file) {
@@ -181,7 +188,7 @@ void add_wallet_verb(CLI::App& app, BeforeWallet before_wallet) {
       "While it is stopped, or on a running member of a group, remove the approval amount",
       end_approvals);
   add_configured(wallet, "renew", "Renew the certificate that clerks see, for the next start",
-                 service::renew_certificate);
+                 renew);
   on_call(*wallet.add_subcommand("backup", "Copy the running wallet's data, and print where to"),
           back_up);
   add_approval_verbs(wallet);

@@ -1,5 +1,9 @@
 #include "service/folder/seed_file.h"
 
+#include <pwd.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <absl/strings/ascii.h>
 
 #include "base/codec.h"
@@ -57,6 +61,22 @@ Result<notes::Seed> load_seed(const Config& config) {
                                         " does not decrypt " + (config.data / kSeedFile).string());
   }
   return notes::import_seed(as_text(*text));
+}
+
+Result<> check_user_owns_wallet(const std::filesystem::path& config_file) {
+  const auto config = config::load<Config>(config_file);
+  PLEDGER_TRY(config);
+  struct stat seed{};
+  if (::geteuid() != 0 || ::stat((config->data / kSeedFile).c_str(), &seed) != 0 ||
+      seed.st_uid == 0) {
+    return {};
+  }
+  const passwd* owner = ::getpwuid(seed.st_uid);
+  const std::string name = owner != nullptr ? owner->pw_name : "#" + std::to_string(seed.st_uid);
+  return fail("wrong_user", "this wallet belongs to the user " + name +
+                                ", and could not read the files that root writes. Nothing "
+                                "was changed: run the command again after `sudo -u " +
+                                name + "`");
 }
 
 }  // namespace pledger::service

@@ -12,5 +12,7 @@ inline constexpr const char* kSeedFile = "seed.sealed";
 Result<> save_seed(const Config& config, const notes::Seed& seed);
 // Fails with `wrong_passphrase`, among others.
 Result<notes::Seed> load_seed(const Config& config);
+// For a command that writes the wallet's files. It refuses root if the wallet is another user's.
+Result<> check_user_owns_wallet(const std::filesystem::path& config_file);
 
 }  // namespace pledger::service
