@@ -54,6 +54,15 @@ void Desk::reply_once_saved(Entered entered, Wallet::Replies replies) {
       linger);
 }
 
+Result<> Desk::check_room_for(std::vector<Order> orders) const {
+  std::vector<Checked> sound;
+  for (Order& order : orders) {
+    if (auto checked = check(std::move(order))) sound.push_back(std::move(*checked));
+  }
+  const Result<> room = check_room(sound);
+  return room || room.error().code != "too_many_pending" ? Result<>() : room;
+}
+
 Result<> Desk::enter_file(std::vector<Order> orders, Callback<std::vector<Novelty>> saved,
                           Wallet::FileReply final, FileId file) {
   std::vector<Checked> all;

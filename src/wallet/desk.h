@@ -26,6 +26,7 @@ class Desk {
 
   // Each is as in Wallet.
   Result<> enter(Order order, Wallet::Replies replies);
+  Result<> check_room_for(std::vector<Order> orders) const;
   Result<> enter_file(std::vector<Order> orders, Callback<std::vector<Novelty>> saved,
                       Wallet::FileReply final, FileId file);
   Result<> approve(std::span<const Request> requests, const std::string& approver);

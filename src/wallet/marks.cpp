@@ -88,21 +88,21 @@ void Marks::want() {
   host_->wake();
 }
 
-Result<> Marks::want(Storage& storage) {
+Result<> Marks::change_saved(Storage& storage, void (*change)(Saved&)) {
   auto saved = storage.get(kTable, kOnlyRow).and_then([](const std::optional<Bytes>& row) {
     return row ? decode<Saved>(*row) : Saved();
   });
   PLEDGER_TRY(saved);
-  saved->wanted = saved->drafted + 1;
+  change(*saved);
   return storage.apply_and_sync({.tables = {{kTable, {{kOnlyRow, encode(*saved)}}}}});
 }
 
+Result<> Marks::want(Storage& storage) {
+  return change_saved(storage, [](Saved& saved) { saved.wanted = saved.drafted + 1; });
+}
+
 Result<> Marks::name_new_store(Storage& storage) {
-  const auto row = storage.get(kTable, kOnlyRow);
-  PLEDGER_TRY(row);
-  if (*row) return {};
-  const Saved saved{.store = random_store_id()};
-  return storage.apply_and_sync({.tables = {{kTable, {{kOnlyRow, encode(saved)}}}}});
+  return change_saved(storage, [](Saved& saved) { saved.store = random_store_id(); });
 }
 
 void Marks::want_for_held(const RecordsByTicket& held) {
@@ -119,8 +119,10 @@ void Marks::when_recorded(Duration patience, Callback<bool> done) {
                       lifetime_.guard([this, id] { answer(id); }));
 }
 
-void Marks::become_another_store() {
-  saved_.store = random_store_id();
+void Marks::become_another_store() { become_store(random_store_id()); }
+
+void Marks::become_store(StoreId id) {
+  saved_.store = std::max<StoreId>(id, 1);
   save();
 }
 

@@ -36,7 +36,8 @@ class Marks final : public Contract {
   void want();
   // The same, in the storage of a wallet that is not running.
   static Result<> want(Storage& storage);
-  // Gives a new store its id before it first runs, so that an image of it knows its own marks.
+  // Gives a new or restored store a new id before it runs, so that an image of it knows its own
+  // marks.
   static Result<> name_new_store(Storage& storage);
   // Has a mark made for the requests that await approval, if one is new since the last call. Nobody
   // waits for that mark, and a restart forgets it.
@@ -48,6 +49,8 @@ class Marks final : public Contract {
   // For a store that was put back. Its original may still be running, or be put back in turn, and
   // the two must not take each other's marks for their own.
   void become_another_store();
+  // The same with a given id, which must be as good as random.
+  void become_store(StoreId id);
   StoreId store_id() const { return saved_.store; }
 
   const Vocabulary& vocabulary() const override { return vocabulary_; }
@@ -76,6 +79,7 @@ class Marks final : public Contract {
     Callback<bool> done;
   };
 
+  static Result<> change_saved(Storage& storage, void (*change)(Saved&));
   void save();
   void on_read(ledger::Position position);
   void on_recorded(uint32_t number);

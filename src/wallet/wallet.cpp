@@ -93,6 +93,9 @@ class RunningWallet final : public Wallet, Host {
     PLEDGER_TRY(check_can_enter());
     return desk_.enter(std::move(order), std::move(replies));
   }
+  Result<> check_room_for(std::vector<Order> orders) const override {
+    return check_can_enter() ? desk_.check_room_for(std::move(orders)) : Result<>();
+  }
   Result<> enter_file(std::vector<Order> orders, Callback<std::vector<Novelty>> saved,
                       FileReply final, FileId file) override {
     PLEDGER_TRY(check_can_enter());

@@ -102,6 +102,8 @@ class Wallet {
   // An error means that nothing was entered: `catching_up`, `not_a_member`, `too_many_pending`,
   // one of the contract's check, or the store's. A timeout or a lost quorum is never one.
   virtual Result<> enter(Order order, Replies replies) = 0;
+  // Fails with `too_many_pending` if entering these one by one would. It finds no other error.
+  virtual Result<> check_room_for(std::vector<Order> orders) const = 0;
   // Enters all the orders or, if one has an error, none. They get the outcomes of running them in
   // order, and give way to single requests. `saved` runs once, for all. Either callback may be
   // empty. A file that comes in several calls gives the same `file`, other than zero, in each.

@@ -6,7 +6,6 @@ from contextlib import closing
 
 from bank_clerks import BANK
 from described import Client
-from known_bug import known_bug
 from local_cluster import LocalCluster, eventually, pledger
 
 ONLY_THE_BANK = ("--only", f"wallets/{BANK}")
@@ -75,9 +74,7 @@ class ImagesTest(unittest.TestCase):
         self.remove_admin()
         self.put_back()
         self.start()
-        code = self.code_for_admin()
-        with known_bug("OPS-57"):
-            self.assertEqual(code, "not_signed_in")
+        self.assertEqual(self.code_for_admin(), "not_signed_in")
 
     def test_an_operator_who_declares_the_restore_gets_in_at_the_first_start(self) -> None:
         self.put_back_an_image_that_lacks_a_mark()

@@ -30,6 +30,7 @@ struct Setup {
   Backups::Setup backups;
   // What the operator has said of a group that was put back. It is in force from the first call.
   std::vector<Repair> restores{};
+  size_t max_pending = wallet::Options{}.max_pending;
 };
 
 // All that routes work with. Used from `loop`.

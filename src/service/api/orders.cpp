@@ -150,6 +150,7 @@ Result<> enter_all(Context& context, const Call::Ptr& call,
     size_t left = 0;
     Status least = Status::committed;
   };
+  PLEDGER_TRY(context.approvals.check_room_for(requests, call->clerk.name, try_again));
   const auto gathered = std::make_shared<Gathered>(nlohmann::json::array(), requests.size());
   for (size_t index = 0; index < requests.size(); ++index) {
     const auto take = [&context, call, gathered, index, shape](const wallet::Answer& answer) {

@@ -1,4 +1,5 @@
 // A wallet whose whole machine is put back from an image, so that only the ledger can tell it so.
+#include "crypto/random.h"
 #include "service/testing/story.h"
 #include "testing/known_bug.h"
 
@@ -272,6 +273,51 @@ TEST_F(PutBack, ACrashSoonAfterReadingANewCopysMarkIsNoRestore) {
   ASSERT_TRUE(loop.run_until([&] { return ledger.seals().back().header.end > end; }, 60s));
   loop.run_for(600ms);
   EXPECT_FALSE(is_restored_on(storage));
+}
+
+class ImageWithNewCredentials : public PutBack {
+ protected:
+  // The wallet has just started, and counts as restored.
+  std::string code_for_a_removed_admin_on(const Image& image) {
+    wait_until_ready();
+    EXPECT_EQ(send(confirmation_of_restore()).status, 200);
+    EXPECT_EQ(call("admin", "POST /v1/clerks/admin/token").status, 200);
+    EXPECT_EQ(call("admin", "GET /v1/session").code(), "not_signed_in");
+    EXPECT_TRUE(is_restored_on(image));
+    return call("admin", "GET /v1/session").code();
+  }
+
+  const Clerk admin_{"admin", {kAllRoles.begin(), kAllRoles.end()}, "", hash_token("admin")};
+};
+
+TEST_F(ImageWithNewCredentials, FromADeclaredRestore) {
+  put_back(take_image());
+  EXPECT_EQ(code_for_a_removed_admin_on(storage->after_power_cut()), "not_signed_in");
+}
+
+TEST_F(ImageWithNewCredentials, FromARestoreThatAGroupHasYetToMake) {
+  const Image image = take_image();
+  restores = {{crypto::random<decltype(Repair::id)>(), admin_, /*is_restore=*/true}};
+  start_on(image->after_power_cut());
+  EXPECT_EQ(code_for_a_removed_admin_on(image), "not_signed_in");
+}
+
+TEST_F(ImageWithNewCredentials, FromANewStoreWhoseFirstSignIsAnothersMark) {
+  ASSERT_EQ(administer("DELETE /v1/clerks/nobody").status, 200);
+  const Image image = std::make_shared<wallet::MemoryStorage>();
+  ASSERT_TRUE(wallet::Marks::name_new_store(*image));
+  ASSERT_TRUE(Staff::install(*image, admin_));
+  ASSERT_TRUE(Provenance{.has_new_administrator = true}.save(*image));
+  start_on(image->after_power_cut());
+  EXPECT_EQ(code_for_a_removed_admin_on(image), "not_signed_in");
+}
+
+TEST_F(ImageWithNewCredentials, FromARestoreThatWasDeclaredAgainBeforeAnyMark) {
+  put_back(take_image());
+  const Image image = storage->after_power_cut();
+  put_back(image->after_power_cut());
+  const std::string code = code_for_a_removed_admin_on(image);
+  pledger::testing::expect_known_bug("OPS-57", [&] { EXPECT_EQ(code, "not_signed_in"); });
 }
 
 TEST_F(PutBack, AMarkLooksLikeADrawAndIsInNoHistory) {

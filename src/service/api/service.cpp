@@ -14,7 +14,8 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
   for (const auto& plugin : plugins_.all()) plugin->add_to(ports);
   auto wallet = wallet::Wallet::open(
       setup.seed, setup.validators, plugins_.make_contracts(), std::move(ports),
-      {.check_may_act = [this] { return context_->restore.check_confirmed(); }},
+      {.max_pending = setup.max_pending,
+       .check_may_act = [this] { return context_->restore.check_confirmed(); }},
       {.on_outcome = [this](const wallet::RequestState& state) { on_outcome(state); },
        .on_hold_ended =
            [this](const wallet::RequestState& state) {
@@ -80,7 +81,7 @@ Result<> Service::make_once(const Repair& repair) {
   PLEDGER_TRY(made_before);
   if (*made_before) return {};
   if (repair.administrator) {
-    PLEDGER_TRY(context_->restore.reset_administrator(*repair.administrator, repair.is_restore));
+    PLEDGER_TRY(context_->restore.reset_administrator(repair));
     context_->audit_trail.add("", AuditTrail::kResetAdministrator);
   }
   if (repair.ends_approvals) {

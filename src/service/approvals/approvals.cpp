@@ -48,6 +48,17 @@ Result<> Approvals::enter(const wallet::Request& request, const std::string& cle
                        {.final = std::move(done), .patience = patience});
 }
 
+Result<> Approvals::check_room_for(std::span<const wallet::Request> requests,
+                                   const std::string& clerk,
+                                   const std::vector<bool>& try_again) const {
+  std::vector<wallet::Order> orders;
+  orders.reserve(requests.size());
+  for (const wallet::Request& request : requests) {
+    orders.push_back(order_for(request, clerk, try_again.at(orders.size())));
+  }
+  return wallet_.check_room_for(std::move(orders));
+}
+
 Result<> Approvals::enter_many(std::span<const wallet::Request> requests, const std::string& clerk,
                                wallet::FileId file, bool try_again,
                                std::optional<uint64_t> entered_ms) {

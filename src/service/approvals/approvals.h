@@ -30,6 +30,9 @@ class Approvals {
   // `done` gets the request once it is final or held, or else as it stands after `patience`.
   Result<> enter(const wallet::Request& request, const std::string& clerk, bool try_again,
                  Duration patience, Callback<const wallet::Answer&> done);
+  // For requests that must not be entered in part. `try_again` has an element for each.
+  Result<> check_room_for(std::span<const wallet::Request> requests, const std::string& clerk,
+                          const std::vector<bool>& try_again) const;
   // Rows of a file, in order. `find` tells what each became.
   Result<> enter_many(std::span<const wallet::Request> requests, const std::string& clerk,
                       wallet::FileId file, bool try_again, std::optional<uint64_t> entered_ms);

@@ -85,8 +85,15 @@ void Restore::on_change_of_access() {
   advance_generation();
 }
 
-Result<> Restore::reset_administrator(const Clerk& administrator, bool is_restore) {
-  if (is_restore) end_credentials();
+Result<> Restore::reset_administrator(const Repair& repair) {
+  const Clerk& administrator = repair.administrator.value();
+  if (repair.is_restore) {
+    suspend_clerks();
+    // An image that makes this repair again gets the same id, and so knows the marks that it lacks.
+    marks_.become_store(
+        decode<wallet::StoreId>(ByteView(encode(repair.id)).first(sizeof(wallet::StoreId)))
+            .value());
+  }
   PLEDGER_TRY(staff_.update(administrator));
   sessions_.end_all_of(administrator.name, "the operator set a new password for you");
   provenance_.has_new_administrator = !has_caught_up_;
@@ -119,9 +126,11 @@ Result<> Restore::confirm() {
   return {};
 }
 
+// While `admin` is spared the store keeps the id that it had when those credentials were written.
+// So an image that has them also has the id of the marks that may have ended them.
 void Restore::end_credentials() {
   suspend_clerks();
-  marks_.become_another_store();
+  if (!provenance_.has_new_administrator) marks_.become_another_store();
 }
 
 void Restore::suspend_clerks() {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "service/clerks/provenance.h"
+#include "service/clerks/repair.h"
 #include "service/clerks/sessions.h"
 #include "service/clerks/staff.h"
 #include "wallet/marks.h"
@@ -31,7 +32,7 @@ class Restore {
   void on_change_of_access();
   // What `reset-admin` does to a stopped wallet's store, for one that is running. It is a
   // change of access.
-  Result<> reset_administrator(const Clerk& administrator, bool is_restore);
+  Result<> reset_administrator(const Repair& repair);
 
   bool is_unconfirmed() const { return provenance_.stage != Provenance::Stage::current; }
   // Fails with `restored` while it is unconfirmed.

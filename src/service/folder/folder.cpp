@@ -39,7 +39,6 @@ Result<> make_administrator(const fs::path& folder, const Config& config, const 
       (after_restore == AfterRestore::if_store_is_empty && !*has_clerks)) {
     provenance->note_put_back();
   }
-  if (!*has_clerks) PLEDGER_TRY(wallet::Marks::name_new_store(**storage));
   // A new wallet has no earlier credentials, and confirming a restore makes a mark of its own.
   if (*has_clerks && provenance->stage == Provenance::Stage::current) {
     PLEDGER_TRY(wallet::Marks::want(**storage));
@@ -49,6 +48,10 @@ Result<> make_administrator(const fs::path& folder, const Config& config, const 
   provenance->has_new_administrator = true;
   ++provenance->generation;
   PLEDGER_TRY(provenance->save(**storage));
+  // Last, since a store that had a new id and did not know of its restore could miss that.
+  if (!*has_clerks || provenance->stage == Provenance::Stage::put_back) {
+    PLEDGER_TRY(wallet::Marks::name_new_store(**storage));
+  }
   return administrator.write_login(folder);
 }
 

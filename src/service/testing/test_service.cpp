@@ -113,6 +113,7 @@ void TestService::put_back(std::shared_ptr<wallet::MemoryStorage> backup) {
   PLEDGER_CHECK(Staff::install(*storage, admin).has_value());
   const Provenance provenance{.stage = Provenance::Stage::put_back, .has_new_administrator = true};
   PLEDGER_CHECK(provenance.save(*storage).has_value());
+  PLEDGER_CHECK(wallet::Marks::name_new_store(*storage).has_value());
   open();
 }
 
@@ -126,7 +127,9 @@ void TestService::open() {
                             .validators = network.directory(),
                             .data = folder_.path() / "data",
                             .hashing = loop,
-                            .workers = loop},
+                            .workers = loop,
+                            .restores = restores,
+                            .max_pending = max_pending},
                            make_plugins(), {loop, loop, loop, proving_, network, storage})
                  .value();
 }

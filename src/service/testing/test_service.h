@@ -53,6 +53,9 @@ class TestService {
   consortium::TestLedger ledger;
   wallet::FakeNetwork network{loop, ledger};
   std::shared_ptr<wallet::MemoryStorage> storage = std::make_shared<wallet::MemoryStorage>();
+  // As in Setup, from the next start on.
+  std::vector<Repair> restores;
+  size_t max_pending = wallet::Options{}.max_pending;
 
  private:
   void open();

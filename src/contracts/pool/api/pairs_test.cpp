@@ -511,5 +511,33 @@ TEST_F(Paired, NorIsOneThatWasEnteredWithItsDraw) {
   EXPECT_LT(longest_s, 5);
 }
 
+TEST_F(Paired, WithOnePlaceLeftToAwaitApprovalNeitherHalfIsEntered) {
+  require_approval_above("10");
+  max_pending = 2;
+  cut_power_and_restart();
+  wait_until_ready();
+  ASSERT_EQ(enter(draw("first", "20")).status, 202);
+  EXPECT_EQ(draw_and_pay(pair("a", "20")).code(), "too_many_pending");
+  EXPECT_EQ(draw_and_pay(pair("needs-no-approval", "5")).json()["pay"]["status"], "committed");
+
+  ASSERT_EQ(decide("approver", "approve", draw("first", "20")).status, 200);
+  loop.run_for(20s);
+  for (const std::string sent : {"again", "as a repeat, with no place left"}) {
+    const json answer = draw_and_pay(pair("a", "20")).json();
+    EXPECT_EQ(answer["draw"]["status"], "awaiting_approval") << sent;
+    EXPECT_EQ(answer["status"], "awaiting_approval") << sent;
+  }
+}
+
+TEST_F(Paired, NorWithOnePlaceLeftToBePending) {
+  max_pending = 2;
+  cut_power_and_restart();
+  wait_until_ready();
+  ASSERT_EQ(call("enterer", "POST /v1/requests", draw("first", "20")).status, 202);
+  EXPECT_EQ(draw_and_pay(pair("a", "20")).code(), "too_many_pending");
+  EXPECT_EQ(drawn(), "320.00");
+  EXPECT_EQ(draw_and_pay(pair("a", "20")).json()["pay"]["status"], "committed");
+}
+
 }  // namespace
 }  // namespace pledger::service
