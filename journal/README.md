@@ -287,6 +287,8 @@ The file of a bug that is fixed in part says what is left.
 | [OPS-58: a sound second copy is called restored](bugs/OPS-58-a-sound-second-copy-is-called-restored.md) | Open |
 | [OPS-59: an image that lacked only an approval passed unnoticed](bugs/OPS-59-an-image-that-lacked-an-approval.md) | Fixed |
 | [OPS-60: a second `group form` ignored its arguments](bugs/OPS-60-a-second-form-ignored-its-arguments.md) | Fixed in part |
+| [OPS-61: a crash just after another copy's first mark made a sound copy count as restored](bugs/OPS-61-a-crash-just-after-another-copys-mark.md) | Fixed |
+| [OPS-62: a repair that was run as root left files that the wallet could not read](bugs/OPS-62-repairs-run-as-root.md) | Fixed |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
 | [POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result](bugs/POOL-3-result-splits-a-pair.md) | Fixed |
@@ -333,6 +335,7 @@ The file of a bug that is fixed in part says what is left.
 | [REC-54: a call that waited across its clerk's removal was dated after it](bugs/REC-54-a-call-that-outlived-its-clerk.md) | Fixed |
 | [REC-55: two files waited for each other for ever](bugs/REC-55-two-files-waited-for-ever.md) | Fixed |
 | [REC-56: a draw-and-pay is refused for a later claim that has no outcome yet](bugs/REC-56-a-pair-refused-for-an-undecided-claim.md) | Fixed in part |
+| [REC-57: a draw-and-pay was split when the wallet had room for one more request](bugs/REC-57-a-pair-split-at-the-cap.md) | Fixed |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |
@@ -347,6 +350,7 @@ The file of a bug that is fixed in part says what is left.
 | [SHEET-27: a row does not wait for one above it that another upload or a single request entered](bugs/SHEET-27-no-order-behind-another-uploads-row.md) | Open |
 | [SHEET-28: headings of money were misread both ways, and some closing totals were drawn](bugs/SHEET-28-headings-misread-both-ways.md) | Fixed in part |
 | [SHEET-29: a file that waits behind a long one does not say that a row awaits approval](bugs/SHEET-29-a-file-behind-a-long-one.md) | Open |
+| [SHEET-30: the wallet refused its own result if the file had a stop or a resumption](bugs/SHEET-30-a-result-with-a-stop-was-refused.md) | Fixed |
 | [STALL-1: a leader aborted when its log worked again](bugs/STALL-1-abort-after-a-failed-log-write.md) | Fixed |
 | [STALL-2: one hung disk blocked every election](bugs/STALL-2-hung-disk-blocks-elections.md) | Fixed |
 | [STALL-3: a leader that could not save seals kept the lead](bugs/STALL-3-leader-that-cannot-save-seals.md) | Fixed |

@@ -27,7 +27,7 @@ One that has not, such as a wallet that is being restored, has only its relay to
 **Not chosen.** A relay could also show the founders its updates, so that they elect nobody. That takes a new route, and changes no answer.
 
 **What is left, and why no rule closes it.** Suppose that every joiner is away or cut off, and that a call comes with no relay, or through one that was also away during the change. Then the founders, the relay and the caller are
-byte for byte as they could have been before the change, when the call had to commit. Any rule that stops it would have stopped the cluster then. With images from the middle of a change no relay knows better, as no update follows. Two old disks are a minority of five but not of three, so the runbook forbids putting back an image from before a change.
+byte for byte as they could have been before the change, when the call had to commit. Any rule that stops it would have stopped the cluster then. That does not hold of a caller that has seen the change and goes through such a relay, which is [open too](OPS-52-a-restart-forgot-the-change-of-validators.md). With images from the middle of a change no relay knows better, as no update follows. Two old disks are a minority of five but not of three, so the runbook forbids putting back an image from before a change.
 
 **Cost.** After a restart of a majority, commits resume after 4.25 s in place of 1 s. For the moment in which a validator's replay is behind a relay's knowledge of an update, calls through that relay go to another validator.
 A cluster that restarts in the middle of a change may need the quorum of the new voters a little sooner than before: as soon as one of them has the entry that changes them.

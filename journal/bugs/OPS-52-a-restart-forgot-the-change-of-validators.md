@@ -13,6 +13,8 @@ A group's next leader has them too, since they are in the store.
 **Not chosen.** A waypoint at each update would miss those that the wallet has only asked for.
 
 **What is left.** A wallet whose store is empty, or from before the change, knows no more than the founders do. That is CORE-14.
+A later tester of the operator's tools showed two more forms of it. A wallet with relays sends no count, so a relay that was down during the change still takes it to the founders. And a wallet that saw the change under 0.3 has saved no update.
+The first could be closed if a relay passed on the greater of the two counts. That was not built: a relay would have to tell a member's false count from a validator that is behind, or one member could turn it away from them all.
 
 **Cost.** One row and one sync for each update. The table is new in this release, whose stores 0.3 already refuses.
 

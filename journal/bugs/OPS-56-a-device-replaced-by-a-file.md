@@ -10,4 +10,6 @@
 
 **Not chosen.** Following links would let whoever owns a data folder steer what root's commands write. So an operator's own link to `/dev/stdout` is replaced like any link to a file, while the output is redirected to one.
 
+**Cost.** A command can no longer be pointed at `/dev/null` or a pipe. It must save a file.
+
 **Test.** `Files.APipeOrAStandardStreamIsNotReplacedByAFile` fails without the fix.

@@ -10,6 +10,8 @@
 
 **Not chosen.** `form` could exit 0 on any member. The block would then remove the members' folders from the safe when it is pasted twice.
 
+**Cost.** An interrupted `form` can be finished only with its first arguments.
+
 **What is left.** The tester of this fix showed three rarer forms. If the members' folders are removed between the two runs, the second exits 0 and names them.
 If the certificate is a mounted file, or `admin.toml` is in a read-only folder, `form` fails after the wallet has become a member, and the wallet does not start until that file can be replaced.
 
