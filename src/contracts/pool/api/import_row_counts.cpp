@@ -26,7 +26,9 @@ void ImportRowCounts::count(const Call::Ptr& call, const Import& import, Callbac
   if (!concerns(import)) return done(json());
   File& file = files_.try_emplace(import.id, import).first->second;
   file.import = import;
-  refresh(call, file, 0, [&file, done = std::move(done)]() mutable { done(file.counts()); });
+  refresh(call, file, 0, [this, &file, done = std::move(done)]() mutable {
+    done(file.counts(imports_.held_ahead(file.import.id)));
+  });
 }
 
 void ImportRowCounts::on_changed(const RequestState& state) {
@@ -38,7 +40,7 @@ void ImportRowCounts::on_changed(const RequestState& state) {
 }
 
 // Each walk takes a stretch of rows that are stale or unread. A row that the desk has yet to take
-// stays stale, and counts as pending whatever holds its reference.
+// stays stale, and counts as pending unless the import has found that it awaits approval.
 void ImportRowCounts::refresh(const Call::Ptr& call, File& file, uint32_t first, Task done) {
   const size_t all = file.import.rows();
   const size_t entered = imports_.count_entered(file.import);
@@ -86,16 +88,21 @@ void ImportRowCounts::File::look_at(uint32_t index, const sheets::Row& row,
   is_over ? void(indexes.erase(hash)) : void(indexes[hash] = index);
 }
 
-json ImportRowCounts::File::counts() const {
+json ImportRowCounts::File::counts(const Imports::HeldAhead& held_ahead) const {
   if (std::ranges::none_of(requests, &Request::ends_pair)) return nullptr;
   std::map<std::string_view, size_t> rows;
   const auto is_uploaders_held = [](const Request& half) {
     return half.status == Status::awaiting_approval && !half.is_conflict && !half.is_anothers;
   };
+  const auto request_at = [&](size_t index) {
+    const auto held = held_ahead.find(uint32_t(index));
+    if (held == held_ahead.end()) return requests[index];
+    return Request{.status = Status::awaiting_approval, .is_anothers = held->second};
+  };
   for (size_t index = 0; index < requests.size(); ++index) {
-    const Request& first = requests[index];
+    const Request first = request_at(index);
     const bool is_pair = index + 1 < requests.size() && requests[index + 1].ends_pair;
-    const Request& last = requests[is_pair ? ++index : index];
+    const Request last = request_at(is_pair ? ++index : index);
     const std::string_view status =
         (stands_as_payment(first.status_text(), last.status_text()) ? last : first).status_text();
     ++rows["all"];

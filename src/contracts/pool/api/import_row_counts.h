@@ -40,7 +40,7 @@ class ImportRowCounts {
     absl::flat_hash_map<size_t, uint32_t> indexes{};
 
     void look_at(uint32_t index, const sheets::Row& row, const std::optional<RequestState>& state);
-    nlohmann::json counts() const;
+    nlohmann::json counts(const Imports::HeldAhead& held_ahead) const;
   };
 
   void refresh(const Call::Ptr& call, File& file, uint32_t first, Task done);

@@ -145,11 +145,21 @@ size_t Imports::count_entered(const Import& import) const {
 Imports::Awaiting Imports::awaiting_approval(const Import& import) const {
   const auto found = open_.find(import.id);
   Awaiting awaiting = found != open_.end() ? found->second.awaiting : Awaiting{};
+  for (const auto& [index, is_anothers] : held_ahead(import.id)) {
+    ++awaiting.rows;
+    if (is_anothers) ++awaiting.from_others;
+  }
   for (const auto& [clerk, rows] : retried_.held_by_clerk(import.id)) {
     awaiting.rows += rows;
     if (clerk != import.clerk) awaiting.from_others += rows;
   }
   return awaiting;
+}
+
+const Imports::HeldAhead& Imports::held_ahead(const ImportId& id) const {
+  static const HeldAhead none;
+  const auto found = open_.find(id);
+  return found != open_.end() ? found->second.held_ahead : none;
 }
 
 std::optional<ImportId> Imports::retry_that_awaits(const RequestState& state) const {
@@ -207,6 +217,7 @@ void Imports::walk(const Call::Ptr& call, Rows rows, Visit visit, Context::Slice
 
 void Imports::on_hold_ended(const RequestState& state) {
   retried_.on_hold_ended(filing_name(state.request));
+  forget_held_ahead(state);
   const auto [first, last] = unsettled_.equal_range(filing_name(state.request));
   for (auto entry = first; entry != last; ++entry) set_hold(entry->second, Hold::none);
 }
@@ -227,6 +238,7 @@ void Imports::set_hold(Place& place, Hold hold) {
 
 void Imports::on_final(const RequestState& state) {
   revise_setbacks(state);
+  forget_held_ahead(state);
   std::vector<Place> places;
   while (auto entry = unsettled_.extract(filing_name(state.request))) {
     set_hold(entry.mapped(), Hold::none);
@@ -265,7 +277,9 @@ Result<> Imports::feed(Open& open) {
   const Result<size_t> free_rows = count_free_rows(open, *rows);
   PLEDGER_TRY(free_rows);
   if (*free_rows == 0) {
-    feed_later(id, kBehindAnother);
+    const Result<bool> has_looked = look_ahead(open);
+    PLEDGER_TRY(has_looked);
+    feed_later(id, *has_looked ? kBetweenLooks : kBehindAnother);
     return {};
   }
   rows->resize(*free_rows);
@@ -287,6 +301,7 @@ Result<> Imports::feed(Open& open) {
     const RequestState& state = states[index - first];
     if (state.outcome) revise_setbacks(state);  // In case a crash came before the news of it.
     ++open.followed;
+    open.held_ahead.erase(uint32_t(index));
     const pool::LedgerRequest& asked = (*rows)[index - first].request;
     // The last may destroy `open`.
     follow({&open, asked.amount, uint32_t(index), asked.to, asked.operation}, state);
@@ -330,6 +345,39 @@ Result<size_t> Imports::count_free_rows(const Open& open, std::span<const sheets
     return index > 0 && sheets::begins_pair(rows, index - 1) ? index - 1 : index;
   }
   return rows.size();
+}
+
+// An import that waits for another may do so until a row is approved. If it has that row too, its
+// uploader must learn of it. This only counts, and has no say in when a row is entered.
+Result<bool> Imports::look_ahead(Open& open) {
+  if (wallet_.held().empty()) return false;
+  if (open.newest_hold == 0 || open.looked_ahead >= open.import.rows()) {
+    const wallet::Ticket newest = wallet_.held().rbegin()->first;
+    if (newest <= open.newest_hold) return false;
+    open.newest_hold = newest;
+    open.looked_ahead = 0;
+  }
+  open.looked_ahead = std::max(open.looked_ahead, open.followed);
+  const auto rows = tables_.slice(open.import.id, open.looked_ahead);
+  PLEDGER_TRY(rows);
+  for (const sheets::Row& row : *rows) {
+    const auto state = look_up(row);
+    PLEDGER_TRY(state);
+    const auto index = uint32_t(open.looked_ahead++);
+    if (!*state || !(*state)->is_held || ending_of(row.request, **state)) continue;
+    if (open.held_ahead.emplace(index, (*state)->clerk != open.import.clerk).second) {
+      seen_held_.emplace(filing_name((*state)->request), std::pair(open.import.id, index));
+    }
+  }
+  return true;
+}
+
+void Imports::forget_held_ahead(const RequestState& state) {
+  if (seen_held_.empty()) return;
+  while (const auto entry = seen_held_.extract(filing_name(state.request))) {
+    const auto& [id, index] = entry.mapped();
+    if (const auto open = open_.find(id); open != open_.end()) open->second.held_ahead.erase(index);
+  }
 }
 
 Result<> Imports::enter(const Import& import, size_t first, std::span<const sheets::Row> rows) {

@@ -1,6 +1,8 @@
 // Entering the rows of uploaded files, and keeping count of their answers.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include "contracts/pool/api/import_tables.h"
 #include "contracts/pool/api/retried_setbacks.h"
 #include "service/api/context.h"
@@ -40,6 +42,10 @@ class Imports {
     size_t from_others = 0;  // Those that another clerk than the uploader had entered first.
   };
   Awaiting awaiting_approval(const Import& import) const;
+  // Those of them that lie below a row at which the import waits for another. By its index, each
+  // says whether another clerk than the uploader had entered it.
+  using HeldAhead = absl::btree_map<uint32_t, bool>;
+  const HeldAhead& held_ahead(const ImportId& id) const;
   // An unfinished retry that has some of this import's rows.
   std::optional<ImportId> retry_of(const ImportId& id) const { return retried_.retry_of(id); }
 
@@ -79,6 +85,9 @@ class Imports {
     uint64_t entered = 0;  // Rows that the desk has taken, in this run or an earlier one.
     size_t followed = 0;   // Rows that are in `import.tally` or in `unsettled_`.
     Awaiting awaiting{};
+    HeldAhead held_ahead{};
+    size_t looked_ahead = 0;         // Where the search for those goes on.
+    wallet::Ticket newest_hold = 0;  // As of when that search began.
 
     Result<Import> counted() const;
   };
@@ -109,6 +118,9 @@ class Imports {
   Result<bool> has_moved_on(const Import& retry, size_t index, const sheets::Row& row) const;
   // How many of the import's next `rows` need not wait for another import.
   Result<size_t> count_free_rows(const Open& open, std::span<const sheets::Row> rows) const;
+  // Searches one more slice for `held_ahead`. Returns false if there was no need.
+  Result<bool> look_ahead(Open& open);
+  void forget_held_ahead(const RequestState& state);
   // `first` is the index of the first of `rows`.
   Result<> enter(const Import& import, size_t first, std::span<const sheets::Row> rows);
   void follow(Place place, const RequestState& state);
@@ -122,6 +134,8 @@ class Imports {
   std::map<ImportId, size_t> saving_;  // The number of rows of each.
   std::map<ImportId, Open> open_;
   absl::btree_multimap<RequestName, Place> unsettled_;
+  // The rows that were put in a `held_ahead`, until the hold ends. The import may have passed them.
+  absl::btree_multimap<RequestName, std::pair<ImportId, uint32_t>> seen_held_;
   RetriedSetbacks retried_;
   Lifetime lifetime_;
 };

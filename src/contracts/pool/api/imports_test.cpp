@@ -149,11 +149,80 @@ TEST_F(Importing, ThatRowAwaitsApprovalThereBelowOneThatIsStuckToo) {
   loop.run_for(5s);
   const std::string other = upload("b-5,draw,0.01\na,draw,700\n").json()["id"];
   loop.run_for(20s);
-  const json awaiting = get("/v1/imports/" + other)["awaiting_approval"];
-  testing::expect_known_bug("SHEET-29", [&] { EXPECT_EQ(awaiting, 1); });
+  EXPECT_EQ(get("/v1/imports/" + other)["awaiting_approval"], 1);
   decide("approver", "reject", draw("a", "700"));
   loop.run_for(300s);
   EXPECT_EQ(get("/v1/imports/" + other)["committed"], 1);
+}
+
+// The long file is stuck behind its first row, and B-5 is one of the rows that wait for it.
+class BehindAStuckFile : public Story {
+ protected:
+  void get_stuck() {
+    require_approval_above("500");
+    upload("a,draw,700\n" + draws("b-", 7000, "0.01"));
+    loop.run_for(5s);
+  }
+  std::string path_of(const Response& begun) {
+    return "/v1/imports/" + begun.json().at("id").get<std::string>();
+  }
+  json counts_later(const std::string& path) {
+    loop.run_for(5s);
+    const json import = get(path);
+    return {import["pending"], import["awaiting_approval"], import["awaiting_from_others"]};
+  }
+};
+
+TEST_F(BehindAStuckFile, ARowAwaitsApprovalFarBelowNewOnesWhichStillWait) {
+  get_stuck();
+  const std::string path =
+      path_of(upload("b-5,draw,0.01\n" + draws("new-", 900, "0.02") + "a,draw,700\n", "both"));
+  EXPECT_EQ(counts_later(path), json({901, 1, 1}));
+  cut_power_and_restart();
+  wait_until_ready();
+  EXPECT_EQ(counts_later(path), json({901, 1, 1}));
+  EXPECT_EQ(get("/v1/requests?operation=draw&ref=new-0")["error"]["code"], "not_found");
+  decide("approver", "reject", draw("a", "700"));
+  loop.run_for(300s);
+  EXPECT_EQ(counts_later(path), json({0, 0, 0}));
+  EXPECT_EQ(get(path)["committed"], 901);
+}
+
+TEST_F(BehindAStuckFile, TheCountFollowsHoldsThatBeginAndEndMeanwhile) {
+  get_stuck();
+  const std::string path = path_of(upload("b-5,draw,0.01\nc,draw,600\nd,draw,601\n"));
+  EXPECT_EQ(counts_later(path), json({3, 0, 0}));
+  enter(draw("c", "600"));
+  EXPECT_EQ(counts_later(path), json({2, 1, 0}));
+  enter(draw("d", "602"));  // Not the row's request.
+  EXPECT_EQ(counts_later(path), json({2, 1, 0}));
+  decide("approver", "reject", draw("c", "600"));
+  EXPECT_EQ(counts_later(path), json({3, 0, 0}));
+  json again = draw("c", "600");
+  again["try_again"] = true;
+  enter(again);
+  EXPECT_EQ(counts_later(path), json({2, 1, 0}));
+
+  decide("approver", "reject", draw("a", "700"));
+  loop.run_for(300s);
+  EXPECT_EQ(counts_later(path), json({0, 1, 0}));
+  decide("approver", "approve", draw("c", "600"));
+  EXPECT_EQ(counts_later(path), json({0, 0, 0}));
+  EXPECT_EQ(get(path)["committed"], 2);
+}
+
+TEST_F(BehindAStuckFile, ADrawAndPayAwaitsApprovalAsOneRow) {
+  get_stuck();
+  const auto upload_with_pair = [&](const std::string& above) {
+    const std::string file = "ref,type,amount,to\n" + above + "p,draw-and-pay,600,alder\n";
+    return path_of(send(request_by("enterer", "POST /v1/imports", file)));
+  };
+  const std::string path = upload_with_pair("b-5,draw,0.01,\n");
+  EXPECT_EQ(counts_later(path), json({3, 0, 0}));
+  upload_with_pair("");
+  EXPECT_EQ(counts_later(path), json({1, 2, 0}));
+  EXPECT_EQ(get(path)["by_row"]["awaiting_approval"], 1);
+  EXPECT_EQ(get(path)["by_row"]["pending"], 1);
 }
 
 // Each waits for rows of the other, which get their answers however far either has come.
