@@ -5,13 +5,16 @@
 **How it showed.** A file of over 6,000 rows was stuck behind a row that awaited approval. A later file had one of the stuck rows above that held row.
 It showed both as pending, and `pledger import` went on waiting in place of exiting 3. Everything ended once the row was decided.
 
-**Cause.** An import stops at the first pending row that a long one has under way, and counted nothing below it. That wait is [SHEET-22](SHEET-22-two-uploads-of-one-long-file.md)'s fix, and undoing it would get covered rows refused again.
+**Cause.** An import stops at the first row that a long one has under way, and counted nothing below it. That wait is [SHEET-22](SHEET-22-two-uploads-of-one-long-file.md)'s fix, and undoing it would get covered rows refused again.
 
 **Fix.** While an import waits so, it searches the rest of its rows for those that await approval, and counts them until their hold ends or it reaches them.
 It searches again whenever the wallet has a newer held request. The search saves nothing, and has no say in when a row is entered.
 
 **Tried first.** Passing the rows that await approval cured the case in which such a row comes first. It brought back two forms of [SHEET-27](SHEET-27-no-order-behind-another-uploads-row.md) that 0.3 has too.
 An extract with a stuck file's held row and its last row enters that last row early. And two uploads of one file take turns to enter it once the wallet holds its limit of 250,000 requests, so 467 rows committed below a refused one.
+The search makes that passing needless, so it is undone, and both forms are gone.
+
+**The same mistake elsewhere.** An import also waited at a row whose reference a stuck row has with other content, so a file that corrected such a row never ended either. That row is now a conflict at once, as in 0.3.
 
 **Not chosen.** An import could pass every row that is entered already, and wait before the first new one. That would still miss a held row below a new one. And after a restart it would have to work out again which rows it had been waiting for.
 
@@ -19,5 +22,7 @@ An extract with a stuck file's held row and its last row enters that last row ea
 That includes a file whose new row will need approval once it is entered, for which 0.3 exits 3. It is SHEET-22's cost.
 
 **Cost.** Each search looks up the waiting rows once, a slice every 25 ms. There is none while no request awaits approval.
+A later file that has the held row behind which a long file is stuck enters no row below it until it is decided, even one that does not depend on it. Release 0.3 enters those at once.
 
-**Tests.** `Importing.ThatRowAwaitsApprovalThereBelowOneThatIsStuckToo` and the first three of `BehindAStuckFile` failed before.
+**Tests.** `Importing.ThatRowAwaitsApprovalThereBelowOneThatIsStuckToo` and all of `BehindAStuckFile` failed before, as did `Importing.AnExtractOfAStuckFileDoesNotEnterItsLastRowEarly`.
+`ARowThatALongFileIsStuckBehindAwaitsApprovalInALaterFileToo` now expects the later file's own row to be entered after the decision, where it was entered before it.

@@ -140,7 +140,12 @@ TEST_F(Importing, ARowThatALongFileIsStuckBehindAwaitsApprovalInALaterFileToo) {
   loop.run_for(5s);
   const std::string other = upload("a,draw,700\nown,draw,600\n").json()["id"];
   loop.run_for(20s);
-  EXPECT_EQ(get("/v1/imports/" + other)["awaiting_approval"], 2);
+  EXPECT_EQ(get("/v1/imports/" + other)["awaiting_approval"], 1);
+  EXPECT_EQ(get("/v1/imports/" + other)["pending"], 1);
+  decide("approver", "reject", draw("a", "700"));
+  loop.run_for(300s);
+  EXPECT_EQ(get("/v1/imports/" + other)["awaiting_approval"], 1);
+  EXPECT_EQ(get("/v1/imports/" + other)["pending"], 0);
 }
 
 TEST_F(Importing, ThatRowAwaitsApprovalThereBelowOneThatIsStuckToo) {
@@ -223,6 +228,28 @@ TEST_F(BehindAStuckFile, ADrawAndPayAwaitsApprovalAsOneRow) {
   EXPECT_EQ(counts_later(path), json({1, 2, 0}));
   EXPECT_EQ(get(path)["by_row"]["awaiting_approval"], 1);
   EXPECT_EQ(get(path)["by_row"]["pending"], 1);
+}
+
+TEST_F(BehindAStuckFile, ARowInConflictWithOneOfItsRowsHasItsAnswerAtOnce) {
+  get_stuck();
+  const std::string path = path_of(upload("a,draw,70\nb-5,draw,0.02\nown,draw,1\n"));
+  EXPECT_EQ(counts_later(path), json({0, 0, 0}));
+  EXPECT_EQ(get(path)["conflicts"], 2);
+  EXPECT_EQ(get(path)["committed"], 1);
+}
+
+TEST_F(Importing, AnExtractOfAStuckFileDoesNotEnterItsLastRowEarly) {
+  require_approval_above("500");
+  const std::string id =
+      upload("a,draw,700\n" + draws("b-", 7000, "0.01") + "z,repay,400\n").json()["id"];
+  loop.run_for(5s);
+  const std::string extract = upload("a,draw,700\nz,repay,400\n").json()["id"];
+  loop.run_for(20s);
+  EXPECT_EQ(get("/v1/imports/" + extract)["awaiting_approval"], 1);
+  decide("approver", "approve", draw("a", "700"));
+  loop.run_for(300s);
+  EXPECT_EQ(get("/v1/imports/" + extract)["committed"], 2);
+  EXPECT_EQ(get("/v1/imports/" + id)["pending"], 0);
 }
 
 // Each waits for rows of the other, which get their answers however far either has come.
