@@ -20,6 +20,7 @@ The search makes that passing needless, so it is undone, and both forms are gone
 
 **What is left.** A waiting import counts its other rows as pending until it reaches them. So `pledger import` goes on waiting for a file that has a stuck row and no row that awaits approval.
 That includes a file whose new row will need approval once it is entered, for which 0.3 exits 3. It is SHEET-22's cost.
+An import that pauses because it has 6,000 unanswered rows does not search, so as in 0.3 it does not count later rows of its own that another upload has had held.
 
 **Cost.** Each search looks up the waiting rows once, a slice every 25 ms. There is none while no request awaits approval.
 A later file that has the held row behind which a long file is stuck enters no row below it until it is decided, even one that does not depend on it. Release 0.3 enters those at once.
