@@ -349,7 +349,7 @@ The file of a bug that is fixed in part says what is left.
 | [SHEET-26: a file that repeated another upload's row lost its order](bugs/SHEET-26-rows-entered-as-part-of-another-file.md) | Fixed |
 | [SHEET-27: a row does not wait for one above it that another upload or a single request entered](bugs/SHEET-27-no-order-behind-another-uploads-row.md) | Open |
 | [SHEET-28: headings of money were misread both ways, and some closing totals were drawn](bugs/SHEET-28-headings-misread-both-ways.md) | Fixed in part |
-| [SHEET-29: a file that waits behind a long one does not say that a row awaits approval](bugs/SHEET-29-a-file-behind-a-long-one.md) | Open |
+| [SHEET-29: a file that waited behind a long one did not say that a row awaits approval](bugs/SHEET-29-a-file-behind-a-long-one.md) | Fixed in part |
 | [SHEET-30: the wallet refused its own result if the file had a stop or a resumption](bugs/SHEET-30-a-result-with-a-stop-was-refused.md) | Fixed |
 | [STALL-1: a leader aborted when its log worked again](bugs/STALL-1-abort-after-a-failed-log-write.md) | Fixed |
 | [STALL-2: one hung disk blocked every election](bugs/STALL-2-hung-disk-blocks-elections.md) | Fixed |
