@@ -25,6 +25,9 @@ Inner folders are now rebuilt from links too, which a group's member needs ([STO
 - A file system that has turned read-only ([STORE-12](STORE-12-a-look-that-ended-all-writing.md)).
 - A lone wallet's only store ([STORE-13](STORE-13-a-damaged-inode-of-the-mark.md)).
 
+**What is left.** The manual promises that a damaged seal or index is fetched unaided, and a bad sector in the table of inodes breaks that promise: the validator stays down though its peers serve.
+It loses nothing, and goes on by itself once the inode reads. `PassingFaults.AnIndexWhoseInodeCannotBeReadIsFetchedWhileThePeersServe` is expected to fail.
+
 **Cost.** One `stat` of each file at each start. Release 0.3 does not look in `renewed`, so a validator that goes back to it must have its files moved up first, or be wiped.
 
 **Tests.** `Recovery.ADamagedInodeAnywhereIsRepairedFromPeers` and `Log.OneWithADamagedInodeCanBeSetAside` fail without the fix, and `FileSystem.ARenewedFolderKeepsItsSoundFilesAndLeavesTheRuinedBehind` tries the exchange on real files.

@@ -16,6 +16,10 @@ A large repayment under a stream of small ones waited over 10 s in 15 of 1,500 s
 **Cost.** The last two take repayments whose cash has just come from a p99 of 2.57 s to 2.26 in `planning_bench`. [POOL-8](POOL-8-a-clerks-order.md) has the other figures.
 
 **What stays.** A request for most of a balance in 16,000 notes takes minutes, since a proof removes five. Rows that move money wait behind about 2,000 that depend on an approval,
-since each start judges the whole line. Both end, and the manual states them.
+since each start judges the whole line. Both end with right answers, and each has a test that is expected to fail.
+
+- The manual promised a turnaround for each factor of six in a request's notes, which holds only with a core for every six notes. In the planner's model on 8 cores, 36 notes take 2.8 s, 216 take 7.9 s, 1,296 take 35 s and 16,000 take 402 s.
+  No choice of notes can keep that promise, since 1,296 notes need 259 proofs. The test is `Claims.ARequestTakesATurnaroundForEachFactorOfSixInItsNotes`.
+- A row behind 2,048 that depend on an approval waits until that is decided, even if it takes from another balance. The test is `Gate.ARowBehindThousandsThatDependOnAnApprovalWaitsOnlyIfItDoesToo`.
 
 **Tests.** `LineOrder.AStreamOfReleasesToReturnDoesNotStopABanksClerks` and `Gate.FilesTakeTurns` failed before the fix. `Claims.LaterRequestsNeitherSpendNorMergeTheNotesOfTheFirst` has three seeds that took 15 to 21 s.

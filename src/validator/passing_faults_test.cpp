@@ -4,6 +4,7 @@
 
 #include "store/checked_file.h"
 #include "store/names.h"
+#include "testing/known_bug.h"
 #include "validator/testing/story.h"
 
 namespace pledger::validator::testing {
@@ -117,6 +118,66 @@ TEST(PassingFaults, CheckpointsWithBadSectorsEverywhereAreMadeAgainInTheEnd) {
   }
   ASSERT_TRUE(story.settle(150s));
   EXPECT_TRUE(is_committed(story.call(0, story.transaction())));
+}
+
+// Answers as a real folder does while looking up one of its names gives EIO.
+class UnreadableInode final : public store::FileSystem {
+ public:
+  void begin(store::FileSystem& disk, const std::string& name) {
+    disk_ = &disk;
+    name_ = name;
+  }
+  void end() { name_.clear(); }
+
+  Result<std::unique_ptr<store::File>> open(const std::string& name, store::Open mode) override {
+    PLEDGER_TRY(look_up(name));
+    return disk_->open(name, mode);
+  }
+  Result<std::vector<std::string>> list(std::string_view prefix) override {
+    return disk_->list(prefix);
+  }
+  Result<> rename(const std::string& from, const std::string& to) override {
+    PLEDGER_TRY(look_up(from));
+    PLEDGER_TRY(look_up(to));
+    return disk_->rename(from, to);
+  }
+  Result<> remove(const std::string& name) override {
+    PLEDGER_TRY(look_up(name));
+    return disk_->remove(name);
+  }
+  Result<> sync_names() override { return disk_->sync_names(); }
+  Result<uint64_t> free_bytes() override { return disk_->free_bytes(); }
+
+ private:
+  Result<> look_up(const std::string& name) const {
+    if (name != name_) return {};
+    return fail(store::kIoError, "the inode of " + name + " cannot be read");
+  }
+
+  store::FileSystem* disk_ = nullptr;
+  std::string name_;
+};
+
+TEST(PassingFaults, AnIndexWhoseInodeCannotBeReadIsFetchedWhileThePeersServe) {
+  UnreadableInode fault;
+  Story story(3);
+  const ledger::Transaction first = story.transaction();
+  const protocol::Reply receipt = story.call(0, first);
+  ASSERT_TRUE(story.fill_seals(0, 8) && story.settle());
+  const ValidatorId harmed = story.follower();
+  story.cluster.kill(harmed);
+  store::MemoryFileSystem& disk = story.cluster.disk(harmed);
+  fault.begin(disk, disk.list(store::kIndexPrefix)->back());
+  story.cluster.set_disk_front(harmed, fault);
+  story.cluster.start(harmed);
+  const bool is_mended = story.settle(150s);
+  pledger::testing::expect_known_bug("CORE-3", [&] { EXPECT_TRUE(is_mended); });
+  EXPECT_TRUE(is_committed(story.call(story.leader(), story.transaction())));
+
+  fault.end();
+  ASSERT_TRUE(story.settle());
+  EXPECT_FALSE(has_set_log_aside(story, harmed));
+  EXPECT_EQ(story.call(harmed, first).receipt, receipt.receipt);
 }
 
 // With one of three down, this fails the file of seals at another, which then closes its storage.

@@ -10,6 +10,8 @@
 #include "net/http_client.h"
 #include "net/ports.h"
 #include "testing/eventually.h"
+#include "testing/known_bug.h"
+#include "testing/ruined_inode.h"
 #include "validator/server/keys.h"
 #include "validator/server/member.h"
 
@@ -60,6 +62,19 @@ TEST_F(ServerTest, TwoOfThreeStartOnTheOperatorsWordAndABlankThirdJoins) {
 
   servers.push_back(Server::start(configs_[2]).value());
   EXPECT_TRUE(testing::eventually([&] { return is_ready(2); }));
+}
+
+// As with `errors=remount-ro`, no folder can be made by a validator that has met the damage.
+TEST_F(ServerTest, ADamagedInodeOfAFileThatItNeverOpensDoesNotKeepItFromStarting) {
+  const auto starts_beside = [](const Config& config, const char* name) {
+    EXPECT_TRUE(init(config));
+    testing::RuinedInode ruin(config.data / name);
+    ruin.refuse_folders_at(config.data.string());
+    return Server::start(config).has_value();
+  };
+  EXPECT_TRUE(starts_beside(configs_[0], "damaged-000000000001-log-000000000001"));
+  const bool has_started = starts_beside(configs_[1], "snapshot.tar");
+  testing::expect_known_bug("STORE-12", [&] { EXPECT_TRUE(has_started); });
 }
 
 TEST_F(ServerTest, NeitherKeysNorADiskAreMadeTwice) {

@@ -107,9 +107,10 @@ bool Machines::can_start(ValidatorId id) {
 void Machines::start_node(ValidatorId id, const Threads& threads) {
   PLEDGER_CHECK(!is_up(id) && can_start(id));
   Parts& machine = machines_[id];
+  store::FileSystem& disk = machine.front != nullptr ? *machine.front : machine.disk;
   machine.node = std::make_unique<Node>(
       Setup{genesis_, id, secrets_[id], policy_, machine.certificate_expiry, machine.validators},
-      Ports{threads, *machine.link, machine.disk, *machine.verifier});
+      Ports{threads, *machine.link, disk, *machine.verifier});
 }
 
 }  // namespace pledger::validator::testing

@@ -35,6 +35,8 @@ class Machines {
   store::MemoryFileSystem& disk(ValidatorId id) { return machines_[id].disk; }
   // For its next start. Every validator begins with a MockVerifier that costs nothing.
   void set_verifier(ValidatorId id, const proof::Verifier& verifier);
+  // Its later starts reach their disk through `front`, which must outlive them.
+  void set_disk_front(ValidatorId id, store::FileSystem& front) { machines_[id].front = &front; }
 
   // Its later starts know the validators that it knows now, as from the file beside its keys.
   void keep_known_set(ValidatorId id) { machines_[id].validators = status(id).validators; }
@@ -77,6 +79,7 @@ class Machines {
     ledger::SharedSet validators;  // A joiner keeps this beside its keys.
     std::optional<uint32_t> wire_version;
     std::chrono::sys_seconds certificate_expiry;
+    store::FileSystem* front = nullptr;
   };
 
   std::shared_ptr<const ledger::Genesis> genesis_;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "contracts/pool/wallet/plan/testing/dice.h"
+#include "testing/known_bug.h"
 #include "testing/seeds.h"
 
 namespace pledger::pool::plan {
@@ -157,6 +158,22 @@ TEST(Claims, APaybackGetsPastThousandsOfSmallReservedNotes) {
   ASSERT_TRUE(party.settle());
   EXPECT_EQ(party.outcomes(), std::vector{Outcome::committed});
   EXPECT_LT(party.longest_wait(), 90s);
+}
+
+TEST(Claims, ARequestTakesATurnaroundForEachFactorOfSixInItsNotes) {
+  const auto wait_on = [](size_t cores) {
+    constexpr int64_t kNotes = 1296;
+    Party party({.cores = cores});
+    party.open_room(kNotes * 7, kNotes);
+    party.enter(draw, kNotes * 7);
+    EXPECT_TRUE(party.settle());
+    EXPECT_EQ(party.outcomes(), std::vector{Outcome::committed});
+    return party.longest_wait();
+  };
+  constexpr Duration kFourTurnaroundsAndSlack = 7s;
+  EXPECT_LT(wait_on(300), kFourTurnaroundsAndSlack);
+  const Duration wait = wait_on(8);
+  pledger::testing::expect_known_bug("POOL-14", [&] { EXPECT_LT(wait, kFourTurnaroundsAndSlack); });
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "contracts/pool/wallet/plan/testing/party.h"
+#include "testing/known_bug.h"
 
 namespace pledger::pool::plan {
 namespace {
@@ -54,6 +55,26 @@ TEST(Gate, ARowBehindThousandsThatAwaitApprovalWaitsOnlyIfItDependsOnThem) {
   for (Ticket ticket = 1; ticket <= 5000; ++ticket) party.rehearsal.decide(ticket, std::nullopt);
   ASSERT_TRUE(party.settle());
   EXPECT_EQ(party.outcomes().at(last - 1), Outcome::no_room);
+}
+
+TEST(Gate, ARowBehindThousandsThatDependOnAnApprovalWaitsOnlyIfItDoesToo) {
+  const auto is_paid_behind = [](size_t rows) {
+    Party party;
+    party.open_room(10'000, 8);
+    party.rehearsal.open({.cash = {100}});
+    const Ticket held = party.enter(draw, 10'000, {.in_file = true, .is_held = true});
+    for (size_t row = 0; row < rows; ++row) party.enter(draw, 1, {.in_file = true});
+    party.enter(pay, 10, {.in_file = true});
+    party.loop.run_for(60s);
+    const bool is_paid = party.unanswered() == rows + 1;
+    party.rehearsal.decide(held, std::nullopt);
+    EXPECT_TRUE(party.settle());
+    EXPECT_EQ(party.outcomes().back(), Outcome::committed);
+    return is_paid;
+  };
+  EXPECT_TRUE(is_paid_behind(10));
+  const bool is_paid = is_paid_behind(2100);
+  pledger::testing::expect_known_bug("POOL-14", [&] { EXPECT_TRUE(is_paid); });
 }
 
 TEST(Gate, ASingleRequestKeepsItsPlaceAheadOfAFileAcrossARestart) {
