@@ -193,6 +193,8 @@ The file of a bug that is fixed in part says what is left.
 | [GUARD-15: a member's own lock left proposals open, and a later release's post vanished](bugs/GUARD-15-own-locks-and-later-posts.md) | Fixed |
 | [GUARD-16: three ways for a secret to reach a disk in the clear](bugs/GUARD-16-secrets-on-disk.md) | Fixed |
 | [GUARD-17: a retried mark stood out, and a retry showed how many notes it spent](bugs/GUARD-17-retries-that-stand-out.md) | Fixed |
+| [LOAD-1: wallets fell behind at fifteen times the peak](bugs/LOAD-1-wallets-far-past-the-peak.md) | A limit of speed |
+| [LOAD-2: a crowd that connects together slows the relays for calls](bugs/LOAD-2-a-crowd-that-connects-together.md) | A limit of speed |
 | [LOSS-1: a wallet acknowledged requests while every sync failed](bugs/LOSS-1-failed-syncs.md) | Fixed |
 | [LOSS-2: a log built on a frame that was only in memory](bugs/LOSS-2-unsynced-frames.md) | Fixed |
 | [LOSS-3: a restart after a failed sync lost later requests](bugs/LOSS-3-restart-after-a-failed-sync.md) | Fixed |
@@ -267,7 +269,7 @@ The file of a bug that is fixed in part says what is left.
 | [OPS-30: a local cluster went on counting a validator that an act had removed](bugs/OPS-30-a-leaver-in-a-local-cluster.md) | Fixed |
 | [OPS-31: a mistyped name stuck to a member's new key](bugs/OPS-31-a-new-key-under-a-wrong-name.md) | Fixed |
 | [OPS-32: a last share that was given late was another period's](bugs/OPS-32-a-late-last-share.md) | Fixed |
-| [OPS-33: `group replace` said nothing of a host that the certificate lacked](bugs/OPS-33-a-successor-that-the-certificate-lacks.md) | Fixed in part |
+| [OPS-33: `group replace` said nothing of a host that the certificate lacked](bugs/OPS-33-a-successor-that-the-certificate-lacks.md) | Fixed |
 | [OPS-34: `may_fail` was 1 although two followers had no link](bugs/OPS-34-followers-with-no-link.md) | Fixed |
 | [OPS-35: two blocks for a group did harm when they were run again](bugs/OPS-35-a-groups-blocks-run-again.md) | Fixed |
 | [OPS-36: a sound store is called damaged after a forbidden return to 0.3](bugs/OPS-36-false-damage-after-a-way-back.md) | Kept by design |
@@ -302,7 +304,7 @@ The file of a bug that is fixed in part says what is left.
 | [POOL-11: a release and the wallet's own return blocked each other](bugs/POOL-11-release-and-return.md) | Fixed |
 | [POOL-12: a return and a stop waited for the approval of an unrelated row](bugs/POOL-12-waiting-for-unrelated-approvals.md) | Fixed |
 | [POOL-13: two copies of a bank's wallet spent the reserve](bugs/POOL-13-copies-and-the-reserve.md) | Fixed |
-| [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed |
+| [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed in part |
 | [POOL-15: the export of payments and the totals of lines had figures that never were](bugs/POOL-15-exports-that-do-not-add-up.md) | Fixed |
 | [POOL-16: the page's statements overlapped where daylight saving starts at midnight](bugs/POOL-16-a-day-with-no-midnight.md) | Fixed |
 | [POOL-17: the page misled in small ways](bugs/POOL-17-misleading-screens.md) | Fixed |
