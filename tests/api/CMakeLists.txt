@@ -3,7 +3,8 @@ if(PLEDGER_TESTS)
   set_target_properties(failing_reads PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
   target_compile_options(failing_reads PRIVATE -fno-sanitize=all)
   target_link_options(failing_reads PRIVATE -fno-sanitize=all LINKER:--defsym=pread=failing_pread
-                      LINKER:--defsym=pread64=failing_pread LINKER:--defsym=openat=failing_openat)
+                      LINKER:--defsym=pread64=failing_pread LINKER:--defsym=openat=failing_openat
+                      LINKER:--defsym=fstatfs=failing_fstatfs LINKER:--defsym=ioctl=failing_ioctl)
 
   pledger_python_test(api_test)
   pledger_python_test(backups_test)
@@ -26,6 +27,7 @@ if(PLEDGER_TESTS)
   pledger_python_test(images_test)
   pledger_python_test(spreadsheets_test)
   pledger_python_test(store_faults_test)
+  pledger_python_test(stranded_blocks_test)
   pledger_python_test(unreadable_stores_test)
   pledger_python_test(wallet_group_test)
   pledger_python_test(wiring_test)

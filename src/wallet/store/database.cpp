@@ -299,9 +299,9 @@ class Database final : public Storage {
   // What an earlier process left may be readable and not on the disk. The store's own file comes
   // last, since that ends the lock.
   static Result<> settle_files(const std::filesystem::path& file) {
-    return settle_on_disk(log_of(file))
-        .and_then([&] { return settle_on_disk(mark_of(file)); })
-        .and_then([&] { return settle_on_disk(file); })
+    return settle_own_file(log_of(file))
+        .and_then([&] { return settle_own_file(mark_of(file)); })
+        .and_then([&] { return settle_own_file(file); })
         .map_error([](const Error& error) { return Error{"storage", error.message}; });
   }
 
