@@ -6,7 +6,7 @@
 // a full thin volume may. That shows only once the file's cached pages are dropped.
 // Three more rules make each such file seem to lie on ext4, and concern only its blocks that a test
 // has filled with 0xEE. With `stranded:TEXT` those have no place on the disk and cannot be read, as
-// after a failed sync. With `placeless:TEXT` they can be read, and with `bad:TEXT` they have a place.
+// after a failed sync. With `placeless:TEXT` they can be read, and `bad:TEXT` gives them a place.
 #include <fcntl.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
