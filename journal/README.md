@@ -400,7 +400,7 @@ The file of a bug that is fixed in part says what is left.
 | [STORE-14: a thin volume that dropped part of a write made validators and members blank](bugs/STORE-14-validators-did-not-read-back.md) | Fixed |
 | [STORE-15: a backup to a thin volume that filled counted as whole](bugs/STORE-15-a-backup-on-a-thin-volume.md) | Fixed |
 | [STORE-16: the spare mark is ignored if `fsck` mends the usual one](bugs/STORE-16-a-mended-mark.md) | Fixed |
-| [STORE-17: after a full thin volume, a part does not start until the volume is mounted again](bugs/STORE-17-unreadable-until-it-is-mounted-again.md) | Open |
+| [STORE-17: after a full thin volume, a part does not start until the volume is mounted again](bugs/STORE-17-unreadable-until-it-is-mounted-again.md) | Fixed |
 | [TEST-1: the property test of a file's order passed by luck](bugs/TEST-1-a-property-that-passed-by-luck.md) | Fixed |
 | [TEST-2: five tests passed only on their pinned random stream](bugs/TEST-2-pinned-streams.md) | Fixed |
 | [TEST-3: a second reading of every test that changed after release 0.3](bugs/TEST-3-second-reading.md) | Fixed |

@@ -21,3 +21,5 @@ It does nothing on other file systems, or through a descriptor that is open only
 
 **Tests.** In `stranded_blocks_test`, a preloaded library imitates such blocks. The cases of a wallet, a validator and a group failed before the fix. Two more show that a block is kept if it has a place, or if it can be read.
 The three scripts now pass on real thin volumes with no new mount. In 60 random failed writes on such volumes, 52 files had unreadable blocks without the fix and none with it, and each then read exactly as it did after a power cut.
+
+**A lead.** With ext4's own journal sparse too, and the pool still full when a file is settled, a power cut removed a readable but unconfirmed tail in 7 of 37 probes, with or without this fix. No confirmed byte was lost, and it was not tried on the real programs.
