@@ -8,6 +8,8 @@
 
 **Fix.** For a stop or a resumption, the reader takes zero for no amount. Other operations still refuse it. It costs nothing.
 
+**The same mistake elsewhere.** The apostrophe with which a CSV result guards a reference took one of 64 bytes past the limit. Such a cell is now read without it.
+
 **Not chosen.** Writing an empty cell would leave the results that clerks have already saved unreadable.
 
-**Test.** `Cells.AStopOrAResumptionMayHaveTheZeroThatAResultGivesIt` failed without the fix.
+**Tests.** `Cells.AStopOrAResumptionMayHaveTheZeroThatAResultGivesIt` and `TheGuardOfAResultDoesNotMakeTheLongestReferenceTooLong` failed without the fixes.

@@ -590,6 +590,14 @@ TEST(Cells, AStopOrAResumptionMayHaveTheZeroThatAResultGivesIt) {
   EXPECT_THAT(failure(headings + "C,draw,0.00,").bad_rows, ElementsAre(is_bad(2, "zero")));
 }
 
+TEST(Cells, TheGuardOfAResultDoesNotMakeTheLongestReferenceTooLong) {
+  const std::string longest = std::string(60, '0') + "4417";
+  EXPECT_THAT(read(kHeadings + "'" + longest + ",draw,1"),
+              ElementsAre("draw " + longest + " 1.00"));
+  EXPECT_THAT(failure(kHeadings + "'0" + longest + ",draw,1").bad_rows,
+              ElementsAre(is_bad(2, "64")));
+}
+
 TEST(Cells, ALongOneIsRefusedBeforeItIsRead) {
   EXPECT_THAT(failure(kHeadings + "A,draw," + std::string(300, '1')).bad_rows,
               ElementsAre(is_bad(2, "too long")));

@@ -188,6 +188,8 @@ class RowReader {
       complain("reference", cell, *damage);
     } else if (auto ref = notes::normalise_ref(cell)) {
       return std::move(*ref);
+    } else if (cell.starts_with('\'') && notes::normalise_ref(cell.substr(1))) {
+      return *notes::normalise_ref(cell.substr(1));  // Only a result's guard made it too long.
     } else {
       complain("reference", cell, fmt::format("is refused ({})", ref.error().message));
     }
