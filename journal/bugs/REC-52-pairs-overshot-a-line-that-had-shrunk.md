@@ -24,10 +24,45 @@ So two files, each with rows for two banks, could wait for each other for ever. 
 
 **Cost.** The proofs of the dropped drafts. A waiting draw is let through only as earlier claims end, so if the party also lacks room and the line has space for few, the refusals come a few to a seal.
 
-**Limits.** A draw that was sent before the cut was read, or before the payment was entered, is not taken back. Nor is one that was listed as having overtaken before a restart.
+**Limits.** A draw that was sent before the cut was read, or before the payment was entered, is not taken back.
 
 **Tests.** In `DrawAndPay`, `RowsThatWereLetThroughBeforeACutTakeWhatIsLeftInOrder`, `RowsThatWereLetThroughLeaveTheLineToAColleaguesPayment`, `AfterACutARowStaysAheadOfALaterPaymentOfItsFile`
 and `TwoFilesDoNotWaitForEachOtherAcrossTwoLines` failed before. `AnEarlierRowDoesNotYieldToOneThatWasRecalled` failed with the first version. The tester's two cases pass.
 
-`NothingIsDrawnIfTheLineIsCutWhileThePairIsOnItsWay` and `RowsThatWereLetThroughBeforeARestartTakeOnlyWhatACutHasLeft` show the two limits, and are expected to fail.
-The second needs no held row. Of ten plain rows that were being proved at the restart, nine drew where six fitted, and the one that was refused was the first.
+`NothingIsDrawnIfTheLineIsCutWhileThePairIsOnItsWay` shows the limit, and is expected to fail.
+
+## After a restart
+
+**How it showed.** The same tester killed a wallet while it proved a file's pairs, and cut the line while it was down. The pairs drew all the same.
+Of ten plain rows, nine drew where six fitted, and the one that was refused was the first.
+
+**Cause.** A pair's payment is kept back until its draw commits, so every later draw is listed as an overtaker. After a restart a listed request may have been sent,
+and so it was never recalled. But the wallet then proved it again and sent it itself. The first row had overtaken nothing, so it took its turn anew, behind the others.
+
+**Fix.** A listed request still starts with its claim, but it is recalled like any other. Only a payment whose draw has committed is spared.
+When a claim is listed, so are the earlier claims of its lane and line that have had their turn. These get no lead in the planner, and only keep their place on the line.
+
+| Option | Why not |
+| --- | --- |
+| Do not count a pair's payment as kept back | An approval or a second restart lists the rows too. Added to the fix, it removed no overshoot in the random mixes below, and brought new false refusals |
+| Let listed draws take their turn anew | An earlier row could take the line from a pair that is on its way, with no cut at all |
+| Save each transaction as it is sent | It costs a sync between the proof and the sending |
+
+**Cost.** A row in the new table `followed_claims.1` for each such earlier claim, which is usually one for a file. Release 0.3 ignores the table.
+Earlier requests no longer yield to a recalled one. If its transaction from before the restart still commits, it may use room that was kept for the cut, whose release then waits.
+
+**Limits.** A claim that was not listed still stands behind the listed ones after a restart. That can be a colleague's, or a row that got its turn late.
+And where a cut leaves too little room, a row that is no overtaker yields to later ones that are, as in [POOL-7](POOL-7-file-order-with-a-reserve.md). Such a pair gets `no_room`, and draws nothing.
+
+**Tests.** `RowsThatWereLetThroughBeforeARestartTakeOnlyWhatACutHasLeft`, `ApprovedRowsTakeWhatACutHasLeftInOrderAfterTwoRestarts`, `RowsThatWereBeingProvedAtARestartLeaveTheLineToAColleaguesPayment`
+and `AfterARestartAndACutPairsAndPaymentsOfAFileKeepTheirOrder` failed before. `APairThatWasSentBeforeARestartKeepsTheLineFromAnEarlierRow` has the other side.
+
+The same 8,000 random mixes of files, single requests, approvals, cuts and restarts ran in virtual time before and after, and all of them ended.
+
+| Pairs that | Before | After | Mixes that got worse |
+| --- | --- | --- | --- |
+| Drew, and whose payment was over the line | 1,267 | 9 | 0 |
+| Were refused, though the line and the room never lacked their amount | 12 | 3 | 0 |
+| Were refused, while a later and no smaller pair of their lane and line committed | 795 | 369 | 13 |
+
+The last count also takes in rightful refusals, as when room came back in between.

@@ -32,7 +32,8 @@ void Admission::on_entered(const wallet::RecordView& record, bool was_sent) {
   if (!is_undecided(*record) || !item.request.to) return admit_(record, false);
 
   // A payment's draw has had its turn for it. Earlier refusals may be waiting for its cash to go.
-  const bool has_had_turn = was_sent || (link != nullptr && link->stage == Pairs::Stage::funded);
+  const bool is_funded = link != nullptr && link->stage == Pairs::Stage::funded;
+  const bool has_had_turn = was_sent || is_funded;
   if (is_behind_draw) {
     item.stage = Stage::behind_draw;
   } else {
@@ -44,7 +45,7 @@ void Admission::on_entered(const wallet::RecordView& record, bool was_sent) {
   const MemberId other = *item.request.to;
   item.is_to_bank = is_bank(host_.follower(), other);
   const Rank rank = order_.rank_of(ticket);
-  queued_[ticket] = {record, other, rank, has_had_turn};
+  queued_[ticket] = {record, other, rank, is_funded};
   queues_[other].put(book_, rank, item);
   // Just after a start the book may be far behind, and the other saved requests are still to come.
   if (item.stage == Stage::waiting && host_.ready()) take_turn(ticket);
@@ -231,6 +232,13 @@ void Admission::withdraw_draw(const Pairs::Link& link) {
   } else if (pairs_.links_to(link.draw).back().pay == link.pay) {
     pairs_.on_unpaid(link.draw);
   }
+}
+
+std::optional<Ticket> Admission::claim_before(Ticket ticket) const {
+  const auto queued = queued_.find(ticket);
+  if (queued == queued_.end()) return std::nullopt;
+  const auto rank = queues_.at(queued->second.other).claim_before(queued->second.rank);
+  return rank ? std::optional(order_.ticket_at(*rank)) : std::nullopt;
 }
 
 // A payment that awaits approval holds no cash, or single requests would wait for its approver.

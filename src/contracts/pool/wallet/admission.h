@@ -5,7 +5,8 @@
 // that proving hides the wait for a quorum, and are judged again before their transaction is sent.
 //
 // Draws that fitted their line together may cease to. The newest that are unsent are then recalled,
-// and take their turn again.
+// and take their turn again. What an earlier run may have sent counts as unsent here, since the
+// wallet would otherwise send it again, past the end of the line.
 //
 // A payment goes with the draw that Pairs links it to or after it, and is withdrawn if that fails.
 // A draw that was entered for a payment is withdrawn if that fails before the draw has been sent.
@@ -35,7 +36,7 @@ class Admission {
         planner_(planner),
         admit_(std::move(admit)) {}
 
-  // One that `was_sent` before a restart has had its turn.
+  // One that `was_sent` before a restart, or was ahead of such a one, has had its turn.
   void on_entered(const wallet::RecordView& record, bool was_sent = false);
   void on_settled(const wallet::RequestRecord& record);
   // The book has changed, so requests that wait may have their turn.
@@ -62,6 +63,8 @@ class Admission {
   // The request must be in no job.
   void refuse(const wallet::RecordView& record, Outcome outcome);
 
+  // See LineQueue::claim_before. The request need not be on a line.
+  std::optional<wallet::Ticket> claim_before(wallet::Ticket ticket) const;
   plan::Cash cash_of(wallet::Ticket ticket) const;
   // The sum of the payments to a member that are in no seal yet.
   Amount paying(MemberId to) const;
@@ -76,7 +79,7 @@ class Admission {
     wallet::RecordView record;
     MemberId other = 0;
     Rank rank = 0;            // Its key in the queue.
-    bool keeps_turn = false;  // An earlier run may have sent it, or its draw has committed.
+    bool keeps_turn = false;  // Its draw has committed, so it is never recalled.
     Doubt doubt = Doubt::none;
   };
 

@@ -39,6 +39,17 @@ class DrawAndPay : public ::testing::Test {
     return {outcome_of(mill.state_of(Operation::draw, ref)),
             outcome_of(mill.state_of(Operation::pay, ref))};
   }
+  void restart_during_the_proof() {
+    world.loop.run_for(800ms);
+    mill.cut_power_and_restart();
+  }
+  void expect_first_rows_to_commit(int fitting, int rows) {
+    for (int row = 0; row < rows; ++row) {
+      EXPECT_EQ(outcomes(std::to_string(row)),
+                row < fitting ? Outcomes(committed, committed) : Outcomes(no_room, withdrawn))
+          << row;
+    }
+  }
 
   TestWorld world;
   TestParty mill{world, kMill};
@@ -289,7 +300,7 @@ TEST_F(DrawAndPay, NothingIsDrawnIfTheLineIsCutWhileThePairIsOnItsWay) {
   testing::expect_known_bug("REC-52", [&] { EXPECT_NE(ended.first, committed); });
 }
 
-// They were only being proved, but after a restart the wallet takes them for sent.
+// They were only being proved, but the wallet cannot know that after the restart.
 TEST_F(DrawAndPay, RowsThatWereLetThroughBeforeARestartTakeOnlyWhatACutHasLeft) {
   for (int row = 0; row < 10; ++row) enter_rows(pair(std::to_string(row), 1'000));
   world.loop.run_for(500ms);
@@ -297,10 +308,56 @@ TEST_F(DrawAndPay, RowsThatWereLetThroughBeforeARestartTakeOnlyWhatACutHasLeft) 
   world.ledger.commit(kBirch, {Operation::cut, "C", {4'000}, kMill});
   mill.wait_until_ready();
   mill.settle();
-  int drawn = 0;
-  for (int row = 0; row < 10; ++row) drawn += outcomes(std::to_string(row)).first == committed;
-  ASSERT_GE(drawn, 6);
-  testing::expect_known_bug("REC-52", [&] { EXPECT_EQ(drawn, 6); });
+  expect_first_rows_to_commit(6, 10);
+}
+
+TEST_F(DrawAndPay, ApprovedRowsTakeWhatACutHasLeftInOrderAfterTwoRestarts) {
+  for (int row = 0; row < 10; ++row) enter_rows(pair(std::to_string(row), 1'000, row % 3 == 0));
+  for (int row = 0; row < 10; row += 3) approve_both(std::to_string(row));
+  restart_during_the_proof();
+  mill.wait_until_ready();
+  restart_during_the_proof();
+  world.ledger.commit(kBirch, {Operation::cut, "C", {4'000}, kMill});
+  mill.settle();
+  expect_first_rows_to_commit(6, 10);
+}
+
+TEST_F(DrawAndPay, RowsThatWereBeingProvedAtARestartLeaveTheLineToAColleaguesPayment) {
+  for (int row = 0; row < 10; ++row) enter_rows(pair(std::to_string(row), 1'000));
+  restart_during_the_proof();
+  mill.wait_until_ready();
+  mill.enter(send(Operation::pay, "URGENT", 4'000, kBirch));
+  mill.settle();
+  expect_first_rows_to_commit(6, 10);
+  EXPECT_EQ(book_of(mill).borrowed_from(kBirch).awaiting, Amount{10'000});
+}
+
+TEST_F(DrawAndPay, AfterARestartAndACutPairsAndPaymentsOfAFileKeepTheirOrder) {
+  const auto pay = [](const char* ref) { return send(Operation::pay, ref, 2'000, kBirch); };
+  ASSERT_TRUE(mill->enter_file({pay("FIRST"), pay("SECOND")}, {}, {}, 1));
+  for (int row = 0; row < 4; ++row) enter_rows(pair(std::to_string(row), 1'000));
+  ASSERT_TRUE(mill->enter_file({pay("LAST")}, {}, {}, 1));
+  restart_during_the_proof();
+  world.ledger.commit(kBirch, {Operation::cut, "C", {5'000}, kMill});
+  mill.settle();
+  expect_first_rows_to_commit(1, 4);
+  for (const Payment& payment : payments_of(mill, false)) {
+    EXPECT_EQ(payment.status == PaymentStatus::returning, payment.ref == "LAST") << payment.ref;
+  }
+}
+
+// The later pair is still on its way to the ledger when the wallet has started again.
+TEST_F(DrawAndPay, APairThatWasSentBeforeARestartKeepsTheLineFromAnEarlierRow) {
+  enter_rows(pair("EARLIER", 6'000, true));
+  enter(pair("SENT", 6'000));
+  approve_both("EARLIER");
+  world.loop.run_for(900ms);
+  for (auto& validator : world.network.validators) validator.extra_hold = 3s;
+  world.loop.run_for(200ms);
+  mill.cut_power_and_restart();
+  mill.settle();
+  EXPECT_EQ(outcomes("SENT"), Outcomes(committed, committed));
+  EXPECT_EQ(outcomes("EARLIER"), Outcomes(no_room, withdrawn));
 }
 
 TEST_F(DrawAndPay, RowsThatMadeWayForAPaymentGoOnceItHasFailed) {

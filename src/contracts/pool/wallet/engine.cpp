@@ -170,9 +170,8 @@ void Engine::on_entered(const wallet::RecordView& record) {
   if (order_->on_entered(*record)) planner_.settle(record->ticket());
   stop_gate_->on_entered(*record);
   // One that the gate holds back may have been drafted, but was not sent.
-  const bool has_led =
-      overtakers_->lead_of(*record) != plan::Lead::none && !stop_gate_->holds_back(*record);
-  admission_->on_entered(record, has_led || stop_gate_->was_sent(record->ticket()));
+  const bool is_listed = overtakers_->is_listed(*record) && !stop_gate_->holds_back(*record);
+  admission_->on_entered(record, is_listed || stop_gate_->was_sent(record->ticket()));
 }
 
 void Engine::admit(const wallet::RecordView& record, bool is_kept_back) {
@@ -311,12 +310,22 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
   for (const Job::Item& item : job->items) tickets.push_back(order_->ticket_at(item.ticket));
   std::ranges::sort(tickets);
   confirm(*job);
-  for (const auto& [rank, lead] : planner_.leads_of(job->id, overtakers_->oldest_kept_back())) {
-    overtakers_->on_drafted(*record_at(rank), lead);
-  }
+  list_overtakers(job->id);
   wallet::Draft draft = draft_of(*job, head);
   stop_gate_->on_drafted(draft);
   return draft;
+}
+
+void Engine::list_overtakers(plan::JobId job) {
+  const auto leads = planner_.leads_of(job, overtakers_->oldest_kept_back());
+  for (const auto& [rank, lead] : leads) overtakers_->on_drafted(*record_at(rank), lead);
+  for (const auto& [rank, lead] : leads) {
+    std::optional<wallet::Ticket> earlier = admission_->claim_before(order_->ticket_at(rank));
+    while (earlier && !overtakers_->is_listed(*records_.at(*earlier))) {
+      overtakers_->on_followed(*records_.at(*earlier));
+      earlier = admission_->claim_before(*earlier);
+    }
+  }
 }
 
 // Both a refusal and a request that must fit a line are sent only once this has been answered.

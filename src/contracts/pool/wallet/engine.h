@@ -91,6 +91,7 @@ class Engine final : public wallet::Contract {
   bool ends_after_its_draw(wallet::Ticket pay) const;
   void share_reserve();
   bool is_releasing_to(MemberId bank) const;
+  void list_overtakers(plan::JobId job);
   void confirm(const plan::Job& job);
   wallet::Review review_on_lines(wallet::Draft::Id draft);
   bool has_recalled(wallet::Draft::Id draft);

@@ -95,6 +95,14 @@ bool LineQueue::has_later_switch(Operation operation, Rank rank) const {
           std::ranges::any_of(waiting->second.ranks, is_later_opposite));
 }
 
+std::optional<Rank> LineQueue::claim_before(Rank rank) const {
+  if (at(rank).stage != Stage::going || !claims_.ranks.contains(rank)) return std::nullopt;
+  const std::set<Rank>& claimed = lanes_.at(at(rank).lane).claimed.ranks;
+  const auto found = std::find_if(std::reverse_iterator(claimed.find(rank)), claimed.rend(),
+                                  [this](Rank other) { return !at(other).is_promised; });
+  return found != claimed.rend() ? std::optional(*found) : std::nullopt;
+}
+
 // Draws give way to any claim, and other requests only to earlier claims of their own lane.
 std::vector<Rank> LineQueue::recall_excess(const LineBook& book,
                                            absl::FunctionRef<bool(Rank)> may_recall) {

@@ -57,6 +57,8 @@ class LineQueue {
   Amount paying() const;
   // Whether a stop or resumption other than `operation` came after `rank`, and is not held.
   bool has_later_switch(Operation operation, Rank rank) const;
+  // For a claim that is going: the newest earlier one of its lane that is, and was not promised.
+  std::optional<Rank> claim_before(Rank rank) const;
 
   // For a request that is waiting.
   Turn turn_of(const LineBook& book, Rank rank, IsEnding is_ending) const;

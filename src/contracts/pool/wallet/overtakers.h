@@ -3,6 +3,9 @@
 // A restart forgets the transactions in flight, which may still commit, and judges requests in
 // order of entry. The earlier request could then take the money that the later one is spending, and
 // the notes of a reserve would cover both. So the wallet saves which requests overtook.
+//
+// Those have had their turn on a line. So it also lists, with no lead, the earlier claims of their
+// lanes that had theirs. These would otherwise stand behind them after a restart.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -24,10 +27,14 @@ class Overtakers {
   // A transaction that commits the request is about to be proved. The outbox sends none before the
   // store's writes so far are on disk.
   void on_drafted(const wallet::RequestRecord& record, plan::Lead lead);
-  // None of its transactions can commit, so no request need yield to it.
+  // It has had its turn, and is not listed, but a later claim of its lane on that line is.
+  void on_followed(const wallet::RequestRecord& record);
+  // It waits for its turn again, so a request that yielded to it could wait for ever. Only a
+  // transaction from before a restart can still commit it.
   void on_recalled(wallet::Ticket ticket) { erase(ticket); }
   void on_settled(wallet::Ticket ticket, Rank rank);
 
+  bool is_listed(const wallet::RequestRecord& record) const;
   plan::Lead lead_of(const wallet::RequestRecord& record) const;
 
  private:
@@ -37,6 +44,7 @@ class Overtakers {
     wallet::Request request;
   };
 
+  void save(const wallet::RequestRecord& record, plan::Lead lead);
   void erase(wallet::Ticket ticket);
 
   wallet::Store& store_;
