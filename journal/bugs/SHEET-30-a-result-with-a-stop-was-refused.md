@@ -9,6 +9,7 @@
 **Fix.** For a stop or a resumption, the reader takes zero for no amount. Other operations still refuse it. It costs nothing.
 
 **The same mistake elsewhere.** The apostrophe with which a CSV result guards a reference took one of 64 bytes past the limit. Such a cell is now read without it.
+The tester of this fix found that the search for totals still took the zero for an unreadable amount, and so doubted the next row. Both now ask one function.
 
 **Not chosen.** Writing an empty cell would leave the results that clerks have already saved unreadable.
 

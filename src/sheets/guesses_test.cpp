@@ -587,6 +587,8 @@ TEST(Cells, AStopOrAResumptionMayHaveTheZeroThatAResultGivesIt) {
   const std::string headings = "reference,operation,amount,counterparty\n";
   EXPECT_THAT(read(headings + "A,stop,0.00,mill\nB,resume,0,mill\nC,draw,5.00,"),
               ElementsAre("stop A 0.00", "resume B 0.00", "draw C 5.00"));
+  EXPECT_THAT(read(headings + "ST-7,stop,0.00,mill\nG-3 balance,grant,5,mill"),
+              ElementsAre("stop ST-7 0.00", "grant G-3 BALANCE 5.00"));
   EXPECT_THAT(failure(headings + "C,draw,0.00,").bad_rows, ElementsAre(is_bad(2, "zero")));
 }
 

@@ -58,6 +58,13 @@ Error unclear_format(const Line& line) {
                       line.number, in_quotes(line.amount))};
 }
 
+// A stop or a resumption needs none, and a result gives it 0.00.
+bool rightly_has_no_amount(const Line& line, const std::optional<Verb>& verb,
+                           const Result<std::string>& number) {
+  if (verb != Verb{Operation::stop} && verb != Verb{Operation::resume}) return false;
+  return is_blank(line.amount) || (number && number->find_first_not_of("0.,") == std::string::npos);
+}
+
 class RowReader {
  public:
   RowReader(const Mapping& mapping, const ReadOptions& options, NumberFormat format)
@@ -103,6 +110,7 @@ class RowReader {
   Summand summand_of(const Line& line, const Result<std::string>& number) const {
     if (!has_digit(line.amount)) return {};
     const std::optional<Verb> verb = words_.find(line.operation);
+    if (rightly_has_no_amount(line, verb, number)) return {};
     const Result<notes::Amount> amount = amount_of(line, number);
     return {line.reference,
             verb && amount ? std::optional(verb->operation) : std::nullopt,
@@ -142,12 +150,8 @@ class RowReader {
       complain("operation", line.operation,
                "is not the word for a draw, a repayment or another operation");
     }
-    const bool needs_none = verb == Verb{Operation::stop} || verb == Verb{Operation::resume};
-    // A result gives those the amount 0.00.
-    const bool has_none =
-        is_blank(line.amount) || (number && number->find_first_not_of("0.,") == std::string::npos);
     const Result<notes::Amount> amount =
-        needs_none && has_none ? notes::Amount{} : amount_of(line, number);
+        rightly_has_no_amount(line, verb, number) ? notes::Amount{} : amount_of(line, number);
     if (!amount) complain("amount", line.amount, amount.error().message);
     if (!ref || !verb) return;
     std::vector<pool::LedgerRequest> requests;
