@@ -353,6 +353,8 @@ The file of a bug that is fixed in part says what is left.
 | [SHEET-28: headings of money were misread both ways, and some closing totals were drawn](bugs/SHEET-28-headings-misread-both-ways.md) | Fixed in part |
 | [SHEET-29: a file that waited behind a long one did not say that a row awaits approval](bugs/SHEET-29-a-file-behind-a-long-one.md) | Fixed in part |
 | [SHEET-30: the wallet refused its own result if the file had a stop or a resumption](bugs/SHEET-30-a-result-with-a-stop-was-refused.md) | Fixed |
+| [SHEET-31: a retry overtook rows that its file had yet to enter](bugs/SHEET-31-a-retry-overtook-its-own-file.md) | Fixed |
+| [SHEET-32: the result of a file that is not entered whole cannot be uploaded](bugs/SHEET-32-the-result-of-an-unfinished-file.md) | Open |
 | [STALL-1: a leader aborted when its log worked again](bugs/STALL-1-abort-after-a-failed-log-write.md) | Fixed |
 | [STALL-2: one hung disk blocked every election](bugs/STALL-2-hung-disk-blocks-elections.md) | Fixed |
 | [STALL-3: a leader that could not save seals kept the lead](bugs/STALL-3-leader-that-cannot-save-seals.md) | Fixed |

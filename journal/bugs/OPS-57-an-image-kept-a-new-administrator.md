@@ -22,6 +22,8 @@ No format changes. If release 0.3 ran `reset-admin --restored` and 0.4 is the fi
 
 **Still open.** A second restore takes a new id, or the operator who puts back an image from just after the first could not get in. If the store made no mark or request between the two, that image sees only another store's signs, and spares the first restore's `admin`.
 `reset-admin --restored` after putting an image back cures it.
+The tester of the second fix found another form. A group's image may hold a restore that it has yet to make. If the operator declares the next one on another member, the leader may make the old one last, and then ends both sets of credentials.
+Before the fix the removed `admin` got in there. The two repairs have no order that the leader could go by, so the operator must run `reset-admin` again.
 
 | Not chosen, and not built | Why not |
 | --- | --- |
@@ -30,4 +32,4 @@ No format changes. If release 0.3 ran `reset-admin --restored` and 0.4 is the fi
 
 **Tests.** In `tests/api/images_test.py`, `test_an_image_from_before_the_first_start_brings_no_removed_admin_back` and `test_nor_does_one_from_just_after_reset_admin` failed without the fix.
 Two more show the operator's ways in. `test_nor_does_one_from_just_after_a_declared_restore` and three tests of `ImageWithNewCredentials` failed without the second fix.
-Its `FromARestoreThatWasDeclaredAgainBeforeAnyMark` is expected to fail, and shows what is open.
+Its `FromARestoreThatWasDeclaredAgainBeforeAnyMark` and `FromAGroupsRestoreDoesNotUndoTheOperatorsNextOne` are expected to fail, and show what is open.

@@ -17,4 +17,4 @@ Two imports can wait at each other's rows, but those are entered already and get
 **Tests.** In `imports_test.cpp`, `ARowThatIsAddedAboveOneAwaitingApprovalRunsBeforeIt` and the three after it failed before. `TwoLongFilesThatHaveEachOthersRowsBothEnd` guards the wait.
 
 **A fault in this fix.** Its tester found that `pledger import` never ended for a file that repeated the held row behind which a long file was stuck. The import waited before that row, and so never counted it as awaiting approval.
-Passing such rows cured that, until [SHEET-29](SHEET-29-a-file-behind-a-long-one.md)'s fix took its place. `ARowThatALongFileIsStuckBehindAwaitsApprovalInALaterFileToo` failed before.
+It now passes rows that await approval. `ARowThatALongFileIsStuckBehindAwaitsApprovalInALaterFileToo` failed before.

@@ -4,6 +4,7 @@
 
 **How it shows.** A draw awaits approval. A later file has that draw, and below it a repayment that needs it. The repayment is refused, where it should wait.
 By the same cause, a row that is added to a file can overtake rows of the first upload that are still pending.
+And a row that is tried again does not wait for an open row above it, since a retry is a file of its own.
 
 **Cause.** A request belongs to the one file that entered it, and the wallet keeps an order only within a file.
 

@@ -320,6 +320,22 @@ TEST_F(ImageWithNewCredentials, FromARestoreThatWasDeclaredAgainBeforeAnyMark) {
   pledger::testing::expect_known_bug("OPS-57", [&] { EXPECT_EQ(code, "not_signed_in"); });
 }
 
+TEST_F(ImageWithNewCredentials, FromAGroupsRestoreDoesNotUndoTheOperatorsNextOne) {
+  const Image image = take_image();
+  const Repair in_the_image{crypto::random<decltype(Repair::id)>(), admin_, /*is_restore=*/true};
+  restores = {in_the_image};
+  ASSERT_TRUE(is_restored_on(image->after_power_cut()));
+  ASSERT_EQ(send(confirmation_of_restore()).status, 200);
+
+  Clerk anew = admin_;
+  anew.token = hash_token("anew");
+  restores = {{crypto::random<decltype(Repair::id)>(), anew, /*is_restore=*/true}, in_the_image};
+  ASSERT_TRUE(is_restored_on(image));
+  EXPECT_EQ(call("admin", "GET /v1/session").code(), "not_signed_in");
+  const std::string code = call("anew", "GET /v1/session").code();
+  pledger::testing::expect_known_bug("OPS-57", [&] { EXPECT_EQ(code, ""); });
+}
+
 TEST_F(PutBack, AMarkLooksLikeADrawAndIsInNoHistory) {
   const json history = get("/v1/history");
   ASSERT_EQ(administer("DELETE /v1/clerks/nobody").status, 200);

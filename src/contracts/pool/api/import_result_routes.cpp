@@ -225,8 +225,11 @@ struct RetriedRows {
   std::vector<uint16_t> rounds;
   uint32_t undrawn = 0;  // The last row that has not committed and is not being tried again.
   std::optional<ImportId> under_way{};  // Another retry that has one of the rows.
+  size_t visited = 0;
 
   bool visit(const Import& import, const sheets::Row& row, const MaybeState& state) {
+    // A row that the file has yet to reach would overtake the rows above it.
+    if (visited++ >= imports_of(context).count_entered(import)) return false;
     if (!under_way && state && !ending_of(row.request, *state)) {
       under_way = imports_of(context).retry_that_awaits(*state);
       if (under_way == import.id) under_way.reset();

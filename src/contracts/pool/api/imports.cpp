@@ -338,10 +338,10 @@ Result<size_t> Imports::count_free_rows(const Open& open, std::span<const sheets
     const auto file = wallet_.file_awaiting(name.first, name.second);
     PLEDGER_TRY(file);
     if (!being_entered.contains(*file)) continue;
-    // A row in conflict with that request has its answer already.
+    // Its uploader must learn that it awaits approval.
     const auto state = look_up(rows[index]);
     PLEDGER_TRY(state);
-    if (*state && ending_of(rows[index].request, **state)) continue;
+    if (*state && (*state)->is_held) continue;
     return index > 0 && sheets::begins_pair(rows, index - 1) ? index - 1 : index;
   }
   return rows.size();
