@@ -9,7 +9,7 @@
 **Fix.** A replica that ends for a disk's error or for damage leaves its continuity too. It names the last entry that was synced, since nothing later was promised, and the next core takes it only if its log has that entry and the same vote.
 A validator that diverged or was stranded still rejoins.
 
-**What stays.** One whose vote was not yet synced rejoins. A lowered `max-old-disks` is forgotten with the replica.
+**What stays.** One whose vote was not yet synced rejoins, though [a snapshot now waits for that](NODE-63-a-snapshot-began-before-a-term-was-saved.md). A lowered `max-old-disks` is forgotten with the replica.
 
 **Cost.** None.
 

@@ -16,6 +16,14 @@ CatchUp::History history_of(const Storage& storage) {
   return {saved.base.index, storage.archive()->last(), saved.hard_state.blank};
 }
 
+// A core that ends while it saves a term leaves no continuity. A log that cannot be written is not
+// waited for, since a snapshot may be what makes room for it.
+bool is_saving_its_term(const Ordering& ordering, Instant now) {
+  const order::Core& core = ordering.core();
+  return ordering.has_started() && core.standing() == order::Standing::trusted &&
+         !core.continuity() && !core.status(now).write_failed;
+}
+
 }  // namespace
 
 Replica::Replica(Context& context, Storage storage, FeedServer& feed, ShardServer& shard_server,
@@ -41,6 +49,8 @@ Replica::Replica(Context& context, Storage storage, FeedServer& feed, ShardServe
                {.fault = std::bind_front(&Replica::fault, this),
                 .snapshot_wanted =
                     [this](ValidatorId from) {
+                      // The request then lapses, and the next one brings another offer.
+                      if (is_saving_its_term(commits_.ordering, context_.now())) return;
                       if (!std::exchange(has_ended_, true)) endings_.snapshot_wanted(from);
                     },
                 .remaking_wanted =
@@ -249,8 +259,10 @@ void Replica::update_state() {
 }
 
 // A stranded validator votes only so that the others can commit. Until it has its seals it can
-// replay nothing, so its log would grow without bound, and as leader it would close no seal.
+// replay nothing, so its log would grow without bound, and as leader it would close no seal. One
+// that is still silent has nothing to withdraw from, and keeps its standing while it waits.
 void Replica::withdraw_if_history_is_late() {
+  if (!commits_.ordering.has_started()) return;
   if (repairs_.catch_up().has_whole_history() || context_.now() - untrusted_at_ < kHistoryPatience)
     return;
   fault({"stranded", "the seals that the log follows are still missing"});

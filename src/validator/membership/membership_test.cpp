@@ -499,6 +499,55 @@ TEST_F(ASurvivorThatSkippedTheRejoins, MakesThatQuorumAfterALeaderOfAnEarlierRel
                                      [&] { EXPECT_TRUE(commits_once_the_leader_dies()); });
 }
 
+// Two of five miss an update. One has it in a seal when the leader and another die, and so has no
+// starts. The other then hears either that one first, or the survivor that has the whole log.
+class TwoThatMissedAnUpdate : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.cut_off({fetcher, absent});
+    story.loop.run_for(3s);
+    Changes(story).order(1, {});
+    ASSERT_TRUE(story.fill_seals(leader, 10));
+    cluster.set_network([this](ValidatorId from, ValidatorId to, ByteView bytes) {
+      is_fetching |= from == fetcher && is_a<SealsWanted>(bytes);
+      return from == absent || to == absent ? std::nullopt : std::optional(1ms);
+    });
+    ASSERT_TRUE(story.loop.run_until([this] { return is_fetching; }, 10s));
+    for (const ValidatorId id : {leader, other}) cluster.kill(id);
+    story.loop.run_for(4s);
+    ASSERT_EQ(story.status(fetcher).seal, story.status(survivor).seal);
+    ASSERT_EQ(story.status(fetcher).order.standing, order::Standing::trusted);
+  }
+
+  bool commits_after_the_absent_one_hears_first(ValidatorId first) {
+    cluster.set_network([this, first](ValidatorId from, ValidatorId to, ByteView) {
+      const bool is_lost = (from == absent && to != first) || (to == absent && from != first);
+      return is_lost ? std::nullopt : std::optional(1ms);
+    });
+    story.loop.run_for(5s);
+    cluster.heal();
+    return story.settle() && story.fill_seals(absent, 1);
+  }
+
+  Story story{5};
+  Cluster& cluster = story.cluster;
+  const ValidatorId leader = story.leader();
+  const ValidatorId other = story.follower();
+  const ValidatorId survivor = story.follower(1);
+  const ValidatorId fetcher = story.follower(2);
+  const ValidatorId absent = story.follower(3);
+  bool is_fetching = false;
+};
+
+TEST_F(TwoThatMissedAnUpdate, MakeAQuorumIfTheOneWithTheWholeLogSpeaksFirst) {
+  EXPECT_TRUE(commits_after_the_absent_one_hears_first(survivor));
+}
+
+TEST_F(TwoThatMissedAnUpdate, MakeAQuorumIfTheOneThatFetchedSealsSpeaksFirst) {
+  pledger::testing::expect_known_bug(
+      "NODE-30", [&] { EXPECT_TRUE(commits_after_the_absent_one_hears_first(fetcher)); });
+}
+
 // The leader has its word for entries that it then drops.
 TEST(ChangingValidators, OneThatMissedAnUpdateCatchesUpWithTheSameLeader) {
   Story story(3, 2, policy_with_long_log());

@@ -147,6 +147,101 @@ TEST(Snapshot, AValidatorThatTakesOneStillCountsInTheQuorum) {
   }
 }
 
+// One of seven is cut off until it needs a snapshot, and its process never stops.
+class ATrustedLaggard : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(story.fill_seals(0, 30));
+    cluster.cut_off({laggard});
+  }
+
+  void change_the_lead() {
+    const ValidatorId first = story.leader();
+    cluster.pause(first);
+    story.loop.run_for(3s);
+    cluster.resume(first);
+    story.loop.run_for(3s);
+    ASSERT_GT(story.status(story.leader()).order.term, story.status(laggard).order.term);
+  }
+
+  void fall_behind() {
+    ASSERT_TRUE(story.fill_seals(story.leader(), ledger::kWindowSeals + 60));
+    story.loop.run_for(20s);
+  }
+
+  template <class Kind>
+  bool connect_until_it_is_sent() {
+    is_sent = false;
+    cluster.set_network([this](ValidatorId, ValidatorId to, ByteView bytes) {
+      is_sent |= to == laggard && is_a<Kind>(bytes);
+      return std::optional(5ms);
+    });
+    return story.loop.run_until([this] { return is_sent; }, 10s);
+  }
+
+  void lose_its_seals_to_half_a_snapshot() {
+    const ledger::SealNumber head = story.status(laggard).seal;
+    cluster.set_network([](ValidatorId, ValidatorId, ByteView bytes) {
+      return is_a<SpentCopy>(bytes) ? std::nullopt : std::optional(1ms);
+    });
+    story.loop.run_for(2s);
+    cluster.cut_off({laggard});
+    story.loop.run_for(12s);
+    ASSERT_LT(story.status(laggard).seal, head);
+  }
+
+  bool commits_once_three_others_die() {
+    for (const int step : {1, 2, 3}) cluster.kill((laggard + step) % 7);
+    cluster.heal();
+    return story.loop.run_until([this] { return story.status(laggard).serving; }, 30s) &&
+           story.fill_seals(laggard, 2);
+  }
+
+  CodedStory story;
+  Cluster& cluster = story.cluster;
+  const ValidatorId laggard = story.follower();
+  bool is_sent = false;
+};
+
+TEST_F(ATrustedLaggard, KeepsItsStandingThoughASnapshotIsOfferedWhileItSavesATerm) {
+  change_the_lead();
+  fall_behind();
+  cluster.set_hanging(laggard, Cluster::Thread::log, true);
+  const bool is_offered = connect_until_it_is_sent<SealCopies>();
+  story.loop.run_for(20ms);
+  cluster.set_hanging(laggard, Cluster::Thread::log, false);
+  ASSERT_TRUE(is_offered && connect_until_it_is_sent<SpentCopy>());
+  EXPECT_TRUE(commits_once_three_others_die());
+}
+
+// The fetch removes its old seals, which may be what makes room for the log.
+TEST_F(ATrustedLaggard, DoesNotWaitForATermThatItsFullDiskCannotTake) {
+  change_the_lead();
+  fall_behind();
+  cluster.disk(laggard).set_capacity(0);
+  EXPECT_TRUE(connect_until_it_is_sent<SnapshotCopy>());
+}
+
+TEST_F(ATrustedLaggard, KeepsItsStandingThoughItIsCutOffAgainDuringItsSnapshot) {
+  fall_behind();
+  lose_its_seals_to_half_a_snapshot();
+  EXPECT_TRUE(commits_once_three_others_die());
+}
+
+TEST_F(ATrustedLaggard, StillGivesUpItsStandingIfThePeerThatAnswersLacksTheSealsToo) {
+  fall_behind();
+  lose_its_seals_to_half_a_snapshot();
+  const ValidatorId blank = (laggard + 1) % 7;
+  story.wipe(blank);
+  ASSERT_EQ(story.status(laggard).order.standing, order::Standing::trusted);
+  cluster.cut_off({laggard, blank});
+  // It asks peers by lot, and waits long for each that is silent.
+  story.loop.run_for(120s);
+  EXPECT_EQ(story.status(laggard).order.standing, order::Standing::recovering);
+  cluster.heal();
+  EXPECT_TRUE(story.settle_coding());
+}
+
 TEST(Snapshot, DamagedNullifiersComeFromAPeerOnceTheOldSealsAreGone) {
   CodedStory story;
   const ledger::Transaction oldest = story.transaction();
