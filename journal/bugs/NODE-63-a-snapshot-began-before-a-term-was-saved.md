@@ -19,4 +19,4 @@ It does not wait for a log whose writes fail, since the fetch removes old seals 
 
 **Cost.** Such a snapshot begins one lapse of a request later, which is usually half a second.
 
-**Tests.** `ATrustedLaggard.KeepsItsStandingThoughASnapshotIsOfferedWhileItSavesATerm` failed before the fix. `DoesNotWaitForATermThatItsFullDiskCannotTake` guards the other side.
+**Tests.** `ATrustedLaggard.KeepsItsStandingThoughASnapshotIsOfferedWhileItSavesATerm` failed before the fix. `DoesNotWaitForATermThatItsDiskCannotTake` guards the other side.

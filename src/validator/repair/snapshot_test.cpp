@@ -215,10 +215,10 @@ TEST_F(ATrustedLaggard, KeepsItsStandingThoughASnapshotIsOfferedWhileItSavesATer
 }
 
 // The fetch removes its old seals, which may be what makes room for the log.
-TEST_F(ATrustedLaggard, DoesNotWaitForATermThatItsFullDiskCannotTake) {
+TEST_F(ATrustedLaggard, DoesNotWaitForATermThatItsDiskCannotTake) {
   change_the_lead();
   fall_behind();
-  cluster.disk(laggard).set_capacity(0);
+  cluster.disk(laggard).fail_after(0);
   EXPECT_TRUE(connect_until_it_is_sent<SnapshotCopy>());
 }
 
@@ -231,13 +231,16 @@ TEST_F(ATrustedLaggard, KeepsItsStandingThoughItIsCutOffAgainDuringItsSnapshot) 
 TEST_F(ATrustedLaggard, StillGivesUpItsStandingIfThePeerThatAnswersLacksTheSealsToo) {
   fall_behind();
   lose_its_seals_to_half_a_snapshot();
-  const ValidatorId blank = (laggard + 1) % 7;
-  story.wipe(blank);
   ASSERT_EQ(story.status(laggard).order.standing, order::Standing::trusted);
-  cluster.cut_off({laggard, blank});
-  // It asks peers by lot, and waits long for each that is silent.
-  story.loop.run_for(120s);
+  for (const int step : {2, 3, 4, 5, 6}) cluster.kill((laggard + step) % 7);
+  story.wipe((laggard + 1) % 7);
+  // Or the blank one would begin the laggard's old snapshot, and say nothing of its own seals.
+  cluster.set_network([this](ValidatorId from, ValidatorId, ByteView bytes) {
+    return from == laggard && is_a<SealCopies>(bytes) ? std::nullopt : std::optional(1ms);
+  });
+  story.loop.run_for(30s);
   EXPECT_EQ(story.status(laggard).order.standing, order::Standing::recovering);
+  for (const int step : {2, 3, 4, 5, 6}) cluster.start((laggard + step) % 7);
   cluster.heal();
   EXPECT_TRUE(story.settle_coding());
 }
