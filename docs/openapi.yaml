@@ -1597,6 +1597,17 @@ paths:
           description: Only a member can read it.
           content: {application/octet-stream: {}}
         default: *error
+  /groupz/extent:
+    get:
+      operationId: showExtent
+      tags: [group]
+      security: []
+      summary: Where this member's log begins and ends, encrypted, for `pledger wallet group replace`.
+      responses:
+        "200":
+          description: Only a holder of the seed can read it, and its size is always the same.
+          content: {application/octet-stream: {}}
+        default: *error
   /metrics:
     get:
       operationId: showMetrics

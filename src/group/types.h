@@ -15,6 +15,14 @@ inline constexpr NodeId kMembers = 3;
 // empty member can never catch up from the log alone.
 inline constexpr order::Point kFounding{.index = 1, .term = 1};
 
+// Where a member's log begins and ends. That shows how busy the party is, so the member gives it at
+// kExtentPath encrypted under the group's key, and always in the same number of bytes.
+struct LogExtent {
+  order::Index base = 0;
+  order::Index last = 0;
+};
+inline constexpr const char* kExtentPath = "/groupz/extent";
+
 // Asks for part of a copy of the store that reaches at least `needed`.
 struct CopyWanted {
   order::Index needed = 0;

@@ -1,5 +1,6 @@
 """A wallet group whose operator is interrupted, or picks the wrong machine or an old image."""
 
+import resource
 import shutil
 import socket
 import ssl
@@ -14,13 +15,15 @@ from pathlib import Path
 from typing import Any
 
 from known_bug import known_bug
-from local_cluster import (LocalCluster, eventually, group_status, is_ready, pledger,
-                           reserve_two_addresses)
+from local_cluster import (LocalCluster, await_leader, eventually, group_status, is_ready, pledger,
+                           reserve_address, reserve_two_addresses)
+from promises.crew import wait_until
 from promises.processes import wrong_clock
-from promises.program import PLEDGER, configure, run_exiting, serve
+from promises.program import PATIENCE_S, PLEDGER, configure, run_exiting, serve
 
 PARTY = "exporter-0001"
 YEAR_S = 365 * 86400
+OUTLIVES_FILE_LIMIT = ("env", "--ignore-signal=XFSZ")  # A write past it fails, as on a full disk.
 
 
 class GroupSlipsTest(unittest.TestCase):
@@ -267,6 +270,145 @@ class GroupSlipsTest(unittest.TestCase):
                    "both members to ask for a copy")
         self.assertIn("Bring member 2 back", self.replace(2, exits=1))
         self.assertFalse((self.into / "successor-2").exists())
+
+    def test_the_only_member_with_a_store_that_would_do_is_not_replaced(self) -> None:
+        self.form()
+        for member in range(3):
+            self.take_image(member)
+        self.start(0, 1, 2)
+        self.await_whole()
+        self.wallet("draw", "held", "500.00", exits=3)
+        taker = await_leader(lambda: self.status(0))
+        behind, needed = (taker + 1) % 3, (taker + 2) % 3
+        # A log that is lost begins again where the store stands, as one that was cut would.
+        self.kill(taker)
+        shutil.rmtree(self.folders[taker] / "data/group")
+        self.start(taker)
+        self.await_whole()
+        self.kill(0, 1, 2)
+        self.put_back(behind)
+        for file in (self.folders[taker] / "data").glob("wallet.db*"):
+            file.unlink()
+        self.start(behind, taker)
+        eventually(lambda: [self.status(member).get("state") for member in (behind, taker)]
+                   == ["recovering", "copying"], "one member to ask for a copy")
+        for survivor in (behind, taker):
+            self.assertIn(f"Bring member {needed} back", self.on(
+                survivor, "group", "replace", f"--member={needed}", "--into", self.into / "new",
+                "--address", self.addresses[needed], exits=1))
+        self.start(needed)
+        self.await_whole()
+        self.assertIn("HELD", self.wallet("approvals"))
+
+    def test_a_member_is_replaced_while_a_survivor_waits_for_a_copy_that_will_come(self) -> None:
+        self.start_group()
+        self.wallet("draw", "held", "500.00", exits=3)
+        self.kill(0, 1, 2)
+        for file in (self.folders[1] / "data").glob("wallet.db*"):
+            file.unlink()
+        (obstacle := self.folders[1] / "data/group/copy-taken").mkdir()
+        self.start(0, 1)
+        eventually(lambda: [self.status(member).get("state") for member in (0, 1)]
+                   == ["recovering", "copying"], "one member to ask for a copy")
+        self.replace(2)
+        self.assertEqual(self.status(1).get("state", "copying"), "copying")
+        obstacle.rmdir()
+        self.start(2)
+        self.await_whole()
+        self.assertIn("HELD", self.wallet("approvals"))
+
+    def test_a_repair_that_is_not_confirmed_is_not_said_to_be_dropped(self) -> None:
+        self.start_group()
+        self.kill(1, 2)
+        self.assertIn("may still be made", self.on(0, "reset-admin", exits=1))
+
+    def give_up_a_repair_that_the_leader_has(self) -> None:
+        """An election or another entry may come first, and then the leader never has it."""
+        leader = await_leader(lambda: self.status(0))
+        down, full = (leader + 1) % 3, (leader + 2) % 3
+        self.kill(down)
+        pid, any_size = self.running[full].pid, resource.getrlimit(resource.RLIMIT_FSIZE)
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, any_size[1]))
+        with subprocess.Popen([PLEDGER, "wallet", "end-approvals", "--config",
+                               self.folders[leader] / "wallet.toml"]) as command:
+            try:
+                eventually(lambda: self.status(full).get("state") == "cannot_write", "a write")
+                self.assertNotEqual(command.poll(), 0)
+            finally:
+                command.kill()
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, any_size)
+        self.start(down, prefix=OUTLIVES_FILE_LIMIT)
+        self.await_whole()
+
+    def test_a_repair_is_not_made_after_its_command_has_ended(self) -> None:
+        self.form()
+        self.start(0, 1, 2, prefix=OUTLIVES_FILE_LIMIT)
+        self.await_whole()
+        for _ in range(20):
+            self.give_up_a_repair_that_the_leader_has()
+            if "100.00" not in (policy := self.wallet("policy")):
+                break
+        with known_bug("OPS-63"):
+            self.assertIn("100.00", policy)
+
+    def test_no_member_may_fail_while_only_the_leader_reaches_a_relay(self) -> None:
+        self.form()
+        for folder in self.folders[1:]:
+            configure(folder / "wallet.toml", relays=[reserve_address(self.cluster.ports)])
+        self.start(0, 1, 2)
+        eventually(lambda: is_ready(self.addresses[0], self.folders[0]), "member 0 to lead")
+        with known_bug("OPS-64"):
+            self.assertFalse(wait_until(lambda: self.status(0).get("may_fail") == 1, PATIENCE_S))
+
+    def use_the_companys_certificate(self) -> Path:
+        """It names 127.0.0.1 and not localhost. Gives its authority."""
+        authority, key, leaf = (self.cluster.folder / f"company-{name}.pem"
+                                for name in ("authority", "key", "leaf"))
+        new = ("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+               "-nodes")
+        run_exiting(0, *new, "-subj", "/CN=Company", "-keyout", key, "-out", authority)
+        server = self.folders[0] / "server.pem"
+        run_exiting(0, *new, "-subj", "/CN=wallet", "-CA", authority, "-CAkey", key,
+                    "-addext", "subjectAltName=IP:127.0.0.1", "-addext",
+                    "basicConstraints=CA:FALSE", "-keyout", server, "-out", leaf)
+        server.write_text(leaf.read_text() + server.read_text())
+        configure(self.login, authority=str(authority))
+        return authority
+
+    def await_login(self, member: int) -> None:
+        login = self.folders[member] / "admin.toml"
+
+        def is_answered() -> bool:
+            done = subprocess.run([PLEDGER, "wallet", "policy", "--login", login],
+                                  capture_output=True, text=True)
+            self.assertNotIn("certificate", done.stderr)
+            return done.returncode == 0
+        eventually(is_answered, f"member {member}'s login to work")
+
+    def test_a_lone_wallets_new_login_still_trusts_the_companys_certificate(self) -> None:
+        self.use_the_companys_certificate()
+        configure(self.folders[0] / "wallet.toml",
+                  listen=self.addresses[0].replace("127.0.0.1", "0.0.0.0"))
+        self.on(0, "reset-admin", "--restored")
+        self.start(0)
+        self.await_login(0)
+
+    def test_the_members_logins_still_trust_the_companys_certificate(self) -> None:
+        authority = self.use_the_companys_certificate()
+        self.form()
+        self.start(0, 1, 2)
+        self.await_login(0)
+        authority.unlink()  # The other machines do not have it.
+        self.await_login(1)
+        self.on(2, "reset-admin")
+        self.await_login(2)
+
+    def test_logins_trust_the_certificate_that_takes_the_place_of_the_companys(self) -> None:
+        self.use_the_companys_certificate()
+        self.form("--host=wallet.example")
+        self.start(0, 1, 2)
+        for member in range(3):
+            self.await_login(member)
 
     def test_going_alone_can_be_finished_after_it_was_cut_short(self) -> None:
         self.start_group()

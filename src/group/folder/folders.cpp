@@ -9,6 +9,7 @@
 
 #include "base/files.h"
 #include "crypto/random.h"
+#include "group/entries.h"
 #include "group/folder/member_disk.h"
 #include "group/folder/repair_file.h"
 #include "net/http_client.h"
@@ -30,6 +31,8 @@ using NewCertificates = std::optional<service::Certificates>;
 constexpr const char* kLeavingFile = "group.leaving";
 // In the data of a wallet that has begun to form a group, and not finished. It holds a Forming.
 constexpr const char* kFormingFile = "group.forming";
+// In a new member's folder, if the certificate that clerks see is the company's own.
+constexpr const char* kCompanyAuthorityFile = "admin-authority.pem";
 
 struct Forming {
   GroupId group;
@@ -107,12 +110,22 @@ net::Identity fill_seat(Roster& roster, NodeId id, const net::Address& address) 
   return authority;
 }
 
-Result<> write_login(const fs::path& from, const fs::path& to, const Member& member) {
+// `certificates` are about to take the place of the source's.
+Result<> write_login(const Source& source, const fs::path& to, const Member& member,
+                     const NewCertificates& certificates = {}) {
   std::error_code missing;
-  if (!fs::exists(from / service::kAdminLoginFile, missing)) return {};
-  auto login = config::load<service::Login>(from / service::kAdminLoginFile);
+  if (!fs::exists(source.folder / service::kAdminLoginFile, missing)) return {};
+  auto login = config::load<service::Login>(source.folder / service::kAdminLoginFile);
   PLEDGER_TRY(login);
   login->authority = service::kAuthorityFile;
+  if (const auto company = service::company_authority(source.folder, source.config);
+      company && *company != service::kAuthorityFile && !certificates) {
+    login->authority = *company;
+    if (to != source.folder) {  // It is for another machine.
+      login->authority = kCompanyAuthorityFile;
+      PLEDGER_TRY(copy_if_there(source.folder / *company, to / kCompanyAuthorityFile));
+    }
+  }
   login->wallet = member.roster.seats[member.self].address;
   login->others.clear();
   for (const Seat& seat : member.roster.seats) {
@@ -154,7 +167,7 @@ Result<> write_folder(const Source& source, const NewMember& target, const Membe
   PLEDGER_TRY(
       copy_if_there(source.config.data / service::kSeedFile, data_of(target) / service::kSeedFile));
   PLEDGER_TRY(MemberFile(data_of(target), source.seed).save(member));
-  PLEDGER_TRY(write_login(source.folder, target.folder, member));
+  PLEDGER_TRY(write_login(source, target.folder, member, certificates));
   return write_file(target.folder / service::kConfigFile, as_bytes(config::to_toml(config)));
 }
 
@@ -242,7 +255,7 @@ Result<> finish_forming(const Source& source, const NewGroup& group) {
   }
   const auto member = MemberFile(source.config.data, source.seed).load();
   PLEDGER_TRY(member);
-  PLEDGER_TRY(write_login(source.folder, source.folder, *member));
+  PLEDGER_TRY(write_login(source, source.folder, *member, forming->certificates));
   if (const NewCertificates& certificates = forming->certificates) {
     PLEDGER_TRY(certificates->write(source.folder, source.config));
   }
@@ -250,11 +263,20 @@ Result<> finish_forming(const Source& source, const NewGroup& group) {
   return sync_folder_of(source.config.data / kFormingFile);
 }
 
-// Null if no member answers there. It only decides refusals, so it needs no proof of who gave it.
+// The answer only decides refusals, so it needs no proof of who gave it.
+Result<net::HttpResponse> ask(const net::Tls& tls, const net::Address& address, const char* path) {
+  return net::fetch(address, tls, {.target = path}, std::chrono::seconds(3));
+}
+
+Result<net::Tls> tls_for_asking() {
+  return net::Tls::make({.any_host = true, .admits_strangers = true});
+}
+
+// Null if no member answers there.
 Result<nlohmann::json> ask_status_at(const net::Address& address) {
-  const auto tls = net::Tls::make({.any_host = true, .admits_strangers = true});
+  const auto tls = tls_for_asking();
   PLEDGER_TRY(tls);
-  const auto response = net::fetch(address, *tls, {.target = "/groupz"}, std::chrono::seconds(3));
+  const auto response = ask(*tls, address, "/groupz");
   if (!response) return nlohmann::json();
   auto status = nlohmann::json::parse(response->body, nullptr, false);
   return status.is_object() && status.contains("member") ? status : nlohmann::json();
@@ -298,6 +320,29 @@ auto refusal_for_blank(NodeId blank, NodeId replaced) {
                                    blank, replaced, blank, 0 + 1 + 2 - blank - replaced));
 }
 
+Result<LogExtent> ask_extent(const Source& source, const Seat& seat) {
+  return tls_for_asking()
+      .and_then([&](const net::Tls& tls) { return ask(tls, seat.address, kExtentPath); })
+      .and_then([&](const auto& answer) { return decrypt(key_of_group(source.seed), answer.body); })
+      .and_then(decode<LogExtent>);
+}
+
+// The taker's store must reach the start of its log. If the giver's log ends before that, neither
+// has the entries between, and no leader that they elect can change that.
+Result<> check_can_give_copy(const Source& source, const Roster& roster, NodeId giver,
+                             NodeId taker) {
+  // In this order, so that a group which is moving on is not refused.
+  const auto wanted = ask_extent(source, roster.seats[taker]);
+  const auto held = ask_extent(source, roster.seats[giver]);
+  if (!wanted || !held || held->last >= wanted->base) return {};
+  return fail("alone",
+              fmt::format("member {0} needs a copy of the store, and member {1} is too far behind "
+                          "to give one, so nothing was changed. Bring member {2} back. If it is "
+                          "lost, restore a backup, or stop both and run `pledger wallet group "
+                          "go-alone` on member {1}",
+                          taker, giver, 0 + 1 + 2 - taker - giver));
+}
+
 // A new member's disk is blank, so it counts only once the other two have elected a leader.
 Result<> check_two_are_left(const Source& source, const Member& survivor, NodeId replaced) {
   auto own = ask_status(survivor.roster, survivor.self);
@@ -321,6 +366,12 @@ Result<> check_two_are_left(const Source& source, const Member& survivor, NodeId
                             "member {0} can give, so nothing was changed. Bring member {0} "
                             "back. If it is lost, restore a backup",
                             replaced));
+  }
+  if ((*own)["state"] == "copying" && third_answers) {
+    PLEDGER_TRY(check_can_give_copy(source, survivor.roster, third, survivor.self));
+  }
+  if ((*status)["state"] == "copying" && answers) {
+    PLEDGER_TRY(check_can_give_copy(source, survivor.roster, survivor.self, third));
   }
   if (third_answers || !answers || !(*own)["leader"].is_null())
     return {};  // A firewall may hide it.
@@ -378,8 +429,8 @@ Result<bool> repair(const Source& source, const service::Repair& repair) {
   }
   if (const bool is_made = !file.is_there(); is_made || repair.is_restore) return is_made;
   return fail("no_leader",
-              "no leader has confirmed the change, and this member will not ask again. Run this "
-              "again once the group serves");
+              "no leader has confirmed the change, and this member will not ask again. It may "
+              "still be made, if a leader had it already. Run this again once the group serves");
 }
 
 }  // namespace
@@ -448,7 +499,7 @@ Result<Replaced> replace(const fs::path& config_file, NodeId id, const NewMember
   ++roster.seats[id].replacements;
   PLEDGER_TRY(check_addresses(roster));
   PLEDGER_TRY(write_folder(*source, member, {id, authority, roster}));
-  PLEDGER_TRY(write_login(source->folder, source->folder, *survivor));
+  PLEDGER_TRY(write_login(*source, source->folder, *survivor));
   PLEDGER_TRY(file.save(*survivor));
   const auto certificate = read_text_file(source->config.certificate);
   return Replaced{certificate && net::names_host(*certificate, member.address.host)};
@@ -462,8 +513,8 @@ Result<bool> reset_administrator(const fs::path& config_file, bool is_restore) {
   const auto administrator = service::NewAdministrator::of(source->config);
   auto is_made = repair(*source, {.administrator = administrator.clerk, .is_restore = is_restore});
   PLEDGER_TRY(is_made);
-  PLEDGER_TRY(administrator.write_login(source->folder));
-  PLEDGER_TRY(write_login(source->folder, source->folder, *member));
+  PLEDGER_TRY(administrator.write_login(source->folder, source->config));
+  PLEDGER_TRY(write_login(*source, source->folder, *member));
   return is_made;
 }
 

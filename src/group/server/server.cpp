@@ -161,6 +161,8 @@ class Process final : public service::Server {
                                           link_watch_->unlinked(), links_->roster()));
       if (request.path() == kRosterPath)
         return channel->send(roster_reply(links_->roster(), key_of_group(materials_.seed)));
+      if (request.path() == kExtentPath)
+        return channel->send(extent_reply(replica_->status(), key_of_group(materials_.seed)));
       if (request.path() == "/metrics") {
         channel = service::with_process_metrics(
             std::move(channel), materials_.certificates,

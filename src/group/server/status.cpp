@@ -2,7 +2,9 @@
 
 #include <prometheus/text_serializer.h>
 
+#include "base/codec.h"
 #include "base/release.h"
+#include "group/entries.h"
 
 namespace pledger::group {
 namespace {
@@ -37,6 +39,11 @@ net::HttpReply status_reply(NodeId self, const Replica& replica, const order::St
                            {"no_link_to", unlinked},
                            {"others", others}},
                           status.in_quorum ? kOk : kUnavailable));
+}
+
+net::HttpReply extent_reply(const order::Status& status, const crypto::Key& key) {
+  const Bytes encrypted = encrypt(key, encode(LogExtent{status.base, status.last}));
+  return net::make_reply(kOk, "application/octet-stream", std::string(as_text(encrypted)));
 }
 
 std::string metrics_text(NodeId self, const Replica& replica, const order::Status& status) {

@@ -12,6 +12,9 @@ namespace pledger::group {
 net::HttpReply status_reply(NodeId self, const Replica& replica, const order::Status& status,
                             const order::NodeIds& unlinked, const Roster& roster);
 
+// The answer at kExtentPath.
+net::HttpReply extent_reply(const order::Status& status, const crypto::Key& key);
+
 // This member's gauges, which it adds to the leader's answer to /metrics.
 std::string metrics_text(NodeId self, const Replica& replica, const order::Status& status);
 

@@ -52,12 +52,21 @@ Result<> make_administrator(const fs::path& folder, const Config& config, const 
   if (!*has_clerks || provenance->stage == Provenance::Stage::put_back) {
     PLEDGER_TRY(wallet::Marks::name_new_store(**storage));
   }
-  return administrator.write_login(folder);
+  return administrator.write_login(folder, config);
 }
 
 bool is_there(const fs::path& path) {
   std::error_code ignored;
   return fs::exists(path, ignored);
+}
+
+// The wallet's certificate, unless the wallet's own authority issued it.
+std::optional<std::string> company_certificate(const fs::path& folder, const Config& config) {
+  const auto certificate = read_text_file(folder / config.certificate);
+  if (!certificate) return std::nullopt;
+  const auto authority = read_text_file(folder / kAuthorityFile);
+  if (authority && net::check_issuer(*certificate, *authority, "")) return std::nullopt;
+  return *certificate;
 }
 
 }  // namespace
@@ -75,8 +84,24 @@ NewAdministrator NewAdministrator::of(const Config& config) {
           login};
 }
 
-Result<> NewAdministrator::write_login(const fs::path& folder) const {
-  return write_file(folder / kAdminLoginFile, as_bytes(config::to_toml(login)), Access::owner_only);
+Result<> NewAdministrator::write_login(const fs::path& folder, const Config& config) const {
+  Login written = login;
+  written.authority = company_authority(folder, config).value_or(login.authority);
+  const auto certificate = company_certificate(folder, config);
+  if (certificate && !net::names_host(*certificate, login.wallet.host)) {
+    const auto old = config::load<Login>(folder / kAdminLoginFile);
+    if (old) written.wallet = old->wallet;
+  }
+  return write_file(folder / kAdminLoginFile, as_bytes(config::to_toml(written)),
+                    Access::owner_only);
+}
+
+std::optional<fs::path> company_authority(const fs::path& folder, const Config& config) {
+  if (!company_certificate(folder, config)) return std::nullopt;
+  const auto login = config::load<Login>(folder / kAdminLoginFile);
+  if (!login || !is_there(login->authority)) return std::nullopt;
+  const fs::path within = login->authority.lexically_relative(fs::absolute(folder));
+  return within.empty() || *within.begin() == ".." ? login->authority : within;
 }
 
 Result<Certificates> Certificates::make(const Config& config,

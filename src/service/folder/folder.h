@@ -29,8 +29,14 @@ struct NewAdministrator {
   Login login;
 
   static NewAdministrator of(const Config& config);
-  Result<> write_login(const std::filesystem::path& folder) const;
+  // It keeps what the file there needs in order to reach a wallet with the company's certificate.
+  Result<> write_login(const std::filesystem::path& folder, const Config& config) const;
 };
+
+// If the wallet's certificate is the company's own, the file by which the folder's kAdminLoginFile
+// trusts it. One that lies in the folder is relative to it.
+std::optional<std::filesystem::path> company_authority(const std::filesystem::path& folder,
+                                                       const Config& config);
 
 // A new authority, and from it the certificate that clerks see.
 struct Certificates {
