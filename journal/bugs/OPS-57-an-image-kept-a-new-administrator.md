@@ -20,10 +20,10 @@ That was so after any restore, and after `wallet init` if a second copy's mark w
 `wallet restore` and `reset-admin` now give a restored store its new id themselves, and a store keeps its id for as long as it spares `admin`. In a group the id comes from the repair's own, so an image that makes the repair again gets the same.
 No format changes. If release 0.3 ran `reset-admin --restored` and 0.4 is the first to start, the store keeps its old id, and the command may have to be run again.
 
-**Still open.** A second restore takes a new id, or the operator who puts back an image from just after the first could not get in. If the store made no mark or request between the two, that image sees only another store's signs, and spares the first restore's `admin`.
+**Still open.** A second restore takes a new id, or the operator who puts back an image from just after the first could not get in. If the store made no mark or request between the two, that image sees only another store's signs, and spares the first restore's `admin`. The same holds of `wallet init` and a first restore.
 `reset-admin --restored` after putting an image back cures it.
 The tester of the second fix found another form. A group's image may hold a restore that it has yet to make. If the operator declares the next one on another member, the leader may make the old one last, and then ends both sets of credentials.
-Before the fix the removed `admin` got in there. The two repairs have no order that the leader could go by, so the operator must run `reset-admin` again.
+Before the fix the removed `admin` got in there, and still can if the old restore was declared twice. The two repairs have no order that the leader could go by, so the operator must run `reset-admin` again.
 
 | Not chosen, and not built | Why not |
 | --- | --- |
