@@ -247,7 +247,7 @@ The file of a bug that is fixed in part says what is left.
 | [NODE-50: an operator's dated file loses its path at the move to `data/renewed`](bugs/NODE-50-a-dated-file-that-moved.md) | Fixed |
 | [NODE-60: with bad runs and a damaged recent seal at every validator, nothing committed](bugs/NODE-60-a-damaged-seal-beside-bad-runs.md) | Fixed |
 | [NODE-61: a full disk after the checkpoint's rename removed that checkpoint's runs](bugs/NODE-61-a-full-disk-after-the-checkpoints-rename.md) | Fixed |
-| [NODE-62: nothing committed if the only validator with sound nullifiers had a damaged seal](bugs/NODE-62-the-only-sound-runs-beside-a-damaged-seal.md) | Fixed |
+| [NODE-62: nothing commits if the only validator with sound nullifiers has a damaged seal](bugs/NODE-62-the-only-sound-runs-beside-a-damaged-seal.md) | Open |
 | [NODE-63: a snapshot that began while a term was being saved cost a validator its standing](bugs/NODE-63-a-snapshot-began-before-a-term-was-saved.md) | Fixed |
 | [NODE-64: a validator that was cut off in the middle of a snapshot lost its standing](bugs/NODE-64-half-a-snapshot-cost-the-standing.md) | Fixed |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |

@@ -5,6 +5,7 @@
 
 #include "store/ledger_remake.h"
 #include "store/names.h"
+#include "testing/known_bug.h"
 #include "validator/testing/coded_story.h"
 
 namespace pledger::validator::testing {
@@ -56,22 +57,11 @@ class BadRuns : public ::testing::Test {
     ASSERT_FALSE(archive->read(number));
   }
 
-  store::CodingRecord newest_record() {
-    store::MemoryFileSystem& disk = story_.cluster.disk(0);
-    return store::find_coding_record(disk, *store::Archive::open(disk).value()).value();
-  }
-
-  void rot_every_record(ValidatorId id) {
-    store::MemoryFileSystem& disk = story_.cluster.disk(id);
-    while (const auto record =
-               store::find_coding_record(disk, *store::Archive::open(disk).value())) {
-      ASSERT_NO_FATAL_FAILURE(rot_seal(id, record->seal));
-    }
-  }
-
   // It is between the coded seals and the one that recorded them, and not the same for all.
   void rot_one_recent_seal_each() {
-    const store::CodingRecord record = newest_record();
+    store::MemoryFileSystem& disk = story_.cluster.disk(0);
+    const auto record =
+        store::find_coding_record(disk, *store::Archive::open(disk).value()).value();
     const uint64_t whole = record.seal - record.coded.through - 1;
     ASSERT_GE(whole, 2);
     for (const ValidatorId id : story_.cluster.all()) rot_seal(id, record.seal - 1 - id % whole);
@@ -225,44 +215,16 @@ TEST_F(BadRuns, OneSoundPeerSparesEveryoneTheShards) {
 
 TEST_F(BadRuns, TheOnlyPeerWithSoundRunsMayHaveADamagedRecentSeal) {
   kill_all();
-  ASSERT_NO_FATAL_FAILURE(rot_seal(6, newest_record().coded.through + 1));
+  store::MemoryFileSystem& disk = story_.cluster.disk(6);
+  const auto record = store::find_coding_record(disk, *store::Archive::open(disk).value()).value();
+  ASSERT_NO_FATAL_FAILURE(rot_seal(6, record.coded.through + 1));
   story_.cluster.start(6);
   start_with_bad_runs({0, 1, 2, 3, 4, 5});
-  expect_old_verdicts_and_new_commits();
-}
+  pledger::testing::expect_known_bug("NODE-62", [&] { EXPECT_TRUE(story_.settle(120s)); });
 
-TEST_F(BadRuns, TheOnlyPeersWithSoundRunsMayLackTheSealThatRecordsTheirSnapshot) {
-  kill_all();
-  const ledger::SealNumber record = newest_record().seal;
-  for (const ValidatorId id : {0, 1, 3, 4, 5, 6}) rot_seal(id, record);
-  for (const ValidatorId id : {0, 1}) story_.cluster.start(id);
-  start_with_bad_runs({2, 3, 4, 5, 6});
-  expect_old_verdicts_and_new_commits();
-}
-
-// Its own requests are lost, or one might reach a peer between two tries at the snapshot.
-TEST_F(BadRunsAndLongSeals, EachMayLackOneOfTwoSealsThatTheOnlyPeerWithSoundRunsLacks) {
-  kill_all();
-  const ledger::SealNumber first = newest_record().seal - 2;
-  for (const ledger::SealNumber number : {first, first + 1}) rot_seal(6, number);
-  for (ValidatorId id = 0; id < 6; ++id) rot_seal(id, first + id % 2);
-  story_.cluster.set_network([](ValidatorId from, ValidatorId, ByteView bytes) {
-    return from == 6 && is_a<SealsWanted>(bytes) ? std::nullopt : std::optional<Duration>(1ms);
-  });
+  story_.cluster.kill(6);
+  story_.loop.run_for(120s);
   story_.cluster.start(6);
-  start_with_bad_runs({0, 1, 2, 3, 4, 5});
-  story_.loop.run_for(60s);
-  for (ValidatorId id = 0; id < 6; ++id) EXPECT_GE(story_.metric(id, "snapshots_fetched_total"), 1);
-
-  story_.cluster.set_network([](ValidatorId, ValidatorId, ByteView) { return 1ms; });
-  expect_old_verdicts_and_new_commits();
-}
-
-TEST_F(BadRunsAndLongSeals, TheOnlyOneThatCanRemakeItsRunsMayHaveADamagedRecentSeal) {
-  kill_all();
-  rot_seal(6, newest_record().seal - 1);
-  for (ValidatorId id = 0; id < 6; ++id) rot_every_record(id);
-  start_with_bad_runs(story_.cluster.all());
   expect_old_verdicts_and_new_commits();
 }
 

@@ -10,7 +10,6 @@ RepairJobs::RepairJobs(Context& context, const Storage& storage, const CatchUp::
       stored_(storage.ledger),
       commits_(commits),
       events_(std::move(events)),
-      archived_at_start_(history.archived),
       awaited_seals_(stored_->damaged_recent_seals()),
       awaited_since_(context.now()),
       look_at_(context.now() + kHistoryPatience),
@@ -24,8 +23,6 @@ RepairJobs::RepairJobs(Context& context, const Storage& storage, const CatchUp::
       fragment_sender_(context),
       joiner_(context),
       seal_server_(context, read, fragment_sender_),
-      unreplayed_server_(context, std::bind_front(&RepairJobs::read_unreplayed, this),
-                         fragment_sender_),
       snapshot_server_(context, storage.ledger, fragment_sender_),
       seal_repair_(context, storage.archive(), std::bind_front(&RepairJobs::repaired, this)),
       agreement_(context, commits.replay, read, events_.fault),
@@ -98,33 +95,11 @@ void RepairJobs::receive(ValidatorId from, const SealsWanted& wanted) {
                       .whole_history = catch_up_.has_whole_history(),
                       .coded_through = commits_.replay.head().coded.through,
                       .snapshot_end = commits_.ordering.leads() ? 0 : stored_->snapshot_end()});
-  // The peer may be mending this seal, and be the only one that can get any further.
-  if (wanted.count == 1 && wanted.first > commits_.replay.head().seal.number &&
-      wanted.first >= stored_->archive().first() && wanted.first <= archived_at_start_) {
-    unreplayed_server_.serve_unclaimed(from, wanted, archived_at_start_);
-  }
-}
-
-// It reports no damage, or the repair would take the replies that catching up waits for.
-void RepairJobs::read_unreplayed(const SealRange& range,
-                                 Callback<std::vector<ledger::SealFiles>> done) {
-  offload(
-      context_.threads.readers, context_.threads.loop,
-      [stored = stored_, number = range.first] {
-        std::vector<ledger::SealFiles> seals;
-        if (auto files = stored->archive().read(number)) seals.push_back(std::move(*files));
-        return seals;
-      },
-      std::move(done));
 }
 
 void RepairJobs::receive(ValidatorId from, SealCopies copies) {
   if (copies.first == kHeadWanted.first) return dead_end_.heard(from, copies.last);
-  if (copies.last == 0) {
-    const bool mends = !copies.seals.empty() && seal_repair_.awaits(copies);
-    return mends ? seal_repair_.receive(std::move(copies))
-                 : catch_up_.receive(from, std::move(copies));
-  }
+  if (copies.last == 0) return catch_up_.receive(from, std::move(copies));
   if (catch_up_.prefers_snapshot(copies)) return events_.snapshot_wanted(from);
   if (awaits_seal(copies.first) && copies.last < copies.first) return give_up_awaited_seal();
   seal_repair_.awaits(copies) ? seal_repair_.receive(std::move(copies))

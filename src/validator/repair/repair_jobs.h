@@ -44,7 +44,6 @@ class RepairJobs {
   Agreement& agreement() { return agreement_; }
 
  private:
-  void read_unreplayed(const SealRange& range, Callback<std::vector<ledger::SealFiles>> done);
   bool awaits_seal(ledger::SealNumber number) const;
   void repaired(ledger::SealNumber number);
   void give_up_awaited_seal();
@@ -55,7 +54,6 @@ class RepairJobs {
   std::shared_ptr<store::StoredLedger> stored_;
   const CommitJobs& commits_;
   Events events_;
-  const ledger::SealNumber archived_at_start_;
   // Damaged seals whose request keys still count. Nothing can be judged without them. They are
   // mended from the newest down, so that each copy is checked against the seal after it.
   std::deque<ledger::SealNumber> awaited_seals_;
@@ -67,7 +65,6 @@ class RepairJobs {
   FragmentSender fragment_sender_;
   FragmentJoiner joiner_;
   SealServer seal_server_;
-  SealServer unreplayed_server_;  // Of seals that the archive has and the ledger could not reach.
   SnapshotServer snapshot_server_;
   SealRepair seal_repair_;
   Agreement agreement_;

@@ -17,7 +17,7 @@ class SealServer {
 
   // `reply` says what this validator has. The seals are put into it.
   void serve(ValidatorId from, const SealsWanted& wanted, SealCopies reply);
-  // For seals that no open ledger has replayed. It gives those up to `last`, and claims none.
+  // For a validator that has no ledger open. It gives seals up to `last`, and claims none.
   void serve_unclaimed(ValidatorId from, const SealsWanted& wanted, ledger::SealNumber last);
 
  private:

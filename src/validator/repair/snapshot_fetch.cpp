@@ -19,7 +19,6 @@ SnapshotFetch::SnapshotFetch(Context& context, ValidatorId peer, Callback<Result
       started_at_(context.now()),
       progressed_at_(started_at_),
       ask_gap_(kFirstAskGap),
-      fragment_sender_(context),
       joiner_(context),
       body_refusal_(context),
       ticker_(context.threads.loop, [this] { tick(); }) {
@@ -37,7 +36,7 @@ void SnapshotFetch::receive(ValidatorId from, Message message) {
     if (from == peer_ && !seals_) start(copy->snapshot);
   } else if (auto* copies = std::get_if<SealCopies>(&message)) {
     if (spent_ && !copies->seals.empty()) spent_->hearing();
-    if (seals_) take(from, std::move(*copies));
+    if (seals_) seals_->catch_up().receive(from, std::move(*copies));
   } else if (auto* spent = std::get_if<SpentCopy>(&message)) {
     progressed_at_ = context_.now();  // It may have overtaken others, and so wait to be taken.
     if (spent_) spent_->receive(from, std::move(*spent));
@@ -55,20 +54,6 @@ void SnapshotFetch::start(const ledger::Snapshot& snapshot) {
   state_ = store::StoredLedger::state_of(context_.rules.ledger(), checkpoint);
   seals_.emplace(context_, snapshot, std::bind_front(&SnapshotFetch::progressed, this));
   spent_.emplace(context_, peer_, checkpoint, std::bind_front(&SnapshotFetch::progressed, this));
-}
-
-// Every other peer may be fetching this snapshot too, and so give no seal. The source is sent the
-// seal that it lacks, for the sake of those that lack it as well.
-void SnapshotFetch::take(ValidatorId from, SealCopies copies) {
-  const ledger::SealNumber number = copies.first;
-  const bool source_lacks_it = from == peer_ && copies.last != 0 && copies.seals.empty();
-  seals_->catch_up().receive(from, std::move(copies));
-  if (!source_lacks_it) return;
-  seals_->take_own(number, [this, number](ledger::SealFiles files) {
-    if (fragment_sender_.waiting() > 0) return;
-    fragment_sender_.send(peer_,
-                          encode_message(SealCopies{.first = number, .seals = {std::move(files)}}));
-  });
 }
 
 void SnapshotFetch::progressed(const Result<>& step) {

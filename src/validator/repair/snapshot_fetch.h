@@ -19,7 +19,6 @@ class SnapshotFetch {
 
  private:
   void start(const ledger::Snapshot& snapshot);
-  void take(ValidatorId from, SealCopies copies);
   void progressed(const Result<>& step);
   void end(Result<> result);
   void tick();
@@ -31,7 +30,6 @@ class SnapshotFetch {
   Instant progressed_at_;
   Instant ask_at_;
   Duration ask_gap_;
-  FragmentSender fragment_sender_;
   FragmentJoiner joiner_;
   BodyRefusal body_refusal_;
   Bytes state_;  // For the checkpoint file.

@@ -28,19 +28,7 @@ class SnapshotSeals::Writer {
     return health_;
   }
 
-  Result<ledger::SealFiles> read(ledger::SealNumber number) {
-    return open().and_then([&] { return archive_->read(number); });
-  }
-
  private:
-  Result<> open() {
-    if (archive_) return {};
-    auto archive = store::Archive::open(context_.disk, context_.setup.policy.sizes.segment_bytes);
-    PLEDGER_TRY(archive);
-    archive_ = std::move(*archive);
-    return {};
-  }
-
   bool is_last(const ledger::SealHeader& header) const {
     return header.number == snapshot_.checkpoint.header.number + 1;
   }
@@ -56,8 +44,10 @@ class SnapshotSeals::Writer {
 
   // Seals that the disk has are kept, since it may have promised to. `put` compares them.
   Result<> write(const FetchedSeal& fetched) {
-    if (!std::exchange(has_begun_, true)) {
-      PLEDGER_TRY(open());
+    if (!archive_) {
+      auto archive = store::Archive::open(context_.disk, context_.setup.policy.sizes.segment_bytes);
+      PLEDGER_TRY(archive);
+      archive_ = std::move(*archive);
       const ledger::SealNumber first = store::first_whole_seal(snapshot_);
       if (archive_->last() < first) PLEDGER_TRY(archive_->restart_after(first - 1));
     }
@@ -69,7 +59,6 @@ class SnapshotSeals::Writer {
   const ledger::Snapshot snapshot_;
   std::unique_ptr<store::Archive> archive_;
   std::optional<ledger::SealHash> previous_;
-  bool has_begun_ = false;
   Result<> health_;
 };
 
@@ -86,21 +75,6 @@ SnapshotSeals::SnapshotSeals(Context& context, const ledger::Snapshot& snapshot,
                  std::bind_front(&SnapshotSeals::store, this)},
                 {}, [] { return std::nullopt; }) {
   catch_up_.want(1);
-}
-
-// It is checked as a peer's is. It is a last resort, since only a peer's copy can show that this
-// disk has diverged.
-void SnapshotSeals::take_own(ledger::SealNumber number, Callback<ledger::SealFiles> on_found) {
-  if (number <= passed_on_ || number > last_) return;
-  offload(
-      context_.threads.archive, context_.threads.loop,
-      [writer = writer_, number] { return writer->read(number); },
-      lifetime_.guard([this, number,
-                       on_found = std::move(on_found)](Result<ledger::SealFiles> files) mutable {
-        if (!files) return;
-        catch_up_.receive(context_.self(), {.first = number, .seals = {*files}, .last = number});
-        on_found(std::move(*files));
-      }));
 }
 
 void SnapshotSeals::store(FetchedSeal fetched) {

@@ -15,9 +15,6 @@ class SnapshotSeals {
   CatchUp& catch_up() { return catch_up_; }
   // They are then durable, and the snapshot's checkpoint is the one that the ledger recorded.
   bool has_all() const { return head_.seal.number == last_; }
-  // For a seal that the snapshot's source cannot give. If it is still needed and this disk has it,
-  // that copy is used, and `on_found` gets it too.
-  void take_own(ledger::SealNumber number, Callback<ledger::SealFiles> on_found);
 
  private:
   class Writer;
