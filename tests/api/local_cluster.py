@@ -1,7 +1,9 @@
 """A real cluster for tests, run by the `pledger` that the environment variable PLEDGER names."""
 
+import errno
 import json
 import re
+import shutil
 import socket
 import ssl
 import subprocess
@@ -92,13 +94,27 @@ class LocalCluster:
                  options: Sequence[str] = ()) -> None:
         self.scratch = tempfile.TemporaryDirectory(prefix="pledger-")
         self.folder = Path(self.scratch.name) / "cluster"
-        self.run("lay-out", f"--validators={validators}", f"--banks={banks}",
-                 f"--exporters={exporters}", f"--proving-ms={proving_ms}", *options)
-        # Another test could lay its cluster out on ports that ours is not listening on yet.
         self.ports = ExitStack()
+        while True:
+            self.run("lay-out", f"--validators={validators}", f"--banks={banks}",
+                     f"--exporters={exporters}", f"--proving-ms={proving_ms}", *options)
+            if self.reserve_ports():
+                break
+            shutil.rmtree(self.folder)
+
+    def reserve_ports(self) -> bool:
+        """Another test could lay its cluster out on ports that ours is not listening on yet. It
+        may have done so already, since the command that chose them has ended."""
         settings = "".join(file.read_text() for file in self.folder.rglob("*.toml"))
-        for port in set(re.findall(r"127\.0\.0\.1:(\d+)", settings)):
-            reserve_address(self.ports, int(port))
+        try:
+            for port in set(re.findall(r"127\.0\.0\.1:(\d+)", settings)):
+                reserve_address(self.ports, int(port))
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+            self.ports.close()
+            return False
+        return True
 
     def run(self, verb: str, *options: str) -> str:
         return pledger("cluster", verb, self.folder, *options).stdout
