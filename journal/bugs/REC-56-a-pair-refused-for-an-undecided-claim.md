@@ -9,7 +9,12 @@ Rows that were recalled after a cut were refused in the same way.
 
 **Fixed in part.** With [REC-55](REC-55-two-files-waited-for-ever.md), a draw waits if the planner has refused the later claim beyond doubt or has it in a job, whatever else its file holds.
 
-**What is left.** A later claim whose outcome depends on an approval, or which is in no job yet, still gets the draw refused, and may then fail. Nothing is drawn, and the pair can be tried again.
+**A form in plain use.** The fault tour failed once on `refusals_are_deserved`. A colleague's payment had taken its place on the line after a pair, and got `no_cash` a moment later. It was in no job yet, so the pair was refused.
+A request now also waits for a later single request for up to 20 s after that has had its turn. Such a one nearly always ends without it, but with a reserve it can stand behind a request that is behind the waiting one.
+We found no exact test of that, and two earlier guesses had made files wait for ever, so the wait has a limit. It costs that time only where the two do wait for each other.
+In REC-52's 8,000 random mixes nothing hung, and no mix had more overshoots or false refusals. `APairIsNotRefusedForAColleaguesPaymentThatFailsSoonAfterwards` failed before.
+
+**What is left.** A later row of a file whose outcome depends on an approval, or which is in no job yet, or a single request that stays undecided for 20 s, still gets the draw refused, and may then fail. Nothing is drawn, and the pair can be tried again.
 Release 0.3 refuses a file's row for any later claim. But it recalls no rows, and its single draws wait for more claims than they do now.
 
 **Tried.** Waiting for such claims is what made two files wait for ever. The case of the expected failure waited for the other file's approver until REC-55 was fixed, and then committed.

@@ -7,6 +7,10 @@ namespace {
 
 using wallet::Ticket;
 
+// How long a single request that has had its turn is taken to be ending. It nearly always is, but
+// it may be behind one that waits for it, so the wait must have a limit.
+constexpr Duration kPatienceForSingle = std::chrono::seconds(20);
+
 bool is_undecided(const wallet::RequestRecord& record) {
   return !record.saved.ruling && !record.state().outcome;
 }
@@ -45,7 +49,7 @@ void Admission::on_entered(const wallet::RecordView& record, bool was_sent) {
   const MemberId other = *item.request.to;
   item.is_to_bank = is_bank(host_.follower(), other);
   const Rank rank = order_.rank_of(ticket);
-  queued_[ticket] = {record, other, rank, is_funded};
+  queued_[ticket] = {record, other, rank, host_.loop().now(), is_funded};
   queues_[other].put(book_, rank, item);
   // Just after a start the book may be far behind, and the other saved requests are still to come.
   if (item.stage == Stage::waiting && host_.ready()) take_turn(ticket);
@@ -150,11 +154,17 @@ void Admission::take_turn(Ticket ticket) {
 }
 
 LineQueue::Turn Admission::turn_of(const LineQueue& queue, Rank rank) const {
-  return queue.turn_of(book_, rank, [this](Rank claim) { return planner_.is_ending(claim); });
+  return queue.turn_of(book_, rank, [this](Rank claim) {
+    const Queued& queued = queued_.at(order_.ticket_at(claim));
+    return planner_.is_ending(claim) ||
+           (queued.record->saved.file == 0 &&
+            host_.loop().now() < queued.at_stage_since + kPatienceForSingle);
+  });
 }
 
 void Admission::set_stage(Ticket ticket, Stage stage) {
-  const Queued& queued = queued_.at(ticket);
+  Queued& queued = queued_.at(ticket);
+  queued.at_stage_since = host_.loop().now();
   LineQueue& queue = queues_.at(queued.other);
   LineQueue::Item item = queue.at(queued.rank);
   item.stage = stage;

@@ -78,7 +78,8 @@ class Admission {
   struct Queued {
     wallet::RecordView record;
     MemberId other = 0;
-    Rank rank = 0;            // Its key in the queue.
+    Rank rank = 0;  // Its key in the queue.
+    Instant at_stage_since;
     bool keeps_turn = false;  // Its draw has committed, so it is never recalled.
     Doubt doubt = Doubt::none;
   };

@@ -473,6 +473,27 @@ TEST_F(DrawAndPay, ARowIsNotRefusedForAPaymentThatFailsWhateverBecomesOfTheRowAb
   EXPECT_EQ(outcomes("FITS"), Outcomes(committed, committed));
 }
 
+// The repayment takes the cash, so the payment's refusal is not certain until that is sealed.
+TEST_F(DrawAndPay, APairIsNotRefusedForAColleaguesPaymentThatFailsSoonAfterwards) {
+  const int64_t cash = mill.balances().cash.cents;
+  for (Duration later{}; later < 1500ms; later += 100ms) {
+    const std::string ref = std::to_string(later / 1ms);
+    enter(pair(ref, 100));
+    world.loop.run_for(later);
+    const int64_t whole_line = book_of(mill).borrowed_from(kBirch).available().cents;
+    for (Order order :
+         {repay(ref, cash - 1'000), send(Operation::pay, ref + "-MISTAKE", whole_line, kBirch)}) {
+      order.clerk = order.operation == to_wallet(Operation::pay) ? "second" : "third";
+      mill.enter(order);
+    }
+    mill.settle();
+    ASSERT_EQ(outcome_of(mill.state_of(Operation::pay, ref + "-MISTAKE")), no_cash) << ref;
+    EXPECT_EQ(outcomes(ref), Outcomes(committed, committed)) << ref;
+    mill.ask(draw(ref + "-BACK", cash - 1'000));
+    rest();
+  }
+}
+
 // The later payment has a place on the line, and no outcome until the draw above it is decided.
 TEST_F(DrawAndPay, ARowIsNotRefusedForAPaymentThatFailsAfterARejectionInItsFile) {
   mill.ask(send(Operation::pay, "ALL THE CASH", mill.balances().cash.cents, consortium::kAlder));

@@ -5,8 +5,8 @@
 // does to a line. Most pairs cannot, and go together.
 //
 // A request waits only for an earlier one, or for one that is under way and needs no money, or for
-// a later claim that is ending without it. So no two wait for each other, and no row waits for an
-// approval in a later file.
+// a later claim that is ending without it, or for a while for a later single one. So no two wait
+// for each other for long, and no row waits for an approval in a later file.
 #pragma once
 
 #include <absl/functional/function_ref.h>
