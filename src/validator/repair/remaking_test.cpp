@@ -6,6 +6,7 @@
 #include "store/ledger_remake.h"
 #include "store/names.h"
 #include "testing/known_bug.h"
+#include "validator/operator_command.h"
 #include "validator/testing/coded_story.h"
 
 namespace pledger::validator::testing {
@@ -249,6 +250,75 @@ TEST_F(BadRuns, RunsThatCanBeReadAgainEndTheRemaking) {
   ASSERT_EQ(askers_.size(), 7);
   for (const ValidatorId id : story_.cluster.all()) story_.cluster.disk(id).fail_reads({});
   expect_old_verdicts_and_new_commits();
+}
+
+// Validator 6 has a history that the others lost to images and an override. They have gone on with
+// one as long, and all seven are down.
+class BesideAnotherHistory : public BadRuns {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(BadRuns::SetUp());
+    Cluster& cluster = story_.cluster;
+    kill_all();
+    std::vector<store::MemoryFileSystem> images;
+    images.reserve(kSix.size());
+    for (const ValidatorId id : kSix) images.push_back(cluster.disk(id));
+    for (const ValidatorId id : cluster.all()) cluster.start(id);
+    ASSERT_TRUE(story_.settle() && story_.fill_seals(story_.leader(), 20) &&
+                story_.settle_coding());
+    kill_all();
+    for (const ValidatorId id : kSix) {
+      cluster.disk(id) = images[id];
+      cluster.start(id);
+      story_.loop.run_for(100ms);
+      const net::HttpRequest promise =
+          lower_max_old_disks_request(cluster.ledger(), crypto::Signer(cluster.secrets(id).signer),
+                                      story_.status(id).challenge, 0);
+      ASSERT_EQ(story_.request(id, promise).status, 200);
+    }
+    ASSERT_TRUE(story_.settle() && story_.fill_seals(story_.leader(), 20) &&
+                story_.settle_coding());
+    kill_all();
+    store::MemoryFileSystem& disk = cluster.disk(0);
+    number_ = store::find_coding_record(disk, *store::Archive::open(disk).value())->seal - 2;
+    true_seal_ = seal_at(0);
+    ASSERT_TRUE(true_seal_ && seal_at(6) && seal_at(6) != true_seal_);
+  }
+
+  std::optional<ledger::SealFiles> seal_at(ValidatorId id) {
+    store::MemoryFileSystem disk = story_.cluster.disk(id);
+    const auto seal = store::Archive::open(disk).value()->read(number_);
+    return seal ? std::optional(*seal) : std::nullopt;
+  }
+
+  const std::vector<ValidatorId> kSix = {0, 1, 2, 3, 4, 5};
+  ledger::SealNumber number_ = 0;
+  std::optional<ledger::SealFiles> true_seal_;
+};
+
+TEST_F(BesideAnotherHistory, NobodyErasesItsLedgerOnTheWordOfTheOnlyPeerWithSoundRuns) {
+  story_.cluster.start(6);
+  start_with_bad_runs(kSix);
+  story_.loop.run_for(30s);
+  for (const ValidatorId id : kSix) EXPECT_TRUE(seal_at(id) == true_seal_) << id;
+  story_.wipe(6);
+  expect_old_verdicts_and_new_commits();
+}
+
+TEST_F(BesideAnotherHistory, TheOneThatHasItGivesItUpThoughItsRunsAreBad) {
+  for (const ValidatorId id : kSix) story_.cluster.start(id);
+  start_with_bad_runs({6});
+  expect_old_verdicts_and_new_commits();
+}
+
+TEST_F(BesideAnotherHistory, ItsSealMendsNoOtherThoughTheNextIsDamagedToo) {
+  ASSERT_NO_FATAL_FAILURE(rot_seal(0, number_));
+  ASSERT_NO_FATAL_FAILURE(rot_seal(0, number_ + 1));
+  story_.cluster.start(0);
+  story_.cluster.start(6);
+  story_.loop.run_for(30s);
+  const bool holds_a_false_seal = seal_at(0) && seal_at(0) != true_seal_;
+  pledger::testing::expect_known_bug("LOSS-20", [&] { EXPECT_FALSE(holds_a_false_seal); });
 }
 
 }  // namespace

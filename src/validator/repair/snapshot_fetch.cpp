@@ -12,9 +12,11 @@ constexpr Duration kLeastPatienceForSnapshot = 3s;
 
 }  // namespace
 
-SnapshotFetch::SnapshotFetch(Context& context, ValidatorId peer, Callback<Result<>> done)
+SnapshotFetch::SnapshotFetch(Context& context, ValidatorId peer, std::set<ValidatorId>& differing,
+                             Callback<Result<>> done)
     : context_(context),
       peer_(peer),
+      differing_(differing),
       done_(std::move(done)),
       started_at_(context.now()),
       progressed_at_(started_at_),
@@ -52,7 +54,7 @@ void SnapshotFetch::start(const ledger::Snapshot& snapshot) {
                checkpoint.header.number, checkpoint.spent.count, peer_);
   progressed_at_ = context_.now();
   state_ = store::StoredLedger::state_of(context_.rules.ledger(), checkpoint);
-  seals_.emplace(context_, snapshot, std::bind_front(&SnapshotFetch::progressed, this));
+  seals_.emplace(context_, snapshot, differing_, std::bind_front(&SnapshotFetch::progressed, this));
   spent_.emplace(context_, peer_, checkpoint, std::bind_front(&SnapshotFetch::progressed, this));
 }
 

@@ -12,8 +12,9 @@ namespace pledger::validator {
 // after a crash the disk has a whole ledger or none.
 class SnapshotFetch {
  public:
-  // `done` runs once, and must not destroy this within the call.
-  SnapshotFetch(Context& context, ValidatorId peer, Callback<Result<>> done);
+  // `done` runs once, and must not destroy this within the call. See SnapshotSeals for `differing`.
+  SnapshotFetch(Context& context, ValidatorId peer, std::set<ValidatorId>& differing,
+                Callback<Result<>> done);
 
   void receive(ValidatorId from, Message message);
 
@@ -25,6 +26,7 @@ class SnapshotFetch {
 
   Context& context_;
   const ValidatorId peer_;
+  std::set<ValidatorId>& differing_;
   Callback<Result<>> done_;
   const Instant started_at_;
   Instant progressed_at_;

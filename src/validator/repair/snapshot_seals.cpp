@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "store/snapshot.h"
+#include "validator/repair/agreement.h"
 
 namespace pledger::validator {
 namespace {
@@ -63,8 +64,10 @@ class SnapshotSeals::Writer {
 };
 
 SnapshotSeals::SnapshotSeals(Context& context, const ledger::Snapshot& snapshot,
+                             std::set<ValidatorId>& differing,
                              Callback<const Result<>&> on_progress)
     : context_(context),
+      differing_(differing),
       last_(snapshot.checkpoint.header.number + 1),
       on_progress_(std::move(on_progress)),
       writer_(std::make_shared<Writer>(context, snapshot)),
@@ -79,17 +82,33 @@ SnapshotSeals::SnapshotSeals(Context& context, const ledger::Snapshot& snapshot,
 
 void SnapshotSeals::store(FetchedSeal fetched) {
   const size_t bytes = ledger::size_of(fetched.files);
+  const ValidatorId source = fetched.source;
   waiting_bytes_ += bytes;
   ++passed_on_;
   offload(
       context_.threads.archive, context_.threads.loop,
       [writer = writer_, fetched = std::move(fetched)] { return writer->take(fetched); },
-      lifetime_.guard([this, bytes](const Result<>& stored) {
+      lifetime_.guard([this, bytes, source](Result<> stored) {
+        if (has_failed_) return;  // The writer repeats its error for the seals that were waiting.
+        has_failed_ = !stored;
+        if (!stored && stored.error().code == kDiverged) {
+          stored = fail(judge_difference(source, stored.error()));
+        }
         waiting_bytes_ -= bytes;
         head_.seal.number += stored.has_value();
         catch_up_.progressed({});
         on_progress_(stored);
       }));
+}
+
+Error SnapshotSeals::judge_difference(ValidatorId peer, const Error& difference) {
+  differing_.insert(peer);
+  const auto voters = std::ranges::count_if(differing_, [this](ValidatorId id) {
+    return context_.phase_of(id) == ledger::Phase::voting;
+  });
+  if (voters > context_.size() / 2) return difference;
+  return {"mismatched",
+          fmt::format("{} from the one that validator {} gave", difference.message, peer)};
 }
 
 }  // namespace pledger::validator

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "validator/repair/catch_up.h"
 
 namespace pledger::validator {
@@ -8,9 +10,10 @@ namespace pledger::validator {
 // the seal that recorded the snapshot's hash, so together they vouch for it.
 class SnapshotSeals {
  public:
-  // `on_progress` runs after each seal has been stored, or has failed.
+  // `on_progress` runs after each seal has been stored, or has failed. A peer whose seal differs
+  // from this disk's joins `differing`, and the error is kDiverged only once those are a majority.
   SnapshotSeals(Context& context, const ledger::Snapshot& snapshot,
-                Callback<const Result<>&> on_progress);
+                std::set<ValidatorId>& differing, Callback<const Result<>&> on_progress);
 
   CatchUp& catch_up() { return catch_up_; }
   // They are then durable, and the snapshot's checkpoint is the one that the ledger recorded.
@@ -20,8 +23,11 @@ class SnapshotSeals {
   class Writer;
 
   void store(FetchedSeal fetched);
+  Error judge_difference(ValidatorId peer, const Error& difference);
 
   Context& context_;
+  std::set<ValidatorId>& differing_;
+  bool has_failed_ = false;
   const ledger::SealNumber last_;
   Callback<const Result<>&> on_progress_;
   std::shared_ptr<Writer> writer_;

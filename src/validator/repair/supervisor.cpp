@@ -78,7 +78,7 @@ void Supervisor::opened(Result<Storage> storage) {
   if (storage->ledger->damaged_recent_seals().empty()) doubt_.reset();
   // Only one of them writes the disk at a time.
   PLEDGER_CHECK(!replica_ && !snapshot_ && !remaking_);
-  must_erase_ = false;
+  if (std::exchange(must_erase_, false)) differing_.clear();
   problem_.reset();
   storage->log_contents.continuity = std::exchange(continuity_, std::nullopt);
   Loop& loop = context_.threads.loop;
@@ -108,15 +108,17 @@ void Supervisor::fetch_snapshot(ValidatorId peer) {
   Loop& loop = context_.threads.loop;
   after_writes([this, &loop, peer] {
     loop.post([this, &loop, peer] {
-      snapshot_ = std::make_unique<SnapshotFetch>(context_, peer, [this, &loop](Result<> fetched) {
-        loop.post([this, fetched = std::move(fetched)] { fetched_snapshot(fetched); });
-      });
+      snapshot_ = std::make_unique<SnapshotFetch>(
+          context_, peer, differing_, [this, &loop](Result<> fetched) {
+            loop.post([this, fetched = std::move(fetched)] { fetched_snapshot(fetched); });
+          });
     });
   });
 }
 
 void Supervisor::fetched_snapshot(const Result<>& fetched) {
   if (!fetched) return restart(fetched.error());
+  differing_.clear();
   context_.metrics.snapshots_fetched.Increment();
   close();
   open();

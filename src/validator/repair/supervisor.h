@@ -34,6 +34,8 @@ class Supervisor {
   Context& context_;
   FeedServer& feed_;
   ShardServer shard_server_;
+  // The peers whose seals have differed from this disk's, over all tries at a snapshot.
+  std::set<ValidatorId> differing_;
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<SnapshotFetch> snapshot_;
   std::unique_ptr<Remaking> remaking_;
