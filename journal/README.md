@@ -251,7 +251,7 @@ The file of a bug that is fixed in part says what is left.
 | [NODE-61: a full disk after the checkpoint's rename removed that checkpoint's runs](bugs/NODE-61-a-full-disk-after-the-checkpoints-rename.md) | Fixed |
 | [NODE-62: nothing commits if the only validator with sound nullifiers has a damaged seal](bugs/NODE-62-the-only-sound-runs-beside-a-damaged-seal.md) | Open |
 | [NODE-63: a snapshot that began while a term was being saved cost a validator its standing](bugs/NODE-63-a-snapshot-began-before-a-term-was-saved.md) | Fixed |
-| [NODE-64: a validator that was cut off in the middle of a snapshot lost its standing](bugs/NODE-64-half-a-snapshot-cost-the-standing.md) | Fixed |
+| [NODE-64: a validator that was cut off in the middle of a snapshot lost its standing](bugs/NODE-64-half-a-snapshot-cost-the-standing.md) | Fixed in part |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
 | [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
 | [OPS-3: a group that was declared restored served old tokens at first](bugs/OPS-3-restored-group-serves-old-tokens.md) | Fixed |
@@ -421,6 +421,7 @@ The file of a bug that is fixed in part says what is left.
 | [TEST-8: the benchmark of the peak ran out of file descriptors](bugs/TEST-8-the-benchmark-ran-out-of-files.md) | Fixed |
 | [TEST-9: the simulator's last probe used a root that had left the window](bugs/TEST-9-a-probe-with-an-old-root.md) | Fixed |
 | [TEST-10: no test held the guard that a group's new leader applies its log before it serves](bugs/TEST-10-a-guard-that-no-test-held.md) | Fixed in part |
+| [TEST-11: another test could take a cluster's port just after it was laid out](bugs/TEST-11-a-port-taken-after-the-lay-out.md) | Fixed |
 | [WIRE-1: `wallet accept` exited 0 for two clerks](bugs/WIRE-1-two-commands-told-to-wire.md) | Fixed |
 | [WIRE-2: asking after an acceptance gave another request's success](bugs/WIRE-2-anothers-answer-to-an-acceptance.md) | Fixed |
 | [WIRE-3: a file of acceptances told two clerks to wire, or none](bugs/WIRE-3-files-of-acceptances.md) | Fixed |

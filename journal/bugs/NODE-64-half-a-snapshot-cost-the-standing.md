@@ -1,6 +1,6 @@
 # NODE-64: a validator that was cut off in the middle of a snapshot lost its standing
 
-**Fixed.** It is a second way to the stop of [CORE-1](CORE-1-a-snapshot-cost-the-standing.md). **Found by** the core tester.
+**Fixed in part.** It is a second way to the stop of [CORE-1](CORE-1-a-snapshot-cost-the-standing.md). **Found by** the core tester.
 
 **How it showed.** A trusted laggard of seven was cut off again for 12 s during its snapshot. Three others died, and it returned. The four had never restarted, but committed nothing, in 2 runs of 2. No data was lost.
 
@@ -15,7 +15,10 @@ A replica that becomes stranded starts its core, is ended by the next tick, and 
 **Not chosen.** The tester proposed to keep the continuity across that ending. But the next replica would be ended after three seconds too, and it takes five to become stranded. So it would never give the vote that its peers may need.
 
 **What stays.** It still rejoins if it has had no seal for five seconds and the peer that answers lacks them too, as a blank one does.
+The tester of this fix showed that with two laggards at one site, which were cut off together. When two others then died, five that had never restarted committed nothing.
+One peer's answer is enough to make a validator stranded. Asking more would change when it may vote without its seals, which guards against lost commits, so that was not tried.
 
 **Cost.** A trusted validator that really is stranded starts again when it finds that out, and no longer after three seconds. So its vote comes about two seconds later, or about six if its peers were long away.
 
 **Tests.** `ATrustedLaggard.KeepsItsStandingThoughItIsCutOffAgainDuringItsSnapshot` failed before the fix. `StillGivesUpItsStandingIfThePeerThatAnswersLacksTheSealsToo` guards the other side.
+`KeepsItsStandingThoughItWasCutOffTogetherWithAPeerThatLacksTheSeals` is expected to fail.

@@ -50,6 +50,8 @@ When a claim is listed, so are the earlier claims of its lane and line that have
 
 **Cost.** A row in the new table `followed_claims.1` for each such earlier claim, which is usually one for a file. Release 0.3 ignores the table.
 Earlier requests no longer yield to a recalled one. If its transaction from before the restart still commits, it may use room that was kept for the cut, whose release then waits.
+The tester of this fix showed another cost. A colleague's payment that then fails can recall a pair that was sent before the restart, and a later pair takes its line. If the old transaction commits, both have drawn, and the debt stays.
+That did not happen before. We kept the fix, since in that tester's random mixes with late commits 36 payments came back, where 184 had before.
 
 **Limits.** A claim that was not listed still stands behind the listed ones after a restart. That can be a colleague's, or a row that got its turn late.
 And where a cut leaves too little room, a row that is no overtaker yields to later ones that are, as in [POOL-7](POOL-7-file-order-with-a-reserve.md). Such a pair gets `no_room`, and draws nothing.

@@ -3,6 +3,7 @@
 #include "store/ageing.h"
 #include "store/names.h"
 #include "store/snapshot.h"
+#include "testing/known_bug.h"
 #include "validator/testing/coded_story.h"
 
 namespace pledger::validator::testing {
@@ -243,6 +244,22 @@ TEST_F(ATrustedLaggard, StillGivesUpItsStandingIfThePeerThatAnswersLacksTheSeals
   for (const int step : {2, 3, 4, 5, 6}) cluster.start((laggard + step) % 7);
   cluster.heal();
   EXPECT_TRUE(story.settle_coding());
+}
+
+TEST_F(ATrustedLaggard, KeepsItsStandingThoughItWasCutOffTogetherWithAPeerThatLacksTheSeals) {
+  fall_behind();
+  lose_its_seals_to_half_a_snapshot();
+  const ValidatorId neighbour = (laggard + 1) % 7;
+  story.wipe(neighbour);
+  cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {
+    const auto is_at_the_site = [&](ValidatorId id) { return id == laggard || id == neighbour; };
+    const bool passes =
+        is_at_the_site(from) == is_at_the_site(to) && !(from == laggard && is_a<SealCopies>(bytes));
+    return passes ? std::optional(1ms) : std::nullopt;
+  });
+  story.loop.run_for(30s);
+  const bool commits = commits_once_three_others_die();
+  pledger::testing::expect_known_bug("NODE-64", [&] { EXPECT_TRUE(commits); });
 }
 
 TEST(Snapshot, DamagedNullifiersComeFromAPeerOnceTheOldSealsAreGone) {
