@@ -142,3 +142,13 @@ Both cases are back. The draw is the rebuilt wallet's again, and `BadRuns.ABareM
 | runbook_test.py | A new step comes before the first backup. It removes its folder, so the runbook's `mkdir` is still needed |
 | membership_test.cpp, https_transport_test.cpp, log_test.cpp, wiring_test.cpp | They keep every case, and most add some |
 | The fakes and helpers | They add faults that are off by default, or move lines. The storms have one more check |
+
+## The last reading
+
+Testers who had not written the changes read those from e23f856b on.
+
+| Test | Verdict |
+| --- | --- |
+| `Importing.ARowThatALongFileIsStuckBehindAwaitsApprovalInALaterFileToo` | It demanded less for a while. The change that needed this was undone, and the test is as it was |
+| `ThatRowAwaitsApprovalThereBelowOneThatIsStuckToo`, images_test.py | Expected failures became plain checks |
+| `TestService::put_back` | It gives the store a new id, as the real command now does. No check changed |
