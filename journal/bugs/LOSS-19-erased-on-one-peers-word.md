@@ -11,8 +11,9 @@ All six erased themselves, and no disk kept the calls that they had confirmed si
 
 **Not chosen.** Never erasing from a fetch would leave a diverged validator with bad runs trying for ever, since its replica stands at seal 1 and has no head to compare.
 
-**Cost.** A diverged validator needs a try of about half a second for each peer, and some peers twice. In the case above the six commit nothing until the seventh is stopped or wiped. The log names it.
+**Cost.** A diverged validator needs a try of about half a second for each peer, and some peers twice. In the case above the six commit nothing until the seventh is wiped. The log names it.
 
 **Limit.** A validator whose own seals all lie before the snapshot's has nothing to compare, and takes the snapshot as before.
 
 **Tests.** `BesideAnotherHistory.NobodyErasesItsLedgerOnTheWordOfTheOnlyPeerWithSoundRuns` fails without the fix. `TheOneThatHasItGivesItUpThoughItsRunsAreBad` has the other side.
+On real processes, the six now keep their seals in the tester's case, and commit about 6 s after the seventh is wiped.

@@ -11,8 +11,10 @@ Rows that were recalled after a cut were refused in the same way.
 
 **A form in plain use.** The fault tour failed once on `refusals_are_deserved`. A colleague's payment had taken its place on the line after a pair, and got `no_cash` a moment later. It was in no job yet, so the pair was refused.
 A request now also waits for a later single request for up to 20 s after that has had its turn. Such a one nearly always ends without it, but with a reserve it can stand behind a request that is behind the waiting one.
-We found no exact test of that, and two earlier guesses had made files wait for ever, so the wait has a limit. It costs that time only where the two do wait for each other.
+We found no exact test of that, and two earlier guesses had made files wait for ever, so the wait for each has a limit.
 In REC-52's 8,000 random mixes nothing hung, and no mix had more overshoots or false refusals. `APairIsNotRefusedForAColleaguesPaymentThatFailsSoonAfterwards` failed before.
+Its tester measured the cost. Each later payment that is too large to share the line gets its own 20 s, so a pair committed after 32 s behind 70 that all failed, and was still pending after 100 s behind 430. It had been refused falsely in both cases.
+That tester also saw one pair refused, after a cut and a kill, though its room and line covered it. It did not repeat in 39 replays, and was not traced.
 
 **What is left.** A later row of a file whose outcome depends on an approval, or which is in no job yet, or a single request that stays undecided for 20 s, still gets the draw refused, and may then fail. Nothing is drawn, and the pair can be tried again.
 Release 0.3 refuses a file's row for any later claim. But it recalls no rows, and its single draws wait for more claims than they do now.

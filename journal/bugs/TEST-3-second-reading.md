@@ -151,4 +151,6 @@ Testers who had not written the changes read those from e23f856b on.
 | --- | --- |
 | `Importing.ARowThatALongFileIsStuckBehindAwaitsApprovalInALaterFileToo` | It demanded less for a while. The change that needed this was undone, and the test is as it was |
 | `ThatRowAwaitsApprovalThereBelowOneThatIsStuckToo`, images_test.py | Expected failures became plain checks |
+| `RowsThatWereLetThroughBeforeARestartTakeOnlyWhatACutHasLeft` | An expected failure became a check of every row |
+| local_cluster.py | It lays out again only if a port is taken, before any part starts. No check or limit changed |
 | `TestService::put_back` | It gives the store a new id, as the real command now does. No check changed |
