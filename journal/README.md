@@ -298,6 +298,7 @@ The file of a bug that is fixed in part says what is left.
 | [OPS-63: a group made a repair after its command had failed](bugs/OPS-63-a-repair-made-after-its-command-failed.md) | Fixed in part |
 | [OPS-64: `may_fail` was 1 although no follower could reach a relay](bugs/OPS-64-followers-that-reach-no-relay.md) | Open |
 | [OPS-65: `admin.toml` forgot the company's authority](bugs/OPS-65-a-login-that-forgot-the-companys-authority.md) | Fixed |
+| [OPS-66: a scheduled backup removed the copy that the runbook's block was making](bugs/OPS-66-a-scheduled-backup-removed-the-operators-copy.md) | Fixed |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
 | [POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result](bugs/POOL-3-result-splits-a-pair.md) | Fixed |

@@ -59,12 +59,18 @@ class BackupsTest(WalletCase):
         cut_short = self.place / ".partial-20200101T000001.000Z"
         cut_short.mkdir()
         shutil.copy(self.folder / "data/seed.sealed", cut_short)
+        runbook = (SOURCE / "docs/runbook.md").read_text()
+        (prefix,) = re.findall(r"partial=\$BACKUPS/([^$]+)", runbook)
+        being_copied = self.place / f"{prefix}20200101T000002.000Z"
+        being_copied.mkdir()
+        shutil.copy(self.folder / "data/seed.sealed", being_copied)
         self.await_backups(4)
         self.assertEqual(self.metric("backup_failing"), 0)
         self.assertLess(self.metric("backup_age_seconds"), 600)
         self.assertTrue(self.status()["shares_disk"])
         self.assertFalse(cut_short.exists())
         self.assertTrue(strangers.exists())
+        self.assertTrue(being_copied.exists())
         self.assertLessEqual(len(self.backups()), 4)  # One more exists just before one is removed.
 
     def test_the_newest_restores_the_wallet_and_is_not_pushed_out_meanwhile(self) -> None:

@@ -243,11 +243,11 @@ class RunbookTest(unittest.TestCase):
     def back_up_to_a_disk_that_drops_writes(self) -> None:
         wallet = self.site.wallet
         rule = wallet.home / "failing"
-        rule.write_text("dropped:-backups/.partial-")
+        rule.write_text("dropped:-backups/.by-hand-")
         variables = dict(setting.split("=", 1) for setting in failing_disk(rule)[1:])
         with self.assertRaisesRegex(AssertionError, "wallet.db differ"):
             wallet.follow("Backing up a wallet", 1, **variables)
-        wallet.run('rm -r "$BACKUPS"/.partial-* && rmdir "$BACKUPS"')
+        wallet.run('rm -r "$BACKUPS"/.by-hand-* && rmdir "$BACKUPS"')
 
     def find_half_a_backup(self) -> None:
         wallet = self.site.wallet
