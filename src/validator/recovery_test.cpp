@@ -263,6 +263,29 @@ TEST(Recovery, ALostOldestIndexIsFetchedAgainThoughNobodyReadsItsSeals) {
   EXPECT_EQ(story.status(damaged).history.whole_from, 1);
 }
 
+TEST(Recovery, LongStretchesOfOldSealsAreMendedFromTheirEnds) {
+  Story story(3);
+  ASSERT_TRUE(story.fill_seals(0, 150));
+  const ValidatorId damaged = story.follower();
+  story.cluster.kill(damaged);
+  store::MemoryFileSystem& disk = story.cluster.disk(damaged);
+  const std::vector<std::string> segments = disk.list("seals-").value();
+  ASSERT_GE(segments.size(), 12);
+  for (size_t at = 1; at < segments.size() / 2; ++at) {
+    if (at == 3) continue;
+    ASSERT_TRUE(disk.remove(segments[at]));
+  }
+  story.cluster.start(damaged);
+  story.loop.run_for(20s);
+
+  store::MemoryFileSystem copy = disk;
+  const auto archive = store::Archive::open(copy).value();
+  ASSERT_GT(copy.list("repair-").value().size(), 32);
+  for (ledger::SealNumber number = 1; number <= archive->last(); ++number) {
+    EXPECT_TRUE(archive->read(number)) << number;
+  }
+}
+
 TEST(Recovery, ADamagedRecentSealIsFetchedAndTheNullifiersAreKept) {
   Story story(3);
   ASSERT_TRUE(story.fill_seals(0, 20));

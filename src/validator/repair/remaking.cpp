@@ -33,7 +33,12 @@ Remaking::Remaking(Context& context, Start start, ShardServer& shard_server,
       fragment_sender_(context),
       joiner_(context),
       seal_server_(context, std::bind_front(&SealReader::read, &reader_), fragment_sender_),
-      seal_repair_(context, {start_.stored, &start_.stored->archive()}, [](ledger::SealNumber) {}),
+      seal_repair_(
+          context, {start_.stored, &start_.stored->archive()},
+          [&record = start_.record] {
+            return SealRepair::Span{record.coded.through, record.seal - 1};
+          },
+          [](ledger::SealNumber) {}),
       body_refusal_(context),
       ticker_(context.threads.loop, [this] { tick(); }) {
   ticker_.ring_soon();

@@ -291,6 +291,16 @@ class BesideAnotherHistory : public BadRuns {
     return seal ? std::optional(*seal) : std::nullopt;
   }
 
+  // Validator 0 has only the other history to ask at first.
+  void expect_only_the_true_seal_to_mend() {
+    story_.cluster.start(6);
+    story_.loop.run_for(30s);
+    EXPECT_FALSE(seal_at(0));
+    story_.cluster.start(1);
+    story_.loop.run_for(30s);
+    EXPECT_TRUE(seal_at(0) == true_seal_);
+  }
+
   const std::vector<ValidatorId> kSix = {0, 1, 2, 3, 4, 5};
   ledger::SealNumber number_ = 0;
   std::optional<ledger::SealFiles> true_seal_;
@@ -315,10 +325,18 @@ TEST_F(BesideAnotherHistory, ItsSealMendsNoOtherThoughTheNextIsDamagedToo) {
   ASSERT_NO_FATAL_FAILURE(rot_seal(0, number_));
   ASSERT_NO_FATAL_FAILURE(rot_seal(0, number_ + 1));
   story_.cluster.start(0);
-  story_.cluster.start(6);
-  story_.loop.run_for(30s);
-  const bool holds_a_false_seal = seal_at(0) && seal_at(0) != true_seal_;
-  pledger::testing::expect_known_bug("LOSS-20", [&] { EXPECT_FALSE(holds_a_false_seal); });
+  expect_only_the_true_seal_to_mend();
+}
+
+TEST_F(BesideAnotherHistory, ItsSealMendsNoOtherThoughThatIsTheNewest) {
+  store::MemoryFileSystem disk = story_.cluster.disk(0);
+  number_ = store::Archive::open(disk).value()->last();
+  true_seal_ = seal_at(0);
+  ASSERT_TRUE(true_seal_ && seal_at(6) && seal_at(6) != true_seal_);
+  story_.cluster.start(0);
+  story_.loop.run_for(1s);
+  ASSERT_NO_FATAL_FAILURE(rot_seal(0, number_));
+  expect_only_the_true_seal_to_mend();
 }
 
 }  // namespace

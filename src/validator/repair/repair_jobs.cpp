@@ -24,7 +24,12 @@ RepairJobs::RepairJobs(Context& context, const Storage& storage, const CatchUp::
       joiner_(context),
       seal_server_(context, read, fragment_sender_),
       snapshot_server_(context, storage.ledger, fragment_sender_),
-      seal_repair_(context, storage.archive(), std::bind_front(&RepairJobs::repaired, this)),
+      seal_repair_(
+          context, storage.archive(),
+          [&head = commits.replay.head()] {
+            return SealRepair::Span{head.coded.through, head.seal.number, head.seal_hash};
+          },
+          std::bind_front(&RepairJobs::repaired, this)),
       agreement_(context, commits.replay, read, events_.fault),
       dead_end_(context, storage.archive(), commits.replay.head(),
                 [this](store::CodingRecord record) {
@@ -53,12 +58,8 @@ void RepairJobs::progressed(const Progress& progress) {
 // Every seal that is not coded must be here whole, and no scrub reads before the archive's first.
 void RepairJobs::report_lost_oldest_seals() {
   if (catch_up_.is_behind() || !awaited_seals_.empty()) return;
-  const ledger::SealNumber first = stored_->archive().first();
-  const ledger::SealNumber coded = commits_.replay.head().coded.through;
-  for (auto number = first - 1; number > coded && first - number <= SealRepair::kMaxDamaged;
-       --number) {
-    seal_repair_.report(number);
-  }
+  const ledger::SealNumber newest_lost = stored_->archive().first() - 1;
+  if (newest_lost > commits_.replay.head().coded.through) seal_repair_.report(newest_lost);
 }
 
 // What this validator could not read may be the only copy, so it does not wait for peers alone.

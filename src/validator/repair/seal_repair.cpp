@@ -7,19 +7,64 @@
 namespace pledger::validator {
 namespace {
 
+using Span = SealRepair::Span;
+
 // It asks again only after this much silence from those that it asked.
 constexpr Duration kAskGap = 500ms;
 constexpr Duration kLongestAskGap = 30s;  // They may be sending something else.
+// Further ones are reported again by their next reader.
+constexpr size_t kMaxDamaged = 16;
 
-Result<> repair(store::Archive& archive, SealCopies copies, const ledger::Charter& charter) {
+// The hash that this validator's own ledger gives a seal, if it can be read.
+std::optional<ledger::SealHash> known_hash(const store::Archive& archive, const Span& span,
+                                           ledger::SealNumber number) {
+  if (number == span.newest && span.newest_hash) return span.newest_hash;
+  const auto next = archived_header(archive, number + 1);
+  return next ? std::optional(next->previous) : std::nullopt;
+}
+
+// For a seal before the newest whose hash is not known: a damaged one after it whose hash is. The
+// steps double, since a lost file can have held 65,536 seals.
+ledger::SealNumber end_of_damage(const store::Archive& archive, const Span& span,
+                                 ledger::SealNumber unknown) {
+  ledger::SealNumber known = span.newest;
+  for (ledger::SealNumber step = 1; known - unknown > 1; step *= 2) {
+    step = std::min(step, (known - unknown) / 2);
+    const ledger::SealNumber probe = unknown + step;
+    (known_hash(archive, span, probe) ? known : unknown) = probe;
+  }
+  return known;
+}
+
+std::optional<ledger::SealNumber> if_damaged(const store::Archive& archive, const Span& span,
+                                             ledger::SealNumber number) {
+  const bool is_dropped = number < archive.first() && number <= span.coded_through;
+  if (is_dropped || number > span.newest) return {};
+  const auto files = archive.read(number);
+  return !files && files.error().code == store::kDamaged ? std::optional(number) : std::nullopt;
+}
+
+struct RepairStep {
+  bool is_repaired = false;
+  std::optional<ledger::SealNumber> next;  // A damaged seal whose copy can be checked.
+};
+
+Result<RepairStep> repair(store::Archive& archive, const Span& span, SealCopies copies,
+                          const ledger::Charter& charter) {
+  const ledger::SealNumber number = copies.first;
+  const std::optional<ledger::SealHash> hash = known_hash(archive, span, number);
+  if (!hash) {
+    if (number >= span.newest) return RepairStep{};
+    return RepairStep{.next = if_damaged(archive, span, end_of_damage(archive, span, number))};
+  }
   const auto seals = read_copies(std::move(copies), charter);
   PLEDGER_TRY(seals);
   const FetchedSeal& copy = seals->front();
-  const auto next = archived_header(archive, copy.seal.header.number + 1);
-  if (next && next->previous != ledger::hash_of(copy.seal.header)) {
-    return fail("malformed", "the copy is not the seal that the next one follows");
+  if (*hash != ledger::hash_of(copy.seal.header)) {
+    return fail("malformed", "the copy is not this ledger's seal");
   }
-  return archive.put(copy.files);
+  PLEDGER_TRY(archive.put(copy.files));
+  return RepairStep{.is_repaired = true, .next = if_damaged(archive, span, number - 1)};
 }
 
 }  // namespace
@@ -36,29 +81,41 @@ void SealRepair::receive(SealCopies copies) {
   const ledger::SealNumber number = copies.first;
   offload(
       context_.threads.replay, context_.threads.loop,
-      [archive = archive_, copies = std::move(copies), genesis = context_.setup.genesis]() mutable {
-        return repair(*archive, std::move(copies), genesis->charter);
+      [archive = archive_, span = span_(), copies = std::move(copies),
+       genesis = context_.setup.genesis]() mutable {
+        return repair(*archive, span, std::move(copies), genesis->charter);
       },
-      lifetime_.guard([this, number](const Result<>& repaired) {
-        if (!repaired) {
-          return spdlog::warn("cannot repair seal {}: {}", number, repaired.error().message);
+      lifetime_.guard([this, number](const Result<RepairStep>& step) {
+        if (!step) {
+          return spdlog::warn("cannot repair seal {}: {}", number, step.error().message);
         }
-        if (damaged_.erase(number) > 0) spdlog::info("seal {} is repaired", number);
+        const bool was_awaited = damaged_.erase(number) > 0;
         if (damaged_.empty()) ask_at_ = {};  // No request is outstanding.
-        on_repaired_(number);
+        if (step->is_repaired) {
+          if (was_awaited) spdlog::info("seal {} is repaired", number);
+          on_repaired_(number);
+        }
+        if (was_awaited && step->next) go_on_with(*step->next);
       }));
+}
+
+// It takes the place of the last one, and does not wait for the next round of requests.
+void SealRepair::go_on_with(ledger::SealNumber number) {
+  if (!damaged_.insert(number).second) return;
+  context_.now() < ask_at_ ? ask_for(number) : tick();
 }
 
 void SealRepair::tick() {
   if (damaged_.empty() || context_.now() < ask_at_) return;
   asked_at_ = context_.now();
   ask_at_ = asked_at_ + kAskGap;
-  const std::vector<ValidatorId> peers = context_.reachable_peers();
-  if (peers.empty()) return;
   asked_.clear();
-  for (const ledger::SealNumber number : damaged_) {
-    context_.send(*asked_.insert(any_of(peers)).first, SealsWanted{number, 1});
-  }
+  for (const ledger::SealNumber number : damaged_) ask_for(number);
+}
+
+void SealRepair::ask_for(ledger::SealNumber number) {
+  const std::vector<ValidatorId> peers = context_.reachable_peers();
+  if (!peers.empty()) context_.send(*asked_.insert(any_of(peers)).first, SealsWanted{number, 1});
 }
 
 void SealRepair::hearing_from(ValidatorId peer) {

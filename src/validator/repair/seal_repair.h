@@ -6,15 +6,24 @@
 
 namespace pledger::validator {
 
-// Replaces old seals whose stored bytes turn out to be damaged with a peer's copies.
+// Replaces old seals whose stored bytes turn out to be damaged with a peer's copies. A peer may
+// have another history, so a copy must have the hash that the next seal or the head gives it.
+// Damaged seals in a row are therefore mended from the newest down.
 class SealRepair {
  public:
-  SealRepair(Context& context, std::shared_ptr<store::Archive> archive,
-             Callback<ledger::SealNumber> on_repaired)
-      : context_(context), archive_(std::move(archive)), on_repaired_(std::move(on_repaired)) {}
+  // The seals that its owner needs whole.
+  struct Span {
+    ledger::SealNumber coded_through = 0;
+    ledger::SealNumber newest = 0;
+    std::optional<ledger::SealHash> newest_hash;  // Unless the archive has a later seal.
+  };
 
-  // Further ones are reported again by their next reader.
-  static constexpr size_t kMaxDamaged = 16;
+  SealRepair(Context& context, std::shared_ptr<store::Archive> archive, std::function<Span()> span,
+             Callback<ledger::SealNumber> on_repaired)
+      : context_(context),
+        archive_(std::move(archive)),
+        span_(std::move(span)),
+        on_repaired_(std::move(on_repaired)) {}
 
   void report(ledger::SealNumber number);
   bool awaits(const SealCopies& copies) const { return damaged_.contains(copies.first); }
@@ -23,8 +32,12 @@ class SealRepair {
   void tick();
 
  private:
+  void go_on_with(ledger::SealNumber number);
+  void ask_for(ledger::SealNumber number);
+
   Context& context_;
   std::shared_ptr<store::Archive> archive_;
+  std::function<Span()> span_;
   Callback<ledger::SealNumber> on_repaired_;
   std::set<ledger::SealNumber> damaged_;
   std::set<ValidatorId> asked_;
