@@ -1,19 +1,18 @@
-# LOSS-20: a damaged seal can be mended from another history
-
-**Open.** It needs a validator with another history, which takes an override with a false count or a fault in replay, and then damage at a sound one.
+# LOSS-20: a damaged seal could be mended from another history
 
 **Found by** the tester of the fix of [NODE-62](NODE-62-the-only-sound-runs-beside-a-damaged-seal.md). It is older than that fix, which made it likelier and was undone.
 
-**How it shows.** A sound validator has two damaged seals in a row, or a damaged newest seal, and asks the diverged one for a copy. It stores that copy, and may serve it to clients until the seal is coded.
-It then refuses the true copy, and may not become ready.
+**How it showed.** One validator had another history, which takes an override with a false count or a fault in replay. A sound validator had two damaged seals in a row, or a damaged newest seal, and asked that one for a copy.
+It stored the copy, and could serve it to clients until the seal was coded. It then refused the true copy, and might not become ready.
 
-**Cause.** A copy is checked against the header of the next seal. If that cannot be read, it is stored with no check.
+**Cause.** A copy was checked against the header of the next seal. If that could not be read, it was stored with no check.
 
-**Why it stays.** No fix was built. Refusing such a copy means mending a damaged stretch from its top, one seal at a time, where sixteen now go at once. And a seal could not be mended at all while the next has no sound copy.
-That would slow or stop the repair of an ordinary lost file, for the sake of a rare case.
+**Fix.** A copy is stored only if it has the hash that the next seal or the ledger's head gives. If neither is known, the copy is dropped, and the validator finds the end of the damage in doubling steps.
+It mends that seal, and asks at once for the one before it, until it meets a sound one.
 
-**The whole fix** would fetch the headers of the stretch first and check that chain, or take an unchecked copy only once a majority has named its hash.
+**Not chosen.** Taking a copy once a majority has named its hash would leave a seal unmended if only a minority still has it, or if one of three validators is down. Fetching the headers of the stretch first needs a new message.
 
-**The way out.** After an override, wipe each validator that was away before it is started. Wipe one that has stored a false seal.
+**Cost.** A stretch is mended at one seal for each round trip, where sixteen went at once. A seal stays damaged while the next has no sound copy anywhere, though a peer may have this one.
 
-**Test.** `BesideAnotherHistory.ItsSealMendsNoOtherThoughTheNextIsDamagedToo` is expected to fail.
+**Tests.** `BesideAnotherHistory.ItsSealMendsNoOtherThoughTheNextIsDamagedToo` and `ItsSealMendsNoOtherThoughThatIsTheNewest` fail without the fix.
+`Recovery.LongStretchesOfOldSealsAreMendedFromTheirEnds` passes with and without it, and guards the ordinary repair.

@@ -14,7 +14,7 @@ A second form has bad runs at all seven. Six cannot make them again, since the s
 Of 100 random placements of damage, 15 had never settled. With it all of 400 did, and the tester's script committed within five seconds.
 
 Its tester then showed that a validator with another history now handed out seals that it had not even replayed. A sound one stored such a seal, through [LOSS-20](LOSS-20-a-seal-mended-with-no-check.md), and served it to clients in 4 runs of 4, where it had not before.
-In another case the five others then erased themselves, through [LOSS-19](LOSS-19-erased-on-one-peers-word.md). A stall is better than that. The fix can come back once LOSS-20 is fixed.
+In another case the five others then erased themselves, through [LOSS-19](LOSS-19-erased-on-one-peers-word.md). A stall is better than that. Both have since been fixed. This fix has not been tried again on top of them.
 
 **The way out.** Stop the seventh. The six then make their nullifiers again, and it mends its seal once it is back.
 
