@@ -61,6 +61,8 @@ class Browser:
         def attempt() -> bool:
             for name, value in values.items():
                 field = self.find(f"{within} [name={name}]")
+                if not field.is_enabled():  # Its value has yet to come from the wallet.
+                    return False
                 field.clear()
                 field.send_keys(value.translate(KEYS))
             return True

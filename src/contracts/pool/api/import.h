@@ -2,6 +2,7 @@
 #pragma once
 
 #include "contracts/pool/wallet/codes.h"
+#include "contracts/pool/wallet/credit_line.h"
 #include "service/approvals/status.h"
 #include "sheets/sheet.h"
 
@@ -17,6 +18,11 @@ constexpr Ending last_value(Ending) { return Ending::conflict; }
 // How the row that asks for `request` ended, given the request that holds its reference. None while
 // it has no answer.
 std::optional<Ending> ending_of(const pool::LedgerRequest& request, const RequestState& state);
+
+// A payment may be returned, and a line switched back. The reference can then have another round.
+constexpr bool may_be_tried_after_commit(pool::Operation operation) {
+  return operation == pool::Operation::pay || pool::is_switch(operation);
+}
 
 struct Tally {
   uint32_t committed = 0;

@@ -7,7 +7,7 @@ using MaybeState = std::optional<RequestState>;
 using pool::PaymentStatus;
 
 bool has_aftermath(pool::Operation operation) {
-  return operation == pool::Operation::pay || operation == pool::Operation::release ||
+  return may_be_tried_after_commit(operation) || operation == pool::Operation::release ||
          operation == pool::Operation::accept;
 }
 
@@ -102,6 +102,7 @@ void ImportAftermath::File::count(const Followed& row, int change) {
   if (row.kind == Kind::awaiting) counts.awaiting += change;
   if (row.kind == Kind::returned) counts.returned += change;
   if (row.kind == Kind::tried_again) counts.tried_again[row.status] += change;
+  if (row.kind == Kind::conflict) counts.conflicts += change;
   if (row.is_held_for_another) counts.held_for_others += change;
 }
 
@@ -126,18 +127,21 @@ std::optional<ImportAftermath::Followed> ImportAftermath::judge(File& file, uint
                                                                 const sheets::Row& row,
                                                                 const MaybeState& state) const {
   if (!state) return Followed{};
+  const bool is_a_switch = is_switch(row.request.operation);
   if (const auto ending = ending_of(row.request, *state); ending != Ending::committed) {
-    // Only a returned payment can lose its reference after it has committed. If the reference has
-    // had another round, the file's own count tells whether that happened to this row.
-    if (state->request.round == 0 || row.request.operation != pool::Operation::pay)
+    // If the reference has had another round, the file's own count tells whether this row had
+    // committed before that.
+    if (state->request.round == 0 || !may_be_tried_after_commit(row.request.operation))
       return Followed{};
     const std::optional<bool> had_committed = imports_.counts_as_committed(file.id, index, *state);
     if (!had_committed.value_or(false)) return Followed{.is_stale = !had_committed.has_value()};
-    if (ending == Ending::conflict) return Followed{.kind = Kind::returned};
+    if (ending == Ending::conflict)
+      return Followed{.kind = is_a_switch ? Kind::conflict : Kind::returned};
     return Followed{.kind = Kind::tried_again,
                     .status = status_of(*state),
                     .is_held_for_another = state->is_held && state->clerk != file.clerk};
   }
+  if (is_a_switch) return Followed{};
   if (row.request.operation == pool::Operation::accept) {
     ++file.counts.acceptances[{state->clerk, state->entered_ms}];
     return std::nullopt;

@@ -1,5 +1,6 @@
 // Counts the committed rows of a file that are not plain successes: its payments and releases, by
-// what the banks have made of them, and its acceptances, by their clerks.
+// what the banks have made of them, its acceptances, by their clerks, and its stops and resumptions
+// that were tried again.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -20,10 +21,11 @@ class ImportAftermath {
     size_t accepted = 0;
     size_t returned = 0;  // With those that are on their way back.
     size_t releases_not_kept = 0;
-    // Payments that were returned and tried again, by their status if that has not committed. The
+    // Rows that were undone and tried again, by their status if that has not committed. The
     // import's own tally has them as committed.
     std::map<Status, size_t> tried_again;
     size_t held_for_others = 0;  // Those of them that await approval for another clerk.
+    size_t conflicts = 0;        // Stops and resumptions whose reference has gone to another line.
     // By their clerk and time of entry, which the rows of a slice share.
     std::map<std::pair<std::string, uint64_t>, size_t> acceptances;
   };
@@ -38,7 +40,7 @@ class ImportAftermath {
   void on_changed(const RequestState& state);
 
  private:
-  enum class Kind : uint8_t { uncounted, awaiting, returned, tried_again };
+  enum class Kind : uint8_t { uncounted, awaiting, returned, tried_again, conflict };
   struct Followed {
     std::optional<pool::Place> undecided;  // Its payment, while that is open.
     Kind kind{};

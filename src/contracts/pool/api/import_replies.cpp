@@ -44,6 +44,8 @@ json with_counts(const Context& context, json view, const ImportAftermath::Count
     add("committed", -int64_t(rows));
     add(to_string(status), int64_t(rows));
   }
+  add("committed", -int64_t(counts.conflicts));
+  add("conflicts", int64_t(counts.conflicts));
   add("awaiting_from_others", int64_t(counts.held_for_others));
   view.update({{"payments_awaiting", counts.awaiting},
                {"payments_accepted", counts.accepted},

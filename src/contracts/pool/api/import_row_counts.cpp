@@ -83,8 +83,8 @@ void ImportRowCounts::File::look_at(uint32_t index, const sheets::Row& row,
   request = {status_of(*state), ending == Ending::conflict, state->clerk != import.clerk,
              request.ends_pair};
   const size_t hash = hash_of(to_wallet(row.request));
-  // A payment that has committed may be returned, and tried again.
-  const bool is_over = ending == Ending::committed && row.request.operation != pool::Operation::pay;
+  const bool is_over =
+      ending == Ending::committed && !may_be_tried_after_commit(row.request.operation);
   is_over ? void(indexes.erase(hash)) : void(indexes[hash] = index);
 }
 

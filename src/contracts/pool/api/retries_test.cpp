@@ -128,5 +128,56 @@ TEST_F(Retrying, ACallAboutAFileWaitsUntilItsRowsHaveBeenCountedAgain) {
   EXPECT_EQ(get(path), before);
 }
 
+TEST(RetryingAStop, ItsRowStandsAsTheNewTry) {
+  TestService bank(consortium::kAlder);
+  const std::string file = "ref,type,amount,to\ns,stop,,mill\n";
+  const json begun = bank.send(bank.request_by("enterer", "POST /v1/imports", file)).json();
+  const std::string path = "/v1/imports/" + begun.at("id").get<std::string>();
+  const auto expect_counted_as = [&](std::string_view status) {
+    bank.loop.run_for(10s);
+    for (int run = 0; run < 3; ++run) {
+      const json import = bank.call("viewer", "GET " + path).json();
+      for (const char* each :
+           {"committed", "pending", "awaiting_approval", "rejected", "conflicts"}) {
+        EXPECT_EQ(import[each], each == status ? 1 : 0) << each << " while it is " << status;
+      }
+      if (run > 0) continue;
+      bank.cut_power_and_restart();
+      bank.wait_until_ready();
+    }
+  };
+  const auto stop = [](const char* counterparty) {
+    return json{{"operation", "stop"}, {"ref", "s"}, {"counterparty", counterparty}};
+  };
+  const auto try_again = [&](json order) {
+    order["try_again"] = true;
+    EXPECT_EQ(bank.call("enterer", "POST /v1/requests", order).code(), "");
+  };
+  const auto decide = [&](const std::string& decision, const json& order) {
+    const json body{{"requests", json::array({order})}};
+    EXPECT_EQ(bank.call("approver", "POST /v1/approvals/" + decision, body).status, 200);
+  };
+  expect_counted_as("committed");
+  bank.call("enterer", "POST /v1/requests?wait=30",
+            {{"operation", "resume"}, {"ref", "r"}, {"counterparty", "mill"}});
+  expect_counted_as("committed");
+  bank.call("administrator", "PUT /v1/policy", {{"approval_above", "10"}});
+  try_again(stop("mill"));
+  expect_counted_as("awaiting_approval");
+  decide("reject", stop("mill"));
+  expect_counted_as("rejected");
+  ASSERT_EQ(bank.call("enterer", "POST " + path + "/retry?rows=rejected").status, 202);
+  expect_counted_as("awaiting_approval");
+  decide("approve", stop("mill"));
+  expect_counted_as("committed");
+
+  const json resumption{{"operation", "resume"}, {"ref", "r2"}, {"counterparty", "mill"}};
+  bank.call("enterer", "POST /v1/requests", resumption);
+  decide("approve", resumption);
+  bank.loop.run_for(10s);
+  try_again(stop("birch"));
+  expect_counted_as("conflicts");
+}
+
 }  // namespace
 }  // namespace pledger::service

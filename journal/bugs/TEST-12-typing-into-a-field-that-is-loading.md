@@ -1,0 +1,9 @@
+# TEST-12: the page's tests could type into a field before its value had come
+
+**Found by** `oversight_test`, in one run of CI on a busy machine.
+
+**How it showed.** The driver refused to clear the field of the approval amount, as "not currently interactable".
+
+**Cause.** The page disables that field until the wallet has given the policy, which is right. The tests' `fill` waited for a field to exist, but not for it to be enabled.
+
+**Fix.** It waits for both, within the same time limit.
