@@ -216,6 +216,7 @@ The file of a bug that is fixed in part says what is left.
 | [LOSS-18: the runbook's restore stopped if the data folder was gone](bugs/LOSS-18-restore-without-data.md) | Fixed |
 | [LOSS-19: a validator that fetched a snapshot erased its ledger on one peer's word](bugs/LOSS-19-erased-on-one-peers-word.md) | Fixed |
 | [LOSS-20: a damaged seal can be mended from another history](bugs/LOSS-20-a-seal-mended-with-no-check.md) | Fixed |
+| [LOSS-21: a validator that started with a damaged seal took another history's, and erased itself](bugs/LOSS-21-a-start-took-a-seal-of-another-history.md) | Fixed in part |
 | [MONEY-1: after a restore, a late acceptance was called another copy's](bugs/MONEY-1-a-late-acceptance-after-a-restore.md) | Fixed |
 | [MONEY-2: after a restart, a wallet's own acceptances committed after its stop](bugs/MONEY-2-acceptances-from-before-a-restart.md) | Fixed |
 | [MONEY-3: a new clerk with a removed clerk's name was told to wire](bugs/MONEY-3-a-removed-clerks-name.md) | Fixed |

@@ -131,6 +131,10 @@ Result<SealFiles> Archive::read(SealNumber number) const {
   return files;
 }
 
+Result<ledger::SealHeader> Archive::header(SealNumber number) const {
+  return read(number, ledger::Part::scan).and_then(ledger::read_header);
+}
+
 Result<uint64_t> Archive::bytes_of(SealNumber number) const {
   if (number > 0 && number <= last_written()) {
     if (const auto place = locate(number)) {

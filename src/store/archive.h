@@ -26,6 +26,7 @@ class Archive {
   // peer's copy.
   Result<Bytes> read(ledger::SealNumber number, ledger::Part part) const;
   Result<ledger::SealFiles> read(ledger::SealNumber number) const;
+  Result<ledger::SealHeader> header(ledger::SealNumber number) const;
   Result<uint64_t> bytes_of(ledger::SealNumber number) const;  // Of its three files.
 
   // Appends seal last() + 1 without syncing it. An older seal is repaired, durably, if

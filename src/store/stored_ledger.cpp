@@ -132,7 +132,7 @@ Result<> StoredLedger::recall_request_keys() {
   damaged_recent_seals_.clear();
   const ledger::SealNumber first = ledger::RecentKeys::first_kept(ledger_->head().number);
   for (auto number = ledger_->seal_to_recall().value_or(0); number >= first; --number) {
-    const auto header = archive_->read(number, ledger::Part::scan).and_then(ledger::read_header);
+    const auto header = archive_->header(number);
     const auto evidence = header.and_then([&](const auto&) {
       return archive_->read(number, ledger::Part::evidence).and_then([&](const Bytes& file) {
         return ledger::read_evidence(*header, file);

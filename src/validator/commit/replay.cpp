@@ -134,8 +134,22 @@ class Replay::Runner {
     return sealed ? keep(std::move(*sealed)) : Result<>{};
   }
 
+  // The archive goes on beyond the ledger's head if a start has met a damaged seal.
+  std::optional<ledger::SealHash> archived_hash(ledger::SealNumber number) const {
+    const store::Archive& archive = stored_->archive();
+    if (const auto own = archive.header(number)) return ledger::hash_of(*own);
+    const auto next = archive.header(number + 1);
+    return next ? std::optional(next->previous) : std::nullopt;
+  }
+
   Result<> step(FetchedSeal& fetched) {
-    if (fetched.seal.header.number <= ledger_.head().number) return {};
+    const ledger::SealNumber number = fetched.seal.header.number;
+    if (number <= ledger_.head().number) return {};
+    if (const auto own = archived_hash(number);
+        own && own != ledger::hash_of(fetched.seal.header)) {
+      progress_.contradiction = {number, *own, fetched.source};
+      return {};
+    }
     if (!ledger_.absorb(fetched.seal, ledger::filler_rule_of(context_.setup.genesis->charter))) {
       progress_.mismatched = true;
       return {};

@@ -52,6 +52,13 @@ struct MarkedEntry {
   std::vector<ValidatorId> origins;  // Of its bodies.
 };
 
+// A peer's seal that is not the one which the archive has, or had before it was damaged.
+struct Contradiction {
+  ledger::SealNumber number = 0;
+  ledger::SealHash own;
+  ValidatorId source = 0;
+};
+
 struct Progress {
   Head head;
   std::vector<Judged> judged;  // Only this validator's own bodies.
@@ -60,7 +67,8 @@ struct Progress {
   bool closed_seal = false;        // A CloseSeal ran, even if it found nothing to seal.
   bool absorbed = false;           // Entries were skipped, and their receipts with them.
   ValidatorId absorbed_from = 0;
-  bool mismatched = false;  // A peer's seal did not follow this ledger's last.
+  bool mismatched = false;                     // A peer's seal did not follow this ledger's last.
+  std::optional<Contradiction> contradiction;  // That seal was not absorbed either.
 };
 
 // Runs the ledger on the replay thread, and reports to the loop. After an error it runs no more.

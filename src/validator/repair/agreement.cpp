@@ -25,6 +25,7 @@ void Agreement::progressed(const Progress& progress) {
     recent_[sealed->header.number] = ledger::hash_of(sealed->header);
     if (recent_.size() > kRecentSeals) recent_.erase(recent_.begin());
   }
+  if (progress.contradiction) poll(progress.contradiction->number, progress.contradiction->own);
   if (progress.mismatched) poll(progress.head.seal.number, progress.head.seal_hash);
 }
 

@@ -123,7 +123,10 @@ void CatchUp::accept(ValidatorId from, ledger::SealNumber first,
 
 void CatchUp::progressed(const Progress& progress) {
   if (progress.absorbed) absorbed_at_ = context_.now();
-  if (progress.mismatched) {
+  if (progress.contradiction) {
+    shunned_until_[progress.contradiction->source] = context_.now() + kShunAfterNothing;
+  }
+  if (progress.mismatched || progress.contradiction) {
     next_ = 0;
     return;  // Until the next tick, so that a peer that differs is not asked without pause.
   }

@@ -43,21 +43,6 @@ class BadRuns : public ::testing::Test {
     ASSERT_TRUE(story_.cluster.disk(id).remove(name));
   }
 
-  void rot_seal(ValidatorId id, ledger::SealNumber number) {
-    store::MemoryFileSystem& disk = story_.cluster.disk(id);
-    const auto archive = store::Archive::open(disk).value();
-    const Bytes scan = archive->read(number, ledger::Part::scan).value();
-    const std::vector<std::string> names = disk.list(store::kSealsPrefix).value();
-    for (const std::string& name : names) {
-      const Bytes file = store::read_whole(disk, name).value();
-      const auto found = std::ranges::search(file, scan);
-      if (found.empty()) continue;
-      const auto opened = disk.open(name, store::Open::update).value();
-      ASSERT_TRUE(opened->write(found.begin() - file.begin(), as_bytes("rot")));
-    }
-    ASSERT_FALSE(archive->read(number));
-  }
-
   // It is between the coded seals and the one that recorded them, and not the same for all.
   void rot_one_recent_seal_each() {
     store::MemoryFileSystem& disk = story_.cluster.disk(0);
@@ -65,7 +50,8 @@ class BadRuns : public ::testing::Test {
         store::find_coding_record(disk, *store::Archive::open(disk).value()).value();
     const uint64_t whole = record.seal - record.coded.through - 1;
     ASSERT_GE(whole, 2);
-    for (const ValidatorId id : story_.cluster.all()) rot_seal(id, record.seal - 1 - id % whole);
+    for (const ValidatorId id : story_.cluster.all())
+      story_.rot_seal(id, record.seal - 1 - id % whole);
   }
 
   void start_with_bad_runs(const std::vector<ValidatorId>& ids) {
@@ -218,7 +204,7 @@ TEST_F(BadRuns, TheOnlyPeerWithSoundRunsMayHaveADamagedRecentSeal) {
   kill_all();
   store::MemoryFileSystem& disk = story_.cluster.disk(6);
   const auto record = store::find_coding_record(disk, *store::Archive::open(disk).value()).value();
-  ASSERT_NO_FATAL_FAILURE(rot_seal(6, record.coded.through + 1));
+  story_.rot_seal(6, record.coded.through + 1);
   story_.cluster.start(6);
   start_with_bad_runs({0, 1, 2, 3, 4, 5});
   pledger::testing::expect_known_bug("NODE-62", [&] { EXPECT_TRUE(story_.settle(120s)); });
@@ -322,8 +308,8 @@ TEST_F(BesideAnotherHistory, TheOneThatHasItGivesItUpThoughItsRunsAreBad) {
 }
 
 TEST_F(BesideAnotherHistory, ItsSealMendsNoOtherThoughTheNextIsDamagedToo) {
-  ASSERT_NO_FATAL_FAILURE(rot_seal(0, number_));
-  ASSERT_NO_FATAL_FAILURE(rot_seal(0, number_ + 1));
+  story_.rot_seal(0, number_);
+  story_.rot_seal(0, number_ + 1);
   story_.cluster.start(0);
   expect_only_the_true_seal_to_mend();
 }
@@ -335,7 +321,7 @@ TEST_F(BesideAnotherHistory, ItsSealMendsNoOtherThoughThatIsTheNewest) {
   ASSERT_TRUE(true_seal_ && seal_at(6) && seal_at(6) != true_seal_);
   story_.cluster.start(0);
   story_.loop.run_for(1s);
-  ASSERT_NO_FATAL_FAILURE(rot_seal(0, number_));
+  story_.rot_seal(0, number_);
   expect_only_the_true_seal_to_mend();
 }
 

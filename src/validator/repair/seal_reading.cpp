@@ -16,11 +16,4 @@ Result<std::vector<FetchedSeal>> read_copies(SealCopies copies, const ledger::Ch
   return seals;
 }
 
-Result<ledger::SealHeader> archived_header(const store::Archive& archive,
-                                           ledger::SealNumber number) {
-  const auto file = archive.read(number, ledger::Part::scan);
-  PLEDGER_TRY(file);
-  return ledger::read_header(*file);
-}
-
 }  // namespace pledger::validator

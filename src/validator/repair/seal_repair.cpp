@@ -19,7 +19,7 @@ constexpr size_t kMaxDamaged = 16;
 std::optional<ledger::SealHash> known_hash(const store::Archive& archive, const Span& span,
                                            ledger::SealNumber number) {
   if (number == span.newest && span.newest_hash) return span.newest_hash;
-  const auto next = archived_header(archive, number + 1);
+  const auto next = archive.header(number + 1);
   return next ? std::optional(next->previous) : std::nullopt;
 }
 

@@ -6,6 +6,7 @@
 #include "ledger/sample.h"
 #include "protocol/routes.h"
 #include "store/ageing.h"
+#include "store/names.h"
 
 namespace pledger::validator::testing {
 namespace {
@@ -99,6 +100,21 @@ bool Story::settle(Duration limit) {
     if (cluster.run_until_ready(10ms) && is_settled()) return true;
   }
   return false;
+}
+
+void Story::rot_seal(ValidatorId id, ledger::SealNumber number) {
+  store::MemoryFileSystem& disk = cluster.disk(id);
+  const auto archive = store::Archive::open(disk).value();
+  const Bytes scan = archive->read(number, ledger::Part::scan).value();
+  const std::vector<std::string> names = disk.list(store::kSealsPrefix).value();
+  for (const std::string& name : names) {
+    const Bytes file = store::read_whole(disk, name).value();
+    const auto found = std::ranges::search(file, scan);
+    if (found.empty()) continue;
+    const auto opened = disk.open(name, store::Open::update).value();
+    PLEDGER_CHECK(opened->write(found.begin() - file.begin(), as_bytes("rot")));
+  }
+  PLEDGER_CHECK(!archive->read(number));
 }
 
 bool Story::restart_aged(uint64_t notes) {

@@ -35,6 +35,9 @@ class Story {
   // Runs until all that are up are ready, with everything sealed under one hash.
   [[nodiscard]] bool settle(Duration limit = std::chrono::seconds(20));
 
+  // Spoils a few bytes of that seal's scan file on that validator's disk.
+  void rot_seal(ValidatorId id, ledger::SealNumber number);
+
   // Restarts them all, on disks that are aged with so many notes. Says whether that worked.
   [[nodiscard]] bool restart_aged(uint64_t notes);
   void restart_with(ValidatorId id, const proof::Verifier& verifier);

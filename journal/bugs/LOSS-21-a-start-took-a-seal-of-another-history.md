@@ -1,0 +1,20 @@
+# LOSS-21: a validator that started with a damaged seal took another history's, and erased itself
+
+**Found by** the tester of the fix of [LOSS-20](LOSS-20-a-seal-mended-with-no-check.md). It is older than that fix, and is fixed in part.
+
+**How it showed.** One of three validators had another history, which the others had lost to images and an override. One byte rotted in a recent seal of a sound one while it was down.
+At its start it fetched from the diverged one, and erased itself. Blank, it copied that history, and the two then made the third erase itself too. No disk kept what had been confirmed since the override.
+
+**Cause.** A start stops before a damaged seal that follows the checkpoint, and catches up from there. A fetched seal was checked only against the one before it, though the disk had later ones.
+The archive then refused the first sound seal that differed, with the code on which the supervisor erases. That is the cause of [LOSS-19](LOSS-19-erased-on-one-peers-word.md), by another road.
+
+**Fix.** Replay absorbs no fetched seal that differs from the archive's own, or from the hash that the archive's next seal gives. The validator asks another peer, and polls everyone on that seal. So it erases itself only on a majority's word.
+
+**Cost.** A validator that has another history and a damaged seal waits until a majority is up, where it gave way to the first peer. Catching up reads the scan file of each seal that is on the disk already.
+
+**What is left.** If the first two seals that differ are both damaged, the first is still absorbed, since nothing on the disk gives its hash. The sound seals after it are kept, but the validator cannot go on until a majority makes it erase itself.
+Refusing that seal would stop a validator for good whenever the end of a damaged stretch survives only as entries in its peers' logs, which takes no second history. Holding the stretch in memory until its end is checked has no bound.
+A blank validator also copies whichever history it is given, and then counts towards a majority. Both need a validator with another history to be left running.
+
+**Tests.** `DamagedTail.TheFirstSealThatDiffersIsNotTakenFromTheOtherHistory` and `ASoundSealIsNotGivenUpOnOnePeersWord` fail without the fix. `TheOneWithTheOtherHistoryGivesItUp` has the other side.
+`TwoInARowAreNotTakenFromTheOtherHistory` is expected to fail.

@@ -1,0 +1,111 @@
+// A validator that starts with a damaged seal after its checkpoint, beside one with another
+// history.
+#include <gtest/gtest.h>
+
+#include "store/archive.h"
+#include "testing/known_bug.h"
+#include "validator/operator_command.h"
+#include "validator/testing/story.h"
+
+namespace pledger::validator::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Validator 2 has a history that 0 and 1 lost to images and an override. They have gone on with one
+// as long, and all three are down.
+class DamagedTail : public ::testing::Test {
+ protected:
+  static Policy without_checkpoints() {
+    Policy policy = tiny_policy();
+    policy.sizes.checkpoint_nullifiers = 1 << 20;
+    return policy;
+  }
+
+  void SetUp() override {
+    Cluster& cluster = story_.cluster;
+    go_on_and_stop();
+    const std::array images{cluster.disk(0), cluster.disk(1)};
+    for (const ValidatorId id : cluster.all()) cluster.start(id);
+    go_on_and_stop();
+    for (const ValidatorId id : {0, 1}) {
+      cluster.disk(id) = images.at(id);
+      cluster.start(id);
+      story_.loop.run_for(100ms);
+      const net::HttpRequest promise =
+          lower_max_old_disks_request(cluster.ledger(), crypto::Signer(cluster.secrets(id).signer),
+                                      story_.status(id).challenge, 0);
+      ASSERT_EQ(story_.request(id, promise).status, 200);
+    }
+    go_on_and_stop();
+    while (seal_at(0, fork_) && seal_at(0, fork_) == seal_at(2, fork_)) ++fork_;
+    ASSERT_TRUE(seal_at(0, fork_ + 5) && seal_at(2, fork_ + 5));
+    for (auto number = fork_; number <= fork_ + 5; ++number)
+      true_seals_.push_back(seal_at(0, number));
+  }
+
+  void go_on_and_stop() {
+    ASSERT_TRUE(story_.settle() && story_.fill_seals(story_.leader(), 20) && story_.settle());
+    for (const ValidatorId id : story_.cluster.all()) {
+      if (story_.cluster.is_up(id)) story_.cluster.kill(id);
+    }
+  }
+
+  std::optional<ledger::SealFiles> seal_at(ValidatorId id, ledger::SealNumber number) {
+    store::MemoryFileSystem disk = story_.cluster.disk(id);
+    const auto seal = store::Archive::open(disk).value()->read(number);
+    return seal ? std::optional(*seal) : std::nullopt;
+  }
+
+  // Only the two of them run at first.
+  void start_0_beside_2() {
+    for (const ValidatorId id : {0, 2}) story_.cluster.start(id);
+    story_.loop.run_for(10s);
+  }
+
+  void expect_the_true_history_at(const std::vector<ValidatorId>& ids) {
+    story_.loop.run_for(60s);
+    for (const ValidatorId id : ids) {
+      for (size_t at = 0; at < true_seals_.size(); ++at) {
+        EXPECT_TRUE(seal_at(id, fork_ + at) == true_seals_[at]) << id << " at " << at;
+      }
+    }
+  }
+
+  Story story_{3, 2, without_checkpoints()};
+  ledger::SealNumber fork_ = 1;                               // The first seal that differs.
+  std::vector<std::optional<ledger::SealFiles>> true_seals_;  // From that one on.
+};
+
+TEST_F(DamagedTail, TheFirstSealThatDiffersIsNotTakenFromTheOtherHistory) {
+  story_.rot_seal(0, fork_);
+  start_0_beside_2();
+  EXPECT_FALSE(seal_at(0, fork_));
+  story_.cluster.start(1);
+  expect_the_true_history_at({0, 1, 2});
+}
+
+TEST_F(DamagedTail, ASoundSealIsNotGivenUpOnOnePeersWord) {
+  story_.rot_seal(0, fork_ - 6);
+  start_0_beside_2();
+  EXPECT_TRUE(seal_at(0, fork_) == true_seals_.front());
+  story_.cluster.start(1);
+  expect_the_true_history_at({0, 1, 2});
+}
+
+TEST_F(DamagedTail, TheOneWithTheOtherHistoryGivesItUp) {
+  story_.rot_seal(2, fork_);
+  for (const ValidatorId id : story_.cluster.all()) story_.cluster.start(id);
+  expect_the_true_history_at({0, 1, 2});
+}
+
+TEST_F(DamagedTail, TwoInARowAreNotTakenFromTheOtherHistory) {
+  story_.rot_seal(0, fork_);
+  story_.rot_seal(0, fork_ + 1);
+  start_0_beside_2();
+  pledger::testing::expect_known_bug("LOSS-21", [&] { EXPECT_FALSE(seal_at(0, fork_)); });
+  EXPECT_TRUE(seal_at(0, fork_ + 2) == true_seals_.at(2));
+}
+
+}  // namespace
+}  // namespace pledger::validator::testing
