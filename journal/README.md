@@ -253,6 +253,7 @@ The file of a bug that is fixed in part says what is left.
 | [NODE-62: nothing commits if the only validator with sound nullifiers has a damaged seal](bugs/NODE-62-the-only-sound-runs-beside-a-damaged-seal.md) | Open |
 | [NODE-63: a snapshot that began while a term was being saved cost a validator its standing](bugs/NODE-63-a-snapshot-began-before-a-term-was-saved.md) | Fixed |
 | [NODE-64: a validator that was cut off in the middle of a snapshot lost its standing](bugs/NODE-64-half-a-snapshot-cost-the-standing.md) | Fixed in part |
+| [NODE-65: a validator with no descriptor to spare aborted at its first wait for a seal](bugs/NODE-65-no-descriptor-for-the-first-timer.md) | Fixed |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
 | [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
 | [OPS-3: a group that was declared restored served old tokens at first](bugs/OPS-3-restored-group-serves-old-tokens.md) | Fixed |
@@ -348,6 +349,9 @@ The file of a bug that is fixed in part says what is left.
 | [REC-56: a draw-and-pay is refused for a later claim that has no outcome yet](bugs/REC-56-a-pair-refused-for-an-undecided-claim.md) | Fixed in part |
 | [REC-57: a draw-and-pay was split when the wallet had room for one more request](bugs/REC-57-a-pair-split-at-the-cap.md) | Fixed |
 | [REC-58: a file counted a stop as committed while its new try awaited approval, or was rejected](bugs/REC-58-a-stop-tried-again-counted-as-committed.md) | Fixed |
+| [REC-59: a restart tied a payment to a draw that had been refused before it](bugs/REC-59-a-restart-tied-a-payment-to-a-refused-draw.md) | Fixed |
+| [REC-60: a file's payment did not wait for a pending draw from elsewhere](bugs/REC-60-a-files-payment-ignored-a-pending-draw.md) | Fixed |
+| [REC-61: a file counted a row as refused while its result said `conflict`](bugs/REC-61-a-conflict-was-counted-late.md) | Fixed |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |
@@ -365,6 +369,7 @@ The file of a bug that is fixed in part says what is left.
 | [SHEET-30: the wallet refused its own result if the file had a stop or a resumption](bugs/SHEET-30-a-result-with-a-stop-was-refused.md) | Fixed |
 | [SHEET-31: a retry overtook rows that its file had yet to enter](bugs/SHEET-31-a-retry-overtook-its-own-file.md) | Fixed |
 | [SHEET-32: the result of a file that is not entered whole cannot be uploaded](bugs/SHEET-32-the-result-of-an-unfinished-file.md) | Open |
+| [SHEET-33: a file that a spreadsheet had saved again resumed a stopped line](bugs/SHEET-33-a-respelt-resumption.md) | Fixed in part |
 | [STALL-1: a leader aborted when its log worked again](bugs/STALL-1-abort-after-a-failed-log-write.md) | Fixed |
 | [STALL-2: one hung disk blocked every election](bugs/STALL-2-hung-disk-blocks-elections.md) | Fixed |
 | [STALL-3: a leader that could not save seals kept the lead](bugs/STALL-3-leader-that-cannot-save-seals.md) | Fixed |

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
+#include <filesystem>
 #include <future>
 
 #include "net/event_loop.h"
@@ -80,6 +81,19 @@ TEST(WorkerPool, LowPriorityTouchesOnlyItsOwnThreads) {
       [&](int seen) { niceness.set_value(seen); });
   EXPECT_EQ(niceness.get_future().get(), std::min(before + 10, 19));
   EXPECT_EQ(getpriority(PRIO_PROCESS, 0), before);
+}
+
+// A loop could not tell anyone that there was none left.
+TEST(EventLoop, ItsFirstTimerNeedsNoNewDescriptor) {
+  const auto count_descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  std::promise<void> finished;
+  EventLoop loop("test");
+  const auto before = count_descriptors();
+  loop.call([&] { loop.after(1ms, [&] { finished.set_value(); }); });
+  finished.get_future().wait();
+  EXPECT_EQ(count_descriptors(), before);
 }
 
 }  // namespace

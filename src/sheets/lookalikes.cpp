@@ -132,6 +132,15 @@ std::optional<std::string> written_in(const icu::UnicodeString& text, const char
   return bytes.find('\x1A') == bytes.npos ? std::optional(bytes) : std::nullopt;
 }
 
+// An answer cannot take effect twice. A stop can, but is too urgent to wait for the history.
+bool is_compared(pool::Operation operation) {
+  return operation == pool::Operation::resume || (has_amount(operation) && !is_answer(operation));
+}
+
+std::string_view what_is_alike(pool::Operation operation) {
+  return has_amount(operation) ? "amount" : "counterparty";
+}
+
 uint64_t content_of(const pool::LedgerRequest& request) {
   return absl::HashOf(request.operation, request.amount.cents, request.to);
 }
@@ -171,8 +180,7 @@ std::vector<Likeness> likenesses_in_other_encodings(const std::string& reference
 
 void Lookalikes::add(uint32_t row, const pool::LedgerRequest& request,
                      std::span<const Likeness> other_cells) {
-  // Doing any other twice moves nothing.
-  if (!has_amount(request.operation) || is_answer(request.operation)) return;
+  if (!is_compared(request.operation)) return;
   const Place place{row, request.operation};
   const uint64_t content = content_of(request);
   const auto mark = [&](Role role, uint64_t text) {
@@ -195,8 +203,9 @@ void Lookalikes::add(uint32_t row, const pool::LedgerRequest& request,
     const auto first = firsts_.find(absl::HashOf(content, role, text));
     if (first == firsts_.end()) return;
     const auto& [first_row, first_ref] = plain_refs_[first->second];
-    problems_[place] = fmt::format("it may repeat row {}, which has {} and the same amount: {}",
-                                   first_row, in_quotes(first_ref), kPutItRight);
+    problems_[place] =
+        fmt::format("it may repeat row {}, which has {} and the same {}: {}", first_row,
+                    in_quotes(first_ref), what_is_alike(request.operation), kPutItRight);
   };
   for (const Likeness other : remains) object_to(Role::reference, other);
   object_to(Role::other, likeness);
@@ -228,9 +237,9 @@ void Lookalikes::compare(const pool::LedgerRequest& known) {
   const auto object = [&](Role role, Likeness likeness) {
     for (const auto& [key, place] : find(known, role, likeness)) {
       if (problems_.contains(place)) continue;
-      problems_[place] =
-          fmt::format("it may repeat the {} {}, which was entered before with the same amount: {}",
-                      to_string(known.operation), in_quotes(ref), kPutItRight);
+      problems_[place] = fmt::format(
+          "it may repeat the {} {}, which was entered before with the same {}: {}",
+          to_string(known.operation), in_quotes(ref), what_is_alike(known.operation), kPutItRight);
     }
   };
   const Likeness likeness = likeness_of(ref);

@@ -16,6 +16,9 @@ using AsioTimer =
                                asio::wait_traits<std::chrono::steady_clock>, Executor>;
 
 struct Reactor {
+  // Asio opens its descriptors for the first timer, and throws then if the process has none left.
+  Reactor() { const AsioTimer first(context); }
+
   // These two outlive the context, whose unfinished tasks may use the loop as they are destroyed.
   std::atomic<bool> stopped = false;
   std::mutex stop_mutex;  // Keeps `stop` from stranding a `call`.

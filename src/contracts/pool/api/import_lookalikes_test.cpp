@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "service/testing/story.h"
+#include "testing/known_bug.h"
 
 namespace pledger::service {
 namespace {
@@ -145,6 +146,31 @@ TEST_F(Lookalike, ARequestCountsAtEachStageOfItsLife) {
   loop.run_for(60s);
   ASSERT_EQ(drawn(), "370.00");
   EXPECT_EQ(alike_in(again), "2-4");
+}
+
+// The error's code for a file whose only row is an earlier one's without its zeros, once the line
+// has been switched back.
+std::string code_for_respelt(const std::string& operation, const std::string& opposite) {
+  TestService bank(consortium::kAlder);
+  const auto upload = [&](const std::string& ref, const std::string& type) {
+    const std::string file = fmt::format("ref,type,amount,to\n{},{},,mill\n", ref, type);
+    std::string code = bank.send(bank.request_by("enterer", "POST /v1/imports", file)).code();
+    bank.loop.run_for(10s);
+    return code;
+  };
+  EXPECT_EQ(upload("first", opposite), "");
+  EXPECT_EQ(upload("000417", operation), "");
+  EXPECT_EQ(upload("back", opposite), "");
+  return upload("417", operation);
+}
+
+TEST(LookalikeSwitch, AResumptionThatWasRespeltDoesNotLiftALaterStop) {
+  EXPECT_EQ(code_for_respelt("resume", "stop"), "bad_rows");
+}
+
+TEST(LookalikeSwitch, AStopThatWasRespeltDoesNotStopTheLineAgain) {
+  const std::string code = code_for_respelt("stop", "resume");
+  testing::expect_known_bug("SHEET-33", [&] { EXPECT_EQ(code, "bad_rows"); });
 }
 
 }  // namespace

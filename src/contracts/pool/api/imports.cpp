@@ -419,6 +419,7 @@ void Imports::follow(Place place, const RequestState& state) {
   const ImportId id = import.id;
   const pool::LedgerRequest asked{place.operation, state.request.ref, place.amount, place.to};
   const std::optional<Ending> ending = ending_of(asked, state);
+  if (!ending && state.request.round > 0) revise_setbacks(state);
   if (auto setbacks = tables_.setbacks(name)) {
     // One may have been filed before a restart.
     const size_t stale =

@@ -539,5 +539,34 @@ TEST_F(Paired, NorWithOnePlaceLeftToBePending) {
   EXPECT_EQ(draw_and_pay(pair("a", "20")).json()["pay"]["status"], "committed");
 }
 
+TEST_F(Paired, ARestartDoesNotTieAPaymentToADrawThatHadBeenRefused) {
+  ASSERT_EQ(enter(draw("most", "600")).json()["status"], "committed");
+  loop.run_for(5s);
+  for (auto& relay : network.relays) relay.feed_delay = 10s;  // The refusal's seal is not saved.
+  ASSERT_EQ(enter(draw("a", "200")).json()["status"], "refused");
+  ASSERT_EQ(call("enterer", "POST /v1/requests", half("pay", pair("a", "200"))).status, 202);
+  for (auto& relay : network.relays) relay.feed_delay = {};
+  cut_power_and_restart();
+  wait_until_ready();
+  loop.run_for(20s);
+  EXPECT_EQ(state_of("pay", "a")["status"], "committed");
+}
+
+TEST_F(Paired, AFilesPaymentWaitsForAPendingDrawFromElsewhere) {
+  require_approval_above("100");
+  for (const std::string ref : {"single", "filed"}) {
+    SCOPED_TRACE(ref);
+    ref == "single" ? call("enterer", "POST /v1/requests", draw(ref, "120"))
+                    : upload(ref + ",draw,120\n");
+    import("ref,type,amount,to\n" + ref + ",pay,120,alder\n");
+    ASSERT_EQ(decide("approver", "approve", half("pay", pair(ref, "120"))).status, 200);
+    loop.run_for(20s);
+    EXPECT_EQ(state_of("pay", ref)["status"], "pending");
+    ASSERT_EQ(decide("approver", "reject", draw(ref, "120")).status, 200);
+    loop.run_for(20s);
+    EXPECT_EQ(state_of("pay", ref)["reason"]["code"], "withdrawn");
+  }
+}
+
 }  // namespace
 }  // namespace pledger::service

@@ -101,6 +101,24 @@ TEST_F(Retrying, ARowThatASingleCallTriesAgainIsCountedAsAwaitingApproval) {
   expect_counts("0 refused, 0 held, 0 pending, 1 conflicts");
 }
 
+TEST_F(Retrying, ARowIsAConflictAsSoonAsACorrectedFileTakesItsReference) {
+  const std::string path = "/v1/imports/" + upload("a,draw,750\n").json()["id"].get<std::string>();
+  loop.run_for(10s);
+  ASSERT_EQ(get(path)["refused"], 1);
+  require_approval_above("10");
+  const std::string corrected = upload("a,draw,20\n").json().at("id");
+  loop.run_for(1s);
+  ASSERT_EQ(call("enterer", "POST /v1/imports/" + corrected + "/retry?rows=corrected").status, 202);
+  for (int run = 0; run < 2; ++run) {
+    loop.run_for(1s);
+    EXPECT_EQ(get(path)["refused"], 0);
+    EXPECT_EQ(get(path)["conflicts"], 1);
+    EXPECT_EQ(get("/v1/imports/" + corrected)["awaiting_approval"], 1);
+    cut_power_and_restart();
+    wait_until_ready();
+  }
+}
+
 TEST_F(Retrying, APairThatASingleCallTriesAgainIsCountedAsAwaitingApproval) {
   const std::string file = "ref,type,amount,to\na,draw-and-pay,800,alder\n";
   const std::string path =
