@@ -332,5 +332,15 @@ TEST(Wording, ARowThatLacksItsCustomerDoesNotDrawItsFee) {
   }
 }
 
+TEST(Wording, ARejectedStopThatIsBadMayBeLeftOut) {
+  const auto may_leave_out = [](const std::string& operation_and_amount) {
+    return failure("reference,operation,amount,counterparty,status\nA," + operation_and_amount +
+                   ",nobody,rejected\nB,draw,5.00,,")
+        .may_leave_out;
+  };
+  EXPECT_TRUE(may_leave_out("cut,20.00"));
+  testing::expect_known_bug("SHEET-34", [&] { EXPECT_TRUE(may_leave_out("stop,0.00")); });
+}
+
 }  // namespace
 }  // namespace pledger::sheets
