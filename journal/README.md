@@ -217,6 +217,7 @@ The file of a bug that is fixed in part says what is left.
 | [LOSS-19: a validator that fetched a snapshot erased its ledger on one peer's word](bugs/LOSS-19-erased-on-one-peers-word.md) | Fixed |
 | [LOSS-20: a damaged seal can be mended from another history](bugs/LOSS-20-a-seal-mended-with-no-check.md) | Fixed |
 | [LOSS-21: a validator that started with a damaged seal took another history's, and erased itself](bugs/LOSS-21-a-start-took-a-seal-of-another-history.md) | Fixed in part |
+| [LOSS-22: during the upgrade, the runbook's count for an override was too low](bugs/LOSS-22-the-override-during-an-upgrade.md) | Fixed |
 | [MONEY-1: after a restore, a late acceptance was called another copy's](bugs/MONEY-1-a-late-acceptance-after-a-restore.md) | Fixed |
 | [MONEY-2: after a restart, a wallet's own acceptances committed after its stop](bugs/MONEY-2-acceptances-from-before-a-restart.md) | Fixed |
 | [MONEY-3: a new clerk with a removed clerk's name was told to wire](bugs/MONEY-3-a-removed-clerks-name.md) | Fixed |
@@ -301,6 +302,7 @@ The file of a bug that is fixed in part says what is left.
 | [OPS-64: `may_fail` was 1 although no follower could reach a relay](bugs/OPS-64-followers-that-reach-no-relay.md) | Open |
 | [OPS-65: `admin.toml` forgot the company's authority](bugs/OPS-65-a-login-that-forgot-the-companys-authority.md) | Fixed |
 | [OPS-66: a scheduled backup removed the copy that the runbook's block was making](bugs/OPS-66-a-scheduled-backup-removed-the-operators-copy.md) | Fixed |
+| [OPS-67: a backup by hand could leave no room for the scheduled ones](bugs/OPS-67-no-room-after-a-backup-by-hand.md) | Kept by design |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
 | [POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result](bugs/POOL-3-result-splits-a-pair.md) | Fixed |
@@ -350,7 +352,7 @@ The file of a bug that is fixed in part says what is left.
 | [REC-57: a draw-and-pay was split when the wallet had room for one more request](bugs/REC-57-a-pair-split-at-the-cap.md) | Fixed |
 | [REC-58: a file counted a stop as committed while its new try awaited approval, or was rejected](bugs/REC-58-a-stop-tried-again-counted-as-committed.md) | Fixed |
 | [REC-59: a restart tied a payment to a draw that had been refused before it](bugs/REC-59-a-restart-tied-a-payment-to-a-refused-draw.md) | Fixed |
-| [REC-60: a file's payment did not wait for a pending draw from elsewhere](bugs/REC-60-a-files-payment-ignored-a-pending-draw.md) | Fixed |
+| [REC-60: a file's payment does not wait for a pending draw from elsewhere](bugs/REC-60-a-files-payment-ignored-a-pending-draw.md) | Open |
 | [REC-61: a file counted a row as refused while its result said `conflict`](bugs/REC-61-a-conflict-was-counted-late.md) | Fixed |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |

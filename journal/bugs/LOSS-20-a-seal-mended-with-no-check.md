@@ -12,7 +12,11 @@ It mends that seal, and asks at once for the one before it, until it meets a sou
 
 **Not chosen.** Taking a copy once a majority has named its hash would leave a seal unmended if only a minority still has it, or if one of three validators is down. Fetching the headers of the stretch first needs a new message.
 
-**Cost.** A stretch is mended at one seal for each round trip, where sixteen went at once. A seal stays damaged while the next has no sound copy anywhere, though a peer may have this one.
+**Cost.** A stretch is mended at one seal for each round trip, and a reader of its oldest seal waits for all of it, where it waited half a second. One seal with no copy in reach holds up every damaged seal below it, though a peer may have those.
+The tester of this fix timed a lost file of 600 seals, once each on a busy machine. It took 3 s with no link delay and 36 s with round trips of 50 ms, where the scrub's pace had made it 74 s and 84 s.
+
+**A first version** asked a random peer for each seal, so each one that had lost the same file held the stretch up for half a second. It now stays with the peer that gave the last seal.
 
 **Tests.** `BesideAnotherHistory.ItsSealMendsNoOtherThoughTheNextIsDamagedToo` and `ItsSealMendsNoOtherThoughThatIsTheNewest` fail without the fix.
 `Recovery.LongStretchesOfOldSealsAreMendedFromTheirEnds` passes with and without it, and guards the ordinary repair.
+`AStretchIsAskedOfThePeerThatGaveItsLastSeal` fails on the first version.

@@ -12,9 +12,15 @@ The archive then refused the first sound seal that differed, with the code on wh
 
 **Cost.** A validator that has another history and a damaged seal waits until a majority is up, where it gave way to the first peer. Catching up reads the scan file of each seal that is on the disk already.
 
-**What is left.** If the first two seals that differ are both damaged, the first is still absorbed, since nothing on the disk gives its hash. The sound seals after it are kept, but the validator cannot go on until a majority makes it erase itself.
-Refusing that seal would stop a validator for good whenever the end of a damaged stretch survives only as entries in its peers' logs, which takes no second history. Holding the stretch in memory until its end is checked has no bound.
-A blank validator also copies whichever history it is given, and then counts towards a majority. Both need a validator with another history to be left running.
+**What is left still loses confirmed calls.** The tester of this fix showed it on three real validators. The sound one takes the other history whenever its disk gives no hash for the first seal that differs.
+That is so if it is blank, if its newest index is lost or cut short, if the next seal is damaged too, or if reads fail for a moment while it waits. It then vouches for that history, so one peer's word counts twice, and the third erases itself.
+Each form needs a validator with another history to be left running.
+
+**An attempt that failed.** `Agreement::may_vouch` was made false while `CrossCheck::awaits_witness`. That saved the third validator when two seals were damaged, but not when the copier was blank.
+It also kept a sound validator that had mended its seal from vouching, so the diverged one never gave its history up. It was taken out again.
+The cross-check keeps no record on disk of which seals have had a witness, and counts a leader's word as enough. A whole fix would need that record, and a way for three validators to go on when only one has a history of its own.
+
+**Not chosen.** Refusing a seal whose hash the disk cannot give would stop a validator for good whenever the end of a damaged stretch survives only as entries in its peers' logs, which takes no second history.
 
 **Tests.** `DamagedTail.TheFirstSealThatDiffersIsNotTakenFromTheOtherHistory` and `ASoundSealIsNotGivenUpOnOnePeersWord` fail without the fix. `TheOneWithTheOtherHistoryGivesItUp` has the other side.
-`TwoInARowAreNotTakenFromTheOtherHistory` is expected to fail.
+`TwoInARowAreNotTakenFromTheOtherHistory` and `OneThatHasCopiedTheOtherHistoryMakesNoMajorityForIt` are expected to fail.

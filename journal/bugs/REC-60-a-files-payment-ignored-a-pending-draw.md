@@ -1,15 +1,17 @@
-# REC-60: a file's payment did not wait for a pending draw from elsewhere
+# REC-60: a file's payment does not wait for a pending draw from elsewhere
 
-**Found by** the tester of the record of requests. Release 0.3 has it too.
+**Open.** **Found by** the tester of the record of requests. Release 0.3 has it too.
 
 **How it showed.** A draw awaited approval. A file's payment of the same reference and amount committed from other cash. The draw was then rejected, and the bank was still asked to wire.
 
-**Cause.** No row of a file was ever linked, so that a file would get the outcomes of running its rows one by one. That reason holds only for a draw of the same file.
+**Cause.** No plain payment of a file is linked, so that a file gets the outcomes of running its rows one by one. That reason holds only for a draw of the same file.
 
-**Fix.** A file's payment waits for a pending draw that was entered singly or by another file.
+**A fix that was undone.** Commit 78bf1024 linked a file's payment to a pending draw that had been entered singly or by another file. Its tester found two new bugs in plain use.
+The line's queue takes a linked payment to have had its turn through its draw, which holds only for a draw-and-pay. So later rows overtook it, and the bank got the wrong invoice in 12 runs of 12.
+And `pledger import` waited for as long as that draw awaited approval, since the row counted as pending. A file's order matters more than this tie.
 
-**Within one file** two promises contradicted each other. Run one by one, a payment is entered after its draw has ended, and does not depend on it. That stays, and the manual now says so. A `draw-and-pay` row ties the two.
+**The whole fix** would give such a payment a turn of its own on the line, and count its row as awaiting approval while its draw does.
 
-**Cost.** Rows that depend on such a payment wait with it.
+**Within one file** two promises contradicted each other. Run one by one, a payment is entered after its draw has ended, and does not depend on it. The manual now says that only a `draw-and-pay` row ties the two.
 
-**Test.** `Paired.AFilesPaymentWaitsForAPendingDrawFromElsewhere` fails without the fix.
+**Test.** `Paired.AFilesPaymentWaitsForAPendingDrawFromElsewhere` is expected to fail.

@@ -286,6 +286,21 @@ TEST(Recovery, LongStretchesOfOldSealsAreMendedFromTheirEnds) {
   }
 }
 
+TEST(Recovery, AStretchIsAskedOfThePeerThatGaveItsLastSeal) {
+  Story story(3);
+  ASSERT_TRUE(story.fill_seals(0, 150));
+  store::MemoryFileSystem& disk = story.cluster.disk(1);
+  const std::vector<std::string> segments = disk.list("seals-").value();
+  story.cluster.set_network([&](ValidatorId from, ValidatorId, ByteView bytes) {
+    return from == 2 && is_a<SealCopies>(bytes) ? std::nullopt : std::optional(1ms);
+  });
+  for (size_t at = 1; at < segments.size() / 2; ++at) ASSERT_TRUE(disk.remove(segments[at]));
+  const auto count_mended = [&] { return disk.list("repair-").value().size(); };
+  ASSERT_TRUE(story.loop.run_until([&] { return count_mended() > 0; }, 30s));
+  story.loop.run_for(400ms);
+  EXPECT_GT(count_mended(), 32);
+}
+
 TEST(Recovery, ADamagedRecentSealIsFetchedAndTheNullifiersAreKept) {
   Story story(3);
   ASSERT_TRUE(story.fill_seals(0, 20));

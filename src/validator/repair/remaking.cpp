@@ -53,7 +53,7 @@ void Remaking::receive(ValidatorId from, Message message) {
     serve(from, *wanted);
   } else if (auto* copies = std::get_if<SealCopies>(&message)) {
     if (copies->last > start_.head) give_way(fmt::format("validator {} has got further", from));
-    if (done_ && seal_repair_.awaits(*copies)) seal_repair_.receive(std::move(*copies));
+    if (done_ && seal_repair_.awaits(*copies)) seal_repair_.receive(from, std::move(*copies));
   } else if (const auto* fragment = std::get_if<Fragment>(&message)) {
     seal_repair_.hearing_from(from);
     if (auto whole = joiner_.add(from, *fragment)) receive(from, std::move(*whole));

@@ -103,7 +103,7 @@ void RepairJobs::receive(ValidatorId from, SealCopies copies) {
   if (copies.last == 0) return catch_up_.receive(from, std::move(copies));
   if (catch_up_.prefers_snapshot(copies)) return events_.snapshot_wanted(from);
   if (awaits_seal(copies.first) && copies.last < copies.first) return give_up_awaited_seal();
-  seal_repair_.awaits(copies) ? seal_repair_.receive(std::move(copies))
+  seal_repair_.awaits(copies) ? seal_repair_.receive(from, std::move(copies))
                               : catch_up_.receive(from, std::move(copies));
 }
 

@@ -76,7 +76,7 @@ void SealRepair::report(ledger::SealNumber number) {
 }
 
 // On the replay thread, since only one thread may write the archive.
-void SealRepair::receive(SealCopies copies) {
+void SealRepair::receive(ValidatorId from, SealCopies copies) {
   if (copies.seals.empty()) return;
   const ledger::SealNumber number = copies.first;
   offload(
@@ -85,7 +85,7 @@ void SealRepair::receive(SealCopies copies) {
        genesis = context_.setup.genesis]() mutable {
         return repair(*archive, span, std::move(copies), genesis->charter);
       },
-      lifetime_.guard([this, number](const Result<RepairStep>& step) {
+      lifetime_.guard([this, from, number](const Result<RepairStep>& step) {
         if (!step) {
           return spdlog::warn("cannot repair seal {}: {}", number, step.error().message);
         }
@@ -95,27 +95,35 @@ void SealRepair::receive(SealCopies copies) {
           if (was_awaited) spdlog::info("seal {} is repaired", number);
           on_repaired_(number);
         }
-        if (was_awaited && step->next) go_on_with(*step->next);
+        if (was_awaited && step->next) go_on_with(*step->next, from);
       }));
 }
 
-// It takes the place of the last one, and does not wait for the next round of requests.
-void SealRepair::go_on_with(ledger::SealNumber number) {
+// It takes the place of the last one. Any other peer may have lost the same file, and each request
+// that brings nothing holds the stretch up until the next round.
+void SealRepair::go_on_with(ledger::SealNumber number, ValidatorId supplier) {
   if (!damaged_.insert(number).second) return;
-  context_.now() < ask_at_ ? ask_for(number) : tick();
+  if (damaged_.size() == 1) begin_round();
+  ask(supplier, number);
 }
 
 void SealRepair::tick() {
   if (damaged_.empty() || context_.now() < ask_at_) return;
+  begin_round();
+  const std::vector<ValidatorId> peers = context_.reachable_peers();
+  if (peers.empty()) return;
+  for (const ledger::SealNumber number : damaged_) ask(any_of(peers), number);
+}
+
+void SealRepair::begin_round() {
   asked_at_ = context_.now();
   ask_at_ = asked_at_ + kAskGap;
   asked_.clear();
-  for (const ledger::SealNumber number : damaged_) ask_for(number);
 }
 
-void SealRepair::ask_for(ledger::SealNumber number) {
-  const std::vector<ValidatorId> peers = context_.reachable_peers();
-  if (!peers.empty()) context_.send(*asked_.insert(any_of(peers)).first, SealsWanted{number, 1});
+void SealRepair::ask(ValidatorId peer, ledger::SealNumber number) {
+  asked_.insert(peer);
+  context_.send(peer, SealsWanted{number, 1});
 }
 
 void SealRepair::hearing_from(ValidatorId peer) {

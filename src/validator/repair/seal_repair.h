@@ -27,13 +27,14 @@ class SealRepair {
 
   void report(ledger::SealNumber number);
   bool awaits(const SealCopies& copies) const { return damaged_.contains(copies.first); }
-  void receive(SealCopies copies);
+  void receive(ValidatorId from, SealCopies copies);
   void hearing_from(ValidatorId peer);  // Part of a reply has come.
   void tick();
 
  private:
-  void go_on_with(ledger::SealNumber number);
-  void ask_for(ledger::SealNumber number);
+  void go_on_with(ledger::SealNumber number, ValidatorId supplier);
+  void begin_round();
+  void ask(ValidatorId peer, ledger::SealNumber number);
 
   Context& context_;
   std::shared_ptr<store::Archive> archive_;

@@ -119,12 +119,11 @@ void Pairs::join_earlier_draw(const wallet::Wallet& wallet, const RequestRecord&
   save(pay.request(), {draw->request, pay.request()});
 }
 
-// Within one file the rows' order decides, so a plain payment outlives a draw that failed above it.
+// A file's plain payment gets the outcome of the file's order, whatever became of a draw before it.
 void Pairs::follow_pending_draw(const RequestRecord& pay) {
-  if (links_.contains(pay.ticket())) return;
+  if (pay.saved.file != 0 || links_.contains(pay.ticket())) return;
   const RecordView draw = host_.find_unsealed(to_wallet(Operation::draw), pay.request().ref);
   if (!draw || draw->ticket() > pay.ticket()) return;
-  if (pay.saved.file != 0 && pay.saved.file == draw->saved.file) return;
   if (can_pay_for(draw->state(), pay.request())) {
     save({pay.ticket(), draw->ticket()});
   } else if (has_failed(draw->state())) {

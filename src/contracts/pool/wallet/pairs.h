@@ -40,7 +40,7 @@ class Pairs {
   // that were just entered. A fresh half that cannot have its other half is withdrawn.
   void join(const wallet::Wallet& wallet, std::span<const wallet::Request> payments,
             std::span<const wallet::RecordView> fresh);
-  // Links a plain payment to a pending draw of its reference and amount, if it has no link yet.
+  // Links a single payment to a pending draw of its reference and amount, if it has no link yet.
   void follow_pending_draw(const wallet::RequestRecord& pay);
   // The payment's draw has committed, and is in a seal.
   void on_drawn(const wallet::RequestRecord& pay);
