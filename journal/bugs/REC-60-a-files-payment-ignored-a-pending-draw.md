@@ -12,6 +12,8 @@ And `pledger import` waited for as long as that draw awaited approval, since the
 
 **The whole fix** would give such a payment a turn of its own on the line, and count its row as awaiting approval while its draw does.
 
+**A second form.** No payment is tied to a draw that a long file lists as pending but has yet to enter, since only the desk is searched.
+
 **Within one file** two promises contradicted each other. Run one by one, a payment is entered after its draw has ended, and does not depend on it. The manual now says that only a `draw-and-pay` row ties the two.
 
 **Test.** `Paired.AFilesPaymentWaitsForAPendingDrawFromElsewhere` is expected to fail.

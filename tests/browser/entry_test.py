@@ -89,7 +89,7 @@ class EntryTest(ClerkCase):
 
         page.go("History")
         page.fill("[role=search]", search="a-2")
-        page.persist(lambda: "A-1" not in page.text("#history"), "the search")
+        page.expect(r"(?s)\A(?!.*A-1).*A-2", "#history")
         page.driver.refresh()
         page.click("Try again A-2")
         self.assertNotIn("A-1", page.text("#history"))

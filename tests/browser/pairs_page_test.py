@@ -94,6 +94,7 @@ class PairsPageTest(ClerkCase):
         page.expect(r"admin\s+1\s", "#files")
         page.click("Approve pay.csv")
         self.assertEqual(page.agree(), f"Approve: Draw and pay to {BANK} B for $2,000,000.00?")
+        page.expect("Approved: ")
 
         self.become("admin")
         page.go("Upload")
