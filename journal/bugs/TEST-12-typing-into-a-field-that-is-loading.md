@@ -10,4 +10,4 @@
 
 **Shown** by giving the browser 300 ms of latency, through the driver's `set_network_conditions`. The test then failed in the same way, and passed with the fix.
 
-**The same mistake elsewhere.** With that latency two other tests failed. `entry_test` took a list that had not come yet for the result of its search, and `pairs_page_test` signed out before its approval had been sent. Each now waits for what the page says.
+**The same mistake elsewhere.** With that latency two other tests failed. `entry_test` took a list that had not come yet for the result of its search, and `pairs_page_test` signed out before its approval had been sent. Each now waits for what the page says. All sixteen suites then passed with 800 ms.
