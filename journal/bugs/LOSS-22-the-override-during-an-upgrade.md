@@ -6,8 +6,11 @@
 
 **Cause.** The fix of [LOSS-6](LOSS-6-blank-disks-and-the-override.md) adds the blank disks to the count, and the runbook stopped asking for them. But only the candidate judges its quorum, and 0.3 takes the greater of the two numbers.
 
-**Fix.** The step was wrong. The runbook and the upgrade steps now say to count blank disks while any validator may run an earlier release. With that count the tester's cluster waited for the missing validator, in 3 runs of 3.
+**A first correction** told operators to count blank disks too during an upgrade. Its tester showed that `pledger status` does not name them, and that a disk can turn blank after the count. The draw was lost in 5 runs of 5.
 
-**Cost.** A validator of 0.4 counts such a disk twice meanwhile, so the cluster may wait for one more validator than it needs.
+**Fix.** The runbook and the upgrade steps now say to upgrade every running validator before an override, and to start no older one until commits have resumed. With all on 0.4, the cluster waited for the missing validator in all 5 runs of the two testers.
+No program enforces the step. A validator of 0.4 could withhold its vote from an older candidate, but a majority of older ones would not need it.
+
+**Cost.** An override during an upgrade waits for the other operators to upgrade.
 
 **Test.** None. The fault is in a released program, which the tests do not build.
