@@ -354,6 +354,7 @@ The file of a bug that is fixed in part says what is left.
 | [REC-59: a restart tied a payment to a draw that had been refused before it](bugs/REC-59-a-restart-tied-a-payment-to-a-refused-draw.md) | Fixed |
 | [REC-60: a file's payment does not wait for a pending draw from elsewhere](bugs/REC-60-a-files-payment-ignored-a-pending-draw.md) | Open |
 | [REC-61: a file counted a row as refused while its result said `conflict`](bugs/REC-61-a-conflict-was-counted-late.md) | Fixed |
+| [REC-62: a single payment that waits for its draw loses its turn on the line](bugs/REC-62-a-single-payment-behind-its-draw-is-overtaken.md) | Open |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |

@@ -9,7 +9,7 @@
 **A fix that was undone.** Commit 78bf1024 linked a file's payment to a pending draw that had been entered singly or by another file. Its tester found two new bugs in plain use.
 The line's queue takes a linked payment to have had its turn through its draw, which holds only for a draw-and-pay. So later rows overtook it, and the bank got the wrong invoice in 12 runs of 12.
 And `pledger import` waited for as long as that draw awaited approval, since the row counted as pending. A file's order matters more than this tie.
-The tester saw once that a single payment which waits for its draw is overtaken in the same way, with and without that commit.
+A single payment is overtaken in the same way without that commit, which is [REC-62](REC-62-a-single-payment-behind-its-draw-is-overtaken.md).
 
 **The whole fix** would give such a payment a turn of its own on the line, and count its row as awaiting approval while its draw does.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Resumptions are compared too.
 
-**Cost.** A file with a resumption waits for its turn and for the history to be read, and so do the stops in it.
+**Cost.** A file with a resumption waits for its turn and for the history to be read, and so do the stops in it. A resumption has no amount to tell it apart, so one whose serial number equals an earlier one's reference is refused, and its file with it, until the clerk states that it differs.
 
 **What is left.** A stop with a respelt reference still stops the line again. Comparing it would hold every file of stops until the whole history had been read, and a late stop is worse than one too many.
 

@@ -112,6 +112,7 @@ TEST_F(DamagedTail, TwoInARowAreNotTakenFromTheOtherHistory) {
   story_.rot_seal(0, fork_ + 1);
   start_0_beside_2();
   pledger::testing::expect_known_bug("LOSS-21", [&] { EXPECT_FALSE(seal_at(0, fork_)); });
+  EXPECT_TRUE(seal_at(0, fork_ + 2) == true_seals_.at(2));
   story_.cluster.start(1);
   pledger::testing::expect_known_bug("LOSS-21", [&] { expect_the_true_history_at({1}); });
 }

@@ -568,5 +568,31 @@ TEST_F(Paired, AFilesPaymentWaitsForAPendingDrawFromElsewhere) {
   }
 }
 
+class TwoSinglePayments : public Paired {
+ protected:
+  // The line at birch has room for only one of them. A draw of the first one's amount goes before.
+  json status_of_first_after_draw(const std::string& ref) {
+    ledger.commit(consortium::kBirch, {pool::Operation::grant, "G", {10'000}, consortium::kMill});
+    loop.run_for(5s);
+    EXPECT_EQ(call("enterer", "POST /v1/requests", draw(ref, "70")).status, 202);
+    for (const auto& [name, amount] : {std::pair{"a", "70"}, std::pair{"b", "60"}}) {
+      const json order{
+          {"operation", "pay"}, {"ref", name}, {"amount", amount}, {"counterparty", "birch"}};
+      EXPECT_EQ(call("enterer", "POST /v1/requests", order).status, 202);
+    }
+    loop.run_for(20s);
+    return state_of("pay", "a").at("payment").at("status");
+  }
+};
+
+TEST_F(TwoSinglePayments, TakeTheLineInTheirOrder) {
+  EXPECT_EQ(status_of_first_after_draw("other"), "awaiting");
+}
+
+TEST_F(TwoSinglePayments, TakeItInTheirOrderThoughTheFirstWaitsForItsDraw) {
+  const json status = status_of_first_after_draw("a");
+  testing::expect_known_bug("REC-62", [&] { EXPECT_EQ(status, "awaiting"); });
+}
+
 }  // namespace
 }  // namespace pledger::service
