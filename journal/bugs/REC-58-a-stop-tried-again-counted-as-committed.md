@@ -10,7 +10,4 @@
 
 **Cost.** A file with such rows is read once when it is first asked about, and keeps one entry in memory for each. Its counts wait briefly for the wallet to read its commits, as those of a file of payments do.
 
-**Not changed.** The same tester saw that a result is taken although it lists a stop that has since been resumed, and that the command then exits 0. A row that is marked as entered is a record of what happened, and asks for nothing.
-Refusing it would tell the clerk to give it a new reference, and so to stop the line again. The manual's list of bad rows now has this exception.
-
 **Test.** `RetryingAStop.ItsRowStandsAsTheNewTry` fails without the fix.

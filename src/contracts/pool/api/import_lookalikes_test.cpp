@@ -173,5 +173,22 @@ TEST(LookalikeSwitch, AStopThatWasRespeltDoesNotStopTheLineAgain) {
   testing::expect_known_bug("SHEET-33", [&] { EXPECT_EQ(code, "bad_rows"); });
 }
 
+TEST(LookalikeSwitch, AResultWhoseStopWasResumedSinceIsRefusedAsItsFileIs) {
+  TestService bank(consortium::kAlder);
+  const auto upload = [&](const std::string& file) {
+    Response reply = bank.send(bank.request_by("enterer", "POST /v1/imports", file));
+    bank.loop.run_for(10s);
+    return reply;
+  };
+  const std::string file = "ref,type,amount,to\ns,stop,,mill\n";
+  const std::string id = upload(file).json().at("id");
+  const Response result = bank.call("enterer", "GET /v1/imports/" + id + "/result");
+  ASSERT_THAT(result.text, ::testing::HasSubstr("committed"));
+  ASSERT_EQ(upload("ref,type,amount,to\nr,resume,,mill\n").code(), "");
+  EXPECT_EQ(upload(file).code(), "bad_rows");
+  const std::string code = upload(result.text).code();
+  testing::expect_known_bug("SHEET-35", [&] { EXPECT_EQ(code, "bad_rows"); });
+}
+
 }  // namespace
 }  // namespace pledger::service
