@@ -29,6 +29,9 @@ else()
   add_compile_options(-O2 -DNDEBUG)
 endif()
 
+# A failed check names its file from the top of the checkout, so checkouts can share cached objects.
+add_compile_options(-fmacro-prefix-map=${CMAKE_SOURCE_DIR}/=)
+
 find_program(CCACHE ccache)
 if(CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER

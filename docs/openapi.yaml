@@ -1698,7 +1698,7 @@ components:
               ledger:
                 required: [name, test]
                 properties: {name: {type: string}, test: {type: boolean}}
-              release: {type: string, description: "The wallet's, such as 0.4.0."}
+              release: {type: string, description: "The wallet's, such as 0.5.0."}
               restored: {type: boolean, description: A restore awaits confirmation.}
               csrf_token: &text-or-null {type: [string, "null"]}
             additionalProperties: false
