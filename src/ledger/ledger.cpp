@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "ledger/act_times.h"
+#include "ledger/governors.h"
 #include "ledger/next_seal.h"
 #include "ledger/recent_keys.h"
 #include "ledger/spends.h"
@@ -126,11 +127,7 @@ class Ledger::State {
     } else if (motion.format != next_seal.format()) {
       turn.objection = Verdict::stale_root;
     }
-    // An entry that is no key still counts towards the number of governors.
-    for (const FieldChange& entry : fields.current().entries(kSystem, kGovernorsField)) {
-      const auto key = decode<crypto::SignerKey>(entry.key.item.value_or(Bytes{}));
-      turn.governors.push_back(key.value_or(crypto::SignerKey{}));
-    }
+    turn.governors = governor_keys(fields.current());
     return turn;
   }
 

@@ -6,7 +6,7 @@
 
 #include "base/codec.h"
 #include "ledger/coded_history.h"
-#include "ledger/validator_set.h"
+#include "ledger/old_disks.h"
 
 namespace pledger::ledger {
 namespace {
@@ -75,6 +75,7 @@ Result<> WantedValidators::apply(const ValidatorChange& change, size_t largest_s
   if (change.add.empty() && change.remove.empty()) {
     return bad_change("name a validator to add or to remove");
   }
+  if (bound_in(change)) return {};
   WantedValidators after = *this;
   after.most_at_once_ = largest_set;
   for (const std::string& name : change.remove) PLEDGER_TRY(after.remove(name));
@@ -124,9 +125,14 @@ Result<> WantedValidators::check_whole() const {
                   needed, ids_.size(), 2 * needed - 2));
 }
 
-Script script_of(const ValidatorChange& change, const Fields& fields) {
+uint64_t count_changes(const Fields& fields) {
   uint64_t number = 0;
   while (find_change(fields, number) != nullptr) ++number;
+  return number;
+}
+
+Script script_of(const ValidatorChange& change, const Fields& fields) {
+  const uint64_t number = count_changes(fields);
   return {kSystem,
           {Contains{kValidatorChangesField, encode(number), false},
            Insert{kValidatorChangesField, encode(number), encode(change)}}};

@@ -66,6 +66,8 @@ class WantedValidators {
   std::optional<FieldChange> due_call_off_;
 };
 
+uint64_t count_changes(const Fields& fields);  // That the governors have ordered.
+
 // The script that makes `change` the next after those in `fields`.
 Script script_of(const ValidatorChange& change, const Fields& fields);
 // The change that such a script among the steps would make.

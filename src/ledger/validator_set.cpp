@@ -35,7 +35,7 @@ UpdateHash hash_of(const LedgerId& ledger, const SetUpdate& update) {
 SharedSet ValidatorSet::of_founders(const Charter& charter) {
   auto set = std::make_shared<ValidatorSet>();
   set->ledger_ = id_of(charter);
-  set->founders_ = set->most_voters_ = charter.validators.size();
+  set->founders_ = set->most_voters_ = set->fewest_voters_ = charter.validators.size();
   for (const ValidatorInfo& founder : charter.validators) set->ever_.push_back({founder});
   set->phases_.assign(set->founders_, Phase::voting);
   set->members_ = set->voters_ = first_ids(set->founders_);
@@ -71,6 +71,7 @@ Result<> ValidatorSet::apply(const SignedUpdate& signed_update) {
   members_ = update.members;
   voters_ = update.voters;
   most_voters_ = std::max(most_voters_, voters_.size());
+  fewest_voters_ = std::min(fewest_voters_, voters_.size());
   updates_.push_back(signed_update);
   return {};
 }

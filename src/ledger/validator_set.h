@@ -67,6 +67,7 @@ class ValidatorSet {
   bool is_member(size_t id) const { return phase_of(id) != Phase::removed; }
   std::optional<ValidatorId> find(const crypto::SignerKey& signer) const;
   size_t most_voters() const { return most_voters_; }  // That it has ever had at once.
+  size_t fewest_voters() const { return fewest_voters_; }  // In this epoch.
 
  private:
   Result<> check_shape(const SetUpdate& update) const;
@@ -78,6 +79,7 @@ class ValidatorSet {
   ValidatorIds members_;
   ValidatorIds voters_;
   size_t most_voters_ = 0;
+  size_t fewest_voters_ = 0;
   std::vector<SignedUpdate> updates_;
 };
 

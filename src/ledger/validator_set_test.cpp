@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "crypto/random.h"
+#include "ledger/old_disks.h"
 #include "ledger/transcript_runner.h"
 
 namespace pledger::ledger {
@@ -60,6 +61,25 @@ class Validators : public ::testing::Test {
   TranscriptRunner fields_;
   SharedSet set_;
 };
+
+TEST_F(Validators, TheBoundOnOldDisksIsTheLastOneOrderedAndChangesNoValidator) {
+  EXPECT_EQ(old_disks_of(*set_, fields_.current()), (OldDisks{.cap = 1}));
+  enact(change_of_bound(1));
+  enact(change_of_bound(0));
+  EXPECT_FALSE(next({{0, 1, 2}}));
+  enact({{newcomer()}});
+  EXPECT_EQ(old_disks_of(*set_, fields_.current()).bound(), 0);
+  EXPECT_FALSE(bound_in({.remove = {change_of_bound(6553).remove[0] + "7"}}));
+}
+
+TEST_F(Validators, TheSmallestSetThatHasVotedCapsTheBoundOnOldDisks) {
+  enact({{newcomer(), newcomer()}});
+  while (const auto update = next({{0, 1, 2}})) ASSERT_TRUE(takes(signed_by(*update, {1, 2})));
+  enact(change_of_bound(2));
+  const OldDisks old_disks = old_disks_of(*set_, fields_.current());
+  EXPECT_EQ(old_disks.wanted(set_->voters().size()), 2);
+  EXPECT_EQ(old_disks.bound(), 1);
+}
 
 TEST_F(Validators, AReplacementIsAdmittedThenVotesAndThenTheLeaverIsDropped) {
   const Voters founders{{0, 1, 2}};

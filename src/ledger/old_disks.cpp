@@ -1,0 +1,37 @@
+#include "ledger/old_disks.h"
+
+#include <absl/strings/numbers.h>
+
+#include "base/codec.h"
+
+namespace pledger::ledger {
+namespace {
+
+// An act's title puts "remove" before it. Acts on the ledger hold these words, so they are fixed.
+constexpr std::string_view kBoundWords = "the bound on old disks, and set it to ";
+
+}  // namespace
+
+OldDisks old_disks_of(const ValidatorSet& set, const Fields& fields) {
+  OldDisks old_disks{.cap = largest_minority(set.fewest_voters())};
+  for (uint64_t number = count_changes(fields); number > 0 && !old_disks.chosen; --number) {
+    const Bytes* bytes = fields.find({kSystem, kValidatorChangesField, encode(number - 1)});
+    if (const auto change = decode<ValidatorChange>(*bytes)) old_disks.chosen = bound_in(*change);
+  }
+  return old_disks;
+}
+
+ValidatorChange change_of_bound(uint16_t old_disks) {
+  return {.remove = {std::string(kBoundWords) + std::to_string(old_disks)}};
+}
+
+std::optional<uint16_t> bound_in(const ValidatorChange& change) {
+  uint32_t bound = 0;
+  const bool is_bound = change.add.empty() && change.remove.size() == 1 &&
+                        change.remove[0].starts_with(kBoundWords) &&
+                        absl::SimpleAtoi(change.remove[0].substr(kBoundWords.size()), &bound) &&
+                        change.remove == change_of_bound(bound).remove;
+  return is_bound ? std::optional<uint16_t>(bound) : std::nullopt;
+}
+
+}  // namespace pledger::ledger

@@ -1,0 +1,32 @@
+// How many validators' disks may be old at once, as after a restore from an image, with no commit
+// lost. A higher bound is safer, and needs more validators for a start after most have stopped.
+#pragma once
+
+#include "ledger/validator_set.h"
+
+namespace pledger::ledger {
+
+constexpr uint16_t largest_minority(size_t voters) { return (voters - 1) / 2; }
+
+struct OldDisks {
+  std::optional<uint16_t> chosen;  // By the founders or an act. Without one, the bound is the cap.
+  // The largest minority of the smallest set that has voted in this epoch. More disks than that,
+  // put back to the time of that set, could be a quorum of it.
+  uint16_t cap = 0;
+  bool operator==(const OldDisks&) const = default;
+
+  uint16_t bound() const { return std::min(cap, chosen.value_or(cap)); }
+  // What it would be among so many voters with no cap.
+  uint16_t wanted(size_t voters) const { return chosen.value_or(largest_minority(voters)); }
+};
+
+// `set` must be that of `fields`.
+OldDisks old_disks_of(const ValidatorSet& set, const Fields& fields);
+
+// The bound is ordered as a change of the validators that adds none, and removes a name that none
+// has. Wallets make every act again and stop at a kind that they do not know, so in format 2 it
+// cannot be a kind of its own.
+ValidatorChange change_of_bound(uint16_t old_disks);
+std::optional<uint16_t> bound_in(const ValidatorChange& change);
+
+}  // namespace pledger::ledger
