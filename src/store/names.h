@@ -12,6 +12,8 @@ inline constexpr const char* kCheckpointName = "checkpoint";
 inline constexpr const char* kSuspectRunsName = "suspect-runs";
 inline constexpr const char* kSnapshotName = "snapshot";
 inline constexpr const char* kAddressName = "address";
+inline constexpr const char* kCertificateName = "certificate";
+inline constexpr const char* kRivalsName = "rivals";
 
 // A number follows each of these.
 inline constexpr const char* kLogPrefix = "log-";
@@ -26,18 +28,19 @@ inline constexpr const char* kKeptCheckpointPrefix = "kept-checkpoint-";
 inline constexpr const char* kSegmentPrefix = "segment-";
 inline constexpr const char* kShardPrefix = "shard-";
 inline constexpr const char* kShardDraftPrefix = "draft-shard-";
+inline constexpr const char* kCertificatesPrefix = "certificates-";
 
 // No count comes near the first digit, so a zero there tells a number from a date and time.
 inline constexpr size_t kNumberDigits = 12;
 
 // Whether a file is one of the above, and so not one that the operator keeps in the folder.
 inline bool is_stores_name(std::string_view name) {
-  constexpr std::array kNames{kIdentityName, kCheckpointName, kSuspectRunsName, kSnapshotName,
-                              kAddressName};
-  constexpr std::array kPrefixes{kLogPrefix,     kNewestLogPrefix, kSetAsidePrefix,
-                                 kSparePrefix,   kSealsPrefix,     kIndexPrefix,
-                                 kRepairPrefix,  kRunPrefix,       kKeptCheckpointPrefix,
-                                 kSegmentPrefix, kShardPrefix,     kShardDraftPrefix};
+  constexpr std::array kNames{kIdentityName, kCheckpointName,  kSuspectRunsName, kSnapshotName,
+                              kAddressName,  kCertificateName, kRivalsName};
+  constexpr std::array kPrefixes{
+      kLogPrefix,   kNewestLogPrefix,  kSetAsidePrefix,    kSparePrefix,          kSealsPrefix,
+      kIndexPrefix, kRepairPrefix,     kRunPrefix,         kKeptCheckpointPrefix, kSegmentPrefix,
+      kShardPrefix, kShardDraftPrefix, kCertificatesPrefix};
   if (std::ranges::find(kNames, name) != kNames.end()) return true;
   return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) {
     if (!name.starts_with(prefix)) return false;
