@@ -50,11 +50,11 @@ void RecentSeals::set_state(State state, size_t most_waiting) {
 }
 
 void RecentSeals::add(ledger::SealNumber number, ByteView scan, ByteView detail,
-                      std::string signature) {
+                      std::string signature, ByteView certificate) {
   PLEDGER_CHECK(number == ++last_);  // `seals_` is indexed by number.
-  const Seal& added =
-      seals_.emplace_back(Seal{framed({.is_header_only = true}, scan), framed({}, scan),
-                               framed({}, detail), std::move(signature)});
+  const Seal& added = seals_.emplace_back(
+      Seal{framed({.is_header_only = true}, scan), framed({}, scan), framed({}, detail),
+           std::move(signature), certificate.empty() ? nullptr : framed({}, certificate)});
   bytes_ += added.scan->size() + added.detail->size();
   while (seals_.size() > options_.most_seals ||
          (bytes_ > options_.most_bytes && seals_.size() > 1)) {
@@ -131,13 +131,16 @@ net::HttpReply RecentSeals::from_memory(const protocol::FeedRange& range) const 
                     : range.part == Part::scan ? &Seal::scan
                                                : &Seal::detail;
   std::vector<net::SharedBytes> body;
+  net::SharedBytes certificate;
   size_t bytes = 0;
   auto seal = seals_.end() - (last_ - range.first + 1);
   for (; seal != seals_.end(); ++seal) {
     if (body.size() == range.count || bytes > protocol::kMaxFeedBytes) break;
     bytes += body.emplace_back((*seal).*file)->size();
+    if (seal->certificate) certificate = seal->certificate;
   }
   const bool is_complete = body.size() == range.count;
+  if (range.with_certificate) body.push_back(certificate ? certificate : framed({}, {}));
   return seals_reply(std::move(body), is_complete,
                      range.part == Part::scan ? std::prev(seal)->signature : "");
 }

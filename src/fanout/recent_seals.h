@@ -29,7 +29,9 @@ class RecentSeals {
   void reset(ledger::SealNumber last);
   // Readers past `most_waiting` are told that the server is busy.
   void set_state(State state, size_t most_waiting = SIZE_MAX);
-  void add(ledger::SealNumber number, ByteView scan, ByteView detail, std::string signature);
+  // `certificate` is encoded. It is empty for a seal that only a later one's covers.
+  void add(ledger::SealNumber number, ByteView scan, ByteView detail, std::string signature,
+           ByteView certificate = {});
 
   void get(const protocol::FeedRange& range, Reader reader);
 
@@ -50,6 +52,7 @@ class RecentSeals {
     net::SharedBytes scan;
     net::SharedBytes detail;
     std::string signature;
+    net::SharedBytes certificate;  // Or null.
   };
 
   bool must_wait(const protocol::FeedRange& range) const;

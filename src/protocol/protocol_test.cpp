@@ -67,9 +67,12 @@ TEST(Routes, ReadWhatTheyWriteAndNothingElse) {
   const FeedRange range{7, 16, ledger::Part::detail};
   EXPECT_EQ(feed_path(range), "/v1/seals/7/16/detail");
   EXPECT_EQ(parse_feed_path(feed_path(range)), range);
+  const FeedRange certified{.first = 7, .is_header_only = true, .with_certificate = true};
+  EXPECT_EQ(parse_feed_path(feed_path(certified)), certified);
   EXPECT_EQ(parse_call_path(call_path(59)), 59);
   for (const char* path : {"/v1/seals/0/1/scan", "/v1/seals/1/0/scan", "/v1/seals/1/1025/scan",
-                           "/v1/seals/-1/1/scan", "/v1/seals/1/1/x", "/v1/seals/1/1/scan/"}) {
+                           "/v1/seals/-1/1/scan", "/v1/seals/1/1/x", "/v1/seals/1/1/scan/",
+                           "/v1/seals/certified", "/v1/seals/1/1/detail/certified"}) {
     EXPECT_FALSE(parse_feed_path(path)) << path;
   }
   EXPECT_FALSE(parse_call_path("/v1/call/5x"));

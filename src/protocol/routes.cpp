@@ -16,6 +16,7 @@ constexpr std::string_view kFeedPrefix = "/v1/seals/";
 constexpr std::array<std::string_view, ledger::kParts.size()> kPartNames{"scan", "detail",
                                                                          "evidence"};
 constexpr std::string_view kHeaderName = "header";
+constexpr std::string_view kCertifiedSuffix = "/certified";
 
 template <class Number>
 std::optional<Number> parse_number(std::string_view text) {
@@ -42,11 +43,14 @@ std::optional<uint64_t> parse_updates_path(std::string_view path) {
 }
 
 std::string feed_path(const FeedRange& range) {
-  return fmt::format("{}{}/{}/{}", kFeedPrefix, range.first, range.count,
-                     range.is_header_only ? kHeaderName : kPartNames[index_of(range.part)]);
+  return fmt::format("{}{}/{}/{}{}", kFeedPrefix, range.first, range.count,
+                     range.is_header_only ? kHeaderName : kPartNames[index_of(range.part)],
+                     range.with_certificate ? kCertifiedSuffix : "");
 }
 
 std::optional<FeedRange> parse_feed_path(std::string_view path) {
+  const bool with_certificate = path.ends_with(kCertifiedSuffix);
+  if (with_certificate) path.remove_suffix(kCertifiedSuffix.size());
   if (!path.starts_with(kFeedPrefix)) return std::nullopt;
   const std::vector<std::string> words =
       absl::StrSplit(std::string(path.substr(kFeedPrefix.size())), '/');
@@ -56,10 +60,12 @@ std::optional<FeedRange> parse_feed_path(std::string_view path) {
   const bool is_header_only = words[2] == kHeaderName;
   const auto* part = is_header_only ? kPartNames.begin() : std::ranges::find(kPartNames, words[2]);
   if (!first || *first == 0 || *first > UINT64_MAX - kMaxFeedSeals || !count || *count == 0 ||
-      *count > kMaxFeedSeals || part == kPartNames.end()) {
+      *count > kMaxFeedSeals || part == kPartNames.end() ||
+      (with_certificate && part != kPartNames.begin())) {
     return std::nullopt;
   }
-  return FeedRange{*first, *count, ledger::kParts[part - kPartNames.begin()], is_header_only};
+  return FeedRange{*first, *count, ledger::kParts[part - kPartNames.begin()], is_header_only,
+                   with_certificate};
 }
 
 void append_feed_file(Bytes& body, ByteView file) { append_encoded(body, file); }

@@ -25,11 +25,14 @@ inline constexpr const char* kUpdatesHeader = "Pledger-Updates";
 // validator holds the request for up to kFeedHoldMs, and then answers 204. A reply with all COUNT
 // seals is immutable, and any HTTP cache may keep it. Scan files come with a feed signature.
 // The PART `header` gives scan files that end after their headers.
+// With `/certified` after `scan` or `header`, one more item ends the reply: the certificate of the
+// newest of its seals for which the server has one. That item is empty if it has none.
 struct FeedRange {
   ledger::SealNumber first = 1;
   uint32_t count = 1;
   ledger::Part part = ledger::Part::scan;
   bool is_header_only = false;
+  bool with_certificate = false;
   auto operator<=>(const FeedRange&) const = default;
 };
 
