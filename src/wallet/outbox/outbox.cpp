@@ -227,7 +227,13 @@ void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
     return on_fault(attempt, {"invalid", "a validator found a transaction or its proof invalid"});
   }
   const ledger::Receipt& receipt = reply.receipt;
-  if (receipt.verdict == ledger::Verdict::committed) return on_commit(attempt, receipt.position);
+  if (receipt.verdict == ledger::Verdict::committed) {
+    const bool moves_real_money = std::ranges::any_of(attempt.items, [&](const auto& item) {
+      return parts_.book.clerk_acts_on({item.first->request(), item.second});
+    });
+    return moves_real_money ? await_certified_seal(attempt, receipt.position)
+                            : on_commit(attempt, receipt.position);
+  }
   // Proving again before the wallet has read the cause would only fail again.
   attempt.stage = Stage::failed;
   parts_.follower.when_reached(
@@ -246,18 +252,29 @@ void Outbox::on_commit(Attempt& attempt, ledger::Position position) {
   for (const auto& [record, outcome] : attempt.items) {
     parts_.book.decide({record->request(), outcome}, position);
   }
-  if (attempt.stage == Stage::sent) {
-    const Instant now = parts_.ports.loop.now();
-    pacer_.on_commit(now);
-    for (const auto& [record, outcome] : attempt.items) {
-      if (record->saved.file != 0) continue;
-      meter_.on_answer(record->pending_since, attempt.started_at, attempt.sent_at, now);
-    }
-    if (parts_.observers.on_commit) parts_.observers.on_commit(now - attempt.sent_at);
-  }
+  if (attempt.stage == Stage::sent) time_commit(attempt);
   attempt.stage = Stage::committed;
   attempt.contract->on_committed(attempt.draft);
   if (!in_review_.empty()) wake();
+}
+
+// `on_sealed` gives the outcomes. Nothing more is sent, unless the seals show the claim to be
+// false.
+void Outbox::await_certified_seal(Attempt& attempt, ledger::Position claimed) {
+  time_commit(attempt);
+  attempt.stage = Stage::claimed;
+  parts_.follower.when_reached(claimed + 1,
+                               with_attempt(attempt.id, std::bind_front(&Outbox::send, this)));
+}
+
+void Outbox::time_commit(const Attempt& attempt) {
+  const Instant now = parts_.ports.loop.now();
+  pacer_.on_commit(now);
+  for (const auto& [record, outcome] : attempt.items) {
+    if (record->saved.file != 0) continue;
+    meter_.on_answer(record->pending_since, attempt.started_at, attempt.sent_at, now);
+  }
+  if (parts_.observers.on_commit) parts_.observers.on_commit(now - attempt.sent_at);
 }
 
 // Request keys are short, so another member's may match one of these by chance. It expires with

@@ -62,6 +62,7 @@ class Outbox {
     proving,
     proved,  // It waits for the store's sync, and for its contract's review.
     sent,
+    claimed,    // One validator says that it committed, which is too little for a clerk to act on.
     committed,  // It waits for its seal.
     failed,     // It cannot commit, and waits for the wallet to read why.
   };
@@ -95,6 +96,8 @@ class Outbox {
   void send(Attempt& attempt);
   void on_reply(Attempt& attempt, const protocol::Reply& reply);
   void on_commit(Attempt& attempt, ledger::Position position);
+  void await_certified_seal(Attempt& attempt, ledger::Position claimed);
+  void time_commit(const Attempt& attempt);
   void on_unexplained_spend(Attempt& attempt);
   void on_fault(Attempt& attempt, Error error);
   void drop(Id id);

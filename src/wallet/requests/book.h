@@ -53,6 +53,8 @@ class Book {
   void decline(const SharedRecord& record, Outcome outcome, const std::string& clerk);
   void rule(RequestRecord& record, Outcome outcome);
 
+  // Whether somebody who is told of this decision then parts with real money.
+  bool clerk_acts_on(const Decision& decision) const;
   // The ledger committed this decision. Nothing is written: a restart reads it from the feed.
   void decide(const Decision& decision, ledger::Position position);
   // The transaction of the seal at hand that holds a decision.
@@ -93,7 +95,6 @@ class Book {
 
   SharedRecord remember(RequestRecord::Saved saved);
   void correct_clerk(RequestRecord& record, const Decision& decision, const Source& source) const;
-  bool clerk_acts_on(const Decision& decision) const;
   RequestState others_entry(const Decision& decision, const Source& source) const;
   void end_hold(const SharedRecord& record);
   void save(const RequestRecord& record);
