@@ -50,7 +50,7 @@ class StandIn {
                              .self = self(),
                              .listen = config.peer_listen,
                              .identity = member_.certificate,
-                             .version = kOldestWireVersion,
+                             .version = kWireVersion,
                              .digest = to_bytes(rules_.ledger())};
     for (ValidatorId id = 0; id <= self(); ++id) {
       options.peers.push_back({config.peers[id], charter().validators[id].authority_pem});

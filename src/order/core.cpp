@@ -282,10 +282,6 @@ void Core::set_may_lead(bool may_lead) { parts_->local.may_lead = may_lead; }
 
 void Core::set_shuns_lead(bool shuns_lead) { parts_->local.shuns_lead = shuns_lead; }
 
-void Core::repeat_rejoins(Index through) {
-  if (parts_->leader) parts_->leader->repeat_rejoins(std::min(through, parts_->local.commit));
-}
-
 void Core::set_unix_time(uint64_t unix_time_ms) { parts_->local.unix_time_ms = unix_time_ms; }
 
 ReadId Core::read() { return ++parts_->local.last_read; }

@@ -113,9 +113,6 @@ class Core {
   // While this is true the node hands the lead on, whenever a voter is fit to take it. It stands in
   // elections as usual, so the cluster commits whenever it otherwise would.
   void set_shuns_lead(bool shuns_lead);
-  // On a leader: logs again each node's newest rejoin that is no later than `through`. It is for a
-  // follower whose log begins there, and which lost some to release 0.3.
-  void repeat_rejoins(Index through);
   // This node's calendar. The core only passes it on, and times nothing by it.
   void set_unix_time(uint64_t unix_time_ms);
   // Starts a linearizable read. The core keeps asking, across leaders, until `Output::read`

@@ -104,27 +104,7 @@ void Leader::meet(const Sender& sender) {
   if (voter.standing == Standing::trusted || voter.rejoin != 0) return;
   const Rejoin rejoin{sender.id, sender.nonce};
   voter.rejoin = local_.log.find(rejoin);
-  if (voter.rejoin != 0) return;
-  voter.rejoin = append(rejoin).index;
-  repeat_rejoins(local_.commit);  // It may skip those by fetching seals.
-}
-
-// Release 0.3 neither saves nor sends the starts as of a base, so the log goes on saying them.
-void Leader::repeat_rejoins(Index through) {
-  for (const auto& [id, starts] : local_.log.starts()) {
-    if (peers_.contains(id) && !starts.empty() && starts.rbegin()->first <= through) {
-      append(Rejoin{id, starts.rbegin()->second});
-    }
-  }
-}
-
-// Release 0.3 does not repeat them, so a start may be in no log. One that holds all that has
-// committed has done what a rejoin asks.
-void Leader::log_unknown_starts(Instant now) {
-  if (local_.commit < first_index_) return;
-  for (const auto& [id, voter] : peers_) {
-    if (voter.is_fit(local_, now) && !local_.log.newest_start(id)) append(Rejoin{id, voter.nonce});
-  }
+  if (voter.rejoin == 0) voter.rejoin = append(rejoin).index;
 }
 
 void Leader::on_ack(const Sender& from, const Ack& ack, Instant now) {
@@ -169,8 +149,6 @@ bool Leader::advance(Instant now) {
   if (now - *local_.quorum_contact_at >= local_.config.step_down_timeout) return false;
   if (now < heartbeat_at_) return true;
   track_peers(now);
-  repeat_rejoins(local_.log.base().index);
-  log_unknown_starts(now);
   note_overdue(now);
   check_contact(now);
   local_.majority_time_ms = majority_time_ms(now);

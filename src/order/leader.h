@@ -16,7 +16,6 @@ class Leader {
   std::optional<Point> propose(Command command);
   bool change_voters(const NodeIds& next, Instant now);
   void hurry(NodeId voter, Index index);
-  void repeat_rejoins(Index through);
   Instant next_broadcast() const { return std::min(heartbeat_at_, paced_until_); }
   void receiving_from(NodeId id, Instant now) {
     if (const auto peer = peers_.find(id); peer != peers_.end()) peer->second.heard_at = now;
@@ -39,7 +38,6 @@ class Leader {
   Progress& self() { return peers_.at(local_.config.self); }
   Point append(Payload payload);
   void meet(const Sender& voter);
-  void log_unknown_starts(Instant now);
   void ask_read(Progress& voter, ReadId read);
   template <class SupportOf>
   uint64_t highest_supported(SupportOf support_of);

@@ -31,8 +31,7 @@ class Log {
   Point latest_within(Point limit) const;
   // Zero if the log lacks it.
   Index find(const Rejoin& rejoin) const;
-  // Each node's rejoins by their indexes: those in the log, and the last up to its base. That one
-  // may be missing where release 0.3 dropped it.
+  // Each node's rejoins by their indexes: those in the log, and the last up to its base.
   using Starts = std::map<Index, Nonce>;
   const std::map<NodeId, Starts>& starts() const { return starts_; }
   std::optional<Nonce> newest_start(NodeId node) const;

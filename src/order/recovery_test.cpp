@@ -313,7 +313,6 @@ TEST(Recovery, ALogThatSkippedTakesEntriesOnlyAfterTheStartsAsOfItsBase) {
   EXPECT_EQ(Solo(3, node.disk).core.newest_start(2), 21);
 }
 
-// The leader still holds those rejoins, so it has not logged them again.
 TEST(Recovery, ARestartForgetsNoStartThatWasCompactedAway) {
   Running cluster(3);
   const Nodes nodes = cluster.leader_and_next(2);
@@ -357,21 +356,6 @@ TEST(Recovery, AnOlderCopyHaltsForAsLongAsTheNewerOneAnswers) {
   ASSERT_FALSE(old.sent.empty());
   EXPECT_EQ(old.sent.back().message.standing, Standing::recovering);
   EXPECT_NE(old.sent.back().message.nonce, Solo::kNonce);
-}
-
-// As after a leader of release 0.3 has dropped their rejoins.
-TEST(Recovery, ATrustedStartThatIsInNoLogIsLoggedOnceItHasCaughtUp) {
-  Solo leader(5);
-  leader.win({{1}, {2}, {3}, {4}});
-  for (const NodeId id : {1, 2, 3}) leader.hear_ack({id}, leader.status().last);
-  leader.hear_ack({4}, 0);
-  leader.wait(200ms);
-  for (const NodeId id : {1, 2, 3}) EXPECT_EQ(leader.core.newest_start(id), 1);
-  EXPECT_FALSE(leader.core.newest_start(4));
-
-  const Index last = leader.status().last;
-  leader.wait(200ms);
-  EXPECT_EQ(leader.status().last, last);
 }
 
 TEST(Recovery, SealsOfAnotherHistoryDoNotStandInForTheRejoin) {

@@ -128,12 +128,6 @@ Result<> check_validator(const net::Address& address, const ledger::ValidatorInf
   const auto tls = discovery::trust_one(info);
   PLEDGER_TRY(tls);
   const auto response = net::fetch(address, *tls, {.target = protocol::kNewestSealPath}, 2s);
-  if (response && response->status == 404) {
-    return fail(
-        "old_validator",
-        fmt::format("{} runs a release before 0.3; upgrade the validators before the relays",
-                    info.name));
-  }
   if (response || response.error().code != "untrusted_certificate") return {};
   return fail(
       "wrong_validator",

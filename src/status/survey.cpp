@@ -79,7 +79,7 @@ std::string warnings_of(const Standing& standing, const Survey& survey) {
 std::string releases_of(const Survey& survey) {
   std::map<std::string, std::vector<uint32_t>> runners;
   for (const Result<Standing>& one : survey.validators) {
-    if (one) runners[one->release.empty() ? "0.2 or earlier" : one->release].push_back(one->id);
+    if (one) runners[one->release].push_back(one->id);
   }
   std::string text;
   for (const auto& [release, ids] : runners) {

@@ -94,9 +94,9 @@ TEST(Survey, SaysWhoRunsWhichRelease) {
   Survey survey = five_healthy();
   for (auto& one : survey.validators) one->release = "0.3.0";
   EXPECT_THAT(to_text(survey), HasSubstr("Those that answer run release 0.3.0.\n"));
-  survey.validators[1]->release = survey.validators[4]->release = "";
+  survey.validators[1]->release = survey.validators[4]->release = "0.2.0";
   EXPECT_THAT(to_text(survey),
-              HasSubstr("Release 0.2 or earlier runs on 1, 4.\nRelease 0.3.0 runs on 0, 2, 3.\n"));
+              HasSubstr("Release 0.2.0 runs on 1, 4.\nRelease 0.3.0 runs on 0, 2, 3.\n"));
 }
 
 TEST(Survey, ADeposedLeaderDoesNotCount) {

@@ -69,8 +69,7 @@ void Context::broadcast(const Message& message) const {
 std::vector<ValidatorId> Context::reachable_peers() const {
   std::vector<ValidatorId> peers;
   for (const ValidatorId peer : validators_->members()) {
-    if (peer != self() && phase_of(peer) != ledger::Phase::joining &&
-        transport.version_for(peer) > 0) {
+    if (peer != self() && phase_of(peer) != ledger::Phase::joining && transport.reaches(peer)) {
       peers.push_back(peer);
     }
   }

@@ -7,11 +7,11 @@
 namespace pledger::validator {
 
 SharedBytes encode_message(const Message& message) {
-  return net::share(encode_versioned(kOldestWireVersion, message));
+  return net::share(encode_versioned(kWireVersion, message));
 }
 
 Result<Message> decode_message(ByteView bytes) {
-  return decode_versioned<Message>(kOldestWireVersion, bytes);
+  return decode_versioned<Message>(kWireVersion, bytes);
 }
 
 Bytes encode_command(const Command& command) { return encode(command); }

@@ -11,17 +11,8 @@
 
 namespace pledger::validator {
 
-// Two peers agree on a version as they connect. Versions 3 and 4 only add kinds of message and of
-// command, so every message still begins with the oldest.
-inline constexpr uint8_t kOldestWireVersion = 2;
-inline constexpr uint8_t kFirstWithCouriers = 3;
-inline constexpr uint8_t kFirstWithCallOffs = 4;
-inline constexpr uint8_t kFirstWithVotersReports = 4;
-inline constexpr uint8_t kFirstWithLeadMessages = 4;
-inline constexpr uint8_t kFirstWithLinkReports = 4;
-inline constexpr uint8_t kFirstWithRejoinsWanted = 4;
-inline constexpr uint8_t kFirstWithNewestStarts = 4;
-inline constexpr uint8_t kWireVersion = 4;
+// Two peers agree on a version as they connect, and refuse each other if they have none in common.
+inline constexpr uint8_t kWireVersion = 5;
 inline constexpr size_t kMaxIdsInMessage = 1024;
 
 // Asks a validator of another operator to verify a batch's proofs. A batch comes in parts as its
@@ -114,11 +105,6 @@ struct FormatReport {
   ledger::Format newest{};  // That the sender's release can write.
 };
 
-// Asks the leader to log each node's newest rejoin again, unless the sender's log will hold it.
-struct RejoinsWanted {
-  order::Index base = 0;  // Of that log.
-};
-
 // Part of an encoded Message.
 struct Fragment {
   uint64_t message = 0;  // The same in all its fragments.
@@ -133,7 +119,7 @@ using Message =
                  Ping, Pong, EmptySealWanted, HoldingWanted, HoldingReport, SegmentsWanted,
                  SegmentCopies, BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted,
                  SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody, VotersReport,
-                 LeadMessage, order::LinkReport, RejoinsWanted>;
+                 LeadMessage, order::LinkReport>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);

@@ -19,11 +19,9 @@ class Transport {
  public:
   virtual ~Transport() = default;
   virtual void send(ValidatorId to, SharedBytes message) = 0;
-  // Two hints, which may be wrong: the version of messages that the peer speaks, or 0 if there is
-  // no connection, and how much waits to leave.
-  virtual uint32_t version_for(ValidatorId peer) const = 0;
+  // Two hints, which may be wrong: whether there is a connection, and how much waits to leave.
+  virtual bool reaches(ValidatorId peer) const = 0;
   virtual size_t queued_bytes(ValidatorId peer) const = 0;
-  bool reaches(ValidatorId peer) const { return version_for(peer) > 0; }
 
   // The set is newer than the one that the node started with, and its members are the peers now.
   virtual void follow(const ledger::SharedSet& validators) = 0;

@@ -8,7 +8,6 @@
 #include "store/checked_file.h"
 #include "store/identity.h"
 #include "store/names.h"
-#include "testing/known_bug.h"
 #include "testing/seeds.h"
 #include "validator/messages.h"
 #include "validator/operator_command.h"
@@ -379,8 +378,7 @@ TEST(Recovery, AValidatorThatLostItsSealsKeepsTheOnlyCopyOfACommit) {
 // A blank machine with a validator's keys, while the cluster keeps the one that it replaced.
 class Successor final : public Transport {
  public:
-  Successor(Story& story, ValidatorId id, uint32_t wire_version)
-      : story_(story), id_(id), wire_version_(wire_version), process_(story.loop) {
+  Successor(Story& story, ValidatorId id) : story_(story), id_(id), process_(story.loop) {
     Cluster& cluster = story.cluster;
     auto& one = process_;
     node_.emplace(Setup{std::make_shared<const ledger::Genesis>(cluster.genesis()), id,
@@ -405,7 +403,7 @@ class Successor final : public Transport {
     if (!is_near(to)) return;
     process_.after(1ms, [this, to, message] { story_.cluster.node(to).receive(id_, *message); });
   }
-  uint32_t version_for(ValidatorId) const override { return wire_version_; }
+  bool reaches(ValidatorId) const override { return true; }
   size_t queued_bytes(ValidatorId) const override { return 0; }
   void follow(const ledger::SharedSet&) override {}
 
@@ -414,7 +412,6 @@ class Successor final : public Transport {
 
   Story& story_;
   ValidatorId id_;
-  uint32_t wire_version_;
   std::vector<ValidatorId> side_;
   pledger::testing::VirtualProcess process_;
   store::MemoryFileSystem disk_;
@@ -426,10 +423,9 @@ class Successor final : public Transport {
 // seals. The frozen one wakes with that one, while the leader goes on with the successor.
 class AReplacedValidatorThatWakes : public ::testing::Test {
  protected:
-  void replace_and_skip(uint32_t leaders_version) {
-    cluster.set_wire_version(leader, leaders_version);
+  void replace_and_skip() {
     cluster.pause(frozen);
-    successor.emplace(story, frozen, leaders_version);
+    successor.emplace(story, frozen);
     successor->share_a_side_with({leader, behind});
     ASSERT_TRUE(story.loop.run_until([&] { return successor->is_ready(); }, 10s));
 
@@ -453,7 +449,6 @@ class AReplacedValidatorThatWakes : public ::testing::Test {
     return story.call(behind, story.proved(second));
   }
 
-  // The log is long, so the leader does not drop it and log the rejoins again meanwhile.
   Story story{3, 2, Policy{}};
   Cluster& cluster = story.cluster;
   const ValidatorId leader = story.leader();
@@ -463,14 +458,8 @@ class AReplacedValidatorThatWakes : public ::testing::Test {
 };
 
 TEST_F(AReplacedValidatorThatWakes, ConfirmsNoSecondSpend) {
-  ASSERT_NO_FATAL_FAILURE(replace_and_skip(kWireVersion));
+  ASSERT_NO_FATAL_FAILURE(replace_and_skip());
   EXPECT_FALSE(is_committed(spend_on_both_sides()));
-}
-
-TEST_F(AReplacedValidatorThatWakes, ConfirmsNoSecondSpendAfterALeaderOfAnEarlierRelease) {
-  ASSERT_NO_FATAL_FAILURE(replace_and_skip(kFirstWithNewestStarts - 1));
-  const protocol::Reply second = spend_on_both_sides();
-  pledger::testing::expect_known_bug("LOSS-7", [&] { EXPECT_FALSE(is_committed(second)); });
 }
 
 TEST(Recovery, ALeaderThatCannotGetItsSealsLeavesTheOthersToServe) {

@@ -120,7 +120,6 @@ void Replica::receive(ValidatorId from, Message message) {
           [&](const SnapshotWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },
           [&](const SpentWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },
           [&](const ChangeReport& report) { reconfiguration_.receive(from, report); },
-          [&](RejoinsWanted wanted) { commits_.ordering.tell().repeat_rejoins(wanted.base); },
           [&](const VotersReport& report) { commits_.ordering.receive(report); },
           [&](order::LinkReport& report) {
             commits_.links.receive(from, std::move(report), context_.now());

@@ -41,7 +41,7 @@ std::optional<ValidatorId> Courier::whose_turn(order::Index last) const {
     const ValidatorId id = members[draw() % members.size()];
     if (id == leader_() || context_.phase_of(id) != ledger::Phase::voting) continue;
     if (id == context_.self()) return id;
-    if (context_.transport.version_for(id) >= kFirstWithCouriers &&
+    if (context_.transport.reaches(id) &&
         choice_.expected_round_trip(id) < cadence_.longest_detour()) {
       return id;
     }

@@ -23,12 +23,8 @@ CommitJobs::CommitJobs(Context& context, Storage& storage, BatchJobs& batches, E
                 .fault = std::ref(fault)}),
       links(context.self(), ordering.core(),
             {.reaches = [&context](ValidatorId peer) { return context.transport.reaches(peer); },
-             .send =
-                 [&context](ValidatorId to, const order::LinkReport& report) {
-                   if (context.transport.version_for(to) >= kFirstWithLinkReports) {
-                     context.send(to, report);
-                   }
-                 }}),
+             .send = [&context](ValidatorId to,
+                                const order::LinkReport& report) { context.send(to, report); }}),
       proposer(context, batches.cadence, batches.bodies, batches.exchange, ordering, sealing),
       sealing(context, ordering, replay,
               {.format = std::bind_front(&FormatSwitch::due, &format_switch),

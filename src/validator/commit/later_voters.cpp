@@ -15,8 +15,7 @@ void LaterVoters::report_if_due() {
   const ledger::ValidatorSet& set = *context_.validators();
   if (core_.leader() || set.version() == 0 || !core_.membership().has(context_.self())) return;
   for (const ValidatorId peer : set.members()) {
-    if (peer != context_.self() &&
-        context_.transport.version_for(peer) >= kFirstWithVotersReports) {
+    if (peer != context_.self()) {
       context_.send(peer, VotersReport{core_.last(), core_.membership()});
     }
   }

@@ -8,8 +8,6 @@
 namespace pledger::validator {
 namespace {
 
-constexpr Duration kRejoinsWantedGap = 500ms;
-
 order::Config config_of(const Context& context) {
   order::Config config = context.setup.policy.order;
   config.self = context.self();
@@ -92,20 +90,9 @@ order::Core& Ordering::tell() {
   return core_;
 }
 
-// An earlier release says nothing of its updates, and this one only once it has any.
 void Ordering::receive(ValidatorId from, order::Message message) {
-  const uint32_t version = context_.transport.version_for(from);
-  if (is_to_lead(message) && (version == 0 || version >= kFirstWithLeadMessages)) {
-    return receive(from, LeadMessage{.message = std::move(message)});
-  }
-  if (!started_ || has_missed_change_) return;
-  // Such a leader sends no starts, so this log must go on without them.
-  const auto* append = std::get_if<order::Append>(&message.body);
-  if (append != nullptr && version < kFirstWithNewestStarts) {
-    deliver(from, {message.term, message.nonce, message.standing, core_.nonce(),
-                   order::NewestStarts{.as_of = append->previous}});
-  }
-  deliver(from, std::move(message));
+  if (is_to_lead(message)) return receive(from, LeadMessage{.message = std::move(message)});
+  if (started_ && !has_missed_change_) deliver(from, std::move(message));
 }
 
 void Ordering::receive(ValidatorId from, LeadMessage lead) {
@@ -160,21 +147,6 @@ std::optional<order::Continuity> Ordering::continuity() const {
   return continuity;
 }
 
-// A log that release 0.3 wrote, or that skipped entries under a leader of it, may lack a member's
-// rejoin. As a candidate, this validator could then not name that member's start.
-void Ordering::ask_for_rejoins(Instant now) {
-  const std::optional<ValidatorId> leader = core_.leader();
-  if (!leader || leads() || log_base_ == 0) return;
-  if (now < asks_for_rejoins_at_ && log_base_ == rejoins_asked_for_) return;
-  asks_for_rejoins_at_ = now + kRejoinsWantedGap;
-  rejoins_asked_for_ = log_base_;
-  const auto has_rejoin = [&](ValidatorId id) { return core_.newest_start(id).has_value(); };
-  if (!std::ranges::all_of(context_.validators()->members(), has_rejoin) &&
-      context_.transport.version_for(*leader) >= kFirstWithRejoinsWanted) {
-    context_.send(*leader, RejoinsWanted{log_base_});
-  }
-}
-
 void Ordering::deliver(ValidatorId from, order::Message message) {
   if (const auto* request = std::get_if<order::RequestVote>(&message.body)) {
     has_a_past_ |= request->last.index > 0 && core_.last().index == 0;
@@ -208,15 +180,8 @@ uint64_t Ordering::held_version() const {
 }
 
 void Ordering::send(ValidatorId to, order::Message message) const {
-  if (std::holds_alternative<order::NewestStarts>(message.body) &&
-      context_.transport.version_for(to) < kFirstWithNewestStarts) {
-    return;
-  }
   const uint64_t held = held_version();
-  if (held == 0 || !is_to_lead(message) ||
-      context_.transport.version_for(to) < kFirstWithLeadMessages) {
-    return context_.send(to, std::move(message));
-  }
+  if (held == 0 || !is_to_lead(message)) return context_.send(to, std::move(message));
   context_.send(to, LeadMessage{held, context_.validators()->version(), core_.newest_start(to),
                                 std::move(message)});
 }
@@ -256,7 +221,6 @@ void Ordering::drain() {
   if (output.write) write(std::move(*output.write));
   for (auto& [to, message] : output.messages) send(to, std::move(message));
   if (leads()) vouched_version_ = held_version();
-  ask_for_rejoins(now);
   hand_to_replay(output.committed);
   note_waiting(output.waiting_for_bodies, now);
   // Only now is every body that the core counted on named, and so safe from being forgotten.

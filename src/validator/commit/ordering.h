@@ -59,7 +59,6 @@ class Ordering {
   bool lacks_known_update() const { return held_version() < context_.validators()->version(); }
   bool may_heed(ValidatorId from, const LeadMessage& lead);
   void start_again(const LeadMessage& lead);
-  void ask_for_rejoins(Instant now);
   void deliver(ValidatorId from, order::Message message);
   void send(ValidatorId to, order::Message message) const;
   void drain();
@@ -94,8 +93,6 @@ class Ordering {
   bool has_missed_change_ = false;  // It then hears nothing more, and is about to start again.
   bool is_named_ = false;           // The log that has the change names this start as its newest.
   uint64_t set_version_ = 0;        // Of the members that the core was last told.
-  order::Index rejoins_asked_for_ = 0;  // The log's base when it last asked.
-  Instant asks_for_rejoins_at_ = Instant::min();
   std::optional<Instant> waiting_since_;  // For bodies.
   std::optional<std::string> halt_;
   std::pair<order::Term, std::optional<ValidatorId>> known_leader_;

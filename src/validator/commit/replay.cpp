@@ -50,7 +50,6 @@ class Replay::Runner {
     head.validators = validators_;
     head.has_unsealed_voters = has_unsealed_voters_;
     head.period_end_ms = period_end_ms_;
-    head.ordered_ms = ordered_ms_;
     return head;
   }
 
@@ -163,7 +162,6 @@ class Replay::Runner {
   void judge(CommittedBody& committed, uint64_t unix_time_ms) {
     const Body& body = *committed.body;
     unsealed_bytes_ += body.batch.size();
-    ordered_ms_ = unix_time_ms;
     PreparedBatch batch = records_to_judge(committed);
     auto receipts = ledger_.apply(batch.records, unix_time_ms, std::move(batch.sums));
     mark(crypto::hash<ReplayHash>("pledger.replay", hash_, committed.id, receipts));
@@ -197,7 +195,6 @@ class Replay::Runner {
   SharedSealedSet validators_;
   bool has_unsealed_voters_ = false;
   std::optional<uint64_t> period_end_ms_;
-  uint64_t ordered_ms_ = 0;
   Progress progress_;
   Result<> health_;
 };

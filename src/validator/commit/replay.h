@@ -38,7 +38,6 @@ struct Head {
   bool has_unsealed_voters = false;  // An entry since that seal has changed the membership.
   // The next after that seal's time, as ledger/period_end.h describes.
   std::optional<uint64_t> period_end_ms;
-  uint64_t ordered_ms = 0;  // When the last bodies that it replayed were ordered.
 };
 
 struct Judged {

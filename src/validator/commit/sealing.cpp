@@ -94,8 +94,7 @@ void Sealing::propose() {
   const Head& head = replay_.head();
   const uint64_t time_ms = next_time_ms();
   const uint64_t end_ms = is_period_over(time_ms) ? *head.period_end_ms : 0;
-  // A leader of release 0.3 goes on ordering after the end, and nothing is dated before its time.
-  const bool is_at_end = head.ordered_ms < end_ms && head.seal.unix_time_ms < end_ms;
+  const bool is_at_end = head.seal.unix_time_ms < end_ms;
   const bool closes_period = closed_period_ms_ != end_ms && head.seal.unix_time_ms + 1 < end_ms;
   // The empty seal has the end's very time, since wallets measure the opening interval from it.
   const Command command = !is_at_end      ? command_at(std::max(time_ms, end_ms))

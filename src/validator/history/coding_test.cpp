@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/routes.h"
 #include "store/coded/catalogue.h"
 #include "store/names.h"
 #include "validator/storage.h"
@@ -247,7 +248,20 @@ TEST(Coding, AReaderIsServedWhileAMinorityIsSilent) {
   const auto early = story.read_feed(0, kEarlySeals);
   const ValidatorId reader = story.follower(3);
   for (size_t which = 0; which < 3; ++which) story.cluster.pause(story.follower(which));
-  for (int tries = 0; tries < 5; ++tries) EXPECT_EQ(story.read_feed(reader, kEarlySeals), early);
+  // A reply ends early if it has waited for several silent holders, and a reader then asks on.
+  for (int tries = 0; tries < 5; ++tries) {
+    for (const ledger::Part part : ledger::kParts) {
+      for (uint32_t read = 0; read < kEarlySeals;) {
+        const auto reply =
+            story.get(reader, protocol::feed_path({read + 1, uint32_t(kEarlySeals - read), part}));
+        ASSERT_EQ(reply.status, 200);
+        const std::vector<ByteView> files = protocol::split_feed_files(reply.body).value();
+        ASSERT_FALSE(files.empty());
+        for (const ByteView file : files)
+          EXPECT_EQ(to_bytes(file), early.at(read++)[index_of(part)]);
+      }
+    }
+  }
 }
 
 }  // namespace

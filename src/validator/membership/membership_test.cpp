@@ -431,8 +431,8 @@ class ASurvivorThatSkippedTheRejoins : public ::testing::Test {
   }
 
   void connect_all_but(std::optional<ValidatorId> away) {
-    cluster.set_network([this, away](ValidatorId from, ValidatorId to, ByteView bytes) {
-      const bool is_lost = from == away || to == away || (!may_ask && is_a<RejoinsWanted>(bytes));
+    cluster.set_network([away](ValidatorId from, ValidatorId to, ByteView) {
+      const bool is_lost = from == away || to == away;
       return is_lost ? std::nullopt : std::optional(1ms);
     });
   }
@@ -458,7 +458,6 @@ class ASurvivorThatSkippedTheRejoins : public ::testing::Test {
   const ValidatorId leader = story.leader();
   const ValidatorId survivor = story.follower();
   const ValidatorId absent = story.follower(1);
-  bool may_ask = true;
 };
 
 TEST_F(ASurvivorThatSkippedTheRejoins, MakesAQuorumWithOneThatMissedAnUpdate) {
@@ -473,30 +472,6 @@ TEST_F(ASurvivorThatSkippedTheRejoins, DoesSoAfterItHasStartedAgainFromItsDisk) 
   catch_up();
   ASSERT_EQ(story.metric(survivor, "restarts_total"), 1);
   EXPECT_TRUE(commits_once_the_leader_dies());
-}
-
-// As if the leader died before it could answer.
-TEST_F(ASurvivorThatSkippedTheRejoins, DoesSoThoughItsRequestForThemWasNeverAnswered) {
-  may_ask = false;
-  fall_behind();
-  catch_up();
-  EXPECT_TRUE(commits_once_the_leader_dies());
-}
-
-TEST_F(ASurvivorThatSkippedTheRejoins, FollowsALeaderOfAnEarlierReleaseThatSendsNoStarts) {
-  cluster.set_wire_version(leader, kFirstWithNewestStarts - 1);
-  fall_behind();
-  catch_up();
-  cluster.kill(absent);
-  EXPECT_TRUE(is_committed(story.call(survivor, story.transaction())));
-}
-
-TEST_F(ASurvivorThatSkippedTheRejoins, MakesThatQuorumAfterALeaderOfAnEarlierRelease) {
-  cluster.set_wire_version(leader, kFirstWithNewestStarts - 1);
-  fall_behind();
-  catch_up();
-  pledger::testing::expect_known_bug("NODE-30",
-                                     [&] { EXPECT_TRUE(commits_once_the_leader_dies()); });
 }
 
 // Two of five miss an update. One has it in a seal when the leader and another die, and so has no
@@ -921,43 +896,23 @@ TEST(ChangingValidators, AJoinerThatNeverComesHoldsUpNothingAndCanBeRemoved) {
   EXPECT_TRUE(changes.end_with({0, 1, 2}));
 }
 
-TEST(ChangingValidators, ATriplingIsCalledOffOnceNoMemberThatIsUpHasAnEarlierRelease) {
+TEST(ChangingValidators, ATriplingIsCalledOffThoughAMemberIsDown) {
   Story story(3);
   Cluster& cluster = story.cluster;
   Changes changes(story);
-  const ValidatorId old = story.follower();
-  cluster.set_wire_version(old, kFirstWithCallOffs - 1);
-  changes.order(0, changes.order(6, {}));
-  ASSERT_TRUE(story.fill_seals(0, 5));
-  const Status waiting = story.status(story.leader());
-  EXPECT_EQ(waiting.validators->members().size(), 9);
-  EXPECT_THAT(waiting.change.value(), HasSubstr(std::to_string(old) + " must be upgraded"));
+  const ValidatorId down = story.follower();
+  const std::vector<ValidatorId> absent = changes.order(6, {});
+  EXPECT_EQ(story.status(story.leader()).validators->members().size(), 9);
 
-  cluster.kill(old);
+  cluster.kill(down);
+  changes.order(0, absent);
   ASSERT_TRUE(changes.end_with({0, 1, 2}));
   ASSERT_TRUE(story.fill_seals(story.leader(), 10));
-  cluster.set_wire_version(old, kWireVersion);
-  cluster.start(old);
+  cluster.start(down);
   ASSERT_TRUE(changes.end_with({0, 1, 2}));
 
   changes.start(changes.order(1, {0}));
   EXPECT_TRUE(changes.end_with({1, 2, 9}));
-}
-
-TEST(ChangingValidators, JoinersThatComeWhileTheirCallOffWaitsNeverVote) {
-  Story story(3);
-  Cluster& cluster = story.cluster;
-  Changes changes(story);
-  const ValidatorId old = story.follower();
-  cluster.set_wire_version(old, kFirstWithCallOffs - 1);
-  const std::vector<ValidatorId> joiners = changes.order(6, {});
-  changes.order(0, joiners);
-  changes.start(joiners);
-  story.loop.run_for(10s);
-  ASSERT_THAT(story.status(story.leader()).validators->voters(), ElementsAre(0, 1, 2));
-
-  cluster.set_wire_version(old, kWireVersion);
-  EXPECT_TRUE(changes.end_with({0, 1, 2}));
 }
 
 TEST(ChangingValidators, TheVotersStayWhileMostOfTheNewSetIsDown) {

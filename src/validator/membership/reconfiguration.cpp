@@ -84,26 +84,7 @@ std::optional<ledger::SignedUpdate> Reconfiguration::due_update() const {
 }
 
 bool Reconfiguration::is_call_off_due() const {
-  return sealed_ == head_.validators && sealed_->call_off && ordering_.leads() &&
-         !objection_to_call_off();
-}
-
-// An earlier release halts at a call-off. A member that is down is not waited for, since it could
-// not be replaced before the joiners have gone.
-std::optional<std::string> Reconfiguration::objection_to_call_off() const {
-  const ledger::ValidatorSet& set = *sealed_->set;
-  size_t readers = 0;
-  for (const ValidatorId id : set.members()) {
-    const uint32_t version =
-        id == context_.self() ? kWireVersion : context_.transport.version_for(id);
-    if (version == 0) continue;
-    if (version < kFirstWithCallOffs) {
-      return set.ever()[id].info.name + " must be upgraded before so many joiners can be removed";
-    }
-    readers += set.phase_of(id) == ledger::Phase::voting;
-  }
-  if (ledger::is_majority(readers, set.voters().size())) return std::nullopt;
-  return fmt::format("only {} of {} voters answer", readers, set.voters().size());
+  return sealed_ == head_.validators && sealed_->call_off && ordering_.leads();
 }
 
 void Reconfiguration::change_voters_if_due() {
@@ -160,9 +141,8 @@ std::optional<std::string> Reconfiguration::objection_to(const order::NodeIds& v
 std::optional<std::string> Reconfiguration::obstacle() const {
   if (!sealed_->is_changing()) return std::nullopt;
   const order::NodeIds& voters = sealed_->next ? sealed_->next->voters : sealed_->set->voters();
-  const auto objection = sealed_->call_off   ? objection_to_call_off()
-                         : ordering_.leads() ? objection_to(voters)
-                                             : std::nullopt;
+  const auto objection =
+      ordering_.leads() && !sealed_->call_off ? objection_to(voters) : std::nullopt;
   return objection.value_or("it is under way");
 }
 

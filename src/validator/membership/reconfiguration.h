@@ -38,7 +38,6 @@ class Reconfiguration {
   void change_voters_if_due();
   const ChangeReport* current_report(ValidatorId id) const;
   std::optional<std::string> objection_to(const order::NodeIds& voters) const;
-  std::optional<std::string> objection_to_call_off() const;
 
   Context& context_;
   Ordering& ordering_;

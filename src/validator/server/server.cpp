@@ -140,7 +140,7 @@ class RunningServer final : public Server, public Transport {
     if (mesh_->is_connected(to))
       mesh_->send(to, frame_of(std::move(message), mesh_->version_for(to)));
   }
-  uint32_t version_for(ValidatorId peer) const override { return mesh_->version_for(peer); }
+  bool reaches(ValidatorId peer) const override { return mesh_->version_for(peer) > 0; }
   size_t queued_bytes(ValidatorId peer) const override { return mesh_->queued_bytes(peer); }
 
   // If no file is written, the ledger, the peers or `join` say the same at the next start.

@@ -1,11 +1,11 @@
-// No version has changed a message so far, so there is nothing to translate.
+// This release speaks one version, so there is nothing to translate.
 #include "validator/server/wire.h"
 
 #include "validator/messages.h"
 
 namespace pledger::validator {
 
-WireVersions wire_versions() { return {kOldestWireVersion, kWireVersion}; }
+WireVersions wire_versions() { return {kWireVersion, kWireVersion}; }
 
 net::SharedBytes frame_of(net::SharedBytes message, uint32_t) { return message; }
 

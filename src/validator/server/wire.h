@@ -1,5 +1,5 @@
-// The versions in which this release can exchange messages, so that it can run beside the release
-// before it and the one after. A release that changes a message raises the newest, and translates
+// The versions in which this release can exchange messages, so that it can run beside the next
+// release. One that changes a message raises the newest, and translates
 // here for peers that speak only the one before. tests/upgrade links such a release.
 #pragma once
 

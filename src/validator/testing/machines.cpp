@@ -34,12 +34,7 @@ class Machines::Link final : public Transport {
   void send(ValidatorId to, SharedBytes message) override {
     machines_.send(self_, to, std::move(message));
   }
-  uint32_t version_for(ValidatorId peer) const override {
-    const auto newest_of = [&](ValidatorId id) -> uint32_t {
-      return machines_.machines_[id].wire_version.value_or(kWireVersion);
-    };
-    return machines_.reaches(self_, peer) ? std::min(newest_of(self_), newest_of(peer)) : 0;
-  }
+  bool reaches(ValidatorId peer) const override { return machines_.reaches(self_, peer); }
   size_t queued_bytes(ValidatorId) const override { return 0; }
   // Nothing is kept, which is the worst that can happen to a real machine's file.
   void follow(const ledger::SharedSet&) override {}

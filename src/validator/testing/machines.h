@@ -41,9 +41,6 @@ class Machines {
   // Its later starts know the validators that it knows now, as from the file beside its keys.
   void keep_known_set(ValidatorId id) { machines_[id].validators = status(id).validators; }
 
-  // The newest that it tells its peers it speaks, to play an earlier release.
-  void set_wire_version(ValidatorId id, uint32_t version) { machines_[id].wire_version = version; }
-
   // For its next start. The network here has no handshakes, so nothing refuses the certificate.
   void set_certificate_expiry(ValidatorId id, std::chrono::sys_seconds expiry) {
     machines_[id].certificate_expiry = expiry;
@@ -77,7 +74,6 @@ class Machines {
     std::unique_ptr<Transport> link;
     std::unique_ptr<Node> node;
     ledger::SharedSet validators;  // A joiner keeps this beside its keys.
-    std::optional<uint32_t> wire_version;
     std::chrono::sys_seconds certificate_expiry;
     store::FileSystem* front = nullptr;
   };
