@@ -135,9 +135,9 @@ struct FollowedWorld {
 
   std::set<ledger::SealNumber> details_fetched() const {
     std::set<ledger::SealNumber> seals;
-    for (const auto& [first, count, part, is_header_only] : network.fetched) {
-      for (uint32_t step = 0; step < count && part == ledger::Part::detail; ++step) {
-        seals.insert(first + step);
+    for (const protocol::FeedRange& range : network.fetched) {
+      for (uint32_t step = 0; step < range.count && range.part == ledger::Part::detail; ++step) {
+        seals.insert(range.first + step);
       }
     }
     return seals;
