@@ -1000,7 +1000,7 @@ paths:
             schema:
               required: [action]
               properties:
-                action: {enum: [admit, suspend, reinstate, freeze, reopen, lock, new-key, retire, new-sum, raise, deploy, validators, new-format, end-period]}
+                action: {enum: [admit, suspend, reinstate, freeze, reopen, lock, new-key, retire, new-sum, raise, deploy, validators, old-disks, new-format, end-period]}
                 members: {type: array, items: {$ref: "#/components/schemas/Document"}, description: For admit.}
                 member: {type: string, description: "For suspend, reinstate, lock and retire."}
                 expires: {type: string, description: "In RFC 3339; in two weeks by default."}
@@ -1010,6 +1010,7 @@ paths:
                 contract: {type: string, description: For deploy.}
                 add: {type: array, items: {type: object}, description: "For validators: each one's validator.json, with peer_address and client_address."}
                 remove: {type: array, items: {type: string}, description: "For validators: their names."}
+                old_disks: {type: integer, description: For old-disks.}
                 ledger_format: {type: integer, description: For new-format.}
                 time: {type: string, description: "For end-period, in RFC 3339."}
       responses:
@@ -2000,6 +2001,7 @@ components:
         act: {type: integer, description: "Its id, which is random and is used once."}
         expires: {type: string}
         description: {type: string}
+        effect: {type: string, description: "What it does to the bound on old disks, if it sets or caps that."}
         own_share:
           type: string
           description: When a raise is reviewed or signed, what this bank's opening in it takes up.

@@ -24,6 +24,7 @@ function proposalCard(open, signButton) {
       table(keyColumns, open.newcomers),
       hint("Before you sign, have each member read you its fingerprint, by telephone or in person."),
     ],
+    open.effect && h("p", {}, open.effect),
     open.own_share && h("p", {}, `This bank takes up ${open.own_share}.`),
     h("p", {}, `Signed by ${signers}. It needs ${count(open.needed, "signature")}.`),
     open.problem ? h("p", { class: "problem" }, sentence(open.problem)) : signButton,

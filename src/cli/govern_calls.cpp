@@ -14,6 +14,7 @@ void print_act(const char* lead, const json& act) {
     fmt::print("  {}  {}\n", text_of(member, "fingerprint"), text_of(member, "name"));
   }
   if (act.contains("own_share")) fmt::print("Your share is {}.\n", text_of(act, "own_share"));
+  if (act.contains("effect")) fmt::print("{}\n", text_of(act, "effect"));
   if (act.contains("problem")) fmt::print("It cannot be signed: {}.\n", text_of(act, "problem"));
   fmt::print("The proposal holds until {}.\n", text_of(act, "expires"));
   if (!act.contains("hash")) return;

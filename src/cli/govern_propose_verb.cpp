@@ -57,6 +57,7 @@ void add_measures(CLI::App& propose) {
     std::string text;
     std::vector<std::string> banks;
     unsigned format = 0;
+    uint16_t old_disks = 0;
   };
   const auto options = std::make_shared<Options>();
   const auto as = [options](const char* field) {
@@ -99,6 +100,10 @@ void add_measures(CLI::App& propose) {
       .add_option("contract", options->text, "Its relation, such as auction/1")
       ->required();
   add_validator_change(propose);
+  add_measure(propose, "old-disks", "Set how many validators' disks may be old at once",
+              [options] { return json{{"old_disks", options->old_disks}}; })
+      .add_option("count", options->old_disks, "At most the largest minority")
+      ->required();
   add_measure(propose, "new-format", "Switch the ledger's format once every validator can",
               [options] { return json{{"ledger_format", options->format}}; })
       .add_option("format", options->format, "Its number")

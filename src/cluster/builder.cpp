@@ -117,7 +117,9 @@ class Builder {
   }
 
   Result<> make_genesis() {
-    auto made = consortium::make_test_genesis(layout_.charter(), plan_.consortium);
+    consortium::TestConsortium founders = plan_.consortium;
+    founders.old_disks = plan_.old_disks;
+    auto made = consortium::make_test_genesis(layout_.charter(), founders);
     PLEDGER_TRY(made);
     made_ = std::move(*made);
     std::string seeds;

@@ -43,6 +43,7 @@ struct Plan {
   std::vector<net::Address> relay_hosts;
 
   std::optional<uint32_t> verifiers;  // By default two, or as many as a majority can muster.
+  std::optional<uint16_t> old_disks;  // By default the largest minority.
   History history;
 
   std::vector<std::string> wallets;  // The members that get a `pledger wallet` on this machine.

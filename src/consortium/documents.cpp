@@ -1,6 +1,7 @@
 #include "consortium/documents.h"
 
 #include "base/overloaded.h"
+#include "ledger/old_disks.h"
 
 namespace pledger::consortium {
 namespace {
@@ -71,6 +72,7 @@ Json measure_json(const Measure& measure) {
         return {{"action", "deploy"}, {"contract", deploy.relation}};
       },
       [](const ledger::ValidatorChange& change) -> Json {
+        if (const auto bound = bound_in(change)) return {{"action", "old-disks"}, {"old_disks", *bound}};
         return {{"action", "validators"},
                 {"add", list_of(change.add, joiner_json)},
                 {"remove", change.remove}};
@@ -133,6 +135,7 @@ Measure measure_in(Reader& in) {
   }
   if (action == "raise") return raise_in(in);
   if (action == "deploy") return Deploy{in.text("contract")};
+  if (action == "old-disks") return ledger::change_of_bound(in.integer("old_disks", UINT16_MAX));
   if (action == "validators") {
     ledger::ValidatorChange change;
     if (in.has("add")) change.add = in.items("add", read_joiner);
@@ -145,7 +148,7 @@ Measure measure_in(Reader& in) {
   return in.value_of<Measure>("action", fail("bad_document",
                                              "it is admit, suspend, reinstate, freeze, reopen, "
                                              "lock, new-key, retire, new-sum, new-format, "
-                                             "raise, deploy, validators or end-period"));
+                                             "raise, deploy, validators, old-disks or end-period"));
 }
 
 }  // namespace
@@ -178,7 +181,7 @@ Result<Enrolment> read_enrolment(const Json& document) {
 
 Json to_document(const Founding& founding) {
   const ledger::Charter& charter = founding.charter;
-  return new_document("founding", {{"name", charter.name},
+  Json document = new_document("founding", {{"name", charter.name},
                                    {"nonce", hex_of(charter.nonce)},
                                    {"drafted", format_time(charter.founded_unix_ms)},
                                    {"verifiers", charter.verifiers},
@@ -186,6 +189,8 @@ Json to_document(const Founding& founding) {
                                    {"capacity", to_string(founding.capacity)},
                                    {"opening_interval_ms", founding.decryption_interval_ms},
                                    {"members", members_json(founding.members)}});
+  if (founding.old_disks) document["old_disks"] = *founding.old_disks;
+  return document;
 }
 
 Result<Founding> read_founding(const Json& document) {
@@ -197,7 +202,8 @@ Result<Founding> read_founding(const Json& document) {
                      .founded_unix_ms = in.parsed("drafted", parse_time)},
                     in.parsed("capacity", notes::parse_amount),
                     in.integer("opening_interval_ms"),
-                    in.items("members", read_enrolment)};
+                    in.items("members", read_enrolment),
+                    in.has("old_disks") ? std::optional<uint16_t>(in.integer("old_disks", UINT16_MAX)) : std::nullopt};
   });
 }
 

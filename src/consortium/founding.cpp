@@ -4,6 +4,7 @@
 
 #include "consortium/scripts.h"
 #include "crypto/hash.h"
+#include "ledger/old_disks.h"
 
 namespace pledger::consortium {
 namespace {
@@ -13,6 +14,10 @@ ledger::Script system_script(const Founding& founding) {
   for (const Enrolment& member : founding.members) {
     if (member.bank)
       script.transcript.push_back(appoint_governor(member.name, member.bank->governor));
+  }
+  if (founding.old_disks) {
+    const ledger::Script order = script_of(ledger::change_of_bound(*founding.old_disks), {});
+    std::ranges::copy(order.transcript, std::back_inserter(script.transcript));
   }
   return script;
 }
@@ -40,6 +45,7 @@ Result<pool::State::Ptr> founding_state(const Founding& founding) {
                            [](const auto& one) { return one.bank.has_value(); })) {
     return fail("no_bank", "a consortium needs at least one bank");
   }
+  PLEDGER_TRY(ledger::check_bound(founding.old_disks.value_or(0), founding.charter.validators.size()));
   std::vector<notes::Member> members;
   crypto::Point sum_key;
   for (const Enrolment& enrolment : founding.members) {
@@ -57,8 +63,12 @@ Result<pool::State::Ptr> founding_state(const Founding& founding) {
 }
 
 pool::Intake founding_intake(const Founding& founding) {
-  return {crypto::hash<decltype(pool::Intake::nonce)>("founding intake", founding),
-          founding.capacity, founding.charter.test};
+  using Nonce = decltype(pool::Intake::nonce);
+  // A draft that chooses no bound must give the same genesis as it always has.
+  const auto& [charter, capacity, interval_ms, members, old_disks] = founding;
+  Nonce nonce = crypto::hash<Nonce>("founding intake", charter, capacity, interval_ms, members);
+  if (old_disks) nonce = crypto::hash<Nonce>("founding bound", nonce, *old_disks);
+  return {nonce, capacity, charter.test};
 }
 
 Result<ledger::Genesis> genesis_of(const Founding& founding, const pool::State& state,

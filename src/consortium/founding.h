@@ -17,6 +17,7 @@ struct Founding {
   notes::Amount capacity;
   uint64_t decryption_interval_ms = kDefaultDecryptionIntervalMs;
   std::vector<Enrolment> members;  // A member's id is its index.
+  std::optional<uint16_t> old_disks;  // See ledger/old_disks.h.
 };
 
 // The pool as the founders' openings are proved against it.

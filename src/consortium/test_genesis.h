@@ -30,6 +30,7 @@ struct TestConsortium {
   // The equal notes that a member's room is cut into, and likewise its debt with its cash. Every
   // three take a transaction.
   uint16_t pieces = pool::kOpeningNotes;
+  std::optional<uint16_t> old_disks;
 };
 
 struct TestGenesis {

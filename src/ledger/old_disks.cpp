@@ -1,6 +1,7 @@
 #include "ledger/old_disks.h"
 
 #include <absl/strings/numbers.h>
+#include <fmt/format.h>
 
 #include "base/codec.h"
 
@@ -11,6 +12,12 @@ namespace {
 constexpr std::string_view kBoundWords = "the bound on old disks, and set it to ";
 
 }  // namespace
+
+Result<> check_bound(uint16_t old_disks, size_t voters) {
+  if (old_disks <= largest_minority(voters)) return {};
+  return fail("bad_bound", fmt::format("{} validators can allow for at most {} old disks", voters,
+                                       largest_minority(voters)));
+}
 
 OldDisks old_disks_of(const ValidatorSet& set, const Fields& fields) {
   OldDisks old_disks{.cap = largest_minority(set.fewest_voters())};

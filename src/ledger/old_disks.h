@@ -20,6 +20,14 @@ struct OldDisks {
   uint16_t wanted(size_t voters) const { return chosen.value_or(largest_minority(voters)); }
 };
 
+// Fails with `bad_bound` if it is more than a minority.
+Result<> check_bound(uint16_t old_disks, size_t voters);
+
+// How many of the voters a start needs when none is trusted and none is blank.
+constexpr size_t needed_for_cold_start(size_t voters, uint16_t bound) {
+  return std::max(voters / 2 + 1, (voters + 1) / 2 + bound);
+}
+
 // `set` must be that of `fields`.
 OldDisks old_disks_of(const ValidatorSet& set, const Fields& fields);
 

@@ -75,7 +75,10 @@ Result<> WantedValidators::apply(const ValidatorChange& change, size_t largest_s
   if (change.add.empty() && change.remove.empty()) {
     return bad_change("name a validator to add or to remove");
   }
-  if (bound_in(change)) return {};
+  if (const auto bound = bound_in(change)) {
+    const Result<> fits = check_bound(*bound, ids_.size());
+    return fits ? fits : bad_change(fits.error().message);
+  }
   WantedValidators after = *this;
   after.most_at_once_ = largest_set;
   for (const std::string& name : change.remove) PLEDGER_TRY(after.remove(name));

@@ -173,6 +173,8 @@ CLI::App* add_plan_options(CLI::App& verb, ClusterOptions& options) {
       ->add_option("--whole-history-mib", options.plan.history.whole_mib,
                    "Among 7 or more validators, older history is coded")
       ->capture_default_str();
+  group->add_option("--old-disks", options.plan.old_disks,
+                    "How many disks may be old at once; the largest minority by default");
   group->add_option("--verifiers", options.plan.verifiers,
                     "Of each proof: 2 by default, 0 for all");
   return group;

@@ -69,7 +69,7 @@ Result<> draft(Context& context, const Call::Ptr& call) {
         return propose(view, *measure, *expires).and_then([&](const Proposal& proposal) {
           return reply_if_addresses_are_free(
               context, call, view, proposal,
-              with(summary_of(proposal), "proposal", to_document(proposal)));
+              with(with_effect(summary_of(proposal), context.setup.charter, view, *measure), "proposal", to_document(proposal)));
         });
       });
 }
@@ -270,7 +270,7 @@ Result<Json> Reviewer::review(const PublicView& view, const Proposal& proposal) 
   if (std::holds_alternative<NewSum>(proposal.measure)) {
     PLEDGER_TRY(check_period_may_end(view, period_ends_));
   }
-  Json answer = summary_of(proposal);
+  Json answer = with_effect(summary_of(proposal), charter_, view, proposal.measure);
   if (reviewed->own_share) answer["own_share"] = to_string(*reviewed->own_share);
   if (const Admit* admit = std::get_if<Admit>(&proposal.measure)) {
     for (const Enrolment& member : admit->members) {

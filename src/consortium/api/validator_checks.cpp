@@ -1,6 +1,9 @@
 #include "consortium/api/validator_checks.h"
 
+#include <fmt/format.h>
+
 #include "discovery/joiner_addresses.h"
+#include "ledger/old_disks.h"
 
 namespace pledger::service {
 
@@ -17,6 +20,30 @@ Result<> check_validators(const ledger::Charter& charter, const PublicView& view
   ledger::WantedValidators wanted(charter, view.fields);
   PLEDGER_TRY(wanted.apply(*change));
   return discovery::check_joiner_addresses(*change, wanted);
+}
+
+Json with_effect(Json summary, const ledger::Charter& charter, const PublicView& view,
+                 const Measure& measure) {
+  const auto* change = std::get_if<ledger::ValidatorChange>(&measure);
+  if (change == nullptr) return summary;
+  ledger::WantedValidators wanted(charter, view.fields);
+  const size_t voters_before = wanted.ids().size();
+  PLEDGER_CHECK(wanted.apply(*change));
+  const size_t voters = wanted.ids().size();
+  ledger::OldDisks old_disks =
+      old_disks_of(*advanced(ledger::ValidatorSet::of_founders(charter), view.fields), view.fields);
+  const uint16_t before = old_disks.bound();
+  if (bound_in(*change)) old_disks.chosen = bound_in(*change);
+  old_disks.cap = std::min(old_disks.cap, ledger::largest_minority(std::min(voters_before, voters)));
+  const uint16_t bound = old_disks.bound();
+  const bool is_capped = bound < old_disks.wanted(voters) || (!bound_in(*change) && bound < before);
+  if (!is_capped && !bound_in(*change)) return summary;
+  summary["effect"] = fmt::format(
+      "{} {}, so a start after a power cut will need {} of the {} validators.",
+      is_capped ? "The smallest set of validators that has voted will cap the bound on old disks at"
+                : "The bound on old disks will be",
+      bound, ledger::needed_for_cold_start(voters, bound), voters);
+  return summary;
 }
 
 Result<> reply_if_addresses_are_free(Context& context, const Call::Ptr& call,

@@ -11,6 +11,11 @@ namespace pledger::service {
 Result<> check_validators(const ledger::Charter& charter, const consortium::PublicView& view,
                           const consortium::Measure& measure);
 
+// `summary` with the `effect` on the bound on old disks, for a measure that sets or caps it. The
+// measure must have passed check_validators.
+nlohmann::json with_effect(nlohmann::json summary, const ledger::Charter& charter,
+                           const consortium::PublicView& view, const consortium::Measure& measure);
+
 // Only validators know where the founders are. So this sends one the act with no signatures, which
 // cannot commit, and replies with `answer` unless that validator objects to an address. For any
 // other measure it replies at once.
