@@ -35,8 +35,8 @@ void print_draft(const Founding& founding) {
   fmt::print("{}\n", who_checks_proofs(founding.charter.verifiers));
   const size_t voters = founding.charter.validators.size();
   const uint16_t bound = founding.old_disks.value_or(ledger::largest_minority(voters));
-  fmt::print("The bound on old disks is {}, so a start after a power cut needs {} validators.\n", bound,
-             ledger::needed_for_cold_start(voters, bound));
+  fmt::print("The bound on old disks is {}, so a start after a power cut needs {} validators.\n",
+             bound, ledger::needed_for_cold_start(voters, bound));
   fmt::print("The pool's total can be opened once in {:g} days.\n",
              static_cast<double>(founding.decryption_interval_ms) / kDayMs);
 }
@@ -89,7 +89,8 @@ Result<> draft(const DraftOptions& options) {
                            .founded_unix_ms = wall_clock_ms()},
                           *capacity,
                           static_cast<uint64_t>(options.interval_days * kDayMs),
-                          *members, options.old_disks};
+                          *members,
+                          options.old_disks};
   PLEDGER_TRY(check(founding));
   print_draft(founding);
   return write_json(options.out, to_document(founding));
@@ -188,8 +189,9 @@ void add_draft(CLI::App& genesis) {
                    "The least time between two openings of the pool's total")
       ->capture_default_str()
       ->check(CLI::Range(0.0, 36'500.0));
-  verb->add_option("--old-disks", options->old_disks,
-                   "How many validators' disks may be old at once; the largest minority by default");
+  verb->add_option(
+      "--old-disks", options->old_disks,
+      "How many validators' disks may be old at once; the largest minority by default");
   verb->add_option("--out", options->out, "The draft to write")->required();
   on_run(*verb, [options] { return draft(*options); });
 }

@@ -72,7 +72,8 @@ Json measure_json(const Measure& measure) {
         return {{"action", "deploy"}, {"contract", deploy.relation}};
       },
       [](const ledger::ValidatorChange& change) -> Json {
-        if (const auto bound = bound_in(change)) return {{"action", "old-disks"}, {"old_disks", *bound}};
+        if (const auto bound = bound_in(change))
+          return {{"action", "old-disks"}, {"old_disks", *bound}};
         return {{"action", "validators"},
                 {"add", list_of(change.add, joiner_json)},
                 {"remove", change.remove}};
@@ -181,14 +182,15 @@ Result<Enrolment> read_enrolment(const Json& document) {
 
 Json to_document(const Founding& founding) {
   const ledger::Charter& charter = founding.charter;
-  Json document = new_document("founding", {{"name", charter.name},
-                                   {"nonce", hex_of(charter.nonce)},
-                                   {"drafted", format_time(charter.founded_unix_ms)},
-                                   {"verifiers", charter.verifiers},
-                                   {"validators", list_of(charter.validators, validator_json)},
-                                   {"capacity", to_string(founding.capacity)},
-                                   {"opening_interval_ms", founding.decryption_interval_ms},
-                                   {"members", members_json(founding.members)}});
+  Json document =
+      new_document("founding", {{"name", charter.name},
+                                {"nonce", hex_of(charter.nonce)},
+                                {"drafted", format_time(charter.founded_unix_ms)},
+                                {"verifiers", charter.verifiers},
+                                {"validators", list_of(charter.validators, validator_json)},
+                                {"capacity", to_string(founding.capacity)},
+                                {"opening_interval_ms", founding.decryption_interval_ms},
+                                {"members", members_json(founding.members)}});
   if (founding.old_disks) document["old_disks"] = *founding.old_disks;
   return document;
 }
@@ -203,7 +205,9 @@ Result<Founding> read_founding(const Json& document) {
                     in.parsed("capacity", notes::parse_amount),
                     in.integer("opening_interval_ms"),
                     in.items("members", read_enrolment),
-                    in.has("old_disks") ? std::optional<uint16_t>(in.integer("old_disks", UINT16_MAX)) : std::nullopt};
+                    in.has("old_disks")
+                        ? std::optional<uint16_t>(in.integer("old_disks", UINT16_MAX))
+                        : std::nullopt};
   });
 }
 

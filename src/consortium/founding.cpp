@@ -45,7 +45,8 @@ Result<pool::State::Ptr> founding_state(const Founding& founding) {
                            [](const auto& one) { return one.bank.has_value(); })) {
     return fail("no_bank", "a consortium needs at least one bank");
   }
-  PLEDGER_TRY(ledger::check_bound(founding.old_disks.value_or(0), founding.charter.validators.size()));
+  PLEDGER_TRY(
+      ledger::check_bound(founding.old_disks.value_or(0), founding.charter.validators.size()));
   std::vector<notes::Member> members;
   crypto::Point sum_key;
   for (const Enrolment& enrolment : founding.members) {

@@ -16,7 +16,7 @@ struct Founding {
   ledger::Charter charter;
   notes::Amount capacity;
   uint64_t decryption_interval_ms = kDefaultDecryptionIntervalMs;
-  std::vector<Enrolment> members;  // A member's id is its index.
+  std::vector<Enrolment> members;     // A member's id is its index.
   std::optional<uint16_t> old_disks;  // See ledger/old_disks.h.
 };
 

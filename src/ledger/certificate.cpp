@@ -14,11 +14,17 @@ namespace {
 constexpr uint8_t kCertificateVersion = 1;
 constexpr uint8_t kRivalsVersion = 1;
 
-ValidatorIds voters_at(const ValidatorSet& set, uint64_t version) {
-  if (version > 0) return set.updates_from(version - 1).front().update.voters;
+std::pair<Electorate, ValidatorIds> voters_at(const ValidatorSet& set, uint64_t version) {
   ValidatorIds founders(set.founders());
   std::iota(founders.begin(), founders.end(), 0);
-  return founders;
+  const ValidatorIds* voters = &founders;
+  uint64_t since = 0;
+  for (const SignedUpdate& link : set.updates_from(0)) {
+    if (version_after(link) > version) break;
+    if (link.recovery || link.update.voters != *voters) since = version_after(link);
+    voters = &link.update.voters;
+  }
+  return {{epoch_of(since), since}, *voters};
 }
 
 ValidatorIds signers_of(const Certificate& certificate) {
@@ -30,14 +36,12 @@ ValidatorIds signers_of(const Certificate& certificate) {
 }  // namespace
 
 Electorate electorate_of(const ValidatorSet& set, uint64_t version) {
-  uint64_t since = std::min(version, set.version());
-  while (since > 0 && voters_at(set, since - 1) == voters_at(set, since)) --since;
-  return {.epoch = 0, .since = since};
+  return voters_at(set, version).first;
 }
 
 ValidatorIds voters_in(const ValidatorSet& set, const Electorate& electorate) {
-  if (electorate_of(set, electorate.since) != electorate) return {};
-  return voters_at(set, electorate.since);
+  auto [found, voters] = voters_at(set, electorate.since);
+  return found == electorate ? std::move(voters) : ValidatorIds{};
 }
 
 SealVoteHash hash_of(const LedgerId& ledger, const SealVote& vote) {
@@ -64,6 +68,11 @@ Result<> check_past_certificate(const ValidatorSet& set, const Certificate& cert
 Result<> check_signers(const ValidatorSet& set, const Certificate& certificate) {
   if (certificate.seal.electorate.since > set.version()) {
     return fail(kLaterVoters, "a seal's certificate is from validators that are not known yet");
+  }
+  if (const Recovery* recovery = set.recovery_after(certificate.seal.electorate.epoch);
+      recovery != nullptr && certificate.seal.number >= recovery->kept.number &&
+      certificate.seal.hash != recovery->kept.hash) {
+    return fail(kEarlierVoters, "a recovery has left out the seal of this certificate");
   }
   const ValidatorIds voters = voters_in(set, certificate.seal.electorate);
   const ValidatorIds signers = signers_of(certificate);

@@ -56,8 +56,8 @@ inline constexpr const char* kEarlierVoters = "earlier_voters";  // Ask for a ne
 
 // Passes if a majority of the present voters signed it. It costs a signature check for each.
 Result<> check_certificate(const ValidatorSet& set, const Certificate& certificate);
-// Also passes one of earlier voters or of an earlier epoch. That is as good only while most of
-// those voters' keys have not leaked, and a recovery may have left its seal out.
+// Also passes one of earlier voters, unless its seal is beyond what a recovery kept. That is as
+// good only while most of those voters' keys have not leaked.
 Result<> check_past_certificate(const ValidatorSet& set, const Certificate& certificate);
 
 // The two halves of that check, for a reader that samples. The second needs the first to pass.

@@ -13,6 +13,7 @@
 #include "ledger/spends.h"
 #include "ledger/system_fields.h"
 #include "ledger/transcript_runner.h"
+#include "ledger/validator_set.h"
 #include "ledger/window.h"
 
 namespace pledger::ledger {
@@ -63,12 +64,14 @@ class Ledger::State {
                std::span<const FieldChange> changes, std::span<const Abort> aborts) {
     PLEDGER_CHECK(header.number == head.number + 1 && header.end == grown.size);
     const Format before = format();
+    const bool begins_epoch = start_of_next_seal(fields.sealed(), head.end) != head.end;
     fields.advance(changes);
     if (understood) understood = check_understood(changes);
     window.advance(header.root, aborts);
     // The formats catch repeated requests in different ways. So a proof in the new one must name a
-    // root that covers every transaction of the old one.
-    if (format() != before) window.drop_older_roots();
+    // root that covers every transaction of the old one. After a recovery, a wallet must have seen
+    // what was lost before anything of its own commits.
+    if (format() != before || begins_epoch) window.drop_older_roots();
     keys.advance();
     frontier = grown;
     sealed_spent = unsealed_spent;
@@ -131,8 +134,14 @@ class Ledger::State {
     return turn;
   }
 
+  Frontier next_start() const {
+    Frontier start = frontier;
+    start.skip_to(start_of_next_seal(fields.sealed(), head.end));
+    return start;
+  }
+
   Frontier grown_by(const Scan& scan) const {
-    Frontier grown = frontier;
+    Frontier grown = next_start();
     for (const ScanRow& row : scan.rows) grown.append(row.leaf);
     return grown;
   }
@@ -254,7 +263,7 @@ Ledger::Ledger(const LedgerId& id, SpentSet& spent, const std::optional<Checkpoi
   state_->understood = check_understood(checkpoint->fields);
   state_->keys = RecentKeys(head().number);
   if (format() != Format::v1) state_->newest_unrecalled = head().number;
-  state_->next_seal = NextSeal(format(), checkpoint->frontier);
+  state_->next_seal = NextSeal(format(), state_->next_start());
 }
 
 Ledger::~Ledger() = default;
@@ -326,7 +335,7 @@ std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bo
   const std::vector<FieldChange> changes = state_->fields.unsealed_changes();
   SealFiles files = next_seal.close(header, changes, state_before);
   state_->advance(header, next_seal.frontier(), changes, next_seal.aborts());
-  next_seal = NextSeal(format(), state_->frontier, files);
+  next_seal = NextSeal(format(), state_->next_start(), files);
   return Sealed{header, std::move(files)};
 }
 
@@ -350,6 +359,22 @@ void Ledger::record(const FieldChange& change) {
   PLEDGER_CHECK(contract == kSystem && change.value);
   state_->write_system(item ? Query(Insert{field, *item, *change.value})
                             : Assign{field, *change.value});
+}
+
+Sealed Ledger::begin_epoch(const SignedUpdate& link) {
+  const Recovery& recovery = link.recovery.value().terms;
+  LogPoint point{head().closed_at.index + 1, head().closed_at.term};
+  if (head_hash() == recovery.kept.hash) {
+    PLEDGER_CHECK(end() == recovery.kept.end);
+    ++point.term;
+    record(change_of(link));
+    record(change_of(Voters{link.update.voters}));
+    record(FieldChange{{kSystem, kEpochField},
+                       encode(EpochStart{recovery.epoch, recovery.first_position})});
+  } else {
+    PLEDGER_CHECK(head().previous == recovery.kept.hash && end() == recovery.first_position);
+  }
+  return *seal(point, head().unix_time_ms, true);
 }
 
 std::optional<Snapshot> Ledger::take_snapshot() { return std::exchange(state_->snapshot, {}); }
@@ -380,7 +405,7 @@ Result<> Ledger::absorb(const Seal& seal, FillerRule filler) {
   state_->spent.add(*spends);
   state_->add_keys(seal.evidence, header.number);
   state_->advance(header, grown, seal.scan.changes, seal.evidence.aborts);
-  state_->next_seal = NextSeal(format(), grown);
+  state_->next_seal = NextSeal(format(), state_->next_start());
   return {};
 }
 

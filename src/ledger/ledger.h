@@ -13,6 +13,8 @@
 
 namespace pledger::ledger {
 
+struct SignedUpdate;
+
 // With the spent set and the request keys of the newest seals, everything that a verdict depends
 // on, as of one seal.
 struct Checkpoint {
@@ -89,6 +91,10 @@ class Ledger {
   void record(const FieldChange& change);
   // Of the newest seal that recorded coded history, made here or absorbed. It is given only once.
   std::optional<Snapshot> take_snapshot();
+
+  // Makes the next of the two seals that begin an epoch: see recovery.h. The head must be the seal
+  // that the link keeps or the first of the two, with nothing unsealed.
+  Sealed begin_epoch(const SignedUpdate& link);
 
   // Takes the next seal as another replica made it, in place of any unsealed work, without
   // judging again. Changes nothing if it does not follow the last.

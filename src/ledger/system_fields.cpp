@@ -22,6 +22,7 @@ bool is_understood(std::string_view field, ByteView value) {
   if (field == kCodedField) return is_a<CodedHistory>(value);
   if (field == kValidatorChangesField) return is_a<ValidatorChange>(value) || is_a<CallOff>(value);
   if (field == kSetUpdatesField) return is_a<SignedUpdate>(value);
+  if (field == kEpochField) return is_a<EpochStart>(value);
   if (field == kVotersField) return is_a<Voters>(value);
   return true;
 }

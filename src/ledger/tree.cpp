@@ -49,6 +49,21 @@ void Frontier::append(const TreeHash& leaf) {
   ++size;
 }
 
+void Frontier::skip_to(uint64_t new_size) {
+  PLEDGER_CHECK(new_size >= size && new_size >> kTreeDepth == 0);
+  if (new_size == size) return;
+  const TreePath open = edge();
+  for (size_t level = 0; level < kTreeDepth; ++level) {
+    const uint64_t passed = (new_size >> level) - (size >> level);
+    if (!is_right_child(new_size, level)) {
+      left[level] = {};
+    } else if (passed > 0) {
+      left[level] = passed == 1 ? open[level] : empty_subtree(level);
+    }
+  }
+  size = new_size;
+}
+
 TreePath Frontier::edge() const {
   TreePath nodes;
   for (size_t level = 1; level < kTreeDepth; ++level) {

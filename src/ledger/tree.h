@@ -23,6 +23,8 @@ struct Frontier {
   TreePath left;
 
   void append(const TreeHash& leaf);
+  // Leaves the leaves up to there empty for good, which does not change the root.
+  void skip_to(uint64_t new_size);
   // For each level, the node that holds the first free position, padded with empty subtrees.
   TreePath edge() const;
   Root root() const { return root_above(edge()); }

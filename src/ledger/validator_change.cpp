@@ -39,10 +39,11 @@ const Bytes* find_change(const Fields& fields, uint64_t number) {
   return fields.find(key_of_change(number));
 }
 
-size_t most_voters_in(const Charter& charter, const Fields& fields) {
+size_t most_voters_in(const Charter& charter, const Fields& fields, uint64_t version = UINT64_MAX) {
   size_t most = charter.validators.size();
-  for (const SignedUpdate& one : updates_in(fields, 0))
-    most = std::max(most, one.update.voters.size());
+  for (const SignedUpdate& one : updates_in(fields, 0)) {
+    if (version_after(one) <= version) most = std::max(most, one.update.voters.size());
+  }
   return most;
 }
 
@@ -56,7 +57,17 @@ WantedValidators::WantedValidators(const Charter& charter, const Fields& fields)
     ids_.push_back(ever_.size());
     ever_.push_back({founder});
   }
-  for (uint64_t number = 0; const Bytes* bytes = find_change(fields, number); ++number) {
+  uint64_t number = 0;
+  std::vector<Joiner> admitted;
+  for (const SignedUpdate& link : updates_in(fields, 0)) {
+    std::ranges::copy(link.update.admitted, std::back_inserter(admitted));
+    if (!link.recovery) continue;
+    std::ranges::copy(std::exchange(admitted, {}), std::back_inserter(ever_));
+    ids_ = link.update.voters;
+    number = link.recovery->terms.changes;
+    most_at_once_ = most_voters_in(charter, fields, version_after(link));
+  }
+  for (; const Bytes* bytes = find_change(fields, number); ++number) {
     due_call_off_.reset();
     if (const auto change = decode<ValidatorChange>(*bytes)) {
       if (apply(*change, most_at_once_) || !WantedValidators(*this).apply(*change)) continue;

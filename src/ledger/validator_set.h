@@ -4,11 +4,14 @@
 //
 // The governors' change takes up to three updates: one admits the joiners, one names the new voters
 // once they are ready, and one drops the leavers once consensus no longer needs them.
+//
+// A recovery is an update that the banks sign in place of the voters: see recovery.h.
 #pragma once
 
 #include <memory>
 
-#include "ledger/validator_change.h"
+#include "base/codec.h"
+#include "ledger/recovery.h"
 
 namespace pledger::ledger {
 
@@ -38,10 +41,24 @@ struct UpdateSignature {
 struct SignedUpdate {
   SetUpdate update;
   std::vector<UpdateSignature> signatures;
+  std::optional<EndorsedRecovery> recovery;  // Only without signatures.
 };
+
+// A release that knows no recovery reads every other update, and stops at that one.
+template <class Sink>
+void encode_custom(Sink& sink, const SignedUpdate& link) {
+  encode_to(sink, link.update);
+  encode_to(sink, link.signatures);
+  if (link.signatures.empty()) encode_to(sink, link.recovery);
+}
+bool read_custom(Decoder& decoder, SignedUpdate& link);
+
+uint64_t version_after(const SignedUpdate& link);
 
 using UpdateHash = Digest<struct UpdateHashTag>;
 UpdateHash hash_of(const LedgerId& ledger, const SetUpdate& update);  // What voters sign.
+// What banks sign.
+UpdateHash hash_of(const LedgerId& ledger, const SetUpdate& update, const Recovery& recovery);
 
 enum class Phase : uint8_t { joining, voting, leaving, removed };
 
@@ -52,12 +69,25 @@ class ValidatorSet {
  public:
   static SharedSet of_founders(const Charter& charter);
 
-  // Fails, changing nothing, unless it is the next update and a majority of the voters signed it.
+  // Fails, changing nothing, unless it is the next update and a majority of the voters signed it,
+  // or for a recovery, a majority of the banks that the voters vouch for.
   Result<> apply(const SignedUpdate& signed_update);
+  // The same for a recovery that the banks have yet to sign.
+  Result<> check_draft(const SetUpdate& update, const Recovery& recovery) const;
+  // This set without the updates that came after that version.
+  SharedSet as_of(uint64_t version) const;
 
   const LedgerId& ledger() const { return ledger_; }
-  uint64_t version() const { return updates_.size(); }
-  std::span<const SignedUpdate> updates_from(uint64_t number) const;
+  // Of two sets, the one with the higher version counts. It is not a count of updates.
+  uint64_t version() const { return updates_.empty() ? 0 : version_after(updates_.back()); }
+  Epoch epoch() const { return epoch_of(version()); }
+  // What a reader at that version lacks. One in an earlier epoch gets them all, since it may hold
+  // updates that a recovery has left out.
+  std::span<const SignedUpdate> updates_from(uint64_t version) const;
+  // The recovery that ended that epoch, and so says how much of it was kept. Null if none has.
+  const Recovery* recovery_after(Epoch epoch) const;
+  const SignedUpdate* last_recovery() const;  // Null in epoch 0.
+  RosterHash roster() const;
 
   size_t founders() const { return founders_; }
   const std::vector<Joiner>& ever() const { return ever_; }  // By id. Founders have no addresses.
@@ -66,11 +96,14 @@ class ValidatorSet {
   Phase phase_of(size_t id) const { return id < phases_.size() ? phases_[id] : Phase::removed; }
   bool is_member(size_t id) const { return phase_of(id) != Phase::removed; }
   std::optional<ValidatorId> find(const crypto::SignerKey& signer) const;
-  size_t most_voters() const { return most_voters_; }  // That it has ever had at once.
+  size_t most_voters() const { return most_voters_; }      // That it has ever had at once.
   size_t fewest_voters() const { return fewest_voters_; }  // In this epoch.
 
  private:
+  void found(const LedgerId& ledger, std::vector<Joiner> founders);
   Result<> check_shape(const SetUpdate& update) const;
+  Result<> check_signed(const SignedUpdate& signed_update) const;
+  void take(const SignedUpdate& signed_update);
 
   LedgerId ledger_;
   size_t founders_ = 0;
@@ -87,7 +120,13 @@ class ValidatorSet {
 std::vector<SignedUpdate> updates_in(const Fields& fields, uint64_t first);
 
 // `set` with as many of the updates as follow it and hold. The same pointer if none does.
-SharedSet advanced(const SharedSet& set, std::span<const SignedUpdate> updates);
+//
+// A recovery wins over the updates that `set` has beyond it. If those have changed the voters, its
+// certificate is from keys that may have leaked. It is then taken only if its banks are `known`,
+// which are those of the reader's own newest certified seal.
+SharedSet advanced(const SharedSet& set, std::span<const SignedUpdate> updates,
+                   const std::optional<GovernorsHash>& known = {});
+// The fields must be of a certified seal, or of the reader's own replay.
 SharedSet advanced(const SharedSet& set, const Fields& fields);
 
 // Fails with kNeedsUpgrade if the fields hold the update that follows `set`, in a form that only a

@@ -69,7 +69,8 @@ Result<> draft(Context& context, const Call::Ptr& call) {
         return propose(view, *measure, *expires).and_then([&](const Proposal& proposal) {
           return reply_if_addresses_are_free(
               context, call, view, proposal,
-              with(with_effect(summary_of(proposal), context.setup.charter, view, *measure), "proposal", to_document(proposal)));
+              with(with_effect(summary_of(proposal), context.setup.charter, view, *measure),
+                   "proposal", to_document(proposal)));
         });
       });
 }

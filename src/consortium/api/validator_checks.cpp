@@ -34,7 +34,8 @@ Json with_effect(Json summary, const ledger::Charter& charter, const PublicView&
       old_disks_of(*advanced(ledger::ValidatorSet::of_founders(charter), view.fields), view.fields);
   const uint16_t before = old_disks.bound();
   if (bound_in(*change)) old_disks.chosen = bound_in(*change);
-  old_disks.cap = std::min(old_disks.cap, ledger::largest_minority(std::min(voters_before, voters)));
+  old_disks.cap =
+      std::min(old_disks.cap, ledger::largest_minority(std::min(voters_before, voters)));
   const uint16_t bound = old_disks.bound();
   const bool is_capped = bound < old_disks.wanted(voters) || (!bound_in(*change) && bound < before);
   if (!is_capped && !bound_in(*change)) return summary;
