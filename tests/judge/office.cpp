@@ -1,0 +1,238 @@
+#include "judge/office.h"
+
+#include <fmt/format.h>
+
+namespace pledger::reference {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+
+constexpr Duration kTimeToEnterAFile = 100ms;
+
+bool is_open(const json& view) { return !view.is_null() && view.at("receipt").is_null(); }
+bool is_held(const json& view) { return is_open(view) && view.at("status") == "awaiting_approval"; }
+
+json body_of(Operation operation, const Order& order) {
+  json body{{"operation", to_string(operation)}, {"ref", order.ref}};
+  if (order.amount != Amount{}) body["amount"] = to_string(order.amount);
+  if (has_counterparty(operation)) body["counterparty"] = kMemberNames.at(order.other);
+  return body;
+}
+
+std::string csv_of(const std::vector<Order>& rows) {
+  std::string text = "reference,operation,amount,counterparty\n";
+  for (const Order& row : rows) {
+    const json cells = body_of(row.operation, row);
+    text += fmt::format("{},{},{},{}\n", row.ref, row.verb(), cells.value("amount", ""),
+                        cells.value("counterparty", ""));
+  }
+  return text;
+}
+
+// Random acts often repeat or contradict earlier ones. No other error is a fair answer to them.
+void expect_fair(const service::Response& reply, std::string_view line) {
+  static const std::set<std::string> kFair{
+      "",          "conflict",    "undone",   "no_change",
+      "over_line", "catching_up", "bad_rows", "not_awaiting_approval"};
+  if (!kFair.contains(reply.code())) {
+    throw Broken{"true_answers", fmt::format("{} got {}", line, reply.text)};
+  }
+}
+
+}  // namespace
+
+std::vector<Name> names_of(const Order& order) {
+  if (order.is_pair) return {{Operation::draw, order.ref}, {Operation::pay, order.ref}};
+  return {name_of(order.operation, order.ref)};
+}
+
+json Office::look_up(const Name& name, const std::string& clerk) {
+  const auto ask = [&](Operation operation) {
+    const service::Response reply = site.call(
+        clerk,
+        fmt::format("GET /v1/requests?operation={}&ref={}", to_string(operation), name.second));
+    if (reply.code() == "not_found" || reply.code() == "conflict") return json();
+    if (reply.status != 200) throw Broken{"true_answers", "a look-up got " + reply.text};
+    return world_.record.sightings.emplace_back(Sighting{copy_, clerk, reply.json()}).view;
+  };
+  json view = ask(name.first);
+  if (name.first != Operation::accept || is_open(view)) return view;
+  json returned = ask(Operation::return_payment);
+  const bool is_later = !returned.is_null() && (view.is_null() || is_open(returned) ||
+                                                returned["receipt"] > view["receipt"]);
+  return is_later ? returned : view;
+}
+
+std::vector<Order> Office::with_payment_ids(const std::vector<Order>& orders) {
+  std::vector<Order> known;
+  for (const Order& order : orders) {
+    if (!answers_a_payment(order.operation)) {
+      known.push_back(order);
+      continue;
+    }
+    world_.ledger.seal();
+    world_.read_ledger();
+    world_.loop.run_for(20ms);
+    for (const Event& event : world_.record.events) {
+      if (!event.deed.is_received || event.ref != order.ref) continue;
+      known.push_back(
+          {order.operation, to_string(event.deed.payment), event.deed.amount, order.other});
+    }
+  }
+  return known;
+}
+
+void Office::enter(const Act& act) {
+  for (const Order& order : with_payment_ids(act.orders)) {
+    std::string line = "POST /v1/requests";
+    json body = body_of(order.operation, order);
+    if (order.is_pair) {
+      line = "POST /v1/draw-and-pay";
+      body.erase("operation");
+    } else if (answers_a_payment(order.operation)) {
+      line = fmt::format("POST /v1/payments/{}", order.verb());
+      body = {{"ids", {order.ref}}};
+    }
+    if (act.verb == Verb::try_again) body["try_again"] = true;
+    offer(act, {order}, line, body.dump());
+  }
+}
+
+void Office::upload(const Act& act) {
+  const std::vector<Order> rows = with_payment_ids(act.orders);
+  if (rows.empty()) return;
+  const auto reply = offer(act, rows, "POST /v1/imports?name=" + act.file, csv_of(rows));
+  if (reply.code().empty()) files[act.file] = {reply.json().at("id"), rows};
+}
+
+void Office::retry_file(const Act& act) {
+  if (!files.contains(act.file)) return;
+  const auto& [id, rows] = files.at(act.file);
+  offer(act, rows, "POST /v1/imports/" + id + "/retry?rows=refused,rejected,returned,corrected",
+        "");
+}
+
+std::optional<Attempt> Office::new_attempt(const Name& name, const json& before,
+                                           const json& after) const {
+  if (after.is_null() || after.at("entered_by") == "(wallet)") return std::nullopt;
+  if (!is_open(after) && after.at("entered_by").is_null()) return std::nullopt;
+  if (before.is_null()) return Attempt{name};
+  if (!is_open(before)) {
+    if (after["receipt"] == before["receipt"]) return std::nullopt;
+    return Attempt{name, before["receipt"].at("position")};
+  }
+  // The last round may have ended while the call was under way.
+  if (!is_open(after) || after.at("entered_at") == before.at("entered_at")) return std::nullopt;
+  Attempt next = latest_.at(name).second;
+  ++next.skipped;
+  return next;
+}
+
+service::Response Office::offer(const Act& act, const std::vector<Order>& orders,
+                                const std::string& line, const std::string& body) {
+  std::vector<Entry>& entries = world_.record.entries;
+  const bool is_file = !act.file.empty();
+  std::map<Name, json> before;
+  for (const Order& order : orders) {
+    for (const Name& name : names_of(order)) before[name] = look_up(name);
+    const Name draw{Operation::draw, order.ref};
+    if (order.operation == Operation::pay && !order.is_pair) before[draw] = look_up(draw);
+  }
+  const Instant called = world_.loop.now();
+  world_.note(to_string(act));
+  service::Response reply = site.call(act.clerk, line, body);
+  const Instant answered = world_.loop.now();
+  expect_fair(reply, line);
+  if (!reply.code().empty()) world_.note("  and is told " + reply.text.substr(0, 200));
+  if (is_file) world_.loop.run_for(kTimeToEnterAFile);
+
+  std::vector<size_t> above;
+  for (const Order& order : orders) {
+    Entry entry{order, copy_, act.clerk, is_file, {}, above};
+    bool needs_approval = false;
+    for (const Name& name : names_of(order)) {
+      const json after = look_up(name, act.clerk);
+      const auto attempt = new_attempt(name, before[name], after);
+      if (!attempt) continue;
+      needs_approval = needs_approval || is_held(after);
+      latest_[name] = {entries.size(), entry.attempts.emplace_back(*attempt)};
+    }
+    if (!entry.attempts.empty() && !reply.code().empty()) {
+      throw Broken{"true_answers", to_string(order) + " was entered by a call that was refused"};
+    }
+    const Name draw{Operation::draw, order.ref};
+    if (order.operation == Operation::pay && entry.attempts.size() == 1 && is_open(before[draw]) &&
+        before[draw].at("amount") == to_string(order.amount)) {
+      entry.draw = latest_.at(draw).second;
+    }
+    if (!entry.attempts.empty() || reply.code() == "over_line") {
+      entry.refused_at = answered;
+      entries.push_back(std::move(entry));
+      if (!needs_approval) start(entries.size() - 1, called);
+    }
+    for (const Name& name : names_of(order)) {
+      if (!latest_.contains(name)) continue;
+      const size_t holder = latest_.at(name).first;
+      if (entries[holder].order == order && (above.empty() || above.back() != holder)) {
+        above.push_back(holder);
+      }
+    }
+  }
+  return reply;
+}
+
+void Office::start(size_t index, Instant at) {
+  Entry& entry = world_.record.entries[index];
+  entry.started = at;
+  if (!entry.is_row) {
+    // A payment takes its place among its clerk's requests only once its draw is approved.
+    const size_t drawing = entry.draw ? latest_.at(entry.draw->name).first : index;
+    if (!world_.record.entries[drawing].started) {
+      behind_held_draws_[drawing] = index;
+      return;
+    }
+    entry.follows = single_ones_[entry.clerk];
+    single_ones_[entry.clerk].push_back(index);
+  }
+  if (const auto payment = behind_held_draws_.extract(index)) start(payment.mapped(), at);
+}
+
+std::vector<size_t> Office::held() {
+  std::set<size_t> found;
+  for (const auto& [name, latest] : latest_) {
+    const Entry& entry = world_.record.entries[latest.first];
+    if (!entry.started && !entry.was_rejected && is_held(look_up(name))) found.insert(latest.first);
+  }
+  return {found.begin(), found.end()};
+}
+
+void Office::decide(const Act& act) {
+  const std::vector<size_t> waiting = held();
+  if (waiting.empty()) return;
+  const auto named = std::ranges::find(waiting, act.orders.at(0).ref, [&](size_t index) {
+    return world_.record.entries[index].order.ref;
+  });
+  decide(named == waiting.end() ? waiting.front() : *named, act.verb == Verb::approve);
+}
+
+// Either half of a pair stands for both.
+void Office::decide(size_t index, bool approves) {
+  Entry& entry = world_.record.entries[index];
+  const Operation named =
+      entry.order.is_pair ? world_.dice.pick(entry.attempts).name.first : entry.order.operation;
+  json body{{"requests", json::array({body_of(named, entry.order)})}};
+  const std::string line = approves ? "POST /v1/approvals/approve" : "POST /v1/approvals/reject";
+  const Instant called = world_.loop.now();
+  world_.note(to_string(Act{approves ? Verb::approve : Verb::reject, {entry.order}, copy_, kBoss}));
+  if (!approves) {
+    // The answer waits for the ledger, and the history goes on meanwhile.
+    entry.was_rejected = true;
+    return site.send_and_leave(kBoss, line, body.dump());
+  }
+  const service::Response reply = site.call(kBoss, line, body.dump());
+  expect_fair(reply, line);
+  if (reply.code().empty()) start(index, called);
+}
+
+}  // namespace pledger::reference

@@ -1,0 +1,130 @@
+#include "judge/one_by_one.h"
+
+namespace pledger::reference {
+namespace {
+
+// What a request comes to: nothing if it is refused, or else how much its line takes.
+std::optional<Amount> run(Books& books, const Deed& deed) {
+  if (!books.objections(deed).empty()) return std::nullopt;
+  const Amount taken = books.taken(deed);
+  books.commit(deed, taken);
+  return taken;
+}
+
+class Search {
+ public:
+  Search(const Record& record, const std::vector<Step>& steps, bool keeps_order) {
+    std::map<const Entry*, size_t> of_entry;
+    for (const Step& step : steps) {
+      if (step.outcome >= Outcome::rejected) continue;
+      of_entry[step.entry] = nodes_.size();
+      nodes_.push_back({step, is_surprised(record, step)});
+    }
+    for (Node& node : nodes_) {
+      if (!keeps_order || node.step.entry == nullptr) continue;
+      for (const size_t earlier : node.step.entry->follows) {
+        const auto found = of_entry.find(&record.entries[earlier]);
+        if (found != of_entry.end()) node.follows.push_back(found->second);
+      }
+    }
+    is_placed_.resize(nodes_.size());
+    if (place_the_rest(record.opening, 0)) obstacle_ = nullptr;
+  }
+
+  // The step at which the longest order gets stuck, or null if there is a whole one.
+  const Step* obstacle() const { return obstacle_; }
+
+ private:
+  struct Node {
+    const Step& step;
+    bool is_surprised = false;
+    std::vector<size_t> follows{};
+  };
+
+  // A surprise cannot make a refusal false, unless it undoes a payment that travels with it.
+  static bool is_surprised(const Record& record, const Step& step) {
+    const auto is_on_a_line = [](const Event* event) {
+      return has_counterparty(event->deed.operation);
+    };
+    const std::vector<const Event*> unknown = surprises(record, step);
+    if (step.outcome == Outcome::committed) return !unknown.empty();
+    return std::ranges::any_of(unknown, is_on_a_line) &&
+           std::ranges::any_of(record.events, [&](const Event& event) {
+             return event.position == step.first->position && &event < step.first &&
+                    event.has_committed() && is_on_a_line(&event);
+           });
+  }
+
+  static bool explains(const Books& books, const Node& node) {
+    const Step& step = node.step;
+    const Deed& deed = step.deed;
+    if (step.entry == nullptr) {
+      return deed.is_received || deed.operation != Operation::return_payment ||
+             books.is_returning(deed.payment);
+    }
+    if (step.outcome == Outcome::committed) {
+      if (node.is_surprised) return books.objections_of_ledger(deed).empty();
+      return books.objections(deed).empty() && books.taken(deed) == step.taken;
+    }
+    const bool is_over_line = deed.is_pair && deed.amount > books.borrowed[deed.other].available();
+    return books.objections(deed).contains(step.outcome) ||
+           (step.outcome == Outcome::no_room && (is_over_line || node.is_surprised));
+  }
+
+  bool may_pass_earlier_ones(const Books& books, const Node& node) const {
+    Books in_order = books;
+    Books passing = books;
+    const auto ahead = run(passing, node.step.deed);
+    for (const size_t earlier : node.follows) {
+      const Deed& deed = nodes_[earlier].step.deed;
+      if (!is_placed_[earlier] && run(in_order, deed) != run(passing, deed)) return false;
+    }
+    return run(in_order, node.step.deed) == ahead && in_order == passing;
+  }
+
+  bool place_the_rest(const Books& books, size_t placed) {
+    if (placed == nodes_.size()) return true;
+    if (!tried_.emplace(is_placed_, books).second) return false;
+    const size_t oldest = std::ranges::find(is_placed_, false) - is_placed_.begin();
+    if (placed >= most_placed_) {
+      most_placed_ = placed;
+      obstacle_ = &nodes_[oldest].step;
+    }
+    for (size_t index = oldest; index < nodes_.size(); ++index) {
+      const Node& node = nodes_[index];
+      const Step& step = node.step;
+      if (is_placed_[index] || (index > oldest && step.began >= nodes_[oldest].step.ended))
+        continue;
+      if (!explains(books, node) || (step.entry && !may_pass_earlier_ones(books, node))) continue;
+      Books after = books;
+      if (step.first != nullptr && step.first->freezes) {
+        after.is_frozen = *step.first->freezes;
+      } else if (step.outcome == Outcome::committed) {
+        after.commit(step.deed, step.taken);
+      }
+      is_placed_[index] = true;
+      if (place_the_rest(after, placed + 1)) return true;
+      is_placed_[index] = false;
+    }
+    return false;
+  }
+
+  std::vector<Node> nodes_;
+  std::vector<bool> is_placed_;
+  std::set<std::pair<std::vector<bool>, Books>> tried_;
+  size_t most_placed_ = 0;
+  const Step* obstacle_ = nullptr;
+};
+
+}  // namespace
+
+void check_one_by_one(const Record& record, const std::vector<Step>& steps) {
+  const Step* out_of_order = Search(record, steps, true).obstacle();
+  if (out_of_order == nullptr) return;
+  if (const Step* unexplained = Search(record, steps, false).obstacle()) {
+    throw Broken{"no_false_refusal", "no order at all explains " + to_string(*unexplained)};
+  }
+  throw Broken{"order", "only overtaking explains " + to_string(*out_of_order)};
+}
+
+}  // namespace pledger::reference

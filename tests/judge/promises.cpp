@@ -1,0 +1,264 @@
+#include "judge/promises.h"
+
+#include <fmt/format.h>
+
+#include "judge/one_by_one.h"
+
+namespace pledger::reference {
+namespace {
+
+using enum pool::Operation;
+
+void require(bool holds, const char* promise, const Step& step, std::string_view otherwise) {
+  if (!holds) throw Broken{promise, fmt::format("{}: {}", otherwise, to_string(step))};
+}
+
+std::span<const Event> events_before(const Record& record, const Event& event) {
+  return {record.events.data(), &event};
+}
+
+const Event* last_commit_before(const Record& record, const Event& event, const Name& name) {
+  const Event* last = nullptr;
+  for (const Event& earlier : events_before(record, event)) {
+    if (earlier.is(name) && earlier.has_committed()) last = &earlier;
+  }
+  return last;
+}
+
+const Event* return_before(const Record& record, const Event& event, const Event& payment) {
+  for (const Event& earlier : events_before(record, event)) {
+    const Deed& deed = earlier.deed;
+    if (deed.operation == return_payment && deed.payment == payment.deed.payment) return &earlier;
+  }
+  return nullptr;
+}
+
+void check_unasked(const Step& step) {
+  if (!step.first->sending || step.outcome == Outcome::withdrawn) return;
+  const Books& books = step.first->before;
+  const Deed& deed = step.deed;
+  require((deed.operation == return_payment && books.is_returning(deed.payment)) ||
+              (deed.operation == return_release && deed.amount <= books.room_to_return) ||
+              (deed.operation == release && step.first->ref.starts_with("CUT ")),
+          "once", step, "nobody asked for it");
+}
+
+void check_once(const Record& record, const Step& step) {
+  const Order& order = step.entry->order;
+  require(step.deed.other == order.other &&
+              (step.deed.amount == order.amount || order.operation == accept),
+          "once", step, "it is not what was entered");
+  const Event* earlier =
+      last_commit_before(record, *step.last, name_of(step.deed.operation, order.ref));
+  if (earlier == nullptr || !step.last->has_committed()) return;
+  require(order.operation == stop || order.operation == resume ||
+              (step.deed.operation == pay && return_before(record, *step.last, *earlier)),
+          "once", step, "it had taken effect already");
+}
+
+void check_approval(const Step& step) {
+  const Entry& entry = *step.entry;
+  if (entry.was_rejected) {
+    return require(step.outcome >= Outcome::rejected, "approval", step, "it was rejected");
+  }
+  require(step.outcome != Outcome::rejected, "approval", step, "nobody rejected it");
+  require(step.outcome == Outcome::withdrawn ||
+              (entry.started && *entry.started <= step.first->sending->at),
+          "approval", step, "nobody had approved it");
+}
+
+void check_pair(const Record& record, const Step& step) {
+  const Event& drawing = *record.ending(step.entry->attempts.front());
+  const Event& paying = *record.ending(step.entry->attempts.back());
+  if (step.deed.draws) {
+    require(&paying == &drawing + 1 && paying.position == drawing.position &&
+                paying.has_committed() == drawing.has_committed(),
+            "whole_pair", step, "its halves ended apart");
+    require(step.outcome != Outcome::withdrawn || step.entry->was_rejected, "no_false_refusal",
+            step, "nobody withdrew it");
+  } else if (step.outcome == Outcome::committed) {  // Another copy ended the other half.
+    require(paying.has_committed() && drawing.has_committed(), "whole_pair", step,
+            "half of it committed");
+  }
+}
+
+// A pair whose payment came back still has its cash, unless the party has spent that.
+void check_cash_of_retried_pair(const Record& record, const Step& step) {
+  const Order& order = step.entry->order;
+  const Event* drawing = last_commit_before(record, *step.first, {draw, order.ref});
+  if (drawing == nullptr || step.outcome != Outcome::committed) return;
+  const Event* paying = last_commit_before(record, *step.first, {pay, order.ref});
+  const Event* back = paying ? return_before(record, *step.first, *paying) : nullptr;
+  bool may_be_spent = false;
+  bool is_spent = false;
+  for (const Event& event : std::span(drawing + 1, step.first)) {
+    if (!event.sending || !event.has_committed() || event.is({pay, order.ref})) continue;
+    if (event.deed.operation != repay && event.deed.operation != pay) continue;
+    may_be_spent = true;
+    if (back == nullptr || &event < back) continue;
+    is_spent = is_spent || event.is({repay, order.ref}) ||
+               event.before.cash - event.deed.amount < order.amount;
+  }
+  if (step.deed.draws) return require(may_be_spent, "once", step, "its first draw was untouched");
+  require(!is_spent, "own_cash", step, "it paid with another invoice's cash");
+}
+
+void check_payment_behind_draw(const Record& record, const Step& step) {
+  const Event* drawing = step.entry->draw ? record.ending(*step.entry->draw) : nullptr;
+  if (step.outcome == Outcome::withdrawn) {
+    // A wallet also withdraws an answer that awaits approval, to return that payment itself.
+    require((drawing && !drawing->has_committed()) ||
+                step.first->before.is_returning(step.deed.payment),
+            "no_false_refusal", step, "nobody withdrew it");
+  } else if (step.outcome == Outcome::committed && step.entry->draw) {
+    require(drawing && drawing->has_committed() && drawing < step.first, "own_cash", step,
+            "it did not wait for its draw");
+  }
+}
+
+// The books ahead of the step, had some events not come.
+Books without(const Record& record, const Step& step, std::span<const Event* const> left_out) {
+  Books books = record.opening;
+  for (const Event& event : events_before(record, *step.first)) {
+    if (event.freezes || !event.has_committed() || std::ranges::count(left_out, &event)) continue;
+    books.commit(event.deed, event.before.taken(event.deed));
+  }
+  return books;
+}
+
+void check_bounds(const Record& record, const Step& step) {
+  const Deed& deed = step.deed;
+  // A write-off leaves the same books on either side of a payback.
+  if (step.outcome != Outcome::committed || deed.operation == write_off) return;
+  const std::set<Outcome> objections = step.first->before.objections(deed);
+  if (objections.empty()) return;
+  const std::vector<const Event*> unknown = surprises(record, step);
+  for (size_t first = 0; first < unknown.size(); ++first) {
+    if (without(record, step, std::span(unknown).subspan(first)).objections(deed).empty()) return;
+  }
+  require(deed.operation != accept, "wiring", step, "the line had turned that payment away");
+  require(deed.operation != pay || !objections.contains(Outcome::no_debt), "bounded_payback", step,
+          "it is more than was paid out");
+  require(false, "no_overshoot", step, fmt::format("it had {}", to_string(*objections.begin())));
+}
+
+// A stop and a resumption both commit in either order, so no outcome shows theirs.
+void check_order_of_switches(const Record& record, const Step& step) {
+  const Operation operation = step.deed.operation;
+  if ((operation != stop && operation != resume) || step.outcome != Outcome::committed) return;
+  for (const size_t index : step.entry->follows) {
+    const Entry& earlier = record.entries[index];
+    if (earlier.order.other != step.deed.other) continue;
+    if (earlier.order.operation != (operation == stop ? resume : stop)) continue;
+    const Event* ending = record.ending(earlier.attempts.at(0));
+    require(!ending->has_committed() || ending < step.first, "order", step, "it came too soon");
+  }
+}
+
+void check_sightings(const Record& record, const std::vector<Step>& steps) {
+  for (const auto& [copy, clerk, view] : record.sightings) {
+    const bool is_told_to_wire = view.contains("wire") && view["wire"].at("by") == "you";
+    if (view.at("receipt").is_null()) {
+      if (is_told_to_wire) throw Broken{"wiring", "it is not final: " + view.dump()};
+      continue;
+    }
+    const auto event = std::ranges::find_if(record.events, [&view = view](const Event& each) {
+      return each.sending && view["receipt"].at("position") == each.position &&
+             view.at("ref") == each.ref && view.at("operation") == to_string(each.deed.operation);
+    });
+    // The payment of a pair that failed may show its draw's reason.
+    const bool shows_its_draw = event != record.events.end() && view.contains("pair") &&
+                                !event->has_committed() && view.at("status") != "committed";
+    if (event == record.events.end() ||
+        (view.at("status") != status_of(event->outcome) && !shows_its_draw)) {
+      throw Broken{"true_answers", "the ledger does not have " + view.dump()};
+    }
+    if (event->deed.operation != accept) continue;
+    const Step& step = *std::ranges::find(steps, &*event, &Step::last);
+    const bool must_wire =
+        event->has_committed() && step.entry->copy == copy && step.entry->clerk == clerk;
+    require(is_told_to_wire == must_wire, "wiring", step,
+            fmt::format("{} at copy {} is told {}", clerk, copy + 1, view.at("wire").dump()));
+  }
+}
+
+// With the open entries that it follows, and those that they follow.
+void gather_open(const Record& record, const Entry& entry, std::set<const Entry*>& open) {
+  if (!record.is_open(entry) || !open.insert(&entry).second) return;
+  for (const size_t earlier : entry.follows) gather_open(record, record.entries[earlier], open);
+}
+
+// Whether each would be covered if it were for the sum of them all.
+bool is_far_from_any_limit(const Books& books, const std::set<const Entry*>& entries) {
+  Amount sum;
+  for (const Entry* entry : entries) sum += entry->order.amount;
+  return std::ranges::all_of(entries, [&](const Entry* entry) {
+    const Order& order = entry->order;
+    const bool is_to_bank = order.operation == pay && is_bank(order.other);
+    const Deed deed{order.operation, sum,           order.other,  false,
+                    {0, is_to_bank}, order.is_pair, order.is_pair};
+    return order.operation <= pay && order.operation != release && books.objections(deed).empty() &&
+           (!is_to_bank || books.taken(deed) == sum);
+  });
+}
+
+void check_wait(const Record& record, const Entry& entry) {
+  const auto is_held = [](const Entry* each) { return !each->started && !each->was_rejected; };
+  const auto awaits_its_draw = [&](const Entry* each) {
+    return each->draw && !record.ending(*each->draw);
+  };
+  std::set<const Entry*> open;
+  gather_open(record, entry, open);
+  if (open.empty() || is_held(&entry) || std::ranges::any_of(open, awaits_its_draw)) return;
+  if (std::ranges::none_of(open, is_held)) {
+    throw Broken{"no_hang", to_string(entry.order) + " is open, and follows no approval"};
+  }
+  if (is_far_from_any_limit(record.books, open)) {
+    throw Broken{"no_hang",
+                 to_string(entry.order) + " waits for an approval that it does not need"};
+  }
+}
+
+}  // namespace
+
+void check_waits(const Record& record) {
+  for (const Entry& entry : record.entries) check_wait(record, entry);
+  const Books& books = record.books;
+  for (const auto& [place, payment] : books.undecided) {
+    const Name answer{accept, to_string(place)};
+    const bool has_open_answer = std::ranges::any_of(record.entries, [&](const Entry& entry) {
+      return record.is_open(entry) && entry.attempts[0].name == answer;
+    });
+    if (payment.is_received && payment.is_returning && !has_open_answer) {
+      throw Broken{"no_hang", answer.second + " is not returned"};
+    }
+  }
+  if (books.room_to_return != Amount{}) throw Broken{"no_hang", "a release is not returned"};
+  for (const Line& line : books.borrowed) {
+    if (line.cut > Amount{} && line.cut <= line.unused() && books.free_room() >= Amount{}) {
+      throw Broken{"no_hang", "a cut is not released"};
+    }
+  }
+}
+
+void check_outcomes(const Record& record) {
+  const std::vector<Step> steps = steps_of(record);
+  for (const Step& step : steps) {
+    if (step.entry == nullptr) check_unasked(step);
+    if (step.entry == nullptr || step.first == nullptr) continue;
+    check_once(record, step);
+    check_approval(step);
+    if (step.entry->attempts.size() == 2) {
+      check_pair(record, step);
+    } else {
+      check_payment_behind_draw(record, step);
+    }
+    if (step.deed.is_pair) check_cash_of_retried_pair(record, step);
+    check_bounds(record, step);
+    check_order_of_switches(record, step);
+  }
+  check_sightings(record, steps);
+  check_one_by_one(record, steps);
+}
+
+}  // namespace pledger::reference

@@ -1,0 +1,209 @@
+// Each seed switches on its own few kinds of act, since a history with all of them excuses most.
+#include <fmt/format.h>
+
+#include "consortium/testing/test_ledger.h"
+#include "judge/script.h"
+#include "sim/dice.h"
+
+namespace pledger::reference {
+namespace {
+
+using namespace std::chrono_literals;
+using consortium::kAlder;
+using consortium::kBirch;
+using consortium::kMill;
+using consortium::kPress;
+
+class Author {
+ public:
+  explicit Author(uint64_t seed) : dice_(seed), script_{seed} {}
+
+  Script write() && {
+    set_the_scene();
+    for (size_t count = is_lender() ? 1 + dice_.below(4) : 0; count > 0; --count) {
+      receive_payment();
+      if (dice_.one_in(2)) add(Verb::enter, {answer(Operation::accept, payments_.back())});
+    }
+    for (size_t count = 3 + dice_.below(16); count > 0 && refs_ < kMostRequests; --count) {
+      (this->*dice_.pick(moves_))();
+    }
+    return std::move(script_);
+  }
+
+ private:
+  using Move = void (Author::*)();
+  static constexpr size_t kMostRequests = 20;
+
+  bool is_lender() const { return script_.party == kAlder; }
+
+  void set_the_scene() {
+    script_.party = dice_.one_in(3) ? kAlder : kMill;
+    script_.opening = dice_.below(openings().size());
+    script_.cores = dice_.any_of({1, 2, 8, 64});
+    script_.longest_delay = dice_.any_of<Duration>({0s, 0s, 300ms, 1500ms});
+    script_.disk_time = dice_.any_of<Duration>({0s, 0s, 15ms});
+    has_second_copy_ = dice_.one_in(5);
+    clerks_ = 1 + dice_.below(kClerks.size());
+    longest_pause_ = dice_.any_of<Duration>({50ms, 600ms, 2500ms});
+    others_ = is_lender() ? std::vector{kMill, kPress, kBirch} : std::vector{kAlder, kBirch};
+    others_.resize(1 + dice_.below(others_.size()));
+    const auto may = [this](unsigned percent, Move move, size_t weight) {
+      const bool is_on = dice_.percent(percent);
+      if (is_on) moves_.insert(moves_.end(), weight, move);
+      return is_on;
+    };
+    may(100, &Author::enter, dice_.any_of({1, 8}));
+    if (may(60, &Author::upload, 3)) may(50, &Author::retry_file, 2);
+    if (may(45, &Author::decide, 3)) script_.approval_above = {dice_.any_of({3'000, 6'000})};
+    may(60, &Author::receive, 4);
+    may(35, &Author::try_again, 2);
+    may(has_second_copy_ ? 80 : 20, &Author::repeat, 2);
+    may(is_lender() ? 0 : 25, &Author::draw_then_pay, 2);
+    may(is_lender() ? 0 : 15, &Author::offer_invoice_again, 1);
+    may(12, &Author::freeze_or_thaw, 2);
+    may(35, &Author::suffer<Verb::restart>, 2);
+    may(30, &Author::suffer<Verb::jam>, 2);
+    may(15, &Author::suffer<Verb::blind>, 1);
+  }
+
+  Act& add(Verb verb, std::vector<Order> orders = {}) {
+    Act act{verb, std::move(orders)};
+    if (verb <= Verb::retry_file) act.clerk = kClerks.at(dice_.below(clerks_));
+    if (has_second_copy_ && (verb < Verb::receive || verb > Verb::thaw)) act.copy = dice_.below(2);
+    if (dice_.one_in(2)) act.pause = dice_.up_to(dice_.one_in(8) ? 3s : longest_pause_);
+    if (verb == Verb::enter || verb == Verb::upload) entering_.push_back(script_.acts.size());
+    return script_.acts.emplace_back(std::move(act));
+  }
+
+  // No two of these look alike to the reader of files.
+  std::string new_ref() {
+    const size_t number = refs_++;
+    return fmt::format("{}{}", char('A' + number % 26), char('X' + number / 26));
+  }
+
+  Order order(Operation operation, bool is_pair = false) {
+    const Amount amount{1'000 * int64_t(1 + dice_.below(dice_.one_in(4) ? 12 : 7))};
+    return {operation, new_ref(), has_amount(operation) ? amount : Amount{},
+            has_counterparty(operation) ? dice_.pick(others_) : MemberId{}, is_pair};
+  }
+
+  static Order answer(Operation operation, const Order& payment) {
+    return {operation, payment.ref, {}, payment.other};
+  }
+
+  Order own_order() {
+    using enum Operation;
+    if (!is_lender()) {
+      if (dice_.one_in(3)) return order(pay, true);
+      return order(dice_.any_of({draw, draw, draw, repay, repay, pay, pay, pay, release}));
+    }
+    if (dice_.one_in(3)) {
+      return answer(dice_.one_in(4) ? return_payment : accept, dice_.pick(payments_));
+    }
+    return order(dice_.any_of({pay, pay, pay, grant, stop, resume, cut, write_off, draw, repay}));
+  }
+
+  // An order that a clerk has entered, and the copy at which.
+  std::pair<Order, size_t> earlier() {
+    if (entering_.empty()) enter();
+    const Act& act = script_.acts[dice_.pick(entering_)];
+    return {dice_.pick(act.orders), act.copy};
+  }
+
+  void enter() { add(Verb::enter, {own_order()}); }
+
+  void repeat() {
+    Order again = earlier().first;
+    if (dice_.one_in(4)) again.is_pair = false;
+    add(Verb::enter, {again});
+  }
+
+  void try_again() {
+    auto [again, copy] = earlier();
+    if (again.amount != Amount{} && dice_.one_in(3)) again.amount = {1'000};
+    Act& act = add(Verb::try_again, {again});
+    if (dice_.one_in(2)) act.pause += 2s;
+  }
+
+  void upload() {
+    std::vector<Order> rows;
+    const bool overlaps = !entering_.empty() && dice_.one_in(3);
+    if (overlaps && dice_.one_in(2)) rows = script_.acts[dice_.pick(entering_)].orders;
+    for (size_t count = 2 + dice_.below(6); count > 0; --count) {
+      const Order row = overlaps && dice_.one_in(2) ? earlier().first : own_order();
+      if (std::ranges::find(rows, row.ref, &Order::ref) == rows.end()) rows.push_back(row);
+    }
+    uploads_.push_back(script_.acts.size());
+    add(Verb::upload, std::move(rows)).file = fmt::format("file{}.csv", uploads_.size());
+  }
+
+  void retry_file() {
+    if (uploads_.empty()) upload();
+    const Act uploaded = script_.acts[dice_.pick(uploads_)];
+    Act& act = add(Verb::retry_file);
+    act.file = uploaded.file;
+    act.copy = uploaded.copy;
+    act.pause += dice_.up_to(4s);
+  }
+
+  void decide() {
+    const auto [held, copy] = earlier();
+    add(dice_.one_in(3) ? Verb::reject : Verb::approve, {held}).copy = copy;
+  }
+
+  void receive_payment() { add(Verb::receive, {payments_.emplace_back(order(Operation::pay))}); }
+
+  void receive() {
+    using enum Operation;
+    if (is_lender() && !dice_.one_in(4)) return receive_payment();
+    const Operation operation =
+        is_lender() ? release
+                    : dice_.any_of({cut, cut, stop, resume, grant, accept, return_payment, pay});
+    const Order sent = order(operation);
+    add(Verb::receive, {answers_a_payment(operation) ? answer(operation, sent) : sent});
+  }
+
+  void draw_then_pay() {
+    const Order payment = order(Operation::pay);
+    const Act first = add(Verb::enter, {{Operation::draw, payment.ref, payment.amount}});
+    Act& second = add(Verb::enter, {payment});
+    second.copy = first.copy;
+    if (!dice_.one_in(4)) second.clerk = first.clerk;
+  }
+
+  void offer_invoice_again() {
+    const Order invoice = order(Operation::pay, true);
+    add(Verb::enter, {invoice});
+    add(Verb::receive, {answer(Operation::return_payment, invoice)}).pause = 3s;
+    if (dice_.one_in(2)) add(Verb::enter, {{Operation::repay, invoice.ref, invoice.amount}});
+    if (dice_.one_in(2)) enter();
+    add(Verb::try_again, {invoice}).pause = dice_.up_to(4s);
+  }
+
+  void freeze_or_thaw() { add((is_frozen_ = !is_frozen_) ? Verb::freeze : Verb::thaw); }
+
+  template <Verb kFault>
+  void suffer() {
+    const Duration span = dice_.between(10ms, 3s);
+    add(kFault).span = span;
+  }
+
+  sim::Dice dice_;
+  Script script_;
+  std::vector<Move> moves_;
+  std::vector<MemberId> others_;
+  std::vector<Order> payments_;   // To the party.
+  std::vector<size_t> entering_;  // Among the acts, as are the next.
+  std::vector<size_t> uploads_;
+  size_t clerks_ = 1;
+  size_t refs_ = 0;
+  Duration longest_pause_{};
+  bool has_second_copy_ = false;
+  bool is_frozen_ = false;
+};
+
+}  // namespace
+
+Script random_script(uint64_t seed) { return Author(seed).write(); }
+
+}  // namespace pledger::reference
