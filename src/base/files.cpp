@@ -145,7 +145,13 @@ Result<Bytes> read_file(const std::filesystem::path& path) {
 }
 
 Result<std::string> read_text_file(const std::filesystem::path& path) {
-  return read_file(path).map([](const Bytes& content) { return std::string(as_text(content)); });
+  const Result<Bytes> content = read_file(path);
+  PLEDGER_TRY(content);
+  const std::string_view text = as_text(*content);
+  if (text.find('\0') != std::string_view::npos) {
+    return fail("not_text", path.string() + " is not UTF-8 text: save it again in that encoding");
+  }
+  return std::string(text.substr(text.starts_with(kUtf8Mark) ? kUtf8Mark.size() : 0));
 }
 
 Result<> write_file(const std::filesystem::path& path, ByteView content, Access access) {

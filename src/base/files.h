@@ -8,9 +8,12 @@
 
 namespace pledger {
 
+inline constexpr std::string_view kUtf8Mark = "\uFEFF";
+
 enum class Access { owner_only, everyone };
 
 Result<Bytes> read_file(const std::filesystem::path& path);
+// Without the byte-order mark that Windows puts first. A file in UTF-16 is refused.
 Result<std::string> read_text_file(const std::filesystem::path& path);
 
 // Makes a folder and those above it, durably. Its path must be absolute.

@@ -8,6 +8,7 @@
 
 #include "base/release.h"
 #include "cli/arguments.h"
+#include "cli/output.h"
 #include "cli/verbs.h"
 #include "contracts/list.h"
 
@@ -73,13 +74,15 @@ int run_program(int argc, char** argv, const std::function<void(CLI::App&)>& add
   add_verbs(app, std::move(before_wallet));
   add_lab_verbs(app);
   read_counts_as_decimals(app);
-  try {
-    refuse_empty_arguments({argv + 1, argv + argc});
-    app.parse(argc, argv);
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error);
-  }
-  return 0;
+  return with_output_checked([&] {
+    try {
+      refuse_empty_arguments({argv + 1, argv + argc});
+      app.parse(argc, argv);
+    } catch (const CLI::ParseError& error) {
+      return app.exit(error);
+    }
+    return 0;
+  });
 }
 
 }  // namespace pledger::cli

@@ -7,12 +7,24 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 namespace pledger::net {
 namespace {
 
 std::string decode_query_part(const std::string& part) {
   return percent_decode(absl::StrReplaceAll(part, {{"+", " "}}));
+}
+
+std::vector<std::pair<std::string, std::string>> parameters_of(const HttpRequest& request) {
+  const std::string& target = request.target;
+  const std::string text = target.substr(std::min(request.path().size() + 1, target.size()));
+  std::vector<std::pair<std::string, std::string>> all;
+  for (const auto pair : absl::StrSplit(text, '&', absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(pair, absl::MaxSplits('=', 1));
+    all.emplace_back(decode_query_part(parts.first), decode_query_part(parts.second));
+  }
+  return all;
 }
 
 }  // namespace
@@ -29,13 +41,17 @@ std::string_view HttpRequest::path() const {
 }
 
 std::map<std::string, std::string> HttpRequest::query() const {
-  std::map<std::string, std::string> values;
-  const std::string text = target.substr(std::min(path().size() + 1, target.size()));
-  for (const auto pair : absl::StrSplit(text, '&', absl::SkipEmpty())) {
-    const std::pair<std::string, std::string> parts = absl::StrSplit(pair, absl::MaxSplits('=', 1));
-    values.emplace(decode_query_part(parts.first), decode_query_part(parts.second));
+  auto all = parameters_of(*this);
+  return {std::move_iterator(all.begin()), std::move_iterator(all.end())};
+}
+
+std::optional<std::string> HttpRequest::repeated_parameter() const {
+  if (target.find('&') == std::string::npos) return std::nullopt;
+  std::set<std::string> seen;
+  for (const auto& [name, value] : parameters_of(*this)) {
+    if (!seen.insert(name).second) return name;
   }
-  return values;
+  return std::nullopt;
 }
 
 size_t body_size(const HttpReply& reply) {

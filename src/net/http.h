@@ -28,6 +28,7 @@ struct HttpRequest {
   std::string_view path() const;
   // Percent-decoded. Of a repeated name, the first counts.
   std::map<std::string, std::string> query() const;
+  std::optional<std::string> repeated_parameter() const;
 };
 
 // What a client receives.

@@ -32,6 +32,7 @@ Result<> add_root(const std::vector<MeshPeer>& peers, PeerId peer, Roots& roots)
 
 Result<Tls> tls_of(const MeshOptions& options, const Roots& roots, const MeshHandlers& handlers) {
   TlsOptions trust{.identity = options.identity,
+                   .needs_self_signed_roots = true,
                    .admits_strangers = handlers.on_introduction != nullptr};
   for (const auto& [root, peer] : roots)
     trust.roots_pem.push_back(options.peers[peer].authority_pem);

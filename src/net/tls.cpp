@@ -71,6 +71,9 @@ Result<Tls> Tls::make(const TlsOptions& options) {
 
   if (options.identity) PLEDGER_TRY(show(context, *options.identity));
   for (const std::string& roots : options.roots_pem) PLEDGER_TRY(trust(context, roots));
+  if (!options.needs_self_signed_roots) {
+    X509_STORE_set_flags(SSL_CTX_get_cert_store(context), X509_V_FLAG_PARTIAL_CHAIN);
+  }
   if (options.admits_strangers) {
     SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, admit_stranger);
   } else if (options.admits_expired) {

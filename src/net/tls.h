@@ -17,6 +17,9 @@ struct TlsOptions {
   // The only authorities trusted; each entry may hold several. A server that has any admits only
   // clients with a certificate from one of them.
   std::vector<std::string> roots_pem;
+  // Each of those must then have signed itself. Otherwise it may be an authority that another has
+  // issued, as a company's is. For roots that others supply, who could name a peer's certificate.
+  bool needs_self_signed_roots = false;
   // A client then accepts a server under any name. For roots that each vouch for one server only.
   bool any_host = false;
   // The handshake then succeeds with a peer whom no root vouches for. Use it only to exchange what

@@ -93,6 +93,11 @@ class Client:
             return refusal.error
         return {"code": None}
 
+    def event_of(self, entry: Any) -> Any:
+        """An entry of the history, as the events give it."""
+        (before,) = self("showHistory", before=entry["sequence"], limit=1)["entries"]
+        return json.loads(self("streamEvents", after=before["sequence"]).split("data:")[1])
+
     def hire(self, name: str, *roles: str) -> "Client":
         self("addClerk", {"name": name, "roles": list(roles)})
         return Client(self.login_file, self("issueToken", name=name)["token"])

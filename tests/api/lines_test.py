@@ -145,7 +145,7 @@ class LinesTest(unittest.TestCase):
         self.await_status("INV-1", "returned")
 
         entry = self.mill("showHistory", operation="pay")["entries"][0]
-        event = json.loads(self.mill("streamEvents", after=entry["sequence"] - 1).split("data:")[1])
+        event = self.mill.event_of(entry)
         for view in (self.mill("showRequest", operation="pay", ref="INV-1"), entry, event,
                      self.mill("drawAndPay", pair)["pay"]):
             self.assertEqual((view["status"], view["payment"]["status"], view["undone"]["code"]),
@@ -287,7 +287,7 @@ class LinesTest(unittest.TestCase):
         self.await_status("=A", "accepted")
         for side in (self.bank, self.mill):
             entry = side("showHistory", operation="accept")["entries"][0]
-            event = json.loads(side("streamEvents", after=entry["sequence"] - 1).split("data:")[1])
+            event = side.event_of(entry)
             self.assertEqual((event["payment"], event["amount"]),
                              ({"id": first, "ref": "=A", "status": "accepted", "reason": None},
                               "10.00"))

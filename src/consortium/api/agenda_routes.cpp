@@ -169,10 +169,11 @@ Result<> in_turn(Context& context, const Call::Ptr& call) {
 }  // namespace
 
 Routes agenda_routes() {
-  return {{"GET", "/v1/governance/agenda", Role::view, list},
-          {"POST", "/v1/governance/agenda", Role::enter, in_turn<post>, kMaxProposalBytes},
-          {"POST", "/v1/governance/agenda/{id}/signature", Role::approve, in_turn<sign>},
-          {"GET", "/v1/governance/closed", Role::view, list_closed}};
+  return {
+      {"GET", "/v1/governance/agenda", Role::view, list},
+      {"POST", "/v1/governance/agenda", Role::enter, in_turn<post>, kMaxProposalBytes},
+      without_body({"POST", "/v1/governance/agenda/{id}/signature", Role::approve, in_turn<sign>}),
+      {"GET", "/v1/governance/closed", Role::view, list_closed}};
 }
 
 }  // namespace pledger::service

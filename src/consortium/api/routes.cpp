@@ -229,8 +229,9 @@ class Governance final : public Plugin {
         repeatable({"POST", "/v1/governance/reviews", Role::view, review, kMaxProposalBytes}),
         {"POST", "/v1/governance/openings", Role::approve, make_opening, kMaxProposalBytes},
         {"POST", "/v1/governance/consents", Role::administer, consent, kMaxProposalBytes},
-        {"POST", "/v1/governance/lock", Role::administer, lock_self, service::kMaxJsonBytes,
-         /*is_open_while_restored=*/true},
+        without_body({"POST", "/v1/governance/lock", Role::administer, lock_self,
+                      service::kMaxJsonBytes,
+                      /*is_open_while_restored=*/true}),
         {"POST", "/v1/governance/signatures", Role::approve, sign, kMaxProposalBytes},
         {"POST", "/v1/governance/acts", Role::enter, enact, kMaxProposalBytes}};
     std::ranges::copy(agenda_routes(), std::back_inserter(routes));

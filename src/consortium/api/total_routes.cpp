@@ -90,7 +90,7 @@ Result<> open(Context& context, const Call::Ptr& call) {
 Routes total_routes() {
   // Giving a share is the officer's consent, so it takes the role that approves.
   return {{"GET", "/v1/totals", Role::view, list_periods},
-          {"POST", "/v1/totals/{seal}/share", Role::approve, share},
+          without_body({"POST", "/v1/totals/{seal}/share", Role::approve, share}),
           repeatable({"POST", "/v1/totals/{seal}/open", Role::view, open})};
 }
 

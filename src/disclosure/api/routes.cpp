@@ -256,13 +256,14 @@ Result<> check_extract(Context& context, const Call::Ptr& call) {
 class Disclosure final : public Plugin {
  public:
   Routes routes() const override {
-    return {{"POST", "/v1/disclosure/viewing-key", Role::administer, give_viewing_key},
-            repeatable({"POST", "/v1/disclosure/statements", Role::view, make_statement}),
-            repeatable({"POST", "/v1/disclosure/receipts", Role::view, make_receipt}),
-            repeatable({"POST", "/v1/disclosure/receipt-checks", Role::view, check_receipt}),
-            repeatable({"POST", "/v1/disclosure/extracts", Role::view, make_extract}),
-            repeatable({"POST", "/v1/disclosure/extract-checks", Role::view, check_extract,
-                        kMaxExtractBytes})};
+    return {
+        without_body({"POST", "/v1/disclosure/viewing-key", Role::administer, give_viewing_key}),
+        repeatable({"POST", "/v1/disclosure/statements", Role::view, make_statement}),
+        repeatable({"POST", "/v1/disclosure/receipts", Role::view, make_receipt}),
+        repeatable({"POST", "/v1/disclosure/receipt-checks", Role::view, check_receipt}),
+        repeatable({"POST", "/v1/disclosure/extracts", Role::view, make_extract}),
+        repeatable({"POST", "/v1/disclosure/extract-checks", Role::view, check_extract,
+                    kMaxExtractBytes})};
   }
 };
 

@@ -98,7 +98,9 @@ void ServerSession::dispatch(RequestId id, std::shared_ptr<RequestGauge> gauge,
   owner_->on_request(*this, id, std::move(gauge), describe(std::move(message)));
 }
 
+// Handlers see HEAD as GET, and the protocol leaves out the reply's body.
 HttpRequest ServerSession::describe(HttpMessage message) const {
+  if (message.method == "HEAD") message.method = "GET";
   return {std::move(message.method),
           std::move(message.target),
           std::move(message.headers),

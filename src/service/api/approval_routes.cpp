@@ -146,7 +146,7 @@ Result<std::optional<notes::Amount>> read_threshold(Input& body) {
 }
 
 Routes approval_routes() {
-  return {{"GET", "/v1/approvals", Role::view, list_awaiting},
+  return {with_query({"GET", "/v1/approvals", Role::view, list_awaiting}),
           {"POST", "/v1/approvals/approve", Role::approve, approve},
           {"POST", "/v1/approvals/reject", Role::view, decline<&Approvals::reject>},
           {"POST", "/v1/approvals/withdraw", Role::view, decline<&Approvals::withdraw>},

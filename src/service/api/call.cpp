@@ -78,6 +78,8 @@ void Call::send(net::HttpReply reply) {
 void Call::begin_stream(net::Headers headers) {
   if (is_answered_.exchange(true)) return;
   is_streaming_ = true;
+  // Otherwise nginx holds events back, and spools a long reply to its own disk.
+  headers.emplace_back("X-Accel-Buffering", "no");
   channel_->begin_stream(with_guards(std::move(headers)));
 }
 

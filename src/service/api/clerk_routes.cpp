@@ -233,9 +233,9 @@ Routes clerk_routes() {
           {"POST", "/v1/clerks", Role::administer, add},
           {"PATCH", "/v1/clerks/{name}", Role::administer, update},
           {"DELETE", "/v1/clerks/{name}", Role::administer, remove},
-          {"POST", "/v1/clerks/{name}/token", Role::administer, issue_token},
+          without_body({"POST", "/v1/clerks/{name}/token", Role::administer, issue_token}),
           {"DELETE", "/v1/clerks/{name}/token", Role::administer, revoke_token},
-          {"GET", "/v1/audit-trail", Role::administer, list_audit_trail},
+          with_query({"GET", "/v1/audit-trail", Role::administer, list_audit_trail}),
           {"POST", "/v1/restore/confirm", Role::administer, confirm_restore, kMaxStaffBytes}};
 }
 

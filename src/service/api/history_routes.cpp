@@ -80,6 +80,38 @@ struct Reading {
   }
 };
 
+// Runs `found` if the history has this entry, and otherwise `missing`.
+void look_for_entry(Context& context, const Call::Ptr& call, uint64_t sequence,
+                    std::function<Result<>()> found, std::function<Result<>()> missing) {
+  context.wallet.more_history(
+      {.from_sequence = sequence, .until_sequence = sequence + 1, .limit = 1},
+      [call, found = std::move(found), missing = std::move(missing)](const auto& entries) {
+        const Result<> done =
+            entries.and_then([&](const auto& all) { return all.empty() ? missing() : found(); });
+        if (!done) call->send_error(done.error());
+      });
+}
+
+// Runs `read` if `after` is zero or the sequence of an entry. Any other number is from another
+// ledger or member, and going on from it would pass over entries. Another copy of this wallet may
+// have given it a moment ago, so it is refused only once this one has caught up.
+Result<> from_cursor(Context& context, const Call::Ptr& call, uint64_t after,
+                     const std::function<Result<>()>& read) {
+  if (after == 0) return read();
+  const auto refuse = []() -> Result<> {
+    return fail("bad_request",
+                "`after` is not the sequence of any entry of this member on this ledger: check "
+                "where it came from, or read again from the start");
+  };
+  look_for_entry(context, call, after, read, [=, &context] {
+    return with_fresh_seal(context, call, [=, &context](const wallet::SealView&) {
+      look_for_entry(context, call, after, read, refuse);
+      return Result<>();
+    });
+  });
+  return {};
+}
+
 Result<> show_history(Context& context, const Call::Ptr& call) {
   Input input = query_of(*call);
   const size_t limit = input.number("limit", 1, kMaxPageEntries).value_or(50);
@@ -97,8 +129,11 @@ Result<> show_history(Context& context, const Call::Ptr& call) {
   query.is_abandoned = [call] { return !call->is_wanted(); };
   const auto slot = query.containing.empty() ? Slots::Slot() : context.search_slots.take();
   PLEDGER_TRY(slot);
-  Reading{context, call, *search, std::move(query), limit, *slot}.read(&wallet::Wallet::history);
-  return {};
+  const Reading reading{context, call, *search, std::move(query), limit, *slot};
+  return from_cursor(context, call, after.value_or(0), [reading] {
+    Reading(reading).read(&wallet::Wallet::history);
+    return Result<>();
+  });
 }
 
 Result<> stream_events(Context& context, const Call::Ptr& call) {
@@ -108,14 +143,16 @@ Result<> stream_events(Context& context, const Call::Ptr& call) {
   Input query(std::move(given));
   const std::optional<uint64_t> after = query.number("after", 0, HistoryQuery::kNoEnd - 1);
   PLEDGER_TRY(query.check());
-  return context.events.subscribe(call, after ? *after + 1 : 0);
+  return from_cursor(context, call, after.value_or(0), [&context, call, after] {
+    return context.events.subscribe(call, after ? *after + 1 : 0);
+  });
 }
 
 }  // namespace
 
 Routes history_routes() {
-  return {{"GET", "/v1/history", Role::view, show_history},
-          {"GET", "/v1/events", Role::view, stream_events}};
+  return {with_query({"GET", "/v1/history", Role::view, show_history}),
+          with_query({"GET", "/v1/events", Role::view, stream_events})};
 }
 
 }  // namespace pledger::service

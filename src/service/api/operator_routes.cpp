@@ -59,7 +59,7 @@ Routes operator_routes() {
           {"GET", "/readyz", Anyone{}, show_ready},
           {"GET", "/metrics", AnyClerk{}, show_metrics},
           {"GET", "/v1/backups", Role::administer, show_backups},
-          {"POST", "/v1/backups", Role::administer, back_up}};
+          without_body({"POST", "/v1/backups", Role::administer, back_up})};
 }
 
 }  // namespace pledger::service

@@ -31,7 +31,8 @@ std::optional<net::HttpReply> page_at(std::string_view path) {
 }
 
 Routes page_routes() {
-  return {{"GET", "/", Anyone{}, serve}, {"GET", "/web/{file}", Anyone{}, serve}};
+  // Mail programs add parameters of their own to a link, and the page reads none.
+  return {with_query({"GET", "/", Anyone{}, serve}), {"GET", "/web/{file}", Anyone{}, serve}};
 }
 
 }  // namespace pledger::service

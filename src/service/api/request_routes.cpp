@@ -80,9 +80,10 @@ Result<> list_members(Context& context, const Call::Ptr& call) {
 }  // namespace
 
 Routes request_routes() {
-  return {repeatable({"POST", "/v1/requests", Role::enter, retrying<enter>, kMaxJsonBytes, true}),
-          {"GET", "/v1/requests", Role::view, show},
-          {"GET", "/v1/requests/pending", Role::view, list_pending},
+  return {repeatable(with_query(
+              {"POST", "/v1/requests", Role::enter, retrying<enter>, kMaxJsonBytes, true})),
+          with_query({"GET", "/v1/requests", Role::view, show}),
+          with_query({"GET", "/v1/requests/pending", Role::view, list_pending}),
           {"GET", "/v1/members", Role::view, list_members}};
 }
 

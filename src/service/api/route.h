@@ -28,6 +28,11 @@ struct Route {
   bool is_open_while_restored = false;
   bool is_repeatable = false;
   size_t max_long_body_bytes = max_body_bytes;  // For a call whose query has `size=long`.
+  // A caller means something by each value that it sends, so none is passed over. The router
+  // refuses a query or a body that the handler does not read, and `Input::check` the unknown names
+  // in one that it does.
+  bool reads_query = false;
+  bool reads_body = method != "GET" && method != "DELETE";
 };
 using Routes = std::vector<Route>;
 
@@ -35,6 +40,16 @@ using Routes = std::vector<Route>;
 // group then carries them over to a new leader, as it does any GET. See also recent_calls.h.
 inline Route repeatable(Route route) {
   route.is_repeatable = true;
+  return route;
+}
+
+inline Route with_query(Route route) {
+  route.reads_query = true;
+  return route;
+}
+
+inline Route without_body(Route route) {
+  route.reads_body = false;
   return route;
 }
 

@@ -42,6 +42,18 @@ Result<Clerk> authorise(Authenticator& authenticator, const Route& route,
   return clerk;
 }
 
+Result<> check_query(const Route& route, const net::HttpRequest& request) {
+  if (const auto name = request.repeated_parameter()) {
+    return fail("bad_request", to_text(*name) + " is given twice");
+  }
+  return route.reads_query ? Result<>() : Input(nlohmann::json(request.query())).check();
+}
+
+// Some clients send an empty object with every POST.
+Result<> check_body(const Route& route, const Call& call) {
+  return route.reads_body || call.request.body.empty() ? Result<>() : body_of(call).check();
+}
+
 bool needs_disk(const Route& route) {
   const Role* role = std::get_if<Role>(&route.need);
   return route.method != "GET" && role != nullptr && *role != Role::view;
@@ -102,6 +114,8 @@ Result<> admit(Context& context, const Route& route, Call& call) {
   if (const size_t limit = body_limit(route, call.request); call.request.body.size() > limit) {
     return fail("body_too_large", fmt::format("the body is over {} KiB", limit >> 10));
   }
+  PLEDGER_TRY(check_query(route, call.request));
+  PLEDGER_TRY(check_body(route, call));
   PLEDGER_TRY(check_can_change(context, route));
   PLEDGER_TRY(check_can_show(context, call.request));
   return check_knows_caller(context, route);
@@ -141,9 +155,17 @@ size_t Router::body_limit_of(const net::HttpRequest& head) const {
   return route != nullptr ? body_limit(*route, head) : kMaxSmallBodyBytes;
 }
 
+// A server answers some health checks by itself, so they never reach `dispatch`.
+std::optional<net::HttpReply> Router::screen_probe(const net::HttpRequest& head) const {
+  if (head.path() == head.target || head.path().starts_with("/v1/")) return std::nullopt;
+  const Route* route = route_of(head);
+  const Result<> known = check_query(route != nullptr ? *route : Route{}, head);
+  return known ? std::nullopt : std::optional(guarded(error_reply(known.error())));
+}
+
 std::optional<net::HttpReply> Router::screen(Authenticator& authenticator,
                                              const net::HttpRequest& head) const {
-  if (head.method == "GET") return std::nullopt;
+  if (head.method == "GET") return screen_probe(head);
   const Route* route = route_of(head);
   if (route == nullptr) return guarded(reply_to_unknown(head));
   const Result<Clerk> clerk = authorise(authenticator, *route, head);

@@ -26,6 +26,7 @@ class Router {
  private:
   const Route* route_of(const net::HttpRequest& request) const;
   net::HttpReply reply_to_unknown(const net::HttpRequest& request) const;
+  std::optional<net::HttpReply> screen_probe(const net::HttpRequest& head) const;
 
   Routes routes_;
 };

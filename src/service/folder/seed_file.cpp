@@ -22,24 +22,45 @@ struct EncryptedSeed {
   Bytes ciphertext;
 };
 
-Result<crypto::Key> key_of_seed_file(const Config& config, const Salt& salt) {
+Result<std::string> read_passphrase(const Config& config) {
   const auto content = read_text_file(config.passphrase_file);
   PLEDGER_TRY(content);
-  const std::string passphrase(absl::StripAsciiWhitespace(*content));
+  std::string passphrase(absl::StripAsciiWhitespace(*content));
   if (!check_new_password(passphrase)) {
     return fail("weak_password",
                 config.passphrase_file.string() + " must hold 12 to 256 characters");
   }
-  return key_from_passphrase(passphrase, salt);
+  return passphrase;
+}
+
+Result<Bytes> decrypt_seed(const Config& config, const EncryptedSeed& file) {
+  const Result<std::string> passphrase = read_passphrase(config);
+  // Up to release 0.4 a seed was sealed with the file's bytes, with any byte-order mark among them.
+  std::vector<std::string> spellings;
+  if (passphrase) spellings = {*passphrase, std::string(kUtf8Mark) + *passphrase};
+  // A pipe can be read only once.
+  if (std::error_code error; std::filesystem::is_regular_file(config.passphrase_file, error)) {
+    const std::string bytes(as_text(read_file(config.passphrase_file).value_or(Bytes())));
+    const std::string raw(absl::StripAsciiWhitespace(bytes));
+    if (std::ranges::count(spellings, raw) == 0) spellings.push_back(raw);
+  }
+  for (const std::string& spelling : spellings) {
+    auto text = crypto::decrypt(key_from_passphrase(spelling, file.salt), kNonce, file.ciphertext);
+    if (text) return std::move(*text);
+  }
+  PLEDGER_TRY(passphrase);
+  return fail("wrong_passphrase", "the passphrase in " + config.passphrase_file.string() +
+                                      " does not decrypt " + (config.data / kSeedFile).string());
 }
 
 }  // namespace
 
 Result<> save_seed(const Config& config, const notes::Seed& seed) {
   const auto salt = crypto::random<Salt>();
-  const auto key = key_of_seed_file(config, salt);
-  PLEDGER_TRY(key);
-  const EncryptedSeed file{salt, crypto::encrypt(*key, kNonce, as_bytes(notes::export_seed(seed)))};
+  const auto passphrase = read_passphrase(config);
+  PLEDGER_TRY(passphrase);
+  const crypto::Key key = key_from_passphrase(*passphrase, salt);
+  const EncryptedSeed file{salt, crypto::encrypt(key, kNonce, as_bytes(notes::export_seed(seed)))};
   return write_file(config.data / kSeedFile, encode_versioned(kVersion, file), Access::owner_only);
 }
 
@@ -53,13 +74,8 @@ Result<notes::Seed> load_seed(const Config& config) {
   PLEDGER_TRY(bytes);
   const auto file = decode_versioned<EncryptedSeed>(kVersion, *bytes);
   PLEDGER_TRY(file);
-  const auto key = key_of_seed_file(config, file->salt);
-  PLEDGER_TRY(key);
-  const auto text = crypto::decrypt(*key, kNonce, file->ciphertext);
-  if (!text) {
-    return fail("wrong_passphrase", "the passphrase in " + config.passphrase_file.string() +
-                                        " does not decrypt " + (config.data / kSeedFile).string());
-  }
+  const Result<Bytes> text = decrypt_seed(config, *file);
+  PLEDGER_TRY(text);
   return notes::import_seed(as_text(*text));
 }
 

@@ -113,10 +113,10 @@ Result<> answer(Context& context, const Call::Ptr& call) {
 }  // namespace
 
 Routes answer_routes() {
-  return {
-      repeatable({"POST", "/v1/payments/accept", Role::enter, retrying<answer<Operation::accept>>}),
-      repeatable({"POST", "/v1/payments/return", Role::enter,
-                  retrying<answer<Operation::return_payment>>})};
+  return {repeatable(with_query(
+              {"POST", "/v1/payments/accept", Role::enter, retrying<answer<Operation::accept>>})),
+          repeatable(with_query({"POST", "/v1/payments/return", Role::enter,
+                                 retrying<answer<Operation::return_payment>>}))};
 }
 
 }  // namespace pledger::service

@@ -96,7 +96,7 @@ Result<> show_series(Context& context, const Call::Ptr& call) {
 
 Routes balance_routes() {
   return {{"GET", "/v1/balances", Role::view, show_balances},
-          {"GET", "/v1/balances/series", Role::view, show_series}};
+          with_query({"GET", "/v1/balances/series", Role::view, show_series})};
 }
 
 }  // namespace pledger::service

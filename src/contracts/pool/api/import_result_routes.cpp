@@ -307,13 +307,15 @@ Result<> once_counted(Context& context, const Call::Ptr& call) {
 }  // namespace
 
 Routes import_result_routes() {
-  return {
-      {"GET", "/v1/imports", Role::view, once_counted<list_imports>},
-      {"GET", "/v1/imports/{id}", Role::view, once_counted<show_import>},
-      {"GET", "/v1/imports/{id}/setbacks", Role::view, once_counted<list_rows<is_setback>>},
-      {"GET", "/v1/imports/{id}/approvals", Role::view, once_counted<list_rows<awaits_approval>>},
-      {"GET", "/v1/imports/{id}/result", Role::view, once_counted<download>},
-      {"POST", "/v1/imports/{id}/retry", Role::enter, once_counted<retry>}};
+  return {with_query({"GET", "/v1/imports", Role::view, once_counted<list_imports>}),
+          {"GET", "/v1/imports/{id}", Role::view, once_counted<show_import>},
+          with_query({"GET", "/v1/imports/{id}/setbacks", Role::view,
+                      once_counted<list_rows<is_setback>>}),
+          with_query({"GET", "/v1/imports/{id}/approvals", Role::view,
+                      once_counted<list_rows<awaits_approval>>}),
+          with_query({"GET", "/v1/imports/{id}/result", Role::view, once_counted<download>}),
+          with_query(
+              without_body({"POST", "/v1/imports/{id}/retry", Role::enter, once_counted<retry>}))};
 }
 
 }  // namespace pledger::service

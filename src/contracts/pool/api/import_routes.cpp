@@ -271,7 +271,8 @@ Routes import_routes() {
                        .need = Role::enter,
                        .handle = handle,
                        .max_body_bytes = sheets::kMaxFileBytes,
-                       .max_long_body_bytes = sheets::kMaxResultBytes});
+                       .max_long_body_bytes = sheets::kMaxResultBytes,
+                       .reads_query = true});
   };
   return {for_files("/v1/import-previews", with_upload<preview, false>),
           for_files("/v1/imports", with_upload<begin, true>)};

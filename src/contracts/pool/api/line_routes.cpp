@@ -250,8 +250,9 @@ Result<> draw_and_pay(Context& context, const Call::Ptr& call) {
 }  // namespace
 
 Routes line_routes() {
-  return {{"GET", "/v1/lines", Role::view, show_lines},
-          repeatable({"POST", "/v1/draw-and-pay", Role::enter, retrying<draw_and_pay>})};
+  return {
+      with_query({"GET", "/v1/lines", Role::view, show_lines}),
+      repeatable(with_query({"POST", "/v1/draw-and-pay", Role::enter, retrying<draw_and_pay>}))};
 }
 
 }  // namespace pledger::service

@@ -377,9 +377,9 @@ Result<> show(Context& context, const Call::Ptr& call) {
 }  // namespace
 
 Routes payment_routes() {
-  return {{"GET", "/v1/payments", Role::view, list},
+  return {with_query({"GET", "/v1/payments", Role::view, list}),
           {"GET", "/v1/payments/{id}", Role::view, show},
-          {"GET", "/v1/paybacks", Role::view, list_paybacks}};
+          with_query({"GET", "/v1/paybacks", Role::view, list_paybacks})};
 }
 
 }  // namespace pledger::service

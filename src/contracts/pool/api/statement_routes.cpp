@@ -159,6 +159,8 @@ Result<> show_statement(Context& context, const Call::Ptr& call) {
 
 }  // namespace
 
-Routes statement_routes() { return {{"GET", "/v1/statement", Role::view, show_statement}}; }
+Routes statement_routes() {
+  return {with_query({"GET", "/v1/statement", Role::view, show_statement})};
+}
 
 }  // namespace pledger::service
