@@ -26,7 +26,8 @@ class NothingIgnoredTest(WalletCase):
     def test_every_route_refuses_a_name_that_it_does_not_know(self) -> None:
         for name, operation in OPERATIONS.items():
             method, path = operation["method"], operation["path"]
-            answers = [self.send(method, f"{path}?colour=red")]
+            required = "&operation=draw&ref=A" if name == "showRequest" else ""
+            answers = [self.send(method, f"{path}?colour=red{required}")]
             if "requestBody" not in operation and path.startswith("/v1/"):
                 answers.append(self.send(method, path, {"colour": "red"}))
             for status, text in answers:
