@@ -5,6 +5,7 @@
 #include <set>
 
 #include "audit/proof_checks.h"
+#include "ledger/starts.h"
 #include "ledger/system_fields.h"
 #include "ledger/validator_set.h"
 #include "ledger/wanted_format.h"
@@ -125,12 +126,14 @@ class Auditor {
     return {};
   }
 
-  // The validators write three fields about themselves, with no act.
+  // The validators write a few fields about themselves, with no act.
   Result<> record_validators(const Seal& seal) {
     PLEDGER_TRY(ledger::check_understood(seal.scan.changes));
     for (const ledger::FieldChange& change : seal.scan.changes) {
       if (change.key.contract != ledger::kSystem || !change.value) continue;
-      if (change.key.field == ledger::kVotersField) ledger_.record(change);
+      if (change.key.field == ledger::kVotersField || change.key.field == ledger::kStartsField) {
+        ledger_.record(change);
+      }
       if (is_due_call_off(change)) ledger_.record(change);
       if (change.key.field != ledger::kSetUpdatesField) continue;
       const auto update = decode<ledger::SignedUpdate>(*change.value);

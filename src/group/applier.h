@@ -32,6 +32,7 @@ class Applier {
   // The last entry that it was given, or that a copy held.
   order::Index received() const { return received_; }
   order::Point applied() const { return applied_.point; }
+  const order::Roll& roll() const { return applied_.roll; }  // As of that.
   order::Index synced() const { return synced_; }
   // When the job that the disk has now began.
   std::optional<Instant> busy_since() const { return job_began_; }

@@ -8,7 +8,21 @@ namespace {
 constexpr const char* kTable = "group.1";
 constexpr uint64_t kAnySegmentSize = 1 << 20;
 
-const Bytes kOnlyRow = {0};
+const Bytes kPlaceRow = {0};
+const Bytes kRollRow = {1};  // Missing while the roll is empty.
+
+struct Place {
+  GroupId group;
+  order::Point point;
+  uint64_t unix_time_ms = 0;
+};
+
+template <class Row>
+Result<Row> load_row(wallet::Storage& storage, const Bytes& key) {
+  return storage.get(kTable, key).and_then([](const std::optional<Bytes>& row) {
+    return row ? decode<Row>(*row) : Row();
+  });
+}
 
 // The log refuses a folder that was made for another owner.
 ledger::LedgerId owner_of_log(const GroupId& group) { return {group.bytes}; }
@@ -16,8 +30,10 @@ ledger::LedgerId owner_of_log(const GroupId& group) { return {group.bytes}; }
 }  // namespace
 
 Result<Applied> Applied::load_any(wallet::Storage& storage) {
-  return storage.get(kTable, kOnlyRow).and_then([](const std::optional<Bytes>& row) {
-    return row ? decode<Applied>(*row) : Applied();
+  const auto place = load_row<Place>(storage, kPlaceRow);
+  PLEDGER_TRY(place);
+  return load_row<order::Roll>(storage, kRollRow).map([&](order::Roll roll) {
+    return Applied{place->group, place->point, place->unix_time_ms, std::move(roll)};
   });
 }
 
@@ -27,7 +43,8 @@ Result<Applied> Applied::load(wallet::Storage& storage, const GroupId& group) {
 }
 
 Result<> Applied::erase(wallet::Storage& storage) {
-  return storage.apply({.tables = {{kTable, {{kOnlyRow, std::nullopt}}}}});
+  return storage.apply(
+      {.tables = {{kTable, {{kPlaceRow, std::nullopt}, {kRollRow, std::nullopt}}}}});
 }
 
 Result<Applied> Applied::advance(wallet::Storage& storage, const crypto::Key& key,
@@ -37,9 +54,12 @@ Result<Applied> Applied::advance(wallet::Storage& storage, const crypto::Key& ke
   for (const Step& step : steps) {
     const auto made_ms = merge_into(batch, key, step);
     PLEDGER_TRY(made_ms);
-    next = {group, step.point, std::max(next.unix_time_ms, *made_ms)};
+    next.point = step.point;
+    next.unix_time_ms = std::max(next.unix_time_ms, *made_ms);
+    next.roll.add(step.own_entry);
   }
-  batch.tables[kTable][kOnlyRow] = encode(next);
+  batch.tables[kTable][kPlaceRow] = encode(Place{group, next.point, next.unix_time_ms});
+  if (next.roll != roll) batch.tables[kTable][kRollRow] = encode(next.roll);
   PLEDGER_TRY(storage.apply(batch));
   return next;
 }
@@ -66,8 +86,9 @@ bool is_unreadable(Disk& disk, const GroupId& group) {
 }
 
 Result<> found_store(wallet::Storage& storage, const GroupId& group) {
-  PLEDGER_TRY(
-      storage.apply({.tables = {{kTable, {{kOnlyRow, encode(Applied{group, kFounding})}}}}}));
+  PLEDGER_TRY(storage.apply(
+      {.tables = {
+           {kTable, {{kPlaceRow, encode(Place{group, kFounding})}, {kRollRow, std::nullopt}}}}}));
   return storage.sync();
 }
 

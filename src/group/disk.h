@@ -45,6 +45,7 @@ struct Applied {
   GroupId group;
   order::Point point;
   uint64_t unix_time_ms = 0;  // When the leader made the last of those writes.
+  order::Roll roll;
 
   // A store that is empty, or is not this group's, has reached nothing.
   static Result<Applied> load(wallet::Storage& storage, const GroupId& group);

@@ -80,9 +80,10 @@ std::optional<Step> StepAssembler::add(order::Point point, const order::Payload&
   const auto* command = std::get_if<order::Command>(&payload);
   if (command == nullptr) {
     // A batch's fragments are proposed together, so only a new leader's first entry cuts one short.
-    PLEDGER_CHECK(unfinished_.empty() || std::holds_alternative<order::Noop>(payload));
+    PLEDGER_CHECK(unfinished_.empty() || std::holds_alternative<order::Bound>(payload) ||
+                  std::holds_alternative<order::Noop>(payload));
     unfinished_.clear();
-    return Step{point};
+    return Step{point, {}, payload};
   }
   const auto fragment = decode<Fragment>(command->bytes);
   PLEDGER_CHECK(fragment.has_value());

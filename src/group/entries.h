@@ -19,6 +19,7 @@ Commands to_commands(const crypto::Key& key, const wallet::WriteBatch& batch,
 struct Step {
   order::Point point;
   Bytes encrypted;  // Empty for one of the consensus core's own entries.
+  order::Payload own_entry;
 };
 
 // Assembles entries into steps, in the log's order.

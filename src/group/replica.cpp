@@ -69,7 +69,7 @@ Replica::Replica(Setup setup, Ports ports, Events events, Found found)
       ports_(std::move(ports)),
       events_(std::move(events)),
       core_(
-          config_of(setup_.self), std::move(found.saved), crypto::random<order::Nonce>(),
+          config_of(setup_.self), std::move(found.saved), crypto::random<order::Nonce>(), notary_,
           [](ByteView) { return true; }, ports_.loop.now()),
       writer_(ports_.loop, ports_.log_thread, std::move(found.log),
               std::bind_front(&Replica::on_logged, this)),
@@ -81,7 +81,7 @@ Replica::Replica(Setup setup, Ports ports, Events events, Found found)
       drain_alarm_(ports_.loop, [this] { drain(); }),
       wake_alarm_(ports_.loop, [this] { drain(); }),
       leader_changed_at_(ports_.loop.now()) {
-  tell().restore(applier_.applied());
+  tell().restore(applier_.applied(), applier_.roll());
 }
 
 CopyPorts Replica::copy_ports() {
@@ -201,7 +201,8 @@ std::optional<Instant> Replica::busy_since() const {
 
 void Replica::on_applied() {
   const order::Point applied = applier_.applied();
-  core_.restore(applied);  // It does nothing unless a copy took the store ahead of the log.
+  // It does nothing unless a copy took the store ahead of the log.
+  core_.restore(applied, applier_.roll());
   report_disk();
   notice_leader();
   compact();

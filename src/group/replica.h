@@ -90,6 +90,7 @@ class Replica {
   const Setup setup_;
   Ports ports_;
   Events events_;
+  order::TrustingNotary notary_{kMembers};  // The members are one party's, and share its keys.
   order::Core core_;
   store::LogWriter writer_;
   Applier applier_;

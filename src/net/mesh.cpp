@@ -236,11 +236,6 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
 
 }  // namespace
 
-Duration longest_gap_between_dials(const MeshOptions& options) {
-  const Duration tick = options.silence_limit / MeshLink::kTicksOfSilence;
-  return std::max(options.silence_limit + tick + kSlowestRedial, kRedialAfterRefusal);
-}
-
 Result<std::unique_ptr<Mesh>> Mesh::open(EventLoop& loop, MeshOptions options,
                                          MeshHandlers handlers) {
   PLEDGER_CHECK(options.self < options.peers.size());

@@ -37,10 +37,6 @@ struct MeshOptions {
   Duration silence_limit = std::chrono::seconds(3);  // Then the connection is made anew.
 };
 
-// The longest that a peer which is up may take to dial one that has just come back. A machine that
-// is off refuses nothing, so the attempt before must first time out.
-Duration longest_gap_between_dials(const MeshOptions& options);
-
 // Each runs on the mesh's loop, never from inside a call to the mesh, and any may be left empty.
 // None may destroy the mesh.
 struct MeshHandlers {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 
 #include "base/loop.h"
 #include "order/types.h"
@@ -10,8 +11,9 @@ namespace pledger::order {
 struct Config {
   NodeId self = 0;
   NodeId voters = 1;  // At the founding. `self` is among them unless it joined later.
-  // The most disks that may be old or empty at once. Unset means each set's largest minority.
-  std::optional<NodeId> max_old_disks;
+  // The most disks that may be old at once, until the log says otherwise. For each set of voters it
+  // is capped at the largest minority.
+  NodeId old_disks = std::numeric_limits<NodeId>::max();
 
   Duration heartbeat = std::chrono::milliseconds(50);
   // A leader that is silent for this long is replaced. Candidates then start one `turn` apart.

@@ -14,30 +14,21 @@ namespace {
 
 // A peer that has stood down may go on sending other things.
 constexpr Duration kLongestQueue = std::chrono::seconds(10);
+// Terms that were reached before votes were signed differ by less than this.
+constexpr Term kLongestLeap = Term{1} << 32;
+constexpr int kTimeoutsAwayFromLeader = 4;
 
-bool is_well_formed(const Payload& payload) {
-  const auto* membership = std::get_if<Membership>(&payload);
-  return membership == nullptr ||
-         (!membership->voters.empty() && is_sorted_set(membership->voters) &&
-          is_sorted_set(membership->next));
-}
-
-// The log is searched on the understanding that its terms never fall.
-bool is_well_formed(const Append& append, Term term) {
-  Term before = append.previous.term;
-  for (const Entry& entry : append.entries) {
-    if (entry.term < std::exchange(before, entry.term) || !is_well_formed(entry.payload))
-      return false;
-  }
-  return before <= term;
+bool is_to_lead(const Body& body) {
+  return std::holds_alternative<RequestVote>(body) || std::holds_alternative<Append>(body);
 }
 
 }  // namespace
 
 // Routes each event to the part whose role the node now has.
 struct Core::Parts {
-  Parts(const Config& config, Saved saved, Nonce nonce, HoldsBodies holds, Instant now)
-      : local(config, std::move(saved), nonce),
+  Parts(const Config& config, Saved saved, Nonce nonce, const Notary& notary, HoldsBodies holds,
+        Instant now)
+      : local(config, std::move(saved), nonce, notary),
         holds_bodies(std::move(holds)),
         election(local, now) {}
 
@@ -51,52 +42,102 @@ struct Core::Parts {
     stand_down(now);
     follower.reset();
     local.outbox.clear();
-    local.recovery.start_again(local.log);
+    local.recovery.start_again();
+    halted_leader_heard_at = now;
     halted_until = now + local.config.halt_after_supersession;
   }
 
-  // Whatever the leader has lately heard of this node came from its other copy.
+  // Whatever the leader has lately heard of this node came from its other copy. Peers that have
+  // long had no leader may need this node's vote.
   void listen_while_halted(const Message& message, Instant now) {
-    const auto* append = std::get_if<Append>(&message.body);
-    if (append != nullptr &&
-        std::chrono::milliseconds(append->contact_age_ms) < local.config.quorum_timeout) {
-      halted_until = now + local.config.halt_after_supersession;
+    const Config& config = local.config;
+    if (const auto* append = std::get_if<Append>(&message.body)) {
+      halted_leader_heard_at = now;
+      if (std::chrono::milliseconds(append->contact_age_ms) < config.quorum_timeout) {
+        halted_until = now + config.halt_after_supersession;
+      }
+    } else if (is_to_lead(message.body) && !is_recent(halted_leader_heard_at, now)) {
+      halted_until = now;
     }
   }
 
-  void raise_term(Term term, Instant now) {
+  void raise_term(Term term, std::optional<Mandate> mandate, Instant now) {
     leader.reset();
     follower.reset();
-    local.save(term, std::nullopt);
+    local.enter_term(term, std::move(mandate));
     election.term_raised(now);
   }
 
-  void on_append(const Sender& from, Append append, Nonce to_nonce, Instant now) {
-    if (leader || !is_well_formed(append, local.term())) return;
+  // Voters that have been replaced may have elected the leader that replaced them, or begun the
+  // term after. They have no say in any later one.
+  void consider(const Mandate& mandate, Term term, Instant now) {
+    const bool names_leader = mandate.leader && !local.elected();
+    if (term < local.term() || (term == local.term() && !names_leader)) return;
+    const bool is_later = term > local.log.point_at(local.commit).term + (mandate.leader ? 0 : 1);
+    const NodeIds first = is_later ? local.log.membership_at(local.commit).voters : NodeIds{};
+    auto proof = verified(local.notary, mandate, term, voter_sets_from(local.notary, first));
+    if (!proof) return;
+    if (term > local.term()) return raise_term(term, std::move(proof), now);
+    local.log.set_mandate(std::move(*proof));
+  }
+
+  // Whoever has the later term proves it. Terms from before votes were signed have no proof, so
+  // until a leader has been heard, a pre-vote may be for any term near this node's own.
+  void on_other_term(const Sender& from, const Message& message, Instant now) {
+    const auto* request = std::get_if<RequestVote>(&message.body);
+    const bool is_unproven = !local.mandate() || !local.log.has_any_start();
+    const bool can_prove = from.term < local.term() && local.mandate();
+    if (request != nullptr && request->stage != Stage::vote && is_unproven && !can_prove &&
+        from.term < local.term() + kLongestLeap) {
+      on_request_vote(from, *request, now);
+    }
+    if (from.term > local.term()) {
+      if (is_to_lead(message.body)) ask_for_mandate(from, message);
+    } else if (is_to_lead(message.body) || std::holds_alternative<Ping>(message.body)) {
+      local.send(from.id, from.nonce, Outdated{}).mandate = local.mandate();
+    }
+  }
+
+  // One that did not hold is not asked for again, or the two would go on for ever.
+  void ask_for_mandate(const Sender& from, const Message& message) {
+    if (!message.mandate) local.send(from.id, from.nonce, MandateWanted{});
+  }
+
+  void on_mandate_wanted(const Sender& from) {
+    if (leader) return leader->on_mandate_wanted(from.id);
+    const std::optional<RequestVote> request = election.request();
+    if (request && local.mandate()) local.send(from.id, 0, *request).mandate = local.mandate();
+  }
+
+  void on_append(const Sender& from, Message& message, Instant now) {
+    if (!local.elected()) return ask_for_mandate(from, message);
+    if (local.elected() != Start{from.id, from.nonce}) return;
     if (!follower) follower.emplace(local, holds_bodies, from);
-    if (follower->leader().id != from.id || follower->leader().nonce != from.nonce) return;
     leader_is_live = true;
     election.leader_heard(from.id, now);
-    follower->on_append(std::move(append), to_nonce == local.recovery.nonce(), now);
+    follower->on_append(std::get<Append>(std::move(message.body)),
+                        message.to_nonce == local.recovery.nonce(), now);
   }
 
   void on_request_vote(const Sender& from, const RequestVote& request, Instant now) {
-    if (leader) return local.send(from.id, from.nonce, VoteReply{.stage = request.stage});
-    election.on_request_vote(from, request, now);
+    if (!leader) return election.on_request_vote(from, request, now);
+    local.send(from.id, from.nonce, VoteReply{.stage = request.stage});
   }
 
   void run_election(Instant now) {
     const Term term = local.term();
-    if (follower && follower->take_appointment()) election.appoint(now);
+    if (const auto appointment = follower ? follower->take_appointment() : std::nullopt) {
+      election.appoint(*appointment, now);
+    }
     if (election.is_campaigning() || now >= election.wake_at()) leader_is_live = false;
     const auto victory = election.advance(now);
-    if (local.term() != term) follower.reset();
+    if (local.term() != term || victory) follower.reset();
     if (victory) leader.emplace(local, *victory, now);
   }
 
   void advance(Instant now, Output& output) {
     if (follower) follower->advance();
-    output.was_superseded = local.recovery.is_superseded(local.log, local.config.self);
+    output.was_superseded = local.recovery.is_superseded(local.log);
     if (output.was_superseded) return halt(now);
     if (!local.may_lead && (leader || election.is_campaigning())) stand_down(now);
     if (!leader) run_election(now);
@@ -122,9 +163,30 @@ struct Core::Parts {
     }
   }
 
+  bool differs_from_leader() const { return follower && follower->differs(); }
+
   bool is_recent(std::optional<Instant> when, Instant now) const {
     return when && now - *when < local.config.quorum_timeout;
   }
+
+  void count_heard(Status& status, Instant now) const {
+    const auto standing_of = [&](NodeId id) -> std::optional<Standing> {
+      if (id == local.config.self) return local.recovery.standing();
+      const auto found = heard.find(id);
+      if (found == heard.end() || !is_recent(found->second.at, now)) return std::nullopt;
+      return found->second.standing;
+    };
+    for (const NodeId id : local.log.all_voters()) {
+      const std::optional<Standing> standing = standing_of(id);
+      standing ? status.heard.add(*standing) : status.waiting_for.push_back(id);
+    }
+    if (!leader) status.must_start = local.quorum().shortfall(standing_of);
+  }
+
+  struct Heard {
+    Instant at;
+    Standing standing;
+  };
 
   Local local;
   HoldsBodies holds_bodies;
@@ -134,14 +196,19 @@ struct Core::Parts {
   bool leader_is_live = false;
   bool write_failed = false;
   Instant halted_until = Instant::min();
+  Instant halted_leader_heard_at;
   Index handed_out = 0;  // Below the log's base while the host lacks seals.
   ReadId read_handed_out = 0;
-  std::map<NodeId, Instant> heard_at;
+  std::map<NodeId, Heard> heard;
+  NodeId left_leader = 0;
+  Instant left_until = Instant::min();
   Instant drained_at;
 };
 
-Core::Core(const Config& config, Saved saved, Nonce nonce, HoldsBodies holds_bodies, Instant now) {
-  parts_ = std::make_unique<Parts>(config, std::move(saved), nonce, std::move(holds_bodies), now);
+Core::Core(const Config& config, Saved saved, Nonce nonce, const Notary& notary,
+           HoldsBodies holds_bodies, Instant now) {
+  parts_ = std::make_unique<Parts>(config, std::move(saved), nonce, notary, std::move(holds_bodies),
+                                   now);
   parts_->drained_at = now;
 }
 
@@ -154,6 +221,7 @@ Output Core::drain(Instant now) {
   // Even after a failed write: the host holds an entry's bodies only until it is given the entry.
   output.write = parts_->local.log.take_write(now);
   parts_->hand_out(output);
+  if (leader() && parts_->local.may_fail) parts_->local.promised_old_disks.reset();
   return output;
 }
 
@@ -164,31 +232,28 @@ void Core::receive(NodeId from, Message message, Instant now) {
       local.log.has_named(from) || std::ranges::binary_search(local.learners, from);
   if (!is_known || from == local.config.self || parts.write_failed) return;
   if (now < parts.halted_until) return parts.listen_while_halted(message, now);
-  const bool is_request = std::holds_alternative<RequestVote>(message.body) ||
-                          std::holds_alternative<Append>(message.body) ||
-                          std::holds_alternative<Ping>(message.body);
-  if (!is_request && message.to_nonce != local.recovery.nonce()) return;
+  if (from == parts.left_leader && now < parts.left_until && is_to_lead(message.body)) return;
+  const bool is_ping = std::holds_alternative<Ping>(message.body);
+  if (!is_to_lead(message.body) && !is_ping && message.to_nonce != local.recovery.nonce()) return;
 
   // A node that runs no core may ping too, and is still waited for.
-  if (!std::holds_alternative<Ping>(message.body)) parts.heard_at[from] = now;
-  if (message.term > local.term()) parts.raise_term(message.term, now);
-  if (message.term < local.term()) {
-    if (is_request) local.send(from, message.nonce, Outdated{});
-    return;
+  if (!is_ping) parts.heard[from] = {now, message.standing};
+  const Sender sender{from, message.nonce, message.standing, message.term};
+  if (message.mandate) parts.consider(*message.mandate, message.term, now);
+  if (message.term != local.term() && !std::holds_alternative<MandateWanted>(message.body)) {
+    return parts.on_other_term(sender, message, now);
   }
-  const Sender sender{from, message.nonce, message.standing};
   std::visit(Overloaded{
                  [&](const RequestVote& request) { parts.on_request_vote(sender, request, now); },
                  [&](const VoteReply& reply) { parts.election.on_vote_reply(sender, reply); },
-                 [&](Append& append) {
-                   parts.on_append(sender, std::move(append), message.to_nonce, now);
-                 },
+                 [&](const Append&) { parts.on_append(sender, message, now); },
                  [&](const Ack& ack) {
                    if (parts.leader) parts.leader->on_ack(sender, ack, now);
                  },
                  [](Outdated) {},
                  [&](const Trial& trial) {
-                   if (parts.follower) parts.follower->on_trial(trial, now);
+                   if (parts.follower && parts.follower->leader().id == from)
+                     parts.follower->on_trial(trial, now);
                  },
                  [&](const Ping& ping) { local.send(from, sender.nonce, Pong{ping.trial}); },
                  [&](const Pong& pong) {
@@ -198,21 +263,20 @@ void Core::receive(NodeId from, Message message, Instant now) {
                  [&](const Score& score) {
                    if (parts.leader) parts.leader->succession().on_score(sender, score);
                  },
-                 [&](const NewestStarts& newest) {
-                   if (parts.follower) parts.follower->on_starts(sender, newest);
-                 },
+                 [&](MandateWanted) { parts.on_mandate_wanted(sender); },
              },
              message.body);
 }
 
 void Core::receiving_from(NodeId peer, Instant now) {
   Parts& parts = *parts_;
-  const auto heard = parts.heard_at.find(peer);
-  if (heard == parts.heard_at.end() || now - heard->second > kLongestQueue) return;
+  const auto heard = parts.heard.find(peer);
+  if (heard == parts.heard.end() || now - heard->second.at > kLongestQueue) return;
   if (parts.leader) return parts.leader->receiving_from(peer, now);
   if (leader() != peer) return;
   parts.election.leader_heard(peer, now);
-  if (now - heard->second > 2 * parts.local.config.heartbeat) parts.follower->reassure_leader(now);
+  if (now - heard->second.at > 2 * parts.local.config.heartbeat)
+    parts.follower->reassure_leader(now);
 }
 
 std::optional<Continuity> Core::continuity() const {
@@ -226,9 +290,11 @@ std::optional<Continuity> Core::continuity() const {
 
 void Core::continue_from(const Continuity& earlier) {
   Local& local = parts_->local;
-  if (local.log.hard_state() != earlier.hard_state) return;
+  const HardState& found = local.log.hard_state();
+  const HardState& left = earlier.hard_state;
+  if (found.term != left.term || found.vote != left.vote || found.blank != left.blank) return;
   if (earlier.synced && !local.log.matches(*earlier.synced)) return;
-  local.recovery = earlier.recovery;
+  local.recovery.continue_from(earlier.recovery);
   local.last_read = earlier.last_read;
 }
 
@@ -239,6 +305,20 @@ void Core::connection_closed(NodeId peer, Instant now) {
   parts.leader_is_live = false;
   parts.follower->leader_disconnected();
   parts.election.leader_disconnected(now);
+}
+
+void Core::leave_leader(Instant now) {
+  Parts& parts = *parts_;
+  const std::optional<NodeId> left = leader();
+  if (!left || parts.leader) return;
+  parts.left_leader = *left;
+  parts.left_until = now + kTimeoutsAwayFromLeader * parts.local.config.election_timeout;
+  parts.election.other_disconnected(*left, now);
+  connection_closed(*left, now);
+}
+
+void Core::set_old_disks(NodeId count) {
+  if (parts_->leader) parts_->leader->set_old_disks(count);
 }
 
 std::optional<Point> Core::propose(Bytes command) {
@@ -311,14 +391,14 @@ void Core::compact(Index index) {
   parts_->local.log.compact(index);
 }
 
-void Core::restore(Point point, const std::optional<Membership>& membership) {
+void Core::restore(Point point, const Roll& roll) {
   Parts& parts = *parts_;
   Local& local = parts.local;
   if (point.index <= parts.handed_out) return;
-  if (point.term > local.term()) parts.raise_term(point.term, parts.drained_at);
+  if (point.term > local.term()) parts.raise_term(point.term, std::nullopt, parts.drained_at);
   if (point.index >= local.log.base().index && !local.log.matches(point)) {
-    PLEDGER_CHECK(point.index > local.commit);
-    local.log.reset(point, membership);
+    local.log.reset(point, roll);
+    local.commit = point.index;  // It was later only if a leader has lied.
     if (parts.follower) parts.follower->log_replaced();
     if (parts.leader || parts.election.is_campaigning()) parts.stand_down(parts.drained_at);
   }
@@ -344,9 +424,7 @@ Nonce Core::nonce() const { return parts_->local.recovery.nonce(); }
 
 Standing Core::standing() const { return parts_->local.recovery.standing(); }
 
-std::optional<Nonce> Core::newest_start(NodeId node) const {
-  return parts_->local.log.newest_start(node);
-}
+Nonce Core::newest_start(NodeId node) const { return parts_->local.log.newest_start(node); }
 
 std::optional<Nonce> Core::trusted_nonce(NodeId voter, Instant now) const {
   return parts_->leader ? parts_->leader->trusted_nonce(voter, now) : std::nullopt;
@@ -360,7 +438,7 @@ uint64_t Core::majority_time_ms(Instant now) const {
 bool Core::available(Instant now) const {
   const Local& local = parts_->local;
   return local.recovery.standing() == Standing::trusted && !parts_->write_failed &&
-         parts_->is_recent(local.current_at, now);
+         parts_->is_recent(local.current_at, now) && !parts_->differs_from_leader();
 }
 
 Status Core::status(Instant now) const {
@@ -374,20 +452,16 @@ Status Core::status(Instant now) const {
                 .write_failed = parts.write_failed,
                 .is_stuck = local.is_host_stuck(now) || local.is_log_stuck(now),
                 .is_superseded = now < parts.halted_until,
+                .differs_from_leader = parts.differs_from_leader(),
                 .commits_are_stuck = parts.leader && parts.leader->commits_are_stuck(),
                 .base = local.log.base().index,
                 .commit = local.commit,
                 .last = local.log.last().index,
-                .max_old_disks = local.quorum().max_old_disks()};
+                .old_disks = local.quorum().old_disks()};
   if (parts.leader) status.role = Role::leader;
   if (parts.election.is_campaigning()) status.role = Role::candidate;
   if (status.leader) status.may_fail = local.may_fail.value_or(0);
-  if (status.leader && !parts.leader) return status;
-  for (const NodeId id : local.log.all_voters()) {
-    const auto heard = parts.heard_at.find(id);
-    const bool is_heard = heard != parts.heard_at.end() && parts.is_recent(heard->second, now);
-    if (id != local.config.self && !is_heard) status.waiting_for.push_back(id);
-  }
+  if (!status.leader || parts.leader) parts.count_heard(status, now);
   return status;
 }
 

@@ -8,6 +8,7 @@
 
 #include "order/config.h"
 #include "order/message.h"
+#include "order/quorum.h"
 #include "order/recovery.h"
 
 namespace pledger::order {
@@ -25,14 +26,21 @@ struct Status {
   bool write_failed = false;
   bool is_stuck = false;       // See Config::stuck_after.
   bool is_superseded = false;  // See Config::halt_after_supersession.
+  // The leader's log lacks an entry that has committed here, so this node keeps its own and takes
+  // no more. That lasts only if a leader has lied, or more disks were old than the bound allows.
+  bool differs_from_leader = false;
   // It leads, but an entry has waited for `stuck_after` without committing.
   bool commits_are_stuck = false;
   Index base = 0;
   Index commit = 0;
   Index last = 0;
-  NodeId max_old_disks = 0;
+  NodeId old_disks = 0;             // The bound that its quorums allow for.
   NodeId may_fail = 0;              // How many more trusted voters may fail with commits going on.
   std::vector<NodeId> waiting_for;  // Voters not heard from. Empty on a follower with a leader.
+  // With no leader: the voters that it hears, itself among them, and how many more must start
+  // before they are a quorum. None if too many disks are blank for any number to do.
+  Tally heard;
+  std::optional<NodeId> must_start = 0;
 };
 
 struct Committed {
@@ -67,7 +75,9 @@ struct Continuity {
 class Core {
  public:
   // `nonce` is random and new at each start. Follow with `restore` of the newest seal, if any.
-  Core(const Config& config, Saved saved, Nonce nonce, HoldsBodies holds_bodies, Instant now);
+  // The notary must outlive the core.
+  Core(const Config& config, Saved saved, Nonce nonce, const Notary& notary,
+       HoldsBodies holds_bodies, Instant now);
   ~Core();
 
   [[nodiscard]] Output drain(Instant now);
@@ -83,6 +93,9 @@ class Core {
   void receiving_from(NodeId peer, Instant now);
   // A hint that `peer` may have died. A wrong one costs little.
   void connection_closed(NodeId peer, Instant now);
+  // For long enough to elect another, a follower neither hears its leader nor votes for it. Nothing
+  // comes of that unless a quorum does the same.
+  void leave_leader(Instant now);
 
   // Nothing if this node does not lead, lacks the bodies, or has too much uncommitted.
   // The entry may still be lost if the leader changes.
@@ -95,6 +108,8 @@ class Core {
   // It does nothing and returns false while another change is under way, or until every joiner and
   // a majority of `next` are trusted and keep up. Nothing is asked of a voter that leaves.
   bool change_voters(const NodeIds& next, Instant now);
+  // On a leader: logs the bound on old disks, if it is a new one.
+  void set_old_disks(NodeId count);
   // On a leader: `voter` has clients waiting on this entry, so it hears of the commit at once
   // rather than with the next broadcast.
   void hurry(NodeId voter, Index index);
@@ -134,13 +149,10 @@ class Core {
   void compact(Index index);
   // The host's durable seals now reach `point`, so entries up to it will not be handed out.
   // Nothing is handed out until they reach the log's base, though the node votes and may lead.
-  // `membership` is as of that point, and none stands for the founders. A log that skips entries
-  // for this waits for a leader's NewestStarts, and meanwhile leaves the lead to others.
-  void restore(Point point, const std::optional<Membership>& membership = {});
+  // `roll` is as of that point.
+  void restore(Point point, const Roll& roll);
 
-  // The operator's promise that at most `count` disks are old, besides those that are blank. If it
-  // is false, commits may be lost. Give it to every running node; it lapses once a trusted majority
-  // is back.
+  // The operator's promise of a lower bound. It lapses once a trusted majority is back.
   void lower_max_old_disks(NodeId count);
 
   std::optional<NodeId> leader() const;
@@ -149,7 +161,7 @@ class Core {
   const Membership& membership() const;  // The newest in this node's log.
   Nonce nonce() const;
   Standing standing() const;
-  std::optional<Nonce> newest_start(NodeId node) const;  // As of the end of this log.
+  Nonce newest_start(NodeId node) const;  // As of the end of this log.
   // On a leader: the nonce of a voter that is trusted and keeps up. No later start of that voter
   // has its rejoin in the log.
   std::optional<Nonce> trusted_nonce(NodeId voter, Instant now) const;

@@ -22,6 +22,13 @@ Duration loyalty(Duration timeout) { return timeout * 2 / 3; }
 // The shortest timeout whose loyalty still lasts from one heartbeat to the next.
 Duration overdue_after(const Config& config) { return config.heartbeat * 8 / 5; }
 
+// What a voter signs in answer to that candidate's request. A probe binds nobody.
+std::optional<Claim> claim_of(Stage stage, Term asked_in, Start candidate) {
+  if (stage == Stage::probe) return std::nullopt;
+  if (stage == Stage::pre_vote) return PreVoteClaim{asked_in + 1};
+  return VoteClaim{asked_in, candidate};
+}
+
 }  // namespace
 
 Election::Election(Local& local, Instant now)
@@ -72,7 +79,7 @@ void Election::accept(NodeId leader, Instant now) {
   const Duration timeout = is_punctual ? overdue_after(config) : config.election_timeout;
   last_leader_ = leader;
   leaderless_terms_ = 0;
-  is_appointed_ = false;
+  appointment_.reset();
   loyal_until_ = now + loyalty(timeout);
   wait(timeout, now);
   first_stage_ = Stage::pre_vote;
@@ -97,9 +104,9 @@ void Election::other_disconnected(NodeId peer, Instant now) {
   if (favourite_ && favourite_->from.id == peer) leader_disconnected(now);
 }
 
-void Election::appoint(Instant now) {
+void Election::appoint(const Signature& appointment, Instant now) {
   leader_disconnected(now);
-  is_appointed_ = true;
+  appointment_ = appointment;
   if (may_campaign()) begin(Stage::pre_vote, now);
 }
 
@@ -117,18 +124,32 @@ void Election::on_request_vote(const Sender& from, const RequestVote& request, I
     if (cast_vote(from, request, now)) return;
   } else if (would_support(from, request, now)) {
     if (request.stage == Stage::pre_vote) give_way({from, request, now});
-    return local_.send(from.id, from.nonce, VoteReply{request.stage, true, local_.log.last()});
+    return reply(from, request.stage, true);
   } else if (now < loyal_until_) {
     if (request.stage == Stage::pre_vote) refused_[from.id] = {from, request, now};
   } else if (!stage_ && first_stage_ == Stage::pre_vote && !local_.is_host_stuck(now)) {
     campaign_at_ = now;  // Its log is longer, so waiting for its turn would only hold others up.
   }
-  local_.send(from.id, from.nonce, VoteReply{request.stage, false, local_.log.last()});
+  reply(from, request.stage, false);
+}
+
+void Election::reply(const Sender& to, Stage stage, bool granted) {
+  VoteReply reply{stage, granted, local_.log.last()};
+  const std::optional<Claim> claim = claim_of(stage, to.term, {to.id, to.nonce});
+  if (granted && claim) reply.signature = local_.notary.sign(*claim);
+  local_.send(to.id, to.nonce, reply).term = to.term;
+}
+
+bool Election::is_appointed(const Sender& from, const RequestVote& request) const {
+  const std::optional<Start> leader = local_.elected();
+  return leader && request.appointment &&
+         local_.notary.is_signed_by(leader->node, AppointmentClaim{local_.term(), from.id},
+                                    *request.appointment);
 }
 
 bool Election::would_support(const Sender& from, const RequestVote& request, Instant now) const {
   const Point last = local_.log.last();
-  const bool is_loyal = now < loyal_until_ && !request.is_appointed;
+  const bool is_loyal = now < loyal_until_ && !is_appointed(from, request);
   if (is_loyal || is_behind(request.last, last) || stage_ == Stage::vote) return false;
   // Its vote would never leave, and the candidate's futile terms would hold back a better one.
   if (local_.is_log_stuck(now)) return false;
@@ -145,10 +166,10 @@ void Election::give_way(const Candidacy& candidacy) {
 }
 
 bool Election::cast_vote(const Sender& from, const RequestVote& request, Instant now) {
-  const Vote vote{from.id, from.nonce};
+  const Start vote{from.id, from.nonce};
   if (local_.log.hard_state().vote.value_or(vote) != vote) return false;
   if (is_behind(request.last, local_.log.last())) return false;
-  local_.save(local_.term(), vote);
+  local_.save_vote(vote);
   owed_reply_ = from;
   loyal_until_ = now + loyalty(local_.config.election_timeout);
   wait(patience(), now);
@@ -157,46 +178,57 @@ bool Election::cast_vote(const Sender& from, const RequestVote& request, Instant
 }
 
 void Election::on_vote_reply(const Sender& from, const VoteReply& reply) {
-  if (reply.stage != stage_ || !reply.granted) return;
+  // Checking more signatures than a quorum has would only hold up the next stage.
+  if (reply.stage != stage_ || !reply.granted || has_quorum()) return;
   if (stage_ == Stage::vote && local_.standing_of(from) != Standing::trusted) {
     // A node that restarted during the election may have forgotten a commit made during it.
     const auto earlier = pre_voters_.find(from.id);
     if (earlier == pre_voters_.end() || earlier->second.voter.nonce != from.nonce) return;
   }
-  supporters_[from.id] = {from, reply.last};
+  const std::optional<Claim> claim = claim_of(reply.stage, local_.term(), local_.start());
+  if (claim && !local_.notary.is_signed_by(from.id, *claim, reply.signature)) return;
+  supporters_[from.id] = {from, reply.last, reply.signature};
+}
+
+std::optional<RequestVote> Election::request() const {
+  if (!stage_) return std::nullopt;
+  RequestVote request{*stage_, local_.log.last(), turn(), appointment_};
+  if (stage_ == Stage::probe) request.electors = local_.log.membership();
+  return request;
+}
+
+Mandate Election::mandate() const {
+  Mandate mandate;
+  if (stage_ == Stage::vote) mandate.leader = local_.start();
+  for (const auto& [id, supporter] : supporters_)
+    mandate.ballots.push_back({id, supporter.signature});
+  return mandate;
 }
 
 void Election::begin(Stage stage, Instant now) {
-  const Config& config = local_.config;
+  const NodeId self = local_.config.self;
   if (stage == Stage::vote) {
-    local_.save(local_.term() + 1, Vote{config.self, local_.recovery.nonce()});
+    local_.enter_term(local_.term() + 1, mandate());
+    // The votes will name its nonce, so that must be the one under which it will rejoin.
+    local_.recovery.rejoin_after(local_.log.newest_start(self));
+    local_.save_vote(local_.start());
     term_raised(now);
     pre_voters_ = std::move(supporters_);
   } else {
     withdraw(now);
   }
   stage_ = stage;
-  supporters_.clear();
-  local_.send_to_all(RequestVote{stage, local_.log.last(), turn(), is_appointed_});
-}
-
-// A log that lacks the starts cannot tell an old copy from a new one. It need not lead: it ends at
-// a commit, so every quorum has a voter whose log is as long. It does when every voter is to rejoin
-// anyway, as in a group that was just founded, or when the operators vouch for the disks.
-bool Election::may_lead_without_starts() const {
-  if (local_.promised_old_disks) return true;
-  return std::ranges::all_of(local_.log.all_voters(), [&](NodeId id) {
-    const auto found = supporters_.find(id);
-    return found != supporters_.end() && found->second.voter.standing != Standing::trusted;
-  });
+  const std::optional<Claim> claim = claim_of(stage, local_.term(), local_.start());
+  supporters_ = {{self, {.signature = claim ? local_.notary.sign(*claim) : Signature{}}}};
+  local_.send_to_all(*request(), stage == Stage::vote ? local_.mandate() : std::nullopt);
 }
 
 bool Election::has_quorum() {
   // Writes are ordered, so once its own vote is synced, so is the log that it campaigned on.
   if (stage_ == Stage::vote && !local_.log.hard_state_synced()) return false;
-  const Sender self{local_.config.self, local_.recovery.nonce(), local_.recovery.standing()};
-  supporters_[self.id] = {self, local_.log.last()};
-  if (local_.log.lacks_starts() && !may_lead_without_starts()) return false;
+  Supporter& own = supporters_.at(local_.config.self);
+  own.voter = {local_.config.self, local_.recovery.nonce(), local_.recovery.standing()};
+  own.last = local_.log.last();
   return local_.quorum().is_met_by([&](NodeId id) {
     const auto found = supporters_.find(id);
     return found == supporters_.end() ? std::nullopt
@@ -214,21 +246,19 @@ bool Election::waits_for_disk(Instant now) const {
 
 std::optional<Victory> Election::advance(Instant now) {
   if (owed_reply_ && local_.log.hard_state_synced()) {
-    const Sender candidate = *std::exchange(owed_reply_, std::nullopt);
-    local_.send(candidate.id, candidate.nonce, VoteReply{Stage::vote, true, local_.log.last()});
+    reply(*std::exchange(owed_reply_, std::nullopt), Stage::vote, true);
   }
   if (now >= campaign_at_ && waits_for_disk(now)) {
     campaign_at_ = now + patience() + turn() * local_.config.turn;
   }
   if (now >= campaign_at_ && !(stage_ && has_quorum())) {
-    is_appointed_ = false;
-    // A pre-vote would make rivals wait for one that will hardly win.
-    if (local_.log.lacks_starts()) first_stage_ = Stage::probe;
+    appointment_.reset();
     may_campaign() ? begin(first_stage_, now) : withdraw(now);
   }
   while (stage_ && has_quorum()) {
     if (stage_ == Stage::vote) {
-      Victory victory{std::move(supporters_), is_appointed_};
+      local_.log.set_mandate(mandate());
+      Victory victory{std::move(supporters_), appointment_.has_value()};
       accept(local_.config.self, now);
       return victory;
     }

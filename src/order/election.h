@@ -14,6 +14,7 @@ namespace pledger::order {
 struct Supporter {
   Sender voter;
   Point last;
+  Signature signature;
 };
 using Supporters = std::map<NodeId, Supporter>;
 
@@ -32,12 +33,13 @@ class Election {
   void leader_heard(NodeId leader, Instant now);
   void leader_disconnected(Instant now);
   void other_disconnected(NodeId peer, Instant now);
-  void appoint(Instant now);
+  void appoint(const Signature& appointment, Instant now);
   void term_raised(Instant now);
   void withdraw(Instant now);
 
   void on_request_vote(const Sender& from, const RequestVote& request, Instant now);
   void on_vote_reply(const Sender& from, const VoteReply& reply);
+  std::optional<RequestVote> request() const;  // That it is waiting to have answered.
 
   std::optional<Victory> advance(Instant now);
 
@@ -54,7 +56,9 @@ class Election {
   void wait(Duration span, Instant now);
   void accept(NodeId leader, Instant now);
   void begin(Stage stage, Instant now);
-  bool may_lead_without_starts() const;
+  Mandate mandate() const;
+  void reply(const Sender& to, Stage stage, bool granted);
+  bool is_appointed(const Sender& from, const RequestVote& request) const;
   bool has_quorum();
   bool waits_for_disk(Instant now) const;
   bool would_support(const Sender& from, const RequestVote& request, Instant now) const;
@@ -70,7 +74,7 @@ class Election {
   Instant punctual_since_;               // None of its messages has been late since then.
   Stage first_stage_ = Stage::probe;
   unsigned leaderless_terms_ = 0;
-  bool is_appointed_ = false;
+  std::optional<Signature> appointment_;
   // The best candidate that this node is waiting for. A node waits only for a better candidate than
   // itself, so the waits cannot form a cycle.
   std::optional<Candidacy> favourite_;

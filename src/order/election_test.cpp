@@ -197,13 +197,11 @@ TEST(Election, NobodyLeadsOnEntriesThatAreNotOnItsDisk) {
 TEST(Election, SealsThatArriveDuringACampaignEndIt) {
   Solo node(3, {.hard_state = {1}});
   node.win_pre_vote({{1}, {2}});
-  node.core.restore({40, 1});
+  node.core.restore({40, 1}, node.roll());
   for (const NodeId id : {1, 2}) node.hear({id}, 2, VoteReply{Stage::vote, true});
   EXPECT_EQ(node.status().role, Role::follower);
   EXPECT_EQ(node.disk.base, (Point{40, 1}));
   node.win({{1}, {2}});
-  EXPECT_FALSE(node.core.leader());  // Either may be an old copy, for all that it knows.
-  node.win({{1, Standing::recovering}, {2, Standing::recovering}});
   EXPECT_EQ(node.last<Append>(1)->previous, (Point{40, 1}));
 }
 

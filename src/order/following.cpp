@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "order/entry_proof.h"
+
 namespace pledger::order {
 namespace {
 
@@ -46,16 +48,14 @@ void Following::on_append(Append append, bool is_for_this_start, Instant now) {
   if (verified_ < log.base().index) log_replaced();
   const bool fits = accept(append.previous, std::move(append.entries));
   if (has(append.commit)) leader_commit_ = std::max(leader_commit_, append.commit.index);
-  if (is_for_this_start) {
-    if (rejoined_at_ == 0) rejoined_at_ = append.rejoined_at;
-    if (append.rejoined_at == kSuperseded) local_.recovery.rejoin_committed_at(kSuperseded);
-    local_.confirm(append.read);
-  }
-  is_appointed_ |= append.hands_over;
+  if (is_for_this_start && !differs_) local_.confirm(append.read);
+  if (append.appointment) appointment_ = append.appointment;
   owes_ack_ |= append.wants_ack || !fits;
   if (append.serial < ack_.serial) return;
 
   ack_.serial = append.serial;
+  const std::optional<Rejoin> rejoin = local_.recovery.rejoin_after(append.newest_start);
+  owes_ack_ |= std::exchange(ack_.rejoin, rejoin) != rejoin && rejoin;
   ack_.resume.reset();
   if (!fits) ack_.resume = pending_.empty() ? log.latest_within(append.previous) : received();
   if (append.base.index > log.base().index && !log.matches(append.base)) {
@@ -63,15 +63,7 @@ void Following::on_append(Append append, bool is_for_this_start, Instant now) {
   }
   note_contact(append, now);
   local_.majority_time_ms = append.majority_time_ms;
-  local_.note_margin(append.may_fail);
-}
-
-void Following::on_starts(const Sender& from, const NewestStarts& newest) {
-  Log& log = local_.log;
-  const bool is_leaders = from.id == leader_.id && from.nonce == leader_.nonce;
-  if (is_leaders && log.lacks_starts() && newest.as_of == log.base()) {
-    log.learn_starts(newest.starts);
-  }
+  local_.may_fail = append.may_fail;
 }
 
 void Following::note_contact(const Append& append, Instant now) {
@@ -95,14 +87,16 @@ void Following::on_pong(const Sender& from, const Pong& pong, Instant now) {
   probe_.reset();
 }
 
-bool Following::take_appointment() {
-  return pending_.empty() && std::exchange(is_appointed_, false);
+std::optional<Signature> Following::take_appointment() {
+  return pending_.empty() ? std::exchange(appointment_, std::nullopt) : std::nullopt;
 }
 
 bool Following::accept(Point previous, std::vector<Entry> entries) {
-  if (local_.log.lacks_starts()) return false;
   if (!has(previous)) {
-    if (!local_.log.matches(previous)) return false;
+    if (!local_.log.matches(previous)) {
+      differs_ |= previous.index >= local_.log.base().index && previous.index <= local_.commit;
+      return false;
+    }
     pending_.clear();
     verified_ = previous.index;
   }
@@ -111,6 +105,8 @@ bool Following::accept(Point previous, std::vector<Entry> entries) {
   may_admit_ |= pending_.empty();
   const size_t known = received().index - previous.index;
   for (size_t at = known; at < entries.size() && pending_.size() < limit; ++at) {
+    // The log is searched on the understanding that its terms never fall.
+    if (entries[at].term < received().term || entries[at].term > local_.term()) break;
     pending_.push_back(std::move(entries[at]));
   }
   return true;
@@ -120,8 +116,11 @@ bool Following::admit(Entry& entry) {
   Log& log = local_.log;
   const Index index = *verified_ + 1;
   if (log.matches({index, entry.term})) return true;
-  // Only a leader that has been replaced can differ from what is committed.
-  if (index <= local_.commit || !holds_bodies_of(entry)) return false;
+  differs_ |= index <= local_.commit;
+  if (differs_ || !holds_bodies_of(entry) ||
+      !is_proven(local_.notary, log, index - 1, entry.payload)) {
+    return false;
+  }
   if (index <= log.last().index) log.truncate_from(index);
   log.append(std::move(entry));
   return true;
@@ -129,8 +128,6 @@ bool Following::admit(Entry& entry) {
 
 void Following::advance() {
   verified_ < local_.log.base().index ? log_replaced() : admit_pending();
-  // Seals from another history could reach that index too, so the log must be the leader's.
-  if (verified_ >= rejoined_at_) local_.recovery.rejoin_committed_at(rejoined_at_);
   for (; !contacts_.empty() && contacts_.front().commit <= local_.commit; contacts_.pop_front()) {
     local_.current_at = std::max(local_.current_at, std::optional(contacts_.front().at));
   }

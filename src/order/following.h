@@ -14,16 +14,16 @@ class Following {
 
   const Sender& leader() const { return leader_; }
   bool is_waiting_for_bodies() const { return !pending_.empty(); }
+  bool differs() const { return differs_; }  // See Status::differs_from_leader.
   std::vector<Bytes> missing(size_t limit) const;
 
   void on_append(Append append, bool is_for_this_start, Instant now);
-  void on_starts(const Sender& from, const NewestStarts& newest);
   void on_trial(const Trial& trial, Instant now) { probe_.emplace(local_, trial.trial, now); }
   void on_pong(const Sender& from, const Pong& pong, Instant now);
   // A log that grew during an election could turn its voter against a candidate it had backed.
   void leader_disconnected() { pending_.clear(); }
-  // True once: the leader has handed over to this node, and its whole log is here.
-  bool take_appointment();
+  // Given once: the leader has handed over to this node, and its whole log is here.
+  std::optional<Signature> take_appointment();
   void bodies_arrived() { may_admit_ = true; }
   // The log was replaced or cut short, so it must be compared with the leader's afresh.
   void log_replaced();
@@ -62,11 +62,11 @@ class Following {
   std::deque<Entry> pending_;  // From the leader, next after `verified_`, waiting for bodies.
   bool may_admit_ = false;
   Index leader_commit_ = 0;
-  Index rejoined_at_ = 0;         // By the leader's word.
   std::deque<Contact> contacts_;  // Recent ones whose commit point this node has not reached.
   std::optional<Point> seals_wanted_;
   std::optional<LatencyProbe> probe_;
-  bool is_appointed_ = false;
+  std::optional<Signature> appointment_;
+  bool differs_ = false;
 
   Instant reassured_at_ = Instant::min();
   Ack ack_;  // As last sent, but for `serial` and `resume`, which follow the newest Append.

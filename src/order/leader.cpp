@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "order/entry_proof.h"
+
 namespace pledger::order {
 namespace {
 
@@ -12,7 +14,7 @@ constexpr Duration kResignationsRemembered = std::chrono::minutes(10);
 
 Leader::Leader(Local& local, const Victory& victory, Instant now)
     : local_(local),
-      first_index_(append(Noop{}).index),
+      first_index_(append(Bound{local.old_disks()}).index),
       succession_(local, victory.was_appointed, now),
       elected_at_(now),
       heartbeat_at_(now),
@@ -23,8 +25,10 @@ Leader::Leader(Local& local, const Victory& victory, Instant now)
     if (local_.log.matches(supporter.last)) peers_.try_emplace(id, supporter.last.index, now);
   }
   track_peers(now);
+  const auto own = local_.recovery.rejoin_after(local_.log.newest_start(local_.config.self));
+  PLEDGER_CHECK(local_.elected() == local_.start());
   for (const auto& [id, supporter] : victory.supporters) {
-    if (peers_.contains(id)) meet(supporter.voter);
+    if (peers_.contains(id)) meet(supporter.voter, id == local_.config.self ? own : std::nullopt);
   }
 }
 
@@ -86,6 +90,15 @@ std::optional<Point> Leader::propose(Command command) {
   return append(std::move(command));
 }
 
+void Leader::set_old_disks(NodeId count) {
+  if (count != local_.old_disks()) append(Bound{count});
+}
+
+void Leader::on_mandate_wanted(NodeId id) {
+  const auto found = peers_.find(id);
+  if (found != peers_.end()) found->second.lacks_mandate = found->second.has_notice = true;
+}
+
 void Leader::hurry(NodeId voter, Index index) {
   const auto found = peers_.find(voter);
   if (voter != local_.config.self && found != peers_.end()) found->second.awaited.push_back(index);
@@ -95,16 +108,18 @@ std::optional<Nonce> Leader::trusted_nonce(NodeId id, Instant now) const {
   return is_dependable(id, now) ? std::optional(peers_.at(id).nonce) : std::nullopt;
 }
 
-void Leader::meet(const Sender& sender) {
+void Leader::meet(const Sender& sender, const std::optional<Rejoin>& rejoin) {
+  const Log& log = local_.log;
   Progress& voter = peers_.at(sender.id);
   voter.nonce = sender.nonce;
-  if (voter.standing == Standing::trusted || voter.rejoin == kSuperseded) return;
+  if (voter.standing == Standing::trusted) return;
   voter.standing = local_.standing_of(sender);
-  if (local_.is_superseded(sender)) voter.rejoin = kSuperseded;
-  if (voter.standing == Standing::trusted || voter.rejoin != 0) return;
-  const Rejoin rejoin{sender.id, sender.nonce};
-  voter.rejoin = local_.log.find(rejoin);
-  if (voter.rejoin == 0) voter.rejoin = append(rejoin).index;
+  if (rejoin && rejoin->start == Start{sender.id, sender.nonce} &&
+      is_proven(local_.notary, log, log.last().index, *rejoin)) {
+    append(*rejoin);
+  }
+  const Timeline<Nonce>& starts = log.starts_of(sender.id);
+  if (starts.newest() == sender.nonce) voter.rejoin = std::min(voter.rejoin, starts.changed_at());
 }
 
 void Leader::on_ack(const Sender& from, const Ack& ack, Instant now) {
@@ -115,15 +130,10 @@ void Leader::on_ack(const Sender& from, const Ack& ack, Instant now) {
     if (ack.serial < voter.acked_serial) return;  // A straggler from the start before.
     voter = Progress(voter.sent, now);            // Its disk may have lost what it matched.
   }
-  meet(from);
+  meet(from, ack.rejoin);
   voter.heard_at = now;
   voter.unix_time_ms = ack.unix_time_ms;
   voter.acknowledge(ack, local_.log, next_serial_);
-  // It may have skipped to there, and then refuses every Append until one of these arrives.
-  if (ack.resume && ack.resume->index > 0 && local_.log.matches(*ack.resume)) {
-    local_.send(from.id, from.nonce,
-                NewestStarts{*ack.resume, local_.log.starts_at(ack.resume->index)});
-  }
   ask_read(voter, ack.read);
 }
 
@@ -171,7 +181,6 @@ void Leader::advance_commit() {
     });
     if (held >= first_index_) local_.commit = std::max(local_.commit, held);
   }
-  local_.recovery.rejoin_committed_at(committed_rejoin(self()));
 }
 
 void Leader::confirm_reads() {
@@ -202,7 +211,7 @@ void Leader::check_contact(Instant now) {
     return Support{*voter.standing, 0, uint64_t(voter.heard_at.time_since_epoch().count())};
   })));
   local_.current_at = local_.quorum_contact_at = std::max(*local_.quorum_contact_at, contact_at);
-  local_.note_margin(local_.quorum().margin([&](NodeId id) { return is_dependable(id, now); }));
+  local_.may_fail = local_.quorum().margin([&](NodeId id) { return is_dependable(id, now); });
 }
 
 // Whether its disk, or a quorum's answer to its broadcasts, takes longer than a heartbeat, or its
@@ -265,14 +274,17 @@ bool Leader::hand_over(Instant now) {
   if (!successor) return has_left();
   Progress& voter = peers_.at(*successor);
   Append last = next_append(voter, Occasion::broadcast, now);
-  const bool is_whole = last.hands_over = voter.sent == local_.log.last().index;
-  local_.send(*successor, voter.nonce, std::move(last));
+  const bool is_whole = voter.sent == local_.log.last().index;
+  if (is_whole) last.appointment = local_.notary.sign(AppointmentClaim{local_.term(), *successor});
+  send(*successor, voter, std::move(last));
   if (is_whole && local_.shuns_lead) ++local_.leads_shunned;
   return is_whole;
 }
 
-Index Leader::committed_rejoin(const Progress& voter) const {
-  return voter.rejoin <= local_.commit || voter.rejoin == kSuperseded ? voter.rejoin : 0;
+void Leader::send(NodeId id, Progress& voter, Append append) {
+  append.newest_start = local_.log.newest_start(id);
+  Message& message = local_.send(id, voter.nonce, std::move(append));
+  if (std::exchange(voter.lacks_mandate, false)) message.mandate = local_.mandate();
 }
 
 bool Leader::has_news(const Progress& voter, Instant now) const {
@@ -302,7 +314,7 @@ Instant Leader::broadcast(Instant now) {
       const Occasion occasion = is_heartbeat ? Occasion::heartbeat
                                 : may_send   ? Occasion::broadcast
                                              : Occasion::notice;
-      local_.send(id, voter.nonce, next_append(voter, occasion, now));
+      send(id, voter, next_append(voter, occasion, now));
       ++sent;
     }
     has_more = has_more || has_news(voter, now);
@@ -339,7 +351,6 @@ Append Leader::next_append(Progress& voter, Occasion occasion, Instant now) {
   message.contact_age_ms = std::min<int64_t>(age_ms, UINT32_MAX);
   message.may_fail = local_.may_fail;
   message.majority_time_ms = local_.majority_time_ms;
-  message.rejoined_at = committed_rejoin(voter);
   message.read = voter.reads.confirmed();
   voter.has_notice = false;
   return message;

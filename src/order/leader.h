@@ -15,7 +15,9 @@ class Leader {
 
   std::optional<Point> propose(Command command);
   bool change_voters(const NodeIds& next, Instant now);
+  void set_old_disks(NodeId count);
   void hurry(NodeId voter, Index index);
+  void on_mandate_wanted(NodeId id);
   Instant next_broadcast() const { return std::min(heartbeat_at_, paced_until_); }
   void receiving_from(NodeId id, Instant now) {
     if (const auto peer = peers_.find(id); peer != peers_.end()) peer->second.heard_at = now;
@@ -37,7 +39,7 @@ class Leader {
 
   Progress& self() { return peers_.at(local_.config.self); }
   Point append(Payload payload);
-  void meet(const Sender& voter);
+  void meet(const Sender& voter, const std::optional<Rejoin>& rejoin);
   void ask_read(Progress& voter, ReadId read);
   template <class SupportOf>
   uint64_t highest_supported(SupportOf support_of);
@@ -59,7 +61,7 @@ class Leader {
   bool hand_over(Instant now);
 
   bool has_news(const Progress& voter, Instant now) const;
-  Index committed_rejoin(const Progress& voter) const;
+  void send(NodeId id, Progress& voter, Append append);
   Append next_append(Progress& voter, Occasion occasion, Instant now);
 
   Local& local_;

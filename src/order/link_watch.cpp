@@ -58,7 +58,7 @@ NodeIds LinkWatch::unlinked() const {
   return voters;
 }
 
-// On the leader. One end's word is enough, since the other may run a release that does not report.
+// On the leader. One end's word is enough, since the other's report may have been lost.
 std::optional<NodeId> LinkWatch::margin(Instant now) const {
   const auto has_gap = [](const auto& one) { return !one.second.report.unlinked.empty(); };
   if (std::ranges::none_of(heard_, has_gap)) return std::nullopt;
@@ -85,7 +85,7 @@ Status LinkWatch::status(Instant now) const {
   if (const auto word = heard_.find(status.leader.value_or(self_)); word != heard_.end()) {
     limit_to(word->second.report.may_fail);
   }
-  // Until the leader's word comes, and under a leader of a release that gives none.
+  // Until the leader's word comes.
   if (const NodeIds gaps = unlinked(); !gaps.empty() && status.membership.has(self_)) {
     const JointQuorum quorum(status.membership, {});
     limit_to(quorum.margin([&](NodeId id) { return id != gaps.front(); }).value_or(0));

@@ -9,40 +9,37 @@
 
 namespace pledger::order {
 
-// Who sent a message of the present term.
+// Who sent a message.
 struct Sender {
   NodeId id = 0;
   Nonce nonce = 0;
   Standing standing = Standing::blank;
+  Term term = 0;
 };
 
 struct Local {
-  Local(const Config& given, Saved saved, Nonce nonce)
+  Local(const Config& given, Saved saved, Nonce nonce, const Notary& keys)
       : config(given),
+        notary(keys),
         log(std::move(saved), config.voters),
-        recovery(nonce, log.hard_state().blank),
+        recovery(notary, {config.self, nonce}, log.hard_state().blank),
         commit(log.base().index),
         pace_per_voter(config.pace_per_voter) {}
 
   Term term() const { return log.hard_state().term; }
+  Start start() const { return {config.self, recovery.nonce()}; }
+  const std::optional<Mandate>& mandate() const { return log.hard_state().mandate; }
+  std::optional<Start> elected() const { return mandate() ? mandate()->leader : std::nullopt; }
+  NodeId old_disks() const { return log.old_disks().value_or(config.old_disks); }
   JointQuorum quorum() const {
-    return {log.membership(), config.max_old_disks, promised_old_disks};
+    return {log.membership(), promised_old_disks.value_or(old_disks())};
   }
   bool is_voter() const { return log.membership().has(config.self); }
   // A start that another has superseded may still believe that it is trusted.
-  bool is_superseded(const Sender& voter) const {
-    const Rejoin start{voter.id, voter.nonce};
-    return log.has_other_start(start) &&
-           (voter.standing == Standing::trusted || log.find(start) != 0);
-  }
   Standing standing_of(const Sender& voter) const {
-    const bool is_mistaken = voter.standing == Standing::trusted && is_superseded(voter);
+    const bool is_mistaken =
+        voter.standing == Standing::trusted && log.newest_start(voter.id) != voter.nonce;
     return is_mistaken ? Standing::recovering : voter.standing;
-  }
-  // The operator's promise about old disks lapses once a trusted majority is back.
-  void note_margin(std::optional<NodeId> trusted_margin) {
-    may_fail = trusted_margin;
-    if (may_fail) promised_old_disks.reset();
   }
 
   bool is_log_stuck(Instant now) const { return log.unsynced_for(now) >= config.stuck_after; }
@@ -54,16 +51,23 @@ struct Local {
   // leader four times, and stalls come in spells of about four times their average wait.
   Duration cost_of_lag() const { return 16 * usual_lag; }
 
-  void save(Term term, std::optional<Vote> vote) {
-    log.set_hard_state({term, vote, log.hard_state().blank});
+  void enter_term(Term next, std::optional<Mandate> proof) {
+    PLEDGER_CHECK(next > term());
+    log.set_hard_state({next, std::nullopt, log.hard_state().blank, std::move(proof)});
   }
-  void send(NodeId to, Nonce to_nonce, Body body) {
+  void save_vote(Start candidate) {
+    HardState state = log.hard_state();
+    state.vote = candidate;
+    log.set_hard_state(state);
+  }
+  Message& send(NodeId to, Nonce to_nonce, Body body) {
     outbox.push_back(
         {to, {term(), recovery.nonce(), recovery.standing(), to_nonce, std::move(body)}});
+    return outbox.back().message;
   }
-  void send_to_all(const Body& body) {
+  void send_to_all(const Body& body, const std::optional<Mandate>& proof = {}) {
     for (const NodeId id : log.all_voters()) {
-      if (id != config.self) send(id, 0, body);
+      if (id != config.self) send(id, 0, body).mandate = proof;
     }
   }
   void confirm(const ConfirmedRead& read) {
@@ -71,6 +75,7 @@ struct Local {
   }
 
   const Config config;
+  const Notary& notary;
   Log log;
   Recovery recovery;
   Index commit;

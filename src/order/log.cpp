@@ -13,14 +13,11 @@ Log::Log(Saved saved, NodeId founders)
       entries_(std::make_move_iterator(saved.entries.begin()),
                std::make_move_iterator(saved.entries.end())),
       founders_(Membership::of_founders(founders)),
-      memberships_{{base_.index, saved.base_membership.value_or(founders_)}},
-      all_voters_(membership().all()),
-      lacks_starts_(base_.index > 0 && entries_.empty() && saved.base_starts.empty()),
       // The mark must reach the disk before anything that would make it pass for a whole one.
       hard_state_changed_(hard_state_.blank),
       written_index_(last().index),
       synced_index_(last().index) {
-  for (const auto& [index, rejoin] : saved.base_starts) starts_[rejoin.node][index] = rejoin.nonce;
+  begin_with(saved.roll);
   for (Index index = base_.index + 1; index <= last().index; ++index) note_entry(index, at(index));
   if (hard_state_.term < last().term) {
     set_hard_state({.term = last().term, .blank = hard_state_.blank});
@@ -30,6 +27,11 @@ Log::Log(Saved saved, NodeId founders)
 void Log::set_hard_state(const HardState& hard_state) {
   hard_state_changed_ |= hard_state != hard_state_;
   hard_state_ = hard_state;
+}
+
+void Log::set_mandate(Mandate mandate) {
+  hard_state_.mandate = std::move(mandate);
+  mandate_changed_ = true;
 }
 
 const Entry& Log::at(Index index) const {
@@ -51,72 +53,58 @@ Point Log::latest_within(Point limit) const {
   return point_at(std::clamp(limit.index, base_.index, base_.index + (later - entries_.begin())));
 }
 
-Index Log::find(const Rejoin& rejoin) const {
-  const auto found = std::ranges::find(entries_, Payload(rejoin), &Entry::payload);
-  return found == entries_.end() ? 0 : base_.index + 1 + (found - entries_.begin());
-}
-
-const Membership& Log::membership_at(Index index) const {
-  PLEDGER_CHECK(index >= base_.index);
-  return std::prev(memberships_.upper_bound(index))->second;
+const Timeline<Nonce>& Log::starts_of(NodeId node) const {
+  static const Timeline<Nonce> kNone;
+  const auto found = starts_.find(node);
+  return found == starts_.end() ? kNone : found->second;
 }
 
 bool Log::has_named(NodeId id) const {
-  return std::ranges::any_of(memberships_, [&](const auto& one) { return one.second.has(id); });
+  return memberships_.was_ever([&](const Membership& one) { return one.has(id); });
 }
 
-std::optional<Nonce> Log::newest_start(NodeId node) const {
-  const auto found = starts_.find(node);
-  if (found == starts_.end() || found->second.empty()) return std::nullopt;
-  return found->second.rbegin()->second;
+void Log::begin_with(const Roll& roll) {
+  memberships_ = Timeline(base_.index, roll.membership.value_or(founders_));
+  all_voters_ = membership().all();
+  old_disks_ = Timeline(base_.index, roll.old_disks);
+  starts_.clear();
+  for (const auto& [node, nonce] : roll.starts) starts_.try_emplace(node, base_.index, nonce);
 }
 
-bool Log::has_other_start(const Rejoin& start) const {
-  return newest_start(start.node).value_or(start.nonce) != start.nonce;
-}
-
-std::vector<Start> Log::starts_at(Index index) const {
-  PLEDGER_CHECK(index >= base_.index);
-  std::vector<Start> newest;
+Roll Log::roll_at_base() const {
+  Roll roll{.old_disks = old_disks_.at(base_.index)};
+  if (membership_at(base_.index) != founders_) roll.membership = membership_at(base_.index);
   for (const auto& [node, starts] : starts_) {
-    const auto later = starts.upper_bound(index);
-    if (later == starts.begin()) continue;
-    const auto& [at, nonce] = *std::prev(later);
-    newest.push_back({at, {node, nonce}});
+    if (const Nonce nonce = starts.at(base_.index)) roll.starts.push_back({node, nonce});
   }
-  return newest;
-}
-
-void Log::learn_starts(const std::vector<Start>& at_base) {
-  PLEDGER_CHECK(lacks_starts_);
-  for (const auto& [index, rejoin] : at_base) starts_[rejoin.node][index] = rejoin.nonce;
-  lacks_starts_ = false;
-  base_changed_ = true;
+  return roll;
 }
 
 void Log::note_entry(Index index, const Entry& entry) {
   if (const auto* rejoin = std::get_if<Rejoin>(&entry.payload)) {
-    starts_[rejoin->node][index] = rejoin->nonce;
+    starts_[rejoin->start.node].set(index, rejoin->start.nonce);
+  } else if (const auto* bound = std::get_if<Bound>(&entry.payload)) {
+    old_disks_.set(index, bound->old_disks);
+  } else if (const auto* membership = std::get_if<Membership>(&entry.payload)) {
+    memberships_.set(index, *membership);
+    all_voters_ = membership->all();
   }
-  const auto* membership = std::get_if<Membership>(&entry.payload);
-  if (membership == nullptr) return;
-  memberships_[index] = *membership;
-  all_voters_ = membership->all();
 }
 
 void Log::append(Entry entry) {
+  PLEDGER_CHECK(entry.term >= last().term);
   note_entry(last().index + 1, entry);
   entries_.push_back(std::move(entry));
-  lacks_starts_ = false;  // See Election::may_lead_without_starts.
   entries_changed_ = true;
 }
 
 void Log::truncate_from(Index index) {
   PLEDGER_CHECK(index > base_.index && index <= last().index);
   entries_.resize(index - base_.index - 1);
-  memberships_.erase(memberships_.lower_bound(index), memberships_.end());
+  memberships_.truncate_from(index);
   all_voters_ = membership().all();
-  for (auto& [node, starts] : starts_) starts.erase(starts.lower_bound(index), starts.end());
+  old_disks_.truncate_from(index);
+  for (auto& [node, starts] : starts_) starts.truncate_from(index);
   rewrite_from(index);
 }
 
@@ -124,27 +112,18 @@ void Log::compact(Index index) {
   if (index <= base_.index) return;
   const Point base = point_at(index);
   entries_.erase(entries_.begin(), entries_.begin() + (index - base_.index));
-  set_base(base, membership_at(index));
-  for (auto& [node, starts] : starts_) {
-    const auto kept = starts.upper_bound(index);
-    if (kept != starts.begin()) starts.erase(starts.begin(), std::prev(kept));
-  }
-}
-
-void Log::set_base(Point base, Membership membership) {
-  memberships_.erase(memberships_.begin(), memberships_.upper_bound(base.index));
-  memberships_[base.index] = std::move(membership);
   base_ = base;
   base_changed_ = true;
+  memberships_.compact(index);
+  old_disks_.compact(index);
+  for (auto& [node, starts] : starts_) starts.compact(index);
 }
 
-void Log::reset(Point base, const std::optional<Membership>& membership) {
+void Log::reset(Point base, const Roll& roll) {
   entries_.clear();
-  memberships_.clear();
-  starts_.clear();  // Any of them may have been superseded in what is skipped.
-  lacks_starts_ = true;
-  set_base(base, membership.value_or(founders_));
-  all_voters_ = this->membership().all();
+  base_ = base;
+  base_changed_ = true;
+  begin_with(roll);
   rewrite_from(base.index + 1);
   synced_index_ = base.index;
 }
@@ -158,16 +137,17 @@ void Log::rewrite_from(Index index) {
 }
 
 std::optional<Write> Log::take_write(Instant now) {
-  if (!hard_state_changed_ && !base_changed_ && !entries_changed_) return std::nullopt;
+  if (!hard_state_changed_ && !mandate_changed_ && !base_changed_ && !entries_changed_)
+    return std::nullopt;
   Write write{.sequence = ++sequence_, .first = std::max(written_index_, base_.index) + 1};
+  if (std::exchange(mandate_changed_, false)) write.hard_state = hard_state_;
   if (std::exchange(hard_state_changed_, false)) {
     write.hard_state = hard_state_;
     hard_state_sequence_ = sequence_;
   }
   if (std::exchange(base_changed_, false)) {
     write.base = base_;
-    if (membership_at(base_.index) != founders_) write.base_membership = membership_at(base_.index);
-    write.base_starts = starts_at(base_.index);
+    write.roll = roll_at_base();
   }
   write.entries.assign(entries_.begin() + (write.first - base_.index - 1), entries_.end());
   entries_changed_ = false;

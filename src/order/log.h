@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/loop.h"
-#include "order/types.h"
+#include "order/timeline.h"
 
 namespace pledger::order {
 
@@ -15,6 +15,7 @@ class Log {
 
   const HardState& hard_state() const { return hard_state_; }
   void set_hard_state(const HardState& hard_state);
+  void set_mandate(Mandate mandate);  // It promises nothing, so nothing waits for its sync.
   bool hard_state_synced() const {
     return !hard_state_changed_ && synced_sequence_ >= hard_state_sequence_;
   }
@@ -29,31 +30,24 @@ class Log {
   // The last point that is later than `limit` in neither index nor term, or else the base. No log
   // that holds `limit` can agree with this one after that point.
   Point latest_within(Point limit) const;
-  // Zero if the log lacks it.
-  Index find(const Rejoin& rejoin) const;
-  // Each node's rejoins by their indexes: those in the log, and the last up to its base.
-  using Starts = std::map<Index, Nonce>;
-  const std::map<NodeId, Starts>& starts() const { return starts_; }
-  std::optional<Nonce> newest_start(NodeId node) const;
-  // Whether the node's newest known rejoin is of another start than this one.
-  bool has_other_start(const Rejoin& start) const;
-  std::vector<Start> starts_at(Index index) const;  // Each node's newest. From the base on.
-  // It has skipped to its base, and has yet to learn the starts as of there. It has no entries.
-  bool lacks_starts() const { return lacks_starts_; }
-  void learn_starts(const std::vector<Start>& at_base);
 
-  // The newest in the log, committed or not, and the index of its entry or else of the base.
-  const Membership& membership() const { return memberships_.rbegin()->second; }
-  Index membership_index() const { return memberships_.rbegin()->first; }
-  const Membership& membership_at(Index index) const;  // From the base on.
-  bool has_named(NodeId id) const;                     // In any membership from the base on.
+  // Each of these is the newest in the log, committed or not. Its index is that of its entry, or
+  // else of the base.
+  const Timeline<Nonce>& starts_of(NodeId node) const;
+  Nonce newest_start(NodeId node) const { return starts_of(node).newest(); }
+  bool has_any_start() const { return !starts_.empty(); }
+  std::optional<NodeId> old_disks() const { return old_disks_.newest(); }
+  const Membership& membership() const { return memberships_.newest(); }
+  Index membership_index() const { return memberships_.changed_at(); }
+  const Membership& membership_at(Index index) const { return memberships_.at(index); }
+  bool has_named(NodeId id) const;  // In any membership from the base on.
   const NodeIds& all_voters() const { return all_voters_; }
 
   void append(Entry entry);
   void truncate_from(Index index);
   void compact(Index index);
   // Drops every entry. The host's seals must hold everything up to `base`.
-  void reset(Point base, const std::optional<Membership>& membership);
+  void reset(Point base, const Roll& roll);
 
   // Everything that has changed since the last call.
   std::optional<Write> take_write(Instant now);
@@ -75,19 +69,21 @@ class Log {
   };
 
   void rewrite_from(Index index);
-  void set_base(Point base, Membership membership);
+  void begin_with(const Roll& roll);
+  Roll roll_at_base() const;
   void note_entry(Index index, const Entry& entry);
 
   HardState hard_state_;
   Point base_;
   std::deque<Entry> entries_;
   Membership founders_;
-  std::map<Index, Membership> memberships_;  // At the base, and at each entry that changes it.
+  Timeline<Membership> memberships_;
   NodeIds all_voters_;
-  std::map<NodeId, Starts> starts_;
-  bool lacks_starts_;
+  std::map<NodeId, Timeline<Nonce>> starts_;
+  Timeline<std::optional<NodeId>> old_disks_;
 
   bool hard_state_changed_;
+  bool mandate_changed_ = false;
   bool base_changed_ = false;
   bool entries_changed_ = false;
   Index written_index_;

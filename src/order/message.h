@@ -16,13 +16,15 @@ struct RequestVote {
   Point last;
   NodeId turn = 0;  // Between equal logs, the earlier turn goes first.
   // The leader has handed over to the sender, so nobody owes it loyalty.
-  bool is_appointed = false;
+  std::optional<Signature> appointment;
+  std::optional<Membership> electors;  // In a probe, for a peer that cannot read its own log.
 };
 
 struct VoteReply {
   Stage stage = Stage::probe;
   bool granted = false;
   Point last;
+  Signature signature;  // Of a pre-vote or a vote that is granted.
 };
 
 // Every read up to `through` may be answered once `index` is applied.
@@ -31,9 +33,6 @@ struct ConfirmedRead {
   Index index = 0;
   bool operator==(const ConfirmedRead&) const = default;
 };
-
-// In place of the index of a rejoin: a later start of that node has rejoined.
-inline constexpr Index kSuperseded = UINT64_MAX;
 
 // Entries, a heartbeat, a commit notice and the answer to reads, in any mix.
 struct Append {
@@ -47,22 +46,26 @@ struct Append {
   // How many of the trusted voters that the leader hears could fail. None if they are no majority.
   std::optional<NodeId> may_fail;
   uint64_t majority_time_ms = 0;  // See Core::majority_time_ms.
-  bool hands_over = false;        // The leader has resigned, and the receiver should campaign.
-  // These two hold only for the start of the receiver that `Message::to_nonce` names.
-  Index rejoined_at = 0;  // Where its rejoin has committed, or zero, or kSuperseded.
-  ConfirmedRead read;
+  std::optional<Signature>
+      appointment;         // The leader has resigned, and the receiver should campaign.
+  Nonce newest_start = 0;  // The receiver's, in the leader's log.
+  ConfirmedRead read;      // Only for the start of the receiver that `Message::to_nonce` names.
 };
 
 struct Ack {
   uint64_t serial = 0;
-  Index matched = 0;            // Synced, and known to equal this leader's log.
-  std::optional<Point> resume;  // The last Append did not fit: try after this entry.
-  ReadId read = 0;              // The newest read that awaits confirmation, or zero.
-  uint64_t unix_time_ms = 0;    // The sender's clock.
+  Index matched = 0;             // Synced, and known to equal this leader's log.
+  std::optional<Point> resume;   // The last Append did not fit: try after this entry.
+  ReadId read = 0;               // The newest read that awaits confirmation, or zero.
+  uint64_t unix_time_ms = 0;     // The sender's clock.
+  std::optional<Rejoin> rejoin;  // For the leader to log.
 };
 
 // Tells a leader or candidate of an earlier term that it is over.
 struct Outdated {};
+
+// The sender has dropped a message, since it has seen no proof of that term or of its leader.
+struct MandateWanted {};
 
 // A slow leader asks a rival for its Score: how long its Pings take to draw a majority's Pongs.
 struct Trial {
@@ -79,15 +82,8 @@ struct Score {
   uint32_t microseconds = 0;
 };
 
-// Each node's newest start as of the point that an Ack asked to resume after. Seals hold no
-// rejoins, so a log that has skipped to that point takes no entry until it has this.
-struct NewestStarts {
-  Point as_of;
-  std::vector<Start> starts;
-};
-
 using Body = std::variant<RequestVote, VoteReply, Append, Ack, Outdated, Trial, Ping, Pong, Score,
-                          NewestStarts>;
+                          MandateWanted>;
 
 struct Message {
   Term term = 0;
@@ -95,6 +91,7 @@ struct Message {
   Standing standing = Standing::blank;
   Nonce to_nonce = 0;  // The receiver's, as far as the sender knows.
   Body body;
+  std::optional<Mandate> mandate;  // For `term`. It is sent when it is new, and when it is wanted.
 };
 
 struct Outgoing {

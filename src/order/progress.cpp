@@ -7,7 +7,6 @@
 namespace pledger::order {
 
 void Progress::acknowledge(const Ack& ack, const Log& log, uint64_t next_serial) {
-  const bool is_newest = ack.serial > acked_serial;
   acked_serial = std::max(acked_serial, ack.serial);
   matched = std::max(matched, ack.matched);
   window_start = std::max(window_start, matched);
@@ -17,8 +16,6 @@ void Progress::acknowledge(const Ack& ack, const Log& log, uint64_t next_serial)
   if (!ack.resume) return;
 
   const Point guess = log.latest_within(*ack.resume);
-  // It may have dropped entries that committed without it. See Continuity::synced.
-  if (is_newest) matched = std::min(matched, guess.index);
   probing = guess != *ack.resume;
   has_notice |= guess.index != sent;
   window_start = sent = std::max(guess.index, matched);

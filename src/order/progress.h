@@ -7,6 +7,8 @@
 namespace pledger::order {
 
 struct Progress {
+  static constexpr Index kNever = UINT64_MAX;
+
   Progress(Index sent_up_to, Instant now) : sent(sent_up_to), window_start(sent), heard_at(now) {}
 
   // `next_serial` is that of the next broadcast.
@@ -28,7 +30,8 @@ struct Progress {
 
   Nonce nonce = 0;
   std::optional<Standing> standing;  // Unknown until it answers.
-  Index rejoin = 0;
+  Index rejoin = kNever;             // Unless this start is the node's newest in the log.
+  bool lacks_mandate = true;
 
   Index matched = 0;
   Index sent;

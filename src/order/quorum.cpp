@@ -15,8 +15,7 @@ void Tally::add(Standing standing) {
 }
 
 size_t Quorum::doubtful(const Tally& tally) const {
-  const size_t promised = promised_old_disks.value_or(max_old_disks) + tally.blank;
-  return std::max(tally.blank, std::min(max_old_disks, promised));
+  return std::max(tally.blank, std::min((voters - 1) / 2, old_disks + tally.blank));
 }
 
 bool Quorum::is_met_by(const Tally& tally) const {
@@ -38,24 +37,37 @@ uint64_t Quorum::highest_supported(std::span<Support> supports) const {
   return 0;
 }
 
-JointQuorum::JointQuorum(const Membership& membership, std::optional<NodeId> usual_old_disks,
-                         std::optional<NodeId> promised_old_disks) {
+JointQuorum::JointQuorum(const Membership& membership, NodeId old_disks) {
   for (const NodeIds* voters : {&membership.voters, &membership.next}) {
-    if (voters->empty()) continue;
-    const NodeId usual = usual_old_disks.value_or((voters->size() - 1) / 2);
-    sets_.push_back({voters, {voters->size(), usual, promised_old_disks}});
+    if (!voters->empty()) sets_.push_back({voters, {voters->size(), old_disks}});
   }
   PLEDGER_CHECK(!sets_.empty());
 }
 
+Tally JointQuorum::Set::tally(StandingOf standing_of) const {
+  Tally tally;
+  for (const NodeId id : *voters) {
+    if (const auto standing = standing_of(id)) tally.add(*standing);
+  }
+  return tally;
+}
+
 bool JointQuorum::is_met_by(StandingOf standing_of) const {
-  return std::ranges::all_of(sets_, [&](const Set& set) {
-    Tally tally;
-    for (const NodeId id : *set.voters) {
-      if (const auto standing = standing_of(id)) tally.add(*standing);
+  return std::ranges::all_of(
+      sets_, [&](const Set& set) { return set.quorum.is_met_by(set.tally(standing_of)); });
+}
+
+std::optional<NodeId> JointQuorum::shortfall(StandingOf standing_of) const {
+  NodeId most = 0;
+  for (const Set& set : sets_) {
+    Tally tally = set.tally(standing_of);
+    for (NodeId more = 1; !set.quorum.is_met_by(tally); ++more) {
+      if (tally.all == set.voters->size()) return std::nullopt;
+      tally.add(Standing::recovering);
+      most = std::max(most, more);
     }
-    return set.quorum.is_met_by(tally);
-  });
+  }
+  return most;
 }
 
 // One set may not support the other's highest value, so they lower it in turn until they agree.

@@ -29,12 +29,10 @@ struct Support {
 // The test for one set of voters.
 struct Quorum {
   size_t voters;
-  size_t max_old_disks;
-  // The operators' count of old disks. They cannot know of every disk that has made itself blank,
-  // so those are added to it.
-  std::optional<size_t> promised_old_disks;
+  size_t old_disks;  // At most, besides those that know themselves to be blank.
 
-  // How many of these voters may have forgotten a promise.
+  // How many of these voters may have forgotten a promise. Old and blank disks together are taken
+  // to be a minority.
   size_t doubtful(const Tally& tally) const;
   size_t majority() const { return voters / 2 + 1; }
 
@@ -44,30 +42,33 @@ struct Quorum {
   uint64_t highest_supported(std::span<Support> supports) const;
 };
 
-// The test for a membership. During a change it must pass in both sets, each with its own size and
-// its own bound on old disks. Nodes that are in neither count for nothing.
+// The test for a membership. During a change it must pass in both sets. Nodes that are in neither
+// count for nothing.
 class JointQuorum {
  public:
   // Each gives nothing for a voter that lends no support.
   using StandingOf = absl::FunctionRef<std::optional<Standing>(NodeId)>;
   using SupportOf = absl::FunctionRef<std::optional<Support>(NodeId)>;
 
-  // `membership` must outlive this. Without `usual_old_disks` the bound is each set's largest
-  // minority, and `promised_old_disks` can only lower it.
-  JointQuorum(const Membership& membership, std::optional<NodeId> usual_old_disks,
-              std::optional<NodeId> promised_old_disks = {});
+  // `membership` must outlive this.
+  JointQuorum(const Membership& membership, NodeId old_disks);
 
   bool is_met_by(StandingOf standing_of) const;
   uint64_t highest_supported(SupportOf support_of) const;
   // How many of the voters that `counts` could be lost, with a majority of each set left. Nothing
   // if they are no majority now.
   std::optional<NodeId> margin(absl::FunctionRef<bool(NodeId)> counts) const;
-  NodeId max_old_disks() const { return sets_.front().quorum.doubtful({}); }
+  // How many more voters must lend theirs, with disks that are not blank. Nothing if too few are
+  // left.
+  std::optional<NodeId> shortfall(StandingOf standing_of) const;
+  NodeId old_disks() const { return sets_.front().quorum.doubtful({}); }
 
  private:
   struct Set {
     const NodeIds* voters;
     Quorum quorum;
+
+    Tally tally(StandingOf standing_of) const;
   };
 
   absl::InlinedVector<Set, 2> sets_;

@@ -25,6 +25,12 @@ TEST(Quorum, BlankDisksRaiseTheBar) {
   EXPECT_FALSE((Quorum{1, 0}.is_met_by({.all = 1, .blank = 1})));
 }
 
+TEST(Quorum, BlankDisksAreAddedToTheBoundUpToTheLargestMinority) {
+  EXPECT_FALSE((Quorum{60, 9}.is_met_by({.all = 40, .blank = 2})));
+  EXPECT_TRUE((Quorum{60, 9}.is_met_by({.all = 41, .blank = 2})));
+  EXPECT_TRUE((Quorum{60, 29}.is_met_by({.all = 59, .blank = 2})));
+}
+
 TEST(Quorum, SupportCountsOnlyWithinItsRange) {
   std::vector<Support> supports{
       {Standing::trusted, 0, 4}, {Standing::trusted, 0, 9}, {Standing::recovering, 6, 9}};

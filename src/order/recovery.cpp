@@ -2,30 +2,44 @@
 
 #include <algorithm>
 
-#include "order/message.h"
+#include "base/codec.h"
 
 namespace pledger::order {
 
-Recovery::Recovery(Nonce nonce, bool blank)
-    : nonce_(nonce), standing_(blank ? Standing::blank : Standing::recovering) {}
+Recovery::Recovery(const Notary& notary, Start start, bool blank)
+    : notary_(&notary), start_(start), standing_(blank ? Standing::blank : Standing::recovering) {}
 
-void Recovery::rejoin_committed_at(Index index) {
-  if (rejoined_at_ == 0 || index == kSuperseded) rejoined_at_ = index;
+// Were a nonce in a log twice, its node could take the first for the reason to trust itself, though
+// it lacks what the start in between has promised.
+std::optional<Rejoin> Recovery::rejoin_after(Nonce newest) {
+  if (standing_ == Standing::trusted || newest == nonce()) return std::nullopt;
+  if (rejoin_ && rejoin_->replaces != newest) renew_nonce();
+  if (!rejoin_) rejoin_ = {start_, newest, notary_->sign(RejoinClaim{start_, newest})};
+  return rejoin_;
 }
 
-bool Recovery::is_superseded(const Log& log, NodeId self) const {
-  if (rejoined_at_ == kSuperseded) return true;
-  const auto starts = log.starts().find(self);
-  if (rejoined_at_ == 0 || starts == log.starts().end()) return false;
-  return std::any_of(starts->second.upper_bound(rejoined_at_), starts->second.end(),
-                     [&](const auto& start) { return start.second != nonce_; });
+// A leader that foresaw it could have this start agree to replace the next.
+void Recovery::renew_nonce() {
+  const Signature secret = notary_->sign(NextNonceClaim{nonce()});
+  start_.nonce += 1 + decode<Nonce>(ByteView(secret.bytes).first(sizeof(Nonce))).value();
+  rejoin_.reset();
 }
 
-void Recovery::start_again(const Log& log) { *this = Recovery(nonce_ + 1, log.hard_state().blank); }
+bool Recovery::is_superseded(const Log& log) const {
+  return standing_ == Standing::trusted && log.newest_start(start_.node) != nonce();
+}
+
+void Recovery::start_again() {
+  standing_ = Standing::recovering;
+  renew_nonce();
+}
 
 void Recovery::advance(Log& log, Index commit) {
-  if (standing_ == Standing::trusted || rejoined_at_ == 0) return;
-  if (std::min(commit, log.synced_index()) < rejoined_at_) return;
+  if (standing_ == Standing::trusted) return;
+  const Timeline<Nonce>& starts = log.starts_of(start_.node);
+  if (starts.newest() != nonce() || std::min(commit, log.synced_index()) < starts.changed_at()) {
+    return;
+  }
   standing_ = Standing::trusted;
   HardState hard_state = log.hard_state();
   hard_state.blank = false;

@@ -5,8 +5,6 @@
 namespace pledger::order::testing {
 namespace {
 
-using ::testing::ElementsAre;
-
 // B is the real core. C's vote is from before C was rolled back; A committed with C since, and was
 // then rolled back too.
 TEST(Recovery, AVoterThatRestartedDuringTheElectionDoesNotCount) {
@@ -27,11 +25,13 @@ TEST(Recovery, AnAcknowledgementCountsOnlyFromTheRejoinOn) {
   const Peer restarted{2, Standing::recovering, 5};
   const Index before = leader.core.propose({0})->index;
   leader.wait(10ms);
-  leader.hear_ack(restarted, before);
+  const Rejoin rejoin = rejoin_of({2, 5}, 1);
+  leader.hear(restarted, 1,
+              Ack{.serial = leader.last<Append>(2)->serial, .matched = before, .rejoin = rejoin});
   leader.hear_ack({1}, before);
   EXPECT_EQ(leader.status().commit, 0);
 
-  ASSERT_EQ(leader.disk.entries.back().payload, Payload(Rejoin{2, 5}));
+  ASSERT_EQ(leader.disk.entries.back().payload, Payload(rejoin));
   leader.hear_ack(restarted, before + 1);
   leader.hear_ack({1}, before + 1);
   EXPECT_EQ(leader.status().commit, before + 1);
@@ -83,10 +83,15 @@ TEST(Recovery, RepliesForAnotherStartAreDropped) {
   for (const NodeId id : {1, 2}) node.hear({id}, 1, VoteReply{Stage::vote, true}, Solo::kNonce + 1);
   EXPECT_EQ(node.status().role, Role::candidate);
 
-  node.hear({1}, 2, Append{.entries = {command_in(2)}, .commit = {1, 2}, .rejoined_at = 1},
-            Solo::kNonce + 1);
+  const ReadId read = node.core.read();
+  node.hear(
+      {1}, 2,
+      Append{
+          .entries = {{2, rejoin_of({0, Solo::kNonce + 1})}}, .commit = {1, 2}, .read = {read, 1}},
+      Solo::kNonce + 1);
   EXPECT_EQ(node.status().commit, 1);
   EXPECT_EQ(node.status().standing, Standing::recovering);
+  EXPECT_FALSE(node.confirmed);
 }
 
 TEST(Recovery, AWholeClusterRestartsWithOneBlankDisk) {
@@ -105,6 +110,7 @@ TEST(Recovery, TwoWipedDisksOfThreeStayBlankAcrossRestarts) {
   for (const NodeId id : cluster.all()) cluster.restart(id);
   EXPECT_FALSE(cluster.commits_on({2}));
   EXPECT_EQ(cluster.status(0).standing, Standing::blank);
+  EXPECT_EQ(cluster.status(2).must_start, std::nullopt);
 }
 
 TEST(Recovery, TheBlankMarkIsInTheFirstWrite) {
@@ -135,22 +141,52 @@ TEST(Recovery, SpoiledDisksCannotElectALeaderThatLacksACommit) {
   }
 }
 
-TEST(Recovery, TheOperatorCanRestartWithoutTheMissingMachines) {
-  Running cluster(5);
-  for (const NodeId id : cluster.all()) cluster.crash(id);
-  const Nodes back = range(0, 3);
-  for (const NodeId id : back) cluster.start(id);
-  EXPECT_FALSE(cluster.commits_on(back));
-  EXPECT_THAT(cluster.status(0).waiting_for, ElementsAre(3, 4));
-
-  for (const NodeId id : back) cluster.touch(id).lower_max_old_disks(0);
-  EXPECT_TRUE(cluster.commits_on(back));
-  cluster.run_for(200ms);
-  for (const NodeId id : back) EXPECT_EQ(cluster.status(id).max_old_disks, 2);
+void set_old_disks(Running& cluster, NodeId count) {
+  cluster.touch(*cluster.leader()).set_old_disks(count);
+  ASSERT_TRUE(cluster.commits_on(cluster.all()));
 }
 
-TEST(Recovery, ADiskThatMadeItselfBlankIsAddedToTheOperatorsCount) {
-  Running cluster(5);
+// Stops them all, and then starts only the first `count`.
+bool starts_cold_with(Running& cluster, NodeId count) {
+  for (const NodeId id : cluster.all()) cluster.crash(id);
+  for (const NodeId id : range(0, count)) cluster.start(id);
+  return cluster.commits_on(range(0, count));
+}
+
+TEST(Recovery, AColdStartNeedsHalfTheVotersAndTheBound) {
+  for (const NodeId voters : {8, 9}) {
+    for (NodeId bound = 1; bound <= 3; ++bound) {
+      SCOPED_TRACE(::testing::Message() << voters << " voters, bound " << bound);
+      Running cluster({.voters = voters, .old_disks = bound});
+      const NodeId needed = (voters + 1) / 2 + bound;
+      EXPECT_FALSE(starts_cold_with(cluster, needed - 2));
+      EXPECT_EQ(cluster.status(0).must_start, 2);
+      EXPECT_EQ(cluster.status(0).waiting_for, range(needed - 2, voters));
+      EXPECT_FALSE(starts_cold_with(cluster, needed - 1));
+      EXPECT_TRUE(starts_cold_with(cluster, needed));
+    }
+  }
+}
+
+TEST(Recovery, ANewBoundHoldsAtAColdStartWhetherItIsInTheLogOrBeforeIt) {
+  for (const bool is_compacted : {false, true}) {
+    Running cluster(5);
+    const auto change_to = [&](NodeId bound) {
+      for (const NodeId id : cluster.all()) cluster.start(id);
+      set_old_disks(cluster, bound);
+      for (const NodeId id : is_compacted ? cluster.all() : Nodes{}) cluster.compact(id);
+      cluster.run_for(10ms);
+    };
+    change_to(0);
+    EXPECT_TRUE(starts_cold_with(cluster, 3));
+    change_to(2);
+    EXPECT_FALSE(starts_cold_with(cluster, 4));
+    EXPECT_EQ(cluster.status(0).old_disks, 2);
+  }
+}
+
+TEST(Recovery, ADiskThatMadeItselfBlankIsAddedToTheBound) {
+  Running cluster({.voters = 5, .old_disks = 1});
   const Nodes nodes = cluster.leader_and_next(4);
   const Nodes holders(nodes.begin(), nodes.begin() + 3);
   const Disk image = cluster.node(holders[1]).disk;
@@ -162,10 +198,7 @@ TEST(Recovery, ADiskThatMadeItselfBlankIsAddedToTheOperatorsCount) {
   const Nodes back = cluster.all_but({holders[0]});
   cluster.restart(holders[1], image);
   cluster.wipe(holders[2]);
-  for (const NodeId id : back) {
-    cluster.start(id);
-    cluster.touch(id).lower_max_old_disks(1);
-  }
+  for (const NodeId id : back) cluster.start(id);
   EXPECT_FALSE(cluster.commits_on(back));
   cluster.start(holders[0]);
   EXPECT_TRUE(cluster.commits_on(nodes));
@@ -208,7 +241,6 @@ TEST(Recovery, AFrozenMachineThatWasReplacedCountsForNothingWhenItWakes) {
   }
 }
 
-// Seals hold no rejoins, so a node that has just fetched some no longer knows the new copy's start.
 TEST(Recovery, AFrozenMachineCountsForNothingWithOneThatHasJustFetchedSeals) {
   Running cluster(3);
   const Nodes nodes = cluster.leader_and_next(2);
@@ -221,7 +253,7 @@ TEST(Recovery, AFrozenMachineCountsForNothingWithOneThatHasJustFetchedSeals) {
   ASSERT_TRUE(cluster.commits_on({leader, copied}));
   for (const NodeId id : {leader, copied}) cluster.compact(id);
   cluster.heal();
-  ASSERT_TRUE(cluster.run_until([&] { return !cluster.node(behind).core->newest_start(copied); }));
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.status(behind).base > 0; }));
 
   cluster.isolate({leader});
   cluster.swap_copies(copied);
@@ -229,7 +261,7 @@ TEST(Recovery, AFrozenMachineCountsForNothingWithOneThatHasJustFetchedSeals) {
 }
 
 // `behind` is away from before the copy is replaced, and it alone has the last commit on its side.
-void expect_a_skipped_start_to_count(bool starts_arrive) {
+TEST(Recovery, AFrozenMachineCountsForNothingWithOneThatSkippedItsSuccessorsRejoin) {
   Running cluster(5);
   const Nodes nodes = cluster.leader_and_next(4);
   const NodeId copied = nodes[1];
@@ -244,11 +276,9 @@ void expect_a_skipped_start_to_count(bool starts_arrive) {
   for (const NodeId id : holders) cluster.compact(id);
   cluster.heal();
   cluster.isolate({other});
-  // No entry reaches it, so neither does a rejoin that is logged again.
   cluster.filter = [&](NodeId, const Outgoing& outgoing) {
     const auto* append = std::get_if<Append>(&outgoing.message.body);
-    if (append != nullptr) return outgoing.to != behind || append->entries.empty();
-    return starts_arrive || !std::holds_alternative<NewestStarts>(outgoing.message.body);
+    return append == nullptr || outgoing.to != behind || append->entries.empty();
   };
   cluster.run_for(2s);
   ASSERT_EQ(cluster.status(behind).last, cluster.status(nodes[0]).base);
@@ -267,14 +297,7 @@ void expect_a_skipped_start_to_count(bool starts_arrive) {
   EXPECT_TRUE(cluster.commits_on(cluster.all(), 10s));
 }
 
-TEST(Recovery, AFrozenMachineCountsForNothingWithOneThatSkippedItsSuccessorsRejoin) {
-  for (const bool starts_arrive : {true, false}) {
-    SCOPED_TRACE(starts_arrive);
-    expect_a_skipped_start_to_count(starts_arrive);
-  }
-}
-
-TEST(Recovery, OneThatLacksTheStartsStillMakesAMajorityOnceTheLeaderDies) {
+TEST(Recovery, OneThatHasJustFetchedSealsMakesAMajorityOnceTheLeaderDies) {
   Running cluster(3);
   const Nodes nodes = cluster.leader_and_next(2);
   const NodeId behind = nodes[1];
@@ -283,34 +306,24 @@ TEST(Recovery, OneThatLacksTheStartsStillMakesAMajorityOnceTheLeaderDies) {
   cluster.compact(nodes[0]);
   cluster.heal();
   cluster.isolate({nodes[2]});  // So the two logs end alike, and `behind` has the first turn.
-  cluster.filter = [](NodeId, const Outgoing& outgoing) {
-    return !std::holds_alternative<NewestStarts>(outgoing.message.body);
-  };
   cluster.run_for(300ms);
   ASSERT_EQ(cluster.status(behind).last, cluster.status(nodes[2]).last);
 
   cluster.crash(nodes[0]);
-  cluster.filter = {};
   cluster.heal();
   EXPECT_TRUE(cluster.commits_on({behind, nodes[2]}, 1s));
 }
 
-TEST(Recovery, ALogThatSkippedTakesEntriesOnlyAfterTheStartsAsOfItsBase) {
-  Solo node(3);
-  node.core.restore({9, 1});
-  Append append{.serial = 1, .previous = {9, 1}, .entries = {command_in(1)}};
-  node.hear({1}, 1, append);
-  node.hear({1}, 1, NewestStarts{{5, 1}, {{3, {2, 20}}}});
-  ++append.serial;
-  node.hear({1}, 1, append);
-  EXPECT_EQ(node.status().last, 9);
-  EXPECT_EQ(node.last<Ack>(1)->resume, (Point{9, 1}));
-
-  node.hear({1}, 1, NewestStarts{{9, 1}, {{7, {2, 21}}}});
-  ++append.serial;
-  node.hear({1}, 1, append);
-  EXPECT_EQ(node.status().last, 10);
-  EXPECT_EQ(Solo(3, node.disk).core.newest_start(2), 21);
+TEST(Recovery, ALogThatSkipsKnowsTheStartsAtOnceAndAfterARestart) {
+  Solo node(5);
+  Roll roll = node.roll();
+  roll.add(rejoin_of({2, 21}));
+  node.core.restore({9, 1}, roll);
+  node.win({{1}, {2}, {3}});
+  EXPECT_FALSE(node.core.leader());
+  node.win({{1}, {2, Standing::trusted, 21}, {3}});
+  EXPECT_EQ(node.core.leader(), 0);
+  EXPECT_EQ(Solo(5, node.disk).core.newest_start(2), 21);
 }
 
 TEST(Recovery, ARestartForgetsNoStartThatWasCompactedAway) {
@@ -322,29 +335,14 @@ TEST(Recovery, ARestartForgetsNoStartThatWasCompactedAway) {
   EXPECT_EQ(cluster.node(nodes[1]).core->newest_start(nodes[2]), cluster.node(nodes[2]).nonce);
 }
 
-TEST(Recovery, ALogThatLacksTheStartsLeadsOnlyWithEveryVoterOrTheOperatorsWord) {
-  const auto leads = [](NodeId supporters, bool is_promised) {
-    Solo node(4, {.hard_state = {1}, .base = {9, 1}});
-    if (is_promised) node.core.lower_max_old_disks(0);
-    std::vector<Peer> peers;
-    for (const NodeId id : range(1, supporters + 1)) peers.push_back({id, Standing::recovering});
-    node.win(peers);
-    return node.status().role == Role::leader;
-  };
-  EXPECT_FALSE(leads(2, false));
-  EXPECT_TRUE(leads(2, true));
-  EXPECT_TRUE(leads(3, false));
-}
-
 TEST(Recovery, AnOlderCopyHaltsForAsLongAsTheNewerOneAnswers) {
   Solo old(3);
   const auto hear = [&](Append append) { old.hear({1}, 1, std::move(append)); };
-  hear(
-      {.serial = 1, .entries = {{1, Rejoin{0, Solo::kNonce}}}, .commit = {1, 1}, .rejoined_at = 1});
+  hear({.serial = 1, .entries = {{1, rejoin_of({0, Solo::kNonce})}}, .commit = {1, 1}});
   ASSERT_EQ(old.status().standing, Standing::trusted);
 
   old.sent.clear();
-  hear({.serial = 2, .previous = {1, 1}, .entries = {{1, Rejoin{0, 5}}}});
+  hear({.serial = 2, .previous = {1, 1}, .entries = {{1, rejoin_of({0, 5}, Solo::kNonce)}}});
   for (int second = 0; second < 20; ++second, old.wait(1s)) {
     hear({.serial = 3, .previous = {2, 1}, .wants_ack = true});
   }
@@ -360,8 +358,10 @@ TEST(Recovery, AnOlderCopyHaltsForAsLongAsTheNewerOneAnswers) {
 
 TEST(Recovery, SealsOfAnotherHistoryDoNotStandInForTheRejoin) {
   Solo node(3, {.hard_state = {.blank = true}});
-  node.core.restore({50, 1});
-  node.hear({1}, 2, Append{.serial = 1, .previous = {9, 2}, .commit = {9, 2}, .rejoined_at = 9});
+  node.core.restore({50, 1}, node.roll());
+  node.hear(
+      {1}, 2,
+      Append{.serial = 1, .previous = {9, 2}, .commit = {9, 2}, .newest_start = Solo::kNonce});
   EXPECT_EQ(node.status().standing, Standing::blank);
 }
 

@@ -234,7 +234,8 @@ TEST(Replication, MalformedMessagesChangeNothing) {
   follower.hear({1}, 1, Append{.previous = {3, 1}, .entries = {command_in(2)}});
   follower.hear({1}, 1, Append{.previous = {3, 1}, .entries = {command_in(0)}});
   follower.hear({7}, 9, Append{});
-  EXPECT_EQ(follower.disk, kThreeOfTermOne);
+  EXPECT_EQ(follower.disk.entries, kThreeOfTermOne.entries);
+  EXPECT_EQ(follower.disk.hard_state.term, 1);
 
   Solo leader(3);
   leader.win({{1}, {2}});

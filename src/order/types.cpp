@@ -23,6 +23,15 @@ NodeIds Membership::all() const {
   return both;
 }
 
+void Roll::add(const Payload& payload) {
+  if (const auto* voters = std::get_if<Membership>(&payload)) membership = *voters;
+  if (const auto* bound = std::get_if<Bound>(&payload)) old_disks = bound->old_disks;
+  if (const auto* rejoin = std::get_if<Rejoin>(&payload)) {
+    const auto same = std::ranges::equal_range(starts, rejoin->start.node, {}, &Start::node);
+    starts.insert(starts.erase(same.begin(), same.end()), rejoin->start);
+  }
+}
+
 void apply(const Write& write, Saved& saved) {
   if (write.hard_state) saved.hard_state = *write.hard_state;
   auto& entries = saved.entries;
@@ -30,8 +39,7 @@ void apply(const Write& write, Saved& saved) {
     const size_t dropped = std::min<size_t>(write.base->index - saved.base.index, entries.size());
     entries.erase(entries.begin(), entries.begin() + dropped);
     saved.base = *write.base;
-    saved.base_membership = write.base_membership;
-    saved.base_starts = write.base_starts;
+    saved.roll = write.roll;
   }
   PLEDGER_CHECK(write.first > saved.base.index);
   const size_t kept = write.first - saved.base.index - 1;

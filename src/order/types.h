@@ -14,10 +14,11 @@ namespace pledger::order {
 using NodeId = uint16_t;  // The founders count from 0, and no id is ever used again.
 using Index = uint64_t;   // The first entry has index 1.
 using Term = uint64_t;
-using Nonce = uint64_t;  // Names one start of one node.
+using Nonce = uint64_t;  // Names one start of one node. Zero names none.
 using ReadId = uint64_t;
 
-using NodeIds = std::vector<NodeId>;  // Sorted and distinct.
+using NodeIds = std::vector<NodeId>;              // Sorted and distinct.
+using Signature = Blob<64, struct ClaimSignatureTag>;  // Of a Claim. See notary.h.
 
 struct Point {
   Index index = 0;
@@ -30,23 +31,38 @@ constexpr bool is_behind(Point log, Point other) {
   return log.term != other.term ? log.term < other.term : log.index < other.index;
 }
 
-// A leader's first entry, whose commit also commits everything before it.
+// Logs that were written before votes were signed may hold these two, which do nothing.
 struct Noop {
   bool operator==(const Noop&) const = default;
 };
-
-// Once this commits and `node` holds it, that start of the node is trusted.
-struct Rejoin {
+struct UnsignedRejoin {
   NodeId node = 0;
   Nonce nonce = 0;
-  bool operator==(const Rejoin&) const = default;
+  bool operator==(const UnsignedRejoin&) const = default;
 };
 
-// A rejoin that has committed, for a log that does not hold its entry.
+// The most disks that may be old at once. It takes effect when it is appended. A leader's first
+// entry is one of these, whose commit also commits everything before it.
+struct Bound {
+  NodeId old_disks = 0;
+  bool operator==(const Bound&) const = default;
+};
+
+// One start of one node.
 struct Start {
-  Index index = 0;
-  Rejoin rejoin;
+  NodeId node = 0;
+  Nonce nonce = 0;
   bool operator==(const Start&) const = default;
+};
+
+// Once this commits and its node holds it, that start is trusted. The node signs which of its
+// starts this one replaces, so nobody else can end a start, not even by logging an earlier rejoin
+// again.
+struct Rejoin {
+  Start start;
+  Nonce replaces = 0;
+  Signature signature;
+  bool operator==(const Rejoin&) const = default;
 };
 
 // The host's own bytes. They may name bodies that travel apart from the log.
@@ -68,7 +84,7 @@ struct Membership {
   NodeIds all() const;
 };
 
-using Payload = std::variant<Noop, Rejoin, Command, Membership>;
+using Payload = std::variant<Noop, UnsignedRejoin, Command, Membership, Rejoin, Bound>;
 
 struct Entry {
   Term term = 0;
@@ -76,17 +92,35 @@ struct Entry {
   bool operator==(const Entry&) const = default;
 };
 
-// The nonce keeps a rolled-back leader from winning the same term twice.
-struct Vote {
-  NodeId candidate = 0;
-  Nonce nonce = 0;
-  bool operator==(const Vote&) const = default;
+// What the core's own entries have come to, at some point of the log. A host keeps it in the state
+// that it replicates, and gives it back when the log skips to that state.
+struct Roll {
+  std::optional<Membership> membership;  // None stands for the founders.
+  std::vector<Start> starts;             // Each node's newest, in the order of the nodes.
+  std::optional<NodeId> old_disks;       // None stands for Config::old_disks.
+  bool operator==(const Roll&) const = default;
+
+  void add(const Payload& payload);
+};
+
+struct Ballot {
+  NodeId voter = 0;
+  Signature signature;
+  bool operator==(const Ballot&) const = default;
+};
+
+// Why a term counts: a majority's pre-votes for it, or their votes for its leader.
+struct Mandate {
+  std::optional<Start> leader;
+  std::vector<Ballot> ballots;
+  bool operator==(const Mandate&) const = default;
 };
 
 struct HardState {
   Term term = 0;
-  std::optional<Vote> vote;
+  std::optional<Start> vote;  // The nonce keeps a rolled-back leader from winning a term twice.
   bool blank = false;  // The disk was missing or damaged, and the node is not yet trusted again.
+  std::optional<Mandate> mandate;  // None if the term came with the host's state, or is older.
   bool operator==(const HardState&) const = default;
 };
 
@@ -97,8 +131,7 @@ struct Write {
   std::optional<Point> base;  // Drop every entry up to and including this one.
   Index first = 0;            // Drop every entry from here on (often none), then add `entries`.
   std::vector<Entry> entries;
-  std::optional<Membership> base_membership;  // With `base`, as in Saved.
-  std::vector<Start> base_starts;             // Likewise.
+  Roll roll;  // With `base`, as of that.
   bool operator==(const Write&) const = default;
 };
 
@@ -108,9 +141,8 @@ struct Write {
 struct Saved {
   HardState hard_state;
   Point base;
-  std::vector<Entry> entries;                 // From base.index + 1.
-  std::optional<Membership> base_membership;  // As of `base`. None stands for the founders.
-  std::vector<Start> base_starts;             // Each node's newest as of `base`, if it is known.
+  std::vector<Entry> entries;  // From base.index + 1.
+  Roll roll;                   // As of `base`.
   bool operator==(const Saved&) const = default;
 };
 

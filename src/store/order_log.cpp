@@ -11,7 +11,7 @@
 namespace pledger::store {
 namespace {
 
-constexpr uint8_t kRecordVersion = 2;
+constexpr uint8_t kRecordVersion = 3;
 constexpr uint32_t kNoBodies = 0;  // Encodes as an empty list does.
 
 Bytes encode_change(const LogChange& change) {
@@ -19,39 +19,36 @@ Bytes encode_change(const LogChange& change) {
   Bytes record{kRecordVersion};
   record.reserve(1 + change.bodies_bytes + encoded_size(write));
   change.append_bodies ? change.append_bodies(record) : append_encoded(record, kNoBodies);
-  append_encoded(record, write.sequence, write.hard_state, write.base, write.first, write.entries,
-                 write.base_membership);
+  append_encoded(record, write);
   return record;
 }
 
-// A base's starts go just before it, in a record that earlier releases pass over, as they do any
-// entries at index zero. It has the base's index as its sequence, and each start's as a term.
-void add_records(const LogChange& change, std::vector<Bytes>& records) {
-  const order::Write& write = change.write;
-  if (write.base && !write.base_starts.empty()) {
-    order::Write starts{.sequence = write.base->index};
-    for (const auto& [index, rejoin] : write.base_starts) starts.entries.push_back({index, rejoin});
-    records.push_back(encode_change({std::move(starts)}));
-  }
-  records.push_back(encode_change(change));
+// A record of version 2. One of version 1 lacks the last field.
+struct EarlierWrite {
+  struct HardState {
+    order::Term term = 0;
+    std::optional<order::Start> vote;
+    bool blank = false;
+  };
+
+  uint64_t sequence = 0;
+  std::optional<HardState> hard_state;
+  std::optional<order::Point> base;
+  order::Index first = 0;
+  std::vector<order::Entry> entries;
+  std::optional<order::Membership> membership;
+};
+
+order::Write upgraded(EarlierWrite old) {
+  order::Write write{old.sequence,    {}, old.base, old.first, std::move(old.entries),
+                     {old.membership}};
+  if (const auto& state = old.hard_state)
+    write.hard_state = {state->term, state->vote, state->blank};
+  return write;
 }
 
-bool holds_starts(const order::Write& record) {
-  return record.first == 0 && !record.entries.empty();
-}
-
-std::vector<order::Start> starts_in(const order::Write& record) {
-  std::vector<order::Start> starts;
-  for (const auto& [index, payload] : record.entries) {
-    if (const auto* rejoin = std::get_if<order::Rejoin>(&payload))
-      starts.push_back({index, *rejoin});
-  }
-  return starts;
-}
-
-// A record lacks the last field, the starts, and one of version 1 also the membership before it.
 Result<order::Write> decode_change(ByteView record, const ReadBodies& read_bodies) {
-  if (record.empty() || (record.front() != 1 && record.front() != kRecordVersion)) {
+  if (record.empty() || record.front() == 0 || record.front() > kRecordVersion) {
     return decode_versioned<order::Write>(kRecordVersion, record);  // It names the fault.
   }
   Decoder decoder(record.subspan(1));
@@ -59,10 +56,10 @@ Result<order::Write> decode_change(ByteView record, const ReadBodies& read_bodie
   if (!(read_bodies ? read_bodies(decoder) : decoder.read(count) && count == kNoBodies)) {
     return fail("malformed", "the bodies in a record of the consensus log cannot be read");
   }
+  if (record.front() == kRecordVersion) return decode<order::Write>(decoder.rest());
   Bytes completed = to_bytes(decoder.rest());
   if (record.front() == 1) append_encoded(completed, std::optional<order::Membership>{});
-  append_encoded(completed, std::vector<order::Start>{});
-  return decode<order::Write>(completed);
+  return decode<EarlierWrite>(completed).map(upgraded);
 }
 
 }  // namespace
@@ -80,12 +77,6 @@ class OrderLog::Reader {
       return;
     }
     order::Write& write = *change;
-    if (holds_starts(write)) {
-      starts_ = std::move(write);
-      return;
-    }
-    const order::Write starts = std::exchange(starts_, {});
-    if (write.base && write.base->index == starts.sequence) write.base_starts = starts_in(starts);
     summary_.add(segment, write);
     if (write.first == 0) return;
     entries_.erase(entries_.lower_bound(write.first), entries_.end());
@@ -95,8 +86,7 @@ class OrderLog::Reader {
 
   Result<Summary> finish(order::Saved& saved) {
     if (error_) return fail(*error_);
-    saved = {
-        summary_.hard_state, summary_.base, {}, summary_.base_membership, summary_.base_starts};
+    saved = {summary_.hard_state, summary_.base, {}, summary_.roll};
     for (auto& [index, entry] : entries_) {
       if (index > saved.base.index) saved.entries.push_back(std::move(entry));
     }
@@ -109,7 +99,6 @@ class OrderLog::Reader {
  private:
   const ReadBodies& read_bodies_;
   Summary summary_;
-  order::Write starts_;  // The record before, if it held starts.
   std::map<order::Index, order::Entry> entries_;
   order::Index end_ = 0;  // Just after the last entry, as of the last write.
   std::optional<Error> error_;
@@ -119,8 +108,7 @@ void OrderLog::Summary::add(SegmentNumber segment, const order::Write& write) {
   hard_state = write.hard_state.value_or(hard_state);
   if (write.base) {
     base = *write.base;
-    base_membership = write.base_membership;
-    base_starts = write.base_starts;
+    roll = write.roll;
   }
   order::Index& last = last_entries[segment];
   if (!write.entries.empty()) last = std::max(last, write.first + write.entries.size() - 1);
@@ -173,13 +161,11 @@ Result<> OrderLog::append(std::span<const LogChange> changes) {
   const bool new_segment = log_.needs_new_segment() || log_.segment_bytes() >= segment_bytes_;
   std::vector<Bytes> records;
   if (new_segment) {
-    const order::Write first{.hard_state = summary_.hard_state,
-                             .base = summary_.base,
-                             .base_membership = summary_.base_membership,
-                             .base_starts = summary_.base_starts};
-    add_records({first}, records);
+    const order::Write first{
+        .hard_state = summary_.hard_state, .base = summary_.base, .roll = summary_.roll};
+    records.push_back(encode_change({first}));
   }
-  for (const LogChange& change : changes) add_records(change, records);
+  for (const LogChange& change : changes) records.push_back(encode_change(change));
   const std::vector<ByteView> views(records.begin(), records.end());
   PLEDGER_TRY(new_segment ? log_.write_in_new_segment(views) : log_.write(views));
   for (const LogChange& change : changes) summary_.add(log_.segment(), change.write);

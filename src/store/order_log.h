@@ -39,8 +39,7 @@ class OrderLog {
   struct Summary {
     order::HardState hard_state;
     order::Point base;
-    std::optional<order::Membership> base_membership;
-    std::vector<order::Start> base_starts;
+    order::Roll roll;
     std::map<SegmentNumber, order::Index> last_entries;  // The highest in each segment.
 
     void add(SegmentNumber segment, const order::Write& write);

@@ -118,8 +118,7 @@ using Message =
                  SealsWanted, SealCopies, SealClaim, Fragment, Mark, MarkWanted, CheckDeclined,
                  Ping, Pong, EmptySealWanted, HoldingWanted, HoldingReport, SegmentsWanted,
                  SegmentCopies, BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted,
-                 SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody, VotersReport,
-                 LeadMessage, order::LinkReport>;
+                 SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody, order::LinkReport>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);

@@ -95,7 +95,6 @@ void Replica::receive(ValidatorId from, Message message) {
   std::visit(
       Overloaded{
           [&](order::Message& inner) { commits_.ordering.receive(from, std::move(inner)); },
-          [&](LeadMessage& lead) { commits_.ordering.receive(from, std::move(lead)); },
           [&](CheckRequest& request) { batches_.cosigning.receive(from, std::move(request)); },
           [&](CheckReply& reply) { batches_.signing.receive(from, std::move(reply)); },
           [&](const CheckDeclined& declined) { batches_.signing.receive(from, declined); },
@@ -120,7 +119,6 @@ void Replica::receive(ValidatorId from, Message message) {
           [&](const SnapshotWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },
           [&](const SpentWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },
           [&](const ChangeReport& report) { reconfiguration_.receive(from, report); },
-          [&](const VotersReport& report) { commits_.ordering.receive(report); },
           [&](order::LinkReport& report) {
             commits_.links.receive(from, std::move(report), context_.now());
           },

@@ -26,7 +26,8 @@ struct HistoryPolicy {
 
 // Local policy. Tests lower the sizes, to reach every path with a few seals.
 struct Policy {
-  order::Config order;  // The node fills in `self` and `voters`, and slows the pace under load.
+  // The node fills in `self`, `voters` and `old_disks`, and slows the pace under load.
+  order::Config order;
   store::Sizes sizes;
   HistoryPolicy history;
   uint64_t log_segment_bytes = 16 << 20;
@@ -35,9 +36,6 @@ struct Policy {
   // So many bytes of bodies close a seal even if nothing in them committed.
   size_t max_unsealed_bytes = 32 << 20;
   uint64_t disk_reserve_bytes = 0;
-  // After a start, since the disk may be from before a change of the validators. Those who joined
-  // since need this long to connect and say so.
-  Duration listens_before_voting{};
   unsigned verifiers = 4;  // How many proofs can be checked at once.
   ledger::Format newest_format =
       ledger::kCurrentFormat;  // Tests raise it, to play a later release.

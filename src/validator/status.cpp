@@ -64,7 +64,7 @@ std::string to_json(const Status& status, const Setup& setup, const ledger::Ledg
       {"may_fail", status.may_fail()},
       {"waiting_for", order.waiting_for},
       {"no_link_to", status.no_link_to},
-      {"max_old_disks", order.max_old_disks},
+      {"max_old_disks", order.old_disks},
       {"challenge", std::to_string(status.challenge)},
   };
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";

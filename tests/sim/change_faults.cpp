@@ -43,8 +43,8 @@ void Faults::strike_change(ValidatorId leader, const ValidatorIds& voters) {
   });
 }
 
-// Three founders become five while one is down. The other two then go back to their first disks,
-// so that the founders are a quorum of the set that all their logs name.
+// Three founders become five while one is down. Another then goes back to its first disk, as
+// many as the bound allows, so that two founders are a majority of the set that their logs name.
 void Faults::strike_growth(Duration span) {
   if (world_.is_calm) return;
   // A new ledger starts only once every founder has answered.
@@ -75,14 +75,11 @@ void Faults::await_growth(const std::map<ValidatorId, DiskImage>& first_images) 
     return world_.scheduler.after(50ms, [=, this] { await_growth(first_images); });
   }
   ++world_.report[Count::faults];
-  for (const ValidatorId id : {0, 1}) {
-    validators_.keep_known_set(id);
-    disk_images_[id] = first_images.at(id);
-    spoil(id, Spoiling::roll_back);
-  }
+  disk_images_[1] = first_images.at(1);
+  spoil(1, Spoiling::roll_back);
   validators_[2].is_kept_down = false;
-  for (const ValidatorId id : {0, 1, 2}) validators_.start(id);
-  for (const ValidatorId id : {3, 4}) {
+  for (const ValidatorId id : {1, 2}) validators_.start(id);
+  for (const ValidatorId id : {0, 3, 4}) {
     validators_.stop(id, true);
     undos_.after(dice_.up_to(5s), [this, id] { validators_.start(id); });
   }

@@ -16,7 +16,6 @@ validator::Policy draw_policy(Dice& dice, size_t validators) {
                             .block_bytes = dice.any_of({64U, 4096U})};
     policy.history.spent_portion_bytes = dice.any_of({500, 100'000});
   }
-  policy.listens_before_voting = std::chrono::milliseconds(dice.any_of({0, 4250}));
   if (dice.one_in(8)) return policy;
   policy.seals_in_log = dice.any_of({1, 2, 4, 12});
   policy.log_segment_bytes = dice.any_of({4'000, 20'000, 100'000});

@@ -19,7 +19,9 @@ Cluster::Cluster(const Config& config, uint64_t seed, const Conditions& given, N
       config_(config),
       random_(seed),
       promises_(config.voters),
+      voter_sets_{range(0, config.voters)},
       nodes_(config.voters + spares) {
+  for (const NodeId id : all()) keys_.emplace_back(id, voter_sets_);
   for (const NodeId id : range(config.voters, nodes_.size()))
     nodes_[id].disk.log.hard_state.blank = true;
   for (const NodeId id : all()) start(id);
@@ -38,7 +40,7 @@ void Cluster::start(NodeId id) {
   Config config = config_;
   config.self = id;
   const auto holds = [&node](ByteView body) { return node.disk.bodies.contains(to_bytes(body)); };
-  node.core = std::make_unique<Core>(config, node.disk.log, node.nonce, holds, now());
+  node.core = std::make_unique<Core>(config, node.disk.log, node.nonce, keys_[id], holds, now());
   node.applied = node.disk.sealed;
   touch(id).set_learners(range(config_.voters, nodes_.size()));
   restore(id);

@@ -7,6 +7,7 @@
 #include <deque>
 #include <random>
 
+#include "order/testing/keys.h"
 #include "order/testing/promises.h"
 #include "testing/virtual_loop.h"
 
@@ -104,6 +105,7 @@ class Cluster {
   bool has_committed(const Bytes& command) const;
   Promises& promises() { return promises_; }
   size_t messages_sent() const { return messages_sent_; }
+  size_t signature_uses(NodeId id) const { return keys_[id].uses(); }
   uint64_t random(uint64_t below) { return random_() % below; }
 
  private:
@@ -123,6 +125,8 @@ class Cluster {
   std::mt19937_64 random_;
   pledger::testing::VirtualLoop loop_;
   Promises promises_;
+  std::vector<NodeIds> voter_sets_;  // Each that a leader has proposed.
+  std::deque<Keys> keys_;
   std::deque<Node> nodes_;
   std::map<NodeId, Node> frozen_;
   std::set<std::pair<NodeId, NodeId>> cuts_;

@@ -35,9 +35,11 @@ void Cluster::drain(NodeId id) {
     promises_.on_leading(id, node.nonce, node.core->term());
     for (const NodeId voter : node.core->membership().all()) {
       promises_.require(
-          node.core->newest_start(voter) || !promises_.has_rejoined(voter, node.applied),
+          node.core->newest_start(voter) != 0 || !promises_.has_rejoined(voter, node.applied),
           "a leader knows a start of every voter that has rejoined");
     }
+    const NodeIds& next = node.core->membership().next;
+    if (!next.empty() && next != voter_sets_.back()) voter_sets_.push_back(next);
   }
   if (output.write) {
     node.unsynced.push_back(std::move(*output.write));
@@ -136,7 +138,7 @@ void Cluster::fetch_seals(NodeId id) {
 
 void Cluster::restore(NodeId id) {
   const Index sealed = nodes_[id].applied;
-  touch(id).restore(promises_.point_at(sealed), promises_.membership_at(sealed));
+  touch(id).restore(promises_.point_at(sealed), promises_.roll_at(sealed));
 }
 
 void Cluster::answer_reads(NodeId id, ConfirmedRead read) {

@@ -17,13 +17,12 @@ void Promises::on_durable(NodeId node, const Write& write) {
 }
 
 void Promises::on_leading(NodeId node, Nonce nonce, Term term) {
-  const Vote leader{node, nonce};
+  const Start leader{node, nonce};
   require(leaders_.try_emplace(term, leader).first->second == leader, "one leader a term");
 }
 
 bool Promises::has_rejoined(NodeId node, Index by) const {
-  const auto first = first_rejoins_.find(node);
-  return first != first_rejoins_.end() && first->second <= by;
+  return std::ranges::count(roll_at(by).starts, node, &Start::node) > 0;
 }
 
 bool Promises::is_on_a_majority(Point point, const NodeIds& voters) {
@@ -53,8 +52,10 @@ void Promises::on_committed(const Committed& committed, Index applied_before) {
             "a change is two entries");
     memberships_[index] = *after;
   }
-  if (const auto* rejoin = std::get_if<Rejoin>(&entry.payload)) {
-    first_rejoins_.try_emplace(rejoin->node, index);
+  if (!std::holds_alternative<Command>(entry.payload)) {
+    Roll roll = rolls_.newest();
+    roll.add(entry.payload);
+    rolls_.set(index, std::move(roll));
   }
   ever_durable_.erase({index, term});
   committed_.push_back(entry);

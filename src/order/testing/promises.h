@@ -23,6 +23,7 @@ class Promises {
   const Membership& membership_at(Index index) const {
     return std::prev(memberships_.upper_bound(index))->second;
   }
+  const Roll& roll_at(Index index) const { return rolls_.at(index); }
   const Membership& membership() const { return memberships_.rbegin()->second; }
   size_t changes() const { return memberships_.size() / 2; }
   const std::set<std::string>& broken() const { return broken_; }
@@ -34,9 +35,9 @@ class Promises {
   std::map<Index, Membership> memberships_;  // Those that have committed.
   std::vector<Entry> committed_;
   std::map<std::pair<Index, Term>, std::set<NodeId>> ever_durable_;
-  std::map<Term, Vote> leaders_;
+  std::map<Term, Start> leaders_;
   std::set<std::string> broken_;
-  std::map<NodeId, Index> first_rejoins_;
+  Timeline<Roll> rolls_;
 };
 
 }  // namespace pledger::order::testing

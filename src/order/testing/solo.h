@@ -17,15 +17,32 @@ class Solo {
  public:
   static constexpr Nonce kNonce = 77;
 
+  // Unless the disk names starts, each peer has rejoined under the nonce that a Peer has at first.
   explicit Solo(NodeId voters, Saved saved = {})
-      : disk(std::move(saved)),
+      : voter_sets{range(0, voters)},
+        disk(with_starts(std::move(saved))),
         core(
-            {.voters = voters}, disk, kNonce,
+            {.voters = voters}, disk, kNonce, keys,
             [this](ByteView command) { return !lacking.contains(command[0]); }, now) {}
 
-  void hear(const Peer& from, Term term, Body body, Nonce to_nonce = kNonce) {
-    core.receive(from.id, {term, from.nonce, from.standing, to_nonce, std::move(body)}, now);
+  Roll roll() const { return with_starts({}).roll; }
+
+  void hear_as_it_is(NodeId from, Message message) {
+    core.receive(from, std::move(message), now);
     settle();
+  }
+
+  // With every signature that the message needs.
+  void hear(const Peer& from, Term term, Body body, Nonce to_nonce = kNonce) {
+    if (auto* reply = std::get_if<VoteReply>(&body)) {
+      const Claim vote = VoteClaim{term, {0, core.nonce()}};
+      reply->signature =
+          signature_of(from.id, reply->stage == Stage::vote ? vote : PreVoteClaim{term + 1});
+    }
+    std::optional<Start> leader;
+    if (std::holds_alternative<Append>(body)) leader = {from.id, from.nonce};
+    hear_as_it_is(from.id, {term, from.nonce, from.standing, to_nonce, std::move(body),
+                            mandate_of(voter_sets.back(), term, leader)});
   }
 
   // Acknowledges the newest Append that `from` was sent.
@@ -73,6 +90,8 @@ class Solo {
   Status status() const { return core.status(now); }
 
   Instant now;
+  std::vector<NodeIds> voter_sets;
+  Keys keys{0, voter_sets};
   Saved disk;
   std::set<uint8_t> lacking;
   Core core;
@@ -82,6 +101,14 @@ class Solo {
   std::optional<ConfirmedRead> confirmed;
 
  private:
+  Saved with_starts(Saved saved) const {
+    if (!saved.roll.starts.empty()) return saved;
+    for (const NodeId id : voter_sets.front()) {
+      if (id != 0) saved.roll.starts.push_back({id, Peer{}.nonce});
+    }
+    return saved;
+  }
+
   Point last_point() const {
     if (disk.entries.empty()) return disk.base;
     return {disk.base.index + disk.entries.size(), disk.entries.back().term};

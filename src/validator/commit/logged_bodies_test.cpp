@@ -35,13 +35,14 @@ store::LogChange random_change(std::mt19937& random, const order::Saved& saved, 
       write.first = write.base->index + 1;
       break;
     case 4:
-      write.hard_state = {.term = serial};
+      write.hard_state = {.term = serial, .mandate = order::Mandate{{{1, serial}}, {{2}}}};
       break;
     default:
       break;
   }
   for (order::NodeId node = 0; write.base && node < serial % 3; ++node) {
-    write.base_starts.push_back({write.base->index, {node, serial}});
+    write.roll.starts.push_back({node, serial});
+    write.roll.old_disks = node;
   }
   for (uint32_t left = random() % 3; left > 0; --left) {
     const auto id = crypto::hash<BodyId>("test", serial, left);
@@ -71,23 +72,6 @@ TEST(OrderLog, ReopensAsTheCoreLeftItWithEveryBody) {
         order::apply(change.write, expected);
       }
     }
-  }
-}
-
-// As release 0.3 writes a base after a step back.
-TEST(OrderLog, ABaseWithNoStartsLeavesNoEarlierOnes) {
-  store::MemoryFileSystem disk;
-  ASSERT_TRUE(store::init_disk(disk, kLedger));
-  const std::vector<order::Start> starts{{3, {0, 7}}, {4, {1, 8}}};
-  for (const order::Write& write :
-       {order::Write{.base = {{5, 1}}, .first = 6, .base_starts = starts},
-        order::Write{.base = {{9, 1}}, .first = 10}}) {
-    LogContents contents;
-    const store::LogChange change{write};
-    ASSERT_TRUE(open_log(disk, kLedger, kSegmentBytes, contents).value().write({&change, 1}));
-    ASSERT_TRUE(open_log(disk, kLedger, kSegmentBytes, contents));
-    EXPECT_EQ(contents.saved,
-              (order::Saved{.base = *write.base, .base_starts = write.base_starts}));
   }
 }
 

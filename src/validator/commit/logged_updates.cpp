@@ -1,61 +1,46 @@
 #include "validator/commit/logged_updates.h"
 
-#include "validator/messages.h"
-
 namespace pledger::validator {
-namespace {
 
-std::optional<ledger::SignedUpdate> update_in(const order::Entry& entry) {
-  Command command = command_of(entry.payload);
-  auto* record = std::get_if<RecordUpdate>(&command);
-  return record != nullptr ? std::optional(std::move(record->update)) : std::nullopt;
-}
-
-}  // namespace
-
-LoggedUpdates::LoggedUpdates(const order::Saved& saved) {
-  note(saved.base.index + 1, saved.entries);
+// A leader begins to change the voters only once every update in its log has committed.
+LoggedUpdates::LoggedUpdates(Context& context, const order::Saved& saved) : context_(context) {
+  order::Index index = saved.base.index;
+  for (const order::Entry& entry : saved.entries) {
+    note(++index, entry);
+    const auto* membership = std::get_if<order::Membership>(&entry.payload);
+    if (membership != nullptr && membership->is_joint()) {
+      context.adopt(std::make_shared<const ledger::ValidatorSet>(signed_set()));
+    }
+  }
 }
 
 void LoggedUpdates::follow(const order::Write& write) {
-  versions_.erase(versions_.lower_bound(write.first), versions_.end());
-  if (write.base) versions_.erase(versions_.begin(), versions_.upper_bound(write.base->index));
-  note(write.first, write.entries);
+  const size_t dropped = std::erase_if(updates_, [&](const auto& one) {
+    return one.first >= write.first || (write.base && one.first <= write.base->index);
+  });
+  if (dropped > 0) made_from_.reset();
+  order::Index index = write.first;
+  for (const order::Entry& entry : write.entries) note(index++, entry);
+}
+
+void LoggedUpdates::note(order::Index index, const order::Entry& entry) {
+  Command command = command_of(entry.payload);
+  if (auto* record = std::get_if<RecordUpdate>(&command)) {
+    updates_[index] = std::move(record->update);
+    made_from_.reset();
+  }
 }
 
 uint64_t LoggedUpdates::version() const {
-  return versions_.empty() ? 0 : versions_.rbegin()->second;
+  return updates_.empty() ? 0 : version_after(updates_.rbegin()->second);
 }
 
-void LoggedUpdates::note(order::Index first, std::span<const order::Entry> entries) {
-  for (size_t at = 0; at < entries.size(); ++at) {
-    if (const auto one = update_in(entries[at])) versions_[first + at] = one->update.number + 1;
+const ledger::ValidatorSet& LoggedUpdates::signed_set() const {
+  if (made_from_ != context_.validators()) {
+    signed_set_ = made_from_ = context_.validators();
+    for (const auto& [index, one] : updates_) signed_set_ = advanced(signed_set_, {&one, 1});
   }
-}
-
-// A leader begins to change the voters only once every update in its log has committed.
-ledger::SharedSet proven_by(const order::Saved& saved, const ledger::SharedSet& sealed) {
-  ledger::SharedSet proven = sealed;
-  ledger::SharedSet logged = sealed;
-  for (const order::Entry& entry : saved.entries) {
-    if (auto one = update_in(entry)) logged = advanced(logged, std::array{std::move(*one)});
-    const auto* membership = std::get_if<order::Membership>(&entry.payload);
-    if (membership != nullptr && membership->is_joint()) proven = logged;
-  }
-  return proven;
-}
-
-// What the log says of the validators stays, since a later start may not know of the update.
-void drop_doubtful_entries(order::Saved& saved, order::Index sealed_at,
-                           const ledger::ValidatorSet& sealed, const ledger::ValidatorSet& known) {
-  if (sealed_at < saved.base.index ||
-      known.version() <= std::max(sealed.version(), LoggedUpdates(saved).version())) {
-    return;
-  }
-  while (saved.base.index + saved.entries.size() > sealed_at && !update_in(saved.entries.back()) &&
-         !std::holds_alternative<order::Membership>(saved.entries.back().payload)) {
-    saved.entries.pop_back();
-  }
+  return *signed_set_;
 }
 
 }  // namespace pledger::validator

@@ -8,10 +8,11 @@
 namespace pledger::validator {
 namespace {
 
-order::Config config_of(const Context& context) {
+order::Config config_of(const Context& context, const Head& head) {
   order::Config config = context.setup.policy.order;
   config.self = context.self();
   config.voters = context.validators()->founders();
+  config.old_disks = head.validators->old_disks.bound();
   return config;
 }
 
@@ -25,16 +26,9 @@ order::Saved load_bodies(LogContents& contents, BodyStore& bodies, Instant now) 
   return std::move(contents.saved);
 }
 
-const order::Saved& checked(order::Saved& saved, Context& context, const Head& head) {
-  context.adopt(proven_by(saved, head.validators->set));
-  drop_doubtful_entries(saved, head.seal.closed_at.index, *head.validators->set,
-                        *context.validators());
-  return saved;
-}
-
-bool is_to_lead(const order::Message& message) {
-  return std::holds_alternative<order::Append>(message.body) ||
-         std::holds_alternative<order::RequestVote>(message.body);
+Context& knowing(const Head& head, Context& context) {
+  context.adopt(head.validators->set);
+  return context;
 }
 
 }  // namespace
@@ -47,14 +41,11 @@ Ordering::Ordering(Context& context, const Cadence& cadence, BodyStore& bodies,
       bodies_(bodies),
       replay_(replay),
       events_(std::move(events)),
-      has_a_past_(contents.saved.hard_state.term > 0),
       log_base_(contents.saved.base.index),
-      logged_updates_(checked(contents.saved, context, replay.head())),
-      opened_at_(context.now()),
-      opened_after_(replay.head().seal.closed_at.index),
-      vouched_version_(context.validators()->version()),
-      core_(config_of(context), load_bodies(contents, bodies, context.now()),
-            crypto::random<order::Nonce>(), std::bind_front(&Ordering::admits, this),
+      logged_updates_(knowing(replay.head(), context), contents.saved),
+      notary_(context, logged_updates_),
+      core_(config_of(context, replay.head()), load_bodies(contents, bodies, context.now()),
+            crypto::random<order::Nonce>(), notary_, std::bind_front(&Ordering::admits, this),
             context.now()),
       writer_(
           context.threads.loop, context.threads.log, std::move(log),
@@ -63,12 +54,11 @@ Ordering::Ordering(Context& context, const Cadence& cadence, BodyStore& bodies,
           },
           [this](Duration took) { context_.metrics.observe(Stage::log_sync, took); }),
       missing_(context, exchange),
-      later_voters_(context, core_),
       drain_alarm_(context.threads.loop, [this] { drain(); }),
       wake_alarm_(context.threads.loop, [this] { drain(); }),
       fetch_alarm_(context.threads.loop, [this] { fetch_missing_bodies(); }) {
   if (contents.continuity) core_.continue_from(*contents.continuity);
-  core_.restore(point_of(replay.head().seal), replay.head().validators->membership);
+  core_.restore(point_of(replay.head().seal), *replay.head().roll);
 }
 
 void Ordering::start() {
@@ -91,82 +81,12 @@ order::Core& Ordering::tell() {
 }
 
 void Ordering::receive(ValidatorId from, order::Message message) {
-  if (is_to_lead(message)) return receive(from, LeadMessage{.message = std::move(message)});
-  if (started_ && !has_missed_change_) deliver(from, std::move(message));
-}
-
-void Ordering::receive(ValidatorId from, LeadMessage lead) {
-  if (!started_ || has_missed_change_ || !may_heed(from, lead)) return;
-  if (core_.standing() != order::Standing::trusted)
-    met_version_ = std::max(met_version_, lead.held);
-  const bool is_append = std::holds_alternative<order::Append>(lead.message.body);
-  const auto leader = std::pair(lead.message.term, std::optional(from));
-  deliver(from, std::move(lead.message));
-  if (is_append && leader == std::pair(core_.term(), core_.leader())) vouched_version_ = lead.held;
-}
-
-bool Ordering::may_heed(ValidatorId from, const LeadMessage& lead) {
-  const uint64_t known = context_.validators()->version();
-  // Whatever its term, it would have this validator give up an entry that has committed.
-  if (lead.held < known) {
-    context_.send(from, context_.news_since(lead.known));
-    return false;
-  }
-  if (lead.known <= std::max(held_version(), vouched_version_) ||
-      core_.last().index <= opened_after_ ||
-      (core_.leader() == from && core_.term() == lead.message.term)) {
-    return true;
-  }
-  // This validator has missed an update, and may since have been one of a quorum that all missed
-  // it. It would then take their entries for committed, and itself for trusted.
-  if (known < lead.known) {
-    context_.send(from, SetNews{known});
-  } else {
-    start_again(lead);
-  }
-  return false;
-}
-
-void Ordering::start_again(const LeadMessage& lead) {
-  // A term that is still being saved would cost its standing. The sender will ask again.
-  if (core_.standing() == order::Standing::trusted && !core_.continuity()) return;
-  has_missed_change_ = true;
-  is_named_ = lead.start == core_.nonce();
-  events_.fault({kMissedChange, "the validators have changed without this one"});
-}
-
-// A start whose rejoin is in the true log, and which never met a leader with the update that it
-// lacks, was running before that update. So no earlier start can have promised the update or what
-// follows it. Any other may be on an old disk, and trusted only by founders that missed the change.
-std::optional<order::Continuity> Ordering::continuity() const {
-  std::optional<order::Continuity> continuity = core_.continuity();
-  if (!continuity || met_version_ > held_version()) return std::nullopt;
-  if (!has_missed_change_) return continuity;
-  if (!is_named_) return std::nullopt;
-  continuity->synced.reset();
-  return continuity;
-}
-
-void Ordering::deliver(ValidatorId from, order::Message message) {
-  if (const auto* request = std::get_if<order::RequestVote>(&message.body)) {
-    has_a_past_ |= request->last.index > 0 && core_.last().index == 0;
-    if (is_listening() || later_voters_.outrank(request->last)) return;
-    // The candidate may lack that update too, and must hear of it before it counts this vote.
-    if (lacks_known_update()) context_.send(from, context_.news_since(0));
+  if (!started_) return;
+  // The candidate may lack that update too, and must hear of it before it counts this vote.
+  if (std::holds_alternative<order::RequestVote>(message.body) && lacks_known_update()) {
+    context_.send(from, context_.news_since(0));
   }
   tell().receive(from, std::move(message), context_.now());
-}
-
-// A quorum of an earlier set that knows of no later one has a member whose disk was put back, and
-// which has therefore just started. So such a one takes no part in elections until joiners have had
-// time to connect. A majority that has not restarted elects without it, and then it is trusted.
-bool Ordering::is_listening() const {
-  const Instant now = context_.now();
-  const Duration span = context_.setup.policy.listens_before_voting;
-  // Nothing but news is heard while the disk is being opened.
-  const Instant end =
-      std::max(context_.started_at + span, opened_at_ + std::min(span, LaterVoters::kTimeToHear));
-  return has_a_past_ && now < end && core_.status(now).standing != order::Standing::trusted;
 }
 
 // An update is passed on only once it has committed. A log without it is behind, or is an image
@@ -179,14 +99,11 @@ uint64_t Ordering::held_version() const {
   return std::max(logged_updates_.version(), set.version());
 }
 
-void Ordering::send(ValidatorId to, order::Message message) const {
-  const uint64_t held = held_version();
-  if (held == 0 || !is_to_lead(message)) return context_.send(to, std::move(message));
-  context_.send(to, LeadMessage{held, context_.validators()->version(), core_.newest_start(to),
-                                std::move(message)});
-}
-
 std::optional<std::string> Ordering::problem() const {
+  if (core_.status(context_.now()).differs_from_leader) {
+    return "the leader's log lacks what has committed here, so this validator keeps its own and "
+           "takes no more";
+  }
   if (halt_ || core_.leader() || !lacks_known_update()) return halt_;
   return "its log lacks a change of the validators, so it will not lead";
 }
@@ -208,9 +125,7 @@ void Ordering::drain() {
   events_.before_output(now);
   core_.set_pace(cadence_.broadcast_gap_per_voter());
   core_.set_host_busy_since(replay_.busy_since());
-  const bool has_every_update = !lacks_known_update();
-  if (has_every_update) later_voters_.report_if_due();
-  core_.set_may_lead(has_every_update && !is_listening() && !later_voters_.outrank(core_.last()));
+  core_.set_may_lead(!lacks_known_update());
   const uint64_t unix_time_ms = context_.threads.loop.unix_time_ms();
   core_.set_unix_time(unix_time_ms);
   // Its old connections last, but a peer that restarts could not reach it, and so could not rejoin.
@@ -219,8 +134,7 @@ void Ordering::drain() {
   order::Output output = core_.drain(now);
   wake_alarm_.ring_by(output.wake_at);
   if (output.write) write(std::move(*output.write));
-  for (auto& [to, message] : output.messages) send(to, std::move(message));
-  if (leads()) vouched_version_ = held_version();
+  for (auto& [to, message] : output.messages) context_.send(to, std::move(message));
   hand_to_replay(output.committed);
   note_waiting(output.waiting_for_bodies, now);
   // Only now is every body that the core counted on named, and so safe from being forgotten.
@@ -264,9 +178,10 @@ void Ordering::hand_to_replay(const std::vector<order::Committed>& committed) {
                                return bodies;
                              },
                              [](const auto& command) -> CommittedEntry::Work { return command; }};
-    const auto* membership = std::get_if<order::Membership>(&payload);
-    entries.push_back(
-        {point, membership != nullptr ? *membership : std::visit(work_of, command_of(payload))});
+    entries.push_back({point, std::visit(work_of, command_of(payload))});
+    CommittedEntry::Work& work = entries.back().work;
+    if (const auto* membership = std::get_if<order::Membership>(&payload)) work = *membership;
+    if (const auto* rejoin = std::get_if<order::Rejoin>(&payload)) work = rejoin->start;
     entries.back().unix_time_ms = unix_time_ms;
   }
   replay_.apply(std::move(entries));

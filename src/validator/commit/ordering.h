@@ -4,15 +4,12 @@
 #include "store/log_writer.h"
 #include "validator/batches/cadence.h"
 #include "validator/batches/missing_bodies.h"
-#include "validator/commit/later_voters.h"
 #include "validator/commit/logged_bodies.h"
-#include "validator/commit/logged_updates.h"
+#include "validator/commit/notary.h"
 #include "validator/commit/replay.h"
 #include "validator/timing.h"
 
 namespace pledger::validator {
-
-inline constexpr const char* kMissedChange = "missed_change";
 
 // Drives the consensus core: gives it time, carries out its writes and messages, keeps the body
 // store in step with its log, and passes what commits to replay.
@@ -43,24 +40,17 @@ class Ordering {
   // neither saves nor acknowledges that entry, so the command commits only if a majority knows it.
   const std::optional<std::string>& halt() const { return halt_; }
   std::optional<std::string> problem() const;  // A halt, or why it will not end an election.
-  std::optional<order::Continuity> continuity() const;  // As the core's, for the next replica.
+  std::optional<order::Continuity> continuity() const { return core_.continuity(); }
   bool leads() const { return core_.leader() == context_.self(); }
 
   void receive(ValidatorId from, order::Message message);
-  void receive(ValidatorId from, LeadMessage lead);
-  void receive(const VotersReport& report) { later_voters_.receive(report); }
   // More bodies are held, or replay or the disk has room for more.
   void unblock();
 
  private:
   bool admits(ByteView bytes) const;
-  bool is_listening() const;
   uint64_t held_version() const;
   bool lacks_known_update() const { return held_version() < context_.validators()->version(); }
-  bool may_heed(ValidatorId from, const LeadMessage& lead);
-  void start_again(const LeadMessage& lead);
-  void deliver(ValidatorId from, order::Message message);
-  void send(ValidatorId to, order::Message message) const;
   void drain();
   void write(order::Write write);
   void hand_to_replay(const std::vector<order::Committed>& committed);
@@ -73,26 +63,17 @@ class Ordering {
   BodyStore& bodies_;
   Replay& replay_;
   Events events_;
-  bool has_a_past_;  // This is not the first start of the cluster.
   order::Index log_base_;
   LoggedUpdates logged_updates_;
-  Instant opened_at_;
-  order::Index opened_after_;  // The entry that closed the last seal, when the disk was opened.
-  // Of the set. Every entry since that seal is from a log that came to this version.
-  uint64_t vouched_version_;
+  Notary notary_;
   order::Core core_;
   store::LogWriter writer_;
   MissingBodies missing_;
-  LaterVoters later_voters_;
   Alarm drain_alarm_;
   Alarm wake_alarm_;  // Apart from the last, or each message would set a new timer.
   Alarm fetch_alarm_;
   bool started_ = false;
-  // The most updates held by a leader or candidate that it answered before it was trusted.
-  uint64_t met_version_ = 0;
-  bool has_missed_change_ = false;  // It then hears nothing more, and is about to start again.
-  bool is_named_ = false;           // The log that has the change names this start as its newest.
-  uint64_t set_version_ = 0;        // Of the members that the core was last told.
+  uint64_t set_version_ = 0;              // Of the members that the core was last told.
   std::optional<Instant> waiting_since_;  // For bodies.
   std::optional<std::string> halt_;
   std::pair<order::Term, std::optional<ValidatorId>> known_leader_;

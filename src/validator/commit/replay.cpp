@@ -3,6 +3,7 @@
 #include "base/overloaded.h"
 #include "crypto/hash.h"
 #include "ledger/period_end.h"
+#include "ledger/starts.h"
 #include "ledger/system_fields.h"
 #include "ledger/wanted_format.h"
 #include "validator/batches/body_exchange.h"
@@ -48,6 +49,7 @@ class Replay::Runner {
     Head head = head_of(ledger_, applied_);
     head.unsealed_bytes = unsealed_bytes_;
     head.validators = validators_;
+    head.roll = roll_;
     head.has_unsealed_voters = has_unsealed_voters_;
     head.period_end_ms = period_end_ms_;
     return head;
@@ -91,6 +93,10 @@ class Replay::Runner {
           has_unsealed_voters_ = true;
           return Result<>{};
         },
+        [&](const order::Start& start) {
+          ledger_.record({ledger::key_of_start(start.node), encode(start.nonce)});
+          return Result<>{};
+        },
         [&](const RecordSegment& command) {
           return close(entry.point, {command.unix_time_ms, ledger_.record(command.coded)});
         }};
@@ -112,6 +118,7 @@ class Replay::Runner {
   void read_sealed_fields() {
     validators_ =
         read_sealed_set(context_.setup.genesis->charter, ledger_.sealed_fields(), validators_);
+    roll_ = std::make_shared<const order::Roll>(roll_of(*validators_, ledger_.sealed_fields()));
     has_unsealed_voters_ = false;
     period_end_ms_ = ledger::next_period_end(ledger_.sealed_fields(), ledger_.head().unix_time_ms);
   }
@@ -193,6 +200,7 @@ class Replay::Runner {
   order::Index applied_ = 0;
   size_t unsealed_bytes_ = 0;
   SharedSealedSet validators_;
+  std::shared_ptr<const order::Roll> roll_;
   bool has_unsealed_voters_ = false;
   std::optional<uint64_t> period_end_ms_;
   Progress progress_;

@@ -10,7 +10,7 @@ using SharedSealed = std::shared_ptr<const ledger::Sealed>;
 
 struct CommittedEntry {
   using Work = std::variant<std::vector<CommittedBody>, CloseSeal, SwitchFormat, RecordSegment,
-                            RecordUpdate, RecordCallOff, order::Membership>;
+                            RecordUpdate, RecordCallOff, order::Membership, order::Start>;
   order::Point point;
   Work work;
   uint64_t unix_time_ms = 0;  // Of an entry that orders bodies.
@@ -35,7 +35,8 @@ struct Head {
   ledger::SealNumber state_seal = 0;  // The newest that holds a ledger::PublicState.
   size_t unsealed_bytes = 0;          // Of the bodies replayed since that seal.
   SharedSealedSet validators;
-  bool has_unsealed_voters = false;  // An entry since that seal has changed the membership.
+  std::shared_ptr<const order::Roll> roll;  // As of that seal.
+  bool has_unsealed_voters = false;         // An entry since that seal has changed the membership.
   // The next after that seal's time, as ledger/period_end.h describes.
   std::optional<uint64_t> period_end_ms;
 };

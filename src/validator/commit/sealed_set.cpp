@@ -1,6 +1,7 @@
 #include "validator/commit/sealed_set.h"
 
 #include "base/codec.h"
+#include "ledger/starts.h"
 
 namespace pledger::validator {
 
@@ -23,12 +24,23 @@ SharedSealedSet read_sealed_set(const ledger::Charter& charter, const ledger::Fi
   }
   const ledger::WantedValidators wanted(charter, fields);
   sealed.next = next_update(*sealed.set, wanted, voters);
+  sealed.old_disks = old_disks_of(*sealed.set, fields);
   sealed.call_off = wanted.due_call_off();
   // Joiners that had voted could no longer be called off.
   if (sealed.call_off && sealed.next && sealed.next->voters != sealed.set->voters()) {
     sealed.next.reset();
   }
   return std::make_shared<const SealedSet>(std::move(sealed));
+}
+
+order::Roll roll_of(const SealedSet& sealed, const ledger::Fields& fields) {
+  order::Roll roll{.membership = sealed.membership, .old_disks = sealed.old_disks.bound()};
+  for (size_t id = 0; id < sealed.set->ever().size(); ++id) {
+    const Bytes* nonce = fields.find(ledger::key_of_start(id));
+    if (nonce == nullptr) continue;
+    roll.starts.push_back({order::NodeId(id), decode<order::Nonce>(*nonce).value_or(0)});
+  }
+  return roll;
 }
 
 }  // namespace pledger::validator

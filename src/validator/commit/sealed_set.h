@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/validator_set.h"
+#include "ledger/old_disks.h"
 #include "order/types.h"
 
 namespace pledger::validator {
@@ -13,6 +13,7 @@ struct SealedSet {
   std::optional<ledger::SetUpdate> next;        // The update to sign now.
   size_t changes = 0;                           // That the governors have ordered.
   std::optional<ledger::FieldChange> call_off;  // That the last of them is waiting for.
+  ledger::OldDisks old_disks;
 
   bool is_changing() const {
     return next || call_off || membership != order::Membership{set->voters()};
@@ -24,5 +25,8 @@ using SharedSealedSet = std::shared_ptr<const SealedSet>;
 // `last` is that of an earlier seal, or null. It is returned if nothing has changed since.
 SharedSealedSet read_sealed_set(const ledger::Charter& charter, const ledger::Fields& fields,
                                 const SharedSealedSet& last);
+
+// What the consensus core needs in order to skip to the seal that has these fields.
+order::Roll roll_of(const SealedSet& sealed, const ledger::Fields& fields);
 
 }  // namespace pledger::validator

@@ -13,11 +13,11 @@ constexpr int kPausePerMerge = 4;
 
 }  // namespace
 
-// The core needs the membership only of a seal that was fetched, and replay reports each of those
+// The core needs the roll only of a seal that was fetched, and replay reports each of those
 // alone.
 void Upkeep::progressed(const Progress& progress) {
   for (const SharedSealed& sealed : progress.seals) {
-    seals_in_log_.push_back({point_of(sealed->header), progress.head.validators});
+    seals_in_log_.push_back({point_of(sealed->header), progress.head.roll});
   }
   core_awaits_seals_ |= progress.absorbed;
   if (!progress.seals.empty()) work();
@@ -66,7 +66,7 @@ void Upkeep::sync_seals() {
         PLEDGER_CHECK(durable > 0 && durable <= seals_in_log_.size());
         order::Core& core = ordering_.tell();
         const LoggedSeal& newest = seals_in_log_[durable - 1];
-        core.restore(newest.point, newest.validators->membership);
+        core.restore(newest.point, *newest.roll);
         core_awaits_seals_ &= seals_in_log_.size() > durable;
         const size_t dropped = durable - std::min(durable, context_.setup.policy.seals_in_log);
         if (dropped == 0) return;

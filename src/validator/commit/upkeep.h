@@ -25,7 +25,7 @@ class Upkeep {
  private:
   struct LoggedSeal {
     order::Point point;
-    SharedSealedSet validators;
+    std::shared_ptr<const order::Roll> roll;
   };
 
   void work();

@@ -21,19 +21,4 @@ struct ChangeReport {
   std::optional<crypto::Signature> signature;  // Of the next update, if there is one.
 };
 
-// From a voter that knows of no leader, once the set has had an update. Both are of its log.
-struct VotersReport {
-  order::Point last;
-  order::Membership membership;
-};
-
-// A leader's or a candidate's message, once the set has had an update. Terms alone cannot tell the
-// true ledger from one that has grown from disks from before a change.
-struct LeadMessage {
-  uint64_t held = 0;   // The version of the set that the sender's seals and log come to.
-  uint64_t known = 0;  // The version that the sender knows to have committed.
-  std::optional<order::Nonce> start;  // The receiver's newest, by the sender's log.
-  order::Message message;
-};
-
 }  // namespace pledger::validator

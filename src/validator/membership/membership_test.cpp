@@ -4,7 +4,6 @@
 #include "protocol/envelope.h"
 #include "protocol/routes.h"
 #include "store/names.h"
-#include "testing/known_bug.h"
 #include "validator/testing/coded_story.h"
 
 namespace pledger::validator::testing {
@@ -90,162 +89,127 @@ TEST(ChangingValidators, TwoJoinAndThenAnyTwoOfFiveMayFail) {
   EXPECT_TRUE(story.fill_seals(4, 2));
 }
 
-TEST(ChangingValidators, TwoDisksOfFiveFromBeforeTheChangeReverseNothing) {
-  for (const bool first_hears_gossip : {true, false}) {
-    Story story(3);
-    Cluster& cluster = story.cluster;
-    Changes changes(story);
-    const std::array images{cluster.disk(1), cluster.disk(2)};
-    cluster.kill(0);
-    ASSERT_TRUE(story.settle());
-    changes.start(changes.order(2, {}));
-    ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
-    const ledger::Transaction spend = story.transaction();
-    const protocol::Reply first = story.call(1, spend);
-    ASSERT_TRUE(is_committed(first));
+enum class Taken : uint8_t { before_the_act, after_the_admission, before_the_voters_change };
+constexpr std::array kAllTimes{Taken::before_the_act, Taken::after_the_admission,
+                               Taken::before_the_voters_change};
 
-    for (const ValidatorId id : {1, 2, 3, 4}) cluster.kill(id);
-    for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id - 1];
-    cluster.set_network([&](ValidatorId, ValidatorId to, ByteView bytes) {
-      const bool is_gossip =
-          is_a<SetNews>(bytes) && std::get<SetNews>(*decode_message(bytes)).updates.empty();
-      return to == 0 && is_gossip && !first_hears_gossip ? std::nullopt : std::optional(1ms);
-    });
-    cluster.policy().listens_before_voting = 1s;
-    changes.start(cluster.all());
+// Three founders become five while founder 0 is away, and images are taken of the other two disks.
+// The five then commit a spend. The ledger's bound on old disks is one.
+struct Grown {
+  Grown(Taken taken, bool founder_0_stops) {
+    founder_0_stops ? cluster.kill(0) : cluster.cut_off({0});
+    story.loop.run_for(2s);
+    take_images_if(taken == Taken::before_the_act);
+    const std::vector<ValidatorId> joiners = changes.order(2, {});
+    take_images_if(taken == Taken::after_the_admission);
+    changes.start(joiners);
+    EXPECT_TRUE(story.loop.run_until(
+        [&] { return cluster.status(1).validators->voters().size() == 5; }, 10s));
+    for (const ValidatorId id : {1, 2}) {
+      EXPECT_EQ(cluster.status(id).order.membership, order::Membership::of_founders(3));
+    }
+    take_images_if(taken == Taken::before_the_voters_change);
     story.loop.run_for(5s);
+    EXPECT_EQ(cluster.status(3).order.membership, order::Membership::of_founders(5));
+    first = story.call(3, spend);
+    EXPECT_TRUE(is_committed(first));
+    story.loop.run_for(10ms);
+    for (const ValidatorId id : joiners) cluster.keep_known_set(id);
+  }
+
+  void take_images_if(bool is_time) {
+    if (is_time) images = {{1, cluster.disk(1)}, {2, cluster.disk(2)}};
+  }
+
+  // Stops all but founder 0, and starts that one and these founders, on their images.
+  void put_back(const std::vector<ValidatorId>& founders) {
+    for (const ValidatorId id : {1, 2, 3, 4}) cluster.kill(id);
     cluster.heal();
+    for (const ValidatorId id : founders) cluster.disk(id) = images.at(id);
+    if (!cluster.is_up(0)) cluster.start(0);
+    changes.start(founders);
+    story.loop.run_for(10s);
+  }
+
+  void expect_the_spend_everywhere() {
     ASSERT_TRUE(story.settle());
     ASSERT_TRUE(story.fill_seals(0, 1));
-    EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
+    for (const ValidatorId id : cluster.all()) {
+      if (!cluster.is_up(id)) continue;
+      EXPECT_EQ(story.call(id, spend).receipt, first.receipt);
+    }
+  }
+
+  Story story{3, 2, policy_with_long_log()};
+  Cluster& cluster = story.cluster;
+  Changes changes{story};
+  std::map<ValidatorId, store::MemoryFileSystem> images;
+  const ledger::Transaction spend = story.transaction();
+  protocol::Reply first;
+};
+
+TEST(OldDisksAcrossAChange, OneReversesNothingHoweverLongTheJoinersAreAway) {
+  for (const Taken taken : kAllTimes) {
+    for (const bool founder_0_stops : {true, false}) {
+      SCOPED_TRACE(::testing::Message() << int(taken) << " " << founder_0_stops);
+      Grown grown(taken, founder_0_stops);
+      grown.put_back({1});
+      EXPECT_FALSE(grown.cluster.newest_leader());
+      grown.cluster.start(2);
+      grown.story.loop.run_for(10s);
+      EXPECT_FALSE(grown.cluster.newest_leader());
+      EXPECT_EQ(grown.cluster.status(2).order.must_start, 1);
+      grown.cluster.start(3);
+      grown.expect_the_spend_everywhere();
+    }
   }
 }
 
-// The founder that missed the change has not restarted, so it would campaign at once.
-TEST(ChangingValidators, OldDisksGiveNoVoteBeforeTheJoinersHaveHadTimeToConnect) {
-  Story story(3);
-  Cluster& cluster = story.cluster;
-  Changes changes(story);
-  const std::array images{cluster.disk(1), cluster.disk(2)};
-  cluster.cut_off({0});
-  story.loop.run_for(2s);
-  changes.start(changes.order(2, {}));
-  story.loop.run_for(10s);
-  const ledger::Transaction spend = story.transaction();
-  const protocol::Reply first = story.call(3, spend);
-  ASSERT_TRUE(is_committed(first));
-
-  for (const ValidatorId id : {1, 2}) cluster.kill(id);
-  for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id - 1];
-  cluster.policy().listens_before_voting = 4s;
-  cluster.cut_off({3, 4});
-  changes.start({1, 2});
-  story.loop.run_for(3s);
-  EXPECT_FALSE(is_committed(story.call(0, story.transaction())));
-  cluster.heal();
-  ASSERT_TRUE(story.settle());
-  EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
-}
-
-// `restart` starts all five again.
-void expect_no_reversal_by_disks_from_the_middle(Callback<Story&> restart) {
-  Story story(3);
-  Cluster& cluster = story.cluster;
-  Changes changes(story);
-  cluster.kill(0);
-  ASSERT_TRUE(story.settle());
-  changes.start(changes.order(2, {}));
-  ASSERT_TRUE(story.loop.run_until(
-      [&] { return cluster.status(1).validators->voters().size() == 5; }, 10s));
-  ASSERT_EQ(cluster.status(1).order.membership, order::Membership::of_founders(3));
-  ASSERT_EQ(cluster.status(2).order.membership, order::Membership::of_founders(3));
-  const std::array images{cluster.disk(1), cluster.disk(2)};
-  ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
-  const ledger::Transaction spend = story.transaction();
-  ASSERT_TRUE(story.fill_seals(1, 1));
-  const protocol::Reply first = story.call(1, spend);
-  ASSERT_TRUE(is_committed(first));
-
-  for (const ValidatorId id : {1, 2, 3, 4}) cluster.kill(id);
-  for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id - 1];
-  cluster.policy().listens_before_voting = 4s;
-  restart(story);
-  ASSERT_TRUE(story.settle());
-  EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
-}
-
-TEST(ChangingValidators, TwoDisksOfFiveFromTheMiddleOfTheChangeReverseNothing) {
-  expect_no_reversal_by_disks_from_the_middle([](Story& story) {
-    for (const ValidatorId id : {0, 1, 2}) story.cluster.start(id);
-    story.loop.run_for(2s);
-    for (const ValidatorId id : {3, 4}) story.cluster.start(id);
-  });
-}
-
-// The founders' time to listen has passed by then, and they heard no report during it.
-TEST(ChangingValidators, DisksFromTheMiddleOfTheChangeThatAreSlowToOpenReverseNothing) {
-  for (Duration opening = 6s; opening < 6500ms; opening += 100ms) {
-    SCOPED_TRACE(opening.count());
-    expect_no_reversal_by_disks_from_the_middle([opening](Story& story) {
-      Cluster& cluster = story.cluster;
-      for (const ValidatorId id : cluster.all()) cluster.start(id);
-      for (const ValidatorId id : {0, 1, 2}) cluster.set_hanging(id, Cluster::Thread::replay, true);
-      story.loop.run_for(opening);
-      for (const ValidatorId id : {0, 1, 2})
-        cluster.set_hanging(id, Cluster::Thread::replay, false);
-    });
+TEST(OldDisksAcrossAChange, TwoReverseNothingIfEitherKnowsOfAnUpdateThatItsLogLacks) {
+  for (const Taken taken : {Taken::before_the_act, Taken::after_the_admission}) {
+    for (const ValidatorId knower : {1, 2}) {
+      SCOPED_TRACE(::testing::Message() << int(taken) << " " << knower);
+      Grown grown(taken, true);
+      grown.cluster.keep_known_set(knower);
+      grown.put_back({1, 2});
+      EXPECT_FALSE(grown.cluster.newest_leader());
+      EXPECT_THAT(grown.cluster.status(0).problem.value_or(""), HasSubstr("lacks a change"));
+      grown.changes.start({3, 4});
+      grown.expect_the_spend_everywhere();
+    }
   }
 }
 
-bool asks_for_a_vote(ByteView bytes) {
-  const Message message = decode_message(bytes).value();
-  const auto* lead = std::get_if<LeadMessage>(&message);
-  const auto* sent = lead != nullptr ? &lead->message : std::get_if<order::Message>(&message);
-  return sent != nullptr && std::holds_alternative<order::RequestVote>(sent->body);
-}
+// The founders are then just as they were at a time when they had to commit.
+TEST(OldDisksAcrossAChange, TwoMayMakeASecondHistoryAndThenEachSideKeepsItsOwn) {
+  for (const Taken taken : {Taken::before_the_act, Taken::after_the_admission}) {
+    for (const size_t rival_seals : {0, 1, 12}) {
+      SCOPED_TRACE(::testing::Message() << int(taken) << " " << rival_seals);
+      Grown grown(taken, true);
+      Cluster& cluster = grown.cluster;
+      grown.story.loop.run_for(1s);
+      ASSERT_TRUE(grown.story.fill_seals(3, 20));
+      grown.put_back({1, 2});
+      ASSERT_TRUE(cluster.leader() && grown.story.fill_seals(0, rival_seals));
+      const auto seals_of = [&](ValidatorId id) {
+        store::MemoryFileSystem copy = cluster.disk(id);
+        const auto archive = store::Archive::open(copy).value();
+        std::vector<ledger::SealHeader> headers;
+        while (headers.size() < archive->last())
+          headers.push_back(archive->header(headers.size() + 1).value());
+        return headers;
+      };
+      std::map<ValidatorId, std::vector<ledger::SealHeader>> before;
+      for (const ValidatorId id : cluster.all()) before[id] = seals_of(id);
+      ASSERT_GT(before[3].back().end, grown.first.receipt.position);
 
-// Only founder 1 can ask for votes, and only it hears the joiners' `Warning`. So the other founders
-// would elect it, and nothing but its own restraint keeps it from leading. Other news passes.
-template <class Warning>
-void warn_only_the_candidate(Cluster& cluster) {
-  const auto arrives = [](ValidatorId from, ValidatorId to, ByteView bytes) {
-    if (is_a<Warning>(bytes)) return to == 1 || to >= 3;
-    return is_a<SetNews>(bytes) || (from < 3 && to < 3 && (from == 1 || !asks_for_a_vote(bytes)));
-  };
-  cluster.set_network([arrives](ValidatorId from, ValidatorId to, ByteView bytes) {
-    return arrives(from, to, bytes) ? std::optional<Duration>(1ms) : std::nullopt;
-  });
-}
-
-TEST(ChangingValidators, OneThatHearsOfLaterVotersDoesNotLeadThoughItWouldBeElected) {
-  expect_no_reversal_by_disks_from_the_middle([](Story& story) {
-    warn_only_the_candidate<VotersReport>(story.cluster);
-    for (const ValidatorId id : story.cluster.all()) story.cluster.start(id);
-    story.loop.run_for(15s);
-    EXPECT_FALSE(story.status(1).order.leader);
-    story.cluster.heal();
-  });
-}
-
-TEST(ChangingValidators, OneWhoseLogLacksAKnownChangeDoesNotLeadThoughItWouldBeElected) {
-  for (const bool is_warned : {false, true}) {
-    SCOPED_TRACE(is_warned);
-    Story story(3);
-    Cluster& cluster = story.cluster;
-    Changes changes(story);
-    const std::array images{cluster.disk(0), cluster.disk(1), cluster.disk(2)};
-    changes.start(changes.order(2, {}));
-    ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
-    for (const ValidatorId id : cluster.all()) cluster.kill(id);
-    for (const ValidatorId id : {0, 1, 2}) cluster.disk(id) = images[id];
-
-    cluster.policy().listens_before_voting = 4s;
-    warn_only_the_candidate<SetNews>(cluster);
-    changes.start({0, 1, 2});
-    if (is_warned) changes.start({3, 4});
-    story.loop.run_for(15s);
-    ASSERT_EQ(cluster.status(1).validators->version() > 0, is_warned);
-    EXPECT_EQ(cluster.status(1).order.leader == 1, !is_warned);
+      grown.changes.start({3, 4});
+      grown.story.loop.run_for(20s);
+      for (const ValidatorId id : cluster.all()) {
+        EXPECT_THAT(seals_of(id), ::testing::IsSupersetOf(before[id])) << id;
+      }
+      for (const ValidatorId id : {3, 4}) EXPECT_FALSE(cluster.status(id).serving);
+    }
   }
 }
 
@@ -261,101 +225,6 @@ TEST(ChangingValidators, ALogWithABadSectorIsGivenUpAfterAChangeToo) {
   story.cluster.start(harmed);
   ASSERT_TRUE(story.settle());
   EXPECT_TRUE(is_committed(story.call(harmed, story.transaction())));
-}
-
-// Founder 0 misses the change. The other two are put back, and the founders elect a leader before
-// the joiners start. No call reaches them meanwhile.
-struct LateJoiners {
-  bool images_have_admission = false;
-  bool joiners_keep_their_file = true;
-  int elections_after_change = 0;
-};
-
-void expect_true_ledger_after(const LateJoiners& late) {
-  Story story(3, 2, policy_with_long_log());
-  Cluster& cluster = story.cluster;
-  Changes changes(story);
-  std::array images{cluster.disk(1), cluster.disk(2)};
-  cluster.kill(0);
-  ASSERT_TRUE(story.settle());
-  const std::vector<ValidatorId> joiners = changes.order(2, {});
-  if (late.images_have_admission) images = {cluster.disk(1), cluster.disk(2)};
-  changes.start(joiners);
-  ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
-  for (int elections = 0; elections < late.elections_after_change; ++elections) {
-    const ValidatorId leader = story.leader();
-    cluster.kill(leader);
-    cluster.start(leader);
-    ASSERT_TRUE(story.settle());
-  }
-  const ledger::Transaction spend = story.transaction();
-  const protocol::Reply first = story.call(1, spend);
-  ASSERT_TRUE(is_committed(first));
-  story.loop.run_for(100ms);
-
-  for (const ValidatorId id : joiners) {
-    if (late.joiners_keep_their_file) cluster.keep_known_set(id);
-  }
-  for (const ValidatorId id : {1, 2, 3, 4}) cluster.kill(id);
-  for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id - 1];
-  changes.start({0, 1, 2});
-  story.loop.run_for(7s);
-  ASSERT_TRUE(cluster.leader());
-  // The founders' leader speaks to the joiners before it hears of the change.
-  cluster.set_network([](ValidatorId, ValidatorId, ByteView bytes) {
-    return std::optional<Duration>(is_a<SetNews>(bytes) ? 500ms : 1ms);
-  });
-  changes.start(joiners);
-  story.loop.run_for(3s);
-  cluster.heal();
-  ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
-  ASSERT_TRUE(story.fill_seals(0, 1));
-  for (const ValidatorId id : cluster.all())
-    EXPECT_EQ(story.call(id, spend).receipt, first.receipt);
-}
-
-TEST(LateJoiners, FollowNoLeaderThatLacksTheChange) {
-  expect_true_ledger_after({.images_have_admission = true});
-}
-
-TEST(LateJoiners, KnowOfTheChangeFromTheirLogsAlone) {
-  expect_true_ledger_after({.images_have_admission = true, .joiners_keep_their_file = false});
-}
-
-TEST(LateJoiners, BringBackFoundersThatHeldAnElectionInWhateverTerm) {
-  for (const int elections : {0, 1, 3}) {
-    SCOPED_TRACE(elections);
-    expect_true_ledger_after({.elections_after_change = elections});
-  }
-}
-
-// The founders' history also has a seal of its own, which only their logs hold so far.
-TEST(LateJoiners, KeepTheTrueLedgerThoughBothHistoriesAreInOneTerm) {
-  Story story(3, 2, policy_with_long_log());
-  Cluster& cluster = story.cluster;
-  Changes changes(story);
-  ASSERT_EQ(story.leader(), 0);
-  const std::array images{cluster.disk(1), cluster.disk(2)};
-  cluster.kill(0);
-  ASSERT_TRUE(story.settle());
-  const ledger::Transaction spend = story.transaction();
-  const protocol::Reply first = story.call(1, spend);
-  ASSERT_TRUE(is_committed(first) && story.fill_seals(1, 4));
-  changes.start(changes.order(2, {}));
-  ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
-  const Status truth = cluster.status(3);
-
-  for (const ValidatorId id : {1, 2, 3, 4}) cluster.kill(id);
-  for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id - 1];
-  changes.start({0, 1, 2});
-  story.loop.run_for(7s);
-  ASSERT_TRUE(story.fill_seals(0, 1));
-  story.loop.run_for(5s);
-  ASSERT_EQ(cluster.status(0).order.term, truth.order.term);
-  changes.start({3, 4});
-  ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
-  EXPECT_EQ(cluster.status(0).position, truth.position);
-  EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
 }
 
 // A minority is cut off, and comes back just as another validator dies. No disk is old.
@@ -421,7 +290,6 @@ TEST(ChangingValidators, OneThatMissedAWholeChangeAndManySealsMakesAQuorumWithTh
   EXPECT_TRUE(story.fill_seals(0, 1));
 }
 
-// Seals hold no rejoins, and the one that survives must name the start of the one that is absent.
 class ASurvivorThatSkippedTheRejoins : public ::testing::Test {
  protected:
   void fall_behind() {
@@ -466,16 +334,16 @@ TEST_F(ASurvivorThatSkippedTheRejoins, MakesAQuorumWithOneThatMissedAnUpdate) {
   EXPECT_TRUE(commits_once_the_leader_dies());
 }
 
-TEST_F(ASurvivorThatSkippedTheRejoins, DoesSoAfterItHasStartedAgainFromItsDisk) {
+TEST_F(ASurvivorThatSkippedTheRejoins, DoesSoThoughItMissedAnUpdateItself) {
   fall_behind();
   changes.order(1, {});
   catch_up();
-  ASSERT_EQ(story.metric(survivor, "restarts_total"), 1);
+  ASSERT_EQ(story.metric(survivor, "restarts_total"), 0);
   EXPECT_TRUE(commits_once_the_leader_dies());
 }
 
-// Two of five miss an update. One has it in a seal when the leader and another die, and so has no
-// starts. The other then hears either that one first, or the survivor that has the whole log.
+// Two of five miss an update. One has it in a seal when the leader and another die.
+// The other then hears either that one first, or the survivor that has the whole log.
 class TwoThatMissedAnUpdate : public ::testing::Test {
  protected:
   void SetUp() override {
@@ -519,11 +387,9 @@ TEST_F(TwoThatMissedAnUpdate, MakeAQuorumIfTheOneWithTheWholeLogSpeaksFirst) {
 }
 
 TEST_F(TwoThatMissedAnUpdate, MakeAQuorumIfTheOneThatFetchedSealsSpeaksFirst) {
-  pledger::testing::expect_known_bug(
-      "NODE-30", [&] { EXPECT_TRUE(commits_after_the_absent_one_hears_first(fetcher)); });
+  EXPECT_TRUE(commits_after_the_absent_one_hears_first(fetcher));
 }
 
-// The leader has its word for entries that it then drops.
 TEST(ChangingValidators, OneThatMissedAnUpdateCatchesUpWithTheSameLeader) {
   Story story(3, 2, policy_with_long_log());
   const ValidatorId leader = story.leader();
@@ -536,7 +402,7 @@ TEST(ChangingValidators, OneThatMissedAnUpdateCatchesUpWithTheSameLeader) {
   Changes(story).order(1, {});
   story.cluster.heal();
   ASSERT_TRUE(story.settle(3s));
-  EXPECT_EQ(story.metric(absent, "restarts_total"), 1);
+  EXPECT_EQ(story.metric(absent, "restarts_total"), 0);
   EXPECT_EQ(story.status(absent).order.term, term);
 }
 
@@ -569,105 +435,8 @@ TEST(ChangingValidators, OneThatMissedAnUpdateKeepsItsStandingThoughItIsSavingAT
   EXPECT_TRUE(story.settle(5s));
 }
 
-// Founder 0 is cut off through the change, and never stops.
-class FoundersThatTrustOneAnother : public ::testing::Test {
- protected:
-  void grow() {
-    cluster.cut_off({0});
-    story.loop.run_for(2s);
-    changes.start(changes.order(2, {}));
-    story.loop.run_for(10s);
-    ASSERT_EQ(story.status(3).order.membership, (order::Membership{{0, 1, 2, 3, 4}}));
-  }
-
-  // The founders go on alone. Then joiner 3 comes back, and they must not be a quorum with it.
-  void expect_no_leader_without_joiner_four() {
-    cluster.kill(4);
-    cluster.cut_off({3});
-    story.loop.run_for(7s);
-    for (const ValidatorId id : {0, 1, 2}) ASSERT_TRUE(is_trusted(id));
-    cluster.heal();
-    story.loop.run_for(10s);
-    EXPECT_FALSE(cluster.newest_leader());
-    for (const ValidatorId id : {0, 1, 2}) EXPECT_EQ(is_trusted(id), id == 0);
-    cluster.start(4);
-    ASSERT_TRUE(story.settle());
-  }
-
-  void put_back(ValidatorId id) {
-    cluster.kill(id);
-    cluster.disk(id) = images[id - 1];
-    cluster.start(id);
-  }
-  bool is_trusted(ValidatorId id) const {
-    return cluster.status(id).order.standing == order::Standing::trusted;
-  }
-
-  Story story{3, 2, policy_with_long_log()};
-  Cluster& cluster = story.cluster;
-  Changes changes{story};
-  std::array<store::MemoryFileSystem, 2> images{cluster.disk(1), cluster.disk(2)};
-};
-
-TEST_F(FoundersThatTrustOneAnother, ElectNoJoinerThatIsBehindAnother) {
-  grow();
-  cluster.cut_off({0, 3});
-  const ledger::Transaction spend = story.transaction();
-  const protocol::Reply first = story.call(4, spend);
-  ASSERT_TRUE(is_committed(first));
-  for (const ValidatorId id : {1, 2}) put_back(id);
-  expect_no_leader_without_joiner_four();
-  EXPECT_EQ(story.call(0, spend).receipt, first.receipt);
-}
-
-// An image with seals and no entries answers the true leader, which logs its rejoin. It hears only
-// that leader's heartbeats, and so nothing of the change.
-TEST_F(FoundersThatTrustOneAnother, GainNothingByARejoinFromAfterTheChange) {
-  ASSERT_TRUE(story.fill_seals(0, 1) && story.settle());
-  cluster.kill(2);
-  cluster.disk(2) = {};
-  cluster.set_network([](ValidatorId, ValidatorId to, ByteView bytes) {
-    return to == 2 && is_a<order::Message>(bytes) ? std::nullopt : std::optional(1ms);
-  });
-  cluster.start(2);
-  story.loop.run_for(2s);
-  images[1] = cluster.disk(2);
-  cluster.heal();
-  ASSERT_TRUE(story.settle());
-  grow();
-
-  cluster.set_network([](ValidatorId from, ValidatorId to, ByteView bytes) {
-    const Message message = decode_message(bytes).value();
-    const auto* lead = std::get_if<LeadMessage>(&message);
-    const auto* append =
-        lead != nullptr ? std::get_if<order::Append>(&lead->message.body) : nullptr;
-    const bool is_heartbeat = append != nullptr && append->entries.empty();
-    const bool is_lost = from == 0 || to == 0 || (to == 2 && !is_heartbeat);
-    return is_lost ? std::nullopt : std::optional(1ms);
-  });
-  cluster.kill(2);
-  story.loop.run_for(3s);
-  const order::Index before = story.status(3).order.last;
-  cluster.disk(2) = images[1];
-  cluster.start(2);
-  ASSERT_TRUE(story.loop.run_until([&] { return story.status(3).order.last > before; }, 5s));
-  put_back(1);
-  expect_no_leader_without_joiner_four();
-}
-
-TEST(ChangingValidators, ARestartThatAMajorityHasTrustedNeedNotListenAnyLonger) {
-  Story story(3);
-  story.cluster.policy().listens_before_voting = 60s;
-  for (const ValidatorId id : story.cluster.all()) {
-    story.cluster.kill(id);
-    story.cluster.start(id);
-    ASSERT_TRUE(story.settle(2s));
-  }
-  story.cluster.kill(story.leader());
-  EXPECT_TRUE(story.settle(2s));
-}
-
-// While the joiners are away, the founders are just as they were before the change.
+// Two old disks are beyond the bound. While the joiners are away, the founders are just as they
+// were before the change.
 class FoundersOnOldDisks : public ::testing::Test {
  protected:
   void SetUp() override {
@@ -685,7 +454,7 @@ class FoundersOnOldDisks : public ::testing::Test {
     for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id - 1];
     changes.start({0, 1, 2});
     story.loop.run_for(5s);
-    has_committed = is_committed(story.call(0, story.transaction()));
+    ASSERT_TRUE(is_committed(story.call(0, story.transaction())));
   }
 
   Story story{3};
@@ -694,12 +463,7 @@ class FoundersOnOldDisks : public ::testing::Test {
   const std::array<store::MemoryFileSystem, 2> images{cluster.disk(1), cluster.disk(2)};
   Status truth;
   ledger::Position last_position = 0;
-  bool has_committed = false;
 };
-
-TEST_F(FoundersOnOldDisks, CommitNothingWhileTheJoinersAreAway) {
-  pledger::testing::expect_known_bug("CORE-14", [&] { EXPECT_FALSE(has_committed); });
-}
 
 TEST_F(FoundersOnOldDisks, TakeNoCallFromARelayThatHasSeenTheChange) {
   const auto status_of_call = [&](ValidatorId id) {
@@ -747,7 +511,7 @@ TEST_F(FoundersOnOldDisks, DoNotMakeTheJoinersEraseTheTrueLedger) {
     EXPECT_GE(cluster.status(id).position, truth.position);
     EXPECT_NE(cluster.status(id).seal_hash, cluster.status(0).seal_hash);
   }
-  pledger::testing::expect_known_bug("CORE-14", [&] { EXPECT_TRUE(story.settle()); });
+  for (const ValidatorId id : cluster.all()) EXPECT_FALSE(cluster.status(id).serving);
 }
 
 // As the runbook has it. Three blank disks of five would never be a quorum.
@@ -836,7 +600,8 @@ TEST(UnreadableDuringAChange, ErrorsThatPassMakeNoMajorityOfTheOldVotersBlank) {
   };
   // No follower is heard once it has the first entry of the change, so the second is not made.
   cluster.set_network([&](ValidatorId from, ValidatorId, ByteView bytes) {
-    const bool is_lost = is_a<order::Message>(bytes) && is_joint(from);
+    const bool is_lost =
+        is_a<order::Message>(bytes) && is_joint(from) && from != cluster.newest_leader();
     return is_lost ? std::nullopt : std::optional<Duration>(1ms);
   });
   changes.start(changes.order(2, {}));

@@ -25,6 +25,8 @@ Reconfiguration::Reconfiguration(Context& context, Ordering& ordering, const Hea
 
 void Reconfiguration::tick() {
   follow_head();
+  if (conditions_.has_replayed_all_seals())
+    ordering_.tell().set_old_disks(sealed_->old_disks.bound());
   if (!sealed_->is_changing()) return;
   if (context_.now() >= report_at_) report();
   change_voters_if_due();

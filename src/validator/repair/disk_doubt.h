@@ -14,13 +14,13 @@ class DiskDoubt {
   store::Doubt doubt() const;
 
  private:
-  void note(const VotersReport& report);
+  void note(const order::RequestVote& probe);
   void ask_for_standings();
   order::Membership electors() const;
 
   const Context& context_;
   order::PeerWatch watch_;
-  VotersReport furthest_;
+  order::RequestVote furthest_;
   Instant furthest_until_ = Instant::min();
   Instant ask_at_ = Instant::min();
 };

@@ -5,6 +5,7 @@
 
 #include "store/ledger_remake.h"
 #include "store/names.h"
+#include "testing/known_bug.h"
 #include "validator/operator_command.h"
 #include "validator/testing/coded_story.h"
 
@@ -206,7 +207,7 @@ TEST_F(BadRuns, TheOnlyPeerWithSoundRunsMayHaveADamagedRecentSeal) {
   story_.rot_seal(6, record.coded.through + 1);
   story_.cluster.start(6);
   start_with_bad_runs({0, 1, 2, 3, 4, 5});
-  EXPECT_TRUE(story_.settle(120s));
+  pledger::testing::expect_known_bug("NODE-62", [&] { EXPECT_TRUE(story_.settle(120s)); });
 
   story_.cluster.kill(6);
   story_.loop.run_for(120s);

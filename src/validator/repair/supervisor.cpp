@@ -145,8 +145,7 @@ void Supervisor::remade(const Result<>& ended) {
 }
 
 void Supervisor::restart(const Error& error) {
-  if (replica_ && (error.code == store::kIoError || error.code == store::kDamaged ||
-                   error.code == kMissedChange)) {
+  if (replica_ && (error.code == store::kIoError || error.code == store::kDamaged)) {
     continuity_ = replica_->continuity();
   }
   close();

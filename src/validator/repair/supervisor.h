@@ -7,8 +7,8 @@
 namespace pledger::validator {
 
 // Opens the storage and runs a replica on it. After a fault it starts another, which keeps the
-// first one's standing if the disk was at fault, or as Ordering::continuity allows after a missed
-// update; after divergence it erases the disk first. In place of a replica that is far behind, it
+// first one's standing if the disk was at fault;
+// after divergence it erases the disk first. In place of a replica that is far behind, it
 // fetches a snapshot, or makes its state again if no peer has one. At what only a later release can
 // read, it halts.
 class Supervisor {

@@ -19,9 +19,6 @@ namespace {
 constexpr double kCrowd = 16;
 constexpr Duration kRestInCrowd = std::chrono::milliseconds(8);
 
-// From a joiner's dial until it has shown its updates of the set.
-constexpr Duration kIntroduction = std::chrono::milliseconds(500);
-
 constexpr int kTriesToJoin = 10;
 constexpr Duration kBetweenTries = std::chrono::milliseconds(500);
 
@@ -100,12 +97,9 @@ Result<Member> load_member(const Config& config) {
   PLEDGER_TRY(expiry);
   PLEDGER_TRY(net::check_current(keys->certificate.certificate_pem,
                                  (config.keys / kCertificateFile).string()));
-  Member member{
-      {std::make_shared<const ledger::Genesis>(std::move(*genesis)), *self, keys->secrets,
-       Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20,
-              .listens_before_voting = net::longest_gap_between_dials({}) + kIntroduction},
-       *expiry, validators},
-      keys->certificate};
+  Member member{{std::make_shared<const ledger::Genesis>(std::move(*genesis)), *self, keys->secrets,
+                 Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20}, *expiry, validators},
+                keys->certificate};
   member.setup.addresses.peers = config.peers;
   if (config.join.size() == config.peers.size()) member.setup.addresses.clients = config.join;
   plan_cores(config, member);
