@@ -2,13 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "audit/proof_checks.h"
-#include "ledger/starts.h"
-#include "ledger/system_fields.h"
-#include "ledger/validator_set.h"
-#include "ledger/wanted_format.h"
+#include "ledger/seal_replay.h"
 #include "store/filler.h"
 #include "store/stored_ledger.h"
 
@@ -18,17 +13,6 @@ namespace {
 using ledger::Seal;
 using ledger::SealFiles;
 using ledger::SealNumber;
-
-tl::unexpected<Error> invalid(SealNumber seal, std::string_view why) {
-  return fail("invalid_seal", fmt::format("seal {} {}", seal, why));
-}
-
-// Validators raise the format themselves, but only to the one that is wanted.
-bool switches_to(ledger::Format wanted, const Seal& seal) {
-  return std::ranges::count(
-             seal.scan.changes,
-             ledger::FieldChange{{ledger::kSystem, ledger::kFormatField}, encode(wanted)}) > 0;
-}
 
 class Auditor {
  public:
@@ -52,11 +36,13 @@ class Auditor {
     PLEDGER_TRY(number == 1        ? found(*seal)
                 : is_filler(*seal) ? absorb_filler(*seal)
                                    : replay(*seal, std::move(*records)));
-    if (ledger_.head() != seal->header) return invalid(number, "is not what its records give");
+    if (ledger_.head() != seal->header)
+      return ledger::invalid_seal(number, "is not what its records give");
     PLEDGER_TRY(ledger_.understood());
     if (number > 1) {
       const Result<> allowed = check_acts_(id_, before, ledger_.sealed_fields(), seal->scan.acts);
-      if (!allowed) return invalid(number, "has a forbidden act: " + allowed.error().message);
+      if (!allowed)
+        return ledger::invalid_seal(number, "has a forbidden act: " + allowed.error().message);
     }
     return spill_nullifiers();
   }
@@ -90,85 +76,17 @@ class Auditor {
     const size_t rows = seal.scan.rows.size();
     if (!genesis_.charter.test || has_replayed_ ||
         store::make_filler(id_, number, rows).seal.header.parts != seal.header.parts) {
-      return invalid(number, "has rows with no proofs, and is not the ageing of a test ledger");
+      return ledger::invalid_seal(
+          number, "has rows with no proofs, and is not the ageing of a test ledger");
     }
     report_.filler_rows += rows;
     return ledger_.absorb(seal, ledger::filler_rule_of(genesis_.charter));
   }
 
   Result<> replay(const Seal& seal, std::vector<ledger::Record> records) {
-    const SealNumber number = ledger_.head().number + 1;
     has_replayed_ = true;
-    std::vector<ledger::Prepared> prepared;
-    prepared.reserve(records.size());
-    for (ledger::Record& record : records) {
-      auto one = ledger::prepare(id_, std::move(record));
-      if (!one) return invalid(number, "holds a malformed record: " + one.error().message);
-      prepared.push_back(std::move(*one));
-    }
-    for (const ledger::Receipt& receipt : ledger_.apply(prepared)) {
-      if (receipt.verdict != ledger::Verdict::committed) {
-        return invalid(number, fmt::format("holds a record that breaks the rules, at position {}",
-                                           receipt.position));
-      }
-    }
-    const ledger::Format wanted = ledger::wanted_format_of(ledger_.sealed_fields());
-    if (switches_to(wanted, seal)) ledger_.raise_format(wanted);
-    if (const auto coded = ledger::coded_history_in(seal.scan.changes)) {
-      if (!has_enough_holders(*coded) || !ledger_.record(*coded)) {
-        return invalid(number, "lets whole copies go that the rules would keep");
-      }
-    }
-    PLEDGER_TRY(record_validators(seal));
-    ledger_.carry(seal.evidence.aborts);
     report_.carried_aborts += seal.evidence.aborts.size();
-    ledger_.seal(seal.header.closed_at, seal.header.unix_time_ms, true);
-    return {};
-  }
-
-  // The validators write a few fields about themselves, with no act.
-  Result<> record_validators(const Seal& seal) {
-    PLEDGER_TRY(ledger::check_understood(seal.scan.changes));
-    for (const ledger::FieldChange& change : seal.scan.changes) {
-      if (change.key.contract != ledger::kSystem || !change.value) continue;
-      if (change.key.field == ledger::kVotersField || change.key.field == ledger::kStartsField) {
-        ledger_.record(change);
-      }
-      if (is_due_call_off(change)) ledger_.record(change);
-      if (change.key.field != ledger::kSetUpdatesField) continue;
-      const auto update = decode<ledger::SignedUpdate>(*change.value);
-      const ledger::SharedSet before = validators_;
-      if (update && is_ordered(update->update)) validators_ = advanced(before, std::array{*update});
-      if (validators_ == before) {
-        return invalid(seal.header.number,
-                       "changes the validators with no act or too few signatures");
-      }
-      ledger_.record(change_of(*update));
-    }
-    return {};
-  }
-
-  bool is_due_call_off(const ledger::FieldChange& change) const {
-    return change.key.field == ledger::kValidatorChangesField &&
-           change ==
-               ledger::WantedValidators(genesis_.charter, ledger_.sealed_fields()).due_call_off();
-  }
-
-  bool is_ordered(const ledger::SetUpdate& update) const {
-    const ledger::Fields& fields = ledger_.sealed_fields();
-    const auto next = next_update(*validators_, ledger::WantedValidators(genesis_.charter, fields),
-                                  voters_of(fields, validators_->founders()));
-    return next && hash_of(id_, *next) == hash_of(id_, update);
-  }
-
-  bool has_enough_holders(const ledger::CodedHistory& coded) const {
-    const size_t validators = validators_->voters().size();
-    std::set<ledger::HolderId> holders;
-    for (const ledger::Holding& holding : coded.holdings) {
-      if (validators_->phase_of(holding.holder) == ledger::Phase::voting)
-        holders.insert(holding.holder);
-    }
-    return holders.size() >= ledger::holders_needed(validators, ledger::shards_needed(validators));
+    return replay_.replay(seal, std::move(records));
   }
 
   Result<> spill_nullifiers() {
@@ -184,7 +102,7 @@ class Auditor {
   store::NullifierStore& nullifiers_;
   ledger::Ledger ledger_;
   ProofChecks proofs_;
-  ledger::SharedSet validators_ = ledger::ValidatorSet::of_founders(genesis_.charter);
+  ledger::SealReplay replay_{genesis_.charter, ledger_};
   bool has_replayed_ = false;
   Report report_;
 };

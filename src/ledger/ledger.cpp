@@ -11,6 +11,7 @@
 #include "ledger/next_seal.h"
 #include "ledger/recent_keys.h"
 #include "ledger/spends.h"
+#include "ledger/starts.h"
 #include "ledger/system_fields.h"
 #include "ledger/transcript_runner.h"
 #include "ledger/validator_set.h"
@@ -363,10 +364,11 @@ void Ledger::record(const FieldChange& change) {
 
 Sealed Ledger::begin_epoch(const SignedUpdate& link) {
   const Recovery& recovery = link.recovery.value().terms;
-  LogPoint point{head().closed_at.index + 1, head().closed_at.term};
+  const LogPoint point =
+      point_of_first_seals(recovery.kept, head().number + 1 - recovery.kept.number);
   if (head_hash() == recovery.kept.hash) {
     PLEDGER_CHECK(end() == recovery.kept.end);
-    ++point.term;
+    state_->write_system(Clear{kStartsField});
     record(change_of(link));
     record(change_of(Voters{link.update.voters}));
     record(FieldChange{{kSystem, kEpochField},

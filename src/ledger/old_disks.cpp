@@ -15,8 +15,9 @@ constexpr std::string_view kBoundWords = "the bound on old disks, and set it to 
 
 Result<> check_bound(uint16_t old_disks, size_t voters) {
   if (old_disks <= largest_minority(voters)) return {};
-  return fail("bad_bound", fmt::format("{} validators can allow for at most {} old disks", voters,
-                                       largest_minority(voters)));
+  return fail("bad_bound",
+              fmt::format("{} validators can allow for at most {} old disks, and not {}", voters,
+                          largest_minority(voters), old_disks));
 }
 
 OldDisks old_disks_of(const ValidatorSet& set, const Fields& fields) {

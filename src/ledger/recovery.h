@@ -20,8 +20,18 @@ struct KeptSeal {
   SealNumber number = 0;
   SealHash hash;
   Position end = 0;
+  LogPoint closed_at;
   bool operator==(const KeptSeal&) const = default;
 };
+
+inline KeptSeal kept_seal(const SealHeader& header) {
+  return {header.number, hash_of(header), header.end, header.closed_at};
+}
+
+// Where so many of the epoch's first seals end in the new log, which has no entries for them.
+constexpr LogPoint point_of_first_seals(const KeptSeal& kept, SealNumber count) {
+  return {kept.closed_at.index + count, kept.closed_at.term + 1};
+}
 
 using RosterHash = Digest<struct RosterHashTag>;
 
@@ -30,7 +40,9 @@ struct Recovery {
   KeptSeal kept;
   Position first_position = 0;
   uint64_t changes = 0;  // The orders to change the validators so far, which all lapse.
-  RosterHash roster;     // Of every validator before it, so that the link's ids mean just those.
+  uint16_t old_disks =
+      0;              // The bound with which it starts, for validators that have no ledger yet.
+  RosterHash roster;  // Of every validator before it, so that the link's ids mean just those.
   // The charter names no bank, so the old voters vouch for them. This is their newest certificate.
   Certificate certificate;
   std::vector<crypto::SignerKey> governors;

@@ -1,8 +1,8 @@
 // For tests: a recovery that the sample's governors sign.
 #pragma once
 
+#include "ledger/old_disks.h"
 #include "ledger/sample.h"
-#include "ledger/validator_set.h"
 
 namespace pledger::ledger::sample {
 
@@ -32,8 +32,9 @@ SignedUpdate recovery(const ValidatorSet& set, const auto& signers, const SealHe
         {id, signers[id].sign(hash_of(set.ledger(), certificate.seal))});
   }
   const Recovery terms{.epoch = set.epoch() + 1,
-                       .kept = {kept.number, hash_of(kept), kept.end},
+                       .kept = kept_seal(kept),
                        .first_position = first_position_after(kept.end, 0, 1),
+                       .old_disks = largest_minority(voters.size()),
                        .roster = set.roster(),
                        .certificate = certificate,
                        .governors = governor_keys()};

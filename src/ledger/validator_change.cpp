@@ -63,7 +63,7 @@ WantedValidators::WantedValidators(const Charter& charter, const Fields& fields)
     std::ranges::copy(link.update.admitted, std::back_inserter(admitted));
     if (!link.recovery) continue;
     std::ranges::copy(std::exchange(admitted, {}), std::back_inserter(ever_));
-    ids_ = link.update.voters;
+    ids_ = link.update.members;
     number = link.recovery->terms.changes;
     most_at_once_ = most_voters_in(charter, fields, version_after(link));
   }
@@ -76,6 +76,19 @@ WantedValidators::WantedValidators(const Charter& charter, const Fields& fields)
       std::ignore = apply(call_off->change, call_off->most_voters);
     }
   }
+}
+
+WantedValidators::WantedValidators(const Charter& charter, std::vector<Joiner> ever,
+                                   ValidatorIds ids, size_t most_voters)
+    : verifiers_(charter.verifiers),
+      ever_(std::move(ever)),
+      ids_(std::move(ids)),
+      most_at_once_(most_voters),
+      most_voters_(most_voters) {}
+
+Result<> WantedValidators::check_with(const std::vector<Joiner>& joiners) && {
+  for (const Joiner& joiner : joiners) PLEDGER_TRY(add(joiner));
+  return check_whole();
 }
 
 Result<> WantedValidators::apply(const ValidatorChange& change) {

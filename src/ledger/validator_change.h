@@ -42,6 +42,11 @@ class WantedValidators {
  public:
   // After every change in `fields`. One that cannot work has no effect, for every reader alike.
   WantedValidators(const Charter& charter, const Fields& fields);
+  WantedValidators(const Charter& charter, std::vector<Joiner> ever, ValidatorIds ids,
+                   size_t most_voters);
+
+  // Whether these and the joiners can run the ledger.
+  Result<> check_with(const std::vector<Joiner>& joiners) &&;
 
   // What a further change would come to, as a call-off if need be. Fails with `bad_proposal`, and
   // then changes nothing.

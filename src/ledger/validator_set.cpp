@@ -123,7 +123,7 @@ Result<> ValidatorSet::apply(const SignedUpdate& signed_update) {
 
 Result<> ValidatorSet::check_draft(const SetUpdate& update, const Recovery& recovery) const {
   PLEDGER_TRY(check_shape(update));
-  if (recovery.epoch <= epoch() || recovery.roster != roster() || update.members != update.voters ||
+  if (recovery.epoch <= epoch() || recovery.roster != roster() ||
       recovery.kept.number < recovery.certificate.seal.number ||
       recovery.first_position != first_position_after(recovery.kept.end, epoch(), recovery.epoch) ||
       (recovery.first_position | recovery.kept.end) >> (kTreeDepth - 1) != 0) {
@@ -159,6 +159,8 @@ void ValidatorSet::take(const SignedUpdate& signed_update) {
       phases_[id] = Phase::removed;
     } else if (std::ranges::binary_search(update.voters, id)) {
       phases_[id] = Phase::voting;
+    } else if (signed_update.recovery) {
+      phases_[id] = Phase::joining;
     } else if (phases_[id] == Phase::voting) {
       phases_[id] = Phase::leaving;
     }
@@ -280,6 +282,16 @@ FieldChange change_of(const Voters& voters) {
 
 FieldChange change_of(const SignedUpdate& update) {
   return {key_of_update(update.update.number), encode(update)};
+}
+
+Result<> check_successors(const Charter& charter, const ValidatorSet& set,
+                          const SetUpdate& update) {
+  for (const ValidatorIds& ids : {update.voters, update.members}) {
+    const ValidatorIds staying(ids.begin(), std::ranges::lower_bound(ids, set.ever().size()));
+    PLEDGER_TRY(WantedValidators(charter, set.ever(), staying, set.most_voters())
+                    .check_with(update.admitted));
+  }
+  return {};
 }
 
 std::optional<SetUpdate> next_update(const ValidatorSet& set, const WantedValidators& wanted,

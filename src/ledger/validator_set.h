@@ -141,6 +141,9 @@ Voters voters_of(const Fields& fields, size_t founders);
 FieldChange change_of(const Voters& voters);
 FieldChange change_of(const SignedUpdate& update);
 
+// Whether the validators that a recovery names could have been ordered by an ordinary act.
+Result<> check_successors(const Charter& charter, const ValidatorSet& set, const SetUpdate& update);
+
 // The update that would bring `set` a step nearer to `wanted`, if there is one to make now.
 std::optional<SetUpdate> next_update(const ValidatorSet& set, const WantedValidators& wanted,
                                      const Voters& voters);
