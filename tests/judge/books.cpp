@@ -149,7 +149,10 @@ std::set<Outcome> Books::objections(const Deed& deed) const {
   const Line& had = borrowed.at(deed.other);
   if (operation == draw || operation == grant || deed.draws) at_most(free_room(), no_room);
   if (deed.draws) at_most(had.available(), no_room);
-  if (operation == release) at_most(free_room() + had.room_kept_for_cut(), no_room);
+  if (operation == release) {  // What only pays off a cut may take the room of other cuts too.
+    const Amount kept = had.room_kept_for_cut();
+    at_most(deed.amount <= kept ? room - room_to_return : free_room() + kept, no_room);
+  }
   if (operation == repay || (operation == pay && !deed.draws)) at_most(free_cash(), no_cash);
   if (operation == pay && !awaits_bank(deed)) at_most(given.paid_out, no_debt);
   if (operation == cut) at_most(given.limit - given.cut, no_room);

@@ -149,7 +149,7 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
 
   std::vector<size_t> above;
   for (const Order& order : orders) {
-    Entry entry{order, copy_, act.clerk, is_file, {}, above};
+    Entry entry{order, copy_, act.clerk, is_file, {}, is_file ? above : single_ones_[act.clerk]};
     bool needs_approval = false;
     for (const Name& name : names_of(order)) {
       const json after = look_up(name, act.clerk);
@@ -182,6 +182,19 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
   return reply;
 }
 
+bool Office::is_awaited_by_a_row(size_t index) const {
+  const std::vector<Entry>& entries = world_.record.entries;
+  for (size_t other = index + 1; other < entries.size(); ++other) {
+    const Entry& later = entries[other];
+    const bool pays_from_it = later.draw && later.order.ref == entries[index].order.ref;
+    if (later.is_row ? pays_from_it || std::ranges::count(later.follows, index) > 0
+                     : pays_from_it && is_awaited_by_a_row(other)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void Office::start(size_t index, Instant at) {
   Entry& entry = world_.record.entries[index];
   entry.started = at;
@@ -192,7 +205,8 @@ void Office::start(size_t index, Instant at) {
       behind_held_draws_[drawing] = index;
       return;
     }
-    entry.follows = single_ones_[entry.clerk];
+    // One that a row waits for keeps the place of its entry.
+    if (!is_awaited_by_a_row(index)) entry.follows = single_ones_[entry.clerk];
     single_ones_[entry.clerk].push_back(index);
   }
   if (const auto payment = behind_held_draws_.extract(index)) start(payment.mapped(), at);

@@ -66,6 +66,8 @@ class Search {
       if (node.is_surprised) return books.objections_of_ledger(deed).empty();
       return books.objections(deed).empty() && books.taken(deed) == step.taken;
     }
+    // Whether a retried pair's own cash was spent is a promise of its own.
+    if (deed.is_pair && !deed.draws && step.outcome == Outcome::no_cash) return true;
     const bool is_over_line = deed.is_pair && deed.amount > books.borrowed[deed.other].available();
     return books.objections(deed).contains(step.outcome) ||
            (step.outcome == Outcome::no_room && (is_over_line || node.is_surprised));

@@ -86,19 +86,24 @@ void check_pair(const Record& record, const Step& step) {
 void check_cash_of_retried_pair(const Record& record, const Step& step) {
   const Order& order = step.entry->order;
   const Event* drawing = last_commit_before(record, *step.first, {draw, order.ref});
-  if (drawing == nullptr || step.outcome != Outcome::committed) return;
+  if (drawing == nullptr) return;
   const Event* paying = last_commit_before(record, *step.first, {pay, order.ref});
   const Event* back = paying ? return_before(record, *step.first, *paying) : nullptr;
   bool may_be_spent = false;
   bool is_spent = false;
-  for (const Event& event : std::span(drawing + 1, step.first)) {
+  for (const Event& event : record.events) {
+    if (&event <= drawing || event.position > step.first->position) continue;
     if (!event.sending || !event.has_committed() || event.is({pay, order.ref})) continue;
     if (event.deed.operation != repay && event.deed.operation != pay) continue;
     may_be_spent = true;
-    if (back == nullptr || &event < back) continue;
+    if (back == nullptr || &event < back || &event > step.first) continue;
     is_spent = is_spent || event.is({repay, order.ref}) ||
                event.before.cash - event.deed.amount < order.amount;
   }
+  if (step.outcome == Outcome::no_cash) {
+    require(may_be_spent, "no_false_refusal", step, "its cash was untouched");
+  }
+  if (step.outcome != Outcome::committed) return;
   if (step.deed.draws) return require(may_be_spent, "once", step, "its first draw was untouched");
   require(!is_spent, "own_cash", step, "it paid with another invoice's cash");
 }
@@ -116,12 +121,16 @@ void check_payment_behind_draw(const Record& record, const Step& step) {
   }
 }
 
-// The books ahead of the step, had some events not come.
+// The books ahead of the step, had some events not come. Nobody sees the middle of a transaction,
+// so it may dip into a reserve that the rest of it makes good.
 Books without(const Record& record, const Step& step, std::span<const Event* const> left_out) {
   Books books = record.opening;
-  for (const Event& event : events_before(record, *step.first)) {
+  for (const Event& event : record.events) {
     if (event.freezes || !event.has_committed() || std::ranges::count(left_out, &event)) continue;
-    books.commit(event.deed, event.before.taken(event.deed));
+    if (&event < step.first) books.commit(event.deed, event.before.taken(event.deed));
+    if (&event <= step.last || event.position != step.last->position) continue;
+    if (event.deed.operation == repay) books.room += event.deed.amount;
+    if (event.deed.operation == draw) books.cash += event.deed.amount;
   }
   return books;
 }
@@ -130,7 +139,7 @@ void check_bounds(const Record& record, const Step& step) {
   const Deed& deed = step.deed;
   // A write-off leaves the same books on either side of a payback.
   if (step.outcome != Outcome::committed || deed.operation == write_off) return;
-  const std::set<Outcome> objections = step.first->before.objections(deed);
+  const std::set<Outcome> objections = without(record, step, {}).objections(deed);
   if (objections.empty()) return;
   const std::vector<const Event*> unknown = surprises(record, step);
   for (size_t first = 0; first < unknown.size(); ++first) {

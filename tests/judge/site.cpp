@@ -89,6 +89,7 @@ service::Response Site::call(const std::string& clerk, std::string_view line,
   if (!world_.loop.run_until([&] { return response->is_whole; }, 60s)) {
     throw Broken{"no_hang", std::string(line) + " got no answer"};
   }
+  if (response->code() == "not_signed_in") throw Broken{"no_hang", "it takes itself for restored"};
   return *response;
 }
 

@@ -144,7 +144,9 @@ bool World::submit(MemberId sender, const std::vector<pool::Decision>& decisions
   const auto proved = ledger.prove(sender, plan);
   if (!proved) return false;
   arrivals_[leaf_of(proved->statement)] = {loop.now()};
-  return ledger.apply(*proved).value().verdict == ledger::Verdict::committed;
+  const bool has_committed = ledger.apply(*proved).value().verdict == ledger::Verdict::committed;
+  ledger.seal();  // The network would not confirm it before then.
+  return has_committed;
 }
 
 }  // namespace pledger::reference
