@@ -91,7 +91,7 @@ std::optional<Point> Leader::propose(Command command) {
 }
 
 void Leader::set_old_disks(NodeId count) {
-  if (count != local_.old_disks()) append(Bound{count});
+  if (count != local_.old_disks()) bound_index_ = append(Bound{count}).index;
 }
 
 void Leader::on_mandate_wanted(NodeId id) {
@@ -179,13 +179,13 @@ void Leader::advance_commit() {
     const Index held = highest_supported([](const Progress& voter) {
       return Support{*voter.standing, voter.counts_from(), voter.matched};
     });
-    if (held >= first_index_) local_.commit = std::max(local_.commit, held);
+    if (held >= bound_index_) local_.commit = std::max(local_.commit, held);
   }
 }
 
 void Leader::confirm_reads() {
   // Until its first entry commits, a leader does not know how much its predecessors committed.
-  if (confirmed_serial_ >= read_serial_ || local_.commit < first_index_) return;
+  if (confirmed_serial_ >= read_serial_ || local_.commit < bound_index_) return;
   confirmed_serial_ = highest_supported([](const Progress& voter) {
     const bool counts = voter.matched >= voter.counts_from();
     return Support{*voter.standing, 0, counts ? voter.acked_serial : 0};

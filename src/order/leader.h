@@ -66,7 +66,10 @@ class Leader {
 
   Local& local_;
   Peers peers_;        // The voters, the learners and this node.
-  Index first_index_;  // Of this term. Earlier entries never commit by being counted.
+  Index first_index_;  // Of this term.
+  // Of its newest Bound. An earlier entry never commits by being counted: it is of an earlier term,
+  // or may have been acknowledged by more old disks than the bound now allows for.
+  Index bound_index_ = first_index_;
   uint64_t next_serial_ = 1;
   uint64_t read_serial_ = 0;  // The broadcast that the newest read needs acknowledged.
   uint64_t confirmed_serial_ = 0;

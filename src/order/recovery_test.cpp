@@ -185,6 +185,19 @@ TEST(Recovery, ANewBoundHoldsAtAColdStartWhetherItIsInTheLogOrBeforeIt) {
   }
 }
 
+TEST(Recovery, ALowerBoundDoesNotApplyToWhatWasAcknowledgedBeforeIt) {
+  Solo leader(3);
+  leader.win({{1}, {2}});
+  const Peer old{1, Standing::recovering, 5};
+  leader.hear(old, 1, Ack{.serial = 1, .rejoin = rejoin_of({1, 5}, 1)});
+  leader.hear_ack(old, leader.status().last);
+  leader.core.set_old_disks(0);
+  leader.wait(10ms);
+  EXPECT_EQ(leader.status().commit, 0);
+  leader.hear_ack(old, leader.status().last);
+  EXPECT_EQ(leader.status().commit, leader.status().last);
+}
+
 TEST(Recovery, ADiskThatMadeItselfBlankIsAddedToTheBound) {
   Running cluster({.voters = 5, .old_disks = 1});
   const Nodes nodes = cluster.leader_and_next(4);

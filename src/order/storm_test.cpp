@@ -38,6 +38,13 @@ TEST(Storm, SecondCopiesOfANodeKeepEveryPromise) {
   }
 }
 
+TEST(Storm, ChangesOfTheBoundOnOldDisksKeepEveryPromise) {
+  for (const uint64_t seed : test_seeds(1, 120)) {
+    const StormReport report = run_storm(3 + seed % 5, seed, 0, Copies::one, OldDisks::changing);
+    EXPECT_THAT(report.broken, ::testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
 TEST(Storm, SixtyVotersKeepEveryPromise) { expect_promises_kept(60, 2); }
 
 TEST(Storm, ASeedReplays) {

@@ -1,6 +1,7 @@
 // One validator that lies in consensus, with its own key.
 #include <gmock/gmock.h>
 
+#include "protocol/routes.h"
 #include "validator/commit/notary.h"
 #include "validator/testing/story.h"
 
@@ -93,6 +94,111 @@ TEST_F(ALyingVoter, TakesNobodysStandingEvenAsTheLeader) {
              .newest_start = claim.start.nonce});
   }
   expect_the_rest_to_go_on();
+}
+
+// The leader runs the true program, and the test alters what it sends and gets.
+class ACrookedLeader : public ::testing::Test {
+ protected:
+  void post_date_its_entries(std::chrono::milliseconds lead_per_entry) {
+    cluster.set_network(
+        [=, this](ValidatorId from, ValidatorId to, ByteView bytes) -> std::optional<Duration> {
+          Message message = decode_message(bytes).value();
+          if (auto* report = std::get_if<ClockReport>(&message)) report->unix_time_ms = UINT64_MAX;
+          auto* sent = std::get_if<order::Message>(&message);
+          if (auto* append = sent != nullptr ? std::get_if<order::Append>(&sent->body) : nullptr) {
+            order::Index count = append->previous.index - first_index;
+            for (order::Entry& entry : append->entries)
+              post_date(entry, ++count * lead_per_entry.count());
+          }
+          if (from != leader) return 1ms;
+          story.loop.after(1ms,
+                           [=, this] { cluster.node(to).receive(from, *encode_message(message)); });
+          return std::nullopt;
+        });
+  }
+
+  static void post_date(order::Entry& entry, uint64_t lead_ms) {
+    if (!std::holds_alternative<order::Command>(entry.payload)) return;
+    Command command = command_of(entry.payload);
+    std::visit([&](auto& one) { one.unix_time_ms += lead_ms; }, command);
+    entry.payload = order::Command{encode_command(command)};
+  }
+
+  int64_t ledger_is_ahead_ms() {
+    const ledger::SealNumber number = story.status(origin).seal;
+    const Bytes body = story.get(origin, protocol::feed_path({number})).body;
+    return ledger::read_header(protocol::split_feed_files(body).value().at(0))->unix_time_ms -
+           story.loop.unix_time_ms();
+  }
+
+  Story story{5};
+  Cluster& cluster = story.cluster;
+  const ValidatorId leader = story.leader();
+  const ValidatorId origin = story.follower(2);
+  const order::Index first_index = story.status(leader).order.last;
+};
+
+TEST_F(ACrookedLeader, IsLeftIfItDatesAnEntryAhead) {
+  post_date_its_entries(24h);
+  const ledger::Transaction transaction = story.transaction();
+  story.call(origin, transaction);
+  story.loop.run_for(3s);
+  ASSERT_NE(story.status(origin).order.leader, leader);
+  EXPECT_TRUE(is_committed(story.call(origin, transaction)));
+  story.loop.run_for(1s);
+  EXPECT_LE(ledger_is_ahead_ms(), 0);
+}
+
+TEST_F(ACrookedLeader, CannotMoveTheTimeAheadInSmallSteps) {
+  post_date_its_entries(800ms);
+  for (int seals = 0; seals < 20; ++seals, story.loop.run_for(300ms)) {
+    cluster.node(leader).receive(origin,
+                                 *encode_message(EmptySealWanted{story.status(leader).seal + 1}));
+  }
+  EXPECT_GT(story.status(origin).seal, 1);
+  EXPECT_LE(ledger_is_ahead_ms(), 1000);
+}
+
+TEST_F(ACrookedLeader, IsLeftIfItOrdersEveryBodyButOne) {
+  std::optional<BodyId> censored;
+  cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {
+    const Message message = decode_message(bytes).value();
+    const auto* copy = std::get_if<BodyCopy>(&message);
+    if (copy != nullptr && from == origin && !censored) censored = copy->id;
+    return copy != nullptr && copy->id == censored && to == leader ? std::nullopt
+                                                                   : std::optional(1ms);
+  });
+  const ledger::Position before = story.status(origin).position;
+  cluster.call(origin, story.transaction(), [](const protocol::Reply&) {});
+  const ValidatorId other = story.follower();
+  for (int sent = 0; sent < 80; ++sent, story.loop.run_for(50ms)) {
+    cluster.call(other, story.transaction(), [](const protocol::Reply&) {});
+  }
+  EXPECT_NE(story.status(origin).order.leader, leader);
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.status(origin).position, before + 81);
+}
+
+TEST_F(ACrookedLeader, IsNotSuspectedInOneThatAnOriginKeepsABodyFrom) {
+  cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {
+    return from == origin && to == leader && is_a<BodyCopy>(bytes) ? std::nullopt
+                                                                   : std::optional(1ms);
+  });
+  const Status before = story.status(origin);
+  cluster.call(origin, story.transaction(), [](const protocol::Reply&) {});
+  story.loop.run_for(8s);
+  EXPECT_EQ(story.status(origin).order.term, before.order.term);
+  EXPECT_EQ(story.status(origin).position, before.position + 1);
+}
+
+TEST(ASlowClock, KeepsNoFollowerFromEntriesThatAMajorityHasDated) {
+  Story story(5);
+  const ValidatorId slow = story.follower();
+  for (const ValidatorId id : story.cluster.all()) {
+    if (id != slow) story.cluster.set_calendar_error(id, 24h);
+  }
+  story.loop.run_for(200ms);
+  EXPECT_TRUE(story.fill_seals(slow, 2));
 }
 
 }  // namespace

@@ -33,6 +33,10 @@ Command command_of(const order::Payload& payload) {
   return std::move(*decoded);
 }
 
+uint64_t date_of(const Command& command) {
+  return std::visit([](const auto& one) { return one.unix_time_ms; }, command);
+}
+
 std::vector<BodyId> bodies_of(Command command) {
   auto* bodies = std::get_if<OrderBodies>(&command);
   return bodies != nullptr ? std::move(bodies->ids) : std::vector<BodyId>{};

@@ -105,6 +105,12 @@ struct FormatReport {
   ledger::Format newest{};  // That the sender's release can write.
 };
 
+// The latest time that the sender believes to have come. See DateLimit.
+struct ClockReport {
+  uint64_t unix_time_ms = 0;
+  bool wants_reply = false;
+};
+
 // Part of an encoded Message.
 struct Fragment {
   uint64_t message = 0;  // The same in all its fragments.
@@ -118,7 +124,8 @@ using Message =
                  SealsWanted, SealCopies, SealClaim, Fragment, Mark, MarkWanted, CheckDeclined,
                  Ping, Pong, EmptySealWanted, HoldingWanted, HoldingReport, SegmentsWanted,
                  SegmentCopies, BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted,
-                 SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody, order::LinkReport>;
+                 SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody, order::LinkReport,
+                 ClockReport>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);
@@ -166,5 +173,6 @@ Result<Command> decode_command(ByteView bytes);
 // For an entry of this validator's log, which admits only commands that decode.
 Command command_of(const order::Payload& payload);
 std::vector<BodyId> bodies_of(Command command);
+uint64_t date_of(const Command& command);
 
 }  // namespace pledger::validator

@@ -119,6 +119,7 @@ void Replica::receive(ValidatorId from, Message message) {
           [&](const SnapshotWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },
           [&](const SpentWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },
           [&](const ChangeReport& report) { reconfiguration_.receive(from, report); },
+          [&](const ClockReport& report) { commits_.ordering.receive(from, report); },
           [&](order::LinkReport& report) {
             commits_.links.receive(from, std::move(report), context_.now());
           },

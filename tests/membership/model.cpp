@@ -24,11 +24,11 @@ struct Supporters {
     if (standing == Standing::blank) blank |= 1 << id;
   }
 
-  bool are_a_quorum_of(Nodes voters) const {
+  bool are_a_quorum_of(Nodes voters, int old_disks) const {
     const auto among = [&](Nodes some) { return std::popcount(unsigned{some} & voters); };
     const int n = among(voters);
     const int majority = n / 2 + 1;
-    const int doubtful = std::max((n - 1) / 2, among(blank));
+    const int doubtful = std::max(std::min((n - 1) / 2, old_disks + among(blank)), among(blank));
     return among(trusted) >= majority ||
            (among(all) >= majority && among(all) - doubtful > n - majority);
   }
@@ -45,6 +45,8 @@ class Steps {
       campaign(id);
       if (!now_.nodes[id].leads) continue;
       change_voters(id);
+      change_bound(id);
+      rely_on_higher_bound(id);
       commit(id);
       for (size_t follower = 0; follower < nodes_; ++follower) replicate(id, follower);
     }
@@ -60,15 +62,16 @@ class Steps {
 
   bool is_quorum(const Supporters& supporters, Log log) const {
     const size_t phase = at(log).phase;
-    return supporters.are_a_quorum_of(bounds_.sets[phase / 2]) &&
-           supporters.are_a_quorum_of(bounds_.sets[(phase + 1) / 2]);
+    return supporters.are_a_quorum_of(bounds_.sets[phase / 2], at(log).old_disks) &&
+           supporters.are_a_quorum_of(bounds_.sets[(phase + 1) / 2], at(log).old_disks);
   }
 
   bool append(State& next, size_t leader, uint8_t phase, uint8_t rejoin) const {
     if (next.appended == bounds_.entries) return false;
     Node& node = next.nodes[leader];
-    next.entries[++next.appended] = {node.log, uint8_t(next.entries[node.log].index + 1), node.term,
-                                     phase, rejoin};
+    next.entries[++next.appended] = {node.log,  uint8_t(next.entries[node.log].index + 1),
+                                     node.term, phase,
+                                     rejoin,    next.entries[node.log].old_disks};
     node.log = next.appended;
     return true;
   }
@@ -90,6 +93,12 @@ class Steps {
                                                 : std::ranges::all_of(bounds_.sets, is_minority);
   }
 
+  static size_t count_old_disks(const State& state) {
+    return std::ranges::count_if(state.nodes, [](const Node& node) {
+      return node.has_old_disk && node.standing != Standing::blank;
+    });
+  }
+
   void restart(size_t id) const {
     if (now_.restarts == bounds_.restarts) return;
     State next = now_;
@@ -103,7 +112,7 @@ class Steps {
     for (Log log = 0; log <= now_.appended; ++log) {
       if (at(log).term > now_.nodes[id].term) continue;
       node = {at(log).term, log, Standing::recovering, node.start, true};
-      visit_(next);
+      if (count_old_disks(next) <= now_.most_old_disks) visit_(next);
     }
     node = {0, 0, Standing::blank, node.start, true};
     visit_(next);
@@ -153,6 +162,41 @@ class Steps {
     if (append(next, id, phase + (bounds_.changes_in_one_entry ? 2 : 1), 0)) visit_(next);
   }
 
+  void change_bound(size_t id) const {
+    const Entry& last = at(now_.nodes[id].log);
+    const uint8_t later = bounds_.later_old_disks.value_or(last.old_disks);
+    State next = now_;
+    if (later == last.old_disks || count_old_disks(now_) > later ||
+        !append(next, id, last.phase, 0)) {
+      return;
+    }
+    next.entries[next.appended].old_disks = later;
+    next.most_old_disks = std::min(next.most_old_disks, later);
+    visit_(next);
+  }
+
+  void rely_on_higher_bound(size_t id) const {
+    const Node& leader = now_.nodes[id];
+    const Entry& committed = at(leader.commit);
+    if (committed.old_disks <= now_.most_old_disks ||
+        committed.old_disks != bounds_.later_old_disks) {
+      return;
+    }
+    const auto has_enough_holders = [&](Nodes voters) {
+      int holders = 0;
+      for (size_t one = 0; one < nodes_; ++one) {
+        const Ack& ack = leader.acks[one];
+        holders +=
+            has(voters, one) && ack.standing == Standing::trusted && ack.to > committed.index;
+      }
+      return holders > std::popcount(voters) / 2 + committed.old_disks - now_.most_old_disks;
+    };
+    if (!bounds_.raises_at_commit && !std::ranges::all_of(bounds_.sets, has_enough_holders)) return;
+    State next = now_;
+    next.most_old_disks = committed.old_disks;
+    visit_(next);
+  }
+
   void commit(size_t id) const {
     const Node& leader = now_.nodes[id];
     for (Log entry = leader.log; entry != leader.commit && at(entry).term == leader.term;
@@ -163,7 +207,8 @@ class Steps {
         if (ack.from <= at(entry).index && at(entry).index < ack.to)
           supporters.add(one, ack.standing);
       }
-      if (!is_quorum(supporters, leader.log)) continue;
+      if (!is_quorum(supporters, leader.log) || at(entry).old_disks != at(leader.log).old_disks)
+        continue;
       State next = now_;
       next.nodes[id].commit = entry;
       if (holds(entry, now_.committed)) next.committed = entry;
@@ -213,6 +258,7 @@ class Steps {
 State first_state(const Bounds& bounds) {
   State state;
   state.entries[0].term = 1;
+  state.entries[0].old_disks = state.most_old_disks = bounds.old_disks;
   for (size_t id = 0; id < count_nodes(bounds); ++id) {
     state.nodes[id].term = 1;
     state.nodes[0].acks[id].to = 1;

@@ -10,6 +10,7 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
 
 namespace pledger::model {
@@ -27,6 +28,13 @@ struct Bounds {
   bool changes_in_one_entry = false;
   // By default, old disks are a minority of every set. With this, only of the last.
   bool counts_old_disks_in_last_set = false;
+  // The bound on old disks, and the one that a leader may log in its place. Each is capped at the
+  // largest minority.
+  uint8_t old_disks = kMaxNodes;
+  std::optional<uint8_t> later_old_disks;
+  // By default a bound that is higher by k holds once k more than a majority have its entry. With
+  // this, as soon as that has committed.
+  bool raises_at_commit = false;
 };
 
 // Logs are paths in one tree of entries, so a log is named by its last entry. Entry 0 is the root.
@@ -38,6 +46,7 @@ struct Entry {
   uint8_t term = 0;
   uint8_t phase = 0;   // Of the membership here: 2k is set k alone, and 2k + 1 is it with the next.
   uint8_t rejoin = 0;  // The start that it lets rejoin, if any.
+  uint8_t old_disks = 0;  // The bound that its quorums allow for.
 };
 
 enum class Standing : uint8_t { trusted, recovering, blank };
@@ -66,6 +75,7 @@ struct State {
   uint8_t appended = 0;
   uint8_t restarts = 0;
   Log committed = 0;
+  uint8_t most_old_disks = 0;  // That there may really be.
   bool has_lost_a_commit = false;
 };
 

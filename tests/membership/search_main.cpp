@@ -73,6 +73,9 @@ int main(int argc, char** argv) {
                "Change as Raft does, with no joint step");
   app.add_flag("--any-image", bounds.counts_old_disks_in_last_set,
                "Old disks need be a minority only of the last set");
+  app.add_option("--old-disks", bounds.old_disks, "The bound, besides the blank ones");
+  app.add_option("--then", bounds.later_old_disks, "A leader may change the bound to this");
+  app.add_flag("--hasty", bounds.raises_at_commit, "Rely on a higher bound once it has committed");
   CLI11_PARSE(app, argc, argv);
   for (const std::string& set : sets) bounds.sets.push_back(nodes_of(set));
   return search(bounds, most_states);

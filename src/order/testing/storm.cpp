@@ -19,10 +19,11 @@ Config config_for(NodeId voters, uint64_t seed) {
 
 class Storm {
  public:
-  Storm(NodeId voters, uint64_t seed, NodeId spares, Copies copies)
+  Storm(NodeId voters, uint64_t seed, NodeId spares, Copies copies, OldDisks old_disks)
       : voters_(voters + spares),
         next_spare_(voters),
         changes_voters_(spares > 0),
+        changes_bound_(old_disks == OldDisks::changing),
         cluster_(config_for(voters, seed), seed, {}, spares),
         sets_{{0, range(0, voters)}} {
     for (const NodeId id : cluster_.all()) backups_.push_back({cluster_.node(id).disk});
@@ -78,6 +79,7 @@ class Storm {
       }
       if (random(10) == 0) back_up(id);
       if (changes_voters_ && random(12) == 0) change_voters();
+      if (changes_bound_) random(40) == 0 ? change_bound() : rely_on_higher_bound();
       for (const NodeId copied : copied_) {
         if (cluster_.has_frozen(copied) && random(8) == 0) swap_copies(copied);
       }
@@ -202,6 +204,31 @@ class Storm {
              cluster_.status(id).standing == Standing::trusted &&
              !cluster_.node(id).disk.log.hard_state.blank;
     });
+    std::erase_if(old_, [&](NodeId id) { return !spoiled_.contains(id); });
+  }
+
+  void change_bound() {
+    forget_mended_disks();
+    const std::optional<NodeId> leader = cluster_.leader();
+    const NodeId bound = random((voters_ + 1) / 2);
+    if (!leader || old_.size() > bound) return;
+    cluster_.touch(*leader).set_old_disks(bound);
+    most_old_ = std::min(most_old_, bound);
+    logged_bound_ = {bound, cluster_.touch(*leader).last()};
+  }
+
+  void rely_on_higher_bound() {
+    const auto [bound, point] = logged_bound_;
+    if (bound <= most_old_) return;
+    const size_t holders =
+        std::ranges::count_if(cluster_.all(), [&, index = point.index](NodeId id) {
+          return is_up(id) && cluster_.status(id).standing == Standing::trusted &&
+                 cluster_.node(id).applied >= index && cluster_.node(id).unsynced.empty();
+        });
+    if (holders > voters_ / 2U + bound - most_old_ &&
+        cluster_.promises().point_at(point.index) == point) {
+      most_old_ = bound;
+    }
   }
 
   void spoil_disks() {
@@ -213,10 +240,11 @@ class Storm {
       if (std::ranges::count(destroyed_, id) > 0 || !is_allowed(with)) continue;
       spoiled_ = with;
       named_from = std::min(named_from, backups_[id].commit);
-      if (random(3) == 0 || !is_allowed(with)) {
+      if (random(3) == 0 || !is_allowed(with) || (!old_.contains(id) && old_.size() >= most_old_)) {
         cluster_.wipe(id);
       } else {
         spoiled_ = with;
+        old_.insert(id);
         cluster_.restart(id, backups_[id].disk);
       }
     }
@@ -281,6 +309,10 @@ class Storm {
   NodeId voters_;  // With the spares.
   NodeId next_spare_;
   bool changes_voters_;
+  bool changes_bound_;
+  NodeId most_old_ = Config{}.old_disks;
+  std::pair<NodeId, Point> logged_bound_;  // The last that a leader was given, and its log then.
+  std::set<NodeId> old_;                   // The spoiled disks that were put back.
   Cluster cluster_;
   std::multimap<Index, NodeIds> sets_;  // Each that was ever proposed, with its place in the log.
   std::vector<Backup> backups_;
@@ -292,8 +324,9 @@ class Storm {
 
 }  // namespace
 
-StormReport run_storm(NodeId voters, uint64_t seed, NodeId spares, Copies copies) {
-  return Storm(voters, seed, spares, copies).run();
+StormReport run_storm(NodeId voters, uint64_t seed, NodeId spares, Copies copies,
+                      OldDisks old_disks) {
+  return Storm(voters, seed, spares, copies, old_disks).run();
 }
 
 }  // namespace pledger::order::testing

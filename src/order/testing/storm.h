@@ -10,6 +10,10 @@ namespace pledger::order::testing {
 // Whether a machine may be replaced while it is only frozen, so that a node runs twice.
 enum class Copies : uint8_t { one, two };
 
+// Whether the bound on old disks is changed among the faults. That does not go with spares or
+// copies.
+enum class OldDisks : uint8_t { largest_minority, changing };
+
 struct StormReport {
   std::set<std::string> broken;
   size_t commits = 0;
@@ -20,6 +24,7 @@ struct StormReport {
 
 // Puts a cluster through the faults that `seed` draws, and then a calm in which it must recover.
 // With `spares`, the voters are changed among the faults.
-StormReport run_storm(NodeId voters, uint64_t seed, NodeId spares = 0, Copies copies = Copies::one);
+StormReport run_storm(NodeId voters, uint64_t seed, NodeId spares = 0, Copies copies = Copies::one,
+                      OldDisks old_disks = OldDisks::largest_minority);
 
 }  // namespace pledger::order::testing

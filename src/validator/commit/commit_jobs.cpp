@@ -15,6 +15,7 @@ CommitJobs::CommitJobs(Context& context, Storage& storage, BatchJobs& batches, E
                     [this, tell_others = std::move(events.leader_changed)]() mutable {
                       proposer.leader_changed();
                       sealing.leader_changed();
+                      leader_watch.begin_again();
                       tell_others();
                     },
                 .committed = std::bind_front(&Proposer::committed, &proposer),
@@ -34,6 +35,7 @@ CommitJobs::CommitJobs(Context& context, Storage& storage, BatchJobs& batches, E
       format_switch(context, ordering, replay.head(),
                     std::bind_front(&Sealing::record_is_due, &sealing)),
       clock_check(context),
+      leader_watch(context, batches.bodies, ordering),
       held_results(replay.head(), cross_check, std::move(events.released)),
       upkeep(context, storage.ledger, ordering, std::ref(fault)) {}
 
@@ -41,9 +43,11 @@ void CommitJobs::body_held(const BodyId& id, std::span<const ledger::Prepared> r
   replay.read_ahead(records);
   ordering.unblock();
   proposer.offer(id);
+  leader_watch.body_held(id);
 }
 
 void CommitJobs::progressed(Progress progress) {
+  if (progress.absorbed) leader_watch.begin_again();
   sealing.progressed(progress);
   upkeep.progressed(progress);
   proposer.progressed(progress);
@@ -54,6 +58,7 @@ void CommitJobs::progressed(Progress progress) {
 void CommitJobs::tick(Instant now) {
   clock_check.tick(ordering.core().majority_time_ms(now));
   links.tick(now);
+  leader_watch.tick();
   sealing.tick();
   upkeep.tick();
   format_switch.tick();

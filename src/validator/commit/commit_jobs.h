@@ -4,6 +4,7 @@
 #include "validator/commit/clock_check.h"
 #include "validator/commit/format_switch.h"
 #include "validator/commit/held_results.h"
+#include "validator/commit/leader_watch.h"
 #include "validator/commit/proposer.h"
 #include "validator/commit/sealing.h"
 #include "validator/commit/upkeep.h"
@@ -42,6 +43,7 @@ struct CommitJobs {
   Sealing sealing;
   FormatSwitch format_switch;
   ClockCheck clock_check;
+  LeaderWatch leader_watch;
   HeldResults held_results;
   Upkeep upkeep;
 };

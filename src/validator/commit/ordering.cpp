@@ -26,6 +26,12 @@ order::Saved load_bodies(LogContents& contents, BodyStore& bodies, Instant now) 
   return std::move(contents.saved);
 }
 
+DateLimit limit_after(const order::Saved& saved, const Context& context) {
+  DateLimit limit(context);
+  for (const order::Entry& entry : saved.entries) limit.reached(date_of(command_of(entry.payload)));
+  return limit;
+}
+
 Context& knowing(const Head& head, Context& context) {
   context.adopt(head.validators->set);
   return context;
@@ -44,6 +50,7 @@ Ordering::Ordering(Context& context, const Cadence& cadence, BodyStore& bodies,
       log_base_(contents.saved.base.index),
       logged_updates_(knowing(replay.head(), context), contents.saved),
       notary_(context, logged_updates_),
+      date_limit_(limit_after(contents.saved, context)),
       core_(config_of(context, replay.head()), load_bodies(contents, bodies, context.now()),
             crypto::random<order::Nonce>(), notary_, std::bind_front(&Ordering::admits, this),
             context.now()),
@@ -58,6 +65,7 @@ Ordering::Ordering(Context& context, const Cadence& cadence, BodyStore& bodies,
       wake_alarm_(context.threads.loop, [this] { drain(); }),
       fetch_alarm_(context.threads.loop, [this] { fetch_missing_bodies(); }) {
   if (contents.continuity) core_.continue_from(*contents.continuity);
+  date_limit_.reached(replay.head().seal.unix_time_ms);
   core_.restore(point_of(replay.head().seal), *replay.head().roll);
 }
 
@@ -115,9 +123,14 @@ void Ordering::unblock() {
 // Holding a body is enough, since it is written together with the entry.
 bool Ordering::admits(ByteView bytes) const {
   Result<Command> command = decode_command(bytes);
-  return command && !replay_.overloaded() && !writer_.overloaded() &&
+  return command && has_room() && (leads() || date_limit_.allows(date_of(*command))) &&
          std::ranges::all_of(bodies_of(std::move(*command)),
                              [&](const BodyId& id) { return bodies_.holds(id); });
+}
+
+bool Ordering::refuses_a_date() const {
+  const std::vector<Bytes> next = core_.missing(1);
+  return !next.empty() && !date_limit_.allows(decode_command(next[0]).map(date_of).value_or(0));
 }
 
 void Ordering::drain() {
@@ -128,6 +141,7 @@ void Ordering::drain() {
   core_.set_may_lead(!lacks_known_update());
   const uint64_t unix_time_ms = context_.threads.loop.unix_time_ms();
   core_.set_unix_time(unix_time_ms);
+  date_limit_.reached(unix_time_ms);
   // Its old connections last, but a peer that restarts could not reach it, and so could not rejoin.
   const int64_t expiry_s = context_.setup.certificate_expiry.time_since_epoch().count();
   core_.set_shuns_lead(expiry_s != 0 && std::cmp_greater(unix_time_ms / 1000, expiry_s));
@@ -214,6 +228,7 @@ void Ordering::fetch_missing_bodies() {
     }
   }
   missing_.poll(ids, core_.leader());
+  if (refuses_a_date()) date_limit_.ask_peers();
   unblock();
 }
 

@@ -4,6 +4,7 @@
 #include "store/log_writer.h"
 #include "validator/batches/cadence.h"
 #include "validator/batches/missing_bodies.h"
+#include "validator/commit/date_limit.h"
 #include "validator/commit/logged_bodies.h"
 #include "validator/commit/notary.h"
 #include "validator/commit/replay.h"
@@ -36,6 +37,8 @@ class Ordering {
   // For telling the core something. Its output follows in a later task, shared with other events.
   order::Core& tell();
   bool waits_for_bodies() const { return waiting_since_.has_value(); }
+  bool has_room() const { return !replay_.overloaded() && !writer_.overloaded(); }  // For entries.
+  bool refuses_a_date() const;
   // Why it will not take the leader's next entry, if that has a command that it does not know. It
   // neither saves nor acknowledges that entry, so the command commits only if a majority knows it.
   const std::optional<std::string>& halt() const { return halt_; }
@@ -44,6 +47,7 @@ class Ordering {
   bool leads() const { return core_.leader() == context_.self(); }
 
   void receive(ValidatorId from, order::Message message);
+  void receive(ValidatorId from, const ClockReport& report) { date_limit_.receive(from, report); }
   // More bodies are held, or replay or the disk has room for more.
   void unblock();
 
@@ -66,6 +70,7 @@ class Ordering {
   order::Index log_base_;
   LoggedUpdates logged_updates_;
   Notary notary_;
+  DateLimit date_limit_;
   order::Core core_;
   store::LogWriter writer_;
   MissingBodies missing_;

@@ -1,0 +1,66 @@
+#include "validator/commit/leader_watch.h"
+
+#include <spdlog/spdlog.h>
+
+namespace pledger::validator {
+namespace {
+
+constexpr Duration kBodyIsLateAfter = 1s;
+// Patience is counted in looks and not in time, so that a pause of this validator uses up none.
+constexpr Duration kLeaderLookGap = 500ms;
+constexpr unsigned kLooksOfPatience = 4;
+// The leader fetches what it lacks from everyone who reminds it, over a link that may be full.
+constexpr size_t kBodiesInReminder = 4;
+
+constexpr Duration kFirstStay = 5s;
+constexpr unsigned kMostStayDoublings = 5;
+constexpr Duration kLeavingsRemembered = 10min;
+
+}  // namespace
+
+void LeaderWatch::body_held(const BodyId& id) { watched_.push_back({id, context_.now()}); }
+
+void LeaderWatch::begin_again() {
+  watched_.clear();
+  looks_misdated_ = 0;
+}
+
+void LeaderWatch::tick() {
+  const Instant now = context_.now();
+  if (now < look_at_) return;
+  look_at_ = now + kLeaderLookGap;
+  const std::optional<ValidatorId> leader = ordering_.core().leader();
+  if (!leader || ordering_.leads() || ordering_.halt() || !ordering_.has_room())
+    return begin_again();
+  looks_misdated_ = ordering_.refuses_a_date() ? looks_misdated_ + 1 : 0;
+  if (looks_misdated_ > kLooksOfPatience) return leave(*leader, "has dated an entry ahead");
+  std::erase_if(watched_, [&](const Watched& one) { return !bodies_.is_loose(one.id); });
+  if (ordering_.core().available(now)) remind(*leader);
+}
+
+void LeaderWatch::remind(ValidatorId leader) {
+  Proposal late;
+  for (Watched& one : watched_) {
+    if (context_.now() - one.held_at < kBodyIsLateAfter || late.ids.size() == kBodiesInReminder)
+      break;
+    ++one.reminders;
+    late.ids.push_back(one.id);
+  }
+  if (late.ids.empty()) return;
+  context_.send(leader, late);
+  if (watched_.front().reminders > kLooksOfPatience) leave(leader, "does not order a batch");
+}
+
+// It stays ever longer in between, so that where every leader is slow one still gets work done.
+void LeaderWatch::leave(ValidatorId leader, std::string_view why) {
+  const Instant now = context_.now();
+  if (left_at_) {
+    if (now - *left_at_ < kFirstStay * (1U << std::min(leavings_, kMostStayDoublings))) return;
+    leavings_ = now - *left_at_ < kLeavingsRemembered ? leavings_ + 1 : 0;
+  }
+  left_at_ = now;
+  spdlog::warn("validator {} leads and {}, so this one asks for another leader", leader, why);
+  ordering_.tell().leave_leader(now);
+}
+
+}  // namespace pledger::validator
