@@ -49,7 +49,7 @@ paths:
                   repeat: {type: boolean, description: It had been entered before.}
                 unevaluatedProperties: false
         "202":
-          description: The request is saved, and is pending or awaits approval.
+          description: The request is pending or awaits approval. Only the wallet's disk has it.
           content: *entered
         default: &error {$ref: "#/components/responses/Error"}
     get:
@@ -645,7 +645,7 @@ paths:
                   repeat: {type: boolean}
                 unevaluatedProperties: false
         "202":
-          description: The file is saved, and every row will get its answer.
+          description: The file is on the wallet's disk, and every row will get its answer.
           content: *begun
         default: *error
     get:
@@ -1583,6 +1583,7 @@ paths:
                   may_fail: {type: integer}
                   waiting_for: {type: array, items: {type: integer}}
                   no_link_to: {type: array, items: {type: integer}, description: The members to which this one has no connection.}
+                  no_relay_at: {type: array, items: {type: integer}, description: The members that are not known to reach a relay.}
                   others: {type: array, items: {type: string}}
                 additionalProperties: false
         "503": *group

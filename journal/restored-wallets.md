@@ -1,5 +1,7 @@
 # Knowing that a wallet was restored
 
+How a store tells a successor from a second copy has since changed: see [declared succession](declared-succession.md).
+
 ## The problem
 
 A wallet's store holds its clerks, their credentials and the approval amount, and the ledger holds

@@ -1,5 +1,7 @@
 # GUARD-14: an image from before an unmarked change brings a clerk back
 
+**What is left is [a stated limit](../declared-succession.md#the-limit-that-stays).** The expected failure named below has become a test of what is promised.
+
 **Found by** the tester of the known limits. It has no cure, and now has an alert.
 
 **How it showed.** A clerk was removed while the relay was down, and the answer was 202. The machine was put back from an earlier image, said `ready`, and let that clerk draw.

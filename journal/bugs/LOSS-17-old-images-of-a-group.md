@@ -1,5 +1,7 @@
 # LOSS-17: old images of a group's members passed for whole
 
+**What is left is [a stated limit](../declared-succession.md#the-limit-that-stays).** The expected failure named below has become a test of what is promised.
+
 **Found by** the tester of the known bugs.
 
 **How it showed.** Member 0 was put back from before `form`, said `ready`, and denied a request that the group held. Also, with one member down and the other two put back, a request that was answered 202 was gone, and the group said `ready`.

@@ -10,10 +10,10 @@
 
 **Not chosen.** The block could remove the two folders itself, but that helps nobody who runs the command by hand, and leaves the certificates mixed.
 
-**What is left.** `replace` still passes on a replaced member that has been started again on its old machine, if its address now leads to the successor. The new member never joins. The group is unharmed, and the command can be run again on a true member.
+**The second fix.** `replace` still passed on a replaced member that had been started again, if its address led to the successor. It now asks all three addresses for their rosters, and refuses if a newer one gives its own seat to another key.
 
 **Cost.** A `form` that fails among its last four writes must be run again before the wallet starts.
 
 **Tests.** These failed before: `test_a_new_group_is_formed_though_the_safe_has_a_folder_of_the_last`, `test_a_form_that_ended_between_the_two_folders_can_be_run_again`, `test_a_form_that_ended_among_the_certificates_is_finished` and
 `test_a_replaced_members_folder_does_not_pass_for_its_successor`. The tester's script kills `form` at each of its 38 renames, and the block then succeeds every time.
-`test_a_replaced_member_that_runs_again_does_not_pass_for_its_successor` shows what is left, and is expected to fail.
+`test_a_replaced_member_that_runs_again_does_not_pass_for_its_successor` failed until the second fix.

@@ -1,6 +1,6 @@
 # OPS-57: an image kept the credentials of an `admin` who had since been removed
 
-**Fixed in part.** An image from between two restores, with no mark between them, still shows it.
+**Fixed** by [dating the credentials in the ledger](../declared-succession.md), which replaced both fixes below.
 
 **Found by** the tester of the operator's tools.
 
@@ -20,7 +20,7 @@ That was so after any restore, and after `wallet init` if a second copy's mark w
 `wallet restore` and `reset-admin` now give a restored store its new id themselves, and a store keeps its id for as long as it spares `admin`. In a group the id comes from the repair's own, so an image that makes the repair again gets the same.
 No format changes. If release 0.3 ran `reset-admin --restored` and 0.4 is the first to start, the store keeps its old id, and the command may have to be run again.
 
-**Still open.** A second restore takes a new id, or the operator who puts back an image from just after the first could not get in. If the store made no mark or request between the two, that image sees only another store's signs, and spares the first restore's `admin`. The same holds of `wallet init` and a first restore.
+**What those two left.** A second restore takes a new id, or the operator who puts back an image from just after the first could not get in. If the store made no mark or request between the two, that image sees only another store's signs, and spares the first restore's `admin`. The same holds of `wallet init` and a first restore.
 `reset-admin --restored` after putting an image back cures it.
 The tester of the second fix found another form. A group's image may hold a restore that it has yet to make. If the operator declares the next one on another member, the leader may make the old one last, and then ends both sets of credentials.
 Before the fix the removed `admin` got in there, and still can if the old restore was declared twice. The two repairs have no order that the leader could go by, so the operator must run `reset-admin` again.
@@ -32,4 +32,4 @@ Before the fix the removed `admin` got in there, and still can if the old restor
 
 **Tests.** In `tests/api/images_test.py`, `test_an_image_from_before_the_first_start_brings_no_removed_admin_back` and `test_nor_does_one_from_just_after_reset_admin` failed without the fix.
 Two more show the operator's ways in. `test_nor_does_one_from_just_after_a_declared_restore` and three tests of `ImageWithNewCredentials` failed without the second fix.
-Its `FromARestoreThatWasDeclaredAgainBeforeAnyMark` and `FromAGroupsRestoreDoesNotUndoTheOperatorsNextOne` are expected to fail, and show what is open.
+Its `FromARestoreThatWasDeclaredAgainBeforeAnyMark` and `FromAGroupsRestoreDoesNotUndoTheOperatorsNextOne` failed until the last fix, as did `test_an_image_from_between_two_restores_brings_no_removed_admin_back`.

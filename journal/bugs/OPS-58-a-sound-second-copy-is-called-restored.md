@@ -1,6 +1,6 @@
 # OPS-58: a sound second copy is called restored
 
-**Open.** Nothing is lost, but the copy's tokens end, and an administrator must confirm its clerks.
+**Fixed** by [declarations](../declared-succession.md). Nothing was lost, but the copy's tokens ended.
 
 **Found by** the tester of the operator's tools.
 
@@ -9,12 +9,7 @@ In a second form it has read the first copy's requests while running, but that c
 
 **Cause.** A store learns that it has a running copy only from a transaction that it reads after catching up. It learns that copy's id only from a mark, though a request's salt has a part of it too.
 
-**Why it stays.** No fix was built. Each one makes a store ignore a sign that it now takes for a restore, and a missed restore is worse than a false one.
+**Why it stayed in 0.4.** No fix was built. Each one makes a store ignore a sign that it now takes for a restore, and a missed restore is worse than a false one.
 To the stopped store, a predecessor that was put back and has taken over looks much like a copy that never stopped. There was no time left to test that difference under faults.
 
-**The whole fix.** Pass the id in a request's salt to the code that judges restores, and record it as met when it is read after catching up.
-Let a store that reads a request from a store older than itself, made after its own confirmation, conclude that the two run side by side.
-
-**Until then.** Once the second copy is confirmed, and while it runs, change a clerk at the first copy. The mark of that change tells the second copy both things.
-
-**Test.** `test_a_copy_beside_which_the_first_sent_nothing_is_not_restored_by_a_stop` in `tests/api/second_copy_test.py` is expected to fail. It shows the first form.
+**Test.** `test_a_copy_beside_which_the_first_sent_nothing_is_not_restored_by_a_stop` in `tests/api/second_copy_test.py` failed before. It shows the first form.

@@ -6,7 +6,9 @@
 
 **Cause.** The margin counts the members' disks and the links between them. A follower calls a relay only when none answers the leader, so nobody knows whether it could.
 
-**Not fixed.** The only way to know is for the followers to call a relay while the leader is well. A relay would then learn at once that the wallet is a group, and where its members are, which [today](../../docs/privacy.md) it learns only at a takeover or in an outage.
-A bare connection shows the same addresses. Counting a follower only once it has led would keep `may_fail` at 0 in a sound group. So the guide now says what the margin leaves out.
+**Fix.** Every member pings one relay every ten seconds, tries them all if that fails, and tells the others. `may_fail` is 1 only while two members reach one, and `no_relay_at` names those that do not.
 
-**Test.** `test_no_member_may_fail_while_only_the_leader_reaches_a_relay` in `tests/api/group_slips_test.py` is expected to fail.
+**Cost.** Release 0.4 left this open for privacy. A relay now learns at once that the wallet is a group, and where its members are, which it used to learn at the first takeover or outage. The pace is steady, so it learns nothing of the party's business.
+We chose the true margin, since an operator restarts a member on its word. A bare connection would show the same addresses and miss a barred certificate. Counting a follower only once it has led would keep `may_fail` at 0 in a sound group.
+
+**Test.** `test_no_member_may_fail_while_only_the_leader_reaches_a_relay` in `tests/api/group_slips_test.py` failed before. `test_a_relay_hears_only_pings_from_a_follower` took the place of a test that it hears nothing.

@@ -1,5 +1,7 @@
 # STORE-13: a damaged inode of `wallet.db-mark` kept a sound wallet from starting
 
+**What is left is [a stated limit](../declared-succession.md#the-limit-that-stays).** The expected failure named below has become a test of what is promised.
+
 **Found by** the tester of the stores' marks.
 
 **How it showed.** A wallet or member exited with "cannot sync wallet.db-mark: Structure needs cleaning". With such a `wallet.db`, a single wallet called its store missing. No message named `fsck`.

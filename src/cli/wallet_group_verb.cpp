@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/options.h"
+#include "cli/restore_options.h"
 #include "group/folder/folders.h"
 #include "service/folder/folder.h"
 #include "service/folder/seed_file.h"
@@ -73,7 +74,9 @@ Result<> go_alone(const fs::path& file, const GroupOptions& options) {
                 "nothing was changed. Starting all three members loses nothing. If two of them "
                 "will not come back, give --accept-loss");
   }
-  const auto left = group::go_alone(file);
+  const auto left = config::load<service::Config>(file).and_then([&](const auto& config) {
+    return group::go_alone(file, RestoreOptions{.is_restore = true}.occasion(config));
+  });
   PLEDGER_TRY(left);
   const std::optional<uint64_t> newest_ms = *left;
   if (!newest_ms) {

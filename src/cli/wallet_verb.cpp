@@ -3,6 +3,7 @@
 
 #include "cli/member_files.h"
 #include "cli/options.h"
+#include "cli/restore_options.h"
 #include "cli/stop_signal.h"
 #include "group/folder/folders.h"
 #include "group/server/server.h"
@@ -24,10 +25,14 @@ namespace {
 namespace fs = std::filesystem;
 using service::Config;
 
+constexpr const char* kBesideHelp =
+    "Make it a further copy, which replaces none of the party's other wallets";
+
 struct InitOptions {
   std::string folder;
   std::string seed_file;
   std::string listen = to_string(Config().listen);
+  RestoreOptions restore;
   service::NewWallet wallet;
 };
 
@@ -37,6 +42,8 @@ Result<> init(InitOptions options) {
   const auto seed = options.seed_file.empty() ? notes::random_seed() : read_seed(options.seed_file);
   PLEDGER_TRY(seed);
   options.wallet.seed = *seed;
+  // A new seed has no past that could be later than its credentials.
+  if (!options.seed_file.empty()) options.wallet.occasion = options.restore.occasion(config);
   const fs::path folder = options.folder;
   PLEDGER_TRY(service::create_folder(folder, options.wallet));
   fmt::print(
@@ -44,9 +51,13 @@ Result<> init(InitOptions options) {
       "Its first administrator's password and token are in {1}.\n"
       "Keep a copy of the seed, which alone restores it: pledger wallet seed --config {0}\n",
       (folder / service::kConfigFile).string(), (folder / service::kAdminLoginFile).string());
-  if (options.wallet.is_restore) {
+  if (options.restore.is_restore) {
     fmt::print(
-        "Once it runs, add its clerks and policy, and then: pledger wallet confirm-restore\n");
+        "Once it runs, add its clerks and policy, and then: pledger wallet confirm-restore\n{}\n",
+        options.restore.is_beside
+            ? "It will run beside the party's other wallets."
+            : "From the first of those changes it replaces the party's other wallets, whose tokens "
+              "end. For a second copy, give --beside.");
   }
   return {};
 }
@@ -58,7 +69,7 @@ CLI::Option* add_path(CLI::App& verb, const char* name, fs::path& path, const ch
 
 void add_init(CLI::App& wallet, const char* name, const char* help, bool is_restore) {
   auto options = std::make_shared<InitOptions>();
-  options->wallet.is_restore = is_restore;
+  options->restore.is_restore = is_restore;
   Config& config = options->wallet.config;
   CLI::App& verb = *wallet.add_subcommand(name, help);
   verb.add_option("folder", options->folder, "Where to put it")->required();
@@ -74,6 +85,7 @@ void add_init(CLI::App& wallet, const char* name, const char* help, bool is_rest
   add_addresses(verb, "--validator", config.validators, "Without relays: each, in order");
   verb.add_option("--listen", options->listen, "Where to serve clerks")->capture_default_str();
   verb.add_option("--host", options->wallet.hosts, "Each name by which clerks reach it");
+  if (is_restore) verb.add_flag("--beside", options->restore.is_beside, kBesideHelp);
   on_run(verb, [options] { return init(*options); });
 }
 
@@ -107,20 +119,24 @@ Result<> run(const fs::path& file, const BeforeWallet& before_wallet) {
   return {};
 }
 
-void report_repair(bool is_made) {
-  if (is_made) return fmt::print("The group has made the change.\n");
-  fmt::print(
-      "The change is not made yet. Start all three members: the group makes it before it "
-      "serves.\n");
+void report_repair(group::Repaired repaired) {
+  if (repaired == group::Repaired::made) return fmt::print("The group has made the change.\n");
+  fmt::print("{}\n",
+             repaired == group::Repaired::waiting
+                 ? "The change is not made yet. Start all three members: the group makes it "
+                   "before it serves."
+                 : "The group stopped answering just as it took the change, which may still "
+                   "be made. Run this again once it serves.");
   throw CLI::RuntimeError(kExitNotFinal);
 }
 
-Result<> reset_admin(const fs::path& file, bool is_restore) {
+Result<> reset_admin(const fs::path& file, const RestoreOptions& options) {
   PLEDGER_TRY(service::check_user_owns_wallet(file));
   const auto config = config::load<Config>(file);
   PLEDGER_TRY(config);
-  if (!service::is_in_group(config->data)) return service::reset_administrator(file, is_restore);
-  return group::reset_administrator(file, is_restore).map(report_repair);
+  const service::Repair occasion = options.occasion(*config);
+  if (!service::is_in_group(config->data)) return service::reset_administrator(file, occasion);
+  return group::reset_administrator(file, occasion).map(report_repair);
 }
 
 // For when no approver can sign in to consent. Whoever can do this has the seed anyway.
@@ -128,9 +144,7 @@ Result<> end_approvals(const fs::path& file) {
   PLEDGER_TRY(service::check_user_owns_wallet(file));
   const auto config = config::load<Config>(file);
   PLEDGER_TRY(config);
-  if (service::is_in_group(config->data)) {
-    return group::end_approvals(file).map([] { report_repair(true); });
-  }
+  if (service::is_in_group(config->data)) return group::end_approvals(file).map(report_repair);
   const auto storage = service::load_seed(*config).and_then(
       [&](const notes::Seed& seed) { return service::open_storage(config->data, seed); });
   PLEDGER_TRY(storage);
@@ -176,13 +190,14 @@ void add_wallet_verb(CLI::App& app, BeforeWallet before_wallet) {
                  })
       .add_option("--backup", *backup, "Check instead that it can be restored from this folder");
   add_configured(wallet, "seed", "Print the seed. Whoever has it can act as the party", print_seed);
-  auto is_restore = std::make_shared<bool>();
-  add_configured(
+  auto restore = std::make_shared<RestoreOptions>();
+  CLI::App& reset = add_configured(
       wallet, "reset-admin",
       "While it is stopped, or on a running member of a group, write new credentials to admin.toml",
-      [is_restore](const fs::path& file) { return reset_admin(file, *is_restore); })
-      .add_flag("--restored", *is_restore,
-                "The data is an older copy, such as a machine's snapshot");
+      [restore](const fs::path& file) { return reset_admin(file, *restore); });
+  reset.add_flag("--restored", restore->is_restore,
+                 "The data is an older copy, such as a machine's snapshot");
+  reset.add_flag("--beside", restore->is_beside, kBesideHelp);
   add_configured(
       wallet, "end-approvals",
       "While it is stopped, or on a running member of a group, remove the approval amount",

@@ -14,18 +14,23 @@ namespace {
 
 constexpr std::chrono::seconds kPatience{4};
 
-// What keeps the ledger from answering, if anything.
-std::optional<Error> call_ledger(const Materials& materials) {
+// How many records have committed, or what keeps the ledger from saying.
+Result<ledger::Position> call_ledger(const ledger::Charter& charter,
+                                     const wallet::Endpoints& endpoints) {
   net::EventLoop loop("check");
-  const auto transport = wallet::open_https_transport(
-      loop, std::make_shared<const wallet::Endpoints>(materials.endpoints));
-  wallet::Client client(loop, *transport, wallet::Client::Validators::of(materials.charter));
-  std::promise<void> answered;
-  loop.call([&] { client.confirm([&](const protocol::Reply&) { answered.set_value(); }); });
-  const bool has_answer = answered.get_future().wait_for(kPatience) == std::future_status::ready;
+  const auto transport =
+      wallet::open_https_transport(loop, std::make_shared<const wallet::Endpoints>(endpoints));
+  wallet::Client client(loop, *transport, wallet::Client::Validators::of(charter));
+  std::promise<ledger::Position> answered;
+  loop.call([&] {
+    client.confirm(
+        [&](const protocol::Reply& reply) { answered.set_value(reply.receipt.position); });
+  });
+  auto answer = answered.get_future();
+  const bool has_answer = answer.wait_for(kPatience) == std::future_status::ready;
   loop.stop();
-  if (has_answer) return std::nullopt;
-  return client.obstacle().value_or(Error{"no_quorum", "no quorum of validators answers"});
+  if (has_answer) return answer.get();
+  return fail(client.obstacle().value_or(Error{"no_quorum", "no quorum of validators answers"}));
 }
 
 bool may_pass_unaided(const Error& obstacle) {
@@ -40,11 +45,17 @@ Result<std::vector<std::string>> check(const Config& config) {
   PLEDGER_TRY(materials);
   PLEDGER_TRY(check_certificates(config));
   std::vector<std::string> warnings = warnings_about(config, materials->charter);
-  if (const std::optional<Error> obstacle = call_ledger(*materials)) {
-    if (!may_pass_unaided(*obstacle)) return fail(*obstacle);
-    warnings.push_back(obstacle->message);
+  if (const auto called = call_ledger(materials->charter, materials->endpoints); !called) {
+    if (!may_pass_unaided(called.error())) return fail(called.error());
+    warnings.push_back(called.error().message);
   }
   return warnings;
+}
+
+Result<ledger::Position> ask_ledgers_end(const Config& config) {
+  const auto charter = read_file(config.charter).and_then(ledger::decode_charter);
+  PLEDGER_TRY(charter);
+  return read_endpoints(config, *charter).and_then(std::bind_front(call_ledger, *charter));
 }
 
 Result<> check_certificates(const Config& config) {

@@ -10,6 +10,9 @@ namespace pledger::service {
 // those are what it returns.
 Result<std::vector<std::string>> check(const Config& config);
 
+// How many records have committed, as a quorum confirms within a few seconds. It needs no store.
+Result<ledger::Position> ask_ledgers_end(const Config& config);
+
 // Fails if one of the wallet's own certificates has expired, or is not valid yet.
 Result<> check_certificates(const Config& config);
 

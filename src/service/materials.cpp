@@ -45,11 +45,17 @@ Result<net::Expiries> read_expiries(const Config& config) {
 
 }  // namespace
 
+Result<wallet::Endpoints> read_endpoints(const Config& config, const ledger::Charter& charter) {
+  return read_client_tls(config, charter).map([&](const net::Tls& tls) {
+    return wallet::Endpoints{config.relays, config.validators, tls, config.feed_relays};
+  });
+}
+
 Result<Materials> read_materials(const Config& config) {
   const auto charter = read_file(config.charter).and_then(ledger::decode_charter);
   PLEDGER_TRY(charter);
-  const auto client_tls = read_client_tls(config, *charter);
-  PLEDGER_TRY(client_tls);
+  const auto endpoints = read_endpoints(config, *charter);
+  PLEDGER_TRY(endpoints);
   const auto server_tls = net::read_identity(config.certificate).and_then([](const auto& identity) {
     return net::Tls::make({.identity = identity});
   });
@@ -59,11 +65,7 @@ Result<Materials> read_materials(const Config& config) {
   const auto seed = load_seed(config);
   PLEDGER_TRY(seed);
   PLEDGER_TRY(check_store_is_there(config.data));
-  return Materials{*seed,
-                   *charter,
-                   *server_tls,
-                   {config.relays, config.validators, *client_tls, config.feed_relays},
-                   *expiries};
+  return Materials{*seed, *charter, *server_tls, *endpoints, *expiries};
 }
 
 }  // namespace pledger::service

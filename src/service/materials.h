@@ -18,5 +18,6 @@ struct Materials {
 };
 
 Result<Materials> read_materials(const Config& config);
+Result<wallet::Endpoints> read_endpoints(const Config& config, const ledger::Charter& charter);
 
 }  // namespace pledger::service

@@ -12,7 +12,6 @@ namespace pledger::wallet {
 namespace {
 
 constexpr const char* kTable = "marks.1";
-constexpr const char* kOthersTable = "other_stores.1";  // By id.
 constexpr const char* kLastReadTable = "last_mark.1";
 const Bytes kOnlyRow = {0};
 
@@ -22,7 +21,8 @@ struct Mark {
 };
 
 // A salt is a nonce, a check, and the mark under a pad that comes from both, as in SIV mode. The
-// nonce keeps two copies of one store from making the same transaction.
+// nonce keeps two copies of one store from making the same transaction. A declaration has another
+// check, and its nonce is the copy's id under a pad that comes from the mark.
 using Nonce = std::array<uint8_t, 3>;
 using Check = std::array<uint8_t, 5>;
 using Masked = std::array<uint8_t, 8>;
@@ -40,8 +40,23 @@ Out derive(std::string_view domain, const notes::SpendingKey& key, const auto&..
   return out;
 }
 
-Check check_of(const notes::SpendingKey& key, const Nonce& nonce, const Mark& mark) {
-  return derive<Check>("pledger.wallet.mark.check", key, nonce, mark);
+Check check_of(const notes::SpendingKey& key, const Nonce& nonce, const Mark& mark,
+               bool is_declaration) {
+  return derive<Check>(
+      is_declaration ? "pledger.wallet.declaration.check" : "pledger.wallet.mark.check", key, nonce,
+      mark);
+}
+
+uint32_t number_in(const Nonce& nonce) { return nonce[0] | nonce[1] << 8 | nonce[2] << 16; }
+
+uint32_t pad_for_copy(const notes::SpendingKey& key, const Mark& mark) {
+  return number_in(derive<Nonce>("pledger.wallet.declaration.pad", key, mark));
+}
+
+Nonce nonce_for(const notes::SpendingKey& key, const Mark& mark, CopyId replaces) {
+  const uint32_t masked = static_cast<uint32_t>(replaces) ^ pad_for_copy(key, mark);
+  return {static_cast<uint8_t>(masked), static_cast<uint8_t>(masked >> 8),
+          static_cast<uint8_t>(masked >> 16)};
 }
 
 Masked with_pad(const notes::SpendingKey& key, const Nonce& nonce, const Check& check,
@@ -51,28 +66,37 @@ Masked with_pad(const notes::SpendingKey& key, const Nonce& nonce, const Check& 
   return pad;
 }
 
-ledger::Salt salt_of(const notes::SpendingKey& key, const Mark& mark) {
-  const auto nonce = crypto::random<Nonce>();
-  const Check check = check_of(key, nonce, mark);
+struct Said {
+  Mark mark;
+  std::optional<CopyId> replaces;
+};
+
+ledger::Salt salt_of(const notes::SpendingKey& key, const Said& said) {
+  const auto& [mark, replaces] = said;
+  const Nonce nonce = replaces ? nonce_for(key, mark, *replaces) : crypto::random<Nonce>();
+  const Check check = check_of(key, nonce, mark, replaces.has_value());
   return decode<ledger::Salt>(encode(nonce, check, with_pad(key, nonce, check, encode(mark))))
       .value();
 }
 
-std::optional<Mark> mark_in(const notes::SpendingKey& key, const ledger::Salt& salt) {
+std::optional<Said> said_in(const notes::SpendingKey& key, const ledger::Salt& salt) {
   const auto [nonce, check, masked] = decode<SaltParts>(encode(salt)).value();
   const Mark mark = decode<Mark>(with_pad(key, nonce, check, masked)).value();
-  return check == check_of(key, nonce, mark) ? std::optional(mark) : std::nullopt;
+  if (check == check_of(key, nonce, mark, false)) return Said{mark, std::nullopt};
+  if (check != check_of(key, nonce, mark, true)) return std::nullopt;
+  return Said{mark, CopyId{number_in(nonce) ^ pad_for_copy(key, mark)}};
 }
 
 StoreId random_store_id() { return 1 + crypto::random_below(UINT32_MAX); }
 
 }  // namespace
 
+CopyId random_copy_id() {
+  return static_cast<CopyId>(1 + crypto::random_below(static_cast<uint32_t>(CopyId::all) - 1));
+}
+
 Result<> Marks::open(Host& host) {
   host_ = &host;
-  const auto others = host.store().list_as<uint32_t>(kOthersTable);
-  PLEDGER_TRY(others);
-  others_.insert(others->begin(), others->end());
   const auto last_read = host.store().get_as<ledger::Position>(kLastReadTable, kOnlyRow);
   PLEDGER_TRY(last_read);
   last_read_ = last_read->value_or(0);
@@ -119,10 +143,8 @@ void Marks::when_recorded(Duration patience, Callback<bool> done) {
                       lifetime_.guard([this, id] { answer(id); }));
 }
 
-void Marks::become_another_store() { become_store(random_store_id()); }
-
-void Marks::become_store(StoreId id) {
-  saved_.store = std::max<StoreId>(id, 1);
+void Marks::become_another_store() {
+  saved_.store = random_store_id();
   save();
 }
 
@@ -132,7 +154,7 @@ std::optional<Draft> Marks::next(const SealView& head) {
   if (!is_wanted || std::exchange(is_in_flight_, true)) return std::nullopt;
   ++saved_.drafted;
   save();
-  const ledger::Salt salt = salt_of(host_->key(), {saved_.store, saved_.drafted});
+  const ledger::Salt salt = salt_of(host_->key(), {{saved_.store, saved_.drafted}, replaces_});
   // Like a request's, the tries for one mark share their nullifiers and keys.
   const ledger::Salt seed =
       notes::dummy_seed_from(encode(as_bytes("mark"), saved_.store, last_read_));
@@ -142,29 +164,19 @@ std::optional<Draft> Marks::next(const SealView& head) {
 
 std::optional<std::vector<HistoryLine>> Marks::read(const SealView&, const Finding& finding,
                                                     std::optional<Draft::Id> draft) {
-  if (draft) {
-    is_in_flight_ = false;
-    on_read(finding.position);
-    on_recorded(static_cast<uint32_t>(*draft));
-    return std::vector<HistoryLine>();
-  }
   if (finding.sender != host_->follower().self()->id) return std::nullopt;
-  const std::optional<Mark> mark = mark_in(host_->key(), finding.scan->delivery.salt);
-  if (!mark) return std::nullopt;
+  const std::optional<Said> said = said_in(host_->key(), finding.scan->delivery.salt);
+  PLEDGER_CHECK(said || !draft);
+  if (!said) return std::nullopt;
   on_read(finding.position);
-  if (mark->store != saved_.store) {
-    const bool was_met = !others_.insert(mark->store).second;
-    if (!was_met) {
-      host_->store().put(kOthersTable, encode(mark->store), encode(mark->store));
-      host_->store().when_durable([] {});  // At once, or a restart would find that store new.
-    }
-    observer_.on_foreign(finding.position, was_met);
-  } else if (mark->number > saved_.drafted) {
-    observer_.on_lost();
-  } else {
-    on_recorded(mark->number);
-  }
-  return std::nullopt;
+  const bool is_own = said->mark.store == saved_.store;
+  const bool is_forgotten = is_own && said->mark.number > saved_.drafted;
+  if (draft || (is_own && !is_forgotten)) on_recorded(said->mark.number);
+  // A draft may be from before the store took another id, and then says nothing about it.
+  if (is_own || !draft) observer_({finding.position, is_own, is_forgotten, said->replaces});
+  if (!draft) return std::nullopt;
+  is_in_flight_ = false;
+  return std::vector<HistoryLine>();
 }
 
 void Marks::save() { host_->store().put(kTable, kOnlyRow, encode(saved_)); }

@@ -1,16 +1,22 @@
 // A mark is a transaction that does nothing, and says that the wallet's store had reached some
 // state. A store that finds one of its own marks which it does not remember has been put back.
+// A restored store's first mark is a declaration, which also says whose place that store takes.
 //
 // Its salt holds the store's id and the mark's number, encrypted. So to anyone without the spending
 // key, and to a release that knows no marks, it is an ordinary transaction.
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "wallet/contract.h"
 
 namespace pledger::wallet {
+
+// A party may run several copies of its wallet, each with its own clerks. A copy keeps its id
+// through restores, and each of those gives it a new store. An id has 24 bits.
+enum class CopyId : uint32_t { first = 0, all = 0xffffff };
+constexpr CopyId last_value(CopyId) { return CopyId::all; }
+CopyId random_copy_id();
 
 // Marks answer no request. They are a contract only so that the outbox asks them for drafts. They
 // must come before the contract whose transactions they borrow, since that one reads the marks that
@@ -20,12 +26,15 @@ class Marks final : public Contract {
   // Builds a transaction of that contract, which spends and makes nothing. See notes::Frame.
   using BuildBlank = Result<Built> (*)(const SealView&, const notes::SpendingKey&,
                                        const ledger::Salt& salt, const ledger::Salt& dummy_seed);
-  // Both run while the seal is being read, so their writes are atomic with it.
-  struct Observer {
-    Task on_lost = [] {};  // This store made a mark, and has forgotten it.
-    // Another store of the same member made one. It is told whether that store was met before.
-    std::function<void(ledger::Position, bool)> on_foreign = [](ledger::Position, bool) {};
+  // A mark of the member's, in the ledger.
+  struct Seen {
+    ledger::Position position = 0;
+    bool is_own = false;             // This store made it.
+    bool is_forgotten = false;       // And does not remember that.
+    std::optional<CopyId> replaces;  // Only in a declaration.
   };
+  // It runs while the seal is being read, so its writes are atomic with it.
+  using Observer = std::function<void(const Seen&)>;
 
   Marks(const ledger::ContractId& borrowed, BuildBlank build_blank)
       : vocabulary_{"marks", borrowed}, build_blank_(build_blank) {}
@@ -36,8 +45,7 @@ class Marks final : public Contract {
   void want();
   // The same, in the storage of a wallet that is not running.
   static Result<> want(Storage& storage);
-  // Gives a new or restored store a new id before it runs, so that an image of it knows its own
-  // marks.
+  // Gives a new store its id before it runs, so that an image of it knows its own marks.
   static Result<> name_new_store(Storage& storage);
   // Has a mark made for the requests that await approval, if one is new since the last call. Nobody
   // waits for that mark, and a restart forgets it.
@@ -49,8 +57,8 @@ class Marks final : public Contract {
   // For a store that was put back. Its original may still be running, or be put back in turn, and
   // the two must not take each other's marks for their own.
   void become_another_store();
-  // The same with a given id, which must be as good as random.
-  void become_store(StoreId id);
+  // While this is set, each mark declares that the store replaces that copy's other stores.
+  void declare(std::optional<CopyId> replaces) { replaces_ = replaces; }
   StoreId store_id() const { return saved_.store; }
 
   const Vocabulary& vocabulary() const override { return vocabulary_; }
@@ -87,10 +95,10 @@ class Marks final : public Contract {
 
   const Vocabulary vocabulary_;
   const BuildBlank build_blank_;
-  Observer observer_;
+  Observer observer_ = [](const Seen&) {};
   Host* host_ = nullptr;
   Saved saved_;
-  std::set<uint32_t> others_;       // The other stores whose marks it has read.
+  std::optional<CopyId> replaces_;
   ledger::Position last_read_ = 0;  // Of the member's newest mark, whichever store made it.
   std::optional<Ticket> last_held_;
   uint32_t wanted_for_held_ = 0;

@@ -32,7 +32,7 @@ void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
     std::vector<HistoryLine> lines = read(seal, finding);
     const Book::Source source = source_of(seal, finding, lines);
     if (source.origin.is_forgotten && parts_.observers.on_forgotten)
-      parts_.observers.on_forgotten();
+      parts_.observers.on_forgotten(finding.position);
     for (HistoryLine& line : lines) {
       HistoryEntry& entry = history_.add(seal.header, finding.position, std::move(line));
       if (const auto* decision = std::get_if<Decision>(&entry.what))

@@ -61,8 +61,7 @@ class RunningWallet final : public Wallet, Host {
                         .store = store_,
                         .check_acts = ports_.check_acts,
                         .scratch = {ports_.scratch_folder},
-                        .on_starting_over = [this] { on_starting_over(); },
-                        .on_passed_over = observers_.on_passed_over},
+                        .on_starting_over = [this] { on_starting_over(); }},
                        client_.validators().ledger, notes::viewing_key(key_), std::move(listeners));
     PLEDGER_TRY(follower);
     follower_ = std::move(*follower);
@@ -250,9 +249,7 @@ class RunningWallet final : public Wallet, Host {
     if (record->waiters.empty() && !observers_.on_outcome && !record->was_beaten) return;
     ports_.loop.post(lifetime_.guard([this, record = std::move(record)] {
       for (auto& [id, waiter] : std::exchange(record->waiters, {})) waiter();
-      if (record->was_beaten && observers_.on_other_store) {
-        observers_.on_other_store(record->state().position);
-      }
+      if (record->was_beaten && observers_.on_other_store) observers_.on_other_store();
       if (observers_.on_outcome) observers_.on_outcome(record->state());
     }));
   }

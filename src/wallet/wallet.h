@@ -60,13 +60,11 @@ struct Observers {
   // A transaction committed, this long after it was first sent.
   std::function<void(Duration)> on_commit;
   // A request got its outcome from a transaction that this store, as it stands, did not make.
-  std::function<void(ledger::Position)> on_other_store;
-  // The ledger has reached this position, and the wallet will read it a few seconds late.
-  std::function<void(ledger::Position)> on_passed_over;
+  std::function<void()> on_other_store;
   // This store made a transaction, and has forgotten its requests, so it was put back. It runs
   // while the seal is being read, so its writes are atomic with it. It needs Marks among the
   // contracts.
-  std::function<void()> on_forgotten;
+  std::function<void(ledger::Position)> on_forgotten;
 };
 
 // Used from one loop. Callbacks run later than the call, and never after destruction, which acts

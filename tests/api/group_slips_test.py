@@ -14,7 +14,6 @@ from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
 
-from known_bug import known_bug
 from local_cluster import (LocalCluster, await_leader, eventually, group_status, is_ready, pledger,
                            reserve_address, reserve_two_addresses)
 from promises.crew import wait_until
@@ -139,13 +138,9 @@ class GroupSlipsTest(unittest.TestCase):
     def test_a_form_whose_folders_are_gone_is_not_called_finished(self) -> None:
         self.end_a_form_among_the_certificates()
         shutil.rmtree(self.into)
-        done = subprocess.run(
-            [PLEDGER, "wallet", "group", "form", "--config", self.folders[0] / "wallet.toml",
-             "--members", ",".join(self.addresses), "--into", self.into, "--host=wallet.example"],
-            capture_output=True, text=True)
-        self.assertIn(done.returncode, (0, 1), done.stderr)
-        with known_bug("OPS-60"):
-            self.assertEqual(done.returncode == 0, self.folders[1].exists())
+        self.form("--host=wallet.example")
+        self.start(0, 1, 2)
+        self.await_whole()
 
     def test_a_form_that_ended_among_the_certificates_is_finished(self) -> None:
         self.end_a_form_among_the_certificates()
@@ -176,6 +171,17 @@ class GroupSlipsTest(unittest.TestCase):
                     "--members", ",".join(self.addresses), "--into", self.into, "--host=a.example")
         self.assertEqual((self.folders[0] / "authority.pem").read_text(), authority)
         self.start_group()
+
+    def test_so_is_a_certificate_or_a_login_that_is_a_mounted_file(self) -> None:
+        for name in ("server.pem", "admin.toml"):
+            run_exiting(1, "unshare", "--map-root-user", "--mount", "sh", "-c",
+                        'mount --bind "$0" "$0" || exit 9; exec "$@"', self.folders[0] / name,
+                        PLEDGER, "wallet", "group", "form", "--config",
+                        self.folders[0] / "wallet.toml", "--members", ",".join(self.addresses),
+                        "--into", self.into, "--host=a.example")
+        self.start(0)
+        eventually(lambda: is_ready(self.addresses[0], self.folders[0]), "the wallet as it was")
+        self.assertIn("100.00", self.wallet("policy"))
 
     def test_a_members_folder_is_made_without_a_look_at_the_backups_mount(self) -> None:
         """That mount may hang. A link that is followed shows that it was looked at."""
@@ -254,10 +260,9 @@ class GroupSlipsTest(unittest.TestCase):
             [PLEDGER, "wallet", "group", "replace", "--config", old / "wallet.toml", "--member=1",
              "--address", self.addresses[1], "--into", self.into / "second"],
             capture_output=True, text=True)
-        self.assertIn(done.returncode, (0, 1), done.stderr)
         self.assertIsNone(self.running[3].poll())
-        with known_bug("OPS-54"):
-            self.assertEqual(done.returncode, 1, "it made a member that the group will refuse")
+        self.assertIn("has itself been replaced", done.stderr)
+        self.assertEqual(done.returncode, 1, "it made a member that the group will refuse")
 
     def test_the_only_member_with_a_store_is_not_replaced(self) -> None:
         self.start_group()
@@ -317,10 +322,13 @@ class GroupSlipsTest(unittest.TestCase):
         self.await_whole()
         self.assertIn("HELD", self.wallet("approvals"))
 
-    def test_a_repair_that_is_not_confirmed_is_not_said_to_be_dropped(self) -> None:
+    def test_a_repair_that_is_said_to_be_dropped_is_dropped(self) -> None:
         self.start_group()
         self.kill(1, 2)
-        self.assertIn("may still be made", self.on(0, "reset-admin", exits=1))
+        self.assertIn("nothing was changed", self.on(0, "reset-admin", exits=1))
+        self.start(1, 2)
+        self.await_whole()
+        self.assertIn("100.00", self.wallet("policy"))
 
     def give_up_a_repair_that_the_leader_has(self) -> None:
         """An election or another entry may come first, and then the leader never has it."""
@@ -348,8 +356,7 @@ class GroupSlipsTest(unittest.TestCase):
             self.give_up_a_repair_that_the_leader_has()
             if "100.00" not in (policy := self.wallet("policy")):
                 break
-        with known_bug("OPS-63"):
-            self.assertIn("100.00", policy)
+        self.assertIn("100.00", policy)
 
     def test_no_member_may_fail_while_only_the_leader_reaches_a_relay(self) -> None:
         self.form()
@@ -357,8 +364,8 @@ class GroupSlipsTest(unittest.TestCase):
             configure(folder / "wallet.toml", relays=[reserve_address(self.cluster.ports)])
         self.start(0, 1, 2)
         eventually(lambda: is_ready(self.addresses[0], self.folders[0]), "member 0 to lead")
-        with known_bug("OPS-64"):
-            self.assertFalse(wait_until(lambda: self.status(0).get("may_fail") == 1, PATIENCE_S))
+        self.assertFalse(wait_until(lambda: self.status(0).get("may_fail") == 1, PATIENCE_S))
+        self.assertEqual([self.status(one)["no_relay_at"] for one in range(3)], [[1, 2]] * 3)
 
     def use_the_companys_certificate(self) -> Path:
         """It names 127.0.0.1 and not localhost. Gives its authority."""
@@ -510,7 +517,6 @@ class GroupSlipsTest(unittest.TestCase):
         self.assertRegex(self.put_both_back(), "^restored")
 
     def test_a_restored_group_marks_its_held_requests_only_once_it_is_confirmed(self) -> None:
-        """Another store may have taken over from it, and would take the mark for a restore."""
         def marks() -> int:
             return sum((folder / "log").read_text().count("a mark of the requests")
                        for folder in self.folders)
@@ -529,11 +535,11 @@ class GroupSlipsTest(unittest.TestCase):
         self.wallet("confirm-restore", "--yes")
         eventually(lambda: marks() > before, "the draw's mark")
 
-    def test_two_old_disks_are_noticed_before_the_mark_has_committed(self) -> None:
+    def test_two_old_disks_that_no_mark_shows_are_noticed_once_they_are_declared(self) -> None:
         self.hold_a_draw_on_two_disks(proving_ms=60_000)
-        seen = self.put_both_back()
-        with known_bug("LOSS-17"):
-            self.assertRegex(seen, "^restored|HELD")
+        pledger("wallet", "reset-admin", "--restored", "--config",
+                self.cluster.folder / "image-0/wallet.toml", exits=3)
+        self.assertRegex(self.put_both_back(), "^restored")
 
 
 if __name__ == "__main__":

@@ -23,8 +23,9 @@ class ImagesTest(unittest.TestCase):
     def stop(self) -> None:
         self.cluster.run("stop", *ONLY_THE_BANK)
 
-    def reset_admin(self, *options: str) -> None:
-        pledger("wallet", "reset-admin", "--config", self.folder / "wallet.toml", *options)
+    def reset_admin(self, *options: str) -> str:
+        return pledger("wallet", "reset-admin", "--config", self.folder / "wallet.toml",
+                       *options).stderr
 
     def take_image(self) -> None:
         shutil.copytree(self.folder, self.image)
@@ -82,12 +83,37 @@ class ImagesTest(unittest.TestCase):
         self.start()
         self.confirm()
 
-    def test_one_who_does_not_gets_in_by_resetting_again(self) -> None:
+    def test_so_does_one_who_only_resets_admin(self) -> None:
         self.put_back_an_image_that_lacks_a_mark()
         self.reset_admin()
         self.start()
+        self.confirm()
+
+    def test_an_image_from_between_two_restores_brings_no_removed_admin_back(self) -> None:
+        self.start()
         self.stop()
-        self.reset_admin()
+        self.reset_admin("--restored")
+        self.take_image()
+        self.reset_admin("--restored")
+        self.start()
+        self.confirm()
+        self.remove_admin()
+        self.put_back()
+        self.start()
+        self.assertEqual(self.code_for_admin(), "not_signed_in")
+
+    def test_a_restore_with_no_ledger_warns_that_it_may_need_another_reset(self) -> None:
+        self.take_image()
+        self.reset_admin("--restored")
+        self.start()
+        self.confirm()
+        self.put_back()
+        self.cluster.run("stop")
+        self.assertIn("run `pledger wallet reset-admin` then", self.reset_admin("--restored"))
+        self.start()
+        self.assertEqual(self.code_for_admin(), "not_signed_in")
+        self.stop()
+        self.assertEqual(self.reset_admin(), "")
         self.start()
         self.confirm()
 

@@ -1,4 +1,4 @@
-"""What a wallet takes for a restore once it has met a second copy of itself."""
+"""What a wallet takes for a restore when it runs beside a second copy of itself."""
 
 import shutil
 import tomllib
@@ -7,7 +7,6 @@ from contextlib import closing
 
 from bank_clerks import BANK, Clerk, second_copy
 from described import Client
-from known_bug import known_bug
 from local_cluster import LocalCluster, eventually, is_ready
 from promises.program import configure
 
@@ -78,8 +77,7 @@ class SecondCopyTest(unittest.TestCase):
         with self.cluster.wallet_run_by_hand(folder):
             eventually(lambda: is_ready(address, folder), "the second copy")
             code = other.refusal("showSession")["code"]
-        with known_bug("OPS-58"):
-            self.assertIsNone(code)
+        self.assertIsNone(code)
 
 
 if __name__ == "__main__":

@@ -202,16 +202,25 @@ class WalletGroupTest(unittest.TestCase):
             connection.request("GET", "/v1/session", headers=headers)
             self.assertEqual(json.load(connection.getresponse())["error"]["code"], "no_leader")
 
-    def test_a_relay_hears_only_from_the_leader(self) -> None:
+    def test_a_relay_hears_only_pings_from_a_follower(self) -> None:
         taps = self.enterContext(closing(Taps()))
         for name, folder in zip(self.names, self.folders):
             relay = tomllib.loads((folder / "wallet.toml").read_text())["relays"][0]
             configure(folder / "wallet.toml", relays=[taps.open(name, relay)])
         self.start()
-        self.wallet("draw", "A", "1.00")
+        eventually(lambda: not self.call(0, "GET", "/groupz")[1]["no_relay_at"], "the first pings")
+
+        def asked(name: str) -> int:
+            return sum(len(one.asked) for one in taps.heard[name])
+        began, before = time.monotonic(), {name: asked(name) for name in self.names}
+        for ref in range(10):
+            self.wallet("draw", f"A{ref}", "1.00")
+        pings = 1 + (time.monotonic() - began) // 10
         have_led = {name for name, folder in zip(self.names, self.folders)
                     if "making up to" in (folder / "log").read_text()}
-        self.assertEqual({name for name in self.names if taps.heard[name]}, have_led)
+        # A ping has no body, and a single call is far larger.
+        self.assertEqual({name for name in self.names
+                          if asked(name) - before[name] > 100 * pings}, have_led)
         self.assertLess(len(have_led), 3)
         self.cluster.run("stop")
 
@@ -269,7 +278,7 @@ class WalletGroupTest(unittest.TestCase):
         self.assertEqual(self.call(0, "GET", "/v1/session", None, leaver)[0], 401)
         self.confirm_restore_from_a_follower()
 
-    def test_a_group_whose_new_leader_first_meets_a_second_copy_can_be_confirmed(self) -> None:
+    def test_a_group_whose_new_leader_finds_it_replaced_can_be_confirmed(self) -> None:
         layout, copy = self.cluster.folder, self.cluster.folder / "copy"
         copy.mkdir()
         (copy / "seed").write_text((layout / "seeds").read_text().split()[-1])

@@ -34,7 +34,7 @@ class LeakedSeedTest(unittest.TestCase):
         world.ask(old, "govern", "consent", proposal)
         [newcomer] = world.ask("birch", "govern", "review", proposal)["newcomers"]
         self.assertIn(newcomer["fingerprint"], said)
-        world.carry(proposal)
+        world.carry(proposal, by="alder")
         if not start_first:
             world.make_wallet(new)
         world.ask(new, "govern", "show")
@@ -52,6 +52,11 @@ class LeakedSeedTest(unittest.TestCase):
         world.confirm_restore("thief")
         world.ask("thief", "wallet", "draw", "THEFT", "30")
 
+        # The thief's wallet has replaced the member's, which follows the runbook to get back in.
+        world.kill_wallet("mill")
+        pledger("wallet", "reset-admin", "--beside", "--config",
+                world.login("mill").with_name("wallet.toml"))
+        world.start_wallet("mill")
         world.ask("mill", "member", "lock")
         self.assertEqual(world.ask("thief", "govern", "show")["locked"], ["mill"])
         self.assertIn("is locked", world.refusal("thief", "wallet", "draw", "THEFT-2", "30"))

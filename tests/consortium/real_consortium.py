@@ -94,9 +94,12 @@ class Consortium:
     def spawn(self, name: str, kind: str, config: Path) -> None:
         self.processes[name] = serve(kind, config, self.folder / f"{name}.log")
 
-    def crash_wallet(self, name: str) -> None:
+    def kill_wallet(self, name: str) -> None:
         self.processes[name].kill()
         self.processes[name].wait()
+
+    def crash_wallet(self, name: str) -> None:
+        self.kill_wallet(name)
         self.start_wallet(name)
 
     def confirm_restore(self, name: str) -> None:
@@ -122,8 +125,8 @@ class Consortium:
         self.ask(bank, "govern", "sign", proposal, "--out", self.public / f"{bank}.signature")
         return self.public / f"{bank}.signature"
 
-    def carry(self, proposal: Path) -> None:
-        self.ask("mill", "govern", "enact", proposal, *(self.sign(b, proposal) for b in BANKS[:2]))
+    def carry(self, proposal: Path, by: str = "mill") -> None:
+        self.ask(by, "govern", "enact", proposal, *(self.sign(b, proposal) for b in BANKS[:2]))
 
     def logs(self) -> str:
         return "".join(log.read_text() for log in self.folder.glob("*.log"))

@@ -133,16 +133,15 @@ class Rig:
 
     def await_calm(self) -> None:
         self.await_validators()
-        for wallet in [*self.wallets, *self.groups]:
-            self.recorder.expect(wallet.is_ready, f"{wallet.name} to be ready")
         for wallet in self.wallets:
-            # With a new store it had forgotten the other copy, and was restarted before they met.
-            if wallet.party.wallets > 1 and wallet.store > 0 and wallet.takes_itself_for_restored():
-                self.recorder.note(f"  {wallet.name} took the other copy for a restore")
+            # As the command warned, such a token ends if the store has missed an earlier restore.
+            if wallet.is_undated and wallet.is_restored:
+                self.recorder.note(f"  {wallet.name} was restored with no ledger in reach")
                 wallet.stop()
                 wallet.declare_restored()
                 wallet.start()
-                self.recorder.expect(wallet.is_ready, f"{wallet.name} to be ready")
+        for wallet in [*self.wallets, *self.groups]:
+            self.recorder.expect(wallet.is_ready, f"{wallet.name} to be ready")
 
     def await_progress(self, during: str) -> None:
         """Seals go on closing, and clerks go on getting answers."""

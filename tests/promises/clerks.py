@@ -172,8 +172,7 @@ class Office:
         return self.last_event >= sequence
 
     def meet(self) -> bool:
-        """Whether each copy of the wallet has seen the other at work. Until then, it would take
-        the other's requests for a sign of a restore at its next start."""
+        """Whether each copy of the wallet has seen the other at work."""
         draws = [exchange(wallet, self.clerks[0], "enter", Order("draw", f"{REF_MARK}-c{at}", 1), 0)
                  for at, wallet in enumerate(self.wallets)]
         reads = [wallet.read_history() for wallet in self.wallets]

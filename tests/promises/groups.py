@@ -28,7 +28,8 @@ class AnyMember(Server):
 class Group(Wallet):
     def __init__(self, wallet: Wallet, places: Sequence[Place]) -> None:
         """Forms it from a wallet that has been running, with two more machines."""
-        super().__init__(wallet.party, wallet.folder, wallet.place, wallet.tape)
+        super().__init__(wallet.party, wallet.folder, wallet.place, wallet.tape,
+                         bool(wallet.beside))
         self.tokens, self.ended_tokens = wallet.tokens, wallet.ended_tokens
         wallet.stop()
         places = [wallet.place, *places]

@@ -74,7 +74,8 @@ class Recorder:
 
     def make_wallet(self, party: Party, copy: str) -> Wallet:
         folder = self.folder / f"{party.name}-{copy}"
-        wallet = Wallet(party, folder, self.place_wallet(folder), self.tape)
+        wallet = Wallet(party, folder, self.place_wallet(folder), self.tape,
+                        is_a_copy=party.wallets > 1 or copy == RESTORED)
         wallet.make(self.layout, self.proving_ms, *self.new_seeds[-1:] * party.changes_keys)
         self.wallets.append(wallet)
         return wallet

@@ -13,7 +13,7 @@ from urllib.parse import urlencode
 from promises.https import LOST, Server
 from promises.parties import PARTIES, Party, balances_in, to_cents, to_text
 from promises.processes import Part, Place
-from promises.program import PLEDGER, configure, run
+from promises.program import PLEDGER, configure, run, run_exiting
 from promises.record import BalanceRead, HistoryRead, Knock, LinesRead, Start, StatementRead, Tape
 
 NEWEST_PAGE = 12
@@ -30,14 +30,17 @@ def issue_certificate(office: Path, name: str, file: Path) -> None:
 
 
 class Wallet(Part):
-    def __init__(self, party: Party, folder: Path, place: Place, tape: Tape) -> None:
+    def __init__(self, party: Party, folder: Path, place: Place, tape: Tape,
+                 is_a_copy: bool) -> None:
         super().__init__("wallet", folder, place, tape)
         self.party = party
         self.tokens: dict[str, str] = {}
         self.ended_tokens: list[str] = []
         self.passers_by = (f"passer-by-{number}" for number in itertools.count())
         self.hired: list[tuple[str, str]] = []  # Passers-by, with their tokens.
+        self.beside = ["--beside"] * is_a_copy  # For a store that starts from the seed.
         self.is_restored = False
+        self.is_undated = False  # The ledger was out of reach when `admin` got its token.
         self.must_refuse = False  # Restored, and no confirmation has been sent.
         self.confirming = threading.Lock()
 
@@ -51,7 +54,8 @@ class Wallet(Part):
         relays = tomllib.loads((layout / "cluster.toml").read_text())["relays"]
         run(PLEDGER, "wallet", "restore", self.folder, "--seed-file", seed, "--passphrase-file",
             self.folder / "passphrase", "--charter", layout / "charter", "--relay", *relays,
-            "--relay-authority", office, "--relay-certificate", member, "--listen", str(self.place))
+            "--relay-authority", office, "--relay-certificate", member, "--listen", str(self.place),
+            *self.beside)
         configure(self.config, provers=2, proving_ms=proving_ms)
         self.server = Server(str(self.place), (self.folder / "authority.pem").read_text())
         self.servers = [self.server]
@@ -65,7 +69,10 @@ class Wallet(Part):
 
     def declare_restored(self) -> None:
         """The operator's part of a restore, while the wallet is stopped."""
-        run(PLEDGER, "wallet", "reset-admin", "--restored", "--config", self.config)
+        beside = [] if (self.data / "wallet.db").exists() else self.beside
+        done = run_exiting(0, PLEDGER, "wallet", "reset-admin", "--restored", *beside,
+                           "--config", self.config)
+        self.is_undated = "could not be asked" in done.stderr
         self.take_new_token()
 
     def confirm_restore(self) -> bool:
@@ -128,9 +135,6 @@ class Wallet(Part):
     def is_ready(self) -> bool:
         return self.server.ask("GET", "/readyz")[0] == 200 and (
             not self.is_restored or self.ask("GET", "/v1/policy")[0] == 200)
-
-    def takes_itself_for_restored(self) -> bool:
-        return not self.is_restored and self.server.ask("GET", "/readyz")[1] == b"restored\n"
 
     def hire(self, clerk: str) -> None:
         self.ask("POST", "/v1/clerks", {"name": clerk, "roles": ["enter"]}, timeout_s=60)

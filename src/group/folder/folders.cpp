@@ -1,6 +1,7 @@
 #include "group/folder/folders.h"
 
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -37,7 +38,7 @@ constexpr const char* kCompanyAuthorityFile = "admin-authority.pem";
 struct Forming {
   GroupId group;
   std::string plan;
-  NewCertificates certificates;
+  NewCertificates unused{};  // Release 0.4 kept them here.
 };
 
 std::string plan_of(const NewGroup& group) {
@@ -67,11 +68,12 @@ struct Source {
 
 fs::path data_of(const NewMember& member) { return member.folder / service::Config().data; }
 
-Result<> copy_if_there(const fs::path& from, const fs::path& to) {
+Result<> copy_if_there(const fs::path& from, const fs::path& to,
+                       Access access = Access::owner_only) {
   std::error_code missing;
   if (!fs::is_regular_file(from, missing)) return {};
   return read_file(from).and_then(
-      [&](const Bytes& content) { return write_file(to, content, Access::owner_only); });
+      [&](const Bytes& content) { return write_file(to, content, access); });
 }
 
 Result<> remove_tree(const fs::path& path) {
@@ -182,11 +184,6 @@ Result<> make_log(const fs::path& data, const GroupId& group) {
 Result<NewCertificates> prepare_certificate(const Source& source, const Roster& roster,
                                             std::vector<std::string> hosts) {
   if (!hosts.empty()) {
-    // The new one is written only once the wallet is a member, which is too late to refuse.
-    if (::access(source.config.certificate.parent_path().c_str(), W_OK) != 0 && errno != ENOENT) {
-      return fail("bad_host", fmt::format("--host would replace {}, whose folder cannot be written",
-                                          source.config.certificate.string()));
-    }
     for (const Seat& seat : roster.seats) hosts.push_back(seat.address.host);
     return service::Certificates::make(source.config, hosts);
   }
@@ -201,6 +198,26 @@ Result<NewCertificates> prepare_certificate(const Source& source, const Roster& 
                             seat.address.host));
   }
   return std::nullopt;
+}
+
+// These are written only once the wallet is a member, which is too late to refuse. So each is first
+// replaced by itself.
+Result<> check_can_replace_files(const Source& source, const NewCertificates& certificates) {
+  std::vector<fs::path> files{source.folder / service::kAdminLoginFile};
+  if (certificates) {
+    files.insert(files.end(), {source.config.certificate, source.folder / service::kAuthorityFile,
+                               source.folder / service::kAuthorityKeyFile});
+  }
+  for (const fs::path& file : files) {
+    const bool is_public = file.filename() == service::kAuthorityFile;
+    const auto copied =
+        copy_if_there(file, file, is_public ? Access::everyone : Access::owner_only);
+    if (copied) continue;
+    return fail(copied.error().code, copied.error().message +
+                                         ". Forming replaces that file, so nothing was changed, "
+                                         "and the wallet can be started as it was");
+  }
+  return {};
 }
 
 Result<std::shared_ptr<wallet::Storage>> open_for_forming(const Source& source) {
@@ -244,21 +261,21 @@ Result<> discard_earlier_try(const Source& source, const NewMember& target) {
   return remove_tree(partial_of(target));
 }
 
-// What clerks see changes only once the wallet is a member. It can be done again.
-Result<> finish_forming(const Source& source, const NewGroup& group) {
+Result<> check_same_plan(const Source& source, const NewGroup& group) {
   const auto forming = load_forming(source);
   PLEDGER_TRY(forming);
-  if (forming->plan != plan_of(group)) {
-    return fail("exists", fmt::format("an interrupted form has made {}. Finish it with the same "
-                                      "--members, --into and --host",
-                                      forming->plan));
-  }
-  const auto member = MemberFile(source.config.data, source.seed).load();
-  PLEDGER_TRY(member);
-  PLEDGER_TRY(write_login(source, source.folder, *member, forming->certificates));
-  if (const NewCertificates& certificates = forming->certificates) {
-    PLEDGER_TRY(certificates->write(source.folder, source.config));
-  }
+  if (forming->plan == plan_of(group)) return {};
+  return fail("exists", fmt::format("an interrupted form has made {}. Finish it with the same "
+                                    "--members, --into and --host",
+                                    forming->plan));
+}
+
+// What clerks see changes only once the wallet is a member.
+Result<> finish_forming(const Source& source, const Member& member,
+                        const NewCertificates& certificates) {
+  PLEDGER_TRY(MemberFile(source.config.data, source.seed).save(member));
+  PLEDGER_TRY(write_login(source, source.folder, member, certificates));
+  if (certificates) PLEDGER_TRY(certificates->write(source.folder, source.config));
   PLEDGER_TRY(remove_tree(source.config.data / kFormingFile));
   return sync_folder_of(source.config.data / kFormingFile);
 }
@@ -327,6 +344,26 @@ Result<LogExtent> ask_extent(const Source& source, const Seat& seat) {
       .and_then(decode<LogExtent>);
 }
 
+// A replaced member that runs again is never told so, and its address may lead to its successor.
+Result<> check_is_not_replaced(const Source& source, const Member& member) {
+  const auto tls = tls_for_asking();
+  PLEDGER_TRY(tls);
+  Roster newest = member.roster;
+  for (const Seat& seat : member.roster.seats) {
+    const auto theirs = ask(*tls, seat.address, kRosterPath)
+                            .and_then([&](const auto& answer) {
+                              return decrypt(key_of_group(source.seed), answer.body);
+                            })
+                            .and_then(decode<Roster>);
+    if (theirs) newest.merge(*theirs);
+  }
+  if (newest.seats[member.self].authority_pem == member.authority.certificate_pem) return {};
+  return fail(
+      "replaced",
+      "this member has itself been replaced, so nothing was changed. Wipe this machine, and "
+      "run this on one of the present members");
+}
+
 // The taker's store must reach the start of its log. If the giver's log ends before that, neither
 // has the entries between, and no leader that they elect can change that.
 Result<> check_can_give_copy(const Source& source, const Roster& roster, NodeId giver,
@@ -354,6 +391,7 @@ Result<> check_two_are_left(const Source& source, const Member& survivor, NodeId
                 "this member is stopped, and a new member needs both others, so nothing was "
                 "changed. Start it, and run this again");
   }
+  PLEDGER_TRY(check_is_not_replaced(source, survivor));
   if ((*own)["blank"] == true) return refusal_for_blank(survivor.self, replaced);
   const NodeId third = 0 + 1 + 2 - survivor.self - replaced;
   auto status = ask_status(survivor.roster, third);
@@ -409,8 +447,7 @@ Result<Applied> leave_group(const Source& source) {
   return applied;
 }
 
-// Whether the leader has made it. Only word of a restore is left waiting.
-Result<bool> repair(const Source& source, const service::Repair& repair) {
+Result<Repaired> repair(const Source& source, const service::Repair& repair) {
   using namespace std::chrono_literals;
   const auto running = member_is_running(source);
   PLEDGER_TRY(running);
@@ -421,16 +458,21 @@ Result<bool> repair(const Source& source, const service::Repair& repair) {
                 "the change: run this on a member that is running");
   }
   const RepairFile file(source.config.data, source.seed);
-  const auto asked = file.add(repair);
+  auto asked = file.add(repair);
   PLEDGER_TRY(asked);
   const auto give_up_at = std::chrono::steady_clock::now() + (is_running ? 30s : 0s);
   while (file.is_there() && std::chrono::steady_clock::now() < give_up_at) {
     std::this_thread::sleep_for(50ms);
   }
-  if (const bool is_made = !file.is_there(); is_made || repair.is_restore) return is_made;
+  const bool outlasts_command = repair.administrator && asked->repair.is_restore;
+  ::flock(asked->lock.get(), LOCK_UN);
+  const bool may_be_sent = file.may_be_sent();
+  if (!file.is_there()) return Repaired::made;
+  if (outlasts_command) return Repaired::waiting;
+  if (may_be_sent) return Repaired::unknown;
   return fail("no_leader",
-              "no leader has confirmed the change, and this member will not ask again. It may "
-              "still be made, if a leader had it already. Run this again once the group serves");
+              "the group can save nothing now, so nothing was changed. Run this again once it "
+              "serves");
 }
 
 }  // namespace
@@ -439,7 +481,11 @@ Result<> form(const fs::path& config_file, const NewGroup& group) {
   const auto source = Source::open(config_file);
   PLEDGER_TRY(source);
   const fs::path& data = source->config.data;
-  if (is_forming(data)) return finish_forming(*source, group);
+  // This member has never started, so that group never served, and it can be begun afresh.
+  if (is_forming(data)) {
+    PLEDGER_TRY(check_same_plan(*source, group));
+    PLEDGER_TRY(remove_tree(data / service::kMemberFile));
+  }
   const net::Address& listen = source->config.listen;
   if (group.first.port != listen.port) {
     return fail(
@@ -458,8 +504,8 @@ Result<> form(const fs::path& config_file, const NewGroup& group) {
   for (const NewMember& other : group.others) PLEDGER_TRY(check_is_free(other.folder));
   const auto certificates = prepare_certificate(*source, roster, group.hosts);
   PLEDGER_TRY(certificates);
-  PLEDGER_TRY(write_file(data / kFormingFile,
-                         encode(Forming{roster.group, plan_of(group), *certificates}),
+  PLEDGER_TRY(check_can_replace_files(*source, *certificates));
+  PLEDGER_TRY(write_file(data / kFormingFile, encode(Forming{roster.group, plan_of(group)}),
                          Access::owner_only));
   // An image of this machine from before today then finds that it is a restored one.
   PLEDGER_TRY(wallet::Marks::want(**storage));
@@ -476,8 +522,7 @@ Result<> form(const fs::path& config_file, const NewGroup& group) {
   PLEDGER_TRY(written);
   PLEDGER_TRY(remove_tree(data / kLeavingFile));
   // After a failure up to here the wallet still runs on one machine, as it did.
-  PLEDGER_TRY(MemberFile(data, source->seed).save({0, authorities[0], roster}));
-  return finish_forming(*source, group);
+  return finish_forming(*source, {0, authorities[0], roster}, *certificates);
 }
 
 Result<Replaced> replace(const fs::path& config_file, NodeId id, const NewMember& member) {
@@ -505,26 +550,28 @@ Result<Replaced> replace(const fs::path& config_file, NodeId id, const NewMember
   return Replaced{certificate && net::names_host(*certificate, member.address.host)};
 }
 
-Result<bool> reset_administrator(const fs::path& config_file, bool is_restore) {
+Result<Repaired> reset_administrator(const fs::path& config_file, service::Repair occasion) {
   const auto source = Source::open(config_file);
   PLEDGER_TRY(source);
   const auto member = MemberFile(source->config.data, source->seed).load();
   PLEDGER_TRY(member);
   const auto administrator = service::NewAdministrator::of(source->config);
-  auto is_made = repair(*source, {.administrator = administrator.clerk, .is_restore = is_restore});
-  PLEDGER_TRY(is_made);
+  occasion.administrator = administrator.clerk;
+  auto repaired = repair(*source, occasion);
+  PLEDGER_TRY(repaired);
   PLEDGER_TRY(administrator.write_login(source->folder, source->config));
   PLEDGER_TRY(write_login(*source, source->folder, *member));
-  return is_made;
+  return repaired;
 }
 
-Result<> end_approvals(const fs::path& config_file) {
+Result<Repaired> end_approvals(const fs::path& config_file) {
   return Source::open(config_file).and_then([](const Source& source) {
-    return repair(source, {.ends_approvals = true}).map([](bool) {});
+    return repair(source, {.ends_approvals = true});
   });
 }
 
-Result<std::optional<uint64_t>> go_alone(const fs::path& config_file) {
+Result<std::optional<uint64_t>> go_alone(const fs::path& config_file,
+                                         const service::Repair& restore) {
   const auto source = Source::open(config_file);
   PLEDGER_TRY(source);
   const fs::path& data = source->config.data;
@@ -539,7 +586,7 @@ Result<std::optional<uint64_t>> go_alone(const fs::path& config_file) {
   PLEDGER_TRY(remove_tree(data / kLogFolder));
   PLEDGER_TRY(remove_tree(data / kRepairFile));
   PLEDGER_TRY(remove_tree(data / kFormingFile));
-  PLEDGER_TRY(service::reset_administrator(config_file, true));
+  PLEDGER_TRY(service::reset_administrator(config_file, restore));
   PLEDGER_TRY(remove_tree(data / kLeavingFile));
   return applied->unix_time_ms;
 }

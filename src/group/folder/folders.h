@@ -2,6 +2,7 @@
 #pragma once
 
 #include "group/folder/member_file.h"
+#include "service/clerks/repair.h"
 
 namespace pledger::group {
 
@@ -19,9 +20,10 @@ struct NewGroup {
 };
 
 // Makes a stopped wallet member 0, and writes the other two folders with all that it holds.
-// If it is interrupted, a second call begins afresh, or finishes the job if the wallet is a member.
+// If it is interrupted, a second call begins afresh.
 Result<> form(const std::filesystem::path& config_file, const NewGroup& group);
-// Whether the latter is yet to be done. The member may lack the certificate that the others have.
+// Whether it was interrupted once the wallet was a member. That may lack the certificate that the
+// others have.
 bool is_forming(const std::filesystem::path& data);
 
 struct Replaced {
@@ -34,17 +36,25 @@ struct Replaced {
 Result<Replaced> replace(const std::filesystem::path& config_file, NodeId id,
                          const NewMember& member);
 
+enum class Repaired : uint8_t {
+  made,
+  waiting,  // Only word of a restore waits. The next leader makes it before it serves.
+  unknown,  // The group failed just as the leader had it.
+};
+
 // As `reset-admin` and `end-approvals` on one machine, but the member must be running, and the
-// leader makes the change. A restore may also be declared on a stopped member. The first then
-// returns false, and the next leader makes the change before it serves.
-Result<bool> reset_administrator(const std::filesystem::path& config_file, bool is_restore);
-Result<> end_approvals(const std::filesystem::path& config_file);
+// leader makes the change. A restore may also be declared on a stopped member. After `stopped` or
+// `no_leader` the change is never made.
+Result<Repaired> reset_administrator(const std::filesystem::path& config_file,
+                                     service::Repair occasion);
+Result<Repaired> end_approvals(const std::filesystem::path& config_file);
 
 // Makes a stopped member a wallet on one machine. It counts as restored, since the other two may
 // have committed more. Returns when the newest change that it holds was made, or 0.
 // It refuses while another member runs. If it is interrupted, a second call finishes the job.
 // For a wallet that is on one machine already, it does nothing and returns nothing.
-Result<std::optional<uint64_t>> go_alone(const std::filesystem::path& config_file);
+Result<std::optional<uint64_t>> go_alone(const std::filesystem::path& config_file,
+                                         const service::Repair& restore);
 // Whether that is yet to be done. The store may hold what the group never committed.
 bool is_leaving(const std::filesystem::path& data);
 

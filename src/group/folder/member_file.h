@@ -30,6 +30,8 @@ struct Roster {
   bool merge(const Roster& other);
 };
 
+inline constexpr const char* kRosterPath = "/groupz/roster";
+
 struct Member {
   NodeId self = 0;
   net::Identity authority;

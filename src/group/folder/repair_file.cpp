@@ -10,11 +10,27 @@
 #include "group/folder/member_file.h"
 
 namespace pledger::group {
+namespace {
 
 using service::Repair;
 
+// A file that release 0.4 left ends before the last two fields.
+Result<Repair> decode_repair(const Bytes& bytes) {
+  struct Shorter {
+    decltype(Repair::id) id;
+    std::optional<service::Clerk> administrator;
+    bool is_restore = false;
+    bool ends_approvals = false;
+  };
+  const auto old = decode<Shorter>(bytes);
+  if (!old) return decode<Repair>(bytes);
+  return Repair{old->id, old->administrator, old->is_restore, old->ends_approvals};
+}
+
+}  // namespace
+
 RepairFile::RepairFile(const std::filesystem::path& data, const notes::Seed& seed)
-    : path_(data / kRepairFile), key_(key_of_group(seed)) {}
+    : path_(data / kRepairFile), sent_path_(data / "group.repair-sent"), key_(key_of_group(seed)) {}
 
 Descriptor RepairFile::open() const {
   return Descriptor(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
@@ -40,16 +56,23 @@ Result<std::optional<Repair>> RepairFile::read() const {
   const Result<Bytes> encrypted = read_file(path_);
   if (!encrypted && !is_there()) return std::nullopt;
   return encrypted.and_then([&](const Bytes& bytes) { return decrypt(key_, bytes); })
-      .and_then(decode<Repair>);
+      .and_then(decode_repair);
 }
 
 Result<RepairFile::Asked> RepairFile::add(Repair repair) const {
   const auto waiting = load();
   PLEDGER_TRY(waiting);
   if (const std::optional<Repair>& earlier = *waiting) {
-    if (!repair.administrator) repair.administrator = earlier->administrator;
+    if (!repair.administrator) {
+      repair.administrator = earlier->administrator;
+      repair.issued_at = earlier->issued_at;
+    }
+    if (!repair.new_copy) repair.new_copy = earlier->new_copy;
     repair.is_restore |= earlier->is_restore;
     repair.ends_approvals |= earlier->ends_approvals;
+  } else {
+    std::error_code leaves_doubt;
+    std::filesystem::remove(sent_path_, leaves_doubt);
   }
   repair.id = crypto::random<decltype(repair.id)>();
   PLEDGER_TRY(write_file(path_, encrypt(key_, encode(repair)), Access::owner_only));
@@ -58,6 +81,14 @@ Result<RepairFile::Asked> RepairFile::add(Repair repair) const {
     return fail("storage", "cannot lock " + path_.string());
   }
   return Asked{std::move(repair), std::move(lock)};
+}
+
+Result<> RepairFile::note_sending() const { return write_file(sent_path_, {}); }
+
+bool RepairFile::may_be_sent() const {
+  const auto waiting = load();  // Another command may have joined it to its own.
+  std::error_code error;
+  return !waiting || waiting->has_value() || std::filesystem::exists(sent_path_, error) || error;
 }
 
 Result<> RepairFile::remove(const Repair& made) const {

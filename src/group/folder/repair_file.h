@@ -30,6 +30,10 @@ class RepairFile {
   bool is_there() const;
   // It joins any repair that is still waiting, under a new id.
   Result<Asked> add(service::Repair repair) const;
+  // The member says this before it sends a repair, and then loads it again. The command asks after
+  // it has let go of its lock. So a command that is told no knows that nothing will be made.
+  Result<> note_sending() const;
+  bool may_be_sent() const;
   // It does nothing if another repair has taken this one's place.
   Result<> remove(const service::Repair& made) const;
 
@@ -38,6 +42,7 @@ class RepairFile {
   Descriptor open() const;
 
   std::filesystem::path path_;
+  std::filesystem::path sent_path_;
   crypto::Key key_;
 };
 

@@ -3,22 +3,17 @@
 #include <spdlog/spdlog.h>
 
 #include "base/codec.h"
+#include "crypto/random.h"
 
 namespace pledger::group {
 
 // The forwarder answers every call that it takes, with an error if need be.
 class Repairs::Channel final : public service::Channel {
  public:
-  Channel(Repairs& repairs, service::Repair repair)
-      : repairs_(repairs), repair_(std::move(repair)) {}
+  Channel(Repairs& repairs, Task on_made) : repairs_(repairs), on_made_(std::move(on_made)) {}
 
   void send(net::HttpReply reply) override {
-    repairs_.look_later();
-    if (reply.status != 200) return;
-    if (const Result<> removed = repairs_.file_.remove(repair_); !removed) {
-      return repairs_.complain(removed.error());
-    }
-    spdlog::warn("the group has made the operator's change to its clerks or policy");
+    reply.status == 200 ? repairs_.loop_.post(std::move(on_made_)) : repairs_.look_later();
   }
   void begin_stream(net::Headers) override {}
   void write(net::SharedBytes) override {}
@@ -27,7 +22,7 @@ class Repairs::Channel final : public service::Channel {
 
  private:
   Repairs& repairs_;
-  const service::Repair repair_;
+  Task on_made_;
 };
 
 Repairs::Repairs(Loop& loop, RepairFile file, Forwarder& forwarder, Links& links)
@@ -40,8 +35,23 @@ void Repairs::look() {
   if (!waiting) complain(waiting.error());
   if (!waiting || !*waiting) return look_later();
   if ((*waiting)->is_restore) links_.spread(**waiting);
-  forwarder_.take({.method = kRepairMethod, .target = "/", .body = encode(**waiting)},
-                  /*may_repeat=*/false, std::make_unique<Channel>(*this, **waiting));
+  send({.id = crypto::random<decltype(service::Repair::id)>()}, [this] { send_waiting(); });
+}
+
+void Repairs::send_waiting() {
+  const auto waiting = file_.note_sending().and_then([this] { return file_.load(); });
+  if (!waiting) complain(waiting.error());
+  if (!waiting || !*waiting) return look_later();
+  send(**waiting, [this, repair = **waiting] {
+    look_later();
+    if (const Result<> removed = file_.remove(repair); !removed) return complain(removed.error());
+    spdlog::warn("the group has made the operator's change to its clerks or policy");
+  });
+}
+
+void Repairs::send(const service::Repair& repair, Task on_made) {
+  forwarder_.take({.method = kRepairMethod, .target = "/", .body = encode(repair)},
+                  /*may_repeat=*/false, std::make_unique<Channel>(*this, std::move(on_made)));
 }
 
 void Repairs::look_later() {

@@ -10,7 +10,9 @@ namespace pledger::group {
 // A repair travels as a forwarded call. HTTP has no method with a space, so no clerk can send one.
 inline constexpr const char* kRepairMethod = "operator's repair";
 
-// It tries again until the leader has saved the repair, or it has lapsed. Used from one loop.
+// It first has the group save an empty repair, since a real one that a leader could not commit
+// would stay in its log, to be made after its command had failed. It tries again until the leader
+// has saved the repair, or it has lapsed. Used from one loop.
 class Repairs {
  public:
   Repairs(Loop& loop, RepairFile file, Forwarder& forwarder, Links& links);
@@ -19,6 +21,9 @@ class Repairs {
   class Channel;
 
   void look();
+  void send_waiting();
+  // It runs `on_made`, or else looks again later.
+  void send(const service::Repair& repair, Task on_made);
   void look_later();
   void complain(const Error& error);
 

@@ -8,8 +8,6 @@
 
 namespace pledger::group {
 
-inline constexpr const char* kRosterPath = "/groupz/roster";
-
 net::HttpReply roster_reply(const Roster& roster, const crypto::Key& key);
 
 // It asks only while the member has no link at all. Used from `loop`, which must be stopped before

@@ -126,6 +126,7 @@ class Process final : public service::Server {
     PLEDGER_TRY(waiting);
     if (*waiting && (*waiting)->is_restore) links_->spread(**waiting);
     PLEDGER_TRY(links_->open());
+    reach_->start();
     watch_links();
     note_generation_later();
     roster_search_.emplace(loop_, *links_, self_, key_of_group(materials_.seed));
@@ -157,8 +158,9 @@ class Process final : public service::Server {
       if (request.path() == "/livez")
         return channel->send(net::make_reply(200, "text/plain", "live\n"));
       if (request.path() == "/groupz")
-        return channel->send(status_reply(self_, *replica_, link_watch_->status(loop_.now()),
-                                          link_watch_->unlinked(), links_->roster()));
+        return channel->send(status_reply(self_, *replica_, *reach_,
+                                          link_watch_->status(loop_.now()), link_watch_->unlinked(),
+                                          links_->roster()));
       if (request.path() == kRosterPath)
         return channel->send(roster_reply(links_->roster(), key_of_group(materials_.seed)));
       if (request.path() == kExtentPath)
@@ -166,7 +168,7 @@ class Process final : public service::Server {
       if (request.path() == "/metrics") {
         channel = service::with_process_metrics(
             std::move(channel), materials_.certificates,
-            metrics_text(self_, *replica_, link_watch_->status(loop_.now())));
+            metrics_text(self_, *replica_, *reach_, link_watch_->status(loop_.now())));
       }
     }
     const bool may_repeat = router_.may_repeat(request);

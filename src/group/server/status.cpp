@@ -19,10 +19,16 @@ std::string_view state_of(const Replica& replica, const order::Status& status) {
   return status.standing == order::Standing::trusted ? "trusted" : "recovering";
 }
 
+// Whichever member fails, one that is left must reach the ledger.
+uint32_t margin_of(const Replica& replica, const Reach& reach, const order::Status& status) {
+  return reach.cut_off().size() > 1 ? 0 : replica.may_fail(status);
+}
+
 }  // namespace
 
-net::HttpReply status_reply(NodeId self, const Replica& replica, const order::Status& status,
-                            const order::NodeIds& unlinked, const Roster& roster) {
+net::HttpReply status_reply(NodeId self, const Replica& replica, const Reach& reach,
+                            const order::Status& status, const order::NodeIds& unlinked,
+                            const Roster& roster) {
   std::vector<std::string> others;
   for (size_t member = 0; member < roster.seats.size(); ++member) {
     if (member != self) others.push_back(to_string(roster.seats[member].address));
@@ -34,9 +40,10 @@ net::HttpReply status_reply(NodeId self, const Replica& replica, const order::St
                            {"term", status.term},
                            {"state", state_of(replica, status)},
                            {"blank", status.standing == order::Standing::blank},
-                           {"may_fail", replica.may_fail(status)},
+                           {"may_fail", margin_of(replica, reach, status)},
                            {"waiting_for", status.waiting_for},
                            {"no_link_to", unlinked},
+                           {"no_relay_at", reach.cut_off()},
                            {"others", others}},
                           status.in_quorum ? kOk : kUnavailable));
 }
@@ -46,7 +53,8 @@ net::HttpReply extent_reply(const order::Status& status, const crypto::Key& key)
   return net::make_reply(kOk, "application/octet-stream", std::string(as_text(encrypted)));
 }
 
-std::string metrics_text(NodeId self, const Replica& replica, const order::Status& status) {
+std::string metrics_text(NodeId self, const Replica& replica, const Reach& reach,
+                         const order::Status& status) {
   std::vector<prometheus::MetricFamily> families;
   const auto add = [&](const std::string& name, double value, std::string help) {
     families.push_back({"pledger_wallet_group_" + name,
@@ -56,7 +64,7 @@ std::string metrics_text(NodeId self, const Replica& replica, const order::Statu
   };
   add("leads", status.leader == self,
       "Whether this member leads. The other metrics are the leader's.");
-  add("may_fail", replica.may_fail(status),
+  add("may_fail", margin_of(replica, reach, status),
       "How many more members may fail with the wallet going on.");
   add("term", status.term, "It rises with each election.");
   add("unapplied_entries",

@@ -107,7 +107,7 @@ void Tenure::watch_ledger() {
 // back, the mark shows it. Any other request reaches the ledger by itself.
 void Tenure::mark_held_requests() {
   wallet::Wallet& wallet = runtime_.service().wallet();
-  // Another store may have taken over, which catching up shows. It would take a mark for a restore.
+  // Another store may have replaced this one, which catching up shows.
   if (!wallet.ready() || runtime_.service().awaits_confirmation()) return;
   wallet.contract<wallet::Marks>().want_for_held(wallet.held());
 }

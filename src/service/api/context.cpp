@@ -138,7 +138,7 @@ void Context::reply_to_change_of_access(Call::Ptr call, std::string action, nloh
                                         unsigned status) {
   constexpr std::chrono::seconds kPatience{10};
   audit_trail.add(call->clerk.name, std::move(action));
-  restore.on_change_of_access();
+  restore.on_change_by(call->clerk.name);
   handover.save();
   wallet.store().when_durable([] {});
   const std::optional<Error> problem = health.problem();

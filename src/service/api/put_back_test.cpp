@@ -1,7 +1,6 @@
 // A wallet whose whole machine is put back from an image, so that only the ledger can tell it so.
 #include "crypto/random.h"
 #include "service/testing/story.h"
-#include "testing/known_bug.h"
 
 namespace pledger::service {
 namespace {
@@ -23,23 +22,26 @@ class PutBack : public Story {
     wait_until_ready();
     return call("", "GET /readyz").text == "restored\n";
   }
-  // The store as if it had been running while the others made their marks.
-  Image after_meeting_other_copies(const Image& image) {
-    const Provenance with_copies{.has_met_other_copy = true};
-    EXPECT_TRUE(with_copies.save(*image));
-    start_on(image);
-    wait_until_ready();
-    Image met = take_image();
-    EXPECT_TRUE(with_copies.save(*met));
-    EXPECT_TRUE(Staff::install(
-        *met, {"administrator", {Role::administer}, "", hash_token("administrator")}));
-    return met;
+  Repair restore_with(const Clerk& admin) const {
+    return {.id = crypto::random<decltype(Repair::id)>(),
+            .administrator = admin,
+            .is_restore = true,
+            .issued_at = ledgers_end()};
   }
-  // Another store of the party, which enters requests while the first is stopped.
+  // Another store of the party, made from the seed. It has not run yet.
+  Image from_seed(std::optional<wallet::CopyId> new_copy = {}) const {
+    const Image store = std::make_shared<wallet::MemoryStorage>();
+    Repair restore = restore_with(admin_);
+    restore.new_copy = new_copy;
+    EXPECT_TRUE(Restore::reset_administrator(*store, restore));
+    return store;
+  }
+  // One that has been declared to run beside the first, and enters requests while that is stopped.
   Image new_copy() {
-    const Image copy = std::make_shared<wallet::MemoryStorage>();
+    EXPECT_TRUE(is_restored_on(from_seed(wallet::random_copy_id())));
+    EXPECT_EQ(send(confirmation_of_restore()).status, 200);
+    Image copy = take_image();
     EXPECT_TRUE(Staff::install(*copy, {"enterer", {Role::enter}, "", hash_token("enterer")}));
-    EXPECT_TRUE(Provenance{.has_met_other_copy = true}.save(*copy));
     return copy;
   }
   // Its transaction is on its way when the machine fails, and arrives after the delay.
@@ -63,6 +65,8 @@ class PutBack : public Story {
                   [](auto& one) { return !std::holds_alternative<ledger::Record>(one.call); });
     return sent;
   }
+
+  const Clerk admin_{"admin", {kAllRoles.begin(), kAllRoles.end()}, "", hash_token("admin")};
 };
 
 using Change = std::pair<std::string, json>;
@@ -146,15 +150,8 @@ TEST_F(PutBack, ACrashAtAnyMomentOfAChangeIsNoRestore) {
 
 TEST_F(PutBack, AWalletWithASecondCopyMissesItsOwnChangesAndNotTheOthers) {
   Image first = take_image();
-  Image second = std::make_shared<wallet::MemoryStorage>();
-  ASSERT_TRUE(Staff::install(*second, {"other", {Role::administer}, "", hash_token("other")}));
-  ASSERT_FALSE(is_restored_on(second));
-  ASSERT_EQ(call("other", "POST /v1/clerks", {{"name", "joiner"}}).status, 201);
-  second = take_image();
-  first = after_meeting_other_copies(first);
-
-  ASSERT_FALSE(is_restored_on(second));
-  ASSERT_EQ(call("other", "POST /v1/clerks", {{"name", "another"}}).status, 201);
+  ASSERT_FALSE(is_restored_on(new_copy()));
+  ASSERT_EQ(call("admin", "POST /v1/clerks", {{"name", "joiner"}}).status, 201);
   EXPECT_FALSE(is_restored_on(first));
   first = take_image();
   ASSERT_EQ(administer("DELETE /v1/clerks/enterer").status, 200);
@@ -163,7 +160,7 @@ TEST_F(PutBack, AWalletWithASecondCopyMissesItsOwnChangesAndNotTheOthers) {
 
 TEST_F(PutBack, AnImageFromBeforeARestoreIsNoticedAtAPartyWithTwoCopies) {
   const Image image = take_image();
-  ASSERT_TRUE(Provenance{.has_met_other_copy = true}.save(*image));
+  new_copy();
   put_back(image->after_power_cut());
   wait_until_ready();
   ASSERT_EQ(call("admin", "DELETE /v1/clerks/enterer").status, 200);
@@ -173,7 +170,7 @@ TEST_F(PutBack, AnImageFromBeforeARestoreIsNoticedAtAPartyWithTwoCopies) {
 }
 
 TEST_F(PutBack, AWalletWithASecondCopyMissesItsOwnRequestsAndNotTheOthers) {
-  Image first = after_meeting_other_copies(take_image());
+  Image first = take_image();
   ASSERT_FALSE(is_restored_on(new_copy()));
   ASSERT_EQ(enter(draw("other", "1")).status, 200);
   EXPECT_FALSE(is_restored_on(first));
@@ -210,7 +207,7 @@ TEST_F(PutBack, ARequestThatCommitsLongAfterACrashIsNoRestore) {
 }
 
 TEST_F(PutBack, ACrashAtAnyMomentOfARequestIsNoRestoreThoughAnotherCopyEntersItToo) {
-  Image first = after_meeting_other_copies(take_image());
+  Image first = take_image();
   Image second = new_copy();
   ASSERT_FALSE(is_restored_on(first));
   for (Duration moment{}; moment < 3s; moment += 100ms) {
@@ -233,7 +230,6 @@ class CrashAfterAnotherCopys : public PutBack, public ::testing::WithParamInterf
   bool is_restored_after(const Image& first, const net::HttpRequest& request) {
     for (int seal = 0; seal < 200; ++seal) ledger.seal(true);
     const Image second = new_copy();
-    EXPECT_TRUE(Staff::install(*second, {"other", {Role::administer}, "", hash_token("other")}));
     EXPECT_FALSE(is_restored_on(second));
     loop.run_for(5s);
     send_slowly(request, std::chrono::seconds(20 + GetParam()));
@@ -251,8 +247,7 @@ TEST_P(CrashAfterAnotherCopys, FirstRequestIsNoRestore) {
 }
 
 TEST_P(CrashAfterAnotherCopys, FirstMarkIsNoRestoreButALaterUnknownStoreIs) {
-  EXPECT_FALSE(is_restored_after(after_meeting_other_copies(take_image()),
-                                 request_by("other", "DELETE /v1/clerks/enterer")));
+  EXPECT_FALSE(is_restored_after(take_image(), request_by("admin", "DELETE /v1/clerks/enterer")));
   const Image first = take_image();
   put_back(first->after_power_cut());
   wait_until_ready();
@@ -263,11 +258,10 @@ TEST_P(CrashAfterAnotherCopys, FirstMarkIsNoRestoreButALaterUnknownStoreIs) {
 INSTANTIATE_TEST_SUITE_P(PutBack, CrashAfterAnotherCopys, ::testing::Range(0, 3));
 
 TEST_F(PutBack, ACrashSoonAfterReadingANewCopysMarkIsNoRestore) {
-  const Image first = after_meeting_other_copies(take_image());
+  const Image first = take_image();
   const Image second = new_copy();
-  ASSERT_TRUE(Staff::install(*second, {"other", {Role::administer}, "", hash_token("other")}));
   ASSERT_FALSE(is_restored_on(second));
-  send_slowly(request_by("other", "DELETE /v1/clerks/enterer"));
+  send_slowly(request_by("admin", "DELETE /v1/clerks/enterer"));
   ASSERT_FALSE(is_restored_on(first));
   const ledger::Position end = ledger.seals().back().header.end;
   ASSERT_TRUE(loop.run_until([&] { return ledger.seals().back().header.end > end; }, 60s));
@@ -286,8 +280,6 @@ class ImageWithNewCredentials : public PutBack {
     EXPECT_TRUE(is_restored_on(image));
     return call("admin", "GET /v1/session").code();
   }
-
-  const Clerk admin_{"admin", {kAllRoles.begin(), kAllRoles.end()}, "", hash_token("admin")};
 };
 
 TEST_F(ImageWithNewCredentials, FromADeclaredRestore) {
@@ -297,7 +289,7 @@ TEST_F(ImageWithNewCredentials, FromADeclaredRestore) {
 
 TEST_F(ImageWithNewCredentials, FromARestoreThatAGroupHasYetToMake) {
   const Image image = take_image();
-  restores = {{crypto::random<decltype(Repair::id)>(), admin_, /*is_restore=*/true}};
+  restores = {restore_with(admin_)};
   start_on(image->after_power_cut());
   EXPECT_EQ(code_for_a_removed_admin_on(image), "not_signed_in");
 }
@@ -305,9 +297,7 @@ TEST_F(ImageWithNewCredentials, FromARestoreThatAGroupHasYetToMake) {
 TEST_F(ImageWithNewCredentials, FromANewStoreWhoseFirstSignIsAnothersMark) {
   ASSERT_EQ(administer("DELETE /v1/clerks/nobody").status, 200);
   const Image image = std::make_shared<wallet::MemoryStorage>();
-  ASSERT_TRUE(wallet::Marks::name_new_store(*image));
-  ASSERT_TRUE(Staff::install(*image, admin_));
-  ASSERT_TRUE(Provenance{.has_new_administrator = true}.save(*image));
+  ASSERT_TRUE(Restore::reset_administrator(*image, {.administrator = admin_}));
   start_on(image->after_power_cut());
   EXPECT_EQ(code_for_a_removed_admin_on(image), "not_signed_in");
 }
@@ -316,24 +306,81 @@ TEST_F(ImageWithNewCredentials, FromARestoreThatWasDeclaredAgainBeforeAnyMark) {
   put_back(take_image());
   const Image image = storage->after_power_cut();
   put_back(image->after_power_cut());
-  const std::string code = code_for_a_removed_admin_on(image);
-  pledger::testing::expect_known_bug("OPS-57", [&] { EXPECT_EQ(code, "not_signed_in"); });
+  EXPECT_EQ(code_for_a_removed_admin_on(image), "not_signed_in");
+}
+
+TEST_F(ImageWithNewCredentials, FromARestoreThatTheLedgerCouldNotDate) {
+  const Image image = take_image();
+  ASSERT_TRUE(Restore::reset_administrator(*image, {.administrator = admin_, .is_restore = true}));
+  start_on(image->after_power_cut());
+  EXPECT_EQ(code_for_a_removed_admin_on(image), "not_signed_in");
 }
 
 TEST_F(ImageWithNewCredentials, FromAGroupsRestoreDoesNotUndoTheOperatorsNextOne) {
   const Image image = take_image();
-  const Repair in_the_image{crypto::random<decltype(Repair::id)>(), admin_, /*is_restore=*/true};
+  const Repair in_the_image = restore_with(admin_);
   restores = {in_the_image};
   ASSERT_TRUE(is_restored_on(image->after_power_cut()));
   ASSERT_EQ(send(confirmation_of_restore()).status, 200);
 
   Clerk anew = admin_;
   anew.token = hash_token("anew");
-  restores = {{crypto::random<decltype(Repair::id)>(), anew, /*is_restore=*/true}, in_the_image};
+  restores = {restore_with(anew), in_the_image};
   ASSERT_TRUE(is_restored_on(image));
   EXPECT_EQ(call("admin", "GET /v1/session").code(), "not_signed_in");
-  const std::string code = call("anew", "GET /v1/session").code();
-  pledger::testing::expect_known_bug("OPS-57", [&] { EXPECT_EQ(code, ""); });
+  EXPECT_EQ(call("anew", "GET /v1/session").code(), "");
+}
+
+TEST_F(PutBack, ATrialRestoreThatNobodyChangesReplacesNoStore) {
+  const Image live = take_image();
+  ASSERT_TRUE(is_restored_on(from_seed()));
+  loop.run_for(20s);
+  EXPECT_FALSE(is_restored_on(live));
+}
+
+TEST_F(PutBack, AStoreThatRunsIsReplacedAsOneThatIsStoppedIs) {
+  const Image old = take_image();
+  ASSERT_TRUE(is_restored_on(from_seed()));
+  send_slowly(confirmation_of_restore());
+  ASSERT_FALSE(is_restored_on(old));
+  loop.run_for(30s);
+  EXPECT_EQ(enter(draw("a", "1")).code(), "not_signed_in");
+}
+
+TEST_F(PutBack, WhatAReplacedStoreStillSendsDoesNotUnseatItsSuccessor) {
+  set_validators(Validator::unavailable);
+  begin(request_by("administrator", "DELETE /v1/clerks/nobody"));
+  begin(request_by("enterer", "POST /v1/requests", draw("late", "1").dump()));
+  const Image old = take_image();
+  start_on(from_seed());
+  set_validators(Validator::up);
+  wait_until_ready();
+  ASSERT_EQ(send(confirmation_of_restore()).status, 200);
+  const Image successor = take_image();
+  ASSERT_TRUE(is_restored_on(old));
+  ASSERT_EQ(drawn(), "301.00");
+  EXPECT_FALSE(is_restored_on(successor));
+}
+
+TEST_F(PutBack, ANewCopyIsNotShutOutByAThiefWhoReplacesAll) {
+  const Image copy = from_seed(wallet::random_copy_id());
+  ASSERT_TRUE(is_restored_on(from_seed()));
+  ASSERT_EQ(send(confirmation_of_restore()).status, 200);
+  ASSERT_TRUE(is_restored_on(copy));
+  EXPECT_EQ(call("admin", "GET /v1/session").code(), "");
+}
+
+TEST_F(PutBack, ARemovedClerkCannotTakeOverTheAdminThatAnImageIsAboutToSpare) {
+  const Image before = take_image();
+  ASSERT_EQ(administer("DELETE /v1/clerks/almighty").status, 200);
+  ASSERT_TRUE(
+      Restore::reset_administrator(*before, {.administrator = admin_, .issued_at = ledgers_end()}));
+  for (auto& relay : network.relays) relay.silent = true;
+  start_on(before);
+  const std::string taken = call("almighty", "POST /v1/clerks/admin/token").json()["token"];
+  for (auto& relay : network.relays) relay.silent = false;
+  wait_until_ready();
+  EXPECT_EQ(call(taken, "GET /v1/session").code(), "not_signed_in");
 }
 
 TEST_F(PutBack, AMarkLooksLikeADrawAndIsInNoHistory) {
@@ -381,16 +428,17 @@ TEST_F(PutBack, AMarkThatIsProvedAgainSharesAsMuchWithItsFirstTryAsADrawDoes) {
   EXPECT_EQ(are_changes_recorded(), true);
 }
 
-TEST_F(PutBack, AnImageFromBeforeAChangeThatHasNoMarkIsNoticed) {
+// Nothing can show such an image that it is one, so the answer says so and the operator declares
+// it.
+TEST_F(PutBack, AChangeThatHasNoMarkIsNotCalledRecordedAndADeclaredRestoreKeepsIt) {
   const Image before = take_image();
   set_validators(Validator::unavailable);
   const auto removal = begin(request_by("administrator", "DELETE /v1/clerks/enterer"));
   loop.run_for(11s);
   ASSERT_EQ(removal->status, 202);
-  start_on(before);
-  set_validators(Validator::up);
-  const bool is_noticed = is_restored_on(before);
-  pledger::testing::expect_known_bug("GUARD-14", [&] { EXPECT_TRUE(is_noticed); });
+  EXPECT_EQ(removal->json()["recorded"], false);
+  put_back(before);
+  EXPECT_EQ(enter(draw("a", "1")).code(), "not_signed_in");
 }
 
 }  // namespace

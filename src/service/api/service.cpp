@@ -26,9 +26,9 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
              for (const auto& plugin : plugins_.all()) plugin->on_tried_again(state);
            },
        .on_history = [this](const wallet::HistoryEntry&) { context_->events.on_history(); },
-       .on_other_store = [this](ledger::Position at) { context_->restore.on_other_store(at); },
-       .on_passed_over = [this](ledger::Position end) { context_->restore.on_passed_over(end); },
-       .on_forgotten = [this] { context_->restore.on_forgotten_request(); }});
+       .on_other_store = [this] { context_->restore.on_other_store(); },
+       .on_forgotten =
+           [this](ledger::Position at) { context_->restore.on_forgotten_request(at); }});
   PLEDGER_TRY(wallet);
   wallet_ = std::move(*wallet);
   context_ = std::make_unique<Context>(std::move(setup), loop, *wallet_, proving, plugins_);
@@ -38,24 +38,15 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
   PLEDGER_TRY(context_->restore.load());
   for (const Repair& restore : context_->setup.restores) PLEDGER_TRY(make_once(restore));
   PLEDGER_TRY(context_->handover.load(!context_->restore.is_unconfirmed()));
-  await_catching_up();
   PLEDGER_TRY(context_->approvals.load());
   for (const auto& plugin : plugins_.all()) PLEDGER_TRY(plugin->open(*context_));
   return {};
 }
 
-// A key that is no member's yet may turn out to replace one, and then has a whole past to read.
 bool Service::awaits_confirmation() const { return context_->restore.is_unconfirmed(); }
 
-void Service::await_catching_up() {
-  static constexpr std::chrono::milliseconds kBetweenLooks(250);
-  wallet_->when_ready([this] {
-    if (wallet_->follower().self() != nullptr) return context_->restore.on_caught_up();
-    context_->loop.after(kBetweenLooks, context_->lifetime.guard([this] { await_catching_up(); }));
-  });
-}
-
 void Service::on_outcome(const wallet::RequestState& state) {
+  if (wallet_->ready()) context_->restore.on_past_read();
   for (const auto& plugin : plugins_.all()) plugin->on_outcome(state);
 }
 
@@ -79,7 +70,7 @@ Result<> Service::make_once(const Repair& repair) {
   constexpr const char* kMadeTable = "repairs.1";
   const auto made_before = wallet_->store().get(kMadeTable, encode(repair.id));
   PLEDGER_TRY(made_before);
-  if (*made_before) return {};
+  if (*made_before || context_->restore.is_outdated(repair)) return {};
   if (repair.administrator) {
     PLEDGER_TRY(context_->restore.reset_administrator(repair));
     context_->audit_trail.add("", AuditTrail::kResetAdministrator);
@@ -88,7 +79,7 @@ Result<> Service::make_once(const Repair& repair) {
     context_->approvals.set_threshold(std::nullopt);
     context_->audit_trail.add("", AuditTrail::kEndedApprovals);
   }
-  context_->restore.on_change_of_access();
+  if (repair.administrator || repair.ends_approvals) context_->restore.on_change_of_access();
   wallet_->store().put(kMadeTable, encode(repair.id), encode(true));
   return {};
 }

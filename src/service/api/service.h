@@ -27,7 +27,6 @@ class Service {
 
   Result<> start(Setup setup, wallet::Ports ports);
   Result<> make_once(const Repair& repair);
-  void await_catching_up();
   void on_outcome(const wallet::RequestState& state);
 
   Plugins plugins_;

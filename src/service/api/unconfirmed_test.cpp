@@ -41,7 +41,7 @@ TEST_F(Unconfirmed, EveryRouteThatWritesIsRefusedUnlessItIsKnownToBeHarmless) {
       "DELETE /v1/clerks/{name}/token", "PUT /v1/policy", "POST /v1/restore/confirm",
       "POST /v1/consents", "POST /v1/consents/decline",
       // A leaked seed cannot wait.
-      "POST /v1/governance/lock",
+      "POST /v1/governance/lock", "POST /v1/governance/consents",
       // These only work something out.
       "POST /v1/totals/{seal}/open", "POST /v1/governance/proposals", "POST /v1/governance/reviews",
       "POST /v1/disclosure/statements", "POST /v1/disclosure/statement-checks",

@@ -1,5 +1,6 @@
 #include "service/clerks/provenance.h"
 
+#include "base/check.h"
 #include "base/files.h"
 
 namespace pledger::service {
@@ -9,9 +10,36 @@ constexpr const char* kProvenanceTable = "provenance.1";
 constexpr uint8_t kFileVersion = 1;
 
 const Bytes kProvenanceKey = {0};
+const Bytes kSuccessionKey = {1};  // Stores of release 0.4 and earlier lack this row.
 
-Result<Provenance> from_row(const std::optional<Bytes>& row) {
-  return row ? decode<Provenance>(*row) : Provenance();
+struct FirstRow {
+  uint64_t generation = 0;
+  Provenance::Stage stage = Provenance::Stage::current;
+  bool has_new_administrator = false;
+  bool has_place = false;  // Those releases set it on meeting another copy.
+};
+
+Bytes first_row_of(const Provenance& whole) {
+  return encode(
+      FirstRow{whole.generation, whole.stage, whole.has_new_administrator, whole.has_place});
+}
+
+template <class Row>
+Result<Row> row_or(auto& store, const Bytes& key, const Row& absent) {
+  return store.get(kProvenanceTable, key).and_then([&](const std::optional<Bytes>& row) {
+    return row ? decode<Row>(*row) : absent;
+  });
+}
+
+Result<Provenance> provenance_in(auto& store) {
+  using enum Succession::Step;
+  const Result<FirstRow> first = row_or(store, kProvenanceKey, FirstRow());
+  PLEDGER_TRY(first);
+  const Succession implied{first->stage == Provenance::Stage::current ? settled : undeclared};
+  return row_or(store, kSuccessionKey, implied).map([&](const Succession& succession) {
+    return Provenance{first->generation, first->stage, first->has_new_administrator,
+                      first->has_place, succession};
+  });
 }
 
 std::filesystem::path generation_file(const std::filesystem::path& data) {
@@ -26,21 +54,29 @@ Result<uint64_t> load_generation(const std::filesystem::path& file) {
 
 }  // namespace
 
-Result<Provenance> Provenance::load(wallet::Storage& storage) {
-  return storage.get(kProvenanceTable, kProvenanceKey).and_then(from_row);
-}
+Result<Provenance> Provenance::load(wallet::Storage& storage) { return provenance_in(storage); }
 
-Result<Provenance> Provenance::load(const wallet::Store& store) {
-  return store.get(kProvenanceTable, kProvenanceKey).and_then(from_row);
-}
+Result<Provenance> Provenance::load(const wallet::Store& store) { return provenance_in(store); }
 
 Result<> Provenance::save(wallet::Storage& storage) const {
-  return storage.apply_and_sync(
-      {.tables = {{kProvenanceTable, {{kProvenanceKey, encode(*this)}}}}});
+  return storage.apply_and_sync({.tables = {{kProvenanceTable,
+                                             {{kProvenanceKey, first_row_of(*this)},
+                                              {kSuccessionKey, encode(succession)}}}}});
 }
 
 void Provenance::save(wallet::Store& store) const {
-  store.put(kProvenanceTable, kProvenanceKey, encode(*this));
+  store.put(kProvenanceTable, kProvenanceKey, first_row_of(*this));
+  store.put(kProvenanceTable, kSuccessionKey, encode(succession));
+}
+
+void Provenance::note(const Repair& repair) {
+  PLEDGER_CHECK(repair.is_restore || !repair.new_copy);
+  if (repair.is_restore) stage = Stage::put_back;
+  has_new_administrator = true;
+  succession.issued_at = repair.issued_at.value_or(0);
+  if (!repair.new_copy) return;
+  succession.copy = *repair.new_copy;
+  has_place = succession.is_new_copy = true;
 }
 
 Result<> check_generation_is_readable(const std::filesystem::path& data) {

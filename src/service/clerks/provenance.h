@@ -2,9 +2,28 @@
 // store has been put in its place. journal/restored-wallets.md lists the signs.
 #pragma once
 
+#include "service/clerks/repair.h"
 #include "wallet/store/store.h"
 
 namespace pledger::service {
+
+// Which stores this one replaces, and which can replace it.
+struct Succession {
+  enum class Step : uint8_t {
+    settled,
+    undeclared,  // It was restored, and no clerk has changed it. So a trial harms no other store.
+    declaring,   // Its marks are declarations until the ledger has one.
+  };
+  friend constexpr Step last_value(Step) { return Step::declaring; }
+
+  Step step = Step::settled;
+  wallet::CopyId copy = wallet::CopyId::first;
+  // The ledger does not know of that copy yet, so a store that replaces all leaves it alone. A
+  // thief of the seed therefore cannot keep the party from a wallet that can lock it.
+  bool is_new_copy = false;
+  // The operator last gave `admin` credentials after every record before this position.
+  ledger::Position issued_at = 0;
+};
 
 struct Provenance {
   enum class Stage : uint8_t {
@@ -17,12 +36,13 @@ struct Provenance {
   // Rises at each start and with each change of access. A file outside the data folder has a copy.
   uint64_t generation = 0;
   Stage stage = Stage::current;
-  // The operator gave `admin` new credentials after the wallet last caught up, so they are not
-  // stale.
+  // `admin` has the operator's credentials, and no sign of a restore is later than they are.
   bool has_new_administrator = false;
-  // Another wallet with the same seed has run beside this one, so a request that another store
-  // made is no sign of a restore.
-  bool has_met_other_copy = false;
+  // Until then the store takes itself for the party's only one, as after `wallet init`, and any
+  // other store's transaction is a sign of a restore. It gets a place by a transaction of its own,
+  // or when it or another store is declared to run beside the rest.
+  bool has_place = false;
+  Succession succession{};
 
   // A store with no record has the default one.
   static Result<Provenance> load(wallet::Storage& storage);
@@ -34,6 +54,8 @@ struct Provenance {
     stage = Stage::put_back;
     has_new_administrator = false;
   }
+  // For a repair that gives `admin` credentials.
+  void note(const Repair& repair);
 };
 
 // For before a store is opened. A file that was taken for none could hide a restore.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "service/clerks/clerk.h"
+#include "wallet/marks.h"
 
 namespace pledger::service {
 
@@ -11,6 +12,10 @@ struct Repair {
   std::optional<Clerk> administrator;
   bool is_restore = false;
   bool ends_approvals = false;
+  // Only for a restore that is to run beside the party's other stores.
+  std::optional<wallet::CopyId> new_copy{};
+  // How many records had committed when the credentials were made, if the ledger answered.
+  std::optional<ledger::Position> issued_at{};
 };
 
 }  // namespace pledger::service

@@ -2,82 +2,112 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
+#include "service/clerks/audit_trail.h"
+
 namespace pledger::service {
 
 using enum Provenance::Stage;
+using enum Succession::Step;
+using wallet::CopyId;
 
 // The other members' files may be a little ahead of the one that showed a restore. The count leaps
 // past them all, so that the next leader does not find the same restore again.
 constexpr uint64_t kLeap = 1'000'000;
-constexpr const char* kPassedOverTable = "passed_over.1";  // It has one row, with no key.
 
 Result<> Restore::load() {
   const auto loaded = Provenance::load(store_);
   PLEDGER_TRY(loaded);
   provenance_ = *loaded;
-  const auto passed_over = store_.get_as<ledger::Position>(kPassedOverTable, {});
-  PLEDGER_TRY(passed_over);
-  passed_over_ = passed_over->value_or(0);
   // A leader holds all that its group ever committed, unless every member's disk was put back.
   if (const uint64_t seen = store_.is_replicated() ? read_generation(data_) : 0;
       provenance_.generation < seen) {
     provenance_.note_put_back();
     provenance_.generation = seen + kLeap;
   }
-  if (provenance_.stage == put_back) end_credentials();
+  provenance_.stage == put_back ? begin_restore() : set_step(provenance_.succession.step);
   advance_generation();
-  marks_.observe({.on_lost = [this] { on_forgotten("a mark of this wallet"); },
-                  .on_foreign = std::bind_front(&Restore::on_others_mark, this)});
+  marks_.observe(std::bind_front(&Restore::on_mark, this));
   return {};
 }
 
-void Restore::on_other_store(ledger::Position position) {
-  if (provenance_.has_met_other_copy) return;
-  if (was_running_at(position)) {
-    provenance_.has_met_other_copy = true;
-    provenance_.save(store_);
-    return store_.when_durable([] {});  // At once, or a restart would take that copy for a restore.
+void Restore::on_mark(const wallet::Marks::Seen& mark) {
+  if (!mark.is_own) {
+    return mark.replaces ? on_declared_by_another(mark.position, *mark.replaces) : on_other_store();
   }
-  if (!is_unconfirmed()) on_put_back("a transaction of this party");
+  if (mark.is_forgotten || (mark.replaces && provenance_.succession.step == undeclared)) {
+    return on_stale(mark.position, "a mark of this wallet that its store does not know of");
+  }
+  if (!mark.replaces) return on_past_read();
+  provenance_.has_place = true;
+  provenance_.succession.is_new_copy = false;
+  set_step(settled);
+  provenance_.save(store_);
 }
 
-void Restore::on_passed_over(ledger::Position end) {
-  if (!has_caught_up_ || end <= passed_over_) return;
-  passed_over_ = end;
-  store_.put(kPassedOverTable, {}, encode(end));
-  store_.when_durable([] {});
+void Restore::on_declared_by_another(ledger::Position position, CopyId copy) {
+  Succession& own = provenance_.succession;
+  const bool is_replaced = copy == own.copy || (copy == CopyId::all && !own.is_new_copy);
+  if (!is_replaced) return on_past_read();
+  if (copy == CopyId::all) own.copy = CopyId::first;
+  own.is_new_copy = false;
+  on_stale(position, "that a restored store has replaced this one");
 }
 
-// A store that first marked while this one was away may be its successor. This one keeps its id, or
-// two copies that run in turn would each be new to the other for ever.
-void Restore::on_others_mark(ledger::Position position, bool was_met) {
-  if (!provenance_.has_met_other_copy) return on_other_store(position);
-  if (was_met || was_running_at(position) || is_unconfirmed()) return;
-  spdlog::warn("the ledger shows a store of this party that this one has never met");
-  suspend_clerks();
-  advance_generation();
+// Only a declaration or a mark of this store can have ended the operator's credentials.
+void Restore::on_other_store() {
+  if (provenance_.has_place || provenance_.succession.step != settled) return;
+  on_sign("a past of this party that the wallet's store does not know of");
 }
 
-// This store has run since its image was taken, so credentials that were new then may have been
-// ended. Those of `reset-admin --restored` are safe, since that gives the store another id.
-void Restore::on_forgotten(std::string_view sign) {
-  provenance_.has_new_administrator = false;
-  on_put_back(sign);
+void Restore::on_past_read() {
+  if (provenance_.has_place || provenance_.succession.step != settled) return;
+  provenance_.has_place = true;
+  provenance_.save(store_);
+}
+
+// If the sign is later than the operator's credentials, it may stand for the change that ended
+// them.
+void Restore::on_stale(ledger::Position position, std::string_view sign) {
+  if (position >= provenance_.succession.issued_at) provenance_.has_new_administrator = false;
+  if (!provenance_.has_new_administrator || provenance_.succession.step != undeclared) {
+    return on_sign(sign);
+  }
+  // The operator's restore came after it, so the tokens that were issued since are sound.
+  marks_.become_another_store();
+  provenance_.save(store_);
 }
 
 // A group's leader that was replaced without knowing it lacks what its successor made. It can save
 // nothing and answer nobody, so only its log could mislead.
-void Restore::on_put_back(std::string_view sign) {
-  store_.when_durable([sign = std::string(sign)] {
-    spdlog::warn("the ledger shows {} that the wallet's store does not know of", sign);
-  });
-  end_credentials();
+void Restore::on_sign(std::string_view sign) {
+  store_.when_durable([sign = std::string(sign)] { spdlog::warn("the ledger shows {}", sign); });
+  begin_restore();
   advance_generation();
 }
 
-void Restore::on_caught_up() {
-  has_caught_up_ = true;
-  if (std::exchange(provenance_.has_new_administrator, false)) provenance_.save(store_);
+void Restore::begin_restore() {
+  const std::string_view kept = provenance_.has_new_administrator ? kFirstAdministrator : "";
+  for (const std::string& name : staff_.suspend_all_but(kept)) {
+    sessions_.end_all_of(name, "the wallet was restored");
+  }
+  provenance_.stage = unconfirmed;
+  marks_.become_another_store();
+  set_step(undeclared);
+}
+
+void Restore::set_step(Succession::Step step) {
+  PLEDGER_CHECK(step != undeclared || is_unconfirmed());
+  provenance_.succession.step = step;
+  const CopyId replaced = provenance_.has_place ? provenance_.succession.copy : CopyId::all;
+  marks_.declare(step == declaring ? std::optional(replaced) : std::nullopt);
+}
+
+void Restore::on_change_by(std::string_view clerk) {
+  // In an image, this may be a clerk who was removed, and who now gives `admin` a token.
+  if (clerk != kFirstAdministrator && !is_unconfirmed()) provenance_.has_new_administrator = false;
+  if (provenance_.succession.step == undeclared) set_step(declaring);
+  on_change_of_access();
 }
 
 void Restore::on_change_of_access() {
@@ -85,19 +115,35 @@ void Restore::on_change_of_access() {
   advance_generation();
 }
 
+bool Restore::is_outdated(const Repair& repair) const {
+  return repair.is_restore && repair.issued_at &&
+         *repair.issued_at < provenance_.succession.issued_at;
+}
+
 Result<> Restore::reset_administrator(const Repair& repair) {
   const Clerk& administrator = repair.administrator.value();
-  if (repair.is_restore) {
-    suspend_clerks();
-    // An image that makes this repair again gets the same id, and so knows the marks that it lacks.
-    marks_.become_store(
-        decode<wallet::StoreId>(ByteView(encode(repair.id)).first(sizeof(wallet::StoreId)))
-            .value());
-  }
+  provenance_.note(repair);
+  if (provenance_.stage == put_back) begin_restore();
   PLEDGER_TRY(staff_.update(administrator));
   sessions_.end_all_of(administrator.name, "the operator set a new password for you");
-  provenance_.has_new_administrator = !has_caught_up_;
   return {};
+}
+
+Result<> Restore::reset_administrator(wallet::Storage& storage, const Repair& repair) {
+  auto provenance = Provenance::load(storage);
+  const auto has_clerks = Staff::has_any(storage);
+  PLEDGER_TRY(provenance);
+  PLEDGER_TRY(has_clerks);
+  provenance->note(repair);
+  ++provenance->generation;
+  if (!*has_clerks) {
+    PLEDGER_TRY(wallet::Marks::name_new_store(storage));
+  } else if (provenance->stage != put_back && provenance->succession.step != undeclared) {
+    PLEDGER_TRY(wallet::Marks::want(storage));  // Otherwise its declaration will do.
+  }
+  PLEDGER_TRY(AuditTrail::add(storage, AuditTrail::kResetAdministrator));
+  PLEDGER_TRY(Staff::install(storage, repair.administrator.value()));
+  return provenance->save(storage);  // Last, since it vouches for the credentials.
 }
 
 // The store goes first, so that a crash never leaves the file ahead of it.
@@ -115,7 +161,8 @@ void Restore::advance_generation() {
 Result<> Restore::check_confirmed() const {
   if (!is_unconfirmed()) return {};
   return fail("restored",
-              "this wallet was restored, and takes nothing new until its clerks and policy are "
+              "this wallet was restored, or a restored one has replaced it. It takes nothing new "
+              "until its clerks and policy are "
               "confirmed with `pledger wallet confirm-restore`. Until then only `admin` can sign "
               "in, with the credentials that `pledger wallet reset-admin` writes");
 }
@@ -124,21 +171,6 @@ Result<> Restore::confirm() {
   PLEDGER_TRY(staff_.return_passwords());
   provenance_.stage = current;
   return {};
-}
-
-// While `admin` is spared the store keeps the id that it had when those credentials were written.
-// So an image that has them also has the id of the marks that may have ended them.
-void Restore::end_credentials() {
-  suspend_clerks();
-  if (!provenance_.has_new_administrator) marks_.become_another_store();
-}
-
-void Restore::suspend_clerks() {
-  const std::string_view kept = provenance_.has_new_administrator ? kFirstAdministrator : "";
-  for (const std::string& name : staff_.suspend_all_but(kept)) {
-    sessions_.end_all_of(name, "the wallet was restored");
-  }
-  provenance_.stage = unconfirmed;
 }
 
 }  // namespace pledger::service

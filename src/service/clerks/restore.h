@@ -1,13 +1,16 @@
 // A restored store has the clerks, credentials and policy of an earlier day, or none, and the
 // ledger cannot bring those up to date. So the wallet trusts none of them until an administrator
 // confirms.
+//
+// The ledger shows a store that it is stale in two ways: by a transaction of its own that it lacks,
+// and by another store's declaration that replaces it. Both depend only on the ledger's order, and
+// never on whether the store was running. journal/declared-succession.md has the reasons.
 #pragma once
 
 #include "service/clerks/provenance.h"
 #include "service/clerks/repair.h"
 #include "service/clerks/sessions.h"
 #include "service/clerks/staff.h"
-#include "wallet/marks.h"
 
 namespace pledger::service {
 
@@ -21,18 +24,25 @@ class Restore {
   // The staff must be loaded. If the store was put back, this ends their credentials.
   Result<> load();
 
-  // The ledger holds a request or a mark under the party's key that another store made.
-  void on_other_store(ledger::Position position);
-  // The wallet has seen the ledger reach this position, and has yet to read it.
-  void on_passed_over(ledger::Position end);
+  // The ledger holds a request or a plain mark under the party's key that another store made.
+  void on_other_store();
   // It holds a request that this store made, and has forgotten.
-  void on_forgotten_request() { on_forgotten("a request of this wallet"); }
-  void on_caught_up();
-  // Call it in the task that changes a clerk or the policy.
+  void on_forgotten_request(ledger::Position position) {
+    on_stale(position, "a request of this wallet that its store does not know of");
+  }
+  // The wallet has read the party's whole past, and that is not empty.
+  void on_past_read();
+  // Call it in the task in which this clerk changes a clerk or the policy. A restored store's first
+  // such change, which may be the confirmation, declares it.
+  void on_change_by(std::string_view clerk);
+  // The same for the operator's change, which declares nothing.
   void on_change_of_access();
-  // What `reset-admin` does to a stopped wallet's store, for one that is running. It is a
-  // change of access.
+  // Gives `admin` the repair's credentials. It is a change of access.
   Result<> reset_administrator(const Repair& repair);
+  // The same in the storage of a wallet that is not running, which may be empty.
+  static Result<> reset_administrator(wallet::Storage& storage, const Repair& repair);
+  // Whether it is word of a restore that an image has kept, and the operator has given later word.
+  bool is_outdated(const Repair& repair) const;
 
   bool is_unconfirmed() const { return provenance_.stage != Provenance::Stage::current; }
   // Fails with `restored` while it is unconfirmed.
@@ -41,15 +51,12 @@ class Restore {
   Result<> confirm();
 
  private:
-  // Then whichever store made that transaction ran beside this one, and is not its successor.
-  bool was_running_at(ledger::Position position) const {
-    return has_caught_up_ || position < passed_over_;
-  }
-  void on_others_mark(ledger::Position position, bool was_met);
-  void on_forgotten(std::string_view sign);
-  void on_put_back(std::string_view sign);
-  void end_credentials();
-  void suspend_clerks();
+  void on_mark(const wallet::Marks::Seen& mark);
+  void on_declared_by_another(ledger::Position position, wallet::CopyId copy);
+  void on_stale(ledger::Position position, std::string_view sign);
+  void on_sign(std::string_view sign);
+  void begin_restore();
+  void set_step(Succession::Step step);
   void advance_generation();
 
   wallet::Store& store_;
@@ -58,8 +65,6 @@ class Restore {
   Sessions& sessions_;
   std::filesystem::path data_;
   Provenance provenance_;
-  bool has_caught_up_ = false;
-  ledger::Position passed_over_ = 0;
 };
 
 }  // namespace pledger::service

@@ -4,13 +4,10 @@
 
 #include "base/files.h"
 #include "net/identity.h"
-#include "service/clerks/audit_trail.h"
 #include "service/clerks/password.h"
-#include "service/clerks/provenance.h"
-#include "service/clerks/staff.h"
+#include "service/clerks/restore.h"
 #include "service/folder/seed_file.h"
 #include "service/folder/store_file.h"
-#include "wallet/marks.h"
 
 namespace pledger::service {
 namespace {
@@ -19,39 +16,16 @@ namespace fs = std::filesystem;
 
 constexpr size_t kFirstPasswordLength = 24;
 
-enum class AfterRestore { no, yes, if_store_is_empty };
-
 // An address to connect to, for a wallet that may listen on all of them.
 net::Address local_address(const net::Address& listen) {
   return {listen.is_wildcard() ? "localhost" : listen.host, listen.port};
 }
 
-Result<> make_administrator(const fs::path& folder, const Config& config, const notes::Seed& seed,
-                            AfterRestore after_restore) {
+Result<> make_administrator(const fs::path& folder, const Config& config, wallet::Storage& storage,
+                            Repair repair) {
   const NewAdministrator administrator = NewAdministrator::of(config);
-  const auto storage = open_storage(config.data, seed);
-  PLEDGER_TRY(storage);
-  auto provenance = Provenance::load(**storage);
-  const auto has_clerks = Staff::has_any(**storage);
-  PLEDGER_TRY(provenance);
-  PLEDGER_TRY(has_clerks);
-  if (after_restore == AfterRestore::yes ||
-      (after_restore == AfterRestore::if_store_is_empty && !*has_clerks)) {
-    provenance->note_put_back();
-  }
-  // A new wallet has no earlier credentials, and confirming a restore makes a mark of its own.
-  if (*has_clerks && provenance->stage == Provenance::Stage::current) {
-    PLEDGER_TRY(wallet::Marks::want(**storage));
-  }
-  PLEDGER_TRY(AuditTrail::add(**storage, AuditTrail::kResetAdministrator));
-  PLEDGER_TRY(Staff::install(**storage, administrator.clerk));
-  provenance->has_new_administrator = true;
-  ++provenance->generation;
-  PLEDGER_TRY(provenance->save(**storage));
-  // Last, since a store that had a new id and did not know of its restore could miss that.
-  if (!*has_clerks || provenance->stage == Provenance::Stage::put_back) {
-    PLEDGER_TRY(wallet::Marks::name_new_store(**storage));
-  }
+  repair.administrator = administrator.clerk;
+  PLEDGER_TRY(Restore::reset_administrator(storage, repair));
   return administrator.write_login(folder, config);
 }
 
@@ -136,18 +110,24 @@ Result<> create_folder(const fs::path& folder, const NewWallet& wallet) {
   PLEDGER_TRY(certificates);
   PLEDGER_TRY(certificates->write(folder, wallet.config));
   PLEDGER_TRY(save_seed(config, wallet.seed));
-  PLEDGER_TRY(make_administrator(folder, config, wallet.seed,
-                                 wallet.is_restore ? AfterRestore::yes : AfterRestore::no));
+  const auto storage = open_storage(config.data, wallet.seed);
+  PLEDGER_TRY(storage);
+  PLEDGER_TRY(make_administrator(folder, config, **storage, wallet.occasion));
   return write_file(folder / kConfigFile, as_bytes(config::to_toml(wallet.config)));
 }
 
-Result<> reset_administrator(const fs::path& config_file, bool is_restore) {
+Result<> reset_administrator(const fs::path& config_file, Repair occasion) {
   const auto config = config::load<Config>(config_file);
   PLEDGER_TRY(config);
   const auto seed = load_seed(*config);
   PLEDGER_TRY(seed);
-  return make_administrator(fs::absolute(config_file).parent_path(), *config, *seed,
-                            is_restore ? AfterRestore::yes : AfterRestore::if_store_is_empty);
+  const auto storage = open_storage(config->data, *seed);
+  const auto has_clerks =
+      storage.and_then([](const auto& opened) { return Staff::has_any(*opened); });
+  PLEDGER_TRY(has_clerks);
+  occasion.is_restore |= !*has_clerks;
+  return make_administrator(fs::absolute(config_file).parent_path(), *config, **storage,
+                            std::move(occasion));
 }
 
 Result<> renew_certificate(const fs::path& config_file) {

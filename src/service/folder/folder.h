@@ -3,7 +3,7 @@
 
 #include "net/identity.h"
 #include "notes/keys.h"
-#include "service/clerks/clerk.h"
+#include "service/clerks/repair.h"
 #include "service/client/login.h"
 #include "service/folder/config.h"
 
@@ -19,8 +19,9 @@ struct NewWallet {
   Config config;
   notes::Seed seed;
   std::vector<std::string> hosts;  // By which clerks reach it, beside the one it listens on.
-  // Without it, the wallet counts as restored only if it finds its requests on the ledger.
-  bool is_restore = false;
+  // As for `reset_administrator`. Unless it is a restore, the wallet counts as restored only if it
+  // finds that the party has a past.
+  Repair occasion{};
 };
 
 // The clerk `admin`, with every role, a new password and a new token.
@@ -52,8 +53,8 @@ struct Certificates {
 Result<> create_folder(const std::filesystem::path& folder, const NewWallet& wallet);
 
 // Gives the clerk `admin` every role, a new password and a new token, in kAdminLoginFile.
-// `is_restore` says that the data was put back, whether or not the wallet could tell.
-Result<> reset_administrator(const std::filesystem::path& config_file, bool is_restore);
+// `occasion` has all of that repair but the credentials.
+Result<> reset_administrator(const std::filesystem::path& config_file, Repair occasion);
 
 // Renews the certificate that `create_folder` issued. It takes effect at the next start.
 Result<> renew_certificate(const std::filesystem::path& config_file);

@@ -34,15 +34,6 @@ class Story : public ::testing::Test, public TestService {
   Response decide(const std::string& clerk, const std::string& decision, const json& request) {
     return call(clerk, "POST /v1/approvals/" + decision, {{"requests", json::array({request})}});
   }
-  net::HttpRequest confirmation_of_restore() {
-    const json clerks = call("admin", "GET /v1/clerks").json()["clerks"];
-    json stated{{"clerks", json::array()},
-                {"approval_above", call("admin", "GET /v1/policy").json()["approval_above"]}};
-    for (const json& one : clerks) {
-      stated["clerks"].push_back({{"name", one["name"]}, {"roles", one["roles"]}});
-    }
-    return request_by("admin", "POST /v1/restore/confirm", stated.dump());
-  }
   // What the ledger itself holds once all has settled.
   std::string drawn() {
     loop.run_for(20s);

@@ -110,11 +110,20 @@ void TestService::put_back(std::shared_ptr<wallet::MemoryStorage> backup) {
                     {kAllRoles.begin(), kAllRoles.end()},
                     "",
                     hash_token(kFirstAdministrator)};
-  PLEDGER_CHECK(Staff::install(*storage, admin).has_value());
-  const Provenance provenance{.stage = Provenance::Stage::put_back, .has_new_administrator = true};
-  PLEDGER_CHECK(provenance.save(*storage).has_value());
-  PLEDGER_CHECK(wallet::Marks::name_new_store(*storage).has_value());
+  const Repair repair{.administrator = admin, .is_restore = true, .issued_at = ledgers_end()};
+  PLEDGER_CHECK(Restore::reset_administrator(*storage, repair).has_value());
   open();
+}
+
+net::HttpRequest TestService::confirmation_of_restore(const std::string& token) {
+  using nlohmann::json;
+  const json clerks = call(token, "GET /v1/clerks").json()["clerks"];
+  json stated{{"clerks", json::array()},
+              {"approval_above", call(token, "GET /v1/policy").json()["approval_above"]}};
+  for (const json& one : clerks) {
+    stated["clerks"].push_back({{"name", one["name"]}, {"roles", one["roles"]}});
+  }
+  return request_by(token, "POST /v1/restore/confirm", stated.dump());
 }
 
 void TestService::wait_until_ready() {

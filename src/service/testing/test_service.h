@@ -46,7 +46,9 @@ class TestService {
   void cut_power_and_restart();
   // The same on an older store, after `reset-admin --restored`. The token of `admin` is its name.
   void put_back(std::shared_ptr<wallet::MemoryStorage> backup);
+  net::HttpRequest confirmation_of_restore(const std::string& token = kFirstAdministrator);
   void wait_until_ready();
+  ledger::Position ledgers_end() const { return ledger.seals().back().header.end; }
   pool::Balances on_ledger() const { return ledger.restore(member_).balances; }
 
   testing::VirtualLoop loop;

@@ -195,9 +195,6 @@ class FeedFollower final : public Follower {
       if (mode_ == Mode::applying && keyring_.lacks_keys(*seal)) start_over(seal);
       if (mode_ == Mode::applying) take_or_put_off(seal, scanned->found());
       scanned_ = seal->header.end;
-      if (mode_ == Mode::scanning_until_turn && ports_.on_passed_over) {
-        ports_.on_passed_over(scanned_);
-      }
       feed_->acknowledge(*seal);
       scanner_->pop();
     }

@@ -51,8 +51,6 @@ struct FollowerPorts {
   // The key has turned out to replace an earlier one, so listeners will see the seals again from
   // the genesis, with the findings of all the member's keys. They had none until now.
   std::function<void()> on_starting_over = {};
-  // It has checked the seals up to this position, and listeners will see them once it turns back.
-  std::function<void(ledger::Position)> on_passed_over = {};
 };
 
 struct Progress {
