@@ -20,9 +20,12 @@ pledger_must_not_link(pledger_validator_server "notes|pool|auction|consortium|wa
 # Production machines get nothing that makes a test ledger.
 pledger_must_not_link(pledger_cli "bench|cluster|demo|lab")
 
-# A contract is added with no change to the wallet or the service. The last three build on the pool.
+# A contract is added with no change to the wallet or the service.
 foreach(part wallet service)
   pledger_must_not_include(pledger_${part} ${PROJECT_SOURCE_DIR}/src/${part}
                            "contracts|consortium|disclosure|sheets")
   pledger_must_not_link(pledger_${part} "pool|auction|contracts|consortium|disclosure|sheets")
 endforeach()
+
+# A contract describes its own files.
+pledger_must_not_link(pledger_sheets "pool|auction|contracts|consortium|wallet|service")

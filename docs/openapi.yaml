@@ -557,6 +557,30 @@ paths:
       requestBody: *payment-ids
       responses: *answered
 
+  /v1/import-policy:
+    get:
+      operationId: showImportPolicy
+      x-role: any-clerk
+      summary: Whether a file needs `expect_rows` and `expect_total`. One that has only stops never does.
+      responses:
+        "200":
+          description: The policy.
+          content: &import-policy
+            application/json:
+              schema:
+                required: [requires_figures]
+                properties:
+                  requires_figures: {type: boolean}
+        default: *error
+    put:
+      operationId: setImportPolicy
+      x-role: administer
+      summary: Set it. Ending the requirement needs a second clerk's consent, if there is an approver.
+      requestBody: {required: true, content: *import-policy}
+      responses:
+        "200": {description: The new policy., content: *import-policy}
+        "202": {$ref: "#/components/responses/NotRecorded"}
+        default: *error
   /v1/import-previews:
     post:
       operationId: previewImport
@@ -576,6 +600,23 @@ paths:
             Rows such as `4,7-9` that are new requests, although each has the operation and amount
             of another whose reference is like its own or is in another of its cells, or looks like a total.
           schema: {type: string}
+        - name: confirm
+          in: query
+          description: The code that `needs_confirmation` gave. It accepts each question's proposal.
+          schema: {type: string}
+        - name: answers
+          in: query
+          description: With `confirm`, the other answers by the questions' numbers from 1, as in `2=enter,3=skip`.
+          schema: {type: string}
+        - name: profile
+          in: query
+          description: With `new`, what is saved for the file's headings is not used, and an upload replaces it.
+          schema: {enum: [saved, new], default: saved}
+        - name: expect_rows
+          in: query
+          description: The number of rows to be entered, of which a draw-and-pay is one.
+          schema: {type: integer, minimum: 0}
+        - {name: expect_total, in: query, description: The sum of their amounts., schema: {type: string}}
         - {name: reference_column, in: query, schema: {type: string}}
         - {name: operation_column, in: query, schema: {type: string}}
         - {name: amount_column, in: query, schema: {type: string}}
@@ -594,16 +635,22 @@ paths:
                 allOf: [{$ref: "#/components/schemas/Totals"}]
                 required: [rows, encoding, sheet, ref_to_check, decimal, ignored_columns, remembered,
                            first_rows, new, new_totals, entered_before, conflicts, need_approval,
-                           skipped_rows, left_out, earlier]
+                           skipped_rows, not_requests, unit, was_confirmed, left_out, earlier]
                 properties:
                   rows: *count
                   encoding: {type: string, description: "`xlsx` for a workbook."}
                   sheet: {type: [string, "null"]}
                   ignored_columns: {type: array, items: {type: string}}
                   skipped_rows: {type: integer, description: Those taken for titles or remarks.}
+                  not_requests:
+                    description: The totals, and the rows that an answer skips, by the reason.
+                    type: array
+                    items: {required: [count, rows, reason]}
+                  unit: {enum: [dollars, thousands, millions, cents]}
+                  was_confirmed: {type: boolean, description: Answers are saved for its headings.}
                   remembered:
                     description: >-
-                      The columns and words that were not stated, and were last used with the same
+                      The columns, words and operation that were not stated, and were last used with the same
                       headings, by their parameters' names.
                     type: [object, "null"]
                   left_out:
@@ -1735,6 +1782,17 @@ components:
                     description: The bad rows that `different_rows` would let in, in its form.
                     type: string
                   headings: {type: array, items: {type: string}}
+                  confirm: {type: string, description: For `needs_confirmation`. Send it back to answer.}
+                  questions:
+                    type: array
+                    items:
+                      required: [text, count, rows, choices, proposal]
+                      properties:
+                        text: {type: string}
+                        count: *count
+                        rows: {type: string, description: "The first that it concerns, as in `4,7-9`."}
+                        choices: {type: array, items: {type: string}}
+                        proposal: {type: [string, "null"], description: Null if `answers` must give one.}
                 additionalProperties: false
 
   schemas:
@@ -2102,6 +2160,9 @@ components:
         - bad_share # 422
         - bad_signature # 422
         - columns_unclear # 422
+        - needs_confirmation # 422
+        - figures_needed # 422
+        - figures_differ # 422
         - encoding_unclear # 422
         - false_receipt # 422
         - missing_share # 422

@@ -18,6 +18,7 @@ import {
   submitButton,
   table,
 } from "./dom.js";
+import { importPolicyCard } from "./expected.js";
 import { capitalise, money, requireAmount, when } from "./format.js";
 import { pagedList } from "./pages.js";
 import { restoreCard } from "./restore.js";
@@ -203,6 +204,7 @@ export function clerksScreen(session, signal) {
     session.restored && restoreCard(signal),
     staff.element,
     h("div", { class: "pair" }, addCard(staff.refresh), policyCard(signal)),
+    importPolicyCard(signal),
     backupsCard(signal),
     auditTrailCard(signal),
   ];

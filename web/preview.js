@@ -35,6 +35,11 @@ function drawLeftOut({ left_out: rows }) {
   );
 }
 
+function drawSkipped({ not_requests: groups }) {
+  const line = ({ count: number, rows, reason }) => `Skipped ${number > 1 ? "rows" : "row"} ${rows}: ${reason}.`;
+  return groups.length > 0 && h("pre", { class: "bad-rows", tabindex: "0" }, groups.map(line).join("\n"));
+}
+
 // A misread reference would be another reference, so the clerk settles a guess before entering.
 function drawDoubt({ ref_to_check: ref }, confirmEncoding) {
   return [
@@ -90,16 +95,19 @@ function drawChoice(preview, enter, confirmEncoding) {
   return button(label, enter, { class: "primary" });
 }
 
-export function drawPreview(preview, enter, confirmEncoding) {
+export function drawPreview(preview, { enter, confirmEncoding, askAgain }) {
   const isAllNew = preview.new === preview.rows;
   const { row, operation, ref, amount, status } = column;
   const sums = Object.entries(preview.new_totals).filter(([, sum]) => sum.count > 0);
   return [
     drawLeftOut(preview),
+    preview.unit !== "dollars" && h("p", { class: "notice" }, `The file's amounts are in ${preview.unit}.`),
     !isAllNew && drawNovelty(preview),
     h("dl", { class: "tiles" }, sums.map(drawSum)),
     table([row, operation, ref, amount, ...(isAllNew ? [] : [status])], preview.first_rows),
+    drawSkipped(preview),
     drawReading(preview),
     drawChoice(preview, enter, confirmEncoding),
+    preview.was_confirmed && button("Change the saved answers", askAgain),
   ];
 }

@@ -82,5 +82,9 @@ export function readingSettings(onchange) {
       headings,
       found.map((value) => h("option", { value })),
     );
-  return { element, values, set, startFile, suggest };
+  const open = () => {
+    element.open = true;
+    form.elements[0].focus();
+  };
+  return { element, values, set, startFile, suggest, open, clear: () => form.reset() };
 }

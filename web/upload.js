@@ -1,8 +1,10 @@
 // Choosing a spreadsheet, saying how to read it, and previewing it.
 import { call, withQuery } from "./api.js";
 import { card, h, hint, problemBox, reveal, show } from "./dom.js";
+import { expectedFigures } from "./expected.js";
 import { importsCard } from "./imports.js";
 import { drawPreview, drawReadError } from "./preview.js";
+import { drawQuestions } from "./questions.js";
 import { readingSettings } from "./reading.js";
 
 const maxBytes = 16 * 1024 * 1024;
@@ -13,6 +15,7 @@ export function uploadScreen(session, signal) {
   const result = h("div", { id: "preview", "aria-live": "polite" });
   const problem = problemBox();
   const settings = readingSettings(() => preview());
+  const figures = expectedFigures(() => preview(file?.agreed));
   const sending = new Set();
   let file;
   let previews = 0;
@@ -22,6 +25,7 @@ export function uploadScreen(session, signal) {
     problem.attempt(async () => {
       const upload = await call("POST", withQuery("/v1/imports", query), content);
       file = undefined;
+      figures.element.reset();
       const wiring = upload.acceptances ? " Your own result says which rows you wire." : "";
       const [kind, words] = upload.repeat
         ? ["notice", `was entered before, by ${upload.entered_by}, and counts once.${wiring}`]
@@ -36,34 +40,57 @@ export function uploadScreen(session, signal) {
     await send(query, content);
     sending.delete(content);
   };
-  const preview = async (confirmed = {}) => {
+  const queryFor = (agreed) => ({
+    name: file.name,
+    ...(file.content.size > maxBytes && { size: "long" }),
+    ...settings.values(),
+    ...figures.values(),
+    ...file.answers,
+    ...agreed,
+  });
+  const read = (query) => call("POST", withQuery("/v1/import-previews", query), file.content);
+  // While answers are missing the questions stay, with the answers that were given.
+  const answer = async (answers) => {
+    const asked = file;
+    await read(queryFor(answers)).catch((error) => {
+      if (error.details.confirm === answers.confirm) throw error;
+    });
+    Object.assign(asked.answers, answers);
+    await preview();
+  };
+  const askAgain = () => {
+    settings.clear();
+    file.answers = { profile: "new" };
+    preview();
+  };
+  const drawFound = (found, query, agreed) => {
+    const { content } = file;
+    settings.set(query.confirm ? {} : (found.remembered ?? {}));
+    settings.element.open ||= found.ref_to_check !== null;
+    return drawPreview(found, {
+      enter: () => enter({ ...query, ...(!query.confirm && found.remembered) }, content),
+      confirmEncoding: () => preview({ ...agreed, encoding: found.encoding }),
+      askAgain,
+    });
+  };
+  const drawRefusal = (details, agreed) => {
+    settings.suggest(details.headings);
+    settings.element.open ||= /unclear|unreadable_text/.test(details.code) || !!details.lookalikes;
+    return details.questions
+      ? drawQuestions(details, answer, settings.open)
+      : drawReadError(details, () => preview({ ...agreed, bad_rows: "leave_out" }));
+  };
+  const preview = async (agreed = {}) => {
     if (!file) return;
     const turn = ++previews;
-    const { name, content } = file;
-    const size = content.size > maxBytes ? { size: "long" } : {};
-    const query = { name, ...size, ...settings.values(), ...confirmed };
-    show(result, hint(`Reading ${name}…`));
-    try {
-      const found = await call("POST", withQuery("/v1/import-previews", query), content);
-      if (turn !== previews) return;
-      settings.set(found.remembered ?? {});
-      settings.element.open ||= found.ref_to_check !== null;
-      reveal(
-        result,
-        h("h3", {}, name),
-        drawPreview(
-          found,
-          () => enter({ ...query, ...found.remembered }, content),
-          () => preview({ ...confirmed, encoding: found.encoding }),
-        ),
-      );
-    } catch ({ details }) {
-      if (turn !== previews) return;
-      settings.suggest(details.headings);
-      settings.element.open ||= /unclear|unreadable_text/.test(details.code) || !!details.lookalikes;
-      const leaveOut = () => preview({ ...confirmed, bad_rows: "leave_out" });
-      reveal(result, h("h3", {}, name), drawReadError(details, leaveOut));
-    }
+    const query = queryFor(agreed);
+    file.agreed = agreed;
+    show(result, hint(`Reading ${query.name}…`));
+    const draw = await read(query).then(
+      (found) => () => drawFound(found, query, agreed),
+      (error) => () => drawRefusal(error.details, agreed),
+    );
+    if (turn === previews) reveal(result, h("h3", {}, query.name), draw());
   };
   const choose = (chosen) =>
     chosen &&
@@ -72,7 +99,7 @@ export function uploadScreen(session, signal) {
       ++previews;
       show(result);
       if (chosen.size > maxResultBytes) throw new Error("The file is over 16 MiB: split it.");
-      file = { name: chosen.name, content: new Blob([await chosen.arrayBuffer()]) };
+      file = { name: chosen.name, content: new Blob([await chosen.arrayBuffer()]), answers: {} };
       picker.value = ""; // So that the same file, once corrected, can be chosen again.
       settings.startFile(chosen.name);
       await preview();
@@ -102,6 +129,7 @@ export function uploadScreen(session, signal) {
             "counterparty. Up to 200,000 rows and 16 MiB.",
         ),
       ),
+      figures.element,
       settings.element,
       problem.element,
       result,

@@ -59,6 +59,22 @@ class Parser {
   bool has_ended_ = false;
 };
 
+std::optional<size_t> loose_cell_in(std::string_view record) {
+  if (record.find(", ") == record.npos) return std::nullopt;
+  std::optional<size_t> first;
+  size_t cell = 0;
+  int tight_less_loose = 0;
+  bool is_quoted = false;
+  for (size_t at = 0; at + 1 < record.size(); ++at) {
+    is_quoted ^= record[at] == '"';
+    if (is_quoted || record[at] != ',') continue;
+    ++cell;
+    tight_less_loose += record[at + 1] == ' ' ? -1 : 1;
+    if (!first && record[at + 1] == ' ') first = cell;
+  }
+  return tight_less_loose > 0 ? first : std::nullopt;
+}
+
 }  // namespace
 
 // Lenient rules would let one unclosed quote swallow the rows after it in silence. So they are
@@ -82,6 +98,9 @@ void read_records(std::string_view text, char separator, const TakeRecord& take)
       text = start;
       std::string_view line = take_line(text);
       record.misquoted = !Parser(separator, 0).read(line, record.cells);
+    }
+    if (separator == ',') {
+      record.loose_cell = loose_cell_in(start.substr(0, start.size() - text.size()));
     }
     if (!take(record)) return;
   }

@@ -1,41 +1,47 @@
 // The rows under a table's headings, before their cells are given a meaning.
 #pragma once
 
+#include "sheets/doubts.h"
 #include "sheets/layout.h"
-#include "sheets/lookalikes.h"
-#include "sheets/totals.h"
 
 namespace pledger::sheets {
 
-struct Line {
-  uint32_t number = 0;
-  std::string reference;
-  std::string operation;
-  std::string amount;
-  std::string counterparty;
-  bool amount_is_number = false;  // As opposed to text, whose number format must be worked out.
-  Hint hint_of_total{};
-  std::vector<Likeness> other_cells;  // Any of them may have been the reference in another file.
-  bool is_marked_as_entered = false;
-  std::string flaw;                 // Why these cells may not be the request that they seem to be.
-  bool flaw_spoils_others = false;  // As a title that puts every amount in thousands does.
-  bool flaw_is_in_words = false;    // Such as "cancelled", which a wrong encoding would hide.
+inline constexpr size_t kMaxRows = 200'000;
+// Far more than any reference, operation, amount or name. A workbook may repeat one long text in
+// every row, so a longer cell is never copied or folded.
+inline constexpr size_t kMaxReadCellBytes = 256;
+
+// What a contract adds to the reading of one file.
+class Rules {
+ public:
+  virtual ~Rules() = default;
+
+  // What to tell a clerk whose file lacks a column.
+  virtual std::string advice_on(const Layout& /*layout*/) const { return "State its columns"; }
+  // Sees each line that has no flaw so far, and may give it one, or traces.
+  virtual void look_at(const Layout& /*layout*/, const Record& /*record*/, Line& /*line*/) {}
+  // May make one line of several.
+  virtual void join(std::vector<Line>& /*lines*/) const {}
+};
+
+// The part of a file that holds its requests.
+struct Grid {
+  Records records;
+  Layout layout;
+  char separator = 0;    // 0 for a workbook.
+  std::string encoding;  // Empty for a workbook.
+  std::string name;      // Of a workbook's sheet.
 };
 
 struct Lines {
   std::vector<Line> lines;
-  size_t notes = 0;               // Rows such as titles, which have text and cannot be requests.
-  std::optional<Error> question;  // Two columns could be read, and they differ.
+  size_t notes = 0;  // Rows such as titles, which have text and cannot be requests.
+  Skipped skipped;
 };
 
-// Skips empty rows and repeated headings, and stops after one more than `max_rows`. A title,
-// heading or footnote becomes a line with a flaw if it could be a request, or puts the amounts in
-// another unit.
-// `separator` is 0 for a workbook.
-Result<Lines> read_lines(const Records& records, const Layout& layout, const ReadOptions& options,
-                         char separator, size_t max_rows);
-
-// Why a title, a footnote or a sheet's name puts the rows in doubt, or nothing.
-std::string objection_to_note(std::string_view note);
+// Skips empty rows and repeated headings, and stops after one more than kMaxRows. A title or a
+// footnote becomes a line with a flaw if it is plainly a request.
+Result<Lines> read_lines(const Grid& grid, const ReadOptions& options, Rules& rules,
+                         Doubts& doubts);
 
 }  // namespace pledger::sheets

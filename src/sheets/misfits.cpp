@@ -6,54 +6,25 @@
 #include <utility>
 
 #include "sheets/text.h"
+#include "sheets/vocabulary.h"
 
 namespace pledger::sheets {
 namespace {
 
 constexpr size_t kMostColumnsCompared = 64;
 
-// As "Account Balance" is, and "Balance Sheet Account" and "Terms of Price" are not.
-bool is_of_numbers(const std::string& heading) {
-  static const std::string kOtherThings =
-      "level|book|weight|volume|includes|sheet|account|words|terms?|basis|group|class|category|"
-      "tier|band|method|source|rule|plan|option|reason|flag|approved|checked";
-  static const RE2 kFromLastWordOfMoney(
-      R"((?s).*\b((?:(?:sub)?totals?|amount|price|balance|(?:invoice|order|net) value)\b.*))");
-  static const RE2 kOtherSenseBefore(R"(\b(?:(?:)" + kOtherThings + R"() (?:of|for)\b|unit of))");
-  static const RE2 kOtherSenseAfter(
-      R"(\b(?:)" + kOtherThings +
-      R"()\b|^price (?:list|unit|(?:per|uom|incoterms?|formula)\W*$)|\?)");
-  static const RE2 kStillMoney(R"(^\pL+ per \pL|^(?:total|amount) approved$)");
-  std::string ending;
-  return RE2::FullMatch(heading, kFromLastWordOfMoney, &ending) &&
-         !RE2::PartialMatch(heading, kOtherSenseBefore) &&
-         (!RE2::PartialMatch(ending, kOtherSenseAfter) || RE2::PartialMatch(ending, kStillMoney));
-}
-
 }  // namespace
 
 MisfitFinder::MisfitFinder(const Layout& layout)
-    : layout_(layout),
-      first_amount_(std::min({layout.amount.value_or(SIZE_MAX), layout.draws.value_or(SIZE_MAX),
-                              layout.repayments.value_or(SIZE_MAX)})) {
-  static const RE2 kOfRemarks(R"(\b(?:note|remark|comment|description|memo)s?\b)");
-  static const RE2 kOfCodes(R"(\b(?:currency|ccy|type|status|code|no|number|id)\b)");
-  static const RE2 kOfDates(R"(\bdate\b)");
-  static const RE2 kOfNames(R"(\b(?:customer|buyer|client|debtor|name)\b)");
+    : layout_(layout), first_amount_(layout.amounts.empty() ? 0 : layout.amounts.begin()->first) {
   if (first_amount_ + 2 >= kMostColumnsCompared) return;
   columns_.resize(std::min(layout.headings.size(), kMostColumnsCompared));
-  for (size_t index = 0; index < columns_.size(); ++index) {
-    const std::string heading = fold(layout.headings[index]);
-    const auto says = [&](const RE2& words) { return RE2::PartialMatch(heading, words); };
-    if (!layout.ignores(index) || says(kOfCodes)) continue;
-    Column& column = columns_[index];
-    column.headed_as = says(kOfRemarks)         ? kText
-                       : says(kOfDates)         ? kDate
-                       : is_of_numbers(heading) ? kNumber
-                                                : kBlank;
-    // A customer may be given by name or by number.
-    column.is_headed_as_filled =
-        !says(kOfRemarks) && (column.headed_as != kBlank || says(kOfNames));
+  for (size_t index = 0; index < std::min(columns_.size(), layout.keys.size()); ++index) {
+    if (!layout.ignores(index)) continue;
+    const Headed headed = what_heading_says(layout.keys[index]);
+    const bool is_of_dates = layout.keys[index].ends_with("date");
+    columns_[index].headed_as = headed == Headed::remarks ? kText : is_of_dates ? kDate : kBlank;
+    columns_[index].is_headed_as_filled = is_of_dates || headed == Headed::names;
   }
 }
 
@@ -74,6 +45,12 @@ void MisfitFinder::look_at(const Record& record) {
   has_empty_last_cell_ |= record.cells.size() == named && record.cells.back().empty();
   Shape shape(std::min(record.cells.size(), columns_.size() + 1));
   for (size_t index = 0; index < shape.size(); ++index) shape[index] = kind_of(record.cells[index]);
+  // As in "Birch, Inc". This shows even if every row has moved alike.
+  if (const size_t loose = record.loose_cell.value_or(SIZE_MAX);
+      loose <= first_amount_ && first_amount_ + 1 < shape.size() && layout_.ignores(loose - 1) &&
+      shape[loose - 1] == kText && shape[loose] == kText && shape[first_amount_ + 1] == kNumber) {
+    return loose_rows_.push_back(record.row);
+  }
   for (size_t index = 0; index < columns_.size(); ++index) {
     ++columns_[index].rows[index < shape.size() ? shape[index] : kBlank];
   }
@@ -86,7 +63,7 @@ bool MisfitFinder::is_misfit(const Shape& shape, size_t rows) const {
   const auto cost = [&](size_t index, Kind kind) {
     constexpr int kNoRequest = 1'000;
     if (layout_.holds_amounts(index)) {
-      return kind == kNumber || (kind == kBlank && !layout_.amount) ? 0 : kNoRequest;
+      return kind == kNumber || (kind == kBlank && layout_.is_split()) ? 0 : kNoRequest;
     }
     const Column& column = columns_[index];
     std::array<size_t, kKinds> votes = column.rows;
@@ -124,7 +101,7 @@ bool MisfitFinder::is_misfit(const Shape& shape, size_t rows) const {
 }
 
 std::vector<size_t> MisfitFinder::misfit_rows() const {
-  std::vector<size_t> misfits;
+  std::vector<size_t> misfits = loose_rows_;
   for (const auto& [shape, rows] : rows_of_) {
     if (is_misfit(shape, rows.size())) misfits.insert(misfits.end(), rows.begin(), rows.end());
   }

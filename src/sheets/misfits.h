@@ -34,6 +34,7 @@ class MisfitFinder {
   size_t first_amount_;
   std::vector<Column> columns_;  // None if the amounts are too far to the right.
   std::map<Shape, std::vector<size_t>> rows_of_;
+  std::vector<size_t> loose_rows_;
   bool has_short_row_ = false;
   bool has_empty_last_cell_ = false;
 };

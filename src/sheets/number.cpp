@@ -5,6 +5,8 @@
 #include <fmt/format.h>
 #include <re2/re2.h>
 
+#include <algorithm>
+
 #include "sheets/text.h"
 
 namespace pledger::sheets {
@@ -37,6 +39,17 @@ std::optional<NumberFormat> number_format_named(std::string_view name) {
     if (name == name_of(format)) return format;
   }
   return std::nullopt;
+}
+
+std::optional<Unit> unit_named(std::string_view name) {
+  const auto* found = std::ranges::find(kUnitNames, name);
+  return found != kUnitNames.end() ? std::optional(Unit(found - kUnitNames.begin())) : std::nullopt;
+}
+
+bool is_a_number(std::string_view cell) {
+  static const RE2 kNumber(R"([^\pL\d]*\d[\d.,' ]*[^\pL\d]*)");
+  return has_digit(cell) &&
+         (RE2::FullMatch({cell.data(), cell.size()}, kNumber) || bare_number(cell).has_value());
 }
 
 Result<std::string> bare_number(std::string_view cell) {
@@ -74,19 +87,24 @@ bool fits(std::string_view number, NumberFormat format) {
   return RE2::FullMatch({number.data(), number.size()}, shape_of(format));
 }
 
-Result<notes::Amount> read_amount(std::string_view number, NumberFormat format) {
+Result<notes::Amount> read_amount(std::string_view number, NumberFormat format, Unit unit) {
+  constexpr std::array<size_t, kUnitNames.size()> kDecimalsToACent = {2, 5, 8, 0};
+  const size_t places = kDecimalsToACent.at(size_t(unit));
   std::string digits;
   std::string decimals;
   if (!RE2::FullMatch({number.data(), number.size()}, shape_of(format), &digits, &decimals)) {
     return unreadable(
         fmt::format("is not a number with a decimal {}, as this file's are", name_of(format)));
   }
-  if (decimals.find_first_not_of('0', 2) != std::string::npos) {
-    return unreadable("has more than two decimals: round it to cents");
+  if (decimals.find_first_not_of('0', places) != std::string::npos) {
+    return unreadable(unit == Unit::dollars ? "has more than two decimals: round it to cents"
+                                            : "is not a whole number of cents");
   }
-  decimals.resize(2, '0');
+  decimals.resize(places, '0');
   std::erase_if(digits, [](char c) { return !absl::ascii_isdigit(c); });
-  const auto amount = notes::parse_amount((digits.empty() ? "0" : digits) + "." + decimals);
+  digits = "000" + digits + decimals;
+  digits.erase(0, std::min(digits.find_first_not_of('0'), digits.size() - 3));
+  const auto amount = notes::parse_amount(digits.insert(digits.size() - 2, "."));
   if (!amount) return unreadable("is too large");
   if (amount->cents == 0) return unreadable("is zero");
   return *amount;

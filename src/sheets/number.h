@@ -1,6 +1,7 @@
 // Amounts as spreadsheets write them.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string_view>
 
@@ -14,6 +15,15 @@ enum class NumberFormat { decimal_point, decimal_comma };
 std::string_view name_of(NumberFormat format);
 std::optional<NumberFormat> number_format_named(std::string_view name);
 
+// What a file's amounts count.
+enum class Unit : uint8_t { dollars, thousands, millions, cents };
+inline constexpr std::array kUnitNames = {"dollars", "thousands", "millions", "cents"};
+inline std::string_view name_of(Unit unit) { return kUnitNames.at(size_t(unit)); }
+std::optional<Unit> unit_named(std::string_view name);
+
+// Whether it is a number, with any sign or currency's symbol.
+bool is_a_number(std::string_view cell);
+
 // An amount's digits and separators, without its currency. Fails if it is no positive dollar amount
 // in any format.
 Result<std::string> bare_number(std::string_view cell);
@@ -22,6 +32,7 @@ Result<std::string> bare_number(std::string_view cell);
 bool fits(std::string_view number, NumberFormat format);
 
 // A bare number, exactly. The error's message goes on from "the amount …".
-Result<notes::Amount> read_amount(std::string_view number, NumberFormat format);
+Result<notes::Amount> read_amount(std::string_view number, NumberFormat format,
+                                  Unit unit = Unit::dollars);
 
 }  // namespace pledger::sheets

@@ -24,6 +24,8 @@ struct Record {
   bool is_hidden = false;        // By a filter, or by hand.
   bool has_stray_quote = false;  // It was read as text, which is right if no cell is missing.
   bool misquoted = false;        // A quote is never closed, so the cells are unreliable.
+  // The first cell that follows an unquoted comma and a space, if other commas have no space.
+  std::optional<size_t> loose_cell;
 
   // These two treat a column that is absent like an empty cell.
   std::string_view cell(std::optional<size_t> column) const {

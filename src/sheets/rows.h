@@ -1,12 +1,14 @@
 #pragma once
 
-#include "sheets/lines.h"
-#include "sheets/sheet.h"
+#include "sheets/layout.h"
+#include "sheets/line.h"
 
 namespace pledger::sheets {
 
-// Makes requests of lines, under one number format, or says what is wrong with each.
-tl::expected<Sheet, ReadError> read_rows(const std::vector<Line>& lines, const Mapping& mapping,
-                                         const ReadOptions& options);
+// Gives each line's cells their meaning, under one number format, or the line a flaw. Returns that
+// format, with `number_format_unclear` if the file does not settle it.
+std::pair<NumberFormat, std::optional<Error>> read_rows(std::vector<Line>& lines,
+                                                        const Layout& layout, Unit unit,
+                                                        const ReadOptions& options);
 
 }  // namespace pledger::sheets

@@ -5,8 +5,16 @@
 #include <algorithm>
 
 #include "sheets/text.h"
+#include "sheets/vocabulary.h"
 
 namespace pledger::sheets {
+
+SplitFinder::SplitFinder(const Layout& layout, size_t amount)
+    : layout_(layout),
+      amount_(amount),
+      next_is_days_(layout.key_of(amount + 1).ends_with("days") ||
+                    layout.key_of(amount + 1).ends_with("terms")),
+      next_is_text_(what_heading_says(layout.key_of(amount + 1)) == Headed::remarks) {}
 
 void SplitFinder::look_at(const Record& record) {
   static const RE2 kWhole(R"(\D*\d+(?:[. ']\d{3})*)");
@@ -76,7 +84,7 @@ void ShiftFinder::look_at(const Record& record) {
   if (width >= named) least_full_width_ = std::min(least_full_width_, width);
   has_short_row_ |= width < named;
   const size_t shift = std::max(width, named + 1) - named;
-  const size_t last_amount = std::max({layout_.amount, layout_.draws, layout_.repayments}).value();
+  const size_t last_amount = layout_.amounts.rbegin()->first;
   bool has_number = false;
   bool has_split_number = false;
   for (size_t column = 0; column <= last_amount; ++column) {
@@ -87,7 +95,8 @@ void ShiftFinder::look_at(const Record& record) {
                         is_split_at_thousands(record.cell(column), record.cell(column + 1));
   }
   has_number_after_amount_ |= has_number && !has_split_number;
-  const size_t last_name = std::max(layout_.reference, layout_.counterparty).value();
+  size_t last_name = *layout_.reference;
+  for (const auto& text : layout_.texts) last_name = std::max(last_name, text.value_or(0));
   const bool has_name = last_name > last_amount && !is_blank(record.cell(last_name + 1));
   if ((has_number && has_split_number) || (width > named && (has_number || has_name))) {
     suspects_.push_back({record.row, width, has_number && has_split_number});
@@ -96,7 +105,7 @@ void ShiftFinder::look_at(const Record& record) {
 
 std::vector<size_t> ShiftFinder::shifted_rows() const {
   // Where rows omit their empty last cells, one with a cell too many is no wider than the headings.
-  const bool hides_surplus = has_short_row_ && !has_number_after_amount_ && layout_.amount;
+  const bool hides_surplus = has_short_row_ && !has_number_after_amount_ && !layout_.is_split();
   std::vector<size_t> rows;
   for (const Suspect& suspect : suspects_) {
     const bool is_wide = suspect.width > layout_.headings.size();

@@ -11,14 +11,7 @@ namespace pledger::sheets {
 // column holds such numbers.
 class SplitFinder {
  public:
-  // What the heading of the column after the amounts says that it holds.
-  enum class Next : uint8_t { unknown, text, days };
-
-  SplitFinder(const Layout& layout, size_t amount, Next next)
-      : layout_(layout),
-        amount_(amount),
-        next_is_days_(next == Next::days),
-        next_is_text_(next == Next::text) {}
+  SplitFinder(const Layout& layout, size_t amount);
 
   void look_at(const Record& record);
   std::vector<size_t> split_rows() const;

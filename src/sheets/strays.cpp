@@ -1,15 +1,12 @@
 #include "sheets/strays.h"
 
 #include <absl/strings/str_split.h>
-#include <re2/re2.h>
 
 #include <algorithm>
 
-#include "sheets/csv.h"
 #include "sheets/damage.h"
-#include "sheets/periods.h"
 #include "sheets/text.h"
-#include "sheets/totals.h"
+#include "sheets/vocabulary.h"
 
 namespace pledger::sheets {
 namespace {
@@ -18,31 +15,21 @@ namespace {
 constexpr size_t kMaxBytesLookedAt = 16 << 10;
 constexpr size_t kMaxRowsLookedAt = 1'000;
 
-// One with a sign or another currency counts too, since its row must be refused by name.
-bool is_a_number(std::string_view cell) {
-  static const RE2 kNumber(R"([^\pL\d]*\d[\d.,' ]*[^\pL\d]*)");
-  return has_digit(cell) &&
-         (RE2::FullMatch({cell.data(), cell.size()}, kNumber) || bare_number(cell).has_value());
-}
-
 std::vector<std::string> pieces_of(const std::string& text, const char* separators) {
   return absl::StrSplit(text.substr(0, kMaxBytesLookedAt), absl::ByAnyChar(separators),
                         absl::SkipWhitespace());
 }
 
 // "INV-7" and "INV-12" have one pattern. Plain numbers have one only if they are as long.
-std::string pattern_of(std::string_view reference) {
-  static const RE2 kDigits(R"(\d+)");
+std::string shape_of(std::string_view reference) {
   constexpr size_t kLongestBytes = 100;
-  std::string pattern = fold(reference.substr(0, kLongestBytes));
-  const size_t size = pattern.size();
-  RE2::GlobalReplace(&pattern, kDigits, "9");
-  return pattern == "9" ? std::string(size, '9') : pattern;
+  const std::string pattern = pattern_of(reference.substr(0, kLongestBytes));
+  return pattern == "9" ? std::to_string(reference.size()) : pattern;
 }
 
 }  // namespace
 
-Strays::Verdict Strays::judge(const Record& record) const {
+bool Strays::is_a_request(const Record& record) const {
   Record own{.row = record.row};
   std::string all;
   for (size_t column = 0; column < record.cells.size(); ++column) {
@@ -51,114 +38,41 @@ Strays::Verdict Strays::judge(const Record& record) const {
                is_from_above ? "" : record.cells[column].substr(0, kMaxBytesLookedAt)) +
            '\n';
   }
-  const bool is_below = record.row > layout_.heading_row;
-  const auto is_sentence = [&](const std::string& cell) {
-    return reads_as_a_sentence(cell, Place::cell);
-  };
-  if (has_operation_and_amount(all) ||
-      reads_as_a_sentence(all, is_below ? Place::row : Place::title) ||
-      (is_below && std::ranges::any_of(own.cells, is_sentence))) {
-    return Verdict::request;
-  }
-  Verdict verdict = judge_in_place(own);
-  for (const char separator : kSeparators) {
+  bool is_one = has_operation_and_amount(all) || has_request_in_place(own);
+  for (const char separator : {';', '\t', '|'}) {
     for (const std::string& cell : own.cells) {
       if (cell.find(separator) == cell.npos) continue;
-      read_records(cell, separator, [&](const Record& inside) {
-        // As in the title "Limit $1,250,000".
-        const bool is_prose = separator == ',' && !is_below && cell.find(' ') != cell.npos;
-        if (!is_prose && judge_in_place(inside) == Verdict::request) verdict = Verdict::request;
-        // With no word to go by, a reference beside a number is all that a row needs.
-        const bool is_bare = is_below && !layout_.operation && separator != ',' &&
-                             std::ranges::count_if(inside.cells, has_digit) > 1 &&
-                             std::ranges::any_of(inside.cells, is_a_number);
-        if (is_bare) verdict = Verdict::request;
-        return true;
-      });
+      is_one |= has_request_in_place({.cells = absl::StrSplit(cell, separator)});
     }
   }
-  return verdict;
+  return is_one;
 }
 
 // Whether the columns that are read have what a request has in them.
-Strays::Verdict Strays::judge_in_place(const Record& record) const {
+bool Strays::has_request_in_place(const Record& record) const {
   const std::string_view reference = record.cell(layout_.reference);
   const bool has_amount = std::ranges::any_of(
-      std::array{layout_.amount, layout_.draws, layout_.repayments},
-      [&](std::optional<size_t> column) { return is_a_number(record.cell(column)); });
-  if (!has_amount || is_blank(reference)) return Verdict::note;
-  if (words_.find(record.cell(layout_.operation))) return Verdict::request;
+      layout_.amounts, [&](const auto& column) { return is_a_number(record.cell(column.first)); });
+  if (!has_amount || is_blank(reference)) return false;
   const std::string_view word = record.cell(layout_.operation);
-  if ((layout_.operation && (is_blank(word) || has_digit(word))) || reference.ends_with(':') ||
-      damage_to(reference) || is_label_of_a_total(reference) || is_label_of_a_balance(reference)) {
-    return Verdict::note;
-  }
-  return has_digit(reference) ? Verdict::request : Verdict::named;
+  if (words_.find(word) != nullptr) return true;
+  return !(layout_.operation && (is_blank(word) || has_digit(word))) && !reference.ends_with(':') &&
+         !damage_to(reference) && !figures_in(reference).empty();
 }
 
 // Whether, cut at every separator, it has an operation's word, a number and a reference. A summary
-// such as "draw, 3, 1250.00" has no reference.
+// such as "draw, 3, 1250.00" has no reference, and "Drawdown, March, 2027" no amount.
 bool Strays::has_operation_and_amount(const std::string& text) const {
-  std::vector<std::string> pieces = pieces_of(text, ",;\t|\"\r\n");
-  // The title "Drawdown, March, 2027" has a date, and no amount.
-  const auto month = std::ranges::adjacent_find(pieces, [](const auto& first, const auto& second) {
-    return is_year(fold(second)) && is_month(fold(first));
-  });
-  if (month != pieces.end()) pieces.erase(month, month + 2);
-  const auto is_operation = [&](const std::string& piece) {
-    return words_.find(piece).has_value();
-  };
+  const std::vector<std::string> pieces = pieces_of(text, ",;\t|\"\r\n");
+  const auto is_operation = [&](const std::string& piece) { return words_.find(piece) != nullptr; };
   const auto operation = std::ranges::find_if(pieces, is_operation);
   if (pieces.size() < 3 || operation == pieces.end()) return false;
-  const pool::Operation asked = words_.find(*operation)->operation;
-  if (asked == pool::Operation::stop || asked == pool::Operation::resume) return true;
+  if (!words_.find(*operation)->has_amount) return true;
+  if (figures_in(text).empty() && unknown_words_in(text).empty()) return false;
   const auto numbers = std::ranges::count_if(pieces, is_a_number);
   const auto references =
       std::ssize(pieces) - numbers - std::ranges::count_if(pieces, is_operation);
   return numbers > 0 && (references > 0 || (numbers > 1 && operation != pieces.begin()));
-}
-
-// Whether it has a reference and an amount in any order, as "2027-03-02 draw B-2 USD 700" does.
-// A phone number or an account has two such words too, so something more must speak for a request.
-bool Strays::reads_as_a_sentence(const std::string& text, Place place) const {
-  static const RE2 kMoney(R"(.*\$.*|usd.*|.*\d[.,]\d\d|.*\d,\d{3})");
-  if (!has_digit(text)) return false;
-  const std::vector<std::string> terms = terms_in(text.substr(0, kMaxBytesLookedAt));
-  bool has_operation = false;
-  bool has_money = false;
-  size_t amounts = 0;
-  size_t references = 0;
-  size_t either = 0;
-  for (size_t at = 0; at < terms.size(); ++at) {
-    const std::string& term = terms[at];
-    const bool follows_operation = at > 0 && words_.find(terms[at - 1]);
-    if (place != Place::title && follows_operation && at > 1 && has_digit(terms[at - 2]) &&
-        is_a_number(term))
-      return true;
-    has_operation |= words_.find(term).has_value();
-    if (!has_digit(term) || is_date(term)) continue;
-    if (!is_a_number(term)) {
-      references += is_of_time(term) ? 0 : 1;
-    } else if (RE2::FullMatch(term, kMoney)) {
-      has_money = true;
-      ++amounts;
-    } else if (!is_of_time(term)) {
-      ++either;
-    } else if (at + 1 == terms.size() && at > 0 && !is_month(terms[at - 1]) &&
-               terms[at - 1] != "page" && terms[at - 1] != "of") {
-      ++amounts;  // Such as 50 or 2000.
-    }
-  }
-  if (amounts + either == 0) return false;
-  const bool is_dated =
-      is_date(terms[0]) || (terms.size() > 1 && is_of_time(terms[0]) && is_month(terms[1]));
-  if (place == Place::title)
-    return has_operation && is_dated && references > 0 && is_a_number(terms.back());
-  if (has_operation && is_dated) return true;
-  if (references + either == 0 || references + amounts + either < 2) return false;
-  if (has_operation) return true;
-  const bool is_terse = references == 1 && terms.size() == 2 && is_a_number(terms.back());
-  return place == Place::cell && (has_money || is_dated || is_terse) && !mentions_a_total(text);
 }
 
 bool Strays::swallows_a_row(const Record& record, char separator) const {
@@ -182,7 +96,13 @@ bool Strays::swallows_a_row(const Record& record, char separator) const {
   // Or else the lines would be several requests, if the quotes were only text.
   size_t requests = 0;
   for (const std::string& line : pieces_of(unquoted, "\r\n")) {
-    requests += judge_in_place({.cells = absl::StrSplit(line, separator)}) == Verdict::request;
+    // A remark has a space after its commas, and need not be as wide as a row.
+    const Record inside{.cells = absl::StrSplit(line, separator)};
+    const bool is_prose = std::ranges::any_of(layout_.amounts, [&](const auto& column) {
+      return inside.cell(column.first).starts_with(' ');
+    });
+    requests +=
+        !is_prose && inside.cells.size() <= record.cells.size() + 1 && has_request_in_place(inside);
   }
   return requests > 1;
 }
@@ -193,7 +113,7 @@ Result<OtherSheets> OtherSheets::beside(const Records& records, const Layout& la
   PLEDGER_TRY(records([&](const Record& record) {
     const std::string_view reference = record.cell(layout.reference);
     if (record.row > layout.heading_row && has_digit(reference)) {
-      others.patterns_.insert(pattern_of(reference));
+      others.patterns_.insert(shape_of(reference));
     }
     return ++rows < kMaxRowsLookedAt;
   }));
@@ -208,9 +128,9 @@ Result<bool> OtherSheets::may_hold_requests(const Records& records, const Layout
   size_t rows = 0;
   PLEDGER_TRY(records([&](const Record& record) {
     // A summary has "March 2027" where a request has its reference.
-    has_one = by_own.judge(record) == Strays::Verdict::request ||
-              (has_document_number(record.cell(layout_.reference).substr(0, kMaxBytesLookedAt)) &&
-               by_read.judge(record) == Strays::Verdict::request) ||
+    has_one = by_own.is_a_request(record) ||
+              (!figures_in(record.cell(layout_.reference).substr(0, kMaxBytesLookedAt)).empty() &&
+               by_read.is_a_request(record)) ||
               has_reference_and_amount(record, own);
     return !has_one && ++rows < kMaxRowsLookedAt;
   }));
@@ -224,10 +144,10 @@ bool OtherSheets::has_reference_and_amount(const Record& record, const Layout& o
     const std::string& cell = record.cells[column];
     const bool is_number = is_a_number(cell);
     if (numbers <= (is_number ? 1 : 0) || is_blank(cell)) continue;
-    if (column == own.reference && record.row > own.heading_row && !mentions_a_total(cell)) {
+    if (column == own.reference && record.row > own.heading_row && !may_be_a_total(fold(cell))) {
       return true;
     }
-    if ((!is_number || column == layout_.reference) && patterns_.contains(pattern_of(cell))) {
+    if ((!is_number || column == layout_.reference) && patterns_.contains(shape_of(cell))) {
       return true;
     }
   }

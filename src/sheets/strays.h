@@ -5,31 +5,23 @@
 #include <set>
 
 #include "sheets/layout.h"
-#include "sheets/words.h"
 
 namespace pledger::sheets {
 
 class Strays {
  public:
-  // A row that is `named` would be a request but for having no number in its reference.
-  enum class Verdict : uint8_t { note, named, request };
-
   // The layout must outlive it, and need not be complete.
-  explicit Strays(const Layout& layout) : layout_(layout), words_(layout.mapping) {}
+  explicit Strays(const Layout& layout) : layout_(layout), words_(*layout.form, layout.mapping) {}
 
-  // For a row that is not read as a request.
-  Verdict judge(const Record& record) const;
+  // For a row that is not read as one.
+  bool is_a_request(const Record& record) const;
 
   // Two stray quotes, such as ditto marks, make one valid cell of all the text between them.
   bool swallows_a_row(const Record& record, char separator) const;
 
  private:
-  // Where a text stands. The likelier it is to be a remark, the more it must be like a request.
-  enum class Place : uint8_t { title, row, cell };
-
-  Verdict judge_in_place(const Record& record) const;
+  bool has_request_in_place(const Record& record) const;
   bool has_operation_and_amount(const std::string& text) const;
-  bool reads_as_a_sentence(const std::string& text, Place place) const;
 
   const Layout& layout_;
   Words words_;

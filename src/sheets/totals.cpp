@@ -1,314 +1,243 @@
 #include "sheets/totals.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-#include <absl/numeric/int128.h>
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <re2/re2.h>
 
-#include <algorithm>
-#include <map>
+#include <cmath>
 
-#include "sheets/periods.h"
 #include "sheets/text.h"
+#include "sheets/vocabulary.h"
 
 namespace pledger::sheets {
 namespace {
 
-// For folded text.
-constexpr std::string_view kTotals =
-    R"((?:(?:sub|sous|grand|running|page)?-?tota(?:l|ls|le|les|ux|al)|sum|balance|[bc]/f|)"
-    R"((?:brought|carried) forward|(?:zwischen|gesamt|end)?summe|gesamt\pL*|\pL*ergebnis|)"
-    R"(übertrag|saldo|solde|somme|suma|summa|soma|subtotaal|razem|celkem|összesen|toplam|)"
-    R"(yhteensä|i alt|итого?|всего|σύνολο|jumlah|tổng(?: cộng)?|المجموع|الإجمالي|)"
-    R"(\p{Han}*(?:[合小総總总累集]?[計计]|汇总)|[합소총]계))";
-
-// "INV-7" and "so-12" are both "a-9". "Mar-2027" names a period, and so has a form of its own.
-std::string form_of(std::string_view reference) {
-  std::string form;
-  for (const char next : reference) {
-    const bool is_letter = absl::ascii_isalpha(next) || !absl::ascii_isascii(next);
-    const char kind = absl::ascii_isdigit(next) ? '9' : is_letter ? 'a' : next;
-    if (!form.ends_with(kind)) form += kind;
+// Near enough to compare sums, in any number format. A report's totals count its bad rows too.
+double rough_value(const Line& line) {
+  double value = 0;
+  std::optional<int> decimals;
+  for (const char next : line.amount) {
+    if (next == '.' || next == ',') decimals = 0;
+    if (!absl::ascii_isdigit(next)) continue;
+    value = (10 * value) + (next - '0');
+    if (decimals) ++*decimals;
   }
-  return form != "9" && is_of_time(absl::AsciiStrToLower(std::string(reference))) ? "period" : form;
+  if (decimals && (decimals != 3 || line.amount_is_number)) value /= std::pow(10, *decimals);
+  return line.amount.find_first_of("-(") != std::string::npos ? -value : value;
 }
 
-// The rows of one operation that have been passed.
-class Run {
- public:
-  void add(const Summand& row) {
-    // A row that sums its batch does not show that invoices are written so.
-    if (batch_summed_by(row) == 0) ordinary_forms_.insert(form_of(row.reference));
-    sums_.push_back(sums_.back() + row.amount.cents);
-    size_t& last = last_with_form_[form_of(row.reference)];
-    latest_alike_ = last + 2 == sums_.size() ? latest_alike_ + 1 : 1;
-    last = sums_.size() - 1;
-    ++since_total_;
-    ++rows_of_length_[row.reference.size()];
+// How a reference is written. A count of rows or a month may stand among other numbers.
+std::string style_of(const std::string& reference) {
+  static const RE2 kMonth(R"(20\d\d[-/.][01]?\d|[01]?\d[-/.]20\d\d)");
+  if (RE2::FullMatch(reference, kMonth)) return "9M";
+  const std::string pattern = pattern_of(reference);
+  return pattern == "9" && reference.size() < 3 ? "99" : pattern;
+}
+
+struct Run {
+  double sum = 0;
+  size_t count = 0;
+
+  void add(double value) {
+    sum += value;
+    ++count;
   }
-  void note_total() { since_total_ = 0; }
-
-  // Whether the row is the total of at least `fewest` of the latest ones.
-  bool is_summed_by(const Summand& row, size_t fewest) const {
-    const size_t count = count_summed(row.amount, mentions_a_total(row.reference));
-    return count >= fewest && is_label_over(row, count);
-  }
-
-  // How many rows its batch has, if it is written like no invoice and has their exact sum. A batch
-  // is all the latest rows that are written alike, or those of them since the last total.
-  size_t batch_summed_by(const Summand& row) const {
-    for (const size_t count : {std::min(since_total_, latest_alike_), latest_alike_}) {
-      if (count > 1 && sums_.back() - sums_[sums_.size() - 1 - count] == row.amount.cents) {
-        return may_be_random_code(row) || ordinary_forms_.contains(form_of(row.reference)) ? 0
-                                                                                           : count;
-      }
-    }
-    return 0;
-  }
-
-  // Whether the row is labelled as a total of all these rows and others would be.
-  bool is_label_over_all(const Summand& row) const { return is_label_over(row, sums_.size() + 1); }
-
- private:
-  // Among codes of one length, any may happen to have a form of its own.
-  bool may_be_random_code(const Summand& row) const {
-    constexpr size_t kShortestCode = 6;
-    const bool forms_vary = last_with_form_.size() >= std::clamp<size_t>(sums_.size() - 1, 2, 3);
-    const auto as_long = rows_of_length_.find(row.reference.size());
-    const bool is_usual_length =
-        as_long != rows_of_length_.end() && 3 * as_long->second > 2 * (sums_.size() - 1);
-    return forms_vary && is_usual_length && row.reference.size() >= kShortestCode &&
-           row.reference.find(' ') == row.reference.npos;
-  }
-
-  bool is_label_over(const Summand& row, size_t count) const {
-    if (row.hint == Hint::strong || mentions_a_total(row.reference)) return true;
-    // A report may put the count of the rows where their references are.
-    const bool is_count = row.reference == std::to_string(count);
-    if (count == 1) return is_count && row.hint != Hint::none;
-    const std::string form = form_of(row.reference);
-    const auto same = last_with_form_.find(form);
-    const bool stands_out = !may_be_random_code(row) &&
-                            (same == last_with_form_.end() || same->second + count < sums_.size());
-    if (row.hint != Hint::none) return true;
-    return stands_out && (!has_document_number(row.reference) ||
-                          std::ranges::count(terms_in(row.reference), std::to_string(count)) > 0);
-  }
-
-  // Each row may have been rounded by half a cent after the total was taken, and a labelled total
+  // Each row may have been rounded by half a cent after a labelled total was taken, and that total
   // to whole dollars.
-  size_t count_summed(notes::Amount amount, bool is_labelled) const {
-    const absl::int128 start = sums_.back() - amount.cents;
-    auto nearest = std::ranges::lower_bound(sums_, start);
-    if (nearest != sums_.begin() && start - nearest[-1] < *nearest - start) --nearest;
-    const size_t count = sums_.end() - nearest - 1;
-    const size_t slack_cents = count / 2 + (is_labelled && amount.cents % 100 == 0 ? 50 : 0);
-    return std::max(*nearest - start, start - *nearest) <= slack_cents ? count : 0;
+  bool adds_up_to(double total, bool is_labelled) const {
+    const double rounding = (0.005 * double(count)) + (total == std::round(total) ? 0.5 : 0);
+    const double slack = 0.001 + (is_labelled ? rounding : 0);
+    return count > 0 && std::abs(std::abs(sum) - std::abs(total)) <= slack;
   }
-
-  std::vector<absl::int128> sums_{0};
-  absl::flat_hash_map<std::string, size_t> last_with_form_;
-  absl::flat_hash_set<std::string> ordinary_forms_;
-  size_t latest_alike_ = 0;  // How many of the latest rows have one form.
-  size_t since_total_ = 0;
-  absl::flat_hash_map<size_t, size_t> rows_of_length_;  // By the length of their references.
 };
 
-// Looks for the totals that stand under their rows, or else for those that stand over them.
-void find_sums(std::span<const Summand> rows, bool are_under, std::vector<bool>& are_totals) {
-  using enum pool::Operation;
-  std::map<pool::Operation, Run> sound;
-  std::map<pool::Operation, Run> all;
-  const size_t fewest = are_under ? 1 : 2;
-  absl::int128 net = 0;  // Draws less repayments.
-  // Two rows are summed by chance too often, unless a longer batch has a total that begins alike.
-  absl::flat_hash_set<std::string_view> words_of_batches;
-  std::vector<size_t> sums_of_two;
-  const auto first_word = [](const Summand& row) {
-    return row.reference.substr(0, row.reference.find(' '));
-  };
-  for (size_t step = 0; step < rows.size(); ++step) {
-    const size_t index = are_under ? step : rows.size() - 1 - step;
-    const Summand& row = rows[index];
-    if (are_totals[index] || !row.operation) continue;
-    Run& of_sound = sound[*row.operation];
-    Run& of_all = all[*row.operation];
-    const int sign = row.operation == draw ? 1 : row.operation == repay ? -1 : 0;
-    const bool is_net = all.contains(draw) && all.contains(repay) &&
-                        net * sign == row.amount.cents && of_all.is_label_over_all(row);
-    const size_t batch = of_all.batch_summed_by(row);
-    are_totals[index] =
-        !row.is_request && (is_net || batch > 2 || of_sound.is_summed_by(row, fewest) ||
-                            of_all.is_summed_by(row, fewest));
-    if (batch > 2) words_of_batches.insert(first_word(row));
-    if (batch == 2 && !row.is_request) sums_of_two.push_back(index);
-    if (are_totals[index]) {
-      of_all.note_total();
-      continue;
+// The runs of lines that a total may stand for.
+struct Runs {
+  Run all;
+  Run since_total;
+  Run alike;  // The latest lines that have one style.
+  Run undoubted;
+  std::string_view style;
+
+  size_t longest_that_adds_up_to(double total, bool is_labelled) const {
+    size_t count = 0;
+    for (const Run& run : {all, since_total, alike, undoubted}) {
+      if (run.adds_up_to(total, is_labelled)) count = std::max(count, run.count);
     }
-    net += sign * row.amount.cents;
-    of_all.add(row);
-    if (!row.is_bad) of_sound.add(row);
+    return count;
   }
-  for (const size_t index : sums_of_two) {
-    if (words_of_batches.contains(first_word(rows[index]))) are_totals[index] = true;
-  }
-}
+};
 
-// Totals by customer need not stand by their rows, but together they equal all the other rows.
-void find_summary(std::span<const Summand> rows, std::vector<bool>& are_totals) {
-  struct Sides {
-    std::vector<size_t> labelled;
-    size_t others = 0;
-    absl::int128 difference = 0;
-  };
-  std::map<pool::Operation, Sides> by_operation;
-  for (size_t index = 0; index < rows.size(); ++index) {
-    const Summand& row = rows[index];
-    if (are_totals[index] || !row.operation) continue;
-    Sides& sides = by_operation[*row.operation];
-    if (!row.is_request && mentions_a_total(row.reference)) {
-      sides.labelled.push_back(index);
-      sides.difference += row.amount.cents;
-    } else {
-      ++sides.others;
-      sides.difference -= row.amount.cents;
+struct Summand {
+  Line* line = nullptr;
+  double value = 0;
+  const Verb* verb = nullptr;
+  std::string style;
+  bool is_labelled = false;
+  bool is_meant = false;  // A person wrote a word for its reference, and gave it an operation.
+  bool cannot_be_a_request = false;
+  size_t sums = 0;  // How many lines it adds up, if it stands out among them.
+};
+
+class TotalFinder {
+ public:
+  TotalFinder(std::vector<Line>& lines, const Layout& layout) : layout_(layout) {
+    const Words words(*layout.form, layout.mapping);
+    rows_.reserve(lines.size());
+    for (Line& line : lines) {
+      if (!has_digit(line.amount)) continue;
+      rows_.push_back(
+          {&line, rough_value(line), words.find(line.operation), style_of(line.reference)});
+    }
+    find_what_is_usual();
+    find_sums(true);
+    find_sums(false);
+  }
+
+  // Returns the totals' rows, in order.
+  std::vector<uint32_t> judge(const ReadOptions& options, Doubts& doubts) const {
+    std::vector<uint32_t> totals;
+    for (const Summand& row : rows_) {
+      Line& line = *row.line;
+      if (!line.flaw.empty() || line.is_marked_as_entered) continue;
+      if (!(row.cannot_be_a_request || row.is_labelled || row.sums > 0) ||
+          options.says_is_different(line.number)) {
+        continue;
+      }
+      const bool is_a_label = row.is_labelled && !has_digit(line.reference) &&
+                              (is_sparse(line) || may_be_a_total(fold(line.reference)));
+      if ((row.cannot_be_a_request || (is_a_label && !layout_.operation)) &&
+          row.sums > (is_sparse(line) ? 0 : 1)) {
+        totals.push_back(line.number);
+      } else if (!row.cannot_be_a_request) {
+        line.doubts.push_back(doubt_reference(row, doubts));
+      } else if (is_sparse(line) && (row.style.empty() || row.is_labelled)) {
+        line.doubts = {doubt_sparse_row(line, doubts)};
+      }
+    }
+    return totals;
+  }
+
+ private:
+  // As "Total 4417" and "Overall" are, and "INV-7" is not.
+  static bool is_wordy(const std::string& style) {
+    static const RE2 kWord(
+        R"((?:^| )[^\pL\d ]*(?:M|[\pL\pM]{3,}|[^\x00-\x{7FF}]{2,})[^\d ]*(?: |$))");
+    return RE2::PartialMatch(style, kWord);
+  }
+
+  void find_what_is_usual() {
+    constexpr size_t kMostLabels = 12;
+    absl::flat_hash_map<std::string_view, size_t> counts;
+    for (const Summand& row : rows_) {
+      if (row.style.empty()) continue;
+      const size_t count = ++counts[row.style];
+      if (!has_digit(row.style) || is_wordy(row.style)) continue;
+      ++codes_;
+      always_filled_ &= row.line->filled;
+      if (count > usual_count_) std::tie(usual_style_, usual_count_) = std::pair(row.style, count);
+    }
+    if (codes_ == 0) always_filled_ = 0;
+    // Where many references have words of their own, that is how the file writes them.
+    const bool has_few_labels = size_t(std::ranges::count_if(counts, [](const auto& each) {
+                                  return is_wordy(std::string(each.first));
+                                })) <= kMostLabels;
+    for (Summand& row : rows_) {
+      const Line& line = *row.line;
+      row.cannot_be_a_request = row.style.empty() || is_blank(line.operation);
+      if (row.style == usual_style_ || row.style.empty()) continue;
+      row.is_labelled = may_be_a_total(fold(line.reference));
+      if (row.is_labelled || codes_ == 0 || !is_wordy(row.style)) continue;
+      // A report gives its labels a capital, and has few of them.
+      const bool is_typed =
+          absl::ascii_islower(line.reference[0]) ||
+          (2 * codes_ <= rows_.size() && row.style.find(' ') == std::string::npos);
+      row.is_meant = is_typed && layout_.operation && !row.cannot_be_a_request;
+      row.is_labelled = !row.is_meant && (has_few_labels || is_sparse(line));
     }
   }
-  for (const auto& [operation, sides] : by_operation) {
-    if (sides.difference != 0 || sides.others <= sides.labelled.size()) continue;
-    for (const size_t index : sides.labelled) are_totals[index] = true;
-  }
-}
 
-// One "Total 4417" may be an invoice. Several that close a file of other references are totals by
-// customer, though they need not add up to anything.
-void find_closing_totals(std::span<const Summand> rows, const RE2& label,
-                         std::vector<bool>& are_totals) {
-  const auto is_numbered = [&](const Summand& row) {
-    return RE2::FullMatch(fold(row.reference), label);
-  };
-  std::vector<size_t> closing;
-  size_t end = rows.size();
-  for (; end > 0; --end) {
-    const Summand& row = rows[end - 1];
-    if (is_numbered(row)) {
-      closing.push_back(end - 1);
-    } else if (row.operation && !are_totals[end - 1]) {
-      break;
+  // Whether it lacks a cell, beside its reference, that all the plain requests have.
+  bool is_sparse(const Line& line) const {
+    const uint64_t reference = *layout_.reference < 64 ? uint64_t{1} << *layout_.reference : 0;
+    return (always_filled_ & ~line.filled & ~reference) != 0;
+  }
+
+  // Looks for the totals that stand under their rows, or else for those that stand over them.
+  void find_sums(bool are_under) {
+    absl::flat_hash_map<const Verb*, Runs> by_verb;
+    Runs whole;
+    for (size_t step = 0; step < rows_.size(); ++step) {
+      Summand& row = rows_[are_under ? step : rows_.size() - 1 - step];
+      Runs& own = by_verb[row.verb];
+      const bool is_marked = row.is_labelled || row.style.empty();
+      if (row.sums == 0 && !row.is_meant &&
+          (is_marked || (row.style != usual_style_ && row.style != whole.style &&
+                         usual_count_ > 1 && 2 * usual_count_ > codes_))) {
+        const Run net{(2 * own.all.sum) - whole.all.sum, own.all.count > 0 ? whole.all.count : 0};
+        const Runs& runs = row.verb != nullptr ? own : whole;
+        row.sums = std::max(runs.longest_that_adds_up_to(row.value, is_marked),
+                            net.adds_up_to(row.value, is_marked) ? net.count : 0);
+        if (row.sums == 1 && !is_marked) row.sums = 0;
+      }
+      for (Runs* runs : {&own, &whole}) {
+        if (row.sums > 0 || is_marked) {
+          runs->since_total = runs->alike = {};
+          continue;
+        }
+        if (std::exchange(runs->style, row.style) != row.style) runs->alike = {};
+        for (Run* run : {&runs->all, &runs->since_total, &runs->alike}) run->add(row.value);
+        if (row.line->doubts.empty()) runs->undoubted.add(row.value);
+      }
     }
   }
-  if (closing.size() < 2 || end == 0 || std::ranges::any_of(rows.first(end), is_numbered)) return;
-  for (const size_t index : closing) {
-    if (!rows[index].is_request) are_totals[index] = true;
+
+  static DoubtId doubt_reference(const Summand& row, Doubts& doubts) {
+    // That such references are requests does not hold for one that has the others' sum.
+    return doubts.raise(topic_of(row.sums > 1 ? "sum" : "label", "", row.style), [&] {
+      return Doubt{
+          .fact = fmt::format("A reference such as {} is not written like the others{}",
+                              in_quotes(row.line->reference),
+                              row.sums > 1 ? ", and its amount is their sum" : ""),
+          .question = "Are such rows requests to enter, or totals and balances to be skipped?",
+          .choices = {kEnter, kSkip}};
+    });
   }
-}
 
-// As "Total-Q1" and "TOTAL2027" are. "TOTAL-77" may be an invoice.
-bool is_total_of_a_period(std::string_view reference) {
-  static const RE2 kJoined(fmt::format(R"({}[-_/]?(\D.+|.{{3,}}))", kTotals));
-  std::string period;
-  return RE2::FullMatch(fold(reference), kJoined, &period) && is_of_time(period);
-}
+  DoubtId doubt_sparse_row(const Line& line, Doubts& doubts) const {
+    std::vector<std::string> filled;
+    for (size_t column = 0; column < 64; ++column) {
+      if (((line.filled >> column) & 1) != 0) filled.push_back(layout_.key_of(column));
+    }
+    std::ranges::sort(filled);
+    return doubts.raise(topic_of("sparse", fmt::format("{}", filled)), [] {
+      return Doubt{.fact =
+                       "A row has an amount without the other cells of a request, and it is "
+                       "not the sum of the rows above it",
+                   .question = "Are such rows totals or balances, to be skipped?",
+                   .choices = {kSkip}};
+    });
+  }
 
-// Of a reference that mentions a total: as "Total account 40001" and "C-1001 Sum" are.
-// "Total 4417", "A-3 balance" and "A-3 Soma Ltd" may be invoices.
-bool is_total_of_a_name(std::string_view reference) {
-  static const RE2 kOfAnInvoice(R"(\pL+:? \d+)");
-  static const RE2 kOtherSense(
-      R"(\b(?:balance|saldo|solde|(?:lump|fixed|contract|provisional) sum|gesamt(?:rechnung|lieferung))\b|)"
-      R"(tổng công ty|[^合小総總总累集 ][計计]|(\d) (?:[bc]/f|s[ou]mm?a( \pL)))");
-  std::string text = fold(reference);
-  if (RE2::FullMatch(text, kOfAnInvoice)) return false;
-  RE2::GlobalReplace(&text, kOtherSense, R"(\1\2)");
-  return mentions_a_total(text);
-}
-
-// As "Balance from February" and "Saldo per 01.03.2027" are.
-bool is_dated_balance(const std::string& folded) {
-  static const RE2 kBalanceAt(
-      R"(\PL*(?:balance|saldo|solde|outstanding)(?: (?:from|at|on|as|of|per|au|al|am|zum|vom|end))* (.+))");
-  std::string rest;
-  if (!RE2::FullMatch(folded, kBalanceAt, &rest)) return false;
-  const std::vector<std::string> terms = terms_in(rest);
-  const auto is_a_day = [](const std::string& term) { return is_month(term) || is_date(term); };
-  return std::ranges::all_of(terms, is_of_time) && std::ranges::any_of(terms, is_a_day);
-}
+  const Layout& layout_;
+  std::vector<Summand> rows_;
+  // These are of the references that are plain codes.
+  size_t codes_ = 0;
+  std::string usual_style_;
+  size_t usual_count_ = 0;
+  uint64_t always_filled_ = ~uint64_t{0};
+};
 
 }  // namespace
 
-bool mentions_a_total(std::string_view cell) {
-  static const RE2 kAmongWords(fmt::format(R"((?:^|[ (*]){}(?:[ :()*]|$))", kTotals));
-  return RE2::PartialMatch(fold(cell), kAmongWords);
-}
-
-bool is_label_of_a_total(std::string_view reference) {
-  return !has_digit(reference) && mentions_a_total(reference);
-}
-
-bool is_label_of_a_balance(std::string_view cell) {
-  // A bare "c/f" is also a term of trade, and a shipment too may be brought forward.
-  static const RE2 kBalance(
-      R"((?:^|\PL)(?:(?:opening|closing|previous|prior|beginning|starting|ending|initial|open\.?) bal(?:ance)?|)"
-      R"((?:bal(?:ance)?\.?|amount|total) (?:[bc]/?(?:f|d|fwd)|(?:brought|carried) \pL+|forward|fwd|(?:as )?at|as of)|)"
-      R"(saldovortrag|(?:anfangs|eröffnungs|end)(?:saldo|bestand)|alter saldo|report à nouveau|)"
-      R"(solde (?:initial|reporté|précédent|d.ouverture)|ancien solde|beginsaldo|)"
-      R"(saldo (?:inicial|anterior|iniziale|precedente|początkowe)|входящ\pL+ (?:остаток|сальдо))(?:\PL|$)|)"
-      R"(^\PL*(?:b/(?:f|d|fwd)|(?:brought|carried|carry)[- ]?(?:forward|fwd|down|over)|übertrag|vortrag)(?:\PL|$)|)"
-      R"(^\PL*(?:c/(?:f|d|fwd)|opening)\PL*$|繰越|期初[余餘]额?|上[期月年]结转|이월)");
-  // As in "Repayment of opening balance".
-  static const RE2 kOfARequest(
-      R"(\b(?:of|against|towards?|on|repay\pL*|settle\pL*) (?:the )?\pL+ bal)");
-  const std::string text = fold(cell);
-  return (RE2::PartialMatch(text, kBalance) && !RE2::PartialMatch(text, kOfARequest)) ||
-         is_dated_balance(text);
-}
-
-Hint hint_of_a_total(std::string_view cell) {
-  static const RE2 kRestOfAPrice(
-      R"(\b(?:balance|saldo|solde) (?:payment|due|of|on|for|invoice|instal+ment|de|du)\b)");
-  static const RE2 kMayDescribe(R"(\b(?:balance|saldo|solde|c/f|forward)\b)");
-  static const RE2 kOpens(R"((?:\pL+ )?(?:balance|saldo|solde)\b.*)");
-  if (!mentions_a_total(cell)) return Hint::none;
-  const std::string text = fold(cell);
-  if (RE2::PartialMatch(text, kRestOfAPrice)) return Hint::none;
-  if (RE2::FullMatch(text, kOpens) && !has_document_number(text)) return Hint::opens;
-  return has_digit(text) || RE2::PartialMatch(text, kMayDescribe) ? Hint::weak : Hint::strong;
-}
-
-std::vector<bool> find_totals(std::span<const Summand> rows) {
-  // With an amount that cannot be read, no sum can show that a row is not a total.
-  const bool has_gap = std::ranges::any_of(
-      rows, [](const Summand& row) { return !row.operation && has_digit(row.reference); });
-  // A list of deposits and balances has the word on other rows too.
-  const bool opens_once = std::ranges::count(rows, Hint::opens, &Summand::hint) == 1;
-  // A customer may be called Total, so such a name counts only among rows that lack it.
-  const bool has_plain_row = std::ranges::any_of(
-      rows, [](const Summand& row) { return row.operation && !mentions_a_total(row.reference); });
-  std::vector<bool> are_totals;
-  bool is_first = true;
-  for (const Summand& row : rows) {
-    const bool is_labelled = mentions_a_total(row.reference)
-                                 ? has_gap || !has_document_number(row.reference) ||
-                                       (has_plain_row && is_total_of_a_name(row.reference))
-                                 : is_total_of_a_period(row.reference);
-    const bool is_opening = is_first && opens_once && row.hint == Hint::opens;
-    are_totals.push_back(!row.is_request &&
-                         (is_labelled || is_opening || (has_gap && row.hint == Hint::strong)));
-    is_first &= !row.operation;
-  }
-  find_summary(rows, are_totals);
-  static const RE2 kTotal(R"((?:sub-?)?total:? \d+)");
-  static const RE2 kSum(R"((?:(?:sub-?)?totals|sum|(?:zwischen|gesamt)?summe):? \d+)");
-  find_closing_totals(rows, kTotal, are_totals);
-  find_sums(rows, true, are_totals);
-  find_sums(rows, false, are_totals);
-  // Only now is a last row such as "Net" known for a total, and so the rows above it as closing.
-  find_closing_totals(rows, kTotal, are_totals);
-  find_closing_totals(rows, kSum, are_totals);
-  return are_totals;
+void find_totals(std::vector<Line>& lines, const Layout& layout, const ReadOptions& options,
+                 Doubts& doubts, Skipped& skipped) {
+  const std::vector<uint32_t> totals = TotalFinder(lines, layout).judge(options, doubts);
+  if (totals.empty()) return;
+  std::erase_if(lines,
+                [&](const Line& line) { return std::ranges::binary_search(totals, line.number); });
+  skipped["A total of other rows"] = totals;
 }
 
 }  // namespace pledger::sheets

@@ -10,6 +10,8 @@
 #include <sys/vfs.h>
 #include <xlsxwriter.h>
 
+#include <cmath>
+
 #include "base/codec.h"
 #include "base/descriptor.h"
 #include "base/files.h"
@@ -50,7 +52,7 @@ lxw_error write_cell(lxw_worksheet* sheet, lxw_row_t row, lxw_col_t column, cons
                      const Formats& formats) {
   double number = 0;
   if (cell.type != Cell::Type::text && cell.text.size() <= kLongestExactNumber &&
-      absl::SimpleAtod(cell.text, &number)) {
+      absl::SimpleAtod(cell.text, &number) && std::isfinite(number)) {
     return worksheet_write_number(sheet, row, column, number, formats.of(cell.type));
   }
   if (cell.text.empty()) return LXW_NO_ERROR;

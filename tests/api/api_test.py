@@ -72,6 +72,7 @@ class ApiTest(unittest.TestCase):
         retry = admin("retryImport", id=early)["id"]
         eventually(lambda: admin("showImport", id=retry)["refused"] == 1, "the second refusal")
         admin("setPolicy", {"approval_above": "1000"})
+        admin("setImportPolicy", admin("showImportPolicy"))
         self.assertEqual(admin("showPolicy"), {"approval_above": "1000.00"})
         sheet = b"ref,type,amount\nA,draw,5\nB,draw,2000\nC,draw,3000\ninv-1,draw,9\n"
         self.assertEqual(admin.refusal("beginImport", sheet + b"D,draw,x\n")["rows"][0]["row"], 6)

@@ -62,7 +62,7 @@ class SpreadsheetsTest(unittest.TestCase):
         rows = "".join(f'"{ref}",draw,1.10\n' for ref in REFERENCES)
         result = self.folder / "result.csv"
         self.run_as_clerk("import", self.write("may.csv", "ref,type,amount\n" + rows),
-                          "--result", result)
+                          f"--different-rows={REFERENCES.index('TRUE') + 2}", "--result", result)
         twice = self.saved_again(self.saved_again(result, "csv"), "csv")
         for file in (twice, self.saved_again(result, "xlsx")):
             self.assertIn(f"{len(REFERENCES)} entered before, 0 new",

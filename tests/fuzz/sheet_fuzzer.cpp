@@ -2,7 +2,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/check.h"
-#include "sheets/sheet.h"
+#include "contracts/pool/files/sheet.h"
 #include "sheets/xlsx/zipped_test.h"
 
 namespace {

@@ -1,6 +1,6 @@
 if(PLEDGER_TESTS)
   add_executable(read_sheets read_main.cpp)
-  target_link_libraries(read_sheets PRIVATE pledger_sheets)
+  target_link_libraries(read_sheets PRIVATE pledger_pool_files)
   pledger_python_test(changed_files_test)
   pledger_python_test(workbooks_test)
 endif()

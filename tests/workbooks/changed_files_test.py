@@ -149,20 +149,21 @@ class Export:
 CHANGES: list[tuple[Callable[[Export], None], str | None]] = [
     (Export.add_a_title, None), (Export.add_notes, None), (Export.move_columns, None),
     (Export.use_semicolons, None), (Export.paste_with_the_same_headings, None),
-    (Export.add_another_reference, "could hold the reference|may repeat"),
+    (Export.add_another_reference, "would take the reference|may repeat"),
     (Export.sort_the_headings_in, "above the headings|no rows under"),
     (Export.paste_with_other_headings, "other headings"),
     (Export.paste_into_one_cell, "not in their columns"),
     (Export.save_as_csv, "may repeat|encoding"), (Export.save_as_workbook, "may repeat"),
     (Export.change_the_encoding, "encoding|may repeat"),
     (Export.leave_an_amount_unquoted, "split at a comma"),
-    (Export.add_a_total, "looks like a total"), (Export.add_a_balance, "balance"),
+    (Export.add_a_total, "not written like the others"),
+    (Export.add_a_balance, "Balance|Carry forward|Outstanding"),
     (Export.leave_round_thousands_unquoted, "split at a comma"),
     (Export.leave_an_earlier_number_unquoted, "more cells than headings"),
     (Export.paste_with_the_changed_headings, "other headings"),
-    (Export.paste_as_words, "not in their columns"),
+    (Export.paste_as_words, "Row 7 says"),
     (Export.open_in_the_wrong_encoding, "may repeat|encoding"),
-    (Export.state_another_unit, "plain dollars")]
+    (Export.state_another_unit, "What do the amounts count")]
 
 
 class ChangedFilesTest(unittest.TestCase):

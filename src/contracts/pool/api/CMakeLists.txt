@@ -1,2 +1,2 @@
-pledger_part(pool_api DEPS pledger_pool_wallet pledger_service_api pledger_sheets
+pledger_part(pool_api DEPS pledger_pool_wallet pledger_service_api pledger_pool_files
              TEST_DEPS pledger_service_testing)

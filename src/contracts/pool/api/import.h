@@ -1,10 +1,10 @@
 // An uploaded file, and the count of its rows' answers.
 #pragma once
 
+#include "contracts/pool/files/sheet.h"
 #include "contracts/pool/wallet/codes.h"
 #include "contracts/pool/wallet/credit_line.h"
 #include "service/approvals/status.h"
-#include "sheets/sheet.h"
 
 namespace pledger::service {
 

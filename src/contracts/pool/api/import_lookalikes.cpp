@@ -15,7 +15,9 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
     const auto imports = imports_of(context_).tables().all();
     PLEDGER_TRY(imports);
     for (const Import& import : *imports) {
-      if (!import.finished()) open_files_.push_back(import.id);
+      const bool has_stops = std::ranges::count(import.sums, kStop, &sheets::Sum::operation) > 0;
+      if (import.finished() || (rows_->has_only_stops() && !has_stops)) continue;
+      open_files_.push_back(import.id);
     }
     return read_open_files(0);
   }
@@ -24,6 +26,7 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
   using Entries = std::vector<wallet::HistoryEntry>;
 
   static constexpr size_t kEntriesAtOnce = 2'000;
+  static constexpr pool::Operation kStop = pool::Operation::stop;
 
   template <class Work>
   Result<> later(Work work) {
@@ -67,7 +70,10 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
       if (!read) self->call_->send_error(read.error());
     };
     context_.wallet.more_history(
-        {.from_sequence = first, .newest_first = false, .limit = kEntriesAtOnce},
+        {.from_sequence = first,
+         .with_labels = rows_->has_only_stops() ? wallet::label_of(to_wallet(kStop)) : 0,
+         .newest_first = false,
+         .limit = kEntriesAtOnce},
         context_.lifetime.guard(on_page));
     return {};
   }

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "contracts/pool/api/plugin.h"
-#include "sheets/lookalikes.h"
+#include "contracts/pool/files/lookalikes.h"
 
 namespace pledger::service {
 

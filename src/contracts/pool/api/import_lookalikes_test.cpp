@@ -81,7 +81,7 @@ TEST_F(Lookalike, AReferenceThatLostItsPunctuationPrefixOrAccentIsNotDrawnAgain)
     before += first + ",draw,1\n";
     after += second + ",draw,1\n";
   }
-  upload(before);
+  send_file("ref,type,amount\n" + before, "?different_rows=10");
   ASSERT_EQ(drawn(), "309.00");
   EXPECT_EQ(alike_in(after), "2-10");
   EXPECT_EQ(alike_in("SO-17,draw,1\n202-70417,draw,1\n"), "");
@@ -169,8 +169,7 @@ TEST(LookalikeSwitch, AResumptionThatWasRespeltDoesNotLiftALaterStop) {
 }
 
 TEST(LookalikeSwitch, AStopThatWasRespeltDoesNotStopTheLineAgain) {
-  const std::string code = code_for_respelt("stop", "resume");
-  testing::expect_known_bug("SHEET-33", [&] { EXPECT_EQ(code, "bad_rows"); });
+  EXPECT_EQ(code_for_respelt("stop", "resume"), "bad_rows");
 }
 
 TEST(LookalikeSwitch, AResultWhoseStopWasResumedSinceIsRefusedAsItsFileIs) {

@@ -13,7 +13,7 @@ struct ResultColumn {
   json::json_pointer pointer{column.pointer};
 };
 
-// sheets::Qualifiers knows a result by these headings when it is uploaded again.
+// sheets::OwnFile knows a result by these headings when it is uploaded again.
 const std::vector<ResultColumn>& columns() {
   static const std::vector<ResultColumn> kColumns = {
       {{"row", "/row"}, 8, Type::integer},

@@ -159,9 +159,7 @@ struct ResultRows {
   void add_rows_before(uint32_t number) {
     if (!last.is_null()) file.add(last);
     while (left_out_added < left_out.size() && left_out[left_out_added].number < number) {
-      const sheets::BadRow& row = left_out[left_out_added++];
-      file.add(
-          {{"row", row.number}, {"status", "left_out"}, {"reason", {{"message", row.problem}}}});
+      file.add(left_out_json(left_out[left_out_added++]));
     }
   }
 

@@ -1,10 +1,11 @@
 // Previewing and uploading a spreadsheet.
 #include "contracts/pool/api/import_checks.h"
+#include "contracts/pool/api/import_profiles.h"
 #include "contracts/pool/api/import_replies.h"
+#include "contracts/pool/files/lookalikes.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "service/api/member_names.h"
 #include "service/api/orders.h"
-#include "sheets/lookalikes.h"
 
 namespace pledger::service {
 namespace {
@@ -19,7 +20,18 @@ struct Upload {
   std::string name;
   sheets::Sheet sheet;
   ImportId id;
+  bool is_sound = false;  // As far as can be told without the wallet's requests.
+  bool forgets_profiles = false;
   Slots::Slot turn;
+};
+
+// What the call and the wallet say of how to take the file.
+struct Terms {
+  sheets::ReadOptions read;
+  sheets::Members members;
+  sheets::Figures figures;
+  bool requires_figures = false;
+  bool asks_again = false;
 };
 
 // Its functions may run on any one thread.
@@ -45,19 +57,30 @@ sheets::Members members_in(const pool::State::Ptr& state, const notes::Member* s
   return {self != nullptr && self->role == notes::Role::bank, look_up, address};
 }
 
-Result<sheets::ReadOptions> read_options(Context& context, Input& query) {
+Result<Terms> read_terms(Context& context, Input& query) {
   sheets::ReadOptions options{.encoding = query.optional_text("encoding").value_or(""),
                               .sheet = query.optional_text("sheet").value_or(""),
                               .operation = query.optional_text("operation").value_or("")};
-  for (const auto& option : sheets::kMappingOptions) {
-    options.mapping.*option.value = query.optional_text(option.name).value_or("");
+  for (const auto& [name, help] : sheets::pool_form().options()) {
+    if (const auto value = query.optional_text(name); value > "") options.mapping[name] = *value;
+  }
+  options.confirmation.code = query.optional_text("confirm").value_or("");
+  const auto answers = sheets::parse_answers(query.optional_text("answers").value_or(""));
+  const std::string profile = query.optional_text("profile").value_or("saved");
+  sheets::Figures figures{query.number("expect_rows", 0, UINT32_MAX)};
+  if (const auto total = query.optional_text("expect_total")) {
+    figures.total = query.value_of("expect_total", sheets::parse_total(*total));
   }
   const std::optional<std::string> decimal = query.optional_text("decimal");
   const std::string bad_rows = query.optional_text("bad_rows").value_or("refuse");
   const auto different = sheets::parse_rows(query.optional_text("different_rows").value_or(""));
   PLEDGER_TRY(query.check());
   if (!different) return fail("bad_request", "`different_rows` lists rows, as in 4,7-9");
+  if (!answers) return fail("bad_request", "`answers` are written as in 2=enter,3=skip");
+  if (profile != "saved" && profile != "new")
+    return fail("bad_request", "`profile` is saved or new");
   options.different_rows = *different;
+  options.confirmation.answers = *answers;
   options.leaves_out_bad_rows = bad_rows == "leave_out";
   if (!options.leaves_out_bad_rows && bad_rows != "refuse") {
     return fail("bad_request", "`bad_rows` is refuse or leave_out");
@@ -67,30 +90,40 @@ Result<sheets::ReadOptions> read_options(Context& context, Input& query) {
     if (!options.number_format) return fail("bad_request", "`decimal` is point or comma");
   }
   const auto state = current_seal(context);
-  auto layouts = imports_of(context).tables().layouts();
+  const ImportProfiles saved(context.wallet.store());
+  auto profiles = saved.all();
+  const Result<bool> requires_figures = saved.requires_figures();
   PLEDGER_TRY(state);
-  PLEDGER_TRY(layouts);
-  options.known_layouts = std::move(*layouts);
-  options.members = members_in(pool::state_of(**state), context.wallet.follower().self());
-  return options;
+  PLEDGER_TRY(profiles);
+  PLEDGER_TRY(requires_figures);
+  if (profile == "saved") options.profiles = std::move(*profiles);
+  return Terms{std::move(options),
+               members_in(pool::state_of(**state), context.wallet.follower().self()), figures,
+               *requires_figures, profile == "new"};
 }
 
 void send_read_error(Call& call, const sheets::ReadError& failure) {
   call.send_error(failure.error, sheets::read_error_json(failure, sheets::kMaxListedBadRows));
 }
 
-// Leaves out the rows that the wallet objects to, if the clerk chose that. Otherwise any of them
-// refuses the file, and this answers the call.
+// Leaves out the rows that the reader or the wallet objects to, if the clerk chose that. Otherwise
+// any of them refuses the file, and this answers the call.
 std::optional<Upload> without(Objections objections, Upload upload, Call& call,
-                              const sheets::ReadOptions& options) {
-  auto rest = sheets::settle(std::move(upload.sheet), std::move(objections.bad_rows), options);
+                              const Terms& terms) {
+  auto rest = sheets::settle(std::move(upload.sheet), std::move(objections.bad_rows), terms.read);
   if (!rest) {
     rest.error().lookalikes = std::move(objections.lookalikes);
     send_read_error(call, rest.error());
     return std::nullopt;
   }
-  const ImportId id = id_of(rest->rows, rest->left_out);
-  return Upload{upload.name, std::move(*rest), id, std::move(upload.turn)};
+  if (const auto agrees = check_figures(rest->rows, terms.figures, terms.requires_figures);
+      !agrees) {
+    call.send_error(agrees.error());
+    return std::nullopt;
+  }
+  upload.id = id_of(rest->rows, rest->left_out);
+  upload.sheet = std::move(*rest);
+  return upload;
 }
 
 // Uploads that were checked at one moment would not see each other's rows, so they take turns.
@@ -142,22 +175,24 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   const std::string name = query.optional_text("name").value_or("");
   const std::string size = query.optional_text("size").value_or("long");  // The router heeds it.
-  auto options = read_options(context, query);
-  PLEDGER_TRY(options);
+  auto terms = read_terms(context, query);
+  PLEDGER_TRY(terms);
   if (size != "long") return fail("bad_request", "`size` can only be long");
-  options->is_abandoned = [call] { return !call->is_wanted(); };
+  terms->read.is_abandoned = [call] { return !call->is_wanted(); };
   if (name.size() > kMaxNameBytes) return fail("bad_request", "`name` is over 255 bytes");
-  const auto read = [call, name, options = *options]() -> std::optional<Upload> {
+  const auto read = [call, name, terms = *terms]() -> std::optional<Upload> {
     if (!call->is_wanted()) return std::nullopt;
-    auto sheet = sheets::read_sheet(call->request.body, options);
+    auto sheet = sheets::read_unsettled(call->request.body, terms.read, terms.members);
     if (!sheet) {
       send_read_error(*call, sheet.error());
       return std::nullopt;
     }
-    const ImportId id = id_of(sheet->rows, sheet->left_out);
-    return Upload{name, std::move(*sheet), id};
+    const ImportId id = id_of(sheet->rows);
+    const bool is_sound = sheet->left_out.empty() &&
+                          check_figures(sheet->rows, terms.figures, terms.requires_figures);
+    return Upload{name, std::move(*sheet), id, is_sound, terms.asks_again};
   };
-  const auto go_on = [&context, call, options = *options](std::optional<Upload> read) -> Result<> {
+  const auto go_on = [&context, call, terms = *terms](std::optional<Upload> read) -> Result<> {
     if (!read) return {};
     const auto slot = imports_of(context).check_slots.take();
     PLEDGER_TRY(slot);
@@ -165,20 +200,20 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
     const auto check = [=, &context, held = *slot] {
       check_against_wallet(
           context, call, upload->sheet, [=, &context, still_held = held](Objections found) {
-            if (found.bad_rows.empty()) {
+            if (upload->is_sound && found.bad_rows.empty()) {
               return identify<kThen>(context, call, std::move(*upload), still_held);
             }
             return context.offload(
                 context.setup.workers, pool_of(context).upload_slots, call,
-                [=] { return without(found, std::move(*upload), *call, options); },
+                [=] { return without(found, std::move(*upload), *call, terms); },
                 [&context, call, still_held](std::optional<Upload> sound) {
                   return sound ? identify<kThen>(context, call, std::move(*sound), still_held)
                                : Result<>();
                 });
           });
     };
-    // A file of stops has nothing to compare, and is urgent.
-    if (kEnters && !upload->sheet.lookalikes->is_empty()) {
+    // A file of stops is too urgent to wait for others.
+    if (kEnters && !upload->sheet.lookalikes->has_only_stops()) {
       in_turn(context, call, upload, check);
     } else {
       check();
@@ -254,7 +289,8 @@ Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
   sheets::Sheet& sheet = upload.sheet;
   PLEDGER_TRY(check_not_removed(context, *call));
   PLEDGER_TRY(check_encoding_is_sure(sheet));
-  PLEDGER_TRY(imports_of(context).tables().remember(std::move(sheet.layout)));
+  PLEDGER_TRY(ImportProfiles(context.wallet.store())
+                  .remember(std::move(sheet.profile), upload.forgets_profiles));
   const uint64_t entered_ms = context.audit_trail.date_entry_by(call->clerk.name);
   begin_once(context, call, {upload.id, upload.name, call->clerk.name, entered_ms, sheet.sums},
              std::move(sheet.rows), {sheet.encoding.empty(), std::move(sheet.left_out)},

@@ -13,21 +13,25 @@ constexpr const char* kImportsTable = "imports.2";
 constexpr const char* kRowsTable = "import_rows.2";      // By import and chunk.
 constexpr const char* kRoundsTable = "import_rounds.1";  // By import and chunk.
 constexpr const char* kSourcesTable = "import_sources.1";
-constexpr const char* kLeftOutTable = "import_left_out.1";  // By import and row.
+constexpr const char* kLeftOutTable = "import_left_out.1";      // By import and row.
+constexpr const char* kCellsTable = "import_left_out_cells.1";  // By import and row.
 constexpr const char* kEnteredTable = "import_entered.1";
 constexpr const char* kSetbacksTable = "import_setbacks.2";  // By operation and reference.
-constexpr const char* kLayoutsTable = "import_layouts.1";    // By position, the newest first.
 
 // SQLite reads a whole value whenever it compares another key with that value's key. So one large
 // value would slow down every read and write near it, whatever its table.
 constexpr size_t kChunkRows = 32;
 constexpr size_t kChunkRounds = 256;
-constexpr size_t kMaxLayouts = 50;
-constexpr size_t kMaxLayoutBytes = 8 << 10;
 
 struct SavedSource {
   bool is_workbook = false;
   uint32_t rows_left_out = 0;
+};
+
+struct SavedBadRow {
+  uint32_t number = 0;
+  std::string problem;
+  bool spoils_others = false;
 };
 
 }  // namespace
@@ -86,19 +90,26 @@ void ImportTables::put_source(const ImportId& id, const Source& source) {
       kSourcesTable, encode(id),
       encode(SavedSource{source.is_workbook, static_cast<uint32_t>(source.left_out.size())}));
   for (const sheets::BadRow& row : source.left_out) {
-    store_.put(kLeftOutTable, encode(id, row.number), encode(row));
+    store_.put(kLeftOutTable, encode(id, row.number), encode(SavedBadRow{row.number, row.problem}));
+    store_.put(kCellsTable, encode(id, row.number), encode(row.cells));
   }
 }
 
 // Release 0.2 saved none, and its imports have only their names to go by.
 Result<Source> ImportTables::source(const Import& import) const {
   const auto saved = store_.get_as<SavedSource>(kSourcesTable, encode(import.id));
-  auto left_out = store_.list_as<sheets::BadRow>(kLeftOutTable, encode(import.id));
+  const auto problems = store_.list_as<SavedBadRow>(kLeftOutTable, encode(import.id));
   PLEDGER_TRY(saved);
-  PLEDGER_TRY(left_out);
-  std::ranges::sort(*left_out, {}, &sheets::BadRow::number);
+  PLEDGER_TRY(problems);
+  std::vector<sheets::BadRow> left_out;
+  for (const SavedBadRow& row : *problems) {
+    const auto cells = store_.get_as<sheets::Cells>(kCellsTable, encode(import.id, row.number));
+    PLEDGER_TRY(cells);
+    left_out.push_back({row.number, row.problem, false, cells->value_or(sheets::Cells{})});
+  }
+  std::ranges::sort(left_out, {}, &sheets::BadRow::number);
   return Source{*saved ? (*saved)->is_workbook : absl::EndsWithIgnoreCase(import.name, ".xlsx"),
-                std::move(*left_out)};
+                std::move(left_out)};
 }
 
 Result<size_t> ImportTables::count_left_out(const ImportId& id) const {
@@ -126,22 +137,6 @@ Result<std::vector<Setback>> ImportTables::setbacks(const RequestName& name) con
 void ImportTables::set_setbacks(const RequestName& name, const std::vector<Setback>& setbacks) {
   if (setbacks.empty()) return store_.erase(kSetbacksTable, encode(name.first, name.second));
   store_.put(kSetbacksTable, encode(name.first, name.second), encode(setbacks));
-}
-
-Result<std::vector<sheets::KnownLayout>> ImportTables::layouts() const {
-  return store_.list_as<sheets::KnownLayout>(kLayoutsTable);
-}
-
-Result<> ImportTables::remember(sheets::KnownLayout layout) {
-  if (layout.mapping == sheets::Mapping{} || encode(layout).size() > kMaxLayoutBytes) return {};
-  auto known = layouts();
-  PLEDGER_TRY(known);
-  std::erase_if(*known, [&](const auto& old) { return old.heading_keys == layout.heading_keys; });
-  known->insert(known->begin(), std::move(layout));
-  for (size_t index = 0; index < std::min(known->size(), kMaxLayouts); ++index) {
-    store_.put(kLayoutsTable, wallet::ordered_key(index), encode((*known)[index]));
-  }
-  return {};
 }
 
 }  // namespace pledger::service

@@ -46,10 +46,6 @@ class ImportTables {
   Result<std::vector<Setback>> setbacks(const RequestName& name) const;
   void set_setbacks(const RequestName& name, const std::vector<Setback>& setbacks);
 
-  Result<std::vector<sheets::KnownLayout>> layouts() const;
-  // It replaces the one with the same headings. The oldest is forgotten if there are too many.
-  Result<> remember(sheets::KnownLayout layout);
-
  private:
   wallet::Store& store_;
 };

@@ -51,8 +51,8 @@ void PoolPlugin::on_outcome(const wallet::RequestState& state) {
 
 Routes PoolPlugin::routes() const {
   Routes all;
-  for (const auto group : {answer_routes, balance_routes, import_routes, import_result_routes,
-                           line_routes, payment_routes, statement_routes}) {
+  for (const auto group : {answer_routes, balance_routes, import_policy_routes, import_routes,
+                           import_result_routes, line_routes, payment_routes, statement_routes}) {
     std::ranges::move(group(), std::back_inserter(all));
   }
   return all;

@@ -57,6 +57,7 @@ Result<bool> wants_csv(Input& query);
 
 Routes answer_routes();
 Routes balance_routes();
+Routes import_policy_routes();
 Routes import_routes();
 Routes import_result_routes();
 Routes line_routes();

@@ -24,11 +24,29 @@ void print_bad_rows(const json& refusal) {
   fmt::print(stderr, "{}", listing);
 }
 
+// Returns the options that answer them.
+std::string print_questions(const json& refusal) {
+  std::vector<std::string> needed;
+  size_t number = 0;
+  for (const json& question : refusal["questions"]) {
+    const std::vector<std::string> choices = question["choices"];
+    fmt::print(stderr, "{}. {}\n", ++number, text_of(question, "text"));
+    if (question["count"] != 0) fmt::print(stderr, "   Rows: {}\n", text_of(question, "rows"));
+    const std::string proposal = text_of(question, "proposal");
+    fmt::print(stderr, "   Choices: {}. {}.\n", fmt::join(choices, ", "),
+               proposal.empty() ? "You must choose" : "Proposed: " + proposal);
+    if (proposal.empty()) needed.push_back(fmt::format("{}=CHOICE", number));
+  }
+  return fmt::format("--confirm {}{}{}", text_of(refusal, "confirm"),
+                     needed.empty() ? "" : " --answers ", fmt::join(needed, ","));
+}
+
 Error with_hint(Error error) {
   static const std::map<std::string, std::string> kHints = {
       {"columns_unclear",
        " (--reference-column, --operation-column, --amount-column, --operation, --draw-column, "
        "--repay-column)"},
+      {"figures_needed", " (--expect-rows and --expect-total)"},
       {"encoding_unclear", " (--encoding)"},
       {"number_format_unclear", " (--decimal point or --decimal comma)"},
       {"sheet_unclear", " (--sheet)"},
@@ -41,6 +59,9 @@ Error with_hint(Error error) {
 
 Error report_unread(Error error, const json& refusal) {
   print_bad_rows(refusal);
+  if (refusal.contains("questions")) {
+    error.message += ". Run the command again with " + print_questions(refusal);
+  }
   if (refusal.value("may_leave_out", false)) {
     error.message += " (--leave-out-bad-rows enters the others)";
   }
@@ -69,6 +90,13 @@ void print_reading(std::FILE* out, const json& preview) {
   }
   if (preview.value("skipped_rows", 0) != 0) {
     fmt::print(out, "Rows taken for titles or remarks: {}.\n", text_of(preview, "skipped_rows"));
+  }
+  if (preview.value("unit", "dollars") != "dollars") {
+    fmt::print(out, "The file's amounts are in {}.\n", text_of(preview, "unit"));
+  }
+  for (const json& rows : preview.value("not_requests", json::array())) {
+    fmt::print(out, "Skipped {} {}: {}.\n", rows["count"] == 1 ? "row" : "rows",
+               text_of(rows, "rows"), text_of(rows, "reason"));
   }
   for (const json& row : preview.value("left_out", json::array())) {
     fmt::print(out, "Left out row {}: {}\n", text_of(row, "row"), text_of(row, "problem"));

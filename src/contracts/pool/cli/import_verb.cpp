@@ -9,9 +9,8 @@
 #include "base/files.h"
 #include "contracts/pool/cli/import_report.h"
 #include "contracts/pool/cli/verbs.h"
+#include "contracts/pool/files/sheet.h"
 #include "service/cli/wallet_calls.h"
-#include "sheets/lookalikes.h"
-#include "sheets/sheet.h"
 
 namespace pledger::cli {
 namespace {
@@ -32,6 +31,10 @@ struct ImportOptions {
   std::string result_file;
   std::string decimal;
   std::string different_rows;
+  std::string answers;
+  bool asks_again = false;
+  std::optional<uint64_t> expect_rows;
+  std::string expect_total;
   sheets::ReadOptions read;
   CallerOptions caller;
 };
@@ -67,11 +70,14 @@ net::HttpRequest request_with_file(std::string path, const ImportOptions& option
       {"operation", options.read.operation},
       {"bad_rows", options.read.leaves_out_bad_rows ? "leave_out" : ""},
       {"different_rows", options.different_rows},
+      {"confirm", options.read.confirmation.code},
+      {"answers", options.answers},
+      {"profile", options.asks_again ? "new" : ""},
+      {"expect_rows", options.expect_rows ? std::to_string(*options.expect_rows) : ""},
+      {"expect_total", options.expect_total},
       {"size", content.size() > sheets::kMaxFileBytes ? "long" : ""},
       {"sheet", options.read.sheet}};
-  for (const auto& option : sheets::kMappingOptions) {
-    query.emplace_back(option.name, options.read.mapping.*option.value);
-  }
+  query.insert(query.end(), options.read.mapping.begin(), options.read.mapping.end());
   return {.method = "POST",
           .target = service::with_query(std::move(path), query),
           .headers = {{"Content-Type", "application/octet-stream"}},
@@ -87,8 +93,11 @@ Result<json> answer_to_file(const net::HttpResponse& response) {
 
 Result<json> preview_here(const ImportOptions& options, const Bytes& content) {
   const auto sheet = sheets::read_sheet(content, options.read);
-  if (sheet) return sheets::preview_json(*sheet);
-  return fail(report_unread(sheet.error().error, sheets::read_error_json(sheet.error(), SIZE_MAX)));
+  if (!sheet)
+    return fail(report_unread(sheet.error().error, read_error_json(sheet.error(), SIZE_MAX)));
+  sheets::Figures figures{options.expect_rows};
+  if (const auto total = sheets::parse_total(options.expect_total)) figures.total = *total;
+  return check_figures(sheet->rows, figures, false).map([&] { return preview_json(*sheet); });
 }
 
 // A wallet also knows the members, the layouts used before, and which rows it has. But a file can
@@ -221,6 +230,8 @@ Result<> report(const Caller& caller, const json& import) {
 
 Result<> run_import(ImportOptions options) {
   options.read.number_format = sheets::number_format_named(options.decimal);
+  options.read.confirmation.answers = sheets::parse_answers(options.answers).value();
+  std::erase_if(options.read.mapping, [](const auto& part) { return part.second.empty(); });
   const auto content = read_within_limit(options.file);
   PLEDGER_TRY(content);
   const Result<Caller> caller = options.caller.connect();
@@ -245,9 +256,46 @@ Result<> run_import(ImportOptions options) {
   return report(*caller, *import);
 }
 
+void add_safeguards(CLI::App& verb, ImportOptions& options) {
+  CLI::Option* confirm = verb.add_option("--confirm", options.read.confirmation.code,
+                                         "The code that came with the file's questions");
+  verb.add_option("--answers", options.answers, "Those that are not as proposed: 2=enter,3=skip")
+      ->check([](const std::string& answers) {
+        return sheets::parse_answers(answers) ? "" : "give each one choice, as in 2=enter,3=skip";
+      })
+      ->needs(confirm);
+  verb.add_flag("--ask-again", options.asks_again, "Replace what is saved for these headings");
+  verb.add_option("--expect-rows", options.expect_rows, "How many requests the file's source has")
+      ->check(CLI::Range(uint32_t{0}, UINT32_MAX).description(""));
+  verb.add_option("--expect-total", options.expect_total, "The sum of their amounts there")
+      ->check([](const std::string& total) {
+        const Result<notes::Amount> read = sheets::parse_total(total);
+        return read ? "" : read.error().message;
+      });
+}
+
+void add_import_policy(CLI::App& wallet) {
+  auto figures = std::make_shared<std::string>();
+  CLI::App* verb = wallet.add_subcommand(
+      "import-policy", "Show or set whether files need --expect-rows and --expect-total");
+  verb->add_option("--figures", *figures, "Whether they do")
+      ->check(CLI::IsMember({"required", "optional"}));
+  on_call(*verb, [figures](const Caller& caller) {
+    const char* path = "/v1/import-policy";
+    const json body = {{"requires_figures", *figures == "required"}};
+    return caller.print(
+        figures->empty() ? caller.api.get(path) : caller.api.call("PUT", path, body),
+        [](const json& policy) {
+          fmt::print("A file's count and total are {}.\n",
+                     policy["requires_figures"] == true ? "required" : "optional");
+        });
+  });
+}
+
 }  // namespace
 
 void add_import_verb(CLI::App& app) {
+  add_import_policy(*app.get_subcommand("wallet"));
   auto options = std::make_shared<ImportOptions>();
   CLI::App& verb = *app.add_subcommand("import", "Enter a CSV or .xlsx file of requests");
   verb.add_option("file", options->file, "At most 16 MiB and 200,000 rows")->required();
@@ -275,10 +323,11 @@ void add_import_verb(CLI::App& app) {
       ->check(CLI::IsMember({"point", "comma"}));
   verb.add_option("--encoding", options->read.encoding, "A CSV file's, such as windows-1252");
   verb.add_option("--sheet", options->read.sheet, "Which of a workbook's sheets to read");
-  for (const auto& option : sheets::kMappingOptions) {
-    verb.add_option("--" + absl::StrReplaceAll(option.name, {{"_", "-"}}),
-                    options->read.mapping.*option.value, option.help);
+  for (const auto& [name, help] : sheets::pool_form().options()) {
+    verb.add_option("--" + absl::StrReplaceAll(name, {{"_", "-"}}), options->read.mapping[name],
+                    help);
   }
+  add_safeguards(verb, *options);
   options->caller.add_to(verb);
   verb.footer(
       "Exits 1 if the file cannot be read, 2 if a row did not commit or was returned, and 3 if "

@@ -1,0 +1,40 @@
+// Whether each file must come with the count and the total that its source gives.
+#include "contracts/pool/api/import_profiles.h"
+#include "contracts/pool/api/plugin.h"
+#include "service/api/input.h"
+
+namespace pledger::service {
+namespace {
+
+Result<> show_import_policy(Context& context, const Call::Ptr& call) {
+  return ImportProfiles(context.wallet.store()).requires_figures().map([&](bool are_required) {
+    context.reply_when_durable(call, {{"requires_figures", are_required}});
+  });
+}
+
+Result<> set_import_policy(Context& context, const Call::Ptr& call) {
+  Input body = body_of(*call);
+  if (!body.has("requires_figures")) return fail("bad_request", "`requires_figures` is needed");
+  const bool are_required = body.flag("requires_figures");
+  PLEDGER_TRY(body.check());
+  ImportProfiles profiles(context.wallet.store());
+  const Result<bool> were_required = profiles.requires_figures();
+  PLEDGER_TRY(were_required);
+  if (*were_required && !are_required) {
+    PLEDGER_TRY(context.consents.require(call->clerk.name, "stop requiring figures with files"));
+  }
+  profiles.set_requires_figures(are_required);
+  context.reply_to_change_of_access(
+      call, are_required ? "required figures with files" : "stopped requiring figures with files",
+      {{"requires_figures", are_required}});
+  return {};
+}
+
+}  // namespace
+
+Routes import_policy_routes() {
+  return {{"GET", "/v1/import-policy", AnyClerk{}, show_import_policy},
+          {"PUT", "/v1/import-policy", Role::administer, set_import_policy}};
+}
+
+}  // namespace pledger::service

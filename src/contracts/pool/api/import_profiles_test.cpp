@@ -1,0 +1,48 @@
+#include "contracts/pool/api/import_profiles.h"
+
+#include <gmock/gmock.h>
+
+#include "testing/virtual_loop.h"
+#include "wallet/store/memory_storage.h"
+
+namespace pledger::service {
+namespace {
+
+using sheets::Profile;
+
+class ImportProfilesTest : public ::testing::Test {
+ protected:
+  testing::VirtualLoop loop;
+  wallet::Store store{loop, loop, std::make_shared<wallet::MemoryStorage>()};
+  ImportProfiles profiles{store};
+  const Profile draws{
+      {"a", "b"}, "draw", true, false, {{"amount_column", "B"}}, {{sheets::Topic{7}, "skip"}}};
+};
+
+TEST_F(ImportProfilesTest, AReleasedLayoutIsInheritedAndOutlastsNewProfiles) {
+  const std::string none;
+  store.put("import_layouts.1", wallet::ordered_key(0),
+            encode(std::vector<std::string>{"beleg", "soll", "haben"}, std::string("Beleg"), none,
+                   none, none, std::string("Soll"), std::string("Haben"), none, none));
+  const Profile inherited{
+      .headings = {"beleg", "haben", "soll"},
+      .is_inherited = true,
+      .mapping = {
+          {"reference_column", "Beleg"}, {"draw_column", "Soll"}, {"repay_column", "Haben"}}};
+  EXPECT_THAT(profiles.all().value(), ::testing::ElementsAre(inherited));
+  ASSERT_TRUE(profiles.remember(draws, false));
+  EXPECT_THAT(profiles.all().value(), ::testing::ElementsAre(draws, inherited));
+}
+
+TEST_F(ImportProfilesTest, EachOperationHasItsOwnUntilTheClerkIsAskedAgain) {
+  Profile repayments = draws;
+  repayments.operation = "repay";
+  for (const Profile& each : {draws, repayments, draws})
+    ASSERT_TRUE(profiles.remember(each, false));
+  EXPECT_THAT(profiles.all().value(), ::testing::ElementsAre(draws, repayments));
+  ASSERT_TRUE(profiles.remember(draws, true));
+  EXPECT_THAT(profiles.all().value(), ::testing::ElementsAre(draws));
+}
+
+}  // namespace
+}  // namespace pledger::service

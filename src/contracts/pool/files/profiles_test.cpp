@@ -1,0 +1,125 @@
+// What the reader cannot account for is asked about once, and the answers hold for the layout.
+#include "contracts/pool/files/reading_test.h"
+
+namespace pledger::sheets {
+namespace {
+
+const ReadOptions kAllDraws{.operation = "draw"};
+
+// What a wallet reads with, once its clerk has confirmed and entered the file.
+ReadOptions after(const std::vector<std::string>& answers, const std::string& file,
+                  const ReadOptions& options = {}) {
+  return {.profiles = {read_sheet(as_bytes(file), answering(answers, file, options))->profile}};
+}
+
+TEST(Profiles, NoTypeOrStatusIsDrawnUnaskedInAnyLanguage) {
+  for (const auto& [heading, usual, other] : {std::tuple{"Transaction Type", "Invoice", "Payment"},
+                                              {"Kind", "Invoice", "Receipt"},
+                                              {"Doc. type", "RV", "DZ"},
+                                              {"Status", "Open", "Paid"},
+                                              {"Status", "10", "20"},
+                                              {"Tila", "Avoin", "Maksettu"}}) {
+    const std::string march =
+        fmt::format("Ref,Amount,{0}\nA-1,5.00,{1}\nA-2,6.00,{1}\n", heading, usual);
+    const std::string april = fmt::format("{}A-3,8.00,{}\n", march, other);
+    EXPECT_EQ(code_of(april, answering({}, april, kAllDraws)), kAsks) << april;
+    const ReadOptions known = after({}, march, kAllDraws);
+    EXPECT_THAT(read(march, known), ElementsAre("draw A-1 5.00", "draw A-2 6.00"));
+    EXPECT_THAT(
+        failure(april, known).questions.list,
+        ElementsAre(::testing::FieldsAre(HasSubstr(other), ElementsAre(4), ::testing::_, "")));
+    EXPECT_EQ(read(april, after({kSkip}, april, known)), read(march, known));
+  }
+}
+
+TEST(Profiles, OrdinaryFilesAskNothing) {
+  const std::string table =
+      "\nInvoice date,Ref,Type,Amount,Customer,Salesperson,PO,Currency,Due,Remarks\n"
+      "2027-03-02,A-1,draw,5.00,Total Oil,Ann,PO-7,USD,3 May 2027,Balance payment\n,,,\n"
+      "2027-03-03,A-2,draw,6.00,Mill,Bob,,USD,-,\"Pallets 3, 4\nleft on Friday\"\n,Total,,11.00\n";
+  for (const std::string title :
+       {"", "Drawdowns March 2027", "Alder Exports Ltd", "Q1 drawdown requests", "sep=,",
+        "Open invoices as of 31 March 2027", "Prepared by Ann Smith on 2027-03-31 09:12",
+        "Monthly financing schedule,Page 1 of 2"}) {
+    EXPECT_THAT(read(title + table), ElementsAre("draw A-1 5.00", "draw A-2 6.00"))
+        << asked(title + table);
+  }
+}
+
+TEST(Profiles, ARemarkOfTwoLinesWithNumbersBetweenCommasIsNoRow) {
+  EXPECT_THAT(read("Remark,Reference,Drawdown,Repayment\n"
+                   "\"Pallets 3, 4, 7, 8, 12\nleft on Friday\",INV-1,410.00,\n"),
+              ElementsAre("draw INV-1 410.00"));
+}
+
+TEST(Profiles, AnInvoiceWithAKnownHeadingInItIsNotOfferedAsTheHeadings) {
+  EXPECT_THAT(failure("Beleg;Betrag;Whg\n1800000041;12500.00;USD\n", kAllDraws).headings,
+              ElementsAre("Beleg", "Betrag", "Whg"));
+}
+
+TEST(Profiles, AConfirmationSettlesOnlyTheQuestionsThatWereShown) {
+  const std::string top = "Ref,Type,Amount,Status\n";
+  ReadOptions options = answering({}, top + "A,draw,5,Open");
+  EXPECT_EQ(code_of(top + "A,draw,5,Open", options), "accepted");
+  EXPECT_EQ(code_of(top + "A,draw,5,Paid", options), kAsks);
+  for (const char* answers : {"1=draw", "2=skip", "0=skip"}) {
+    options.confirmation.answers = parse_answers(answers).value();
+    EXPECT_EQ(code_of(top + "A,draw,5,Open", options), kAsks) << answers;
+  }
+}
+
+TEST(Profiles, AUnitHoldsOnlyWithTheWordsThatGaveIt) {
+  const std::string table = "\nRef,Type,Amount\nA,draw,1250";
+  for (const auto& [unit, amount] : {std::pair{"thousands", "1250000.00"}, {"cents", "12.50"}}) {
+    const ReadOptions known = after({unit}, "Amounts in our unit for March" + table);
+    EXPECT_THAT(read("Amounts in our unit for April" + table, known),
+                ElementsAre(fmt::format("draw A {}", amount)));
+    EXPECT_THAT(asked(table, known), HasSubstr("this one does not"));
+    EXPECT_THAT(read(table, after({"dollars"}, table, known)), ElementsAre("draw A 1250.00"));
+  }
+}
+
+TEST(Profiles, AnswersForOneOperationDoNotHoldForAnother) {
+  const std::string file = "Ref,Amount,Kind\nA-1,5.00,Invoice\n";
+  ReadOptions known = after({}, file, kAllDraws);
+  known.operation = "repay";
+  EXPECT_EQ(code_of(file, known), kAsks);
+  known.profiles.push_back(after({}, file, known).profiles[0]);
+  known.operation = "";
+  EXPECT_EQ(code_of(file, known), kAsks);
+}
+
+TEST(Profiles, AGrantIsStatedForEachFile) {
+  const std::string file = "Limiten\nRef,Borrower,Amount\nL-1,mill,500\n";
+  EXPECT_EQ(code_of(file, after({}, file, {.operation = "grant"})), "columns_unclear");
+}
+
+TEST(Profiles, AColumnThatIsIgnoredTakesAnyNameButNoCurrency) {
+  const std::string top = "Ref,Type,Amount,Asiakas\n";
+  const ReadOptions known = after({kIgnore}, top + "A,draw,5,Koivu\nB,draw,6,Tammi");
+  EXPECT_EQ(code_of(top + "C,draw,7,Kuusi", known), "accepted");
+  EXPECT_EQ(code_of(top + "C,draw,7,EUR", known), kAsks);
+}
+
+TEST(Profiles, AnInheritedOneLearnsWhatIsUsualFromItsNextFile) {
+  const ReadOptions inherited{.profiles = {{.headings = {"amount", "beleg", "status", "type"},
+                                            .is_inherited = true,
+                                            .mapping = {{"reference_column", "Beleg"}}}}};
+  const std::string file = "Offene Posten\nBeleg,Type,Amount,Status\nA,draw,5,Frei\n";
+  EXPECT_THAT(read(file, inherited), ElementsAre("draw A 5.00"));
+  EXPECT_EQ(code_of(file + "B,draw,6,Bezahlt", inherited), kAsks);
+  EXPECT_EQ(code_of("Amounts in thousands\n" + file, inherited), kAsks);
+  const ReadOptions learnt = after({}, file, inherited);
+  EXPECT_EQ(code_of(file, learnt), "accepted");
+  EXPECT_EQ(code_of("Summat tuhansina\n" + file, learnt), kAsks);
+}
+
+TEST(Profiles, LinesOfOneInvoiceCountOnceOnlyIfEachHasTheWholeAmount) {
+  const std::string top = "Ref,Type,Amount,Description\nA-1,draw,5,Cloth\n";
+  const ReadOptions known = after({}, top + "A-1,draw,5,Freight");
+  EXPECT_THAT(read(top + "A-1,draw,5,Tea", known), ElementsAre("draw A-1 5.00"));
+  EXPECT_THAT(failure(top + "A-1,draw,6,Tea", known).bad_rows, ElementsAre(is_bad(3, "repeats")));
+}
+
+}  // namespace
+}  // namespace pledger::sheets

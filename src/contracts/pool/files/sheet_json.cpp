@@ -1,0 +1,95 @@
+// A sheet, and why one is refused, as the API shows them.
+#include <nlohmann/json.hpp>
+
+#include "contracts/pool/files/sheet.h"
+#include "sheets/guard.h"
+
+namespace pledger::sheets {
+namespace {
+
+std::string plural_of(pool::Operation operation) {
+  constexpr std::array<const char*, size_t(last_value(pool::Operation{})) + 1> kPlurals{
+      "draws",   "repayments",        "grants", "releases",    "payments", "acceptances",
+      "returns", "returned_releases", "stops",  "resumptions", "cuts",     "write_offs"};
+  return kPlurals.at(size_t(operation));
+}
+
+nlohmann::json rows_json(std::span<const uint32_t> rows) {
+  constexpr size_t kMaxListed = 20;
+  const std::string first = list_rows(rows.first(std::min(rows.size(), kMaxListed)));
+  return {{"count", rows.size()}, {"rows", rows.size() > kMaxListed ? first + ",…" : first}};
+}
+
+}  // namespace
+
+nlohmann::json totals_json(const std::vector<Sum>& sums) {
+  nlohmann::json totals;
+  const auto add = [&](const Sum& sum) {
+    totals[plural_of(sum.operation)] = {{"count", sum.count}, {"total", to_string(sum.total)}};
+  };
+  add({pool::Operation::draw});
+  add({pool::Operation::repay});
+  std::ranges::for_each(sums, add);
+  return totals;
+}
+
+nlohmann::json bad_rows_json(std::span<const BadRow> rows) {
+  nlohmann::json listed = nlohmann::json::array();
+  for (const BadRow& row : rows) listed.push_back({{"row", row.number}, {"problem", row.problem}});
+  return listed;
+}
+
+// A result guards its references and names. Its operations and amounts are a user's text only here.
+nlohmann::json left_out_json(const BadRow& row) {
+  const auto& [operation, reference, counterparty, amount] = row.cells;
+  return {{"row", row.number},
+          {"operation", as_text_cell(operation)},
+          {"ref", reference},
+          {"counterparty", counterparty},
+          {"amount", notes::parse_amount(amount) ? amount : as_text_cell(amount)},
+          {"status", "left_out"},
+          {"reason", {{"message", row.problem}}}};
+}
+
+nlohmann::json preview_json(const Sheet& sheet) {
+  const auto or_null = [](const std::string& text) {
+    return text.empty() ? nlohmann::json() : nlohmann::json(text);
+  };
+  nlohmann::json view = totals_json(sheet.sums);
+  view.update({{"rows", sheet.rows.size()},
+               {"encoding", sheet.encoding.empty() ? "xlsx" : sheet.encoding},
+               {"sheet", or_null(sheet.name)},
+               {"ref_to_check", or_null(sheet.ref_to_check.value_or(""))},
+               {"decimal", name_of(sheet.number_format)},
+               {"ignored_columns", sheet.ignored_columns},
+               {"skipped_rows", sheet.notes},
+               {"left_out", bad_rows_json(sheet.left_out)},
+               {"remembered", nullptr}});
+  for (const auto& [option, value] : sheet.known.mapping) view["remembered"][option] = value;
+  if (sheet.known.keeps_operation) view["remembered"]["operation"] = sheet.known.operation;
+  view["was_confirmed"] = !sheet.known.answers.empty();
+  view["unit"] = name_of(sheet.unit);
+  view["not_requests"] = nlohmann::json::array();
+  for (const auto& [reason, rows] : sheet.skipped) {
+    view["not_requests"].emplace_back(rows_json(rows))["reason"] = reason;
+  }
+  return view;
+}
+
+nlohmann::json read_error_json(const ReadError& error, size_t most_rows) {
+  const std::span<const BadRow> rows = error.bad_rows;
+  nlohmann::json view = {{"rows", bad_rows_json(rows.first(std::min(rows.size(), most_rows)))},
+                         {"bad_rows", rows.size()},
+                         {"may_leave_out", error.may_leave_out},
+                         {"lookalikes", list_rows(error.lookalikes)},
+                         {"headings", error.headings}};
+  for (const Question& question : error.questions.list) {
+    view["confirm"] = error.questions.code;
+    nlohmann::json& shown = view["questions"].emplace_back(rows_json(question.rows));
+    shown.update({{"text", question.text}, {"choices", question.choices}, {"proposal", nullptr}});
+    if (!question.proposal.empty()) shown["proposal"] = question.proposal;
+  }
+  return view;
+}
+
+}  // namespace pledger::sheets

@@ -1,0 +1,161 @@
+#include "sheets/doubts.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "crypto/hash.h"
+
+namespace pledger::sheets {
+namespace {
+
+constexpr size_t kMaxQuestions = 100;
+
+uint64_t short_hash(std::string_view domain, const auto&... values) {
+  const Bytes hash = encode(crypto::hash<Digest<struct TopicTag>>(domain, values...));
+  return decode<uint64_t>(ByteView(hash).first(sizeof(uint64_t))).value();
+}
+
+}  // namespace
+
+Topic topic_of(std::string_view kind, std::string_view column, std::string_view text) {
+  return Topic{
+      short_hash("pledger.sheets.topic", as_bytes(kind), as_bytes(column), as_bytes(text))};
+}
+
+void Doubts::answer_from(const Answers& answers) {
+  for (Entry& entry : doubts_) {
+    const auto saved = answers.find(entry.topic);
+    if (saved != answers.end() && std::ranges::count(entry.doubt.choices, saved->second) > 0) {
+      entry.answer = saved->second;
+    } else if (entry.doubt.column && answers.contains(*entry.doubt.column)) {
+      entry.answer = kIgnore;
+    }
+  }
+}
+
+const Doubts::Entry* Doubts::reason_to_skip(const Line& line) const {
+  for (const DoubtId id : line.doubts) {
+    if (doubts_[size_t(id)].answer == kSkip) return &doubts_[size_t(id)];
+  }
+  return nullptr;
+}
+
+std::map<size_t, std::vector<uint32_t>> Doubts::still_open(const std::vector<Line>& lines) const {
+  std::map<size_t, std::vector<uint32_t>> open;
+  for (size_t index = 0; index < doubts_.size(); ++index) {
+    if (doubts_[index].doubt.is_of_file && doubts_[index].answer.empty()) open[index];
+  }
+  for (const Line& line : lines) {
+    if (reason_to_skip(line) != nullptr) continue;
+    for (const DoubtId id : line.doubts) {
+      if (doubts_[size_t(id)].answer.empty()) open[size_t(id)].push_back(line.number);
+    }
+  }
+  const auto is_aside = [&](const auto& each) { return doubts_[each.first].doubt.is_aside; };
+  if (std::ranges::all_of(open, is_aside)) open.clear();
+  return open;
+}
+
+Result<> Doubts::take(const Confirmation& confirmation, std::span<const size_t> asked,
+                      Answers& answers) const {
+  for (const auto& [number, answer] : confirmation.answers) {
+    if (number == 0 || number > asked.size()) {
+      return fail("needs_confirmation", fmt::format("there is no question {}", number));
+    }
+    const Entry& entry = doubts_[asked[number - 1]];
+    if (std::ranges::count(entry.doubt.choices, answer) == 0) {
+      return fail("needs_confirmation", fmt::format("the answer to question {} is {}", number,
+                                                    fmt::join(entry.doubt.choices, " or ")));
+    }
+    answers[answer == kIgnore ? entry.doubt.column.value() : entry.topic] = answer;
+  }
+  for (size_t number = 1; number <= asked.size(); ++number) {
+    const Entry& entry = doubts_[asked[number - 1]];
+    if (confirmation.answers.contains(number) || entry.doubt.proposal.empty()) continue;
+    answers[entry.topic] = entry.doubt.proposal;
+  }
+  return {};
+}
+
+Result<> Doubts::settle(const std::vector<Line>& lines, const Confirmation& confirmation,
+                        Profile& profile, Questions& open) {
+  if (std::exchange(profile.is_inherited, false)) {
+    for (const Entry& entry : doubts_) {
+      if (!entry.doubt.is_usual) continue;
+      profile.answers.try_emplace(entry.topic, entry.doubt.choices.at(0));
+    }
+  }
+  answer_from(profile.answers);
+  Questions questions;
+  std::vector<size_t> asked;
+  std::vector<uint64_t> shown;
+  for (auto& [index, rows] : still_open(lines)) {
+    const Doubt& doubt = doubts_[index].doubt;
+    if (asked.size() == kMaxQuestions) {
+      return fail("columns_unclear",
+                  fmt::format("over {} things in the file cannot be accounted for, so delete the "
+                              "rows and columns that are not needed. One is this. {}",
+                              kMaxQuestions, doubt.fact));
+    }
+    asked.push_back(index);
+    shown.push_back(short_hash("pledger.sheets.question", doubts_[index].topic, doubt.proposal));
+    questions.list.push_back(
+        {doubt.fact + ". " + doubt.question, std::move(rows), doubt.choices, doubt.proposal});
+  }
+  if (asked.empty()) return {};
+  questions.code = fmt::format("{:08x}", uint32_t(short_hash("pledger.sheets.questions", shown)));
+  open = std::move(questions);
+  if (confirmation.code != open.code) {
+    return fail("needs_confirmation",
+                confirmation.code.empty()
+                    ? "the wallet cannot account for all of this file, so nothing is entered "
+                      "until you confirm how to read it"
+                    : "the confirmation is for other questions than this file raises");
+  }
+  PLEDGER_TRY(take(confirmation, asked, profile.answers));
+  answer_from(profile.answers);
+  std::vector<uint32_t> numbers;
+  for (const auto& [index, rows] : still_open(lines)) {
+    numbers.push_back(std::ranges::find(asked, index) - asked.begin() + 1);
+    PLEDGER_CHECK(numbers.back() <= asked.size());  // An answer never raises another question.
+  }
+  if (!numbers.empty()) {
+    return fail("needs_confirmation", "these questions still need answers: " + list_rows(numbers));
+  }
+  open = {};
+  return {};
+}
+
+void Doubts::apply(std::vector<Line>& lines, Skipped& skipped) const {
+  for (Line& line : lines) {
+    if (const Entry* reason = reason_to_skip(line)) {
+      skipped[reason->doubt.fact].push_back(line.number);
+      continue;
+    }
+    for (const DoubtId id : line.doubts) {
+      const std::string& answer = doubts_[size_t(id)].answer;
+      PLEDGER_CHECK(!answer.empty());
+      if (answer != kEnter && answer != kIgnore) line.operation = answer;
+    }
+  }
+  std::erase_if(lines, [&](const Line& line) { return reason_to_skip(line) != nullptr; });
+}
+
+Result<Unit> Doubts::unit() const {
+  Unit unit = Unit::dollars;
+  for (const Entry& entry : doubts_) {
+    const Unit given = unit_named(entry.answer).value_or(Unit::dollars);
+    if (given == Unit::dollars) continue;
+    if (unit != Unit::dollars && unit != given) {
+      return fail("columns_unclear", fmt::format("the amounts cannot be in both {} and {}",
+                                                 name_of(unit), name_of(given)));
+    }
+    unit = given;
+  }
+  return unit;
+}
+
+}  // namespace pledger::sheets

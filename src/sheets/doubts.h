@@ -1,0 +1,82 @@
+// Whatever the reader cannot account for is a doubt. Each is settled by an answer in the layout's
+// profile, or else becomes a question, and no file is read while one is open.
+#pragma once
+
+#include "sheets/line.h"
+#include "sheets/options.h"
+
+namespace pledger::sheets {
+
+// The answers, beside the name of an operation or of a unit.
+inline constexpr const char* kYes = "yes";
+inline constexpr const char* kEnter = "enter";
+inline constexpr const char* kSkip = "skip";
+inline constexpr const char* kIgnore = "ignore-column";
+
+Topic topic_of(std::string_view kind, std::string_view column, std::string_view text = "");
+
+struct Doubt {
+  std::string fact;      // What the file has. It also says why rows were skipped.
+  std::string question;  // What the clerk is to say about that.
+  std::vector<std::string> choices;
+  std::string proposal;     // Empty if a wrong answer is too likely for one to be proposed.
+  bool is_of_file = false;  // As opposed to the lines that have it.
+  // The topic under which kIgnore is kept, which settles every doubt that has it here.
+  std::optional<Topic> column;
+  bool is_aside = false;  // It is asked only along with others.
+  bool is_usual = false;  // An inherited profile takes its first choice unasked.
+};
+
+struct Question {
+  std::string text;
+  std::vector<uint32_t> rows;
+  std::vector<std::string> choices;
+  std::string proposal;
+};
+
+// They are numbered from 1.
+struct Questions {
+  std::string code;
+  std::vector<Question> list;
+};
+
+class Doubts {
+ public:
+  // `describe` returns a Doubt, and is called only for a new topic.
+  template <class Describe>
+  DoubtId raise(Topic topic, Describe describe) {
+    const auto [found, is_new] = ids_.try_emplace(topic, DoubtId(doubts_.size()));
+    if (is_new) doubts_.push_back({topic, describe()});
+    return found->second;
+  }
+  Doubt& operator[](DoubtId id) { return doubts_.at(size_t(id)).doubt; }
+
+  // Answers them from the profile and the confirmation, and adds the latter's answers to the
+  // profile. If any stays open, it sets `open` and fails with `needs_confirmation`.
+  Result<> settle(const std::vector<Line>& lines, const Confirmation& confirmation,
+                  Profile& profile, Questions& open);
+
+  // These are for once they are settled.
+  void apply(std::vector<Line>& lines, Skipped& skipped) const;
+  Result<Unit> unit() const;
+  const std::string& answer_to(DoubtId id) const { return doubts_.at(size_t(id)).answer; }
+
+ private:
+  struct Entry {
+    Topic topic{};
+    Doubt doubt;
+    std::string answer;
+  };
+
+  void answer_from(const Answers& answers);
+  const Entry* reason_to_skip(const Line& line) const;
+  // The rows of each doubt that has no answer and still matters.
+  std::map<size_t, std::vector<uint32_t>> still_open(const std::vector<Line>& lines) const;
+  Result<> take(const Confirmation& confirmation, std::span<const size_t> asked,
+                Answers& answers) const;
+
+  std::vector<Entry> doubts_;
+  absl::flat_hash_map<Topic, DoubtId> ids_;
+};
+
+}  // namespace pledger::sheets

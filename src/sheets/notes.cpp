@@ -1,0 +1,152 @@
+#include "sheets/notes.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "sheets/text.h"
+#include "sheets/vocabulary.h"
+
+namespace pledger::sheets {
+namespace {
+
+constexpr size_t kLongestNoteBytes = 4'096;
+
+bool is_alarming(std::string_view text) {
+  return may_give_a_unit(text) || (may_unmake_a_row(fold(text)) && !unknown_words_in(text).empty());
+}
+
+}  // namespace
+
+std::string text_of(const Record& record) {
+  std::string text;
+  for (size_t column = 0; column < record.cells.size(); ++column) {
+    const std::string_view cell = record.cell(column).substr(0, kLongestNoteBytes);
+    if (text.size() > kLongestNoteBytes) break;
+    if (is_blank(cell) || record.look(column).flaws.has(Flaw::merged_down)) continue;
+    text.append(text.empty() ? "" : " ").append(cell);
+  }
+  return text;
+}
+
+Notes::Notes(const Layout& layout, Doubts& doubts) : layout_(layout), doubts_(doubts) {
+  for (size_t column = 0; column < layout.keys.size(); ++column) {
+    if (what_heading_says(layout.keys[column]) == Headed::remarks) remarks_.push_back(column);
+  }
+}
+
+void Notes::doubt_unit(Topic topic, std::string fact, bool seems_harmless) {
+  units_.push_back(topic);
+  doubts_.raise(topic, [&] {
+    return Doubt{.fact = std::move(fact),
+                 .question =
+                     "What do the amounts count? Do not confirm if this gives another "
+                     "currency than US dollars, cancels rows, or is a request itself.",
+                 .choices = {kUnitNames.begin(), kUnitNames.end()},
+                 .proposal = seems_harmless ? kUnitNames[0] : "",
+                 .is_of_file = true,
+                 .is_usual = seems_harmless};
+  });
+}
+
+void Notes::look_at_title(const std::string& where, std::string_view text) {
+  std::vector<std::string> unknown = unknown_words_in_title(text);
+  // Two numbers may be a reference and an amount, unless both are as small as a page's or a day's.
+  if (const std::vector<std::string> figures = figures_in(text); figures.size() > 1) {
+    std::ranges::copy_if(figures, std::back_inserter(unknown),
+                         [](const std::string& figure) { return figure.size() > 2; });
+  }
+  if (text.size() >= kLongestNoteBytes) unknown.emplace_back("…");
+  if (unknown.empty()) return;
+  doubt_unit(topic_of("note", "", fmt::format("{}", fmt::join(unknown, " "))),
+             fmt::format("{} says {}", where, in_quotes(text)),
+             !is_alarming(text) && figures_in(text).size() < 2);
+}
+
+// A clerk who states or confirms a column knows the word that heads it. More words may be a unit.
+void Notes::look_at_heading(size_t column) {
+  const std::string heading = layout_.headings[column].substr(0, kLongestNoteBytes);
+  if (unknown_words_in(heading).empty()) return;
+  if (words_in(heading).size() == 1 && !may_give_a_unit(heading)) return;
+  doubt_unit(topic_of("heading", "", fold(heading)), "The amounts are headed " + in_quotes(heading),
+             !may_name_a_unit(heading));
+}
+
+void Notes::look_at_note(const Record& record) {
+  close_label();
+  Label label{record.row, text_of(record)};
+  size_t cells = 0;
+  for (size_t column = 0; column < record.cells.size(); ++column) {
+    const std::string_view cell = record.cell(column).substr(0, kLongestNoteBytes);
+    if (is_blank(cell) || record.look(column).flaws.has(Flaw::merged_down)) continue;
+    if (std::ranges::binary_search(remarks_, column)) continue;
+    label.column = column;
+    label.name = cell;
+    ++cells;
+  }
+  if (cells != 1 || layout_.holds_amounts(*label.column)) label.column.reset();
+  label_ = std::move(label);
+  if (record.row < layout_.heading_row) close_label();
+}
+
+void Notes::look_at_line(const Record& record) {
+  if (!label_) return;
+  label_->has_rows = true;
+  label_->has_total |= record.cell(label_->column).find(label_->name) != std::string::npos;
+}
+
+void Notes::close_label() {
+  if (!label_) return;
+  Label label = *std::exchange(label_, std::nullopt);
+  // A firm may have any word in its name, and a group's total shows that it is a name.
+  const bool is_surely_a_name = label.has_total || is_a_firm(fold(label.name));
+  const bool may_be_a_name =
+      is_surely_a_name ? !may_unmake_a_row(fold(label.text)) && !is_other_currency(label.name)
+                       : !is_alarming(label.text) && figures_in(label.text).size() < 2;
+  if (!label.has_rows || !label.column || !may_be_a_name) {
+    return look_at_title(fmt::format("Row {}", label.row), label.text);
+  }
+  groups_[{*label.column, label.has_total}].push_back(std::move(label));
+}
+
+// The names of groups differ from month to month, so a clerk confirms where they stand.
+void Notes::doubt_groups(const std::vector<Label>& labels) {
+  constexpr size_t kFewestGroups = 3;
+  constexpr size_t kMostShown = 5;
+  const Label& first = labels.at(0);
+  const Topic topic =
+      topic_of("group", layout_.key_of(*first.column), first.has_total ? "sum" : "");
+  const bool is_a_habit =
+      first.has_total || labels.size() >= kFewestGroups || layout_.known.answers.contains(topic);
+  std::vector<std::string> names;
+  for (const Label& label : labels) {
+    if (!is_a_habit) look_at_title(fmt::format("Row {}", label.row), label.text);
+    if (names.size() < kMostShown) names.push_back(in_quotes(label.name));
+  }
+  if (!is_a_habit) return;
+  doubts_.raise(topic, [&] {
+    return Doubt{.fact = fmt::format("The rows are in groups, such as {}", fmt::join(names, ", ")),
+                 .question = "Are those only names, which change nothing in the rows under them?",
+                 .choices = {kYes},
+                 .proposal = kYes,
+                 .is_of_file = true,
+                 .is_usual = true};
+  });
+}
+
+// A unit is never assumed to hold without the words that gave it, nor to have gone with them.
+void Notes::finish() {
+  close_label();
+  for (const auto& [place, labels] : groups_) doubt_groups(labels);
+  std::string lost;
+  for (const auto& [topic, answer] : layout_.known.answers) {
+    if (unit_named(answer).value_or(Unit::dollars) == Unit::dollars) continue;
+    if (std::ranges::count(units_, topic) > 0) return;
+    lost = answer;
+  }
+  if (lost.empty()) return;
+  doubt_unit(topic_of("no unit", ""),
+             fmt::format("Earlier files said that they were in {}, and this one does not", lost),
+             false);
+}
+
+}  // namespace pledger::sheets

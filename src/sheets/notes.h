@@ -1,0 +1,50 @@
+// Accounting for the text around the requests: titles, footnotes, the labels of groups, a sheet's
+// name and the heading of the amounts. Any word that is not known may give the amounts another
+// unit, or say that rows do not stand, and so is a doubt.
+#pragma once
+
+#include "sheets/doubts.h"
+#include "sheets/layout.h"
+
+namespace pledger::sheets {
+
+class Notes {
+ public:
+  // Both must outlive it.
+  Notes(const Layout& layout, Doubts& doubts);
+
+  // `where` is such as "Row 2".
+  void look_at_title(const std::string& where, std::string_view text);
+  void look_at_heading(size_t column);
+  // These two take the records in order: those that are no requests, and those that may be.
+  void look_at_note(const Record& record);
+  void look_at_line(const Record& record);
+  void finish();
+
+ private:
+  // A note under the headings.
+  struct Label {
+    size_t row = 0;
+    std::string text;
+    std::optional<size_t> column;  // Of its only cell that is no remark.
+    std::string name;              // That cell.
+    bool has_rows = false;
+    bool has_total = false;  // A later row names it again, as "Total for Birch Ltd" does.
+  };
+
+  void doubt_unit(Topic topic, std::string fact, bool seems_harmless);
+  void close_label();
+  void doubt_groups(const std::vector<Label>& labels);
+
+  const Layout& layout_;
+  Doubts& doubts_;
+  std::optional<Label> label_;
+  std::vector<size_t> remarks_;                                   // The columns that are headed so.
+  std::map<std::pair<size_t, bool>, std::vector<Label>> groups_;  // By column and `has_total`.
+  std::vector<Topic> units_;
+};
+
+// A record's cells as one text.
+std::string text_of(const Record& record);
+
+}  // namespace pledger::sheets

@@ -1,0 +1,36 @@
+// What a row says if it comes from a result or a statement that a wallet wrote.
+#pragma once
+
+#include "base/bytes.h"
+#include "sheets/layout.h"
+#include "sheets/line.h"
+
+namespace pledger::sheets {
+
+class OwnFile {
+ public:
+  explicit OwnFile(const Layout& layout);
+
+  // Sets what the line says of its past. In any file, the status "committed" marks it as entered.
+  void read(const Record& record, Line& line) const;
+  // Whether it is how a result lists a row that was left out.
+  bool is_left_out(const Record& record) const;
+  // Whether the cell only says what became of the line. A clerk may have changed its status.
+  bool is_wallets_word(const Record& record, size_t column, const Line& line) const;
+
+ private:
+  bool has_own_status(const Record& record) const;
+
+  std::optional<size_t> status_;
+  std::optional<size_t> receipt_;
+  std::optional<size_t> payment_;
+  std::optional<size_t> upload_;
+  std::optional<size_t> row_;
+  bool is_result_;
+  bool is_statement_;
+};
+
+// A spreadsheet that saves a result again may change its quotes and separators.
+bool starts_as_a_result(ByteView file);
+
+}  // namespace pledger::sheets

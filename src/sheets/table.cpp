@@ -1,0 +1,199 @@
+#include "sheets/table.h"
+
+#include <fmt/format.h>
+
+#include "sheets/csv.h"
+#include "sheets/encodings.h"
+#include "sheets/guess.h"
+#include "sheets/own_files.h"
+#include "sheets/rows.h"
+#include "sheets/strays.h"
+#include "sheets/text.h"
+#include "sheets/totals.h"
+#include "sheets/values.h"
+#include "sheets/xlsx/workbook.h"
+
+namespace pledger::sheets {
+namespace {
+
+constexpr size_t kMaxListedHeadings = 100;
+constexpr size_t kMaxListedHeadingBytes = 200;
+
+// The one to read is the first.
+using Grids = std::vector<Grid>;
+
+Result<Grids> find_in_text(ByteView file, const Form& form, const ReadOptions& options) {
+  auto decoded = decode_text(file, options.encoding);
+  PLEDGER_TRY(decoded);
+  const auto text = std::make_shared<const Text>(std::move(*decoded));
+  Grid best;
+  for (const char separator : kSeparators) {
+    const Records records = [text, separator](const TakeRecord& take) {
+      read_records(text->utf8, separator, take);
+      return Result<>();
+    };
+    Layout layout = find_layout(records, form, options).value();
+    if (!best.records || layout.is_likelier_than(best.layout)) {
+      best = {records, std::move(layout), separator, text->encoding};
+    }
+    if (best.layout.is_complete()) break;
+  }
+  return Grids{best};
+}
+
+// A sheet whose headings are missing or not known must not lose to another in silence.
+Result<> check_no_other_has_requests(const Grids& grids) {
+  if (grids.size() == 1) return {};
+  const auto others = OtherSheets::beside(grids[0].records, grids[0].layout);
+  PLEDGER_TRY(others);
+  const Grid* with_requests = nullptr;
+  for (const Grid& grid : grids) {
+    const Result<bool> has_requests = others->may_hold_requests(grid.records, grid.layout);
+    PLEDGER_TRY(has_requests);
+    if (*has_requests && with_requests != nullptr) {
+      return fail("sheet_unclear",
+                  fmt::format("both the sheets {} and {} have requests: state which to read",
+                              in_quotes(with_requests->name), in_quotes(grid.name)));
+    }
+    if (*has_requests) with_requests = &grid;
+  }
+  return {};
+}
+
+Result<Grids> find_in_workbook(ByteView file, const Form& form, const ReadOptions& options) {
+  const auto tabs = xlsx::open_workbook(file);
+  PLEDGER_TRY(tabs);
+  Grids grids;
+  size_t best = 0;
+  for (const auto& [name, records] : *tabs) {
+    if (!options.sheet.empty() && fold(name) != fold(options.sheet)) continue;
+    auto layout = find_layout(records, form, options);
+    PLEDGER_TRY(layout);
+    grids.push_back({.records = records, .layout = std::move(*layout), .name = name});
+    if (grids.back().layout.is_likelier_than(grids[best].layout)) best = grids.size() - 1;
+  }
+  if (grids.empty()) {
+    return fail("sheet_unclear",
+                "the workbook has no visible sheet named " + in_quotes(options.sheet));
+  }
+  std::swap(grids[0], grids[best]);
+  return grids;
+}
+
+Result<Grids> find_grids(ByteView file, const Form& form, const ReadOptions& options) {
+  PLEDGER_TRY(check_size(file.size(), starts_as_a_result(file)));
+  if (file.empty()) return fail("no_rows", "the file is empty");
+  if (as_text(file).starts_with("\xD0\xCF\x11\xE0")) {
+    return fail("unreadable_workbook",
+                "this workbook is in the old .xls format or has a password: save it as a plain "
+                ".xlsx, or as CSV UTF-8");
+  }
+  return as_text(file).starts_with("PK\x03\x04") ? find_in_workbook(file, form, options)
+                                                 : find_in_text(file, form, options);
+}
+
+std::vector<std::string> list_headings(const Layout& layout, bool only_ignored) {
+  std::vector<std::string> listed;
+  for (size_t column = 0; column < layout.keys.size(); ++column) {
+    const std::string& heading = layout.headings[column];
+    if (listed.size() == kMaxListedHeadings) break;
+    if (is_blank(heading) || (only_ignored && !layout.ignores(column))) continue;
+    listed.push_back(heading.size() <= kMaxListedHeadingBytes ? heading : in_quotes(heading));
+  }
+  return listed;
+}
+
+std::optional<DoubtId> ask_to_keep_operation(const Layout& layout, Doubts& doubts) {
+  const Verb* verb = Words(*layout.form, layout.mapping).find(layout.stated_operation);
+  if (verb == nullptr || !verb->is_routine) return std::nullopt;
+  return doubts.raise(topic_of("lasting", "", verb->name), [&] {
+    return Doubt{.fact = "Every request is taken to be a " + verb->name,
+                 .question = "Does that hold for later files with these headings too?",
+                 .choices = {kYes, "no"},
+                 .proposal = kYes,
+                 .is_of_file = true,
+                 .is_aside = true};
+  });
+}
+
+// Settles every doubt, and leaves only the lines that are meant as requests.
+Result<> account_for(const Grid& grid, bool is_guessed, const ReadOptions& options, Doubts& doubts,
+                     Table& table) {
+  const Layout& layout = grid.layout;
+  Reading& reading = table.reading;
+  find_totals(table.lines, layout, options, doubts, reading.skipped);
+  doubt_operations(table.lines, layout, is_guessed && layout.known.answers.empty(), doubts);
+  doubt_repeats(table.lines, doubts);
+  const std::optional<DoubtId> lasting = ask_to_keep_operation(layout, doubts);
+  Profile& profile = reading.profile = reading.known = layout.known;
+  PLEDGER_TRY(doubts.settle(table.lines, options.confirmation, profile, table.questions));
+  profile.headings = headings_of_profile(layout.keys);
+  profile.mapping = layout.mapping;
+  profile.operation = layout.stated_operation;
+  if (lasting) profile.keeps_operation = doubts.answer_to(*lasting) == kYes;
+  doubts.apply(table.lines, reading.skipped);
+  if (table.lines.empty()) return fail("no_rows", "none of the file's rows is a request");
+  return doubts.unit().map([&](Unit unit) { reading.unit = unit; });
+}
+
+Result<> read_into(Table& table, ByteView file, const Form& form, const ReadOptions& options,
+                   Rules& rules) {
+  Result<Grids> grids = find_grids(file, form, options);
+  PLEDGER_TRY(grids);
+  Grid& grid = grids->front();
+  Reading& reading = table.reading;
+  reading = {
+      .encoding = grid.encoding, .name = grid.name, .headings = list_headings(grid.layout, false)};
+  Doubts doubts;
+  const Result<bool> is_guessed =
+      guess_columns(grid.records, options.profiles, grid.layout, doubts);
+  PLEDGER_TRY(is_guessed);
+  PLEDGER_TRY(check_no_other_has_requests(*grids));
+  PLEDGER_TRY(check(grid.layout, rules.advice_on(grid.layout)));
+  reading.ignored_columns = list_headings(grid.layout, true);
+  Result<Lines> found = read_lines(grid, options, rules, doubts);
+  PLEDGER_TRY(found);
+  if (found->lines.empty()) return fail("no_rows", "there are no rows under the headings");
+  if (found->lines.size() > kMaxRows) {
+    return fail("too_large", fmt::format("the file has over {} rows: split it", kMaxRows));
+  }
+  table.lines = std::move(found->lines);
+  reading.notes = found->notes;
+  reading.skipped = std::move(found->skipped);
+  // No answer would make such a file sound, so the clerk is spared the questions.
+  if (std::ranges::none_of(table.lines, &Line::flaw_spoils_others)) {
+    PLEDGER_TRY(account_for(grid, *is_guessed, options, doubts, table));
+  }
+  std::tie(reading.number_format, table.error) =
+      read_rows(table.lines, grid.layout, reading.unit, options);
+  if (options.encoding.empty() && !grid.encoding.empty() && !as_text(file).starts_with("\uFEFF")) {
+    reading.ref_to_check = ref_in_doubt(table.lines, grid.encoding);
+  }
+  return {};
+}
+
+}  // namespace
+
+Table read_table(ByteView file, const Form& form, const ReadOptions& options, Rules& rules) {
+  Table table;
+  if (const Result<> read = read_into(table, file, form, options, rules); !read) {
+    table.error = read.error();
+    table.lines.clear();
+  }
+  return table;
+}
+
+Result<> check_size(size_t file_bytes, bool may_be_result) {
+  if (file_bytes <= (may_be_result ? kMaxResultBytes : kMaxFileBytes)) return {};
+  return fail("too_large", fmt::format("the file is over {} MiB: split it", kMaxFileBytes >> 20));
+}
+
+Result<> check_encoding_is_sure(const Reading& reading) {
+  if (!reading.ref_to_check) return {};
+  return fail("encoding_unclear",
+              fmt::format("the encoding {0} is only a guess, and the reference {1} depends on it: "
+                          "state {0} if that reference is right, or else the file's true encoding",
+                          reading.encoding, in_quotes(*reading.ref_to_check)));
+}
+
+}  // namespace pledger::sheets

@@ -1,0 +1,207 @@
+#include "sheets/values.h"
+
+#include <fmt/format.h>
+#include <re2/re2.h>
+
+#include <set>
+
+#include "sheets/text.h"
+
+namespace pledger::sheets {
+namespace {
+
+// A column with more different words than this holds names, unless its heading says otherwise.
+constexpr size_t kMostKinds = 12;
+constexpr size_t kMostKindsAskedAbout = 40;
+// Only so much of a remark is looked at, since a workbook may repeat one long text in every row.
+constexpr size_t kLongestValueBytes = 1'024;
+
+constexpr const char* kAreTheyRequests =
+    "Are such rows requests to enter, or are they to be skipped?";
+
+bool is_free_text(Headed headed) { return headed == Headed::names || headed == Headed::remarks; }
+
+bool says_no(const std::string& text) {
+  static const RE2 kNo("no?|false|[0.,]+");
+  return RE2::FullMatch(text, kNo);
+}
+
+}  // namespace
+
+Values::Values(const Layout& layout, Doubts& doubts)
+    : layout_(layout), doubts_(doubts), words_(*layout.form, layout.mapping) {
+  for (const std::string& key : layout.keys) columns_.push_back({what_heading_says(key)});
+}
+
+bool Values::may_matter(size_t column) const {
+  return column < columns_.size() && columns_[column].headed != Headed::unknown &&
+         columns_[column].headed != Headed::names;
+}
+
+DoubtId Values::doubt_of(size_t column, const std::string& value, std::string_view cell) {
+  return doubts_.raise(topic_of("value", layout_.key_of(column), value), [&] {
+    return Doubt{.fact = fmt::format("Column {} has {}", layout_.name_of(column), in_quotes(cell)),
+                 .question = kAreTheyRequests,
+                 .choices = {kEnter, kSkip, kIgnore},
+                 .column = topic_of("column", layout_.key_of(column))};
+  });
+}
+
+DoubtId Values::alarm_of(size_t column, std::string_view cell) {
+  return doubts_.raise(topic_of("alarm", layout_.key_of(column), pattern_of(cell)), [&] {
+    return Doubt{.fact = fmt::format("Column {} has {}", layout_.name_of(column), in_quotes(cell)),
+                 .question = is_other_currency(cell)
+                                 ? "That may be another currency. Skip such rows, or enter them "
+                                   "if their amounts are US dollars all the same."
+                                 : kAreTheyRequests,
+                 .choices = {kEnter, kSkip}};
+  });
+}
+
+// A report may give a currency or a type only on the first row of each group.
+void Values::look_at_gap(size_t column, Line& line) {
+  const Seen& seen = columns_[column];
+  if (seen.above.empty() || !*seen.is_first_filled) return;
+  line.doubts.push_back(
+      doubts_.raise(topic_of("gap", layout_.key_of(column), fold(seen.above)), [&] {
+        return Doubt{.fact = fmt::format("Column {} is empty under {}, which may hold there too",
+                                         layout_.name_of(column), in_quotes(seen.above)),
+                     .question = kAreTheyRequests,
+                     .choices = {kEnter, kSkip},
+                     .column = topic_of("column", layout_.key_of(column))};
+      }));
+}
+
+void Values::look_at(const Record& record, size_t column, Line& line) {
+  if (column >= columns_.size()) columns_.resize(column + 1);
+  Seen& seen = columns_[column];
+  const std::string_view cell = record.cell(column).substr(0, kLongestValueBytes);
+  std::string text = fold(cell);
+  if (!seen.is_first_filled) seen.is_first_filled = !text.empty();
+  if (text.empty()) return look_at_gap(column, line);
+  seen.above.clear();
+  const bool is_currency = is_other_currency(cell) && seen.headed != Headed::names;
+  if (is_currency || (may_unmake_a_row(text) && !is_a_firm(text))) {
+    if (is_currency) seen.above = cell;
+    return line.doubts.push_back(alarm_of(column, cell));
+  }
+  if (is_free_text(seen.headed) || (seen.headed == Headed::unknown && has_digit(text))) return;
+  const Verb* verb = words_.find(text);
+  if (is_dollars(text) || is_a_firm(text) || (is_a_filler(text) && seen.headed != Headed::kinds) ||
+      (seen.headed == Headed::marks && says_no(text)) ||
+      (verb != nullptr && verb == words_.find(line.operation))) {
+    seen.has_plain_value = true;
+    return;
+  }
+  if (seen.headed == Headed::marks) text = pattern_of(text);
+  auto found = seen.values.find(text);
+  if (found == seen.values.end()) {
+    seen.has_too_many |= seen.values.size() == kMostKindsAskedAbout;
+    if (seen.has_too_many) return;
+    found = seen.values.emplace(text, doubt_of(column, text, cell)).first;
+  }
+  if (seen.headed == Headed::kinds && !layout_.key_of(column).ends_with("status")) {
+    seen.above = cell;
+  }
+  line.doubts.push_back(found->second);
+}
+
+void Values::finish(size_t column, std::vector<DoubtId>& dropped) {
+  const Seen& seen = columns_[column];
+  const std::string& key = layout_.key_of(column);
+  const bool was_asked = std::ranges::any_of(seen.values, [&](const auto& value) {
+    return layout_.known.answers.contains(topic_of("value", key, value.first));
+  });
+  const bool is_unknown = seen.headed == Headed::unknown;
+  const bool is_of_names = is_unknown && !was_asked && seen.values.size() > kMostKinds;
+  if (seen.has_too_many && !is_of_names) {
+    doubts_.raise(topic_of("column", key), [&] {
+      return Doubt{.fact = fmt::format("Column {} has over {} different values",
+                                       layout_.name_of(column), kMostKindsAskedAbout),
+                   .question = "Are all its rows requests? If not, delete the others.",
+                   .choices = {kIgnore},
+                   .is_of_file = true,
+                   .column = topic_of("column", key)};
+    });
+  }
+  // A word that all rows have tells none of them apart. In a known layout it is a change.
+  const bool is_uniform = seen.values.size() == 1 && !seen.has_plain_value &&
+                          seen.headed != Headed::marks && layout_.known.answers.empty();
+  for (const auto& [value, id] : seen.values) {
+    if (is_of_names || seen.has_too_many) dropped.push_back(id);
+    if (may_give_a_unit(value)) continue;
+    if (is_uniform && *seen.is_first_filled) doubts_[id].proposal = kEnter;
+    doubts_[id].is_usual = is_uniform && *seen.is_first_filled;
+  }
+}
+
+void Values::finish(std::vector<Line>& lines) {
+  std::vector<DoubtId> dropped;
+  for (size_t column = 0; column < columns_.size(); ++column) finish(column, dropped);
+  std::ranges::sort(dropped);
+  for (Line& line : lines) {
+    std::erase_if(line.doubts, [&](DoubtId id) { return std::ranges::binary_search(dropped, id); });
+  }
+}
+
+void doubt_operations(std::vector<Line>& lines, const Layout& layout, bool may_propose,
+                      Doubts& doubts) {
+  if (!layout.operation) return;
+  const Words words(*layout.form, layout.mapping);
+  const auto topic = [&](const Line& line) {
+    return topic_of("operation", layout.key_of(*layout.operation), fold(line.operation));
+  };
+  const Words own_words(*layout.form, {});
+  const bool has_known_word = std::ranges::any_of(
+      lines, [&](const Line& line) { return own_words.find(line.operation) != nullptr; });
+  if (has_known_word && layout.known.answers.empty()) return;
+  std::vector<std::string> choices;
+  for (const Verb& verb : layout.form->verbs) {
+    if (verb.is_routine) choices.push_back(verb.name);
+  }
+  choices.emplace_back(kSkip);
+  std::set<DoubtId> raised;
+  for (Line& line : lines) {
+    if (!line.flaw.empty() || is_blank(line.operation) || words.find(line.operation) != nullptr ||
+        (has_known_word && !layout.known.answers.contains(topic(line)))) {
+      continue;
+    }
+    line.doubts.push_back(doubts.raise(topic(line), [&] {
+      return Doubt{.fact = fmt::format("Column {} has {}", layout.name_of(*layout.operation),
+                                       in_quotes(line.operation)),
+                   .question = "Which operation are such rows, or are they to be skipped?",
+                   .choices = choices};
+    }));
+    raised.insert(line.doubts.back());
+  }
+  if (may_propose && raised.size() == 1) doubts[*raised.begin()].proposal = choices[0];
+}
+
+void doubt_repeats(std::vector<Line>& lines, Doubts& doubts) {
+  std::vector<Line*> repeats;
+  for (size_t index = 1; index < lines.size(); ++index) {
+    Line& line = lines[index];
+    const Line& above = lines[index - 1];
+    if (line.reference != above.reference || line.operation != above.operation ||
+        line.reference.empty() || !line.flaw.empty() || !above.flaw.empty()) {
+      continue;
+    }
+    // Each row has its own part of the amount, so two equal parts are no repeat either.
+    if (line.amount != above.amount) return;
+    if (line.texts == above.texts && line.hash_of_rest != above.hash_of_rest) {
+      repeats.push_back(&line);
+    }
+  }
+  for (Line* line : repeats) {
+    line->doubts.push_back(doubts.raise(topic_of("repeat", ""), [] {
+      return Doubt{.fact = "A row repeats the reference and the amount of the one above it",
+                   .question =
+                       "Is it only another line of the same invoice, to be skipped? If "
+                       "the two amounts are to be added up, make one row of them.",
+                   .choices = {kSkip},
+                   .proposal = kSkip};
+    }));
+  }
+}
+
+}  // namespace pledger::sheets

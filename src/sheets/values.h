@@ -1,0 +1,53 @@
+// Accounting for the cells that a request is not read from. Dates, numbers, names and remarks say
+// nothing of their row. Any other word may be a type, a status or a unit, and so is a doubt.
+#pragma once
+
+#include "sheets/doubts.h"
+#include "sheets/layout.h"
+#include "sheets/vocabulary.h"
+
+namespace pledger::sheets {
+
+class Values {
+ public:
+  // Both must outlive it.
+  Values(const Layout& layout, Doubts& doubts);
+
+  // Takes the cells of the rows that may be requests, in order.
+  void look_at(const Record& record, size_t column, Line& line);
+  // Drops the doubts of the columns that proved to be free text, and makes the proposals.
+  void finish(std::vector<Line>& lines);
+
+  // Whether the column's heading says that its cells may matter to their rows.
+  bool may_matter(size_t column) const;
+
+ private:
+  struct Seen {
+    Headed headed{};
+    absl::flat_hash_map<std::string, DoubtId> values;
+    bool has_too_many = false;
+    bool has_plain_value = false;
+    std::optional<bool> is_first_filled;
+    std::string above;  // The last value, if it is in doubt.
+  };
+
+  DoubtId doubt_of(size_t column, const std::string& value, std::string_view cell);
+  DoubtId alarm_of(size_t column, std::string_view cell);
+  void look_at_gap(size_t column, Line& line);
+  void finish(size_t column, std::vector<DoubtId>& dropped);
+
+  const Layout& layout_;
+  Doubts& doubts_;
+  Words words_;
+  std::vector<Seen> columns_;
+};
+
+// If no line has a known word for its operation, the column is an export's own types, and each is
+// a doubt. Otherwise an unknown word is a slip. `may_propose` says that the file is a new export.
+void doubt_operations(std::vector<Line>& lines, const Layout& layout, bool may_propose,
+                      Doubts& doubts);
+
+// Some exports give each line of an invoice a row, with the whole invoice's amount.
+void doubt_repeats(std::vector<Line>& lines, Doubts& doubts);
+
+}  // namespace pledger::sheets

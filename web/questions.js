@@ -1,0 +1,43 @@
+// What the wallet cannot account for in a file, which a clerk settles once for its layout.
+import { button, form, h, hint, select, submitButton } from "./dom.js";
+import { capitalise } from "./format.js";
+
+const ignore = "ignore-column";
+const labels = {
+  enter: "Enter them",
+  skip: "Skip them",
+  [ignore]: "Ignore this column",
+  dollars: "US dollars",
+  thousands: "Thousands of dollars",
+  millions: "Millions of dollars",
+};
+
+function drawQuestion({ text, count, rows, choices, proposal }, index) {
+  const options = choices.map((choice) => [choice, labels[choice] ?? capitalise(choice)]);
+  const answer = select(String(index + 1), proposal ? options : [["", "Choose…"], ...options]);
+  answer.value = proposal ?? "";
+  answer.hidden = choices.length === 1 && !!proposal;
+  const where = count > 0 && h("span", { class: "hint" }, ` ${count > 1 ? "Rows" : "Row"} ${rows}.`);
+  return h("li", {}, h("label", {}, h("span", {}, text, where), answer));
+}
+
+// `confirm` gets the parameters that answer them, and throws if they do not.
+export function drawQuestions({ questions, confirm: code }, confirm, showSettings) {
+  const submit = (values) => {
+    const given = Object.entries(values).filter(([, answer]) => answer);
+    return confirm({ confirm: code, answers: given.map((pair) => pair.join("=")).join(",") });
+  };
+  return form(
+    { class: "stack", id: "questions" },
+    submit,
+    h("p", { class: "notice" }, "Please confirm how to read this file. Nothing is entered yet."),
+    h("ol", { class: "questions" }, questions.map(drawQuestion)),
+    hint("Once you enter the file, your answers hold for later files with the same headings."),
+    h(
+      "div",
+      { class: "fields" },
+      submitButton("Confirm and preview"),
+      button("Choose other columns", showSettings),
+    ),
+  );
+}
