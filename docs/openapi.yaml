@@ -322,6 +322,7 @@ paths:
                       properties:
                         wire: {$ref: "#/components/schemas/Wire"}
                         pair: {$ref: "#/components/schemas/Pair"}
+                        tried_again: {const: true, description: The request has had a later attempt.}
                   next_before: {type: [integer, "null"]}
         default: *error
   /v1/events:
@@ -1957,7 +1958,7 @@ components:
         stopped: {type: boolean}
       unevaluatedProperties: false
     Payment:
-      required: [id, from, from_role, to, ref, amount, time, status, reason, decided_at, decided_by, answer]
+      required: [id, from, from_role, to, ref, amount, time, status, reason, decided_at, decided_by, clerk_in_doubt, answer]
       properties:
         id: {type: string, description: "Its place in the ledger, such as P1042-0. Both sides have the same."}
         from: {type: string}
@@ -1970,6 +1971,7 @@ components:
         reason: {enum: [over_line, stopped, null], description: Why the bank's wallet returns it unasked.}
         decided_at: *text-or-null
         decided_by: {type: [string, "null"], description: "At the bank, the clerk who accepted or returned it, if known."}
+        clerk_in_doubt: {type: boolean, description: "The clerk of its acceptance was removed or is unknown, so nobody is told to wire it."}
         answer:
           description: The bank's own acceptance or return, while that is pending or awaits approval.
           anyOf: [{$ref: "#/components/schemas/Request"}, {type: "null"}]

@@ -28,9 +28,9 @@ const filesRefreshMs = 10000;
 const notFinal = "That is saved, and is final once the ledger has answered.";
 // `rest` is said while the ledger has yet to answer.
 const decisions = {
-  Approve: { path: "/v1/approvals/approve", past: "Approved", rest: "See the outcome below." },
-  Reject: { path: "/v1/approvals/reject", past: "Rejected", rest: notFinal },
-  Withdraw: { path: "/v1/approvals/withdraw", past: "Withdrew", rest: notFinal },
+  Approve: { doing: "Approving", past: "Approved", rest: "See the outcome below." },
+  Reject: { doing: "Rejecting", past: "Rejected", rest: notFinal },
+  Withdraw: { doing: "Withdrawing", past: "Withdrew", rest: notFinal },
 };
 
 export function policyText({ approval_above: above }) {
@@ -55,18 +55,28 @@ function nameOf({ operation, ref }) {
   return `${operation} ${ref}`;
 }
 
+const doubt = "This clerk was removed or is unknown, so nobody would be told to wire it.";
+const clerkColumn = {
+  ...column.clerk,
+  cell: (request) => [
+    column.clerk.cell(request),
+    request.payment?.clerk_in_doubt && h("div", { class: "notice" }, doubt),
+  ],
+};
+
 // A bank's answer names its payment only by an id, and the approver needs the payer's reference.
 // While the ledger is out of reach the id may have to do.
 async function addPayments(requests, known) {
   let isCurrent = true;
   for (const request of requests.filter(answersPayment)) {
     const id = request.ref;
-    if (!known.has(id) && isCurrent) {
+    const key = `${id} ${request.entered_at}`;
+    if (!known.has(key) && isCurrent) {
       const payment = await unlessCatchingUp(get(`/v1/payments/${id}`));
-      if (payment) known.set(id, { id, ref: payment.ref });
+      if (payment) known.set(key, { id, ref: payment.ref, clerk_in_doubt: payment.clerk_in_doubt });
       else isCurrent = false;
     }
-    request.payment = known.get(id);
+    request.payment = known.get(key);
   }
 }
 
@@ -120,6 +130,7 @@ function filesCard(signal, verbsFor, decide) {
 export function approvalsScreen(session, signal) {
   const problem = problemBox();
   const done = h("p", { class: "said", role: "status" });
+  const underWay = h("p", { class: "said", role: "status" });
   const outcomes = outcomesCard("Approved by you");
   const isApprover = session.roles.includes("approve");
   const isOwn = (entered) => entered.entered_by === session.name;
@@ -137,8 +148,11 @@ export function approvalsScreen(session, signal) {
         const some = requests.slice(end, (end += step));
         const parts = some.flatMap(partsOf);
         const decide = async () => {
+          // In an outage, the answer to a rejection waits a while for the ledger.
+          reveal(underWay, `${decisions[verb].doing}: ${summarise(requests)}…`);
           const body = { requests: parts.map(contentOf) };
-          const answer = await sendDecision(decisions[verb].path, body);
+          const path = `/v1/approvals/${verb.toLowerCase()}`;
+          const answer = await sendDecision(path, body).finally(() => show(underWay));
           isFinal &&= answer.final;
           overtaken.push(...(answer.not_rejected ?? []));
           return parts.map((each) => ({ ...each, status: "pending" }));
@@ -175,14 +189,14 @@ export function approvalsScreen(session, signal) {
   const list = live(
     ({ policy, count: all, requests, next_after: next, page, isFiltered }) => {
       const others = isApprover ? requests.filter((request) => !isOwn(request)) : [];
-      const { time, operation, ref, amount, clerk } = column;
+      const { time, operation, ref, amount } = column;
       const cell = (request) => verbsFor(request).map(action(request));
       const columns = [
         time,
         operation,
         ref,
         amount,
-        clerk,
+        clerkColumn,
         { title: "Decision", class: "actions", cell },
       ];
       return [
@@ -243,6 +257,7 @@ export function approvalsScreen(session, signal) {
       chosen.element,
       problem.element,
       done,
+      underWay,
     ),
     outcomes.element,
   ];

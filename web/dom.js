@@ -36,7 +36,10 @@ export function live(draw, attributes = {}) {
   let shown;
   const update = (data) => {
     const text = JSON.stringify(data);
-    if (text !== shown) show(element, draw(data));
+    if (text === shown) return;
+    const { scrollLeft = 0, scrollTop = 0 } = element.querySelector(".scrolls") ?? {};
+    show(element, draw(data));
+    element.querySelector(".scrolls")?.scrollTo(scrollLeft, scrollTop);
     shown = text;
   };
   return { element, update };

@@ -68,21 +68,34 @@ async function follow(line, list, order, parts) {
       list.onAnswer();
     }
     shown = text;
-    if (!line.parentNode || !(parts.some(isOpen) || awaitsBank(request))) return;
+    // A colleague may try a failure again.
+    const mayChange = parts.some(isOpen) || awaitsBank(request) || canBeRetried(request);
+    if (!line.parentNode || !mayChange) return;
     await pauseFor(request, list);
     if (document.hidden || !isSignedInAs(list.clerk)) continue;
     parts = await readAgain(parts).catch(() => parts);
   }
 }
 
-// `typed` is an order with its amount as the clerk wrote it.
-async function enter(line, list, typed, isFromForm) {
-  const correct = () => {
-    line.remove();
+// It moves a line back into the form. What was half typed there takes the line's place.
+function editButton(label, line, list, typed) {
+  const edit = () => {
+    const { draft } = list;
+    if (draft.ref || draft.amount) {
+      const finish = editButton("Finish", line, list, draft);
+      draw(line, { ...draft, status: "not_entered" }, "You had begun to type this.", finish);
+    } else {
+      line.remove();
+    }
     list.draft = typed;
     location.hash = "#overview";
     list.onCorrect(typed);
   };
+  return button(label, edit, { class: "link" });
+}
+
+// `typed` is an order with its amount as the clerk wrote it.
+async function enter(line, list, typed, isFromForm) {
   try {
     const order = { ...typed, amount: requireAmount(typed.amount) };
     const drawUnsaved = (why = "") =>
@@ -100,7 +113,7 @@ async function enter(line, list, typed, isFromForm) {
       isConflict ? explainConflict(holder) : sentence(error.message) + doubt,
       holder && canBeRetried(holder)
         ? retryButton({ ...holder, ...typed, ref: holder.ref, amount: parseAmount(typed.amount) })
-        : isFromForm && button("Correct", correct, { class: "link" }),
+        : isFromForm && editButton("Correct", line, list, typed),
     );
   }
 }

@@ -54,9 +54,11 @@ export function when(time) {
   return new Date(time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "medium" });
 }
 
-// One of the wallet's messages, which start in lower case and may have no full stop.
+// One of the wallet's messages, which may have no full stop. They start in lower case, or with the
+// name of a field as a program would write it.
 export function sentence(message) {
-  return message.charAt(0).toUpperCase() + message.slice(1) + (/[.?]$/.test(message) ? "" : ".");
+  const plain = message.replace(/^`(\w+)`/, (_, name) => `the ${name.replaceAll("_", " ")}`);
+  return plain.charAt(0).toUpperCase() + plain.slice(1) + (/[.?]$/.test(plain) ? "" : ".");
 }
 
 export function capitalise(word) {
@@ -65,6 +67,8 @@ export function capitalise(word) {
 
 // The API's period for two days of the clerk's own calendar, both included. Either may be empty.
 export function periodOf(firstDay, lastDay) {
+  const isFarOff = (day) => day && !(parseInt(day, 10) > 1970 && parseInt(day, 10) < 3000);
+  if ([firstDay, lastDay].some(isFarOff)) throw new Error("Give each day a year from 1971 to 2999.");
   if (firstDay && lastDay && firstDay > lastDay) throw new Error("The first day is after the last.");
   const midnight = (day, daysLater) => {
     if (!day) return undefined;

@@ -5,7 +5,7 @@ import { button, field, h, hint, input, live, problemBox, show, table } from "./
 import { anyOf, filterForm, memberField } from "./filters.js";
 import { periodOf, sentence } from "./format.js";
 import { historyWithPairs, withPairsJoined } from "./pairs.js";
-import { statusColumn } from "./retry.js";
+import { statusColumn, withRetriesMarked } from "./retry.js";
 import { awaitsBank } from "./standing.js";
 
 const pageSize = 50;
@@ -49,10 +49,11 @@ function historyFinder(query, signal) {
   return async (wanted) => {
     const { sequence: newest } = await newestEntry();
     if (newest > readTo) {
-      const undecided = entries.filter(awaitsBank).at(-1);
-      const settledTo = undecided ? undecided.sequence - 1 : readTo;
+      const undecided = entries.map(awaitsBank).lastIndexOf(true);
+      const settledTo = undecided < 0 ? readTo : (entries[undecided + 1]?.sequence ?? -1);
       const after = settledTo < 0 ? undefined : settledTo;
-      const page = await read({ after, before: newest + 1 }, wanted);
+      const from = entries[undecided]?.time ?? query.from;
+      const page = await read({ after, from, before: newest + 1 }, wanted);
       const isWhole = page.next_before === null;
       const kept = entries.filter(({ sequence }) => isWhole && sequence <= settledTo);
       hasOlder ||= !isWhole || page.entries.length + kept.length > wanted;
@@ -66,6 +67,10 @@ function historyFinder(query, signal) {
     }
     return { entries, hasOlder };
   };
+}
+
+function rowsOf(open, entries) {
+  return withRetriesMarked(withPairsJoined([...open, ...entries]));
 }
 
 function resultsOf(query, signal) {
@@ -83,7 +88,7 @@ function resultsOf(query, signal) {
       ? h("p", { class: "problem", role: "alert" }, error)
       : [
           open.hasMore && hint("Only the newest of the requests with no answer yet are shown."),
-          table(columns, withPairsJoined([...open.requests, ...entries]), "Nothing matches."),
+          table(columns, rowsOf(open.requests, entries), "Nothing matches."),
           (hasOlder || (open.hasMore && wanted < maxAtOnce)) && button("Show older", showOlder),
         ],
   );

@@ -5,7 +5,14 @@ import { answersPayment, column, contentOf } from "./columns.js";
 import { button, card, h, hint, live, table } from "./dom.js";
 import { count } from "./format.js";
 import { withPairsJoined } from "./pairs.js";
-import { awaitsBank, hasFailed, isOpen, standingOf } from "./standing.js";
+import {
+  awaitsBank,
+  earlierEntryOf,
+  hasFailed,
+  isOpen,
+  standingOf,
+  whyTurnedAway,
+} from "./standing.js";
 
 const pageSize = 200;
 const maxAtOnce = 1000;
@@ -29,13 +36,23 @@ async function entriesAfter(sequence) {
   return entries.reverse();
 }
 
-// `decider` is the clerk whose entry this one stands for. The request may by now be another's.
+function whyOvertaken(entry) {
+  const { operation, payment } = entry;
+  if (!answersPayment(entry)) return "Another request used this reference first.";
+  if (operation === "accept") return `It was accepted first, ${earlierEntryOf(entry)}.`;
+  if (payment?.reason) return whyTurnedAway(payment);
+  return `It was returned first, ${earlierEntryOf(entry)}. Do not wire it.`;
+}
+
+// `decider` is the clerk whose entry this one stands for. The request may by now be another's, and
+// the history does not say when that clerk entered it.
 function settle(request, entry) {
-  const isSame = JSON.stringify(contentOf(entry)) === JSON.stringify(contentOf(request));
-  const reason = { message: "Another request used this reference first." };
-  const repeat = entry.entered_by !== request.decider;
-  const outcome = isSame ? { ...entry, repeat } : { status: "conflict", reason, wire: undefined };
-  Object.assign(request, outcome);
+  if (JSON.stringify(contentOf(entry)) !== JSON.stringify(contentOf(request))) {
+    const reason = { message: whyOvertaken(entry) };
+    return Object.assign(request, { status: "too_late", reason, wire: undefined });
+  }
+  if (entry.entered_by !== request.entered_by) request.entered_at = undefined;
+  return Object.assign(request, entry, { repeat: entry.entered_by !== request.decider });
 }
 
 // Until a payment is decided for good, another round may follow the one that failed.

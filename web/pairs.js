@@ -36,10 +36,7 @@ export function partsOf(row) {
 // A page of the history, in which the halves of each draw-and-pay say so.
 export async function historyWithPairs(query, unwanted) {
   const page = await get("/v1/history", query, unwanted);
-  const withPair = (entry) => {
-    const added = page.for_you[entry.sequence];
-    return added?.pair ? { ...entry, ...added } : entry;
-  };
+  const withPair = (entry) => ({ ...entry, ...page.for_you[entry.sequence], wire: undefined });
   return { ...page, entries: page.entries.map(withPair) };
 }
 

@@ -38,7 +38,10 @@ function isFromBank(payment) {
   return payment.from_role === "bank";
 }
 
-function standing({ status, reason, answer, decided_at: decided, decided_by: clerk }) {
+const doubt = "Its clerk was removed or is unknown. Ask an administrator whether it was wired.";
+
+function standing(payment) {
+  const { status, reason, answer, decided_at: decided, decided_by: clerk } = payment;
   const underWay =
     answer &&
     `${answer.operation === "accept" ? "Acceptance" : "Return"} ${answer.status.replace("_", " ")}`;
@@ -47,6 +50,7 @@ function standing({ status, reason, answer, decided_at: decided, decided_by: cle
   return [
     h("span", { class: `badge ${status}` }, capitalise(status)),
     h("span", { class: "detail" }, remarks.filter((remark) => remark).join(" · ")),
+    payment.clerk_in_doubt && h("div", { class: "notice" }, doubt),
   ];
 }
 
@@ -199,6 +203,7 @@ export function paymentsScreen(session, signal) {
   });
   keepFresh(signal, outcomes.follow);
   return [
+    isBank && session.roles.includes("enter") && acceptedCard(session, signal),
     h(
       "section",
       { class: "card" },
@@ -209,7 +214,6 @@ export function paymentsScreen(session, signal) {
       done,
     ),
     outcomes.element,
-    isBank && session.roles.includes("enter") && acceptedCard(session, signal),
     card(
       "Paid back",
       hint("What a line has paid out is its accepted payments less these."),

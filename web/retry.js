@@ -52,6 +52,18 @@ export function retryButton(request) {
   );
 }
 
+// For a list with the newest first, which may have been read before its failures were tried again.
+export function withRetriesMarked(rows) {
+  const seen = new Set();
+  return rows.map((row) => {
+    if (row.received) return row;
+    const key = `${row.operation} ${row.ref}`;
+    const wasRetried = seen.has(key);
+    seen.add(key);
+    return wasRetried ? { ...row, tried_again: true } : row;
+  });
+}
+
 export const statusColumn = {
   title: "Status",
   cell: (request) => [status(request), canBeRetried(request) && retryButton(request)],

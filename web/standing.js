@@ -25,30 +25,44 @@ export function awaitsBank(request) {
 
 export function hasFailed(request) {
   return (
-    ["refused", "rejected", "conflict", "not_entered", "lost"].includes(request.status) ||
+    ["refused", "rejected", "conflict", "too_late", "not_entered", "lost"].includes(request.status) ||
     ["returning", "returned"].includes(paymentStatusOf(request)) ||
     Boolean(request.undone)
   );
 }
 
 // What a member received is not its own to try again.
-export function canBeRetried({ status, undone, received }) {
-  return !received && (["refused", "rejected"].includes(status) || Boolean(undone?.may_try_again));
+export function canBeRetried({ status, undone, received, tried_again: wasRetried }) {
+  if (received || wasRetried) return false;
+  return ["refused", "rejected"].includes(status) || Boolean(undone?.may_try_again);
 }
 
+// A wallet does not know when another copy's clerk entered a request.
 export function earlierEntryOf({ entered_by: clerk, entered_at: time }) {
-  return `${clerk ? `by ${clerk}` : "elsewhere"}${time ? ` on ${when(time)}` : ""}`;
+  return clerk ? `by ${clerk}${time ? ` on ${when(time)}` : ""}` : "elsewhere";
+}
+
+export function whyTurnedAway(payment) {
+  const change = { stopped: "stopped", over_line: "cut" }[payment?.reason] ?? "stopped or cut";
+  return `Its line was ${change} first, so the payment goes back. Do not wire it.`;
+}
+
+function detailOf({ operation, undone, reason, receipt, payment, tried_again: wasRetried }) {
+  if (operation === "accept" && reason?.code === "no_room") return whyTurnedAway(payment);
+  const setback = undone?.message ?? reason?.message;
+  if (!setback) return receipt && `Receipt ${receipt.position}`;
+  return wasRetried ? `${setback} It has been tried again since.` : setback;
 }
 
 // `kind` is the class that colours the label.
 export function standingOf(request) {
-  const { status, undone, reason, receipt, wire } = request;
+  const { status, undone, reason, wire } = request;
   if (request.declined_by) {
     const label = `Being ${request.declined_by === request.entered_by ? "withdrawn" : "rejected"}`;
     return { kind: status, label, detail: `By ${request.declined_by}. It awaits the ledger.` };
   }
   const paid = paymentStatusOf(request);
-  const detail = undone?.message ?? reason?.message ?? (receipt && `Receipt ${receipt.position}`);
+  const detail = detailOf(request);
   const label =
     paymentLabels[paid] ??
     (undone ? (undoneLabels[undone.code] ?? capitalise(undone.code)) : capitalise(status));

@@ -33,6 +33,10 @@ json for_caller(const Context& context, const Call& call, std::span<const Histor
     for (const auto& plugin : context.plugins.all()) {
       plugin->add_for_caller(context, call, state, added);
     }
+    const auto latest = context.wallet.find(own->request.operation, own->request.ref);
+    if (latest && *latest && (*latest)->request.round > own->request.round) {
+      added["tried_again"] = true;
+    }
     if (!added.is_null()) all[std::to_string(entry.sequence)] = std::move(added);
   }
   return all;

@@ -2,6 +2,7 @@
 #include "contracts/pool/api/csv_reply.h"
 #include "contracts/pool/api/paybacks.h"
 #include "contracts/pool/api/plugin.h"
+#include "contracts/pool/api/wiring.h"
 #include "service/api/member_names.h"
 #include "service/api/search.h"
 
@@ -17,6 +18,13 @@ constexpr size_t kMaxListed = 1'000;
 constexpr size_t kMostEntriesSearched = 4'000;
 constexpr size_t kMaxSearchBytes = 256;
 
+bool has_no_clerk_to_wire(const Context& context, const RequestState& answer) {
+  return answer.request.operation == to_wallet(pool::Operation::accept) &&
+         status_of(answer) <= Status::committed && !answer.clerk.empty() &&
+         (answer.clerk == wallet::kUnknownClerk ||
+          may_have_changed_hands(context, answer.clerk, answer.entered_ms));
+}
+
 json payment_json(const Context& context, const Payment& payment) {
   const auto members = context.wallet.follower().head()->registry().members();
   const std::string id = to_string(payment.place);
@@ -31,6 +39,7 @@ json payment_json(const Context& context, const Payment& payment) {
             {"reason", payment.objection ? json(to_string(*payment.objection)) : json()},
             {"decided_at", payment.decided_ms ? json(time_text(*payment.decided_ms)) : json()},
             {"decided_by", nullptr},
+            {"clerk_in_doubt", false},
             {"answer", nullptr}};
   if (!payment.is_received) return view;
   const auto answer = context.wallet.find(to_wallet(pool::Operation::accept), id);
@@ -40,6 +49,7 @@ json payment_json(const Context& context, const Payment& payment) {
   if (!payment.is_open() && status_of(state) == Status::committed && !state.clerk.empty()) {
     view["decided_by"] = state.clerk;
   }
+  view["clerk_in_doubt"] = has_no_clerk_to_wire(context, state);
   return view;
 }
 
