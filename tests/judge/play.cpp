@@ -51,16 +51,13 @@ class Player {
   }
 
  private:
-  // A change of policy leaves a mark on the ledger, by which two copies meet each other.
   void set_policy() {
     const std::optional<Amount>& above = world_.script.approval_above;
-    for (Office& office : offices_) office.site.call(kBoss, "GET /v1/policy");
-    if (!above && offices_.size() == 1) return;
-    const json policy{{"approval_above", above ? json(to_string(*above)) : json()}};
+    if (!above) return;
+    const json policy{{"approval_above", to_string(*above)}};
     for (Office& office : offices_) {
       PLEDGER_CHECK(office.site.call(kBoss, "PUT /v1/policy", policy.dump()).code().empty());
     }
-    world_.loop.run_for(500ms);
   }
 
   void perform(const Act& act) {

@@ -43,6 +43,7 @@ Site::Site(World& world, size_t copy)
   for (const char* name : kClerks) install(name, {Role::enter});
   install(kBoss, {Role::approve, Role::administer});
   PLEDGER_CHECK(wallet::Marks::name_new_store(*storage_).has_value());
+  PLEDGER_CHECK(service::Provenance{.has_place = true}.save(*storage_).has_value());
   start();
   watch_reading();
 }
