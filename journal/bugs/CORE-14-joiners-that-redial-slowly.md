@@ -1,5 +1,8 @@
 # CORE-14: founders on old disks beat the joiners' next dial, and the joiners then erased the true ledger
 
+**Fixed** by [the bound on old disks](../bound-on-old-disks-in-the-core.md). Within it no such disks elect anyone, and beyond it each side keeps its history. The tests are `OldDisksAcrossAChange.*`.
+The rest is the record of the earlier fix, most of which has been deleted with its tests.
+
 **Found by** the tester of the core, who tried to break the fix of [LOSS-8](LOSS-8-images-from-before-a-change.md).
 
 **How it showed.** It is LOSS-8's case, with machines that drop packets while they are off. The joiners were up first, but their next SYN came 2 s after the last, and the founders listened for only 1 s.

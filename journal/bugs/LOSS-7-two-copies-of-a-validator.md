@@ -1,5 +1,7 @@
 # LOSS-7: two running copies of one validator accepted a nullifier twice
 
+**Fixed.** Validators of earlier releases are refused, and [seals now hold the starts](../signed-votes.md#starts-in-the-replicated-state). The rest is the record of the earlier fixes.
+
 **Found by** the tester of the known bugs.
 
 **How it showed.** Of three validators, B froze and was replaced. The old B woke in a split network and reached A, while the new B reached C. Both sides confirmed a spend of the same nullifiers.

@@ -1,5 +1,8 @@
 # NODE-11: a validator that missed an update gave up its standing, so one dead validator of three stopped the cluster
 
+**Fixed.** With [the bound on old disks](../bound-on-old-disks-in-the-core.md), a validator that has missed an update no longer starts again, so it keeps its standing.
+`TwoThatMissedAnUpdate.MakeAQuorumIfTheOneThatFetchedSealsSpeaksFirst` was expected to fail, and now passes. The rest is the record of the earlier fixes, which have been deleted.
+
 **Found by** the tester of changes of validators. The fix of [NODE-8](NODE-8-founders-that-held-an-election.md) brought it in.
 
 **How it showed.** One of three was paused or cut off for 3 s, and an act admitted a joiner. Another of the three died, and the first came back.

@@ -1,6 +1,9 @@
 # NODE-30: a validator that had once fetched seals could not name a laggard, so one death of three stopped commits
 
-**Fixed in part: two cases are left.** It is what was left of [NODE-11](NODE-11-a-missed-update-costs-the-standing.md). **Found by** the tester of changes of validators.
+**Fixed.** With [the bound on old disks](../bound-on-old-disks-in-the-core.md), a validator that has missed an update no longer starts again, so it keeps its standing.
+`TwoThatMissedAnUpdate.MakeAQuorumIfTheOneThatFetchedSealsSpeaksFirst` was expected to fail, and now passes. The rest is the record of the earlier fixes, which have been deleted.
+
+It is what was left of [NODE-11](NODE-11-a-missed-update-costs-the-standing.md). **Found by** the tester of changes of validators.
 
 **How it showed.** One of three was paused for 21 seals and caught up. 20 s later another was paused, an act admitted a joiner, and the leader died. The laggard gave up its standing, and nothing committed, in 4 runs of 4. A joiner as the survivor did the same.
 

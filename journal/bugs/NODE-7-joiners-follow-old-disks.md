@@ -1,5 +1,7 @@
 # NODE-7: joiners followed a leader on old disks, and dropped a confirmed draw
 
+It takes more old disks than [the bound on old disks](../bound-on-old-disks-in-the-core.md) allows, and the fix below has been deleted. A joiner now keeps what it knows to have committed, and founders stop leading when they hear of the change.
+
 **Found by** the tester of changes of validators, who tried to break the fix of [CORE-14](CORE-14-joiners-that-redial-slowly.md).
 
 **How it showed.** Three founders became five while one was off. The other two were put back to images from while the change waited for its joiners. The founders elected a leader, and the joiners started seven seconds later.

@@ -1,5 +1,8 @@
 # NODE-8: founders on old disks stopped the cluster for good by holding an election
 
+**Fixed** by [the bound on old disks](../bound-on-old-disks-in-the-core.md). Within it no such disks elect anyone, and beyond it each side keeps its history. The tests are `OldDisksAcrossAChange.*`.
+The rest is the record of the earlier fix, most of which has been deleted with its tests.
+
 **Found by** the tester of changes of validators, with [NODE-7](NODE-7-joiners-follow-old-disks.md).
 
 **How it showed.** The founders took no call, but elected a leader and committed their rejoins. Once the joiners were up, nobody led again, or the founders halted for a later copy that did not exist. Wiping them did not help.
