@@ -1,6 +1,6 @@
 # GUARD-6: a replaced key showed later bids and pledges
 
-**Found by** the tester of changes of keys and validators. Bids are fixed. Pledges are open.
+**Found by** the tester of changes of keys and validators. Bids are fixed, and so are pledges on a ledger that deploys `pledge/2`.
 
 **How it showed.** After a new key, the member's first viewing key named the auctions that it bid in, and, given guesses at references, the invoices that it pledged.
 
@@ -68,4 +68,16 @@ For a consortium that has not deployed `pledge/1`, this is the design to build o
 | Send the old marker only to the bank, which looks for it in the detail files | It is sound only if every bank looks. One on 0.3 does not, and one that was admitted later has skipped those files. Either would accept a second pledge in silence |
 | The act of a new key carries a root of all pledges' nullifiers so far, and later pledges prove absence under it | It is sound, and pledges stay parallel. But the member must be locked first, and each signing bank must read all details at every new key, where the book needs that once. It changes the act and the member's record, and does nothing for keys that are already replaced |
 
-So the tester's script still fails, for the pledge alone, and `Pledging.AReplacedKeyDoesNotRecogniseALaterPledge` is expected to fail.
+### The fix, for ledgers that have no pledges yet
+
+`pledge/2` is the attempt without its list of old pledges, which was the part that could be wrong. A ledger has one of the two relations for good, and wallets use whichever that is.
+
+- A bank's wallet refuses to propose, sign or enact the other. This is not in the steps of the act, since wallets of 0.4 work those out again and would stop at a difference.
+- If banks on 0.4 deploy both all the same, `pledge/2` commits nothing more, and wallets use `pledge/1`. An altered wallet could then repeat a pledge from its book. That takes a majority of the banks.
+- A wallet of 0.4 does not see a pledge under `pledge/2`, so it is deployed only once all are upgraded.
+- The attempt hashed the whole set for each path, which is about 50 hashes for each invoice ever pledged. The set now keeps its upper 16 levels.
+
+A member's pledges still go one after another. A book for each range of invoices would let them overlap, but the old key would then learn the range of the first pledge in each.
+On a ledger with `pledge/1` the first key still shows guessed references, and the guide to privacy says so.
+
+**Tests.** `Pledging.AReplacedKeyDoesNotRecogniseALaterPledge` was expected to fail. `pledge_test.py` runs under both relations.

@@ -53,6 +53,20 @@ Result<> check_fits_an_act(const PublicView& view, const ledger::Motion& motion)
                           ledger::kMaxActBytes >> 10));
 }
 
+// Neither relation of the pledge knows what the other has taken. Only a bank's own choice is held
+// to this, since an act that has passed must stay readable.
+Result<> check_has_no_rival(const PublicView& view, const Measure& measure) {
+  const Deploy* wanted = std::get_if<Deploy>(&measure);
+  if (wanted == nullptr || !wanted->relation.starts_with("pledge/")) return {};
+  for (const char* rival : {"pledge/1", "pledge/2"}) {
+    if (rival == wanted->relation || !is_deployed(view.fields, proof::contract_id(rival))) continue;
+    return fail(
+        "bad_proposal",
+        fmt::format("this ledger has {}, and with both an invoice could be pledged twice", rival));
+  }
+  return {};
+}
+
 Result<> check_in_turn(const PublicView& view, const Proposal& proposal) {
   if (proposal.ledger != view.pool->scope().ledger) {
     return fail("wrong_ledger", "this proposal is for another ledger");
@@ -101,6 +115,7 @@ bool is_deployed(const ledger::Fields& fields, const ledger::ContractId& contrac
 
 Result<> check_open(const PublicView& view, const Proposal& proposal) {
   PLEDGER_TRY(check_in_turn(view, proposal));
+  PLEDGER_TRY(check_has_no_rival(view, proposal.measure));
   if (changes_members(proposal.measure) &&
       is_from_before_a_lock(proposal.id, view.pool->registry())) {
     return fail("out_of_turn",
@@ -119,6 +134,7 @@ Result<Proposal> propose(const PublicView& view, Measure measure, uint64_t expir
     PLEDGER_TRY(check_change(view, *change));
   } else {
     PLEDGER_TRY(check_names(view, measure));
+    PLEDGER_TRY(check_has_no_rival(view, measure));
     PLEDGER_TRY(steps_of(view, measure, id));
   }
   const uint64_t version = version_of(view.fields, measure);

@@ -67,7 +67,9 @@ std::vector<HistoryLine> Reader::read(const SealView& seal, Finding finding) {
   // Any contract can copy a tag, so most such rows mean nothing. But the relations of this
   // wallet's contracts derive the tag from the sender's key, so such a row is the member's.
   const auto is_named = [&](const auto& contract) {
-    return contract->vocabulary().id == finding.detail->contract;
+    const Vocabulary& words = contract->vocabulary();
+    return words.id == finding.detail->contract ||
+           std::ranges::count(words.earlier_ids, finding.detail->contract) > 0;
   };
   if (is_own && std::ranges::any_of(parts_.contracts, is_named)) {
     parts_.store.put(kUnreadableTable, ordered_key(finding.position), encode(finding.position));

@@ -22,9 +22,16 @@ Result<> SimpleContract::open(Host& host) {
   return load();
 }
 
+ledger::ContractId SimpleContract::relation_at(const SealView& seal) const {
+  for (const ledger::ContractId& id : vocabulary().earlier_ids) {
+    if (seal.fields.contains(ledger::kSystem, ledger::kContractsField, id)) return id;
+  }
+  return vocabulary().id;
+}
+
 Result<> SimpleContract::check(const SealView& head, const notes::Member& self,
                                const Request& request) const {
-  if (!head.fields.contains(ledger::kSystem, ledger::kContractsField, vocabulary().id)) {
+  if (!head.fields.contains(ledger::kSystem, ledger::kContractsField, relation_at(head))) {
     return fail("not_deployed",
                 "the banks have not yet deployed the " + std::string(vocabulary().name));
   }
@@ -46,7 +53,7 @@ Outcome SimpleContract::judge(const SealView& head, const RequestRecord& record)
 }
 
 std::optional<Draft> SimpleContract::next(const SealView& head) {
-  if (waiting_.empty()) return std::nullopt;
+  if (waiting_.empty() || (is_serial(head) && !started_.empty())) return std::nullopt;
   const RecordView record = waiting_.extract(waiting_.begin()).mapped();
   const Outcome outcome = judge(head, *record);
   const Draft::Id id = next_draft_++;
@@ -76,7 +83,7 @@ Result<Built> SimpleContract::build_with_outcome(const SealView& head, const Rec
       .memo = encode_versioned(kMemoVersion, decision),
       .earlier_keys = *earlier_keys};
   if (decision.outcome == Outcome::committed) return build(head, request, std::move(frame));
-  auto witness = std::make_shared<notes::DeclineWitness>(vocabulary().id, std::move(frame));
+  auto witness = std::make_shared<notes::DeclineWitness>(relation_at(head), std::move(frame));
   return notes::assemble({head.ledger, witness->id}, witness->frame, head.anchor(),
                          witness->transcript())
       .map([&](notes::Framed&& framed) { return Built{std::move(framed.statement), witness}; });
@@ -121,7 +128,17 @@ std::optional<std::vector<HistoryLine>> SimpleContract::read(const SealView& sea
                                                              const Finding& finding,
                                                              std::optional<Draft::Id> draft) {
   if (draft) started_.erase(*draft);
-  const notes::Scope scope{seal.ledger, vocabulary().id};
+  for (const ledger::ContractId& id : vocabulary().earlier_ids) {
+    if (!seal.fields.contains(ledger::kSystem, ledger::kContractsField, id)) continue;
+    if (auto lines = read_as(id, seal, finding)) return lines;
+  }
+  return read_as(vocabulary().id, seal, finding);
+}
+
+std::optional<std::vector<HistoryLine>> SimpleContract::read_as(const ledger::ContractId& relation,
+                                                                const SealView& seal,
+                                                                const Finding& finding) {
+  const notes::Scope scope{seal.ledger, relation};
   const MemberId self = host_->follower().self()->id;
   std::vector<HistoryLine> lines;
   if (finding.sender != self) {

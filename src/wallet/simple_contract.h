@@ -23,9 +23,13 @@ class SimpleContract : public Contract {
 
  protected:
   Host& host() const { return *host_; }
+  // The earliest of the vocabulary's relations that is deployed, or else the newest.
+  ledger::ContractId relation_at(const SealView& seal) const;
 
   // Loads what the contract keeps in host().store().
   virtual Result<> load() { return {}; }
+  // Whether each transaction spends what the one before it made.
+  virtual bool is_serial(const SealView& /*head*/) const { return false; }
   // Fails if the request is malformed, or is not one that `self` may make.
   virtual Result<> check_request(const SealView& head, const notes::Member& self,
                                  const Request& request) const = 0;
@@ -54,6 +58,8 @@ class SimpleContract : public Contract {
     bool is_confirmed = false;  // The wallet has read all that had committed when it began.
   };
 
+  std::optional<std::vector<HistoryLine>> read_as(const ledger::ContractId& relation,
+                                                  const SealView& seal, const Finding& finding);
   Outcome judge(const SealView& head, const RequestRecord& record) const;
   Result<Built> build_with_outcome(const SealView& head, const RecordView& record,
                                    Outcome outcome) const;

@@ -12,12 +12,18 @@ def pledge(invoice: str, amount: str, bank: str) -> dict[str, str]:
     return {"operation": "pledge", "ref": invoice, "amount": amount, "counterparty": bank}
 
 
+def deployment(relation: str) -> dict[str, str]:
+    return {"action": "deploy", "contract": relation}
+
+
 def pledges_of(wallet: Client) -> list[tuple[Any, ...]]:
     return [(one["ref"], one["amount"], one["counterparty"], one["status"])
             for one in reversed(wallet("showHistory", operation="pledge")["entries"])]
 
 
 class PledgeTest(unittest.TestCase):
+    relation, rival = "pledge/2", "pledge/1"
+
     def setUp(self) -> None:
         self.cluster = self.enterContext(closing(LocalCluster(exporters=1, banks=2)))
         self.cluster.run("start")
@@ -25,7 +31,7 @@ class PledgeTest(unittest.TestCase):
                                              for party in ("exporter-0001", "bank-01", "bank-02"))
 
     def deploy(self) -> None:
-        proposal = self.alder("propose", {"action": "deploy", "contract": "pledge/1"})["proposal"]
+        proposal = self.alder("propose", deployment(self.relation))["proposal"]
         signatures = [bank("sign", {"proposal": proposal})["signature"]
                       for bank in (self.alder, self.birch)]
         self.alder("enact", {"proposal": proposal, "signatures": signatures})
@@ -43,7 +49,10 @@ class PledgeTest(unittest.TestCase):
     def test_an_invoice_is_pledged_to_one_bank_only(self) -> None:
         first = pledge("INV-9", "800.00", "bank-01")
         self.assertEqual(self.mill.refusal("enterRequest", first)["code"], "not_deployed")
+        rival = {"proposal": self.alder("propose", deployment(self.rival))["proposal"]}
         self.deploy()
+        self.assertIn("twice", self.alder.refusal("propose", deployment(self.rival))["message"])
+        self.assertIn("twice", self.birch.refusal("sign", rival)["message"])
         self.assertEqual(self.mill("enterRequest", first, wait=60)["status"], "committed")
         self.assertTrue(self.mill("enterRequest", first)["repeat"])
         again = pledge("inv-9", "800.00", "bank-02")
@@ -75,6 +84,19 @@ class PledgeTest(unittest.TestCase):
         self.restore_from_the_seed()
         self.assertEqual(pledges_of(self.mill), history)
         self.assertEqual(self.mill.refusal("enterRequest", again)["code"], "conflict")
+
+        pledger("wallet", "confirm-restore", "--yes", "--login", self.mill.login_file)
+        more = [pledge(f"MORE-{number}", "1.00", "bank-01") for number in range(4)]
+        for one in more:
+            self.mill("enterRequest", one)
+        self.cluster.run("stop", "--only=wallets/exporter-0001")
+        self.cluster.run("start")
+        for one in more:
+            self.assertEqual(self.mill("enterRequest", one, wait=60)["status"], "committed")
+
+
+class FirstPledgeTest(PledgeTest):
+    relation, rival = "pledge/1", "pledge/2"
 
 
 if __name__ == "__main__":

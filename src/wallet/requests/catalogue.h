@@ -29,6 +29,8 @@ struct Vocabulary {
   ledger::ContractId id;
   std::vector<OperationName> operations;
   std::vector<Reason> refusals;
+  // Its older relations, oldest first. A ledger that deployed one goes on with it.
+  std::vector<ledger::ContractId> earlier_ids = {};
 };
 
 // Immutable, so any thread may use it. The vocabularies must outlive it.

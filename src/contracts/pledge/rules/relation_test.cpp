@@ -2,27 +2,40 @@
 
 #include <gtest/gtest.h>
 
+#include "consortium/scripts.h"
 #include "consortium/testing/test_ledger.h"
 #include "crypto/random.h"
 #include "notes/ref.h"
-#include "testing/known_bug.h"
 
 namespace pledger::pledge {
 namespace {
 
 using namespace consortium;
+using ledger::Verdict;
+
+struct Past {
+  std::optional<notes::Input> book;
+  InvoiceSet in_book;
+};
 
 class Pledging : public ::testing::Test {
  protected:
   void SetUp() override { ledger.enact(Deploy{kRelation}); }
 
+  notes::Frame frame() const {
+    return {.key = key,
+            .sender = ledger.state()->registry().membership(kMill),
+            .salt = crypto::random<ledger::Salt>(),
+            .earlier_keys = earlier_keys};
+  }
   PledgeWitness pledge(const std::string& invoice, notes::MemberId to) const {
-    const notes::Registry& registry = ledger.state()->registry();
-    return {{.key = ledger.key(kMill),
-             .sender = registry.membership(kMill),
-             .salt = crypto::random<ledger::Salt>()},
+    Past now = past;
+    if (now.book) now.book = ledger.input(now.book->held, now.book->position, 0);
+    return {frame(),
             {invoice, {100}},
-            registry.membership(to)};
+            ledger.state()->registry().membership(to),
+            now.book,
+            now.in_book};
   }
   ledger::Statement statement_of(const PledgeWitness& witness) const {
     return witness.statement(ledger.id(), ledger.anchor()).value();
@@ -30,30 +43,60 @@ class Pledging : public ::testing::Test {
   bool can_prove(const PledgeWitness& witness) const {
     return witness.satisfies(ledger.id(), statement_of(witness)).has_value();
   }
-  ledger::Verdict verdict_of(const PledgeWitness& witness) {
+  Verdict verdict_of(const PledgeWitness& witness) {
     EXPECT_TRUE(can_prove(witness));
-    return ledger.apply(ledger::Transaction{statement_of(witness)}).value().verdict;
+    const auto [statement, kept] =
+        assemble({ledger.id(), contract()}, witness.frame, ledger.anchor(), witness.transcript())
+            .value();
+    const ledger::Receipt receipt = ledger.apply(ledger::Transaction{statement}).value();
+    ledger.seal();
+    if (receipt.verdict == Verdict::committed) {
+      past.book = {kept.front(), receipt.position};
+      past.in_book.insert(item_in_book(as_text(witness.frame.parcel->message.memo)));
+    }
+    return receipt.verdict;
+  }
+  void renew() {
+    earlier_keys = {{0, viewing_key(key)}};
+    key = ledger.key(ledger.renew(kMill));
   }
 
   TestLedger ledger;
+  notes::SpendingKey key = ledger.key(kMill);
+  notes::EarlierKeys earlier_keys;
+  Past past;
 };
 
-TEST_F(Pledging, TheLedgerTakesOnePledgeOfAnInvoice) {
+TEST_F(Pledging, AnInvoiceIsPledgedOnceAcrossKeys) {
   const std::string longest(notes::kMaxRefBytes, 'A');
-  EXPECT_EQ(verdict_of(pledge(longest, kAlder)), ledger::Verdict::committed);
-  EXPECT_EQ(verdict_of(pledge(longest, kBirch)), ledger::Verdict::spent);
-  EXPECT_EQ(verdict_of(pledge("INV-2", kBirch)), ledger::Verdict::committed);
+  EXPECT_EQ(verdict_of(pledge(longest, kAlder)), Verdict::committed);
+  EXPECT_FALSE(can_prove(pledge(longest, kBirch)));
+  renew();
+  EXPECT_FALSE(can_prove(pledge(longest, kBirch)));
+  EXPECT_EQ(verdict_of(pledge("INV-2", kBirch)), Verdict::committed);
+  EXPECT_FALSE(can_prove(pledge("INV-2", kAlder)));
 }
 
-TEST_F(Pledging, AnAlteredWalletCannotGetRoundTheMarker) {
-  PledgeWitness witness = pledge("INV-1", kBirch);
-  witness.frame.markers = pledge("INV-2", kBirch).frame.markers;
-  EXPECT_FALSE(can_prove(witness));
-  witness.frame.markers.clear();
-  EXPECT_FALSE(can_prove(witness));
+TEST_F(Pledging, AnAlteredWalletCannotGetRoundTheBook) {
+  ASSERT_EQ(verdict_of(pledge("INV-1", kAlder)), Verdict::committed);
+  const Past first = past;
+  ASSERT_EQ(verdict_of(pledge("INV-2", kAlder)), Verdict::committed);
+  renew();
   for (const char* spelling : {"inv-1", " INV-1", "'INV-1", "INV\u20111"}) {
     EXPECT_FALSE(can_prove(pledge(spelling, kBirch))) << spelling;
   }
+  PledgeWitness forgets = pledge("INV-3", kBirch);
+  forgets.frame.kept = {past.book->held.note.content};
+  EXPECT_FALSE(can_prove(forgets));
+  PledgeWitness sends_a_book = pledge("INV-3", kBirch);
+  sends_a_book.frame.parcel->content.spare = SetRoot{};
+  EXPECT_FALSE(can_prove(sends_a_book));
+  past.in_book = first.in_book;
+  EXPECT_FALSE(can_prove(pledge("INV-2", kBirch)));
+  past = first;
+  EXPECT_EQ(verdict_of(pledge("INV-2", kBirch)), Verdict::spent);
+  past = {};
+  EXPECT_EQ(verdict_of(pledge("INV-1", kBirch)), Verdict::spent);
 }
 
 TEST_F(Pledging, ARetiredMemberPledgesNothing) {
@@ -64,23 +107,33 @@ TEST_F(Pledging, ARetiredMemberPledgesNothing) {
   EXPECT_NE(proved.error().message.find("pledges nothing"), std::string::npos);
 }
 
-TEST_F(Pledging, AReplacedKeyDoesNotRecogniseALaterPledge) {
-  const notes::ViewingKey first = viewing_key(ledger.key(kMill));
-  ASSERT_EQ(verdict_of(pledge("INV-1", kAlder)), ledger::Verdict::committed);
-  const notes::SpendingKey key = ledger.key(ledger.renew(kMill));
-  const auto under_the_new_key = [&](const std::string& invoice) {
-    PledgeWitness witness = pledge(invoice, kBirch);
-    witness.frame.key = key;
-    witness.frame.earlier_keys = {{0, first}};
-    return witness;
-  };
-  EXPECT_EQ(verdict_of(under_the_new_key("INV-1")), ledger::Verdict::spent);
+TEST_F(Pledging, NoNullifierDependsOnTheInvoice) {
+  ASSERT_EQ(verdict_of(pledge("INV-1", kAlder)), Verdict::committed);
+  renew();
+  EXPECT_EQ(statement_of(pledge("INV-2", kBirch)).nullifiers,
+            statement_of(pledge("INV-3", kBirch)).nullifiers);
+}
 
-  const ledger::Nullifiers shown = statement_of(under_the_new_key("INV-2")).nullifiers;
-  const ledger::Nullifier guess =
-      marker_nullifier({ledger.id(), contract()}, first, as_bytes("INV-2"));
-  pledger::testing::expect_known_bug("GUARD-6",
-                                     [&] { EXPECT_EQ(std::ranges::count(shown, guess), 0); });
+TEST_F(Pledging, AReplacedKeyDoesNotRecogniseALaterPledge) {
+  renew();
+  const ledger::Nullifiers shown = statement_of(pledge("INV-2", kBirch)).nullifiers;
+  for (const ledger::ContractId& id : {contract(), first_contract()}) {
+    const auto guess = marker_nullifier({ledger.id(), id}, earlier_keys.at(0), as_bytes("INV-2"));
+    EXPECT_EQ(std::ranges::count(shown, guess), 0);
+  }
+}
+
+TEST_F(Pledging, ALongBookStillHasEachInvoice) {
+  for (int number = 0; number < 40; ++number) {
+    ASSERT_EQ(verdict_of(pledge(std::to_string(number), kAlder)), Verdict::committed);
+    EXPECT_FALSE(can_prove(pledge(std::to_string(number / 2), kBirch)));
+  }
+}
+
+TEST_F(Pledging, NothingCommitsBesideTheFirstRelation) {
+  const ledger::Script script{ledger::kSystem, {deploy(first_contract(), kFirstRelation)}};
+  ASSERT_EQ(ledger.force({.title = "deploy", .steps = {script}}), Verdict::committed);
+  EXPECT_NE(verdict_of(pledge("INV-1", kBirch)), Verdict::committed);
 }
 
 }  // namespace
