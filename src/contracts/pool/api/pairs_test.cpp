@@ -114,7 +114,13 @@ TEST_F(Paired, ItCanBeTriedAgainAsSoonAsOneHalfHasFailed) {
 // Another copy of the party's wallet runs beside the service.
 class PairedAtTwoCopies : public Paired {
  protected:
-  PairedAtTwoCopies() { start_other(); }
+  // The other copy has no service to declare it, so this store is told as if it had read that.
+  PairedAtTwoCopies() {
+    EXPECT_TRUE(Provenance{.has_place = true}.save(*storage));
+    cut_power_and_restart();
+    wait_until_ready();
+    start_other();
+  }
 
   void start_other() {
     other_ =
@@ -316,7 +322,7 @@ TEST_F(PairedAtTwoCopies, ADrawOnItsWayDoesNotCommitAloneIfItsPaymentFailsElsewh
 class RacingAnotherCopy : public PairedAtTwoCopies, public ::testing::WithParamInterface<int> {};
 
 TEST_P(RacingAnotherCopy, BothHalvesCommitOrNeitherDoes) {
-  fail_at_other({pool::Operation::repay});  // Or the other copy's request would pass for a restore.
+  fail_at_other({pool::Operation::repay});
   const std::chrono::milliseconds lead(GetParam() * 100 - 1500);
   if (lead >= 0ms) enter_at_other({pool::Operation::pay});
   loop.run_for(std::max(lead, 0ms));
