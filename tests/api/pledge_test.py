@@ -75,7 +75,7 @@ class PledgeTest(unittest.TestCase):
                          [("INV-9", "800.00", "exporter-0001", "committed")])
         self.assertEqual(pledges_of(self.birch),
                          [("INV-10", "5000.00", "exporter-0001", "committed")])
-        before = self.birch("showHistory", operation="pledge")["entries"][0]["sequence"] - 1
+        before = self.birch("showHistory")["entries"][1]["sequence"]
         self.assertIn('"INV-10"', self.birch("streamEvents", after=before))
         self.assertNotIn("INV-9", self.mill("showStatement", format="csv"))
 
