@@ -13,6 +13,7 @@ using ledger::SealNumber;
 
 constexpr uint8_t kRepairVersion = 1;
 constexpr uint64_t kSegmentSeals = 1 << 16;  // Bounds the index that opening reads.
+constexpr uint32_t kMostHeaderBytes = 512;
 
 std::string seal_name(SealNumber number) { return "seal " + std::to_string(number); }
 
@@ -133,6 +134,30 @@ Result<SealFiles> Archive::read(SealNumber number) const {
 
 Result<ledger::SealHeader> Archive::header(SealNumber number) const {
   return read(number, ledger::Part::scan).and_then(ledger::read_header);
+}
+
+// A mended copy comes first, since the bytes in place are then wrong.
+Result<ledger::SealHeader> Archive::unchecked_header(SealNumber number) const {
+  if (number == 0 || number > last_written() ||
+      disk_.open(numbered_name(kRepairPrefix, number), Open::read)) {
+    return header(number);
+  }
+  const auto place = locate(number);
+  PLEDGER_TRY(place);
+  const uint32_t size = std::min(place->slot.sizes[index_of(ledger::Part::scan)], kMostHeaderBytes);
+  return read_range(disk_, numbered_name(kSealsPrefix, place->segment), place->slot.offset, size)
+      .and_then(ledger::read_header);
+}
+
+std::vector<ledger::SealHeader> Archive::headers_back(SealNumber first, SealNumber last) const {
+  std::vector<ledger::SealHeader> headers;
+  for (SealNumber number = last; number >= first; --number) {
+    const auto found = unchecked_header(number);
+    if (!found || (!headers.empty() && hash_of(*found) != headers.back().previous)) break;
+    headers.push_back(*found);
+  }
+  std::ranges::reverse(headers);
+  return headers;
 }
 
 Result<uint64_t> Archive::bytes_of(SealNumber number) const {

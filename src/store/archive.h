@@ -28,6 +28,10 @@ class Archive {
   Result<ledger::SealFiles> read(ledger::SealNumber number) const;
   Result<ledger::SealHeader> header(ledger::SealNumber number) const;
   Result<uint64_t> bytes_of(ledger::SealNumber number) const;  // Of its three files.
+  // The headers that end at `last`, as far back as they can be read and link up. It reads nothing
+  // else, so no checksum is compared: the reader must know the last one's hash.
+  std::vector<ledger::SealHeader> headers_back(ledger::SealNumber first,
+                                               ledger::SealNumber last) const;
 
   // Appends seal last() + 1 without syncing it. An older seal is repaired, durably, if
   // it is damaged. The caller has checked that the files are this ledger's. A failure changes
@@ -64,6 +68,7 @@ class Archive {
   void find_first();
   Result<Place> locate(ledger::SealNumber number) const;
   Result<Bytes> read_in_place(ledger::SealNumber number, size_t part) const;
+  Result<ledger::SealHeader> unchecked_header(ledger::SealNumber number) const;
   std::shared_ptr<const ledger::SealFiles> find_held(ledger::SealNumber number) const;
   ledger::SealNumber last_written() const;
   Result<Unsynced> append(ledger::SealNumber number, const ledger::SealFiles& files);

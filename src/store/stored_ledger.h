@@ -32,6 +32,7 @@ class StoredLedger {
   ledger::Ledger& ledger() { return *ledger_; }          // It may throw NullifiersUnreadable.
   NullifierStore& nullifiers() { return *nullifiers_; }  // For what any thread may call.
   Archive& archive() { return *archive_; }
+  std::shared_ptr<Archive> shared_archive() { return archive_; }  // It may outlive the rest.
 
   // The damaged seals whose request keys still count, the newest first. The ledger can judge
   // nothing without them: `put` a copy of each, and open again.
@@ -104,7 +105,7 @@ class StoredLedger {
   const ledger::LedgerId id_;
   const Sizes sizes_;
   const ledger::FillerRule filler_;
-  std::unique_ptr<Archive> archive_;
+  std::shared_ptr<Archive> archive_;
   std::unique_ptr<NullifierStore> nullifiers_;
   std::optional<ledger::Ledger> ledger_;
   std::deque<ledger::SealNumber> damaged_recent_seals_;

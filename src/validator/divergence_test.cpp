@@ -1,10 +1,9 @@
-// A validator whose replay goes wrong must give no answer of its own, and take its peers' ledger.
+// A validator whose replay goes wrong gives no answer of its own, halts, and keeps what it has.
 #include <gmock/gmock.h>
 
 #include "ledger/sample.h"
 #include "protocol/routes.h"
 #include "validator/messages.h"
-#include "validator/operator_command.h"
 #include "validator/testing/story.h"
 
 namespace pledger::validator::testing {
@@ -22,7 +21,28 @@ ledger::Act sample_act(const Story& story) {
   return act;
 }
 
-TEST(Divergence, AValidatorThatDiffersFromTheMajorityStopsAndTakesTheirLedger) {
+// It stays halted over a restart, with its own seal, until its operator gives it an empty folder.
+void expect_halt_until_replaced(Story& story, ValidatorId odd) {
+  ASSERT_TRUE(story.loop.run_until([&] { return story.saved_rivals(odd).has_value(); }, 5s));
+  story.cluster.kill(odd);
+  story.cluster.start(odd);
+  story.loop.run_for(100ms);
+  for (const ValidatorId id : story.cluster.all())
+    EXPECT_EQ(story.status(id).has_diverged, id == odd);
+  const ledger::Rivals rivals = story.saved_rivals(odd).value();
+  const ledger::SealHash own =
+      hash_of(store::Archive::open(story.cluster.disk(odd)).value()->header(rivals.number).value());
+  EXPECT_EQ(hash_in(rivals.one, rivals.number), own);
+  EXPECT_NE(hash_in(rivals.other, rivals.number).value(), own);
+  EXPECT_EQ(story.get(odd, protocol::feed_path({1})).status, 503);
+
+  story.cluster.kill(odd);
+  story.cluster.disk(odd) = {};
+  story.cluster.start(odd);
+  EXPECT_TRUE(story.settle());
+}
+
+TEST(Divergence, AValidatorThatDiffersFromTheMajorityHalts) {
   const FixedVerdict faulty(false);
   Story story(3, ledger::kEveryValidatorVerifies);
   const ValidatorId odd = story.follower();
@@ -32,8 +52,7 @@ TEST(Divergence, AValidatorThatDiffersFromTheMajorityStopsAndTakesTheirLedger) {
   ASSERT_TRUE(is_committed(story.call(story.leader(), sample_act(story))));
 
   EXPECT_TRUE(story.loop.run_until([&] { return !story.status(odd).ready; }, 2s));
-  ASSERT_TRUE(story.settle());
-  EXPECT_EQ(story.metric(odd, "restarts_total"), 1);
+  expect_halt_until_replaced(story, odd);
   EXPECT_EQ(story.metric(story.leader(), "restarts_total"), 0);
 }
 
@@ -45,7 +64,7 @@ TEST(Divergence, AValidatorThatDiffersIsFoundOutThoughItsPeersHaveMovedOn) {
   const ValidatorId odd = story.follower();
   story.restart_with(odd, faulty);
   story.cluster.set_network([](ValidatorId, ValidatorId, ByteView bytes) {
-    return is_a<SealClaim>(bytes) ? std::nullopt : std::optional(1ms);
+    return is_a<ChainCopy>(bytes) ? std::nullopt : std::optional(1ms);
   });
   story.cluster.call(story.leader(), story.transaction(), [](protocol::Reply) {});
   ASSERT_TRUE(is_committed(story.call(story.leader(), sample_act(story))));
@@ -62,66 +81,36 @@ TEST(Divergence, AValidatorThatDiffersIsFoundOutThoughItsPeersHaveMovedOn) {
   ASSERT_LT(story.status(odd).seal, story.status((odd + 1) % 3).seal);
 
   story.cluster.set_network([](ValidatorId, ValidatorId, ByteView) { return std::optional(1ms); });
-  EXPECT_TRUE(story.settle());
-  EXPECT_EQ(story.metric(odd, "restarts_total"), 1);
+  expect_halt_until_replaced(story, odd);
 }
 
-// Validator 0 is down, and holds a long history that an override with a false count has lost. The
-// majority that ends the list has gone on with a short one.
-void fork(Story& story) {
-  Cluster& cluster = story.cluster;
-  const ValidatorId rolled_back = cluster.size() / 2;
-  const store::MemoryFileSystem image = cluster.disk(rolled_back);
-  for (ValidatorId id = rolled_back + 1; id < cluster.size(); ++id) cluster.kill(id);
-  ASSERT_TRUE(story.settle());
-  ASSERT_TRUE(story.fill_seals(0, 30));
-  story.loop.run_for(1s);
-  for (ValidatorId id = 0; id <= rolled_back; ++id) cluster.kill(id);
-  cluster.disk(rolled_back) = image;
-  for (ValidatorId id = rolled_back; id < cluster.size(); ++id) {
-    cluster.start(id);
-    story.loop.run_for(100ms);
-    const net::HttpRequest promise =
-        lower_max_old_disks_request(cluster.ledger(), crypto::Signer(cluster.secrets(id).signer),
-                                    story.status(id).challenge, 0);
-    ASSERT_EQ(story.request(id, promise).status, 200);
+TEST(Divergence, RivalCertificatesHaltEveryValidatorWithEvidence) {
+  for (const size_t further : {0, 30}) {
+    Story story(5);
+    const ledger::SealNumber fork = story.fork(0, 3);
+    const store::MemoryFileSystem apart = story.cluster.disk(0);
+    story.cluster.disk(0) = {};
+    for (const ValidatorId id : story.cluster.all()) story.cluster.start(id);
+    ASSERT_TRUE(story.settle() && story.fill_seals(1, further));
+    story.cluster.kill(0);
+    story.cluster.disk(0) = apart;
+    story.cluster.start(0);
+    story.loop.run_for(10s);
+
+    std::set<ledger::SealHash> histories;
+    for (const ValidatorId id : story.cluster.all()) {
+      const Status status = story.status(id);
+      EXPECT_THAT(status.problem.value_or(""), ::testing::HasSubstr("has two certificates"));
+      EXPECT_FALSE(
+          check_rivals(*status.validators, story.saved_rivals(id).value()).value().empty());
+      histories.insert(
+          hash_of(store::Archive::open(story.cluster.disk(id)).value()->header(fork).value()));
+    }
+    EXPECT_EQ(histories.size(), 2);
   }
-  ASSERT_TRUE(story.settle());
-  ASSERT_TRUE(story.fill_seals(rolled_back, 3));
 }
 
-TEST(Divergence, AValidatorThatDiffersAndIsAheadTakesTheMajoritysLedger) {
-  Story story(3);
-  ASSERT_NO_FATAL_FAILURE(fork(story));
-  const ledger::SealHash majoritys = story.status(2).seal_hash;
-  story.cluster.start(0);
-  ASSERT_TRUE(story.settle());
-  EXPECT_EQ(story.status(0).seal_hash, majoritys);
-  EXPECT_TRUE(story.fill_seals(0, 2));
-}
-
-TEST(Divergence, ABlankValidatorThatCopiesAWrongHistoryServesNoneOfIt) {
-  Story story(5);
-  ASSERT_NO_FATAL_FAILURE(fork(story));
-  const ValidatorId leader = story.leader();
-  story.cluster.disk(1) = {};
-  story.cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {
-    const auto [low, high] = std::minmax(from, to);
-    const bool is_linked = low > 1 || high == 1 || (low == 1 && high == leader);
-    const bool is_sound_copy = to == 1 && from != 0 && is_a<SealCopies>(bytes);
-    return is_linked && !is_sound_copy ? std::optional(1ms) : std::nullopt;
-  });
-  for (const ValidatorId id : {0, 1}) story.cluster.start(id);
-  story.loop.run_for(15s);
-  ASSERT_EQ(story.status(1).seal_hash, story.status(0).seal_hash);
-  for (const ValidatorId id : {0, 1}) {
-    EXPECT_EQ(story.get(id, protocol::feed_path({2})).status, 503);
-  }
-  story.cluster.heal();
-  EXPECT_TRUE(story.settle());
-}
-
-TEST(Divergence, ASealThatWasFetchedFromOneThatDiffersIsNoSecondOpinion) {
+TEST(Divergence, NoSealIsFetchedFromOneThatDiffers) {
   const FixedVerdict credulous(true);
   Story story(5, ledger::kEveryValidatorVerifies);
   const ValidatorId odd = story.follower();
@@ -129,7 +118,8 @@ TEST(Divergence, ASealThatWasFetchedFromOneThatDiffersIsNoSecondOpinion) {
   story.restart_with(odd, credulous);
   const ledger::SealNumber next = story.status(late).seal + 1;
   const auto is_hidden = [&](ValidatorId from, ValidatorId to, ByteView bytes) {
-    return is_a<SealClaim>(bytes) || (to == late && from != odd && is_a<SealCopies>(bytes));
+    return (to == odd && is_a<ChainCopy>(bytes)) ||
+           (to == late && from != odd && is_a<SealCopies>(bytes));
   };
   story.cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {
     const bool is_lost = from == late || to == late || is_hidden(from, to, bytes);
@@ -144,14 +134,14 @@ TEST(Divergence, ASealThatWasFetchedFromOneThatDiffersIsNoSecondOpinion) {
     return is_hidden(from, to, bytes) ? std::nullopt : std::optional(1ms);
   });
   story.loop.run_for(15s);
-  ASSERT_EQ(story.status(late).seal_hash, story.status(odd).seal_hash);
-  ASSERT_NE(story.status(late).seal_hash, story.status(story.leader()).seal_hash);
+  ASSERT_GE(story.status(odd).seal, next);
+  EXPECT_LT(story.status(late).seal, next);
   for (const ValidatorId id : {odd, late}) {
     EXPECT_NE(story.get(id, protocol::feed_path({next})).status, 200);
     EXPECT_FALSE(story.status(id).serving);
   }
   story.cluster.heal();
-  EXPECT_TRUE(story.settle());
+  expect_halt_until_replaced(story, odd);
 }
 
 TEST(Divergence, AValidatorThatDiffersGivesNoReceiptSealOrConfirmationOfItsOwn) {
@@ -170,7 +160,7 @@ TEST(Divergence, AValidatorThatDiffersGivesNoReceiptSealOrConfirmationOfItsOwn) 
     ASSERT_EQ(story.leader() == odd, odd_leads);
     // Nobody compares seals, so it stays wrong throughout.
     story.cluster.set_network([](ValidatorId, ValidatorId, ByteView bytes) {
-      return is_a<SealClaim>(bytes) ? std::nullopt : std::optional(1ms);
+      return is_a<ChainCopy>(bytes) ? std::nullopt : std::optional(1ms);
     });
     const ValidatorId sound = (odd + 1) % 3;
     const ledger::SealNumber next = story.status(sound).seal + 1;

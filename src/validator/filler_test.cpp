@@ -6,7 +6,6 @@
 
 #include "ledger/sample.h"
 #include "validator/messages.h"
-#include "validator/storage.h"
 #include "validator/testing/story.h"
 
 namespace pledger::validator::testing {
@@ -61,17 +60,27 @@ TEST_P(FillerOnALedger, FromItsOwnArchive) {
     ASSERT_TRUE(archive->sync());
   }
   EXPECT_EQ(takes_it(), GetParam());
-  if (GetParam()) return;
-  EXPECT_TRUE(cluster.run_until_ready());  // It has thrown that copy away, and taken its peers'.
+  EXPECT_EQ(cluster.status(kTaker).has_diverged, !GetParam());
 }
 
 TEST_P(FillerOnALedger, FromAPeer) {
-  ASSERT_TRUE(erase_storage(cluster.disk(kTaker), cluster.ledger()));
+  cluster.disk(kTaker) = {};
   const SharedBytes offer = encode_message(SealCopies{
       .first = 2, .seals = {filler_after_the_genesis()}, .last = 2, .whole_history = true});
+  const auto header = ledger::read_header(filler_after_the_genesis().front()).value();
+  ledger::Certificate certificate{{.number = 2, .hash = hash_of(header)}};
+  for (const ValidatorId id : {0, 1}) {
+    const crypto::Signer signer(cluster.secrets(id).signer);
+    certificate.signatures.push_back(
+        {id, signer.sign(hash_of(cluster.ledger(), certificate.seal))});
+  }
+  const SharedBytes proof = encode_message(ChainCopy{{certificate}});
   cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {
-    if (to != kTaker || !is_a<SealCopies>(bytes)) return std::optional<Duration>(1ms);
-    loop.after(1ms, [&, from] { cluster.node(kTaker).receive(from, *offer); });
+    const SharedBytes swap = is_a<SealCopies>(bytes)  ? offer
+                             : is_a<ChainCopy>(bytes) ? proof
+                                                      : nullptr;
+    if (to != kTaker || !swap) return std::optional<Duration>(1ms);
+    loop.after(1ms, [&, from, swap] { cluster.node(kTaker).receive(from, *swap); });
     return std::optional<Duration>();
   });
   EXPECT_EQ(takes_it(), GetParam());

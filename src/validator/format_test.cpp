@@ -3,7 +3,6 @@
 
 #include "ledger/sample.h"
 #include "ledger/wanted_format.h"
-#include "validator/storage.h"
 #include "validator/testing/story.h"
 
 namespace pledger::validator::testing {
@@ -131,7 +130,7 @@ TEST(RequestKeys, TheySurviveAPowerCutOfAllAndReachABlankValidator) {
   for (ValidatorId id = 0; id < 3; ++id) story.cluster.start(id);
   ASSERT_TRUE(story.settle());
   story.cluster.kill(2);
-  ASSERT_TRUE(erase_storage(story.cluster.disk(2), story.cluster.ledger()));
+  story.cluster.disk(2) = {};
   story.cluster.start(2);
   ASSERT_TRUE(story.settle());
 

@@ -6,6 +6,7 @@
 #include "order/link_watch.h"
 #include "order/message.h"
 #include "validator/batches/batch.h"
+#include "validator/commit/certificate_messages.h"
 #include "validator/history/history_messages.h"
 #include "validator/membership/membership_messages.h"
 
@@ -68,13 +69,9 @@ struct SealCopies {
   bool whole_history = false;   // The sender lacks no seal from before the log began.
   ledger::SealNumber coded_through = 0;
   ledger::Position snapshot_end = 0;  // Of the snapshot that the sender offers, if it does.
-};
-
-// The sender's hash of a seal.
-struct SealClaim {
-  ledger::SealNumber number = 0;
-  ledger::SealHash hash;
-  bool wants_reply = false;
+  // The seal that recorded it, while that is uncertified and so proves it only to those who made
+  // it.
+  ledger::SealNumber snapshot_needs = 0;
 };
 
 // Of a ledger's last seal, and of every body and receipt since.
@@ -121,11 +118,11 @@ struct Fragment {
 
 using Message =
     std::variant<order::Message, CheckRequest, CheckReply, BodyCopy, BodiesWanted, Proposal,
-                 SealsWanted, SealCopies, SealClaim, Fragment, Mark, MarkWanted, CheckDeclined,
+                 SealsWanted, SealCopies, SealSigned, Fragment, Mark, MarkWanted, CheckDeclined,
                  Ping, Pong, EmptySealWanted, HoldingWanted, HoldingReport, SegmentsWanted,
                  SegmentCopies, BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted,
                  SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody, order::LinkReport,
-                 ClockReport>;
+                 ClockReport, CertificateWanted, ledger::Certificate, ChainWanted, ChainCopy>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);

@@ -5,8 +5,9 @@
 namespace pledger::validator {
 namespace {
 
-constexpr std::array kStageNames{"queue",    "check",  "order",  "total",     "commit",
-                                 "log_sync", "replay", "unpack", "body_wait", "loop_lag"};
+constexpr std::array kStageNames{"queue",     "check",     "order",   "total",
+                                 "commit",    "log_sync",  "replay",  "unpack",
+                                 "body_wait", "seal_sync", "certify", "loop_lag"};
 static_assert(kStageNames.size() == static_cast<size_t>(last_value(Stage{})) + 1);
 
 constexpr std::array kAnswerNames{"judged",      "confirmed", "invalid",
@@ -72,6 +73,9 @@ void Metrics::show(const Status& status, const Setup& setup) {
   gauge("clock_error_seconds", "How far its clock is ahead of the majority's; 0 if they agree")
       .Set(status.clock_error_ms / 1000.0);
   gauge("seal", "The newest seal").Set(status.seal);
+  gauge("certified_seal", "The newest seal that it has a certificate of").Set(status.certified);
+  gauge("diverged", "1 if it has halted since a certificate contradicts its seals")
+      .Set(status.has_diverged);
   gauge("position", "Committed records").Set(status.position);
 }
 

@@ -23,6 +23,8 @@ enum class Stage : uint8_t {
   replay,     // From an entry's commit to its verdicts.
   unpack,     // From a body's arrival until it is held.
   body_wait,  // A follower has an entry, and lacks one of its bodies.
+  seal_sync,  // One sync of new seals.
+  certify,    // From making a seal until it has a certificate.
   loop_lag,   // How late a timer runs on the thread that votes.
 };
 constexpr Stage last_value(Stage) { return Stage::loop_lag; }

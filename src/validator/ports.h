@@ -36,7 +36,8 @@ struct Threads {
   Workers& verifiers;  // Check proofs, at a lower priority.
   Workers& log;        // One thread: writes the consensus log.
   Workers& replay;     // One thread: runs the ledger.
-  Workers& archive;    // One thread: syncs seals and writes checkpoints.
+  Workers& seals;      // One thread: syncs seals and their certificates.
+  Workers& archive;    // One thread: writes checkpoints and shards.
   Workers& readers;    // Read and check old seals, at a lower priority.
 };
 

@@ -383,7 +383,7 @@ class Successor final : public Transport {
     auto& one = process_;
     node_.emplace(Setup{std::make_shared<const ledger::Genesis>(cluster.genesis()), id,
                         cluster.secrets(id), cluster.policy()},
-                  Ports{{one, one, one, one, one, one, one, one}, *this, disk_, verifier_});
+                  Ports{{one, one, one, one, one, one, one, one, one}, *this, disk_, verifier_});
   }
 
   bool is_ready() { return node_->status().ready; }
@@ -467,12 +467,12 @@ TEST(Recovery, ALeaderThatCannotGetItsSealsLeavesTheOthersToServe) {
   leave_the_only_synced_seals_with(story, 2);
   for (const ValidatorId id : {0, 1, 2}) cut_power(story, id);
   lose_seals(story.cluster.disk(2));
+  ASSERT_TRUE(store::remove_all(story.cluster.disk(2), store::kCertificateName));
   story.cluster.set_network([](ValidatorId, ValidatorId to, ByteView bytes) {
     const Message message = decode_message(bytes).value();
-    const auto* copies = std::get_if<SealCopies>(&message);
     const auto* vote = std::get_if<order::Message>(&message);
     const bool is_lost =
-        (copies != nullptr && !copies->seals.empty()) ||
+        std::holds_alternative<ChainCopy>(message) ||
         (vote != nullptr && to == 2 && vote->standing != order::Standing::trusted &&
          std::holds_alternative<order::RequestVote>(vote->body));
     return is_lost ? std::nullopt : std::optional(1ms);

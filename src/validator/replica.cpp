@@ -13,7 +13,10 @@ constexpr Duration kLongBehind = 1s;
 
 CatchUp::History history_of(const Storage& storage) {
   const order::Saved& saved = storage.log_contents.saved;
-  return {saved.base.index, storage.archive()->last(), saved.hard_state.blank};
+  return {saved.base.index,
+          storage.archive()->last(),
+          saved.hard_state.blank,
+          {storage.archive(), storage.certificates, storage.later_hashes}};
 }
 
 // A core that ends while it saves a term leaves no continuity. A log that cannot be written is not
@@ -58,26 +61,25 @@ Replica::Replica(Context& context, Storage storage, FeedServer& feed, ShardServe
                       if (!std::exchange(has_ended_, true))
                         endings_.remaking_wanted(std::move(start));
                     }}),
-      reconfiguration_(context, commits_.ordering, head(),
-                       {.is_current = std::bind_front(&Replica::is_current, this),
-                        .holds_all_shards = [this] { return old_seals_.status().holds_all_shards; },
-                        .has_replayed_all_seals =
-                            std::bind_front(&Sealing::has_replayed_all_seals, &commits_.sealing)},
-                       std::bind_front(&Sealing::record_is_due, &commits_.sealing)),
+      reconfiguration_(
+          context, commits_.ordering, head(),
+          {.is_current = std::bind_front(&Replica::is_current, this),
+           .holds_all_shards = [this] { return old_seals_.status().holds_all_shards; },
+           .has_replayed_all_seals =
+               std::bind_front(&Sealing::has_replayed_all_seals, &commits_.sealing),
+           .awaits_handover = std::bind_front(&Certifier::awaits_handover, &commits_.certifier)},
+          std::bind_front(&Sealing::record_is_due, &commits_.sealing)),
       ticker_(context.threads.loop, [this] { tick(); }) {
-  feed_.reset(storage.archive(), head().seal.number);
+  feed_.reset(storage.archive(), storage.certificates);
   ticker_.ring_soon();
 }
 
 CommitJobs::Events Replica::commit_events() {
   return {.progressed = std::bind_front(&Replica::progressed, this),
           .cross_checked = std::bind_front(&Replica::release_cross_checked, this),
-          .released = {.sealed =
-                           [this](std::vector<SharedSealed> seals) {
-                             intake_.precheck.cross_checked(seals.back()->header.end);
-                             feed_.publish(std::move(seals));
-                           },
+          .released = {.sealed = std::bind_front(&Precheck::cross_checked, &intake_.precheck),
                        .judged = std::bind_front(&Spreading::judged, &intake_.spreading)},
+          .certified = std::bind_front(&FeedServer::publish, &feed_),
           .leader_changed =
               [this] {
                 old_seals_.leader_changed();
@@ -110,7 +112,10 @@ void Replica::receive(ValidatorId from, Message message) {
           [&](const Proposal& proposal) { commits_.proposer.receive(from, proposal); },
           [&](const SealsWanted& wanted) { repairs_.receive(from, wanted); },
           [&](SealCopies& copies) { repairs_.receive(from, std::move(copies)); },
-          [&](const SealClaim& claim) { repairs_.agreement().receive(from, claim); },
+          [&](const SealSigned& signature) { commits_.certifier.receive(from, signature); },
+          [&](const CertificateWanted& wanted) { commits_.certifier.receive(from, wanted); },
+          [&](ledger::Certificate& one) { commits_.certifier.receive(from, std::move(one)); },
+          [&](const ChainCopy& copy) { repairs_.catch_up().receive(from, copy); },
           [&](const EmptySealWanted& wanted) { commits_.sealing.receive(wanted); },
           [&](const HoldingWanted& wanted) { old_seals_.receive(from, wanted); },
           [&](const HoldingReport& report) { old_seals_.receive(from, report); },
@@ -125,7 +130,8 @@ void Replica::receive(ValidatorId from, Message message) {
           },
           [&](const FormatReport& report) { commits_.format_switch.receive(from, report); },
           [](const SetNews&) {},  // The node has taken it.
-          // The supervisor answers the first two, and the others come too late for its snapshot.
+          // The supervisor answers the first three, and the rest come too late for its snapshot.
+          [](const ChainWanted&) {},
           [](const BlocksWanted&) {},
           [](const SegmentsWanted&) {},
           [](const SnapshotCopy&) {},
@@ -181,6 +187,7 @@ Status Replica::status() const {
           .clock_error_ms = commits_.clock_check.error_ms(),
           .seal = head().seal.number,
           .seal_hash = head().seal_hash,
+          .certified = commits_.certifier.certified(),
           .position = head().end,
           .change = reconfiguration_.obstacle(),
           .format_awaits = commits_.format_switch.awaited(),
@@ -189,7 +196,7 @@ Status Replica::status() const {
 
 // The core trusts this node once its rejoin has committed, which is cross-checked a little later.
 bool Replica::is_trusted() const {
-  return !has_ended_ && commit_when_trusted_ && !commits_.cross_check.awaits_witness() &&
+  return !has_ended_ && commit_when_trusted_ &&
          commits_.cross_check.through() >= *commit_when_trusted_;
 }
 
@@ -201,7 +208,7 @@ bool Replica::is_ready() const {
 bool Replica::is_current() const {
   return is_trusted() && commits_.ordering.core().available(context_.now()) &&
          !repairs_.catch_up().is_behind() && !commits_.cross_check.is_stuck() &&
-         !commits_.ordering.halt();
+         !commits_.certifier.is_stuck() && !commits_.ordering.halt();
 }
 
 // While it fetches seals, a new body would reach it in one of them before any entry named it.
@@ -229,10 +236,8 @@ void Replica::progressed(Result<Progress> progress) {
 
 void Replica::release_cross_checked() {
   if (has_ended_) return;
-  if (commits_.cross_check.awaits_witness())
-    update_state();  // The feed closes before it has those seals.
   commits_.held_results.release_cross_checked();
-  if (!commits_.cross_check.awaits_witness()) intake_.confirmations.answer_due();
+  intake_.confirmations.answer_due();
   update_state();
 }
 
@@ -248,7 +253,8 @@ void Replica::update_state() {
   }
   feed_.set_updates(head().validators->set->version());
   FeedServer::State state = FeedServer::State::closed;
-  if (is_trusted() && context_.phase_of(context_.self()) == ledger::Phase::voting)
+  if (commits_.certifier.certified() > 0 &&
+      context_.phase_of(context_.self()) == ledger::Phase::voting)
     state = is_ready() ? FeedServer::State::live : FeedServer::State::cut_off;
   if (is_ready() && commits_.ordering.leads()) state = FeedServer::State::leading;
   if (std::exchange(feed_state_, state) == state) return;
@@ -284,6 +290,7 @@ void Replica::tick() {
   batches_.cadence.tick(head().end);
   batches_.signer_choice.tick();
   intake_.tick();
+  commits_.certifier.set_has_readers(feed_.has_readers());
   commits_.tick(now);
   old_seals_.tick();
   reconfiguration_.tick();

@@ -55,6 +55,8 @@ std::string to_json(const Status& status, const Setup& setup, const ledger::Ledg
       {"problem", or_null(problem_of(status))},
       {"seal", status.seal},
       {"seal_hash", to_hex(status.seal_hash)},
+      {"certified", status.certified},
+      {"diverged", status.has_diverged},
       {"position", status.position},
       {"coded_through", status.history.coded_through},
       {"whole_from", status.history.whole_from},

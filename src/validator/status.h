@@ -28,6 +28,8 @@ struct Status {
   int64_t clock_error_ms = 0;  // See ClockCheck.
   ledger::SealNumber seal = 0;
   ledger::SealHash seal_hash;
+  ledger::SealNumber certified = 0;
+  bool has_diverged = false;  // A certificate contradicts its seals, so it has halted.
   ledger::Position position = 0;
   ledger::SharedSet validators;
   std::optional<std::string> change;  // What a change of the validators waits for, if there is one.

@@ -8,14 +8,6 @@
 namespace pledger::validator {
 namespace {
 
-// Whatever else an operator keeps in the folder is not this program's to erase. Shards and their
-// descriptions stay too: each is checked against the agreed hash before it counts.
-constexpr std::array kLedgerFiles{store::kNewestLogPrefix, store::kLogPrefix,
-                                  store::kSparePrefix,     store::kKeptCheckpointPrefix,
-                                  store::kCheckpointName,  store::kRunPrefix,
-                                  store::kRepairPrefix,    store::kIndexPrefix,
-                                  store::kSealsPrefix,     store::kSnapshotName};
-
 // The tool that made a test genesis holds every key, so its many proofs would show nothing.
 Result<> verify_proofs(const ledger::Genesis& genesis, const proof::Verifier& verifier) {
   if (genesis.charter.test) return {};
@@ -53,6 +45,28 @@ Result<bool> has_lost_log(store::FileSystem& disk, const Storage& storage) {
   });
 }
 
+Result<> open_certificates(store::FileSystem& disk, const ledger::Charter& charter,
+                           Storage& storage) {
+  auto certificates = store::CertificateStore::open(disk);
+  PLEDGER_TRY(certificates);
+  storage.certificates = std::move(*certificates);
+  const ledger::SealVote held = storage.certificates->newest().value_or(ledger::Certificate{}).seal;
+  const ledger::Ledger& ledger = storage.ledger->ledger();
+  storage.validators = advanced(ledger::ValidatorSet::of_founders(charter), ledger.sealed_fields());
+  storage.own_chain = OwnChain::read(*storage.ledger, *storage.validators, held);
+  if (held.number > ledger.head().number) storage.later_hashes[held.number] = held.hash;
+  for (auto number = storage.archive()->last(); number > ledger.head().number; --number) {
+    if (const auto header = storage.archive()->header(number)) {
+      storage.later_hashes[number] = hash_of(*header);
+      break;
+    }
+  }
+  // If this file is damaged, the peers' certificates will halt the validator again.
+  const auto rivals = store::read_whole(disk, store::kRivalsName).and_then(ledger::decode_rivals);
+  if (rivals) storage.rivals = *rivals;
+  return {};
+}
+
 }  // namespace
 
 Result<> init_storage(store::FileSystem& disk, const ledger::Genesis& genesis,
@@ -78,30 +92,18 @@ Result<Storage> open_storage(store::FileSystem& disk, const Setup& setup,
   auto stored = open_founded(disk, genesis, setup.policy.sizes, verifier);
   PLEDGER_TRY(stored);
   storage.ledger = std::move(*stored);
-  const bool has_lost_filler = storage.ledger->has_lost_filler();
   const auto is_log_lost = has_lost_log(disk, storage);
   PLEDGER_TRY(is_log_lost);
-  if (!has_lost_filler && !*is_log_lost) return storage;
+  // A blank validator fetches the filler before it follows the log.
+  const bool needs_filler =
+      storage.ledger->has_lost_filler() && !storage.log_contents.saved.hard_state.blank;
+  if (!needs_filler && !*is_log_lost) {
+    PLEDGER_TRY(open_certificates(disk, genesis.charter, storage));
+    return storage;
+  }
   storage = {};
-  const ledger::LedgerId id = ledger::id_of(genesis.charter);
-  if (has_lost_filler) {
-    PLEDGER_TRY(erase_storage(disk, id));
-  } else {
-    PLEDGER_TRY(store::mark_log_lost(disk, id));
-  }
+  PLEDGER_TRY(store::mark_log_lost(disk, ledger::id_of(genesis.charter)));
   return open_storage(disk, setup, verifier);
-}
-
-// Marked first, so that a crash midway leaves nothing that passes for a whole disk.
-Result<> erase_storage(store::FileSystem& disk, const ledger::LedgerId& ledger) {
-  PLEDGER_TRY(disk.empty_ruined_files());
-  PLEDGER_TRY(store::save_identity(disk, {ledger, true}));
-  for (const char* prefix : kLedgerFiles) {
-    const auto names = store::list_own(disk, prefix);
-    PLEDGER_TRY(names);
-    for (const std::string& name : *names) PLEDGER_TRY(disk.remove(name));
-  }
-  return disk.sync_names();
 }
 
 }  // namespace pledger::validator

@@ -1,7 +1,9 @@
-// Opening, making and erasing a validator's disk. All of it blocks.
+// Opening and making a validator's disk. All of it blocks.
 #pragma once
 
+#include "store/certificate_store.h"
 #include "validator/commit/logged_bodies.h"
+#include "validator/commit/own_chain.h"
 #include "validator/setup.h"
 
 namespace pledger::validator {
@@ -10,8 +12,14 @@ struct Storage {
   std::shared_ptr<store::StoredLedger> ledger;
   std::shared_ptr<store::OrderLog> log;
   LogContents log_contents;
+  std::shared_ptr<store::CertificateStore> certificates;
+  OwnChain own_chain;
+  // Of seals past the ledger's head, which a damaged one has kept it from reaching.
+  std::map<ledger::SealNumber, ledger::SealHash> later_hashes;
+  ledger::SharedSet validators;          // As of that head.
+  std::optional<ledger::Rivals> rivals;  // On which the validator has halted.
 
-  std::shared_ptr<store::Archive> archive() const { return {ledger, &ledger->archive()}; }
+  std::shared_ptr<store::Archive> archive() const { return ledger->shared_archive(); }
 };
 
 // The first disk of a new ledger's validator: the only kind that is fresh and not blank.
@@ -21,7 +29,5 @@ Result<> init_storage(store::FileSystem& disk, const ledger::Genesis& genesis,
 // An empty disk becomes a blank one that holds the genesis.
 Result<Storage> open_storage(store::FileSystem& disk, const Setup& setup,
                              const proof::Verifier& verifier);
-
-Result<> erase_storage(store::FileSystem& disk, const ledger::LedgerId& ledger);
 
 }  // namespace pledger::validator

@@ -80,6 +80,7 @@ void Validators::start(ValidatorId id) {
                                    .verifiers = process.add_pool(work),
                                    .log = process.add_thread(sync, Process::Uses::disk),
                                    .replay = process.add_thread(work),
+                                   .seals = process.add_thread(sync, Process::Uses::disk),
                                    .archive = process.add_thread(sync, Process::Uses::disk),
                                    .readers = process.add_pool(sync, Process::Uses::disk)};
   machine.process = &process;

@@ -16,6 +16,7 @@ CommitJobs::CommitJobs(Context& context, Storage& storage, BatchJobs& batches, E
                       proposer.leader_changed();
                       sealing.leader_changed();
                       leader_watch.begin_again();
+                      certifier.leader_changed();
                       tell_others();
                     },
                 .committed = std::bind_front(&Proposer::committed, &proposer),
@@ -37,7 +38,17 @@ CommitJobs::CommitJobs(Context& context, Storage& storage, BatchJobs& batches, E
       clock_check(context),
       leader_watch(context, batches.bodies, ordering),
       held_results(replay.head(), cross_check, std::move(events.released)),
-      upkeep(context, storage.ledger, ordering, std::ref(fault)) {}
+      upkeep(context, storage.ledger, storage.certificates, ordering,
+             {.synced = std::bind_front(&Certifier::synced, &certifier), .fault = std::ref(fault)}),
+      certifier(context, storage.certificates, std::move(storage.own_chain),
+                [this] { return ordering.core().leader(); },
+                {.certified =
+                     [this, publish = std::move(events.certified)](
+                         const ledger::Certificate& certificate, std::vector<SharedSealed> seals) {
+                       publish(certificate, std::move(seals));
+                       upkeep.certified(certificate.seal);
+                     },
+                 .fault = std::ref(fault)}) {}
 
 void CommitJobs::body_held(const BodyId& id, std::span<const ledger::Prepared> records) {
   replay.read_ahead(records);
@@ -49,6 +60,7 @@ void CommitJobs::body_held(const BodyId& id, std::span<const ledger::Prepared> r
 void CommitJobs::progressed(Progress progress) {
   if (progress.absorbed) leader_watch.begin_again();
   sealing.progressed(progress);
+  certifier.progressed(progress);
   upkeep.progressed(progress);
   proposer.progressed(progress);
   cross_check.progressed(progress);
@@ -60,6 +72,7 @@ void CommitJobs::tick(Instant now) {
   links.tick(now);
   leader_watch.tick();
   sealing.tick();
+  certifier.tick();
   upkeep.tick();
   format_switch.tick();
 }

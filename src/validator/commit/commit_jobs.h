@@ -1,6 +1,7 @@
 #pragma once
 
 #include "validator/batches/batch_jobs.h"
+#include "validator/commit/certifier.h"
 #include "validator/commit/clock_check.h"
 #include "validator/commit/format_switch.h"
 #include "validator/commit/held_results.h"
@@ -12,12 +13,13 @@
 
 namespace pledger::validator {
 
-// One replica's jobs that order bodies, replay them, close seals and make those durable.
+// One replica's jobs that order bodies, replay them, and close, sync and certify seals.
 struct CommitJobs {
   struct Events {
     Callback<Result<Progress>> progressed;  // Pass it on to `progressed`, after the other jobs.
     Task cross_checked;
     HeldResults::Events released;
+    std::function<void(const ledger::Certificate&, std::vector<SharedSealed>)> certified;
     Task leader_changed;
     Callback<order::ConfirmedRead> read_confirmed;
     Callback<order::Index> seals_wanted;
@@ -46,6 +48,7 @@ struct CommitJobs {
   LeaderWatch leader_watch;
   HeldResults held_results;
   Upkeep upkeep;
+  Certifier certifier;
 };
 
 }  // namespace pledger::validator

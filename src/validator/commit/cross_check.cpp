@@ -31,45 +31,21 @@ void CrossCheck::progressed(const Progress& progress) {
     own_[mark.index] = mark;
     if (own_.size() > kMaxMarks) own_.erase(own_.begin());
   }
-  if (progress.absorbed) {
-    unwitnessed_ = {progress.absorbed_from, progress.head.seal.closed_at.index};
-    if (may_witness(progress.absorbed_from)) unwitnessed_.reset();
-    if (unwitnessed_) alarm_.ring_by(context_.now() + kLate);
-  }
   if (leads()) volunteer(progress);
-  answer_asked();
+  std::erase_if(asked_, [&](const auto& asked) { return reply(asked.first, asked.second); });
   if (context_.size() == 1) return advance_to(progress.head.applied);
-  // A fetched seal is a peer's own result, and follows from every seal before it.
+  // A fetched seal is certified, and follows from every seal before it.
   if (progress.absorbed) {
     uncompared_through_ = std::max(uncompared_through_, progress.head.seal.closed_at.index);
     advance_to(progress.head.seal.closed_at.index);
   }
   while (!early_.empty() && early_.begin()->first <= progress.head.applied) {
-    const auto [from, mark] = early_.extract(early_.begin()).mapped();
-    compare(from, mark);
+    compare(early_.extract(early_.begin()).mapped());
   }
 }
 
-// A copy agrees with its source whether or not that one is right. But the rest of a bare majority
-// may all have copied from one, and then the leader must take somebody's word or give its own.
-bool CrossCheck::may_witness(ValidatorId peer) const {
-  return !unwitnessed_ || peer != unwitnessed_->source || peer == leader_() || leads();
-}
-
-void CrossCheck::compare(ValidatorId from, const Mark& mark) {
-  if (!may_witness(from) || !agrees(mark)) return;
-  const bool is_witness = unwitnessed_ && mark.index >= unwitnessed_->closed_at;
-  if (is_witness) unwitnessed_.reset();
-  if (mark.index > through_) {
-    accept(mark);
-  } else if (is_witness) {
-    on_advance_();
-  }
-  if (is_witness) answer_asked();
-}
-
-void CrossCheck::answer_asked() {
-  std::erase_if(asked_, [&](const auto& asked) { return reply(asked.first, asked.second); });
+void CrossCheck::compare(const Mark& mark) {
+  if (mark.index > through_ && agrees(mark)) accept(mark);
 }
 
 void CrossCheck::volunteer(const Progress& progress) const {
@@ -87,11 +63,11 @@ void CrossCheck::volunteer(const Progress& progress) const {
 
 void CrossCheck::receive(ValidatorId from, const Mark& mark) {
   if (mark.index > own_.rbegin()->first) {
-    if (may_witness(from)) early_[mark.index] = {from, mark};
+    early_[mark.index] = mark;
     if (early_.size() > kMaxMarks) early_.erase(std::prev(early_.end()));
   } else {
     if (from != leader_() && mark.index > through_ && agrees(mark)) quickest_ = from;
-    compare(from, mark);
+    compare(mark);
   }
 }
 
@@ -102,7 +78,7 @@ void CrossCheck::receive(ValidatorId from, const MarkWanted& wanted) {
 // A mark that it has skipped or forgotten is covered by a later one.
 bool CrossCheck::reply(ValidatorId to, const MarkWanted& wanted) const {
   const order::Index newest = own_.rbegin()->first;
-  if (unwitnessed_ || newest < wanted.first) return false;
+  if (newest < wanted.first) return false;
   context_.send(to, own_.lower_bound(std::min(wanted.last, newest))->second);
   return true;
 }
@@ -155,13 +131,6 @@ void CrossCheck::ask() {
 // The longer the wait, the less often it asks.
 void CrossCheck::ask_if_late() {
   const Instant now = context_.now();
-  if (unwitnessed_) {
-    std::vector<ValidatorId> peers = context_.reachable_peers();
-    std::erase_if(peers, [&](ValidatorId peer) { return !may_witness(peer); });
-    const order::Index index = std::max(unwitnessed_->closed_at, own_.begin()->first);
-    if (!peers.empty()) context_.send(any_of(peers), MarkWanted{index, index});
-    alarm_.ring_by(now + 2 * kLate);
-  }
   if (wanted_.empty()) return;
   const Duration waited = now - wanted_.begin()->second;
   if (waited < kLate) return alarm_.ring_by(now + kLate - waited);

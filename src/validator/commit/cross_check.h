@@ -20,9 +20,6 @@ class CrossCheck {
   // Whether a peer gave the same receipts for this entry, which is no later than `through`. One
   // that vouched only for a later seal may not have.
   bool has_compared_receipts(order::Index index) const { return index > uncompared_through_; }
-  // Whether it has fetched seals for which it has only their source's word. It then serves nothing,
-  // and vouches for nobody.
-  bool awaits_witness() const { return unwitnessed_.has_value(); }
   // Whether something has waited so long that clients had better go elsewhere.
   bool is_stuck() const;
 
@@ -33,14 +30,7 @@ class CrossCheck {
   void receive(ValidatorId from, const MarkWanted& wanted);
 
  private:
-  struct Fetched {
-    ValidatorId source = 0;
-    order::Index closed_at = 0;
-  };
-
-  bool may_witness(ValidatorId peer) const;
-  void compare(ValidatorId from, const Mark& mark);
-  void answer_asked();
+  void compare(const Mark& mark);
   bool leads() const { return leader_() == context_.self(); }
   void volunteer(const Progress& progress) const;
   bool reply(ValidatorId to, const MarkWanted& wanted) const;
@@ -56,12 +46,11 @@ class CrossCheck {
   Task on_advance_;
   order::Index through_ = 0;
   order::Index uncompared_through_ = 0;
-  std::map<order::Index, Mark> own_;                            // The newest.
-  std::map<order::Index, std::pair<ValidatorId, Mark>> early_;  // From peers that are ahead.
-  std::map<ValidatorId, MarkWanted> asked_;                     // By peers that are ahead.
-  std::map<order::Index, Instant> wanted_;                      // Since when.
-  std::optional<ValidatorId> quickest_;  // The follower whose mark last came first.
-  std::optional<Fetched> unwitnessed_;   // The newest seal that was fetched.
+  std::map<order::Index, Mark> own_;         // The newest.
+  std::map<order::Index, Mark> early_;       // From peers that are ahead.
+  std::map<ValidatorId, MarkWanted> asked_;  // By peers that are ahead.
+  std::map<order::Index, Instant> wanted_;   // Since when.
+  std::optional<ValidatorId> quickest_;      // The follower whose mark last came first.
   Alarm alarm_;
 };
 

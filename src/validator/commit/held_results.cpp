@@ -7,22 +7,18 @@ void HeldResults::hold(Progress progress) {
     cross_check_.want(judged.index);
     receipts_.push_back(std::move(judged));
   }
-  for (SharedSealed& sealed : progress.seals) {
+  for (const SharedSealed& sealed : progress.seals) {
     PLEDGER_CHECK(sealed->header.number > newest_released_.number);
     cross_check_.want(sealed->header.closed_at.index);
-    seals_.push_back(std::move(sealed));
+    seals_.push_back(sealed->header);
   }
 }
 
 void HeldResults::release_cross_checked() {
   const order::Index through = cross_check_.through();
-  std::vector<SharedSealed> seals;
-  for (; !seals_.empty() && seals_.front()->header.closed_at.index <= through; seals_.pop_front()) {
-    seals.push_back(std::move(seals_.front()));
-  }
-  if (!seals.empty()) {
-    newest_released_ = {seals.back()->header.number, ledger::hash_of(seals.back()->header)};
-    events_.sealed(std::move(seals));
+  for (; !seals_.empty() && seals_.front().closed_at.index <= through; seals_.pop_front()) {
+    newest_released_ = {seals_.front().number, ledger::hash_of(seals_.front())};
+    events_.sealed(seals_.front().end);
   }
   for (; !receipts_.empty() && receipts_.front().index <= through; receipts_.pop_front()) {
     Judged& judged = receipts_.front();

@@ -11,12 +11,13 @@ struct NamedSeal {
   ledger::SealHash hash;
 };
 
-// Keeps replay's seals and receipts from clients until a peer has cross-checked them.
+// Keeps replay's receipts, and the names of its seals, from clients until a peer has cross-checked
+// them.
 class HeldResults {
  public:
   struct Events {
-    Callback<std::vector<SharedSealed>> sealed;
-    Callback<const Judged&> judged;  // With no receipts if no peer compared them.
+    Callback<ledger::Position> sealed;  // With the end of that seal.
+    Callback<const Judged&> judged;     // With no receipts if no peer compared them.
   };
 
   HeldResults(const Head& head, CrossCheck& cross_check, Events events)
@@ -33,7 +34,7 @@ class HeldResults {
   CrossCheck& cross_check_;
   Events events_;
   std::deque<Judged> receipts_;
-  std::deque<SharedSealed> seals_;
+  std::deque<ledger::SealHeader> seals_;
   NamedSeal newest_released_;
 };
 

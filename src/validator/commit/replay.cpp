@@ -7,6 +7,7 @@
 #include "ledger/system_fields.h"
 #include "ledger/wanted_format.h"
 #include "validator/batches/body_exchange.h"
+#include "validator/commit/own_chain.h"
 
 namespace pledger::validator {
 namespace {
@@ -140,28 +141,13 @@ class Replay::Runner {
     return sealed ? keep(std::move(*sealed)) : Result<>{};
   }
 
-  // The archive goes on beyond the ledger's head if a start has met a damaged seal.
-  std::optional<ledger::SealHash> archived_hash(ledger::SealNumber number) const {
-    const store::Archive& archive = stored_->archive();
-    if (const auto own = archive.header(number)) return ledger::hash_of(*own);
-    const auto next = archive.header(number + 1);
-    return next ? std::optional(next->previous) : std::nullopt;
-  }
-
   Result<> step(FetchedSeal& fetched) {
     const ledger::SealNumber number = fetched.seal.header.number;
     if (number <= ledger_.head().number) return {};
-    if (const auto own = archived_hash(number);
-        own && own != ledger::hash_of(fetched.seal.header)) {
-      progress_.contradiction = {number, *own, fetched.source};
-      return {};
-    }
-    if (!ledger_.absorb(fetched.seal, ledger::filler_rule_of(context_.setup.genesis->charter))) {
-      progress_.mismatched = true;
-      return {};
-    }
+    PLEDGER_TRY(
+        ledger_.absorb(fetched.seal, ledger::filler_rule_of(context_.setup.genesis->charter)));
     progress_.absorbed = progress_.closed_seal = true;
-    progress_.absorbed_from = fetched.source;
+    progress_.certificate = std::move(fetched.certificate);
     progress_.marks.push_back({{fetched.seal.header.closed_at.index}});
     return keep({fetched.seal.header, std::move(fetched.files)});
   }
@@ -190,6 +176,7 @@ class Replay::Runner {
     closing.before_seal = closing.hash;
     mark({ledger::hash_of(shared->header).bytes});
     progress_.seals.push_back(shared);
+    progress_.votes.push_back(head_vote(ledger_, *validators_->set));
     return {};
   }
 

@@ -6,6 +6,9 @@
 
 namespace pledger::validator {
 
+// The error code for a ledger that a certified seal contradicts.
+inline constexpr const char* kDiverged = "diverged";
+
 using SharedSealed = std::shared_ptr<const ledger::Sealed>;
 
 struct CommittedEntry {
@@ -21,6 +24,7 @@ struct FetchedSeal {
   ledger::Seal seal;
   ledger::SealFiles files;
   ValidatorId source = 0;
+  std::optional<ledger::Certificate> certificate;  // Checked. A later seal's may cover it instead.
 };
 
 // How far the ledger has come.
@@ -52,23 +56,15 @@ struct MarkedEntry {
   std::vector<ValidatorId> origins;  // Of its bodies.
 };
 
-// A peer's seal that is not the one which the archive has, or had before it was damaged.
-struct Contradiction {
-  ledger::SealNumber number = 0;
-  ledger::SealHash own;
-  ValidatorId source = 0;
-};
-
 struct Progress {
   Head head;
   std::vector<Judged> judged;  // Only this validator's own bodies.
   std::vector<SharedSealed> seals;
-  std::vector<MarkedEntry> marks;  // One for each entry replayed or seal absorbed.
-  bool closed_seal = false;        // A CloseSeal ran, even if it found nothing to seal.
-  bool absorbed = false;           // Entries were skipped, and their receipts with them.
-  ValidatorId absorbed_from = 0;
-  bool mismatched = false;                     // A peer's seal did not follow this ledger's last.
-  std::optional<Contradiction> contradiction;  // That seal was not absorbed either.
+  std::vector<ledger::SealVote> votes;  // One for each of those, from `head_vote`.
+  std::vector<MarkedEntry> marks;       // One for each entry replayed or seal absorbed.
+  bool closed_seal = false;             // A CloseSeal ran, even if it found nothing to seal.
+  bool absorbed = false;                // Entries were skipped, and their receipts with them.
+  std::optional<ledger::Certificate> certificate;  // Of the seal that was absorbed.
 };
 
 // Runs the ledger on the replay thread, and reports to the loop. After an error it runs no more.
@@ -81,7 +77,7 @@ class Replay {
   // Starts the disk reads that judging these will need, so that they overlap with ordering.
   void read_ahead(std::span<const ledger::Prepared> records);
   void apply(std::vector<CommittedEntry> entries);
-  // A seal that the ledger has already is skipped.
+  // It must be certified. One that the ledger has already is skipped.
   void absorb(FetchedSeal fetched);
 
   // Runs `look` on the ledger, on the replay thread, and `done` with its result on the loop. If the

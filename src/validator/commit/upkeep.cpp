@@ -7,41 +7,58 @@ namespace {
 
 constexpr Duration kMeasureGap = 500ms;
 constexpr Duration kPause = 1s;
+// A certificate that a crash loses can be made again, since the log behind it is kept.
+constexpr Duration kSaveGap = 2s;
 // Merges fall due in waves, and one after another they would take a whole core from the verifiers.
 // So each is followed by a pause of this many times its length.
 constexpr int kPausePerMerge = 4;
 
 }  // namespace
 
+Upkeep::Upkeep(Context& context, std::shared_ptr<store::StoredLedger> stored,
+               std::shared_ptr<store::CertificateStore> certificates, Ordering& ordering,
+               Events events)
+    : context_(context),
+      stored_(std::move(stored)),
+      certificates_(std::move(certificates)),
+      ordering_(ordering),
+      events_(std::move(events)),
+      certified_(certificates_->newest().value_or(ledger::Certificate{}).seal),
+      saved_(certified_) {}
+
 // The core needs the roll only of a seal that was fetched, and replay reports each of those
 // alone.
 void Upkeep::progressed(const Progress& progress) {
   for (const SharedSealed& sealed : progress.seals) {
-    seals_in_log_.push_back({point_of(sealed->header), progress.head.roll});
+    seals_in_log_.push_back({sealed->header.number, point_of(sealed->header), progress.head.roll});
   }
-  core_awaits_seals_ |= progress.absorbed;
+  if (progress.absorbed) absorbed_ = progress.head.seal.number;
   if (!progress.seals.empty()) work();
+}
+
+void Upkeep::certified(const ledger::SealVote& seal) {
+  certified_ = seal;
+  work();
 }
 
 bool Upkeep::has_disk_space() const {
   return !free_bytes_ || *free_bytes_ >= context_.setup.policy.disk_reserve_bytes;
 }
 
-// The log protects the newest seals, so their syncs can wait and be shared.
 void Upkeep::work() {
   const Instant now = context_.now();
-  if (working_ || now < paused_until_) return;
-  const size_t kept = context_.setup.policy.seals_in_log;
-  const bool wants_sync = core_awaits_seals_ || seals_in_log_.size() > kept + kept / 2;
-  if (now >= measure_at_) {
-    measure_disk();
-  } else if (wants_sync && !stored_->overloaded()) {
-    sync_seals();
-  } else if (maintenance_is_due()) {
-    maintain();
-  } else if (stored_->archive().held_bytes() > 0) {
-    write_seals();
-  }
+  if (now < paused_until_) return;
+  if (!syncing_ && is_certificate_due()) save_certificates();
+  if (!syncing_ && durable_ < seals_in_log_.size()) sync_seals();
+  if (!working_ && now >= measure_at_) measure_disk();
+  if (!working_ && maintenance_is_due()) maintain();
+}
+
+// One that came with a fetched seal is saved before the core gives up its log for that seal.
+bool Upkeep::is_certificate_due() const {
+  return store::is_newer(certified_, saved_) &&
+         (context_.now() >= save_at_ || seals_to_drop() > 0 || certified_.number <= absorbed_ ||
+          certified_.electorate != saved_.electorate);
 }
 
 bool Upkeep::maintenance_is_due() const {
@@ -50,37 +67,61 @@ bool Upkeep::maintenance_is_due() const {
 }
 
 template <class Job, class Done>
-void Upkeep::run(Job job, Done done) {
-  working_ = true;
-  offload(context_.threads.archive, context_.threads.loop, std::move(job),
-          lifetime_.guard([this, done = std::move(done)](const auto& result) {
-            working_ = false;
+void Upkeep::run(Workers& thread, bool& is_busy, Job job, Done done) {
+  is_busy = true;
+  offload(thread, context_.threads.loop, std::move(job),
+          lifetime_.guard([this, &is_busy, done = std::move(done)](const auto& result) {
+            is_busy = false;
             result ? done(result) : pause_after(result.error());
             work();
           }));
 }
 
 void Upkeep::sync_seals() {
-  run([stored = stored_] { return stored->archive().sync(); },
-      [this, durable = seals_in_log_.size()](const Result<>&) {
-        PLEDGER_CHECK(durable > 0 && durable <= seals_in_log_.size());
-        order::Core& core = ordering_.tell();
+  run(
+      context_.threads.seals, syncing_, [stored = stored_] { return stored->archive().sync(); },
+      [this, durable = seals_in_log_.size(), began = context_.now()](const Result<>&) {
+        PLEDGER_CHECK(durable > durable_ && durable <= seals_in_log_.size());
+        context_.metrics.observe(Stage::seal_sync, context_.now() - began);
+        durable_ = durable;
         const LoggedSeal& newest = seals_in_log_[durable - 1];
-        core.restore(newest.point, *newest.roll);
-        core_awaits_seals_ &= seals_in_log_.size() > durable;
-        const size_t dropped = durable - std::min(durable, context_.setup.policy.seals_in_log);
-        if (dropped == 0) return;
-        core.compact(seals_in_log_[dropped - 1].point.index);
-        seals_in_log_.erase(seals_in_log_.begin(), seals_in_log_.begin() + dropped);
+        ordering_.tell().restore(newest.point, *newest.roll);
+        events_.synced(newest.number);
+        drop_log();
       });
 }
 
-void Upkeep::write_seals() {
-  run([stored = stored_] { return stored->archive().write_held(); }, [](const Result<>&) {});
+void Upkeep::save_certificates() {
+  save_at_ = context_.now() + kSaveGap;
+  run(
+      context_.threads.seals, syncing_,
+      [certificates = certificates_] { return certificates->save(); },
+      [this](const Result<ledger::SealVote>& saved) {
+        saved_ = *saved;
+        drop_log();
+      });
+}
+
+// They go several at a time, since each dropping is a write of the log.
+size_t Upkeep::seals_to_drop() const {
+  const size_t kept = context_.setup.policy.seals_in_log;
+  return durable_ > kept + kept / 2 ? durable_ - kept : 0;
+}
+
+// Whoever signed a seal thus has its certificate, or the entries from which others can make it.
+void Upkeep::drop_log() {
+  const ledger::SealNumber certified = std::max(saved_.number, absorbed_);
+  size_t dropped = seals_to_drop();
+  while (dropped > 0 && seals_in_log_[dropped - 1].number > certified) --dropped;
+  if (dropped == 0) return;
+  ordering_.tell().compact(seals_in_log_[dropped - 1].point.index);
+  seals_in_log_.erase(seals_in_log_.begin(), seals_in_log_.begin() + dropped);
+  durable_ -= dropped;
 }
 
 void Upkeep::maintain() {
-  run([stored = stored_] { return stored->maintain(); },
+  run(
+      context_.threads.archive, working_, [stored = stored_] { return stored->maintain(); },
       [this, merging = !stored_->checkpoint_awaits(), began = context_.now()](const Result<>&) {
         const Instant now = context_.now();
         if (merging) merge_at_ = now + kPausePerMerge * (now - began);
@@ -89,7 +130,8 @@ void Upkeep::maintain() {
 
 void Upkeep::measure_disk() {
   measure_at_ = context_.now() + kMeasureGap;
-  run([&disk = context_.disk] { return disk.free_bytes(); },
+  run(
+      context_.threads.archive, working_, [&disk = context_.disk] { return disk.free_bytes(); },
       [this](const Result<uint64_t>& free) {
         const bool had_space = has_disk_space();
         free_bytes_ = *free;
@@ -101,7 +143,7 @@ void Upkeep::measure_disk() {
 
 void Upkeep::pause_after(const Error& error) {
   paused_until_ = context_.now() + kPause;
-  if (error.code != store::kDiskFull) return on_fault_(error);
+  if (error.code != store::kDiskFull) return events_.fault(error);
   spdlog::warn("cannot save seals or a checkpoint until there is space: {}", error.message);
 }
 

@@ -13,6 +13,7 @@ constexpr size_t kMaxWaiting = 16'000;
 constexpr size_t kMaxWaitingAtLeader = 8;
 constexpr size_t kMaxBusyBytes = 256 << 20;
 constexpr size_t kBytesOfWaitingRead = 256 << 10;
+constexpr Duration kReaderCountsFor = 5s;
 
 net::HttpReply too_many_readers() {
   return net::error_reply(protocol::kFeedBusyStatus, "busy",
@@ -63,14 +64,22 @@ FeedServer::FeedServer(Context& context, ReadSeals read_elsewhere)
       pacer_(loop_, {}),
       recent_(loop_, kInMemory, pacer_,
               [this](const protocol::FeedRange& range, fanout::Reader reader) {
-                serve_from_archive({range, std::move(reader.respond)});
+                serve_from_archive({range, std::move(reader.respond), certificates_});
               }) {}
 
-void FeedServer::reset(std::shared_ptr<const store::Archive> archive, ledger::SealNumber last) {
-  loop_.post([this, archive = std::move(archive), last] {
+void FeedServer::reset(std::shared_ptr<const store::Archive> archive,
+                       std::shared_ptr<const store::CertificateStore> certificates) {
+  loop_.post([this, archive = std::move(archive), certificates = std::move(certificates)] {
     archive_ = archive;
+    certificates_ = certificates;
     recent_.set_state(Serving::closed);
-    recent_.reset(last);
+    recent_.reset(0);
+  });
+}
+
+void FeedServer::cut_off() {
+  loop_.post([this] {
+    if (recent_.state() == Serving::live) recent_.set_state(Serving::cut_off, kMaxWaiting);
   });
 }
 
@@ -82,17 +91,23 @@ void FeedServer::set_state(State state) {
   loop_.post([=, this] { recent_.set_state(serving, sheds ? kMaxWaitingAtLeader : kMaxWaiting); });
 }
 
-void FeedServer::publish(std::vector<SharedSealed> seals) {
-  loop_.post([this, seals = std::move(seals)] {
+void FeedServer::publish(const ledger::Certificate& certificate, std::vector<SharedSealed> seals) {
+  loop_.post([this, certificate, seals = std::move(seals)] {
+    const ledger::SealNumber before = certificate.seal.number - seals.size();
+    if (seals.empty() || before != recent_.last()) recent_.reset(before);
     for (const SharedSealed& sealed : seals) {
       recent_.add(sealed->header.number, sealed->files[index_of(ledger::Part::scan)],
-                  sealed->files[index_of(ledger::Part::detail)], sign(sealed->header));
+                  sealed->files[index_of(ledger::Part::detail)], sign(sealed->header),
+                  sealed == seals.back() ? encode_certificate(certificate) : Bytes{});
     }
   });
 }
 
+bool FeedServer::has_readers() const { return context_.now() < read_until_.load(); }
+
 void FeedServer::get(const protocol::FeedRange& range, HttpRespond respond) {
   loop_.post([this, range, respond = std::move(respond)]() mutable {
+    if (range.first > recent_.last()) read_until_ = loop_.now() + kReaderCountsFor;
     recent_.get(range, {std::move(respond)});
   });
 }
@@ -147,6 +162,11 @@ void FeedServer::serve_rest(Request request, Read read, size_t count) {
 void FeedServer::respond(Request request, Read read) {
   if (read.seals == 0) {
     return request.respond(fanout::ask_another("that seal cannot be read here"));
+  }
+  if (request.range.with_certificate) {
+    const ledger::SealNumber first = request.range.first;
+    const auto certificate = request.certificates->newest_within(first, first + read.seals - 1);
+    protocol::append_feed_file(read.body, certificate ? encode_certificate(*certificate) : Bytes{});
   }
   request.respond(fanout::seals_reply({share_counted(std::move(read.body), busy_bytes_)},
                                       read.seals == request.range.count,

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "fanout/recent_seals.h"
+#include "store/certificate_store.h"
 #include "validator/commit/replay.h"
 #include "validator/history/seal_reader.h"
 
@@ -10,12 +11,12 @@ namespace pledger::validator {
 
 using HttpRespond = Callback<net::HttpReply>;
 
-// Serves seals from a loop of its own: recent ones from memory, the rest from the
+// Serves certified seals from a loop of its own: recent ones from memory, the rest from the
 // archive. Every method may be called from any thread.
 class FeedServer {
  public:
   enum class State {
-    closed,   // The validator is not trusted.
+    closed,   // The validator has no certificate, is no voter, or has halted.
     cut_off,  // Newer seals may exist, so a wallet that waits for one should ask elsewhere.
     live,
     leading,  // Live, but every commit crosses its link, so it leaves crowds to the others.
@@ -24,13 +25,17 @@ class FeedServer {
   // `read_elsewhere` is for the seals that the archive cannot give, such as coded ones.
   FeedServer(Context& context, ReadSeals read_elsewhere);
 
-  // Starts afresh, closed. `archive` is null while the node has no storage open.
-  void reset(std::shared_ptr<const store::Archive> archive, ledger::SealNumber last);
+  // Starts afresh, closed and with no seals.
+  void reset(std::shared_ptr<const store::Archive> archive,
+             std::shared_ptr<const store::CertificateStore> certificates);
+  void cut_off();  // Unless it is closed.
   void set_state(State state);
   // How many updates of the validators' set the ledger has.
   void set_updates(uint64_t updates) { updates_ = updates; }
   uint64_t updates() const { return updates_; }
-  void publish(std::vector<SharedSealed> seals);
+  // Serves up to that certificate's seal. `seals` end there, and spare a read of the archive.
+  void publish(const ledger::Certificate& certificate, std::vector<SharedSealed> seals);
+  bool has_readers() const;  // Of the newest seals, lately. For the node's loop.
 
   void get(const protocol::FeedRange& range, HttpRespond respond);
   // The reply at protocol::kNewestSealPath.
@@ -40,6 +45,7 @@ class FeedServer {
   struct Request {
     protocol::FeedRange range;
     HttpRespond respond;
+    std::shared_ptr<const store::CertificateStore> certificates;
   };
 
   struct Read;
@@ -53,6 +59,8 @@ class FeedServer {
   Loop& loop_;
   ReadSeals read_elsewhere_;
   std::shared_ptr<const store::Archive> archive_;
+  std::shared_ptr<const store::CertificateStore> certificates_;
+  std::atomic<Instant> read_until_ = Instant::min();
   std::atomic<uint64_t> updates_ = 0;
   fanout::ReplyPacer pacer_;
   fanout::RecentSeals recent_;

@@ -3,7 +3,6 @@
 #include "protocol/routes.h"
 #include "store/coded/catalogue.h"
 #include "store/names.h"
-#include "validator/storage.h"
 #include "validator/testing/coded_story.h"
 
 namespace pledger::validator::testing {
@@ -235,7 +234,12 @@ TEST(Coding, AResetKeepsEveryShardThatMatchesItsHash) {
   const ValidatorId reset = story.follower();
   const auto shards = story.shards(reset);
   story.cluster.kill(reset);
-  ASSERT_TRUE(erase_storage(story.cluster.disk(reset), story.cluster.ledger()));
+  store::MemoryFileSystem& disk = story.cluster.disk(reset);
+  const std::vector<std::string> names = disk.list("").value();
+  for (const std::string& name : names) {
+    if (name.starts_with(store::kShardPrefix) || name.starts_with(store::kSegmentPrefix)) continue;
+    ASSERT_TRUE(disk.remove(name));
+  }
   story.cluster.start(reset);
   ASSERT_TRUE(story.settle_coding());
   EXPECT_EQ(story.shards(reset), shards);

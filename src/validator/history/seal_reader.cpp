@@ -55,6 +55,18 @@ struct SealReader::Read {
   }
 };
 
+void SealReader::read_from(const Context& context, std::shared_ptr<const store::Archive> archive,
+                           const SealRange& range, Callback<std::vector<ledger::SealFiles>> done) {
+  offload(
+      context.threads.readers, context.threads.loop,
+      [archive = std::move(archive), range] {
+        Read read{range};
+        std::ignore = read.take_whole(*archive);
+        return std::move(read.seals);
+      },
+      std::move(done));
+}
+
 SealReader::SealReader(Context& context, std::shared_ptr<const store::Archive> archive,
                        ShardKeeper& keeper, ShardFetch& fetch,
                        Callback<ledger::SealNumber> on_damage)

@@ -26,6 +26,9 @@ class SealReader {
 
   // As ReadSeals.
   void read(const SealRange& range, Callback<std::vector<ledger::SealFiles>> done);
+  // The same, for those that are whole and sound in `archive`.
+  static void read_from(const Context& context, std::shared_ptr<const store::Archive> archive,
+                        const SealRange& range, Callback<std::vector<ledger::SealFiles>> done);
 
  private:
   struct Read;

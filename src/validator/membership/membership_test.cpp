@@ -182,7 +182,7 @@ TEST(OldDisksAcrossAChange, TwoReverseNothingIfEitherKnowsOfAnUpdateThatItsLogLa
 
 // The founders are then just as they were at a time when they had to commit.
 TEST(OldDisksAcrossAChange, TwoMayMakeASecondHistoryAndThenEachSideKeepsItsOwn) {
-  for (const Taken taken : {Taken::before_the_act, Taken::after_the_admission}) {
+  for (const Taken taken : kAllTimes) {
     for (const size_t rival_seals : {0, 1, 12}) {
       SCOPED_TRACE(::testing::Message() << int(taken) << " " << rival_seals);
       Grown grown(taken, true);
@@ -534,7 +534,7 @@ TEST_F(FoundersOnOldDisks, SayWhyTheyWillNotLeadOnceTheyHaveHeardOfTheChange) {
   story.loop.run_for(2s);
   for (const ValidatorId id : {3, 4}) cluster.kill(id);
   story.loop.run_for(10s);
-  EXPECT_THAT(cluster.status(0).problem.value_or(""), HasSubstr("lacks a change"));
+  EXPECT_THAT(cluster.status(0).problem.value_or(""), HasSubstr("the ledger has forked"));
 }
 
 // Restarts every validator that is up, after `harm` has been done to their disks.

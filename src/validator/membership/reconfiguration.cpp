@@ -70,7 +70,7 @@ void Reconfiguration::receive(ValidatorId from, const ChangeReport& report) {
 // An update drops members that the sealed membership lacks, so no later one may be in the log.
 std::optional<ledger::SignedUpdate> Reconfiguration::due_update() const {
   const order::NodeIds& voters = sealed_->set->voters();
-  if (sealed_ != head_.validators || !sealed_->next ||
+  if (sealed_ != head_.validators || !sealed_->next || conditions_.awaits_handover() ||
       !ledger::is_majority(signatures_.size(), voters.size()) ||
       ordering_.core().membership() != sealed_->membership) {
     return std::nullopt;
@@ -91,8 +91,8 @@ bool Reconfiguration::is_call_off_due() const {
 
 void Reconfiguration::change_voters_if_due() {
   const order::NodeIds& voters = sealed_->set->voters();
-  if (!conditions_.has_replayed_all_seals() || ordering_.core().membership().voters == voters ||
-      objection_to(voters)) {
+  if (!conditions_.has_replayed_all_seals() || conditions_.awaits_handover() ||
+      ordering_.core().membership().voters == voters || objection_to(voters)) {
     return;
   }
   if (ordering_.tell().change_voters(voters, context_.now())) {

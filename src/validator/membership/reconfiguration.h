@@ -13,6 +13,8 @@ class Reconfiguration {
     std::function<bool()> is_current;  // Trusted, in a quorum and not behind.
     std::function<bool()> holds_all_shards;
     std::function<bool()> has_replayed_all_seals;  // It leads, and no seal is still in its log.
+    // The old voters are needed until the new ones have certified a seal.
+    std::function<bool()> awaits_handover;
   };
 
   Reconfiguration(Context& context, Ordering& ordering, const Head& head, Conditions conditions,

@@ -12,6 +12,8 @@ constexpr size_t kMaxArrivedBytes = 64 << 20;
 constexpr Duration kLeastPatience = 500ms;
 constexpr Duration kMostPatience = 8s;
 constexpr Duration kShunAfterNothing = 200ms;
+constexpr Duration kLeadersWordLasts = 1s;
+constexpr Duration kWaitForSnapshotsCertificate = 2s;
 constexpr Duration kStrandedAfter = 5s;
 constexpr uint64_t kSealBytesForEachOfSnapshot = 20;  // Roughly, for one transaction.
 
@@ -22,6 +24,11 @@ CatchUp::CatchUp(Context& context, Sink sink, const History& history, KnownLeade
       sink_(std::move(sink)),
       history_(history),
       leader_(std::move(leader)),
+      hashes_(context, history.own,
+              [this] {
+                sink_.learned_hashes();
+                advance();
+              }),
       patience_(kLeastPatience),
       absorbed_at_(context.now()),
       shunned_until_(context.id_limit()) {}
@@ -37,27 +44,46 @@ bool CatchUp::has_whole_history() const {
 
 bool CatchUp::is_behind() const {
   const Head& head = sink_.head;
-  return !has_whole_history() || head.applied < wanted_index_ || head.seal.number < newest_known_;
+  return !has_whole_history() || head.applied < wanted_index_ ||
+         head.seal.number < std::min(newest_known_, hashes_.newest());
 }
 
 // A validator keeps a snapshot only once some history is coded.
 bool CatchUp::prefers_snapshot(const SealCopies& copies) const {
   const ledger::SealHeader& head = sink_.head.seal;
-  return is_behind() && head.number < copies.coded_through &&
+  return head.number < copies.coded_through &&
          copies.snapshot_end > head.end + copies.snapshot_end / kSealBytesForEachOfSnapshot;
 }
 
+std::optional<ValidatorId> CatchUp::take_snapshot_offer() {
+  if (!is_behind()) snapshot_offer_.reset();
+  if (hashes_.newest() <= sink_.head.seal.number) return std::nullopt;
+  return std::exchange(snapshot_offer_, std::nullopt);
+}
+
 void CatchUp::want(order::Index index) {
-  wanted_index_ = std::max(wanted_index_, index);
+  wanted_index_ = index;
+  wanted_until_ = context_.now() + kLeadersWordLasts;
   advance();
+}
+
+bool CatchUp::note_offer(ValidatorId from, const SealCopies& copies) {
+  if (asked_.erase(from) == 0 || !is_behind() || !prefers_snapshot(copies)) return false;
+  const ledger::SealNumber needed = copies.snapshot_needs;
+  if (needed != 0 && (needed < history_.own.archive->first() || needed > history_.archived)) {
+    return context_.now() - absorbed_at_ < kWaitForSnapshotsCertificate;
+  }
+  snapshot_offer_ = from;
+  return true;
 }
 
 void CatchUp::receive(ValidatorId from, SealCopies copies) {
   if (!is_behind()) return;
-  if (copies.last == 0) return pass_over(from);
+  if (copies.last == 0 && copies.seals.empty()) return pass_over(from);
   if (!copies.seals.empty()) hearing();
   const ledger::SealHeader& head = sink_.head.seal;
-  is_stranded_ = head.closed_at.index < history_.log_base && copies.last <= head.number &&
+  is_stranded_ = head.closed_at.index < history_.log_base &&
+                 std::min(copies.last, hashes_.newest()) <= head.number &&
                  context_.now() - absorbed_at_ > kStrandedAfter;
   newest_known_ = std::max(newest_known_, copies.last);
   if (copies.snapshot_end == 0 && head.number < copies.coded_through) without_snapshot_ = from;
@@ -65,7 +91,8 @@ void CatchUp::receive(ValidatorId from, SealCopies copies) {
   if (copies.whole_history) vouched_ = std::min(copies.last, vouched_.value_or(copies.last));
   const ledger::SealNumber first = copies.first;
   // A reply that comes late is as good as any other.
-  const bool is_useful = first + copies.seals.size() >= next_ && first <= newest_known_ + 1;
+  const bool is_useful = first + copies.seals.size() >= next_ && first <= newest_known_ + 1 &&
+                         arrived_bytes_ <= kMaxArrivedBytes;
   if (!is_useful && !requests_.contains(first)) return;
   Request& request = requests_[first];
   if (request.count != 0 && request.give_up_at == Instant::max()) return;
@@ -107,6 +134,7 @@ void CatchUp::accept(ValidatorId from, ledger::SealNumber first,
     return advance();
   }
   supplier_ = from;
+  if (arrived_.empty()) arrived_at_ = context_.now();
   size_t bytes = 0;
   for (FetchedSeal& fetched : *seals) {
     const size_t size = ledger::size_of(fetched.files);
@@ -123,18 +151,12 @@ void CatchUp::accept(ValidatorId from, ledger::SealNumber first,
 
 void CatchUp::progressed(const Progress& progress) {
   if (progress.absorbed) absorbed_at_ = context_.now();
-  if (progress.contradiction) {
-    shunned_until_[progress.contradiction->source] = context_.now() + kShunAfterNothing;
-  }
-  if (progress.mismatched || progress.contradiction) {
-    next_ = 0;
-    return;  // Until the next tick, so that a peer that differs is not asked without pause.
-  }
   advance();
 }
 
 void CatchUp::tick() {
   const Instant now = context_.now();
+  if (now > wanted_until_ && hashes_.newest() <= sink_.head.seal.number) wanted_index_ = 0;
   const size_t expired = std::erase_if(requests_, [&](const auto& entry) {
     const Request& request = entry.second;
     const bool unanswered = request.give_up_at != Instant::max();
@@ -143,8 +165,19 @@ void CatchUp::tick() {
     shunned_until_[request.peer] = now + patience_;
     return true;
   });
+  if (hashes_.newest() < next_ && now - arrived_at_ > patience_) give_up_uncertified();
   if (expired > 0) patience_ = std::min(2 * patience_, kMostPatience);
   advance();
+}
+
+// They must not keep it from hearing what other peers have. Their certificate may also need a
+// leader, and so a blank validator's vote, which waits only if there is filler to fetch.
+void CatchUp::give_up_uncertified() {
+  const auto next = arrived_.find(sink_.head.seal.number + 1);
+  if (next != arrived_.end() && next->second.seal.header.closed_at.index > 0) {
+    vouched_ = sink_.head.seal.number;
+  }
+  discard_arrived(std::nullopt);
 }
 
 void CatchUp::advance() {
@@ -153,6 +186,7 @@ void CatchUp::advance() {
     patience_ = kLeastPatience;
     return;
   }
+  hashes_.want_from(next_);
   while (requests_.size() < kMaxRequests && !sink_.overloaded()) {
     const std::optional<SealsWanted> gap = next_gap();
     if (!gap || !ask(*gap)) return;
@@ -162,12 +196,30 @@ void CatchUp::advance() {
 void CatchUp::absorb_arrived() {
   next_ = std::max(next_, sink_.head.seal.number + 1);
   while (!arrived_.empty() && arrived_.begin()->first <= next_ && !sink_.overloaded()) {
-    auto first = arrived_.extract(arrived_.begin());
-    arrived_bytes_ -= ledger::size_of(first.mapped().files);
-    if (first.key() < next_) continue;
-    ++next_;
-    sink_.absorb(std::move(first.mapped()));
+    auto& [number, fetched] = *arrived_.begin();
+    const size_t bytes = ledger::size_of(fetched.files);
+    if (number == next_) {
+      const std::optional<ledger::SealHash> certified = hashes_.find(number);
+      if (!certified) return;
+      if (certified != hash_of(fetched.seal.header)) {
+        context_.refuse(fetched.source, {"mismatched", "its seal is not the certified one"});
+        shunned_until_[fetched.source] = context_.now() + kShunAfterNothing;
+        return discard_arrived(fetched.source);
+      }
+      fetched.certificate = hashes_.certificate_of(next_++);
+      sink_.absorb(std::move(fetched));
+    }
+    arrived_bytes_ -= bytes;
+    arrived_.erase(arrived_.begin());
   }
+}
+
+void CatchUp::discard_arrived(std::optional<ValidatorId> source) {
+  std::erase_if(arrived_, [&](const auto& entry) {
+    if (source && entry.second.source != source) return false;
+    arrived_bytes_ -= ledger::size_of(entry.second.files);
+    return true;
+  });
 }
 
 // Beyond the newest known seal there is one request at most, which learns of newer ones.
@@ -199,6 +251,7 @@ bool CatchUp::ask(const SealsWanted& wanted) {
   const auto preferred = std::ranges::find(peers, std::exchange(next_peer_, std::nullopt));
   const ValidatorId peer = preferred != peers.end() ? *preferred : any_of(peers);
   requests_[wanted.first] = {wanted.count, peer, now + patience_};
+  asked_.insert(peer);
   context_.send(peer, wanted);
   return true;
 }

@@ -3,11 +3,13 @@
 #include <map>
 
 #include "validator/commit/replay.h"
+#include "validator/repair/certified_hashes.h"
 
 namespace pledger::validator {
 
 // Fetches the seals that this validator lacks, several runs at a time from any peers, and has
-// replay absorb them. All of its progress is in the archive, so it resumes after a restart.
+// replay absorb those that are certified. All of its progress is in the archive, so it resumes
+// after a restart.
 class CatchUp {
  public:
   // What must be held before the log can be followed at all.
@@ -15,6 +17,7 @@ class CatchUp {
     order::Index log_base = 0;
     ledger::SealNumber archived = 0;  // Above the ledger's head if a seal is damaged.
     bool blank = false;
+    StoredChain own;
   };
 
   // Where the seals go, in order.
@@ -22,6 +25,7 @@ class CatchUp {
     const Head& head;
     std::function<bool()> overloaded;
     Callback<FetchedSeal> absorb;
+    Task learned_hashes = [] {};
   };
 
   CatchUp(Context& context, Sink sink, const History& history, KnownLeader leader);
@@ -33,12 +37,16 @@ class CatchUp {
   // without this validator's vote, so it must vote before it has them.
   bool is_stranded() const { return is_stranded_; }
 
-  // Whether the sender's snapshot would be much less to fetch than the seals up to it.
-  bool prefers_snapshot(const SealCopies& copies) const;
+  // A peer whose snapshot would be much less to fetch than the seals up to it. The replica ends for
+  // that, so it is given only once a certificate shows that there is more to fetch.
+  std::optional<ValidatorId> take_snapshot_offer();
+  bool note_offer(ValidatorId from, const SealCopies& copies);  // Says whether it is one.
 
-  // The leader's log now starts after this entry.
+  // The leader's log now starts after this entry. That lapses unless it is repeated, or a
+  // certificate bears it out.
   void want(order::Index index);
   void receive(ValidatorId from, SealCopies copies);
+  void receive(ValidatorId from, const ChainCopy& copy) { hashes_.receive(from, copy.chain); }
   // Part of a reply has come, so the others may be queued behind it on this validator's link.
   void hearing();
   void progressed(const Progress& progress);
@@ -53,6 +61,9 @@ class CatchUp {
 
   void advance();
   void absorb_arrived();
+  void give_up_uncertified();
+  void discard_arrived(std::optional<ValidatorId> source);
+  bool prefers_snapshot(const SealCopies& copies) const;
   std::optional<SealsWanted> next_gap() const;
   bool ask(const SealsWanted& wanted);
   void pass_over(ValidatorId peer);
@@ -62,18 +73,23 @@ class CatchUp {
   Sink sink_;
   History history_;
   KnownLeader leader_;
+  CertifiedHashes hashes_;
   order::Index wanted_index_ = 0;
+  Instant wanted_until_;
   std::optional<ledger::SealNumber> vouched_;  // A peer with the whole history had this many.
   ledger::SealNumber newest_known_ = 0;
   ledger::SealNumber next_ = 0;  // To pass to replay.
   std::map<ledger::SealNumber, Request> requests_;
   std::map<ledger::SealNumber, FetchedSeal> arrived_;
   size_t arrived_bytes_ = 0;
+  Instant arrived_at_;
   uint32_t run_length_ = 1;
   Duration patience_;
   Instant absorbed_at_;
   bool is_stranded_ = false;
   std::vector<Instant> shunned_until_;
+  std::set<ValidatorId> asked_;  // Since they last answered.
+  std::optional<ValidatorId> snapshot_offer_;
   std::optional<ValidatorId> supplier_;   // The peer that last gave some seals.
   std::optional<ValidatorId> next_peer_;  // For the next request, in place of a random one.
   // It would rebuild all of history where another would offer a snapshot. It is most likely the

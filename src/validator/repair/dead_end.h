@@ -8,7 +8,7 @@
 
 namespace pledger::validator {
 
-// Asks only how far a peer's ledger has come. No seal has this number, which the reply repeats.
+// Asks only how far a peer's ledger is certified. No seal has this number, which the reply repeats.
 inline constexpr SealsWanted kHeadWanted{0, 0};
 
 // Notices that this validator needs seals which it has dropped since they are coded, and that no

@@ -3,8 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "store/archive.h"
-#include "testing/known_bug.h"
-#include "validator/operator_command.h"
+#include "store/names.h"
 #include "validator/testing/story.h"
 
 namespace pledger::validator::testing {
@@ -12,8 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Validator 2 has a history that 0 and 1 lost to images and an override. They have gone on with one
-// as long, and all three are down.
+// Validator 2 has one history, 0 and 1 have another, and all three are down.
 class DamagedTail : public ::testing::Test {
  protected:
   static Policy without_checkpoints() {
@@ -23,32 +21,12 @@ class DamagedTail : public ::testing::Test {
   }
 
   void SetUp() override {
-    Cluster& cluster = story_.cluster;
-    go_on_and_stop();
-    const std::array images{cluster.disk(0), cluster.disk(1)};
-    for (const ValidatorId id : cluster.all()) cluster.start(id);
-    go_on_and_stop();
-    for (const ValidatorId id : {0, 1}) {
-      cluster.disk(id) = images.at(id);
-      cluster.start(id);
-      story_.loop.run_for(100ms);
-      const net::HttpRequest promise =
-          lower_max_old_disks_request(cluster.ledger(), crypto::Signer(cluster.secrets(id).signer),
-                                      story_.status(id).challenge, 0);
-      ASSERT_EQ(story_.request(id, promise).status, 200);
-    }
-    go_on_and_stop();
-    while (seal_at(0, fork_) && seal_at(0, fork_) == seal_at(2, fork_)) ++fork_;
+    ASSERT_TRUE(story_.fill_seals(story_.leader(), 20));
+    fork_ = story_.fork(2);
+    other_seal_ = seal_at(2, fork_ + 5);
     ASSERT_TRUE(seal_at(0, fork_ + 5) && seal_at(2, fork_ + 5));
     for (auto number = fork_; number <= fork_ + 5; ++number)
       true_seals_.push_back(seal_at(0, number));
-  }
-
-  void go_on_and_stop() {
-    ASSERT_TRUE(story_.settle() && story_.fill_seals(story_.leader(), 20) && story_.settle());
-    for (const ValidatorId id : story_.cluster.all()) {
-      if (story_.cluster.is_up(id)) story_.cluster.kill(id);
-    }
   }
 
   std::optional<ledger::SealFiles> seal_at(ValidatorId id, ledger::SealNumber number) {
@@ -70,33 +48,43 @@ class DamagedTail : public ::testing::Test {
         EXPECT_TRUE(seal_at(id, fork_ + at) == true_seals_[at]) << id << " at " << at;
       }
     }
+    EXPECT_TRUE(seal_at(2, fork_ + 5) == other_seal_);
+  }
+
+  // The operators choose the history of validator 1.
+  void go_on_without_the_other_history() {
+    EXPECT_TRUE(story_.status(0).has_diverged && story_.status(2).has_diverged);
+    for (const ValidatorId id : {0, 2}) story_.cluster.kill(id);
+    ASSERT_TRUE(story_.cluster.disk(0).remove(store::kRivalsName));
+    for (const ValidatorId id : {0, 1}) story_.cluster.start(id);
+    expect_the_true_history_at({0, 1});
   }
 
   Story story_{3, 2, without_checkpoints()};
   ledger::SealNumber fork_ = 1;                               // The first seal that differs.
   std::vector<std::optional<ledger::SealFiles>> true_seals_;  // From that one on.
+  std::optional<ledger::SealFiles> other_seal_;
 };
 
 TEST_F(DamagedTail, TheFirstSealThatDiffersIsNotTakenFromTheOtherHistory) {
   story_.rot_seal(0, fork_);
   start_0_beside_2();
   EXPECT_FALSE(seal_at(0, fork_));
-  story_.cluster.start(1);
-  expect_the_true_history_at({0, 1, 2});
+  go_on_without_the_other_history();
 }
 
 TEST_F(DamagedTail, ASoundSealIsNotGivenUpOnOnePeersWord) {
   story_.rot_seal(0, fork_ - 6);
   start_0_beside_2();
   EXPECT_TRUE(seal_at(0, fork_) == true_seals_.front());
-  story_.cluster.start(1);
-  expect_the_true_history_at({0, 1, 2});
+  go_on_without_the_other_history();
 }
 
-TEST_F(DamagedTail, TheOneWithTheOtherHistoryGivesItUp) {
+TEST_F(DamagedTail, TheOneWithTheOtherHistoryKeepsIt) {
   story_.rot_seal(2, fork_);
   for (const ValidatorId id : story_.cluster.all()) story_.cluster.start(id);
-  expect_the_true_history_at({0, 1, 2});
+  expect_the_true_history_at({0, 1});
+  EXPECT_FALSE(seal_at(2, fork_));
 }
 
 TEST_F(DamagedTail, OneThatHasCopiedTheOtherHistoryMakesNoMajorityForIt) {
@@ -104,17 +92,16 @@ TEST_F(DamagedTail, OneThatHasCopiedTheOtherHistoryMakesNoMajorityForIt) {
   start_0_beside_2();
   ASSERT_TRUE(seal_at(0, fork_ + 5) && seal_at(0, fork_) == seal_at(2, fork_));
   story_.cluster.start(1);
-  pledger::testing::expect_known_bug("LOSS-21", [&] { expect_the_true_history_at({1}); });
+  expect_the_true_history_at({1});
 }
 
 TEST_F(DamagedTail, TwoInARowAreNotTakenFromTheOtherHistory) {
   story_.rot_seal(0, fork_);
   story_.rot_seal(0, fork_ + 1);
   start_0_beside_2();
-  pledger::testing::expect_known_bug("LOSS-21", [&] { EXPECT_FALSE(seal_at(0, fork_)); });
+  EXPECT_FALSE(seal_at(0, fork_));
   EXPECT_TRUE(seal_at(0, fork_ + 2) == true_seals_.at(2));
-  story_.cluster.start(1);
-  pledger::testing::expect_known_bug("LOSS-21", [&] { expect_the_true_history_at({1}); });
+  go_on_without_the_other_history();
 }
 
 }  // namespace

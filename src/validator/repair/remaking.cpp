@@ -30,9 +30,7 @@ Remaking::Remaking(Context& context, Start start, ShardServer& shard_server,
               [this](ledger::SealNumber number) {
                 if (number > start_.record.coded.through) seal_repair_.report(number);
               }),
-      fragment_sender_(context),
       joiner_(context),
-      seal_server_(context, std::bind_front(&SealReader::read, &reader_), fragment_sender_),
       seal_repair_(
           context, {start_.stored, &start_.stored->archive()},
           [&record = start_.record] {
@@ -49,23 +47,15 @@ void Remaking::receive(ValidatorId from, Message message) {
     fetch_.receive(from, std::move(*blocks));
   } else if (auto* segments = std::get_if<SegmentCopies>(&message)) {
     keeper_.receive(std::move(*segments));
-  } else if (const auto* wanted = std::get_if<SealsWanted>(&message)) {
-    serve(from, *wanted);
   } else if (auto* copies = std::get_if<SealCopies>(&message)) {
-    if (copies->last > start_.head) give_way(fmt::format("validator {} has got further", from));
+    if (copies->first == kHeadWanted.first && copies->last > start_.head) {
+      give_way(fmt::format("validator {} has got further", from));
+    }
     if (done_ && seal_repair_.awaits(*copies)) seal_repair_.receive(from, std::move(*copies));
   } else if (const auto* fragment = std::get_if<Fragment>(&message)) {
     seal_repair_.hearing_from(from);
     if (auto whole = joiner_.add(from, *fragment)) receive(from, std::move(*whole));
   }
-}
-
-// Only a peer that is mending one whole seal has a use for it. Others should ask elsewhere at once.
-void Remaking::serve(ValidatorId from, const SealsWanted& wanted) {
-  if (wanted.count != 1 || wanted.first <= start_.record.coded.through) {
-    return context_.send(from, SealCopies{.first = wanted.first});
-  }
-  seal_server_.serve_unclaimed(from, wanted, start_.stored->archive().last());
 }
 
 // After a read that gives nothing, the next tick tries again.

@@ -3,8 +3,8 @@
 #include "validator/batches/body_exchange.h"
 #include "validator/history/seal_reader.h"
 #include "validator/repair/dead_end.h"
+#include "validator/repair/fragments.h"
 #include "validator/repair/seal_repair.h"
-#include "validator/repair/seal_server.h"
 
 namespace pledger::validator {
 
@@ -26,7 +26,6 @@ class Remaking {
   void receive(ValidatorId from, Message message);
 
  private:
-  void serve(ValidatorId from, const SealsWanted& wanted);
   void read();
   void absorb(std::vector<ledger::SealFiles> seals);
   void look_at_own_disk();
@@ -48,9 +47,7 @@ class Remaking {
   ShardFetch fetch_;
   ShardKeeper keeper_;
   SealReader reader_;
-  FragmentSender fragment_sender_;
   FragmentJoiner joiner_;
-  SealServer seal_server_;
   SealRepair seal_repair_;
   BodyRefusal body_refusal_;
   Alarm ticker_;

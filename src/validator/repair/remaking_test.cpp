@@ -5,8 +5,7 @@
 
 #include "store/ledger_remake.h"
 #include "store/names.h"
-#include "testing/known_bug.h"
-#include "validator/operator_command.h"
+#include "validator/repair/dead_end.h"
 #include "validator/testing/coded_story.h"
 
 namespace pledger::validator::testing {
@@ -201,17 +200,27 @@ TEST_F(BadRuns, OneSoundPeerSparesEveryoneTheShards) {
 }
 
 TEST_F(BadRuns, TheOnlyPeerWithSoundRunsMayHaveADamagedRecentSeal) {
+  // So that none happens to hear only from the other five, and to make its nullifiers again.
+  story_.cluster.set_network([](ValidatorId, ValidatorId, ByteView bytes) {
+    return std::ranges::equal(bytes, *encode_message(kHeadWanted)) ? std::nullopt
+                                                                   : std::optional(1ms);
+  });
   kill_all();
   store::MemoryFileSystem& disk = story_.cluster.disk(6);
   const auto record = store::find_coding_record(disk, *store::Archive::open(disk).value()).value();
   story_.rot_seal(6, record.coded.through + 1);
   story_.cluster.start(6);
   start_with_bad_runs({0, 1, 2, 3, 4, 5});
-  pledger::testing::expect_known_bug("NODE-62", [&] { EXPECT_TRUE(story_.settle(120s)); });
+  expect_old_verdicts_and_new_commits();
+}
 
-  story_.cluster.kill(6);
-  story_.loop.run_for(120s);
-  story_.cluster.start(6);
+TEST_F(BadRuns, ThoseThatCannotMakeThemAgainMendTheOnlyOneThatCan) {
+  kill_all();
+  store::MemoryFileSystem& disk = story_.cluster.disk(6);
+  const auto record = store::find_coding_record(disk, *store::Archive::open(disk).value()).value();
+  for (ValidatorId id = 0; id < 6; ++id) story_.rot_seal(id, record.seal);
+  story_.rot_seal(6, record.coded.through + 1);
+  start_with_bad_runs(story_.cluster.all());
   expect_old_verdicts_and_new_commits();
 }
 
@@ -238,34 +247,13 @@ TEST_F(BadRuns, RunsThatCanBeReadAgainEndTheRemaking) {
   expect_old_verdicts_and_new_commits();
 }
 
-// Validator 6 has a history that the others lost to images and an override. They have gone on with
-// one as long, and all seven are down.
+// Validator 6 has one history, the others have another, and all seven are down.
 class BesideAnotherHistory : public BadRuns {
  protected:
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(BadRuns::SetUp());
-    Cluster& cluster = story_.cluster;
-    kill_all();
-    std::vector<store::MemoryFileSystem> images;
-    images.reserve(kSix.size());
-    for (const ValidatorId id : kSix) images.push_back(cluster.disk(id));
-    for (const ValidatorId id : cluster.all()) cluster.start(id);
-    ASSERT_TRUE(story_.settle() && story_.fill_seals(story_.leader(), 20) &&
-                story_.settle_coding());
-    kill_all();
-    for (const ValidatorId id : kSix) {
-      cluster.disk(id) = images[id];
-      cluster.start(id);
-      story_.loop.run_for(100ms);
-      const net::HttpRequest promise =
-          lower_max_old_disks_request(cluster.ledger(), crypto::Signer(cluster.secrets(id).signer),
-                                      story_.status(id).challenge, 0);
-      ASSERT_EQ(story_.request(id, promise).status, 200);
-    }
-    ASSERT_TRUE(story_.settle() && story_.fill_seals(story_.leader(), 20) &&
-                story_.settle_coding());
-    kill_all();
-    store::MemoryFileSystem& disk = cluster.disk(0);
+    story_.fork(6);
+    store::MemoryFileSystem& disk = story_.cluster.disk(0);
     number_ = store::find_coding_record(disk, *store::Archive::open(disk).value())->seal - 2;
     true_seal_ = seal_at(0);
     ASSERT_TRUE(true_seal_ && seal_at(6) && seal_at(6) != true_seal_);
@@ -277,8 +265,11 @@ class BesideAnotherHistory : public BadRuns {
     return seal ? std::optional(*seal) : std::nullopt;
   }
 
-  // Validator 0 has only the other history to ask at first.
+  // Validator 0 has only the other history to ask at first, and sees no certificate to halt on.
   void expect_only_the_true_seal_to_mend() {
+    story_.cluster.set_network([](ValidatorId from, ValidatorId to, ByteView bytes) {
+      return (from == 6 || to == 6) && is_a<ChainCopy>(bytes) ? std::nullopt : std::optional(1ms);
+    });
     story_.cluster.start(6);
     story_.loop.run_for(30s);
     EXPECT_FALSE(seal_at(0));
@@ -297,14 +288,23 @@ TEST_F(BesideAnotherHistory, NobodyErasesItsLedgerOnTheWordOfTheOnlyPeerWithSoun
   start_with_bad_runs(kSix);
   story_.loop.run_for(30s);
   for (const ValidatorId id : kSix) EXPECT_TRUE(seal_at(id) == true_seal_) << id;
+  kill_all();
   story_.wipe(6);
+  for (const ValidatorId id : kSix) {
+    ASSERT_TRUE(story_.cluster.disk(id).remove(store::kRivalsName));
+    story_.cluster.start(id);
+  }
   expect_old_verdicts_and_new_commits();
 }
 
-TEST_F(BesideAnotherHistory, TheOneThatHasItGivesItUpThoughItsRunsAreBad) {
+TEST_F(BesideAnotherHistory, TheOneThatHasItKeepsItThoughItsRunsAreBad) {
+  const auto other_seal = seal_at(6);
   for (const ValidatorId id : kSix) story_.cluster.start(id);
   start_with_bad_runs({6});
-  expect_old_verdicts_and_new_commits();
+  story_.loop.run_for(30s);
+  EXPECT_TRUE(story_.status(6).has_diverged);
+  EXPECT_TRUE(seal_at(6) == other_seal);
+  for (const ValidatorId id : kSix) EXPECT_TRUE(seal_at(id) == true_seal_) << id;
 }
 
 TEST_F(BesideAnotherHistory, ItsSealMendsNoOtherThoughTheNextIsDamagedToo) {

@@ -13,6 +13,8 @@ RepairJobs::RepairJobs(Context& context, const Storage& storage, const CatchUp::
       awaited_seals_(stored_->damaged_recent_seals()),
       awaited_since_(context.now()),
       look_at_(context.now() + kHistoryPatience),
+      segments_(commits.replay.head().coded.segments),
+      recorded_by_(commits.replay.head().seal.number),
       catch_up_(context,
                 {commits.replay.head(),
                  [&commits] {
@@ -22,7 +24,15 @@ RepairJobs::RepairJobs(Context& context, const Storage& storage, const CatchUp::
                 history, [&commits] { return commits.ordering.core().leader(); }),
       fragment_sender_(context),
       joiner_(context),
-      seal_server_(context, read, fragment_sender_),
+      seal_server_(
+          context,
+          [this, read](const SealRange& range, Callback<std::vector<ledger::SealFiles>> done) {
+            // The archive goes on past the head if this start has met a damaged seal or checkpoint.
+            if (range.first <= commits_.replay.head().seal.number)
+              return read(range, std::move(done));
+            SealReader::read_from(context_, stored_->shared_archive(), range, std::move(done));
+          },
+          fragment_sender_),
       snapshot_server_(context, storage.ledger, fragment_sender_),
       seal_repair_(
           context, storage.archive(),
@@ -30,7 +40,6 @@ RepairJobs::RepairJobs(Context& context, const Storage& storage, const CatchUp::
             return SealRepair::Span{head.coded.through, head.seal.number, head.seal_hash};
           },
           std::bind_front(&RepairJobs::repaired, this)),
-      agreement_(context, commits.replay, read, events_.fault),
       dead_end_(context, storage.archive(), commits.replay.head(),
                 [this](store::CodingRecord record) {
                   events_.remaking_wanted(
@@ -51,7 +60,9 @@ std::optional<Message> RepairJobs::join(ValidatorId from, const Fragment& fragme
 
 void RepairJobs::progressed(const Progress& progress) {
   if (progress.absorbed) look_at_ = context_.now() + kHistoryPatience;
-  agreement_.progressed(progress);
+  if (std::exchange(segments_, progress.head.coded.segments) != progress.head.coded.segments) {
+    recorded_by_ = progress.head.seal.number;
+  }
   catch_up_.progressed(progress);
 }
 
@@ -83,28 +94,38 @@ void RepairJobs::look_at_own_disk() {
 void RepairJobs::tick() {
   look_at_own_disk();
   catch_up_.tick();
+  take_snapshot_if_offered();
   report_lost_oldest_seals();
   seal_repair_.tick();
-  agreement_.tick();
   if (awaited_seals_.empty()) dead_end_.tick();
 }
 
 // A snapshot would fill the leader's link, which every commit crosses.
 void RepairJobs::receive(ValidatorId from, const SealsWanted& wanted) {
-  seal_server_.serve(from, wanted,
-                     {.last = commits_.replay.head().seal.number,
-                      .whole_history = catch_up_.has_whole_history(),
-                      .coded_through = commits_.replay.head().coded.through,
-                      .snapshot_end = commits_.ordering.leads() ? 0 : stored_->snapshot_end()});
+  if (wanted.first == kHeadWanted.first) {
+    return context_.send(from, SealCopies{.last = commits_.certifier.certified()});
+  }
+  seal_server_.serve(
+      from, wanted,
+      {.last = commits_.replay.head().seal.number,
+       .whole_history = catch_up_.has_whole_history(),
+       .coded_through = commits_.replay.head().coded.through,
+       .snapshot_end = commits_.ordering.leads() ? 0 : stored_->snapshot_end(),
+       .snapshot_needs = commits_.certifier.certified() < recorded_by_ ? recorded_by_ : 0});
 }
 
 void RepairJobs::receive(ValidatorId from, SealCopies copies) {
   if (copies.first == kHeadWanted.first) return dead_end_.heard(from, copies.last);
-  if (copies.last == 0) return catch_up_.receive(from, std::move(copies));
-  if (catch_up_.prefers_snapshot(copies)) return events_.snapshot_wanted(from);
-  if (awaits_seal(copies.first) && copies.last < copies.first) return give_up_awaited_seal();
+  if (copies.last == 0 && copies.seals.empty()) return catch_up_.receive(from, std::move(copies));
+  if (catch_up_.note_offer(from, copies)) return take_snapshot_if_offered();
+  if (awaits_seal(copies.first) && copies.last < copies.first && copies.seals.empty())
+    return give_up_awaited_seal();
   seal_repair_.awaits(copies) ? seal_repair_.receive(from, std::move(copies))
                               : catch_up_.receive(from, std::move(copies));
+}
+
+void RepairJobs::take_snapshot_if_offered() {
+  if (const auto peer = catch_up_.take_snapshot_offer()) events_.snapshot_wanted(*peer);
 }
 
 bool RepairJobs::awaits_seal(ledger::SealNumber number) const {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "validator/commit/commit_jobs.h"
-#include "validator/repair/agreement.h"
 #include "validator/repair/catch_up.h"
 #include "validator/repair/remaking.h"
 #include "validator/repair/seal_repair.h"
@@ -13,8 +12,8 @@ namespace pledger::validator {
 // How long a validator waits for seals that it cannot do without, before it starts again.
 inline constexpr Duration kHistoryPatience = 3s;
 
-// One replica's jobs that fetch the seals which it lacks or has spoiled, serve those that peers
-// lack, and notice if its ledger differs from theirs.
+// One replica's jobs that fetch the seals which it lacks or has spoiled, and serve those that peers
+// lack.
 class RepairJobs {
  public:
   // After any of these the replica should end.
@@ -41,9 +40,9 @@ class RepairJobs {
   const CatchUp& catch_up() const { return catch_up_; }
   CatchUp& catch_up() { return catch_up_; }
   SnapshotServer& snapshot_server() { return snapshot_server_; }
-  Agreement& agreement() { return agreement_; }
 
  private:
+  void take_snapshot_if_offered();
   bool awaits_seal(ledger::SealNumber number) const;
   void repaired(ledger::SealNumber number);
   void give_up_awaited_seal();
@@ -60,6 +59,8 @@ class RepairJobs {
   Instant awaited_since_;  // For the first of them.
   Instant look_at_;
   bool is_looking_ = false;
+  uint64_t segments_;
+  ledger::SealNumber recorded_by_;  // The last of those was recorded no later than this seal.
 
   CatchUp catch_up_;
   FragmentSender fragment_sender_;
@@ -67,7 +68,6 @@ class RepairJobs {
   SealServer seal_server_;
   SnapshotServer snapshot_server_;
   SealRepair seal_repair_;
-  Agreement agreement_;
   DeadEnd dead_end_;
   Lifetime lifetime_;
 };

@@ -10,23 +10,11 @@ constexpr size_t kMaxRepliesForOnePeer = 8;
 }  // namespace
 
 void SealServer::serve(ValidatorId from, const SealsWanted& wanted, SealCopies reply) {
-  const ledger::SealNumber last = reply.last;
-  read(from, wanted, last, std::move(reply));
-}
-
-void SealServer::serve_unclaimed(ValidatorId from, const SealsWanted& wanted,
-                                 ledger::SealNumber last) {
-  read(from, wanted, last, {});
-}
-
-void SealServer::read(ValidatorId from, const SealsWanted& wanted, ledger::SealNumber last,
-                      SealCopies reply) {
   if (reading_ + sender_.waiting() >= kMaxReplies) return;
   if (sender_.waiting_for(from) >= kMaxRepliesForOnePeer) return;
   ++reading_;
   reply.first = wanted.first;
-  const size_t held = wanted.first <= last ? last - wanted.first + 1 : 0;
-  const size_t count = std::min({size_t{wanted.count}, kMaxSealsInRun, held});
+  const size_t count = std::min(size_t{wanted.count}, kMaxSealsInRun);
   read_({wanted.first, count, std::nullopt, 2 * kSealRunBytes},
         lifetime_.guard([this, from, reply](std::vector<ledger::SealFiles> seals) mutable {
           reply.seals = std::move(seals);

@@ -17,11 +17,8 @@ class SealServer {
 
   // `reply` says what this validator has. The seals are put into it.
   void serve(ValidatorId from, const SealsWanted& wanted, SealCopies reply);
-  // For a validator that has no ledger open. It gives seals up to `last`, and claims none.
-  void serve_unclaimed(ValidatorId from, const SealsWanted& wanted, ledger::SealNumber last);
 
  private:
-  void read(ValidatorId from, const SealsWanted& wanted, ledger::SealNumber last, SealCopies reply);
   void send(ValidatorId to, SealCopies reply);
 
   Context& context_;

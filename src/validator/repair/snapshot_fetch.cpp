@@ -12,11 +12,12 @@ constexpr Duration kLeastPatienceForSnapshot = 3s;
 
 }  // namespace
 
-SnapshotFetch::SnapshotFetch(Context& context, ValidatorId peer, std::set<ValidatorId>& differing,
-                             Callback<Result<>> done)
+SnapshotFetch::SnapshotFetch(Context& context, ValidatorId peer, StoredChain stored,
+                             ledger::SealNumber head, Callback<Result<>> done)
     : context_(context),
       peer_(peer),
-      differing_(differing),
+      stored_(std::move(stored)),
+      head_(head),
       done_(std::move(done)),
       started_at_(context.now()),
       progressed_at_(started_at_),
@@ -39,6 +40,8 @@ void SnapshotFetch::receive(ValidatorId from, Message message) {
   } else if (auto* copies = std::get_if<SealCopies>(&message)) {
     if (spent_ && !copies->seals.empty()) spent_->hearing();
     if (seals_) seals_->catch_up().receive(from, std::move(*copies));
+  } else if (const auto* chain = std::get_if<ChainCopy>(&message)) {
+    if (seals_) seals_->catch_up().receive(from, *chain);
   } else if (auto* spent = std::get_if<SpentCopy>(&message)) {
     progressed_at_ = context_.now();  // It may have overtaken others, and so wait to be taken.
     if (spent_) spent_->receive(from, std::move(*spent));
@@ -50,20 +53,25 @@ void SnapshotFetch::start(const ledger::Snapshot& snapshot) {
   if (hash_of(checkpoint) != snapshot.coded.snapshot) {
     return end(fail("malformed", "the snapshot does not match its hash"));
   }
+  if (checkpoint.header.number <= head_) return end(fail("malformed", "the snapshot is too old"));
   spdlog::info("fetching the snapshot of seal {}, with {} nullifiers, from validator {}",
                checkpoint.header.number, checkpoint.spent.count, peer_);
   progressed_at_ = context_.now();
-  state_ = store::StoredLedger::state_of(context_.rules.ledger(), checkpoint);
-  seals_.emplace(context_, snapshot, differing_, std::bind_front(&SnapshotFetch::progressed, this));
-  spent_.emplace(context_, peer_, checkpoint, std::bind_front(&SnapshotFetch::progressed, this));
+  checkpoint_ = checkpoint;
+  seals_.emplace(context_, snapshot, stored_, std::bind_front(&SnapshotFetch::progressed, this));
 }
 
 void SnapshotFetch::progressed(const Result<>& step) {
   if (!step) return end(step);
   progressed_at_ = context_.now();
-  if (!done_ || !seals_->has_all() || !spent_->has_all()) return;
+  if (!done_ || !seals_->is_proven()) return;
+  if (!spent_) {
+    spent_.emplace(context_, peer_, checkpoint_, std::bind_front(&SnapshotFetch::progressed, this));
+  }
+  if (finishing_ || !seals_->has_all() || !spent_->has_all()) return;
   finishing_ = true;
-  spent_->finish(std::move(state_), std::bind_front(&SnapshotFetch::end, this));
+  spent_->finish(store::StoredLedger::state_of(context_.rules.ledger(), checkpoint_),
+                 std::bind_front(&SnapshotFetch::end, this));
 }
 
 void SnapshotFetch::end(Result<> result) {

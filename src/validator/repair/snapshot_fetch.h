@@ -12,8 +12,9 @@ namespace pledger::validator {
 // after a crash the disk has a whole ledger or none.
 class SnapshotFetch {
  public:
-  // `done` runs once, and must not destroy this within the call. See SnapshotSeals for `differing`.
-  SnapshotFetch(Context& context, ValidatorId peer, std::set<ValidatorId>& differing,
+  // `head` is how far this disk's ledger reaches. `done` runs once, and must not destroy this
+  // within the call.
+  SnapshotFetch(Context& context, ValidatorId peer, StoredChain stored, ledger::SealNumber head,
                 Callback<Result<>> done);
 
   void receive(ValidatorId from, Message message);
@@ -26,7 +27,8 @@ class SnapshotFetch {
 
   Context& context_;
   const ValidatorId peer_;
-  std::set<ValidatorId>& differing_;
+  const StoredChain stored_;
+  const ledger::SealNumber head_;
   Callback<Result<>> done_;
   const Instant started_at_;
   Instant progressed_at_;
@@ -34,7 +36,7 @@ class SnapshotFetch {
   Duration ask_gap_;
   FragmentJoiner joiner_;
   BodyRefusal body_refusal_;
-  Bytes state_;  // For the checkpoint file.
+  ledger::Checkpoint checkpoint_;
   bool finishing_ = false;
   std::optional<SnapshotSeals> seals_;
   std::optional<SpentFetch> spent_;

@@ -3,44 +3,39 @@
 #include <fmt/format.h>
 
 #include "store/snapshot.h"
-#include "validator/repair/agreement.h"
 
 namespace pledger::validator {
 namespace {
 
 constexpr size_t kMaxWaitingBytes = 64 << 20;
 
-// To a CatchUp, this is a ledger that follows the log and has yet to replay its first entry.
-Head head_before(ledger::SealNumber first) {
-  // Every validator makes seal 1 from its genesis, which may be too large to send.
-  return {.seal = {.number = std::max<ledger::SealNumber>(first - 1, 1), .closed_at = {1}}};
-}
-
 }  // namespace
 
 // The part that lives on the archive thread.
 class SnapshotSeals::Writer {
  public:
-  Writer(const Context& context, ledger::Snapshot snapshot)
-      : context_(context), snapshot_(std::move(snapshot)) {}
+  Writer(const Context& context, ledger::Snapshot snapshot,
+         std::shared_ptr<const store::Archive> before)
+      : context_(context), snapshot_(std::move(snapshot)), before_(std::move(before)) {}
 
-  Result<> take(const FetchedSeal& fetched) {
-    if (health_) health_ = check(fetched.seal).and_then([&] { return write(fetched); });
+  Result<> take(Step step, const FetchedSeal& fetched) {
+    if (step == Step::check_record) return check_record(fetched.seal);
+    if (step == Step::check_own) return check_own(fetched.seal.header);
+    if (health_) health_ = write(fetched);
     return health_;
   }
 
  private:
-  bool is_last(const ledger::SealHeader& header) const {
-    return header.number == snapshot_.checkpoint.header.number + 1;
+  Result<> check_record(const ledger::Seal& seal) const {
+    if (ledger::vouches_for(seal, snapshot_)) return {};
+    return fail("mismatched", fmt::format("seal {} records another snapshot", seal.header.number));
   }
 
-  Result<> check(const ledger::Seal& seal) {
-    const auto previous = std::exchange(previous_, ledger::hash_of(seal.header));
-    if (previous && previous != seal.header.previous) {
-      return fail("mismatched", fmt::format("peers differ before seal {}", seal.header.number));
-    }
-    if (!is_last(seal.header) || ledger::vouches_for(seal, snapshot_)) return {};
-    return fail("mismatched", fmt::format("seal {} records another snapshot", seal.header.number));
+  Result<> check_own(const ledger::SealHeader& next) const {
+    const auto own = before_->header(next.number - 1);
+    if (!own || hash_of(*own) == next.previous) return {};
+    return fail(kDiverged,
+                fmt::format("seal {} does not follow seal {}", next.number, own->number));
   }
 
   // Seals that the disk has are kept, since it may have promised to. `put` compares them.
@@ -53,62 +48,68 @@ class SnapshotSeals::Writer {
       if (archive_->last() < first) PLEDGER_TRY(archive_->restart_after(first - 1));
     }
     PLEDGER_TRY(archive_->put(fetched.files));
-    return is_last(fetched.seal.header) ? archive_->sync() : Result<>{};
+    const bool is_last = fetched.seal.header.number == snapshot_.checkpoint.header.number + 1;
+    return is_last ? archive_->sync() : Result<>{};
   }
 
   const Context& context_;
   const ledger::Snapshot snapshot_;
+  const std::shared_ptr<const store::Archive> before_;
   std::unique_ptr<store::Archive> archive_;
-  std::optional<ledger::SealHash> previous_;
   Result<> health_;
 };
 
+// Every validator makes seal 1 from its genesis, which may be too large to send.
 SnapshotSeals::SnapshotSeals(Context& context, const ledger::Snapshot& snapshot,
-                             std::set<ValidatorId>& differing,
-                             Callback<const Result<>&> on_progress)
+                             const StoredChain& stored, Callback<const Result<>&> on_progress)
     : context_(context),
-      differing_(differing),
+      stored_(stored),
+      first_(std::max<ledger::SealNumber>(store::first_whole_seal(snapshot), 2)),
       last_(snapshot.checkpoint.header.number + 1),
       on_progress_(std::move(on_progress)),
-      writer_(std::make_shared<Writer>(context, snapshot)),
-      head_(head_before(store::first_whole_seal(snapshot))),
-      passed_on_(head_.seal.number),
-      catch_up_(context,
-                {head_, [this] { return waiting_bytes_ > kMaxWaitingBytes || passed_on_ == last_; },
-                 std::bind_front(&SnapshotSeals::store, this)},
-                {}, [] { return std::nullopt; }) {
-  catch_up_.want(1);
+      writer_(std::make_shared<Writer>(context, snapshot, stored.archive)) {
+  begin(Step::check_record, last_, last_);
 }
 
-void SnapshotSeals::store(FetchedSeal fetched) {
+// To a CatchUp, this is a ledger that never reaches its log.
+void SnapshotSeals::begin(Step step, ledger::SealNumber first, ledger::SealNumber last) {
+  step_ = step;
+  passed_on_ = first - 1;
+  head_ = {.seal = {.number = passed_on_}};
+  catch_up_.emplace(
+      context_,
+      CatchUp::Sink{
+          head_, [this, last] { return waiting_bytes_ > kMaxWaitingBytes || passed_on_ == last; },
+          std::bind_front(&SnapshotSeals::take, this), [this] { on_progress_({}); }},
+      CatchUp::History{.log_base = 1, .own = stored_}, [] { return std::nullopt; });
+  catch_up_->tick();
+}
+
+void SnapshotSeals::take(FetchedSeal fetched) {
   const size_t bytes = ledger::size_of(fetched.files);
-  const ValidatorId source = fetched.source;
   waiting_bytes_ += bytes;
   ++passed_on_;
   offload(
       context_.threads.archive, context_.threads.loop,
-      [writer = writer_, fetched = std::move(fetched)] { return writer->take(fetched); },
-      lifetime_.guard([this, bytes, source](Result<> stored) {
-        if (has_failed_) return;  // The writer repeats its error for the seals that were waiting.
-        has_failed_ = !stored;
-        if (!stored && stored.error().code == kDiverged) {
-          stored = fail(judge_difference(source, stored.error()));
-        }
-        waiting_bytes_ -= bytes;
-        head_.seal.number += stored.has_value();
-        catch_up_.progressed({});
-        on_progress_(stored);
-      }));
+      [writer = writer_, step = step_, fetched = std::move(fetched)] {
+        return writer->take(step, fetched);
+      },
+      lifetime_.guard(std::bind_front(&SnapshotSeals::taken, this, bytes)));
 }
 
-Error SnapshotSeals::judge_difference(ValidatorId peer, const Error& difference) {
-  differing_.insert(peer);
-  const auto voters = std::ranges::count_if(differing_, [this](ValidatorId id) {
-    return context_.phase_of(id) == ledger::Phase::voting;
-  });
-  if (voters > context_.size() / 2) return difference;
-  return {"mismatched",
-          fmt::format("{} from the one that validator {} gave", difference.message, peer)};
+void SnapshotSeals::taken(size_t bytes, const Result<>& result) {
+  waiting_bytes_ -= bytes;
+  if (!result) return on_progress_(result);
+  const ledger::SealNumber own_last = stored_.archive->last();
+  if (step_ == Step::store) {
+    ++head_.seal.number;
+    catch_up().progressed({});
+  } else if (step_ == Step::check_record && own_last > 1 && own_last < last_) {
+    begin(Step::check_own, own_last + 1, own_last + 1);
+  } else {
+    begin(Step::store, first_, last_);
+  }
+  on_progress_(result);
 }
 
 }  // namespace pledger::validator

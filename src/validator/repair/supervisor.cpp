@@ -14,24 +14,34 @@ constexpr Duration kRestartDelay = 500ms;
 Supervisor::Supervisor(Context& context, FeedServer& feed)
     : context_(context),
       feed_(feed),
-      shard_server_(context, [this](store::SegmentIndex index, const store::Stripes& stripes) {
-        if (replica_) replica_->old_seals().suspect_shard(index, stripes);
-      }) {
+      shard_server_(context,
+                    [this](store::SegmentIndex index, const store::Stripes& stripes) {
+                      if (replica_) replica_->old_seals().suspect_shard(index, stripes);
+                    }),
+      chain_server_(context, stored_,
+                    [this](const SealRange& range, Callback<std::vector<ledger::SealFiles>> done) {
+                      if (!replica_ || range.first > replica_->head().coded.through)
+                        return done({});
+                      replica_->old_seals().reader()(range, std::move(done));
+                    }),
+      fork_watch_(context, stored_, std::bind_front(&Supervisor::halt, this)) {
   context.threads.loop.post([this] { open(); });
 }
 
 void Supervisor::receive(ValidatorId from, Message message) {
+  if (const auto* copy = std::get_if<ChainCopy>(&message)) fork_watch_.receive(from, copy->chain);
   if (const auto* blocks = std::get_if<BlocksWanted>(&message)) {
     shard_server_.serve(from, *blocks);
   } else if (const auto* segments = std::get_if<SegmentsWanted>(&message)) {
     shard_server_.serve(from, *segments);
+  } else if (const auto* chain = std::get_if<ChainWanted>(&message)) {
+    chain_server_.serve(from, *chain);
   } else if (replica_) {
     replica_->receive(from, std::move(message));
+  } else if (const auto* seals = std::get_if<SealsWanted>(&message)) {
+    chain_server_.serve(from, *seals);
   } else if (remaking_) {
     remaking_->receive(from, std::move(message));
-  } else if (const auto* seals = std::get_if<SealsWanted>(&message)) {
-    // After many disks were lost, half of the peers that it asks may be fetching snapshots.
-    context_.send(from, SealCopies{.first = seals->first});
   } else if (snapshot_) {
     snapshot_->receive(from, std::move(message));
   } else if (doubt_) {
@@ -41,7 +51,10 @@ void Supervisor::receive(ValidatorId from, Message message) {
 
 Status Supervisor::status() const {
   if (replica_) return replica_->status();
-  return {.id = context_.self(), .catching_up = snapshot_ || remaking_, .problem = problem_};
+  return {.id = context_.self(),
+          .catching_up = snapshot_ || remaking_,
+          .has_diverged = has_diverged_,
+          .problem = problem_};
 }
 
 // Passing through each thread that writes the disk waits out the work that is left there. The task
@@ -49,21 +62,28 @@ Status Supervisor::status() const {
 void Supervisor::after_writes(Task task) const {
   const Threads& threads = context_.threads;
   threads.log.run([&threads, task = std::move(task)]() mutable {
-    threads.archive.run(
-        [&threads, task = std::move(task)]() mutable { threads.replay.run(std::move(task)); });
+    threads.seals.run([&threads, task = std::move(task)]() mutable {
+      threads.archive.run(
+          [&threads, task = std::move(task)]() mutable { threads.replay.run(std::move(task)); });
+    });
+  });
+}
+
+// From any thread. A halt may come in between.
+void Supervisor::later(Task step) {
+  context_.threads.loop.post([this, step = std::move(step)]() mutable {
+    if (!has_diverged_) step();
   });
 }
 
 void Supervisor::open() {
   const store::Doubt doubt = doubt_ ? doubt_->doubt() : store::Doubt::all;
-  const auto open_disk = [&context = context_, erase = must_erase_, doubt]() -> Result<Storage> {
+  const auto open_disk = [&context = context_, doubt]() -> Result<Storage> {
     context.wary_disk.set_doubt(doubt);
-    if (erase) PLEDGER_TRY(erase_storage(context.disk, context.rules.ledger()));
     return open_storage(context.disk, context.setup, context.verifier);
   };
   after_writes([this, open_disk] {
-    context_.threads.loop.post(
-        [this, storage = open_disk()]() mutable { opened(std::move(storage)); });
+    later([this, storage = open_disk()]() mutable { opened(std::move(storage)); });
   });
 }
 
@@ -78,17 +98,18 @@ void Supervisor::opened(Result<Storage> storage) {
   if (storage->ledger->damaged_recent_seals().empty()) doubt_.reset();
   // Only one of them writes the disk at a time.
   PLEDGER_CHECK(!replica_ && !snapshot_ && !remaking_);
-  if (std::exchange(must_erase_, false)) differing_.clear();
+  stored_ = {storage->archive(), storage->certificates, storage->later_hashes};
+  context_.adopt(storage->validators);
+  if (const auto fork = fork_watch_.recall(storage->rivals)) return halt(*fork);
   problem_.reset();
   storage->log_contents.continuity = std::exchange(continuity_, std::nullopt);
-  Loop& loop = context_.threads.loop;
   Replica::Endings endings{
-      .fault = [this, &loop](const Error& error) { loop.post([this, error] { restart(error); }); },
+      .fault = [this](const Error& error) { later([this, error] { restart(error); }); },
       .snapshot_wanted =
-          [this, &loop](ValidatorId peer) { loop.post([this, peer] { fetch_snapshot(peer); }); },
+          [this](ValidatorId peer) { later([this, peer] { fetch_snapshot(peer); }); },
       .remaking_wanted =
-          [this, &loop](Remaking::Start start) {
-            loop.post([this, start = std::move(start)]() mutable { remake(std::move(start)); });
+          [this](Remaking::Start start) {
+            later([this, start = std::move(start)]() mutable { remake(std::move(start)); });
           }};
   replica_ = std::make_unique<Replica>(context_, std::move(*storage), feed_, shard_server_,
                                        std::move(endings));
@@ -99,18 +120,18 @@ void Supervisor::close() {
   replica_.reset();
   snapshot_.reset();
   remaking_.reset();
-  feed_.reset(nullptr, 0);
+  feed_.cut_off();
 }
 
 void Supervisor::fetch_snapshot(ValidatorId peer) {
   continuity_ = replica_->continuity();
+  const ledger::SealNumber head = replica_->head().seal.number;
   close();
-  Loop& loop = context_.threads.loop;
-  after_writes([this, &loop, peer] {
-    loop.post([this, &loop, peer] {
-      snapshot_ = std::make_unique<SnapshotFetch>(
-          context_, peer, differing_, [this, &loop](Result<> fetched) {
-            loop.post([this, fetched = std::move(fetched)] { fetched_snapshot(fetched); });
+  after_writes([this, peer, head] {
+    later([this, peer, head] {
+      snapshot_ =
+          std::make_unique<SnapshotFetch>(context_, peer, stored_, head, [this](Result<> fetched) {
+            later([this, fetched = std::move(fetched)] { fetched_snapshot(fetched); });
           });
     });
   });
@@ -118,7 +139,6 @@ void Supervisor::fetch_snapshot(ValidatorId peer) {
 
 void Supervisor::fetched_snapshot(const Result<>& fetched) {
   if (!fetched) return restart(fetched.error());
-  differing_.clear();
   context_.metrics.snapshots_fetched.Increment();
   close();
   open();
@@ -127,13 +147,11 @@ void Supervisor::fetched_snapshot(const Result<>& fetched) {
 void Supervisor::remake(Remaking::Start start) {
   continuity_ = replica_->continuity();
   close();
-  Loop& loop = context_.threads.loop;
-  after_writes([this, &loop, start = std::move(start)] {
-    loop.post([this, &loop, start] {
-      remaking_ =
-          std::make_unique<Remaking>(context_, start, shard_server_, [this, &loop](Result<> ended) {
-            loop.post([this, ended = std::move(ended)] { remade(ended); });
-          });
+  after_writes([this, start = std::move(start)] {
+    later([this, start] {
+      remaking_ = std::make_unique<Remaking>(
+          context_, start, shard_server_,
+          [this](Result<> ended) { later([this, ended = std::move(ended)] { remade(ended); }); });
     });
   });
 }
@@ -145,6 +163,7 @@ void Supervisor::remade(const Result<>& ended) {
 }
 
 void Supervisor::restart(const Error& error) {
+  if (error.code == kDiverged) return halt(error);
   if (replica_ && (error.code == store::kIoError || error.code == store::kDamaged)) {
     continuity_ = replica_->continuity();
   }
@@ -153,14 +172,21 @@ void Supervisor::restart(const Error& error) {
     problem_ = error.message;
     return spdlog::error("halted: {}", error.message);
   }
-  must_erase_ |= error.code == kDiverged;
   if (std::exchange(problem_, error.message) != error.message) {
-    spdlog::error("{}; {}", error.message,
-                  must_erase_ ? "erasing this copy of the ledger to fetch it from peers"
-                              : "starting again from the disk");
+    spdlog::error("{}; starting again from the disk", error.message);
   }
   context_.metrics.restarts.Increment();
-  context_.threads.loop.after(kRestartDelay, [this] { open(); });
+  context_.threads.loop.after(kRestartDelay, [this] { later([this] { open(); }); });
+}
+
+void Supervisor::halt(const Error& error) {
+  has_diverged_ = true;
+  close();
+  feed_.set_state(FeedServer::State::closed);
+  fork_watch_.look_closely();
+  problem_ =
+      error.message + "; nothing is erased, and the runbook's \"Two histories\" has the steps";
+  spdlog::error("halted: {}", *problem_);
 }
 
 }  // namespace pledger::validator

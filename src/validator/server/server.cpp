@@ -35,12 +35,15 @@ struct RealThreads {
         readers("reader", half_of(member.cores), net::Priority::low),
         archive("archive", 1, verifiers_priority(member)) {}
 
-  Threads ports() { return {loop, feed_loop, helpers, verifiers, log, replay, archive, readers}; }
+  Threads ports() {
+    return {loop, feed_loop, helpers, verifiers, log, replay, seals, archive, readers};
+  }
 
   void stop() {
     loop.stop();
     feed_loop.stop();
-    for (net::WorkerPool* pool : {&helpers, &verifiers, &readers, &log, &archive, &replay}) {
+    for (net::WorkerPool* pool :
+         {&helpers, &verifiers, &readers, &log, &seals, &archive, &replay}) {
       pool->stop();
     }
   }
@@ -53,6 +56,7 @@ struct RealThreads {
   net::WorkerPool archive;  // No commit waits for it, and a merge is long.
   net::WorkerPool log{"log", 1};
   net::WorkerPool replay{"replay", 1};
+  net::WorkerPool seals{"seals", 1};
 };
 
 std::vector<net::MeshPeer> peers_of(const ledger::ValidatorSet& set,

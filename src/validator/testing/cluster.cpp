@@ -82,7 +82,7 @@ void Cluster::start(ValidatorId id) {
   PLEDGER_CHECK(!is_up(id));
   auto& one = hosts_[id]->process.emplace(loop_);
   auto& [log, replay, archive] = hosts_[id]->disk_threads;
-  start_node(id, {one, one, one, *hosts_[id], log, replay, archive, one});
+  start_node(id, {one, one, one, *hosts_[id], log, replay, archive, archive, one});
 }
 
 void Cluster::set_hanging(ValidatorId id, Thread which, bool hangs) {

@@ -6,6 +6,7 @@
 #include "ledger/sample.h"
 #include "protocol/routes.h"
 #include "store/ageing.h"
+#include "store/certificate_store.h"
 #include "store/names.h"
 
 namespace pledger::validator::testing {
@@ -59,8 +60,10 @@ ledger::Transaction Story::proved(ledger::Transaction transaction) const {
   return transaction;
 }
 
-ledger::Anchor Story::newest_anchor(ValidatorId id) {
-  const Bytes body = get(id, protocol::feed_path({status(id).seal})).body;
+ledger::Anchor Story::newest_anchor(ValidatorId id) { return anchor_at(id, status(id).seal); }
+
+ledger::Anchor Story::anchor_at(ValidatorId id, ledger::SealNumber number) {
+  const Bytes body = get(id, protocol::feed_path({number})).body;
   const auto header = ledger::read_header(protocol::split_feed_files(body).value().at(0)).value();
   return {header.number, header.root};
 }
@@ -79,7 +82,7 @@ net::HttpResponse Story::get(ValidatorId id, const std::string& path) {
 
 bool Story::fill_seals(ValidatorId id, size_t count) {
   for (size_t made = 0; made < count; ++made) {
-    if (!is_committed(call(id, transaction(newest_anchor(id))))) return false;
+    if (!is_committed(call(id, transaction(anchor_at(id, status(id).certified))))) return false;
     loop.run_for(300ms);
   }
   return true;
@@ -115,6 +118,49 @@ void Story::rot_seal(ValidatorId id, ledger::SealNumber number) {
     PLEDGER_CHECK(opened->write(found.begin() - file.begin(), as_bytes("rot")));
   }
   PLEDGER_CHECK(!archive->read(number));
+}
+
+ledger::SealNumber Story::fork(ValidatorId apart, size_t seals) {
+  const auto go_on_and_stop = [&](size_t count) {
+    PLEDGER_CHECK(settle() && fill_seals(leader(), count) && settle());
+    loop.run_for(3s);
+    const ledger::SealNumber last = status(apart).seal;
+    for (const ValidatorId id : cluster.all()) cluster.kill(id);
+    return last;
+  };
+  const ledger::SealNumber last_shared = go_on_and_stop(0);
+  std::vector<store::MemoryFileSystem> images;
+  for (const ValidatorId id : cluster.all()) images.push_back(cluster.disk(id));
+  store::MemoryFileSystem other;
+  for (int history = 0; history < 2; ++history) {
+    other = cluster.disk(apart);
+    for (const ValidatorId id : cluster.all()) {
+      cluster.disk(id) = images[id];
+      cluster.start(id);
+    }
+    go_on_and_stop(seals);
+  }
+  cluster.disk(apart) = other;
+  return last_shared + 1;
+}
+
+ledger::Certificate Story::certificate(const ledger::SealVote& vote,
+                                       const std::vector<ValidatorId>& signers) const {
+  ledger::Certificate made{vote};
+  for (const ValidatorId id : signers) {
+    const crypto::Signer signer(cluster.secrets(id).signer);
+    made.signatures.push_back({id, signer.sign(hash_of(cluster.ledger(), vote))});
+  }
+  return made;
+}
+
+std::optional<ledger::Certificate> Story::saved_certificate(ValidatorId id) {
+  return store::CertificateStore::open(cluster.disk(id)).value()->newest();
+}
+
+std::optional<ledger::Rivals> Story::saved_rivals(ValidatorId id) {
+  const auto bytes = store::read_whole(cluster.disk(id), store::kRivalsName);
+  return bytes ? std::optional(ledger::decode_rivals(*bytes).value()) : std::nullopt;
 }
 
 bool Story::restart_aged(uint64_t notes) {

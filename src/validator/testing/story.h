@@ -38,6 +38,14 @@ class Story {
   // Spoils a few bytes of that seal's scan file on that validator's disk.
   void rot_seal(ValidatorId id, ledger::SealNumber number);
 
+  // Stops them all. `apart` then has one certified history, and the others another that is as long,
+  // since every disk was put back in between. Gives the first seal that differs.
+  ledger::SealNumber fork(ValidatorId apart, size_t seals = 20);
+  ledger::Certificate certificate(const ledger::SealVote& vote,
+                                  const std::vector<ValidatorId>& signers) const;
+  std::optional<ledger::Certificate> saved_certificate(ValidatorId id);
+  std::optional<ledger::Rivals> saved_rivals(ValidatorId id);
+
   // Restarts them all, on disks that are aged with so many notes. Says whether that worked.
   [[nodiscard]] bool restart_aged(uint64_t notes);
   void restart_with(ValidatorId id, const proof::Verifier& verifier);
@@ -51,6 +59,8 @@ class Story {
   Cluster cluster;
 
  private:
+  ledger::Anchor anchor_at(ValidatorId id, ledger::SealNumber number);
+
   ledger::Anchor first_anchor_;
   uint64_t serial_ = 0;
 };

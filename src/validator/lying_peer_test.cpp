@@ -1,0 +1,172 @@
+// One validator's key is in a thief's hands, and sends whatever it likes.
+#include <gtest/gtest.h>
+
+#include "ledger/sample.h"
+#include "protocol/routes.h"
+#include "validator/commit/replay.h"
+#include "validator/testing/story.h"
+
+namespace pledger::validator::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Lets the thief's ledger spend a nullifier again.
+struct ForgetfulSpentSet final : ledger::SpentSet {
+  std::optional<ledger::Spend> find(const ledger::Nullifier&) override { return {}; }
+  void add(std::span<const ledger::SpentEntry>) override {}
+  void forget_from(ledger::Position) override {}
+};
+
+// The parameter says whether the liar is the leader that was elected.
+class LyingPeer : public ::testing::TestWithParam<bool> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(is_committed(story_.call(sound_, first_)) && story_.settle());
+    story_.cluster.set_network([this](ValidatorId from, ValidatorId to, ByteView bytes) {
+      const Message message = decode_message(bytes).value();
+      const auto* sent = std::get_if<order::Message>(&message);
+      if (sent != nullptr && std::holds_alternative<order::Append>(sent->body))
+        appends_[to] = *sent;
+      return is_cut_off_ && (from == liar_ || to == liar_) ? std::nullopt : std::optional(1ms);
+    });
+    story_.loop.run_for(200ms);
+  }
+
+  ledger::Seal seal_at(ValidatorId id, ledger::SealNumber number) {
+    ledger::SealFiles files;
+    for (const ledger::Part part : ledger::kParts) {
+      const Bytes body = story_.get(id, protocol::feed_path({number, 1, part})).body;
+      files[index_of(part)] = to_bytes(protocol::split_feed_files(body).value().at(0));
+    }
+    return ledger::read_seal(files).value();
+  }
+
+  // The next seal, with a transaction that has no proof, and a new majority of governors.
+  ledger::Sealed make_up_seal(const ledger::Nullifiers& nullifiers) {
+    ForgetfulSpentSet spent;
+    ledger::Ledger own(story_.cluster.ledger(), spent);
+    const Status status = story_.status(sound_);
+    for (ledger::SealNumber number = 1; number <= status.seal; ++number) {
+      EXPECT_TRUE(own.absorb(seal_at(sound_, number)));
+    }
+    auto transaction = ledger::sample::transaction(9999, {own.head().number, own.head().root});
+    transaction.statement.nullifiers = nullifiers;
+    const auto prepared = ledger::prepare(story_.cluster.ledger(), transaction).value();
+    EXPECT_EQ(own.apply({&prepared, 1}).front().verdict, ledger::Verdict::committed);
+    for (uint32_t bank = 10; bank < 14; ++bank) {
+      const Bytes key = encode(ledger::sample::governor(bank).key());
+      own.record(ledger::FieldChange{{ledger::kSystem, ledger::kGovernorsField, key}, Bytes{}});
+    }
+    const order::Term term = status.order.term + (GetParam() ? 0 : 1);
+    return own.seal({status.order.last + 1000, term}, own.head().unix_time_ms + 1).value();
+  }
+
+  // What might pass for its certificate: the liar's signature alone, and under every name, and a
+  // true certificate of another seal.
+  std::vector<ledger::Certificate> false_certificates(const ledger::SealHeader& header) {
+    const ledger::SealVote vote{.number = header.number, .hash = hash_of(header)};
+    std::vector certificates{story_.certificate(vote, {liar_}), {vote}, {vote}};
+    for (const ValidatorId id : story_.cluster.all()) {
+      certificates[1].signatures.push_back({id, certificates[0].signatures[0].signature});
+    }
+    certificates[2].signatures = story_.saved_certificate(sound_).value().signatures;
+    return certificates;
+  }
+
+  // It says that its log begins after the seal, answers for it again and again, and then dies.
+  void push(const ledger::Sealed& made) {
+    is_cut_off_ = true;
+    const ledger::SealNumber number = made.header.number;
+    const order::Point base = point_of(made.header);
+    const std::vector<ledger::Certificate> certificates = false_certificates(made.header);
+    for (size_t round = 0; round < 300; ++round) {
+      const ledger::Certificate& certificate = certificates[round % certificates.size()];
+      for (auto [id, append] : appends_) {
+        append.term = base.term;
+        auto& body = std::get<order::Append>(append.body);
+        body.serial += round + 1;
+        body.previous = body.commit = body.base = base;
+        body.entries.clear();
+        for (const Message& message :
+             std::vector<Message>{append, SealCopies{number, {made.files}, number, true},
+                                  certificate, ChainCopy{{certificate, {made.header}}}}) {
+          story_.cluster.node(id).receive(liar_, *encode_message(message));
+        }
+      }
+      story_.loop.run_for(10ms);
+    }
+    story_.cluster.kill(liar_);
+    ASSERT_TRUE(story_.settle());
+  }
+
+  void expect_spent_once(const ledger::Transaction& transaction, const ledger::Sealed& made) {
+    ASSERT_TRUE(story_.fill_seals(sound_, 2) && story_.settle());
+    for (const ValidatorId id : story_.cluster.all()) {
+      if (id == liar_) continue;
+      EXPECT_NE(seal_at(id, made.header.number).header, made.header);
+      size_t spends = 0;
+      for (ledger::SealNumber number = 1; number <= story_.status(id).seal; ++number) {
+        spends +=
+            std::ranges::count(seal_at(id, number).detail.rows, transaction.statement.nullifiers,
+                               &ledger::DetailRow::nullifiers);
+      }
+      EXPECT_EQ(spends, 1);
+    }
+  }
+
+  Story story_{7, 2, Policy{}};
+  const ValidatorId liar_ = GetParam() ? story_.leader() : story_.follower();
+  const ValidatorId sound_ = story_.follower(1);
+  const ledger::Transaction first_ = story_.transaction();
+  std::map<ValidatorId, order::Message> appends_;  // The leader's last to each.
+  bool is_cut_off_ = false;
+};
+
+TEST_P(LyingPeer, SpendsNothingTwiceAndAddsNoGovernor) {
+  const ledger::Sealed made = make_up_seal(first_.statement.nullifiers);
+  ASSERT_NO_FATAL_FAILURE(push(made));
+  expect_spent_once(first_, made);
+}
+
+TEST_P(LyingPeer, ReversesNoCommitThatIsNotYetSealed) {
+  const ledger::SealNumber before = story_.status(sound_).seal;
+  ASSERT_TRUE(is_committed(story_.call(sound_, story_.transaction())));
+  ASSERT_TRUE(story_.loop.run_until([&] { return story_.status(sound_).seal > before; }, 2s));
+  const ledger::Transaction victim = story_.transaction();
+  const protocol::Reply confirmed = story_.call(sound_, victim);
+  ASSERT_TRUE(is_committed(confirmed));
+  const ledger::Sealed made = make_up_seal(victim.statement.nullifiers);
+  ASSERT_EQ(story_.status(sound_).seal, before + 1);
+
+  ASSERT_NO_FATAL_FAILURE(push(made));
+  EXPECT_EQ(story_.call(sound_, victim).receipt, confirmed.receipt);
+  expect_spent_once(victim, made);
+}
+
+TEST_P(LyingPeer, HoldsUpNoCertificateWithFalseSignatures) {
+  story_.cluster.set_network([this](ValidatorId from, ValidatorId to, ByteView bytes) {
+    Message message = decode_message(bytes).value();
+    auto* one = std::get_if<SealSigned>(&message);
+    auto* many = std::get_if<ledger::Certificate>(&message);
+    if (from != liar_ || (one == nullptr && many == nullptr)) return std::optional<Duration>(2ms);
+    (one != nullptr ? one->signature : many->signatures.back().signature).bytes[0] ^= 1;
+    story_.loop.after(1ms, [this, to, spoiled = encode_message(message)] {
+      story_.cluster.node(to).receive(liar_, *spoiled);
+    });
+    return std::optional<Duration>();
+  });
+  ASSERT_TRUE(story_.fill_seals(sound_, 4));
+  story_.loop.run_for(3s);
+  for (const ValidatorId id : story_.cluster.all()) {
+    const ledger::Certificate saved = story_.saved_certificate(id).value();
+    EXPECT_EQ(saved.seal.hash, story_.status(sound_).seal_hash);
+    EXPECT_TRUE(check_certificate(*story_.status(id).validators, saved));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(As, LyingPeer, ::testing::Bool(),
+                         [](const auto& leads) { return leads.param ? "Leader" : "Follower"; });
+
+}  // namespace
+}  // namespace pledger::validator::testing
