@@ -6,7 +6,7 @@ export function expectedFigures(onchange) {
   const element = h(
     "form",
     { class: "fields", id: "expected", onchange, onsubmit: (event) => event.preventDefault() },
-    field("Expected requests, from the file's source", input("expect_rows", { inputmode: "numeric" })),
+    field("Expected rows to enter, from the file's source", input("expect_rows", { inputmode: "numeric" })),
     field("Expected total, from the file's source", input("expect_total", { inputmode: "decimal" })),
   );
   const values = () => {

@@ -13,10 +13,11 @@
 | SHEET-18 | A file that was read rightly was drawn again under the wrong encoding | [SHEET-9](SHEET-9-a-wrong-encoding-made-digits.md)'s comparison goes both ways, in 14 encodings |
 | A lead | Totals such as `Total 10001` were drawn if their rows were apart | Rows that mention a total and add up to all the others are totals |
 
-**What is left of SHEET-17.** A title is free text in any language, and four rounds of rules have each left wordings out. A title that gives a unit in words that the reader does not know is taken for a remark.
+**What this left of SHEET-17.** A title is free text in any language, and four rounds of rules have each left wordings out. A title that gives a unit in words that the reader does not know is taken for a remark.
 The only whole cure is to refuse, or ask about, every file with a title, and the brief wants ordinary exports to go in with no question. The preview shows the totals and the number of rows that were taken for titles.
 
 **Cost.** Of the tester's 80 harmless titles a few are still refused, such as `Amounts in USD; quantities in thousands`. The message names the cell, and the clerk must reword or remove it.
 
 **Tests.** `src/sheets/wording_test.cpp` has a test for each kind, and they failed before. So did `Lookalike.AReferenceThatIsLaterReadInTheWrongEncodingIsNotDrawnAgain`.
-`Wording.AUnitInWordsThatTheReaderDoesNotKnowIsRefused` is expected to fail.
+
+**SHEET-17 is fixed** by [profiles](../files-by-profile.md): a title with words that the reader does not know is a question. `Wording.AUnitInWordsThatTheReaderDoesNotKnowIsAskedAbout` was expected to fail until then.

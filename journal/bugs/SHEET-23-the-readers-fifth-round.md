@@ -9,12 +9,14 @@
 | SHEET-25 | Sound rows with a `Unit Price` of `$4.50/lb` were refused | A price with its unit counts as a number |
 | SHEET-17 | `All prices in local currency` and `Divide all amounts by 100` were drawn as dollars | Those wordings are refused |
 
-**What is left.** The tester's files with an unexpected outcome fell from 140 to 82, and none was added.
+**What this left.** The tester's files with an unexpected outcome fell from 140 to 82, and none was added.
 
-- Seven have customers' totals that neither add up nor are called "total", such as `Balance C-1001`. The same words name real invoices, so only a sum can tell. This is SHEET-24's remainder, and `Wording.ACustomersBalanceThatAddsUpToNothingIsRefused` is expected to fail.
+- Seven have customers' totals that neither add up nor are called "total", such as `Balance C-1001`. The same words name real invoices, so only a sum can tell. This is SHEET-24's remainder, and its test was expected to fail.
 - Thirty have titles that give a unit in other words, some of them English, which is SHEET-17.
 - Forty-five sound files are refused, most for a harmless title such as `Amounts in USD - HK office`. The message names the cell, and the clerk must reword or remove it. Each earlier loosening of those rules drew wrong money, so we left them.
 
 **A test that changed.** A control accepted two closing rows `Total 1001` and `Total 1002` that missed the sum, which is SHEET-24 itself. It now requires their refusal, and still accepts `Balance C-1001`.
 
 **Tests.** In `wording_test.cpp`, `AHeadingOfMoneyShowsAShiftWhereverItsWordStands`, `SeveralTotalsThatCloseAFileNeedNotAddUp`, `APriceWithItsUnitIsNoShift` and `AUnitIsKnownAsReportsGiveIt` failed before.
+
+**SHEET-24 is fixed** by [profiles](../files-by-profile.md): a reference that is written like a label among codes is a question, whatever its word. The tests are `Wording.*ThatAddsUpToNothingIsAskedAbout`.

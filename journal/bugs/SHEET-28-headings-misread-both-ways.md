@@ -18,7 +18,7 @@ Files with `500 kg` under `Total Qty` are therefore refused until that column is
 **Cost.** A sound file with words under a heading such as `Account Balance` is refused. A shift in every row goes unseen if numbers
 stand under `Price UOM`, `Price Incoterms` or `Price Formula`.
 
-**What is left.** Each has a test that is expected to fail.
+**What this left.** Each had a test that was expected to fail.
 
 - SHEET-28: a shift in every row is drawn if the rows also omit their last cell and the heading is not known to be of money, as `Gross` and `Outstanding` are not. Sound rows with words under such as `Price Zone` are refused until that column is deleted. No list of words can settle both. The whole fix is to refuse every file that can be read both ways, and to let the clerk state that its cells are in place.
 - SHEET-24: one closing `Total 17001` that adds up to nothing is drawn, as it may be an invoice. So are closing rows that mix `Total` and `Sum`. The whole fix is to have the clerk vouch for every reference that mentions a total.
@@ -26,3 +26,5 @@ stand under `Price UOM`, `Price Incoterms` or `Price Formula`.
 **Tests.** In `wording_test.cpp`, `AWordBeforeThatOfMoneyHidesNoShift`, `ACellThatSuitsItsHeadingIsNoShift`,
 `ASoundRowThatSeemsShiftedIsToldAWayOut` and `ClosingTotalsAreKnownByOtherWordsAndAboveTheirOwnSum` failed before.
 `TheEndOfADescriptionIsNotTakenForAMeasure` guards against the first version, and `TheEndOfANameIsNotTakenForAMeasure` failed with the second.
+
+**Both are fixed** by [profiles](../files-by-profile.md), which deleted the words of money. `Birch, Inc` is refused by the space that only its comma has. Without that space, `Inc` is a word in a column that is not read, and so a question. So is `East` under `Price Zone`, which is read once confirmed. Measures such as `500 kg` need no question.

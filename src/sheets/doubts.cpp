@@ -18,11 +18,24 @@ uint64_t short_hash(std::string_view domain, const auto&... values) {
   return decode<uint64_t>(ByteView(hash).first(sizeof(uint64_t))).value();
 }
 
+auto too_many(const Doubt& one) {
+  return fail("columns_unclear",
+              fmt::format("over {} things in the file cannot be accounted for, so delete the rows "
+                          "and columns that are not needed. One is this. {}",
+                          kMaxQuestions, one.fact));
+}
+
 }  // namespace
 
 Topic topic_of(std::string_view kind, std::string_view column, std::string_view text) {
   return Topic{
       short_hash("pledger.sheets.topic", as_bytes(kind), as_bytes(column), as_bytes(text))};
+}
+
+// Most are about columns that prove to hold names, and never become questions.
+Result<> Doubts::check_room() const {
+  if (doubts_.size() > 100 * kMaxQuestions) return too_many(doubts_.back().doubt);
+  return {};
 }
 
 void Doubts::answer_from(const Answers& answers) {
@@ -94,12 +107,7 @@ Result<> Doubts::settle(const std::vector<Line>& lines, const Confirmation& conf
   std::vector<uint64_t> shown;
   for (auto& [index, rows] : still_open(lines)) {
     const Doubt& doubt = doubts_[index].doubt;
-    if (asked.size() == kMaxQuestions) {
-      return fail("columns_unclear",
-                  fmt::format("over {} things in the file cannot be accounted for, so delete the "
-                              "rows and columns that are not needed. One is this. {}",
-                              kMaxQuestions, doubt.fact));
-    }
+    if (asked.size() == kMaxQuestions) return too_many(doubt);
     asked.push_back(index);
     shown.push_back(short_hash("pledger.sheets.question", doubts_[index].topic, doubt.proposal));
     questions.list.push_back(

@@ -49,6 +49,8 @@ class Doubts {
     if (is_new) doubts_.push_back({topic, describe()});
     return found->second;
   }
+  // Fails with `columns_unclear` once there are so many that reading on would only fill the memory.
+  Result<> check_room() const;
   Doubt& operator[](DoubtId id) { return doubts_.at(size_t(id)).doubt; }
 
   // Answers them from the profile and the confirmation, and adds the latter's answers to the

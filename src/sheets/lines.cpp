@@ -101,7 +101,7 @@ class LineReader {
     if (!layout_.stated_operation.empty()) line.operation = layout_.stated_operation;
     if (std::string flaw = flaw_in_look(record); !flaw.empty()) line.flaw = std::move(flaw);
     own_file_.read(record, line);
-    notes_.look_at_line(record);
+    notes_.look_at_line(record, line);
     if (line.flaw.empty()) rules_.look_at(layout_, record, line);
     if (line.flaw.empty()) read_other_cells(record, line);
     for (SplitFinder& splits : splits_) splits.look_at(record);
@@ -327,8 +327,9 @@ Result<Lines> read_lines(const Grid& grid, const ReadOptions& options, Rules& ru
   PLEDGER_TRY(grid.records([&](const Record& record) {
     reader.read(record);
     is_abandoned = options.is_abandoned && options.is_abandoned();
-    return reader.count() <= kMaxRows && !is_abandoned;
+    return reader.count() <= kMaxRows && !is_abandoned && doubts.check_room();
   }));
+  PLEDGER_TRY(doubts.check_room());
   if (is_abandoned) return fail("busy", "the caller left before the file was read");
   return std::move(reader).finish();
 }

@@ -1,7 +1,9 @@
 #include "sheets/notes.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <re2/re2.h>
 
 #include "sheets/text.h"
 #include "sheets/vocabulary.h"
@@ -10,9 +12,19 @@ namespace pledger::sheets {
 namespace {
 
 constexpr size_t kLongestNoteBytes = 4'096;
+constexpr size_t kMostGroupsShown = 5;
 
 bool is_alarming(std::string_view text) {
   return may_give_a_unit(text) || (may_unmake_a_row(fold(text)) && !unknown_words_in(text).empty());
+}
+
+// As "Payments" and "Cancelled" do, and a customer's name, a month and a page's number do not.
+bool names_a_kind_of_rows(const std::string& label) {
+  static const RE2 kPlural(R"([a-z]{3}s\b|payment|credit)");
+  const std::string pattern = pattern_of(label);
+  if (is_a_firm(pattern) || pattern.starts_with("page ")) return false;
+  return what_heading_says(heading_key(label)) == Headed::marks ||
+         (unknown_words_in(label).empty() && RE2::PartialMatch(pattern, kPlural));
 }
 
 }  // namespace
@@ -35,7 +47,7 @@ Notes::Notes(const Layout& layout, Doubts& doubts) : layout_(layout), doubts_(do
 }
 
 void Notes::doubt_unit(Topic topic, std::string fact, bool seems_harmless) {
-  units_.push_back(topic);
+  units_.insert(topic);
   doubts_.raise(topic, [&] {
     return Doubt{.fact = std::move(fact),
                  .question =
@@ -81,6 +93,7 @@ void Notes::look_at_note(const Record& record) {
     if (std::ranges::binary_search(remarks_, column)) continue;
     label.column = column;
     label.name = cell;
+    label.folded_name = fold(cell);
     ++cells;
   }
   if (cells != 1 || layout_.holds_amounts(*label.column)) label.column.reset();
@@ -88,30 +101,43 @@ void Notes::look_at_note(const Record& record) {
   if (record.row < layout_.heading_row) close_label();
 }
 
-void Notes::look_at_line(const Record& record) {
+void Notes::look_at_line(const Record& record, Line& line) {
   if (!label_) return;
-  label_->has_rows = true;
-  label_->has_total |= record.cell(label_->column).find(label_->name) != std::string::npos;
+  if (!std::exchange(label_->has_rows, true)) {
+    label_->is_a_section = label_->column && names_a_kind_of_rows(label_->name);
+  }
+  if (label_->is_a_section) {
+    line.doubts.push_back(doubts_.raise(topic_of("section", "", pattern_of(label_->name)), [&] {
+      return Doubt{.fact = "There are rows under " + in_quotes(label_->name),
+                   .question = "Are they requests to enter, or are they to be skipped?",
+                   .choices = {kEnter, kSkip}};
+    }));
+  }
+  label_->has_total |=
+      !record.cell(label_->column).empty() &&
+      absl::StrContains(fold(record.cell(label_->column).substr(0, kLongestNoteBytes)),
+                        label_->folded_name);
 }
 
 void Notes::close_label() {
   if (!label_) return;
   Label label = *std::exchange(label_, std::nullopt);
+  if (label.is_a_section && !may_give_a_unit(label.text)) return;
   // A firm may have any word in its name, and a group's total shows that it is a name.
-  const bool is_surely_a_name = label.has_total || is_a_firm(fold(label.name));
+  const bool is_surely_a_name = label.has_total || is_a_firm(label.folded_name);
   const bool may_be_a_name =
       is_surely_a_name ? !may_unmake_a_row(fold(label.text)) && !is_other_currency(label.name)
                        : !is_alarming(label.text) && figures_in(label.text).size() < 2;
   if (!label.has_rows || !label.column || !may_be_a_name) {
     return look_at_title(fmt::format("Row {}", label.row), label.text);
   }
-  groups_[{*label.column, label.has_total}].push_back(std::move(label));
+  std::vector<Label>& labels = groups_[{*label.column, label.has_total}];
+  if (labels.size() < kMostGroupsShown) labels.push_back(std::move(label));
 }
 
 // The names of groups differ from month to month, so a clerk confirms where they stand.
 void Notes::doubt_groups(const std::vector<Label>& labels) {
   constexpr size_t kFewestGroups = 3;
-  constexpr size_t kMostShown = 5;
   const Label& first = labels.at(0);
   const Topic topic =
       topic_of("group", layout_.key_of(*first.column), first.has_total ? "sum" : "");
@@ -120,7 +146,7 @@ void Notes::doubt_groups(const std::vector<Label>& labels) {
   std::vector<std::string> names;
   for (const Label& label : labels) {
     if (!is_a_habit) look_at_title(fmt::format("Row {}", label.row), label.text);
-    if (names.size() < kMostShown) names.push_back(in_quotes(label.name));
+    names.push_back(in_quotes(label.name));
   }
   if (!is_a_habit) return;
   doubts_.raise(topic, [&] {
@@ -140,7 +166,7 @@ void Notes::finish() {
   std::string lost;
   for (const auto& [topic, answer] : layout_.known.answers) {
     if (unit_named(answer).value_or(Unit::dollars) == Unit::dollars) continue;
-    if (std::ranges::count(units_, topic) > 0) return;
+    if (units_.contains(topic)) return;
     lost = answer;
   }
   if (lost.empty()) return;

@@ -3,6 +3,8 @@
 // unit, or say that rows do not stand, and so is a doubt.
 #pragma once
 
+#include <set>
+
 #include "sheets/doubts.h"
 #include "sheets/layout.h"
 
@@ -18,7 +20,7 @@ class Notes {
   void look_at_heading(size_t column);
   // These two take the records in order: those that are no requests, and those that may be.
   void look_at_note(const Record& record);
-  void look_at_line(const Record& record);
+  void look_at_line(const Record& record, Line& line);
   void finish();
 
  private:
@@ -28,6 +30,8 @@ class Notes {
     std::string text;
     std::optional<size_t> column;  // Of its only cell that is no remark.
     std::string name;              // That cell.
+    std::string folded_name;
+    bool is_a_section = false;
     bool has_rows = false;
     bool has_total = false;  // A later row names it again, as "Total for Birch Ltd" does.
   };
@@ -41,7 +45,7 @@ class Notes {
   std::optional<Label> label_;
   std::vector<size_t> remarks_;                                   // The columns that are headed so.
   std::map<std::pair<size_t, bool>, std::vector<Label>> groups_;  // By column and `has_total`.
-  std::vector<Topic> units_;
+  std::set<Topic> units_;
 };
 
 // A record's cells as one text.

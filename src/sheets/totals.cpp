@@ -17,7 +17,7 @@ namespace {
 double rough_value(const Line& line) {
   double value = 0;
   std::optional<int> decimals;
-  for (const char next : line.amount) {
+  for (const char next : fold(line.amount)) {
     if (next == '.' || next == ',') decimals = 0;
     if (!absl::ascii_isdigit(next)) continue;
     value = (10 * value) + (next - '0');
@@ -86,7 +86,7 @@ class TotalFinder {
     const Words words(*layout.form, layout.mapping);
     rows_.reserve(lines.size());
     for (Line& line : lines) {
-      if (!has_digit(line.amount)) continue;
+      if (!has_digit(line.amount) && !has_digit(fold(line.amount))) continue;
       rows_.push_back(
           {&line, rough_value(line), words.find(line.operation), style_of(line.reference)});
     }
@@ -105,9 +105,11 @@ class TotalFinder {
           options.says_is_different(line.number)) {
         continue;
       }
-      const bool is_a_label = row.is_labelled && !has_digit(line.reference) &&
+      // Whoever gave a row an operation may have meant a request.
+      const bool is_bare = is_sparse(line) || !layout_.operation || row.verb == nullptr;
+      const bool is_a_label = row.is_labelled && !has_digit(line.reference) && !layout_.operation &&
                               (is_sparse(line) || may_be_a_total(fold(line.reference)));
-      if ((row.cannot_be_a_request || (is_a_label && !layout_.operation)) &&
+      if (((row.cannot_be_a_request && is_bare) || is_a_label) &&
           row.sums > (is_sparse(line) ? 0 : 1)) {
         totals.push_back(line.number);
       } else if (!row.cannot_be_a_request) {
@@ -131,30 +133,36 @@ class TotalFinder {
     constexpr size_t kMostLabels = 12;
     absl::flat_hash_map<std::string_view, size_t> counts;
     for (const Summand& row : rows_) {
-      if (row.style.empty()) continue;
-      const size_t count = ++counts[row.style];
-      if (!has_digit(row.style) || is_wordy(row.style)) continue;
+      ++counts[row.style];
+    }
+    for (const Summand& row : rows_) {
+      const size_t count = counts[row.style];
+      if (!has_digit(row.style)) continue;
+      if (is_wordy(row.style) && (2 * count <= rows_.size() || may_be_a_total(row.style))) continue;
       ++codes_;
       always_filled_ &= row.line->filled;
       if (count > usual_count_) std::tie(usual_style_, usual_count_) = std::pair(row.style, count);
     }
     if (codes_ == 0) always_filled_ = 0;
-    // Where many references have words of their own, that is how the file writes them.
-    const bool has_few_labels = size_t(std::ranges::count_if(counts, [](const auto& each) {
-                                  return is_wordy(std::string(each.first));
-                                })) <= kMostLabels;
+    has_few_labels_ = size_t(std::ranges::count_if(counts, [](const auto& each) {
+                        return is_wordy(std::string(each.first));
+                      })) <= kMostLabels;
     for (Summand& row : rows_) {
       const Line& line = *row.line;
       row.cannot_be_a_request = row.style.empty() || is_blank(line.operation);
       if (row.style == usual_style_ || row.style.empty()) continue;
       row.is_labelled = may_be_a_total(fold(line.reference));
       if (row.is_labelled || codes_ == 0 || !is_wordy(row.style)) continue;
-      // A report gives its labels a capital, and has few of them.
+      // A report gives its labels a capital, and has few more of them than of requests.
       const bool is_typed =
           absl::ascii_islower(line.reference[0]) ||
           (2 * codes_ <= rows_.size() && row.style.find(' ') == std::string::npos);
       row.is_meant = is_typed && layout_.operation && !row.cannot_be_a_request;
-      row.is_labelled = !row.is_meant && (has_few_labels || is_sparse(line));
+      const bool may_be_a_code = std::ranges::all_of(line.reference, absl::ascii_isupper) ||
+                                 std::ranges::all_of(line.reference, absl::ascii_islower);
+      row.is_labelled =
+          !row.is_meant &&
+          (has_few_labels_ || (3 * codes_ >= rows_.size() && !may_be_a_code) || is_sparse(line));
     }
   }
 
@@ -193,16 +201,19 @@ class TotalFinder {
     }
   }
 
-  static DoubtId doubt_reference(const Summand& row, Doubts& doubts) {
-    // That such references are requests does not hold for one that has the others' sum.
-    return doubts.raise(topic_of(row.sums > 1 ? "sum" : "label", "", row.style), [&] {
-      return Doubt{
-          .fact = fmt::format("A reference such as {} is not written like the others{}",
-                              in_quotes(row.line->reference),
-                              row.sums > 1 ? ", and its amount is their sum" : ""),
-          .question = "Are such rows requests to enter, or totals and balances to be skipped?",
-          .choices = {kEnter, kSkip}};
-    });
+  // Totals by customer have other names each month, so the labels that add up are one topic.
+  DoubtId doubt_reference(const Summand& row, Doubts& doubts) const {
+    const bool is_a_sum = row.sums > (has_digit(row.style) && has_few_labels_ ? 1 : 0);
+    const bool is_one_of_many = row.is_labelled && (is_a_sum || !has_few_labels_);
+    return doubts.raise(
+        topic_of(is_a_sum ? "sum" : "label", "", is_one_of_many ? "" : row.style), [&] {
+          return Doubt{
+              .fact = fmt::format("A reference such as {} is not written like the others{}",
+                                  in_quotes(row.line->reference),
+                                  is_a_sum ? ", and has the sum of the rows beside it" : ""),
+              .question = "Are such rows requests to enter, or totals and balances to be skipped?",
+              .choices = {kEnter, kSkip}};
+        });
   }
 
   DoubtId doubt_sparse_row(const Line& line, Doubts& doubts) const {
@@ -222,6 +233,7 @@ class TotalFinder {
 
   const Layout& layout_;
   std::vector<Summand> rows_;
+  bool has_few_labels_ = true;
   // These are of the references that are plain codes.
   size_t codes_ = 0;
   std::string usual_style_;

@@ -21,6 +21,15 @@ constexpr const char* kAreTheyRequests =
 
 bool is_free_text(Headed headed) { return headed == Headed::names || headed == Headed::remarks; }
 
+// A date, a number or a code, unlike "paid 3 may".
+bool is_a_figure(const std::string& text, Headed headed) {
+  static const RE2 kLedByAWord(R"(^\pL{4,} )");
+  if (!has_digit(text)) return false;
+  if (headed == Headed::units) return unknown_words_in(text).empty();
+  return headed == Headed::unknown && !(RE2::PartialMatch(text, kLedByAWord) &&
+                                        RE2::PartialMatch(pattern_of(text), kLedByAWord));
+}
+
 bool says_no(const std::string& text) {
   static const RE2 kNo("no?|false|[0.,]+");
   return RE2::FullMatch(text, kNo);
@@ -85,7 +94,7 @@ void Values::look_at(const Record& record, size_t column, Line& line) {
     if (is_currency) seen.above = cell;
     return line.doubts.push_back(alarm_of(column, cell));
   }
-  if (is_free_text(seen.headed) || (seen.headed == Headed::unknown && has_digit(text))) return;
+  if (is_free_text(seen.headed) || is_a_figure(text, seen.headed)) return;
   const Verb* verb = words_.find(text);
   if (is_dollars(text) || is_a_firm(text) || (is_a_filler(text) && seen.headed != Headed::kinds) ||
       (seen.headed == Headed::marks && says_no(text)) ||
@@ -93,7 +102,7 @@ void Values::look_at(const Record& record, size_t column, Line& line) {
     seen.has_plain_value = true;
     return;
   }
-  if (seen.headed == Headed::marks) text = pattern_of(text);
+  if (seen.headed == Headed::marks || seen.headed == Headed::unknown) text = pattern_of(text);
   auto found = seen.values.find(text);
   if (found == seen.values.end()) {
     seen.has_too_many |= seen.values.size() == kMostKindsAskedAbout;
@@ -152,9 +161,10 @@ void doubt_operations(std::vector<Line>& lines, const Layout& layout, bool may_p
     return topic_of("operation", layout.key_of(*layout.operation), fold(line.operation));
   };
   const Words own_words(*layout.form, {});
-  const bool has_known_word = std::ranges::any_of(
+  const auto known = std::ranges::count_if(
       lines, [&](const Line& line) { return own_words.find(line.operation) != nullptr; });
-  if (has_known_word && layout.known.answers.empty()) return;
+  const bool has_own_words = 2 * known >= std::ssize(lines);
+  if (has_own_words && layout.known.answers.empty()) return;
   std::vector<std::string> choices;
   for (const Verb& verb : layout.form->verbs) {
     if (verb.is_routine) choices.push_back(verb.name);
@@ -163,7 +173,7 @@ void doubt_operations(std::vector<Line>& lines, const Layout& layout, bool may_p
   std::set<DoubtId> raised;
   for (Line& line : lines) {
     if (!line.flaw.empty() || is_blank(line.operation) || words.find(line.operation) != nullptr ||
-        (has_known_word && !layout.known.answers.contains(topic(line)))) {
+        (has_own_words && !layout.known.answers.contains(topic(line)))) {
       continue;
     }
     line.doubts.push_back(doubts.raise(topic(line), [&] {

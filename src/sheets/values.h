@@ -42,8 +42,9 @@ class Values {
   std::vector<Seen> columns_;
 };
 
-// If no line has a known word for its operation, the column is an export's own types, and each is
-// a doubt. Otherwise an unknown word is a slip. `may_propose` says that the file is a new export.
+// If most lines have no known word for an operation, the column is an export's own types, and each
+// is a doubt. Otherwise an unknown word is a slip. `may_propose` says that the file is a new
+// export.
 void doubt_operations(std::vector<Line>& lines, const Layout& layout, bool may_propose,
                       Doubts& doubts);
 

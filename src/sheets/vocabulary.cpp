@@ -87,7 +87,8 @@ bool is_plain(const std::string& word) {
       "credit|trade|financ(?:e|ing)|ledger|register|summary|sheet|page|data|file|sep|new|open|due|"
       "net|gross|outstanding|remaining|pending|printed|prepared|exported|generated|created|checked|"
       "currency|usd|us|all|the|and|are|as|at|for|from|in|of|on|to|date|days|period|daily|"
-      "(?:week|month|quarter|year)(?:ly)?|end|q|fy|st|nd|rd|th|am|pm|gmt|utc|年|月|日");
+      "(?:week|month|quarter|year)(?:ly)?|end|q|fy|st|nd|rd|th|am|pm|gmt|utc|"
+      "mon|tue|wed|thu|fri|sat|sun|年|月|日");
   return matches(word, kPlain) || months_and_days().contains(word);
 }
 
@@ -190,7 +191,10 @@ bool is_other_currency(std::string_view cell) {
 }
 
 Headed what_heading_says(const std::string& key) {
-  static const RE2 kKinds("(?:.*(?:type|status|currency|ccy)(?:code|id)?|units?|scale|sign)");
+  static const RE2 kFigures("(?:pre|un)paid|amount|value|rate|balance|total");
+  static const RE2 kSettled("paid|clear(?:ed|ing)|settled");
+  static const RE2 kKinds("type|status|currency|ccy|^sign$");
+  static const RE2 kUnits("units?|scale|multiplier|factor");
   static const RE2 kRemarks(
       ".*(?:remark|note|comment|memo|narrative|description|detail|text|goods|address)e?s?|"
       "bemerkung|kommentar|備考|备注|비고");
@@ -199,8 +203,15 @@ Headed what_heading_says(const std::string& key) {
       "payee|supplier|vendor|consignee|contact|person|clerk|owner|bank|branch|country|city|region|"
       "port|destination|vessel|product|email|terms)|(?:enter|creat|prepar|check|approv)edby|by|"
       "kunde|käufer|cliente");
-  if (may_unmake_a_row(key) && !unknown_words_in(key).empty()) return Headed::marks;
-  if (matches(key, kKinds)) return Headed::kinds;
+  const bool has_figures = RE2::PartialMatch(key, kFigures);
+  if ((may_unmake_a_row(key) && !may_be_a_total(key)) ||
+      (RE2::PartialMatch(key, kSettled) && !has_figures && !RE2::PartialMatch(key, kKinds))) {
+    return Headed::marks;
+  }
+  if (RE2::PartialMatch(key, kKinds)) {
+    return has_figures || key.ends_with("date") ? Headed::unknown : Headed::kinds;
+  }
+  if (matches(key, kUnits)) return Headed::units;
   if (matches(key, kRemarks)) return Headed::remarks;
   return matches(key, kNames) ? Headed::names : Headed::unknown;
 }

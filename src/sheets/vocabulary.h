@@ -36,6 +36,7 @@ enum class Headed : uint8_t {
   names,
   remarks,
   kinds,  // Such as a type, a status or a currency, whose every value matters.
+  units,  // Its numbers are quantities, but for the powers of ten.
   marks,  // Such as "Reversed on", where it matters whether a row has any value.
 };
 Headed what_heading_says(const std::string& key);

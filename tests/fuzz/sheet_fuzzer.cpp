@@ -29,7 +29,16 @@ std::string file_of(const std::string& input) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace pledger;
   const std::string file = file_of({data, data + size});
-  const auto sheet = sheets::read_sheet(as_bytes(file), {});
+  auto sheet = sheets::read_sheet(as_bytes(file), {});
+  if (!sheet && !sheet.error().questions.list.empty()) {
+    sheets::Confirmation reply{sheet.error().questions.code};
+    for (size_t number = 0; const sheets::Question& question : sheet.error().questions.list) {
+      ++number;
+      reply.answers[number] = question.choices[size / number % question.choices.size()];
+    }
+    sheet = sheets::read_sheet(as_bytes(file), {.confirmation = reply});
+    PLEDGER_CHECK(sheet || sheet.error().questions.list.empty());  // One round settles them all.
+  }
   if (!sheet) return 0;
   size_t counted = 0;
   for (const sheets::Sum& sum : sheet->sums) counted += sum.count;

@@ -48,8 +48,8 @@ TEST(Meaning, OnlyAColumnThatCouldBeTheDollarsIsARival) {
 }
 
 TEST(Meaning, ALabelThatCancelsTheRowsUnderItIsNamed) {
-  EXPECT_THAT(asked("group,ref,type,amount\n,A,draw,1\nReversed drawdowns:,,,\n,B,draw,2"),
-              HasSubstr("Row 3 says"));
+  EXPECT_THAT(held_back("group,ref,type,amount\n,A,draw,1\nReversed drawdowns:,,,\n,B,draw,2"),
+              ElementsAre(4));
 }
 
 TEST(Meaning, ThePreviewListsTheColumnsThatItIgnores) {

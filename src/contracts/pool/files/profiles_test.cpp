@@ -121,5 +121,72 @@ TEST(Profiles, LinesOfOneInvoiceCountOnceOnlyIfEachHasTheWholeAmount) {
   EXPECT_THAT(failure(top + "A-1,draw,6,Tea", known).bad_rows, ElementsAre(is_bad(3, "repeats")));
 }
 
+TEST(Profiles, AHeadingMaySayMoreThanThatItHoldsAStatus) {
+  const auto file = [](const std::string& heading, const std::string& cell) {
+    return fmt::format("Ref,Type,Amount,{}\nA-1,draw,5.00,\nA-2,draw,6.00,{}", heading, cell);
+  };
+  for (const auto& [heading, cell] : {std::pair{"Status text", "Paid"},
+                                      {"Type name", "Refund"},
+                                      {"Tila", "Maksettu 3.5."},
+                                      {"Date paid", "2027-03-04"},
+                                      {"Clearing Document", "14000017"},
+                                      {"Unit", "1000"}}) {
+    EXPECT_THAT(held_back(file(heading, cell)), ElementsAre(3)) << heading;
+  }
+  for (const auto& [heading, cell] : {std::pair{"Value in doc. currency", "900"},
+                                      {"Currency rate", "1.08"},
+                                      {"Status date", "2027-03-04"},
+                                      {"Subtotal", "4.00"},
+                                      {"Prepaid", "4.00"},
+                                      {"Units", "40"}}) {
+    EXPECT_EQ(code_of(file(heading, cell)), "accepted") << heading;
+  }
+}
+
+TEST(Profiles, ASectionOfOtherRowsCanBeSkipped) {
+  for (const std::string label : {"Payments", "Paid", "Cancelled invoices"}) {
+    const std::string file = "Ref,Amount\nMarch\nA-1,5.00\n" + label + "\nA-2,6.00\nA-3,8.00";
+    EXPECT_THAT(held_back(file, kAllDraws), ElementsAre(5, 6)) << label;
+    EXPECT_THAT(read_skipping(file, kAllDraws), ElementsAre("draw A-1 5.00")) << label;
+  }
+}
+
+TEST(Profiles, TotalsByCustomerAreOneQuestionHoweverManyAndWhateverTheirNames) {
+  const auto month = [](char first, int customers) {
+    std::string file = "Ref,Amount\n";
+    for (int number = 0; number < customers; ++number) {
+      file += fmt::format("A-{0},{0}.25\nYhteensä {1}{2}o,{0}.25\n", 101 + number, first,
+                          char('a' + number));
+    }
+    return file;
+  };
+  const ReadOptions known = after({kSkip}, month('K', 20), kAllDraws);
+  EXPECT_EQ(read(month('K', 20), known).size(), 20);
+  EXPECT_EQ(read(month('T', 2), known).size(), 2);
+}
+
+TEST(Profiles, ATotalStandsOutAmongReferencesWithAWordToo) {
+  EXPECT_THAT(held_back("Ref,Amount\nLasku 101,5\nLasku 102,7\nYhteensä 4417,9", kAllDraws),
+              ElementsAre(4));
+}
+
+TEST(Profiles, ARequestThatLacksItsReferenceIsNoTotalByChance) {
+  EXPECT_THAT(failure(kHeadings + "A-1,draw,100\nA-2,draw,100\n,draw,200").bad_rows,
+              ElementsAre(is_bad(4, "reference is empty")));
+}
+
+TEST(Profiles, AnExportsTypesMayIncludeAKnownWord) {
+  const std::string file = "Ref,Type,Amount\nA-1,Invoice,5\nA-2,Invoice,7\nA-3,Repayment,1";
+  EXPECT_THAT(read(file, answering({"draw"}, file)),
+              ElementsAre("draw A-1 5.00", "draw A-2 7.00", "repay A-3 1.00"));
+}
+
+TEST(Profiles, ReadingStopsOnceThereIsTooMuchToAskAbout) {
+  std::string file = "x,Ref,Type,Amount\n,A-1,draw,5\n";
+  for (int row = 0; row < 30'000; ++row) file += fmt::format("7 {}\n", 10'001 + row);
+  int rows = 0;
+  EXPECT_EQ(code_of(file, {.is_abandoned = [&] { return ++rows > 20'000; }}), "columns_unclear");
+}
+
 }  // namespace
 }  // namespace pledger::sheets
