@@ -1498,6 +1498,8 @@ paths:
       tags: [consortium]
       x-role: enter
       summary: Offer an invoice, in public. Sending it again is safe.
+      parameters:
+        - {name: wait, in: query, description: "The seconds to wait for the outcome, in place of ten minutes.", schema: {type: integer, minimum: 0, maximum: 60}}
       requestBody:
         required: true
         content:
@@ -1518,7 +1520,7 @@ paths:
               schema:
                 $ref: "#/components/schemas/Auction"
         "202": &move_waits
-          description: The move is saved, and awaits approval. Send it again to learn its outcome.
+          description: The move is pending or awaits approval. Send it again to learn its outcome.
           content: {application/json: {schema: {$ref: "#/components/schemas/Request"}}}
         default: *error
   /v1/auctions/{id}:
@@ -1545,6 +1547,8 @@ paths:
       tags: [consortium]
       x-role: enter
       summary: Make this bank's one bid, which only the seller reads. Sending it again is safe.
+      parameters:
+        - {name: wait, in: query, description: "The seconds to wait for the outcome, in place of ten minutes.", schema: {type: integer, minimum: 0, maximum: 60}}
       requestBody:
         required: true
         content:
@@ -1572,6 +1576,8 @@ paths:
       tags: [consortium]
       x-role: enter
       summary: As the seller, award the invoice or withdraw it. Sending it again is safe.
+      parameters:
+        - {name: wait, in: query, description: "The seconds to wait for the outcome, in place of ten minutes.", schema: {type: integer, minimum: 0, maximum: 60}}
       requestBody:
         required: true
         content:

@@ -90,8 +90,10 @@ void look_for_entry(Context& context, const Call::Ptr& call, uint64_t sequence,
   context.wallet.more_history(
       {.from_sequence = sequence, .until_sequence = sequence + 1, .limit = 1},
       [call, found = std::move(found), missing = std::move(missing)](const auto& entries) {
-        const Result<> done =
-            entries.and_then([&](const auto& all) { return all.empty() ? missing() : found(); });
+        if (!entries && entries.error().code != "catching_up") {
+          return call->send_error(entries.error());
+        }
+        const Result<> done = entries && !entries->empty() ? found() : missing();
         if (!done) call->send_error(done.error());
       });
 }

@@ -49,9 +49,10 @@ Result<> check_query(const Route& route, const net::HttpRequest& request) {
   return route.reads_query ? Result<>() : Input(nlohmann::json(request.query())).check();
 }
 
-// Some clients send an empty object with every POST.
+// Some clients send null or an empty object with every call.
 Result<> check_body(const Route& route, const Call& call) {
-  return route.reads_body || call.request.body.empty() ? Result<>() : body_of(call).check();
+  const std::string_view text = as_text(call.request.body);
+  return route.reads_body || text.empty() || text == "null" ? Result<>() : body_of(call).check();
 }
 
 bool needs_disk(const Route& route) {
@@ -115,8 +116,8 @@ Result<> admit(Context& context, const Route& route, Call& call) {
     return fail("body_too_large", fmt::format("the body is over {} KiB", limit >> 10));
   }
   PLEDGER_TRY(check_query(route, call.request));
-  PLEDGER_TRY(check_body(route, call));
   PLEDGER_TRY(check_can_change(context, route));
+  PLEDGER_TRY(check_body(route, call));
   PLEDGER_TRY(check_can_show(context, call.request));
   return check_knows_caller(context, route);
 }

@@ -13,7 +13,7 @@ using auction::Lot;
 using Json = nlohmann::json;
 using wallet::SealView;
 
-// A move's call waits for its outcome, for far longer than any client does.
+// Without `wait`, a move's call waits for its outcome for far longer than any client does.
 constexpr std::chrono::minutes kPatience{10};
 
 const auction::Book& book_of(const Context& context) {
@@ -91,13 +91,16 @@ template <class MakeMove>
 Result<> play(Context& context, const Call::Ptr& call, Input& body, MakeMove make_move) {
   const Retry retry = read_retry(body);
   PLEDGER_TRY(body.check());
+  Input query = query_of(*call);
+  const Duration patience = query.has("wait") ? read_wait(query) : kPatience;
+  PLEDGER_TRY(query.check());
   return with_fresh_seal(context, call, [=, &context](const SealView& head) -> Result<> {
     const Result<wallet::Request> move = make_move(head);
     PLEDGER_TRY(move);
     const auto earlier = find_answer(context, name_of(*move));
     PLEDGER_TRY(earlier);
     const bool try_again = retry.is_asked && retry.starts_afresh(context, *earlier);
-    Result<> entered = enter_and_wait(context, *call, *move, try_again, kPatience,
+    Result<> entered = enter_and_wait(context, *call, *move, try_again, patience,
                                       std::bind_front(answer_move, std::ref(context), call));
     if (entered || entered.error().code != "no_change") return entered;
     reply_with_listing(context, *call, *move);
@@ -193,10 +196,10 @@ class AuctionPlugin final : public Plugin {
 
   Routes routes() const override {
     return {{"GET", "/v1/auctions", Role::view, show_all},
-            repeatable({"POST", "/v1/auctions", Role::enter, list}),
+            repeatable(with_query({"POST", "/v1/auctions", Role::enter, list})),
             {"GET", "/v1/auctions/{id}", Role::view, show_one},
-            repeatable({"POST", "/v1/auctions/{id}/bids", Role::enter, bid}),
-            repeatable({"POST", "/v1/auctions/{id}/close", Role::enter, close})};
+            repeatable(with_query({"POST", "/v1/auctions/{id}/bids", Role::enter, bid})),
+            repeatable(with_query({"POST", "/v1/auctions/{id}/close", Role::enter, close}))};
   }
 
   Result<> complete(const Context&, Input& details, wallet::Request& request) const override {
