@@ -57,6 +57,9 @@ A halt now ends when peers have had no leader for a second.
 A follower that simply refused dates ahead of its own clock would turn every slow clock into a dead validator, and could stall a bare majority. So its limit runs on from the latest time that it has had reason to believe:
 its own clock at any moment since it started, the dates on its disk at the start, or what a majority of the voters report when it asks. It asks only when it would refuse. Accepted entries must not move the limit, or a leader could go ahead in small steps.
 
+We first allowed one second. In one seed of 500, whose clocks were half a minute apart, a member of the majority that had dated an entry restarted. No majority was left to vouch for the entry, and nothing committed for ten seconds.
+A follower cannot tell that from a lie, so it now allows two minutes. A lying leader can thus end a period that much early, once.
+
 A follower that holds an unordered body reminds the leader before it leaves, so an origin cannot unseat a leader by sending it nothing. A reminder names four bodies at most, since the leader fetches from everyone who reminds it.
 A follower that leaves also stops taking entries. If it did not, a busy leader would keep every candidate's log behind its voters'.
 

@@ -150,13 +150,13 @@ TEST_F(ACrookedLeader, IsLeftIfItDatesAnEntryAhead) {
 }
 
 TEST_F(ACrookedLeader, CannotMoveTheTimeAheadInSmallSteps) {
-  post_date_its_entries(800ms);
+  post_date_its_entries(100s);
   for (int seals = 0; seals < 20; ++seals, story.loop.run_for(300ms)) {
     cluster.node(leader).receive(origin,
                                  *encode_message(EmptySealWanted{story.status(leader).seal + 1}));
   }
   EXPECT_GT(story.status(origin).seal, 1);
-  EXPECT_LE(ledger_is_ahead_ms(), 1000);
+  EXPECT_LE(ledger_is_ahead_ms(), 120'000);
 }
 
 TEST_F(ACrookedLeader, IsLeftIfItOrdersEveryBodyButOne) {
@@ -199,6 +199,16 @@ TEST(ASlowClock, KeepsNoFollowerFromEntriesThatAMajorityHasDated) {
   }
   story.loop.run_for(200ms);
   EXPECT_TRUE(story.fill_seals(slow, 2));
+}
+
+TEST(ASlowClock, HoldsUpNothingIfItIsAMinuteBehindAMajorityThatHasLostAMember) {
+  Story story(3);
+  const ValidatorId leader = story.leader();
+  const ValidatorId lost = story.follower();
+  for (const ValidatorId id : {leader, lost}) story.cluster.set_calendar_error(id, 1min);
+  story.loop.run_for(200ms);
+  story.cluster.kill(lost);
+  EXPECT_TRUE(story.fill_seals(leader, 2));
 }
 
 }  // namespace

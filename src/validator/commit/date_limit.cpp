@@ -3,7 +3,9 @@
 namespace pledger::validator {
 namespace {
 
-constexpr uint64_t kDateToleranceMs = 1000;
+// The majority that dated an entry may since have lost a member. Clocks that are further apart than
+// this can then hold the entry up until they reach its date.
+constexpr uint64_t kDateToleranceMs = 120'000;
 constexpr uint64_t kLatestTimeMs = INT64_MAX / 2;
 constexpr Duration kClockAskGap = 200ms;
 
