@@ -37,7 +37,7 @@ A removed administrator who reaches an image before it has caught up can give `a
 
 ## What it costs
 
-- A second copy needs `--beside`. Without it, the first change there ends the first copy's tokens, even while that runs.
+- A second copy needs `--beside`. Without it, the first change there ends the first copy's tokens, even while that runs. Tests and scripts that make a second copy now give that option, and check what they did before.
 - The three commands wait up to four seconds for a ledger that is out of reach, and warn. Credentials that could not be dated end if the store has any earlier restore still to read, and `reset-admin` must be run again.
 - Two copies that 0.4 made both count as the first copy. Restoring one replaces the other, once, after which `reset-admin --beside` parts them.
 

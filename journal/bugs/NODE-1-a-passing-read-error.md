@@ -1,5 +1,7 @@
 # NODE-1: a read error that passed made a sound disk blank for good
 
+**Closed.** An inode that is damaged or cannot be read is [one crash](../a-damaged-disk-is-one-crash.md), and the renewal of folders is gone. What follows describes release 0.4.
+
 **Found by** the core tester.
 
 **How it showed.** Storage under three validators failed some calls for 15 s, and harmed no byte. Each started again from its disk, met one `EIO`, set its log aside and was blank, so nothing ever committed again.

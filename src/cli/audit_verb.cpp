@@ -9,8 +9,8 @@
 #include "consortium/act_check.h"
 #include "discovery/discovery.h"
 #include "proof/mock.h"
+#include "store/file_system.h"
 #include "store/names.h"
-#include "store/new_folder.h"
 
 namespace pledger::cli {
 namespace {

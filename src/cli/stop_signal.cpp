@@ -27,6 +27,12 @@ StopSignal::StopSignal() {
 
 StopSignal::~StopSignal() { mask_stop_signals(SIG_UNBLOCK); }
 
+bool StopSignal::has_come() const {
+  const sigset_t signals = stop_signals();
+  const timespec no_wait{};
+  return sigtimedwait(&signals, nullptr, &no_wait) > 0;
+}
+
 void StopSignal::wait() const {
   const sigset_t signals = stop_signals();
   int received = 0;

@@ -12,6 +12,7 @@ class StopSignal {
   ~StopSignal();
 
   void wait() const;
+  bool has_come() const;  // It does not wait, and takes the signal as `wait` does.
 };
 
 }  // namespace pledger::cli

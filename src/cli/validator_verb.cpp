@@ -1,8 +1,10 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "cli/options.h"
 #include "cli/stop_signal.h"
 #include "consortium/enrolment.h"
+#include "discovery/discovery.h"
 #include "validator/server/keys.h"
 #include "validator/server/member.h"
 #include "validator/server/server.h"
@@ -19,7 +21,12 @@ CLI::App& add_with_config(CLI::App& parent, const std::string& name, const std::
 
 Result<> run(const validator::Config& config) {
   const StopSignal stop;
-  const auto server = validator::Server::start(config);
+  auto server = validator::Server::start(config);
+  while (!server && server.error().code == discovery::kNobodyAnswers) {
+    spdlog::warn("{}. It keeps trying", server.error().message);
+    if (stop.has_come()) return {};
+    server = validator::Server::start(config);
+  }
   PLEDGER_TRY(server);
   stop.wait();
   return {};

@@ -59,19 +59,32 @@ const net::Tls& trust_anyone() {
 }
 
 ledger::SharedSet ask_for_updates(ledger::SharedSet set, std::span<const net::Address> addresses) {
+  return require_updates(set, addresses).value_or(set);
+}
+
+Result<ledger::SharedSet> require_updates(ledger::SharedSet set,
+                                          std::span<const net::Address> addresses) {
   const net::HttpRequest request{.target = protocol::updates_path(set->version())};
-  std::vector<std::future<Bytes>> bodies;
+  std::vector<std::future<Result<Bytes>>> bodies;
   bodies.reserve(addresses.size());
   for (const net::Address& address : addresses) {
-    bodies.push_back(std::async(std::launch::async, [&] {
+    bodies.push_back(std::async(std::launch::async, [&]() -> Result<Bytes> {
       const auto response = net::fetch(address, trust_anyone(), request, kPatience);
-      return response && response->status == 200 ? response->body : Bytes{};
+      PLEDGER_TRY(response);
+      if (response->status == 200) return response->body;
+      return fail("refused", fmt::format("{} answered {}", to_string(address), response->status));
     }));
   }
+  bool has_answer = false;
+  std::string last_failure = "no address is given";
   for (size_t index = 0; index < bodies.size(); ++index) {
-    set = advanced_by(set, bodies[index].get(), to_string(addresses[index]));
+    const Result<Bytes> body = bodies[index].get();
+    if (body) set = advanced_by(set, *body, to_string(addresses[index]));
+    if (!body) last_failure = body.error().message;
+    has_answer |= body.has_value();
   }
-  return set;
+  if (has_answer) return set;
+  return fail(kNobodyAnswers, last_failure);
 }
 
 ledger::SharedSet load_set(const ledger::Charter& charter, const std::filesystem::path& file) {

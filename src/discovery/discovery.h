@@ -28,6 +28,10 @@ const net::Tls& trust_anyone();
 // Asks these HTTPS addresses at once, and blocks for two seconds at most. Updates prove themselves,
 // so it does not matter who answers.
 ledger::SharedSet ask_for_updates(ledger::SharedSet set, std::span<const net::Address> addresses);
+// The same, for a caller that must tell no news from no answer.
+inline constexpr const char* kNobodyAnswers = "nobody_answers";
+Result<ledger::SharedSet> require_updates(ledger::SharedSet set,
+                                          std::span<const net::Address> addresses);
 
 // The founders, advanced by what the file holds, if it is there.
 ledger::SharedSet load_set(const ledger::Charter& charter, const std::filesystem::path& file);

@@ -58,15 +58,19 @@ class FileSystem {
   // Makes every earlier creation, renaming and removal durable.
   virtual Result<> sync_names() = 0;
   virtual Result<uint64_t> free_bytes() = 0;
-  // Where it can, puts an empty file in place of each whose inode is damaged, and which therefore
-  // cannot even be removed. Not while another call changes the folder.
-  virtual Result<> empty_ruined_files() { return {}; }
+  // False once it has opened a file whose syncs it may be unable to read back from the disk.
+  virtual bool checks_syncs() const { return true; }
   virtual bool is_view() const { return false; }  // Whether it refuses every change.
 };
 
-// These two find the files of a folder that has been renewed within.
+// Release 0.4 could move a folder's files into this one within it, to leave a damaged inode behind.
+inline constexpr const char* kRenewedFolder = "renewed";
+// Where a folder's files are. The next two look there.
+Result<std::filesystem::path> files_of(const std::filesystem::path& folder);
+
 // Makes the folder if need be, and locks it for as long as the result lives: a second caller gets
-// `folder_in_use`.
+// `folder_in_use`. It refuses one in which a file of the store has a damaged inode, since such a
+// file cannot even be removed.
 Result<std::unique_ptr<FileSystem>> open_folder(const std::filesystem::path& folder);
 
 // Takes no lock and refuses every change, so it may look at a running validator's folder.

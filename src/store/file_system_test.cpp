@@ -1,20 +1,17 @@
 #include "store/file_system.h"
 
-#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <random>
 #include <set>
 
-#include "base/descriptor.h"
 #include "base/files.h"
 #include "base/temp_dir.h"
 #include "store/checked_file.h"
 #include "store/identity.h"
 #include "store/memory_file_system.h"
 #include "store/names.h"
-#include "store/new_folder.h"
 #include "testing/ruined_inode.h"
 #include "testing/seeds.h"
 
@@ -58,145 +55,50 @@ TEST(FileSystem, TheFakeAndTheRealOneAgree) {
   expect_the_contract(*open_folder(temp.path() / "new" / "folder/").value());
 }
 
-TEST(FileSystem, ARenewedFolderKeepsItsSoundFilesAndLeavesTheRuinedBehind) {
+TEST(FileSystem, AFolderThatWasRenewedWithinOpensOnItsNewestFiles) {
   const TempDir temp;
   const std::filesystem::path data = temp.path() / "data";
-  const std::vector<std::string> sound{"sound"};
-  const std::vector<std::string> ruined{"ruined"};
-  ASSERT_TRUE(write_file(data / "sound", as_bytes("kept")));
-  std::filesystem::permissions(data, std::filesystem::perms::owner_all);
-  std::filesystem::create_directory_symlink(data, temp.path() / "link");
-  const Descriptor folder(::open(data.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  for (const char* name : {"data.damaged-1", "data.damaged-2"}) {
-    ASSERT_TRUE(write_file(data / "ruined", as_bytes("lost")));
-    const auto aside = renew_folder(temp.path() / "link", folder.get(), sound, ruined).value();
-    EXPECT_EQ(aside.filename(), name);
-    EXPECT_EQ(view_folder(aside).value()->list(""), ruined);
-    EXPECT_EQ(read_text_file(aside / "ruined"), "lost");
-    EXPECT_EQ(read_text_file(data / "sound"), "kept");
-    EXPECT_EQ(read_text_file(data / "ruined"), "");
-    EXPECT_EQ(std::filesystem::status(data).permissions(), std::filesystem::perms::owner_all);
-    EXPECT_EQ(open_folder(data).error().code, "folder_in_use");
-  }
+  ASSERT_TRUE(write_file(data / "identity", as_bytes("left behind")));
+  ASSERT_TRUE(write_file(data / "renewed.draft-1" / "identity", as_bytes("left by a crash")));
+  ASSERT_TRUE(write_file(data / kRenewedFolder / kRenewedFolder / "identity", as_bytes("kept")));
+  const pledger::testing::RuinedInode ruin(data / "log-000000000001");
+  const auto disk = open_folder(data).value();
+  EXPECT_EQ(as_text(read_whole(*disk, "identity").value()), "kept");
+  EXPECT_EQ(as_text(read_whole(*view_folder(data).value(), "identity").value()), "kept");
+  EXPECT_EQ(open_folder(data).error().code, "folder_in_use");
+  EXPECT_EQ(ruin.looks(), 0);
 }
 
-TEST(FileSystem, AFileThatWasSetAsideIsLookedAtOnlyIfTheFolderMustBeRenewed) {
-  const TempDir temp;
-  const std::filesystem::path data = temp.path() / "data";
-  const auto disk = open_folder(data).value();
-  {
-    const pledger::testing::RuinedInode ruin(data / "damaged-000000000001-log-000000000001");
-    EXPECT_TRUE(disk->empty_ruined_files());
+TEST(FileSystem, TheInodeOfAFileThatNothingOpensIsNotLookedAt) {
+  for (const char* name : {"damaged-000000000001-log-000000000001", "snapshot.tar"}) {
+    const TempDir temp;
+    const pledger::testing::RuinedInode ruin(temp.path() / name);
+    EXPECT_TRUE(open_folder(temp.path()));
     EXPECT_EQ(ruin.looks(), 0);
   }
-  const pledger::testing::RuinedInode ruin(data / "log-000000000002");
-  EXPECT_TRUE(disk->empty_ruined_files());
-  EXPECT_EQ(read_whole(*disk, "log-000000000002"), Bytes());
-  EXPECT_EQ(disk->list("").value().size(), 2);
 }
 
-// No folder can be made beside it, and its files could not move out of a mount point either.
-TEST(FileSystem, AFolderThatMustStayInItsPlaceIsRenewedWithin) {
-  const TempDir temp;
-  const std::filesystem::path data = std::filesystem::canonical(temp.path()) / "data";
-  ASSERT_TRUE(write_file(data / "snapshot", as_bytes("kept")));
-  ASSERT_TRUE(write_file(data / "lost+found" / "file", {}));
-  ASSERT_TRUE(write_file(data / "renewed.draft" / "snapshot", as_bytes("left by a crash")));
-  auto disk = open_folder(data).value();
-  {
-    pledger::testing::RuinedInode ruin(data / "ruined");
-    ruin.refuse_folders_at(data.string() + ".");
-    ASSERT_TRUE(disk->empty_ruined_files());
-    ASSERT_EQ(read_whole(*disk, "ruined"), Bytes());
-    EXPECT_EQ(disk->list("").value(), (std::vector<std::string>{"ruined", "snapshot"}));
-    EXPECT_EQ(open_folder(data).error().code, "folder_in_use");
-    ASSERT_TRUE(replace_whole(*disk, "ruined", as_bytes("mended")));
-    EXPECT_EQ(as_text(read_whole(*view_folder(data).value(), "ruined").value()), "mended");
-    EXPECT_FALSE(exists(data / "snapshot"));
-  }
-  disk.reset();
-  ASSERT_TRUE(write_file(data / "ruined", as_bytes("brought back by fsck")));
-  disk = open_folder(data).value();
-  EXPECT_EQ(as_text(read_whole(*disk, "ruined").value()), "mended");
-
-  const pledger::testing::RuinedInode second(data / kRenewedFolder / "ruined");
-  ASSERT_TRUE(disk->empty_ruined_files());
-  EXPECT_EQ(read_whole(*view_folder(data).value(), "ruined"), Bytes());
-  EXPECT_EQ(as_text(read_whole(*disk, "snapshot").value()), "kept");
-}
-
-TEST(FileSystem, TheOperatorsFilesKeepTheirPathsWhenAFolderIsRenewedWithin) {
-  const TempDir temp;
-  const std::filesystem::path data = std::filesystem::canonical(temp.path()) / "data";
-  const std::array theirs{"genesis", "log-of-repairs-2027", "snapshot.tar"};
-  for (const char* name : theirs) ASSERT_TRUE(write_file(data / name, as_bytes("theirs")));
-  ASSERT_TRUE(write_file(data / "log-000000000001", as_bytes("kept")));
-  {
-    const auto disk = open_folder(data).value();
-    pledger::testing::RuinedInode ruin(data / "ruined");
-    ruin.refuse_folders_at(data.string() + ".");
-    ASSERT_TRUE(disk->empty_ruined_files());
-  }
-  EXPECT_FALSE(exists(data / "log-000000000001"));
-  ASSERT_TRUE(open_folder(data));
-  for (const char* name : theirs) EXPECT_EQ(read_text_file(data / name), "theirs");
-}
-
-TEST(FileSystem, WhatACrashLeftOfARenewalWithinIsRemovedAtTheNextStart) {
-  const TempDir temp;
-  const std::filesystem::path data = temp.path() / "data";
-  ASSERT_TRUE(write_file(data / "renewed.draft-1" / "identity", {}));
-  ASSERT_TRUE(write_file(data / "identity", as_bytes("kept")));
-  ASSERT_TRUE(open_folder(data));
-  EXPECT_FALSE(exists(data / "renewed.draft-1"));
-
-  create_directory(data / kRenewedFolder);
-  create_hard_link(data / "identity", data / kRenewedFolder / "identity");
-  ASSERT_TRUE(write_file(data / kRenewedFolder / "checkpoint", {}));
-  ASSERT_TRUE(write_file(data / "checkpoint", as_bytes("the only copy")));
-  const auto disk = open_folder(data).value();
-  EXPECT_FALSE(exists(data / "identity"));
-  EXPECT_EQ(as_text(read_whole(*disk, "identity").value()), "kept");
-  EXPECT_EQ(read_text_file(data / "checkpoint"), "the only copy");
-}
-
-// A folder that is not empty stands for the link to a damaged inode.
-TEST(FileSystem, ADraftThatCannotBeRemovedDoesNotPreventARenewalWithin) {
-  const TempDir temp;
-  const std::filesystem::path data = std::filesystem::canonical(temp.path()) / "data";
-  ASSERT_TRUE(write_file(data / "renewed.draft-1" / "stuck" / "file", {}));
-  const auto disk = open_folder(data).value();
-  ASSERT_TRUE(exists(data / "renewed.draft-1"));
-  pledger::testing::RuinedInode ruin(data / "ruined");
-  ruin.refuse_folders_at(data.string() + ".");
-  ASSERT_TRUE(disk->empty_ruined_files());
-  EXPECT_EQ(read_whole(*disk, "ruined"), Bytes());
-}
-
-TEST(FileSystem, ADamagedInodeOnADiskThatTurnedReadOnlyIsRefusedWithTheRunbooksStep) {
+TEST(FileSystem, ADamagedInodeIsRefusedWithTheRunbooksStep) {
   const TempDir temp;
   const std::filesystem::path data = temp.path() / "data";
   ASSERT_TRUE(write_file(data / "sound", as_bytes("kept")));
-  const auto disk = open_folder(data).value();
-  pledger::testing::RuinedInode ruin(data / "log-000000000001");
-  ruin.refuse_folders_at("");
-  const Result<> emptied = disk->empty_ruined_files();
-  ASSERT_FALSE(emptied);
-  for (const char* words : {"log-000000000001", "Read-only", "\"A damaged file system\""}) {
-    EXPECT_NE(emptied.error().message.find(words), std::string::npos) << words;
+  const pledger::testing::RuinedInode ruin(data / "log-000000000001");
+  const auto disk = open_folder(data);
+  ASSERT_FALSE(disk);
+  for (const char* words : {"log-000000000001", "fsck", "\"A damaged file system\""}) {
+    EXPECT_NE(disk.error().message.find(words), std::string::npos) << words;
   }
-  EXPECT_EQ(disk->list("").value(), (std::vector<std::string>{"log-000000000001", "sound"}));
+  EXPECT_EQ(view_folder(data).value()->list("").value(),
+            (std::vector<std::string>{"log-000000000001", "sound"}));
 }
 
 TEST(FileSystem, AnInodeThatCannotBeReadIsKeptSinceThatMayPass) {
   const TempDir temp;
-  const std::filesystem::path data = temp.path() / "data";
-  const auto disk = open_folder(data).value();
-  const pledger::testing::RuinedInode ruin(data / "log-000000000001", EIO);
-  ASSERT_TRUE(disk->empty_ruined_files());
+  const pledger::testing::RuinedInode ruin(temp.path() / "log-000000000001", EIO);
+  const auto disk = open_folder(temp.path()).value();
   EXPECT_GT(ruin.looks(), 0);
   EXPECT_FALSE(read_whole(*disk, "log-000000000001"));
-  EXPECT_EQ(view_folder(temp.path()).value()->list("").value().size(), 1);
+  EXPECT_EQ(disk->list("").value().size(), 1);
 }
 
 TEST(FileSystem, BulkWritesOfAnySizeAndPlaceReadBack) {

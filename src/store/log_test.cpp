@@ -299,13 +299,13 @@ TEST(Log, NoRunOfKillsPowerCutsAndFailedSyncsIsTakenForDamage) {
   }
 }
 
-TEST(Log, OneWithADamagedInodeCanBeSetAside) {
+TEST(Log, OneWhoseDamagedInodeFsckHasClearedCanBeSetAside) {
   MemoryFileSystem disk;
   Opened written(disk);
   ASSERT_TRUE(write_group(*written.log, 0));
   disk.ruin_inode(disk.list(kLogPrefix)->back());
   ASSERT_FALSE(Opened(disk).log);
-  ASSERT_TRUE(disk.empty_ruined_files());
+  disk.run_fsck();
   EXPECT_EQ(Opened(disk).log.error().code, kDamaged);
   EXPECT_TRUE(Log::set_aside(disk));
   EXPECT_TRUE(Opened(disk).log);

@@ -288,12 +288,9 @@ Result<uint64_t> MemoryFileSystem::free_bytes() {
   return disk_->image.free_bytes();
 }
 
-Result<> MemoryFileSystem::empty_ruined_files() {
+void MemoryFileSystem::run_fsck() {
   const std::lock_guard lock(disk_->mutex);
-  for (auto& [name, inode] : disk_->image.names) {
-    if (inode->is_ruined) inode = std::make_shared<Inode>();
-  }
-  return {};
+  std::erase_if(disk_->image.names, [](const auto& entry) { return entry.second->is_ruined; });
 }
 
 void MemoryFileSystem::cut_power(uint64_t seed) {

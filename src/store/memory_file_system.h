@@ -22,7 +22,6 @@ class MemoryFileSystem final : public FileSystem {
   Result<> remove(const std::string& name) override;
   Result<> sync_names() override;
   Result<uint64_t> free_bytes() override;
-  Result<> empty_ruined_files() override;
 
   // Loses all, none or some sectors of each file's unsynced writes, and the last of the unsynced
   // changes of names. Ends `fail_after`.
@@ -43,6 +42,7 @@ class MemoryFileSystem final : public FileSystem {
   void ruin_first_sector(const std::string& name);
   // That name is still listed, but can no longer be opened, renamed or removed.
   void ruin_inode(const std::string& name);
+  void run_fsck();  // It clears those names.
   // That file can still be read, but never written again.
   void refuse_writes(const std::string& name);
   // Flips one bit in one of the files whose names start with `prefix`. False if all are empty.

@@ -126,7 +126,6 @@ OrderLog::OrderLog(FileSystem& disk, const ledger::LedgerId& ledger, uint64_t se
 Result<OrderLog> OrderLog::open(FileSystem& disk, const ledger::LedgerId& ledger,
                                 uint64_t segment_bytes, order::Saved& saved,
                                 const ReadBodies& read_bodies) {
-  PLEDGER_TRY(disk.empty_ruined_files());
   const auto read = [&]() -> Result<OrderLog> {
     const auto identity = load_identity(disk, ledger);
     PLEDGER_TRY(identity);

@@ -10,10 +10,10 @@
 #include <atomic>
 
 #include "base/descriptor.h"
-#include "base/files.h"
+#include "base/file_errors.h"
+#include "base/settle.h"
 #include "store/file_system.h"
 #include "store/names.h"
-#include "store/new_folder.h"
 #include "store/read_back.h"
 
 namespace pledger::store {
@@ -113,15 +113,21 @@ class PosixFile final : public File {
   Result<> sync() override {
     const ReadBack::Pieces written = read_back_.take();
     if (synced_) synced_ = checked(::fdatasync(descriptor_.get()), "sync", path_);
-    if (synced_ && read_back_.has_lost_any(written)) {
-      synced_ = fail(kDiskFull, fmt::format("cannot sync {}: the disk dropped part of a write, as "
-                                            "a thin volume does when its pool is full",
-                                            path_.string()));
-    }
+    if (synced_) synced_ = check_is_kept(written);
     return synced_;
   }
 
  private:
+  Result<> check_is_kept(const ReadBack::Pieces& written) const {
+    const ReadBack::Found found = read_back_.look_for(written);
+    if (found == ReadBack::Found::all) return {};
+    if (found == ReadBack::Found::unreadable) return failure("read back", path_);
+    return fail(kDiskFull,
+                fmt::format("cannot sync {}: the disk dropped part of a write, as a thin "
+                            "volume does when its pool is full",
+                            path_.string()));
+  }
+
   // Some file systems refuse the flag, and others the alignment or a write that was cut short.
   Result<> write_direct(uint64_t offset, ByteView blocks) {
     if (::fcntl(descriptor_.get(), F_SETFL, O_DIRECT) != 0) return write(offset, blocks);
@@ -139,7 +145,7 @@ class PosixFile final : public File {
 class PosixFileSystem final : public FileSystem {
  public:
   PosixFileSystem(int descriptor, fs::path path, bool writable)
-      : folder_(descriptor), first_path_(std::move(path)), writable_(writable) {}
+      : folder_(descriptor), path_(std::move(path)), writable_(writable) {}
 
   Result<std::unique_ptr<File>> open(const std::string& name, Open mode) override {
     if (mode != Open::read) PLEDGER_TRY(require_writable());
@@ -147,24 +153,23 @@ class PosixFileSystem final : public FileSystem {
     int flags = O_CLOEXEC | (mode == Open::read ? O_RDONLY : O_RDWR);
     if (mode == Open::create) flags |= O_CREAT | O_EXCL;
     const int descriptor = ::openat(folder_.get(), name.c_str(), flags, 0640);
-    if (descriptor < 0) return failure("open", path() / name);
-    const int direct = mode == Open::read
-                           ? -1
-                           : ::openat(folder_.get(), name.c_str(), O_CLOEXEC | O_RDONLY | O_DIRECT);
-    auto file = std::make_unique<PosixFile>(descriptor, direct, path() / name);
+    if (descriptor < 0) return failure("open", path_ / name);
+    const Result<int> direct = mode == Open::read ? -1 : open_for_read_back(name);
+    auto file = std::make_unique<PosixFile>(descriptor, direct.value_or(-1), path_ / name);
+    PLEDGER_TRY(direct);
     if (mode == Open::update)
-      PLEDGER_TRY(checked(settle_on_disk(descriptor), "sync", path() / name));
+      PLEDGER_TRY(checked(settle_on_disk(descriptor), "sync", path_ / name));
     return file;
   }
 
   Result<std::vector<std::string>> list(std::string_view prefix) override {
     std::vector<std::string> names;
     std::error_code error;
-    for (fs::directory_iterator entry(path(), error), end; entry != end; entry.increment(error)) {
+    for (fs::directory_iterator entry(path_, error), end; entry != end; entry.increment(error)) {
       std::string name = entry->path().filename();
       if (name.starts_with(prefix)) names.push_back(std::move(name));
     }
-    if (error) return failure("list", path(), error.value());
+    if (error) return failure("list", path_, error.value());
     std::ranges::sort(names);
     return names;
   }
@@ -172,98 +177,67 @@ class PosixFileSystem final : public FileSystem {
   Result<> rename(const std::string& from, const std::string& to) override {
     PLEDGER_TRY(require_writable());
     return checked(::renameat(folder_.get(), from.c_str(), folder_.get(), to.c_str()), "rename",
-                   path() / from);
+                   path_ / from);
   }
 
   Result<> remove(const std::string& name) override {
     PLEDGER_TRY(require_writable());
     if (::unlinkat(folder_.get(), name.c_str(), 0) == 0 || errno == ENOENT) return {};
-    return failure("remove", path() / name);
+    return failure("remove", path_ / name);
   }
 
-  Result<> sync_names() override { return checked(::fsync(folder_.get()), "sync", path()); }
+  Result<> sync_names() override { return checked(::fsync(folder_.get()), "sync", path_); }
 
   Result<uint64_t> free_bytes() override {
     struct statvfs status{};
-    PLEDGER_TRY(checked(::fstatvfs(folder_.get(), &status), "measure", path()));
+    PLEDGER_TRY(checked(::fstatvfs(folder_.get(), &status), "measure", path_));
     return uint64_t{status.f_bavail} * status.f_frsize;
   }
 
-  Result<> empty_ruined_files() override {
-    PLEDGER_TRY(require_writable());
+  // With `errors=remount-ro`, meeting a damaged inode ends all writing. So a file that nothing
+  // opens is left alone.
+  Result<> check_inodes() {
     const auto names = list("");
     PLEDGER_TRY(names);
-    // With `errors=remount-ro`, meeting a damaged inode ends all writing. So a file that was set
-    // aside, which nothing opens, is left alone unless the folder must be renewed.
-    const auto needs_renewal = [&](const std::string& name) {
-      return !name.starts_with(kSetAsidePrefix) && is_ruined(name);
-    };
-    if (std::ranges::none_of(*names, needs_renewal)) return {};
-    std::vector<std::string> sound;
-    std::vector<std::string> ruined;
-    for (const std::string& name : *names) (is_ruined(name) ? ruined : sound).push_back(name);
-    if (ruined.empty()) return {};
-    const std::string found =
-        fmt::format("in {} the inode of {} is damaged", path().string(), fmt::join(ruined, ", "));
-    const auto left_in = renew(sound, ruined);
-    if (left_in) {
-      spdlog::error("{}, so that counts as lost. It is left in {}, for fsck to clear", found,
-                    left_in->string());
-      return {};
+    for (const std::string& name : *names) {
+      if (!is_stores_name(name) || name.starts_with(kSetAsidePrefix)) continue;
+      if (has_damaged_inode(path_ / name)) return failure("open", path_ / name, EUCLEAN);
     }
-    const std::string problem =
-        fmt::format("{}, and the folder cannot be renewed: {}", found, left_in.error().message);
-    if (left_in.error().code != kFolderKept) return fail(left_in.error().code, problem);
-    // The node may do without those files.
-    if (!std::exchange(has_told_of_ruin_, true)) spdlog::error("{}", problem);
     return {};
   }
 
+  bool checks_syncs() const override { return checks_syncs_; }
   bool is_view() const override { return !writable_; }
 
   Result<> lock() {
     if (::flock(folder_.get(), LOCK_EX | LOCK_NB) == 0) return {};
-    if (errno != EWOULDBLOCK) return failure("lock", path());
-    return fail("folder_in_use", "another process is using " + path().string() + "; stop it first");
+    if (errno != EWOULDBLOCK) return failure("lock", path_);
+    return fail("folder_in_use", "another process is using " + path_.string() + "; stop it first");
   }
 
  private:
   Result<> require_writable() const {
     if (writable_) return {};
-    return fail(kIoError, "cannot change " + path().string() + ", which is open only to be read");
+    return fail(kIoError, "cannot change " + path_.string() + ", which is open only to be read");
   }
 
-  // Other threads may read files during a renewal.
-  fs::path path() const {
-    fs::path path = first_path_;
-    for (int left = renewals_within_; left > 0; --left) path /= kRenewedFolder;
-    return path;
-  }
-
-  // Returns where the ruined files are afterwards.
-  Result<fs::path> renew(std::span<const std::string> sound, std::span<const std::string> ruined) {
-    fs::path old = path();
-    auto aside = renew_folder(old, folder_.get(), sound, ruined);
-    if (aside || aside.error().code != kFolderKept) return aside;
-    PLEDGER_TRY(renew_within(old, folder_.get(), sound, ruined));
-    ++renewals_within_;
-    PLEDGER_TRY(sync_folder_of(path()));
-    tidy_up_renewal(old, path());
-    return old;
-  }
-
-  // Not for `EIO`, which may pass: the node keeps trying, and its disk stays whole.
-  bool is_ruined(const std::string& name) const {
-    struct stat status{};
-    return ::fstatat(folder_.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0 &&
-           is_corruption(errno);
+  // Gives -1 if the file system has no direct reads.
+  Result<int> open_for_read_back(const std::string& name) {
+    const int direct = ::openat(folder_.get(), name.c_str(), O_CLOEXEC | O_RDONLY | O_DIRECT);
+    if (direct < 0 && errno != EINVAL) return failure("open", path_ / name);
+    if (!reads_from_the_disk(direct) && checks_syncs_.exchange(false)) {
+      spdlog::warn(
+          "the file system of {} does not promise reads around the page cache, so a write that a "
+          "thin volume drops may pass unnoticed. Use XFS, or ext4 without data=journal",
+          path_.string());
+    }
+    return direct;
   }
 
   Descriptor folder_;
-  const fs::path first_path_;
-  std::atomic<int> renewals_within_ = 0;
+  const fs::path path_;
   bool writable_;
-  bool has_told_of_ruin_ = false;
+  std::atomic<bool> checks_syncs_ = true;
 };
 
 Result<std::unique_ptr<PosixFileSystem>> attach(const fs::path& folder, bool writable) {
@@ -289,16 +263,22 @@ Result<> make_folder(const fs::path& folder) {
 Result<std::unique_ptr<FileSystem>> open_folder(const fs::path& folder) {
   if (folder.empty()) return fail(kNotFound, "the folder's name is empty");
   PLEDGER_TRY(make_folder(fs::absolute(folder)));
-  for (fs::path place = folder;;) {
-    auto disk = attach(place, true);
-    PLEDGER_TRY(disk);
-    PLEDGER_TRY((*disk)->lock());
-    const auto files = files_of(place);  // Only now can no other process renew it.
-    PLEDGER_TRY(files);
-    tidy_up_renewal(place, *files);
-    if (*files == place) return std::move(*disk);
-    place = *files;
-  }
+  auto disk = files_of(folder).and_then([](const fs::path& files) { return attach(files, true); });
+  PLEDGER_TRY(disk);
+  PLEDGER_TRY((*disk)->lock());
+  PLEDGER_TRY((*disk)->check_inodes());
+  return std::move(*disk);
+}
+
+// An error must not pass for no such folder, or the node would start on the names that it has left.
+Result<fs::path> files_of(const fs::path& folder) {
+  const fs::path inner = folder / kRenewedFolder;
+  std::error_code error;
+  const auto type = symlink_status(inner, error).type();
+  if (type == fs::file_type::directory) return files_of(inner);
+  if (!error || type == fs::file_type::not_found) return folder;
+  return fail(kIoError, fmt::format("cannot look in {}: {}", folder.string(),
+                                    explain_file_error(error.value())));
 }
 
 Result<std::unique_ptr<FileSystem>> view_folder(const fs::path& folder) {

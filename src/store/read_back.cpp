@@ -1,6 +1,8 @@
 #include "store/read_back.h"
 
 #include <absl/hash/hash.h>
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +10,12 @@
 #include <utility>
 
 namespace pledger::store {
+
+bool reads_from_the_disk(int direct) {
+  struct statx status{};
+  return direct >= 0 && ::statx(direct, "", AT_EMPTY_PATH, STATX_DIOALIGN, &status) == 0 &&
+         (status.stx_mask & STATX_DIOALIGN) != 0 && status.stx_dio_offset_align != 0;
+}
 
 void ReadBack::forget(uint64_t offset, size_t size) {
   if (size == 0) return;
@@ -32,8 +40,8 @@ ReadBack::Pieces ReadBack::take() {
   return std::exchange(unsynced_, {});
 }
 
-bool ReadBack::has_lost_any(const Pieces& pieces) const {
-  if (direct_.get() < 0 || pieces.empty()) return false;
+ReadBack::Found ReadBack::look_for(const Pieces& pieces) const {
+  if (direct_.get() < 0 || pieces.empty()) return Found::all;
   // One for each thread, since a log syncs hundreds of times a second.
   thread_local const auto buffer = std::make_unique_for_overwrite<DirectBuffer>();
   const size_t most_blocks = buffer->bytes.size() / kDiskBlockBytes;
@@ -42,16 +50,17 @@ bool ReadBack::has_lost_any(const Pieces& pieces) const {
     const uint64_t start = first->first * kDiskBlockBytes;
     const size_t size = (std::prev(end)->first + 1) * kDiskBlockBytes - start;
     const ssize_t count = ::pread(direct_.get(), buffer->bytes.data(), size, start);
-    const ByteView found = ByteView(buffer->bytes).first(std::max<ssize_t>(count, 0));
+    if (count < 0) return Found::unreadable;
+    const ByteView found = ByteView(buffer->bytes).first(count);
     for (; first != end; ++first) {
       const Piece& piece = first->second;
-      if (piece.offset - start + piece.size > found.size()) continue;
-      if (absl::HashOf(as_text(found.subspan(piece.offset - start, piece.size))) != piece.hash) {
-        return true;
+      if (piece.offset - start + piece.size > found.size() ||
+          absl::HashOf(as_text(found.subspan(piece.offset - start, piece.size))) != piece.hash) {
+        return Found::not_all;
       }
     }
   }
-  return false;
+  return Found::all;
 }
 
 }  // namespace pledger::store

@@ -16,6 +16,10 @@ struct alignas(kDiskBlockBytes) DirectBuffer {
   std::array<uint8_t, 1 << 20> bytes;
 };
 
+// Whether the kernel says that a descriptor with `O_DIRECT` really has it. ext4 with `data=journal`
+// takes the flag, and reads the page cache all the same.
+bool reads_from_the_disk(int direct);
+
 // Remembers the latest write to each block of one file. Any thread may call it.
 class ReadBack {
  public:
@@ -33,9 +37,10 @@ class ReadBack {
   void forget(uint64_t offset, size_t size);
   void remember(uint64_t offset, ByteView written);
 
-  // Take the pieces before a sync, and look for them after it. A read that fails shows no loss.
+  // Take the pieces before a sync, and look for them after it. `unreadable` leaves `errno` set.
+  enum class Found : uint8_t { all, not_all, unreadable };
   Pieces take();
-  bool has_lost_any(const Pieces& pieces) const;
+  Found look_for(const Pieces& pieces) const;
 
  private:
   Descriptor direct_;

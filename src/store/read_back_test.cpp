@@ -1,9 +1,11 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include "base/descriptor.h"
 #include "base/temp_dir.h"
 #include "store/file_system.h"
+#include "store/read_back.h"
 
 namespace pledger::store {
 namespace {
@@ -37,6 +39,39 @@ TEST_F(DroppedBlocks, AnyOneFailsTheSyncAndEveryLaterOne) {
       EXPECT_FALSE(file->sync());
     }
   }
+}
+
+TEST_F(DroppedBlocks, SoDoesAFileThatEndsEarly) {
+  ASSERT_TRUE(file->write(0, Bytes(3 * kBlock, 1)));
+  std::filesystem::resize_file(temp.path() / "file", kBlock);
+  EXPECT_FALSE(file->sync());
+}
+
+TEST_F(DroppedBlocks, AReadThatFailsIsNoPass) {
+  ReadBack cannot_read(::open((temp.path() / "file").c_str(), O_WRONLY | O_CLOEXEC));
+  cannot_read.remember(0, Bytes(1, 1));
+  EXPECT_EQ(cannot_read.look_for(cannot_read.take()), ReadBack::Found::unreadable);
+}
+
+TEST_F(DroppedBlocks, AFileIsNotOpenedWithNoDescriptorToReadItBack) {
+  const auto next_descriptor = static_cast<rlim_t>(Descriptor(::dup(STDERR_FILENO)).get());
+  rlimit usual{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit one_more{next_descriptor + 1, usual.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &one_more), 0);
+  const bool has_opened = disk->open("other", Open::create).has_value();
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &usual), 0);
+  EXPECT_FALSE(has_opened);
+}
+
+// tmpfs takes the flag too, and has nothing but the page cache.
+TEST(ReadBack, AFileSystemWithNoDirectReadsSaysThatItsSyncsGoUnchecked) {
+  std::string folder = "/dev/shm/pledger-XXXXXX";
+  ASSERT_NE(::mkdtemp(folder.data()), nullptr);
+  const auto disk = open_folder(folder).value();
+  EXPECT_TRUE(disk->open("file", Open::create).value()->sync());
+  EXPECT_FALSE(disk->checks_syncs());
+  std::filesystem::remove_all(folder);
 }
 
 TEST_F(DroppedBlocks, WritesThatOverlapOrLeaveGapsRaiseNoFalseAlarm) {

@@ -34,7 +34,7 @@ class WaryDisk final : public FileSystem {
   Result<> remove(const std::string& name) override { return disk_.remove(name); }
   Result<> sync_names() override { return disk_.sync_names(); }
   Result<uint64_t> free_bytes() override { return disk_.free_bytes(); }
-  Result<> empty_ruined_files() override { return disk_.empty_ruined_files(); }
+  bool checks_syncs() const override { return disk_.checks_syncs(); }
   bool is_view() const override { return disk_.is_view(); }
 
  private:

@@ -8,8 +8,6 @@
 
 #include <cerrno>
 #include <filesystem>
-#include <optional>
-#include <string>
 
 namespace pledger::testing {
 
@@ -29,10 +27,7 @@ class RuinedInode {
   // Each look would turn a file system with `errors=remount-ro` read-only.
   int looks() const { return looks_; }
 
-  // No folder can be made whose path begins with this, as on a read-only file system.
-  void refuse_folders_at(std::string start) { refused_ = std::move(start); }
-
-  // These two return the error to give, or 0. A sound file may take the name later.
+  // Returns the error to give, or 0. A sound file may take the name later.
   static int error_of(const char* path, const struct stat& link) {
     if (current_ == nullptr || !S_ISLNK(link.st_mode) ||
         std::filesystem::path(path).filename() != current_->name_) {
@@ -41,23 +36,17 @@ class RuinedInode {
     ++current_->looks_;
     return current_->error_;
   }
-  static int error_of_new_folder(std::string_view path) {
-    return current_ != nullptr && current_->refused_ && path.starts_with(*current_->refused_)
-               ? EROFS
-               : 0;
-  }
 
  private:
   static inline RuinedInode* current_ = nullptr;
   std::filesystem::path name_;
   int error_;
-  std::optional<std::string> refused_;
   int looks_ = 0;
 };
 
 }  // namespace pledger::testing
 
-// These stand in for the C library's.
+// This stands in for the C library's.
 extern "C" [[gnu::used]] inline int fstatat(int folder, const char* path, struct stat* status,
                                             int flags) noexcept {
   struct stat link{};
@@ -67,12 +56,4 @@ extern "C" [[gnu::used]] inline int fstatat(int folder, const char* path, struct
     return -1;
   }
   return static_cast<int>(::syscall(SYS_newfstatat, folder, path, status, flags));
-}
-
-extern "C" [[gnu::used]] inline int mkdir(const char* path, mode_t mode) noexcept {
-  if (const int error = pledger::testing::RuinedInode::error_of_new_folder(path); error != 0) {
-    errno = error;
-    return -1;
-  }
-  return static_cast<int>(::syscall(SYS_mkdirat, AT_FDCWD, path, mode));
 }

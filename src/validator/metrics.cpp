@@ -68,6 +68,7 @@ void Metrics::show(const Status& status, const Setup& setup) {
   gauge("coded_through", "The last seal that is coded").Set(status.history.coded_through);
   gauge("shards_missing", "Shards that it has yet to rebuild").Set(status.history.shards_missing);
   gauge("disk_free_bytes", "Free space in the data folder").Set(status.disk_free_bytes);
+  gauge("checks_syncs", "Whether each sync is read back from the disk").Set(status.checks_syncs);
   gauge("disk_reserve_bytes", "With less free space, it takes no transactions")
       .Set(setup.policy.disk_reserve_bytes);
   gauge("clock_error_seconds", "How far its clock is ahead of the majority's; 0 if they agree")

@@ -4,7 +4,6 @@
 
 #include "store/checked_file.h"
 #include "store/names.h"
-#include "testing/known_bug.h"
 #include "validator/testing/story.h"
 
 namespace pledger::validator::testing {
@@ -158,7 +157,7 @@ class UnreadableInode final : public store::FileSystem {
   std::string name_;
 };
 
-TEST(PassingFaults, AnIndexWhoseInodeCannotBeReadIsFetchedWhileThePeersServe) {
+TEST(PassingFaults, AnIndexWhoseInodeCannotBeReadIsOneCrashForAsLongAsThatLasts) {
   UnreadableInode fault;
   Story story(3);
   const ledger::Transaction first = story.transaction();
@@ -170,8 +169,7 @@ TEST(PassingFaults, AnIndexWhoseInodeCannotBeReadIsFetchedWhileThePeersServe) {
   fault.begin(disk, disk.list(store::kIndexPrefix)->back());
   story.cluster.set_disk_front(harmed, fault);
   story.cluster.start(harmed);
-  const bool is_mended = story.settle(150s);
-  pledger::testing::expect_known_bug("CORE-3", [&] { EXPECT_TRUE(is_mended); });
+  story.loop.run_for(150s);
   EXPECT_TRUE(is_committed(story.call(story.leader(), story.transaction())));
 
   fault.end();

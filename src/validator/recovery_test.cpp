@@ -216,7 +216,7 @@ TEST(Recovery, DamageAnywhereIsRepairedFromPeers) {
   }
 }
 
-TEST(Recovery, ADamagedInodeAnywhereIsRepairedFromPeers) {
+TEST(Recovery, ADamagedInodeAnywhereIsRepairedFromPeersOnceFsckHasRun) {
   for (size_t place = 0, files = 1; place < files; ++place) {
     Story story(3);
     const ledger::Transaction first = story.transaction();
@@ -229,6 +229,11 @@ TEST(Recovery, ADamagedInodeAnywhereIsRepairedFromPeers) {
     const std::string& name = names[place % files];
     SCOPED_TRACE(name);
     disk.ruin_inode(name);
+    story.cluster.start(1);
+    story.loop.run_for(10s);
+    EXPECT_TRUE(is_committed(story.call(0, story.transaction())));
+    story.cluster.kill(1);
+    disk.run_fsck();
     story.cluster.start(1);
     ASSERT_TRUE(story.settle());
 

@@ -184,6 +184,7 @@ Status Replica::status() const {
           .catching_up = repairs_.catch_up().is_behind(),
           .has_disk_space = commits_.upkeep.has_disk_space(),
           .disk_free_bytes = commits_.upkeep.disk_free_bytes(),
+          .checks_syncs = context_.disk.checks_syncs(),
           .clock_error_ms = commits_.clock_check.error_ms(),
           .seal = head().seal.number,
           .seal_hash = head().seal_hash,

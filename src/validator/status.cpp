@@ -50,6 +50,7 @@ std::string to_json(const Status& status, const Setup& setup, const ledger::Ledg
       {"catching_up", status.catching_up},
       {"disk_low", !status.has_disk_space},
       {"disk_free_bytes", status.disk_free_bytes},
+      {"checks_syncs", status.checks_syncs},
       {"clock_error_ms", status.clock_error_ms},
       {"certificate_expiry", setup.certificate_expiry.time_since_epoch().count()},
       {"problem", or_null(problem_of(status))},

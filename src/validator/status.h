@@ -25,6 +25,7 @@ struct Status {
   bool catching_up = false;
   bool has_disk_space = true;
   uint64_t disk_free_bytes = 0;
+  bool checks_syncs = true;    // See store::FileSystem.
   int64_t clock_error_ms = 0;  // See ClockCheck.
   ledger::SealNumber seal = 0;
   ledger::SealHash seal_hash;

@@ -1,13 +1,12 @@
 #include "group/folder/member_disk.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
-#include "base/descriptor.h"
+#include "base/file_errors.h"
 #include "base/files.h"
 #include "service/clerks/provenance.h"
 #include "service/folder/store_file.h"
-#include "store/new_folder.h"
+#include "store/file_system.h"
 #include "wallet/store/leftover_log.h"
 #include "wallet/upgrade/old_rows.h"
 
@@ -27,25 +26,6 @@ Result<std::unique_ptr<store::FileSystem>> lock_log_folder(const fs::path& data)
     return fail("in_use", "this member of the group is running: stop it first");
   }
   return folder;
-}
-
-// A damaged inode cannot be set aside, so all else moves to a new data folder. The store, its log
-// and its mark stay behind together, since one without the others might pass for a whole store.
-Result<> leave_store_behind(const fs::path& data) {
-  std::vector<std::string> sound;
-  std::vector<std::string> ruined;
-  const auto names = store::view_folder(data).and_then([](auto view) { return view->list(""); });
-  PLEDGER_TRY(names);
-  for (const std::string& name : *names) {
-    if (name.starts_with(service::kStoreFile)) continue;
-    (has_damaged_inode(data / name) ? ruined : sound).push_back(name);
-  }
-  const Descriptor folder(::open(data.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (folder.get() < 0) return fail("storage", explain_file_error(errno));
-  return store::renew_folder(data, folder.get(), sound, ruined).map([](const fs::path& aside) {
-    spdlog::error("the store has a damaged inode. It is left in {}, and this member needs a copy",
-                  aside.string());
-  });
 }
 
 // It takes a name that is free, and leaves an empty store where it is.
@@ -175,16 +155,9 @@ Result<std::unique_ptr<Disk>> open_member_disk(const fs::path& data, const notes
   auto folder = lock_log_folder(data);
   PLEDGER_TRY(folder);
   const fs::path store = data / service::kStoreFile;
-  if (has_damaged_inode(store) || has_damaged_inode(wallet::log_of(store)) ||
-      has_damaged_inode(wallet::mark_of(store))) {
-    if (const Result<> left = leave_store_behind(data); !left) {
-      return fail("storage",
-                  fmt::format("cannot open {}: {}. Its folder could not be renewed: {}",
-                              store.string(), explain_file_error(EUCLEAN), left.error().message));
-    }
-    folder->reset();
-    folder = lock_log_folder(data);
-    PLEDGER_TRY(folder);
+  // Such a file cannot be set aside, so no copy could take the store's place.
+  for (const fs::path& file : {store, wallet::log_of(store), wallet::mark_of(store)}) {
+    if (has_damaged_inode(file)) PLEDGER_TRY(check_inode(file));
   }
   return std::make_unique<MemberDisk>(data, seed, std::move(*folder));
 }

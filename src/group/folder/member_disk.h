@@ -8,7 +8,7 @@ namespace pledger::group {
 inline constexpr const char* kLogFolder = "group";  // Within the wallet's data.
 
 // The store and the log in a wallet's data folder. Fails with `in_use` while the member runs.
-// A store with a damaged inode is left behind in `DATA.damaged-N`, so that the member takes a copy.
+// It refuses a store that has a damaged inode, and names the runbook's step.
 Result<std::unique_ptr<Disk>> open_member_disk(const std::filesystem::path& data,
                                                const notes::Seed& seed);
 

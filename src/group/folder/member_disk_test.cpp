@@ -7,8 +7,8 @@
 #include "service/folder/seed_file.h"
 #include "service/folder/store_file.h"
 #include "store/checked_file.h"
+#include "store/file_system.h"
 #include "store/names.h"
-#include "store/new_folder.h"
 #include "testing/ruined_inode.h"
 #include "wallet/testing/old_draws.h"
 
@@ -85,7 +85,7 @@ TEST(MemberDisk, AStoreIsOpenedAgainOnlyOnceEveryPageReadsWhole) {
   EXPECT_TRUE(disk->open_store_if_whole());
 }
 
-TEST(MemberDisk, OneWhoseStoreHasADamagedInodeGoesOnWithoutItAndKeepsItsLog) {
+TEST(MemberDisk, OneWhoseStoreHasADamagedInodeAsksForFsckAndThenGoesOnWithItsLog) {
   for (const char* name : {"wallet.db", "wallet.db-wal"}) {
     const TempDir home;
     const auto data = home.path() / "data";
@@ -94,32 +94,25 @@ TEST(MemberDisk, OneWhoseStoreHasADamagedInodeGoesOnWithoutItAndKeepsItsLog) {
     ASSERT_TRUE(found_log(open_member_disk(data, seed).value()->folder(), group));
     ASSERT_TRUE(found_store(*service::open_store_file(data, seed).value(), group));
     ASSERT_TRUE(write_file(data / service::kMemberFile, as_bytes("its keys")));
-    const pledger::testing::RuinedInode ruin(data / name);
+    {
+      const pledger::testing::RuinedInode ruin(data / name);
+      const auto refused = open_member_disk(data, seed);
+      ASSERT_FALSE(refused);
+      EXPECT_NE(refused.error().message.find("\"A damaged file system\""), std::string::npos);
+    }
+    std::filesystem::remove(data / name);
 
     const auto disk = open_member_disk(data, seed).value();
     const auto storage = disk->open_store();
     ASSERT_TRUE(storage) << name;
-    EXPECT_EQ(Applied::load(**storage, group).value().point.index, 0);
+    EXPECT_EQ(Applied::load(**storage, group).value().point.index,
+              std::string_view(name) == service::kStoreFile ? 0 : kFounding.index);
     order::Saved saved;
     ASSERT_TRUE(open_log(disk->folder(), group, 1000, saved));
     EXPECT_FALSE(saved.hard_state.blank);
     EXPECT_EQ(read_text_file(data / service::kMemberFile), "its keys");
-    EXPECT_TRUE(exists(symlink_status(home.path() / "data.damaged-1" / service::kStoreFile)));
     EXPECT_EQ(open_member_disk(data, seed).error().code, "in_use");
   }
-}
-
-TEST(MemberDisk, OneThatCannotLeaveADamagedInodeIsRefusedWithTheRunbooksStep) {
-  const TempDir home;
-  const auto data = home.path() / "data";
-  const notes::Seed seed = notes::random_seed();
-  ASSERT_TRUE(open_member_disk(data, seed).value()->open_store());
-  pledger::testing::RuinedInode ruin(data / "wallet.db-wal");
-  ruin.refuse_folders_at("");
-  const auto disk = open_member_disk(data, seed);
-  ASSERT_FALSE(disk);
-  EXPECT_NE(disk.error().message.find("\"A damaged file system\""), std::string::npos);
-  EXPECT_TRUE(exists(data / service::kStoreFile));
 }
 
 TEST(MemberDisk, ACopyIsTakenInALogFolderThatWasRenewedWithin) {

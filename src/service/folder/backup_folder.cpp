@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/files.h"
+#include "base/settle.h"
 #include "service/folder/seed_file.h"
 
 namespace pledger::service {

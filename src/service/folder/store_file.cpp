@@ -1,6 +1,7 @@
 #include "service/folder/store_file.h"
 
-#include "base/files.h"
+#include "base/file_errors.h"
+#include "base/settle.h"
 #include "crypto/hash.h"
 #include "service/clerks/provenance.h"
 #include "service/folder/seed_file.h"

@@ -33,17 +33,25 @@ Result<ledger::Genesis> read_genesis(const std::filesystem::path& file) {
 Result<order::NodeId> find_self(const Config& config, const Secrets& secrets,
                                 ledger::SharedSet& validators) {
   const crypto::SignerKey signer = crypto::Signer(secrets.signer).key();
+  Result<ledger::SharedSet> asked = validators;
   // An act that has only just committed takes a moment to admit its joiners.
   for (int tries = 0; tries < kTriesToJoin && !config.join.empty() && !validators->find(signer);
        ++tries) {
     if (tries > 0) std::this_thread::sleep_for(kBetweenTries);
-    validators = discovery::ask_for_updates(validators, config.join);
+    asked = discovery::require_updates(validators, config.join);
+    validators = asked.value_or(validators);
+  }
+  if (!asked) {
+    return fail(asked.error().code,
+                "no validator in `join` answers, so this one cannot learn whether it has been "
+                "admitted: " +
+                    asked.error().message);
   }
   const auto self = validators->find(signer);
   if (!self || validators->ever()[*self].info.envelope != crypto::exchange_key(secrets.envelope)) {
     return fail("not_a_validator",
-                "the genesis names no validator with these keys, and none in `join` knows of an "
-                "act that admitted one");
+                "the genesis names no validator with these keys, and those in `join` that answer "
+                "know of no act that admitted one");
   }
   if (validators->is_member(*self)) return *self;
   return fail("not_a_validator", "this validator has been removed; destroy its keys and its disk");

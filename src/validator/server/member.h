@@ -1,7 +1,7 @@
 #pragma once
 
 #include "net/identity.h"
-#include "store/new_folder.h"
+#include "store/file_system.h"
 #include "validator/server/config.h"
 #include "validator/setup.h"
 

@@ -186,7 +186,6 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config) {
   const ledger::Charter& charter = member->setup.genesis->charter;
   auto disk = store::open_folder(config.data);
   PLEDGER_TRY(disk);
-  PLEDGER_TRY((*disk)->empty_ruined_files());
   // Another ledger's folder is a mistake to report at once, where a node would keep trying.
   store::WaryDisk wary(**disk);
   const auto identity = store::load_identity(wary, ledger::id_of(charter));

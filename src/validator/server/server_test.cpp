@@ -6,11 +6,11 @@
 
 #include "base/files.h"
 #include "base/temp_dir.h"
+#include "discovery/discovery.h"
 #include "ledger/sample.h"
 #include "net/http_client.h"
 #include "net/ports.h"
 #include "testing/eventually.h"
-#include "testing/known_bug.h"
 #include "testing/ruined_inode.h"
 #include "validator/server/keys.h"
 #include "validator/server/member.h"
@@ -64,17 +64,26 @@ TEST_F(ServerTest, TwoOfThreeStartOnTheOperatorsWordAndABlankThirdJoins) {
   EXPECT_TRUE(testing::eventually([&] { return is_ready(2); }));
 }
 
-// As with `errors=remount-ro`, no folder can be made by a validator that has met the damage.
+// With `errors=remount-ro`, a look at the damage would end all writing.
 TEST_F(ServerTest, ADamagedInodeOfAFileThatItNeverOpensDoesNotKeepItFromStarting) {
   const auto starts_beside = [](const Config& config, const char* name) {
     EXPECT_TRUE(init(config));
-    testing::RuinedInode ruin(config.data / name);
-    ruin.refuse_folders_at(config.data.string());
-    return Server::start(config).has_value();
+    const testing::RuinedInode ruin(config.data / name);
+    return Server::start(config).has_value() && ruin.looks() == 0;
   };
   EXPECT_TRUE(starts_beside(configs_[0], "damaged-000000000001-log-000000000001"));
-  const bool has_started = starts_beside(configs_[1], "snapshot.tar");
-  testing::expect_known_bug("STORE-12", [&] { EXPECT_TRUE(has_started); });
+  EXPECT_TRUE(starts_beside(configs_[1], "snapshot.tar"));
+}
+
+TEST_F(ServerTest, AJoinerIsCalledUnadmittedOnlyOnceAValidatorHasAnswered) {
+  Config joiner = configs_[2];
+  joiner.keys = dir_.path() / "joiner";
+  joiner.join = {configs_[0].client_listen};
+  ASSERT_TRUE(make_keys(joiner.keys, "joiner", "joiner"));
+  EXPECT_EQ(Server::start(joiner).error().code, discovery::kNobodyAnswers);
+  ASSERT_TRUE(init(configs_[0]));
+  const auto server = Server::start(configs_[0]).value();
+  EXPECT_EQ(Server::start(joiner).error().code, "not_a_validator");
 }
 
 TEST_F(ServerTest, NeitherKeysNorADiskAreMadeTwice) {

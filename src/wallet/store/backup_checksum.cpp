@@ -8,7 +8,8 @@
 #include <algorithm>
 
 #include "base/descriptor.h"
-#include "base/files.h"
+#include "base/file_errors.h"
+#include "base/settle.h"
 #include "crypto/hash.h"
 #include "wallet/store/pages.h"
 #include "wallet/store/storage.h"

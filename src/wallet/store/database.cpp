@@ -6,7 +6,9 @@
 #include <deque>
 #include <mutex>
 
+#include "base/file_errors.h"
 #include "base/files.h"
+#include "base/settle.h"
 #include "wallet/store/file_guard.h"
 #include "wallet/store/history_table.h"
 #include "wallet/store/mark_file.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/files.h"
+#include "base/file_errors.h"
 #include "crypto/random.h"
 
 namespace pledger::wallet {

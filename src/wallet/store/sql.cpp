@@ -3,7 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <unistd.h>
 
-#include "base/files.h"
+#include "base/file_errors.h"
 #include "wallet/store/file_layer.h"
 #include "wallet/store/storage.h"
 
