@@ -51,6 +51,7 @@ struct Reading {
   size_t limit = 0;
   Slots::Slot slot{};
   std::vector<HistoryEntry> found{};
+  json for_you = json::object();
 
   // With wallet::Wallet::history for the first page, and `more_history` for the rest.
   void read(decltype(&wallet::Wallet::history) read_page) && {
@@ -71,10 +72,20 @@ struct Reading {
     });
   }
 
-  void reply() && {
+  void reply(size_t first = 0) && {
     const size_t count = std::min(limit, found.size());
+    const size_t end = std::min(count, first + Slicer::kRows);
+    for_you.update(for_caller(context, *call, std::span(found).first(end).subspan(first)));
+    if (end < count) {
+      Context& owner = context;
+      const Call::Ptr caller = call;
+      return owner.in_next_slice(caller, [rest = std::move(*this), end]() mutable {
+        std::move(rest).reply(end);
+        return Result<>();
+      });
+    }
     json rest{{"next_before", found.size() > limit ? json(found[count - 1].sequence) : json()},
-              {"for_you", for_caller(context, *call, std::span(found).first(count))}};
+              {"for_you", std::move(for_you)}};
     context.reply_with_list(
         call, "entries", count,
         [views = context.views(), found = std::move(found)](size_t index) {
