@@ -49,6 +49,22 @@ groups:
         annotations:
           summary: No validator that is scraped has both a leader and room on its disk.
           remedy: Run `pledger status`, which shows full disks and names the validators that the others wait for.
+      # One validator may be wrong or lie, so most of those that are scraped must say it.
+      - alert: PledgerNeedsRecovery
+        expr: avg(pledger_validator_needs_recovery) > 0.5
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Most validators run, but they cannot resume by themselves.
+          remedy: >-
+            Start those that `pledger status` waits for. If they cannot come back, or it waits for
+            none, run `pledger recovery draft`, as in the runbook's "Recovering the ledger".
+      - alert: PledgerValidatorDiverged
+        expr: pledger_validator_diverged == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has halted, since a certificate contradicts its seals."
+          remedy: Keep its disk, and follow the runbook's "Two histories".
       # Under a quarter of the failures that a whole cluster survives. Only the leader knows it.
       - alert: PledgerLittleMargin
         expr: >-

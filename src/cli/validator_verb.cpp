@@ -69,29 +69,6 @@ void add_keys(CLI::App& parent) {
   });
 }
 
-void add_max_old_disks(CLI::App& parent) {
-  auto count = std::make_shared<uint16_t>();
-  auto accepted = std::make_shared<bool>();
-  CLI::App& verb = add_with_config(
-      parent, "max-old-disks", "Let a cluster restart without waiting for nearly every validator",
-      [count, accepted](const validator::Config& config) -> Result<> {
-        if (!*accepted) {
-          return fail("risk_not_accepted",
-                      fmt::format("if more than {} of the running validators have a disk that was "
-                                  "put back from a copy, or made again with `init`, confirmed "
-                                  "transactions may be lost for "
-                                  "good; add --accept-risk once you have checked",
-                                  *count));
-        }
-        return validator::lower_max_old_disks(config, *count).map([] {
-          fmt::print("Done. It holds for this restart only. Run it on every running validator.\n");
-        });
-      });
-  verb.add_option("count", *count, "The most disks that may be old. Blank ones are added to it")
-      ->required();
-  verb.add_flag("--accept-risk", *accepted, "If the count is too low, commits may be lost");
-}
-
 }  // namespace
 
 void add_validator_verb(CLI::App& app) {
@@ -103,7 +80,6 @@ void add_validator_verb(CLI::App& app) {
   add_with_config(*verb, "init", "Make the first disk of a new ledger; never for a replacement",
                   validator::init);
   add_with_config(*verb, "run", "Serve until SIGTERM or SIGINT", run);
-  add_max_old_disks(*verb);
 }
 
 }  // namespace pledger::cli

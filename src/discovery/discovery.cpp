@@ -48,8 +48,10 @@ Result<net::Tls> trust_members(const ledger::ValidatorSet& set, Expired expired)
   return net::Tls::make(options);
 }
 
-Result<net::Tls> trust_one(const ledger::ValidatorInfo& validator) {
-  return net::Tls::make({.roots_pem = {validator.authority_pem}, .any_host = true});
+Result<net::Tls> trust_one(const ledger::ValidatorInfo& validator, Expired expired) {
+  return net::Tls::make({.roots_pem = {validator.authority_pem},
+                         .any_host = true,
+                         .admits_expired = expired == Expired::admitted});
 }
 
 const net::Tls& trust_anyone() {

@@ -21,7 +21,8 @@ enum class Expired : uint8_t { refused, admitted };  // See net::TlsOptions::adm
 
 // Trusts each member by its root, wherever it runs.
 Result<net::Tls> trust_members(const ledger::ValidatorSet& set, Expired expired = Expired::refused);
-Result<net::Tls> trust_one(const ledger::ValidatorInfo& validator);
+Result<net::Tls> trust_one(const ledger::ValidatorInfo& validator,
+                           Expired expired = Expired::refused);
 // Only for fetching updates, which prove themselves.
 const net::Tls& trust_anyone();
 

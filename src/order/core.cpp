@@ -221,7 +221,6 @@ Output Core::drain(Instant now) {
   // Even after a failed write: the host holds an entry's bodies only until it is given the entry.
   output.write = parts_->local.log.take_write(now);
   parts_->hand_out(output);
-  if (leader() && parts_->local.may_fail) parts_->local.promised_old_disks.reset();
   return output;
 }
 
@@ -405,8 +404,6 @@ void Core::restore(Point point, const Roll& roll) {
   local.commit = std::max(local.commit, point.index);
   parts.handed_out = point.index;
 }
-
-void Core::lower_max_old_disks(NodeId count) { parts_->local.promised_old_disks = count; }
 
 std::optional<NodeId> Core::leader() const {
   if (parts_->leader) return parts_->local.config.self;

@@ -152,9 +152,6 @@ class Core {
   // `roll` is as of that point.
   void restore(Point point, const Roll& roll);
 
-  // The operator's promise of a lower bound. It lapses once a trusted majority is back.
-  void lower_max_old_disks(NodeId count);
-
   std::optional<NodeId> leader() const;
   Term term() const;
   Point last() const;

@@ -31,9 +31,7 @@ struct Local {
   const std::optional<Mandate>& mandate() const { return log.hard_state().mandate; }
   std::optional<Start> elected() const { return mandate() ? mandate()->leader : std::nullopt; }
   NodeId old_disks() const { return log.old_disks().value_or(config.old_disks); }
-  JointQuorum quorum() const {
-    return {log.membership(), promised_old_disks.value_or(old_disks())};
-  }
+  JointQuorum quorum() const { return {log.membership(), old_disks()}; }
   bool is_voter() const { return log.membership().has(config.self); }
   // A start that another has superseded may still believe that it is trusted.
   Standing standing_of(const Sender& voter) const {
@@ -93,7 +91,6 @@ struct Local {
   // The last such contact at which everything then committed is now committed here too.
   std::optional<Instant> current_at;
   std::optional<NodeId> may_fail;  // As in Append, by the leader's last count.
-  std::optional<NodeId> promised_old_disks;
   NodeIds learners;
   uint64_t unix_time_ms = 0;      // This node's own clock.
   uint64_t majority_time_ms = 0;  // As the leader last worked it out.

@@ -5,6 +5,7 @@
 #include <latch>
 
 #include "discovery/discovery.h"
+#include "ledger/old_disks.h"
 #include "net/http_client.h"
 
 namespace pledger::status {
@@ -13,7 +14,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, id, role, term, trusted, ready, ser
                                    position, coded_through, holds_all_shards, shards_missing,
                                    coding, may_fail, waiting_for, disk_low, clock_error_ms,
                                    certificate_expiry, problem, phase, change, format_awaits,
-                                   commits_are_stuck, release, no_link_to)
+                                   commits_are_stuck, release, no_link_to, needs_recovery,
+                                   old_disks, old_disks_wanted)
 
 namespace {
 
@@ -23,7 +25,7 @@ Result<Standing> read_standing(const Result<net::HttpResponse>& response, size_t
   PLEDGER_TRY(response);
   try {
     auto json = nlohmann::json::parse(response->body);
-    for (const char* words : {"problem", "change", "release"}) {
+    for (const char* words : {"needs_recovery", "problem", "change", "release"}) {
       if (json[words].is_null()) json[words] = "";
     }
     // A validator that is not upgraded yet lacks these.
@@ -90,12 +92,28 @@ std::string releases_of(const Survey& survey) {
   return text;
 }
 
+std::string bound_of(const Survey& survey) {
+  const Standing* leader = survey.leader();
+  if (leader == nullptr) return "";
+  return fmt::format(
+      "The bound on old disks is {}{}, so a start after a power cut needs {} validators.\n",
+      leader->old_disks,
+      leader->old_disks < leader->old_disks_wanted
+          ? fmt::format(", to which the smallest set that has voted caps {}",
+                        leader->old_disks_wanted)
+          : "",
+      ledger::needed_for_cold_start(survey.set->voters().size(), leader->old_disks));
+}
+
+size_t count_answering(const Survey& survey) {
+  return std::ranges::count_if(survey.validators, [](auto& one) { return !!one; });
+}
+
 bool has_room(const Result<Standing>& one) { return one && one->serving && !one->disk_low; }
 
 std::string verdict(const Survey& survey) {
-  const auto answering = std::ranges::count_if(survey.validators, [](auto& one) { return !!one; });
-  const std::string count =
-      fmt::format("{} of {} validators answer", answering, survey.set->members().size());
+  const std::string count = fmt::format("{} of {} validators answer", count_answering(survey),
+                                        survey.set->members().size());
   if (survey.can_commit()) {
     return fmt::format("The cluster can commit. {}, and {} more may fail.", count,
                        survey.may_fail());
@@ -141,6 +159,17 @@ uint32_t Survey::may_fail() const {
   return std::min(leading->may_fail, static_cast<uint32_t>(spare));
 }
 
+// One validator may be wrong or lie, so most of those that answer must say it.
+std::optional<std::string> Survey::needs_recovery() const {
+  const auto says_so = [](const Result<Standing>& one) {
+    return one && !one->needs_recovery.empty();
+  };
+  if (can_commit() ||
+      !ledger::is_majority(std::ranges::count_if(validators, says_so), count_answering(*this)))
+    return std::nullopt;
+  return (*std::ranges::find_if(validators, says_so))->needs_recovery;
+}
+
 Survey take_survey(const ledger::SharedSet& set, std::span<const net::Address> configured,
                    const net::Tls& tls) {
   Survey survey{set};
@@ -182,7 +211,20 @@ std::string to_text(const Survey& survey) {
     text += fmt::format("The ledger's new format waits for {} to run a release that has it.\n",
                         fmt::join(leader->format_awaits, ", "));
   }
-  return text + releases_of(survey) + verdict(survey) + "\n";
+  text += releases_of(survey) + bound_of(survey) + verdict(survey) + "\n";
+  if (const auto cause = survey.needs_recovery()) {
+    text += fmt::format(
+        "The cause is that {}. If that cannot be put right, the cure is `pledger recovery "
+        "draft`, as in the runbook's \"Recovering the ledger\".\n",
+        *cause);
+  } else if (const size_t answering = count_answering(survey);
+             answering > 0 && !survey.can_commit() &&
+             !ledger::is_majority(answering, survey.set->voters().size())) {
+    text +=
+        "If those that are down have lost their disks for good, the cure is `pledger recovery "
+        "draft`.\n";
+  }
+  return text;
 }
 
 nlohmann::json to_json(const Survey& survey) {
@@ -203,6 +245,8 @@ nlohmann::json to_json(const Survey& survey) {
   return {{"can_commit", survey.can_commit()},
           {"leader", leader != nullptr ? nlohmann::json(leader->id) : nlohmann::json()},
           {"may_fail", survey.may_fail()},
+          {"needs_recovery", survey.needs_recovery().has_value()},
+          {"epoch", survey.set->epoch()},
           {"validators", validators}};
 }
 

@@ -35,6 +35,9 @@ struct Standing {
   bool commits_are_stuck = false;          // It leads, but no majority saves its entries.
   std::string release;                     // Empty before 0.3.
   std::vector<uint32_t> no_link_to;        // Voters. Empty before 0.4.
+  std::string needs_recovery;              // Why nothing commits, if a recovery act is the cure.
+  uint32_t old_disks = 0;
+  uint32_t old_disks_wanted = 0;  // More, if the smallest set that has voted caps the bound.
 };
 
 struct Survey {
@@ -48,6 +51,8 @@ struct Survey {
   bool can_commit() const;
   // How many more may fail, or lose their disks, with commits going on and history safe.
   uint32_t may_fail() const;
+  // Why nothing commits, if the cure is a recovery act once the cause proves to be for good.
+  std::optional<std::string> needs_recovery() const;
 };
 
 // Asks all at once, and blocks for two seconds at most.

@@ -49,6 +49,24 @@ TEST(Survey, ALeaderWhoseEntriesNoMajoritySavesCannotCommit) {
   EXPECT_THAT(to_text(survey), HasSubstr("cannot commit"));
 }
 
+TEST(Survey, NamesARecoveryOnlyWhenMostOfThoseThatAnswerNeedOne) {
+  Survey survey = five_healthy();
+  survey.validators[0]->serving = false;
+  for (size_t id = 0; id < 3; ++id) {
+    EXPECT_THAT(to_text(survey), ::testing::Not(HasSubstr("pledger recovery draft")));
+    survey.validators[id]->needs_recovery = "the ledger has forked";
+  }
+  EXPECT_THAT(to_text(survey), HasSubstr("pledger recovery draft"));
+}
+
+TEST(Survey, SaysWhenTheBoundOnOldDisksIsCapped) {
+  Survey survey = five_healthy();
+  survey.validators[0]->old_disks = survey.validators[0]->old_disks_wanted = 1;
+  EXPECT_THAT(to_text(survey), HasSubstr("is 1, so a start after a power cut needs 4"));
+  survey.validators[0]->old_disks_wanted = 2;
+  EXPECT_THAT(to_text(survey), HasSubstr("smallest set that has voted caps 2"));
+}
+
 TEST(Survey, NothingCanCommitOnceEveryDiskIsBelowItsReserve) {
   Survey survey = five_healthy();
   for (size_t id = 1; id < 5; ++id) survey.validators[id]->disk_low = true;

@@ -14,6 +14,7 @@ inline constexpr const char* kSnapshotName = "snapshot";
 inline constexpr const char* kAddressName = "address";
 inline constexpr const char* kCertificateName = "certificate";
 inline constexpr const char* kRivalsName = "rivals";
+inline constexpr const char* kEpochName = "epoch";
 
 // A number follows each of these.
 inline constexpr const char* kLogPrefix = "log-";
@@ -36,7 +37,7 @@ inline constexpr size_t kNumberDigits = 12;
 // Whether a file is one of the above, and so not one that the operator keeps in the folder.
 inline bool is_stores_name(std::string_view name) {
   constexpr std::array kNames{kIdentityName, kCheckpointName,  kSuspectRunsName, kSnapshotName,
-                              kAddressName,  kCertificateName, kRivalsName};
+                              kAddressName,  kCertificateName, kRivalsName,      kEpochName};
   constexpr std::array kPrefixes{
       kLogPrefix,   kNewestLogPrefix,  kSetAsidePrefix,    kSparePrefix,          kSealsPrefix,
       kIndexPrefix, kRepairPrefix,     kRunPrefix,         kKeptCheckpointPrefix, kSegmentPrefix,

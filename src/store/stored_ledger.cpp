@@ -192,6 +192,12 @@ Bytes StoredLedger::state_of(const ledger::LedgerId& id, const ledger::Checkpoin
   return encode(SavedState{id, checkpoint});
 }
 
+Result<ledger::SealNumber> StoredLedger::seal_in(const NullifierCheckpoint& checkpoint) {
+  return decode<SavedState>(checkpoint.state).map([](const SavedState& saved) {
+    return saved.checkpoint.header.number;
+  });
+}
+
 Result<ledger::Snapshot> StoredLedger::snapshot() const {
   ledger::Position offered = snapshot_end_;
   auto snapshot = load_snapshot(disk_);

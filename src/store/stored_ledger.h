@@ -76,6 +76,8 @@ class StoredLedger {
   // What a NullifierImport must finish with, for `open` to start from this checkpoint.
   static Bytes state_of(const ledger::LedgerId& id, const ledger::Checkpoint& checkpoint);
 
+  static Result<ledger::SealNumber> seal_in(const NullifierCheckpoint& checkpoint);
+
   // Saves a checkpoint at the head, so that the next `open` has nothing to absorb. For the
   // ledger's thread, with nothing unsealed and no `maintain` running.
   Result<> save();

@@ -40,8 +40,15 @@ void Context::adopt(ledger::SharedSet validators) {
   spdlog::info("the validators are now {}, of whom {} vote",
                fmt::join(validators_->members(), ", "), size());
   if (!validators_->is_member(self())) {
-    spdlog::warn("this validator has been removed; stop it, and destroy its keys and its disk");
+    spdlog::warn("this validator has been removed; stop it, and {}",
+                 validators_->epoch() > before->epoch()
+                     ? "keep its disk, which may hold what the recovery lost"
+                     : "destroy its keys and its disk");
   }
+}
+
+void Context::learn(std::span<const ledger::SignedUpdate> updates) {
+  adopt(ledger::advanced(validators_, updates, governors));
 }
 
 SetNews Context::news_since(uint64_t version) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/wary_disk.h"
+#include "validator/epoch_link.h"
 #include "validator/messages.h"
 #include "validator/metrics.h"
 #include "validator/setup.h"
@@ -21,7 +22,10 @@ struct Context {
   // The rest are for the node's loop.
   // The newest set that this node has heard of, which may be ahead of its ledger.
   const ledger::SharedSet& validators() const { return validators_; }
-  void adopt(ledger::SharedSet validators);  // Unless it is no newer.
+  void adopt(ledger::SharedSet validators);                   // Unless it is no newer.
+  void learn(std::span<const ledger::SignedUpdate> updates);  // From anyone.
+  // Whether its log is of that set's epoch. If not, it hears nothing but news of the set.
+  bool is_in_epoch() const { return transport.epoch() == validators_->epoch(); }
   SetNews news_since(uint64_t version) const;
   ledger::Phase phase_of(ValidatorId id) const { return validators_->phase_of(id); }
   ValidatorId member_after(ValidatorId id) const;  // After the last comes the first.
@@ -35,7 +39,7 @@ struct Context {
   const Setup setup;
   const Threads threads;
   const Instant started_at = now();
-  Transport& transport;
+  mutable EpochLink transport;
   store::WaryDisk wary_disk;  // The supervisor says what it doubts.
   store::FileSystem& disk = wary_disk;
   const proof::Verifier& verifier;
@@ -43,6 +47,7 @@ struct Context {
   const crypto::Signer signer;
   PairKeys pair_keys;
   Metrics metrics;
+  std::optional<ledger::GovernorsHash> governors;  // Of its newest certificate.
 
  private:
   void take_keys();

@@ -75,6 +75,8 @@ void Metrics::show(const Status& status, const Setup& setup) {
       .Set(status.clock_error_ms / 1000.0);
   gauge("seal", "The newest seal").Set(status.seal);
   gauge("certified_seal", "The newest seal that it has a certificate of").Set(status.certified);
+  gauge("needs_recovery", "1 while most validators run and cannot resume by themselves")
+      .Set(status.needs_recovery.has_value());
   gauge("diverged", "1 if it has halted since a certificate contradicts its seals")
       .Set(status.has_diverged);
   gauge("position", "Committed records").Set(status.position);

@@ -2,14 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
-#include "crypto/random.h"
 #include "fanout/known_updates.h"
 #include "fanout/seal_replies.h"
 #include "ledger/system_fields.h"
 #include "net/process_metrics.h"
 #include "validator/intake/calls.h"
 #include "validator/membership/set_gossip.h"
-#include "validator/operator_command.h"
+#include "validator/recovery/epoch_watch.h"
+#include "validator/recovery/testimony.h"
 
 namespace pledger::validator {
 namespace {
@@ -37,7 +37,7 @@ struct Node::Parts {
 
   Status status() const {
     Status status = supervisor.status();
-    status.challenge = challenge;
+    status.needs_recovery = epoch_watch.needs_recovery();
     status.validators = context.validators();
     return status;
   }
@@ -50,18 +50,6 @@ struct Node::Parts {
   net::HttpReply readiness() const {
     if (status().ready) return text_reply("ready\n");
     return net::error_reply(503, "unavailable", "not ready; /v1/status says why");
-  }
-
-  net::HttpReply lower_max_old_disks(ByteView body) {
-    const auto count =
-        read_max_old_disks(context.rules.ledger(), context.signer.key(), challenge, body);
-    if (!count) return net::error_reply(403, count.error().code, count.error().message);
-    if (supervisor.replica() == nullptr) return readiness();
-    challenge = crypto::random<uint64_t>();
-    spdlog::warn("the operator promises that at most {} disks are old, besides the blank ones",
-                 *count);
-    supervisor.replica()->lower_max_old_disks(*count);
-    return status_reply();
   }
 
   template <class MakeReply>
@@ -119,9 +107,11 @@ struct Node::Parts {
     const std::string_view path = request.path();
     if (protocol::parse_call_path(path) == context.self()) {
       calls.serve(request, std::move(respond));
-    } else if (path == kMaxOldDisksPath) {
-      reply_from_loop(std::move(respond),
-                      [this, body = request.body] { return lower_max_old_disks(body); });
+    } else if (path == kTestimonyPath) {
+      context.threads.loop.post(
+          [this, body = request.body, respond = std::move(respond)]() mutable {
+            epoch_watch.testify(body, std::move(respond));
+          });
     } else {
       respond(no_such_route());
     }
@@ -130,7 +120,7 @@ struct Node::Parts {
   Context context;
   FeedServer feed;
   SetGossip gossip{context};
-  uint64_t challenge = crypto::random<uint64_t>();
+  EpochWatch epoch_watch{context, supervisor};
   Calls calls{context, supervisor};
   Supervisor supervisor;  // Last, since it starts at once.
   bool has_met_later_release = false;
@@ -150,12 +140,14 @@ void Node::handle(const net::HttpRequest& request, Callback<net::HttpReply> resp
 void Node::receive(ValidatorId from, ByteView message) {
   Context& context = parts_->context;
   if (from == context.self()) return;
-  auto decoded = decode_message(message);
+  const EpochLink::Opened opened = context.transport.open(message);
+  auto decoded = decode_message(opened.message);
   if (!decoded) return context.refuse(from, decoded.error());
   if (const auto* news = std::get_if<SetNews>(&*decoded))
     return parts_->gossip.receive(from, *news);
   const ledger::ValidatorSet& validators = *context.validators();
-  if (validators.is_member(from) && validators.is_member(context.self())) {
+  if (opened.is_of_this_epoch && context.is_in_epoch() && validators.is_member(from) &&
+      validators.is_member(context.self())) {
     parts_->supervisor.receive(from, std::move(*decoded));
   }
 }
@@ -163,7 +155,7 @@ void Node::receive(ValidatorId from, ByteView message) {
 void Node::receive_updates(ByteView updates) {
   Context& context = parts_->context;
   const auto decoded = ledger::decode_updates(updates);
-  if (decoded) return context.adopt(ledger::advanced(context.validators(), *decoded));
+  if (decoded) return context.learn(*decoded);
   // Anyone can send these, so they halt nothing and are logged once.
   if (decoded.error().code == ledger::kNeedsUpgrade &&
       !std::exchange(parts_->has_met_later_release, true)) {

@@ -10,7 +10,6 @@
 #include "store/names.h"
 #include "testing/seeds.h"
 #include "validator/messages.h"
-#include "validator/operator_command.h"
 #include "validator/testing/story.h"
 
 namespace pledger::validator::testing {
@@ -553,7 +552,7 @@ TEST(Recovery, AValidatorWhoseDiskFillsCatchesUpOnceThereIsSpace) {
   }
 }
 
-TEST(Recovery, TheOperatorsPromiseLetsAClusterRestartWithoutEveryValidator) {
+TEST(Recovery, AClusterThatRestartsSaysWhomItWaitsFor) {
   Story story(5);
   ASSERT_TRUE(story.fill_seals(0, 1));
   for (ValidatorId id = 0; id < 5; ++id) cut_power(story, id);
@@ -561,17 +560,7 @@ TEST(Recovery, TheOperatorsPromiseLetsAClusterRestartWithoutEveryValidator) {
   ASSERT_FALSE(story.cluster.run_until_ready(5s));
   EXPECT_EQ(story.status(0).order.waiting_for, std::vector<ValidatorId>{4});
 
-  const auto command = [&](ValidatorId id, ValidatorId signer) {
-    return lower_max_old_disks_request(story.cluster.ledger(),
-                                       crypto::Signer(story.cluster.secrets(signer).signer),
-                                       story.status(id).challenge, 1);
-  };
-  EXPECT_EQ(story.request(0, command(0, 1)).status, 403);
-  for (ValidatorId id = 0; id < 4; ++id) {
-    const net::HttpRequest request = command(id, id);
-    EXPECT_EQ(story.request(id, request).status, 200);
-    EXPECT_EQ(story.request(id, request).status, 403);
-  }
+  story.cluster.start(4);
   ASSERT_TRUE(story.settle());
   EXPECT_TRUE(story.fill_seals(0, 1));
 }

@@ -192,7 +192,8 @@ Status Replica::status() const {
           .position = head().end,
           .change = reconfiguration_.obstacle(),
           .format_awaits = commits_.format_switch.awaited(),
-          .problem = commits_.ordering.problem()};
+          .problem = commits_.ordering.problem(),
+          .old_disks = head().validators->old_disks};
 }
 
 // The core trusts this node once its rejoin has committed, which is cross-checked a little later.

@@ -29,9 +29,7 @@ class Replica {
   void submit(ledger::Act act, Respond respond);
   void confirm(const protocol::Confirm& call, Respond respond);
   OldSeals& old_seals() { return old_seals_; }
-  void lower_max_old_disks(ValidatorId count) {
-    commits_.ordering.tell().lower_max_old_disks(count);
-  }
+  void fault(const Error& error);  // Ends it.
 
   std::optional<order::Continuity> continuity() const { return commits_.ordering.continuity(); }
   const Head& head() const { return commits_.replay.head(); }
@@ -53,7 +51,6 @@ class Replica {
   void update_state();
   void decline_bodies_if_long_behind();
   void withdraw_if_history_is_late();
-  void fault(const Error& error);
   void tick();
 
   Context& context_;

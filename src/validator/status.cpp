@@ -67,8 +67,10 @@ std::string to_json(const Status& status, const Setup& setup, const ledger::Ledg
       {"may_fail", status.may_fail()},
       {"waiting_for", order.waiting_for},
       {"no_link_to", status.no_link_to},
-      {"max_old_disks", order.old_disks},
-      {"challenge", std::to_string(status.challenge)},
+      {"old_disks", order.old_disks},
+      {"old_disks_wanted", status.old_disks.wanted(validators.voters().size())},
+      {"epoch", validators.epoch()},
+      {"needs_recovery", or_null(status.needs_recovery)},
   };
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }

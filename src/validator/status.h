@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/old_disks.h"
 #include "order/core.h"
 #include "validator/setup.h"
 
@@ -31,12 +32,14 @@ struct Status {
   ledger::SealHash seal_hash;
   ledger::SealNumber certified = 0;
   bool has_diverged = false;  // A certificate contradicts its seals, so it has halted.
+  bool has_forked = false;    // It holds two certificates that contradict each other.
   ledger::Position position = 0;
   ledger::SharedSet validators;
   std::optional<std::string> change;  // What a change of the validators waits for, if there is one.
   std::vector<std::string> format_awaits;  // The voters that a new format waits for, if it leads.
   std::optional<std::string> problem;      // The error that keeps it from working, if one does.
-  uint64_t challenge = 0;                  // For the operator's next command to sign.
+  std::optional<std::string> needs_recovery;  // Why nothing commits, if that is the cure.
+  ledger::OldDisks old_disks;
 
   bool trusted() const { return order.standing == order::Standing::trusted; }
   // How many more validators may fail, or lose their disks, with commits and history safe.

@@ -4,6 +4,7 @@
 #include "store/identity.h"
 #include "store/names.h"
 #include "validator/messages.h"
+#include "validator/recovery/new_epoch.h"
 
 namespace pledger::validator {
 namespace {
@@ -30,6 +31,7 @@ Result<std::unique_ptr<store::StoredLedger>> open_founded(store::FileSystem& dis
     PLEDGER_TRY(sealed);
     PLEDGER_TRY((*stored)->keep(sealed->files));
   }
+  PLEDGER_TRY(carry_out_act(disk, genesis.charter, **stored));
   PLEDGER_TRY((*stored)->archive().sync());
   return stored;
 }
@@ -78,9 +80,11 @@ Result<> init_storage(store::FileSystem& disk, const ledger::Genesis& genesis,
 }
 
 Result<Storage> open_storage(store::FileSystem& disk, const Setup& setup,
-                             const proof::Verifier& verifier) {
+                             const ledger::SharedSet& known, const proof::Verifier& verifier) {
   const ledger::Genesis& genesis = *setup.genesis;
-  Storage storage;
+  const auto epoch = enter_epoch(disk, genesis.charter, known);
+  PLEDGER_TRY(epoch);
+  Storage storage{.epoch = *epoch};
   auto log = open_log(disk, ledger::id_of(genesis.charter), setup.policy.log_segment_bytes,
                       storage.log_contents);
   PLEDGER_TRY(log);
@@ -103,7 +107,7 @@ Result<Storage> open_storage(store::FileSystem& disk, const Setup& setup,
   }
   storage = {};
   PLEDGER_TRY(store::mark_log_lost(disk, ledger::id_of(genesis.charter)));
-  return open_storage(disk, setup, verifier);
+  return open_storage(disk, setup, known, verifier);
 }
 
 }  // namespace pledger::validator

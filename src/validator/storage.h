@@ -8,6 +8,9 @@
 
 namespace pledger::validator {
 
+// The disk is of an earlier epoch. Nothing but its operator changes that.
+inline constexpr const char* kNeedsRecoveryAct = "needs_recovery_act";
+
 struct Storage {
   std::shared_ptr<store::StoredLedger> ledger;
   std::shared_ptr<store::OrderLog> log;
@@ -17,6 +20,7 @@ struct Storage {
   // Of seals past the ledger's head, which a damaged one has kept it from reaching.
   std::map<ledger::SealNumber, ledger::SealHash> later_hashes;
   ledger::SharedSet validators;          // As of that head.
+  ledger::SharedSet epoch;               // A set of the epoch that the log is of.
   std::optional<ledger::Rivals> rivals;  // On which the validator has halted.
 
   std::shared_ptr<store::Archive> archive() const { return ledger->shared_archive(); }
@@ -26,8 +30,9 @@ struct Storage {
 Result<> init_storage(store::FileSystem& disk, const ledger::Genesis& genesis,
                       const proof::Verifier& verifier);
 
-// An empty disk becomes a blank one that holds the genesis.
+// An empty disk becomes a blank one that holds the genesis. `known` is the newest set of
+// validators.
 Result<Storage> open_storage(store::FileSystem& disk, const Setup& setup,
-                             const proof::Verifier& verifier);
+                             const ledger::SharedSet& known, const proof::Verifier& verifier);
 
 }  // namespace pledger::validator

@@ -44,7 +44,7 @@ class PreviewTest(unittest.TestCase):
 
 class SlipsTest(unittest.TestCase):
     def test_an_empty_argument_is_refused(self) -> None:
-        for words in (["validator", "max-old-disks", "", "--accept-risk", "--config=none"],
+        for words in (["govern", "propose", "old-disks", "", "--out=none"],
                       ["wallet", "group", "replace", "--member", "", "--address=localhost:1",
                        "--into=none", "--config=none"],
                       ["wallet", "group", "replace", "--member=", "1", "--address=localhost:1",
@@ -55,12 +55,9 @@ class SlipsTest(unittest.TestCase):
 
     def test_a_count_is_a_decimal(self) -> None:
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        config = folder / "validator.toml"
-        config.write_text(pledger("config", "validator", "peers=localhost:1").stdout)
-        override: list[str | Path] = ["validator", "max-old-disks", "--config", config]
-        self.assertIn("more than 10 of", pledger(*override, "010", exits=1).stderr)
-        self.assertIn("more than 0 of", pledger(*override, "0", exits=1).stderr)
-        self.assertIn("not a whole number", pledger(*override, "0x10", exits=105).stderr)
+        start: list[str | Path] = ["cluster", "lay-out", folder / "cluster", "--old-disks"]
+        self.assertIn("old disks, and not 10", pledger(*start, "010", exits=1).stderr)
+        self.assertIn("not a whole number", pledger(*start, "0x10", exits=105).stderr)
 
 
 class CheckTest(unittest.TestCase):

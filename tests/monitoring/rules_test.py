@@ -19,7 +19,7 @@ DAY = 86400
 Metrics = dict[str, object]
 VALIDATOR: Metrics = {
     "leading": 0, "ready": 1, "may_fail": 0, "voters": 60, "clock_error_seconds": 0,
-    "disk_free_bytes": 10**11, "disk_reserve_bytes": 2**30,
+    "disk_free_bytes": 10**11, "disk_reserve_bytes": 2**30, "needs_recovery": 0, "diverged": 0,
     'answers_total{answer="judged"}': "0+1000x", 'answers_total{answer="busy"}': "0+10x"}
 WALLET: Metrics = {"ready": 1, "oldest_request_seconds": 3, "oldest_payment_seconds": 3600,
                    "backup_age_seconds": 900, "access_recorded": 1}
@@ -56,6 +56,11 @@ def cases() -> dict[str, Case]:
         "every validator dead": Case({"Down", "CannotCommit"}, {"leader": DOWN, "follower": DOWN}),
         "no quorum": Case({"Down", "CannotCommit", "ValidatorNotReady"},
                           {"leader": DOWN, "follower": {"ready": 0}}),
+        "too few after a power cut": Case({"CannotCommit", "ValidatorNotReady", "NeedsRecovery"}, {
+            instance: {"leading": 0, "ready": 0, "needs_recovery": 1}
+            for instance in ("leader", "follower")}),
+        "one that asks for a recovery": Case(set(), {"follower": {"needs_recovery": 1}}),
+        "another history": Case({"ValidatorDiverged"}, {"follower": {"diverged": 1}}),
         "a dead wallet": Case({"Down"}, {"wallet": DOWN}),
         "a dead relay": Case({"Down"}, {"relay": DOWN}),
         "sixty with little margin": Case({"LittleMargin"}, {"leader": {"may_fail": 7}}),

@@ -181,22 +181,10 @@ void Ordering::write(order::Write write) {
 void Ordering::hand_to_replay(const std::vector<order::Committed>& committed) {
   if (committed.empty()) return;
   std::vector<CommittedEntry> entries;
+  entries.reserve(committed.size());
   for (const auto& [point, payload] : committed) {
-    uint64_t unix_time_ms = 0;
-    const Overloaded work_of{[&](const OrderBodies& command) -> CommittedEntry::Work {
-                               unix_time_ms = command.unix_time_ms;
-                               std::vector<CommittedBody> bodies;
-                               bodies.reserve(command.ids.size());
-                               for (const BodyId& id : command.ids)
-                                 bodies.push_back(bodies_.take(id));
-                               return bodies;
-                             },
-                             [](const auto& command) -> CommittedEntry::Work { return command; }};
-    entries.push_back({point, std::visit(work_of, command_of(payload))});
-    CommittedEntry::Work& work = entries.back().work;
-    if (const auto* membership = std::get_if<order::Membership>(&payload)) work = *membership;
-    if (const auto* rejoin = std::get_if<order::Rejoin>(&payload)) work = rejoin->start;
-    entries.back().unix_time_ms = unix_time_ms;
+    entries.push_back(
+        entry_to_replay(point, payload, [&](const BodyId& id) { return bodies_.take(id); }));
   }
   replay_.apply(std::move(entries));
   events_.committed(committed.back().point.index);

@@ -223,6 +223,11 @@ void Replay::run(size_t bytes, Work work) {
       }));
 }
 
+Result<> Replay::apply_now(const Context& context, std::shared_ptr<store::StoredLedger> stored,
+                           std::vector<CommittedEntry> entries) {
+  return Runner(context, std::move(stored)).run(entries).map([](const Progress&) {});
+}
+
 void Replay::read_ahead(std::span<const ledger::Prepared> records) {
   if (!stored_->nullifiers().reads_disk()) return;
   std::vector<ledger::Nullifier> nullifiers;
@@ -259,6 +264,21 @@ std::optional<Instant> Replay::busy_since() {
   }
   if (waiting_jobs_ == 0) return disk_overloaded_at_;
   return std::min(progressed_at_, disk_overloaded_at_.value_or(progressed_at_));
+}
+
+CommittedEntry entry_to_replay(order::Point point, const order::Payload& payload,
+                               absl::FunctionRef<CommittedBody(const BodyId&)> take_body) {
+  if (const auto* membership = std::get_if<order::Membership>(&payload))
+    return {point, *membership};
+  if (const auto* rejoin = std::get_if<order::Rejoin>(&payload)) return {point, rejoin->start};
+  const Overloaded entry_of{[&](const OrderBodies& command) {
+                              std::vector<CommittedBody> bodies;
+                              bodies.reserve(command.ids.size());
+                              for (const BodyId& id : command.ids) bodies.push_back(take_body(id));
+                              return CommittedEntry{point, std::move(bodies), command.unix_time_ms};
+                            },
+                            [&](const auto& command) { return CommittedEntry{point, command}; }};
+  return std::visit(entry_of, command_of(payload));
 }
 
 order::Point point_of(const ledger::SealHeader& header) {

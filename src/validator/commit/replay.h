@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "validator/batches/body_store.h"
 #include "validator/commit/sealed_set.h"
 #include "validator/context.h"
@@ -18,6 +20,9 @@ struct CommittedEntry {
   Work work;
   uint64_t unix_time_ms = 0;  // Of an entry that orders bodies.
 };
+
+CommittedEntry entry_to_replay(order::Point point, const order::Payload& payload,
+                               absl::FunctionRef<CommittedBody(const BodyId&)> take_body);
 
 // A peer's seal, already checked against its own hashes.
 struct FetchedSeal {
@@ -73,6 +78,10 @@ class Replay {
   // From now on nothing else may use the ledger.
   Replay(Context& context, std::shared_ptr<store::StoredLedger> stored,
          Callback<Result<Progress>> on_progress);
+
+  // For a ledger that no Replay has. It blocks, and leaves the new seals in memory.
+  static Result<> apply_now(const Context& context, std::shared_ptr<store::StoredLedger> stored,
+                            std::vector<CommittedEntry> entries);
 
   // Starts the disk reads that judging these will need, so that they overlap with ordering.
   void read_ahead(std::span<const ledger::Prepared> records);

@@ -15,7 +15,7 @@ SetGossip::SetGossip(Context& context)
 }
 
 void SetGossip::receive(ValidatorId from, const SetNews& news) {
-  context_.adopt(ledger::advanced(context_.validators(), news.updates));
+  context_.learn(news.updates);
   const uint64_t own = context_.validators()->version();
   // Updates that did not hold get no answer, or the two would go on for ever.
   if (news.version < own || (news.version > own && news.updates.empty())) {

@@ -18,6 +18,7 @@ class ForkWatch {
   // The validator has halted on other grounds, so the evidence is worth reading coded seals for.
   void look_closely() { kind_ = ChainWanted::Kind::certified_and_coded; }
   void receive(ValidatorId from, const ledger::CertifiedChain& chain);
+  bool is_proven() const { return finding_ && finding_->signed_both; }
 
  private:
   struct Finding {
@@ -26,7 +27,6 @@ class ForkWatch {
   };
 
   static Finding judged(const ledger::ValidatorSet& set, ledger::Rivals rivals);
-  bool is_proven() const { return finding_ && finding_->signed_both; }
   void found(Finding finding);
   Error error() const;
   void tick();

@@ -54,6 +54,7 @@ Status Supervisor::status() const {
   return {.id = context_.self(),
           .catching_up = snapshot_ || remaking_,
           .has_diverged = has_diverged_,
+          .has_forked = fork_watch_.is_proven(),
           .problem = problem_};
 }
 
@@ -78,9 +79,10 @@ void Supervisor::later(Task step) {
 
 void Supervisor::open() {
   const store::Doubt doubt = doubt_ ? doubt_->doubt() : store::Doubt::all;
-  const auto open_disk = [&context = context_, doubt]() -> Result<Storage> {
+  const auto open_disk = [&context = context_, known = context_.validators(),
+                          doubt]() -> Result<Storage> {
     context.wary_disk.set_doubt(doubt);
-    return open_storage(context.disk, context.setup, context.verifier);
+    return open_storage(context.disk, context.setup, known, context.verifier);
   };
   after_writes([this, open_disk] {
     later([this, storage = open_disk()]() mutable { opened(std::move(storage)); });
@@ -99,6 +101,8 @@ void Supervisor::opened(Result<Storage> storage) {
   // Only one of them writes the disk at a time.
   PLEDGER_CHECK(!replica_ && !snapshot_ && !remaking_);
   stored_ = {storage->archive(), storage->certificates, storage->later_hashes};
+  context_.transport.enter(*storage->epoch);
+  context_.adopt(storage->epoch);
   context_.adopt(storage->validators);
   if (const auto fork = fork_watch_.recall(storage->rivals)) return halt(*fork);
   problem_.reset();
@@ -168,7 +172,8 @@ void Supervisor::restart(const Error& error) {
     continuity_ = replica_->continuity();
   }
   close();
-  if (error.code == ledger::kNeedsUpgrade) {  // Starting again would only meet it again.
+  // Starting again would only meet these again.
+  if (error.code == ledger::kNeedsUpgrade || error.code == kNeedsRecoveryAct) {
     problem_ = error.message;
     return spdlog::error("halted: {}", error.message);
   }

@@ -22,14 +22,6 @@ constexpr Duration kRestInCrowd = std::chrono::milliseconds(8);
 constexpr int kTriesToJoin = 10;
 constexpr Duration kBetweenTries = std::chrono::milliseconds(500);
 
-Result<ledger::Genesis> read_genesis(const std::filesystem::path& file) {
-  const auto bytes = read_file(file);
-  PLEDGER_TRY(bytes);
-  return ledger::decode_genesis(*bytes).map_error([&](const Error& error) {
-    return Error{error.code, file.string() + " is not a genesis: " + error.message};
-  });
-}
-
 Result<order::NodeId> find_self(const Config& config, const Secrets& secrets,
                                 ledger::SharedSet& validators) {
   const crypto::SignerKey signer = crypto::Signer(secrets.signer).key();
@@ -54,7 +46,7 @@ Result<order::NodeId> find_self(const Config& config, const Secrets& secrets,
                 "know of no act that admitted one");
   }
   if (validators->is_member(*self)) return *self;
-  return fail("not_a_validator", "this validator has been removed; destroy its keys and its disk");
+  return fail("not_a_validator", "this validator has been removed; only new keys can join again");
 }
 
 // A machine with several validators is a local cluster, whose relays and wallets need cores too.
@@ -84,12 +76,19 @@ void plan_storage(const Config& config, Member& member) {
 
 }  // namespace
 
-Result<Member> load_member(const Config& config) {
+Result<ledger::Genesis> read_genesis(const std::filesystem::path& file) {
+  const auto bytes = read_file(file);
+  PLEDGER_TRY(bytes);
+  return ledger::decode_genesis(*bytes).map_error([&](const Error& error) {
+    return Error{error.code, file.string() + " is not a genesis: " + error.message};
+  });
+}
+
+Result<Member> load_member(const Config& config, ledger::SharedSet validators) {
   auto genesis = read_genesis(config.genesis);
   PLEDGER_TRY(genesis);
   const auto keys = read_keys(config.keys);
   PLEDGER_TRY(keys);
-  ledger::SharedSet validators;
   for (const std::filesystem::path& file : set_files(config)) {
     ledger::SharedSet saved = discovery::load_set(genesis->charter, file);
     if (!validators || saved->version() > validators->version()) validators = std::move(saved);

@@ -24,7 +24,10 @@ inline std::array<std::filesystem::path, 2> set_files(const Config& config) {
   return {config.keys / kSetFile, store::files_of(config.data).value_or(config.data) / kSetFile};
 }
 
+Result<ledger::Genesis> read_genesis(const std::filesystem::path& file);
+
 // Checks that the genesis, the keys and the addresses belong together, and changes nothing.
-Result<Member> load_member(const Config& config);
+// `validators` counts unless its files have a newer set.
+Result<Member> load_member(const Config& config, ledger::SharedSet validators = nullptr);
 
 }  // namespace pledger::validator

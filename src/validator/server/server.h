@@ -16,7 +16,4 @@ class Server {
   virtual ~Server() = default;
 };
 
-// Tells the running validator of this configuration that at most `count` disks are old or empty.
-Result<> lower_max_old_disks(const Config& config, uint16_t count);
-
 }  // namespace pledger::validator

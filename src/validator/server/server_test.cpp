@@ -7,6 +7,7 @@
 #include "base/files.h"
 #include "base/temp_dir.h"
 #include "discovery/discovery.h"
+#include "ledger/old_disks.h"
 #include "ledger/sample.h"
 #include "net/http_client.h"
 #include "net/ports.h"
@@ -49,13 +50,13 @@ class ServerTest : public ::testing::Test {
   std::array<Config, 3> configs_;
 };
 
-TEST_F(ServerTest, TwoOfThreeStartOnTheOperatorsWordAndABlankThirdJoins) {
+TEST_F(ServerTest, TwoOfThreeStartWithABoundOfNoOldDisksAndABlankThirdJoins) {
+  genesis_.founding.steps.emplace_back(script_of(ledger::change_of_bound(0), {}));
+  ASSERT_TRUE(write_file(configs_[0].genesis, ledger::encode_genesis(genesis_)));
   std::vector<std::unique_ptr<Server>> servers;
   for (unsigned id = 0; id < 2; ++id) {
     ASSERT_TRUE(init(configs_[id]));
     servers.push_back(Server::start(configs_[id]).value());
-    ASSERT_TRUE(
-        testing::eventually([&] { return lower_max_old_disks(configs_[id], 0).has_value(); }));
   }
   EXPECT_TRUE(testing::eventually([&] { return is_ready(0) && is_ready(1); }));
   EXPECT_EQ(Server::start(configs_[0]).error().code, "folder_in_use");

@@ -99,13 +99,17 @@ bool Machines::can_start(ValidatorId id) {
   return own != nullptr;
 }
 
+Setup Machines::setup_of(ValidatorId id) const {
+  const Parts& machine = machines_[id];
+  return {genesis_, id, secrets_[id], policy_, machine.certificate_expiry, machine.validators};
+}
+
 void Machines::start_node(ValidatorId id, const Threads& threads) {
   PLEDGER_CHECK(!is_up(id) && can_start(id));
   Parts& machine = machines_[id];
   store::FileSystem& disk = machine.front != nullptr ? *machine.front : machine.disk;
-  machine.node = std::make_unique<Node>(
-      Setup{genesis_, id, secrets_[id], policy_, machine.certificate_expiry, machine.validators},
-      Ports{threads, *machine.link, disk, *machine.verifier});
+  machine.node =
+      std::make_unique<Node>(setup_of(id), Ports{threads, *machine.link, disk, *machine.verifier});
 }
 
 }  // namespace pledger::validator::testing

@@ -29,6 +29,8 @@ class Machines {
   const ledger::Genesis& genesis() const { return *genesis_; }
   const Secrets& secrets(ValidatorId id) const { return secrets_[id]; }
 
+  Setup setup_of(ValidatorId id) const;  // For its next start.
+
   bool is_up(ValidatorId id) const { return machines_[id].node != nullptr; }
   Node& node(ValidatorId id) const;  // It must be up.
   Status status(ValidatorId id) const { return node(id).status(); }

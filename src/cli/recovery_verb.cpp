@@ -1,0 +1,259 @@
+// `pledger recovery`: starting a new epoch, when the validators can no longer commit.
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include "cli/member_files.h"
+#include "cli/options.h"
+#include "consortium/documents.h"
+#include "net/http_client.h"
+#include "proof/mock.h"
+#include "protocol/routes.h"
+#include "service/cli/document_files.h"
+#include "status/config.h"
+#include "validator/server/keys.h"
+#include "validator/server/recovery.h"
+
+namespace pledger::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using validator::RecoveryAct;
+
+struct RecoveryOptions {
+  fs::path act;
+  fs::path charter = "/etc/pledger/charter";
+  fs::path status = "/etc/pledger/status.toml";
+  validator::Inquiry inquiry;
+  std::vector<std::tuple<std::string, std::string, std::string>> add;
+  Paths shown;
+  std::vector<net::Address> relays;
+  fs::path relay_certificate;
+  bool accepts_loss = false;
+  fs::path keys;
+  fs::path out;
+  Paths signatures;
+};
+
+// An act that has passed check_draft.
+struct ReviewedAct {
+  RecoveryAct act;
+  ledger::SharedSet before;
+
+  ledger::UpdateHash hash() const {
+    return hash_of(before->ledger(), act.link().update, act.terms());
+  }
+};
+
+Result<ReviewedAct> review_recovery(const Result<RecoveryAct>& act, const fs::path& charter_file) {
+  PLEDGER_TRY(act);
+  const auto charter = read_file(charter_file).and_then(ledger::decode_charter);
+  PLEDGER_TRY(charter);
+  const auto before = check_draft(*charter, *act, proof::MockVerifier());
+  PLEDGER_TRY(before);
+  ReviewedAct reviewed{*act, *before};
+  fmt::print("{}", describe(*act, **before));
+  for (const auto& [info, peer_address, client_address] : act->link().update.admitted) {
+    fmt::print("{} is new, at {} and {}, with the fingerprint {}.\n", info.name, peer_address,
+               client_address, consortium::fingerprint_of(info));
+  }
+  fmt::print("The act's hash is {}\n", to_hex(reviewed.hash()));
+  return reviewed;
+}
+
+Result<RecoveryAct> read_recovery(const fs::path& file) {
+  return read_file(file).and_then(validator::decode_recovery_act);
+}
+
+// A certificate proves itself, so it does not matter who answers.
+Result<ledger::Certificate> certificate_at_relay(const net::Address& relay,
+                                                 const fs::path& identity) {
+  const auto tls = net::read_identity(identity).and_then([](const net::Identity& own) {
+    return net::Tls::make({.identity = own, .any_host = true, .admits_strangers = true});
+  });
+  PLEDGER_TRY(tls);
+  const auto newest = net::fetch(relay, *tls, {.target = protocol::kNewestSealPath});
+  PLEDGER_TRY(newest);
+  protocol::FeedRange range{.is_header_only = true, .with_certificate = true};
+  if (!absl::SimpleAtoi(std::string(as_text(newest->body)), &range.first))
+    return fail("no_seal", "it has no seal");
+  const auto reply = net::fetch(relay, *tls, {.target = protocol::feed_path(range)});
+  PLEDGER_TRY(reply);
+  const auto files = protocol::split_feed_files(reply->body);
+  if (reply->status != 200 || !files || files->size() != 2)
+    return fail("no_seal", "it gives no certificate");
+  return ledger::decode_certificate(files->back());
+}
+
+Result<ledger::Certificate> certificate_of_wallet(const fs::path& file) {
+  return read_json(file)
+      .and_then([](const nlohmann::json& shown) {
+        return consortium::read_object(
+            shown, [](consortium::Reader& in) { return in.hex<Bytes>("certificate"); });
+      })
+      .and_then(ledger::decode_certificate);
+}
+
+Result<validator::Inquiry> inquiry_of(const RecoveryOptions& options) {
+  validator::Inquiry inquiry = options.inquiry;
+  const auto show = [&](const Result<ledger::Certificate>& certificate,
+                        const std::string& source) -> Result<> {
+    if (!certificate)
+      return fail(certificate.error().code, source + ": " + certificate.error().message);
+    inquiry.shown.push_back(*certificate);
+    return {};
+  };
+  for (const fs::path& file : options.shown) PLEDGER_TRY(show(certificate_of_wallet(file), file));
+  for (const net::Address& relay : options.relays) {
+    PLEDGER_TRY(show(certificate_at_relay(relay, options.relay_certificate), to_string(relay)));
+  }
+  for (const auto& [file, peer_address, client_address] : options.add) {
+    const auto info = validator::read_public_file(file);
+    PLEDGER_TRY(info);
+    inquiry.added.push_back({*info, peer_address, client_address});
+  }
+  return inquiry;
+}
+
+Result<> draft_act(const RecoveryOptions& options, const fs::path& config_file) {
+  const auto config = config::load<validator::Config>(config_file);
+  PLEDGER_TRY(config);
+  const auto status = config::load<status::Config>(options.status);
+  PLEDGER_TRY(status);
+  const auto inquiry = inquiry_of(options);
+  PLEDGER_TRY(inquiry);
+  const auto reviewed =
+      review_recovery(draft_recovery(*config, status->validators, *inquiry), status->charter);
+  PLEDGER_TRY(reviewed);
+  if (reviewed->act.findings.is_loss_certain() && !options.accepts_loss) {
+    return fail("loss_not_accepted",
+                "nothing was written. Start any validator that holds what would be lost, and draft "
+                "the act there. If there is none, add --accept-loss");
+  }
+  PLEDGER_TRY(write_file(options.act, encode_recovery_act(reviewed->act)));
+  fmt::print("Send {} to the banks, and tell them its hash by another channel.\n",
+             options.act.string());
+  return {};
+}
+
+// Two acts for one epoch would start two ledgers that nobody could choose between.
+Result<> hold_to_one_act(const fs::path& keys, const ReviewedAct& reviewed) {
+  const ledger::Epoch epoch = reviewed.act.terms().epoch;
+  const fs::path record =
+      keys / fmt::format("recovery-{}-{}", to_hex(reviewed.before->ledger()), epoch);
+  const std::string line = "pledger-own-recovery/1 " + to_hex(reviewed.hash()) + "\n";
+  if (const Result<Bytes> earlier = read_file(record); earlier && as_text(*earlier) != line) {
+    return fail("conflict", fmt::format("this bank has signed another act for epoch {}; to replace "
+                                        "that one, draft this with --epoch {}",
+                                        epoch, epoch + 1));
+  }
+  return write_file(record, as_bytes(line), Access::owner_only);
+}
+
+Result<> sign_recovery(const RecoveryOptions& options) {
+  const auto seed = read_seed(options.keys / kSeedFile);
+  PLEDGER_TRY(seed);
+  const auto reviewed = review_recovery(read_recovery(options.act), options.charter);
+  PLEDGER_TRY(reviewed);
+  const crypto::Signer bank = consortium::governor_of(notes::spending_key(*seed));
+  if (std::ranges::count(reviewed->act.terms().governors, bank.key()) == 0) {
+    return fail("not_allowed", "these keys are not those of a bank that has a vote");
+  }
+  PLEDGER_TRY(hold_to_one_act(options.keys, *reviewed));
+  const consortium::Signature signature{options.out.stem(),
+                                        {bank.key(), bank.sign(reviewed->hash())}};
+  PLEDGER_TRY(write_json(options.out, to_document(signature)));
+  fmt::print("Signed. Send {} to the drafter.\n", options.out.string());
+  return {};
+}
+
+// The signatures go into a seal, so every validator must get the same ones.
+Result<> enact_recovery(const RecoveryOptions& options) {
+  auto reviewed = review_recovery(read_recovery(options.act), options.charter);
+  PLEDGER_TRY(reviewed);
+  std::vector<ledger::Endorsement>& all = reviewed->act.updates.back().recovery->endorsements;
+  if (!all.empty())
+    return fail("conflict", "this act has its signatures already; send it on as it is");
+  for (const fs::path& file : options.signatures) {
+    const auto signature = read_json(file).and_then(consortium::read_signature);
+    PLEDGER_TRY(signature);
+    const ledger::Endorsement& one = signature->endorsement;
+    if (!crypto::is_signed_by(one.governor, reviewed->hash(), one.signature)) {
+      return fail("bad_signature", file.string() + " is forged, or is for another act");
+    }
+    if (std::ranges::count(all, one.governor, &ledger::Endorsement::governor) == 0)
+      all.push_back(one);
+  }
+  PLEDGER_TRY(ledger::ValidatorSet(*reviewed->before).apply(reviewed->act.link()));
+  PLEDGER_TRY(write_file(options.act, encode_recovery_act(reviewed->act)));
+  fmt::print("Enacted. Send {} to every validator's operator.\n", options.act.string());
+  return {};
+}
+
+Result<> install_at_validator(const RecoveryOptions& options, const fs::path& config_file) {
+  const auto config = config::load<validator::Config>(config_file);
+  const auto act = read_recovery(options.act);
+  PLEDGER_TRY(config);
+  PLEDGER_TRY(act);
+  return install_recovery(*config, *act).map([&](bool has_ledger) {
+    fmt::print("This validator is in epoch {}. Start it{}.\n", act->terms().epoch,
+               has_ledger ? "" : ", and it fetches the ledger from the others");
+  });
+}
+
+void add_recovery_draft(CLI::App& parent, const std::shared_ptr<RecoveryOptions>& options) {
+  CLI::App& verb = add_configured(
+      parent, "draft", "At a stopped validator, draft the act from what the others can show",
+      [options](const fs::path& file) { return draft_act(*options, file); });
+  verb.footer("The validators that answer become those of the new epoch.");
+  verb.add_option("--out", options->act, "The act to write")->required();
+  verb.add_option("--status", options->status, "Names the validators")->capture_default_str();
+  verb.add_option("--shown", options->shown, "What wallets printed for `wallet recovery --json`");
+  add_addresses(verb, "--relays", options->relays, "Relays to ask for their newest certificate")
+      ->needs(verb.add_option("--certificate", options->relay_certificate,
+                              "A member.pem that those relays admit"));
+  verb.add_option("--without", options->inquiry.without, "Validators to remove though they answer");
+  verb.add_option("--returning", options->inquiry.returning,
+                  "Validators that do not answer, and are to vote again once they are back");
+  verb.add_option("--add", options->add,
+                  "A new validator's validator.json, and HOST:PORT for peers and for HTTPS");
+  verb.add_option("--epoch", options->inquiry.epoch, "By default the next")
+      ->check(CLI::Range(1, 10'000));
+  verb.add_flag("--accept-loss", options->accepts_loss,
+                "Write it though it is known to lose requests");
+}
+
+}  // namespace
+
+void add_recovery_verb(CLI::App& app) {
+  CLI::App& parent =
+      *app.add_subcommand("recovery", "Start a new epoch when the validators can no longer commit")
+           ->require_subcommand(1);
+  const auto options = std::make_shared<RecoveryOptions>();
+  const auto add_step = [&](const char* name, const char* help,
+                            Result<> (*step)(const RecoveryOptions&)) -> CLI::App& {
+    CLI::App& verb = *parent.add_subcommand(name, help);
+    verb.add_option("act", options->act, "The act")->required();
+    verb.add_option("--charter", options->charter, "The ledger's charter")->capture_default_str();
+    on_run(verb, [options, step] { return step(*options); });
+    return verb;
+  };
+  add_recovery_draft(parent, options);
+  add_step(
+      "review", "Check an act, and say what it keeps and may lose",
+      [](const RecoveryOptions& given) {
+        return review_recovery(read_recovery(given.act), given.charter).map([](const auto&) {});
+      });
+  CLI::App& sign = add_step("sign", "As a bank, sign an act. It needs no wallet", sign_recovery);
+  sign.add_option("--keys", options->keys, "The folder that `pledger member keys` made")
+      ->required();
+  sign.add_option("--out", options->out, "The signature to write")->required();
+  add_step("enact", "Put the banks' signatures into the act", enact_recovery)
+      .add_option("signatures", options->signatures, "Those of a majority of the banks")
+      ->required();
+  add_configured(parent, "install", "Move a stopped validator to the act's epoch",
+                 [options](const fs::path& file) { return install_at_validator(*options, file); })
+      .add_option("act", options->act, "The act, with its signatures")
+      ->required();
+}
+
+}  // namespace pledger::cli

@@ -1,0 +1,270 @@
+#include "validator/recovery/draft.h"
+
+#include <fmt/format.h>
+
+#include "ledger/old_disks.h"
+#include "store/set_aside.h"
+#include "validator/commit/replay.h"
+#include "validator/recovery/log_tail.h"
+#include "validator/storage.h"
+
+namespace pledger::validator {
+namespace {
+
+class Drafter {
+ public:
+  Drafter(store::FileSystem& disk, Setup setup, const proof::Verifier& verifier,
+          const Inquiry& inquiry)
+      : disk_(disk), setup_(std::move(setup)), verifier_(verifier), inquiry_(inquiry) {}
+
+  Result<RecoveryAct> draft() {
+    PLEDGER_TRY(open());
+    PLEDGER_TRY(hear_witnesses());
+    PLEDGER_TRY(drop_own_bad_seals());
+    PLEDGER_TRY(replay_best_log());
+    return write_act();
+  }
+
+ private:
+  const ledger::ValidatorSet& known() const { return *setup_.validators; }
+  ledger::Ledger& ledger() const { return storage_.ledger->ledger(); }
+  store::Archive& archive() const { return storage_.ledger->archive(); }
+  const std::string& name_of(ValidatorId id) const { return known().ever()[id].info.name; }
+  bool is_named(const std::vector<std::string>& names, ValidatorId id) const {
+    return std::ranges::count(names, name_of(id)) > 0;
+  }
+
+  Result<> open() {
+    storage_ = {};
+    if (!setup_.validators)
+      setup_.validators = ledger::ValidatorSet::of_founders(setup_.genesis->charter);
+    return open_storage(disk_, setup_, setup_.validators, verifier_).map([&](Storage&& opened) {
+      storage_ = std::move(opened);
+      for (const ledger::SharedSet& set : {storage_.epoch, storage_.validators}) {
+        if (set->version() > known().version()) setup_.validators = set;
+      }
+    });
+  }
+
+  Result<> check_names() const {
+    for (const auto* names : {&inquiry_.without, &inquiry_.returning}) {
+      for (const std::string& name : *names) {
+        const auto is_that = [&](ValidatorId id) {
+          return id != setup_.self && name_of(id) == name;
+        };
+        if (std::ranges::none_of(known().members(), is_that)) {
+          return fail("no_validator", "no other validator is named " + name);
+        }
+      }
+    }
+    return {};
+  }
+
+  Result<Inquiry::Testimonies> ask(ledger::ValidatorIds witnesses, order::Index sealed) const {
+    const bool asks_self = std::erase(witnesses, setup_.self) > 0;
+    auto testimonies = inquiry_.ask(witnesses, sealed);
+    if (!testimonies || !asks_self) return testimonies;
+    auto own = testimony_of(disk_, known().ledger(), sealed);
+    PLEDGER_TRY(own);
+    testimonies->emplace(setup_.self, std::move(*own));
+    return testimonies;
+  }
+
+  // Bodies are large, so only the log that is chosen later comes with them.
+  Result<> hear_witnesses() {
+    PLEDGER_TRY(check_names());
+    ledger::ValidatorIds witnesses = known().members();
+    std::erase_if(witnesses, [&](auto id) { return is_named(inquiry_.without, id); });
+    auto testimonies = ask(witnesses, UINT64_MAX);
+    PLEDGER_TRY(testimonies);
+    testimonies_ = std::move(*testimonies);
+
+    std::vector<ledger::Certificate> shown = inquiry_.shown;
+    for (const auto& [id, testimony] : testimonies_) {
+      std::ranges::copy(testimony.certificates, std::back_inserter(shown));
+    }
+    for (ledger::Certificate& one : shown) {
+      if (std::ranges::count(certificates_, one.seal, &ledger::Certificate::seal) == 0 &&
+          check_past_certificate(known(), one)) {
+        certificates_.push_back(std::move(one));
+      }
+    }
+    std::ranges::sort(certificates_, store::is_newer, &ledger::Certificate::seal);
+    return {};
+  }
+
+  bool is_kept(const ledger::Certificate& certificate) const {
+    const auto header = archive().header(certificate.seal.number);
+    return header && header->number <= ledger().head().number &&
+           hash_of(*header) == certificate.seal.hash;
+  }
+
+  Result<ledger::Certificate> newest_kept() const {
+    const auto found =
+        std::ranges::find_if(certificates_, std::bind_front(&Drafter::is_kept, this));
+    if (found != certificates_.end()) return *found;
+    return fail("draft_elsewhere",
+                "none of this validator's seals has a certificate; draft the act at another");
+  }
+
+  Result<std::vector<ledger::Record>> records_in(ledger::SealNumber number) const {
+    return archive().read(number).and_then(ledger::read_seal).and_then(ledger::records_of);
+  }
+
+  // A log then makes them again, as far as they were good.
+  Result<> drop_own_bad_seals() {
+    const auto certificate = newest_kept();
+    PLEDGER_TRY(certificate);
+    const ledger::SealNumber head = ledger().head().number;
+    ledger::SealNumber good = certificate->seal.number;
+    const bool has_rival = std::ranges::any_of(certificates_, [&](const ledger::Certificate& one) {
+      return store::is_newer(one.seal, certificate->seal) && one.seal.number <= head;
+    });
+    for (; good < head && !has_rival; ++good) {
+      const auto records = records_in(good + 1);
+      PLEDGER_TRY(records);
+      findings_.met_bad_proof = !are_proofs_sound(known().ledger(), *records, verifier_);
+      if (findings_.met_bad_proof) break;
+    }
+    if (good == head) return {};
+    storage_ = {};
+    PLEDGER_TRY(store::set_seals_aside(disk_, "uncertified.", good));
+    return open();
+  }
+
+  // A committed entry is in the log that consensus would elect, if it is in any.
+  Result<> replay_best_log() {
+    const order::Point head = point_of(ledger().head());
+    const Testimony* best = nullptr;
+    ValidatorId holder = setup_.self;
+    for (const auto& [id, log] : testimonies_) {
+      if (log.blank || (log.base.index <= head.index && !log.passes_through(head))) continue;
+      if (best == nullptr || order::is_behind(best->last(), log.last()) ||
+          (best->last() == log.last() && log.base.index < best->base.index)) {
+        best = &log;
+        holder = id;
+      }
+    }
+    if (best != nullptr && best->base.index > head.index) {
+      return fail(
+          "draft_elsewhere",
+          fmt::format("this validator is too far behind; draft the act at {}", name_of(holder)));
+    }
+    count_logs(best, head);
+    if (best == nullptr) return {};
+    auto whole = ask({holder}, head.index);
+    PLEDGER_TRY(whole);
+    const Testimony& log = (*whole)[holder];
+    if (!log.passes_through(head) || order::is_behind(log.last(), best->last())) {
+      return fail("no_testimony", name_of(holder) + " has not given its whole log; try again");
+    }
+    return replay_log_tail(setup_, verifier_, storage_.ledger, log).map([&](bool is_whole) {
+      findings_.met_bad_proof |= !is_whole;
+    });
+  }
+
+  void count_logs(const Testimony* best, order::Point head) {
+    findings_.voters = known().voters().size();
+    for (const auto& [id, log] : testimonies_) {
+      if (log.blank || known().phase_of(id) != ledger::Phase::voting) continue;
+      ++findings_.logs;
+      const order::Point last = log.last();
+      findings_.other_logs += best != nullptr && last.index >= best->base.index
+                                  ? !best->passes_through(last)
+                                  : order::is_behind(head, last);
+    }
+  }
+
+  // The first seal with an act holds the public state before it.
+  Result<std::vector<crypto::SignerKey>> governors_before(
+      std::span<const ledger::SealFiles> tail) const {
+    for (const ledger::SealFiles& files : tail) {
+      const auto seal = ledger::read_seal(files);
+      PLEDGER_TRY(seal);
+      if (!seal->detail.state_before) continue;
+      ledger::Fields fields;
+      for (const ledger::FieldChange& entry : seal->detail.state_before->fields)
+        fields.apply(entry);
+      return governor_keys(fields);
+    }
+    return governor_keys(ledger().sealed_fields());
+  }
+
+  ledger::SetUpdate successors_of(const ledger::ValidatorSet& set) const {
+    ledger::SetUpdate update{set.version(), inquiry_.added};
+    for (const ValidatorId id : set.members()) {
+      if (!known().is_member(id) || known().phase_of(id) == ledger::Phase::leaving) continue;
+      if (testimonies_.contains(id)) update.voters.push_back(id);
+      if (testimonies_.contains(id) || is_named(inquiry_.returning, id))
+        update.members.push_back(id);
+    }
+    for (size_t added = 0; added < inquiry_.added.size(); ++added) {
+      update.voters.push_back(update.members.emplace_back(set.ever().size() + added));
+    }
+    return update;
+  }
+
+  Result<RecoveryAct> write_act() {
+    const auto certificate = newest_kept();
+    PLEDGER_TRY(certificate);
+    RecoveryAct act{.findings = findings_};
+    for (const ledger::Certificate& one : certificates_) {
+      if (one.seal.number >= archive().first() && !is_kept(one)) {
+        act.findings.unkept = std::max(act.findings.unkept, one.seal.number);
+      }
+    }
+    for (auto number = certificate->seal.number + 1; number <= ledger().head().number; ++number) {
+      PLEDGER_TRY(archive().read(number).map([&](auto&& files) { act.tail.push_back(files); }));
+    }
+    const auto governors = governors_before(act.tail);
+    PLEDGER_TRY(governors);
+    const ledger::Fields& fields = ledger().sealed_fields();
+    const ledger::SharedSet before = last_that_vouches(*certificate);
+    const ledger::SetUpdate update = successors_of(*before);
+    PLEDGER_TRY(check_successors(setup_.genesis->charter, *before, update));
+    const ledger::Epoch epoch = inquiry_.epoch.value_or(known().epoch() + 1);
+    if (epoch <= known().epoch())
+      return fail("bad_epoch", fmt::format("the ledger is in epoch {} already", known().epoch()));
+    const ledger::OldDisks old_disks{old_disks_of(*before, fields).chosen,
+                                     ledger::largest_minority(update.voters.size())};
+    const ledger::Recovery terms{
+        .epoch = epoch,
+        .kept = kept_seal(ledger().head()),
+        .first_position = ledger::first_position_after(ledger().head().end, before->epoch(), epoch),
+        .changes = count_changes(fields),
+        .old_disks = old_disks.bound(),
+        .roster = before->roster(),
+        .certificate = *certificate,
+        .governors = *governors};
+    std::ranges::copy(before->updates_from(0), std::back_inserter(act.updates));
+    act.updates.push_back({update, {}, ledger::EndorsedRecovery{terms}});
+    return act;
+  }
+
+  // Voters that an update named and that have certified nothing yet are passed over.
+  ledger::SharedSet last_that_vouches(const ledger::Certificate& certificate) const {
+    ledger::SharedSet set = advanced(known().as_of(0), ledger().sealed_fields());
+    const uint64_t since =
+        std::max(certificate.seal.electorate.since, ledger::first_version_of(set->epoch()));
+    while (electorate_of(*set).since > since) set = set->as_of(electorate_of(*set).since - 1);
+    return set;
+  }
+
+  store::FileSystem& disk_;
+  Setup setup_;
+  const proof::Verifier& verifier_;
+  const Inquiry& inquiry_;
+  Storage storage_;
+  Inquiry::Testimonies testimonies_;
+  std::vector<ledger::Certificate> certificates_;  // That hold. The newest is first.
+  Findings findings_;
+};
+
+}  // namespace
+
+Result<RecoveryAct> draft_recovery(store::FileSystem& disk, const Setup& setup,
+                                   const proof::Verifier& verifier, const Inquiry& inquiry) {
+  return Drafter(disk, setup, verifier, inquiry).draft();
+}
+
+}  // namespace pledger::validator

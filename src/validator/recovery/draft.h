@@ -1,0 +1,29 @@
+// Drafts a recovery act at one survivor, from its own disk and what the others can show.
+#pragma once
+
+#include "validator/recovery/recovery_act.h"
+#include "validator/recovery/testimony.h"
+#include "validator/setup.h"
+
+namespace pledger::validator {
+
+struct Inquiry {
+  // Asks these validators with testimony_request, and leaves out those that give no answer.
+  using Testimonies = std::map<ledger::ValidatorId, Testimony>;
+  std::function<Result<Testimonies>(const ledger::ValidatorIds& witnesses, order::Index sealed)>
+      ask;
+  std::vector<ledger::Certificate> shown;  // By relays and wallets. They are checked here.
+
+  // The new validators are those that answer, but for these three.
+  std::vector<std::string> without;    // They are not asked either.
+  std::vector<std::string> returning;  // They do not answer, and stay as joiners.
+  std::vector<ledger::Joiner> added;
+  std::optional<ledger::Epoch> epoch;  // By default the next.
+};
+
+// The validator must be stopped. If its seals after the last certificate have a false proof or are
+// not the certified ones, they are set aside. It blocks.
+Result<RecoveryAct> draft_recovery(store::FileSystem& disk, const Setup& setup,
+                                   const proof::Verifier& verifier, const Inquiry& inquiry);
+
+}  // namespace pledger::validator

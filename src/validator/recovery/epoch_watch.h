@@ -1,0 +1,27 @@
+#pragma once
+
+#include "validator/recovery/outage.h"
+#include "validator/repair/supervisor.h"
+
+namespace pledger::validator {
+
+// A running validator's part in a recovery. It says when one is needed, gives the drafter its
+// testimony, and has the disk opened again whenever new_epoch.h has work to do on it.
+class EpochWatch {
+ public:
+  EpochWatch(Context& context, const Supervisor& supervisor);
+
+  const std::optional<std::string>& needs_recovery() const { return outage_.cause(); }
+  void testify(ByteView request, HttpRespond respond);
+
+ private:
+  void tick();
+
+  Context& context_;
+  const Supervisor& supervisor_;
+  Outage outage_;
+  ledger::Epoch reopened_in_ = 0;
+  Alarm ticker_;
+};
+
+}  // namespace pledger::validator

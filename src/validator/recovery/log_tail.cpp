@@ -1,0 +1,68 @@
+#include "validator/recovery/log_tail.h"
+
+#include "net/event_loop.h"
+#include "store/memory_file_system.h"
+#include "validator/commit/replay.h"
+#include "validator/recovery/recovery_act.h"
+
+namespace pledger::validator {
+namespace {
+
+// Replay needs a node's rules, but none of its threads or peers.
+struct NoWorld final : Transport, Workers {
+  void send(ValidatorId, SharedBytes) override {}
+  bool reaches(ValidatorId) const override { return false; }
+  size_t queued_bytes(ValidatorId) const override { return 0; }
+  void follow(const ledger::SharedSet&) override {}
+  void run(Task) override {}
+};
+
+bool is_sound_body(const Context& context, const Body& body) {
+  const auto admitted = context.rules.admitted_of(body);
+  const ledger::LedgerId& ledger = context.rules.ledger();
+  return admitted && !body.attestations.empty() &&
+         (admitted->sums.empty() ||
+          encode(admitted->sums) == encode(ledger::sums_of(ledger, admitted->records))) &&
+         // Then replay itself passes over a false proof.
+         (context.rules.everyone_verifies() ||
+          are_proofs_sound(ledger, admitted->records, context.verifier));
+}
+
+}  // namespace
+
+Result<bool> replay_log_tail(const Setup& setup, const proof::Verifier& verifier,
+                             const std::shared_ptr<store::StoredLedger>& stored,
+                             const Testimony& log) {
+  net::EventLoop idle("draft");
+  NoWorld none;
+  store::MemoryFileSystem no_disk;
+  const Context context(
+      setup, {{idle, idle, none, none, none, none, none, none, none}, none, no_disk, verifier});
+  std::map<BodyId, SharedBody> bodies;
+  for (const auto& [id, body] : log.bodies) bodies[id] = body;
+  const auto is_sound = [&](const order::Entry& entry) {
+    const auto* command = std::get_if<order::Command>(&entry.payload);
+    return (command == nullptr || decode_command(command->bytes)) &&
+           std::ranges::all_of(bodies_of(command_of(entry.payload)), [&](const BodyId& id) {
+             return bodies.contains(id) && is_sound_body(context, *bodies[id]);
+           });
+  };
+
+  ledger::Ledger& ledger = stored->ledger();
+  order::Point last = point_of(ledger.head());
+  PLEDGER_CHECK(log.passes_through(last));
+  std::vector<CommittedEntry> entries;
+  for (const order::Entry& entry : std::span(log.entries).subspan(last.index - log.base.index)) {
+    if (!is_sound(entry)) break;
+    last = {last.index + 1, entry.term};
+    entries.push_back(entry_to_replay(
+        last, entry.payload, [&](const BodyId& id) { return CommittedBody{id, bodies[id]}; }));
+  }
+  PLEDGER_TRY(Replay::apply_now(context, stored, std::move(entries)));
+  if (auto rest = ledger.seal({last.index + 1, last.term}, ledger.head().unix_time_ms)) {
+    PLEDGER_TRY(stored->hold(std::make_shared<const ledger::SealFiles>(std::move(rest->files))));
+  }
+  return last == log.last();
+}
+
+}  // namespace pledger::validator

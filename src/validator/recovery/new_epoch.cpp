@@ -1,0 +1,175 @@
+#include "validator/recovery/new_epoch.h"
+
+#include <fmt/format.h>
+
+#include "ledger/seal_replay.h"
+#include "store/certificate_store.h"
+#include "store/identity.h"
+#include "store/set_aside.h"
+#include "validator/storage.h"
+
+namespace pledger::validator {
+namespace {
+
+constexpr uint8_t kEpochFileVersion = 1;
+
+// The file says which epoch the log is of. A disk that entered it without the act has no tail.
+Result<std::optional<RecoveryAct>> load_act(store::FileSystem& disk) {
+  const auto bytes = store::load_checked<Bytes>(disk, store::kEpochName, kEpochFileVersion);
+  if (!bytes && store::is_lost(bytes.error())) return std::nullopt;
+  return bytes.and_then(decode_recovery_act);
+}
+
+Result<> save_act(store::FileSystem& disk, const RecoveryAct& act) {
+  return store::save_checked(disk, store::kEpochName, kEpochFileVersion, encode_recovery_act(act));
+}
+
+std::string shelf_of(const ledger::Recovery& terms) {
+  return fmt::format("before-epoch-{}.", terms.epoch);
+}
+
+// It leaves the disk blank.
+Result<> begin_log(store::FileSystem& disk, const ledger::LedgerId& ledger,
+                   const RecoveryAct& act) {
+  PLEDGER_TRY(store::save_identity(disk, {ledger, true}));
+  PLEDGER_TRY(store::set_log_aside(disk, shelf_of(act.terms())));
+  LogContents nothing;
+  auto log = open_log(disk, ledger, Policy{}.log_segment_bytes, nothing);
+  PLEDGER_TRY(log);
+  const auto [index, term] = ledger::point_of_first_seals(act.terms().kept, 2);
+  const order::Write first{.hard_state = order::HardState{.term = term, .blank = true},
+                           .base = order::Point{index, term},
+                           .first = index + 1,
+                           .roll = {.membership = order::Membership{act.link().update.voters},
+                                    .old_disks = act.terms().old_disks}};
+  return log->write(std::array{with_bodies(first, {})});
+}
+
+// The disk's last seal that the act keeps. A disk that ends before the act's certified seal is
+// taken to agree with it, unless it has met a rival.
+ledger::SealNumber last_in_common(const store::Archive& archive, const RecoveryAct& act,
+                                  bool has_met_rival) {
+  const ledger::SealVote& certified = act.terms().certificate.seal;
+  if (archive.last() < certified.number) return has_met_rival ? 0 : archive.last();
+  ledger::SealNumber common = certified.number;
+  for (const ledger::SealFiles& files : act.tail) {
+    if (const auto own = archive.read(common + 1); !own || *own != files) break;
+    ++common;
+  }
+  const auto own = archive.header(certified.number);
+  return common > certified.number || (own && hash_of(*own) == certified.hash) ? common : 0;
+}
+
+Result<> take_seals_back(store::FileSystem& disk, const RecoveryAct& act) {
+  const auto archive = store::Archive::open(disk);
+  PLEDGER_TRY(archive);
+  const auto rivals = store::read_whole(disk, store::kRivalsName).and_then(ledger::decode_rivals);
+  const ledger::SealNumber common =
+      last_in_common(**archive, act,
+                     rivals && rivals->other.certificate.seal.electorate.epoch >=
+                                   act.terms().certificate.seal.electorate.epoch);
+  if (common == (*archive)->last()) return {};
+  return store::set_seals_aside(disk, shelf_of(act.terms()), common);
+}
+
+// A certificate of the epoch shows it too, in case the file is damaged.
+Result<ledger::Epoch> epoch_of_disk(store::FileSystem& disk,
+                                    const std::optional<RecoveryAct>& act) {
+  return store::CertificateStore::open(disk).map([&](const auto& certificates) {
+    return std::max(act ? act->terms().epoch : 0,
+                    certificates->newest().value_or(ledger::Certificate{}).seal.electorate.epoch);
+  });
+}
+
+}  // namespace
+
+Result<> install_act(store::FileSystem& disk, const ledger::LedgerId& ledger,
+                     const RecoveryAct& act) {
+  PLEDGER_TRY(store::load_identity(disk, ledger));
+  const auto own = load_act(disk);
+  PLEDGER_TRY(own);
+  const auto epoch = epoch_of_disk(disk, *own);
+  PLEDGER_TRY(epoch);
+  const bool has_other_act = *own && encode((*own)->link()) != encode(act.link());
+  if (*epoch > act.terms().epoch || (*epoch == act.terms().epoch && has_other_act)) {
+    return fail("other_act", fmt::format("this validator has begun epoch {} from another act, or "
+                                         "from a copy with other signatures",
+                                         *epoch));
+  }
+  if (*epoch < act.terms().epoch) {
+    PLEDGER_TRY(begin_log(disk, ledger, act));
+    PLEDGER_TRY(take_seals_back(disk, act));
+  }
+  PLEDGER_TRY(save_act(disk, act));
+  return store::save_identity(disk, {ledger, false});
+}
+
+Result<ledger::SharedSet> enter_epoch(store::FileSystem& disk, const ledger::Charter& charter,
+                                      const ledger::SharedSet& known) {
+  const auto own = load_act(disk);
+  PLEDGER_TRY(own);
+  if (*own && (*own)->terms().epoch >= known->epoch()) {
+    return advanced(ledger::ValidatorSet::of_founders(charter), (*own)->updates);
+  }
+  if (known->epoch() == 0) return known;
+  const auto epoch = epoch_of_disk(disk, *own);
+  PLEDGER_TRY(epoch);
+  if (*epoch >= known->epoch()) return known;
+
+  const auto identity = store::load_identity(disk, known->ledger());
+  const auto archive = store::Archive::open(disk);
+  PLEDGER_TRY(identity);
+  PLEDGER_TRY(archive);
+  if (!identity->blank ||
+      (*archive)->last() > known->recovery_after(*epoch)->certificate.seal.number) {
+    return fail(kNeedsRecoveryAct,
+                fmt::format("the banks have begun epoch {}; stop this validator, and run `pledger "
+                            "recovery install` with their act",
+                            known->epoch()));
+  }
+  const ledger::SharedSet at_recovery = known->as_of(ledger::first_version_of(known->epoch()));
+  const auto updates = at_recovery->updates_from(0);
+  const RecoveryAct bare{{updates.begin(), updates.end()}};
+  PLEDGER_TRY(begin_log(disk, known->ledger(), bare));
+  PLEDGER_TRY(save_act(disk, bare));
+  return known;
+}
+
+Result<> carry_out_act(store::FileSystem& disk, const ledger::Charter& charter,
+                       store::StoredLedger& stored) try {
+  const auto own = load_act(disk);
+  PLEDGER_TRY(own);
+  if (!*own || !stored.damaged_recent_seals().empty()) return {};
+  const RecoveryAct& act = **own;
+  const ledger::KeptSeal& kept = act.terms().kept;
+  const ledger::SealNumber certified = act.terms().certificate.seal.number;
+  ledger::Ledger& ledger = stored.ledger();
+  if (ledger.head().number < kept.number - act.tail.size() ||
+      ledger.head().number >= kept.number + 2) {
+    return {};
+  }
+  // Peers with empty disks fetch the ledger on the strength of it.
+  PLEDGER_TRY(store::CertificateStore::open(disk).and_then([&](const auto& certificates) {
+    certificates->add(act.terms().certificate);
+    return certificates->save();
+  }));
+  ledger::SealReplay replay(charter, ledger);
+  while (ledger.head().number < kept.number) {
+    const ledger::SealFiles& files = act.tail.at(ledger.head().number - certified);
+    const auto seal = ledger::read_seal(files);
+    auto records = seal.and_then(ledger::records_of);
+    PLEDGER_TRY(records);
+    PLEDGER_TRY(replay.replay(*seal, std::move(*records)));
+    PLEDGER_TRY(stored.keep(files));
+  }
+  while (ledger.head().number < kept.number + 2) {
+    PLEDGER_TRY(replay.begin_epoch(act.link()).and_then([&](const ledger::Sealed& sealed) {
+      return stored.keep(sealed.files);
+    }));
+  }
+  return {};
+} catch (const store::NullifiersUnreadable& error) {
+  return fail(store::kDamaged, error.what());
+}
+
+}  // namespace pledger::validator

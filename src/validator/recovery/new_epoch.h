@@ -1,0 +1,27 @@
+// Bringing a validator's disk into the epoch of a recovery. All of it blocks.
+//
+// The log is set aside for an empty one, which starts after the epoch's first two seals. The ledger
+// gets there from the act: at once if it has the act's certified seal, and otherwise when it is
+// opened again after fetching that seal. A validator without the act fetches them once certified.
+#pragma once
+
+#include "validator/recovery/recovery_act.h"
+#include "validator/setup.h"
+
+namespace pledger::validator {
+
+// The operator's step, for an act that has passed check_enacted. Like `init`, it declares that the
+// disk has forgotten nothing of this epoch. It may be repeated, and must be after a failure.
+Result<> install_act(store::FileSystem& disk, const ledger::LedgerId& ledger,
+                     const RecoveryAct& act);
+
+// Before the disk is opened. Gives a set of the epoch that the disk is in. A blank
+// disk that holds nothing which a recovery may have left out enters the epoch of `known`.
+Result<ledger::SharedSet> enter_epoch(store::FileSystem& disk, const ledger::Charter& charter,
+                                      const ledger::SharedSet& known);
+
+// Judges the tail of the disk's act and makes the epoch's first seals, if the ledger is at them.
+Result<> carry_out_act(store::FileSystem& disk, const ledger::Charter& charter,
+                       store::StoredLedger& stored);
+
+}  // namespace pledger::validator

@@ -1,0 +1,375 @@
+#include "validator/recovery/new_epoch.h"
+
+#include <gmock/gmock.h>
+
+#include <ranges>
+
+#include "audit/audit.h"
+#include "ledger/old_disks.h"
+#include "ledger/sample.h"
+#include "validator/testing/coded_story.h"
+#include "validator/testing/recovering.h"
+#include "validator/testing/story.h"
+
+namespace pledger::validator::testing {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Not;
+
+class Disaster {
+ public:
+  explicit Disaster(Story& given) : story(given), cluster(given.cluster) {}
+
+  void confirm(ValidatorId id) {
+    const ledger::Transaction transaction = story.transaction(story.newest_anchor(id));
+    const protocol::Reply reply = story.call(id, transaction);
+    ASSERT_TRUE(is_committed(reply));
+    confirmed.emplace_back(transaction, reply.receipt);
+  }
+
+  void enact(const ledger::Script& script) {
+    const ledger::Motion motion{.sequence = ++acts_, .steps = {script}};
+    ledger::Act act{motion};
+    for (const uint32_t bank : {0, 1}) {
+      act.endorsements.push_back(endorse(cluster.ledger(), motion, ledger::sample::governor(bank)));
+    }
+    ASSERT_TRUE(is_committed(story.call(story.leader(), act)));
+  }
+
+  void wipe(ValidatorId id) {
+    if (cluster.is_up(id)) cluster.kill(id);
+    cluster.disk(id) = {};
+    cluster.start(id);
+  }
+
+  void cut_power(ValidatorId coming_back) {
+    for (const ValidatorId id : cluster.all()) {
+      if (cluster.is_up(id)) cluster.kill(id);
+      cluster.disk(id).cut_power(id);
+    }
+    for (ValidatorId id = 0; id < coming_back; ++id) cluster.start(id);
+  }
+
+  RecoveryAct draft(ValidatorId drafter, const Inquiry& inquiry = {}) {
+    cluster.kill(drafter);
+    const auto act = draft_at(cluster, drafter, inquiry);
+    EXPECT_TRUE(act) << act.error().message;
+    return enacted(cluster, act.value());
+  }
+
+  void install(ValidatorId id, const RecoveryAct& act) {
+    if (cluster.is_up(id)) cluster.kill(id);
+    const Result<> installed = install_at(cluster, id, act);
+    ASSERT_TRUE(installed) << installed.error().message;
+    cluster.start(id);
+  }
+
+  // The operators take turns, so the later ones hear of the epoch before they have the act.
+  void install_all(const RecoveryAct& act) {
+    for (const ValidatorId id : std::views::reverse(act.link().update.voters)) {
+      install(id, act);
+      story.loop.run_for(2s / act.link().update.voters.size() + 100ms);
+    }
+  }
+
+  void expect_all_kept(ValidatorId id) {
+    ASSERT_TRUE(story.settle());
+    for (const auto& [transaction, receipt] : confirmed) {
+      EXPECT_EQ(story.call(id, transaction).receipt, receipt);
+    }
+    confirm(id);
+    EXPECT_GE(confirmed.back().second.position, 10'000'000'000);
+    ASSERT_TRUE(story.settle());
+    EXPECT_FALSE(story.status(id).needs_recovery);
+  }
+
+  void expect_sound(ValidatorId id) {
+    store::MemoryFileSystem copy = cluster.disk(id);
+    store::MemoryFileSystem scratch;
+    const auto report = audit::audit(
+        cluster.genesis(), std::array{audit::Copy{"copy", &copy}},
+        proof::MockVerifier(proof::CpuCost{}), [](auto&&...) { return Result<>{}; }, scratch);
+    EXPECT_TRUE(report) << report.error().message;
+  }
+
+  Story& story;
+  Cluster& cluster;
+  std::vector<std::pair<ledger::Transaction, ledger::Receipt>> confirmed;
+
+ private:
+  uint64_t acts_ = 0;
+};
+
+TEST(NewEpoch, FollowsTheLossOfAMajorityOfDisks) {
+  for (const ValidatorId size : {9, 60}) {
+    Story story(size);
+    Disaster disaster(story);
+    const ValidatorId last = size - 1;
+    ASSERT_TRUE(story.fill_seals(last, 3));
+    disaster.confirm(last);
+    for (ValidatorId id = 0; id <= size / 2; ++id) disaster.wipe(id);
+    story.loop.run_for(12s);
+    EXPECT_THAT(story.status(last).needs_recovery.value_or(""), HasSubstr("disks are blank"));
+
+    disaster.install_all(disaster.draft(last));
+    disaster.expect_all_kept(0);
+    disaster.expect_sound(0);
+  }
+}
+
+TEST(NewEpoch, RebuildsCodedHistoryFromTheSurvivorsShards) {
+  CodedStory story(9);
+  Disaster disaster(story);
+  ASSERT_TRUE(story.grow_old() && story.settle_coding());
+  const ledger::SealNumber last = story.status(8).seal;
+  const auto history = story.read_feed(8, last);
+  disaster.confirm(8);
+  for (ValidatorId id = 0; id < 5; ++id) disaster.wipe(id);
+  disaster.install_all(disaster.draft(8));
+  disaster.expect_all_kept(0);
+  ASSERT_TRUE(story.settle_coding());
+  for (ValidatorId id = 5; id < 9; ++id) story.cluster.kill(id);
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.read_feed(0, last), history);
+}
+
+TEST(NewEpoch, FollowsALostSiteAndARestartOfAnotherAndTakesTheFirstBack) {
+  Story story(9);
+  Disaster disaster(story);
+  for (ValidatorId id = 0; id < 3; ++id) story.cluster.kill(id);
+  ASSERT_TRUE(story.settle());
+  disaster.confirm(8);
+  for (ValidatorId id = 3; id < 6; ++id) {
+    story.cluster.kill(id);
+    story.cluster.start(id);
+  }
+  story.loop.run_for(12s);
+  EXPECT_THAT(story.status(8).needs_recovery.value_or(""), HasSubstr("3 more"));
+  EXPECT_EQ(story.metric(8, "needs_recovery"), 1);
+
+  const RecoveryAct act =
+      disaster.draft(8, {.returning = {"validator-0", "validator-1", "validator-2"}});
+  disaster.install_all(act);
+  disaster.expect_all_kept(8);
+
+  story.cluster.start(0);
+  story.loop.run_for(5s);
+  EXPECT_THAT(story.status(0).problem.value_or(""), HasSubstr("pledger recovery install"));
+  for (ValidatorId id = 0; id < 3; ++id) disaster.install(id, act);
+  story.loop.run_for(10s);
+  disaster.expect_all_kept(0);
+  EXPECT_EQ(story.status(story.leader()).may_fail(), 4);
+  disaster.expect_sound(0);
+}
+
+TEST(NewEpoch, IsNotNeededForALostSiteWithinTheBound) {
+  for (const auto& [size, bound, resumes] :
+       {std::tuple{9, 1, true}, {9, 2, false}, {60, 10, true}}) {
+    Story story(size);
+    Disaster disaster(story);
+    disaster.enact(script_of(ledger::change_of_bound(bound), {}));
+    ASSERT_TRUE(story.settle());
+    disaster.cut_power(2 * size / 3);
+    EXPECT_EQ(story.settle(12s), resumes) << size;
+    EXPECT_EQ(story.status(0).needs_recovery.has_value(), !resumes);
+  }
+}
+
+TEST(NewEpoch, IsNotNamedByAMinorityThatIsCutOff) {
+  Story story(5);
+  story.cluster.cut_off({0, 1});
+  story.loop.run_for(15s);
+  EXPECT_FALSE(story.status(0).needs_recovery);
+}
+
+TEST(NewEpoch, KeepsWhatOnlyAnotherSurvivorsLogHolds) {
+  Story story(5, 2, Policy{});
+  Disaster disaster(story);
+  story.cluster.kill(0);
+  ASSERT_TRUE(story.settle());
+  for (int more = 0; more < 4; ++more) disaster.confirm(1);
+  disaster.enact(
+      {ledger::kSystem,
+       {ledger::Insert{ledger::kGovernorsField, encode(ledger::sample::governor(9).key())}}});
+  disaster.cut_power(4);
+
+  const RecoveryAct act = disaster.draft(0);
+  EXPECT_THAT(act.tail, Not(IsEmpty()));
+  EXPECT_THAT(describe(act, *ledger::ValidatorSet::of_founders(story.cluster.genesis().charter)),
+              HasSubstr("Nothing confirmed is lost, unless 2 or more"));
+  disaster.install_all(act);
+  disaster.expect_all_kept(0);
+  disaster.expect_sound(2);
+}
+
+TEST(NewEpoch, FencesOutAMajorityThatLivesOnAndErasesNothingOfIt) {
+  Story story(5);
+  Disaster disaster(story);
+  disaster.confirm(0);
+  ASSERT_TRUE(story.settle());
+  story.cluster.cut_off({0, 1});
+  story.loop.run_for(3s);
+  ASSERT_TRUE(story.fill_seals(2, 12));
+  const ledger::Transaction lost = story.transaction(story.newest_anchor(2));
+  ASSERT_TRUE(is_committed(story.call(2, lost)));
+
+  Inquiry inquiry{.returning = {"validator-2"}};
+  inquiry.shown = testimony_of(story.cluster.disk(2), story.cluster.ledger(), 0)->certificates;
+  inquiry.ask = [&](const auto&, order::Index sealed) {
+    return Inquiry::Testimonies{
+        {1, testimony_of(story.cluster.disk(1), story.cluster.ledger(), sealed).value()}};
+  };
+  const RecoveryAct act = disaster.draft(0, inquiry);
+  EXPECT_TRUE(act.findings.is_loss_certain());
+  disaster.install_all(act);
+  story.loop.run_for(3s);
+  disaster.confirm(0);
+  ASSERT_TRUE(story.fill_seals(2, 1));
+
+  story.cluster.heal();
+  story.loop.run_for(5s);
+  for (const ValidatorId id : {2, 3, 4}) {
+    EXPECT_FALSE(is_committed(story.call(id, story.transaction())));
+    story.cluster.kill(id);
+  }
+  EXPECT_FALSE(is_committed(story.call(0, lost)));
+  ASSERT_TRUE(story.fill_seals(0, 12));  // Until then, its root is of a seal that is yet to come.
+  EXPECT_EQ(story.call(0, lost).receipt.verdict, ledger::Verdict::stale_root);
+
+  store::MemoryFileSystem before = story.cluster.disk(2);
+  disaster.install(2, act);
+  story.loop.run_for(10s);
+  disaster.expect_all_kept(2);
+  disaster.expect_sound(2);
+  const auto archive = store::Archive::open(before).value();
+  const Bytes last_seal = archive->read(archive->last(), ledger::Part::evidence).value();
+  EXPECT_TRUE(std::ranges::any_of(
+      story.cluster.disk(2).list("before-epoch-1.seals").value(), [&](const auto& name) {
+        const Bytes file = store::read_whole(story.cluster.disk(2), name).value();
+        return !std::ranges::search(file, last_seal).empty();
+      }));
+}
+
+TEST(NewEpoch, TakesInAReplacedMachineThatNeverSawTheActAndCanEndInAnother) {
+  Story story(5);
+  Disaster disaster(story);
+  disaster.confirm(0);
+  disaster.cut_power(4);
+  disaster.install_all(disaster.draft(0));
+  disaster.expect_all_kept(0);
+  disaster.wipe(1);
+  disaster.expect_all_kept(1);
+
+  disaster.cut_power(3);
+  const RecoveryAct second = disaster.draft(1);
+  EXPECT_EQ(second.terms().first_position, 20'000'000'000);
+  disaster.install_all(second);
+  disaster.expect_all_kept(2);
+  disaster.expect_sound(1);
+}
+
+TEST(NewEpoch, ThatNeverGotGoingCanBeFollowedByAnother) {
+  Story story(5);
+  Disaster disaster(story);
+  disaster.confirm(0);
+  disaster.cut_power(4);
+  const RecoveryAct first = disaster.draft(0);
+  story.cluster.kill(3);
+  for (const ValidatorId id : {0, 1, 2}) disaster.install(id, first);
+  disaster.install_all(disaster.draft(1));
+  disaster.expect_all_kept(0);
+  disaster.expect_sound(2);
+}
+
+TEST(NewEpoch, TakesNoDraftersWordForASeal) {
+  Story story(5);
+  Disaster disaster(story);
+  disaster.confirm(0);
+  ASSERT_TRUE(story.fill_seals(0, 8));
+  disaster.confirm(0);
+  disaster.cut_power(4);
+  RecoveryAct act = disaster.draft(0);
+  ledger::Seal forged = ledger::read_seal(act.tail.back()).value();
+  forged.scan.changes.push_back(
+      {{ledger::kSystem, ledger::kGovernorsField, encode(ledger::sample::governor(9).key())},
+       Bytes{}});
+  act.tail.back() = encode_seal(forged);
+  act.updates.back().recovery->terms.kept = kept_seal(forged.header);
+
+  disaster.install_all(enacted(story.cluster, act));
+  EXPECT_FALSE(story.settle(3s));
+  EXPECT_THAT(story.status(1).problem.value_or(""), HasSubstr("is not what its records give"));
+}
+
+TEST(NewEpoch, LeavesOutAFalseProofAndThoseWhoLetItIn) {
+  Story story(7);
+  Disaster disaster(story);
+  const FixedVerdict credulous(true);
+  for (const ValidatorId id : story.cluster.all()) story.restart_with(id, credulous);
+  disaster.confirm(0);
+  ASSERT_TRUE(story.settle());
+  story.cluster.set_network([](ValidatorId, ValidatorId, ByteView bytes) {
+    return is_a<SealSigned>(bytes) ? std::nullopt : std::optional<Duration>(1ms);
+  });
+  const ledger::Transaction forged = ledger::sample::transaction(999, story.newest_anchor(0));
+  ASSERT_TRUE(is_committed(story.call(6, forged)));
+  ASSERT_TRUE(story.fill_seals(0, 8));
+  story.loop.run_for(16s);
+  EXPECT_THAT(story.status(0).needs_recovery.value_or(""), HasSubstr("certif"));
+
+  const RecoveryAct act = disaster.draft(0, {.without = {"validator-5", "validator-6"}});
+  EXPECT_TRUE(act.findings.met_bad_proof);
+  EXPECT_THAT(act.link().update.members, ElementsAre(0, 1, 2, 3, 4));
+  for (ValidatorId id = 1; id < 7; ++id) story.cluster.kill(id);
+  story.cluster.heal();
+  disaster.install_all(act);
+  disaster.expect_all_kept(1);
+  disaster.expect_sound(1);
+}
+
+TEST(NewEpoch, IsInstalledAgainAfterAPowerCutAtAnyStep) {
+  Story story(3);
+  Disaster disaster(story);
+  disaster.confirm(0);
+  disaster.cut_power(2);
+  const RecoveryAct act = disaster.draft(0);
+  const store::MemoryFileSystem before = story.cluster.disk(0);
+  story.cluster.kill(1);
+  const store::MemoryFileSystem other = story.cluster.disk(1);
+  for (uint64_t steps = 0;; ++steps) {
+    store::MemoryFileSystem& disk = story.cluster.disk(0) = before;
+    story.cluster.disk(1) = other;
+    disk.fail_after(steps);
+    const bool is_whole = install_at(story.cluster, 0, act).has_value();
+    disk.cut_power(steps);
+    disaster.install_all(act);
+    disaster.confirmed.resize(1);
+    disaster.expect_all_kept(0);
+    if (is_whole || HasFailure()) break;
+    for (const ValidatorId id : {0, 1}) story.cluster.kill(id);
+  }
+}
+
+TEST(Testimony, IsGivenOnlyToAValidatorAndOnlyOnceNothingCommits) {
+  Story story(3);
+  const auto status_for = [&](const crypto::Key& key, ValidatorId addressee) {
+    return story
+        .request(0,
+                 testimony_request(*story.status(0).validators, crypto::Signer(key), addressee, 0))
+        .status;
+  };
+  const crypto::Key& member = story.cluster.secrets(1).signer;
+  EXPECT_EQ(status_for(member, 0), kStillCommitsStatus);
+  story.cluster.cut_off({0});
+  story.loop.run_for(3s);
+  EXPECT_EQ(status_for(member, 0), 200);
+  EXPECT_EQ(status_for(member, 2), 403);
+  EXPECT_EQ(status_for(make_validator(7).second.signer, 0), 403);
+}
+
+}  // namespace
+}  // namespace pledger::validator::testing

@@ -1,0 +1,135 @@
+#include "validator/recovery/recovery_act.h"
+
+#include <fmt/format.h>
+
+#include <atomic>
+
+#include "base/parallel.h"
+
+namespace pledger::validator {
+namespace {
+
+constexpr uint8_t kRecoveryActVersion = 1;
+
+Result<> check_tail(const ledger::LedgerId& ledger, const RecoveryAct& act,
+                    const proof::Verifier& verifier) {
+  const ledger::SealVote& certified = act.terms().certificate.seal;
+  ledger::SealHash last = certified.hash;
+  for (const ledger::SealFiles& files : act.tail) {
+    const auto seal = ledger::read_seal(files);
+    const auto records = seal.and_then(ledger::records_of);
+    PLEDGER_TRY(records);
+    if (std::exchange(last, hash_of(seal->header)) != seal->header.previous ||
+        !are_proofs_sound(ledger, *records, verifier)) {
+      return fail("bad_act", fmt::format("seal {} of the act is out of place, or has a false proof",
+                                         seal->header.number));
+    }
+  }
+  const ledger::KeptSeal& kept = act.terms().kept;
+  if (last == kept.hash && certified.number + act.tail.size() == kept.number) return {};
+  return fail("bad_act", "the act lacks seals that it says it keeps");
+}
+
+std::string names_of(const std::vector<ledger::Joiner>& ever, const ledger::ValidatorIds& ids,
+                     const ledger::ValidatorIds& except = {}) {
+  std::vector<std::string_view> names;
+  for (const ledger::ValidatorId id : ids) {
+    if (!std::ranges::binary_search(except, id)) names.push_back(ever[id].info.name);
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+std::string words_for_losses(const Findings& found) {
+  std::string text;
+  if (found.unkept != 0) {
+    text += fmt::format(
+        "CONFIRMED REQUESTS ARE LOST: seal {} has a certificate, and is not kept.\n", found.unkept);
+  }
+  if (found.met_bad_proof) {
+    text += "REQUESTS ARE LOST: a false proof was ordered, and nothing from there on is kept.\n";
+  }
+  if (found.other_logs > 0) {
+    text += fmt::format(
+        "{} of the logs had entries that are not kept. Unless a leader lied, none of "
+        "those was confirmed.\n",
+        found.other_logs);
+  }
+  // So many could all have missed a commit.
+  const int minority = (found.voters - 1) / 2;
+  text += fmt::format("It was drafted from the logs of {} of the {} validators.", found.logs,
+                      found.voters);
+  if (found.logs <= minority) {
+    return text + " Whatever only the others held is lost, even if it was confirmed.\n";
+  }
+  if (found.is_loss_certain()) return text + "\n";
+  return text +
+         fmt::format(" Nothing confirmed is lost, unless {} or more of those disks are old.\n",
+                     found.logs - minority);
+}
+
+}  // namespace
+
+Bytes encode_recovery_act(const RecoveryAct& act) {
+  return encode_versioned(kRecoveryActVersion, act);
+}
+
+Result<RecoveryAct> decode_recovery_act(ByteView bytes) {
+  auto act = decode_versioned<RecoveryAct>(kRecoveryActVersion, bytes);
+  if (act && !act->updates.empty() && act->link().recovery) return act;
+  return fail("bad_act", "this is not a whole recovery act of this release");
+}
+
+bool are_proofs_sound(const ledger::LedgerId& ledger, const std::vector<ledger::Record>& records,
+                      const proof::Verifier& verifier) {
+  std::atomic<bool> are_sound = true;
+  for_each_index(records.size(), 0, [&](size_t at) {
+    if (!verifier.verify_all(ledger, records[at])) are_sound = false;
+  });
+  return are_sound;
+}
+
+Result<ledger::SharedSet> check_draft(const ledger::Charter& charter, const RecoveryAct& act,
+                                      const proof::Verifier& verifier) {
+  const auto earlier = std::span(act.updates).first(act.updates.size() - 1);
+  ledger::SharedSet before = advanced(ledger::ValidatorSet::of_founders(charter), earlier);
+  if (before->roster() != act.terms().roster) {
+    return fail("wrong_ledger", "this recovery act is for another ledger");
+  }
+  PLEDGER_TRY(before->check_draft(act.link().update, act.terms()));
+  PLEDGER_TRY(ledger::check_successors(charter, *before, act.link().update));
+  PLEDGER_TRY(check_tail(before->ledger(), act, verifier));
+  return before;
+}
+
+Result<ledger::SharedSet> check_enacted(const ledger::Charter& charter, const RecoveryAct& act,
+                                        const proof::Verifier& verifier) {
+  const auto before = check_draft(charter, act, verifier);
+  PLEDGER_TRY(before);
+  auto after = std::make_shared<ledger::ValidatorSet>(**before);
+  PLEDGER_TRY(after->apply(act.link()));
+  return after;
+}
+
+std::string describe(const RecoveryAct& act, const ledger::ValidatorSet& before) {
+  const ledger::Recovery& terms = act.terms();
+  const ledger::SetUpdate& update = act.link().update;
+  std::vector<ledger::Joiner> ever = before.ever();
+  ever.insert(ever.end(), update.admitted.begin(), update.admitted.end());
+  std::string text = fmt::format(
+      "Epoch {} keeps the ledger up to seal {}, and gives out positions from {}.\n"
+      "Seal {} has a certificate, and every proof after it holds.\n{}"
+      "Its {} validators are {}.\nIts bound on old disks is {}.\n",
+      terms.epoch, terms.kept.number, terms.first_position, terms.certificate.seal.number,
+      words_for_losses(act.findings), update.voters.size(), names_of(ever, update.voters),
+      terms.old_disks);
+  if (update.members != update.voters) {
+    text += fmt::format("These vote again once they are all back: {}.\n",
+                        names_of(ever, update.members, update.voters));
+  }
+  if (const std::string gone = names_of(ever, before.members(), update.members); !gone.empty()) {
+    text += fmt::format("These are removed for good: {}.\n", gone);
+  }
+  return text;
+}
+
+}  // namespace pledger::validator

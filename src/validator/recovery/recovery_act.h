@@ -1,0 +1,47 @@
+// The file that goes from the drafter to the banks, and with their signatures to the validators.
+#pragma once
+
+#include "ledger/validator_set.h"
+#include "proof/proof.h"
+
+namespace pledger::validator {
+
+// What the drafter found, from which follows what may be lost. Only the drafter vouches for it.
+struct Findings {
+  uint16_t voters = 0;
+  uint16_t logs = 0;              // Of those voters that answered and are not blank.
+  uint16_t other_logs = 0;        // That have entries or seals which are not kept.
+  ledger::SealNumber unkept = 0;  // The newest certified seal that was shown and is not kept, or 0.
+  bool met_bad_proof = false;     // Nothing is kept from there on.
+
+  bool is_loss_certain() const { return unkept != 0 || met_bad_proof; }
+};
+
+struct RecoveryAct {
+  std::vector<ledger::SignedUpdate> updates;  // From the founding. The last is the recovery.
+  // The seals after its certificate, up to the one that it keeps. Nobody's word counts for these.
+  std::vector<ledger::SealFiles> tail;
+  Findings findings;
+
+  const ledger::SignedUpdate& link() const { return updates.back(); }
+  const ledger::Recovery& terms() const { return link().recovery.value().terms; }
+};
+
+Bytes encode_recovery_act(const RecoveryAct& act);
+Result<RecoveryAct> decode_recovery_act(ByteView bytes);
+
+// All that can be checked without the ledger or the banks' signatures: the chain of validators,
+// the certificate, and every hash and proof of the tail. It gives the validators before the act.
+Result<ledger::SharedSet> check_draft(const ledger::Charter& charter, const RecoveryAct& act,
+                                      const proof::Verifier& verifier);
+// The same with the signatures. It gives the validators after the act.
+Result<ledger::SharedSet> check_enacted(const ledger::Charter& charter, const RecoveryAct& act,
+                                        const proof::Verifier& verifier);
+
+bool are_proofs_sound(const ledger::LedgerId& ledger, const std::vector<ledger::Record>& records,
+                      const proof::Verifier& verifier);
+
+// For those who sign it: what it keeps, what may be lost, and who the validators will be.
+std::string describe(const RecoveryAct& act, const ledger::ValidatorSet& before);
+
+}  // namespace pledger::validator

@@ -1,0 +1,106 @@
+#include "validator/recovery/testimony.h"
+
+#include "crypto/hash.h"
+#include "store/certificate_store.h"
+#include "store/checked_file.h"
+#include "store/memory_file_system.h"
+#include "store/names.h"
+
+namespace pledger::validator {
+namespace {
+
+constexpr uint8_t kTestimonyVersion = 1;
+
+struct Summons {
+  crypto::SignerKey drafter;
+  order::Index sealed = 0;
+  crypto::Signature signature;
+};
+
+// Only the witness sees the signature, and it opens no other's log, so it need not be fresh.
+auto hash_of_summons(const ledger::ValidatorSet& set, ledger::ValidatorId witness) {
+  return crypto::hash<Digest<struct SummonsTag>>("pledger.testimony", set.ledger(), set.epoch(),
+                                                 witness);
+}
+
+// Opening a log may change it, so this opens a copy.
+Result<LogContents> read_copy_of_log(store::FileSystem& disk, const ledger::LedgerId& ledger) {
+  store::MemoryFileSystem copy;
+  for (const char* prefix : {store::kIdentityName, store::kLogPrefix, store::kNewestLogPrefix}) {
+    const auto names = store::list_own(disk, prefix);
+    PLEDGER_TRY(names);
+    for (const std::string& name : *names) {
+      PLEDGER_TRY(store::read_whole(disk, name).and_then([&](const Bytes& bytes) {
+        return store::replace_whole(copy, name, bytes);
+      }));
+    }
+  }
+  LogContents contents;
+  PLEDGER_TRY(open_log(copy, ledger, UINT64_MAX, contents));
+  return contents;
+}
+
+}  // namespace
+
+order::Point Testimony::last() const {
+  return entries.empty() ? base : order::Point{base.index + entries.size(), entries.back().term};
+}
+
+bool Testimony::passes_through(order::Point point) const {
+  return point == base || (point.index > base.index && point.index - base.index <= entries.size() &&
+                           entries[point.index - base.index - 1].term == point.term);
+}
+
+net::HttpRequest testimony_request(const ledger::ValidatorSet& set, const crypto::Signer& drafter,
+                                   ledger::ValidatorId witness, order::Index sealed) {
+  const Summons summons{drafter.key(), sealed, drafter.sign(hash_of_summons(set, witness))};
+  return {.method = "POST",
+          .target = kTestimonyPath,
+          .body = encode_versioned(kTestimonyVersion, summons)};
+}
+
+Result<order::Index> read_testimony_request(const ledger::ValidatorSet& set,
+                                            ledger::ValidatorId witness, ByteView body) {
+  const auto summons = decode_versioned<Summons>(kTestimonyVersion, body);
+  const auto drafter = summons ? set.find(summons->drafter) : std::nullopt;
+  if (drafter && set.is_member(*drafter) &&
+      crypto::is_signed_by(summons->drafter, hash_of_summons(set, witness), summons->signature)) {
+    return summons->sealed;
+  }
+  return fail("forbidden", "only a validator of this epoch may ask");
+}
+
+Result<Testimony> testimony_of(store::FileSystem& disk, const ledger::LedgerId& ledger,
+                               order::Index sealed) {
+  auto log = read_copy_of_log(disk, ledger);
+  const auto certificates = store::CertificateStore::open(disk);
+  PLEDGER_TRY(log);
+  PLEDGER_TRY(certificates);
+  Testimony testimony{.blank = log->saved.hard_state.blank,
+                      .base = log->saved.base,
+                      .entries = std::move(log->saved.entries)};
+  order::Index index = testimony.base.index;
+  for (const order::Entry& entry : testimony.entries) {
+    const auto* command = std::get_if<order::Command>(&entry.payload);
+    if (++index <= sealed || command == nullptr) continue;
+    for (const BodyId& id : bodies_of(decode_command(command->bytes).value_or(Command{}))) {
+      testimony.bodies.push_back({id, log->bodies.at(id)});
+    }
+  }
+  if (const auto newest = (*certificates)->newest()) testimony.certificates.push_back(*newest);
+  if (const auto rivals =
+          store::read_whole(disk, store::kRivalsName).and_then(ledger::decode_rivals)) {
+    testimony.certificates.push_back(rivals->other.certificate);
+  }
+  return testimony;
+}
+
+Bytes encode_testimony(const Testimony& testimony) {
+  return encode_versioned(kTestimonyVersion, testimony);
+}
+
+Result<Testimony> decode_testimony(ByteView bytes) {
+  return decode_versioned<Testimony>(kTestimonyVersion, bytes);
+}
+
+}  // namespace pledger::validator

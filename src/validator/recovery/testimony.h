@@ -1,0 +1,38 @@
+// What a survivor tells the drafter of a recovery. A log shows who took in each transaction, so
+// only another validator's key gets it.
+#pragma once
+
+#include "net/http.h"
+#include "validator/commit/logged_bodies.h"
+
+namespace pledger::validator {
+
+inline constexpr const char* kTestimonyPath = "/v1/testimony";
+inline constexpr int kStillCommitsStatus = 409;
+
+struct Testimony {
+  std::vector<ledger::Certificate> certificates;
+  bool blank = true;  // Also if its log is of an earlier epoch than it knows of.
+  order::Point base;
+  std::vector<order::Entry> entries;
+  std::vector<LoggedBody> bodies;  // Of the entries that the drafter has not sealed.
+
+  order::Point last() const;
+  // Whether the log has that entry, or starts just after it.
+  bool passes_through(order::Point point) const;
+};
+
+net::HttpRequest testimony_request(const ledger::ValidatorSet& set, const crypto::Signer& drafter,
+                                   ledger::ValidatorId witness, order::Index sealed);
+// Gives `sealed`, if a member made this request for that witness in the present epoch.
+Result<order::Index> read_testimony_request(const ledger::ValidatorSet& set,
+                                            ledger::ValidatorId witness, ByteView body);
+
+// It blocks, and changes nothing. The log must not be written meanwhile.
+Result<Testimony> testimony_of(store::FileSystem& disk, const ledger::LedgerId& ledger,
+                               order::Index sealed);
+
+Bytes encode_testimony(const Testimony& testimony);
+Result<Testimony> decode_testimony(ByteView bytes);
+
+}  // namespace pledger::validator

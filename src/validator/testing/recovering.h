@@ -1,0 +1,18 @@
+// The steps of a recovery, on machines in memory whose governors are the sample's.
+#pragma once
+
+#include "validator/recovery/draft.h"
+#include "validator/testing/machines.h"
+
+namespace pledger::validator::testing {
+
+// The drafter must be down. Unless `inquiry` says how to ask, it reads the disks of those that are
+// up. The act has passed check_draft.
+Result<RecoveryAct> draft_at(Machines& machines, ValidatorId drafter, Inquiry inquiry = {});
+
+RecoveryAct enacted(const Machines& machines, RecoveryAct draft);
+
+// The validator must be down.
+Result<> install_at(Machines& machines, ValidatorId id, const RecoveryAct& act);
+
+}  // namespace pledger::validator::testing
