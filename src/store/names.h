@@ -14,6 +14,7 @@ inline constexpr const char* kSnapshotName = "snapshot";
 inline constexpr const char* kAddressName = "address";
 inline constexpr const char* kCertificateName = "certificate";
 inline constexpr const char* kRivalsName = "rivals";
+inline constexpr const char* kBadProofName = "bad-proof";
 inline constexpr const char* kEpochName = "epoch";
 
 // A number follows each of these.
@@ -30,18 +31,20 @@ inline constexpr const char* kSegmentPrefix = "segment-";
 inline constexpr const char* kShardPrefix = "shard-";
 inline constexpr const char* kShardDraftPrefix = "draft-shard-";
 inline constexpr const char* kCertificatesPrefix = "certificates-";
+inline constexpr const char* kAttestersPrefix = "attesters-";
 
 // No count comes near the first digit, so a zero there tells a number from a date and time.
 inline constexpr size_t kNumberDigits = 12;
 
 // Whether a file is one of the above, and so not one that the operator keeps in the folder.
 inline bool is_stores_name(std::string_view name) {
-  constexpr std::array kNames{kIdentityName, kCheckpointName,  kSuspectRunsName, kSnapshotName,
-                              kAddressName,  kCertificateName, kRivalsName,      kEpochName};
+  constexpr std::array kNames{kIdentityName, kCheckpointName, kSuspectRunsName,
+                              kSnapshotName, kAddressName,    kCertificateName,
+                              kRivalsName,   kEpochName,      kBadProofName};
   constexpr std::array kPrefixes{
-      kLogPrefix,   kNewestLogPrefix,  kSetAsidePrefix,    kSparePrefix,          kSealsPrefix,
-      kIndexPrefix, kRepairPrefix,     kRunPrefix,         kKeptCheckpointPrefix, kSegmentPrefix,
-      kShardPrefix, kShardDraftPrefix, kCertificatesPrefix};
+      kLogPrefix,   kNewestLogPrefix,  kSetAsidePrefix,     kSparePrefix,          kSealsPrefix,
+      kIndexPrefix, kRepairPrefix,     kRunPrefix,          kKeptCheckpointPrefix, kSegmentPrefix,
+      kShardPrefix, kShardDraftPrefix, kCertificatesPrefix, kAttestersPrefix};
   if (std::ranges::find(kNames, name) != kNames.end()) return true;
   return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) {
     if (!name.starts_with(prefix)) return false;

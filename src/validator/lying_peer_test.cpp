@@ -4,7 +4,7 @@
 #include "ledger/sample.h"
 #include "protocol/routes.h"
 #include "validator/commit/replay.h"
-#include "validator/testing/story.h"
+#include "validator/testing/coded_story.h"
 
 namespace pledger::validator::testing {
 namespace {
@@ -167,6 +167,48 @@ TEST_P(LyingPeer, HoldsUpNoCertificateWithFalseSignatures) {
 
 INSTANTIATE_TEST_SUITE_P(As, LyingPeer, ::testing::Bool(),
                          [](const auto& leads) { return leads.param ? "Leader" : "Follower"; });
+
+// The followers get `lie` in place of each command that closes a seal.
+void expect_a_leaders_command_to_be_passed_over(Command lie) {
+  CodedStory story;
+  const ValidatorId leader = story.leader();
+  const ValidatorId sound = story.follower();
+  ASSERT_TRUE(story.fill_seals(sound, 2));
+  size_t lies = 0;
+  story.cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {
+    Message message = decode_message(bytes).value();
+    auto* sent = std::get_if<order::Message>(&message);
+    auto* append = sent != nullptr ? std::get_if<order::Append>(&sent->body) : nullptr;
+    if (from != leader || append == nullptr) return std::optional<Duration>(1ms);
+    for (order::Entry& entry : append->entries) {
+      const Command command = command_of(entry.payload);
+      const auto* close = std::get_if<CloseSeal>(&command);
+      if (close == nullptr) continue;
+      std::visit([&](auto& one) { one.unix_time_ms = close->unix_time_ms; }, lie);
+      entry.payload = order::Command{encode_command(lie)};
+      ++lies;
+    }
+    story.loop.after(1ms, [&, to, changed = encode_message(message)] {
+      story.cluster.node(to).receive(leader, *changed);
+    });
+    return std::optional<Duration>();
+  });
+  ASSERT_TRUE(story.fill_seals(sound, 2) && story.settle());
+  EXPECT_GT(lies, 0);
+  EXPECT_EQ(story.status(sound).history.coded_through, 0);
+}
+
+TEST(ALyingLeader, CannotHaveSealsDroppedThatNobodyHasCoded) {
+  RecordSegment lie{.coded = {.segments = 1, .through = 2}};
+  for (ValidatorId id = 0; id < 7; ++id) lie.coded.holdings.push_back({id});
+  expect_a_leaders_command_to_be_passed_over(lie);
+  lie.signatures.resize(7);
+  expect_a_leaders_command_to_be_passed_over(lie);
+}
+
+TEST(ALyingLeader, CannotRaiseTheFormatWithNoAct) {
+  expect_a_leaders_command_to_be_passed_over(SwitchFormat{.format = ledger::Format{99}});
+}
 
 }  // namespace
 }  // namespace pledger::validator::testing

@@ -21,6 +21,14 @@ Result<Command> decode_command(ByteView bytes) {
   // In a log of version 1, bodies were ordered with no time.
   using Undated = std::variant<std::vector<BodyId>>;
   if (Result<Undated> old = decode<Undated>(bytes)) return OrderBodies{std::get<0>(*old)};
+  // In logs of versions 1 and 2, holders did not sign.
+  struct Unsigned {
+    uint64_t unix_time_ms = 0;
+    ledger::CodedHistory coded;
+  };
+  if (auto old = decode<std::variant<OrderBodies, CloseSeal, SwitchFormat, Unsigned>>(bytes)) {
+    return RecordSegment{std::get<Unsigned>(*old).unix_time_ms, std::get<Unsigned>(*old).coded};
+  }
   return fail(ledger::kNeedsUpgrade,
               "the log has a command that this release does not know; install the newest release");
 }

@@ -122,7 +122,8 @@ using Message =
                  Ping, Pong, EmptySealWanted, HoldingWanted, HoldingReport, SegmentsWanted,
                  SegmentCopies, BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted,
                  SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody, order::LinkReport,
-                 ClockReport, CertificateWanted, ledger::Certificate, ChainWanted, ChainCopy>;
+                 ClockReport, CertificateWanted, ledger::Certificate, ChainWanted, ChainCopy,
+                 BadProofFound>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);
@@ -147,6 +148,7 @@ struct SwitchFormat {
 struct RecordSegment {
   uint64_t unix_time_ms = 0;
   ledger::CodedHistory coded;
+  std::vector<crypto::Signature> signatures;  // One for each holding.
 };
 
 // Closes a seal, even an empty one, that records the next update of the validators' set.

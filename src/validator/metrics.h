@@ -42,6 +42,9 @@ class Metrics {
 
   prometheus::Counter& batches;
   prometheus::Counter& proofs_verified;
+  prometheus::Counter& proofs_sampled;
+  prometheus::Counter& sampling_cpu_seconds;
+  prometheus::Gauge& sample_chance;
   prometheus::Counter& hedges;
   prometheus::Counter& checks_declined;
   prometheus::Counter& bodies_handed_over;

@@ -116,6 +116,7 @@ void Replica::receive(ValidatorId from, Message message) {
           [&](const CertificateWanted& wanted) { commits_.certifier.receive(from, wanted); },
           [&](ledger::Certificate& one) { commits_.certifier.receive(from, std::move(one)); },
           [&](const ChainCopy& copy) { repairs_.catch_up().receive(from, copy); },
+          [&](const BadProofFound& found) { commits_.bad_proofs.receive(from, found); },
           [&](const EmptySealWanted& wanted) { commits_.sealing.receive(wanted); },
           [&](const HoldingWanted& wanted) { old_seals_.receive(from, wanted); },
           [&](const HoldingReport& report) { old_seals_.receive(from, report); },
@@ -189,10 +190,12 @@ Status Replica::status() const {
           .seal = head().seal.number,
           .seal_hash = head().seal_hash,
           .certified = commits_.certifier.certified(),
+          .has_bad_proof = commits_.bad_proofs.problem().has_value(),
           .position = head().end,
           .change = reconfiguration_.obstacle(),
           .format_awaits = commits_.format_switch.awaited(),
-          .problem = commits_.ordering.problem(),
+          .problem = commits_.bad_proofs.problem() ? commits_.bad_proofs.problem()
+                                                   : commits_.ordering.problem(),
           .old_disks = head().validators->old_disks};
 }
 
@@ -210,7 +213,8 @@ bool Replica::is_ready() const {
 bool Replica::is_current() const {
   return is_trusted() && commits_.ordering.core().available(context_.now()) &&
          !repairs_.catch_up().is_behind() && !commits_.cross_check.is_stuck() &&
-         !commits_.certifier.is_stuck() && !commits_.ordering.halt();
+         !commits_.certifier.is_stuck() && !commits_.bad_proofs.problem() &&
+         !commits_.ordering.halt();
 }
 
 // While it fetches seals, a new body would reach it in one of them before any entry named it.

@@ -45,6 +45,7 @@ struct Policy {
   double least_cores_for_overhead = 0.25;
   // For a leader's messages. One thread sends them all, and every commit waits in its queue.
   double cores_for_leading = 0.5;
+  double cores_for_sampling = 0.25;  // For proofs that others have attested.
   Duration longest_backlog = std::chrono::milliseconds(60);  // Of proofs. Then it answers `busy`.
 };
 

@@ -31,8 +31,9 @@ struct Status {
   ledger::SealNumber seal = 0;
   ledger::SealHash seal_hash;
   ledger::SealNumber certified = 0;
-  bool has_diverged = false;  // A certificate contradicts its seals, so it has halted.
-  bool has_forked = false;    // It holds two certificates that contradict each other.
+  bool has_bad_proof = false;  // In a seal, so it signs no more.
+  bool has_diverged = false;   // A certificate contradicts its seals, so it has halted.
+  bool has_forked = false;     // It holds two certificates that contradict each other.
   ledger::Position position = 0;
   ledger::SharedSet validators;
   std::optional<std::string> change;  // What a change of the validators waits for, if there is one.

@@ -3,6 +3,7 @@
 #include "store/checked_file.h"
 #include "store/identity.h"
 #include "store/names.h"
+#include "validator/commit/bad_proofs.h"
 #include "validator/messages.h"
 #include "validator/recovery/new_epoch.h"
 
@@ -66,6 +67,7 @@ Result<> open_certificates(store::FileSystem& disk, const ledger::Charter& chart
   // If this file is damaged, the peers' certificates will halt the validator again.
   const auto rivals = store::read_whole(disk, store::kRivalsName).and_then(ledger::decode_rivals);
   if (rivals) storage.rivals = *rivals;
+  storage.bad_proof = BadProofs::load(disk);
   return {};
 }
 

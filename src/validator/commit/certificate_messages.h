@@ -20,6 +20,12 @@ struct CertificateWanted {
   bool wants_each = false;
 };
 
+// Says that this transaction is in that seal, with a proof that does not hold.
+struct BadProofFound {
+  ledger::SealNumber seal = 0;
+  ledger::RecordId transaction;
+};
+
 inline constexpr ledger::SealNumber kMaxHeadersInChain = 192;
 
 // Asks for the headers that end at `last`, back to `first` if they fit in one reply.

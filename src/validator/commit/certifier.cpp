@@ -81,7 +81,8 @@ void Certifier::synced(ledger::SealNumber through) {
 std::optional<SealSigned> Certifier::sign(ledger::SealNumber number) const {
   const ledger::ValidatorSet& set = *context_.validators();
   const std::optional<ledger::SealVote> vote = own_.vote_for(number);
-  if (!vote || number > synced_ || stored_ || vote->electorate.epoch < electorate_of(set).epoch ||
+  if (!vote || number > synced_ || number >= refused_from_ || stored_ ||
+      vote->electorate.epoch < electorate_of(set).epoch ||
       !std::ranges::binary_search(voters_in(set, vote->electorate), context_.self())) {
     return std::nullopt;
   }
@@ -118,6 +119,10 @@ void Certifier::leader_changed() {
 void Certifier::set_has_readers(bool has_readers) {
   if (std::exchange(has_readers_, has_readers) == has_readers) return;
   if (const auto leader = leader_()) ask(leader);
+}
+
+void Certifier::refuse_from(ledger::SealNumber first) {
+  if (std::exchange(refused_from_, first) < first) sign_due();
 }
 
 // With no peer, it asks them all.
@@ -167,7 +172,7 @@ void Certifier::receive(ValidatorId from, const CertificateWanted& wanted) {
 }
 
 void Certifier::check_next() {
-  if (is_checking_) return;
+  if (is_checking_ || own_.head() >= refused_from_) return;
   auto candidate = tally_.take_best(own_, held_, *context_.validators());
   if (!candidate) return;
   is_checking_ = true;

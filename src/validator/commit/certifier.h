@@ -34,6 +34,8 @@ class Certifier {
   void synced(ledger::SealNumber through);
   void leader_changed();
   void set_has_readers(bool has_readers);
+  void refuse_from(
+      ledger::SealNumber first);  // To sign those seals, or to take their certificates.
   void receive(ValidatorId from, const SealSigned& signature);
   void receive(ValidatorId from, ledger::Certificate certificate);
   void receive(ValidatorId from, const CertificateWanted& wanted);
@@ -64,6 +66,7 @@ class Certifier {
   std::optional<ledger::Certificate> stored_;
   ledger::SealVote held_;  // Of the newest certificate.
   ledger::SealNumber synced_;
+  ledger::SealNumber refused_from_ = UINT64_MAX;
   ledger::SealVote signed_;  // The newest.
   std::deque<SharedSealed> unreleased_;
   size_t unreleased_bytes_ = 0;

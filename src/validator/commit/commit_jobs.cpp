@@ -48,7 +48,10 @@ CommitJobs::CommitJobs(Context& context, Storage& storage, BatchJobs& batches, E
                        publish(certificate, std::move(seals));
                        upkeep.certified(certificate.seal);
                      },
-                 .fault = std::ref(fault)}) {}
+                 .fault = std::ref(fault)}),
+      bad_proofs(context, storage.archive(), replay.head(), storage.bad_proof,
+                 std::bind_front(&Certifier::refuse_from, &certifier)),
+      sampling(context, replay, std::bind_front(&BadProofs::found, &bad_proofs)) {}
 
 void CommitJobs::body_held(const BodyId& id, std::span<const ledger::Prepared> records) {
   replay.read_ahead(records);
@@ -62,6 +65,8 @@ void CommitJobs::progressed(Progress progress) {
   sealing.progressed(progress);
   certifier.progressed(progress);
   upkeep.progressed(progress);
+  bad_proofs.progressed(progress);
+  sampling.progressed(progress);
   proposer.progressed(progress);
   cross_check.progressed(progress);
   held_results.hold(std::move(progress));
@@ -74,6 +79,8 @@ void CommitJobs::tick(Instant now) {
   sealing.tick();
   certifier.tick();
   upkeep.tick();
+  bad_proofs.tick();
+  sampling.tick();
   format_switch.tick();
 }
 

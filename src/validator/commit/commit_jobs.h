@@ -1,12 +1,14 @@
 #pragma once
 
 #include "validator/batches/batch_jobs.h"
+#include "validator/commit/bad_proofs.h"
 #include "validator/commit/certifier.h"
 #include "validator/commit/clock_check.h"
 #include "validator/commit/format_switch.h"
 #include "validator/commit/held_results.h"
 #include "validator/commit/leader_watch.h"
 #include "validator/commit/proposer.h"
+#include "validator/commit/sampling.h"
 #include "validator/commit/sealing.h"
 #include "validator/commit/upkeep.h"
 #include "validator/storage.h"
@@ -23,7 +25,7 @@ struct CommitJobs {
     Task leader_changed;
     Callback<order::ConfirmedRead> read_confirmed;
     Callback<order::Index> seals_wanted;
-    std::function<std::optional<ledger::CodedHistory>()> due_segment;
+    std::function<std::optional<RecordSegment>()> due_segment;
     std::function<std::optional<ledger::SignedUpdate>()> due_update;
     std::function<bool()> is_call_off_due;
     Callback<Error> fault;
@@ -49,6 +51,8 @@ struct CommitJobs {
   HeldResults held_results;
   Upkeep upkeep;
   Certifier certifier;
+  BadProofs bad_proofs;
+  Sampling sampling;
 };
 
 }  // namespace pledger::validator

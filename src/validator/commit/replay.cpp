@@ -1,12 +1,16 @@
 #include "validator/commit/replay.h"
 
+#include <random>
+
 #include "base/overloaded.h"
 #include "crypto/hash.h"
+#include "crypto/random.h"
 #include "ledger/period_end.h"
 #include "ledger/starts.h"
 #include "ledger/system_fields.h"
 #include "ledger/wanted_format.h"
 #include "validator/batches/body_exchange.h"
+#include "validator/commit/holders.h"
 #include "validator/commit/own_chain.h"
 
 namespace pledger::validator {
@@ -56,6 +60,8 @@ class Replay::Runner {
     return head;
   }
 
+  void set_sample_chance(double chance) { sample_chance_ = chance; }  // From any thread.
+
   template <class Items>
   Result<Progress> run(Items& items) {
     try {
@@ -84,7 +90,9 @@ class Replay::Runner {
         },
         [&](const CloseSeal& command) { return close(entry.point, command); },
         [&](const SwitchFormat& command) {
-          ledger_.raise_format(command.format);
+          if (command.format == ledger::wanted_format_of(ledger_.sealed_fields())) {
+            ledger_.raise_format(command.format);
+          }
           return close(entry.point, {command.unix_time_ms});
         },
         [&](const RecordUpdate& command) { return record(entry.point, command); },
@@ -96,11 +104,10 @@ class Replay::Runner {
         },
         [&](const order::Start& start) {
           ledger_.record({ledger::key_of_start(start.node), encode(start.nonce)});
+          has_starts_ = true;
           return Result<>{};
         },
-        [&](const RecordSegment& command) {
-          return close(entry.point, {command.unix_time_ms, ledger_.record(command.coded)});
-        }};
+        [&](const RecordSegment& command) { return record(entry.point, command); }};
     return std::visit(apply, entry.work);
   }
 
@@ -116,10 +123,17 @@ class Replay::Runner {
     return close(point, {command.unix_time_ms, wanted.due_call_off().has_value()});
   }
 
+  // Holders have signed for as long as the ledger has recorded starts.
+  Result<> record(order::Point point, const RecordSegment& command) {
+    const bool holds = !has_starts_ || is_signed_by_enough_holders(*validators_->set, command);
+    return close(point, {command.unix_time_ms, holds && ledger_.record(command.coded)});
+  }
+
   void read_sealed_fields() {
     validators_ =
         read_sealed_set(context_.setup.genesis->charter, ledger_.sealed_fields(), validators_);
     roll_ = std::make_shared<const order::Roll>(roll_of(*validators_, ledger_.sealed_fields()));
+    has_starts_ |= !roll_->starts.empty();
     has_unsealed_voters_ = false;
     period_end_ms_ = ledger::next_period_end(ledger_.sealed_fields(), ledger_.head().unix_time_ms);
   }
@@ -138,7 +152,9 @@ class Replay::Runner {
     progress_.closed_seal = true;
     auto sealed =
         ledger_.seal({point.index, point.term}, command.unix_time_ms, command.even_if_empty);
-    return sealed ? keep(std::move(*sealed)) : Result<>{};
+    if (!sealed) return {};
+    if (!attested_.empty()) progress_.attested.push_back({sealed->header, std::move(attested_)});
+    return keep(std::move(*sealed));
   }
 
   Result<> step(FetchedSeal& fetched) {
@@ -156,11 +172,34 @@ class Replay::Runner {
     const Body& body = *committed.body;
     unsealed_bytes_ += body.batch.size();
     PreparedBatch batch = records_to_judge(committed);
+    const ledger::Position first = ledger_.end();
     auto receipts = ledger_.apply(batch.records, unix_time_ms, std::move(batch.sums));
+    if (ledger_.end() > first) {
+      attested_.push_back({static_cast<uint32_t>(ledger_.end() - first)});
+      for (const Attestation& one : body.attestations)
+        attested_.back().attesters.push_back(one.signer);
+      draw_sample(batch.records, receipts, first);
+    }
     mark(crypto::hash<ReplayHash>("pledger.replay", hash_, committed.id, receipts));
     progress_.marks.back().origins.push_back(body.origin());
     if (body.origin() == context_.self()) {
       progress_.judged.push_back({committed.id, std::move(receipts), applied_});
+    }
+  }
+
+  // A record that is sent again has the position that it had before.
+  void draw_sample(std::span<const ledger::Prepared> records,
+                   std::span<const ledger::Receipt> receipts, ledger::Position next) {
+    std::bernoulli_distribution is_drawn(sample_chance_);
+    for (size_t at = 0; at < records.size(); ++at) {
+      if (receipts[at].verdict != ledger::Verdict::committed || receipts[at].position < next)
+        continue;
+      next = receipts[at].position + 1;
+      for (const ledger::Transaction* transaction : transactions_of(records[at].record)) {
+        ++progress_.new_proofs;
+        if (is_drawn(secret_dice_))
+          progress_.sampled.push_back({ledger_.head().number + 1, *transaction});
+      }
     }
   }
 
@@ -171,6 +210,7 @@ class Replay::Runner {
     const auto shared = std::make_shared<const ledger::Sealed>(std::move(sealed));
     PLEDGER_TRY(stored_->hold({shared, &shared->files}));
     unsealed_bytes_ = 0;
+    attested_.clear();
     read_sealed_fields();
     Mark& closing = progress_.marks.back().mark;
     closing.before_seal = closing.hash;
@@ -190,6 +230,10 @@ class Replay::Runner {
   std::shared_ptr<const order::Roll> roll_;
   bool has_unsealed_voters_ = false;
   std::optional<uint64_t> period_end_ms_;
+  bool has_starts_ = false;
+  std::vector<store::AttestedBatch> attested_;  // Since the last seal.
+  std::atomic<double> sample_chance_ = 0;
+  std::mt19937_64 secret_dice_{crypto::random<uint64_t>()};
   Progress progress_;
   Result<> health_;
 };
@@ -251,6 +295,8 @@ void Replay::absorb(FetchedSeal fetched) {
   const size_t bytes = ledger::size_of(fetched.files);
   run(bytes, std::array{std::move(fetched)});
 }
+
+void Replay::set_sample_chance(double chance) { runner_->set_sample_chance(chance); }
 
 bool Replay::overloaded() const {
   return waiting_bytes_ > kMaxWaitingBytes || stored_->overloaded();

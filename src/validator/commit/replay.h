@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "store/attester_log.h"
 #include "validator/batches/body_store.h"
 #include "validator/commit/sealed_set.h"
 #include "validator/context.h"
@@ -61,11 +62,24 @@ struct MarkedEntry {
   std::vector<ValidatorId> origins;  // Of its bodies.
 };
 
+struct Sampled {
+  ledger::SealNumber seal = 0;
+  ledger::Transaction transaction;
+};
+
+struct Attested {
+  ledger::SealHeader seal;
+  std::vector<store::AttestedBatch> batches;
+};
+
 struct Progress {
   Head head;
   std::vector<Judged> judged;  // Only this validator's own bodies.
   std::vector<SharedSealed> seals;
   std::vector<ledger::SealVote> votes;  // One for each of those, from `head_vote`.
+  std::vector<Attested> attested;       // For each seal that was made here.
+  size_t new_proofs = 0;                // That committed.
+  std::vector<Sampled> sampled;         // Of those.
   std::vector<MarkedEntry> marks;       // One for each entry replayed or seal absorbed.
   bool closed_seal = false;             // A CloseSeal ran, even if it found nothing to seal.
   bool absorbed = false;                // Entries were skipped, and their receipts with them.
@@ -88,6 +102,7 @@ class Replay {
   void apply(std::vector<CommittedEntry> entries);
   // It must be certified. One that the ledger has already is skipped.
   void absorb(FetchedSeal fetched);
+  void set_sample_chance(double chance);
 
   // Runs `look` on the ledger, on the replay thread, and `done` with its result on the loop. If the
   // disk fails it, the result is a default one, and replay will meet the same fault.

@@ -84,7 +84,7 @@ Command Sealing::command_at(uint64_t time_ms) const {
   if (const auto format = due_.format()) return SwitchFormat{time_ms, *format};
   if (due_.call_off()) return RecordCallOff{time_ms};
   if (auto update = due_.update()) return RecordUpdate{time_ms, std::move(*update)};
-  if (auto coded = due_.segment()) return RecordSegment{time_ms, std::move(*coded)};
+  if (auto due = due_.segment()) return RecordSegment{time_ms, due->coded, due->signatures};
   return CloseSeal{time_ms, seals_even_if_empty()};
 }
 

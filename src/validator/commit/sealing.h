@@ -18,7 +18,7 @@ class Sealing {
   // Each gives what the next seal should record, if anything.
   struct DueRecords {
     std::function<std::optional<ledger::Format>()> format;
-    std::function<std::optional<ledger::CodedHistory>()> segment;
+    std::function<std::optional<RecordSegment>()> segment;
     std::function<std::optional<ledger::SignedUpdate>()> update;
     std::function<bool()> call_off;
   };

@@ -1,5 +1,7 @@
 #include "validator/history/coding_rounds.h"
 
+#include "validator/commit/holders.h"
+
 namespace pledger::validator {
 namespace {
 
@@ -47,8 +49,19 @@ void CodingRounds::progressed() {
 
 void CodingRounds::receive(ValidatorId from, const HoldingReport& report) {
   if (!is_active() || report.term != ordering_.core().term()) return;
-  heard_[from] = {report, context_.now()};
+  const auto before = std::exchange(heard_[from], {report, context_.now()}).report.planned;
+  if (report.planned && report.planned != before && !is_signed(from, *report.planned)) {
+    heard_[from].report.planned.reset();
+  }
   if (report.planned && due_record()) events_.record_due();
+}
+
+bool CodingRounds::is_signed(ValidatorId holder, const CodedSegment& coded) const {
+  return plan_ && coded.index == plan_->index &&
+         crypto::is_signed_by(
+             context_.validators()->ever()[holder].info.signer,
+             hash_of_holding(context_.rules.ledger(), {coded.index + 1, plan_->last, coded.hash}),
+             coded.signature);
 }
 
 void CodingRounds::tick() {
@@ -96,7 +109,7 @@ bool CodingRounds::is_current(ValidatorId id, const Heard& heard) const {
          ordering_.core().trusted_nonce(id, context_.now()) == heard.report.nonce;
 }
 
-std::optional<ledger::CodedHistory> CodingRounds::due_record() const {
+std::optional<RecordSegment> CodingRounds::due_record() const {
   // While the voters change, holdings would have to be enough in both sets.
   const order::NodeIds& voters = head_.validators->set->voters();
   const order::Membership& membership = ordering_.core().membership();
@@ -111,7 +124,11 @@ std::optional<ledger::CodedHistory> CodingRounds::due_record() const {
   }
   for (auto& [hash, holdings] : by_hash) {
     if (holdings.size() < ledger::holders_needed(voters.size(), shards)) continue;
-    return ledger::CodedHistory{plan_->index + 1, plan_->last, hash, std::move(holdings)};
+    RecordSegment record{.coded = {plan_->index + 1, plan_->last, hash, std::move(holdings)}};
+    for (const ledger::Holding& holding : record.coded.holdings) {
+      record.signatures.push_back(heard_.at(holding.holder).report.planned.value().signature);
+    }
+    return record;
   }
   return std::nullopt;
 }

@@ -29,7 +29,7 @@ class CodingRounds {
 
   // What the next seal should record. It must be proposed in the same task, since a holding counts
   // only if no later start of its holder comes before it in the log.
-  std::optional<ledger::CodedHistory> due_record() const;
+  std::optional<RecordSegment> due_record() const;
   ValidatorId may_fail() const;
   // Whether it leads, and more may be due for coding.
   bool has_work() const;
@@ -43,6 +43,7 @@ class CodingRounds {
   bool is_active() const;
   bool codes_more() const;
   bool is_current(ValidatorId id, const Heard& heard) const;
+  bool is_signed(ValidatorId holder, const CodedSegment& coded) const;
   void measure();
   void plan_if_due();
   void ask();

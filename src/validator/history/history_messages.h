@@ -17,6 +17,8 @@ struct HoldingWanted {
 struct CodedSegment {
   store::SegmentIndex index = 0;
   ledger::SegmentHash hash;
+  crypto::Signature signature;  // As commit/holders.h describes.
+  bool operator==(const CodedSegment&) const = default;
 };
 
 struct HoldingReport {

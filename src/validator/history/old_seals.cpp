@@ -1,6 +1,16 @@
 #include "validator/history/old_seals.h"
 
 namespace pledger::validator {
+namespace {
+
+// A plan that needed more shards would let a minority of lost disks destroy its seals.
+bool is_sound(const store::SegmentPlan& plan, const ledger::ValidatorSet& set) {
+  const size_t holders = plan.holders.size();
+  return plan.is_valid() && holders <= set.most_voters() &&
+         plan.needed == ledger::shards_needed(holders);
+}
+
+}  // namespace
 
 OldSeals::OldSeals(Context& context, const Cadence& cadence,
                    const std::shared_ptr<store::StoredLedger>& stored, const Ordering& ordering,
@@ -46,7 +56,7 @@ HistoryStatus OldSeals::status() const {
 void OldSeals::receive(ValidatorId from, const HoldingWanted& wanted) {
   const order::Core& core = ordering_.core();
   if (core.leader() != from || core.term() != wanted.term || !events_.is_ready()) return;
-  if (wanted.plan && !wanted.plan->is_valid()) {
+  if (wanted.plan && !is_sound(*wanted.plan, *context_.validators())) {
     return context_.refuse(from, {"malformed", "its plan for a segment cannot be carried out"});
   }
   asked_ = wanted;

@@ -21,7 +21,7 @@ class OldSeals {
            const Head& head, ShardServer& server, Events events);
 
   ReadSeals reader() { return std::bind_front(&SealReader::read, &reader_); }
-  std::optional<ledger::CodedHistory> due_record() const { return rounds_.due_record(); }
+  std::optional<RecordSegment> due_record() const { return rounds_.due_record(); }
   HistoryStatus status() const;
 
   void receive(ValidatorId from, const HoldingWanted& wanted);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "validator/commit/holders.h"
+
 #include "store/coded/catalogue.h"
 
 namespace pledger::validator {
@@ -201,7 +203,11 @@ void ShardKeeper::coded(const CodingJob& job,
   }
   context_.metrics.segments_coded.Increment();
   inventory_.note_held(job.index());
-  if (plan_ && job.plan() == plan_) coded_plan_ = {job.index(), hash->value()};
+  if (plan_ && job.plan() == plan_) {
+    const ledger::CodedHistory coded{job.index() + 1, plan_->last, hash->value()};
+    coded_plan_ = {job.index(), coded.last,
+                   context_.signer.sign(hash_of_holding(context_.rules.ledger(), coded))};
+  }
   events_.changed();
 }
 

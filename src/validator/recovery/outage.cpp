@@ -18,6 +18,7 @@ bool awaits_certificate(const Status& status) {
 std::optional<std::string> cause_in(const Status& status, ledger::SealNumber certified_before) {
   const order::Status& order = status.order;
   if (status.has_forked) return "the ledger has forked";
+  if (status.has_bad_proof) return "a seal holds a bad proof";
   if (awaits_certificate(status) && status.certified == certified_before) {
     return "too few validators sign the same seals to certify them";
   }

@@ -60,6 +60,8 @@ void plan_cores(const Config& config, Member& member) {
   policy.verifiers = member.cores;
   policy.least_cores_for_overhead = policy.cores_for_overhead / (member.shares_machine ? 1 : 8);
   policy.cores_for_leading = std::min(policy.cores_for_leading, cores / 4);
+  // One operator has all the validators of a machine, so together they take one sample.
+  policy.cores_for_sampling = std::min(policy.cores_for_sampling / sharing, cores / 16);
   policy.history.share_of_core = std::clamp(cores / 8, 0.125, 0.5);
   // Sending a wallet to another validator on the same cores gains nothing.
   if (member.shares_machine) policy.longest_backlog = std::chrono::milliseconds(500);

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "validator/commit/replay.h"
+
+namespace pledger::validator {
+
+// Keeps who attested each batch, and deals with word of a bad proof. It takes nobody's word, but
+// verifies that transaction as its own seal has it, and signs nothing from there on meanwhile.
+// If the proof is bad, that lasts over restarts until a recovery, and it keeps telling the others.
+class BadProofs {
+ public:
+  // `on_hold` gets the first seal that may not be signed, or kNoSeal.
+  static constexpr ledger::SealNumber kNoSeal = UINT64_MAX;
+  BadProofs(Context& context, std::shared_ptr<const store::Archive> archive, const Head& head,
+            const std::optional<BadProofFound>& saved, Callback<ledger::SealNumber> on_hold);
+  static std::optional<BadProofFound> load(store::FileSystem& disk);
+
+  const std::optional<std::string>& problem() const { return problem_; }
+
+  void progressed(Progress& progress);
+  void found(const BadProofFound& found);  // By this validator's own sample.
+  void receive(ValidatorId from, const BadProofFound& found);
+  void tick();
+
+ private:
+  ledger::SealNumber held_from() const;
+  void check_next();
+  void checked(ValidatorId from, const ledger::SealHeader& seal, std::optional<size_t> bad_row);
+  void report(const std::vector<ValidatorId>& attesters);
+
+  Context& context_;
+  std::shared_ptr<const store::Archive> archive_;
+  const Head& head_;
+  Callback<ledger::SealNumber> on_hold_;
+  std::shared_ptr<store::AttesterLog> attesters_;  // For the thread that syncs seals.
+  std::map<ValidatorId, BadProofFound> unchecked_;
+  std::map<ValidatorId, Instant> unheard_until_;  // Of those whose last word was false.
+  bool is_checking_ = false;
+  std::optional<BadProofFound> proven_;
+  std::optional<std::string> problem_;
+  Instant tell_at_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::validator
