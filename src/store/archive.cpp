@@ -310,7 +310,8 @@ Result<> Archive::sync_oldest(std::span<const Unsynced> seals) {
   const SealNumber segment = seals.front().place.segment;
   std::vector<SealSlot> slots;
   for (const Unsynced& seal : seals) slots.push_back(seal.place.slot);
-  const ArchiveIndex index(disk_, segment);
+  if (first == segment) index_.emplace(disk_, segment);
+  ArchiveIndex& index = index_.value();
   const Result<> listed =
       has_index_failed_ ? index.write_in_new_file(first, slots) : index.write(first, slots);
   has_index_failed_ = !listed;

@@ -80,12 +80,13 @@ class Archive {
   FileSystem& disk_;
   const uint64_t segment_bytes_;
 
-  std::mutex write_mutex_;  // Held to write or sync a segment, and for these five.
+  std::mutex write_mutex_;  // Held to write or sync a segment, and for these six.
   // Each opening starts its own segment, so older files never change.
   std::shared_ptr<File> tail_;
   ledger::SealNumber tail_segment_ = 0;
   uint64_t tail_bytes_ = 0;
   std::optional<Error> lost_writes_;
+  std::optional<ArchiveIndex> index_;  // Of the segment that was synced last.
   bool has_index_failed_ = false;
 
   mutable std::mutex mutex_;  // Never held over I/O.

@@ -55,13 +55,15 @@ Result<SealSlot> ArchiveIndex::read(ledger::SealNumber number) const {
   return decode_versioned<SealSlot>(kIndexVersion, *entry);
 }
 
-Result<> ArchiveIndex::write(ledger::SealNumber first, std::span<const SealSlot> slots) const {
+Result<> ArchiveIndex::write(ledger::SealNumber first, std::span<const SealSlot> slots) {
   const bool is_new = first == segment_;
-  const auto file = disk_.open(name_, is_new ? Open::create : Open::update);
+  auto file = file_ ? std::move(file_) : disk_.open(name_, is_new ? Open::create : Open::update);
   PLEDGER_TRY(file);
   PLEDGER_TRY((*file)->write((first - segment_) * kEntryBytes, entries_of(first, slots)));
   PLEDGER_TRY((*file)->sync());
-  return is_new ? disk_.sync_names() : Result<>{};
+  if (is_new) PLEDGER_TRY(disk_.sync_names());
+  file_ = std::move(*file);
+  return {};
 }
 
 Result<> ArchiveIndex::write_in_new_file(ledger::SealNumber first,

@@ -21,8 +21,8 @@ class ArchiveIndex {
   // How many seals it lists. Unless the disk is a view, those entries are durable.
   Result<size_t> recover() const;
   Result<SealSlot> read(ledger::SealNumber number) const;
-  // Lists the seals from `first` on, durably.
-  Result<> write(ledger::SealNumber first, std::span<const SealSlot> slots) const;
+  // Lists the seals from `first` on, durably. It keeps the file open, since opening costs a sync.
+  Result<> write(ledger::SealNumber first, std::span<const SealSlot> slots);
   // The same, after a `write` that failed.
   Result<> write_in_new_file(ledger::SealNumber first, std::span<const SealSlot> slots) const;
 
@@ -30,6 +30,7 @@ class ArchiveIndex {
   FileSystem& disk_;
   ledger::SealNumber segment_;
   std::string name_;
+  std::unique_ptr<File> file_;
 };
 
 }  // namespace pledger::store
