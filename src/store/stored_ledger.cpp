@@ -185,6 +185,7 @@ bool StoredLedger::is_all_archived() const {
 
 void StoredLedger::cut_checkpoint() {
   cut_ = {ledger_->head().number, std::exchange(new_snapshot_, nullptr)};
+  cut_seal_ = cut_.seal;
   nullifiers_->freeze(state_of(id_, ledger_->checkpoint()));
 }
 

@@ -54,6 +54,7 @@ class StoredLedger {
   bool needs_maintenance() const;
   // Whether that includes a checkpoint. Merges alone can wait.
   bool checkpoint_awaits() const { return nullifiers_->has_frozen(); }
+  ledger::SealNumber checkpoint_seal() const { return cut_seal_; }  // Of the one that awaits.
   // Saves a checkpoint that is due, or else merges some nullifier files: under a second of work.
   // After a failure such as kDiskFull nothing is lost, and it can be called again.
   Result<> maintain();
@@ -114,6 +115,7 @@ class StoredLedger {
   std::shared_ptr<const ledger::Snapshot> new_snapshot_;
   bool has_lost_filler_ = false;
   Cut cut_;  // The last. It changes only while the nullifiers have nothing frozen.
+  std::atomic<ledger::SealNumber> cut_seal_ = 0;
   std::atomic<ledger::SealNumber> saved_seal_ = 0;
   // A checkpoint from this seal on replaces the one that is kept. 0 if none is.
   std::atomic<ledger::SealNumber> replaces_kept_ = 0;

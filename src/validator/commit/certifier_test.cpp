@@ -42,6 +42,10 @@ TEST(Certifier, NobodySignsASealBeforeItIsSynced) {
 TEST(Certifier, WithNoCertificatesTheLogIsKeptAndStopsGrowing) {
   Story story(3);
   const ValidatorId leader = story.leader();
+  const auto checkpoint = [&] {
+    return store::read_whole(story.cluster.disk(leader), store::kCheckpointName).value();
+  };
+  const Bytes first_checkpoint = checkpoint();
   lose_signatures(story);
   for (int seal = 0; seal < 10; ++seal) {
     ASSERT_TRUE(is_committed(story.call(leader, story.transaction())));
@@ -50,8 +54,10 @@ TEST(Certifier, WithNoCertificatesTheLogIsKeptAndStopsGrowing) {
   story.loop.run_for(3s);
   for (const ValidatorId id : story.cluster.all()) EXPECT_EQ(story.status(id).order.base, 0);
   EXPECT_EQ(story.call(leader, story.transaction()).answer, protocol::Answer::unavailable);
+  EXPECT_TRUE(checkpoint() == first_checkpoint);
   story.cluster.heal();
   ASSERT_TRUE(story.settle());
+  EXPECT_FALSE(checkpoint() == first_checkpoint);
   for (const ValidatorId id : story.cluster.all()) EXPECT_GT(story.status(id).order.base, 0);
 }
 

@@ -61,9 +61,12 @@ bool Upkeep::is_certificate_due() const {
           certified_.electorate != saved_.electorate);
 }
 
+// A recovery may go back to the newest certificate, and could not use a later checkpoint.
 bool Upkeep::maintenance_is_due() const {
-  return stored_->checkpoint_awaits() ||
-         (stored_->needs_maintenance() && context_.now() >= merge_at_);
+  if (stored_->checkpoint_awaits()) {
+    return stored_->checkpoint_seal() <= std::max(certified_.number, absorbed_);
+  }
+  return stored_->needs_maintenance() && context_.now() >= merge_at_;
 }
 
 template <class Job, class Done>

@@ -3,7 +3,6 @@
 #include "store/ageing.h"
 #include "store/names.h"
 #include "store/snapshot.h"
-#include "testing/known_bug.h"
 #include "validator/testing/coded_story.h"
 
 namespace pledger::validator::testing {
@@ -259,8 +258,7 @@ TEST_F(ATrustedLaggard, KeepsItsStandingThoughItWasCutOffTogetherWithAPeerThatLa
     return passes ? std::optional(1ms) : std::nullopt;
   });
   story.loop.run_for(30s);
-  const bool commits = commits_once_three_others_die();
-  pledger::testing::expect_known_bug("NODE-64", [&] { EXPECT_TRUE(commits); });
+  EXPECT_TRUE(commits_once_three_others_die());
 }
 
 TEST(Snapshot, DamagedNullifiersComeFromAPeerOnceTheOldSealsAreGone) {
