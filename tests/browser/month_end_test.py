@@ -5,7 +5,7 @@ import os
 import tempfile
 import time
 import unittest
-from contextlib import AbstractContextManager, closing
+from contextlib import closing
 from datetime import date, datetime, timedelta, timezone
 from pathlib import Path
 from unittest import mock
@@ -19,31 +19,37 @@ from promises.processes import wrong_clock
 PARTY = "exporter-0001"
 ZONE_NAME, ZONE = "Asia/Tokyo", timezone(timedelta(hours=9))
 DAY, MOMENT = timedelta(days=1), timedelta(minutes=5)
-# The newest month's end that is at least two days old.
-MONTH_END = (datetime.now(ZONE) - 2 * DAY).replace(day=1, hour=0, minute=0, second=0, microsecond=0)
+# It lies ahead, since libfaketime stalls Asio's timers if it puts a clock back.
+MONTH_END = datetime(*(date.today() + 35 * DAY).timetuple()[:2], 1, tzinfo=ZONE)
 DRAWS = {"EVE": (MONTH_END - DAY - MOMENT, "1"), "LAST-DAY": (MONTH_END - DAY, "20"),
          "LAST-MINUTES": (MONTH_END - MOMENT, "300"), "NEW-MONTH": (MONTH_END, "4000")}
+TODAY = MONTH_END + 2 * DAY
+SET_CLOCK = """
+    const today = arguments[0];
+    window.Date = class extends Date {
+      constructor(...given) { super(...(given.length ? given : [today])); }
+    };"""
 
 
-def programs_start_at(moment: datetime) -> AbstractContextManager[object]:
+def start_at(cluster: LocalCluster, moment: datetime) -> None:
+    """Only the validator's clock dates an entry."""
     _env, *settings = wrong_clock(int(moment.timestamp() - time.time()) + 1)
-    return mock.patch.dict(os.environ, dict(each.split("=", 1) for each in settings))
+    with mock.patch.dict(os.environ, dict(each.split("=", 1) for each in settings)):
+        cluster.run("start", "--only", "validators/00")
+    cluster.run("start")
 
 
 class MonthEndTest(ClerkCase):
     @classmethod
     def setUpClass(cls) -> None:
-        with programs_start_at(MONTH_END - 3 * DAY):
-            cls.cluster = cls.enterClassContext(closing(LocalCluster(1, validators=1)))
+        cls.cluster = cls.enterClassContext(closing(LocalCluster(1, validators=1)))
         for ref, (moment, amount) in DRAWS.items():
-            with programs_start_at(moment):
-                cls.cluster.run("start", "--only", "validators/00")
-            cls.cluster.run("start")
+            start_at(cls.cluster, moment)
             wallet = Client(cls.cluster.login_file(PARTY))
             wallet("enterRequest", {"operation": "draw", "ref": ref, "amount": amount}, wait=60)
             wallet("showBalances")  # It waits for the seal, which dates the entry.
             cls.cluster.run("stop")
-        cls.cluster.run("start")
+        start_at(cls.cluster, TODAY)
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         with mock.patch.dict(os.environ, TZ=ZONE_NAME):
             cls.page = Browser(cls.folder)
@@ -73,8 +79,12 @@ class MonthEndTest(ClerkCase):
 
     def test_each_entry_is_in_the_statement_of_its_own_day_and_month(self) -> None:
         self.start_as(PARTY)
+        self.page.driver.execute_script(SET_CLOCK, TODAY.isoformat())
         self.page.go("Statements")
         eve, last, first = ((MONTH_END - days * DAY).date() for days in (2, 1, 0))
+        self.page.click("Last month")
+        self.assertEqual([self.page.find(f"[name={name}]").get_attribute("value")
+                          for name in ("first", "last")], [str(last.replace(day=1)), str(last)])
         self.expect_statement(eve, eve, ["EVE"], 0)
         self.expect_statement(last, last, ["LAST-DAY", "LAST-MINUTES"], 1)
         self.expect_statement(first, first, ["NEW-MONTH"], 321)
