@@ -194,7 +194,7 @@ Result<> install_at_validator(const RecoveryOptions& options, const fs::path& co
   const auto act = read_recovery(options.act);
   PLEDGER_TRY(config);
   PLEDGER_TRY(act);
-  return install_recovery(*config, *act).map([&](bool has_ledger) {
+  return install_recovery(*config, *act, options.accepts_loss).map([&](bool has_ledger) {
     fmt::print("This validator is in epoch {}. Start it{}.\n", act->terms().epoch,
                has_ledger ? "" : ", and it fetches the ledger from the others");
   });
@@ -250,10 +250,10 @@ void add_recovery_verb(CLI::App& app) {
   add_step("enact", "Put the banks' signatures into the act", enact_recovery)
       .add_option("signatures", options->signatures, "Those of a majority of the banks")
       ->required();
-  add_configured(parent, "install", "Move a stopped validator to the act's epoch",
-                 [options](const fs::path& file) { return install_at_validator(*options, file); })
-      .add_option("act", options->act, "The act, with its signatures")
-      ->required();
+  CLI::App& install = add_configured(parent, "install", "Move a stopped validator to the act's epoch",
+                 [options](const fs::path& file) { return install_at_validator(*options, file); });
+  install.add_option("act", options->act, "The act, with its signatures")->required();
+  install.add_flag("--accept-loss", options->accepts_loss, "Set aside certified seals that the drafter never saw");
 }
 
 }  // namespace pledger::cli

@@ -26,6 +26,7 @@ endfunction()
 
 if(PLEDGER_TESTS)
   pledger_fuzzer(peer_message pledger_validator_testing)
+  pledger_fuzzer(recovery pledger_validator_testing)
   pledger_fuzzer(transaction pledger_protocol)
   pledger_fuzzer(receipt pledger_disclosure pledger_consortium_testing)
   foreach(version 1 2)

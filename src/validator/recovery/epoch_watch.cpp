@@ -6,6 +6,7 @@ namespace pledger::validator {
 namespace {
 
 constexpr Duration kEpochWatchGap = 500ms;
+constexpr Duration kTimeToCertify = 3s;
 
 }  // namespace
 
@@ -37,11 +38,19 @@ void EpochWatch::tick() {
 void EpochWatch::testify(ByteView request, HttpRespond respond) {
   const auto sealed = read_testimony_request(*context_.validators(), context_.self(), request);
   if (!sealed) return respond(net::error_reply(403, sealed.error().code, sealed.error().message));
-  if (supervisor_.status().serving) {
-    return respond(net::error_reply(kStillCommitsStatus, "still_commits", "the ledger commits"));
-  }
-  context_.threads.log.run([&context = context_, sealed = *sealed,
-                            is_stale = !context_.is_in_epoch(),
+  const Status status = supervisor_.status();
+  if (!status.serving) return give_testimony(*sealed, std::move(respond));
+  // A lying leader can keep its followers serving, so only a new certificate shows that all is well.
+  supervisor_.replica()->confirm({.wanted_seal = status.seal + 1}, [](const auto&) {});
+  context_.threads.loop.after(
+      kTimeToCertify, [this, sealed = *sealed, seal = status.seal, respond = std::move(respond)]() mutable {
+        if (supervisor_.status().certified <= seal) return give_testimony(sealed, std::move(respond));
+        respond(net::error_reply(kStillCommitsStatus, "still_commits", "the ledger commits"));
+      });
+}
+
+void EpochWatch::give_testimony(order::Index sealed, HttpRespond respond) const {
+  context_.threads.log.run([&context = context_, sealed, is_stale = !context_.is_in_epoch(),
                             respond = std::move(respond)]() mutable {
     auto testimony = testimony_of(context.disk, context.rules.ledger(), sealed);
     if (!testimony)

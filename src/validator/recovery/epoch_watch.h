@@ -16,6 +16,7 @@ class EpochWatch {
 
  private:
   void tick();
+  void give_testimony(order::Index sealed, HttpRespond respond) const;
 
   Context& context_;
   const Supervisor& supervisor_;

@@ -45,12 +45,12 @@ Result<> begin_log(store::FileSystem& disk, const ledger::LedgerId& ledger,
   return log->write(std::array{with_bodies(first, {})});
 }
 
-// The disk's last seal that the act keeps. A disk that ends before the act's certified seal is
-// taken to agree with it, unless it has met a rival.
+// The disk's last seal that the act keeps. If it ends before the act's certified seal, that cannot be
+// seen, and the answer is `undisputed`.
 ledger::SealNumber last_in_common(const store::Archive& archive, const RecoveryAct& act,
-                                  bool has_met_rival) {
+                                  ledger::SealNumber undisputed) {
   const ledger::SealVote& certified = act.terms().certificate.seal;
-  if (archive.last() < certified.number) return has_met_rival ? 0 : archive.last();
+  if (archive.last() < certified.number) return std::min(archive.last(), undisputed);
   ledger::SealNumber common = certified.number;
   for (const ledger::SealFiles& files : act.tail) {
     if (const auto own = archive.read(common + 1); !own || *own != files) break;
@@ -60,45 +60,55 @@ ledger::SealNumber last_in_common(const store::Archive& archive, const RecoveryA
   return common > certified.number || (own && hash_of(*own) == certified.hash) ? common : 0;
 }
 
-Result<> take_seals_back(store::FileSystem& disk, const RecoveryAct& act) {
+Result<> take_seals_back(store::FileSystem& disk, const RecoveryAct& act, const ledger::SealVote& own) {
   const auto archive = store::Archive::open(disk);
   PLEDGER_TRY(archive);
   const auto rivals = store::read_whole(disk, store::kRivalsName).and_then(ledger::decode_rivals);
-  const ledger::SealNumber common =
-      last_in_common(**archive, act,
-                     rivals && rivals->other.certificate.seal.electorate.epoch >=
-                                   act.terms().certificate.seal.electorate.epoch);
+  const bool has_met_rival = rivals && rivals->other.certificate.seal.electorate.epoch >=
+                                           act.terms().certificate.seal.electorate.epoch;
+  const ledger::SealNumber undisputed = has_met_rival ? 0 : own.number > 0 ? own.number : UINT64_MAX;
+  const ledger::SealNumber common = last_in_common(**archive, act, undisputed);
   if (common == (*archive)->last()) return {};
   return store::set_seals_aside(disk, shelf_of(act.terms()), common);
 }
 
-// A certificate of the epoch shows it too, in case the file is damaged.
-Result<ledger::Epoch> epoch_of_disk(store::FileSystem& disk,
-                                    const std::optional<RecoveryAct>& act) {
-  return store::CertificateStore::open(disk).map([&](const auto& certificates) {
-    return std::max(act ? act->terms().epoch : 0,
-                    certificates->newest().value_or(ledger::Certificate{}).seal.electorate.epoch);
+// Number 0 is for none.
+Result<ledger::SealVote> newest_certified(store::FileSystem& disk) {
+  return store::CertificateStore::open(disk).map([](const auto& certificates) {
+    return certificates->newest().value_or(ledger::Certificate{}).seal;
   });
+}
+
+// A certificate of the epoch shows it too, in case the file is damaged.
+ledger::Epoch epoch_of_disk(const std::optional<RecoveryAct>& act, const ledger::SealVote& certified) {
+  return std::max(act ? act->terms().epoch : 0, certified.electorate.epoch);
 }
 
 }  // namespace
 
 Result<> install_act(store::FileSystem& disk, const ledger::LedgerId& ledger,
-                     const RecoveryAct& act) {
+                     const RecoveryAct& act, bool accepts_loss) {
   PLEDGER_TRY(store::load_identity(disk, ledger));
   const auto own = load_act(disk);
   PLEDGER_TRY(own);
-  const auto epoch = epoch_of_disk(disk, *own);
-  PLEDGER_TRY(epoch);
+  const auto certified = newest_certified(disk);
+  PLEDGER_TRY(certified);
+  const ledger::Epoch epoch = epoch_of_disk(*own, *certified);
   const bool has_other_act = *own && encode((*own)->link()) != encode(act.link());
-  if (*epoch > act.terms().epoch || (*epoch == act.terms().epoch && has_other_act)) {
+  if (epoch > act.terms().epoch || (epoch == act.terms().epoch && has_other_act)) {
     return fail("other_act", fmt::format("this validator has begun epoch {} from another act, or "
                                          "from a copy with other signatures",
-                                         *epoch));
+                                         epoch));
   }
-  if (*epoch < act.terms().epoch) {
+  if (epoch < act.terms().epoch) {
+    if (certified->number > act.terms().kept.number && !act.findings.is_loss_certain() && !accepts_loss) {
+      return fail("loss_not_accepted",
+                  fmt::format("this validator has a certificate of seal {}, which the act leaves out "
+                              "and its drafter never saw. Tell the banks, who may sign a new draft "
+                              "from here. If they stand by this act, add --accept-loss", certified->number));
+    }
     PLEDGER_TRY(begin_log(disk, ledger, act));
-    PLEDGER_TRY(take_seals_back(disk, act));
+    PLEDGER_TRY(take_seals_back(disk, act, *certified));
   }
   PLEDGER_TRY(save_act(disk, act));
   return store::save_identity(disk, {ledger, false});
@@ -112,16 +122,17 @@ Result<ledger::SharedSet> enter_epoch(store::FileSystem& disk, const ledger::Cha
     return advanced(ledger::ValidatorSet::of_founders(charter), (*own)->updates);
   }
   if (known->epoch() == 0) return known;
-  const auto epoch = epoch_of_disk(disk, *own);
-  PLEDGER_TRY(epoch);
-  if (*epoch >= known->epoch()) return known;
+  const auto certified = newest_certified(disk);
+  PLEDGER_TRY(certified);
+  const ledger::Epoch epoch = epoch_of_disk(*own, *certified);
+  if (epoch >= known->epoch()) return known;
 
   const auto identity = store::load_identity(disk, known->ledger());
   const auto archive = store::Archive::open(disk);
   PLEDGER_TRY(identity);
   PLEDGER_TRY(archive);
   if (!identity->blank ||
-      (*archive)->last() > known->recovery_after(*epoch)->certificate.seal.number) {
+      (*archive)->last() > known->recovery_after(epoch)->certificate.seal.number) {
     return fail(kNeedsRecoveryAct,
                 fmt::format("the banks have begun epoch {}; stop this validator, and run `pledger "
                             "recovery install` with their act",

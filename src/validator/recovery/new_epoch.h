@@ -12,8 +12,9 @@ namespace pledger::validator {
 
 // The operator's step, for an act that has passed check_enacted. Like `init`, it declares that the
 // disk has forgotten nothing of this epoch. It may be repeated, and must be after a failure.
+// Unless `accepts_loss`, it refuses to give up a certified seal whose loss the banks were not told.
 Result<> install_act(store::FileSystem& disk, const ledger::LedgerId& ledger,
-                     const RecoveryAct& act);
+                     const RecoveryAct& act, bool accepts_loss = false);
 
 // Before the disk is opened. Gives a set of the epoch that the disk is in. A blank
 // disk that holds nothing which a recovery may have left out enters the epoch of `known`.

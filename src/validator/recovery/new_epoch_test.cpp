@@ -77,7 +77,7 @@ class Disaster {
   }
 
   void expect_all_kept(ValidatorId id) {
-    ASSERT_TRUE(story.settle());
+    ASSERT_TRUE(story.settle()) << as_text(story.get(id, "/v1/status").body);
     for (const auto& [transaction, receipt] : confirmed) {
       EXPECT_EQ(story.call(id, transaction).receipt, receipt);
     }
@@ -113,7 +113,9 @@ TEST(NewEpoch, FollowsTheLossOfAMajorityOfDisks) {
     disaster.confirm(last);
     for (ValidatorId id = 0; id <= size / 2; ++id) disaster.wipe(id);
     story.loop.run_for(12s);
-    EXPECT_THAT(story.status(last).needs_recovery.value_or(""), HasSubstr("disks are blank"));
+    for (const ValidatorId id : story.cluster.all()) {
+      EXPECT_THAT(story.status(id).needs_recovery.value_or(""), HasSubstr("disks are blank")) << id;
+    }
 
     disaster.install_all(disaster.draft(last));
     disaster.expect_all_kept(0);
@@ -331,6 +333,117 @@ TEST(NewEpoch, LeavesOutAFalseProofAndThoseWhoLetItIn) {
   disaster.expect_sound(1);
 }
 
+TEST(NewEpoch, EndsAForkOnTheDraftersSide) {
+  for (const ValidatorId drafter : {0, 4}) {
+    Story story(5);
+    Disaster disaster(story);
+    disaster.confirm(0);
+    story.fork(4);
+    for (const ValidatorId id : story.cluster.all()) story.cluster.start(id);
+    story.loop.run_for(20s);
+    EXPECT_EQ(story.status(1).needs_recovery, "the ledger has forked");
+
+    const RecoveryAct act = disaster.draft(drafter, {.without = {"validator-3"}});
+    EXPECT_TRUE(act.findings.is_loss_certain());
+    story.cluster.kill(3);
+    disaster.install_all(act);
+    disaster.expect_all_kept(4 - drafter);
+    disaster.expect_sound(4 - drafter);
+  }
+}
+
+// Validator 2 tells each pair another story, by going back to an image, and signs no seal of the
+// first. It may sign those of the second, which are then certified and further on.
+TEST(NewEpoch, RemovesAValidatorThatHasSplitTheSignatures) {
+  for (const bool signs_second : {false, true}) {
+    Story story(5);
+    Disaster disaster(story);
+    Cluster& cluster = story.cluster;
+    disaster.enact(script_of(ledger::change_of_bound(0), {}));
+    disaster.confirm(0);
+    story.loop.run_for(3s);
+    disaster.cut_power(0);
+    const store::MemoryFileSystem image = cluster.disk(2);
+    const auto go_on_with = [&](ValidatorId first, size_t seals, bool signs) {
+      cluster.set_network([signs](ValidatorId from, ValidatorId to, ByteView bytes) {
+        const bool is_lost = !signs && (from == 2 || to == 2) && is_a<SealSigned>(bytes);
+        return is_lost ? std::nullopt : std::optional<Duration>(1ms);
+      });
+      cluster.disk(2) = image;
+      for (ValidatorId id = first; id < first + 3; ++id) cluster.start(id);
+      ASSERT_TRUE(cluster.run_until_ready() && story.fill_seals(first + 1, seals));
+      story.loop.run_for(3s);
+      disaster.cut_power(0);
+    };
+    go_on_with(0, 2, false);
+    go_on_with(2, 6, signs_second);
+    cluster.heal();
+    for (const ValidatorId id : {0, 1, 3, 4}) cluster.start(id);
+    if (!signs_second) {
+      story.loop.run_for(30s);
+      EXPECT_FALSE(is_committed(story.call(4, story.transaction())));
+      for (const ValidatorId id : {0, 1, 3, 4}) { EXPECT_TRUE(story.status(id).needs_recovery) << as_text(story.get(id, "/v1/status").body); }
+    }
+
+    disaster.install_all(disaster.draft(4));
+    disaster.expect_all_kept(0);
+    disaster.expect_sound(0);
+  }
+}
+
+TEST(NewEpoch, IsNotInstalledOverWhatCommittedAfterItsDraft) {
+  Story story(3);
+  Disaster disaster(story);
+  story.loop.run_for(3s);
+  disaster.cut_power(2);
+  const RecoveryAct act = disaster.draft(0);
+  for (const ValidatorId id : {0, 2}) story.cluster.start(id);
+  ASSERT_TRUE(story.settle());
+  disaster.confirm(0);
+  story.loop.run_for(3s);
+  story.cluster.kill(1);
+  EXPECT_EQ(install_at(story.cluster, 1, act).error().code, "loss_not_accepted");
+  story.cluster.start(1);
+  EXPECT_TRUE(story.settle());
+}
+
+TEST(NewEpoch, AdmitsAValidatorWithNewKeys) {
+  Story story(3);
+  Disaster disaster(story);
+  disaster.confirm(0);
+  ASSERT_TRUE(story.settle());
+  disaster.cut_power(0);
+  EXPECT_THAT(draft_at(story.cluster, 0).error().message, HasSubstr("cannot verify each proof"));
+  const auto [info, secrets] = make_validator(3);
+  story.cluster.add_joiner(secrets);
+  const RecoveryAct act = enacted(
+      story.cluster, draft_at(story.cluster, 0, {.added = {{info, "new:1", "new:2"}}}).value());
+  for (const ValidatorId id : {0, 3}) {
+    disaster.install(id, act);
+    story.loop.run_for(1s);
+  }
+  disaster.expect_all_kept(3);
+  disaster.expect_sound(3);
+}
+
+TEST(NewEpoch, MayBeginAtAnyMomentOfAChangeOfValidators) {
+  for (Duration delay = 0ms; delay < 2s; delay += 47ms) {
+    SCOPED_TRACE(delay / 1ms);
+    Story story(6);
+    Disaster disaster(story);
+    story.loop.run_for(3s);
+    disaster.enact(script_of(ledger::ValidatorChange{.remove = {"validator-5"}}, {}));
+    story.loop.run_for(delay);
+    disaster.confirm(1);
+    disaster.cut_power(4);
+    story.loop.run_for(1s);
+    disaster.install_all(disaster.draft(1));
+    disaster.expect_all_kept(0);
+    disaster.expect_sound(3);
+    if (HasFailure()) return;
+  }
+}
+
 TEST(NewEpoch, IsInstalledAgainAfterAPowerCutAtAnyStep) {
   Story story(3);
   Disaster disaster(story);
@@ -356,19 +469,25 @@ TEST(NewEpoch, IsInstalledAgainAfterAPowerCutAtAnyStep) {
 
 TEST(Testimony, IsGivenOnlyToAValidatorAndOnlyOnceNothingCommits) {
   Story story(3);
+  const ValidatorId witness = story.follower();
   const auto status_for = [&](const crypto::Key& key, ValidatorId addressee) {
     return story
-        .request(0,
+        .request(witness,
                  testimony_request(*story.status(0).validators, crypto::Signer(key), addressee, 0))
         .status;
   };
   const crypto::Key& member = story.cluster.secrets(1).signer;
-  EXPECT_EQ(status_for(member, 0), kStillCommitsStatus);
-  story.cluster.cut_off({0});
+  EXPECT_EQ(status_for(member, witness), kStillCommitsStatus);
+  story.cluster.set_network([](ValidatorId, ValidatorId, ByteView bytes) {
+    return is_a<EmptySealWanted>(bytes) ? std::nullopt : std::optional<Duration>(1ms);
+  });
+  EXPECT_EQ(status_for(member, witness), 200);
+  EXPECT_TRUE(story.status(witness).serving);
+  story.cluster.cut_off({witness});
   story.loop.run_for(3s);
-  EXPECT_EQ(status_for(member, 0), 200);
-  EXPECT_EQ(status_for(member, 2), 403);
-  EXPECT_EQ(status_for(make_validator(7).second.signer, 0), 403);
+  EXPECT_EQ(status_for(member, witness), 200);
+  EXPECT_EQ(status_for(member, (witness + 1) % 3), 403);
+  EXPECT_EQ(status_for(make_validator(7).second.signer, witness), 403);
 }
 
 }  // namespace

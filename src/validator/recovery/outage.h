@@ -15,6 +15,7 @@ class Outage {
 
  private:
   ledger::SealNumber certified_ = 0;
+  order::Index committed_ = 0;
   std::optional<Instant> since_;
   std::optional<std::string> cause_;
 };

@@ -87,7 +87,7 @@ Result<RecoveryAct> draft_recovery(const Config& config, std::span<const net::Ad
   return draft_recovery(**disk, setup, proof::MockVerifier(), inquiry);
 }
 
-Result<bool> install_recovery(const Config& config, const RecoveryAct& act) {
+Result<bool> install_recovery(const Config& config, const RecoveryAct& act, bool accepts_loss) {
   const proof::MockVerifier verifier;
   const auto validators =
       read_genesis(config.genesis).and_then([&](const ledger::Genesis& genesis) {
@@ -101,11 +101,10 @@ Result<bool> install_recovery(const Config& config, const RecoveryAct& act) {
   }
   const auto disk = store::open_folder(config.data);
   PLEDGER_TRY(disk);
-  // First, so that a validator which is started midway stays out of the old epoch.
+  PLEDGER_TRY(install_act(**disk, (*validators)->ledger(), act, accepts_loss));
   for (const auto& file : set_files(config)) {
     PLEDGER_TRY(discovery::save_set(*member->setup.validators, file));
   }
-  PLEDGER_TRY(install_act(**disk, (*validators)->ledger(), act));
   return open_storage(**disk, member->setup, *validators, verifier)
       .map([&](const Storage& storage) {
         return storage.ledger->ledger().head().number > act.terms().kept.number;

@@ -11,6 +11,6 @@ Result<RecoveryAct> draft_recovery(const Config& config, std::span<const net::Ad
                                    Inquiry inquiry);
 
 // Gives whether the disk has the ledger, or must fetch it once the validator runs.
-Result<bool> install_recovery(const Config& config, const RecoveryAct& act);
+Result<bool> install_recovery(const Config& config, const RecoveryAct& act, bool accepts_loss);
 
 }  // namespace pledger::validator
