@@ -250,10 +250,12 @@ void add_recovery_verb(CLI::App& app) {
   add_step("enact", "Put the banks' signatures into the act", enact_recovery)
       .add_option("signatures", options->signatures, "Those of a majority of the banks")
       ->required();
-  CLI::App& install = add_configured(parent, "install", "Move a stopped validator to the act's epoch",
-                 [options](const fs::path& file) { return install_at_validator(*options, file); });
+  CLI::App& install = add_configured(
+      parent, "install", "Move a stopped validator to the act's epoch",
+      [options](const fs::path& file) { return install_at_validator(*options, file); });
   install.add_option("act", options->act, "The act, with its signatures")->required();
-  install.add_flag("--accept-loss", options->accepts_loss, "Set aside certified seals that the drafter never saw");
+  install.add_flag("--accept-loss", options->accepts_loss,
+                   "Set aside certified seals that the drafter never saw");
 }
 
 }  // namespace pledger::cli

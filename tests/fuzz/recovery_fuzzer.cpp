@@ -1,5 +1,6 @@
-// A survivor's testimony as the drafter gets it, and the act as a bank gets it. A fuzzer would never
-// guess a proof, so the input spoils true ones: each three bytes are an offset and what to add there.
+// A survivor's testimony as the drafter gets it, and the act as a bank gets it. A fuzzer would
+// never guess a proof, so the input spoils true ones: each three bytes are an offset and what to
+// add there.
 #include "base/check.h"
 #include "validator/testing/recovering.h"
 #include "validator/testing/story.h"
@@ -38,13 +39,15 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const ByteView edits(data, size);
 
   const auto act = decode_recovery_act(spoilt(encode_recovery_act(outage.act), edits));
-  if (act && check_enacted(cluster.genesis().charter, *act, proof::MockVerifier(proof::CpuCost{}))) {
+  if (act &&
+      check_enacted(cluster.genesis().charter, *act, proof::MockVerifier(proof::CpuCost{}))) {
     PLEDGER_CHECK(act->terms() == outage.act.terms() && act->tail == outage.act.tail);
   }
 
   const auto ask = [&](const ledger::ValidatorIds& witnesses, order::Index sealed) {
     Inquiry::Testimonies all;
-    const Bytes bytes = encode_testimony(testimony_of(cluster.disk(1), cluster.ledger(), sealed).value());
+    const Bytes bytes =
+        encode_testimony(testimony_of(cluster.disk(1), cluster.ledger(), sealed).value());
     auto testimony = decode_testimony(spoilt(bytes, edits));
     if (!testimony || std::ranges::count(witnesses, 1) == 0) return all;
     testimony->entries.push_back({testimony->last().term});  // So that its log is the one replayed.

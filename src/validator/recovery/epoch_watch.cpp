@@ -40,13 +40,14 @@ void EpochWatch::testify(ByteView request, HttpRespond respond) {
   if (!sealed) return respond(net::error_reply(403, sealed.error().code, sealed.error().message));
   const Status status = supervisor_.status();
   if (!status.serving) return give_testimony(*sealed, std::move(respond));
-  // A lying leader can keep its followers serving, so only a new certificate shows that all is well.
+  // A lying leader can keep its followers serving, so only a new certificate shows that all is
+  // well.
   supervisor_.replica()->confirm({.wanted_seal = status.seal + 1}, [](const auto&) {});
-  context_.threads.loop.after(
-      kTimeToCertify, [this, sealed = *sealed, seal = status.seal, respond = std::move(respond)]() mutable {
-        if (supervisor_.status().certified <= seal) return give_testimony(sealed, std::move(respond));
-        respond(net::error_reply(kStillCommitsStatus, "still_commits", "the ledger commits"));
-      });
+  context_.threads.loop.after(kTimeToCertify, [this, sealed = *sealed, seal = status.seal,
+                                               respond = std::move(respond)]() mutable {
+    if (supervisor_.status().certified <= seal) return give_testimony(sealed, std::move(respond));
+    respond(net::error_reply(kStillCommitsStatus, "still_commits", "the ledger commits"));
+  });
 }
 
 void EpochWatch::give_testimony(order::Index sealed, HttpRespond respond) const {

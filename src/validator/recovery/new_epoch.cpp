@@ -45,8 +45,8 @@ Result<> begin_log(store::FileSystem& disk, const ledger::LedgerId& ledger,
   return log->write(std::array{with_bodies(first, {})});
 }
 
-// The disk's last seal that the act keeps. If it ends before the act's certified seal, that cannot be
-// seen, and the answer is `undisputed`.
+// The disk's last seal that the act keeps. If it ends before the act's certified seal, that cannot
+// be seen, and the answer is `undisputed`.
 ledger::SealNumber last_in_common(const store::Archive& archive, const RecoveryAct& act,
                                   ledger::SealNumber undisputed) {
   const ledger::SealVote& certified = act.terms().certificate.seal;
@@ -60,13 +60,16 @@ ledger::SealNumber last_in_common(const store::Archive& archive, const RecoveryA
   return common > certified.number || (own && hash_of(*own) == certified.hash) ? common : 0;
 }
 
-Result<> take_seals_back(store::FileSystem& disk, const RecoveryAct& act, const ledger::SealVote& own) {
+Result<> take_seals_back(store::FileSystem& disk, const RecoveryAct& act,
+                         const ledger::SealVote& own) {
   const auto archive = store::Archive::open(disk);
   PLEDGER_TRY(archive);
   const auto rivals = store::read_whole(disk, store::kRivalsName).and_then(ledger::decode_rivals);
   const bool has_met_rival = rivals && rivals->other.certificate.seal.electorate.epoch >=
                                            act.terms().certificate.seal.electorate.epoch;
-  const ledger::SealNumber undisputed = has_met_rival ? 0 : own.number > 0 ? own.number : UINT64_MAX;
+  const ledger::SealNumber undisputed = has_met_rival    ? 0
+                                        : own.number > 0 ? own.number
+                                                         : UINT64_MAX;
   const ledger::SealNumber common = last_in_common(**archive, act, undisputed);
   if (common == (*archive)->last()) return {};
   return store::set_seals_aside(disk, shelf_of(act.terms()), common);
@@ -80,7 +83,8 @@ Result<ledger::SealVote> newest_certified(store::FileSystem& disk) {
 }
 
 // A certificate of the epoch shows it too, in case the file is damaged.
-ledger::Epoch epoch_of_disk(const std::optional<RecoveryAct>& act, const ledger::SealVote& certified) {
+ledger::Epoch epoch_of_disk(const std::optional<RecoveryAct>& act,
+                            const ledger::SealVote& certified) {
   return std::max(act ? act->terms().epoch : 0, certified.electorate.epoch);
 }
 
@@ -101,11 +105,14 @@ Result<> install_act(store::FileSystem& disk, const ledger::LedgerId& ledger,
                                          epoch));
   }
   if (epoch < act.terms().epoch) {
-    if (certified->number > act.terms().kept.number && !act.findings.is_loss_certain() && !accepts_loss) {
-      return fail("loss_not_accepted",
-                  fmt::format("this validator has a certificate of seal {}, which the act leaves out "
-                              "and its drafter never saw. Tell the banks, who may sign a new draft "
-                              "from here. If they stand by this act, add --accept-loss", certified->number));
+    if (certified->number > act.terms().kept.number && !act.findings.is_loss_certain() &&
+        !accepts_loss) {
+      return fail(
+          "loss_not_accepted",
+          fmt::format("this validator has a certificate of seal {}, which the act leaves out "
+                      "and its drafter never saw. Tell the banks, who may sign a new draft "
+                      "from here. If they stand by this act, add --accept-loss",
+                      certified->number));
     }
     PLEDGER_TRY(begin_log(disk, ledger, act));
     PLEDGER_TRY(take_seals_back(disk, act, *certified));

@@ -382,7 +382,9 @@ TEST(NewEpoch, RemovesAValidatorThatHasSplitTheSignatures) {
     if (!signs_second) {
       story.loop.run_for(30s);
       EXPECT_FALSE(is_committed(story.call(4, story.transaction())));
-      for (const ValidatorId id : {0, 1, 3, 4}) { EXPECT_TRUE(story.status(id).needs_recovery) << as_text(story.get(id, "/v1/status").body); }
+      for (const ValidatorId id : {0, 1, 3, 4}) {
+        EXPECT_TRUE(story.status(id).needs_recovery) << as_text(story.get(id, "/v1/status").body);
+      }
     }
 
     disaster.install_all(disaster.draft(4));

@@ -15,18 +15,22 @@ bool is_beginning(const Status& status) {
 
 bool awaits_certificate(const Status& status) {
   return status.order.in_quorum && !status.order.commits_are_stuck && !status.order.is_stuck &&
-         status.has_disk_space && !status.catching_up && status.certified < status.seal && !is_beginning(status);
+         status.has_disk_space && !status.catching_up && status.certified < status.seal &&
+         !is_beginning(status);
 }
 
-std::optional<std::string> cause_in(const Status& status, ledger::SealNumber certified_before, order::Index committed_before) {
+std::optional<std::string> cause_in(const Status& status, ledger::SealNumber certified_before,
+                                    order::Index committed_before) {
   const order::Status& order = status.order;
   if (status.has_forked) return "the ledger has forked";
   if (status.has_bad_proof) return "a seal holds a bad proof";
   if (awaits_certificate(status) && status.certified == certified_before) {
     return "too few validators sign the same seals to certify them";
   }
-  if (order.leader && !order.is_stuck && status.has_disk_space && !status.catching_up && !is_beginning(status) &&
-      (order.differs_from_leader || (order.commit == committed_before && order.commit < order.last))) {
+  if (order.leader && !order.is_stuck && status.has_disk_space && !status.catching_up &&
+      !is_beginning(status) &&
+      (order.differs_from_leader ||
+       (order.commit == committed_before && order.commit < order.last))) {
     return "too few validators save the leader's entries, or it does not commit them";
   }
   const bool awaits_founding = order.term == 0 && order.standing != order::Standing::blank;
@@ -43,7 +47,8 @@ std::optional<std::string> cause_in(const Status& status, ledger::SealNumber cer
 }  // namespace
 
 void Outage::look(const Status& status, Instant now) {
-  std::optional<std::string> cause = cause_in(status, std::exchange(certified_, status.certified), std::exchange(committed_, status.order.commit));
+  std::optional<std::string> cause = cause_in(status, std::exchange(certified_, status.certified),
+                                              std::exchange(committed_, status.order.commit));
   since_ = cause ? std::optional(since_.value_or(now)) : std::nullopt;
   if (since_ && now - *since_ < kLastingOutage) cause.reset();
   if (std::exchange(cause_, cause) == cause || !cause) return;
