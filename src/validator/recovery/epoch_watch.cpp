@@ -1,5 +1,7 @@
 #include "validator/recovery/epoch_watch.h"
 
+#include <fmt/format.h>
+
 #include "validator/recovery/testimony.h"
 
 namespace pledger::validator {
