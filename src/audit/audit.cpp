@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "audit/finality.h"
 #include "audit/proof_checks.h"
 #include "ledger/seal_replay.h"
 #include "store/filler.h"
@@ -46,6 +47,9 @@ class Auditor {
     }
     return spill_nullifiers();
   }
+
+  const ledger::SealHeader& head() const { return ledger_.head(); }
+  const ledger::ValidatorSet& validators() const { return replay_.validators(); }
 
   Result<Report> finish() {
     PLEDGER_TRY(proofs_.finish());
@@ -113,6 +117,8 @@ Result<Report> audit(const ledger::Genesis& genesis, std::span<const Copy> copie
                      const proof::Verifier& verifier, const ledger::ActCheck& check_acts,
                      store::FileSystem& scratch, const Progress& progress,
                      const FetchSeals& fetch) try {
+  auto finality = Finality::open(copies);
+  PLEDGER_TRY(finality);
   auto sources = Sources::open(copies, fetch);
   PLEDGER_TRY(sources);
   const auto nullifiers = store::NullifierStore::open(scratch);
@@ -121,12 +127,19 @@ Result<Report> audit(const ledger::Genesis& genesis, std::span<const Copy> copie
   Auditor auditor(genesis, verifier, check_acts, **nullifiers);
   const SealNumber total = std::ranges::max(sources->lengths());
   for (SealNumber number = 1; number <= total; ++number) {
-    PLEDGER_TRY(
-        sources->read(number).and_then([&](const auto& files) { return auditor.check(files); }));
+    const Result<> sound =
+        sources->read(number)
+            .and_then([&](const auto& files) { return auditor.check(files); })
+            .and_then([&] { return finality->check(auditor.head(), auditor.validators()); });
+    if (!sound) PLEDGER_TRY(finality->check_no_fork(*sources, auditor.validators(), number));
+    PLEDGER_TRY(sound);
     if (progress) progress(number, total);
   }
+  PLEDGER_TRY(finality->check_no_fork(*sources, auditor.validators(), std::nullopt));
   auto report = auditor.finish();
-  if (report) report->seals_in_copy = sources->lengths();
+  PLEDGER_TRY(report);
+  report->certified = finality->newest();
+  report->seals_in_copy = sources->lengths();
   return report;
 } catch (const store::NullifiersUnreadable& error) {
   return fail(store::kIoError, error.what());

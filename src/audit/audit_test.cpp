@@ -1,8 +1,11 @@
 #include "audit/audit.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
-#include "ledger/sample.h"
+#include "crypto/random.h"
+#include "ledger/sample_recovery.h"
+#include "store/certificate_store.h"
+#include "store/names.h"
 #include "ledger/validator_set.h"
 #include "store/ageing.h"
 #include "store/filler.h"
@@ -69,7 +72,31 @@ class AuditTest : public ::testing::Test {
     return audit(genesis_, copies, ZeroVerifier(), check_acts_, scratch);
   }
 
-  ledger::Genesis genesis_{{.test = true}, ledger::sample::founding()};
+  ledger::Certificate certificate_of_last(MemoryFileSystem& disk, const std::set<int>& signers) const {
+    ledger::Certificate made = ledger::sample::certificate(
+        *ledger::ValidatorSet::of_founders(genesis_.charter), signers_, checkpoint(disk).header);
+    std::erase_if(made.signatures, [&](const auto& one) { return !signers.contains(one.signer); });
+    return made;
+  }
+
+  void certify(MemoryFileSystem& disk, const std::set<int>& signers) const {
+    const auto certificates = store::CertificateStore::open(disk).value();
+    certificates->add(certificate_of_last(disk, signers));
+    ASSERT_TRUE(certificates->save());
+  }
+
+  ledger::Charter charter_of_three() {
+    ledger::Charter charter{.test = true};
+    for (const std::string name : {"alder", "birch", "cedar"}) {
+      charter.validators.push_back({.name = name + "-1",
+                                    .operator_name = name,
+                                    .signer = signers_.emplace_back(crypto::random_key()).key()});
+    }
+    return charter;
+  }
+
+  std::deque<crypto::Signer> signers_;
+  ledger::Genesis genesis_{charter_of_three(), ledger::sample::founding()};
   const ledger::LedgerId id_ = id_of(genesis_.charter);
   MemoryFileSystem disk_;
   ledger::ActCheck check_acts_ = [](const auto&...) { return Result<>{}; };
@@ -192,6 +219,43 @@ TEST_F(AuditTest, NamesCopiesThatDifferOrAreDamaged) {
   other = disk_;
   ASSERT_TRUE(other.damage(1, "seals-"));
   EXPECT_EQ(run({{"other", &other}}).error().code, store::kDamaged);
+}
+
+TEST_F(AuditTest, CallsFinalOnlyWhatAMajorityHasCertified) {
+  EXPECT_EQ(run().value().certified.number, 0);
+  commit({transaction(1)});
+  certify(disk_, {0, 2});
+  commit({transaction(2)});
+  EXPECT_EQ(run().value().certified.number, 3);
+  EXPECT_EQ(run().value().seals, 4);
+
+  certify(disk_, {1});
+  EXPECT_EQ(run().error().code, ledger::kBadCertificate);
+}
+
+TEST_F(AuditTest, NamesWhoCertifiedBothOfTwoCopiesThatDiffer) {
+  MemoryFileSystem other = disk_;
+  put(other, seal(other, {transaction(2)}));
+  put(other, seal(other, {transaction(3)}));
+  certify(other, {1, 2});
+  commit({transaction(1)});
+  certify(disk_, {0, 1});
+  EXPECT_EQ(run({{"other", &other}}).error().message,
+            "two certificates in other and first give different seals 3, and both hold. These "
+            "signed both, so each lied or had a disk that forgot: validator 1 (birch-1, run by birch)");
+}
+
+TEST_F(AuditTest, ChecksTheEvidenceThatAHaltedValidatorKept) {
+  MemoryFileSystem other = disk_;
+  put(other, seal(other, {transaction(2)}));
+  commit({transaction(1)});
+  ledger::Rivals rivals{3, {certificate_of_last(disk_, {0, 2})}, {certificate_of_last(other, {1, 2})}};
+  ASSERT_TRUE(replace_whole(disk_, store::kRivalsName, encode_rivals(rivals)));
+  EXPECT_THAT(run().error().message, ::testing::EndsWith(": validator 2 (cedar-1, run by cedar)"));
+
+  rivals.other.certificate.signatures.back().signature.bytes[0] ^= 1;
+  ASSERT_TRUE(replace_whole(disk_, store::kRivalsName, encode_rivals(rivals)));
+  EXPECT_TRUE(run());
 }
 
 TEST_F(AuditTest, RefusesAnotherLedgersGenesis) {

@@ -26,6 +26,10 @@ class Sources {
   const std::vector<ledger::SealNumber>& lengths() const { return lengths_; }
   // Quickest in rising order.
   Result<ledger::SealFiles> read(ledger::SealNumber number);
+  // Only of a seal that this copy has whole.
+  Result<ledger::SealHeader> header_in(size_t copy, ledger::SealNumber number) const {
+    return archives_.at(copy)->read(number, ledger::Part::scan).and_then(ledger::read_header);
+  }
 
  private:
   Sources(std::span<const Copy> copies, FetchSeals fetch);

@@ -51,6 +51,7 @@ class GenesisOnly final : public wallet::Transport {
     const Bytes& file = files_[index_of(range.part)];
     Response response{.status = Response::kOk};
     protocol::append_feed_file(response.body, file);
+    if (range.with_certificate) protocol::append_feed_file(response.body, {});
     if (range.part == ledger::Part::scan) {
       response.feed_signature = protocol::sign_feed(0, signer_, ledger::read_header(file).value());
     }
@@ -79,6 +80,7 @@ class PathKeeper final : public wallet::Follower {
  private:
   [[noreturn]] static void unused() { halt("holdings ask only about paths", __FILE__, __LINE__); }
   const wallet::SharedSeal& head() const override { unused(); }
+  bool is_certified() const override { unused(); }
   bool has_applied_head() const override { unused(); }
   const notes::Member* self() const override { unused(); }
   Result<> check_key() const override { unused(); }

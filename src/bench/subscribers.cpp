@@ -30,10 +30,11 @@ class Subscriber {
         client_(loop, *transport_, validators),
         scans_(
             loop, client_.feed_sources(), ledger::Part::scan, wallet::FileStream::AtEnd::poll,
-            [this] { take(); }, validators.get()),
+            [this] { take(); }, &client_.seal_check()),
         asking_(
             loop, client_, [] { return protocol::Confirm{}; },
             std::bind_front(&Subscriber::on_answer, this)) {
+    client_.seal_check().allow_sampling();  // As an exporter's wallet does.
     loop.post([this, delay] { loop_.after(delay, [this] { asking_.wake(); }); });
   }
 

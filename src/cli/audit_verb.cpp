@@ -10,6 +10,7 @@
 #include "discovery/discovery.h"
 #include "proof/mock.h"
 #include "store/file_system.h"
+#include "service/cli/wallet_calls.h"
 #include "store/names.h"
 
 namespace pledger::cli {
@@ -25,8 +26,17 @@ struct AuditOptions {
 };
 
 void print_report(const audit::Report& report, const AuditOptions& options) {
-  fmt::print("The ledger is sound up to seal {}.\n", report.seals);
-  fmt::print("  digest: {}\n", to_hex(report.digest));
+  const ledger::SealVote& certified = report.certified;
+  if (certified.number == 0) {
+    fmt::print("These seals keep the rules, but no certificate shows that they are the ledger's.\n");
+  } else {
+    fmt::print("The ledger is sound up to seal {}.\n", certified.number);
+    fmt::print("  digest: {}\n", to_hex(certified.hash));
+  }
+  if (report.seals > certified.number) {
+    fmt::print("  also judged and counted, though not certified: up to seal {}, with the hash {}\n",
+               report.seals, to_hex(report.digest));
+  }
   fmt::print("  transactions, each judged again and its proof verified: {}\n", report.transactions);
   fmt::print("  acts, the genesis included: {}\n", report.acts);
   fmt::print("  aborted transactions, taken as recorded: {}\n", report.carried_aborts);
@@ -96,7 +106,8 @@ Result<> run_audit(const AuditOptions& options) {
   PLEDGER_TRY(scratch);
   return audit::audit(*genesis, copies, proof::MockVerifier(), consortium::check_acts, **scratch,
                       progress_each_few_seconds(), *feed)
-      .map([&](const audit::Report& report) { print_report(report, options); });
+      .map([&](const audit::Report& report) { print_report(report, options);
+ if (report.certified.number == 0) throw CLI::RuntimeError(kExitNotFinal); });
 }
 
 }  // namespace

@@ -27,7 +27,8 @@ class LedgerReader final : private wallet::Listener {
   LedgerReader(const Source& source, std::stop_token stop);
   ~LedgerReader() override;
 
-  // Reads as far as a quorum confirms after the call, and returns the last seal. It may leave
+  // Reads as far as a quorum confirms after the call, and returns the last seal, whose certificate
+  // it has checked in full. Until then, what `on_seal` got may be false. It may leave
   // `hides_member` out only for the caller's own key, or for nobody's. What a quorum confirms is a
   // position, so it goes on through any empty seals to `at_least`, which must exist.
   Result<wallet::SharedSeal> read(const notes::ViewingKey& key, OnSeal on_seal,

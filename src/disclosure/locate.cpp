@@ -9,9 +9,12 @@ Result<std::vector<Located>> locate_all(LedgerReader& reader, const notes::Viewi
                                         std::span<const ledger::Position> positions) {
   std::vector<Located> found;
   std::vector<std::pair<size_t, ledger::SealHeader>> lacking_detail;
+  bool is_lost = false;
   const auto take = [&](const wallet::SharedSeal& seal, std::span<const wallet::Finding> findings) {
     while (found.size() < positions.size() && positions[found.size()] < seal->header.end) {
       const ledger::Position position = positions[found.size()];
+      is_lost |= position < seal->tree.first();
+      if (is_lost) return;
       pool::Rows rows{seal->rows.at(position - seal->tree.first()), {}};
       const auto own = std::ranges::find(findings, position, &wallet::Finding::position);
       if (own != findings.end() && own->detail) {
@@ -23,6 +26,9 @@ Result<std::vector<Located>> locate_all(LedgerReader& reader, const notes::Viewi
     }
   };
   PLEDGER_TRY(reader.read(key, take, /*hides_member=*/false));
+  if (is_lost) {
+    return fail("false_receipt", "a recovery of the ledger has left this position empty");
+  }
   if (found.size() < positions.size()) {
     return fail("false_receipt", "the ledger has no record at this position");
   }

@@ -22,21 +22,24 @@ inline SignedUpdate endorsed(const LedgerId& ledger, SignedUpdate link,
   return link;
 }
 
-// The link that follows `set`, keeps that seal and leaves those voters. `signers` are by id.
+// All the voters sign it. `signers` are by id.
+Certificate certificate(const ValidatorSet& set, const auto& signers, const SealHeader& header) {
+  Certificate made{{electorate_of(set), header.number, hash_of(header), governors_hash(governor_keys())}};
+  for (const ValidatorId id : set.voters()) {
+    made.signatures.push_back({id, signers[id].sign(hash_of(set.ledger(), made.seal))});
+  }
+  return made;
+}
+
+// The link that follows `set`, keeps that seal and leaves those voters.
 SignedUpdate recovery(const ValidatorSet& set, const auto& signers, const SealHeader& kept,
                       const ValidatorIds& voters) {
-  Certificate certificate{
-      {electorate_of(set), kept.number, hash_of(kept), governors_hash(governor_keys())}};
-  for (const ValidatorId id : set.voters()) {
-    certificate.signatures.push_back(
-        {id, signers[id].sign(hash_of(set.ledger(), certificate.seal))});
-  }
   const Recovery terms{.epoch = set.epoch() + 1,
                        .kept = kept_seal(kept),
                        .first_position = first_position_after(kept.end, 0, 1),
                        .old_disks = largest_minority(voters.size()),
                        .roster = set.roster(),
-                       .certificate = certificate,
+                       .certificate = certificate(set, signers, kept),
                        .governors = governor_keys()};
   return endorsed(set.ledger(), {{set.version(), {}, voters, voters}, {}, {{terms}}});
 }

@@ -16,6 +16,7 @@ class SealReplay {
   Result<> replay(const Seal& seal, std::vector<Record> records);
   // Ledger::begin_epoch, unless the link does not hold or is not for this ledger as it stands.
   Result<Sealed> begin_epoch(const SignedUpdate& link);
+  const ValidatorSet& validators() const { return *validators_; }
 
  private:
   Result<> make(const Seal& seal, std::vector<Record> records);

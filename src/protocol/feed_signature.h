@@ -1,6 +1,6 @@
-// A relay or a cache could make up a seal whose hashes all agree, with a payment left out or told
-// twice. So a validator signs the last seal of each reply of scan files, and the hash chain carries
-// its word back to the others. A scan file's header has the hashes of the seal's other files.
+// A validator signs the last seal of each reply of scan files, and the hash chain carries its word
+// back to the others. That keeps a relay from making up seals that come without a certificate, and
+// names the validator if a later certificate shows them to be false.
 #pragma once
 
 #include "crypto/signature.h"

@@ -47,6 +47,7 @@ std::optional<FeedRange> parse_feed_path(std::string_view path);
 
 // Relays probe validators with a GET of this. Unless the validator is recovering, the body is the
 // number of its newest seal, in decimal. The status is 200 if it is in a quorum, and otherwise 503.
+// A relay gives the newest that it has published, always with status 200.
 inline constexpr const char* kNewestSealPath = "/v1/newest-seal";
 
 // GET /v1/validators/FIRST. Status 200 carries the updates of the validators' set from number FIRST

@@ -17,7 +17,11 @@ class HttpsUpstream final : public Upstream {
 
   void request(const ledger::SharedSet& validators, ValidatorId to, const net::HttpRequest& request,
                Duration timeout, net::HttpDone done, const net::SharedControl& control) override {
-    std::unique_ptr<net::HttpClient>& client = clients_[to];
+    auto& [epoch, client] = clients_[to];
+    // A recovery may have given the id to another validator.
+    if (validators->epoch() > std::exchange(epoch, std::max(epoch, validators->epoch())) && client) {
+      retired_.push_back(std::exchange(client, nullptr));
+    }
     if (!client) {
       const Result<net::Tls> tls = tls_for(*validators, to);
       if (!tls) return loop_.post(std::bind_front(std::move(done), fail(tls.error())));
@@ -31,7 +35,7 @@ class HttpsUpstream final : public Upstream {
   }
 
   void hang_up(ValidatorId validator) override {
-    if (const auto& client = clients_[validator]) client->hang_up();
+    if (const auto& client = clients_[validator].second) client->hang_up();
   }
 
  private:
@@ -43,7 +47,8 @@ class HttpsUpstream final : public Upstream {
   net::EventLoop& loop_;
   const std::vector<net::Address> configured_;
   const Trust trust_;
-  std::map<ValidatorId, std::unique_ptr<net::HttpClient>> clients_;
+  std::map<ValidatorId, std::pair<ledger::Epoch, std::unique_ptr<net::HttpClient>>> clients_;
+  std::vector<std::unique_ptr<net::HttpClient>> retired_;  // Their requests must still end.
 };
 
 }  // namespace

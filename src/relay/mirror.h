@@ -4,17 +4,21 @@
 #include <list>
 
 #include "fanout/recent_seals.h"
-#include "relay/witnesses.h"
+#include "relay/canvass.h"
+#include "relay/signed_scans.h"
 
 namespace pledger::relay {
 
-// Reads each new seal from the validators once, checks it, and hands it to `recent`.
+// Reads each new seal from the validators once, and hands it to `recent` when a certificate of the
+// present voters covers it.
 class Mirror {
  public:
   Mirror(const FeedPorts& ports, fanout::RecentSeals& recent);
 
   // Drops every seal that is held. Call it when the validators have changed.
-  void start_again() { start_after(recent_.last()); }
+  void start_again();
+  // The banks, as of the newest certificate that it has checked.
+  const std::optional<ledger::GovernorsHash>& governors() const { return governors_; }
 
   bool has_started() const { return has_started_; }  // For any thread.
 
@@ -24,10 +28,20 @@ class Mirror {
     std::optional<Bytes> reply;
     ByteView file;  // In `reply`.
   };
+  // One validator's word on a seal.
+  struct Offer {
+    ledger::SealHeader header;
+    ValidatorId signer = 0;
+    std::string signature;
+    Bytes certificate;  // Empty unless it holds.
+  };
   struct Incoming {
-    std::optional<Witnesses> witnesses;
-    SignedHeader agreed;
-    Instant agreed_at;
+    ledger::SealNumber number = 0;
+    std::optional<Canvass> canvass;
+    std::map<ValidatorId, Offer> offers;  // They wait for a later seal's certificate.
+    std::optional<Offer> certified;
+    Instant certified_at;
+    bool is_unreadable = false;
     Download scan;
     Download detail;
   };
@@ -35,6 +49,9 @@ class Mirror {
   void keep_watch();
   void start_after(ledger::SealNumber seal);
   void look_ahead();
+  void expect_another();
+  void on_header(Incoming& seal, ValidatorId from, const net::HttpResponse& reply);
+  void take(Incoming& seal, Offer offer);
   void download(Incoming& seal, ledger::Part part, Download& into);
   void publish();
 
@@ -43,6 +60,8 @@ class Mirror {
   std::atomic<bool> has_started_ = false;
   std::list<Incoming> incoming_;  // The seals after the last that was published.
   std::optional<ledger::SealHash> last_hash_;
+  std::optional<ledger::GovernorsHash> governors_;
+  ledger::Epoch epoch_ = ports_.roster.validators()->epoch();  // Of the seals that are held.
   Duration download_time_{};  // Of the last seal.
   Alarm publishing_;
   Lifetime lifetime_;

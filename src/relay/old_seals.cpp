@@ -1,5 +1,7 @@
 #include "relay/old_seals.h"
 
+#include <ranges>
+
 #include "fanout/seal_replies.h"
 #include "ledger/seal_file.h"
 #include "protocol/feed_signature.h"
@@ -14,6 +16,7 @@ constexpr auto kOlder = fanout::ReplyPacer::Age::older;
 // Twice what one member may have open, so that one alone shuts nobody out.
 constexpr size_t kMostFetches = 48;
 constexpr Duration kPatienceForOldSeals = 1s;
+constexpr Duration kPatienceForWord = 100ms;
 constexpr Duration kLongestPauseInReply = 1500ms;
 constexpr Duration kPatienceForTrickle = 30s;
 constexpr Duration kLongestWithoutProgress = 5s;
@@ -55,32 +58,50 @@ void OldSeals::begin(Fetch& fetch) {
       [this, &fetch](ValidatorId, net::HttpResponse& reply) { return on_reply(fetch, reply); });
 }
 
-// Scan files need a second validator's word for the last of them. Wallets check the other parts
-// against those, so the relay checks only what it keeps.
+// Wallets check the other parts against the scan files, so of those the relay checks only what it
+// keeps.
 bool OldSeals::on_reply(Fetch& fetch, net::HttpResponse& reply) {
   const protocol::FeedRange& range = fetch.range;
-  auto files = files_in(range, reply);
-  const auto signed_last = range.part == Part::scan
-                               ? signed_header_in(*ports_.roster.validators(), range, reply)
-                               : std::nullopt;
-  if (!files || (range.part == Part::scan && !signed_last)) return false;
+  std::optional<SignedScans> scans;
+  if (range.part == Part::scan) {
+    scans = signed_scans_in(*ports_.roster.validators(), range, reply);
+    if (!scans) return false;
+  }
+  auto files = scans ? scans->files : protocol::split_feed_files(reply.body);
+  if (!files || files->empty() || files->size() > range.count) return false;
   fetch.canvass->stop();
   fetch.reply = std::move(reply);
   fetch.files = std::move(*files);
-  if (range.part != Part::scan && !is_genesis(range)) {
+  fetch.words.clear();
+  if (!scans && !is_genesis(range)) {
     ports_.loop.post(fetch.lifetime.guard([this, &fetch] { finish(fetch); }));
-    return true;
+  } else if (!scans || !count(fetch, *scans)) {
+    ask_second_word(fetch, range.first + fetch.files.size() - 1);
   }
-  fetch.witnesses.emplace(
-      ports_, signed_last ? signed_last->header.number : 1, signed_last,
-      [this, &fetch, signed_last](const SignedHeader& agreed) {
-        const ByteView last_file = fetch.files.back();
-        const bool is_true =
-            signed_last
-                ? signed_last->header == agreed.header
-                : ledger::checked_content(agreed.header, fetch.range.part, last_file).has_value();
-        is_true ? finish(fetch) : begin(fetch);
-      });
+  return true;
+}
+
+void OldSeals::ask_second_word(Fetch& fetch, ledger::SealNumber seal) {
+  Canvass::Plan plan{.range = header_of(seal), .patience = kPatienceForWord};
+  for (const auto& [signer, header] : fetch.words) plan.heard.insert(signer);
+  fetch.second_word.emplace(ports_, plan, [this, &fetch, seal](ValidatorId, const auto& reply) {
+    const auto word = signed_scans_in(*ports_.roster.validators(), header_of(seal), reply);
+    if (word && count(fetch, *word)) fetch.second_word->stop();
+    return word.has_value();
+  });
+}
+
+// True once the last seal's header is settled.
+bool OldSeals::count(Fetch& fetch, const SignedScans& word) {
+  fetch.words.emplace(word.signer, word.last);
+  const size_t alike = std::ranges::count(std::views::values(fetch.words), word.last);
+  if (!word.is_certified && alike < words_needed(*ports_.roster.validators())) return false;
+  const ByteView file = fetch.files.back();
+  const bool is_true = fetch.range.part == Part::scan
+                           ? ledger::read_header(file) == word.last
+                           : ledger::checked_content(word.last, fetch.range.part, file).has_value();
+  ports_.loop.post(
+      fetch.lifetime.guard([this, &fetch, is_true] { is_true ? finish(fetch) : begin(fetch); }));
   return true;
 }
 
@@ -93,6 +114,14 @@ void OldSeals::keep_watch(Fetch& fetch) {
     return ports_.loop.after(kWatchGap,
                              fetch.lifetime.guard([this, &fetch] { keep_watch(fetch); }));
   }
+  give_up(fetch);
+}
+
+void OldSeals::give_up_all() {
+  while (!fetches_.empty()) give_up(fetches_.begin()->second);
+}
+
+void OldSeals::give_up(Fetch& fetch) {
   for (fanout::Reader& reader : fetch.readers)
     reader.respond(fanout::ask_another("two validators did not give those seals in time"));
   fetches_.erase(protocol::FeedRange(fetch.range));

@@ -1,12 +1,16 @@
 #pragma once
 
 #include "fanout/reply_pacer.h"
-#include "relay/witnesses.h"
+#include "relay/canvass.h"
+#include "relay/signed_scans.h"
 
 namespace pledger::relay {
 
 // Fetches the ranges that the relay does not hold, a bounded number at once, and each once for all
 // who are waiting for it. It keeps the genesis, which every new store reads.
+//
+// Validators keep few old certificates, so most ranges end without one, and a wallet holds such
+// seals until a later one covers them. A second validator's word keeps one from wasting its time.
 class OldSeals {
  public:
   OldSeals(const FeedPorts& ports, fanout::ReplyPacer& pacer) : ports_(ports), pacer_(pacer) {}
@@ -14,6 +18,8 @@ class OldSeals {
   void get(const protocol::FeedRange& range, fanout::Reader reader);
   // Call it when the validator that signed the kept genesis may have been removed.
   void forget_genesis() { genesis_.clear(); }
+  // Call it after a recovery, which may have left out the seals that are coming.
+  void give_up_all();
 
  private:
   struct Fetch {
@@ -21,7 +27,8 @@ class OldSeals {
     std::vector<fanout::Reader> readers;
     Instant moved_at;  // When it began, or more of a reply last came.
     std::optional<Canvass> canvass;
-    std::optional<Witnesses> witnesses;
+    std::optional<Canvass> second_word;
+    std::map<ValidatorId, ledger::SealHeader> words;  // On the reply's last seal.
     net::HttpResponse reply;
     std::vector<ByteView> files;  // In `reply`.
     Lifetime lifetime;
@@ -29,7 +36,10 @@ class OldSeals {
 
   void begin(Fetch& fetch);
   bool on_reply(Fetch& fetch, net::HttpResponse& reply);
+  void ask_second_word(Fetch& fetch, ledger::SealNumber seal);
+  bool count(Fetch& fetch, const SignedScans& word);
   void keep_watch(Fetch& fetch);
+  void give_up(Fetch& fetch);
   void finish(Fetch& fetch);
 
   const FeedPorts ports_;

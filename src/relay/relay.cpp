@@ -21,7 +21,7 @@ fanout::ReplyPacer::Options spacing_of(const Policy& policy) {
 }
 
 bool is_for_feed(std::string_view path) {
-  return protocol::parse_feed_path(path) || protocol::parse_updates_path(path);
+  return protocol::parse_feed_path(path) || protocol::parse_updates_path(path) || path == protocol::kNewestSealPath;
 }
 
 net::HttpReply not_found(std::string_view message) {
@@ -43,13 +43,13 @@ Relay::Relay(Policy policy, const Ports& ports, ledger::SharedSet validators)
       roster_(validators),
       signers_(std::move(validators)),
       calls_(ports.call_loop, ports.calls, roster_),
-      set_follower_(ports.feed_loop, ports.anyone, policy_.configured_validators, roster_,
-                    std::bind_front(&Relay::on_new_validators, this)),
       pacer_(ports.feed_loop, spacing_of(policy_)),
       pace_(pacer_, spacing_of(policy_).link_bytes_per_s),
       old_seals_({ports.feed_loop, ports.feed, roster_}, pacer_),
       recent_(ports.feed_loop, kInMemory, pacer_, std::bind_front(&OldSeals::get, &old_seals_)),
-      mirror_({ports.feed_loop, ports.feed, roster_}, recent_) {}
+      mirror_({ports.feed_loop, ports.feed, roster_}, recent_),
+      set_follower_(ports.feed_loop, ports.anyone, policy_.configured_validators, roster_,
+                    mirror_.governors(), std::bind_front(&Relay::on_new_validators, this)) {}
 
 std::optional<net::HttpReply> Relay::screen(const net::HttpRequest& request) const {
   if (policy_.barred.contains(request.client_name))
@@ -110,7 +110,8 @@ void Relay::read_feed(const net::HttpRequest& request, fanout::Reader reader) {
                          first_update = protocol::parse_updates_path(request.path()),
                          reader = std::move(reader)]() mutable {
     if (range) return recent_.get(*range, told_the_pace(std::move(reader)));
-    reader.respond(fanout::updates_reply(*roster_.validators(), first_update.value()));
+    reader.respond(first_update ? fanout::updates_reply(*roster_.validators(), *first_update)
+ : net::make_reply(200, "text/plain", std::to_string(recent_.last())));
   });
 }
 
@@ -153,9 +154,8 @@ void Relay::handle_operator(const net::HttpRequest& request, Callback<net::HttpR
 // the change late, its seals may be from founders on disks from before it.
 void Relay::on_new_validators(const ledger::SharedSet& validators) {
   const ledger::SharedSet before = std::exchange(signers_, validators);
-  if (!std::ranges::includes(validators->members(), before->members())) {
-    old_seals_.forget_genesis();
-  }
+  old_seals_.forget_genesis();
+  if (validators->epoch() > before->epoch()) old_seals_.give_up_all();
   if (mirror_.has_started()) mirror_.start_again();
   ports_.on_new_validators(validators);
 }

@@ -59,12 +59,12 @@ class Relay {
   Roster roster_;
   ledger::SharedSet signers_;  // Of the seals that are held.
   Calls calls_;
-  SetFollower set_follower_;
   fanout::ReplyPacer pacer_;
   FeedPace pace_;
   OldSeals old_seals_;
   fanout::RecentSeals recent_;
   Mirror mirror_;
+  SetFollower set_follower_;
 };
 
 }  // namespace pledger::relay

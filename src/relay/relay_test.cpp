@@ -82,6 +82,7 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
 
   void start(uint32_t feed_mbit = 0, const ledger::SharedSet& known = nullptr) {
     loop.clear();
+    feed.certifiers = known;
     relay.emplace(Policy{.limits = {200, 192}, .feed_mbit = feed_mbit},
                   Ports{process, *this, process, *this, *this, [](const auto&) {}},
                   known ? known : ledger::ValidatorSet::of_founders(feed.charter));
@@ -188,7 +189,7 @@ TEST_F(RelayCoreTest, ItDropsTheFoundersSealsWhenItHearsLateOfTheChange) {
     start();
 
     feed.switch_history();
-    announced = feed.with_the_last_leaving();
+    feed.certifiers = announced = feed.with_the_last_leaving();
     loop.run_for(2s);
     expect_true_files({true_last});
     if (more_seals > 0) {
@@ -271,16 +272,56 @@ TEST_F(RelayCoreTest, OneValidatorsFalseSealsReachNobody) {
   }
 }
 
-TEST_F(RelayCoreTest, ASealThatOnlyOneValidatorHasSignedIsNotServed) {
+TEST_F(RelayCoreTest, AnOldSealThatOnlyOneValidatorHasSignedIsNotServed) {
+  feed.certifies_every = 64;
   for (int seal = 0; seal < 20; ++seal) feed.close_seal();
   start();
   for (size_t id = 1; id < kValidators; ++id) validators[id].feed_delay = 1h;
   loop.run_for(1s);
-  EXPECT_EQ(fetch({feed.close_seal()}).status, 204);
   EXPECT_EQ(fetch({2}).status, 503);
+  EXPECT_EQ(fetch({.first = 2, .with_certificate = true}).status, 503);
   validators[3] = {};
-  loop.run_for(4s);
-  expect_true_files({22});
+  expect_true_files({2});
+}
+
+TEST_F(RelayCoreTest, ANewSealIsServedOnlyUnderACertificateHoweverManyValidatorsGiveIt) {
+  start();
+  validators.fill({.alter = redate});
+  const protocol::FeedRange range{.first = feed.close_seal(), .with_certificate = true};
+  EXPECT_EQ(fetch(range).status, 204);
+  validators[3] = {};
+  EXPECT_EQ(fetch(range).body, response_of(*feed.answer(3, protocol::feed_path(range))).body);
+}
+
+TEST_F(RelayCoreTest, ALaterCertificateCoversTheSealsThatHaveNone) {
+  feed.certifies_every = 64;
+  validators.fill({.delay = 5ms});
+  validators[2] = {.alter = redate};
+  start();
+  for (int seal = 0; seal < 20; ++seal) feed.close_seal();
+  loop.run_for(2s);
+  asked.clear();
+  expect_true_files({2, 20});
+  EXPECT_EQ(asked[protocol::feed_path({2, 20})], 0);
+}
+
+TEST_F(RelayCoreTest, AfterARecoveryItDropsTheSealsThatWereLeftOutAndTakesNoMoreOfThem) {
+  const ledger::SealNumber kept = feed.close_seal();
+  start();
+  const ledger::SealNumber lost = feed.close_seal();
+  feed.close_seal();
+  expect_true_files({feed.close_seal()});
+
+  announced = feed.recovered_at(kept);
+  loop.run_for(1s);
+  EXPECT_EQ(fetch({lost}).status, 204);
+  EXPECT_EQ(fetch({feed.close_seal()}).status, 204);
+  EXPECT_EQ(as_text(fetch({.target = protocol::kNewestSealPath}).body), std::to_string(kept));
+  EXPECT_NE(call(4), 200);
+  EXPECT_EQ(call(1), 200);
+
+  feed.certifiers = announced;
+  expect_true_files({lost});
 }
 
 TEST_F(RelayCoreTest, TheGenesisIsReadOnceAndOtherOldRangesOnceForAllWhoWait) {

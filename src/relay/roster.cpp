@@ -16,7 +16,7 @@ constexpr Duration kUnknownDistance = 1min;
 
 }  // namespace
 
-size_t witnesses_needed(const ledger::ValidatorSet& validators) {
+size_t words_needed(const ledger::ValidatorSet& validators) {
   return std::min<size_t>(2, validators.voters().size());
 }
 
@@ -30,7 +30,8 @@ ledger::SharedSet Roster::validators() const {
 void Roster::follow(ledger::SharedSet validators) {
   const std::scoped_lock lock(mutex_);
   validators_ = std::move(validators);
-  standings_.resize(validators_->ever().size());
+  // A recovery may take ids back, while requests to them are out.
+  standings_.resize(std::max(standings_.size(), validators_->ever().size()));
 }
 
 Roster::Standing Roster::standing_of(ValidatorId id) const {
@@ -65,7 +66,7 @@ std::optional<ledger::SealNumber> Roster::newest_seal() const {
   for (const ValidatorId id : validators_->members()) {
     if (const auto seal = standings_[id].newest_seal) named.push_back(*seal);
   }
-  const size_t needed = witnesses_needed(*validators_);
+  const size_t needed = words_needed(*validators_);
   if (named.size() < needed) return std::nullopt;
   std::ranges::sort(named, std::greater());
   return named[needed - 1];

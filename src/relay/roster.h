@@ -43,7 +43,7 @@ class Roster {
   std::optional<Instant> ready_at_;
 };
 
-// How many validators must sign a seal's header before the relay passes the seal on.
-size_t witnesses_needed(const ledger::ValidatorSet& validators);
+// How many validators must say a thing that no certificate proves, before the relay goes by it.
+size_t words_needed(const ledger::ValidatorSet& validators);
 
 }  // namespace pledger::relay

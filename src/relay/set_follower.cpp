@@ -15,11 +15,12 @@ constexpr Duration kTimeout = std::chrono::seconds(2);
 }  // namespace
 
 SetFollower::SetFollower(Loop& loop, Upstream& anyone, size_t configured, Roster& roster,
-                         OnChange on_change)
+                         const std::optional<ledger::GovernorsHash>& governors, OnChange on_change)
     : loop_(loop),
       anyone_(anyone),
       configured_(configured),
       roster_(roster),
+governors_(governors),
       on_change_(std::move(on_change)) {
   loop_.post(lifetime_.guard([this] { keep_asking(); }));
 }
@@ -27,7 +28,10 @@ SetFollower::SetFollower(Loop& loop, Upstream& anyone, size_t configured, Roster
 void SetFollower::keep_asking() {
   const ledger::SharedSet set = roster_.validators();
   ledger::ValidatorIds ids = set->members();
-  for (size_t id = set->ever().size(); id < configured_; ++id) ids.push_back(id);
+  // Those that were removed too, since a recovery may have left out their removal.
+  for (size_t id = 0; id < configured_; ++id) {
+    if (!set->is_member(id)) ids.push_back(id);
+  }
   // All at first, since most may have left while this relay was down.
   if (rounds_ > 0) ids = {ids[rounds_ % ids.size()]};
   ++rounds_;
@@ -45,7 +49,7 @@ void SetFollower::ask(ValidatorId id) {
       spdlog::error("validator {} says that {}", id, updates.error().message);
     }
     const ledger::SharedSet before = roster_.validators();
-    const ledger::SharedSet after = updates ? ledger::advanced(before, *updates) : before;
+    const ledger::SharedSet after = updates ? ledger::advanced(before, *updates, governors_) : before;
     if (after == before) return;
     roster_.follow(after);
     spdlog::info("the validators are now {}", fmt::join(after->members(), ", "));

@@ -12,8 +12,10 @@ class SetFollower {
   using OnChange = std::function<void(const ledger::SharedSet&)>;
 
   // Updates prove themselves, so `anyone` need not check who answers. It has addresses for the
-  // first `configured` ids, among which may be joiners that the set does not have yet.
-  SetFollower(Loop& loop, Upstream& anyone, size_t configured, Roster& roster, OnChange on_change);
+  // first `configured` ids, among which may be joiners that the set does not have yet. See
+  // ledger::advanced for `governors`, which is read afresh for each reply.
+  SetFollower(Loop& loop, Upstream& anyone, size_t configured, Roster& roster,
+ const std::optional<ledger::GovernorsHash>& governors, OnChange on_change);
 
  private:
   void keep_asking();
@@ -23,6 +25,7 @@ class SetFollower {
   Upstream& anyone_;
   const size_t configured_;
   Roster& roster_;
+  const std::optional<ledger::GovernorsHash>& governors_;
   OnChange on_change_;
   size_t rounds_ = 0;
   std::set<ValidatorId> unreadable_;  // Those whose later release the log has named.

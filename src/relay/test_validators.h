@@ -5,7 +5,7 @@
 
 #include "crypto/random.h"
 #include "fanout/seal_replies.h"
-#include "ledger/sample.h"
+#include "ledger/sample_recovery.h"
 #include "net/address.h"
 #include "protocol/feed_signature.h"
 
@@ -59,6 +59,14 @@ class TestValidators {
     return after({0, {joiner}, all, all});
   }
 
+  // The founders' set, after a recovery that keeps that seal and the first two of them.
+  ledger::SharedSet recovered_at(ledger::SealNumber seal) const {
+    const std::scoped_lock lock(mutex_);
+    const ledger::SharedSet founders = ledger::ValidatorSet::of_founders(charter);
+    const ledger::SealHeader& kept = chain_->seals.at(seal - 1).header;
+    return advanced(founders, std::array{ledger::sample::recovery(*founders, signers_, kept, {0, 1})});
+  }
+
   // None if the path is of neither. `alter` changes each seal's files before they are signed.
   std::optional<net::HttpReply> answer(
       uint32_t id, std::string_view path,
@@ -73,19 +81,33 @@ class TestValidators {
     if (range->first > last) return net::HttpReply{204};
     Bytes body;
     ledger::SealHeader header;
+    Bytes certificate;
     for (auto seal = range->first; seal <= last && seal < range->first + range->count; ++seal) {
       ledger::SealFiles files = chain_->seals[seal - 1].files;
       if (alter) alter(files);
       header = ledger::read_header(files.front()).value();
+      if (seal % certifies_every == 0 || seal == last) certificate = certify(seal, header);
       fanout::append_file(body, *range, files[index_of(range->part)]);
     }
+    if (range->with_certificate) protocol::append_feed_file(body, certificate);
     return fanout::seals_reply({net::share(std::move(body))}, false,
                                protocol::sign_feed(id, signers_[id], header));
   }
 
   ledger::Charter charter{.name = "test", .verifiers = 1};
+  ledger::SealNumber certifies_every = 1;  // And the newest.
+  ledger::SharedSet certifiers;            // Null for the founders.
 
  private:
+  // It names `claimed`, but the signatures are of the true seal.
+  Bytes certify(ledger::SealNumber seal, const ledger::SealHeader& claimed) const {
+    const ledger::SharedSet set = certifiers ? certifiers : ledger::ValidatorSet::of_founders(charter);
+    ledger::Certificate certificate =
+        ledger::sample::certificate(*set, signers_, chain_->seals[seal - 1].header);
+    certificate.seal.hash = hash_of(claimed);
+    return encode_certificate(certificate);
+  }
+
   ledger::SharedSet after(ledger::SetUpdate update) const {
     const ledger::SharedSet founders = ledger::ValidatorSet::of_founders(charter);
     ledger::SignedUpdate made{std::move(update)};

@@ -116,7 +116,7 @@ void check_if_scan_files(std::string_view path, const net::HttpReply& reply) {
   auto range = protocol::parse_feed_path(path);
   if (!range || range->part != ledger::Part::scan || reply.status != 200) return;
   const Bytes body = body_of(reply);
-  const size_t files = protocol::split_feed_files(body).value().size();
+  const size_t files = protocol::read_scan_reply(*range, body).value().files.size();
   PLEDGER_CHECK(files >= 1 && files <= range->count);
   range->count = files;
   PLEDGER_CHECK(body == body_of(true_feed().answer(0, protocol::feed_path(*range)).value()));

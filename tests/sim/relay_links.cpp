@@ -3,6 +3,7 @@
 #include "fanout/seal_replies.h"
 #include "protocol/feed_signature.h"
 #include "protocol/pace.h"
+#include "protocol/scan_reply.h"
 
 namespace pledger::sim {
 
@@ -103,20 +104,22 @@ void RelayLinks::get(ValidatorId from, const std::string& path, const Deliver& d
     node.handle({.target = path}, [=, this](const net::HttpReply& reply) {
       net::HttpResponse response = whole(reply);
       if (liar == from && net::find_header(response.headers, protocol::kFeedSignatureHeader))
-        falsify(from, response);
+        falsify(from, protocol::parse_feed_path(path).value(), response);
       deliver(std::move(response));
     });
   });
 }
 
-// Only the last seal changes, so the files still form a chain.
-void RelayLinks::falsify(ValidatorId signer, net::HttpResponse& response) const {
-  const std::vector<ByteView> files = protocol::split_feed_files(response.body).value();
+// Only the last seal changes, so the files still form a chain. Its certificate is left out.
+void RelayLinks::falsify(ValidatorId signer, const protocol::FeedRange& range, net::HttpResponse& response) const {
+  const std::vector<ByteView> files = protocol::read_scan_reply(range, response.body).value().files;
   ledger::SealFiles last{to_bytes(files.back())};
   ledger::SealHeader header = ledger::read_header(last.front()).value();
   ++header.unix_time_ms;
   ledger::write_header(header, last);
-  std::ranges::copy_backward(last.front(), response.body.end());
+  response.body.resize(files.back().data() - response.body.data());
+  response.body.insert(response.body.end(), last.front().begin(), last.front().end());
+  if (range.with_certificate) protocol::append_feed_file(response.body, {});
   const crypto::Signer key(validators_.secrets(signer).signer);
   response.headers = {{protocol::kFeedSignatureHeader, protocol::sign_feed(signer, key, header)}};
 }

@@ -202,7 +202,7 @@ void Client::send_copy(CallId id, OpenCall& open) {
   open.waiting_on.push_back(validator);
   picker_.on_sent(validator);
   routes_.on_sent(route);
-  encrypt_and_post({id, kind, validator, route, now}, open.call);
+  encrypt_and_post({id, kind, validator, route, now, set_->epoch()}, open.call);
   send_after(id, open, hedge_delay(open));
 }
 

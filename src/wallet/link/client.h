@@ -14,6 +14,7 @@
 #include "wallet/link/retry_budget.h"
 #include "wallet/link/retry_times.h"
 #include "wallet/link/routes.h"
+#include "wallet/link/seal_check.h"
 #include "wallet/link/transport.h"
 #include "wallet/link/validator_picker.h"
 
@@ -76,6 +77,7 @@ class Client {
   std::optional<Error> obstacle() const;
   const Validators& validators() const { return *validators_; }
   FeedSources& feed_sources() { return feed_sources_; }
+  SealCheck& seal_check() { return seal_check_; }
   const Counts& counts() const { return counts_; }
 
  private:
@@ -102,6 +104,7 @@ class Client {
     uint32_t validator;
     uint32_t route;
     Instant sent;
+    ledger::Epoch epoch;
   };
 
   CallId begin(protocol::Call call, Done done);
@@ -130,6 +133,7 @@ class Client {
   ValidatorPicker picker_;
   Routes routes_;
   FeedSources feed_sources_;
+  SealCheck seal_check_{loop_, transport_, *validators_};
   Obstacles obstacles_;
   Instant answered_at_;
   Instant record_answered_at_;

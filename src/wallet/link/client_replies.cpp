@@ -29,6 +29,8 @@ std::optional<protocol::Reply> reply_in(const Response& response, const crypto::
 void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const Response& response) {
   picker_.on_returned(copy.validator);
   routes_.on_returned(copy.route);
+  // What the validators said before a recovery may have been lost with them.
+  if (copy.epoch < validators_->set()->epoch()) return on_copy_failed(copy, /*is_busy=*/false);
   const auto reply = reply_in(response, reply_key);
   if (!reply) {
     obstacles_.on_failure(response, loop_.now());

@@ -122,7 +122,8 @@ class HttpsTransport final : public Transport {
   }
 
   net::HttpClient& client(Use use, uint32_t server) {
-    auto& client = clients_[{use, server, validators_ && server >= validators_->founders()}];
+    const bool is_joiner = validators_ && server >= validators_->founders();
+    auto& client = clients_[{use, server, is_joiner ? std::optional(validators_->epoch()) : std::nullopt}];
     if (!client) {
       client = net::HttpClient::open(loop_, {.server = address_of(server),
                                              .tls = tls_for(use, server),
@@ -141,8 +142,9 @@ class HttpsTransport final : public Transport {
   // How often each source has moved on to another voter.
   std::shared_ptr<std::vector<uint64_t>> moves_ =
       std::make_shared<std::vector<uint64_t>>(sources());
-  // The flag is for a known joiner. A client that was opened before it was known does not trust it.
-  std::map<std::tuple<Use, uint32_t, bool>, std::unique_ptr<net::HttpClient>> clients_;
+  // The epoch is for a known joiner. A client that was opened before it was known does not trust
+  // it, and a recovery may give its id to another.
+  std::map<std::tuple<Use, uint32_t, std::optional<ledger::Epoch>>, std::unique_ptr<net::HttpClient>> clients_;
 };
 
 }  // namespace

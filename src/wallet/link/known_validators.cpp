@@ -25,12 +25,20 @@ void KnownValidators::adopt(ledger::SharedSet newer) const {
 }
 
 Result<> KnownValidators::learn(const ledger::Fields& fields) const {
-  adopt(advanced(set(), fields));
+  learn(updates_in(fields, set()->version()));
   return check_next_update(*set(), fields);
 }
 
 void KnownValidators::learn(std::span<const ledger::SignedUpdate> updates) const {
-  adopt(advanced(set(), updates));
+  std::unique_lock lock(mutex_);
+  const std::optional<ledger::GovernorsHash> governors = governors_;
+  lock.unlock();
+  adopt(advanced(set(), updates, governors));
+}
+
+void KnownValidators::note_governors(const ledger::GovernorsHash& governors) const {
+  const std::scoped_lock lock(mutex_);
+  governors_ = governors;
 }
 
 void KnownValidators::ask(Transport& transport, uint32_t source, Instant now) const {

@@ -21,6 +21,8 @@ class KnownValidators : public std::enable_shared_from_this<KnownValidators> {
   // From a seal's public fields, which is the usual way. It fails if they hold an update that only
   // a later release can read, after which the set may name validators that have left.
   Result<> learn(const ledger::Fields& fields) const;
+  // The banks as of a certified seal. A recovery that they sign wins over any other update.
+  void note_governors(const ledger::GovernorsHash& governors) const;
   // From a list that was kept. Those that do not prove themselves are passed over.
   void learn(std::span<const ledger::SignedUpdate> updates) const;
   // For when the feed cannot tell, since its signer is unknown or nobody that is known answers. It
@@ -38,6 +40,7 @@ class KnownValidators : public std::enable_shared_from_this<KnownValidators> {
 
   mutable std::mutex mutex_;
   mutable ledger::SharedSet set_;
+  mutable std::optional<ledger::GovernorsHash> governors_;
   mutable Instant next_ask_ = Instant::min();
   mutable std::optional<Error> obstacle_;
 };

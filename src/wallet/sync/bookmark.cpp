@@ -1,9 +1,12 @@
 #include "wallet/sync/bookmark.h"
 
+#include "base/check.h"
+
 namespace pledger::wallet {
 namespace {
 
 constexpr std::string_view kFields = "sync.fields";
+constexpr std::string_view kHead = "sync.head";  // It has at most one row, with no key.
 
 // About 8 s at the peak, and at most 48 MB for a restart to fetch again.
 constexpr uint32_t kRowsBetweenWaypoints = 50'000;
@@ -28,16 +31,41 @@ Result<SharedSeal> Bookmark::load(const ledger::LedgerId& ledger) {
   saved_ = *saved;
   if (!saved_.has_fields) return nullptr;
 
+  const auto head = store_.get_as<Head>(kHead, {});
+  PLEDGER_TRY(head);
+  is_certified_ = head->has_value();
+  const Head at_cursor = head->value_or(Head{saved_.frontier});
+  cursor_frontier_ = at_cursor.frontier;
+  for (const auto& [key, value] : at_cursor.changes) cursor_changes_[key] = value;
+
   const auto entries = store_.list_as<ledger::FieldChange>(kFields);
   PLEDGER_TRY(entries);
   return resume_view(ledger, saved_.waypoint, saved_.frontier, fields_of(*entries));
 }
 
+Result<SharedSeal> Bookmark::view_of_cursor(const SharedSeal& waypoint) const {
+  PLEDGER_CHECK(is_certified_);
+  if (waypoint->header == saved_.cursor) return waypoint;
+  ledger::Fields fields = waypoint->fields;
+  for (const auto& [key, value] : cursor_changes_) fields.apply({key, value});
+  return resume_view(saved_.ledger, saved_.cursor, cursor_frontier_, std::move(fields));
+}
+
+void Bookmark::set_certified(bool is_certified) {
+  if (std::exchange(is_certified_, is_certified) && !is_certified) store_.erase(kHead, {});
+}
+
 void Bookmark::advance(const SealView& seal) {
-  if (seal.header.number > saved_.cursor.number) saved_.cursor = seal.header;
   if (saved_.has_fields) {
     for (const auto& [key, value] : seal.changes) unsaved_fields_[key] = value;
   }
+  if (seal.header.number < saved_.cursor.number) return;
+  if (seal.header.number == saved_.cursor.number) cursor_changes_ = unsaved_fields_;
+  if (saved_.has_fields) {
+    for (const auto& [key, value] : seal.changes) cursor_changes_[key] = value;
+  }
+  saved_.cursor = seal.header;
+  cursor_frontier_ = seal.tree.frontier();
 }
 
 void Bookmark::skip(const ledger::Fields& from, const ledger::Fields& to) {
@@ -51,6 +79,7 @@ Result<> Bookmark::start_over() {
   PLEDGER_TRY(entries);
   for (const ledger::FieldChange& entry : *entries) store_.erase(kFields, encode(entry.key));
   unsaved_fields_.clear();
+  set_certified(false);
   saved_ = {.ledger = saved_.ledger, .details_for_others = saved_.details_for_others};
   return {};
 }
@@ -63,9 +92,16 @@ void Bookmark::set_waypoint(const SealView& seal) {
   saved_.waypoint = seal.header;
   saved_.frontier = seal.tree.frontier();
   save_fields(seal.fields);
+  if (seal.header.number == saved_.cursor.number) cursor_changes_.clear();
 }
 
-void Bookmark::save() { store_.put(Saved::kTable, {}, encode_versioned(Saved::kVersion, saved_)); }
+void Bookmark::save() {
+  store_.put(Saved::kTable, {}, encode_versioned(Saved::kVersion, saved_));
+  if (!is_certified_) return;
+  Head head{cursor_frontier_};
+  for (const auto& [key, value] : cursor_changes_) head.changes.push_back({key, value});
+  store_.put(kHead, {}, encode(head));
+}
 
 void Bookmark::save_fields(const ledger::Fields& fields) {
   if (!std::exchange(saved_.has_fields, true)) {

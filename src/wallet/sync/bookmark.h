@@ -30,6 +30,14 @@ class Bookmark {
   // Returns the waypoint's view: null if the store is new.
   Result<SharedSeal> load(const ledger::LedgerId& ledger);
 
+  // The cursor's view, from the waypoint's. The store must be certified.
+  Result<SharedSeal> view_of_cursor(const SharedSeal& waypoint) const;
+
+  // Whether a certificate covers every seal that was applied. A store is so from when it first
+  // catches up. Until then it may hold seals on one validator's word.
+  bool is_certified() const { return is_certified_; }
+  void set_certified(bool is_certified);
+
   // Number zero for none.
   const ledger::SealHeader& cursor() const { return saved_.cursor; }
   const ledger::SealHeader& waypoint() const { return saved_.waypoint; }
@@ -51,11 +59,21 @@ class Bookmark {
   void save();
 
  private:
+  // What a certified store keeps beside the waypoint, so that it needs no feed to show its cursor.
+  struct Head {
+    ledger::Frontier frontier;
+    std::vector<ledger::FieldChange> changes;
+  };
+  using Changes = std::map<ledger::FieldKey, std::optional<Bytes>>;
+
   void save_fields(const ledger::Fields& fields);
 
   Store& store_;
   Saved saved_;
-  std::map<ledger::FieldKey, std::optional<Bytes>> unsaved_fields_;
+  Changes unsaved_fields_;
+  bool is_certified_ = false;
+  ledger::Frontier cursor_frontier_;
+  Changes cursor_changes_;  // Since the waypoint.
 };
 
 }  // namespace pledger::wallet

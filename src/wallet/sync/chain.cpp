@@ -4,6 +4,12 @@
 
 namespace pledger::wallet {
 
+Error contradiction(ledger::SealNumber seal) {
+  return {"feed_contradicted",
+          "a certificate contradicts seal " + std::to_string(seal) +
+              " of this wallet; audit the validators, then restore this wallet from its seed"};
+}
+
 Result<ledger::Detail> read_details(const ledger::SealHeader& header, size_t rows, ByteView file) {
   auto detail = ledger::read_detail(header, file);
   if (detail && detail->rows.size() != rows) return fail("bad_seal", "its files differ in length");
@@ -15,7 +21,7 @@ Chain::Chain(const ledger::LedgerId& ledger, const SharedSeal& from, ledger::Act
       check_acts_(std::move(check_acts)),
       last_(from),
       needs_genesis_(from && ledger::format_of(from->fields) == ledger::Format::v1),
-      claims_(number(), from ? ledger::hash_of(from->header) : ledger::SealHash{ledger.bytes}) {
+      last_hash_(from ? ledger::hash_of(from->header) : ledger::SealHash{ledger.bytes}) {
   PLEDGER_CHECK(check_acts_ != nullptr);
 }
 
@@ -35,8 +41,6 @@ Result<SharedSeal> Chain::skip_to(FetchedSeal seal, const SharedSeal& before) {
   PLEDGER_TRY(check_acts_(ledger_, last_->fields, before->fields, {}));
   Chain later(ledger_, before, check_acts_);
   if (later.needs_genesis_) return fail("bad_seal", "it holds a state of format 1");
-  later.claims_ = claims_;
-  later.claims_.restart_at(later.number(), ledger::hash_of(before->header));
   auto view = later.append(std::move(seal), before);
   if (view) *this = std::move(later);
   return view;
@@ -44,7 +48,7 @@ Result<SharedSeal> Chain::skip_to(FetchedSeal seal, const SharedSeal& before) {
 
 Result<SharedSeal> Chain::append(FetchedSeal seal, SharedSeal skipped_through) {
   PLEDGER_CHECK(!needs_genesis_);
-  TreeStep tree(last_ ? last_->tree.frontier() : ledger::Frontier(), seal.scan.rows.leaves());
+  TreeStep tree = step_after(last_, seal.scan.rows.leaves());
   PLEDGER_TRY(check(seal.header, tree));
   const std::vector<ledger::ActNotice> acts = seal.scan.acts;
   auto view = view_after(ledger_, last_, std::move(seal), std::move(tree));
@@ -52,18 +56,18 @@ Result<SharedSeal> Chain::append(FetchedSeal seal, SharedSeal skipped_through) {
   if (last_) PLEDGER_TRY(check_acts_(ledger_, last_->fields, view->fields, acts));
   view->skipped_through = std::move(skipped_through);
   last_ = std::make_shared<const SealView>(std::move(*view));
-  claims_.extend(ledger::hash_of(last_->header));
+  last_hash_ = ledger::hash_of(last_->header);
   return last_;
 }
 
-Result<> Chain::check(const ledger::SealHeader& header, const TreeStep& grown) {
-  if (header.number != next() || header.previous != claims_.last_hash()) {
+Result<> Chain::check(const ledger::SealHeader& header, const TreeStep& grown) const {
+  if (header.number != next() || header.previous != last_hash_) {
     return fail("bad_seal", "it does not follow the seal before it");
   }
   if (grown.frontier().size != header.end || grown.root() != header.root) {
     return fail("bad_seal", "its leaves do not give its root");
   }
-  return claims_.check_next(ledger::hash_of(header));
+  return {};
 }
 
 }  // namespace pledger::wallet

@@ -2,10 +2,12 @@
 #pragma once
 
 #include "ledger/act_check.h"
-#include "wallet/sync/claims.h"
 #include "wallet/sync/seal_view.h"
 
 namespace pledger::wallet {
+
+// The validators have certified another seal with this number than the one that the wallet has.
+Error contradiction(ledger::SealNumber seal);
 
 // Also checks that the file has a row for each of the scan file's.
 Result<ledger::Detail> read_details(const ledger::SealHeader& header, size_t rows, ByteView file);
@@ -16,6 +18,7 @@ class Chain {
   Chain(const ledger::LedgerId& ledger, const SharedSeal& from, ledger::ActCheck check_acts);
 
   const SharedSeal& last() const { return last_; }
+  const ledger::SealHash& last_hash() const { return last_hash_; }
   ledger::SealNumber next() const { return number() + 1; }
 
   // The release that wrote format 1 checked no act. So a chain that goes on from such a seal must
@@ -31,18 +34,16 @@ class Chain {
   // between go unseen, so the state is held to what no act may change. It fails as `extend` does.
   Result<SharedSeal> skip_to(FetchedSeal seal, const SharedSeal& before);
 
-  Claims& claims() { return claims_; }
-
  private:
   ledger::SealNumber number() const { return last_ ? last_->header.number : 0; }
   Result<SharedSeal> append(FetchedSeal seal, SharedSeal skipped_through);
-  Result<> check(const ledger::SealHeader& header, const TreeStep& grown);
+  Result<> check(const ledger::SealHeader& header, const TreeStep& grown) const;
 
   ledger::LedgerId ledger_;
   ledger::ActCheck check_acts_;
   SharedSeal last_;
   bool needs_genesis_ = false;
-  Claims claims_;
+  ledger::SealHash last_hash_;
 };
 
 }  // namespace pledger::wallet

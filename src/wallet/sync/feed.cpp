@@ -9,8 +9,7 @@ namespace pledger::wallet {
 namespace {
 
 constexpr size_t kReadingsAtOnce = 16;
-// A validator's word on its newest seal exposes a source that lags, and a validator that has signed
-// a false seal.
+// A validator's word on its newest seal exposes a source that lags, and one that runs ahead.
 constexpr Duration kAskInterval = std::chrono::seconds(3);
 // A shorter way is read sooner than a state is fetched.
 constexpr ledger::SealNumber kLeastSkipped = 16;
@@ -40,12 +39,14 @@ Feed::Feed(Loop& loop, Workers& workers, Client& client, ledger::ActCheck check_
       newcomer_(newcomer),
       scans_(
           loop, client.feed_sources(), ledger::Part::scan, FileStream::AtEnd::poll,
-          [this] { pump(); }, &client.validators()),
+          [this] { pump(); }, &client.seal_check()),
       genesis_details_(loop, client.feed_sources(), ledger::Part::detail, FileStream::AtEnd::stop,
                        [this] { pump(); }),
       asking_(
           loop, client, [] { return protocol::Confirm{}; },
-          [](const auto&) { return kAskInterval; }) {}
+          [this](const auto&) {
+ watch_uncertified();
+ return kAskInterval; }) {}
 
 void Feed::start(const SharedSeal& from, Receiver receiver) {
   receiver_ = std::move(receiver);
@@ -55,7 +56,7 @@ void Feed::start(const SharedSeal& from, Receiver receiver) {
     genesis_details_.seek(1);
     genesis_details_.know(1);
   }
-  client_.observe(lifetime_.guard(std::bind_front(&Feed::on_reply, this)));
+  client_.observe(lifetime_.guard([this](uint32_t, const protocol::Reply& reply) { on_reply(reply); }));
   asking_.wake();
   if (from) learn_from(*from);
 }
@@ -65,17 +66,24 @@ void Feed::acknowledge(const SealView& seal) {
   pump();
 }
 
-void Feed::follow_up_dissent() {
-  if (!chain_->claims().take_new_dissent()) return;
-  loop_.post(lifetime_.guard([this] { client_.confirm([](const protocol::Reply&) {}); }));
+// The newest seal that a sound source gives has a certificate, so a wait for one at the ledger's end
+// is short.
+void Feed::watch_uncertified() {
+  const ledger::SealNumber newest = client_.newest_seal();
+  if (!chain_ || !lone_signer_ || newest == 0 || chain_->next() <= newest) return;
+  if (++asks_without_certificate_ > 1) drop_uncertified();
 }
 
-void Feed::on_reply(uint32_t validator, const protocol::Reply& reply) {
+void Feed::drop_uncertified() {
+  spdlog::warn("no certificate covers what validator {} signed before seal {}; reading it again",
+               lone_signer_.value(), chain_->next());
+  client_.seal_check().doubt(*lone_signer_);
+  chain_.reset();
+  give(fail(kUncertified, "no certificate covers the last seals"));
+}
+
+void Feed::on_reply(const protocol::Reply& reply) {
   if (!chain_) return;
-  const Result<> stands = chain_->claims().add({validator, reply.seal, reply.seal_hash},
-                                               client_.validators().set()->voters().size());
-  if (!stands) return stop(stands.error());
-  follow_up_dissent();
   scans_.know(reply.seal);
   if (reply.state_seal <= reply.seal) state_seal_ = reply.state_seal;
   look_for_state();
@@ -116,9 +124,11 @@ void Feed::on_state(FetchedSeal seal) {
     if (earlier < number && may_skip_to(earlier)) fetch_state(earlier);
     return;
   }
+  const std::shared_ptr<const Backing> backing = seal.backing;
   const auto view = chain_->skip_to(std::move(seal), *before);
   if (!view && view.error().code == "bad_seal") return;
-  if (!view) return stop(view.error());
+  note_backing(number, *backing);
+  if (!view) return stop_at(number, view.error());
   readings_.clear();
   rows_handed_out_ += weight_of(**view);
   give(view);
@@ -179,10 +189,14 @@ void Feed::link_next() {
   Result<FetchedSeal> fetched = std::move(**readings_.front());
   readings_.pop_front();
   if (!fetched) return reject(fetched.error());
+  if (fetched->header.previous != chain_->last_hash()) return on_unlinked(*fetched);
   const SharedSeal before = chain_->last();
+  const ledger::SealNumber number = chain_->next();
+  const std::shared_ptr<const Backing> backing = fetched->backing;
   const auto seal = chain_->extend(std::move(*fetched));
-  follow_up_dissent();
-  if (!seal) return seal.error().code == "bad_seal" ? reject(seal.error()) : stop(seal.error());
+  if (!seal && seal.error().code == "bad_seal") return reject(seal.error());
+  note_backing(number, *backing);
+  if (!seal) return stop_at(number, seal.error());
   rows_handed_out_ += weight_of(**seal);
   give(seal);
   learn_from(**seal);
@@ -190,6 +204,24 @@ void Feed::link_next() {
       (has_cut_skip_short_ && passes_a_period_end(*before, **seal))) {
     search_again();
   }
+}
+
+// Either this seal or the chain's last is false, and only a whole certificate can say which.
+void Feed::on_unlinked(const FetchedSeal& seal) {
+  const ledger::SealNumber number = seal.header.number;
+  const Backing& backing = *seal.backing;
+  if (!backing.certifies(number)) client_.seal_check().doubt(backing.signer);
+  if (lone_signer_) return drop_uncertified();
+  if (backing.certifies(number) &&
+      check_certificate(*client_.validators().set(), *backing.certificate)) {
+    return stop(contradiction(number - 1));
+  }
+  reject({"bad_seal", "it does not follow the seal before it"});
+}
+
+void Feed::note_backing(ledger::SealNumber seal, const Backing& backing) {
+  lone_signer_ = backing.certifies(seal) ? std::nullopt : std::optional(backing.signer);
+  if (!lone_signer_) asks_without_certificate_ = 0;
 }
 
 void Feed::search_again() {
@@ -200,9 +232,9 @@ void Feed::search_again() {
 // validators that have left, or waiting in silence for a seal that can be read.
 void Feed::learn_from(const SealView& seal) {
   const Result<> learnt = client_.validators().learn(seal.fields);
-  if (!learnt) return stop(learnt.error());
+  if (!learnt) return stop_at(seal.header.number, learnt.error());
   if (!is_known(ledger::format_of(seal.fields))) {
-    stop({ledger::kNeedsUpgrade, "the ledger has a newer format; install the newest release"});
+    stop_at(seal.header.number, {ledger::kNeedsUpgrade, "the ledger has a newer format; install the newest release"});
   }
 }
 
@@ -216,6 +248,12 @@ void Feed::reject(const Error& error) {
   readings_.clear();
   scans_.reject(seal);
   if (seal == 1) genesis_details_.reject(seal);
+}
+
+// One validator's word on a new seal must not stop a wallet. An old seal seldom has a certificate of
+// its own, and nothing after it can be read.
+void Feed::stop_at(ledger::SealNumber seal, const Error& error) {
+  lone_signer_ && seal > client_.newest_seal() ? drop_uncertified() : stop(error);
 }
 
 void Feed::stop(const Error& error) {

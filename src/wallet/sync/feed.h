@@ -7,10 +7,14 @@
 
 namespace pledger::wallet {
 
+// The seals since the last certified one have turned out false, or may be. Drop them, and read again.
+inline constexpr const char* kUncertified = "uncertified";
+
 // Used from one loop.
 class Feed {
  public:
   // Runs in a task of its own for each seal, in order. An error is the last thing that it gets.
+  // Nothing may rest on a seal until it, or a later one, `is_certified`.
   using Receiver = std::function<void(const Result<SharedSeal>&)>;
 
   // The feed becomes the client's observer. While `newcomer` is no member's address, it skips to
@@ -35,8 +39,12 @@ class Feed {
   void give(Result<SharedSeal> seal);
   void reject(const Error& error);
   void stop(const Error& error);
-  void on_reply(uint32_t validator, const protocol::Reply& reply);
-  void follow_up_dissent();
+  void on_unlinked(const FetchedSeal& seal);
+  void note_backing(ledger::SealNumber seal, const Backing& backing);
+  void watch_uncertified();
+  void drop_uncertified();
+  void stop_at(ledger::SealNumber seal, const Error& error);
+  void on_reply(const protocol::Reply& reply);
   bool may_skip_to(ledger::SealNumber seal) const;
   void look_for_state();
   void search_again();
@@ -60,6 +68,8 @@ class Feed {
   ledger::SealNumber searched_from_ = 0;
   bool has_cut_skip_short_ = false;  // So it searches again once it is past the next act or period.
   std::optional<SealFetch> state_fetch_;
+  std::optional<uint32_t> lone_signer_;  // Of the chain's last seal, unless that is certified.
+  int asks_without_certificate_ = 0;
   ConfirmLoop asking_;
   std::optional<Chain> chain_;  // While it runs.
 };

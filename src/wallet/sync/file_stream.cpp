@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/fading.h"
-#include "protocol/feed_signature.h"
 #include "wallet/link/times.h"
 
 namespace pledger::wallet {
@@ -44,13 +43,13 @@ Duration pause_after(uint32_t failures, int status) {
 }  // namespace
 
 FileStream::FileStream(Loop& loop, FeedSources& sources, ledger::Part part, AtEnd at_end,
-                       Task on_ready, const KnownValidators* signers)
+                       Task on_ready, SealCheck* check)
     : loop_(loop),
       sources_(sources),
       part_(part),
       at_end_(at_end),
       on_ready_(std::move(on_ready)),
-      signers_(signers),
+      check_(check),
       alarm_(loop, [this] { review(); }) {}
 
 void FileStream::seek(ledger::SealNumber seal) {
@@ -134,11 +133,19 @@ void FileStream::ask(ledger::SealNumber first, Request& request, uint32_t source
   ask.cancels = {nullptr, [control = ask.control](void*) { control->cancel(); }};
   sources_.on_asked(source);
   alarm_.ring_by(loop_.now() + kLongestSilentPoll);
-  sources_.transport().get(source, {first, count, part_, want == Want::header}, kLongestTransfer,
+  sources_.transport().get(source, range_of(first, ask), kLongestTransfer,
                            ask.control,
                            lifetime_.guard([this, first, control = ask.control](Response response) {
                              on_response(first, control, std::move(response));
                            }));
+}
+
+protocol::FeedRange FileStream::range_of(ledger::SealNumber first, const Ask& ask) const {
+  return {.first = first,
+          .count = ask.count,
+          .part = part_,
+          .is_header_only = ask.want == Want::header,
+          .with_certificate = ask.want == Want::files && part_ == ledger::Part::scan};
 }
 
 void FileStream::Request::forget_past_asks() {
@@ -303,13 +310,17 @@ bool FileStream::accept(Requests::iterator request, const Ask& asked, Response& 
   const uint32_t count = request->second.count;
   const uint32_t silences = request->second.silences;
   const auto reply = std::make_shared<const Bytes>(std::move(response.body));
-  const auto files = protocol::split_feed_files(*reply);
-  if (!files || files->empty() || files->size() > asked.count) return false;
-  if (part_ == ledger::Part::scan &&
-      !protocol::signer_of_feed(*signers_->set(), *files, response.feed_signature)) {
-    signers_->ask(sources_.transport(), asked.source, loop_.now());  // The signer may be a joiner.
-    return false;
+  std::vector<ByteView> files;
+  std::shared_ptr<const Backing> backing;
+  if (part_ != ledger::Part::scan) {
+    files = protocol::split_feed_files(*reply).value_or(files);
+  } else if (auto scans = protocol::read_scan_reply(range_of(first, asked), *reply)) {
+    auto checked = check_->check(asked.source, *scans, response.feed_signature);
+    if (!checked) return false;
+    backing = std::make_shared<const Backing>(std::move(*checked));
+    files = std::move(scans->files);
   }
+  if (files.empty() || files.size() > asked.count) return false;
   sources_.on_delivered(asked.source);
   for (const Ask& loser : request->second.asks) on_lost(loser, asked);
   offer_to_earlier_polls(request, asked.source);
@@ -318,15 +329,15 @@ bool FileStream::accept(Requests::iterator request, const Ask& asked, Response& 
   if (senders_.size() > kSendersKept) senders_.erase(senders_.begin());
 
   ledger::SealNumber seal = first;
-  for (const ByteView file : *files) {
+  for (const ByteView file : files) {
     if (seal >= next_) {
-      files_[seal] = {seal, reply, file};
+      files_[seal] = {seal, reply, file, backing};
       buffered_bytes_ += file.size();
     }
     ++seal;
   }
   is_ledger_busy_ |= asked.is_poll;
-  if (!asked.is_poll) learn_speed(asked, files->size(), reply->size());
+  if (!asked.is_poll) learn_speed(asked, files.size(), reply->size());
   const ledger::SealNumber rest = std::max(seal, next_);
   if (rest < first + count) {
     begin(rest, first + count - rest);

@@ -6,7 +6,7 @@
 #include "base/alarm.h"
 #include "net/progress.h"
 #include "wallet/link/feed_sources.h"
-#include "wallet/link/known_validators.h"
+#include "wallet/link/seal_check.h"
 
 namespace pledger::wallet {
 
@@ -14,6 +14,7 @@ struct FeedFile {
   ledger::SealNumber seal = 0;
   std::shared_ptr<const Bytes> reply;  // Owns `bytes`.
   ByteView bytes;
+  std::shared_ptr<const Backing> backing;  // Of a scan file's reply.
 };
 
 // Seals that are known to exist are fetched in ranges, several at once, and later ones are polled
@@ -25,10 +26,10 @@ class FileStream {
  public:
   enum class AtEnd : uint8_t { stop, poll };
 
-  // `on_ready` runs when `take` may have something new. Scan files count only if one of `signers`
-  // has signed them. The caller checks other files against those.
+  // `on_ready` runs when `take` may have something new. Scan files count only if they pass `check`.
+  // The caller checks other files against those.
   FileStream(Loop& loop, FeedSources& sources, ledger::Part part, AtEnd at_end, Task on_ready,
-             const KnownValidators* signers = nullptr);
+             SealCheck* check = nullptr);
 
   // Goes on from `seal`. What was fetched or asked for beyond it is kept, unless it goes back.
   void seek(ledger::SealNumber seal);
@@ -73,6 +74,7 @@ class FileStream {
   };
   using Requests = std::map<ledger::SealNumber, Request>;  // By first seal.
 
+  protocol::FeedRange range_of(ledger::SealNumber first, const Ask& ask) const;
   void start_again_at(ledger::SealNumber seal);
   void fill();
   void begin(ledger::SealNumber first, uint32_t count);
@@ -96,7 +98,7 @@ class FileStream {
   ledger::Part part_;
   AtEnd at_end_;
   Task on_ready_;
-  const KnownValidators* signers_;
+  SealCheck* check_;
   ledger::SealNumber next_ = 0;  // Zero until the first `seek`.
   ledger::SealNumber unasked_ = 0;
   ledger::SealNumber known_ = 0;

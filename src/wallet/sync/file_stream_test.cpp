@@ -36,7 +36,7 @@ class BusyFeed : public ::testing::TestWithParam<uint32_t> {
     while (const auto file = stream.take()) {
       if (closed_at.contains(file->seal))
         longest_lag = std::max(longest_lag, loop.now() - closed_at[file->seal]);
-      bytes_taken += sizeof(uint32_t) + file->bytes.size();
+      if (std::exchange(last_reply, file->reply) != file->reply) bytes_taken += file->reply->size();
     }
   }
 
@@ -45,14 +45,16 @@ class BusyFeed : public ::testing::TestWithParam<uint32_t> {
   consortium::TestLedger ledger;
   FakeNetwork network{loop, ledger, 5, GetParam()};
   FeedSources sources{loop, network};
+  SealCheck check{loop, network, *network.directory()};
   FileStream stream{loop,
                     sources,
                     ledger::Part::scan,
                     FileStream::AtEnd::poll,
                     [this] { take(); },
-                    network.directory().get()};
+                    &check};
   std::map<ledger::SealNumber, Instant> closed_at;
   Duration longest_lag{};
+  std::shared_ptr<const Bytes> last_reply;
   size_t bytes_taken = 0;
 };
 

@@ -55,8 +55,12 @@ class FeedFollower final : public Follower {
     PLEDGER_TRY(waypoint);
     PLEDGER_TRY(tree_.load());
     PLEDGER_TRY(keyring_.load());
+    waypoint_ = *waypoint;
+    const auto head = bookmark_.is_certified() ? bookmark_.view_of_cursor(waypoint_) : waypoint_;
+    PLEDGER_TRY(head);
+    head_ = *head;
+    if (is_certified()) ports_.client.validators().note_governors(ledger::governors_hash(head_->fields));
     PLEDGER_TRY(load_updates());
-    head_ = waypoint_ = *waypoint;
     details_ = DetailNeed(bookmark_.details_for_others());
     read_from_waypoint();
     pause_after(kRound - kPause);
@@ -64,6 +68,9 @@ class FeedFollower final : public Follower {
   }
 
   const SharedSeal& head() const override { return head_; }
+  bool is_certified() const override {
+    return head_ && (bookmark_.is_certified() || head_number() <= certified_);
+  }
   bool has_applied_head() const override { return is_at_cursor() && !is_telling_findings_; }
   const notes::Member* self() const override { return head_ ? member_in(*head_) : nullptr; }
   Result<> check_key() const override { return keyring_.check(self()); }
@@ -124,6 +131,7 @@ class FeedFollower final : public Follower {
     const auto updates = ports_.store.list_as<ledger::SignedUpdate>(kUpdatesTable);
     PLEDGER_TRY(updates);
     saved_updates_ = updates->size();
+    saved_version_ = updates->empty() ? 0 : version_after(updates->back());
     ports_.client.validators().learn(*updates);
     ports_.client.observe_validators(
         lifetime_.guard([this](const ledger::ValidatorSet& set) { save_updates(set); }));
@@ -131,8 +139,11 @@ class FeedFollower final : public Follower {
   }
 
   void save_updates(const ledger::ValidatorSet& set) {
-    if (set.version() <= saved_updates_) return;
-    for (const ledger::SignedUpdate& update : set.updates_from(saved_updates_)) {
+    if (set.version() <= saved_version_) return;
+    saved_version_ = set.version();
+    // A recovery may have left some out.
+    while (saved_updates_ > 0) ports_.store.erase(kUpdatesTable, ordered_key(--saved_updates_));
+    for (const ledger::SignedUpdate& update : set.updates_from(0)) {
       ports_.store.put(kUpdatesTable, ordered_key(saved_updates_++), encode(update));
     }
     ports_.store.when_durable([] {});
@@ -147,6 +158,8 @@ class FeedFollower final : public Follower {
     scanner_->read_details_to(details_.last());
     backlog_.emplace(ports_.loop, ports_.workers, scratch_, [this] { read_ready_seals(); });
     taken_ = waypoint_;
+    certified_ = 0;
+    has_rival_ = false;
     scanned_ = waypoint_ ? waypoint_->header.end : 0;
     feed_->start(waypoint_,
                  lifetime_.guard([this](const Result<SharedSeal>& seal) { receive(seal); }));
@@ -162,15 +175,15 @@ class FeedFollower final : public Follower {
 
   void receive(const Result<SharedSeal>& seal) {
     ports_.client.follow_validators();  // So an update is saved no later than the seal that has it.
+    if (!seal && seal.error().code == kUncertified) return read_again();
     if (!seal) {
       failure_ = seal.error();
       return work_off_backlog();
     }
-    const ledger::SealNumber number = (*seal)->header.number;
-    if (number == bookmark_.cursor().number && (*seal)->header != bookmark_.cursor()) {
-      failure_ = contradiction(number);
-      return;
-    }
+    const ledger::SealHeader& cursor = bookmark_.cursor();
+    has_rival_ |= (*seal)->header.number == cursor.number && (*seal)->header != cursor;
+    if (has_rival_ && (*seal)->is_certified) failure_ = contradiction(cursor.number);
+    if (has_rival_) return failure_ ? void() : feed_->acknowledge(**seal);
     // Those that were applied before a restart are fetched, checked and searched like the rest, or
     // the requests for them would show where the cursor is.
     search(*seal);
@@ -183,6 +196,9 @@ class FeedFollower final : public Follower {
     if (member != nullptr && member->role == notes::Role::bank && !ports_.hides_member) {
       details_.read_all();
     }
+    if (member != nullptr && member->role == notes::Role::exporter && !ports_.needs_every_row) {
+      ports_.client.seal_check().allow_sampling();
+    }
     scanner_->read_details_to(details_.last());
     scanner_->push(seal);
   }
@@ -192,6 +208,7 @@ class FeedFollower final : public Follower {
     while (const SealScanner::Scanned* scanned = failure_ ? nullptr : scanner_->front()) {
       if (mode_ == Mode::applying && backlog_->is_full()) break;
       const SharedSeal seal = scanned->seal;
+      if (seal->is_certified) certified_ = seal->header.number;
       if (mode_ == Mode::applying && keyring_.lacks_keys(*seal)) start_over(seal);
       if (mode_ == Mode::applying) take_or_put_off(seal, scanned->found());
       scanned_ = seal->header.end;
@@ -207,7 +224,7 @@ class FeedFollower final : public Follower {
     const std::vector<Finding> findings = findings_in(found, keyring_);
     if (needs_details(*seal, findings)) return on_unknown_transaction(*seal);
     if (ports_.needs_every_row ||
-        (backlog_->empty() && may_apply(seal->header.end) && !ports_.store.is_far_behind())) {
+        (backlog_->empty() && may_apply(seal->header.end) && may_take(seal->header.number) && !ports_.store.is_far_behind())) {
       return take(seal, findings);
     }
     backlog_->push(PutOffSeal::of(*seal, std::move(found)));
@@ -220,6 +237,11 @@ class FeedFollower final : public Follower {
   bool may_apply(ledger::Position scanned) const {
     return !is_fetching_past(scanned) || failure_ || ports_.loop.now() < applies_until_ ||
            backlog_->is_stuck();
+  }
+
+  // A restore cannot wait for a certificate, since years of history may come before the first.
+  bool may_take(ledger::SealNumber seal) const {
+    return !bookmark_.is_certified() || seal <= certified_;
   }
 
   void pause_after(Duration delay) {
@@ -247,7 +269,10 @@ class FeedFollower final : public Follower {
       will_work_off_ = false;
       if (doubts_backlog() || mode_ != Mode::applying) return;
       if (backlog_->is_lost()) return turn_back_after({}, [this] { scratch_.folder.clear(); });
-      if (!may_apply(scanned_)) return;
+      // With no room to wait for a certificate, a wallet that is starting goes on as a restore does.
+      const ledger::SealNumber next = taken_ ? taken_->header.number + 1 : 1;
+      if (backlog_->is_stuck() && !may_take(next) && !has_woken_) bookmark_.set_certified(false);
+      if (!may_apply(scanned_) || !may_take(next)) return;
       if (ports_.store.is_far_behind()) return wait_for_disk();
       const std::optional<PutOffSeal> oldest = backlog_->pop<PutOffSeal>();
       if (!oldest) return;
@@ -305,6 +330,10 @@ class FeedFollower final : public Follower {
     });
   }
 
+  void read_again() {
+    if (mode_ != Mode::scanning_until_turn) turn_back_after(kPauseMargin, [] {});
+  }
+
   void turn_back_if_at_head() {
     if (mode_ != Mode::scanning_to_head || !is_after_start(scanned_)) return;
     turn_back_after({}, [this] {
@@ -340,11 +369,12 @@ class FeedFollower final : public Follower {
     const SharedSeal& skipped = seal->skipped_through;
     // Nothing of the member's can be in the seals that were skipped.
     PLEDGER_CHECK(!is_new ||
-                  (skipped ? self() == nullptr : seal->tree.first() == bookmark_.cursor().end));
+                  (skipped ? self() == nullptr : seal->tree.first() >= bookmark_.cursor().end));
+    if (is_new && !skipped && seal->tree.first() > reached()) tree_.skip(head_->tree, seal->tree.first());
     if (skipped) bookmark_.skip(taken_->fields, skipped->fields);
     bookmark_.advance(*seal);
     taken_ = seal;
-    if (is_new || seal->header.number > head_number()) head_ = seal;
+    if (is_new || seal->header.number >= head_number()) head_ = seal;
     if (is_new) apply(*seal, findings);
     if (skipped || is_waypoint(*seal)) return save_waypoint(seal);
     if (is_new && !findings.empty()) save();
@@ -389,7 +419,13 @@ class FeedFollower final : public Follower {
   }
 
   void wake_waiters() {
-    while (is_at_cursor() && !waiters_.empty() && waiters_.begin()->first <= reached()) {
+    const bool is_level = is_at_cursor() && taken_ && taken_->header == head_->header && is_certified();
+    while (is_level && !waiters_.empty() && waiters_.begin()->first <= reached()) {
+      has_woken_ = true;
+      if (!bookmark_.is_certified() && !ports_.needs_every_row) {
+        bookmark_.set_certified(true);
+        save_at_once();
+      }
       ports_.loop.post(lifetime_.guard(std::move(waiters_.extract(waiters_.begin()).mapped())));
     }
   }
@@ -402,6 +438,7 @@ class FeedFollower final : public Follower {
   std::optional<Feed> feed_;
   Bookmark bookmark_;
   uint64_t saved_updates_ = 0;
+  uint64_t saved_version_ = 0;
   SparseTree tree_;
   DetailNeed details_;
   std::optional<SealScanner> scanner_;
@@ -414,6 +451,11 @@ class FeedFollower final : public Follower {
   SharedSeal taken_;  // The last that the bookmark took. After turning back it is behind `head_`.
   SharedSeal head_;
   ledger::Position scanned_ = 0;
+  // Of the seals since it last began at the waypoint: the newest that came under a certificate, and
+  // whether they have another seal in the cursor's place.
+  ledger::SealNumber certified_ = 0;
+  bool has_rival_ = false;
+  bool has_woken_ = false;  // Somebody may be showing what it has applied.
   std::optional<protocol::Reply> first_confirmed_;
   ledger::Position confirmed_ = 0;
   std::multimap<ledger::Position, Task> waiters_;

@@ -72,8 +72,11 @@ class Follower {
   virtual ~Follower() = default;
 
   // The newest seal that listeners have seen, or are seeing. Null until there is one. After a
-  // restart it is an older one, until the feed has come back to where the store stopped.
+  // restart in a restore it is an older one, until the feed has come back to where that stopped.
   virtual const SharedSeal& head() const = 0;
+  // Whether a certificate covers head(). Once the store has caught up, listeners see no other seal.
+  // Before then, and with `needs_every_row`, they do, so nothing may be shown while this is false.
+  virtual bool is_certified() const = 0;
   // Whether listeners have seen all of head(), and nothing later.
   virtual bool has_applied_head() const = 0;
   // The member's record as of head(). Null until it is admitted.
@@ -87,7 +90,7 @@ class Follower {
   // The path of a kept position under head()'s anchor. After a restart, wait for `catch_up`.
   virtual ledger::TreePath path(ledger::Position position) const = 0;
 
-  // Runs `task` once head() covers `end` records.
+  // Runs `task` once head() is certified, and covers `end` records.
   virtual void when_reached(ledger::Position end, Task task) = 0;
   // Runs `task` once head() covers a position that a quorum confirmed after this call.
   // Call it at the start: the first answer also sets where catching up ends.

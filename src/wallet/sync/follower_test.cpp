@@ -386,30 +386,13 @@ TEST_F(FollowerTest, ASealWhoseLeavesDoNotGiveItsRootIsNeverShown) {
       seal.scan.rows[0].leaf.bytes[0] ^= 1;
       file = ledger::encode_seal(seal)[0];
     };
-    relay.has_validators_help = true;
+    relay.helpers = 3;
   }
   add_strangers(1, 1);
   loop.run_for(1s);
   EXPECT_EQ(viewer->follower->head()->header.number, 1U);
   network.relays = {{}, {}};
   expect_complete(*viewer, kMill);
-}
-
-TEST_F(FollowerTest, StopsIfOneValidatorContradictsWhatAnotherSigned) {
-  const auto viewer = open(kMill);
-  expect_complete(*viewer, kMill);
-  for (FakeNetwork::Relay& relay : network.relays) {
-    relay.tamper = [&](ledger::SealNumber number, ledger::Part, Bytes& file) {
-      ledger::Seal seal = ledger.seals().at(number - 1);
-      ++seal.header.unix_time_ms;
-      file = ledger::encode_seal(seal)[0];
-    };
-    relay.has_validators_help = true;
-  }
-  add_strangers(1, 1);
-  loop.run_for(5s);
-  ASSERT_TRUE(viewer->follower->failure());
-  EXPECT_EQ(viewer->follower->failure()->code, "feed_contradicted");
 }
 
 TEST_F(FollowerTest, OneValidatorsFalseWordNeitherStopsNorStallsAWallet) {
@@ -448,23 +431,12 @@ TEST_F(FollowerTest, StopsAfterASealThatAnnouncesWhatOnlyALaterReleaseReads) {
         seal.scan.changes.insert(seal.scan.changes.begin(), change);
         file = ledger::encode_seal(seal)[index_of(part)];
       };
-      relay.has_validators_help = true;
+      relay.helpers = 3;
     }
     add_strangers(1, 1);
     loop.run_for(5s);
     EXPECT_EQ(viewer->follower->failure().value_or(Error{}).code, "needs_upgrade");
   }
-}
-
-TEST_F(FollowerTest, StopsIfTwoValidatorsNameAnotherNextSeal) {
-  const auto viewer = open(kMill);
-  expect_complete(*viewer, kMill);
-  network.validators.assign(5, {.lie = [](protocol::Reply& reply) { ++reply.seal; }});
-  loop.run_for(30s);
-  add_strangers(1, 1);
-  loop.run_for(2s);
-  EXPECT_EQ(viewer->follower->failure().value().code, "feed_contradicted");
-  EXPECT_EQ(viewer->follower->head()->header.number, 1U);
 }
 
 TEST_F(FollowerTest, StopsIfARestartMeetsAnotherSealThanTheOneThatItApplied) {
@@ -481,7 +453,7 @@ TEST_F(FollowerTest, StopsIfARestartMeetsAnotherSealThanTheOneThatItApplied) {
       ++seal.header.unix_time_ms;
       file = ledger::encode_seal(seal)[0];
     };
-    relay.has_validators_help = true;
+    relay.helpers = 3;
   }
   viewer = open(kMill, storage);
   loop.run_for(5s);

@@ -22,7 +22,7 @@ Result<SharedSeal> PutOffSeal::view(const ledger::LedgerId& ledger, SharedSeal b
     before = *skipped;
   }
   auto view = view_after(ledger, before, {header, {{}, changes, acts}},
-                         TreeStep(before ? before->tree.frontier() : ledger::Frontier(), leaves));
+                         step_after(before, leaves));
   PLEDGER_TRY(view);
   PLEDGER_CHECK(view->tree.root() == header.root);
   if (skipped_through) view->skipped_through = std::move(before);

@@ -10,10 +10,10 @@ Result<FetchedSeal> read_files(const FeedFile& scan_file,
   PLEDGER_TRY(header);
   auto scan = ledger::read_packed_scan(*header, scan_file.bytes, scan_file.reply);
   PLEDGER_TRY(scan);
-  if (!detail_file) return FetchedSeal{*header, std::move(*scan)};
-  auto detail = read_details(*header, scan->rows.size(), detail_file->bytes);
+  auto detail = detail_file ? read_details(*header, scan->rows.size(), detail_file->bytes)
+                            : ledger::Detail();
   PLEDGER_TRY(detail);
-  return FetchedSeal{*header, std::move(*scan), std::move(*detail)};
+  return FetchedSeal{*header, std::move(*scan), std::move(*detail), scan_file.backing};
 }
 
 SealFetch::SealFetch(Loop& loop, Workers& workers, Client& client, ledger::SealNumber number,
@@ -24,7 +24,7 @@ SealFetch::SealFetch(Loop& loop, Workers& workers, Client& client, ledger::SealN
       done_(std::move(done)),
       scans_(
           loop, client.feed_sources(), ledger::Part::scan, FileStream::AtEnd::stop,
-          [this] { on_file(); }, &client.validators()),
+          [this] { on_file(); }, &client.seal_check()),
       details_(loop, client.feed_sources(), ledger::Part::detail, FileStream::AtEnd::stop,
                [this] { on_file(); }) {
   for (FileStream* stream : {&scans_, &details_}) {

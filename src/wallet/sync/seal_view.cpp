@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wallet/link/seal_check.h"
+
 namespace pledger::wallet {
 namespace {
 
@@ -13,6 +15,16 @@ bool has_an_act(std::span<const ledger::FieldChange> changes) {
 
 }  // namespace
 
+TreeStep step_after(const SharedSeal& before, std::vector<ledger::TreeHash> leaves) {
+  if (!before) return TreeStep({}, std::move(leaves));
+  ledger::Frontier frontier = before->tree.frontier();
+  // Fields that no certificate covers may name any position.
+  constexpr ledger::Position kFurthest = uint64_t{1} << (ledger::kTreeDepth - 1);
+  frontier.skip_to(std::min(ledger::start_of_next_seal(before->fields, frontier.size),
+                            std::max(kFurthest, frontier.size)));
+  return TreeStep(frontier, std::move(leaves));
+}
+
 Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& before,
                             FetchedSeal seal, TreeStep tree) {
   SealView view{.ledger = ledger,
@@ -23,6 +35,7 @@ Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& be
                 .acts = std::move(seal.scan.acts),
                 .tree = std::move(tree),
                 .fields = before ? before->fields : ledger::Fields()};
+  view.is_certified = seal.backing && seal.backing->certifies(seal.header.number);
   view.tags = tags_of(view.rows);
   for (const ledger::FieldChange& change : view.changes) view.fields.apply(change);
   const bool has_new_members = !before || notes::Registry::is_outdated_by(view.changes);

@@ -13,11 +13,14 @@
 
 namespace pledger::wallet {
 
+struct Backing;
+
 // A seal's files, each checked against its header.
 struct FetchedSeal {
   ledger::SealHeader header;
   ledger::PackedScan scan;
   ledger::Detail detail;  // See SealView::details.
+  std::shared_ptr<const Backing> backing;  // Null unless it came from the feed.
 };
 
 // Values that are costly to work out from the public fields, and that only an act can change.
@@ -56,6 +59,8 @@ struct SealView {
   notes::Registry::Ptr members;
   std::shared_ptr<ActCache> cache;
 
+  // Whether it came under a certificate. One that did not may be covered by a later seal's.
+  bool is_certified = false;
   // Set if the seals before this one were skipped. It has the state at the last of them.
   std::shared_ptr<const SealView> skipped_through;
 
@@ -64,6 +69,9 @@ struct SealView {
 };
 
 using SharedSeal = std::shared_ptr<const SealView>;
+
+// The step of the tree from `before`, which is null for the genesis, to a seal with these leaves.
+TreeStep step_after(const SharedSeal& before, std::vector<ledger::TreeHash> leaves);
 
 // The view of a seal that follows `before`, which is null for the genesis. `tree` has the
 // seal's leaves. It checks nothing, and fails only if the members cannot be read.

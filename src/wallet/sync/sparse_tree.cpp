@@ -32,6 +32,17 @@ void SparseTree::advance(const TreeStep& step) {
   }
 }
 
+void SparseTree::skip(const TreeStep& last, ledger::Position first) {
+  for (size_t level = 0; level < ledger::kTreeDepth; ++level) {
+    NodeId right = NodeId::above(last.frontier().size, level);
+    right.index |= 1;
+    if (right.end() <= first && has_leaf_under(right.sibling())) {
+      late_.emplace(right, last.open_node(right));
+      unsaved_.push_back(right);
+    }
+  }
+}
+
 void SparseTree::keep(ledger::Position position, const TreeStep& step) {
   Leaf leaf{position, step.frontier().size};
   for (size_t level = 0; level < ledger::kTreeDepth; ++level) {

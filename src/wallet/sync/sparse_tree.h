@@ -17,6 +17,8 @@ class SparseTree {
 
   // Takes the next seal's step. It writes nothing until `save`.
   void advance(const TreeStep& step);
+  // A recovery has left the positions after `last` empty, up to `first`.
+  void skip(const TreeStep& last, ledger::Position first);
   // Keeps a leaf of the step that was last taken.
   void keep(ledger::Position position, const TreeStep& step);
   void forget(ledger::Position position);

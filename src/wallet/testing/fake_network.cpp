@@ -1,5 +1,6 @@
 #include "wallet/testing/fake_network.h"
 
+#include "ledger/sample_recovery.h"
 #include "protocol/envelope.h"
 #include "protocol/feed_signature.h"
 
@@ -23,11 +24,11 @@ FakeNetwork::FakeNetwork(testing::VirtualLoop& loop, consortium::TestLedger& led
   ledger::Charter charter;
   while (keys_.size() < validator_count) {
     charter.validators.push_back(
-        {.signer = signer_.key(),
+        {.signer = signers_.emplace_back(crypto::random_key()).key(),
          .envelope = crypto::exchange_key(keys_.emplace_back(crypto::random_key()))});
   }
-  directory_ =
-      std::make_shared<Client::Validators>(ledger.id(), ledger::ValidatorSet::of_founders(charter));
+  set_ = ledger::ValidatorSet::of_founders(charter);
+  directory_ = std::make_shared<Client::Validators>(ledger.id(), set_);
   keep_sealing();
 }
 
@@ -180,14 +181,19 @@ void FakeNetwork::serve(uint32_t source, const protocol::FeedRange& range, Insta
   }
   Bytes body;
   ledger::SealHeader signed_header;
+  std::optional<std::pair<ledger::SealNumber, ledger::SealHeader>> certified;
   const ledger::SealNumber end = std::min(range.first + range.count, last + 1);
   for (auto seal = range.first; seal < end && body.size() < max_reply_bytes; ++seal) {
     Bytes content = file(seal, range.part);
     if (relay.tamper) relay.tamper(seal, range.part, content);
     protocol::append_feed_file(body, content);
     signed_header = ledger_.seals().at(seal - 1).header;
-    if (relay.has_validators_help)
-      signed_header = ledger::read_header(content).value_or(signed_header);
+    if (relay.helpers > 0) signed_header = ledger::read_header(content).value_or(signed_header);
+    if (seal == last || keeps_certificate(seal)) certified = {seal, signed_header};
+  }
+  if (range.with_certificate) {
+    const bool has_one = certified && !relay.drops_certificates;
+    protocol::append_feed_file(body, has_one ? certificate(relay, certified->first, certified->second) : Bytes());
   }
   if (range.is_header_only) body.resize(std::min(body.size(), kHeaderBytes));
   feed_bytes += body.size();
@@ -204,8 +210,23 @@ void FakeNetwork::serve(uint32_t source, const protocol::FeedRange& range, Insta
   }
   link_free_at_ = loop_.now() + queued + std::ssize(body) * time_for_each_feed_byte;
   respond(pending, link_free_at_ - loop_.now() + 2 * one_way + delay,
-          {Response::kOk, std::move(body), protocol::sign_feed(0, signer_, signed_header),
+          {Response::kOk, std::move(body), protocol::sign_feed(0, signers_.front(), signed_header),
            protocol::write_pace(relay.pace)});
+}
+
+Bytes FakeNetwork::certificate(const Relay& relay, ledger::SealNumber seal,
+                               const ledger::SealHeader& shown) {
+  auto [kept, is_new] = certificates_.try_emplace(seal);
+  if (is_new) {
+    kept->second = ledger::sample::certificate(*set_, signers_, ledger_.seals().at(seal - 1).header);
+    kept->second.signatures.resize(set_->voters().size() / 2 + 1);
+  }
+  ledger::Certificate given = kept->second;
+  given.seal.hash = ledger::hash_of(shown);
+  for (auto& [signer, signature] : given.signatures) {
+    if (signer < relay.helpers) signature = signers_[signer].sign(hash_of(set_->ledger(), given.seal));
+  }
+  return encode_certificate(given);
 }
 
 const Bytes& FakeNetwork::file(ledger::SealNumber seal, ledger::Part part) {

@@ -43,7 +43,9 @@ class FakeNetwork final : public Transport {
     std::optional<ledger::SealNumber> stuck_at;
     // Changes a feed file on its way.
     std::function<void(ledger::SealNumber, ledger::Part, Bytes&)> tamper;
-    bool has_validators_help = false;  // One signs whatever it has changed.
+    // This many validators sign whatever it has changed. It forges the rest of the certificate.
+    uint32_t helpers = 0;
+    bool drops_certificates = false;
     Duration pace{};
     size_t feed_requests = 0;  // That it has been sent.
   };
@@ -75,6 +77,8 @@ class FakeNetwork final : public Transport {
   Duration verifying_time{};
   // Past this, the queue refuses with `busy`.
   Duration longest_queue = Duration::max();
+  // The seals that have a certificate of their own, besides the newest.
+  std::function<bool(ledger::SealNumber)> keeps_certificate = [](ledger::SealNumber) { return true; };
   size_t max_reply_bytes = protocol::kMaxFeedBytes;
   Duration time_for_each_feed_byte{};  // Replies share the link, and take turns.
 
@@ -103,12 +107,15 @@ class FakeNetwork final : public Transport {
   protocol::Reply answer(Health health, const Result<protocol::Call>& call);
   void serve(uint32_t source, const protocol::FeedRange& range, Instant hold_until,
              const Pending& pending, const net::SharedControl& control);
+  Bytes certificate(const Relay& relay, ledger::SealNumber seal, const ledger::SealHeader& shown);
   const Bytes& file(ledger::SealNumber seal, ledger::Part part);
 
   testing::VirtualLoop& loop_;
   consortium::TestLedger& ledger_;
   std::vector<crypto::Key> keys_;
-  crypto::Signer signer_{crypto::random_key()};  // Validator 0 signs the whole feed.
+  std::deque<crypto::Signer> signers_;
+  ledger::SharedSet set_;
+  std::map<ledger::SealNumber, ledger::Certificate> certificates_;
   std::shared_ptr<const Client::Validators> directory_;
   std::vector<ledger::SealFiles> files_;
   std::map<protocol::FeedRange, size_t> open_requests_;

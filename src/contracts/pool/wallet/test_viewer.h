@@ -21,12 +21,12 @@ namespace pledger::wallet {
 class Viewer final : public Listener {
  public:
   Viewer(testing::VirtualLoop& loop, FakeNetwork& network, const notes::ViewingKey& key,
-         std::shared_ptr<MemoryStorage> disk, bool hides_member = false)
+         std::shared_ptr<MemoryStorage> disk, bool hides_member = false, Scratch scratch = {})
       : storage(std::move(disk)),
         store(loop, loop, storage),
         key_(key),
         client_(loop, network, network.directory()) {
-    follower = Follower::open({loop, loop, client_, store, consortium::check_acts, hides_member},
+    follower = Follower::open({loop, loop, client_, store, consortium::check_acts, hides_member, false, std::move(scratch)},
                               network.directory()->ledger, key, {this})
                    .value();
     follower->catch_up([] {});

@@ -1,0 +1,58 @@
+#include "wallet/link/seal_check.h"
+
+#include <spdlog/spdlog.h>
+
+#include "crypto/random.h"
+#include "protocol/feed_signature.h"
+#include "wallet/link/times.h"
+
+namespace pledger::wallet {
+
+std::optional<Backing> SealCheck::check(uint32_t source, const protocol::ScanReply& reply,
+                                        std::string_view signature) {
+  const ledger::SharedSet set = validators_.set();
+  const auto refuse = [&] {
+    validators_.ask(transport_, source, loop_.now());  // The signers may be joiners.
+    return std::nullopt;
+  };
+  Backing backing;
+  if (const auto& certificate = reply.certificate) {
+    if (!check_signers(*set, *certificate)) return refuse();
+    // That of earlier voters counts for nothing, since their keys may have leaked.
+    if (certificate->seal.electorate == electorate_of(*set)) {
+      if (!holds(*set, *certificate)) return std::nullopt;
+      validators_.note_governors(certificate->seal.governors);
+      backing.certificate = certificate;
+    }
+  }
+  if (backing.certifies(reply.last.number)) return backing;
+
+  const auto signer = protocol::signer_of_feed(*set, reply.files, signature);
+  if (!signer || loop_.now() < doubts_[*signer].until) return refuse();
+  backing.signer = *signer;
+  return backing;
+}
+
+bool SealCheck::holds(const ledger::ValidatorSet& set, const ledger::Certificate& certificate) {
+  const auto is_true = [&](const ledger::VoterSignature& signature) {
+    return ledger::holds(set, certificate.seal, signature);
+  };
+  std::vector<ledger::VoterSignature> checked = certificate.signatures;
+  if (const size_t count = checked.size(); may_sample_ && !has_met_forgery_ && count > 2) {
+    const size_t first = crypto::random_below(count);
+    checked = {checked[first], checked[(first + 1 + crypto::random_below(count - 1)) % count]};
+  }
+  if (std::ranges::all_of(checked, is_true)) return true;
+  if (!std::exchange(has_met_forgery_, true)) {
+    spdlog::error("a relay gave a forged certificate of seal {}; tell the consortium's office",
+                  certificate.seal.number);
+  }
+  return false;
+}
+
+void SealCheck::doubt(uint32_t signer) {
+  Doubt& doubt = doubts_[signer];
+  doubt.until = loop_.now() + doubt.times++ * kShortMemory;
+}
+
+}  // namespace pledger::wallet

@@ -1,0 +1,109 @@
+// What relays and a minority of validators can make a wallet believe, when they lie together.
+#include "contracts/pool/wallet/test_viewer.h"
+
+namespace pledger::wallet {
+namespace {
+
+using namespace std::chrono_literals;
+using consortium::kAlder;
+using consortium::kMill;
+
+class CertifiedFeed : public ::testing::Test, protected FollowedWorld {
+ protected:
+  // Every relay gives the next seal another date. Returns that seal's number.
+  ledger::SealNumber forge_next_seal(FakeNetwork::Relay relay) {
+    const ledger::SealNumber forged = ledger.anchor().seal + 1;
+    relay.tamper = [this, forged](ledger::SealNumber number, ledger::Part part, Bytes& file) {
+      if (number != forged || part != ledger::Part::scan) return;
+      ledger::Seal seal = ledger.seals().at(number - 1);
+      ++seal.header.unix_time_ms;
+      file = ledger::encode_seal(seal)[0];
+    };
+    network.relays = {relay, relay};
+    ledger.commit(kAlder, {pool::Operation::grant, std::to_string(forged), {70}, kMill});
+    return forged;
+  }
+};
+
+TEST_F(CertifiedFeed, ASealThatAMinoritySignedIsNeverAppliedAndCostsOnlyTime) {
+  for (const auto& [member, helpers] : {std::pair(kMill, 1U), std::pair(kAlder, 2U)}) {
+    for (int trial = 0; trial < 12; ++trial) {
+      SCOPED_TRACE(trial);
+      const auto viewer = open(member);
+      expect_complete(*viewer, member);
+      const ledger::SealNumber forged =
+          forge_next_seal({.helpers = helpers, .drops_certificates = trial < 2});
+      loop.run_for(2s);
+      EXPECT_EQ(viewer->follower->head()->header.number, forged - 1);
+
+      network.relays = {{}, {}};
+      if (trial == 0) add_strangers(1, 1);  // Otherwise no later seal shows the lie.
+      loop.run_for(15s);
+      expect_complete(*viewer, member);
+      EXPECT_EQ(viewer->follower->head()->header, ledger.seals().back().header);
+    }
+  }
+}
+
+TEST_F(CertifiedFeed, ARestoreIsNotDoneOnSealsThatNoCertificateCovers) {
+  trade(3);
+  forge_next_seal({.helpers = 1, .drops_certificates = true});
+  const auto viewer = open(kAlder);
+  EXPECT_FALSE(catches_up(*viewer));
+  EXPECT_FALSE(viewer->follower->is_certified());
+
+  network.relays = {{}, {}};
+  EXPECT_FALSE(catches_up(*viewer, 60s));
+  EXPECT_EQ(viewer->follower->failure().value().code, "feed_contradicted");
+}
+
+TEST_F(CertifiedFeed, ARivalCertificateStopsTheWallet) {
+  const auto viewer = open(kMill);
+  expect_complete(*viewer, kMill);
+  forge_next_seal({.helpers = 3});
+  loop.run_for(1s);
+  add_strangers(1, 1);
+  loop.run_for(1s);
+  EXPECT_EQ(viewer->follower->failure().value().code, "feed_contradicted");
+}
+
+TEST_F(CertifiedFeed, WhatValidatorsOnlySayStopsNoWallet) {
+  const auto viewer = open(kMill);
+  network.validators.assign(5, {.lie = [](protocol::Reply& reply) { ++reply.seal; }});
+  loop.run_for(30s);
+  add_strangers(1, 1);
+  expect_complete(*viewer, kMill);
+}
+
+TEST_F(CertifiedFeed, SealsWithoutACertificateOfTheirOwnWaitForALaterOne) {
+  network.keeps_certificate = [](ledger::SealNumber seal) { return seal % 64 == 0; };
+  network.max_reply_bytes = 1;
+  auto viewer = open(kMill);
+  expect_complete(*viewer, kMill);
+  const auto storage = viewer->storage;
+  viewer.reset();
+  trade(40);
+
+  viewer = open(kMill, storage);
+  loop.run_until([&] { return viewer->seals_seen > 0; }, 10s);
+  EXPECT_GE(viewer->follower->progress().fetched, ledger.seals().at(63).header.end);
+  expect_complete(*viewer, kMill);
+}
+
+TEST_F(CertifiedFeed, AWalletWithNoRoomToWaitForACertificateStillCatchesUp) {
+  network.keeps_certificate = [](ledger::SealNumber) { return false; };
+  auto viewer = open(kMill);
+  expect_complete(*viewer, kMill);
+  const auto storage = viewer->storage;
+  viewer.reset();
+  trade(40);
+
+  network.max_reply_bytes = 1;
+  Viewer cramped(loop, network, notes::viewing_key(ledger.key(kMill)), storage, false,
+                 {.chunk_bytes = 500});
+  EXPECT_TRUE(loop.run_until([&] { return !cramped.follower->is_certified(); }, 10s));
+  expect_complete(cramped, kMill);
+}
+
+}  // namespace
+}  // namespace pledger::wallet
