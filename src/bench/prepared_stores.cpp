@@ -81,6 +81,7 @@ class PathKeeper final : public wallet::Follower {
   [[noreturn]] static void unused() { halt("holdings ask only about paths", __FILE__, __LINE__); }
   const wallet::SharedSeal& head() const override { unused(); }
   bool is_certified() const override { unused(); }
+  bool was_level() const override { unused(); }
   bool has_applied_head() const override { unused(); }
   const notes::Member* self() const override { unused(); }
   Result<> check_key() const override { unused(); }

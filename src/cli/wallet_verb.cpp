@@ -113,7 +113,7 @@ Result<> run(const fs::path& file, const BeforeWallet& before_wallet) {
   const StopSignal stop;
   const auto server = service::is_in_group(config->data)
                           ? group::start_member(*config, make_plugins)
-                          : service::Server::start(*config, make_plugins());
+                          : service::Server::start(*config, make_plugins);
   PLEDGER_TRY(server);
   stop.wait();
   return {};

@@ -18,8 +18,9 @@ unsigned provers_for(const Config& config) {
 
 }  // namespace
 
-Runtime::Runtime(const Config& config)
+Runtime::Runtime(const Config& config, std::function<void()> reopen)
     : config_(config),
+reopen_(std::move(reopen)),
       cores_(provers_for(config)),
       provers_("prover", cores_, net::Priority::low),
       scanning_("scan", std::min(4U, usable_cores())),
@@ -45,6 +46,7 @@ Result<> Runtime::open(const Materials& materials, Plugins plugins,
   wallet::Ports ports{loop_, disk_, scanning_, proving_, *transport_, std::move(storage)};
   ports.replication = replication;
   ports.scratch_folder = config_.data;
+  ports.reopen = reopen_;
   Result<> opened;
   loop_.call([&] {
     opened = Service::open({materials.seed,

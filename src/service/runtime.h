@@ -8,11 +8,12 @@
 
 namespace pledger::service {
 
-// A wallet on one machine has one for as long as it runs. A member of a group makes a new one each
+// A wallet on one machine seldom needs a second. A member of a group makes a new one each
 // time that it becomes the leader.
 class Runtime {
  public:
-  explicit Runtime(const Config& config);
+  // `reopen` runs on the loop. It must have this destroyed, and another made on the same storage.
+  Runtime(const Config& config, std::function<void()> reopen);
   // Waits for the proofs and other work that have begun.
   ~Runtime();
 
@@ -26,6 +27,7 @@ class Runtime {
 
  private:
   const Config config_;
+  const std::function<void()> reopen_;
   const unsigned cores_;
   net::EventLoop loop_{"wallet"};
   net::WorkerPool provers_;

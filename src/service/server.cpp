@@ -1,5 +1,7 @@
 #include "service/server.h"
 
+#include <spdlog/spdlog.h>
+
 #include "service/api/metrics.h"
 #include "service/check.h"
 #include "service/folder/store_file.h"
@@ -9,9 +11,9 @@
 namespace pledger::service {
 namespace {
 
-class Process final : public Server {
+class Run {
  public:
-  explicit Process(const Config& config) : runtime_(config) {}
+  Run(const Config& config, std::function<void()> reopen) : runtime_(config, std::move(reopen)) {}
 
   Result<> open(const Config& config, const Materials& materials, Plugins plugins) {
     const auto storage = open_storage(config.data, materials.seed);
@@ -24,7 +26,7 @@ class Process final : public Server {
     Service& service = runtime_.service();
     return listen(config.listen, materials.server_tls, service.router(),
                   std::bind_front(&Service::screen, &service),
-                  std::bind_front(&Process::handle, this))
+                  std::bind_front(&Run::handle, this))
         .map([this](std::unique_ptr<net::HttpServer> http) { http_ = std::move(http); });
   }
 
@@ -43,14 +45,42 @@ class Process final : public Server {
   std::unique_ptr<net::HttpServer> http_;
 };
 
+class Process final : public Server {
+ public:
+  Process(Config config, Materials materials, std::function<Plugins()> make_plugins)
+      : config_(std::move(config)), materials_(std::move(materials)), make_plugins_(std::move(make_plugins)) {}
+  ~Process() override { reopening_.stop(); }
+
+  Result<> open() {
+    const std::scoped_lock lock(mutex_);
+    run_.emplace(config_, [this] { reopening_.run([this] { reopen(); }); });
+    return run_->open(config_, materials_, make_plugins_());
+  }
+
+ private:
+  void reopen() {
+    const Result<> opened = open();
+    if (opened) return;
+    spdlog::error("the wallet could not be opened again: {}", opened.error().message);
+    std::quick_exit(EXIT_FAILURE);
+  }
+
+  const Config config_;
+  const Materials materials_;
+  const std::function<Plugins()> make_plugins_;
+  std::mutex mutex_;
+  net::WorkerPool reopening_{"reopen", 1};
+  std::optional<Run> run_;
+};
+
 }  // namespace
 
-Result<std::unique_ptr<Server>> Server::start(const Config& config, Plugins plugins) {
+Result<std::unique_ptr<Server>> Server::start(const Config& config, std::function<Plugins()> make_plugins) {
   const auto materials = read_materials(config);
   PLEDGER_TRY(materials);
   log_warnings(config, *materials);
-  auto process = std::make_unique<Process>(config);
-  PLEDGER_TRY(process->open(config, *materials, std::move(plugins)));
+  auto process = std::make_unique<Process>(config, *materials, std::move(make_plugins));
+  PLEDGER_TRY(process->open());
   return process;
 }
 

@@ -3,6 +3,7 @@
 #include "notes/ref.h"
 #include "wallet/desk.h"
 #include "wallet/marks.h"
+#include "wallet/outage.h"
 #include "wallet/reader.h"
 #include "wallet/upgrade/tables.h"
 
@@ -10,9 +11,16 @@ namespace pledger::wallet {
 namespace {
 
 constexpr Duration kPatienceForSeal = std::chrono::seconds(2);
+constexpr Duration kPatienceForQuorum = std::chrono::seconds(2);  // Longer than an election.
 
 tl::unexpected<Error> catching_up() {
   return fail("catching_up", "the wallet is catching up with the ledger; try again in a moment");
+}
+
+tl::unexpected<Error> in_doubt() {
+  return fail("catching_up",
+              "the wallet stopped with requests under way, and only the ledger can say what became "
+              "of them; try again once it answers");
 }
 
 Catalogue catalogue_of(const Contracts& contracts) {
@@ -35,6 +43,7 @@ class RunningWallet final : public Wallet, Host {
       : key_(notes::spending_key(seed)),
         ports_(std::move(ports)),
         observers_(std::move(observers)),
+check_may_act_(options.check_may_act),
         store_(ports_.loop, ports_.disk, ports_.storage, ports_.replication),
         client_(ports_.loop, ports_.transport, std::move(ledger), &ports_.scanning),
         contracts_(std::move(contracts)),
@@ -52,6 +61,9 @@ class RunningWallet final : public Wallet, Host {
     PLEDGER_TRY(upgrade_tables(store_));
     const auto unanswered = book_.load();
     PLEDGER_TRY(unanswered);
+    PLEDGER_TRY(outage_.load());
+    const auto may_hear = [this] { return outage_.may_hear(); };
+    client_.observe_outages([this] { on_stall(); }, may_hear);
     std::vector<Listener*> listeners = ports_.listeners;
     listeners.push_back(&reader_);
     auto follower =
@@ -61,7 +73,8 @@ class RunningWallet final : public Wallet, Host {
                         .store = store_,
                         .check_acts = ports_.check_acts,
                         .scratch = {ports_.scratch_folder},
-                        .on_starting_over = [this] { on_starting_over(); }},
+.may_hear = may_hear,
+.on_starting_over = [this] { on_starting_over(); }},
                        client_.validators().ledger, notes::viewing_key(key_), std::move(listeners));
     PLEDGER_TRY(follower);
     follower_ = std::move(*follower);
@@ -80,6 +93,9 @@ class RunningWallet final : public Wallet, Host {
   }
 
   bool ready() const override { return is_ready_; }
+  bool is_open() const override {
+    return is_ready_ || (has_waited_for_quorum_ && follower_->was_level() && follower_->self() != nullptr && check_may_act_());
+  }
   void when_ready(Task task) override {
     if (is_ready_) return ports_.loop.post(lifetime_.guard(std::move(task)));
     awaiting_ready_.emplace_back(lifetime_.guard(std::move(task)));
@@ -90,6 +106,7 @@ class RunningWallet final : public Wallet, Host {
 
   Result<> enter(Order order, Replies replies) override {
     PLEDGER_TRY(check_can_enter());
+    PLEDGER_TRY(check_can_show(order.operation, order.ref));
     return desk_.enter(std::move(order), std::move(replies));
   }
   Result<> check_room_for(std::vector<Order> orders) const override {
@@ -101,18 +118,18 @@ class RunningWallet final : public Wallet, Host {
     return desk_.enter_file(std::move(orders), std::move(saved), std::move(final), file);
   }
   Result<> approve(std::span<const Request> requests, const std::string& approver) override {
-    PLEDGER_TRY(check_can_enter());
+    PLEDGER_TRY(check_can_decide());
     return desk_.approve(requests, approver);
   }
   Result<> decline(std::span<const Request> requests, Outcome outcome,
                    const std::string& clerk) override {
-    PLEDGER_TRY(check_can_enter());
+    PLEDGER_TRY(check_can_decide());
     return desk_.decline(requests, outcome, clerk);
   }
 
   Result<std::optional<RequestState>> find(Operation operation,
                                            std::string_view ref) const override {
-    if (!is_ready_) return catching_up();
+    PLEDGER_TRY(check_can_show(operation, ref));
     return notes::normalise_ref(ref)
         .and_then([&](const std::string& normal) { return book_.find(operation, normal); })
         .map([](const SharedRecord& record) {
@@ -121,7 +138,7 @@ class RunningWallet final : public Wallet, Host {
   }
 
   Result<FileId> file_awaiting(Operation operation, std::string_view ref) const override {
-    if (!is_ready_) return catching_up();
+    if (!is_open()) return catching_up();
     return notes::normalise_ref(ref)
         .and_then([&](const std::string& normal) { return book_.find(operation, normal); })
         .map([](const SharedRecord& record) {
@@ -130,13 +147,13 @@ class RunningWallet final : public Wallet, Host {
   }
   Result<std::optional<RequestState>> find_last_of(Operation operation,
                                                    std::string_view ref) const override {
-    if (!is_ready_) return catching_up();
+    PLEDGER_TRY(check_can_show(operation, ref));
     return notes::normalise_ref(ref).and_then(
         [&](const std::string& normal) { return book_.find_last_of(operation, normal); });
   }
   Result<> when_final(const Request& request, Duration patience,
                       Callback<const Answer&> done) override {
-    if (!is_ready_) return catching_up();
+    PLEDGER_TRY(check_can_show(request.operation, request.ref));
     return desk_.when_final(request, patience, std::move(done));
   }
   const Book::ByTicket& held() const override { return book_.held(); }
@@ -144,13 +161,16 @@ class RunningWallet final : public Wallet, Host {
   std::vector<SharedRecord> unsealed() const override { return book_.unsealed(); }
 
   void when_current(Callback<Result<>> done) override {
+    if (!is_ready_) {
+      const Result<> whole = !is_open() ? catching_up() : outage_.has_doubts() ? in_doubt() : Result<>();
+      return ports_.loop.post(lifetime_.guard(std::bind_front(std::move(done), whole)));
+    }
     // Whichever comes first takes the callback: the seal, or the end of patience.
     const auto reply = [done = std::make_shared<decltype(done)>(std::move(done))](Result<> result) {
       if (*done) std::exchange(*done, nullptr)(std::move(result));
     };
-    const Duration patience = is_ready_ ? kPatienceForSeal : Duration{};
-    ports_.loop.after(patience, lifetime_.guard([reply] { reply(catching_up()); }));
-    if (is_ready_) follower_->when_reached(outbox_->committed_end(), [reply] { reply({}); });
+    ports_.loop.after(kPatienceForSeal, lifetime_.guard([reply] { reply(catching_up()); }));
+    follower_->when_reached(outbox_->committed_end(), [reply] { reply({}); });
   }
 
   void history(HistoryQuery query, Callback<Result<std::vector<HistoryEntry>>> done) override {
@@ -162,7 +182,7 @@ class RunningWallet final : public Wallet, Host {
   void more_history(HistoryQuery query, Callback<Result<std::vector<HistoryEntry>>> done) override {
     store_.history(std::move(query),
                    [this, done = std::move(done)](Result<std::vector<HistoryRow>> rows) mutable {
-                     done(is_ready_ ? rows.and_then(from_rows) : catching_up());
+                     done(is_open() ? rows.and_then(from_rows) : catching_up());
                    });
   }
 
@@ -211,10 +231,18 @@ class RunningWallet final : public Wallet, Host {
 
   // Those who waited run in this task, so that what they carry over comes before any new order.
   void on_ready() {
+    const bool has_withdrawn = !check_may_act_() && outage_.withdraw_early_entries();
+    outage_.on_caught_up();
+    if (has_withdrawn) return store_.when_durable(ports_.reopen);
     is_ready_ = true;
     book_.on_caught_up();
     outbox_->start();
     for (Task& task : std::exchange(awaiting_ready_, {})) task();
+  }
+
+  void on_stall() {
+    outage_.on_stall();
+    has_waited_for_quorum_ |= client_.longest_wait() >= kPatienceForQuorum;
   }
 
   void on_starting_over() {
@@ -224,8 +252,21 @@ class RunningWallet final : public Wallet, Host {
   Result<> check_can_enter() const {
     if (follower_->failure()) return fail(*follower_->failure());
     if (reader_.fault()) return fail(*reader_.fault());
-    if (!is_ready_) return catching_up();
+    if (!is_open()) return catching_up();
     return follower_->check_key();
+  }
+
+  Result<> check_can_decide() const {
+    PLEDGER_TRY(check_can_enter());
+    return is_ready_ ? Result<>() : catching_up();
+  }
+
+  Result<> check_can_show(Operation operation, std::string_view ref) const {
+    if (is_ready_) return {};
+    if (!is_open()) return catching_up();
+    const auto record = notes::normalise_ref(ref).and_then(
+        [&](const std::string& normal) { return book_.find(operation, normal); });
+    return record && *record && outage_.is_in_doubt(**record) ? in_doubt() : Result<>();
   }
 
   Result<> check(const Request& request) const {
@@ -234,6 +275,7 @@ class RunningWallet final : public Wallet, Host {
   }
 
   void on_entered(const SharedRecord& record) {
+    if (!is_ready_ && !record->is_from_earlier_run) outage_.on_early_entry(*record);
     contract_of(record->request()).on_entered(record);
     outbox_->wake();
     if (record->request().round == 0 || record->saved.file != 0 || !observers_.on_tried_again)
@@ -257,6 +299,7 @@ class RunningWallet final : public Wallet, Host {
   const notes::SpendingKey key_;
   Ports ports_;
   Observers observers_;
+  std::function<Result<>()> check_may_act_;
   Counters counters_;
   Store store_;
   Client client_;
@@ -264,11 +307,13 @@ class RunningWallet final : public Wallet, Host {
   const Marks* marks_;  // Or null.
   Catalogue catalogue_;
   Book book_;
+  Outage outage_{store_, book_};
   Desk desk_;
   Reader reader_;
   std::unique_ptr<Follower> follower_;
   std::optional<Outbox> outbox_;
   bool is_ready_ = false;
+  bool has_waited_for_quorum_ = false;
   std::vector<Task> awaiting_ready_;
   Lifetime lifetime_;
 };

@@ -22,6 +22,9 @@ struct Ports {
   ledger::ActCheck check_acts = {};           // A Feed needs it.
   Replication* replication = nullptr;         // Only for the leader of a group.
   std::filesystem::path scratch_folder = {};  // See Scratch.
+  // Must have the wallet destroyed later, and opened again on its storage. The store has changed in
+  // a way that contracts take in only at a start.
+  std::function<void()> reopen = [] {};
 };
 
 struct Options {
@@ -91,8 +94,12 @@ class Wallet {
   virtual ~Wallet() = default;
 
   // Whether it has caught up with a position that a quorum confirmed since it opened. Until then
-  // it could show less than it once confirmed, so what returns a Result fails with `catching_up`.
+  // it sends nothing, and its store may be an old image.
   virtual bool ready() const = 0;
+  // Whether it takes requests and shows what it knows: it is ready, or has restarted while the
+  // ledger is stopped. Otherwise what returns a Result fails with `catching_up`. Until it is ready,
+  // so does whatever could show less than it once confirmed.
+  virtual bool is_open() const = 0;
   virtual void when_ready(Task task) = 0;
   // Runs `task` once the wallet shows all that had committed before this call.
   virtual void catch_up(Task task) = 0;

@@ -159,8 +159,12 @@ Result<> check_not_removed(const Context& context, const Call& call) {
   return {};
 }
 
+Result<> check_caught_up(const Context& context) {
+  return context.wallet.ready() ? Result<>() : fail(why_behind(context));
+}
+
 Result<wallet::SharedSeal> current_seal(const Context& context) {
-  if (context.wallet.ready()) return context.wallet.follower().head();
+  if (context.wallet.is_open()) return context.wallet.follower().head();
   return fail(why_behind(context));
 }
 

@@ -111,7 +111,9 @@ struct Context {
 // have the name by now, and whatever is entered under it from then on would pass for theirs.
 Result<> check_not_removed(const Context& context, const Call& call);
 
-// The newest seal. Fails with `catching_up` until the wallet is ready.
+// Fails with `catching_up` until the wallet is ready.
+Result<> check_caught_up(const Context& context);
+// The newest seal. Fails likewise until the wallet is open.
 Result<wallet::SharedSeal> current_seal(const Context& context);
 
 // Runs `answer(seal)` once the wallet shows all that had committed before now. It answers the

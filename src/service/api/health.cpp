@@ -57,6 +57,7 @@ std::optional<Error> Health::problem() const {
 }
 
 bool Health::is_ledger_reachable() const {
+  if (wallet_.is_open() && !wallet_.ready()) return wallet_.client().longest_wait() < kPatience / 2;
   return !is_probing_ || loop_.now() - probed_at_ < kPatience;
 }
 

@@ -51,6 +51,7 @@ Result<> show(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(name);
   const auto found = find_answer(context, *name);
   PLEDGER_TRY(found);
+  if (!*found) PLEDGER_TRY(check_caught_up(context));  // An old image of the store may lack it.
   if (!*found) return fail("not_found", "no request has this operation and reference");
   const auto reply = std::bind_front(reply_if_asked_for, std::ref(context), call, name->first);
   if ((*found)->outcome) {

@@ -77,7 +77,7 @@ Result<> check_can_show(Context& context, const net::HttpRequest& request) {
 
 // Until it has caught up, a wallet cannot tell whether its store was put back, and so whether the
 // caller is still a clerk. Only its own housekeeping goes on, so that a clerk can always be
-// removed.
+// removed. So does the entry of requests, which the wallet withdraws if it was put back.
 Result<> check_knows_caller(const Context& context, const Route& route) {
   constexpr std::array kHousekeeping{"/v1/clerks", "/v1/policy", "/v1/consents", "/v1/backups"};
   const auto is_route = [&](const char* path) { return route.path.starts_with(path); };
@@ -85,7 +85,8 @@ Result<> check_knows_caller(const Context& context, const Route& route) {
       std::ranges::any_of(kHousekeeping, is_route)) {
     return {};
   }
-  return current_seal(context).map([](const auto&) {});
+  const bool only_enters = std::get<Role>(route.need) == Role::enter && !is_route("/v1/governance") && !is_route("/v1/imports");
+  return only_enters && context.wallet.is_open() ? Result<>() : check_caught_up(context);
 }
 
 // A call that changes something would hang on a full disk, and must not act for the party while a

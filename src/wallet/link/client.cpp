@@ -170,6 +170,11 @@ void Client::observe_validators(SetObserver observer) {
   set_observer_(*set_);
 }
 
+void Client::observe_outages(std::function<void()> on_stall, std::function<bool()> may_answer) {
+  on_stall_ = std::move(on_stall);
+  may_answer_ = std::move(may_answer);
+}
+
 // Busy validators take records by chance, and an unlucky one would wait until its root was stale.
 // So a record gives its turn to an older one that was refused, and takes over that one's pause.
 void Client::send_oldest_first(CallId id, OpenCall& open) {
@@ -189,6 +194,7 @@ void Client::send_copy(CallId id, OpenCall& open) {
   // Every validator that it knows may have left.
   if (now - std::max(open.began, answered_at_) > kStall) {
     validators_->ask(transport_, counts_.envelopes % transport_.sources(), now);
+    on_stall_();
   }
   const CallKind kind = kind_of(*open.call);
   const uint32_t route = next_route(open);

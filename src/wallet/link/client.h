@@ -58,6 +58,10 @@ class Client {
   using Observer = Callback<uint32_t, const protocol::Reply&>;
   void observe(Observer observer) { observer_ = std::move(observer); }
 
+  // `on_stall` runs again and again while calls get no answer. No record's answer is given until
+  // `may_answer` returns true, which is asked every moment.
+  void observe_outages(std::function<void()> on_stall, std::function<bool()> may_answer);
+
   // Turns to the newest set that `validators()` knows, as it does before each copy of a call.
   void follow_validators();
   // Tells `observer` of the present set now, and of each later one before a call is sent under it.
@@ -122,6 +126,7 @@ class Client {
   void encrypt_and_post(const Copy& copy, std::shared_ptr<const protocol::Call> call);
   void on_response(const Copy& copy, const crypto::Key& reply_key, const Response& response);
   void on_answer(const Copy& copy, const protocol::Reply& reply);
+  void deliver(Done done, const protocol::Reply& reply);
   void learn_from(const Copy& copy, const protocol::Reply& reply);
   void on_copy_failed(const Copy& copy, bool is_busy);
 
@@ -149,6 +154,8 @@ class Client {
   bool will_send_overdue_ = false;
   Observer observer_;
   SetObserver set_observer_;
+  std::function<void()> on_stall_ = [] {};
+  std::function<bool()> may_answer_ = [] { return true; };
   Counts counts_;
   Lifetime lifetime_;
 };

@@ -85,7 +85,14 @@ void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
     calls_.at(confirm([](const protocol::Reply&) {})).searches = call->searches + 1;
   }
   send_overdue();
-  call->done(reply);
+  copy.kind == CallKind::record ? deliver(std::move(call->done), reply) : call->done(reply);
+}
+
+void Client::deliver(Done done, const protocol::Reply& reply) {
+  if (may_answer_()) return done(reply);
+  loop_.after(kMoment / 5, lifetime_.guard([this, done = std::move(done), reply]() mutable {
+    deliver(std::move(done), reply);
+  }));
 }
 
 void Client::on_copy_failed(const Copy& copy, bool is_busy) {

@@ -71,6 +71,7 @@ class FeedFollower final : public Follower {
   bool is_certified() const override {
     return head_ && (bookmark_.is_certified() || head_number() <= certified_);
   }
+  bool was_level() const override { return bookmark_.is_certified(); }
   bool has_applied_head() const override { return is_at_cursor() && !is_telling_findings_; }
   const notes::Member* self() const override { return head_ ? member_in(*head_) : nullptr; }
   Result<> check_key() const override { return keyring_.check(self()); }
@@ -224,7 +225,7 @@ class FeedFollower final : public Follower {
     const std::vector<Finding> findings = findings_in(found, keyring_);
     if (needs_details(*seal, findings)) return on_unknown_transaction(*seal);
     if (ports_.needs_every_row ||
-        (backlog_->empty() && may_apply(seal->header.end) && may_take(seal->header.number) && !ports_.store.is_far_behind())) {
+        (backlog_->empty() && may_apply(seal->header.end) && may_take(seal->header.number) && !needs_disk(seal->header.number))) {
       return take(seal, findings);
     }
     backlog_->push(PutOffSeal::of(*seal, std::move(found)));
@@ -273,7 +274,7 @@ class FeedFollower final : public Follower {
       const ledger::SealNumber next = taken_ ? taken_->header.number + 1 : 1;
       if (backlog_->is_stuck() && !may_take(next) && !has_woken_) bookmark_.set_certified(false);
       if (!may_apply(scanned_) || !may_take(next)) return;
-      if (ports_.store.is_far_behind()) return wait_for_disk();
+      if (needs_disk(next)) return wait_for_disk();
       const std::optional<PutOffSeal> oldest = backlog_->pop<PutOffSeal>();
       if (!oldest) return;
       take_late(*oldest);
@@ -294,6 +295,10 @@ class FeedFollower final : public Follower {
   }
 
   // A wallet that is being rebuilt reads seals faster than a disk takes its history.
+  bool needs_disk(ledger::SealNumber seal) const {
+    return ports_.store.is_far_behind() || (seal > bookmark_.cursor().number && !ports_.may_hear());
+  }
+
   void wait_for_disk() {
     if (std::exchange(waits_for_disk_, true)) return;
     ports_.store.when_durable(lifetime_.guard([this] {

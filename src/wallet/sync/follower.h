@@ -48,6 +48,8 @@ struct FollowerPorts {
   // be in memory, since nothing waits for it.
   bool needs_every_row = false;
   Scratch scratch = {};  // For seals that have been fetched, and wait to be applied.
+  // While it returns false, listeners see no new seal. It is asked again once the store is durable.
+  std::function<bool()> may_hear = [] { return true; };
   // The key has turned out to replace an earlier one, so listeners will see the seals again from
   // the genesis, with the findings of all the member's keys. They had none until now.
   std::function<void()> on_starting_over = {};
@@ -77,6 +79,8 @@ class Follower {
   // Whether a certificate covers head(). Once the store has caught up, listeners see no other seal.
   // Before then, and with `needs_every_row`, they do, so nothing may be shown while this is false.
   virtual bool is_certified() const = 0;
+  // Whether the store has ever caught up, in this run or an earlier one, and is certified.
+  virtual bool was_level() const = 0;
   // Whether listeners have seen all of head(), and nothing later.
   virtual bool has_applied_head() const = 0;
   // The member's record as of head(). Null until it is admitted.

@@ -17,7 +17,7 @@ using wallet::Review;
 constexpr size_t kMostUnaskedAtOnce = 16 * Slicer::kRows;
 
 Result<Standing> standing_of(const wallet::Wallet& wallet) {
-  if (wallet.ready()) return wallet.contract<Engine>().standing();
+  if (wallet.is_open()) return wallet.contract<Engine>().standing();
   return fail("catching_up", "the wallet is catching up with the ledger; try again in a moment");
 }
 

@@ -1,0 +1,95 @@
+// A wallet that restarts while the ledger is stopped.
+#include "service/testing/story.h"
+
+namespace pledger::service {
+namespace {
+
+class Outage : public Story {
+ protected:
+  void stop_ledger(bool is_stopped = true) {
+    for (auto& relay : network.relays) relay.refuses = is_stopped;
+  }
+  void restart() {
+    cut_power_and_restart();
+    loop.run_for(4s);
+  }
+  Response ask_after(const std::string& ref) {
+    return call("viewer", "GET /v1/requests?operation=draw&ref=" + ref);
+  }
+};
+
+TEST_F(Outage, ARestartedWalletTakesRequestsAndShowsWhatItsLastSealHolds) {
+  ASSERT_EQ(enter(draw("BEFORE", "10")).status, 200);
+  loop.run_for(1s);
+  stop_ledger();
+  ASSERT_EQ(enter(draw("DURING", "20")).status, 202);
+
+  for (const std::string ref : {"AFTER ONE", "AFTER TWO"}) {
+    restart();
+    EXPECT_EQ(enter(draw(ref, "1")).status, 202);
+    EXPECT_EQ(ask_after("BEFORE").json()["status"], "committed");
+    EXPECT_EQ(enter(draw("BEFORE", "10")).json()["repeat"], true);
+    EXPECT_EQ(ask_after("DURING").json()["status"], "pending");
+    EXPECT_EQ(get("/v1/balances")["drawn"], "310.00");
+    EXPECT_EQ(get("/v1/balances")["ledger_reachable"], false);
+    EXPECT_EQ(get("/v1/history")["entries"][0]["ref"], "BEFORE");
+    EXPECT_EQ(call("", "GET /readyz").status, 503);
+  }
+  stop_ledger(false);
+  EXPECT_EQ(drawn(), "332.00");
+}
+
+TEST_F(Outage, NoAnswerIsTakenBackWheneverTheLedgerAndTheWalletStop) {
+  int told = 0;
+  for (Duration moment = 0ms; moment < 2500ms; moment += 50ms) {
+    SCOPED_TRACE(moment.count());
+    const std::string ref = std::to_string(moment.count());
+    stop_ledger();
+    const auto answer = begin(request_by("enterer", "POST /v1/requests?wait=60", draw(ref, "1").dump()));
+    loop.run_for(moment % 100ms == 0ms ? 5s : 0s);
+    stop_ledger(false);
+    loop.run_until([&] { return answer->status != 0; }, moment);
+    stop_ledger();
+    loop.run_for(moment % 150ms == 0ms ? 5s : 0s);
+    const bool was_told = answer->status == 200;
+    restart();
+
+    if (was_told) {
+      ++told;
+      EXPECT_NE(ask_after(ref).json()["status"], "pending");
+      const json balances = get("/v1/balances");
+      EXPECT_TRUE(balances.contains("error") || balances["drawn"] == to_string(on_ledger().drawn));
+    }
+    stop_ledger(false);
+    loop.run_for(10s);
+  }
+  EXPECT_GT(told, 10);
+}
+
+TEST_F(Outage, AnOldImageDeniesNothingAndWithdrawsWhatARemovedClerkEntered) {
+  loop.run_for(2s);
+  const auto image = storage->after_power_cut();
+  ASSERT_EQ(enter(draw("FORGOTTEN", "10")).status, 200);
+  ASSERT_EQ(call("administrator", "DELETE /v1/clerks/both").status, 200);
+  stop_ledger();
+  storage = image;
+  restart();
+
+  EXPECT_EQ(ask_after("FORGOTTEN").code(), "catching_up");
+  EXPECT_EQ(enter(draw("BY THE REMOVED", "100"), "both").status, 202);
+  restart();
+  stop_ledger(false);
+  EXPECT_EQ(drawn(), "310.00");
+  EXPECT_EQ(ledger.restore(consortium::kMill).history.back().decisions.at(0).outcome,
+            pool::Outcome::withdrawn);
+}
+
+TEST_F(Outage, AStoreThatKnowsOfItsRestoreStaysClosed) {
+  stop_ledger();
+  put_back(storage->after_power_cut());
+  loop.run_for(10s);
+  EXPECT_EQ(call("admin", "GET /v1/balances").code(), "catching_up");
+}
+
+}  // namespace
+}  // namespace pledger::service
