@@ -26,7 +26,8 @@ TEST(WalletRestarts, ARequestWhoseAttemptWasLostIsProvedAgainAfterARestart) {
   world.loop.run_for(3s);
   mill.cut_power_and_restart();
   world.loop.run_for(3s);
-  EXPECT_EQ(mill.standing().error().code, "catching_up");
+  EXPECT_FALSE(mill->ready());
+  EXPECT_EQ(mill->counters().proofs, 0U);
   world.set_health(Health::up);
   mill.settle();
   EXPECT_EQ(outcome_of(mill.state_of(Operation::draw, "A")), Outcome::committed);
