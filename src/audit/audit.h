@@ -14,7 +14,7 @@ namespace pledger::audit {
 struct Report {
   ledger::SealNumber seals = 0;
   ledger::SealHash digest;      // Of the last seal, and so of the whole state.
-  ledger::SealVote certified;  // The newest seal that is final. Number zero for none.
+  ledger::SealVote certified;   // The newest seal that is final. Number zero for none.
   uint64_t transactions = 0;    // Each with its proof verified; those inside acts included.
   uint64_t acts = 0;            // The genesis included.
   uint64_t filler_rows = 0;     // Of an aged test ledger. They have no proofs.
@@ -26,8 +26,8 @@ using Progress = std::function<void(ledger::SealNumber done, ledger::SealNumber 
 
 // Judges every record again in a fresh ledger, verifies every proof on all cores, checks the acts,
 // and requires each seal to come out the same, byte for byte, in every copy that reaches it. It
-// checks each copy's newest certificate. A fork, or else the first fault, is the error. `scratch` is an empty disk for the nullifiers. Sources explains
-// `fetch`.
+// checks each copy's newest certificate. A fork, or else the first fault, is the error. `scratch`
+// is an empty disk for the nullifiers. Sources explains `fetch`.
 Result<Report> audit(const ledger::Genesis& genesis, std::span<const Copy> copies,
                      const proof::Verifier& verifier, const ledger::ActCheck& check_acts,
                      store::FileSystem& scratch, const Progress& progress = {},

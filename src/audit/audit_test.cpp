@@ -4,12 +4,12 @@
 
 #include "crypto/random.h"
 #include "ledger/sample_recovery.h"
-#include "store/certificate_store.h"
-#include "store/names.h"
 #include "ledger/validator_set.h"
 #include "store/ageing.h"
+#include "store/certificate_store.h"
 #include "store/filler.h"
 #include "store/memory_file_system.h"
+#include "store/names.h"
 #include "store/stored_ledger.h"
 
 namespace pledger::audit {
@@ -72,7 +72,8 @@ class AuditTest : public ::testing::Test {
     return audit(genesis_, copies, ZeroVerifier(), check_acts_, scratch);
   }
 
-  ledger::Certificate certificate_of_last(MemoryFileSystem& disk, const std::set<int>& signers) const {
+  ledger::Certificate certificate_of_last(MemoryFileSystem& disk,
+                                          const std::set<int>& signers) const {
     ledger::Certificate made = ledger::sample::certificate(
         *ledger::ValidatorSet::of_founders(genesis_.charter), signers_, checkpoint(disk).header);
     std::erase_if(made.signatures, [&](const auto& one) { return !signers.contains(one.signer); });
@@ -240,16 +241,18 @@ TEST_F(AuditTest, NamesWhoCertifiedBothOfTwoCopiesThatDiffer) {
   certify(other, {1, 2});
   commit({transaction(1)});
   certify(disk_, {0, 1});
-  EXPECT_EQ(run({{"other", &other}}).error().message,
-            "two certificates in other and first give different seals 3, and both hold. These "
-            "signed both, so each lied or had a disk that forgot: validator 1 (birch-1, run by birch)");
+  EXPECT_EQ(
+      run({{"other", &other}}).error().message,
+      "two certificates in other and first give different seals 3, and both hold. These "
+      "signed both, so each lied or had a disk that forgot: validator 1 (birch-1, run by birch)");
 }
 
 TEST_F(AuditTest, ChecksTheEvidenceThatAHaltedValidatorKept) {
   MemoryFileSystem other = disk_;
   put(other, seal(other, {transaction(2)}));
   commit({transaction(1)});
-  ledger::Rivals rivals{3, {certificate_of_last(disk_, {0, 2})}, {certificate_of_last(other, {1, 2})}};
+  ledger::Rivals rivals{
+      3, {certificate_of_last(disk_, {0, 2})}, {certificate_of_last(other, {1, 2})}};
   ASSERT_TRUE(replace_whole(disk_, store::kRivalsName, encode_rivals(rivals)));
   EXPECT_THAT(run().error().message, ::testing::EndsWith(": validator 2 (cedar-1, run by cedar)"));
 

@@ -22,8 +22,9 @@ Result<> fail_if_proved(const ledger::ValidatorSet& validators, const ledger::Ri
   if (names.empty()) {
     return fail("forked", found + "Nobody signed both, since the voters had changed on one side");
   }
-  return fail("forked", fmt::format("{}These signed both, so each lied or had a disk that forgot: {}",
-                                    found, fmt::join(names, ", ")));
+  return fail("forked",
+              fmt::format("{}These signed both, so each lied or had a disk that forgot: {}", found,
+                          fmt::join(names, ", ")));
 }
 
 }  // namespace
@@ -54,9 +55,10 @@ Result<> Finality::check(const ledger::SealHeader& header, const ledger::Validat
     const ledger::SealVote& vote = folder.newest->seal;
     if (vote.hash != hash_of(header) || vote.electorate < before ||
         !check_past_certificate(validators, *folder.newest)) {
-      return fail(ledger::kBadCertificate,
-                  fmt::format("{}: its certificate of seal {} is not that seal's voters' word for it",
-                              folder.name, header.number));
+      return fail(
+          ledger::kBadCertificate,
+          fmt::format("{}: its certificate of seal {} is not that seal's voters' word for it",
+                      folder.name, header.number));
     }
     newest_ = vote;
   }
@@ -69,7 +71,8 @@ Result<> Finality::check_no_fork(Sources& sources, const ledger::ValidatorSet& v
   for (size_t copy = 0; copy < folders_.size(); ++copy) {
     const Folder& folder = folders_[copy];
     // A recovery settles the forks of the epochs before it.
-    if (folder.rivals && folder.rivals->other.certificate.seal.electorate.epoch >= validators.epoch()) {
+    if (folder.rivals &&
+        folder.rivals->other.certificate.seal.electorate.epoch >= validators.epoch()) {
       PLEDGER_TRY(fail_if_proved(validators, *folder.rivals, folder.name));
     }
     auto chain = differing ? chain_of(sources, copy, *differing) : std::nullopt;

@@ -1,4 +1,5 @@
-// What the certificates in validators' folders prove: how far the ledger is final, or that it forked.
+// What the certificates in validators' folders prove: how far the ledger is final, or that it
+// forked.
 #pragma once
 
 #include "audit/sources.h"

@@ -9,8 +9,8 @@
 #include "consortium/act_check.h"
 #include "discovery/discovery.h"
 #include "proof/mock.h"
-#include "store/file_system.h"
 #include "service/cli/wallet_calls.h"
+#include "store/file_system.h"
 #include "store/names.h"
 
 namespace pledger::cli {
@@ -28,7 +28,8 @@ struct AuditOptions {
 void print_report(const audit::Report& report, const AuditOptions& options) {
   const ledger::SealVote& certified = report.certified;
   if (certified.number == 0) {
-    fmt::print("These seals keep the rules, but no certificate shows that they are the ledger's.\n");
+    fmt::print(
+        "These seals keep the rules, but no certificate shows that they are the ledger's.\n");
   } else {
     fmt::print("The ledger is sound up to seal {}.\n", certified.number);
     fmt::print("  digest: {}\n", to_hex(certified.hash));
@@ -106,8 +107,10 @@ Result<> run_audit(const AuditOptions& options) {
   PLEDGER_TRY(scratch);
   return audit::audit(*genesis, copies, proof::MockVerifier(), consortium::check_acts, **scratch,
                       progress_each_few_seconds(), *feed)
-      .map([&](const audit::Report& report) { print_report(report, options);
- if (report.certified.number == 0) throw CLI::RuntimeError(kExitNotFinal); });
+      .map([&](const audit::Report& report) {
+        print_report(report, options);
+        if (report.certified.number == 0) throw CLI::RuntimeError(kExitNotFinal);
+      });
 }
 
 }  // namespace

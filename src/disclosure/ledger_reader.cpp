@@ -64,8 +64,8 @@ void LedgerReader::on_seal(const wallet::SealView&, std::span<const wallet::Find
 
 void LedgerReader::end_if_read() {
   if (end_ && last_ && last_->header.number >= *end_ && follower_->is_certified()) {
- on_seal_ = nullptr;
-}
+    on_seal_ = nullptr;
+  }
 }
 
 Result<> LedgerReader::wait_until(const std::function<bool()>& is_done) {

@@ -24,7 +24,8 @@ inline SignedUpdate endorsed(const LedgerId& ledger, SignedUpdate link,
 
 // All the voters sign it. `signers` are by id.
 Certificate certificate(const ValidatorSet& set, const auto& signers, const SealHeader& header) {
-  Certificate made{{electorate_of(set), header.number, hash_of(header), governors_hash(governor_keys())}};
+  Certificate made{
+      {electorate_of(set), header.number, hash_of(header), governors_hash(governor_keys())}};
   for (const ValidatorId id : set.voters()) {
     made.signatures.push_back({id, signers[id].sign(hash_of(set.ledger(), made.seal))});
   }

@@ -19,7 +19,8 @@ class HttpsUpstream final : public Upstream {
                Duration timeout, net::HttpDone done, const net::SharedControl& control) override {
     auto& [epoch, client] = clients_[to];
     // A recovery may have given the id to another validator.
-    if (validators->epoch() > std::exchange(epoch, std::max(epoch, validators->epoch())) && client) {
+    if (validators->epoch() > std::exchange(epoch, std::max(epoch, validators->epoch())) &&
+        client) {
       retired_.push_back(std::exchange(client, nullptr));
     }
     if (!client) {

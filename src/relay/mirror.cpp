@@ -86,7 +86,8 @@ void Mirror::expect_another() {
   seal.number = recent_.last() + incoming_.size();
   const auto exists = [this, &seal] { return ports_.roster.newest_seal() >= seal.number; };
   // A validator that has no certificate yet may have one when it is asked again.
-  seal.canvass.emplace(ports_, Canvass::Plan{header_of(seal.number), kPolled, kLeastPatience, exists},
+  seal.canvass.emplace(ports_,
+                       Canvass::Plan{header_of(seal.number), kPolled, kLeastPatience, exists},
                        [this, &seal](ValidatorId from, const net::HttpResponse& reply) {
                          on_header(seal, from, reply);
                          return false;
@@ -116,8 +117,9 @@ void Mirror::on_header(Incoming& seal, ValidatorId from, const net::HttpResponse
   for (auto later = incoming_.rbegin(); std::next(later) != incoming_.rend(); ++later) {
     if (!later->certified) continue;
     Incoming& earlier = *std::next(later);
-    const auto named = std::ranges::find(earlier.offers, later->certified->header.previous,
-                                         [](const auto& one) { return hash_of(one.second.header); });
+    const auto named =
+        std::ranges::find(earlier.offers, later->certified->header.previous,
+                          [](const auto& one) { return hash_of(one.second.header); });
     if (named != earlier.offers.end()) take(earlier, std::move(named->second));
   }
 }
@@ -167,7 +169,8 @@ void Mirror::publish() {
       return start_after(header.number - std::min(header.number, kSealsBeforeStart));
     }
     last_hash_ = ledger::hash_of(header);
-    recent_.add(header.number, seal.scan.file, seal.detail.file, std::move(seal.certified->signature), seal.certified->certificate);
+    recent_.add(header.number, seal.scan.file, seal.detail.file,
+                std::move(seal.certified->signature), seal.certified->certificate);
     incoming_.pop_front();
     look_ahead();
   }

@@ -62,7 +62,7 @@ class Mirror {
   std::optional<ledger::SealHash> last_hash_;
   std::optional<ledger::GovernorsHash> governors_;
   ledger::Epoch epoch_ = ports_.roster.validators()->epoch();  // Of the seals that are held.
-  Duration download_time_{};  // Of the last seal.
+  Duration download_time_{};                                   // Of the last seal.
   Alarm publishing_;
   Lifetime lifetime_;
 };

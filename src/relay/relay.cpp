@@ -21,7 +21,8 @@ fanout::ReplyPacer::Options spacing_of(const Policy& policy) {
 }
 
 bool is_for_feed(std::string_view path) {
-  return protocol::parse_feed_path(path) || protocol::parse_updates_path(path) || path == protocol::kNewestSealPath;
+  return protocol::parse_feed_path(path) || protocol::parse_updates_path(path) ||
+         path == protocol::kNewestSealPath;
 }
 
 net::HttpReply not_found(std::string_view message) {
@@ -110,8 +111,9 @@ void Relay::read_feed(const net::HttpRequest& request, fanout::Reader reader) {
                          first_update = protocol::parse_updates_path(request.path()),
                          reader = std::move(reader)]() mutable {
     if (range) return recent_.get(*range, told_the_pace(std::move(reader)));
-    reader.respond(first_update ? fanout::updates_reply(*roster_.validators(), *first_update)
- : net::make_reply(200, "text/plain", std::to_string(recent_.last())));
+    reader.respond(first_update
+                       ? fanout::updates_reply(*roster_.validators(), *first_update)
+                       : net::make_reply(200, "text/plain", std::to_string(recent_.last())));
   });
 }
 

@@ -20,7 +20,7 @@ SetFollower::SetFollower(Loop& loop, Upstream& anyone, size_t configured, Roster
       anyone_(anyone),
       configured_(configured),
       roster_(roster),
-governors_(governors),
+      governors_(governors),
       on_change_(std::move(on_change)) {
   loop_.post(lifetime_.guard([this] { keep_asking(); }));
 }
@@ -49,7 +49,8 @@ void SetFollower::ask(ValidatorId id) {
       spdlog::error("validator {} says that {}", id, updates.error().message);
     }
     const ledger::SharedSet before = roster_.validators();
-    const ledger::SharedSet after = updates ? ledger::advanced(before, *updates, governors_) : before;
+    const ledger::SharedSet after =
+        updates ? ledger::advanced(before, *updates, governors_) : before;
     if (after == before) return;
     roster_.follow(after);
     spdlog::info("the validators are now {}", fmt::join(after->members(), ", "));

@@ -15,7 +15,7 @@ class SetFollower {
   // first `configured` ids, among which may be joiners that the set does not have yet. See
   // ledger::advanced for `governors`, which is read afresh for each reply.
   SetFollower(Loop& loop, Upstream& anyone, size_t configured, Roster& roster,
- const std::optional<ledger::GovernorsHash>& governors, OnChange on_change);
+              const std::optional<ledger::GovernorsHash>& governors, OnChange on_change);
 
  private:
   void keep_asking();

@@ -64,7 +64,8 @@ class TestValidators {
     const std::scoped_lock lock(mutex_);
     const ledger::SharedSet founders = ledger::ValidatorSet::of_founders(charter);
     const ledger::SealHeader& kept = chain_->seals.at(seal - 1).header;
-    return advanced(founders, std::array{ledger::sample::recovery(*founders, signers_, kept, {0, 1})});
+    return advanced(founders,
+                    std::array{ledger::sample::recovery(*founders, signers_, kept, {0, 1})});
   }
 
   // None if the path is of neither. `alter` changes each seal's files before they are signed.
@@ -101,7 +102,8 @@ class TestValidators {
  private:
   // It names `claimed`, but the signatures are of the true seal.
   Bytes certify(ledger::SealNumber seal, const ledger::SealHeader& claimed) const {
-    const ledger::SharedSet set = certifiers ? certifiers : ledger::ValidatorSet::of_founders(charter);
+    const ledger::SharedSet set =
+        certifiers ? certifiers : ledger::ValidatorSet::of_founders(charter);
     ledger::Certificate certificate =
         ledger::sample::certificate(*set, signers_, chain_->seals[seal - 1].header);
     certificate.seal.hash = hash_of(claimed);

@@ -20,7 +20,7 @@ unsigned provers_for(const Config& config) {
 
 Runtime::Runtime(const Config& config, std::function<void()> reopen)
     : config_(config),
-reopen_(std::move(reopen)),
+      reopen_(std::move(reopen)),
       cores_(provers_for(config)),
       provers_("prover", cores_, net::Priority::low),
       scanning_("scan", std::min(4U, usable_cores())),

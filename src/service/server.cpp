@@ -25,8 +25,7 @@ class Run {
     certificates_ = materials.certificates;
     Service& service = runtime_.service();
     return listen(config.listen, materials.server_tls, service.router(),
-                  std::bind_front(&Service::screen, &service),
-                  std::bind_front(&Run::handle, this))
+                  std::bind_front(&Service::screen, &service), std::bind_front(&Run::handle, this))
         .map([this](std::unique_ptr<net::HttpServer> http) { http_ = std::move(http); });
   }
 
@@ -48,7 +47,9 @@ class Run {
 class Process final : public Server {
  public:
   Process(Config config, Materials materials, std::function<Plugins()> make_plugins)
-      : config_(std::move(config)), materials_(std::move(materials)), make_plugins_(std::move(make_plugins)) {}
+      : config_(std::move(config)),
+        materials_(std::move(materials)),
+        make_plugins_(std::move(make_plugins)) {}
   ~Process() override { reopening_.stop(); }
 
   Result<> open() {
@@ -75,7 +76,8 @@ class Process final : public Server {
 
 }  // namespace
 
-Result<std::unique_ptr<Server>> Server::start(const Config& config, std::function<Plugins()> make_plugins) {
+Result<std::unique_ptr<Server>> Server::start(const Config& config,
+                                              std::function<Plugins()> make_plugins) {
   const auto materials = read_materials(config);
   PLEDGER_TRY(materials);
   log_warnings(config, *materials);

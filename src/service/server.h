@@ -9,7 +9,8 @@ namespace pledger::service {
 class Server {
  public:
   // Serves until it is destroyed.
-  static Result<std::unique_ptr<Server>> start(const Config& config, std::function<Plugins()> make_plugins);
+  static Result<std::unique_ptr<Server>> start(const Config& config,
+                                               std::function<Plugins()> make_plugins);
   virtual ~Server() = default;
 };
 

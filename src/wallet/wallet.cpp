@@ -43,7 +43,7 @@ class RunningWallet final : public Wallet, Host {
       : key_(notes::spending_key(seed)),
         ports_(std::move(ports)),
         observers_(std::move(observers)),
-check_may_act_(options.check_may_act),
+        check_may_act_(options.check_may_act),
         store_(ports_.loop, ports_.disk, ports_.storage, ports_.replication),
         client_(ports_.loop, ports_.transport, std::move(ledger), &ports_.scanning),
         contracts_(std::move(contracts)),
@@ -73,8 +73,8 @@ check_may_act_(options.check_may_act),
                         .store = store_,
                         .check_acts = ports_.check_acts,
                         .scratch = {ports_.scratch_folder},
-.may_hear = may_hear,
-.on_starting_over = [this] { on_starting_over(); }},
+                        .may_hear = may_hear,
+                        .on_starting_over = [this] { on_starting_over(); }},
                        client_.validators().ledger, notes::viewing_key(key_), std::move(listeners));
     PLEDGER_TRY(follower);
     follower_ = std::move(*follower);
@@ -94,7 +94,8 @@ check_may_act_(options.check_may_act),
 
   bool ready() const override { return is_ready_; }
   bool is_open() const override {
-    return is_ready_ || (has_waited_for_quorum_ && follower_->was_level() && follower_->self() != nullptr && check_may_act_());
+    return is_ready_ || (has_waited_for_quorum_ && follower_->was_level() &&
+                         follower_->self() != nullptr && check_may_act_());
   }
   void when_ready(Task task) override {
     if (is_ready_) return ports_.loop.post(lifetime_.guard(std::move(task)));
@@ -162,7 +163,9 @@ check_may_act_(options.check_may_act),
 
   void when_current(Callback<Result<>> done) override {
     if (!is_ready_) {
-      const Result<> whole = !is_open() ? catching_up() : outage_.has_doubts() ? in_doubt() : Result<>();
+      const Result<> whole = !is_open()             ? catching_up()
+                             : outage_.has_doubts() ? in_doubt()
+                                                    : Result<>();
       return ports_.loop.post(lifetime_.guard(std::bind_front(std::move(done), whole)));
     }
     // Whichever comes first takes the callback: the seal, or the end of patience.

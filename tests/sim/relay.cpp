@@ -1,6 +1,7 @@
 #include "sim/relay.h"
 
 #include "protocol/pace.h"
+#include "protocol/scan_reply.h"
 
 namespace pledger::sim {
 
@@ -186,7 +187,7 @@ void Relays::serve(Machine& machine, net::HttpRequest request,
 void Relays::send_back(Machine& machine, const net::HttpRequest& request, Response response,
                        const Deliver& deliver) {
   const auto range = protocol::parse_feed_path(request.target);
-  if (range && range->part == ledger::Part::scan) check_seals_in(response);
+  if (range && range->part == ledger::Part::scan) check_seals_in(*range, response);
   if (range && machine.has_false_pace) response.pace = protocol::write_pace(protocol::kSlowestPace);
   if (machine.lies) falsify(response);
   const bool is_slowed = range && machine.slowed_wallet == request.client_name;
@@ -197,9 +198,9 @@ void Relays::send_back(Machine& machine, const net::HttpRequest& request, Respon
   });
 }
 
-void Relays::check_seals_in(const Response& response) {
+void Relays::check_seals_in(const protocol::FeedRange& range, const Response& response) {
   if (response.status != Response::kOk) return;
-  const std::vector<ByteView> files = protocol::split_feed_files(response.body).value();
+  const std::vector<ByteView> files = protocol::read_scan_reply(range, response.body).value().files;
   for (const ByteView file : files) {
     const ledger::SealHeader header = ledger::read_header(file).value();
     check_.on_seal(header.number, ledger::hash_of(header));

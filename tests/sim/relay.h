@@ -48,7 +48,7 @@ class Relays {
              const Deliver& deliver);
   void send_back(Machine& machine, const net::HttpRequest& request, wallet::Response response,
                  const Deliver& deliver);
-  void check_seals_in(const wallet::Response& response);
+  void check_seals_in(const protocol::FeedRange& range, const wallet::Response& response);
   void falsify(wallet::Response& response);
 
   World& world_;

@@ -111,7 +111,8 @@ void RelayLinks::get(ValidatorId from, const std::string& path, const Deliver& d
 }
 
 // Only the last seal changes, so the files still form a chain. Its certificate is left out.
-void RelayLinks::falsify(ValidatorId signer, const protocol::FeedRange& range, net::HttpResponse& response) const {
+void RelayLinks::falsify(ValidatorId signer, const protocol::FeedRange& range,
+                         net::HttpResponse& response) const {
   const std::vector<ByteView> files = protocol::read_scan_reply(range, response.body).value().files;
   ledger::SealFiles last{to_bytes(files.back())};
   ledger::SealHeader header = ledger::read_header(last.front()).value();

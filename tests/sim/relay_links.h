@@ -29,7 +29,8 @@ class RelayLinks {
 
   void post(ValidatorId to, const net::SharedBytes& envelope, const Deliver& deliver);
   void get(ValidatorId from, const std::string& path, const Deliver& deliver);
-  void falsify(ValidatorId signer, const protocol::FeedRange& range, net::HttpResponse& response) const;
+  void falsify(ValidatorId signer, const protocol::FeedRange& range,
+               net::HttpResponse& response) const;
   void on_machine(ValidatorId id, const Deliver& deliver, Callback<validator::Node&> serve);
   std::optional<Duration> time_to_know_of_minority(ValidatorId id);
 

@@ -45,7 +45,8 @@ TEST_F(Outage, NoAnswerIsTakenBackWheneverTheLedgerAndTheWalletStop) {
     SCOPED_TRACE(moment.count());
     const std::string ref = std::to_string(moment.count());
     stop_ledger();
-    const auto answer = begin(request_by("enterer", "POST /v1/requests?wait=60", draw(ref, "1").dump()));
+    const auto answer =
+        begin(request_by("enterer", "POST /v1/requests?wait=60", draw(ref, "1").dump()));
     loop.run_for(moment % 100ms == 0ms ? 5s : 0s);
     stop_ledger(false);
     loop.run_until([&] { return answer->status != 0; }, moment);

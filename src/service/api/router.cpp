@@ -85,7 +85,8 @@ Result<> check_knows_caller(const Context& context, const Route& route) {
       std::ranges::any_of(kHousekeeping, is_route)) {
     return {};
   }
-  const bool only_enters = std::get<Role>(route.need) == Role::enter && !is_route("/v1/governance") && !is_route("/v1/imports");
+  const bool only_enters = std::get<Role>(route.need) == Role::enter &&
+                           !is_route("/v1/governance") && !is_route("/v1/imports");
   return only_enters && context.wallet.is_open() ? Result<>() : check_caught_up(context);
 }
 

@@ -132,16 +132,18 @@ void TestService::wait_until_ready() {
 
 void TestService::open() {
   const auto reopen = [this] { loop.post([this] { cut_power_and_restart(); }); };
-  service_ = Service::open({.seed = ledger.genesis().seeds.at(member_),
-                            .charter = ledger.genesis().genesis.charter,
-                            .validators = network.directory(),
-                            .data = folder_.path() / "data",
-                            .hashing = loop,
-                            .workers = loop,
-                            .restores = restores,
-                            .max_pending = max_pending},
-                           make_plugins(), {loop, loop, loop, proving_, network, storage, {}, {}, nullptr, {}, reopen})
-                 .value();
+  service_ =
+      Service::open({.seed = ledger.genesis().seeds.at(member_),
+                     .charter = ledger.genesis().genesis.charter,
+                     .validators = network.directory(),
+                     .data = folder_.path() / "data",
+                     .hashing = loop,
+                     .workers = loop,
+                     .restores = restores,
+                     .max_pending = max_pending},
+                    make_plugins(),
+                    {loop, loop, loop, proving_, network, storage, {}, {}, nullptr, {}, reopen})
+          .value();
 }
 
 }  // namespace pledger::service

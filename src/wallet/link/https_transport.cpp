@@ -123,7 +123,8 @@ class HttpsTransport final : public Transport {
 
   net::HttpClient& client(Use use, uint32_t server) {
     const bool is_joiner = validators_ && server >= validators_->founders();
-    auto& client = clients_[{use, server, is_joiner ? std::optional(validators_->epoch()) : std::nullopt}];
+    auto& client =
+        clients_[{use, server, is_joiner ? std::optional(validators_->epoch()) : std::nullopt}];
     if (!client) {
       client = net::HttpClient::open(loop_, {.server = address_of(server),
                                              .tls = tls_for(use, server),
@@ -144,7 +145,9 @@ class HttpsTransport final : public Transport {
       std::make_shared<std::vector<uint64_t>>(sources());
   // The epoch is for a known joiner. A client that was opened before it was known does not trust
   // it, and a recovery may give its id to another.
-  std::map<std::tuple<Use, uint32_t, std::optional<ledger::Epoch>>, std::unique_ptr<net::HttpClient>> clients_;
+  std::map<std::tuple<Use, uint32_t, std::optional<ledger::Epoch>>,
+           std::unique_ptr<net::HttpClient>>
+      clients_;
 };
 
 }  // namespace

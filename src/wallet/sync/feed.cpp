@@ -45,8 +45,9 @@ Feed::Feed(Loop& loop, Workers& workers, Client& client, ledger::ActCheck check_
       asking_(
           loop, client, [] { return protocol::Confirm{}; },
           [this](const auto&) {
- watch_uncertified();
- return kAskInterval; }) {}
+            watch_uncertified();
+            return kAskInterval;
+          }) {}
 
 void Feed::start(const SharedSeal& from, Receiver receiver) {
   receiver_ = std::move(receiver);
@@ -56,7 +57,8 @@ void Feed::start(const SharedSeal& from, Receiver receiver) {
     genesis_details_.seek(1);
     genesis_details_.know(1);
   }
-  client_.observe(lifetime_.guard([this](uint32_t, const protocol::Reply& reply) { on_reply(reply); }));
+  client_.observe(
+      lifetime_.guard([this](uint32_t, const protocol::Reply& reply) { on_reply(reply); }));
   asking_.wake();
   if (from) learn_from(*from);
 }
@@ -66,8 +68,8 @@ void Feed::acknowledge(const SealView& seal) {
   pump();
 }
 
-// The newest seal that a sound source gives has a certificate, so a wait for one at the ledger's end
-// is short.
+// The newest seal that a sound source gives has a certificate, so a wait for one at the ledger's
+// end is short.
 void Feed::watch_uncertified() {
   const ledger::SealNumber newest = client_.newest_seal();
   if (!chain_ || !lone_signer_ || newest == 0 || chain_->next() <= newest) return;
@@ -234,7 +236,8 @@ void Feed::learn_from(const SealView& seal) {
   const Result<> learnt = client_.validators().learn(seal.fields);
   if (!learnt) return stop_at(seal.header.number, learnt.error());
   if (!is_known(ledger::format_of(seal.fields))) {
-    stop_at(seal.header.number, {ledger::kNeedsUpgrade, "the ledger has a newer format; install the newest release"});
+    stop_at(seal.header.number,
+            {ledger::kNeedsUpgrade, "the ledger has a newer format; install the newest release"});
   }
 }
 
@@ -250,10 +253,10 @@ void Feed::reject(const Error& error) {
   if (seal == 1) genesis_details_.reject(seal);
 }
 
-// One validator's word on a new seal must not stop a wallet. An old seal seldom has a certificate of
-// its own, and nothing after it can be read.
+// One validator's word on a new seal must not stop a wallet. An old seal seldom has a certificate
+// of its own, and nothing after it can be read.
 void Feed::stop_at(ledger::SealNumber seal, const Error& error) {
-  lone_signer_ && seal > client_.newest_seal() ? drop_uncertified() : stop(error);
+  lone_signer_&& seal > client_.newest_seal() ? drop_uncertified() : stop(error);
 }
 
 void Feed::stop(const Error& error) {

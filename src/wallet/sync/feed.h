@@ -7,7 +7,8 @@
 
 namespace pledger::wallet {
 
-// The seals since the last certified one have turned out false, or may be. Drop them, and read again.
+// The seals since the last certified one have turned out false, or may be. Drop them, and read
+// again.
 inline constexpr const char* kUncertified = "uncertified";
 
 // Used from one loop.

@@ -133,8 +133,7 @@ void FileStream::ask(ledger::SealNumber first, Request& request, uint32_t source
   ask.cancels = {nullptr, [control = ask.control](void*) { control->cancel(); }};
   sources_.on_asked(source);
   alarm_.ring_by(loop_.now() + kLongestSilentPoll);
-  sources_.transport().get(source, range_of(first, ask), kLongestTransfer,
-                           ask.control,
+  sources_.transport().get(source, range_of(first, ask), kLongestTransfer, ask.control,
                            lifetime_.guard([this, first, control = ask.control](Response response) {
                              on_response(first, control, std::move(response));
                            }));

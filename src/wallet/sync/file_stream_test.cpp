@@ -46,11 +46,7 @@ class BusyFeed : public ::testing::TestWithParam<uint32_t> {
   FakeNetwork network{loop, ledger, 5, GetParam()};
   FeedSources sources{loop, network};
   SealCheck check{loop, network, *network.directory()};
-  FileStream stream{loop,
-                    sources,
-                    ledger::Part::scan,
-                    FileStream::AtEnd::poll,
-                    [this] { take(); },
+  FileStream stream{loop,  sources, ledger::Part::scan, FileStream::AtEnd::poll, [this] { take(); },
                     &check};
   std::map<ledger::SealNumber, Instant> closed_at;
   Duration longest_lag{};

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "ledger/system_fields.h"
 #include "wallet/sync/bookmark.h"
+#include "wallet/sync/certificate_fetch.h"
 #include "wallet/sync/detail_need.h"
 #include "wallet/sync/feed.h"
 #include "wallet/sync/keyring.h"
@@ -59,7 +60,8 @@ class FeedFollower final : public Follower {
     const auto head = bookmark_.is_certified() ? bookmark_.view_of_cursor(waypoint_) : waypoint_;
     PLEDGER_TRY(head);
     head_ = *head;
-    if (is_certified()) ports_.client.validators().note_governors(ledger::governors_hash(head_->fields));
+    if (is_certified())
+      ports_.client.validators().note_governors(ledger::governors_hash(head_->fields));
     PLEDGER_TRY(load_updates());
     details_ = DetailNeed(bookmark_.details_for_others());
     read_from_waypoint();
@@ -161,6 +163,12 @@ class FeedFollower final : public Follower {
     taken_ = waypoint_;
     certified_ = 0;
     has_rival_ = false;
+    if (waypoint_ && !bookmark_.is_certified()) {
+      waypoints_certificate_.emplace(ports_.loop, ports_.client, waypoint_->header, [this] {
+        certified_ = waypoint_->header.number;
+        wake_waiters();
+      });
+    }
     scanned_ = waypoint_ ? waypoint_->header.end : 0;
     feed_->start(waypoint_,
                  lifetime_.guard([this](const Result<SharedSeal>& seal) { receive(seal); }));
@@ -181,6 +189,7 @@ class FeedFollower final : public Follower {
       failure_ = seal.error();
       return work_off_backlog();
     }
+    waypoints_certificate_.reset();
     const ledger::SealHeader& cursor = bookmark_.cursor();
     has_rival_ |= (*seal)->header.number == cursor.number && (*seal)->header != cursor;
     if (has_rival_ && (*seal)->is_certified) failure_ = contradiction(cursor.number);
@@ -225,7 +234,8 @@ class FeedFollower final : public Follower {
     const std::vector<Finding> findings = findings_in(found, keyring_);
     if (needs_details(*seal, findings)) return on_unknown_transaction(*seal);
     if (ports_.needs_every_row ||
-        (backlog_->empty() && may_apply(seal->header.end) && may_take(seal->header.number) && !needs_disk(seal->header.number))) {
+        (backlog_->empty() && may_apply(seal->header.end) && may_take(seal->header.number) &&
+         !needs_disk(seal->header.number))) {
       return take(seal, findings);
     }
     backlog_->push(PutOffSeal::of(*seal, std::move(found)));
@@ -270,7 +280,8 @@ class FeedFollower final : public Follower {
       will_work_off_ = false;
       if (doubts_backlog() || mode_ != Mode::applying) return;
       if (backlog_->is_lost()) return turn_back_after({}, [this] { scratch_.folder.clear(); });
-      // With no room to wait for a certificate, a wallet that is starting goes on as a restore does.
+      // With no room to wait for a certificate, a wallet that is starting goes on as a restore
+      // does.
       const ledger::SealNumber next = taken_ ? taken_->header.number + 1 : 1;
       if (backlog_->is_stuck() && !may_take(next) && !has_woken_) bookmark_.set_certified(false);
       if (!may_apply(scanned_) || !may_take(next)) return;
@@ -375,7 +386,8 @@ class FeedFollower final : public Follower {
     // Nothing of the member's can be in the seals that were skipped.
     PLEDGER_CHECK(!is_new ||
                   (skipped ? self() == nullptr : seal->tree.first() >= bookmark_.cursor().end));
-    if (is_new && !skipped && seal->tree.first() > reached()) tree_.skip(head_->tree, seal->tree.first());
+    if (is_new && !skipped && seal->tree.first() > reached())
+      tree_.skip(head_->tree, seal->tree.first());
     if (skipped) bookmark_.skip(taken_->fields, skipped->fields);
     bookmark_.advance(*seal);
     taken_ = seal;
@@ -424,7 +436,8 @@ class FeedFollower final : public Follower {
   }
 
   void wake_waiters() {
-    const bool is_level = is_at_cursor() && taken_ && taken_->header == head_->header && is_certified();
+    const bool is_level =
+        is_at_cursor() && taken_ && taken_->header == head_->header && is_certified();
     while (is_level && !waiters_.empty() && waiters_.begin()->first <= reached()) {
       has_woken_ = true;
       if (!bookmark_.is_certified() && !ports_.needs_every_row) {
@@ -441,6 +454,7 @@ class FeedFollower final : public Follower {
   const std::vector<Listener*> listeners_;
   Lifetime lifetime_;
   std::optional<Feed> feed_;
+  std::optional<CertificateFetch> waypoints_certificate_;  // Until the feed gives a later seal.
   Bookmark bookmark_;
   uint64_t saved_updates_ = 0;
   uint64_t saved_version_ = 0;

@@ -21,8 +21,7 @@ Result<SharedSeal> PutOffSeal::view(const ledger::LedgerId& ledger, SharedSeal b
     PLEDGER_TRY(skipped);
     before = *skipped;
   }
-  auto view = view_after(ledger, before, {header, {{}, changes, acts}},
-                         step_after(before, leaves));
+  auto view = view_after(ledger, before, {header, {{}, changes, acts}}, step_after(before, leaves));
   PLEDGER_TRY(view);
   PLEDGER_CHECK(view->tree.root() == header.root);
   if (skipped_through) view->skipped_through = std::move(before);

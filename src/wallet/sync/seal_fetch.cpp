@@ -10,8 +10,8 @@ Result<FetchedSeal> read_files(const FeedFile& scan_file,
   PLEDGER_TRY(header);
   auto scan = ledger::read_packed_scan(*header, scan_file.bytes, scan_file.reply);
   PLEDGER_TRY(scan);
-  auto detail = detail_file ? read_details(*header, scan->rows.size(), detail_file->bytes)
-                            : ledger::Detail();
+  auto detail =
+      detail_file ? read_details(*header, scan->rows.size(), detail_file->bytes) : ledger::Detail();
   PLEDGER_TRY(detail);
   return FetchedSeal{*header, std::move(*scan), std::move(*detail), scan_file.backing};
 }

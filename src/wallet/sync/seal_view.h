@@ -19,7 +19,7 @@ struct Backing;
 struct FetchedSeal {
   ledger::SealHeader header;
   ledger::PackedScan scan;
-  ledger::Detail detail;  // See SealView::details.
+  ledger::Detail detail;                   // See SealView::details.
   std::shared_ptr<const Backing> backing;  // Null unless it came from the feed.
 };
 

@@ -193,7 +193,8 @@ void FakeNetwork::serve(uint32_t source, const protocol::FeedRange& range, Insta
   }
   if (range.with_certificate) {
     const bool has_one = certified && !relay.drops_certificates;
-    protocol::append_feed_file(body, has_one ? certificate(relay, certified->first, certified->second) : Bytes());
+    protocol::append_feed_file(
+        body, has_one ? certificate(relay, certified->first, certified->second) : Bytes());
   }
   if (range.is_header_only) body.resize(std::min(body.size(), kHeaderBytes));
   feed_bytes += body.size();
@@ -218,13 +219,15 @@ Bytes FakeNetwork::certificate(const Relay& relay, ledger::SealNumber seal,
                                const ledger::SealHeader& shown) {
   auto [kept, is_new] = certificates_.try_emplace(seal);
   if (is_new) {
-    kept->second = ledger::sample::certificate(*set_, signers_, ledger_.seals().at(seal - 1).header);
+    kept->second =
+        ledger::sample::certificate(*set_, signers_, ledger_.seals().at(seal - 1).header);
     kept->second.signatures.resize(set_->voters().size() / 2 + 1);
   }
   ledger::Certificate given = kept->second;
   given.seal.hash = ledger::hash_of(shown);
   for (auto& [signer, signature] : given.signatures) {
-    if (signer < relay.helpers) signature = signers_[signer].sign(hash_of(set_->ledger(), given.seal));
+    if (signer < relay.helpers)
+      signature = signers_[signer].sign(hash_of(set_->ledger(), given.seal));
   }
   return encode_certificate(given);
 }

@@ -78,7 +78,9 @@ class FakeNetwork final : public Transport {
   // Past this, the queue refuses with `busy`.
   Duration longest_queue = Duration::max();
   // The seals that have a certificate of their own, besides the newest.
-  std::function<bool(ledger::SealNumber)> keeps_certificate = [](ledger::SealNumber) { return true; };
+  std::function<bool(ledger::SealNumber)> keeps_certificate = [](ledger::SealNumber) {
+    return true;
+  };
   size_t max_reply_bytes = protocol::kMaxFeedBytes;
   Duration time_for_each_feed_byte{};  // Replies share the link, and take turns.
 

@@ -26,7 +26,8 @@ class Viewer final : public Listener {
         store(loop, loop, storage),
         key_(key),
         client_(loop, network, network.directory()) {
-    follower = Follower::open({loop, loop, client_, store, consortium::check_acts, hides_member, false, std::move(scratch)},
+    follower = Follower::open({loop, loop, client_, store, consortium::check_acts, hides_member,
+                               false, std::move(scratch)},
                               network.directory()->ledger, key, {this})
                    .value();
     follower->catch_up([] {});

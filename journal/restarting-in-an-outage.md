@@ -1,0 +1,24 @@
+# Restarting while the ledger is stopped
+
+## The problem
+
+A running wallet takes requests during an outage. One that restarted refused them, and every question, because it was not ready until a quorum had confirmed a position.
+Three things stood in the way of simply opening.
+
+**The store could not show its own last seal.** It kept the public fields only as of its waypoint, and read on from there through a relay. It now also keeps the tree's edge and the changed fields at its cursor, in one row.
+
+**Answers are given before they are saved.** After a crash, a request that was answered `committed` is pending in the store. Showing it so would break the promise that clients see their own commits.
+
+| Option | Verdict |
+| --- | --- |
+| Show the store as it is | It takes answers back |
+| Sync before each answer | One more sync on every clerk's wait, and a round of replication in a group |
+| Refuse whenever anything is pending | Requests pile up in an outage, so that is nearly always |
+| **Write a note when answers stop, and erase it before hearing more** | Chosen. It writes nothing while the ledger runs, and the first answer after an outage waits for one sync |
+
+Without the note, the requests that were pending are in doubt. They, the balances and the history get `catching_up`, and everything else is served.
+That happens when the wallet and the ledger stop within about a second of each other, as in a common power cut. A running wallet also refuses its balances while an answer is unsealed.
+
+**The store may be an old image,** whose clerks have since been removed. It learns that only by catching up. So until then it takes entries and nothing else that acts, denies no reference, and tells nobody to wire.
+If it turns out to be an image, those entries are withdrawn. Holding them for approval would have kept more, but a party with one clerk has nobody to approve them.
+A removed clerk can read such an image during the outage, which was not so before.
