@@ -205,7 +205,7 @@ TEST(Spool, GivesValuesBackInOrderAndKeepsNoneInTheClear) {
     }
     if (random() % 4 == 0) loop.run_for(1ms);
     if (step % 1000 != 299) continue;
-    const std::string content = read_text_file(scratch_files_in(folder.path()).at(0)).value();
+    const std::string content(as_text(read_file(scratch_files_in(folder.path()).at(0)).value()));
     bytes_seen += content.size();
     EXPECT_EQ(content.find("secret"), std::string::npos);
     EXPECT_TRUE(is_empty(folder.path()));
