@@ -246,6 +246,28 @@ TEST(Coding, AResetKeepsEveryShardThatMatchesItsHash) {
   EXPECT_EQ(story.metric(reset, "shards_rebuilt_total"), 0);
 }
 
+TEST(Coding, AHolderThatSpoilsItsBlocksIsSoonLeftOut) {
+  CodedStory story;
+  ASSERT_TRUE(story.grow_old());
+  const auto early = story.read_feed(0, kEarlySeals);
+  const ValidatorId liar = story.follower();
+  const ValidatorId reader = story.follower(1);
+  size_t lies = 0;
+  story.cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {
+    if (from != liar || !is_a<BlocksCopy>(bytes)) return std::optional<Duration>(1ms);
+    auto copy = std::get<BlocksCopy>(decode_message(bytes).value());
+    for (uint8_t& byte : copy.blocks) ++byte;
+    ++lies;
+    story.loop.after(
+        1ms, [&, to, copy] { story.cluster.node(to).receive(liar, *encode_message(copy)); });
+    return std::optional<Duration>();
+  });
+  for (int tries = 0; tries < 20; ++tries) story.read_feed(reader, kEarlySeals);
+  ASSERT_GT(lies, 0);
+  for (int tries = 0; tries < 20; ++tries)
+    EXPECT_TRUE(story.read_feed(reader, kEarlySeals) == early);
+}
+
 TEST(Coding, AReaderIsServedWhileAMinorityIsSilent) {
   CodedStory story;
   ASSERT_TRUE(story.grow_old());

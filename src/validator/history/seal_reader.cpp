@@ -130,6 +130,7 @@ template <class Use, class Done>
 void SealReader::fetch_extent(const SharedRead& read, const store::Segment& segment,
                               store::Extent extent, Use use, Done done) {
   auto decoded = lifetime_.guard([this, read, done = std::move(done)](auto result) {
+    if (!result) fetch_.blocks_were_wrong();
     result ? done(std::move(result)) : give_up(read, result.error());
   });
   auto decode = [this, read, plan = segment.plan, extent, use = std::move(use),

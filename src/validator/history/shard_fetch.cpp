@@ -46,13 +46,16 @@ void ShardFetch::start_more() {
   }
 }
 
+void ShardFetch::blocks_were_wrong() { first_holder_ = any_of(context_.validators()->members()); }
+
 // At random, which spreads the load. Every commit crosses the leader's link, so it comes late.
 std::vector<ValidatorId> ShardFetch::rank_holders(const store::SegmentPlan& plan) const {
   std::vector<ValidatorId> holders = context_.reachable_peers();
   holders.push_back(context_.self());
   std::erase_if(holders, [&](ValidatorId holder) { return !plan.shard_of(holder); });
   if (holders.empty()) return holders;
-  std::ranges::rotate(holders, holders.begin() + crypto::random_below(holders.size()));
+  std::ranges::rotate(holders,
+                      std::ranges::lower_bound(holders, first_holder_.value_or(any_of(holders))));
   const Instant now = context_.now();
   const std::optional<ValidatorId> leader = leader_();
   std::ranges::stable_sort(holders, {}, [&](ValidatorId holder) {

@@ -18,6 +18,9 @@ class ShardFetch {
   // `done` runs once, on the loop, in a later task.
   void fetch(const store::Segment& segment, const store::Stripes& stripes, Done done);
   void receive(ValidatorId from, BlocksCopy copy);
+  // Some blocks were wrong, and nothing says whose. So from now on it keeps to one choice of
+  // holders, which it draws again each time, until that leaves the culprit out.
+  void blocks_were_wrong();
   void tick();
 
  private:
@@ -59,6 +62,7 @@ class ShardFetch {
   size_t requested_bytes_ = 0;
   uint64_t next_request_;
   std::map<ValidatorId, Instant> avoided_until_;
+  std::optional<ValidatorId> first_holder_;
   Lifetime lifetime_;
 };
 

@@ -240,6 +240,7 @@ void ShardKeeper::rebuild(std::vector<store::Chunk> chunks) {
   run([job = rebuilding_, chunks = std::move(chunks)] { return job->step(chunks); },
       [this, index = plan.index, paced_until](const Result<bool>& is_done) {
         resume_at_ = std::max(resume_at_, paced_until);
+        if (!is_done) fetch_.blocks_were_wrong();
         if (!is_done || *is_done) rebuilding_.reset();
         if (!is_done.value_or(false)) return;
         context_.metrics.shards_rebuilt.Increment();

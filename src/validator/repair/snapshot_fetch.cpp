@@ -9,6 +9,8 @@ constexpr Duration kTickGap = 50ms;
 // It doubles. A peer passes over an ask while anything else for this validator waits to leave.
 constexpr Duration kFirstAskGap = 50ms;
 constexpr Duration kLeastPatienceForSnapshot = 3s;
+// Fragments show a slow link at work, but a liar could send them for ever.
+constexpr Duration kLongestWithOnlyFragments = 3min;
 
 }  // namespace
 
@@ -21,6 +23,7 @@ SnapshotFetch::SnapshotFetch(Context& context, ValidatorId peer, StoredChain sto
       done_(std::move(done)),
       started_at_(context.now()),
       progressed_at_(started_at_),
+      checked_at_(started_at_),
       ask_gap_(kFirstAskGap),
       joiner_(context),
       body_refusal_(context),
@@ -63,7 +66,7 @@ void SnapshotFetch::start(const ledger::Snapshot& snapshot) {
 
 void SnapshotFetch::progressed(const Result<>& step) {
   if (!step) return end(step);
-  progressed_at_ = context_.now();
+  progressed_at_ = checked_at_ = context_.now();
   if (!done_ || !seals_->is_proven()) return;
   if (!spent_) {
     spent_.emplace(context_, peer_, checkpoint_, std::bind_front(&SnapshotFetch::progressed, this));
@@ -83,6 +86,7 @@ void SnapshotFetch::end(Result<> result) {
 void SnapshotFetch::tick() {
   const Instant now = context_.now();
   ticker_.ring_by(now + kTickGap);
+  progressed_at_ = std::min(progressed_at_, checked_at_ + kLongestWithOnlyFragments);
   if (!finishing_ &&
       now - progressed_at_ > kLeastPatienceForSnapshot + (progressed_at_ - started_at_) / 4) {
     return end(fail("no_snapshot", "the snapshot has stopped coming"));

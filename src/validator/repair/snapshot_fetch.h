@@ -32,6 +32,7 @@ class SnapshotFetch {
   Callback<Result<>> done_;
   const Instant started_at_;
   Instant progressed_at_;
+  Instant checked_at_;  // When it last got something that it could check.
   Instant ask_at_;
   Duration ask_gap_;
   FragmentJoiner joiner_;

@@ -276,6 +276,25 @@ TEST(Snapshot, DamagedNullifiersComeFromAPeerOnceTheOldSealsAreGone) {
   EXPECT_EQ(story.call(damaged, oldest).receipt, first_receipt.receipt);
 }
 
+TEST(Snapshot, AGiverThatOnlyPretendsToSendItIsGivenUp) {
+  CodedStory story;
+  ASSERT_TRUE(story.grow_old());
+  const ValidatorId blank = story.follower();
+  std::optional<ValidatorId> liar;
+  story.cluster.set_network([&](ValidatorId, ValidatorId to, ByteView bytes) {
+    const bool is_asked = is_a<SnapshotWanted>(bytes);
+    if (is_asked && !liar) liar = to;
+    return is_asked && to == liar ? std::nullopt : std::optional(1ms);
+  });
+  story.wipe(blank);
+  ASSERT_TRUE(story.loop.run_until([&] { return liar.has_value(); }, 5s));
+  for (int tries = 0; tries < 1000 && !story.status(blank).serving; ++tries) {
+    story.cluster.node(blank).receive(*liar, *encode_message(Fragment{.total = 1}));
+    story.loop.run_for(1s);
+  }
+  EXPECT_TRUE(story.status(blank).serving);
+}
+
 TEST(Snapshot, AValidatorThatLagsALittleFetchesCodedSealsInstead) {
   Policy policy = coding_policy();
   policy.history.sizes.whole_bytes = 0;
