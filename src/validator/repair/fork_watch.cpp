@@ -9,6 +9,9 @@ namespace pledger::validator {
 namespace {
 
 constexpr Duration kCompareGap = 500ms;
+// While its own seals are being certified, a majority is with it.
+constexpr Duration kCompareGapAmongMajority = 5s;
+constexpr Duration kMajorityLasts = 1500ms;
 
 // This disk's side, if its seal of that number is not the one in `theirs`.
 std::optional<ledger::CertifiedChain> differing_side(const StoredChain& stored,
@@ -81,6 +84,13 @@ void ForkWatch::tick() {
   }
   const ledger::SealNumber last = stored_.archive->last();
   const auto held = stored_.certificates->newest();
+  const Instant now = context_.now();
+  if (held &&
+      std::exchange(certified_, held->seal.number).value_or(UINT64_MAX) < held->seal.number) {
+    among_majority_until_ = now + kMajorityLasts;
+  }
+  if (now < among_majority_until_ && now - asked_at_ < kCompareGapAmongMajority) return;
+  asked_at_ = now;
   context_.send(any_of(peers),
                 ChainWanted{held ? std::min(held->seal.number, last) : last, last, kind_});
 }

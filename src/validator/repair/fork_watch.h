@@ -37,6 +37,9 @@ class ForkWatch {
   ChainWanted::Kind kind_ = ChainWanted::Kind::certified;
   std::set<ValidatorId> comparing_;
   std::optional<Finding> finding_;
+  std::optional<ledger::SealNumber> certified_;  // At the last tick.
+  Instant among_majority_until_;
+  Instant asked_at_;
   Alarm ticker_;
 };
 
