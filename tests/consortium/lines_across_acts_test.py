@@ -28,7 +28,7 @@ class LinesAcrossActsTest(unittest.TestCase):
         payments = self.world.ask(wallet, "wallet", "payments")["payments"]
         # Clerks' names are not on the ledger, so a rebuilt wallet lacks them.
         return (self.world.ask(wallet, "wallet", "lines"),
-                [one | {"decided_by": None} for one in payments])
+                [one | {"decided_by": None, "clerk_in_doubt": None} for one in payments])
 
     def await_line(self, bank: str, borrower: str, **amounts: str) -> None:
         def both_show_it() -> bool:
