@@ -5,6 +5,7 @@
 #include "audit/finality.h"
 #include "audit/proof_checks.h"
 #include "ledger/seal_replay.h"
+#include "store/attester_log.h"
 #include "store/filler.h"
 #include "store/stored_ledger.h"
 
@@ -17,14 +18,15 @@ using ledger::SealNumber;
 
 class Auditor {
  public:
-  Auditor(const ledger::Genesis& genesis, const proof::Verifier& verifier,
-          const ledger::ActCheck& check_acts, store::NullifierStore& nullifiers)
+  Auditor(const ledger::Genesis& genesis, std::span<const Copy> copies,
+          const proof::Verifier& verifier, const ledger::ActCheck& check_acts,
+          store::NullifierStore& nullifiers)
       : genesis_(genesis),
         id_(id_of(genesis.charter)),
         check_acts_(check_acts),
         nullifiers_(nullifiers),
         ledger_(id_, nullifiers),
-        proofs_(id_, verifier) {}
+        proofs_(id_, verifier, std::bind_front(&Auditor::name_attesters, this, copies)) {}
 
   Result<> check(const SealFiles& files) {
     const SealNumber number = ledger_.head().number + 1;
@@ -32,7 +34,7 @@ class Auditor {
     PLEDGER_TRY(seal);
     auto records = ledger::records_of(*seal);
     PLEDGER_TRY(records);
-    for (const ledger::Record& record : *records) PLEDGER_TRY(count_and_verify(number, record));
+    PLEDGER_TRY(count_and_verify(seal->header, *records));
     const ledger::Fields before = ledger_.sealed_fields();
     PLEDGER_TRY(number == 1        ? found(*seal)
                 : is_filler(*seal) ? absorb_filler(*seal)
@@ -59,13 +61,36 @@ class Auditor {
   }
 
  private:
-  Result<> count_and_verify(SealNumber number, const ledger::Record& record) {
-    report_.acts += std::holds_alternative<ledger::Act>(record);
-    for (const ledger::Transaction* transaction : transactions_of(record)) {
-      ++report_.transactions;
-      PLEDGER_TRY(proofs_.add(number, *transaction));
+  Result<> count_and_verify(const ledger::SealHeader& seal,
+                            std::span<const ledger::Record> records) {
+    size_t row = 0;
+    for (const ledger::Record& record : records) {
+      for (const ledger::Transaction* transaction : transactions_of(record)) {
+        ++report_.transactions;
+        PLEDGER_TRY(proofs_.add(seal, row++, *transaction));
+      }
+      if (!std::holds_alternative<ledger::Act>(record)) continue;
+      ++report_.acts;
+      ++row;
     }
     return {};
+  }
+
+  // Each folder has only its own validator's word for it.
+  std::string name_attesters(std::span<const Copy> copies, const ledger::SealHeader& seal,
+                             size_t row) const {
+    const auto set =
+        advanced(ledger::ValidatorSet::of_founders(genesis_.charter), ledger_.sealed_fields());
+    std::string text;
+    for (const Copy& copy : copies) {
+      std::vector<std::string_view> names;
+      for (const ledger::ValidatorId id : store::attesters_of(*copy.disk, seal, row)) {
+        if (id < set->ever().size()) names.push_back(set->ever()[id].info.name);
+      }
+      if (names.empty()) continue;
+      text += fmt::format("; {} says that {} attested it", copy.name, fmt::join(names, " and "));
+    }
+    return text;
   }
 
   Result<> found(const Seal& seal) {
@@ -124,7 +149,7 @@ Result<Report> audit(const ledger::Genesis& genesis, std::span<const Copy> copie
   const auto nullifiers = store::NullifierStore::open(scratch);
   PLEDGER_TRY(nullifiers);
 
-  Auditor auditor(genesis, verifier, check_acts, **nullifiers);
+  Auditor auditor(genesis, copies, verifier, check_acts, **nullifiers);
   const SealNumber total = std::ranges::max(sources->lengths());
   for (SealNumber number = 1; number <= total; ++number) {
     const Result<> sound =

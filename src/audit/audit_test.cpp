@@ -6,6 +6,7 @@
 #include "ledger/sample_recovery.h"
 #include "ledger/validator_set.h"
 #include "store/ageing.h"
+#include "store/attester_log.h"
 #include "store/certificate_store.h"
 #include "store/filler.h"
 #include "store/memory_file_system.h"
@@ -129,6 +130,8 @@ TEST_F(AuditTest, FindsOneBadProofAmongMany) {
   std::get<ledger::Transaction>(records.back()).proof.bytes[5] = 1;
   commit(records);
   EXPECT_EQ(run().error().code, "bad_proof");
+  ASSERT_TRUE(store::AttesterLog(disk_).add(checkpoint(disk_).header, {{99, {0, 1}}, {1, {2, 1}}}));
+  EXPECT_TRUE(run().error().message.ends_with("first says that cedar-1 and birch-1 attested it"));
 }
 
 TEST_F(AuditTest, FindsADoubleSpend) {

@@ -11,8 +11,9 @@ constexpr size_t kLotSize = 32;  // Long enough that starting a thread costs lit
 
 }  // namespace
 
-Result<> ProofChecks::add(ledger::SealNumber seal, const ledger::Transaction& transaction) {
-  lot_.emplace_back(seal, transaction);
+Result<> ProofChecks::add(const ledger::SealHeader& seal, size_t row,
+                          const ledger::Transaction& transaction) {
+  lot_.push_back({seal, row, transaction});
   if (lot_.size() < kLotSize) return {};
   start_lot();
   return wait_until_at_most(usable_cores());
@@ -25,24 +26,25 @@ Result<> ProofChecks::finish() {
 
 void ProofChecks::start_lot() {
   running_.push_back(std::async(std::launch::async,
-                                [this, lot = std::exchange(lot_, {})] { return verify(lot); }));
+                                [this, lot = std::exchange(lot_, {})] { return first_bad(lot); }));
 }
 
-Result<> ProofChecks::verify(const Lot& lot) const {
-  for (const auto& [seal, transaction] : lot) {
-    if (!verifier_.verify(ledger_, transaction)) {
-      return fail("bad_proof", fmt::format("seal {} holds transaction {}, whose proof fails", seal,
-                                           to_hex(id_of(transaction.statement))));
-    }
+std::optional<ProofChecks::Item> ProofChecks::first_bad(const Lot& lot) const {
+  for (const Item& item : lot) {
+    if (!verifier_.verify(ledger_, item.transaction)) return item;
   }
-  return {};
+  return std::nullopt;
 }
 
 Result<> ProofChecks::wait_until_at_most(size_t running) {
   while (running_.size() > running) {
-    const Result<> oldest = running_.front().get();
+    const std::optional<Item> bad = running_.front().get();
     running_.pop_front();
-    PLEDGER_TRY(oldest);
+    if (!bad) continue;
+    return fail("bad_proof",
+                fmt::format("seal {} holds transaction {}, whose proof fails{}", bad->seal.number,
+                            to_hex(id_of(bad->transaction.statement)),
+                            name_attesters_(bad->seal, bad->row)));
   }
   return {};
 }
