@@ -60,7 +60,7 @@ paths:
         An `accept` or a `return` is answered with its own last attempt. If the payment has had only
         the other of the two, the answer is `conflict`, with that one as `error.request`.
       parameters:
-        - {name: operation, in: query, required: true, schema: {$ref: "#/components/schemas/Operation"}}
+        - {name: operation, in: query, required: true, schema: {anyOf: [{$ref: "#/components/schemas/Operation"}, {const: draw-and-pay}]}}
         - {name: ref, in: query, required: true, schema: {type: string}}
         - $ref: "#/components/parameters/wait"
       responses:
@@ -322,6 +322,8 @@ paths:
                       properties:
                         wire: {$ref: "#/components/schemas/Wire"}
                         pair: {$ref: "#/components/schemas/Pair"}
+                        status: {description: "With `reason`, that of the draw for which a payment was withdrawn."}
+                        reason: {type: object}
                         tried_again: {const: true, description: The request has had a later attempt.}
                   next_before: {type: [integer, "null"]}
         default: *error
@@ -397,12 +399,10 @@ paths:
       x-role: enter
       summary: Draw, and pay the cash to a bank so that it pays out. Sending it again is safe.
       description: >
-        It enters a `draw` and a `pay` under one `ref`. They commit in one transaction, unless the draw
-        is approved first. The payment is withdrawn if the draw does not
-        commit. If the line would not take the payment after the party's pending and held ones, it fails
-        with `over_line`. If that is so only when the draw's turn comes, the draw gets `no_room`.
-        With `try_again` it first waits until both halves of the last attempt have ended, whatever `wait`
-        is, and fails with `catching_up` if that takes 10 s.
+        It enters a `draw` and a `pay` under one `ref`, with one approval and one outcome. It fails with
+        `over_line` if the line would not take the payment whatever becomes of the party's open requests.
+        If that is so only when its turn comes, it is refused with `no_room`. If a draw of this `ref` and
+        amount stands already, only the payment is entered.
       parameters:
         - $ref: "#/components/parameters/wait"
       requestBody:
@@ -415,7 +415,7 @@ paths:
                 ref: {type: string}
                 amount: {$ref: "#/components/schemas/Amount"}
                 counterparty: {type: string}
-                try_again: {type: boolean, description: "After a return it only pays afresh, to any bank."}
+                try_again: {type: boolean, description: "After a return it pays afresh, to any bank. It draws afresh only if the returned cash is gone."}
                 after_receipt: *after-receipt
       responses:
         "200":
@@ -1817,7 +1817,9 @@ components:
         payment's id, and their amount and counterparty are the payment's.
       required: [operation, ref]
       properties:
-        operation: {$ref: "#/components/schemas/Operation"}
+        operation:
+          description: Lists of open requests and of rows show a `draw-and-pay` as one, and decisions may name it so.
+          anyOf: [{$ref: "#/components/schemas/Operation"}, {const: draw-and-pay}]
         ref: {type: string, description: At most 64 bytes of UTF-8.}
         amount: {$ref: "#/components/schemas/Amount"}
         counterparty: {type: [string, "null"], description: "The member's name. A draw or repayment has none."}
@@ -1859,12 +1861,12 @@ components:
           description: Only while it is pending. This clerk has rejected or withdrawn it, which the ledger has yet to record.
           type: string
     Pair:
-      description: Either half of a draw-and-pay has it, in the wallet or group that entered both, and in any once both have failed.
+      description: Either half of a draw-and-pay has it. History has it in `for_you`, for halves that failed.
       required: [attempt, counterparty, drawn]
       properties:
         attempt: {type: integer, description: The two halves of one try have the same `ref` and `attempt`.}
         counterparty: {type: string, description: The bank that is to pay out.}
-        drawn: {type: boolean, description: The draw has committed.}
+        drawn: {type: boolean, description: "The draw has committed, and its cash has not since been repaid or spent on something else."}
     Wire:
       description: >
         Who wires the real money. An acceptance has it when it is entered or asked after. It is `nobody`
@@ -2010,18 +2012,14 @@ components:
       required: [id, name, retry, entered_by, entered_at, rows, awaiting_approval,
                  awaiting_from_others, left_out, pending, committed, refused, rejected, conflicts,
                  payments_awaiting, payments_accepted, payments_returned, releases_not_kept,
-                 accepted_by_others]
+                 lines_switched_back, accepted_by_others]
       properties:
         id: {type: string}
         name: {type: string}
         entered_by: {type: string}
         entered_at: *time
         retry: {type: boolean, description: It asks afresh for rows of another import.}
-        rows: {<<: *count, description: Its requests. A draw-and-pay is two.}
-        by_row:
-          description: Only if it has a draw-and-pay. These counts again, with each of those as one row, as its result has it.
-          required: [rows, awaiting_approval, awaiting_from_others, pending, committed, refused, rejected, conflicts]
-          additionalProperties: *count
+        rows: {<<: *count, description: A draw-and-pay is one.}
         tried_again_in: {type: string, description: The id of an unfinished retry that has some of its rows.}
         left_out: {<<: *count, description: "Bad rows that were not entered, and are not in `rows`."}
         awaiting_approval: *count
@@ -2033,10 +2031,11 @@ components:
         refused: *count
         rejected: *count
         conflicts: *count
-        payments_awaiting: {<<: *count, description: This and the next four are parts of `committed`.}
+        payments_awaiting: {<<: *count, description: This and the next five are parts of `committed`.}
         payments_accepted: *count
         payments_returned: {<<: *count, description: With those that are `returning`.}
         releases_not_kept: *count
+        lines_switched_back: {<<: *count, description: "Lines that are not as its last `stop` or `resume` of them left them."}
         accepted_by_others:
           <<: *count
           description: Acceptances that are not the caller's to wire, since `wire.by` is `another` or `unknown`.

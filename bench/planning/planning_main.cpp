@@ -89,8 +89,8 @@ class Play {
   void trace(MemberId party) {
     parties_[party].on_start = [this](const Job& job) {
       std::string line = fmt::format("{:.3f}", now_s());
-      for (const auto& [ticket, outcome] : job.items) {
-        line += fmt::format(" {}{}", outcome == pool::Outcome::committed ? '#' : '!', ticket);
+      for (const auto& [rank, outcome] : job.items) {
+        line += fmt::format(" {}{}", outcome == pool::Outcome::committed ? '#' : '!', rank.value);
       }
       for (const auto& input : job.inputs) line += describe(input.balances);
       line += " ->";
@@ -155,8 +155,7 @@ class Play {
     const bool in_file = request.is_row() && !options_.floods;
     const pool::plan::Want want{
         .request = {request.operation, request.ref, request.amount, request.to},
-        .lane = in_file ? 1 : std::hash<std::string>{}(request.clerk),
-        .in_file = in_file};
+        .lane = {in_file ? 1 : std::hash<std::string>{}(request.clerk), in_file}};
     parties_[request.party].enter(want, [this, &request, index,
                                          at_s = now_s()](pool::Outcome outcome) {
       const bool committed = outcome == pool::Outcome::committed;

@@ -196,7 +196,7 @@ void Lane::enter(size_t index) {
   const wallet::Order order{to_wallet(request.operation), request.ref, request.amount, request.to,
                             request.clerk};
   const auto final_of_row = [final](size_t, const wallet::Answer& answer) { final(answer); };
-  const auto entered = request.is_row() ? wallet.enter_file({order}, {}, final_of_row, 1)
+  const auto entered = request.is_row() ? wallet.enter_file({order}, {}, final_of_row, {1})
                                         : wallet.enter(order, {.final = final});
   if (entered) return;
   if (entered.error().code == "too_many_pending") {  // As a clerk would, it asks again.

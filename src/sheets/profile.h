@@ -2,6 +2,7 @@
 // encoding are no part of it, since two files with the same headings may differ in them.
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "sheets/form.h"

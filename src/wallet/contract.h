@@ -62,8 +62,13 @@ class Host {
   virtual void rule(const RequestRecord& record, Outcome outcome) = 0;
   // The newest request under this reference whose outcome is in no seal yet, or null.
   virtual RecordView find_unsealed(Operation operation, const std::string& ref) const = 0;
-  // A ticket that is later than `after` and all so far, and that no request of this run will get.
-  virtual Ticket take_ticket(Ticket after) = 0;
+  // The newest round under this reference, or null.
+  virtual Result<RecordView> find_record(Operation operation, const std::string& ref) const = 0;
+  // A rank that is later than all so far.
+  virtual Rank take_rank() = 0;
+  // Saves the request's place. No transaction that is drafted from now on is sent before that.
+  virtual void place(const RequestRecord& record, Rank rank,
+                     std::optional<Admission> admission) = 0;
   // Enters a request that the contract's rules call for. It needs no approval, and starts a new
   // round if the last did not commit. Fails as Wallet::enter does.
   virtual Result<> enter_unasked(const Request& request) = 0;
@@ -94,10 +99,18 @@ class Contract {
     if (state.outcome != Outcome::committed) return state.outcome.has_value();
     return undoing_of(state).value_or(Undoing{}).may_try_again;
   }
+  // Whether a pair that is tried again needs a new first half, though `first` committed, because
+  // what that yielded is gone. `second` is the last try of the other half.
+  virtual bool is_used_up(const RequestState& /*first*/, const RequestState& /*second*/) const {
+    return false;
+  }
+
   // A request was entered, or was loaded at a start. One that is held comes again once it has been
   // approved or declined, and may not be in a draft before then.
   virtual void on_entered(const RecordView& record) = 0;
-  // The request's outcome is in a seal. No draft has the request any more.
+  virtual void on_seated(const RecordView& /*record*/) {}  // It has got one more seat.
+  // The request's outcome is in a seal. No draft has the request any more. If it was half of a
+  // pair, the other half is a request of its own now, with the same ticket and place.
   virtual void on_settled(const RequestRecord& record) = 0;
 
   // Called whenever a proof can start. Everything of the member's up to `head` has been read.

@@ -29,8 +29,8 @@ Answer Desk::Entered::answer() const {
 Result<> Desk::enter(Order order, Wallet::Replies replies) {
   auto checked = check(std::move(order));
   PLEDGER_TRY(checked);
-  PLEDGER_TRY(check_room({&*checked, 1}));
-  Entered entered = take(std::move(*checked), 0);
+  PLEDGER_TRY(check_room({&*checked, 1}, kNoFile));
+  Entered entered = take(std::move(*checked), kNoFile);
   if (replies.patience && (entered.answer().is_conflict() || entered.record->state().is_held)) {
     replies.patience = Duration{};
   }
@@ -59,7 +59,7 @@ Result<> Desk::check_room_for(std::vector<Order> orders) const {
   for (Order& order : orders) {
     if (auto checked = check(std::move(order))) sound.push_back(std::move(*checked));
   }
-  const Result<> room = check_room(sound);
+  const Result<> room = check_room(sound, kNoFile);
   return room || room.error().code != "too_many_pending" ? Result<>() : room;
 }
 
@@ -74,8 +74,9 @@ Result<> Desk::enter_file(std::vector<Order> orders, Callback<std::vector<Novelt
     }
     all.push_back(std::move(*checked));
   }
-  PLEDGER_TRY(check_room(all));
-  if (file == 0) file = parts_.book.next_ticket();
+
+  if (file == kNoFile) file = {parts_.book.take_rank().value};
+  PLEDGER_TRY(check_room(all, file));
   std::vector<Entered> rows;
   rows.reserve(all.size());
   for (Checked& checked : all) rows.push_back(take(std::move(checked), file));
@@ -97,7 +98,9 @@ Result<> Desk::enter_file(std::vector<Order> orders, Callback<std::vector<Novelt
 Result<> Desk::approve(std::span<const Request> requests, const std::string& approver) {
   const auto held = find_held(requests);
   PLEDGER_TRY(held);
-  if (parts_.book.pending().size() + held->size() > parts_.max_pending) {
+  const size_t singles =
+      std::ranges::count_if(*held, [](const auto& each) { return !each.second->is_row(); });
+  if (parts_.book.pending().size() - parts_.book.rows(false) + singles > parts_.max_pending) {
     return fail("too_many_pending", "too many requests are pending; wait until some are answered");
   }
   for (const auto& [ticket, record] : *held) {
@@ -142,8 +145,11 @@ bool Desk::starts_a_round(const Order& order, const SharedRecord& earlier) const
   if (!earlier) return true;
   const Request& request = earlier->request();
   return order.try_again && request.round < std::numeric_limits<uint16_t>::max() &&
-         parts_.contracts[parts_.catalogue.index_of_contract(request.operation)]->may_try_again(
-             earlier->state());
+         contract_of(request.operation).may_try_again(earlier->state());
+}
+
+Contract& Desk::contract_of(Operation operation) const {
+  return *parts_.contracts[parts_.catalogue.index_of_contract(operation)];
 }
 
 Result<Desk::Checked> Desk::check(Order order) const {
@@ -160,22 +166,36 @@ Result<Desk::Checked> Desk::check(Order order) const {
     PLEDGER_TRY(parts_.check(asked));
   }
   if (order.clerk.size() > kMaxClerkBytes) return fail("bad_clerk", "the clerk's name is too long");
-  return Checked{std::move(order), std::move(*earlier)};
+  if (!order.is_pair) return Checked{std::move(order), std::move(*earlier)};
+
+  const std::optional<Operation> first = parts_.catalogue.followed_by(order.operation);
+  if (!first) return fail("bad_operation", "this operation is in no pair");
+  return parts_.book.find(*first, order.ref).map([&](SharedRecord earlier_first) {
+    return Checked{std::move(order), std::move(*earlier), std::move(earlier_first)};
+  });
 }
 
-Result<> Desk::check_room(std::span<const Checked> orders) const {
+Result<> Desk::check_room(std::span<const Checked> orders, FileId file) const {
   if (parts_.store.failure()) return fail(*parts_.store.failure());
   size_t more_held = 0;
   size_t more_pending = 0;
-  for (const auto& [order, earlier] : orders) {
+  for (const auto& [order, earlier, earlier_first] : orders) {
     PLEDGER_TRY(check_can_wait_for(earlier));
     if (starts_a_round(order, earlier)) ++(order.needs_approval ? more_held : more_pending);
   }
   if (more_held + more_pending > 0) PLEDGER_TRY(parts_.check_may_act());
-  if (more_held > 0 && parts_.book.held().size() + more_held > parts_.max_pending) {
+  // Rows have a limit of their own, so that files never keep a clerk's request out.
+  const Book& book = parts_.book;
+  if (file != kNoFile) {
+    const size_t rows = book.rows(true) + book.rows(false) + more_held + more_pending;
+    if (more_held + more_pending == 0 || rows <= 2 * parts_.max_pending) return {};
+    return fail("too_many_pending", "earlier files are still in progress: enter this one later");
+  }
+  if (more_held > 0 && book.held().size() - book.rows(true) + more_held > parts_.max_pending) {
     return fail("too_many_pending", "too many requests await approval: approve or reject some");
   }
-  if (more_pending > 0 && parts_.book.pending().size() + more_pending > parts_.max_pending) {
+  if (more_pending > 0 &&
+      book.pending().size() - book.rows(false) + more_pending > parts_.max_pending) {
     return fail("too_many_pending", "a wallet holds at most " + std::to_string(parts_.max_pending) +
                                         " pending requests; wait until some are answered");
   }
@@ -184,23 +204,77 @@ Result<> Desk::check_room(std::span<const Checked> orders) const {
 
 Desk::Entered Desk::take(Checked checked, FileId file) {
   Order& order = checked.order;
-  Entered entered{order.request(), std::move(checked.earlier)};
   // An earlier row of the same file may have taken the ref.
-  if (auto newer = parts_.book.find_unsealed(order.operation, order.ref)) entered.record = newer;
-  entered.is_fresh = starts_a_round(order, entered.record);
+  if (auto newer = parts_.book.find_unsealed(order.operation, order.ref)) checked.earlier = newer;
+  Entered entered{order.request(), checked.earlier, starts_a_round(order, checked.earlier)};
   if (!entered.is_fresh) {
-    ++(entered.answer().is_conflict() ? parts_.counters.conflicts : parts_.counters.repeats);
+    const bool is_conflict = entered.answer().is_conflict();
+    ++(is_conflict ? parts_.counters.conflicts : parts_.counters.repeats);
+    if (!is_conflict) seat(entered.record, file);
     return entered;
   }
+
   if (entered.record) entered.asked.round = entered.record->request().round + 1;
-  entered.record =
-      parts_.book.add({.request = entered.asked,
-                       .clerk = std::move(order.clerk),
-                       .entered_ms = order.entered_ms.value_or(parts_.loop.unix_time_ms()),
-                       .is_held = order.needs_approval},
-                      file);
-  parts_.on_entered(entered.record);
+  OpenRequest request{
+      {.file = file,
+       .state = {.request = entered.asked,
+                 .clerk = std::move(order.clerk),
+                 .entered_ms = order.entered_ms.value_or(parts_.loop.unix_time_ms()),
+                 .is_held = order.needs_approval}}};
+  if (const std::optional<Operation> first = parts_.catalogue.followed_by(order.operation)) {
+    if (auto newer = parts_.book.find_unsealed(*first, order.ref)) checked.earlier_first = newer;
+    tie(request, checked);
+  }
+  const std::optional<Ticket>& after = request.saved.after;
+  const bool holds_nothing_up = file == kNoFile && (request.saved.state.is_held ||
+                                                    (after && parts_.book.held().contains(*after)));
+  const SharedRecord record = parts_.book.add(std::move(request), !holds_nothing_up);
+  entered.record = record->second ? record->second : record;
+  parts_.on_entered(record);
   return entered;
+}
+
+bool Desk::needs_new_first(const Checked& pair) const {
+  const auto& [order, second, first] = pair;
+  return starts_a_round(order, first) ||
+         (second && first->request().round < std::numeric_limits<uint16_t>::max() &&
+          contract_of(order.operation).is_used_up(first->state(), second->state()));
+}
+
+// Gives a new request the one that it follows: as its first half, or as one to wait for.
+void Desk::tie(OpenRequest& request, const Checked& checked) {
+  const auto& [order, earlier, first] = checked;
+  RequestRecord::Saved& saved = request.saved;
+  if (order.is_pair && needs_new_first(checked)) {
+    request.second = saved.state;
+    saved.state.request = {parts_.catalogue.followed_by(order.operation).value(),
+                           first ? first->request().ref : order.ref, order.amount, std::nullopt,
+                           uint16_t(first ? first->request().round + 1 : 0)};
+    return;
+  }
+  if (!first) return;
+  const bool stands = first->request().amount == order.amount &&
+                      first->state().outcome.value_or(Outcome::committed) == Outcome::committed;
+  if (order.is_pair && !stands) {
+    saved.state.is_held = false;
+    saved.ruling = Outcome::withdrawn;
+  } else if (order.is_pair) {
+    saved.round_of_first = first->request().round;
+    saved.repeats_second =
+        earlier && first->state().outcome && first->state().position <= earlier->state().position;
+    seat(first, saved.file);
+  }
+  const bool is_in_its_file = saved.file != kNoFile && saved.file == first->saved.file;
+  if (stands && parts_.book.find_unsealed(first->request()) && (order.is_pair || !is_in_its_file)) {
+    saved.after = first->ticket();
+  }
+}
+
+void Desk::seat(const SharedRecord& record, FileId file) {
+  const SharedRecord whole = record->first.expired() ? record : record->first.lock();
+  const size_t seats = whole->saved.seats.size();
+  parts_.book.add_seat(*whole, file);
+  if (whole->saved.seats.size() > seats) contract_of(whole->request().operation).on_seated(whole);
 }
 
 void Desk::wait(Entered entered, std::optional<Duration> patience, Callback<const Answer&> done) {
@@ -230,7 +304,7 @@ Result<Book::ByTicket> Desk::find_held(std::span<const Request> requests) const 
       return fail("not_awaiting_approval",
                   "no such request awaits approval: it was decided or changed meanwhile");
     }
-    held.emplace(record->ticket(), record);
+    held.emplace(record->ticket(), parts_.book.held().at(record->ticket()));
   }
   return held;
 }

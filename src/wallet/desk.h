@@ -38,6 +38,7 @@ class Desk {
   struct Checked {
     Order order;
     SharedRecord earlier;
+    SharedRecord earlier_first{};  // The same for the first half of a pair.
   };
   // What a clerk asked for, with the request that answers it.
   struct Entered {
@@ -50,8 +51,12 @@ class Desk {
 
   bool starts_a_round(const Order& order, const SharedRecord& earlier) const;
   Result<Checked> check(Order order) const;
-  Result<> check_room(std::span<const Checked> orders) const;
+  Result<> check_room(std::span<const Checked> orders, FileId file) const;
   Entered take(Checked checked, FileId file);
+  bool needs_new_first(const Checked& pair) const;
+  void tie(OpenRequest& request, const Checked& checked);
+  void seat(const SharedRecord& record, FileId file);
+  Contract& contract_of(Operation operation) const;
   void reply_once_saved(Entered entered, Wallet::Replies replies);
   void wait(Entered entered, std::optional<Duration> patience, Callback<const Answer&> done);
   Result<Book::ByTicket> find_held(std::span<const Request> requests) const;

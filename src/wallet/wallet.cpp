@@ -138,14 +138,6 @@ class RunningWallet final : public Wallet, Host {
         });
   }
 
-  Result<FileId> file_awaiting(Operation operation, std::string_view ref) const override {
-    if (!is_open()) return catching_up();
-    return notes::normalise_ref(ref)
-        .and_then([&](const std::string& normal) { return book_.find(operation, normal); })
-        .map([](const SharedRecord& record) {
-          return record && !record->state().outcome ? record->saved.file : 0;
-        });
-  }
   Result<std::optional<RequestState>> find_last_of(Operation operation,
                                                    std::string_view ref) const override {
     PLEDGER_TRY(check_can_show(operation, ref));
@@ -221,7 +213,15 @@ class RunningWallet final : public Wallet, Host {
   RecordView find_unsealed(Operation operation, const std::string& ref) const override {
     return book_.find_unsealed(operation, ref);
   }
-  Ticket take_ticket(Ticket after) override { return book_.take_ticket(after); }
+  Result<RecordView> find_record(Operation operation, const std::string& ref) const override {
+    return book_.find(operation, ref);
+  }
+
+  Rank take_rank() override { return book_.take_rank(); }
+
+  void place(const RequestRecord& record, Rank rank, std::optional<Admission> admission) override {
+    book_.place(*book_.find_unsealed(record.request()), rank, admission);
+  }
   Result<> enter_unasked(const Request& request) override {
     Order order = order_of(request, kWalletsOwnName);
     order.try_again = true;
@@ -281,11 +281,11 @@ class RunningWallet final : public Wallet, Host {
     if (!is_ready_ && !record->is_from_earlier_run) outage_.on_early_entry(*record);
     contract_of(record->request()).on_entered(record);
     outbox_->wake();
-    if (record->request().round == 0 || record->saved.file != 0 || !observers_.on_tried_again)
-      return;
-    ports_.loop.post(lifetime_.guard([this, record] {
-      if (!record->state().outcome) observers_.on_tried_again(record->state());
-    }));
+    const bool is_first_try =
+        record->request().round == 0 && (!record->second || record->second->request().round == 0);
+    if (is_first_try || record->is_from_earlier_run || !observers_.on_tried_again) return;
+    observers_.on_tried_again(record->state());
+    if (record->second) observers_.on_tried_again(record->second->state());
   }
 
   // In a task of its own, so that those who are told may enter more.

@@ -28,7 +28,8 @@ struct Ports {
 };
 
 struct Options {
-  size_t max_pending = 250'000;  // And as many again that await approval.
+  size_t max_pending =
+      250'000;  // Single ones. As many may await approval, and twice as many be rows.
   // While it fails, no request is made, approved or declined. Repeats are still answered.
   std::function<Result<>()> check_may_act = [] { return Result<>{}; };
 };
@@ -55,8 +56,7 @@ struct Observers {
   std::function<void(const RequestState&)> on_outcome;
   // A request no longer awaits approval, and has no outcome yet. It must not call the wallet.
   std::function<void(const RequestState&)> on_hold_ended;
-  // A single request is in a later round than its first, and has no outcome yet. This follows
-  // `on_outcome` for the round before. It may be told more than once, and is after each start.
+  // A request has begun a later round than its first. It must not call the wallet.
   std::function<void(const RequestState&)> on_tried_again;
   // A line was added to the history. That is up to a seal after the outcome.
   std::function<void(const HistoryEntry&)> on_history;
@@ -111,9 +111,9 @@ class Wallet {
   virtual Result<> check_room_for(std::vector<Order> orders) const = 0;
   // Enters all the orders or, if one has an error, none. They get the outcomes of running them in
   // order, and give way to single requests. `saved` runs once, for all. Either callback may be
-  // empty. A file that comes in several calls gives the same `file`, other than zero, in each.
+  // empty. A file that comes in several calls gives the same `file` in each.
   virtual Result<> enter_file(std::vector<Order> orders, Callback<std::vector<Novelty>> saved,
-                              FileReply final, FileId file = 0) = 0;
+                              FileReply final, FileId file = kNoFile) = 0;
 
   // These decide on held requests: all of them or, with `not_awaiting_approval`, none. The caller
   // restates each, so that the decision holds for that content and no other.
@@ -125,8 +125,6 @@ class Wallet {
 
   virtual Result<std::optional<RequestState>> find(Operation operation,
                                                    std::string_view ref) const = 0;
-  // The file in which that request was entered, while it has no outcome. Otherwise zero.
-  virtual Result<FileId> file_awaiting(Operation operation, std::string_view ref) const = 0;
   // Where two operations share their references, `find` gives the newest round of either. This
   // gives that of `operation` itself.
   virtual Result<std::optional<RequestState>> find_last_of(Operation operation,

@@ -182,11 +182,12 @@ class LinesTest(unittest.TestCase):
             return {"ref": ref, "amount": amount, "counterparty": "bank-01"}
 
         self.mill("drawAndPay", pair("PENDING", "600"))
-        self.assertEqual(self.mill.refusal("drawAndPay", pair("B", "600"))["code"], "over_line")
+        behind = self.mill("drawAndPay", pair("BEHIND", "600"), wait=60)
+        self.assertEqual(behind["draw"]["reason"]["code"], "no_room")
         self.mill("drawAndPay", pair("PENDING", "600"), wait=60)
+        self.assertEqual(self.mill.refusal("drawAndPay", pair("B", "600"))["code"], "over_line")
         self.mill("setPolicy", {"approval_above": "100"})
         self.mill("drawAndPay", pair("HELD", "300"))
-        self.assertEqual(self.mill.refusal("drawAndPay", pair("B", "300"))["code"], "over_line")
 
         wallet(self.bank, "stop", "S-1", "--to", MILL)
         self.mill.hire("approver", "approve")("approve", {"requests": [
@@ -194,7 +195,7 @@ class LinesTest(unittest.TestCase):
             {"operation": "pay", **pair("HELD", "300")}]})
         answer = self.mill("drawAndPay", pair("HELD", "300"), wait=60)
         self.assertEqual([answer[half]["reason"]["code"] for half in ("draw", "pay")],
-                         ["no_room", "withdrawn"])
+                         ["no_room", "no_room"])
         self.assertEqual(self.mill("showBalances")["drawn"], "600.00")
 
     def test_a_release_that_the_bank_does_not_keep_is_no_success(self) -> None:

@@ -1,6 +1,7 @@
 """What acts, posts, locks and new keys promise. README.md has each by its name."""
 
 from promises.evidence import Cases, Evidence, entries_in, group
+from promises.pairs import shares_its_draws_refusal
 from promises.parties import BARRED, BARS
 from promises.record import (AgendaRead, Enacted, GovernanceRead, HistoryRead, Proposed, Theft,
                              TotalRead)
@@ -54,7 +55,7 @@ def bars_hold(seen: Evidence) -> Cases:
         for entry in book.entries:
             bars = seen.standings.at(entry.position).bars(party) * (entry.operation in BARRED)
             if entry.reason in BARS:
-                yield entry.reason in bars, (party, entry)
+                yield entry.reason in bars or shares_its_draws_refusal(book, entry), (party, entry)
             elif entry.status == "committed" and not entry.received:
                 yield not bars, (party, entry)
 

@@ -4,6 +4,7 @@ from dataclasses import astuple, replace
 
 from promises.evidence import Cases, Entry, Evidence, group
 from promises.lines import BANKS, Lender
+from promises.pairs import draw_beside
 from promises.parties import PARTIES, SWITCHES, to_cents
 from promises.record import Decision, EventsRead, HistoryRead, LinesRead, Request
 
@@ -149,7 +150,10 @@ def payments_wait_for_their_draws(seen: Evidence) -> Cases:
         if operation == "pay" and seen.requests_of[party, operation, ref][0].verb == "draw_and_pay":
             is_drawn = any(one.status == "committed" and one.position <= entries[0].position
                            for one in seen.entries_of.get((party, "draw", ref), []))
-            yield (entries[0].status != "rejected") == is_drawn, (party, entries)
+            if own := draw_beside(seen.books[party], entries[0]):
+                yield (own.status, own.reason) == (entries[0].status, entries[0].reason), entries
+            else:
+                yield (entries[0].status != "rejected") == is_drawn, (party, entries)
 
 
 CHECKS = [payments_are_decided_once, lines_agree, lines_are_not_exceeded, the_excess_goes_back,

@@ -1,6 +1,7 @@
 """A bank's lines, worked out from its history by the rules of docs/lines.md."""
 
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from promises.evidence import Book, Entry, place_in
@@ -65,11 +66,12 @@ class Lender:
             line.cut += min(entry.amount, max(line.limit - line.cut, 0))
 
 
-def available_over_time(bank: str, book: Book, borrower: str) -> list[int]:
-    """What the line would take after each prefix of the bank's entries, like `Book.states`."""
+def line_over_time(bank: str, book: Book, borrower: str,
+                   figure: Callable[[Line], int]) -> list[int]:
+    """A figure of the line after each prefix of the bank's entries, like `Book.states`."""
     lender = Lender(bank)
-    amounts = [lender.lines[borrower].available()]
+    amounts = [figure(lender.lines[borrower])]
     for entry in book.entries:
         lender.apply(entry)
-        amounts.append(lender.lines[borrower].available())
+        amounts.append(figure(lender.lines[borrower]))
     return amounts

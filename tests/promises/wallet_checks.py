@@ -6,8 +6,10 @@ from collections.abc import Iterator
 
 from promises.chain import WINDOW
 from promises.clerks import FINAL
-from promises.evidence import Cases, Entry, Evidence, Floor, entries_in, group, key_of, place_in
-from promises.lines import available_over_time
+from promises.evidence import (Book, Cases, Entry, Evidence, Floor, entries_in, group, key_of,
+                               place_in)
+from promises.lines import BANKS, Line, line_over_time
+from promises.pairs import shares_its_draws_refusal
 from promises.parties import ANSWERS, BARS, OUTCOMES, PARTIES, SHORTFALLS, after, balances_in
 from promises.record import BalanceRead, Calm, HistoryRead, Locked, Request, Start, Wait
 from promises.recorder import SOON_S
@@ -177,13 +179,35 @@ def limits_hold(seen: Evidence) -> Cases:
             yield min(state) >= 0, (party, entry, state)
 
 
+def beside(book: Book, refusal: Entry) -> list[Entry]:
+    """What its own transaction commits. All of that may have been judged first."""
+    whole = book.entries[book.count_below(refusal.position):book.count_below(refusal.position + 1)]
+    return [entry for entry in whole if entry.status == "committed"]
+
+
+def paid_beside(book: Book, refusal: Entry, counterparty: str | None) -> int:
+    return sum(entry.amount for entry in beside(book, refusal)
+               if entry.operation in ["pay", "release"] and entry.counterparty == counterparty)
+
+
+def was_beyond_what_is_owed(seen: Evidence, bank: str, pay: Entry, entered: float) -> bool:
+    """Whether it is a payback, whose line had less paid out between entry and answer."""
+    if (pay.operation, pay.reason) != ("pay", "no_debt") or pay.counterparty in BANKS:
+        return False
+    book = seen.books[bank]
+    lines = line_over_time(bank, book, pay.counterparty or "", lambda line: line.paid_out)
+    return any(paid_out < pay.amount + paid_beside(book, pay, pay.counterparty)
+               for paid_out in lines[book.count_below(seen.taken.before(entered)):
+                                     book.count_below(pay.position) + 1])
+
+
 def was_beyond_its_line(seen: Evidence, party: str, draw: Entry, entered: float) -> bool:
     """Whether it is the draw of a draw-and-pay, whose line fell short between entry and answer."""
     banks = {pay.counterparty or "" for pay in seen.requests_of.get((party, "pay", draw.ref), [])
              if (pay.verb, pay.amount) == ("draw_and_pay", draw.amount)}
     return (draw.operation, draw.reason) == ("draw", "no_room") and any(
-        available < draw.amount for bank in banks
-        for available in available_over_time(bank, seen.books[bank], party)[
+        available < draw.amount + paid_beside(seen.books[party], draw, bank) for bank in banks
+        for available in line_over_time(bank, seen.books[bank], party, Line.available)[
             seen.books[bank].count_below(seen.taken.before(entered)):
             seen.books[bank].count_below(draw.position) + 1])
 
@@ -201,10 +225,15 @@ def refusals_are_deserved(seen: Evidence) -> Cases:
                                if request.amount == entry.amount), default=0)
                 states = spendable[key[0]][book.count_below(seen.taken.before(entered)):
                                            book.count_below(entry.position + 1) + 1]
+                part = SHORTFALLS.index(entry.reason) if entry.reason in SHORTFALLS else 0
+                taken = sum(min(0, after((0, 0, 0), other.operation, other.amount)[part])
+                            for other in beside(book, entry))
                 fell_short = entry.reason in SHORTFALLS and any(
-                    after(state, entry.operation, entry.amount)[SHORTFALLS.index(entry.reason)] < 0
+                    after(state, entry.operation, entry.amount)[part] + taken < 0
                     for state in states)
-                yield (fell_short or was_beyond_its_line(seen, key[0], entry, entered),
+                yield (fell_short or was_beyond_its_line(seen, key[0], entry, entered)
+                       or was_beyond_what_is_owed(seen, key[0], entry, entered)
+                       or shares_its_draws_refusal(book, entry),
                        (key, entry, states))
 
 

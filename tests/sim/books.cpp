@@ -12,9 +12,24 @@ using pool::Operation;
 using pool::Outcome;
 
 // What is reserved or cut counts only for the request that gives it back.
-bool is_short(const Moment& moment, MemberId member, const pool::Decision& refusal) {
-  const auto& [request, reason] = refusal;
-  if (must_fit_line(request)) return moment.lines.is_beyond(member, request);
+bool is_short(const Moment& moment, MemberId member, const Decided& refusal) {
+  const auto& [request, reason] = refusal.decision;
+  // Those beside it may have been judged first.
+  Balances taken;
+  pool::LedgerRequest with_its_like = request;
+  for (const pool::LedgerRequest& other : refusal.beside) {
+    const Balances change = after_sending({}, other);
+    taken -= {std::min(change.room, {}), std::min(change.drawn, {}), std::min(change.cash, {})};
+    const bool is_like =
+        other.operation == request.operation ||
+        (request.operation == Operation::write_off && other.operation == Operation::pay);
+    if (is_like && other.to == request.to) with_its_like.amount += other.amount;
+  }
+  if (must_fit_line(request)) return moment.lines.is_beyond(member, with_its_like);
+  if (request.operation == Operation::pay && reason == Outcome::no_debt) {
+    return *request.to >= kBanks &&
+           with_its_like.amount > moment.lines.of(member, *request.to).paid_out;
+  }
   Balances kept =
       moment.lines.reserved_by(member) + Balances{.room = moment.lines.cut_from(member)};
   if (request.operation == Operation::release) {
@@ -23,7 +38,7 @@ bool is_short(const Moment& moment, MemberId member, const pool::Decision& refus
     kept.room = request.amount <= cut ? moment.lines.reserved_by(member).room : kept.room - cut;
   }
   if (is_answer(request.operation)) kept = {};
-  const Balances left = after_sending(moment.balances[member] - kept, request);
+  const Balances left = after_sending(moment.balances[member] - kept - taken, request);
   return (reason == Outcome::no_room && left.room.cents < 0) ||
          (reason == Outcome::no_debt && left.drawn.cents < 0) ||
          (reason == Outcome::no_cash && left.cash.cents < 0);
@@ -51,7 +66,7 @@ bool may_follow(const FinalLedger& final, MemberId member, const Decided& earlie
     const auto& of_receiver = final.decided[*request.to];
     const auto answers = of_receiver.find({Operation::accept, to_string(earlier.place)});
     if (answers == of_receiver.end()) return false;
-    const auto& [answer, place] = answers->second.back();
+    const auto& [answer, place, beside, fitted] = answers->second.back();
     return answer.request.operation == Operation::return_payment &&
            answer.outcome == Outcome::committed && place.position < position;
   }
@@ -157,15 +172,15 @@ void Books::check_outcome(const FinalLedger& final, MemberId member, const Decid
     const auto fits = [&](const Moment& moment) {
       return !moment.lines.is_beyond(member, request);
     };
-    report_.require(entered.cleared_at && final.at_some_moment(*entered.cleared_at, position, fits),
-                    Promise::lines_hold,
-                    fmt::format("{} was beyond its line from its entry or approval to its commit",
-                                request.ref));
+    report_.require(
+        entered.cleared_at && (decided.fitted_in_its_turn ||
+                               final.at_some_moment(*entered.cleared_at, position, fits)),
+        Promise::lines_hold,
+        fmt::format("{} was beyond its line from its entry or approval to its commit",
+                    request.ref));
   } else if (outcome == Outcome::no_room || outcome == Outcome::no_debt ||
              outcome == Outcome::no_cash) {
-    const auto is_true = [&](const Moment& moment) {
-      return is_short(moment, member, decided.decision);
-    };
+    const auto is_true = [&](const Moment& moment) { return is_short(moment, member, decided); };
     report_.require(final.at_some_moment(std::max(entered.told_end, came), position + 1, is_true),
                     Promise::refusal_is_true,
                     fmt::format("{} was covered from its entry to its refusal", request.ref));

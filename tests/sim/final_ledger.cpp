@@ -104,6 +104,11 @@ void FinalLedger::read(const Sender& sender, const ledger::Seal& seal, size_t ro
   for (const pool::Decision& decision : effects.decisions) {
     decide(sender.member, decision, place, now);
     if (is_addressed(decision)) ++place.index;
+    if (decision.outcome == Outcome::committed) continue;
+    for (const auto& [other, outcome] : effects.decisions) {
+      if (outcome == Outcome::committed)
+        decided[sender.member][name_of(decision.request)].back().beside.push_back(other);
+    }
   }
 }
 
@@ -175,7 +180,8 @@ void FinalLedger::add(const ledger::Statement& statement, ledger::Position posit
 void FinalLedger::decide(MemberId member, const pool::Decision& decision, const pool::Place& place,
                          Moment& now) {
   const auto& [request, outcome] = decision;
-  decided[member][name_of(request)].push_back({decision, place});
+  decided[member][name_of(request)].push_back(
+      {decision, place, {}, must_fit_line(request) && !now.lines.is_beyond(member, request)});
   report_[Count::refusals] += outcome != Outcome::committed;
 
   const bool takes_credit =

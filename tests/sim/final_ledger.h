@@ -18,6 +18,9 @@ pool::Balances after_sending(const pool::Balances& balances, const pool::LedgerR
 struct Decided {
   pool::Decision decision;
   pool::Place place;  // Its index counts only for a committed request to another member.
+  // Of a refusal: the requests that its own transaction commits. They take effect at one moment.
+  std::vector<pool::LedgerRequest> beside{};
+  bool fitted_in_its_turn = false;  // Its line, after the requests before it in its transaction.
 };
 
 // The whole pool between two transactions.

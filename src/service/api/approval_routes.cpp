@@ -21,7 +21,7 @@ Result<std::vector<wallet::Request>> read_restated(Context& context, const Call:
   PLEDGER_TRY(body.check());
   std::vector<wallet::Request> requests;
   for (Input& input : restated) {
-    auto request = read_request(context, input);
+    auto request = read_request(context, input, /*may_be_pair=*/true);
     PLEDGER_TRY(request);
     requests.push_back(std::move(*request));
   }

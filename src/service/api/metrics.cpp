@@ -15,7 +15,7 @@ Duration longest_wait_of_a_clerk(const Context& context) {
   const Instant now = context.loop.now();
   Instant earliest = now;
   for (const auto& [ticket, record] : context.wallet.pending()) {
-    if (record->saved.file != 0) continue;
+    if (record->is_row()) continue;
     const Plugin& plugin =
         context.plugins.owner_of(record->request().operation, context.wallet.catalogue());
     earliest = std::min(earliest, plugin.waits_since(context, *record));

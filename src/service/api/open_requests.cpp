@@ -20,7 +20,7 @@ struct Listing {
   bool is_oldest_first = true;
   std::optional<wallet::Ticket> passed;  // The last request that was looked at.
   Slots::Slot slot{};
-  std::vector<RequestState> listed{};
+  std::vector<std::pair<RequestState, bool /*is a pair*/>> listed{};
 
   Requests::const_iterator next() const {
     if (is_oldest_first) return passed ? requests.upper_bound(*passed) : requests.begin();
@@ -32,9 +32,11 @@ struct Listing {
     for (size_t work = 0; work < kComparisonsPerSlice; work += 1 + search.text.size()) {
       const auto request = next();
       if (request == requests.end()) return reply(json());
-      if (search.finds(request->second->state())) {
-        if (listed.size() == limit) return reply(*passed);
-        listed.push_back(request->second->state());
+      const wallet::RequestRecord& record = *request->second;
+      if (search.finds(record.state()) || (record.second && search.finds(record.second->state()))) {
+        if (listed.size() == limit) return reply(passed->value);
+        listed.emplace_back((record.second ? *record.second : record).state(),
+                            record.second != nullptr);
       }
       passed = request->first;
     }
@@ -63,8 +65,12 @@ struct Listing {
                                          rest = std::move(rest)]() mutable {
       if (call->is_answered()) return;
       const size_t count = listed.size();
-      auto view = [views = context.views(), listed = std::move(listed)](size_t index) {
-        return views.state(listed[index]);
+      auto view = [&context, views = context.views(), listed = std::move(listed)](size_t index) {
+        const auto& [state, is_pair] = listed[index];
+        json shown = views.state(state);
+        if (is_pair)
+          shown["operation"] = context.wallet.catalogue().name_of_pair(state.request.operation);
+        return shown;
       };
       context.reply_with_list(call, "requests", count, std::move(view), std::move(rest));
     });
@@ -77,7 +83,8 @@ Result<> list_open(Context& context, const Call::Ptr& call, const Requests& requ
   Input query = query_of(*call);
   const size_t limit = query.number("limit", 1, kMaxListed).value_or(50);
   const std::string order = query.optional_text("order").value_or("oldest");
-  const std::optional<wallet::Ticket> after = query.number("after", 0, INT64_MAX);
+  std::optional<wallet::Ticket> after;
+  if (const auto number = query.number("after", 0, INT64_MAX)) after = wallet::Ticket{*number};
   auto search = Search::read(context, query);
   PLEDGER_TRY(search);
   if (order != "oldest" && order != "newest") {

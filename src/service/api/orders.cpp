@@ -51,8 +51,10 @@ Result<> after_reading_receipt(Context& context, const Call::Ptr& call,
   });
 }
 
-Result<RequestName> read_name(const Context& context, Input& input) {
-  const auto operation = operation_named(context, input.text("operation"));
+Result<RequestName> read_name(const Context& context, Input& input, bool may_be_pair) {
+  const std::string name = input.text("operation");
+  const auto second = may_be_pair ? context.wallet.catalogue().find_second_of(name) : std::nullopt;
+  const auto operation = second ? *second : operation_named(context, name);
   const auto ref = notes::normalise_ref(input.text("ref"));
   PLEDGER_TRY(input.check());
   PLEDGER_TRY(operation);
@@ -60,12 +62,12 @@ Result<RequestName> read_name(const Context& context, Input& input) {
   return RequestName(*operation, *ref);
 }
 
-Result<wallet::Request> read_request(const Context& context, Input& input) {
+Result<wallet::Request> read_request(const Context& context, Input& input, bool may_be_pair) {
   const std::optional<std::string> stated = input.optional_text("amount");
   const auto amount = notes::parse_amount(stated.value_or("0"));
   const std::optional<std::string> counterparty = input.optional_text("counterparty");
   Input details(input.object("details"));
-  const auto name = read_name(context, input);
+  const auto name = read_name(context, input, may_be_pair);
   PLEDGER_TRY(name);
   PLEDGER_TRY(amount);
   const auto head = current_seal(context);
@@ -105,7 +107,8 @@ nlohmann::json view_for(const Context& context, const Call& call, const RequestS
 }
 
 Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,
-                        bool try_again, Duration patience, Callback<const wallet::Answer&> done) {
+                        bool try_again, Duration patience, Callback<const wallet::Answer&> done,
+                        bool is_pair) {
   PLEDGER_TRY(check_not_removed(context, call));
   const std::string& clerk = call.clerk.name;
   const auto known = context.approvals.find(name_of(request));
@@ -130,7 +133,8 @@ Result<> enter_and_wait(Context& context, const Call& call, const wallet::Reques
     return context.approvals.enter(request, clerk, false, patience, std::move(as_first_try));
   }
   const bool is_new = Retry{try_again}.starts_afresh(context, *known);
-  PLEDGER_TRY(context.approvals.enter(request, clerk, try_again, patience, std::move(done)));
+  PLEDGER_TRY(
+      context.approvals.enter(request, clerk, try_again, patience, std::move(done), is_pair));
   if (is_new) context.recent_calls.note(call, name);
   return {};
 }

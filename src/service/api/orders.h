@@ -33,9 +33,11 @@ Result<> retrying(Context& context, const Call::Ptr& call) {
 }
 
 // Reads `operation` and `ref`, and checks `input`: read its other values first.
-Result<RequestName> read_name(const Context& context, Input& input);
-// The same, with `amount`, `counterparty` and `details`.
-Result<wallet::Request> read_request(const Context& context, Input& input);
+Result<RequestName> read_name(const Context& context, Input& input, bool may_be_pair = false);
+// The same, with `amount`, `counterparty` and `details`. If it `may_be_pair`, the name of a pair
+// stands for its second half.
+Result<wallet::Request> read_request(const Context& context, Input& input,
+                                     bool may_be_pair = false);
 
 // The request that answers for this name. Where two operations share their references, that is the
 // last round of the one named, and only if it has had none, whatever holds the reference.
@@ -48,9 +50,10 @@ Error held_by_another_operation(const Context& context, const RequestState& hold
 nlohmann::json view_for(const Context& context, const Call& call, const RequestState& state);
 
 // Enters a request in the name of the call's clerk. `done` gets it once it is final or awaits
-// approval, or else as it stands after `patience`. It is saved by then.
+// approval, or else as it stands after `patience`. It is saved by then. `is_pair` is as in Order.
 Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,
-                        bool try_again, Duration patience, Callback<const wallet::Answer&> done);
+                        bool try_again, Duration patience, Callback<const wallet::Answer&> done,
+                        bool is_pair = false);
 
 // Runs `done` once a view of the request would show what became of it: see
 // Plugin::when_presentable.

@@ -9,12 +9,12 @@ namespace {
 using nlohmann::json;
 
 void reply_once_presentable(Context& context, const Call::Ptr& call, const wallet::Answer& answer) {
-  when_presentable(context, answer.state, answer.novelty == wallet::Novelty::repeat,
-                   [&context, call, answer](const Result<>& holds) {
-                     if (holds) return reply_with_answer(context, *call, answer);
-                     call->send_error(holds.error(),
-                                      {{"request", view_for(context, *call, answer.state)}});
-                   });
+  when_presentable(
+      context, answer.state, answer.novelty == wallet::Novelty::repeat,
+      [&context, call, answer](const Result<>& holds) {
+        if (holds) return reply_with_answer(context, *call, answer);
+        call->send_error(holds.error(), {{"request", view_for(context, *call, answer.state)}});
+      });
 }
 
 Result<> enter(Context& context, const Call::Ptr& call) {
@@ -47,7 +47,7 @@ void reply_if_asked_for(Context& context, const Call::Ptr& call, wallet::Operati
 Result<> show(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   const Duration wait = read_wait(query);
-  const auto name = read_name(context, query);
+  const auto name = read_name(context, query, /*may_be_pair=*/true);
   PLEDGER_TRY(name);
   const auto found = find_answer(context, *name);
   PLEDGER_TRY(found);

@@ -78,10 +78,10 @@ TEST_F(Unconfirmed, AnApproverWithNewCredentialsCanConsentToAColleagues) {
 }
 
 TEST_F(Unconfirmed, AFileWaitsForTheConfirmationAndThenFollowsThePolicyOfThatDay) {
-  constexpr size_t kRows = 7000;  // More than the wallet takes at once.
   set_validators(Validator::unavailable);
-  const auto backup =
-      backup_during(request_by("enterer", "POST /v1/imports", draws(kRows, "0.02")), kRows);
+  const auto upload = begin(request_by("enterer", "POST /v1/imports", draws(7000, "0.02")));
+  ASSERT_TRUE(loop.run_until([&] { return !storage->list("imports.2", {})->empty(); }, 10s));
+  const auto backup = storage->after_power_cut();  // It is saved, and not yet entered whole.
   set_validators(Validator::up);
   restore(backup);
   loop.run_for(2min);

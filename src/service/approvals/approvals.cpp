@@ -36,16 +36,23 @@ wallet::Order Approvals::order_for(const wallet::Request& request, const std::st
                                    bool try_again) const {
   wallet::Order order = wallet::order_of(request, clerk);
   order.try_again = try_again;
-  order.entered_ms = dater_(request.operation, clerk);
-  const size_t contract = wallet_.catalogue().index_of_contract(request.operation);
-  order.needs_approval = needs_approval(wallet_.contracts()[contract]->stake(request), threshold_);
+  apply_rules(order);
   return order;
 }
 
+void Approvals::apply_rules(wallet::Order& order) const {
+  const std::optional<uint64_t> dated = dater_(order.operation, order.clerk);
+  if (!order.entered_ms) order.entered_ms = dated;
+  const size_t contract = wallet_.catalogue().index_of_contract(order.operation);
+  order.needs_approval =
+      needs_approval(wallet_.contracts()[contract]->stake(order.request()), threshold_);
+}
+
 Result<> Approvals::enter(const wallet::Request& request, const std::string& clerk, bool try_again,
-                          Duration patience, Callback<const wallet::Answer&> done) {
-  return wallet_.enter(order_for(request, clerk, try_again),
-                       {.final = std::move(done), .patience = patience});
+                          Duration patience, Callback<const wallet::Answer&> done, bool is_pair) {
+  wallet::Order order = order_for(request, clerk, try_again);
+  order.is_pair = is_pair;
+  return wallet_.enter(std::move(order), {.final = std::move(done), .patience = patience});
 }
 
 Result<> Approvals::check_room_for(std::span<const wallet::Request> requests,
@@ -59,14 +66,8 @@ Result<> Approvals::check_room_for(std::span<const wallet::Request> requests,
   return wallet_.check_room_for(std::move(orders));
 }
 
-Result<> Approvals::enter_many(std::span<const wallet::Request> requests, const std::string& clerk,
-                               wallet::FileId file, bool try_again,
-                               std::optional<uint64_t> entered_ms) {
-  std::vector<wallet::Order> orders;
-  for (const wallet::Request& request : requests) {
-    orders.push_back(order_for(request, clerk, try_again));
-    if (entered_ms) orders.back().entered_ms = entered_ms;
-  }
+Result<> Approvals::enter_many(std::vector<wallet::Order> orders, wallet::FileId file) {
+  for (wallet::Order& order : orders) apply_rules(order);
   return wallet_.enter_file(std::move(orders), {}, {}, file);
 }
 

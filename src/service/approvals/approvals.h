@@ -29,13 +29,12 @@ class Approvals {
 
   // `done` gets the request once it is final or held, or else as it stands after `patience`.
   Result<> enter(const wallet::Request& request, const std::string& clerk, bool try_again,
-                 Duration patience, Callback<const wallet::Answer&> done);
+                 Duration patience, Callback<const wallet::Answer&> done, bool is_pair = false);
   // For requests that must not be entered in part. `try_again` has an element for each.
   Result<> check_room_for(std::span<const wallet::Request> requests, const std::string& clerk,
                           const std::vector<bool>& try_again) const;
   // Rows of a file, in order. `find` tells what each became.
-  Result<> enter_many(std::span<const wallet::Request> requests, const std::string& clerk,
-                      wallet::FileId file, bool try_again, std::optional<uint64_t> entered_ms);
+  Result<> enter_many(std::vector<wallet::Order> orders, wallet::FileId file);
 
   // The approver restates each request, so an approval holds for that content and no other.
   Result<> approve(std::span<const wallet::Request> requests, const Clerk& approver);
@@ -57,6 +56,7 @@ class Approvals {
 
   wallet::Order order_for(const wallet::Request& request, const std::string& clerk,
                           bool try_again) const;
+  void apply_rules(wallet::Order& order) const;
   // Fails unless all await approval.
   Result<Held> find_held(std::span<const wallet::Request> restated, const Clerk& clerk) const;
 

@@ -271,7 +271,7 @@ void Outbox::time_commit(const Attempt& attempt) {
   const Instant now = parts_.ports.loop.now();
   pacer_.on_commit(now);
   for (const auto& [record, outcome] : attempt.items) {
-    if (record->saved.file != 0) continue;
+    if (record->is_row()) continue;
     meter_.on_answer(record->pending_since, attempt.started_at, attempt.sent_at, now);
   }
   if (parts_.observers.on_commit) parts_.observers.on_commit(now - attempt.sent_at);

@@ -15,19 +15,37 @@ constexpr std::string_view kLeavesTable = "attempt_leaves.1";  // By ticket, fro
 // By operation and ref: the last round that failed, of an operation that shares its references.
 constexpr std::string_view kFailuresTable = "shared_failures.1";
 
+void for_each_half(RequestRecord& first, auto change) {
+  change(first.saved);
+  if (first.second) change(first.second->saved);
+}
+
+// Returns the other half, if any. Each keeps the pair's place.
+SharedRecord split(const SharedRecord& half) {
+  const SharedRecord first = half->second ? half : half->first.lock();
+  if (!first) return nullptr;
+  const SharedRecord second = std::exchange(first->second, nullptr);
+  second->first.reset();
+  second->saved.rank = first->saved.rank;
+  second->saved.admission = first->saved.admission;
+  second->saved.seats = first->saved.seats;
+  return half == first ? second : first;
+}
+
 }  // namespace
 
 Result<Book::ByTicket> Book::load() {
-  auto rows = store_.list_as<RequestRecord::Saved>(kPendingTable);
+  auto rows = store_.list_as<OpenRequest>(kPendingTable);
   PLEDGER_TRY(rows);
   ByTicket all;
-  for (RequestRecord::Saved& saved : *rows) {
+  for (OpenRequest& saved : *rows) {
     const SharedRecord record = remember(std::move(saved));
     record->is_from_earlier_run = true;
+    if (record->second) record->second->is_from_earlier_run = true;
     all.emplace(record->ticket(), record);
     if (!catalogue_.clerk_acts_on(record->request().operation)) continue;
-    auto leaves =
-        store_.get_as<std::vector<ledger::TreeHash>>(kLeavesTable, ordered_key(record->ticket()));
+    auto leaves = store_.get_as<std::vector<ledger::TreeHash>>(kLeavesTable,
+                                                               ordered_key(record->ticket().value));
     PLEDGER_TRY(leaves);
     if (*leaves) record->earlier_attempts = std::move(**leaves);
   }
@@ -83,27 +101,47 @@ Result<std::optional<RequestState>> Book::find_last_of(Operation operation,
   return store_.get_as<RequestState>(kFailuresTable, encode(operation, round.ref));
 }
 
-SharedRecord Book::add(RequestState state, FileId file) {
-  SharedRecord record = remember({next_ticket_, file, std::move(state)});
+SharedRecord Book::add(OpenRequest request, bool has_rank) {
+  request.saved.ticket = next_ticket_;
+  if (has_rank) request.saved.rank = Rank{next_ticket_.value};
+  SharedRecord record = remember(std::move(request));
   save(*record);
   return record;
 }
 
+void Book::add_seat(RequestRecord& record, FileId file) {
+  auto& seats = record.saved.seats;
+  if (file == kNoFile || file == record.saved.file || record.state().outcome ||
+      std::ranges::count(seats, file, &RequestRecord::Seat::file) > 0) {
+    return;
+  }
+  seats.push_back({file, take_rank()});
+  save(record);
+}
+
+void Book::place(RequestRecord& record, Rank rank, std::optional<Admission> admission) {
+  record.saved.rank = rank;
+  record.saved.admission = admission;
+  save(record);
+}
+
 void Book::approve(const SharedRecord& record, const std::string& approver) {
-  record->saved.state.approver = approver;
+  for_each_half(*record, [&](RequestRecord::Saved& saved) { saved.state.approver = approver; });
   end_hold(record);
 }
 
 void Book::decline(const SharedRecord& record, Outcome outcome, const std::string& clerk) {
-  record->saved.state.declined_by = clerk;
-  record->saved.ruling = outcome;
+  for_each_half(*record, [&](RequestRecord::Saved& saved) {
+    saved.state.declined_by = clerk;
+    saved.ruling = outcome;
+  });
   end_hold(record);
 }
 
 void Book::rule(RequestRecord& record, Outcome outcome) {
   PLEDGER_CHECK(outcome != Outcome::committed && pending_.contains(record.ticket()));
   PLEDGER_CHECK(record.saved.ruling.value_or(outcome) == outcome);
-  record.saved.ruling = outcome;
+  for_each_half(record, [&](RequestRecord::Saved& saved) { saved.ruling = outcome; });
   save(record);
 }
 
@@ -111,7 +149,7 @@ void Book::decide(const Decision& decision, ledger::Position position) {
   const SharedRecord record = find_unsealed(decision.request);
   if (!record || record->state().outcome) return;
   RequestState& state = record->saved.state;
-  (state.is_held ? held_ : pending_).erase(record->ticket());
+  unlist(record->ticket());
   if (record->saved.ruling != decision.outcome) state.declined_by.clear();
   state.is_held = false;
   state.outcome = decision.outcome;
@@ -125,13 +163,17 @@ RequestState Book::archive(const Decision& decision, const Source& source) {
   if (record) {
     PLEDGER_CHECK(!record->has_attempt);
     if (!record->earlier_attempts.empty()) {
-      store_.erase(kLeavesTable, ordered_key(record->ticket()));
+      store_.erase(kLeavesTable, ordered_key(record->ticket().value));
     }
+    const SharedRecord other_half = split(record);
+    const bool has_committed =
+        decision.outcome == Outcome::committed && same_content(request, record->request());
     // This run's own transactions are decided before they are archived.
     if (!record->state().outcome) correct_clerk(*record, decision, source);
     decide(decision, source.position);
-    store_.erase(kPendingTable, ordered_key(record->ticket()));
+    store_.erase(kPendingTable, ordered_key(record->ticket().value));
     unsealed_.erase(record);
+    if (other_half && !other_half->state().outcome) go_on_alone(other_half, has_committed);
   } else {
     spellings::remember(store_, request.operation, request.ref);
     record = std::make_shared<RequestRecord>();
@@ -149,13 +191,47 @@ RequestState Book::archive(const Decision& decision, const Source& source) {
   return record->state();
 }
 
+// The other half may be next in the same transaction. If not, another copy of the wallet has used
+// one of the pair's references for something else.
+void Book::go_on_alone(const SharedRecord& half, bool has_other_committed) {
+  list(half);
+  if (has_other_committed || half->saved.ruling) return save(*half);
+  half->state().is_held ? decline(half, Outcome::withdrawn, {}) : rule(*half, Outcome::withdrawn);
+}
+
+SharedRecord Book::remember(OpenRequest request) {
+  SharedRecord record = remember(std::move(request.saved));
+  const RequestRecord::Saved& saved = record->saved;
+  if (request.second) {
+    record->second = remember(
+        RequestRecord::Saved{saved.ticket, saved.file, std::move(*request.second), saved.ruling});
+    record->second->first = record;
+  }
+  const Rank last_seat = saved.seats.empty() ? Rank{} : saved.seats.back().rank;
+  const Ticket last_used{std::max(saved.rank.value_or(Rank{}), last_seat).value};
+  next_ticket_ = std::max({next_ticket_, saved.ticket.next(), last_used.next()});
+  list(record);
+  return record;
+}
+
+void Book::list(const SharedRecord& record) {
+  const bool is_held = record->state().is_held;
+  PLEDGER_CHECK((is_held ? held_ : pending_).emplace(record->ticket(), record).second);
+  if (record->is_row()) ++rows_.at(is_held);
+}
+
+void Book::unlist(Ticket ticket) {
+  for (const bool is_held : {false, true}) {
+    const auto listed = (is_held ? held_ : pending_).extract(ticket);
+    if (listed && listed.mapped()->is_row()) --rows_.at(is_held);
+  }
+}
+
 SharedRecord Book::remember(RequestRecord::Saved saved) {
   auto record = std::make_shared<RequestRecord>(
       RequestRecord{.saved = std::move(saved), .pending_since = loop_.now()});
   spellings::remember(store_, record->request().operation, record->request().ref);
-  next_ticket_ = std::max(next_ticket_, record->ticket() + 1);
   PLEDGER_CHECK(unsealed_.insert(record).second);
-  (record->state().is_held ? held_ : pending_).emplace(record->ticket(), record);
   return record;
 }
 
@@ -194,15 +270,21 @@ RequestState Book::others_entry(const Decision& decision, const Source& source) 
 }
 
 void Book::end_hold(const SharedRecord& record) {
-  PLEDGER_CHECK(std::exchange(record->saved.state.is_held, false));
+  PLEDGER_CHECK(record->state().is_held);
+  unlist(record->ticket());
+  for_each_half(*record, [](RequestRecord::Saved& saved) { saved.state.is_held = false; });
   record->pending_since = loop_.now();
-  pending_.insert(held_.extract(record->ticket()));
+  list(record);
   save(*record);
-  if (on_hold_ended_) on_hold_ended_(record->state());
+  if (!on_hold_ended_) return;
+  for_each_half(*record,
+                [this](const RequestRecord::Saved& saved) { on_hold_ended_(saved.state); });
 }
 
 void Book::save(const RequestRecord& record) {
-  store_.put(kPendingTable, ordered_key(record.ticket()), encode(record.saved));
+  PLEDGER_CHECK(!record.state().outcome && record.first.expired());
+  const auto second = record.second ? std::optional(record.second->state()) : std::nullopt;
+  store_.put(kPendingTable, ordered_key(record.ticket().value), encode(record.saved, second));
 }
 
 }  // namespace pledger::wallet

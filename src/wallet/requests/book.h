@@ -40,14 +40,14 @@ class Book {
   const ByTicket& held() const { return held_; }
   const ByTicket& pending() const { return pending_; }
   std::vector<SharedRecord> unsealed() const { return {unsealed_.begin(), unsealed_.end()}; }
-  Ticket next_ticket() const { return next_ticket_; }
-  // As Host::take_ticket.
-  Ticket take_ticket(Ticket after) {
-    next_ticket_ = std::max(next_ticket_, after + 1);
-    return next_ticket_++;
-  }
+  // Of the requests with no outcome, those that are rows of files.
+  size_t rows(bool are_held) const { return rows_.at(are_held); }
+  Rank take_rank() { return {next_ticket_.take().value}; }
 
-  SharedRecord add(RequestState state, FileId file);
+  // It gives the ticket and the rank. These and the rest take the first half of a pair, for both.
+  SharedRecord add(OpenRequest request, bool has_rank);
+  void add_seat(RequestRecord& record, FileId file);
+  void place(RequestRecord& record, Rank rank, std::optional<Admission> admission);
   // Both end a request's wait for approval.
   void approve(const SharedRecord& record, const std::string& approver);
   void decline(const SharedRecord& record, Outcome outcome, const std::string& clerk);
@@ -93,7 +93,11 @@ class Book {
     const Catalogue* catalogue;
   };
 
+  SharedRecord remember(OpenRequest request);
   SharedRecord remember(RequestRecord::Saved saved);
+  void list(const SharedRecord& record);
+  void unlist(Ticket ticket);
+  void go_on_alone(const SharedRecord& half, bool has_other_committed);
   void correct_clerk(RequestRecord& record, const Decision& decision, const Source& source) const;
   RequestState others_entry(const Decision& decision, const Source& source) const;
   void end_hold(const SharedRecord& record);
@@ -107,7 +111,8 @@ class Book {
   absl::btree_set<SharedRecord, ByIdentity> unsealed_{ByIdentity(catalogue_)};
   ByTicket held_;
   ByTicket pending_;
-  Ticket next_ticket_ = 1;
+  std::array<size_t, 2> rows_{};
+  Ticket next_ticket_{1};
   bool has_caught_up_ = false;
   std::optional<ledger::SealNumber> first_root_of_run_;
 };

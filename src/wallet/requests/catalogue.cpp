@@ -9,9 +9,11 @@ namespace pledger::wallet {
 Catalogue::Catalogue(std::vector<const Vocabulary*> vocabularies)
     : vocabularies_(std::move(vocabularies)), entries_(size_t(last_value(Operation{})) + 1) {
   for (size_t contract = 0; contract < vocabularies_.size(); ++contract) {
-    for (const auto& [code, name, shared, clerk_acts_on_it] : vocabularies_[contract]->operations) {
+    for (const auto& [code, name, shared, clerk_acts_on_it, follows, name_of_pair] :
+         vocabularies_[contract]->operations) {
       PLEDGER_CHECK(!knows(code) && !find(name));
-      entries_[size_t(code)] = {contract, name, shared.value_or(code), clerk_acts_on_it};
+      entries_[size_t(code)] = {contract,         name,    shared.value_or(code),
+                                clerk_acts_on_it, follows, name_of_pair};
     }
     for (const Vocabulary::Reason& reason : vocabularies_[contract]->refusals) {
       using enum Outcome;
@@ -19,6 +21,13 @@ Catalogue::Catalogue(std::vector<const Vocabulary*> vocabularies)
                     reason.code != withdrawn);
     }
   }
+}
+
+std::optional<Operation> Catalogue::find_second_of(std::string_view name_of_pair) const {
+  for (const std::optional<Entry>& entry : entries_) {
+    if (entry && entry->follows && entry->name_of_pair == name_of_pair) return find(entry->name);
+  }
+  return std::nullopt;
 }
 
 std::optional<Operation> Catalogue::find(std::string_view name) const {

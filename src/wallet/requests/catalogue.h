@@ -16,6 +16,10 @@ struct Vocabulary {
     // The clerk whose request commits then acts outside the ledger, as by wiring money. So a wallet
     // names a clerk only if it knows that the transaction was its own.
     bool clerk_acts_on_it = false;
+    // It waits for an open request of that operation with its reference and amount, unless both are
+    // rows of one file. The two can also be entered as a pair, which has this name.
+    std::optional<Operation> follows = std::nullopt;
+    std::string_view name_of_pair{};
   };
   struct Reason {
     Outcome code{};  // Unique within the contract.
@@ -40,6 +44,7 @@ class Catalogue {
 
   bool knows(Operation operation) const { return entries_.at(size_t(operation)).has_value(); }
   std::optional<Operation> find(std::string_view name) const;
+  std::optional<Operation> find_second_of(std::string_view name_of_pair) const;
 
   // These take an operation that it knows.
   size_t index_of_contract(Operation operation) const { return entry_of(operation).contract; }
@@ -52,6 +57,10 @@ class Catalogue {
   bool clerk_acts_on(Operation operation) const {
     return knows(operation) && entry_of(operation).clerk_acts_on_it;
   }
+  std::optional<Operation> followed_by(Operation operation) const {
+    return entry_of(operation).follows;
+  }
+  std::string_view name_of_pair(Operation second) const { return entry_of(second).name_of_pair; }
   // Null for `committed`, `rejected` and `withdrawn`.
   const Vocabulary::Reason* refusal(Operation operation, Outcome outcome) const;
 
@@ -61,6 +70,8 @@ class Catalogue {
     std::string_view name;
     Operation refs{};
     bool clerk_acts_on_it = false;
+    std::optional<Operation> follows;
+    std::string_view name_of_pair;
   };
 
   const Entry& entry_of(Operation operation) const;

@@ -6,25 +6,42 @@
 #include <map>
 
 #include "base/loop.h"
+#include "wallet/requests/numbers.h"
 #include "wallet/requests/request.h"
 
 namespace pledger::wallet {
 
-using Ticket = uint64_t;  // Rises in order of entry.
-using FileId = uint64_t;  // Zero for a request that was entered singly.
-
+// Two requests that were entered as a pair have one ticket, one approval and one outcome. The first
+// stands for both wherever open requests are listed, saved or handed to their contract.
 struct RequestRecord {
+  // The place of a later file's row that asks for the same.
+  struct Seat {
+    FileId file;
+    Rank rank;
+  };
+
   // What survives a restart.
   struct Saved {
-    Ticket ticket = 0;
-    FileId file = 0;
+    Ticket ticket{};
+    FileId file{};
     RequestState state;
     // The outcome that the wallet must ask the ledger for: a rejection, a withdrawal, or a refusal
     // that the contract has found certain.
     std::optional<Outcome> ruling;
+    // None for a single request that awaits approval, or waits for one that does.
+    std::optional<Rank> rank{};
+    std::optional<Admission> admission{};
+    std::optional<Ticket> after{};  // It waits for this request, and is withdrawn if that fails.
+    // Set if it was entered as a pair, whose first half had been entered before: that one's round.
+    std::optional<uint16_t> round_of_first{};
+    bool repeats_second = false;  // That first half has had a second before.
+    std::vector<Seat> seats{};
   };
 
   Saved saved;
+  // Each half of a pair has the other, until one of them is in a seal.
+  std::shared_ptr<RequestRecord> second;
+  std::weak_ptr<RequestRecord> first;
   Instant pending_since;  // Its entry, its approval or the wallet's start, whichever was last.
   bool has_attempt = false;
   bool is_from_earlier_run = false;  // So a transaction that this run did not make may be its own.
@@ -36,9 +53,16 @@ struct RequestRecord {
   absl::btree_map<uint64_t, Task> waiters;  // Each runs once there is an outcome.
 
   Ticket ticket() const { return saved.ticket; }
+  bool is_row() const { return saved.file != kNoFile; }
   const RequestState& state() const { return saved.state; }
   // If another copy of the wallet wins the reference, this becomes that copy's request.
   const Request& request() const { return saved.state.request; }
+};
+
+// As the store has it.
+struct OpenRequest {
+  RequestRecord::Saved saved;
+  std::optional<RequestState> second{};
 };
 
 using SharedRecord = std::shared_ptr<RequestRecord>;

@@ -48,6 +48,9 @@ struct Order {
   std::optional<uint64_t> entered_ms;  // If it is not now.
   // For a request that was first entered elsewhere, and keeps the reference that it had there.
   bool has_exact_ref = false;
+  // It also asks for the operation that this one follows, with the same reference and amount. If
+  // such a request stands already, this one only waits for it.
+  bool is_pair = false;
 
   Request request() const { return {operation, ref, amount, to, 0, details}; }
 };

@@ -5,6 +5,7 @@
 #include "wallet/requests/spellings.h"
 #include "wallet/sync/bookmark.h"
 #include "wallet/upgrade/version1.h"
+#include "wallet/upgrade/version3.h"
 
 namespace pledger::wallet {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 constexpr std::string_view kFormatTable = "wallet_format";
 // An earlier release refuses a later version. So raise it whenever the wallet saves something that
 // the last release would misread or overlook, even in a new table.
-constexpr uint8_t kTablesVersion = 3;
+constexpr uint8_t kTablesVersion = 4;
 
 Result<> remember_spellings_of_answers(Store& store) {
   constexpr size_t kKeysAtOnce = 10'000;
@@ -36,15 +37,15 @@ Result<> remember_spellings_of_answers(Store& store) {
 
 Result<> upgrade_pending(Store& store) {
   struct Pending {
-    Ticket ticket = 0;
-    FileId file = 0;
+    Ticket ticket;
+    FileId file;
     version1::RequestState state;
   };
   return store.list_as<Pending>(kPendingTable).map([&](const std::vector<Pending>& rows) {
     for (const auto& [ticket, file, state] : rows) {
       store.erase(kPendingTable, encode(ticket));
-      store.put(kPendingTable, ordered_key(ticket),
-                encode(RequestRecord::Saved{ticket, file, state.upgraded()}));
+      store.put(kPendingTable, ordered_key(ticket.value),
+                encode(version3::Pending{ticket, file, state.upgraded()}));
     }
   });
 }
@@ -91,10 +92,13 @@ Result<> upgrade_tables(Store& store) {
     PLEDGER_TRY(remember_spellings_of_answers(store));
     PLEDGER_TRY(upgrade_pending(store));
     PLEDGER_TRY(drop_attempts(store));
-  } else if (*version && *version != encode(uint8_t{2})) {
+  } else if (*version && *version != encode(uint8_t{2}) && *version != encode(uint8_t{3})) {
     PLEDGER_TRY(decode_versioned<std::monostate>(kTablesVersion, **version));
   }
-  if (*version != encode(kTablesVersion)) store.put(kFormatTable, key, encode(kTablesVersion));
+  if (*version != encode(kTablesVersion)) {
+    PLEDGER_TRY(version3::upgrade_open_requests(store));
+    store.put(kFormatTable, key, encode(kTablesVersion));
+  }
   // Whatever the version, since release 0.2 upgraded the cursor only when it next moved.
   return upgrade_cursor(store);
 }

@@ -40,6 +40,11 @@ std::optional<pool::Place> payment_named_in(const wallet::HistoryEntry& entry) {
 
 void add_aftermath(const pool::Engine& engine, const RequestState& state, json& view) {
   add_undoing(engine.undoing_of(state), view);
+  if (state.request.operation == to_wallet(Operation::pay) &&
+      state.outcome == to_wallet(pool::Outcome::no_debt)) {
+    view["reason"]["message"].get_ref<std::string&>() +=
+        " That is now " + to_string(engine.left_to_pay_back(state.request.to.value())) + ".";
+  }
   if (!engine.is_payment_to_a_bank(state)) return;
   if (const auto payment = engine.payment_of(state)) return add_payment(*payment, view);
   // Its seal has not been read, so the wallet knows of no answer to it.

@@ -15,14 +15,14 @@ std::optional<Ending> ending_of(const pool::LedgerRequest& request, const Reques
   return status == Status::refused ? Ending::refused : Ending::rejected;
 }
 
-uint32_t& Tally::operator[](Ending ending) {
-  return *std::array{&committed, &refused, &rejected, &conflicts}.at(static_cast<size_t>(ending));
-}
-
-size_t Import::rows() const {
+size_t Import::requests() const {
   size_t rows = 0;
   for (const sheets::Sum& sum : sums) rows += sum.count;
   return rows;
+}
+
+wallet::FileId file_of(const ImportId& id) {
+  return decode<wallet::FileId>(ByteView(id.bytes).first(sizeof(wallet::FileId))).value();
 }
 
 ImportId id_of(std::span<const sheets::Row> rows, std::span<const sheets::BadRow> left_out) {

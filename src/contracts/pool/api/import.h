@@ -1,10 +1,11 @@
-// An uploaded file, and the count of its rows' answers.
+// An uploaded file.
 #pragma once
 
 #include "contracts/pool/files/sheet.h"
 #include "contracts/pool/wallet/codes.h"
 #include "contracts/pool/wallet/credit_line.h"
 #include "service/approvals/status.h"
+#include "wallet/requests/numbers.h"
 
 namespace pledger::service {
 
@@ -19,19 +20,14 @@ constexpr Ending last_value(Ending) { return Ending::conflict; }
 // it has no answer.
 std::optional<Ending> ending_of(const pool::LedgerRequest& request, const RequestState& state);
 
-// A payment may be returned, and a line switched back. The reference can then have another round.
-constexpr bool may_be_tried_after_commit(pool::Operation operation) {
-  return operation == pool::Operation::pay || pool::is_switch(operation);
-}
-
-struct Tally {
+// Releases up to 0.4 saved this once all of an import's requests had ended.
+struct OldTally {
   uint32_t committed = 0;
   uint32_t refused = 0;
   uint32_t rejected = 0;
   uint32_t conflicts = 0;
 
-  uint32_t& operator[](Ending ending);
-  uint32_t final() const { return committed + refused + rejected + conflicts; }
+  uint32_t ended() const { return committed + refused + rejected + conflicts; }
 };
 
 struct Import {
@@ -40,11 +36,10 @@ struct Import {
   std::string clerk;
   uint64_t entered_ms = 0;
   std::vector<sheets::Sum> sums;
-  Tally tally;
+  OldTally old_tally;
   bool is_retry = false;  // Its rows are the refused ones of another import, and are asked afresh.
 
-  size_t rows() const;
-  bool finished() const { return tally.final() == rows(); }
+  size_t requests() const;  // A draw-and-pay is two.
 };
 
 // What is kept of an import's file beside its rows.
@@ -53,6 +48,7 @@ struct Source {
   std::vector<sheets::BadRow> left_out;
 };
 
+wallet::FileId file_of(const ImportId& id);
 ImportId id_of(std::span<const sheets::Row> rows, std::span<const sheets::BadRow> left_out = {});
 // For a file whose `id` is taken by an import that has its requests under other row numbers.
 ImportId id_by_numbers(const ImportId& id, std::span<const sheets::Row> rows);

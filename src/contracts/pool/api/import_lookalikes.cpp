@@ -12,13 +12,7 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
       : context_(context), call_(std::move(call)), rows_(std::move(rows)), done_(std::move(done)) {}
 
   Result<> begin() {
-    const auto imports = imports_of(context_).tables().all();
-    PLEDGER_TRY(imports);
-    for (const Import& import : *imports) {
-      const bool has_stops = std::ranges::count(import.sums, kStop, &sheets::Sum::operation) > 0;
-      if (import.finished() || (rows_->has_only_stops() && !has_stops)) continue;
-      open_files_.push_back(import.id);
-    }
+    open_files_ = imports_of(context_).being_entered();
     return read_open_files(0);
   }
 

@@ -172,7 +172,7 @@ TEST(LookalikeSwitch, AStopThatWasRespeltDoesNotStopTheLineAgain) {
   EXPECT_EQ(code_for_respelt("stop", "resume"), "bad_rows");
 }
 
-TEST(LookalikeSwitch, AResultWhoseStopWasResumedSinceIsRefusedAsItsFileIs) {
+TEST(LookalikeSwitch, AResultWhoseStopWasResumedSinceSaysSo) {
   TestService bank(consortium::kAlder);
   const auto upload = [&](const std::string& file) {
     Response reply = bank.send(bank.request_by("enterer", "POST /v1/imports", file));
@@ -185,8 +185,15 @@ TEST(LookalikeSwitch, AResultWhoseStopWasResumedSinceIsRefusedAsItsFileIs) {
   ASSERT_THAT(result.text, ::testing::HasSubstr("committed"));
   ASSERT_EQ(upload("ref,type,amount,to\nr,resume,,mill\n").code(), "");
   EXPECT_EQ(upload(file).code(), "bad_rows");
-  const std::string code = upload(result.text).code();
-  testing::expect_known_bug("SHEET-35", [&] { EXPECT_EQ(code, "bad_rows"); });
+  const nlohmann::json again = upload(result.text).json();
+  EXPECT_EQ(again.at("lines_switched_back"), 1);
+  const Response listed =
+      bank.call("enterer", "GET /v1/imports/" + again.at("id").get<std::string>() + "/setbacks");
+  EXPECT_EQ(listed.json().at("rows").at(0).at("undone").at("code"), "resumed");
+
+  const std::string both = "ref,type,amount,to\nfirst,stop,,mill\nthen,resume,,mill\n";
+  upload(both);
+  EXPECT_EQ(upload(both).json().at("lines_switched_back"), 0);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "contracts/pool/api/import_replies.h"
 
+#include <numeric>
+
 #include "contracts/pool/api/wiring.h"
 #include "contracts/pool/wallet/codes.h"
 
@@ -8,50 +10,36 @@ namespace {
 
 using nlohmann::json;
 
-json import_json(const Context& context, const Import& import) {
-  const auto [awaiting, from_others] = imports_of(context).awaiting_approval(import);
+json import_json(const Context& context, const Call& call, const Import& import,
+                 const ImportCounts::Counts& counts) {
+  using enum ImportCounts::Kind;
+  const auto& rows = counts.rows;
+  size_t by_others = 0;
+  for (const auto& [entry, count] : counts.acceptances) {
+    if (who_wires(context, call, entry.first, entry.second) != Wirer::you) by_others += count;
+  }
   json view = sheets::totals_json(import.sums);
   view.update({{"id", to_hex(import.id)},
                {"name", import.name},
                {"retry", import.is_retry},
                {"entered_by", import.clerk},
                {"entered_at", time_text(import.entered_ms)},
-               {"rows", import.rows()},
+               {"rows", std::reduce(rows.begin(), rows.end())},
                {"left_out", imports_of(context).tables().count_left_out(import.id).value_or(0)},
-               {"awaiting_approval", awaiting},
-               {"awaiting_from_others", from_others},
-               {"pending", import.rows() - import.tally.final() - awaiting},
-               {"committed", import.tally.committed},
-               {"refused", import.tally.refused},
-               {"rejected", import.tally.rejected},
-               {"conflicts", import.tally.conflicts}});
-  if (const auto retry = imports_of(context).retry_of(import.id)) {
-    view["tried_again_in"] = to_hex(*retry);
-  }
-  return view;
-}
-
-json with_counts(const Context& context, json view, const ImportAftermath::Counts& counts,
-                 const Call& call) {
-  size_t by_others = 0;
-  for (const auto& [entry, count] : counts.acceptances) {
-    if (who_wires(context, call, entry.first, entry.second) != Wirer::you) by_others += count;
-  }
-  const auto add = [&view](std::string_view name, int64_t change) {
-    view[name] = std::max<int64_t>(0, view[name].get<int64_t>() + change);
-  };
-  for (const auto& [status, rows] : counts.tried_again) {
-    add("committed", -int64_t(rows));
-    add(to_string(status), int64_t(rows));
-  }
-  add("committed", -int64_t(counts.conflicts));
-  add("conflicts", int64_t(counts.conflicts));
-  add("awaiting_from_others", int64_t(counts.held_for_others));
-  view.update({{"payments_awaiting", counts.awaiting},
-               {"payments_accepted", counts.accepted},
-               {"payments_returned", counts.returned},
-               {"releases_not_kept", counts.releases_not_kept},
+               {"awaiting_approval", rows[held] + rows[held_for_another]},
+               {"awaiting_from_others", rows[held_for_another]},
+               {"pending", rows[pending]},
+               {"committed", std::reduce(rows.begin() + plain, rows.end())},
+               {"refused", rows[refused]},
+               {"rejected", rows[rejected]},
+               {"conflicts", rows[conflict]},
+               {"payments_awaiting", rows[awaiting_bank]},
+               {"payments_accepted", rows[accepted_by_bank]},
+               {"payments_returned", rows[returned]},
+               {"releases_not_kept", rows[release_not_kept]},
+               {"lines_switched_back", counts.switched_back.size()},
                {"accepted_by_others", by_others}});
+  if (!counts.by_retry.empty()) view["tried_again_in"] = to_hex(counts.by_retry.begin()->first);
   return view;
 }
 
@@ -64,45 +52,37 @@ struct Showing {
 };
 
 // One import at a time, so that other calls are served in between.
-void count_from(const std::shared_ptr<Showing>& showing, size_t index) {
+void count_next(const std::shared_ptr<Showing>& showing) {
   Context& context = showing->context;
-  for (; index < showing->imports.size(); ++index) {
-    if (ImportAftermath::concerns(showing->imports[index])) break;
-  }
-  if (index == showing->imports.size()) return showing->answer(std::move(showing->views));
-  const auto with_rows = [&context, showing, index](json by_row) {
-    if (!by_row.is_null()) showing->views[index]["by_row"] = std::move(by_row);
-    context.in_next_slice(showing->call, [showing, index] {
-      count_from(showing, index + 1);
+  if (showing->views.size() == showing->imports.size())
+    return showing->answer(std::move(showing->views));
+  const Import& import = showing->imports[showing->views.size()];
+  pool_of(context).import_counts->count(showing->call, import, [&, showing](const auto& counts) {
+    showing->views.push_back(import_json(context, *showing->call, import, counts));
+    if (showing->views.size() == showing->imports.size()) return count_next(showing);
+    context.in_next_slice(showing->call, [showing] {
+      count_next(showing);
       return Result<>();
     });
-  };
-  pool_of(context).import_aftermath->count(
-      showing->call, showing->imports[index],
-      [&context, showing, index, with_rows](const auto& counts) {
-        showing->views[index] =
-            with_counts(context, std::move(showing->views[index]), counts, *showing->call);
-        pool_of(context).import_row_counts->count(showing->call, showing->imports[index],
-                                                  with_rows);
-      });
+  });
 }
 
 }  // namespace
 
 void when_payments_are_known(Context& context, std::span<const Import> imports, Task task) {
-  if (std::ranges::none_of(imports, ImportAftermath::concerns)) return task();
+  const auto is_on_a_line = [](const Import& import) {
+    return std::ranges::any_of(import.sums, pool::has_counterparty, &sheets::Sum::operation);
+  };
+  if (std::ranges::none_of(imports, is_on_a_line)) return task();
   context.wallet.when_current(
       [task = std::move(task)](const Result<>& /*current*/) mutable { task(); });
 }
 
 void show_imports(Context& context, const Call::Ptr& call, std::vector<Import> imports,
                   std::function<void(json)> answer) {
-  json views = json::array();
-  for (const Import& import : imports)
-    views.push_back(with_counts(context, import_json(context, import), {}, *call));
   const auto showing = std::make_shared<Showing>(
-      Showing{context, call, std::move(imports), std::move(views), std::move(answer)});
-  when_payments_are_known(context, showing->imports, [showing] { count_from(showing, 0); });
+      Showing{context, call, std::move(imports), json::array(), std::move(answer)});
+  when_payments_are_known(context, showing->imports, [showing] { count_next(showing); });
 }
 
 bool came_to_nothing(const Context& context, const RequestState& state) {
@@ -112,8 +92,8 @@ bool came_to_nothing(const Context& context, const RequestState& state) {
   return !has_switched && engine_of(context).may_try_again(state);
 }
 
-json row_json(const Context& context, const sheets::Row& row,
-              const std::optional<RequestState>& state, std::string_view unentered) {
+json row_json(const Context& context, const WholeRow& whole, std::string_view unentered) {
+  const auto& [row, is_pair, state] = whole;
   const Views views = context.views();
   json view = views.request(to_wallet(row.request));
   view.update({{"row", row.number},
@@ -121,6 +101,7 @@ json row_json(const Context& context, const sheets::Row& row,
                {"status", unentered},
                {"reason", nullptr},
                {"receipt", nullptr}});
+  if (is_pair) view["operation"] = pool::kNameOfPair;
   if (!state) return view;
   if (ending_of(row.request, *state) == Ending::conflict) {
     view["status"] = "conflict";
@@ -150,13 +131,10 @@ void begin_once(Context& context, const Call::Ptr& call, const Import& import,
       import, std::move(rows), std::move(source),
       [=, &context, held = std::move(until_saved)](const auto& earlier) {
         if (!earlier) return call->send_error(earlier.error());
-        if (!*earlier) {
-          context.recent_calls.note(*call, encode(import.id));
-          return answer(with_counts(context, import_json(context, import), {}, *call),
-                        false);  // No row is counted yet.
-        }
-        const bool is_repeat = !context.recent_calls.has_entered(*call, encode(import.id));
-        show_imports(context, call, {**earlier},
+        if (!*earlier) context.recent_calls.note(*call, encode(import.id));
+        const bool is_repeat =
+            *earlier && !context.recent_calls.has_entered(*call, encode(import.id));
+        show_imports(context, call, {earlier->value_or(import)},
                      [=](const json& views) { answer(views[0], is_repeat); });
       });
 }

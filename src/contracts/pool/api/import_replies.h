@@ -20,8 +20,7 @@ bool came_to_nothing(const Context& context, const RequestState& state);
 
 // With the status, reason, receipt and aftermath of whatever holds the row's reference now. If
 // nothing does, the status is `unentered`.
-nlohmann::json row_json(const Context& context, const sheets::Row& row,
-                        const std::optional<RequestState>& state, std::string_view unentered);
+nlohmann::json row_json(const Context& context, const WholeRow& whole, std::string_view unentered);
 
 // Saves and begins `import`, unless one has its id already. Either way, that is the answer.
 void begin_once(Context& context, const Call::Ptr& call, const Import& import,

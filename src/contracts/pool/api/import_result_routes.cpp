@@ -5,6 +5,7 @@
 #include "contracts/pool/api/import_result_file.h"
 #include "contracts/pool/api/pair_views.h"
 #include "contracts/pool/api/wiring.h"
+#include "contracts/pool/rules/pair.h"
 #include "crypto/hash.h"
 #include "service/api/input.h"
 
@@ -12,7 +13,6 @@ namespace pledger::service {
 namespace {
 
 using nlohmann::json;
-using MaybeState = std::optional<RequestState>;
 
 constexpr size_t kMaxListedImports = 1'000;
 
@@ -25,6 +25,11 @@ Result<Import> named(const Context& context, const Call& call) {
   return **found;
 }
 
+struct Reading {
+  Import import;
+  std::set<uint32_t> switched_back;  // As in ImportCounts.
+};
+
 // Passes each row of the import in the call's path to `reader.visit`, while that returns true.
 // Then `reader.finish(call, import)` answers the call, or returns the error that refuses it.
 template <class Reader>
@@ -34,12 +39,18 @@ Result<> answer_from_rows(Context& context, const Call::Ptr& call, Reader reader
   PLEDGER_TRY(import);
   PLEDGER_TRY(slot);
   const auto shared = std::make_shared<Reader>(std::move(reader));
-  const auto read = [&context, call, shared, import = *import, held = *slot] {
-    imports_of(context).walk(call, imports_of(context).rows_of(import.id),
-                             std::bind_front(&Reader::visit, shared, import),
-                             [call, shared, import, held] { return shared->finish(call, import); });
+  const auto read = [&context, call, shared, import = *import, held = *slot](const auto& counts) {
+    imports_of(context).walk_whole(
+        call, imports_of(context).rows_of(import.id),
+        std::bind_front(&Reader::visit, shared, Reading{import, counts.switched_back}),
+        [call, shared, import, held] { return shared->finish(call, import); });
   };
-  when_payments_are_known(context, {&*import, 1}, read);
+  when_payments_are_known(context, {&*import, 1}, [&context, call, import = *import, read] {
+    const bool has_switches =
+        std::ranges::any_of(import.sums, pool::is_switch, &sheets::Sum::operation);
+    has_switches ? pool_of(context).import_counts->count(call, import, read)
+                 : read(ImportCounts::Counts{});
+  });
   return {};
 }
 
@@ -53,8 +64,9 @@ Result<> list_imports(Context& context, const Call::Ptr& call) {
     before = decode<ImportId>(from_hex(*last_seen).value_or(Bytes{})).value_or(ImportId{});
   const auto newest = imports_of(context).newest(limit, before);
   PLEDGER_TRY(newest);
-  show_imports(context, call, *newest,
-               [call](json views) { call->reply({{"imports", std::move(views)}}); });
+  show_imports(context, call, *newest, [call](json views) {
+    call->reply({{"imports", std::move(views)}});
+  });
   return {};
 }
 
@@ -65,56 +77,47 @@ Result<> show_import(Context& context, const Call::Ptr& call) {
 }
 
 // Whoever accepts a payment wires the money, so such a row is no success for any other caller.
-bool is_anothers_acceptance(const Context& context, const Call& call, const sheets::Row& row,
-                            const RequestState& state) {
-  return row.request.operation == pool::Operation::accept &&
-         ending_of(row.request, state) == Ending::committed &&
-         who_wires(context, call, state.clerk, state.entered_ms) != Wirer::you;
+bool is_anothers_acceptance(const Context& context, const Call& call, const WholeRow& row) {
+  return row.row.request.operation == pool::Operation::accept &&
+         row.ending() == Ending::committed &&
+         who_wires(context, call, row.state->clerk, row.state->entered_ms) != Wirer::you;
 }
 
-json result_of(const Context& context, const Call& call, const sheets::Row& row,
-               const MaybeState& state) {
-  json view = row_json(context, row, state, "pending");
-  if (!state || !is_anothers_acceptance(context, call, row, *state)) return view;
-  add_wiring(context, call, *state, view);
+json result_of(const Context& context, const Call& call, const WholeRow& row) {
+  json view = row_json(context, row, "pending");
+  if (!is_anothers_acceptance(context, call, row)) return view;
+  add_wiring(context, call, *row.state, view);
   view["reason"] = {{"code", "accepted_by_another"}, {"message", view["wire"]["message"]}};
   return view;
 }
 
-// A stop that was resumed since did what its row was for.
-bool is_setback(const Context& context, const Call& call, const Import& /*import*/,
-                const sheets::Row& row, const RequestState& state) {
-  if (ending_of(row.request, state).value_or(Ending::committed) != Ending::committed) return true;
-  if (is_anothers_acceptance(context, call, row, state)) return true;
-  return !is_switch(row.request.operation) && engine_of(context).undoing_of(state);
+bool is_setback(const Context& context, const Call& call, const Reading& file,
+                const WholeRow& row) {
+  if (row.ending().value_or(Ending::committed) != Ending::committed) return true;
+  if (is_switch(row.row.request.operation)) return file.switched_back.contains(row.row.number);
+  return is_anothers_acceptance(context, call, row) || engine_of(context).undoing_of(*row.state);
 }
 
 // A decision on one clerk's file must not reach a request that a colleague had entered first.
-bool awaits_approval(const Context& /*context*/, const Call& /*call*/, const Import& import,
-                     const sheets::Row& row, const RequestState& state) {
-  return state.is_held && state.clerk == import.clerk && !ending_of(row.request, state);
+bool awaits_approval(const Context& /*context*/, const Call& /*call*/, const Reading& file,
+                     const WholeRow& row) {
+  return row.state->is_held && row.state->clerk == file.import.clerk && !row.ending();
 }
 
 struct RowList {
   const Context& context;
   Call::Ptr caller;
   JsonDownload download;
-  bool (*is_wanted)(const Context&, const Call&, const Import&, const sheets::Row&,
-                    const RequestState&) = nullptr;
+  bool (*is_wanted)(const Context&, const Call&, const Reading&, const WholeRow&) = nullptr;
   uint64_t after = 0;
   uint64_t limit = 0;
   uint64_t listed = 0;
-  uint32_t last_number = 0;
 
-  bool visit(const Import& import, const sheets::Row& row, const MaybeState& state) {
-    // A page never parts a draw from its payment, since the next one starts after their number.
-    if (listed >= limit && row.number != last_number) return false;
-    if (row.number <= after || !state || !is_wanted(context, *caller, import, row, *state))
+  bool visit(const Reading& file, const WholeRow& row) {
+    if (row.row.number <= after || !row.state || !is_wanted(context, *caller, file, row))
       return true;
-    last_number = row.number;
-    ++listed;
-    download.add(result_of(context, *caller, row, state));
-    return true;
+    download.add(result_of(context, *caller, row));
+    return ++listed < limit;
   }
 
   Result<> finish(const Call::Ptr& /*call*/, const Import& /*import*/) {
@@ -142,22 +145,20 @@ struct ResultRows {
   std::vector<sheets::BadRow> left_out;
   ResultFile file;
   size_t left_out_added = 0;
-  json last{};  // It is written once the next row shows that it is whole.
 
-  bool visit(const Import& /*import*/, const sheets::Row& row, const MaybeState& state) {
-    json view = result_of(context, *caller, row, state);
+  bool visit(const Reading& /*file*/, const WholeRow& row) {
+    json view = result_of(context, *caller, row);
     if (view.contains("undone")) view["reason"] = view["undone"];
-    if (!last.is_null() && last["row"] == row.number) {
-      last = as_one_row(std::move(last), std::move(view));
-    } else {
-      add_rows_before(row.number);
-      last = std::move(view);
+    if (row.is_pair && row.ending() != Ending::committed && view["reason"].is_object() &&
+        view.value("/pair/drawn"_json_pointer, false)) {
+      view["reason"]["message"].get_ref<std::string&>() += " The amount was drawn.";
     }
+    add_rows_before(row.row.number);
+    file.add(view);
     return true;
   }
 
   void add_rows_before(uint32_t number) {
-    if (!last.is_null()) file.add(last);
     while (left_out_added < left_out.size() && left_out[left_out_added].number < number) {
       file.add(left_out_json(left_out[left_out_added++]));
     }
@@ -221,38 +222,25 @@ struct RetriedRows {
   std::set<std::string, std::less<>> kinds;
   std::vector<sheets::Row> rows;
   std::vector<uint16_t> rounds;
-  uint32_t undrawn = 0;  // The last row that has not committed and is not being tried again.
   std::optional<ImportId> under_way{};  // Another retry that has one of the rows.
-  size_t visited = 0;
 
-  bool visit(const Import& import, const sheets::Row& row, const MaybeState& state) {
-    // A row that the file has yet to reach would overtake the rows above it.
-    if (visited++ >= imports_of(context).count_entered(import)) return false;
-    if (!under_way && state && !ending_of(row.request, *state)) {
+  bool visit(const Reading& file, const WholeRow& whole) {
+    const auto& [row, is_pair, state] = whole;
+    if (!state) return false;  // The rows below it would overtake it.
+    if (!under_way && !whole.ending()) {
       under_way = imports_of(context).retry_that_awaits(*state);
-      if (under_way == import.id) under_way.reset();
+      if (under_way == file.import.id) under_way.reset();
     }
-    // The payment of a draw-and-pay is tried with its draw, unless that has committed. Its draw is
-    // never tried alone.
-    if (row.number == undrawn) return true;
-    const bool follows_its_draw = !rows.empty() && rows.back().number == row.number;
-    const auto kind = state ? kind_of_retry(context, row, *state) : std::nullopt;
-    if (kind && (follows_its_draw || kinds.contains(*kind))) {
-      rows.push_back(row);
-      rounds.push_back(state->request.round);
-    } else if (follows_its_draw) {
-      rows.pop_back();
-      rounds.pop_back();
-    } else if (!state || ending_of(row.request, *state) != Ending::committed) {
-      undrawn = row.number;
-    }
+    const auto kind = kind_of_retry(context, row, *state);
+    if (!kind || !kinds.contains(*kind)) return true;
+    if (is_pair) rows.push_back({row.number, pool::halves_of({row.request}, 0).first.request});
+    rows.push_back(row);
+    rounds.resize(rows.size(), state->request.round);
     return true;
   }
 
   Result<> finish(const Call::Ptr& call, const Import& import) {
-    if (rows.empty())
-      return reply_with_retry_under_way(
-          context, call, under_way ? under_way : imports_of(context).retry_of(import.id));
+    if (rows.empty()) return reply_with_retry_under_way(context, call, under_way);
     const Result<Source> source = source_of(context, import);
     PLEDGER_TRY(source);
     PLEDGER_TRY(check_not_removed(context, *call));
@@ -267,15 +255,17 @@ struct RetriedRows {
       for (const sheets::Row& row : rows) add_to(retry.sums, row.request);
       return std::tuple(retry, std::move(rows), std::move(rounds));
     };
-    return context.offload(
-        context.setup.workers, pool_of(context).upload_slots, call, std::move(name_it),
-        [&context = context, call, is_workbook = source->is_workbook](auto named) {
-          if (Result<> is_there = check_not_removed(context, *call); !is_there) return is_there;
-          auto& [whole, its_rows, its_rounds] = named;
-          imports_of(context).tables().put_rounds(whole.id, its_rounds);
-          begin_once(context, call, whole, std::move(its_rows), {is_workbook});
-          return Result<>();
-        });
+    return context.offload(context.setup.workers, pool_of(context).upload_slots, call,
+                           std::move(name_it),
+                           [&context = context, call, is_workbook = source->is_workbook,
+                            origin = import.id](auto named) {
+                             if (Result<> is_there = check_not_removed(context, *call); !is_there)
+                               return is_there;
+                             auto& [whole, its_rows, its_rounds] = named;
+                             imports_of(context).tables().put_retry(whole.id, origin, its_rounds);
+                             begin_once(context, call, whole, std::move(its_rows), {is_workbook});
+                             return Result<>();
+                           });
   }
 };
 
@@ -291,29 +281,15 @@ Result<> retry(Context& context, const Call::Ptr& call) {
   return answer_from_rows(context, call, std::move(retry));
 }
 
-// A call that arrives just after a takeover is answered as it would have been before.
-template <auto kHandler>
-Result<> once_counted(Context& context, const Call::Ptr& call) {
-  if (!imports_of(context).is_counting()) return kHandler(context, call);
-  context.loop.after(std::chrono::milliseconds(25), context.lifetime.guard([&context, call] {
-    const Result<> handled = once_counted<kHandler>(context, call);
-    if (!handled) call->send_error(handled.error());
-  }));
-  return {};
-}
-
 }  // namespace
 
 Routes import_result_routes() {
-  return {with_query({"GET", "/v1/imports", Role::view, once_counted<list_imports>}),
-          {"GET", "/v1/imports/{id}", Role::view, once_counted<show_import>},
-          with_query({"GET", "/v1/imports/{id}/setbacks", Role::view,
-                      once_counted<list_rows<is_setback>>}),
-          with_query({"GET", "/v1/imports/{id}/approvals", Role::view,
-                      once_counted<list_rows<awaits_approval>>}),
-          with_query({"GET", "/v1/imports/{id}/result", Role::view, once_counted<download>}),
-          with_query(
-              without_body({"POST", "/v1/imports/{id}/retry", Role::enter, once_counted<retry>}))};
+  return {with_query({"GET", "/v1/imports", Role::view, list_imports}),
+          {"GET", "/v1/imports/{id}", Role::view, show_import},
+          with_query({"GET", "/v1/imports/{id}/setbacks", Role::view, list_rows<is_setback>}),
+          with_query({"GET", "/v1/imports/{id}/approvals", Role::view, list_rows<awaits_approval>}),
+          with_query({"GET", "/v1/imports/{id}/result", Role::view, download}),
+          with_query(without_body({"POST", "/v1/imports/{id}/retry", Role::enter, retry}))};
 }
 
 }  // namespace pledger::service

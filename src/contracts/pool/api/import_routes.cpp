@@ -234,14 +234,15 @@ struct Forecast {
   size_t need_approval = 0;
   json first_rows = json::array();
 
-  void add(const sheets::Row& row, const std::optional<RequestState>& state) {
-    if (first_rows.size() < kPreviewRows)
-      first_rows.push_back(row_json(context, row, state, "new"));
+  void add(const WholeRow& whole) {
+    const auto& [row, is_pair, state] = whole;
+    if (first_rows.size() < kPreviewRows) first_rows.push_back(row_json(context, whole, "new"));
     if (state) {
       ++(ending_of(row.request, *state) == Ending::conflict ? conflicts : entered_before);
       return;
     }
     ++new_rows;
+    if (is_pair) add_to(new_sums, {pool::Operation::draw, row.request.ref, row.request.amount});
     add_to(new_sums, row.request);
     need_approval +=
         needs_approval(engine_of(context).stake(to_wallet(row.request)), approval_above) ? 1 : 0;
@@ -265,10 +266,10 @@ Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
   json view = sheets::preview_json(upload.sheet);
   const auto forecast =
       std::make_shared<Forecast>(Forecast{context, context.approvals.threshold()});
-  imports_of(context).walk(
+  imports_of(context).walk_whole(
       call, Imports::rows_in(std::move(upload.sheet.rows)),
-      [forecast](const sheets::Row& row, const std::optional<RequestState>& state) {
-        forecast->add(row, state);
+      [forecast](const WholeRow& row) {
+        forecast->add(row);
         return true;
       },
       [&context, call, forecast, earlier = *earlier, view = std::move(view),

@@ -12,11 +12,12 @@ using Rows = std::vector<sheets::Row>;
 constexpr const char* kImportsTable = "imports.2";
 constexpr const char* kRowsTable = "import_rows.2";      // By import and chunk.
 constexpr const char* kRoundsTable = "import_rounds.1";  // By import and chunk.
+constexpr const char* kOriginsTable = "import_origins.1";
 constexpr const char* kSourcesTable = "import_sources.1";
 constexpr const char* kLeftOutTable = "import_left_out.1";      // By import and row.
 constexpr const char* kCellsTable = "import_left_out_cells.1";  // By import and row.
 constexpr const char* kEnteredTable = "import_entered.1";
-constexpr const char* kSetbacksTable = "import_setbacks.2";  // By operation and reference.
+constexpr const char* kDoneTable = "import_done.1";  // By import and slice.
 
 // SQLite reads a whole value whenever it compares another key with that value's key. So one large
 // value would slow down every read and write near it, whatever its table.
@@ -70,7 +71,13 @@ Result<Rows> ImportTables::slice(const ImportId& id, size_t first) const {
   return rows;
 }
 
-void ImportTables::put_rounds(const ImportId& id, std::span<const uint16_t> rounds) {
+Result<std::optional<ImportId>> ImportTables::origin(const ImportId& retry) const {
+  return store_.get_as<ImportId>(kOriginsTable, encode(retry));
+}
+
+void ImportTables::put_retry(const ImportId& id, const ImportId& origin,
+                             std::span<const uint16_t> rounds) {
+  store_.put(kOriginsTable, encode(id), encode(origin));
   for (size_t at = 0; at < rounds.size(); at += kChunkRounds) {
     const auto chunk = rounds.subspan(at, std::min(kChunkRounds, rounds.size() - at));
     store_.put(kRoundsTable, encode(id, wallet::ordered_key(at / kChunkRounds)),
@@ -118,25 +125,24 @@ Result<size_t> ImportTables::count_left_out(const ImportId& id) const {
   });
 }
 
-Result<uint64_t> ImportTables::entered(const ImportId& id) const {
-  return store_.get_as<uint64_t>(kEnteredTable, encode(id)).map([](auto rows) {
-    return rows.value_or(0);
+Result<uint64_t> ImportTables::entered(const Import& import) const {
+  return store_.get_as<uint64_t>(kEnteredTable, encode(import.id)).map([&](auto requests) {
+    return requests.value_or(import.old_tally.ended() == import.requests() ? import.requests() : 0);
   });
 }
 
-void ImportTables::set_entered(const ImportId& id, std::optional<uint64_t> rows) {
-  if (!rows) return store_.erase(kEnteredTable, encode(id));
-  store_.put(kEnteredTable, encode(id), encode(*rows));
+void ImportTables::set_entered(const ImportId& id, uint64_t requests) {
+  store_.put(kEnteredTable, encode(id), encode(requests));
 }
 
-Result<std::vector<Setback>> ImportTables::setbacks(const RequestName& name) const {
-  return store_.get_as<std::vector<Setback>>(kSetbacksTable, encode(name.first, name.second))
-      .map([](auto filed) { return std::move(filed).value_or(std::vector<Setback>()); });
+Result<ImportTables::Done> ImportTables::done(const ImportId& id, size_t first) const {
+  return store_.get_as<Done>(kDoneTable, encode(id, wallet::ordered_key(first))).map([](auto done) {
+    return done.value_or(Done{});
+  });
 }
 
-void ImportTables::set_setbacks(const RequestName& name, const std::vector<Setback>& setbacks) {
-  if (setbacks.empty()) return store_.erase(kSetbacksTable, encode(name.first, name.second));
-  store_.put(kSetbacksTable, encode(name.first, name.second), encode(setbacks));
+void ImportTables::set_done(const ImportId& id, size_t first, const Done& done) {
+  store_.put(kDoneTable, encode(id, wallet::ordered_key(first)), encode(done));
 }
 
 }  // namespace pledger::service

@@ -7,14 +7,6 @@
 
 namespace pledger::service {
 
-// A row that did not commit. It is filed under its request, which may yet be tried again.
-struct Setback {
-  ImportId import;
-  uint64_t index = 0;  // Among the import's rows.
-  pool::LedgerRequest request;
-  Ending ending{};
-};
-
 class ImportTables {
  public:
   static constexpr size_t kSliceRows = Slicer::kRows;
@@ -30,8 +22,9 @@ class ImportTables {
   // kSliceRows rows from `first`, or fewer at the end.
   Result<std::vector<sheets::Row>> slice(const ImportId& id, size_t first) const;
 
-  // For each row of a retry, the round that it is to follow.
-  void put_rounds(const ImportId& id, std::span<const uint16_t> rounds);
+  // The import whose rows a retry has, and for each the round that it is to follow.
+  void put_retry(const ImportId& id, const ImportId& origin, std::span<const uint16_t> rounds);
+  Result<std::optional<ImportId>> origin(const ImportId& retry) const;
   Result<std::optional<uint16_t>> round(const ImportId& id, size_t index) const;
 
   void put_source(const ImportId& id, const Source& source);
@@ -39,12 +32,14 @@ class ImportTables {
   // Without reading them.
   Result<size_t> count_left_out(const ImportId& id) const;
 
-  // How many of an unfinished import's rows the desk has taken.
-  Result<uint64_t> entered(const ImportId& id) const;
-  void set_entered(const ImportId& id, std::optional<uint64_t> rows);
+  // How many of an import's requests the desk has taken.
+  Result<uint64_t> entered(const Import& import) const;
+  void set_entered(const ImportId& id, uint64_t requests);
 
-  Result<std::vector<Setback>> setbacks(const RequestName& name) const;
-  void set_setbacks(const RequestName& name, const std::vector<Setback>& setbacks);
+  // A bit for each request of the slice from `first` that is known to have committed for good.
+  using Done = std::array<uint64_t, kSliceRows / 64>;
+  Result<Done> done(const ImportId& id, size_t first) const;
+  void set_done(const ImportId& id, size_t first, const Done& done);
 
  private:
   wallet::Store& store_;

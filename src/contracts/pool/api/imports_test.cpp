@@ -5,7 +5,6 @@
 
 #include "contracts/pool/api/import.h"
 #include "service/testing/story.h"
-#include "testing/known_bug.h"
 
 namespace pledger::service {
 namespace {
@@ -75,10 +74,8 @@ TEST_F(Importing, ANewRowWaitsForOneThatAnEarlierFileLeftAwaitingApproval) {
   decide("approver", "approve", draw("a", "600"));
   loop.run_for(20s);
   EXPECT_EQ(get("/v1/imports/" + longer)["pending"], 0);
-  testing::expect_known_bug("SHEET-27", [&] {
-    EXPECT_EQ(drawn(), "500.00");
-    EXPECT_EQ(get("/v1/imports/" + longer)["committed"], 2);
-  });
+  EXPECT_EQ(drawn(), "500.00");
+  EXPECT_EQ(get("/v1/imports/" + longer)["committed"], 2);
 }
 
 TEST_F(Importing, ARowThatIsAddedAboveOneAwaitingApprovalRunsBeforeIt) {
@@ -173,15 +170,14 @@ class BehindAStuckFile : public Story {
   }
 };
 
-TEST_F(BehindAStuckFile, ARowAwaitsApprovalFarBelowNewOnesWhichStillWait) {
+TEST_F(BehindAStuckFile, ARowAwaitsApprovalFarBelowNewOnesWhichDoNotWait) {
   get_stuck();
   const std::string path =
       path_of(upload("b-5,draw,0.01\n" + draws("new-", 900, "0.02") + "a,draw,700\n", "both"));
-  EXPECT_EQ(counts_later(path), json({901, 1, 1}));
+  EXPECT_EQ(counts_later(path), json({1, 1, 1}));
   cut_power_and_restart();
   wait_until_ready();
-  EXPECT_EQ(counts_later(path), json({901, 1, 1}));
-  EXPECT_EQ(get("/v1/requests?operation=draw&ref=new-0")["error"]["code"], "not_found");
+  EXPECT_EQ(counts_later(path), json({1, 1, 1}));
   decide("approver", "reject", draw("a", "700"));
   loop.run_for(300s);
   EXPECT_EQ(counts_later(path), json({0, 0, 0}));
@@ -190,18 +186,15 @@ TEST_F(BehindAStuckFile, ARowAwaitsApprovalFarBelowNewOnesWhichStillWait) {
 
 TEST_F(BehindAStuckFile, TheCountFollowsHoldsThatBeginAndEndMeanwhile) {
   get_stuck();
-  const std::string path = path_of(upload("b-5,draw,0.01\nc,draw,600\nd,draw,601\n"));
-  EXPECT_EQ(counts_later(path), json({3, 0, 0}));
-  enter(draw("c", "600"));
-  EXPECT_EQ(counts_later(path), json({2, 1, 0}));
   enter(draw("d", "602"));  // Not the row's request.
-  EXPECT_EQ(counts_later(path), json({2, 1, 0}));
+  const std::string path = path_of(upload("b-5,draw,0.01\nc,draw,600\nd,draw,601\n"));
+  EXPECT_EQ(counts_later(path), json({1, 1, 0}));
   decide("approver", "reject", draw("c", "600"));
-  EXPECT_EQ(counts_later(path), json({3, 0, 0}));
+  EXPECT_EQ(counts_later(path), json({1, 0, 0}));
   json again = draw("c", "600");
   again["try_again"] = true;
   enter(again);
-  EXPECT_EQ(counts_later(path), json({2, 1, 0}));
+  EXPECT_EQ(counts_later(path), json({1, 1, 0}));
 
   decide("approver", "reject", draw("a", "700"));
   loop.run_for(300s);
@@ -218,36 +211,33 @@ TEST_F(BehindAStuckFile, ADrawAndPayAwaitsApprovalAsOneRow) {
     return path_of(send(request_by("enterer", "POST /v1/imports", file)));
   };
   const std::string path = upload_with_pair("b-5,draw,0.01,\n");
-  EXPECT_EQ(counts_later(path), json({3, 0, 0}));
+  EXPECT_EQ(counts_later(path), json({1, 1, 0}));
   upload_with_pair("");
-  EXPECT_EQ(counts_later(path), json({1, 2, 0}));
-  EXPECT_EQ(get(path)["by_row"]["awaiting_approval"], 1);
-  EXPECT_EQ(get(path)["by_row"]["pending"], 1);
+  EXPECT_EQ(counts_later(path), json({1, 1, 0}));
 }
 
 TEST_F(BehindAStuckFile, ARowInConflictWithOneOfItsRowsHasItsAnswerAtOnce) {
   get_stuck();
   const std::string path = path_of(upload("a,draw,70\nb-5,draw,0.02\nown,draw,1\n"));
   const json counts = counts_later(path);
-  testing::expect_known_bug("SHEET-29", [&] { EXPECT_EQ(counts, json({0, 0, 0})); });
+  EXPECT_EQ(counts, json({0, 0, 0}));
   decide("approver", "reject", draw("a", "700"));
   loop.run_for(300s);
   EXPECT_EQ(get(path)["conflicts"], 2);
   EXPECT_EQ(get(path)["committed"], 1);
 }
 
-TEST_F(BehindAStuckFile, ARowIsNotTriedAgainBeforeItsFileHasReachedIt) {
+TEST_F(BehindAStuckFile, ARowThatIsTriedAgainWaitsForTheOpenRowsAboveIt) {
   ASSERT_EQ(enter({{"operation", "repay"}, {"ref", "z"}, {"amount", "400"}}).json()["status"],
             "refused");
   get_stuck();
-  const std::string path = path_of(upload("b-5,draw,0.01\nnew,draw,200\nz,repay,400\n"));
+  const std::string path = path_of(upload("a,draw,700\nnew,draw,200\nz,repay,400\n"));
   loop.run_for(5s);
-  EXPECT_EQ(call("enterer", "POST " + path + "/retry", json::object()).code(), "no_change");
+  EXPECT_EQ(call("enterer", "POST " + path + "/retry", json::object()).status, 202);
+  EXPECT_EQ(counts_later(path), json({2, 1, 0}));
   decide("approver", "reject", draw("a", "700"));
   loop.run_for(300s);
-  EXPECT_EQ(call("enterer", "POST " + path + "/retry", json::object()).status, 202);
-  loop.run_for(20s);
-  EXPECT_EQ(get(path)["committed"], 3);
+  EXPECT_EQ(get(path)["committed"], 2);
 }
 
 TEST_F(BehindAStuckFile, TheResultOfAFileThatIsNotEnteredWholeCanBeUploaded) {
@@ -257,7 +247,7 @@ TEST_F(BehindAStuckFile, TheResultOfAFileThatIsNotEnteredWholeCanBeUploaded) {
   const Response result = call("viewer", "GET " + path + "/result?format=csv");
   ASSERT_EQ(result.status, 200);
   const std::string code = send(request_by("enterer", "POST /v1/imports", result.text)).code();
-  testing::expect_known_bug("SHEET-32", [&] { EXPECT_EQ(code, ""); });
+  EXPECT_EQ(code, "");
 }
 
 TEST_F(Importing, AnExtractOfAStuckFileDoesNotEnterItsLastRowEarly) {
@@ -271,7 +261,7 @@ TEST_F(Importing, AnExtractOfAStuckFileDoesNotEnterItsLastRowEarly) {
   decide("approver", "approve", draw("a", "700"));
   loop.run_for(300s);
   const json committed = get("/v1/imports/" + extract)["committed"];
-  testing::expect_known_bug("SHEET-27", [&] { EXPECT_EQ(committed, 2); });
+  EXPECT_EQ(committed, 2);
   EXPECT_EQ(get("/v1/imports/" + id)["pending"], 0);
 }
 
@@ -548,9 +538,9 @@ TEST_F(Pairs, ADrawThatTheLineWouldNotPayOutIsNotMadeEvenAtTheEdgeOfASlice) {
   EXPECT_EQ(drawn(), "302.56");
   EXPECT_EQ(get(path)["payments_awaiting"], 255);
   const json failed = get(path + "/setbacks?limit=1")["rows"];
-  ASSERT_EQ(failed.size(), 2);
+  ASSERT_EQ(failed.size(), 1);
   EXPECT_EQ(failed[0]["reason"]["code"], "no_room");
-  EXPECT_EQ(failed[1]["reason"]["code"], "withdrawn");
+  EXPECT_EQ(failed[0]["operation"], "draw-and-pay");
 }
 
 TEST_F(Pairs, ARefusedDrawPaysNothingOutOfOtherCashAndIsRetriedWithItsPayment) {
@@ -570,21 +560,21 @@ TEST_F(Pairs, AResultHasOneRowForEachAndIsTriedAgainWhole) {
   ASSERT_EQ(drawn(), "301.00");
   const std::string result = call("viewer", "GET " + first + "/result").text;
   EXPECT_EQ(std::ranges::count(result, '\n'), 4);
-  EXPECT_EQ(get(first)["by_row"]["refused"], 2);
+  EXPECT_EQ(get(first)["refused"], 2);
   const std::string corrected = absl::StrReplaceAll(result, {{R"("A","birch")", R"("A","alder")"}});
   ASSERT_NE(corrected, result);
   const std::string second = path_of(send(request_by("enterer", "POST /v1/imports", corrected)));
   loop.run_for(1s);
-  ASSERT_EQ(get(second)["by_row"]["refused"], 2);
+  ASSERT_EQ(json({get(second)["refused"], get(second)["conflicts"]}), json({1, 1}));
   set_validators(Validator::unavailable);
-  call("enterer", "POST " + second + "/retry");
+  call("enterer", "POST " + second + "/retry?rows=refused,corrected");
   loop.run_for(1s);
-  EXPECT_EQ(get(second)["by_row"]["pending"], 2);
+  EXPECT_EQ(get(second)["pending"], 2);
   set_validators(Validator::up);
   loop.run_for(1min);
   EXPECT_EQ(drawn(), "306.00");
   EXPECT_EQ(to_string(on_ledger().cash), "300.00");
-  EXPECT_EQ(get(second)["by_row"]["committed"], 2);
+  EXPECT_EQ(get(second)["committed"], 2);
 }
 
 TEST_F(Pairs, HalfOfOneIsNeverEnteredBesideAReferenceThatWasUsedOtherwise) {

@@ -23,7 +23,7 @@ struct OldImport {
   uint64_t entered_ms = 0;
   OldSum draws;
   OldSum repayments;
-  Tally tally;
+  OldTally tally;
 };
 struct OldSetback {
   sheets::Row row;
@@ -36,15 +36,7 @@ Result<> upgrade_finished(wallet::Store& store, const ImportId& id) {
   PLEDGER_TRY(olds);
   std::ranges::sort(*olds, {}, [](const OldSetback& old) { return old.row.number; });
   std::vector<sheets::Row> rows;
-  for (const OldSetback& old : *olds) {
-    const RequestState state = version1::upgraded(old.state);
-    auto filed = tables.setbacks(filing_name(state.request));
-    PLEDGER_TRY(filed);
-    filed->push_back({id, rows.size(), old.row.request,
-                      ending_of(old.row.request, state).value_or(Ending::rejected)});
-    tables.set_setbacks(filing_name(state.request), *filed);
-    rows.push_back(old.row);
-  }
+  for (const OldSetback& old : *olds) rows.push_back(old.row);
   tables.put_rows(id, rows);
   return {};
 }
@@ -77,7 +69,11 @@ Result<> upgrade_imports(wallet::Store& store) {
     store.erase(kOldRowsTable, encode(old.id));
     store.erase(kOldImportsTable, encode(old.id));
   }
-  return {};
+  // Releases 0.2 to 0.4 kept their counts right with this.
+  constexpr const char* kFiledSetbacksTable = "import_setbacks.2";
+  return store.list(kFiledSetbacksTable).map([&](const std::vector<wallet::Row>& rows) {
+    for (const wallet::Row& row : rows) store.erase(kFiledSetbacksTable, row.key);
+  });
 }
 
 }  // namespace pledger::service

@@ -15,7 +15,7 @@ using ::testing::Field;
 
 class ImportTablesTest : public ::testing::Test {
  protected:
-  void put_released_import(size_t draws, Tally tally) {
+  void put_released_import(size_t draws, OldTally tally) {
     store.put("imports.1", encode(id),
               encode(id, std::string("march.csv"), std::string("ann"), uint64_t{7}, draws,
                      notes::Amount{500}, size_t{0}, notes::Amount{}, tally));
@@ -38,7 +38,7 @@ TEST_F(ImportTablesTest, AReleasedImportKeepsItsRowsAndNoStoredValueGrowsWithThe
   store.put("import_rows.1", encode(id), encode(rows));
   ASSERT_TRUE(upgrade_imports(store));
 
-  EXPECT_EQ(tables.find(id).value().value().rows(), rows.size());
+  EXPECT_EQ(tables.find(id).value().value().requests(), rows.size());
   std::vector<sheets::Row> kept;
   for (auto slice = tables.slice(id, 0).value(); !slice.empty();
        slice = tables.slice(id, kept.size()).value()) {
@@ -58,10 +58,8 @@ TEST_F(ImportTablesTest, AFinishedReleasedImportKeepsItsCountsAndItsRefusedRows)
   store.put("import_setbacks.1", encode(id, row.number), encode(row, state));
   ASSERT_TRUE(upgrade_imports(store));
 
-  EXPECT_EQ(tables.find(id).value().value().tally.committed, 2);
+  EXPECT_EQ(tables.find(id).value().value().old_tally.committed, 2);
   EXPECT_THAT(tables.slice(id, 0).value(), ElementsAre(Field(&sheets::Row::number, 4)));
-  EXPECT_THAT(tables.setbacks({{}, "C"}).value(),
-              ElementsAre(Field(&Setback::ending, Ending::refused)));
 
   tables.put_rows(id, std::vector{row, row, row});
   EXPECT_EQ(tables.slice(id, 0)->size(), 3);

@@ -32,9 +32,9 @@ json as_text(const std::map<std::string, notes::Amount>& amounts) {
   return view;
 }
 
-using Lines = std::vector<std::pair<pool::LineId, CreditLine>>;
+using ListedLines = std::vector<std::pair<pool::LineId, CreditLine>>;
 
-json lines_json(const Lines& lines, const notes::Registry& registry, notes::MemberId self) {
+json lines_json(const ListedLines& lines, const notes::Registry& registry, notes::MemberId self) {
   json view{{"lines", json::array()}, {"borrowed", json::array()}};
   auto totals = amounts_of({}, true);
   for (const auto& [id, line] : lines) {
@@ -82,7 +82,7 @@ Result<> show_lines(Context& context, const Call::Ptr& call) {
   return with_book(context, call, [&context, call, is_csv = *is_csv](const pool::LineBook& book) {
     wallet::Follower& follower = context.wallet.follower();
     context.setup.workers.run([call, is_csv, head = follower.head(), self = follower.self()->id,
-                               lines = Lines(book.lines().begin(), book.lines().end())] {
+                               lines = ListedLines(book.lines().begin(), book.lines().end())] {
       json view = lines_json(lines, head->registry(), self);
       is_csv ? send_csv(call, std::move(view)) : call->reply(view);
     });
@@ -100,133 +100,99 @@ struct DrawAndPay {
 std::string why_not_taken(const pool::Engine& engine, notes::MemberId bank) {
   const CreditLine line = engine.book().borrowed_from(bank);
   if (line.is_stopped) return "the bank has stopped this line";
-  const notes::Amount left = engine.left_on_line(bank);
-  return "the line at this bank has only " + to_string(left) + " available" +
-         (left < line.available() ? ", after the payments that are pending or await approval" : "");
+  return "the line at this bank has only " + to_string(engine.most_on_line(bank)) + " available";
 }
 
-// An attempt has two receipts, and the caller may name either.
-Retry for_both_halves(const Context& context, Retry retry, const std::optional<RequestState>& draw,
-                      const std::optional<RequestState>& pay) {
-  if (!draw || !pay || status_of(*draw) <= Status::committed || !pay->outcome) return retry;
-  const auto pair = engine_of(context).pairs().pair_of(context.wallet, *pay).value_or(std::nullopt);
-  // Only the wallet that entered an attempt has saved it.
-  const bool went_with_draw = pay->outcome == wallet::Outcome::withdrawn &&
-                              pay->position >= draw->position &&
-                              pay->request.amount == draw->request.amount;
-  if ((went_with_draw || (pair && pair->draw == draw->request)) &&
-      std::min(draw->position, pay->position) <= retry.after_receipt) {
+using MaybeState = std::optional<RequestState>;
+
+// Halves that were two requests have two receipts, and the caller may name either.
+Retry for_both_halves(Retry retry, const MaybeState& draw, const MaybeState& pay) {
+  if (!draw || !pay || status_of(*draw) <= Status::committed ||
+      status_of(*pay) <= Status::committed) {
+    return retry;
+  }
+  const bool went_with_draw =
+      status_of(*pay) == Status::rejected || status_of(*draw) == Status::rejected;
+  if (went_with_draw && std::min(draw->position, pay->position) <= retry.after_receipt) {
     retry.after_receipt = std::max(draw->position, pay->position);
   }
   return retry;
 }
 
-// For each request to enter, whether it is new. Nothing is drawn for a payment that could not be
-// made. After a payment was returned its cash is still there, so only the payment is new.
-Result<std::vector<bool>> check_pair(const Context& context, const DrawAndPay& asked) {
+json half_view(const Context& context, const Call& call, const wallet::Answer& answer) {
+  json view = view_for(context, call, answer.state);
+  view["repeat"] = answer.novelty == wallet::Novelty::repeat;
+  view["conflict"] = answer.is_conflict();
+  return view;
+}
+
+void send_pair(const Context& context, Call& call, const wallet::Answer& draw,
+               const std::optional<wallet::Answer>& pay) {
+  const Status least = std::min(status_of(draw.state), status_of(pay.value_or(draw).state));
+  call.reply({{"status", is_final(least) ? "final" : to_string(least)},
+              {"draw", half_view(context, call, draw)},
+              {"pay", pay ? half_view(context, call, *pay) : json()}},
+             is_final(least) ? 200 : 202);
+}
+
+// `earlier` is the draw that had the reference before the call.
+void reply_with_pair(Context& context, const Call::Ptr& call, const wallet::Request& asked_draw,
+                     const MaybeState& earlier, const wallet::Answer& pay) {
+  using enum wallet::Novelty;
+  const auto found = context.approvals.find(name_of(asked_draw));
+  if (!found) return call->send_error(found.error());
+  wallet::Answer draw{repeat, found->value()};
+  const bool is_new = !earlier || earlier->request.round < draw.state.request.round ||
+                      draw.state.entered_ms == pay.state.entered_ms;
+  if (is_new && pay.novelty == fresh) draw.novelty = fresh;
+  if (!same_content(asked_draw, draw.state.request)) draw.novelty = conflict;
+  when_presentable(context, pay.state, /*is_repeat=*/false,
+                   [=, &context](const Result<>&) { send_pair(context, *call, draw, pay); });
+}
+
+// Nothing is drawn for a payment that could not be made.
+Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& asked,
+                    bool has_caught_up = false) {
+  const pool::Engine& engine = engine_of(context);
   const auto draw = context.approvals.find(name_of(asked.draw));
   const auto pay = context.approvals.find(name_of(asked.pay));
   PLEDGER_TRY(draw);
   PLEDGER_TRY(pay);
-  const bool is_new_draw = asked.retry.starts_afresh(context, *draw);
-  const bool is_new_pay = asked.retry.starts_afresh(context, *pay);
-  if ((!is_new_draw && !same_content((*draw)->request, asked.draw)) ||
-      (!is_new_pay && !same_content((*pay)->request, asked.pay))) {
-    return fail("conflict", "this reference was already used for another amount or counterparty");
-  }
-  if (!is_new_pay) {
-    if (!is_new_draw) return std::vector{false, false};
-    return fail("conflict", "this reference was already used for a payment with no draw");
-  }
-  if (!is_new_draw && status_of(**draw) > Status::committed) return std::vector{false};
-  if (asked.pay.amount <= engine_of(context).left_on_line(*asked.pay.to)) {
-    return std::vector{is_new_draw, true};
-  }
-  return fail("over_line", why_not_taken(engine_of(context), *asked.pay.to));
-}
-
-// The draw holds the reference if it is in the way, and otherwise the payment does.
-Result<> send_conflict(const Context& context, Call& call, const DrawAndPay& asked,
-                       const Error& conflict) {
-  auto holder = context.approvals.find(name_of(asked.draw));
-  PLEDGER_TRY(holder);
-  if (asked.retry.starts_afresh(context, *holder) || same_content((*holder)->request, asked.draw)) {
-    holder = context.approvals.find(name_of(asked.pay));
-  }
-  return holder.map([&](const std::optional<RequestState>& state) {
-    call.send_error(conflict, {{"request", view_for(context, call, state.value())}});
-  });
-}
-
-// The half that must end before the call can try again, if the caller has seen the other fail.
-Result<std::optional<wallet::Request>> end_last_attempt(Context& context, const DrawAndPay& asked) {
-  for (const wallet::Request& half : {asked.draw, asked.pay}) {
-    const auto last = context.approvals.find(name_of(half));
-    PLEDGER_TRY(last);
-    if (!*last || !asked.retry.starts_afresh(context, *last)) continue;
-    // A call that will be refused must not use up the payment's reference.
-    return context.wallet.contract<pool::Engine>().end_last_attempt(
-        context.wallet, asked.pay, check_pair(context, asked).has_value());
-  }
-  return std::nullopt;
-}
-
-// Both are entered in one task, so they are saved together. The wallet keeps the payment back until
-// the draw has committed.
-Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& asked) {
-  const Result<std::vector<bool>> is_new = check_pair(context, asked);
-  if (!is_new && is_new.error().code == "conflict") {
-    return send_conflict(context, *call, asked, is_new.error());
-  }
-  PLEDGER_TRY(is_new);
-  const std::array both{asked.draw, asked.pay};
-  const auto shape = [](const json& views) -> json {
-    return {{"draw", views[0]}, {"pay", views.size() > 1 ? views[1] : json()}};
+  const Retry retry = for_both_halves(asked.retry, *draw, *pay);
+  const bool is_new_pay = retry.starts_afresh(context, *pay);
+  const bool is_new_draw = retry.starts_afresh(context, *draw) ||
+                           (is_new_pay && *pay && engine.is_used_up(**draw, **pay));
+  const auto refuse = [&](const RequestState& holder, const char* why) {
+    call->send_error({"conflict", why}, {{"request", view_for(context, *call, holder)}});
+    return Result<>();
   };
-  return context.wallet.contract<pool::Engine>().enter_pairs(context.wallet, {&asked.pay, 1}, [&] {
-    return enter_all(context, call, std::span(both).first(is_new->size()), *is_new, asked.wait,
-                     shape);
-  });
-}
-
-Result<> enter_in_turn(Context& context, const Call::Ptr& call, DrawAndPay asked,
-                       bool has_caught_up = false);
-
-// The outcome arrives while the wallet is reading a seal, so the call goes on in a task of its own.
-Result<> enter_after(Context& context, const Call::Ptr& call, const DrawAndPay& asked,
-                     const wallet::Request& ending) {
-  constexpr std::chrono::seconds kPatience{10};
-  const auto go_on = [&context, call, asked](const wallet::Answer& answer) {
-    if (!answer.state.outcome) {
-      return call->send_error(
-          {"catching_up", "the last attempt is still being withdrawn; try again in a moment"});
-    }
-    context.loop.post(context.lifetime.guard([&context, call, asked] {
-      const Result<> entered = enter_in_turn(context, call, asked);
-      if (!entered) call->send_error(entered.error());
-    }));
-  };
-  return context.wallet.when_final(ending, kPatience, context.lifetime.guard(go_on));
-}
-
-Result<> enter_in_turn(Context& context, const Call::Ptr& call, DrawAndPay asked,
-                       bool has_caught_up) {
-  PLEDGER_TRY(check_not_removed(context, *call));  // Before the last attempt is ended.
-  const auto draw = context.approvals.find(name_of(asked.draw));
-  const auto pay = context.approvals.find(name_of(asked.pay));
-  PLEDGER_TRY(draw);
-  PLEDGER_TRY(pay);
-  // Ending the last attempt may replace the payment whose receipt the caller named.
-  asked.retry = for_both_halves(context, asked.retry, *draw, *pay);
-  const auto ending = end_last_attempt(context, asked);
-  PLEDGER_TRY(ending);
-  if (*ending) return enter_after(context, call, asked, **ending);
-  Result<> entered = enter_pair(context, call, asked);
-  if (entered || entered.error().code != "over_line" || has_caught_up) return entered;
-  // The bank may have granted more a moment ago.
-  return with_fresh_seal(context, call, [&context, call, asked](const wallet::SealView&) {
-    return enter_in_turn(context, call, asked, true);
-  });
+  constexpr const char* kOtherContent =
+      "this reference was already used for another amount or counterparty";
+  if (!is_new_draw && !same_content((*draw)->request, asked.draw))
+    return refuse(**draw, kOtherContent);
+  if (is_new_draw && *draw && *pay && !(*pay)->outcome &&
+      engine.record_of((*pay)->request)->saved.after) {
+    return fail("catching_up", "the last payment is still being withdrawn; try again in a moment");
+  }
+  if (!is_new_pay && !same_content((*pay)->request, asked.pay)) return refuse(**pay, kOtherContent);
+  if (!is_new_pay && is_new_draw) {
+    return refuse(**pay, "this reference was already used for a payment with no draw");
+  }
+  if (is_new_pay && !is_new_draw && status_of(**draw) > Status::committed) {
+    send_pair(context, *call, {wallet::Novelty::repeat, **draw}, std::nullopt);
+    return {};
+  }
+  if (is_new_pay && asked.pay.amount > engine.most_on_line(*asked.pay.to)) {
+    if (has_caught_up) return fail("over_line", why_not_taken(engine, *asked.pay.to));
+    // The bank may have granted more a moment ago.
+    return with_fresh_seal(context, call, [&context, call, asked](const wallet::SealView&) {
+      return enter_pair(context, call, asked, true);
+    });
+  }
+  return enter_and_wait(
+      context, *call, asked.pay, is_new_pay, asked.wait,
+      std::bind_front(reply_with_pair, std::ref(context), call, asked.draw, *draw),
+      /*is_pair=*/true);
 }
 
 Result<> draw_and_pay(Context& context, const Call::Ptr& call) {
@@ -243,8 +209,8 @@ Result<> draw_and_pay(Context& context, const Call::Ptr& call) {
       context.wallet.follower().head()->registry().find(*pay->to)->role != notes::Role::bank) {
     return fail("bad_counterparty", "name the bank that is to pay out");
   }
-  return enter_in_turn(context, call,
-                       {{to_wallet(Operation::draw), pay->ref, pay->amount}, *pay, retry, wait});
+  return enter_pair(context, call,
+                    {{to_wallet(Operation::draw), pay->ref, pay->amount}, *pay, retry, wait});
 }
 
 }  // namespace

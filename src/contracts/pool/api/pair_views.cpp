@@ -4,46 +4,51 @@
 
 namespace pledger::service {
 
+namespace {
+
 using nlohmann::json;
 
-void add_pair(const wallet::Wallet& wallet, const RequestState& state, json& view) {
+std::optional<pool::Pair> pair_of(const wallet::Wallet& wallet, const RequestState& half) {
+  auto pair = wallet.contract<pool::Engine>().pair_of(half.request).value_or(std::nullopt);
+  return pair ? pair : pool::failed_pair_of(wallet, half).value_or(std::nullopt);
+}
+
+bool is_drawn(const wallet::Wallet& wallet, const pool::Pair& pair) {
   const auto& engine = wallet.contract<pool::Engine>();
-  const auto pair = engine.pairs().pair_of(wallet, state).value_or(std::nullopt);
-  if (!pair) return;
-  const auto draw = wallet.find(pair->draw.operation, pair->draw.ref).value_or(std::nullopt);
-  view["pair"] = {{"attempt", pair->pay.round},
-                  {"counterparty", engine.pairs().name_of_bank(*pair)},
-                  {"drawn", draw && draw->request == pair->draw &&
-                                draw->outcome == wallet::Outcome::committed}};
-  if (state.outcome != to_wallet(pool::Outcome::no_room)) return;
-  view["reason"] = {
-      {"code", "no_room"},
-      {"message", "The amount is more than the unused limit, or than the bank's line would take."}};
+  const auto draw = wallet.find(pair.draw.operation, pair.draw.ref).value_or(std::nullopt);
+  if (!draw || draw->request != pair.draw || draw->outcome != wallet::Outcome::committed)
+    return false;
+  const auto pay = wallet.find(pair.pay.operation, pair.pay.ref).value_or(std::nullopt);
+  return !pay || !engine.may_try_again(*pay) || !engine.is_used_up(*draw, *pay);
 }
 
-// After a failed draw it is pending until the payment has been withdrawn, since only then can both
-// be tried again.
-bool stands_as_payment(std::string_view status_of_draw, std::string_view status_of_pay) {
-  if (status_of_draw == "committed") return true;
-  if (status_of_draw == "pending") return status_of_pay == "awaiting_approval";
-  return status_of_draw != "awaiting_approval" && status_of_pay == "pending";
+void add_pair(const wallet::Wallet& wallet, const pool::Pair& pair, json& view) {
+  view["pair"] = {{"attempt", pair.pay.round},
+                  {"counterparty", wallet.contract<pool::Engine>().name_of(pair.pay.to.value())},
+                  {"drawn", is_drawn(wallet, pair)}};
+  if (view.value("/reason/code"_json_pointer, "") != "no_room") return;
+  view["reason"]["message"] =
+      wallet.catalogue().refusal(pair.pay.operation, to_wallet(pool::Outcome::no_room))->message;
 }
 
-json as_one_row(json draw, json pay) {
-  const auto code_of = [](const json& half) {
-    return half["reason"].is_null() ? json() : half["reason"]["code"];
-  };
-  // Rejecting the payment withdraws the draw, and the rejection names its approver.
-  const bool is_pay = stands_as_payment(draw["status"].get_ref<const std::string&>(),
-                                        pay["status"].get_ref<const std::string&>()) ||
-                      (code_of(draw) == "withdrawn" && code_of(pay) == "rejected");
-  if (draw["status"] == "committed" && !pay["reason"].is_null()) {
-    pay["reason"]["message"].get_ref<std::string&>() += " The amount was drawn.";
+}  // namespace
+
+void add_pair(const wallet::Wallet& wallet, const RequestState& state, json& view) {
+  if (const auto pair = pair_of(wallet, state)) add_pair(wallet, *pair, view);
+}
+
+void add_reason_of_draw(const Context& context, const RequestState& pay, json& view) {
+  if (pay.request.operation != to_wallet(pool::Operation::pay) ||
+      pay.outcome != wallet::Outcome::withdrawn || !pay.declined_by.empty()) {
+    return;
   }
-  draw["counterparty"] = pay["counterparty"];
-  json row = std::move(is_pay ? pay : draw);
-  row["operation"] = "draw-and-pay";
-  return row;
+  const auto pair = pair_of(context.wallet, pay);
+  if (!pair) return;
+  const auto draw =
+      context.wallet.find(pair->draw.operation, pair->draw.ref).value_or(std::nullopt);
+  if (!draw || draw->request != pair->draw || status_of(*draw) <= Status::committed) return;
+  json shown = context.views().state(*draw);
+  for (const char* name : {"status", "reason"}) view[name] = std::move(shown[name]);
 }
 
 }  // namespace pledger::service

@@ -9,10 +9,8 @@ namespace pledger::service {
 // that one reason for both the limit and the line.
 void add_pair(const wallet::Wallet& wallet, const RequestState& state, nlohmann::json& view);
 
-// Whether the whole stands as its payment does, and not as its draw.
-bool stands_as_payment(std::string_view status_of_draw, std::string_view status_of_pay);
-
-// One row of a result, from the views of both halves.
-nlohmann::json as_one_row(nlohmann::json draw, nlohmann::json pay);
+// A payment that was a request of its own, as up to release 0.4, was withdrawn when its draw
+// failed. This adds that draw's `status` and `reason`.
+void add_reason_of_draw(const Context& context, const RequestState& pay, nlohmann::json& view);
 
 }  // namespace pledger::service

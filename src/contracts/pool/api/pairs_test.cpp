@@ -6,7 +6,6 @@
 #include "consortium/act_check.h"
 #include "contracts/pool/wallet/engine.h"
 #include "service/testing/story.h"
-#include "testing/known_bug.h"
 #include "testing/seeds.h"
 
 namespace pledger::service {
@@ -38,16 +37,6 @@ class Paired : public Story {
     loop.run_for(20s);
     return "/v1/imports/" + begun.json().at("id").get<std::string>();
   }
-  void restart_without_the_saved_pair() {
-    loop.run_for(5s);
-    const std::vector<wallet::Row> saved = storage->list("pairs.1", {}).value();
-    ASSERT_EQ(saved.size(), 2U);
-    wallet::WriteBatch forgetting;
-    for (const wallet::Row& row : saved) forgetting.tables["pairs.1"][row.key] = std::nullopt;
-    ASSERT_TRUE(storage->apply_and_sync(forgetting));
-    cut_power_and_restart();
-    wait_until_ready();
-  }
   double longest_wait_s() {
     const std::string text = call("viewer", "GET /metrics").text;
     const std::string name = "\npledger_wallet_oldest_request_seconds ";
@@ -58,42 +47,13 @@ class Paired : public Story {
 TEST_F(Paired, EitherReceiptNamesTheAttemptThatIsTriedAgainOnce) {
   for (const std::string named : {"draw", "pay"}) {
     const json refused = draw_and_pay(pair(named, "800")).json();
-    ASSERT_EQ(refused["pay"]["status"], "rejected");
+    ASSERT_EQ(refused["pay"]["status"], "refused");
     json again = pair(named, "900");
     again.update({{"try_again", true}, {"after_receipt", refused[named]["receipt"]["position"]}});
     const json second = draw_and_pay(again).json();
     ASSERT_EQ(second.at("draw")["amount"], "900.00");
-    ASSERT_EQ(second["pay"]["status"], "rejected");
+    ASSERT_EQ(second["pay"]["status"], "refused");
     EXPECT_EQ(draw_and_pay(again).json()["pay"]["receipt"], second["pay"]["receipt"]);
-  }
-}
-
-// Release 0.3 saved nothing of a pair that had ended, and the seed restores nothing of one.
-TEST_F(Paired, AFailedPairIsOneThingThoughTheStoreHasNoRecordOfIt) {
-  const json refused = draw_and_pay(pair("F", "800")).json();
-  ASSERT_EQ(refused["pay"]["status"], "rejected");
-  ASSERT_NO_FATAL_FAILURE(restart_without_the_saved_pair());
-  const json whole{{"attempt", 0}, {"counterparty", "alder"}, {"drawn", false}};
-  for (const char* operation : {"draw", "pay"}) {
-    EXPECT_EQ(state_of(operation, "F")["pair"], whole);
-  }
-  const json added = get("/v1/history?search=F")["for_you"];
-  EXPECT_EQ(added.size(), 2U);
-  for (const json& each : added) EXPECT_EQ(each.at("pair"), whole);
-
-  json again = pair("F", "80");
-  again.update({{"try_again", true}, {"after_receipt", refused["draw"]["receipt"]["position"]}});
-  EXPECT_EQ(draw_and_pay(again).json()["pay"]["status"], "committed");
-}
-
-TEST_F(Paired, AForgottenPairIsOneThingThoughItsDrawHadFailedAloneBefore) {
-  json again = pair("F", "800");
-  const json alone = enter(half("draw", again)).json();
-  again.update({{"try_again", true}, {"after_receipt", alone["receipt"]["position"]}});
-  ASSERT_EQ(draw_and_pay(again).json()["pay"]["status"], "rejected");
-  ASSERT_NO_FATAL_FAILURE(restart_without_the_saved_pair());
-  for (const char* operation : {"draw", "pay"}) {
-    EXPECT_TRUE(state_of(operation, "F").contains("pair")) << operation;
   }
 }
 
@@ -133,19 +93,12 @@ class PairedAtTwoCopies : public Paired {
   // Each is F for 800.00, which is more than the party's room and more than its cash.
   void enter_at_other(const std::vector<pool::Operation>& operations) {
     const wallet::Request pay{to_wallet(pool::Operation::pay), "F", {80'000}, consortium::kAlder};
-    const auto enter_each = [&]() -> Result<> {
-      for (const pool::Operation operation : operations) {
-        wallet::Order order = wallet::order_of(pay, "ana");
-        order.operation = to_wallet(operation);
-        if (operation != pool::Operation::pay) order.to.reset();
-        order.try_again = true;
-        PLEDGER_TRY(other_->enter(order, {}));
-      }
-      return {};
-    };
-    EXPECT_TRUE(operations.size() == 1
-                    ? enter_each()
-                    : other_->contract<pool::Engine>().enter_pairs(*other_, {&pay, 1}, enter_each));
+    wallet::Order order = wallet::order_of(pay, "ana");
+    order.operation = to_wallet(operations.back());
+    if (operations.back() != pool::Operation::pay) order.to.reset();
+    order.try_again = true;
+    order.is_pair = operations == kBoth;
+    EXPECT_TRUE(other_->enter(order, {}));
   }
   void fail_at_other(const std::vector<pool::Operation>& operations) {
     enter_at_other(operations);
@@ -160,14 +113,6 @@ class PairedAtTwoCopies : public Paired {
     ASSERT_TRUE(other_->decline({&pay, 1}, wallet::Outcome::withdrawn, "ana"));
     loop.run_for(10s);
   }
-  // The other copy stops before it has withdrawn the payment.
-  void leave_a_pair_half_ended() {
-    enter_at_other(kBoth);
-    EXPECT_TRUE(loop.run_until([&] { return other_->pending().size() == 1; }, 60s));
-    other_.reset();
-    others_storage_ = others_storage_->after_power_cut();
-    loop.run_for(10s);
-  }
   // As release 0.3 ends a half of F, at a copy that is gone.
   void end_under_release_0_3(pool::Operation operation, uint16_t round) {
     const bool is_draw = operation == pool::Operation::draw;
@@ -180,19 +125,9 @@ class PairedAtTwoCopies : public Paired {
   }
   bool other_knows_a_pair() {
     const wallet::RequestState draw = other_->find(to_wallet(pool::Operation::draw), "F")->value();
-    return other_->contract<pool::Engine>().pairs().pair_of(*other_, draw)->has_value();
+    return other_->contract<pool::Engine>().pair_of(draw.request)->has_value() ||
+           pool::failed_pair_of(*other_, draw)->has_value();
   }
-  void expect_drawn_and_paid_once_the_other_has_run(const json& whole) {
-    start_other();
-    loop.run_for(10s);
-    for (const char* operation : {"draw", "pay"}) {
-      decide("approver", "approve", half(operation, whole));
-    }
-    loop.run_for(10s);
-    EXPECT_EQ(state_of("draw", "F")["status"], "committed");
-    EXPECT_EQ(state_of("pay", "F")["status"], "committed");
-  }
-
   inline static const std::vector<pool::Operation> kBoth{pool::Operation::draw,
                                                          pool::Operation::pay};
 
@@ -202,37 +137,6 @@ class PairedAtTwoCopies : public Paired {
       std::make_shared<wallet::MemoryStorage>();
   std::unique_ptr<wallet::Wallet> other_;
 };
-
-TEST_F(PairedAtTwoCopies, ALateWithdrawalLeavesTheNextAttemptWhole) {
-  leave_a_pair_half_ended();
-  require_approval_above("10");
-  const Response second = draw_and_pay(retry_of(pair("F", "50"), state_of("draw", "F")));
-  ASSERT_EQ(second.status, 202) << second.text;
-  expect_drawn_and_paid_once_the_other_has_run(pair("F", "50"));
-}
-
-TEST_F(PairedAtTwoCopies, AnEarlierPaymentThatWasWithdrawnDoesNotPassForThePairsOwn) {
-  withdraw_a_payment_at_other();
-  leave_a_pair_half_ended();
-  require_approval_above("10");
-  const Response second = draw_and_pay(retry_of(pair("F", "50"), state_of("draw", "F")));
-  ASSERT_EQ(second.status, 202) << second.text;
-  expect_drawn_and_paid_once_the_other_has_run(pair("F", "50"));
-}
-
-TEST_F(PairedAtTwoCopies, AnEarlierPaymentThatWasReturnedDoesNotPassForThePairsOwn) {
-  ASSERT_EQ(enter(half("pay", pair("F", "5"))).json()["status"], "committed");
-  loop.run_for(5s);
-  const std::string id = state_of("pay", "F")["payment"]["id"];
-  ledger.commit(consortium::kAlder,
-                {pool::Operation::return_payment, id, {500}, consortium::kMill});
-  loop.run_for(5s);
-  leave_a_pair_half_ended();
-  require_approval_above("10");
-  const Response second = draw_and_pay(retry_of(pair("F", "50"), state_of("draw", "F")));
-  ASSERT_EQ(second.status, 202) << second.text;
-  expect_drawn_and_paid_once_the_other_has_run(pair("F", "50"));
-}
 
 TEST_F(PairedAtTwoCopies, ARetryThatIsOverTheLineLeavesThePaymentsReferenceFree) {
   fail_at_other({pool::Operation::draw});
@@ -253,14 +157,15 @@ TEST_F(PairedAtTwoCopies, ThePaymentsReceiptServesThoughThePaymentEndedFirst) {
   EXPECT_EQ(draw_and_pay(again).json()["pay"]["receipt"], second.json()["pay"]["receipt"]);
 }
 
-TEST_F(PairedAtTwoCopies, ALateWithdrawalLeavesAFilesNextAttemptWhole) {
-  fail_at_other(kBoth);
-  leave_a_pair_half_ended();
+TEST_F(PairedAtTwoCopies, ALateHalfFromAnEarlierReleaseEndsTheNextAttemptWhole) {
+  end_under_release_0_3(pool::Operation::draw, 0);
   require_approval_above("10");
-  const std::string file = import("ref,type,amount,to\nF,draw-and-pay,50,alder\n");
-  ASSERT_EQ(call("enterer", "POST " + file + "/retry?rows=corrected").status, 202);
-  loop.run_for(10s);
-  expect_drawn_and_paid_once_the_other_has_run(pair("F", "50"));
+  ASSERT_EQ(draw_and_pay(retry_of(pair("F", "50"), state_of("draw", "F"))).status, 202);
+  end_under_release_0_3(pool::Operation::pay, 0);
+  EXPECT_EQ(state_of("draw", "F")["status"], "rejected");
+  EXPECT_EQ(get("/v1/approvals").at("count"), 0);
+  EXPECT_EQ(draw_and_pay(retry_of(pair("F", "5"), state_of("draw", "F"))).status, 200);
+  EXPECT_EQ(drawn(), "305.00");
 }
 
 TEST_F(PairedAtTwoCopies, TheDrawsReceiptServesThoughTheHalvesHaveHadOtherRounds) {
@@ -301,13 +206,12 @@ TEST_F(PairedAtTwoCopies, ARestartDoesNotForgetThatADrawHasLostItsPayment) {
   enter_at_other({pool::Operation::pay});
   loop.run_for(900ms);
   ASSERT_EQ(draw_and_pay(pair("F", "500"), 0).status, 202);
-  ASSERT_TRUE(loop.run_until([&] { return !storage->list("unpaid_draws.1", {})->empty(); }, 5s));
+  ASSERT_EQ(get("/v1/requests?wait=5&operation=pay&ref=F")["status"], "refused");
   ASSERT_EQ(state_of("draw", "F")["status"], "pending");
   cut_power_and_restart();
   wait_until_ready();
   EXPECT_EQ(drawn(), "300.00");
-  loop.run_for(10s);
-  EXPECT_TRUE(storage->list("unpaid_draws.1", {})->empty());
+  EXPECT_EQ(state_of("draw", "F")["status"], "rejected");
 }
 
 TEST_F(PairedAtTwoCopies, ADrawOnItsWayDoesNotCommitAloneIfItsPaymentFailsElsewhere) {
@@ -347,24 +251,15 @@ TEST_F(PairedAtTwoCopies, AFailedPairIsOneThingAtTheCopyThatDidNotEnterIt) {
 }
 
 // Like a wallet that is rebuilt from the seed, the other copy has only the ledger to go by.
-TEST_F(PairedAtTwoCopies, APairOfUnequalRoundsIsOneThingThoughItsDrawWasSlowToFail) {
+TEST_F(PairedAtTwoCopies, APairOfUnequalRoundsIsOneThing) {
   const json whole = pair("F", "800");
   const json alone = enter(half("draw", whole)).json();
-  require_approval_above("10");
-  ASSERT_EQ(draw_and_pay(retry_of(whole, alone), 0).status, 202);
-  // The draw's refusal is slow on its way, so the payment's rejection could overtake it.
-  for (auto& validator : network.validators) validator.extra_delay = 5s;
-  ASSERT_EQ(decide("approver", "approve", half("draw", whole)).status, 200);
-  ASSERT_EQ(decide("approver", "reject", half("pay", whole)).code(), "");
-  loop.run_for(1500ms);
-  for (auto& validator : network.validators) validator.extra_delay = {};
-  loop.run_for(20s);
-  ASSERT_EQ(state_of("draw", "F").at("status"), "refused");
-  ASSERT_EQ(state_of("pay", "F").at("status"), "rejected");
+  ASSERT_EQ(draw_and_pay(retry_of(whole, alone)).json()["pay"]["status"], "refused");
+  loop.run_for(5s);
   EXPECT_TRUE(other_knows_a_pair());
 }
 
-TEST_F(PairedAtTwoCopies, APaymentThatIsRejectedEndsItsDrawFirstEvenAcrossARestart) {
+TEST_F(PairedAtTwoCopies, ARejectionEndsBothHalvesAtOnceEvenAcrossARestart) {
   const json whole = pair("F", "800");
   const json alone = enter(half("draw", whole)).json();
   require_approval_above("10");
@@ -375,7 +270,7 @@ TEST_F(PairedAtTwoCopies, APaymentThatIsRejectedEndsItsDrawFirstEvenAcrossAResta
   set_validators(wallet::FakeNetwork::Health::up);
   wait_until_ready();
   loop.run_for(20s);
-  EXPECT_GT(state_of("pay", "F").at("receipt").at("position"),
+  EXPECT_EQ(state_of("pay", "F").at("receipt").at("position"),
             state_of("draw", "F").at("receipt").at("position"));
   EXPECT_TRUE(other_knows_a_pair());
 }
@@ -387,12 +282,78 @@ TEST_F(PairedAtTwoCopies, APairOfUnequalRoundsThatAnEarlierReleaseEndedDrawFirst
   EXPECT_TRUE(other_knows_a_pair());
 }
 
-TEST_F(PairedAtTwoCopies, APairOfUnequalRoundsThatAnEarlierReleaseEndedPaymentFirstIsOneThing) {
+TEST_F(PairedAtTwoCopies, ADrawThatFailedAloneAfterAnEarlierReleasesPairIsNoPair) {
   end_under_release_0_3(pool::Operation::draw, 0);
   end_under_release_0_3(pool::Operation::pay, 0);
   end_under_release_0_3(pool::Operation::draw, 1);
-  const bool is_pair = other_knows_a_pair();
-  pledger::testing::expect_known_bug("MONEY-8", [&] { EXPECT_TRUE(is_pair); });
+  EXPECT_FALSE(other_knows_a_pair());
+}
+
+TEST_F(Paired, ItIsOneItemInEveryListAndCount) {
+  require_approval_above("10");
+  const std::string text =
+      "ref,type,amount,to\nA,draw-and-pay,20,alder\nB,draw-and-pay,800,alder\n";
+  const json preview = send(request_by("enterer", "POST /v1/import-previews", text)).json();
+  EXPECT_EQ(json({preview["new"], preview["need_approval"], preview["first_rows"].size()}),
+            json({2, 2, 2}));
+  const std::string file = import(text);
+  EXPECT_EQ(json({get(file)["rows"], get(file)["awaiting_approval"],
+                  get("/v1/balances")["awaiting_approval"]}),
+            json({2, 2, 2}));
+  const json page = get("/v1/approvals?limit=1");
+  EXPECT_EQ(page.at("count"), 2);
+  for (const json& item :
+       {page.at("requests").at(0), get(file + "/approvals?limit=1").at("rows").at(0)}) {
+    EXPECT_EQ(json({item["operation"], item["ref"], item["counterparty"]}),
+              json({"draw-and-pay", "A", "alder"}));
+  }
+
+  ASSERT_EQ(decide("approver", "approve", half("draw-and-pay", pair("B", "800"))).status, 200);
+  ASSERT_EQ(decide("approver", "reject", half("draw-and-pay", pair("A", "20"))).status, 200);
+  EXPECT_EQ(drawn(), "300.00");
+  EXPECT_EQ(json({get(file)["refused"], get(file)["rejected"], get(file)["awaiting_approval"]}),
+            json({1, 1, 0}));
+  const json refused = get("/v1/history?counterparty=alder&status=refused").at("entries").at(0);
+  EXPECT_EQ(json({refused["ref"], refused["reason"]["code"]}),
+            json({"B", "no_room"}));
+}
+
+TEST_F(Paired, OneThatWasReturnedAndRepaidIsNoLongerDrawnAndDrawsAfresh) {
+  const std::string id = draw_and_pay(pair("A", "80")).json()["pay"]["payment"]["id"];
+  ledger.commit(consortium::kAlder,
+                {pool::Operation::return_payment, id, {8'000}, consortium::kMill});
+  loop.run_for(5s);
+  EXPECT_EQ(state_of("pay", "A")["pair"]["drawn"], true);
+  enter({{"operation", "repay"}, {"ref", "A"}, {"amount", "80"}});
+  EXPECT_EQ(state_of("pay", "A")["pair"]["drawn"], false);
+
+  const json again = retry_of(pair("A", "80"), state_of("pay", "A"));
+  for (const bool is_repeat : {false, true}) {
+    EXPECT_EQ(draw_and_pay(again).json()["draw"]["repeat"], is_repeat);
+    EXPECT_EQ(drawn(), "380.00");
+  }
+}
+
+TEST(Paybacks, ARefusalNamesWhatIsLeftToPayBack) {
+  TestService bank(consortium::kAlder);
+  bank.ledger.commit(consortium::kMill, {pool::Operation::pay, "P", {500}, consortium::kAlder});
+  bank.loop.run_for(2s);
+  const json id = bank.call("viewer", "GET /v1/payments").json().at("payments").at(0).at("id");
+  bank.call("enterer", "POST /v1/payments/accept?wait=30", {{"ids", json::array({id})}});
+  const json payback{
+      {"operation", "pay"}, {"ref", "W"}, {"amount", "5.01"}, {"counterparty", "mill"}};
+  const json reason =
+      bank.call("enterer", "POST /v1/requests?wait=30", payback).json().at("reason");
+  EXPECT_EQ(reason.at("code"), "no_debt");
+  EXPECT_THAT(std::string(reason.at("message")), ::testing::EndsWith("That is now 5.00."));
+}
+
+TEST_F(Paired, ARowWhoseBankWasCorrectedIsTriedAgain) {
+  ASSERT_EQ(get(import("ref,type,amount,to\nA,draw-and-pay,20,birch\n")).at("refused"), 1);
+  const std::string corrected = import("ref,type,amount,to\nA,draw-and-pay,20,alder\n");
+  ASSERT_EQ(call("enterer", "POST " + corrected + "/retry?rows=corrected").status, 202);
+  EXPECT_EQ(drawn(), "320.00");
+  EXPECT_EQ(get(corrected).at("payments_awaiting"), 1);
 }
 
 TEST_F(Paired, AConflictHasTheRequestThatHoldsTheReference) {
@@ -501,25 +462,9 @@ TEST_F(Paired, APaymentThatWaitsForItsDrawsApproverIsNoSlowAnswer) {
   EXPECT_THAT(longest_s, ::testing::AllOf(::testing::Gt(1), ::testing::Lt(5)));
 }
 
-TEST_F(Paired, NorIsOneThatWasEnteredWithItsDraw) {
+TEST_F(Paired, WithNoPlaceLeftToAwaitApprovalNeitherHalfIsEntered) {
   require_approval_above("10");
-  const json whole = pair("a", "20");
-  draw_and_pay(whole, 0);
-  ASSERT_EQ(decide("approver", "approve", half("pay", whole)).status, 200);
-  loop.run_for(60s);
-  EXPECT_EQ(longest_wait_s(), 0);
-  ASSERT_EQ(decide("approver", "approve", half("draw", whole)).status, 200);
-  double longest_s = 0;
-  for (int look = 0; look < 50; ++look, loop.run_for(100ms)) {
-    longest_s = std::max(longest_s, longest_wait_s());
-  }
-  EXPECT_EQ(state_of("pay", "a")["status"], "committed");
-  EXPECT_LT(longest_s, 5);
-}
-
-TEST_F(Paired, WithOnePlaceLeftToAwaitApprovalNeitherHalfIsEntered) {
-  require_approval_above("10");
-  max_pending = 2;
+  max_pending = 1;
   cut_power_and_restart();
   wait_until_ready();
   ASSERT_EQ(enter(draw("first", "20")).status, 202);
@@ -535,8 +480,8 @@ TEST_F(Paired, WithOnePlaceLeftToAwaitApprovalNeitherHalfIsEntered) {
   }
 }
 
-TEST_F(Paired, NorWithOnePlaceLeftToBePending) {
-  max_pending = 2;
+TEST_F(Paired, NorWithNoPlaceLeftToBePending) {
+  max_pending = 1;
   cut_power_and_restart();
   wait_until_ready();
   ASSERT_EQ(call("enterer", "POST /v1/requests", draw("first", "20")).status, 202);
@@ -570,7 +515,7 @@ TEST_F(Paired, AFilesPaymentWaitsForAPendingDrawFromElsewhere) {
     ASSERT_EQ(decide("approver", "reject", draw(ref, "120")).status, 200);
     loop.run_for(20s);
     const json status = state_of("pay", ref).at("status");
-    testing::expect_known_bug("REC-60", [&] { EXPECT_EQ(status, "rejected"); });
+    EXPECT_EQ(status, "rejected");
   }
 }
 
@@ -597,7 +542,7 @@ TEST_F(TwoSinglePayments, TakeTheLineInTheirOrder) {
 
 TEST_F(TwoSinglePayments, TakeItInTheirOrderThoughTheFirstWaitsForItsDraw) {
   const json status = status_of_first_after_draw("a");
-  testing::expect_known_bug("REC-62", [&] { EXPECT_EQ(status, "awaiting"); });
+  EXPECT_EQ(status, "awaiting");
 }
 
 }  // namespace

@@ -5,10 +5,8 @@
 namespace pledger::service {
 
 Instant PaymentWaits::since(const wallet::RequestRecord& record) const {
-  const pool::Pairs::Link* link = engine_of(context_).pairs().link_of(record.ticket());
-  if (link == nullptr) return record.pending_since;
-  const bool is_drawing = link->stage == pool::Pairs::Stage::drawing;
-  if (is_drawing && context_.wallet.held().contains(link->draw)) return context_.loop.now();
+  if (!record.saved.after) return record.pending_since;
+  if (context_.wallet.held().contains(*record.saved.after)) return context_.loop.now();
   const auto decided = draws_decided_.find(record.request().ref);
   return decided != draws_decided_.end() ? std::max(decided->second, record.pending_since)
                                          : record.pending_since;

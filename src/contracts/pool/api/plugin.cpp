@@ -14,12 +14,7 @@ std::unique_ptr<wallet::Contract> PoolPlugin::make_contract() {
 
 Result<> PoolPlugin::open(Context& context) {
   imports.emplace(context);
-  import_aftermath.emplace(context, *imports);
-  import_row_counts.emplace(context, *imports);
-  imports->on_row_open = [this](const RequestState& state) {
-    import_aftermath->on_changed(state);
-    import_row_counts->on_changed(state);
-  };
+  import_counts.emplace(context, *imports);
   payment_waits.emplace(context);
   return imports->load();
 }
@@ -30,23 +25,17 @@ Instant PoolPlugin::waits_since(const Context& /*context*/,
 }
 
 void PoolPlugin::on_hold_ended(const wallet::RequestState& state) {
-  imports->on_hold_ended(state);
-  import_aftermath->on_changed(state);
   payment_waits->on_hold_ended(state);
-  import_row_counts->on_changed(state);
+  import_counts->on_changed(state);
 }
 
 void PoolPlugin::on_tried_again(const wallet::RequestState& state) {
-  imports->on_tried_again(state);
-  import_aftermath->on_changed(state);
-  import_row_counts->on_changed(state);
+  import_counts->on_changed(state);
 }
 
 void PoolPlugin::on_outcome(const wallet::RequestState& state) {
-  imports->on_final(state);
-  import_aftermath->on_changed(state);
   payment_waits->on_final(state);
-  import_row_counts->on_changed(state);
+  import_counts->on_changed(state);
 }
 
 Routes PoolPlugin::routes() const {
@@ -119,9 +108,10 @@ bool PoolPlugin::leaves_its_clerk_a_duty(wallet::Operation operation) const {
 void PoolPlugin::add_for_caller(const Context& context, const Call& call, const RequestState& state,
                                 nlohmann::json& view) const {
   add_wiring(context, call, state, view);
-  // An entry of history cannot have it, since that must read the same on a copy of the wallet.
-  if (state.outcome != wallet::Outcome::committed && !view.contains("pair"))
-    add_pair(context.wallet, state, view);
+  // An entry of history cannot have these, since it must read the same on a copy of the wallet.
+  if (state.outcome == wallet::Outcome::committed || view.contains("status")) return;
+  add_pair(context.wallet, state, view);
+  add_reason_of_draw(context, state, view);
 }
 
 Result<> with_book(Context& context, const Call::Ptr& call,

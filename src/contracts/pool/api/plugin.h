@@ -1,8 +1,7 @@
 // The pool's part of the API: balances, lines, payments, statements and spreadsheets.
 #pragma once
 
-#include "contracts/pool/api/import_aftermath.h"
-#include "contracts/pool/api/import_row_counts.h"
+#include "contracts/pool/api/import_counts.h"
 #include "contracts/pool/api/payment_waits.h"
 #include "contracts/pool/wallet/balances_json.h"
 #include "contracts/pool/wallet/engine.h"
@@ -35,8 +34,7 @@ class PoolPlugin final : public Plugin {
   void on_outcome(const wallet::RequestState& state) override;
 
   std::optional<Imports> imports;
-  std::optional<ImportAftermath> import_aftermath;
-  std::optional<ImportRowCounts> import_row_counts;
+  std::optional<ImportCounts> import_counts;
   std::optional<PaymentWaits> payment_waits;
   const Slots upload_slots{4};
   const Slots preview_slots{4};

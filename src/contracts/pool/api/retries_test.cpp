@@ -41,7 +41,7 @@ TEST_F(Retrying, AReturnedRowThatIsTriedAgainStandsAsItsNewPayment) {
   const std::string path =
       "/v1/imports/" +
       send(request_by("enterer", "POST /v1/imports", file)).json()["id"].get<std::string>();
-  const auto expect_counts = [&](const std::string& of_requests, const std::string& of_rows) {
+  const auto expect_counts = [&](const std::string& of_rows) {
     const auto text_of = [](const json& counts) {
       return fmt::format("{} committed, {} held, {} rejected", counts["committed"].dump(),
                          counts["awaiting_approval"].dump(), counts["rejected"].dump());
@@ -49,8 +49,7 @@ TEST_F(Retrying, AReturnedRowThatIsTriedAgainStandsAsItsNewPayment) {
     loop.run_for(10s);
     for (int run = 0; run < 2; ++run) {
       const json import = get(path);
-      EXPECT_EQ(text_of(import), of_requests);
-      EXPECT_EQ(text_of(import["by_row"]), of_rows);
+      EXPECT_EQ(text_of(import), of_rows);
       cut_power_and_restart();
       wait_until_ready();
     }
@@ -61,15 +60,15 @@ TEST_F(Retrying, AReturnedRowThatIsTriedAgainStandsAsItsNewPayment) {
   const std::string id = get("/v1/requests?operation=pay&ref=b")["payment"]["id"];
   ledger.commit(consortium::kBirch,
                 {pool::Operation::return_payment, id, {5'000}, consortium::kMill});
-  expect_counts("3 committed, 0 held, 0 rejected", "2 committed, 0 held, 0 rejected");
+  expect_counts("2 committed, 0 held, 0 rejected");
   require_approval_above("10");
   const Response retry = call("enterer", "POST " + path + "/retry?rows=returned");
   ASSERT_EQ(retry.status, 202);
-  expect_counts("2 committed, 1 held, 0 rejected", "1 committed, 1 held, 0 rejected");
+  expect_counts("1 committed, 1 held, 0 rejected");
   EXPECT_EQ(call("enterer", "POST " + path + "/retry?rows=returned").json()["id"],
             retry.json()["id"]);
   ASSERT_EQ(decide("approver", "reject", pay).status, 200);
-  expect_counts("2 committed, 0 held, 1 rejected", "1 committed, 0 held, 1 rejected");
+  expect_counts("1 committed, 0 held, 1 rejected");
 }
 
 TEST_F(Retrying, ARowThatASingleCallTriesAgainIsCountedAsAwaitingApproval) {
@@ -125,13 +124,12 @@ TEST_F(Retrying, APairThatASingleCallTriesAgainIsCountedAsAwaitingApproval) {
       "/v1/imports/" +
       send(request_by("enterer", "POST /v1/imports", file)).json()["id"].get<std::string>();
   loop.run_for(20s);
-  ASSERT_EQ(get(path).at("by_row")["refused"], 1);
+  ASSERT_EQ(get(path)["refused"], 1);
   require_approval_above("10");
   const json again{{"ref", "a"}, {"amount", "800"}, {"counterparty", "alder"}, {"try_again", true}};
   ASSERT_EQ(call("enterer", "POST /v1/draw-and-pay", again).status, 202);
   const json import = get(path);
-  EXPECT_EQ(import["awaiting_approval"], 2);
-  EXPECT_EQ(import["by_row"]["awaiting_approval"], 1);
+  EXPECT_EQ(import["awaiting_approval"], 1);
 }
 
 TEST_F(Retrying, ACallAboutAFileWaitsUntilItsRowsHaveBeenCountedAgain) {

@@ -65,7 +65,7 @@ TEST(Wiring, NobodyIsToldToWireALateRowOfARemovedClerksFile) {
   ASSERT_EQ(bank.send(TestService::request_by(hire(), "POST /v1/imports", sheet)).code(), "");
   ASSERT_EQ(bank.call("administrator", "DELETE /v1/clerks/ann").code(), "");
   bank.loop.run_for(1s);
-  ASSERT_EQ(bank.call("viewer", show).code(), "not_found");
+  ASSERT_EQ(bank.call("viewer", show).json().at("status"), "pending");
   bank.set_validators(wallet::FakeNetwork::Health::up);
   bank.loop.run_for(120s);
 
@@ -261,19 +261,26 @@ TEST_F(RemovedDuringACall, ASlowDownloadDoesNotShowHerNamesakesAcceptanceAsHers)
   for (int row = 0; row < 9000; ++row) {
     sheet += "A-REFERENCE-THAT-IS-LONG-" + std::to_string(row) + ",draw,0.01,\n";
   }
-  bank.set_validators(wallet::FakeNetwork::Health::silent);
+  bank.call("administrator", "PUT /v1/policy", {{"approval_above", "0.01"}});
   const std::string file =
       bank.send(TestService::request_by("enterer", "POST /v1/imports", sheet + acceptance_row))
           .json()
           .at("id");
+  bank.call("enterer", "POST /v1/approvals/withdraw",
+            {{"requests", json::array({{{"operation", "accept"}, {"ref", id}}})}});
+  bank.call("administrator", "PUT /v1/policy", {{"approval_above", nullptr}});
+  bank.call("approver", "POST /v1/consents",
+            bank.call("approver", "GET /v1/consents").json().at("changes").at(0));
+  ASSERT_EQ(bank.call("administrator", "PUT /v1/policy", {{"approval_above", nullptr}}).code(), "");
+  bank.loop.run_for(120s);
   const auto download =
       bank.begin(TestService::request_by(leaver, "GET /v1/imports/" + file + "/result"));
   download->unread.emplace();
   fire();
   const std::string namesake = hire();
-  bank.call(namesake, "POST /v1/payments/accept", {{"ids", json::array({id})}});
-  bank.set_validators(wallet::FakeNetwork::Health::up);
-  bank.loop.run_for(120s);
+  bank.call(namesake, "POST /v1/payments/accept",
+            {{"ids", json::array({id})}, {"try_again", true}});
+  bank.loop.run_for(10s);
   ASSERT_EQ(accept_as_namesake(namesake)["wire"]["by"], "you");
   ASSERT_FALSE(download->is_whole);
 

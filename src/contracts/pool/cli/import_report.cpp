@@ -134,11 +134,13 @@ std::string progress_line(const json& import) {
        {"pending", "awaiting_approval", "refused", "rejected", "conflicts", "left_out"}) {
     if (import.value(kind, 0) != 0) line += fmt::format(", {} {}", text_of(import, kind), kind);
   }
-  for (const auto& [name, words] : {std::pair{"payments_awaiting", "Payments that await the bank"},
-                                    {"payments_accepted", "Payments accepted"},
-                                    {"payments_returned", "Payments returned"},
-                                    {"releases_not_kept", "Releases that the bank did not keep"},
-                                    {"accepted_by_others", "Accepted, but not yours to wire"}}) {
+  for (const auto& [name, words] :
+       {std::pair{"payments_awaiting", "Payments that await the bank"},
+        {"payments_accepted", "Payments accepted"},
+        {"payments_returned", "Payments returned"},
+        {"releases_not_kept", "Releases that the bank did not keep"},
+        {"lines_switched_back", "Lines that have been switched back since"},
+        {"accepted_by_others", "Accepted, but not yours to wire"}}) {
     if (import.value(name, 0) != 0) line += fmt::format(". {}: {}", words, text_of(import, name));
   }
   return absl::StrReplaceAll(line, {{"_", " "}});

@@ -56,7 +56,10 @@ nlohmann::json preview_json(const Sheet& sheet) {
     return text.empty() ? nlohmann::json() : nlohmann::json(text);
   };
   nlohmann::json view = totals_json(sheet.sums);
-  view.update({{"rows", sheet.rows.size()},
+  size_t rows = 0;
+  for (size_t index = 0; index < sheet.rows.size(); ++index)
+    rows += begins_pair(sheet.rows, index) ? 0 : 1;
+  view.update({{"rows", rows},
                {"encoding", sheet.encoding.empty() ? "xlsx" : sheet.encoding},
                {"sheet", or_null(sheet.name)},
                {"ref_to_check", or_null(sheet.ref_to_check.value_or(""))},

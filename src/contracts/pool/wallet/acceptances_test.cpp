@@ -110,7 +110,7 @@ TEST(Acceptances, AnEarlierReleasesAttemptIsTheWalletsOwnOnlyIfItsLeafWasSaved) 
     bank.accept(bank.alder, "ann", 0ms);
     if (has_leaf) {
       bank.alder->store().put("attempt_leaves.1",
-                              wallet::ordered_key(bank.alder->pending().begin()->first),
+                              wallet::ordered_key(bank.alder->pending().begin()->first.value),
                               encode(std::vector{ledger::leaf_of(attempt.statement)}));
     }
     bank.alder->store().when_durable([] {});

@@ -1,5 +1,6 @@
 #include "contracts/pool/wallet/codes.h"
 
+#include "contracts/pool/rules/pair.h"
 namespace pledger::pool {
 namespace {
 
@@ -16,6 +17,9 @@ wallet::Vocabulary make_vocabulary() {
       words.operations.back().shares_refs_with = to_wallet(Operation::accept);
     }
   }
+  words.operations.at(size_t(Operation::pay)).follows = to_wallet(Operation::draw);
+  words.operations.at(size_t(Operation::pay)).name_of_pair = kNameOfPair;
+
   const auto refusal_of = [&](Operation operation, Outcome outcome, std::string_view message) {
     words.refusals.push_back(
         {to_wallet(outcome), to_string(outcome), message, to_wallet(operation)});
@@ -24,6 +28,10 @@ wallet::Vocabulary make_vocabulary() {
              "The payment is over the line, or the line is stopped.");
   refusal_of(Operation::cut, Outcome::no_room,
              "The amount is more than is left of the line's limit.");
+  refusal_of(Operation::pay, Outcome::no_debt,
+             "A payback cannot exceed what is paid out on the line, less the paybacks under way.");
+  refusal_of(Operation::pay, Outcome::no_room,
+             "The amount is more than the unused limit, or than the bank's line would take.");
   refusal_of(Operation::write_off, Outcome::no_debt,
              "The amount is more than is paid out on the line and not yet written off.");
   const auto refusal = [&](Outcome outcome, std::string_view message) {
@@ -54,7 +62,11 @@ bool is_pools(const wallet::HistoryEntry& entry) {
 std::vector<wallet::HistoryLine> lines_of(const Effects& effects) {
   std::vector<wallet::HistoryLine> lines;
   if (effects.opened != Balances{}) lines.push_back({wallet::Opening{}, effects.opened.values()});
-  for (const Decision& decision : effects.decisions) {
+  const Decision* previous = nullptr;
+  for (const Decision& written : effects.decisions) {
+    const bool is_second = previous != nullptr && are_halves(*previous, written);
+    const Decision decision{written.request, (is_second ? *previous : written).outcome};
+    previous = &written;
     const LedgerRequest& request = decision.request;
     const Amount moved = decision.outcome == Outcome::committed ? request.amount : Amount{};
     lines.push_back({to_wallet(decision), change_for_sender(request.operation, moved).values()});

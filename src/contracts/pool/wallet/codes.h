@@ -7,6 +7,8 @@
 
 namespace pledger::pool {
 
+inline constexpr std::string_view kNameOfPair = "draw-and-pay";
+
 const wallet::Vocabulary& vocabulary();
 
 constexpr wallet::Operation to_wallet(Operation operation) {
@@ -42,7 +44,7 @@ inline Decision from_wallet(const wallet::Decision& decision) {
   return {from_wallet(decision.request), from_wallet(decision.outcome)};
 }
 
-// A transaction's lines of history.
+// A transaction's lines of history. Both halves of a draw-and-pay have its outcome there.
 std::vector<wallet::HistoryLine> lines_of(const Effects& effects);
 
 }  // namespace pledger::pool

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "contracts/pool/wallet/test_lines.h"
-#include "testing/known_bug.h"
 
 namespace pledger::pool {
 namespace {
@@ -26,15 +25,12 @@ class DrawAndPay : public ::testing::Test {
     return both;
   }
   void enter(const std::vector<Order>& orders) { enter_pair(mill, orders); }
-  void enter_rows(const std::vector<Order>& orders) { enter_pair(mill, orders, 1); }
+  void enter_rows(const std::vector<Order>& orders) { enter_pair(mill, orders, {1}); }
   void approve(Operation operation, std::string_view ref) {
     const wallet::Request request = mill.state_of(operation, ref).request;
     ASSERT_TRUE(mill->approve({&request, 1}, "approver"));
   }
-  void approve_both(std::string_view ref) {
-    approve(Operation::draw, ref);
-    approve(Operation::pay, ref);
-  }
+  void approve_both(std::string_view ref) { approve(Operation::draw, ref); }
   Outcomes outcomes(std::string_view ref) {
     return {outcome_of(mill.state_of(Operation::draw, ref)),
             outcome_of(mill.state_of(Operation::pay, ref))};
@@ -46,7 +42,7 @@ class DrawAndPay : public ::testing::Test {
   void expect_first_rows_to_commit(int fitting, int rows) {
     for (int row = 0; row < rows; ++row) {
       EXPECT_EQ(outcomes(std::to_string(row)),
-                row < fitting ? Outcomes(committed, committed) : Outcomes(no_room, withdrawn))
+                row < fitting ? Outcomes(committed, committed) : Outcomes(no_room, no_room))
           << row;
     }
   }
@@ -54,15 +50,6 @@ class DrawAndPay : public ::testing::Test {
   TestWorld world;
   TestParty mill{world, kMill};
 };
-
-TEST_F(DrawAndPay, PendingAndHeldPaymentsCountAgainstTheLine) {
-  enter(pair("PENDING", 3'000));
-  enter(pair("HELD", 4'000, true));
-  for (int step = 0; step < 100; ++step) {
-    ASSERT_EQ(mill->contract<Engine>().left_on_line(kBirch), Amount{3'000});
-    world.loop.run_for(50ms);
-  }
-}
 
 TEST_F(DrawAndPay, NothingIsDrawnIfTheLineWasStoppedBeforeTheApproval) {
   enter(pair("A", 8'000, true));
@@ -72,44 +59,77 @@ TEST_F(DrawAndPay, NothingIsDrawnIfTheLineWasStoppedBeforeTheApproval) {
   world.ledger.commit(kBirch, {Operation::stop, "S", {}, kMill});
   approve_both("A");
   rest();
-  EXPECT_EQ(outcomes("A"), Outcomes(no_room, withdrawn));
+  EXPECT_EQ(outcomes("A"), Outcomes(no_room, no_room));
 }
 
-TEST_F(DrawAndPay, APaymentKeepsItsPlaceOnTheLineOnceItsDrawHasCommitted) {
-  enter(pair("A", 5'000, true));
-  enter(pair("B", 5'000, true));
-  world.ledger.commit(kBirch, {Operation::cut, "C", {1}, kMill});
-  approve(Operation::draw, "A");
-  rest();
-  approve_both("B");
-  rest();
-  approve(Operation::pay, "A");
-  rest();
-  EXPECT_EQ(outcomes("A"), Outcomes(committed, committed));
-  EXPECT_EQ(outcomes("B"), Outcomes(no_room, withdrawn));
+TEST_F(DrawAndPay, ADecisionOnEitherHalfIsOneOnBoth) {
+  for (const Operation half : {Operation::draw, Operation::pay}) {
+    const std::string name(to_string(half));
+    for (const char* ref : {"YES ", "NO "}) enter(pair(ref + name, 1'000, true));
+    ASSERT_EQ(mill->held().size(), 2U);
+    approve(half, "YES " + name);
+    const wallet::Request request = mill.state_of(half, "NO " + name).request;
+    ASSERT_TRUE(mill->decline({&request, 1}, wallet::Outcome::rejected, "approver"));
+    EXPECT_EQ(mill->pending().size(), 2U);
+    rest();
+    EXPECT_EQ(outcomes("YES " + name), Outcomes(committed, committed));
+    EXPECT_EQ(outcomes("NO " + name), Outcomes(rejected, rejected));
+  }
 }
 
-TEST_F(DrawAndPay, RejectingThePaymentWithdrawsADrawThatStillAwaitsApproval) {
-  const std::vector both = pair("A", 5'000, true);
-  enter(both);
-  const wallet::Request pay = both[1].request();
-  ASSERT_TRUE(mill->decline({&pay, 1}, wallet::Outcome::rejected, "approver"));
+TEST_F(DrawAndPay, TheSeedRestoresExactlyThePairsWithTheirOutcomes) {
+  enter(pair("GOOD", 1'000));
+  enter(pair("OVER", 20'000));
+  ASSERT_TRUE(mill->enter_file(pair("APART", 1'000), {}, {}));
   rest();
-  EXPECT_EQ(outcomes("A"), Outcomes(withdrawn, rejected));
+  TestParty restored(world, kMill);
+  for (const char* ref : {"GOOD", "OVER", "APART"}) {
+    for (const Operation half : {Operation::draw, Operation::pay}) {
+      const wallet::RequestState state = restored.state_of(half, ref);
+      EXPECT_EQ(outcome_of(state), ref[0] == 'O' ? no_room : committed) << ref;
+      EXPECT_EQ(restored->contract<Engine>().pair_of(state.request)->has_value(), ref[0] != 'A');
+    }
+  }
+}
+
+TEST_F(DrawAndPay, OneThatWasReturnedDrawsAfreshOnlyOnceItsCashIsGone) {
+  const auto return_and_retry = [&](const std::optional<Order>& meanwhile) {
+    const Payment payment = payments_of(mill, false).back();
+    world.ledger.commit(kBirch, from_wallet(answer_to(payment, Operation::return_payment)));
+    rest();
+    if (meanwhile) mill.ask(*meanwhile);
+    rest();
+    mill.ask(draw("OTHER CASH " + to_string(payment.place), 8'000));
+    mill.cut_power_and_restart();
+    rest();
+    const Amount before = mill.balances().drawn;
+    std::vector again = pair("A", 8'000);
+    again[1].try_again = true;
+    enter(again);
+    rest();
+    EXPECT_EQ(payments_of(mill, false).back().status, PaymentStatus::awaiting);
+    return mill.balances().drawn - before;
+  };
+  enter(pair("A", 8'000));
+  rest();
+  EXPECT_EQ(return_and_retry(std::nullopt), Amount{});
+  EXPECT_EQ(return_and_retry(repay("LEAVES IT", mill.balances().cash.cents)), Amount{});
+  EXPECT_EQ(return_and_retry(repay("TAKES A CENT", mill.balances().cash.cents + 1)), Amount{8'000});
+  EXPECT_EQ(return_and_retry(repay("A", 8'000)), Amount{8'000});
 }
 
 TEST_F(DrawAndPay, OneThatIsTriedAgainBeforeItsSealIsJudgedAsEntered) {
   const std::vector first = pair("A", 20'000);
   enter(first);
   ASSERT_TRUE(world.loop.run_until([&] { return outcomes("A").second.has_value(); }, 15s));
-  ASSERT_EQ(outcomes("A"), Outcomes(no_room, withdrawn));
+  ASSERT_EQ(outcomes("A"), Outcomes(no_room, no_room));
   std::vector second = pair("A", 15'000, true);
   for (Order& order : second) order.try_again = true;
   enter(second);
   rest();
   approve_both("A");
   ASSERT_TRUE(world.loop.run_until([&] { return outcomes("A").second.has_value(); }, 15s));
-  ASSERT_EQ(outcomes("A"), Outcomes(no_room, withdrawn));
+  ASSERT_EQ(outcomes("A"), Outcomes(no_room, no_room));
   second[1].to = consortium::kAlder;
   enter(second);
   rest();
@@ -128,7 +148,7 @@ TEST_F(DrawAndPay, NoOtherRequestTakesItsCash) {
   for (int step = 0; step < 32; ++step) {
     SCOPED_TRACE(step);
     const std::string ref = std::to_string(step);
-    enter_pair(mill, pair(ref, 100), step % 2);
+    enter_pair(mill, pair(ref, 100), {uint64_t(step % 2)});
     world.loop.run_for(step / 4 * 200ms);
     Order other = step % 4 < 2 ? repay("X" + ref, 30'001)
                                : send(Operation::pay, "X" + ref, 30'001, consortium::kAlder);
@@ -152,19 +172,9 @@ TEST_F(DrawAndPay, AStreamOfThemDoesNotKeepARefusalWaiting) {
   EXPECT_EQ(book_of(mill).borrowed_from(kBirch).awaiting, Amount{4'000});
 }
 
-TEST_F(DrawAndPay, APaymentThatAwaitsApprovalHoldsNoCash) {
-  enter(pair("A", 5'000, true));
-  approve(Operation::draw, "A");
-  rest();
-  EXPECT_EQ(mill.ask(repay("ALL", 35'000)).outcome(), committed);
-  approve(Operation::pay, "A");
-  rest();
-  EXPECT_EQ(outcomes("A"), Outcomes(committed, no_cash));
-}
-
 TEST_F(DrawAndPay, APaymentStaysBehindItsOwnDrawWhenThatIsRejectedAndTriedAgain) {
   std::vector both = pair("A", 5'000, true);
-  enter(both);
+  for (const Order& order : both) mill.enter(order);
   const wallet::Request rejected_draw = both[0].request();
   ASSERT_TRUE(mill->decline({&rejected_draw, 1}, wallet::Outcome::rejected, "approver"));
   ASSERT_TRUE(world.loop.run_until([&] { return outcomes("A").first.has_value(); }, 15s));
@@ -186,28 +196,14 @@ TEST_F(DrawAndPay, WithdrawingOneLeavesADrawThatAColleagueHadEntered) {
   EXPECT_EQ(outcomes("A"), Outcomes(std::nullopt, withdrawn));
 }
 
-TEST_F(DrawAndPay, HalfOfOneIsWithdrawnIfTheOtherHalfsReferenceIsTaken) {
+TEST_F(DrawAndPay, NeitherHalfGoesIfTheOthersReferenceIsTaken) {
   mill.ask(send(Operation::pay, "PAID", 1, kBirch));
   mill.ask(draw("DRAWN", 1));
   enter_rows(pair("PAID", 500));
   enter_rows(pair("DRAWN", 500));
   rest();
-  EXPECT_EQ(outcomes("PAID").first, withdrawn);
+  EXPECT_EQ(mill->find(to_wallet(Operation::draw), "PAID").value(), std::nullopt);
   EXPECT_EQ(outcomes("DRAWN").second, withdrawn);
-}
-
-// Release 0.3 kept only the payment, by its reference.
-TEST_F(DrawAndPay, OneFromBeforeTheUpgradeIsStillJudgedOnItsLine) {
-  std::vector both = pair("A", 20'000, true);
-  both[1].clerk = both[0].clerk;
-  ASSERT_TRUE(mill->enter_file(both, {}, {}));
-  mill->store().put("paired_payments.1", encode(both[1].ref), encode(both[1].request()));
-  rest();
-  mill.cut_power_and_restart();
-  mill.wait_until_ready();
-  approve_both("A");
-  rest();
-  EXPECT_EQ(outcomes("A"), Outcomes(no_room, withdrawn));
 }
 
 TEST_F(DrawAndPay, AFilesRowsTakeTheLineInOrder) {
@@ -219,9 +215,9 @@ TEST_F(DrawAndPay, AFilesRowsTakeTheLineInOrder) {
   approve_both("FIRST");
   rest();
   EXPECT_EQ(outcomes("FIRST"), Outcomes(committed, committed));
-  EXPECT_EQ(outcomes("SECOND"), Outcomes(no_room, withdrawn));
+  EXPECT_EQ(outcomes("SECOND"), Outcomes(no_room, no_room));
   EXPECT_EQ(outcomes("THIRD"), Outcomes(committed, committed));
-  EXPECT_EQ(outcomes("FOURTH"), Outcomes(no_room, withdrawn));
+  EXPECT_EQ(outcomes("FOURTH"), Outcomes(no_room, no_room));
 }
 
 TEST_F(DrawAndPay, ACutAndItsReleaseCountOnceAgainstARow) {
@@ -256,7 +252,7 @@ TEST_F(DrawAndPay, ARowIsRefusedOnceALaterPaymentHasTakenItsLine) {
   approve_both("TOO LATE");
   rest();
   EXPECT_EQ(payment->outcome(), committed);
-  EXPECT_EQ(outcomes("TOO LATE"), Outcomes(no_room, withdrawn));
+  EXPECT_EQ(outcomes("TOO LATE"), Outcomes(no_room, no_room));
 }
 
 TEST_F(DrawAndPay, RowsThatWereLetThroughBeforeACutTakeWhatIsLeftInOrder) {
@@ -266,7 +262,7 @@ TEST_F(DrawAndPay, RowsThatWereLetThroughBeforeACutTakeWhatIsLeftInOrder) {
   mill.settle();
   for (int row = 0; row < 200; ++row) {
     ASSERT_EQ(outcomes(std::to_string(row)),
-              row < 120 ? Outcomes(committed, committed) : Outcomes(no_room, withdrawn))
+              row < 120 ? Outcomes(committed, committed) : Outcomes(no_room, no_room))
         << row;
   }
 }
@@ -278,14 +274,14 @@ TEST_F(DrawAndPay, RowsThatWereLetThroughLeaveTheLineToAColleaguesPayment) {
   mill.settle();
   for (int row = 0; row < 200; ++row) {
     ASSERT_EQ(outcomes(std::to_string(row)),
-              row < 120 ? Outcomes(committed, committed) : Outcomes(no_room, withdrawn))
+              row < 120 ? Outcomes(committed, committed) : Outcomes(no_room, no_room))
         << row;
   }
   EXPECT_EQ(book_of(mill).borrowed_from(kBirch).awaiting, Amount{10'000});
 }
 
 // The ledger knows no lines, so it commits the pair after the cut.
-TEST_F(DrawAndPay, NothingIsDrawnIfTheLineIsCutWhileThePairIsOnItsWay) {
+TEST_F(DrawAndPay, OneThatWasOnItsWayAtACutIsReturnedAndNeverAwaitsItsBank) {
   const Amount room = mill.balances().room;
   enter(pair("A", 8'000));
   world.loop.run_for(900ms);  // Its proof is nearly done.
@@ -296,8 +292,12 @@ TEST_F(DrawAndPay, NothingIsDrawnIfTheLineIsCutWhileThePairIsOnItsWay) {
   world.ledger.commit(kBirch, {Operation::cut, "C", {4'000}, kMill});
   mill.settle();
   ASSERT_EQ(book_of(mill).borrowed_from(kBirch).available(), Amount{6'000});
-  const Outcomes ended = outcomes("A");
-  testing::expect_known_bug("REC-52", [&] { EXPECT_NE(ended.first, committed); });
+  rest();
+  EXPECT_EQ(payments_of(mill, false).at(0).status, PaymentStatus::returning);
+  TestParty bank(world, kBirch);
+  EXPECT_EQ(
+      bank.ask(answer(Operation::accept, payments_of(mill, false).at(0))).final->is_committed(),
+      false);
 }
 
 // They were only being proved, but the wallet cannot know that after the restart.
@@ -322,21 +322,21 @@ TEST_F(DrawAndPay, ApprovedRowsTakeWhatACutHasLeftInOrderAfterTwoRestarts) {
   expect_first_rows_to_commit(6, 10);
 }
 
-TEST_F(DrawAndPay, RowsThatWereBeingProvedAtARestartLeaveTheLineToAColleaguesPayment) {
+TEST_F(DrawAndPay, RowsThatWereBeingProvedAtARestartKeepTheLineFromAColleaguesPayment) {
   for (int row = 0; row < 10; ++row) enter_rows(pair(std::to_string(row), 1'000));
   restart_during_the_proof();
   mill.wait_until_ready();
   mill.enter(send(Operation::pay, "URGENT", 4'000, kBirch));
   mill.settle();
-  expect_first_rows_to_commit(6, 10);
+  expect_first_rows_to_commit(10, 10);
   EXPECT_EQ(book_of(mill).borrowed_from(kBirch).awaiting, Amount{10'000});
 }
 
 TEST_F(DrawAndPay, AfterARestartAndACutPairsAndPaymentsOfAFileKeepTheirOrder) {
   const auto pay = [](const char* ref) { return send(Operation::pay, ref, 2'000, kBirch); };
-  ASSERT_TRUE(mill->enter_file({pay("FIRST"), pay("SECOND")}, {}, {}, 1));
+  ASSERT_TRUE(mill->enter_file({pay("FIRST"), pay("SECOND")}, {}, {}, {1}));
   for (int row = 0; row < 4; ++row) enter_rows(pair(std::to_string(row), 1'000));
-  ASSERT_TRUE(mill->enter_file({pay("LAST")}, {}, {}, 1));
+  ASSERT_TRUE(mill->enter_file({pay("LAST")}, {}, {}, {1}));
   restart_during_the_proof();
   world.ledger.commit(kBirch, {Operation::cut, "C", {5'000}, kMill});
   mill.settle();
@@ -357,7 +357,7 @@ TEST_F(DrawAndPay, APairThatWasSentBeforeARestartKeepsTheLineFromAnEarlierRow) {
   mill.cut_power_and_restart();
   mill.settle();
   EXPECT_EQ(outcomes("SENT"), Outcomes(committed, committed));
-  EXPECT_EQ(outcomes("EARLIER"), Outcomes(no_room, withdrawn));
+  EXPECT_EQ(outcomes("EARLIER"), Outcomes(no_room, no_room));
 }
 
 TEST_F(DrawAndPay, RowsThatMadeWayForAPaymentGoOnceItHasFailed) {
@@ -373,18 +373,18 @@ TEST_F(DrawAndPay, RowsThatMadeWayForAPaymentGoOnceItHasFailed) {
 TEST_F(DrawAndPay, AfterACutARowStaysAheadOfALaterPaymentOfItsFile) {
   enter_rows(pair("FIRST", 6'000));
   enter_rows(pair("SECOND", 2'000));
-  ASSERT_TRUE(mill->enter_file({send(Operation::pay, "LAST", 2'000, kBirch)}, {}, {}, 1));
+  ASSERT_TRUE(mill->enter_file({send(Operation::pay, "LAST", 2'000, kBirch)}, {}, {}, {1}));
   world.loop.run_for(100ms);
   world.ledger.commit(kBirch, {Operation::cut, "C", {3'000}, kMill});
   mill.settle();
   EXPECT_EQ(outcomes("FIRST"), Outcomes(committed, committed));
-  EXPECT_EQ(outcomes("SECOND"), Outcomes(no_room, withdrawn));
+  EXPECT_EQ(outcomes("SECOND"), Outcomes(no_room, no_room));
   EXPECT_EQ(book_of(mill).borrowed_from(kBirch).awaiting, Amount{6'000});
 }
 
 // The cut reserves room, and what is left covers only one of the two. The clerk's release is behind
 // her pair, and keeps the wallet from ending the reserve with one of its own.
-TEST_F(DrawAndPay, AnEarlierRowDoesNotYieldToOneThatWasRecalled) {
+TEST_F(DrawAndPay, ACutLeavesTheLineToTheOneThatWasAdmittedFirst) {
   mill.ask(draw("MOST", 70'000));
   rest();
   enter_rows(pair("EARLIER", 4'000, true));
@@ -396,8 +396,8 @@ TEST_F(DrawAndPay, AnEarlierRowDoesNotYieldToOneThatWasRecalled) {
   world.loop.run_for(100ms);
   world.ledger.commit(kBirch, {Operation::cut, "C", {4'000}, kMill});
   mill.settle();
-  EXPECT_EQ(outcomes("EARLIER"), Outcomes(committed, committed));
-  EXPECT_EQ(outcomes("LATER"), Outcomes(no_room, withdrawn));
+  EXPECT_EQ(outcomes("EARLIER"), Outcomes(no_room, no_room));
+  EXPECT_EQ(outcomes("LATER"), Outcomes(committed, committed));
 }
 
 // Each file's second row has a line that the other's first needs, and depends on its own first.
@@ -407,10 +407,10 @@ TEST_F(DrawAndPay, TwoFilesDoNotWaitForEachOtherAcrossTwoLines) {
   rest();
   ASSERT_EQ(mill.balances().room, Amount{10'000});
   ASSERT_EQ(book_of(mill).borrowed_from(consortium::kAlder).available(), Amount{10'000});
-  const auto enter_row = [&](const std::string& ref, MemberId bank, int file, bool is_held) {
+  const auto enter_row = [&](const std::string& ref, MemberId bank, uint64_t file, bool is_held) {
     std::vector both = pair(ref, 6'000, is_held);
     both[1].to = bank;
-    enter_pair(mill, both, file);
+    enter_pair(mill, both, {file});
   };
   enter_row("A1", kBirch, 1, true);
   enter_row("B1", consortium::kAlder, 2, true);
@@ -429,21 +429,19 @@ TEST_F(DrawAndPay, TwoFilesDoNotWaitForEachOtherThroughAGrantAndACut) {
   TestParty birch{world, kBirch};
   rest();
   ASSERT_EQ(birch.ask(draw("MOST", birch.balances().room.cents - 7'000)).outcome(), committed);
-  const auto enter_pair_in = [&](int file, std::vector<Order> both) {
+  const auto enter_pair_in = [&](uint64_t file, std::vector<Order> both) {
     both[1].to = consortium::kAlder;
-    enter_pair(birch, both, file);
+    enter_pair(birch, both, {file});
   };
   enter_pair_in(1, pair("FIRST", 6'000, true));
-  ASSERT_TRUE(birch->enter_file({send(Operation::grant, "G1", 2'000, kMill)}, {}, {}, 1));
+  ASSERT_TRUE(birch->enter_file({send(Operation::grant, "G1", 2'000, kMill)}, {}, {}, {1}));
   ASSERT_TRUE(birch->enter_file(
       {send(Operation::cut, "C", 11'500, kMill), send(Operation::grant, "G2", 4'200, kMill)}, {},
-      {}, 2));
+      {}, {2}));
   enter_pair_in(2, pair("LATER", 4'500));
   rest();
-  for (const Operation half : {Operation::draw, Operation::pay}) {
-    const wallet::Request request = birch.state_of(half, "FIRST").request;
-    ASSERT_TRUE(birch->approve({&request, 1}, "approver"));
-  }
+  const wallet::Request request = birch.state_of(Operation::pay, "FIRST").request;
+  ASSERT_TRUE(birch->approve({&request, 1}, "approver"));
   birch.settle();
 }
 
@@ -451,8 +449,8 @@ TEST_F(DrawAndPay, ARowDoesNotWaitForAnApprovalInALaterFile) {
   enter_rows(pair("FIRST", 6'000, true));
   Order big = draw("BIG", 78'000);
   big.needs_approval = true;
-  ASSERT_TRUE(mill->enter_file({big}, {}, {}, 2));
-  enter_pair(mill, pair("LATER", 4'500), 2);
+  ASSERT_TRUE(mill->enter_file({big}, {}, {}, {2}));
+  enter_pair(mill, pair("LATER", 4'500), {2});
   rest();
   approve_both("FIRST");
   rest();
@@ -466,7 +464,8 @@ TEST_F(DrawAndPay, ARowIsNotRefusedForAPaymentThatFailsWhateverBecomesOfTheRowAb
   rest();
   Order held = send(Operation::pay, "HELD", 7'000, consortium::kAlder);
   held.needs_approval = true;
-  ASSERT_TRUE(mill->enter_file({held, send(Operation::pay, "MISTAKE", 5'000, kBirch)}, {}, {}, 2));
+  ASSERT_TRUE(
+      mill->enter_file({held, send(Operation::pay, "MISTAKE", 5'000, kBirch)}, {}, {}, {2}));
   approve_both("FITS");
   rest();
   EXPECT_EQ(outcome_of(mill.state_of(Operation::pay, "MISTAKE")), no_cash);
@@ -500,7 +499,7 @@ TEST_F(DrawAndPay, ARowIsNotRefusedForAPaymentThatFailsAfterARejectionInItsFile)
   enter_rows(pair("FITS", 6'000, true));
   Order funds = draw("FUNDS", 5'000);
   funds.needs_approval = true;
-  ASSERT_TRUE(mill->enter_file({funds, send(Operation::pay, "LATER", 5'000, kBirch)}, {}, {}, 2));
+  ASSERT_TRUE(mill->enter_file({funds, send(Operation::pay, "LATER", 5'000, kBirch)}, {}, {}, {2}));
   rest();
   approve_both("FITS");
   rest();
@@ -509,7 +508,7 @@ TEST_F(DrawAndPay, ARowIsNotRefusedForAPaymentThatFailsAfterARejectionInItsFile)
   mill.settle();
   ASSERT_EQ(outcome_of(mill.state_of(Operation::pay, "LATER")), no_cash);
   const Outcomes ended = outcomes("FITS");
-  testing::expect_known_bug("REC-56", [&] { EXPECT_EQ(ended, Outcomes(committed, committed)); });
+  EXPECT_EQ(ended, Outcomes(committed, committed));
 }
 
 TEST_F(DrawAndPay, AFilesRowsThatAllFitGoTogether) {

@@ -1,5 +1,6 @@
 #include "contracts/pool/wallet/engine.h"
 
+#include "contracts/pool/rules/pair.h"
 #include "contracts/pool/wallet/line_rules.h"
 #include "contracts/pool/wallet/lines_upgrade.h"
 #include "contracts/pool/wallet/state_of.h"
@@ -14,7 +15,36 @@ using plan::Job;
 using plan::Piece;
 using wallet::Review;
 
+namespace {
+
 constexpr size_t kMostUnaskedAtOnce = 16 * Slicer::kRows;
+
+Amount in_range(judging::Cents cents) {
+  return {int64_t(std::clamp<judging::Cents>(cents, 0, notes::kMaxAmount.cents))};
+}
+
+// All but its place.
+judging::Want want_of(const wallet::RequestRecord& record) {
+  using judging::PayKind;
+  if (record.second) {
+    return {.request = from_wallet(record.second->request()),
+            .kind = PayKind::with_draw,
+            .round_of_draw = record.request().round};
+  }
+  return {.request = from_wallet(record.request()),
+          .kind = record.saved.repeats_second ? PayKind::again : PayKind::plain};
+}
+
+judging::Want want_of(const wallet::RequestRecord& record,
+                      const wallet::RequestRecord::Seat& seat) {
+  judging::Want want = want_of(record);
+  want.rank = seat.rank;
+  want.lane = {seat.file.value, true};
+  want.is_blocked = true;
+  return want;
+}
+
+}  // namespace
 
 Result<Standing> standing_of(const wallet::Wallet& wallet) {
   if (wallet.is_open()) return wallet.contract<Engine>().standing();
@@ -28,10 +58,10 @@ wallet::Contracts pool_alone(bool share_transactions) {
 }
 
 Standing Engine::standing() const {
-  const auto [change, amounts] = planner().totals();
+  const auto [change, amounts] = judge_.totals();
   const Balances& sealed = holdings_->total();
   const Balances reserve = book().reserve();
-  const auto in_flight = std::min<plan::Sums::Cents>(amounts, notes::kMaxAmount.cents);
+  const auto in_flight = std::min<Sums::Cents>(amounts, notes::kMaxAmount.cents);
   return {.balances = sealed,
           .change_in_flight = change.balances(),
           .in_flight = {int64_t(in_flight)},
@@ -49,16 +79,31 @@ LineBook& Engine::current_book() const {
   return *book_;
 }
 
-// Tells it first of any change in the pool's terms.
-plan::Planner& Engine::planner() const {
+judging::Cents Engine::sealed(judging::Counter counter) const {
+  using judging::Counter;
   const wallet::Follower& follower = host_->follower();
-  const State::Ptr& state = state_of(*follower.head());
-  if (follower.self() != nullptr && std::exchange(judged_under_, state) != state) {
-    planner_.set_bar([frozen = state->terms().frozen, self = *follower.self()](
-                         Operation operation) { return bar(frozen, self, operation); });
-    planner_.set_reserve(book().reserve(), book().excess_room());
+  switch (counter.kind) {
+    case Counter::room:
+    case Counter::debt:
+    case Counter::cash:
+      return Sums::of(holdings_->total() - book().reserve())[counter.kind];
+    case Counter::kept_room:
+      return (book().reserve().room - book().excess_room()).cents;
+    case Counter::kept_cash:
+      return book().reserve().cash.cents;
+    case Counter::standing:
+      if (follower.self() == nullptr) return judging::standing_under(Outcome::suspended);
+      return judging::standing_under(
+          bar(state_of(*follower.head())->terms().frozen, *follower.self(), Operation::draw));
+    case Counter::is_bank: {
+      const notes::Member* member = follower.head()->registry().find(MemberId(counter.of));
+      return member != nullptr && member->role == notes::Role::bank ? 1 : 0;
+    }
+    case Counter::returned_cash:
+      return returned_cash_->left_for(counter.of).cents;
+    default:
+      return value_in(book(), counter).cents;
   }
-  return planner_;
 }
 
 Result<> Engine::open(wallet::Host& host) {
@@ -70,15 +115,7 @@ Result<> Engine::open(wallet::Host& host) {
     PLEDGER_TRY(
         read_old_dealings(host.store()).map([&](auto read) { old_dealings_ = std::move(read); }));
   }
-  PLEDGER_TRY(pairs_.emplace(host).load());
-  PLEDGER_TRY(order_.emplace(host).load());
-  PLEDGER_TRY(stop_gate_.emplace(host).load());
-  admission_.emplace(host, *book_, *order_, *pairs_, *stop_gate_, planner_,
-                     std::bind_front(&Engine::admit, this));
-  PLEDGER_TRY(overtakers_.emplace(host.store()).load());
-  const auto started = places_.emplace(host.store()).load();
-  PLEDGER_TRY(started);
-  planner_.resume(*started);
+  PLEDGER_TRY(returned_cash_.emplace(host.store()).load());
   return holdings_.emplace(host.store()).load().map([&](const std::vector<Piece>& pieces) {
     for (const Piece& piece : pieces) add_note(piece);
   });
@@ -97,8 +134,43 @@ Amount Engine::stake(const wallet::Request& request) const {
   return std::max(line.limit, line.paid_out);
 }
 
-Amount Engine::left_on_line(MemberId bank) const {
-  return std::max(Amount{}, book().borrowed_from(bank).available() - admission_->paying(bank));
+// What a bank accepts from another is set off against what it has borrowed there.
+Amount Engine::most_on_line(MemberId bank) const {
+  if (book().borrowed_from(bank).is_stopped) return {};
+  const auto accepting = accepting_.find(bank);
+  return in_range(sealed({judging::Counter::available, bank}) +
+                  (accepting != accepting_.end() ? accepting->second : 0));
+}
+
+Amount Engine::left_to_pay_back(MemberId exporter) const {
+  return in_range(judge_.outlook({judging::Counter::paid_out, exporter}).expected);
+}
+
+std::string Engine::name_of(MemberId member) const {
+  const notes::Member* found = host_->follower().head()->registry().find(member);
+  return found != nullptr ? found->name : "";
+}
+
+wallet::RecordView Engine::record_of(const wallet::Request& request) const {
+  wallet::RecordView record = host_->find_unsealed(request.operation, request.ref);
+  return record && record->request() == request ? record : nullptr;
+}
+
+bool Engine::awaits_held_draw(const wallet::RequestState& state) const {
+  if (state.outcome || state.is_held || state.request.operation != to_wallet(Operation::pay))
+    return false;
+  const wallet::RequestRecord::Saved& saved = record_of(state.request)->saved;
+  const auto draw = saved.after && !saved.ruling ? open_.find(*saved.after) : open_.end();
+  return draw != open_.end() && draw->second.is_held;
+}
+
+Result<std::optional<Pair>> Engine::pair_of(const wallet::Request& half) const {
+  const bool may_be_half =
+      half.operation == to_wallet(Operation::draw) || half.operation == to_wallet(Operation::pay);
+  if (!may_be_half) return std::nullopt;
+  const wallet::RecordView record = record_of(half);
+  if (auto pair = record ? pool::pair_of(*record) : std::nullopt) return pair;
+  return saved_pair_of(host_->store(), half);
 }
 
 bool Engine::is_payment_to_a_bank(const wallet::RequestState& state) const {
@@ -126,267 +198,175 @@ std::optional<wallet::Undoing> Engine::undoing_of(const wallet::RequestState& st
   const wallet::RecordView unsealed = host_->find_unsealed(state.request.operation, request.ref);
   const bool is_stop = request.operation == Operation::stop;
   const bool holds = (unsealed || book().lent_to(*request.to).is_stopped == is_stop) &&
-                     !admission_->is_reversed(request, unsealed ? unsealed->ticket() : 0);
+                     !has_under_way(is_stop ? Operation::resume : Operation::stop, *request.to,
+                                    unsealed ? unsealed->saved.rank : std::nullopt);
   return holds ? std::nullopt : std::optional(undoing_of_switch(request.operation));
 }
 
-// No request is judged before the links are known, and they are saved with it.
-Result<> Engine::enter_pairs(const wallet::Wallet& wallet,
-                             std::span<const wallet::Request> payments,
-                             absl::FunctionRef<Result<>()> enter) {
-  unpaired_.emplace();
-  Result<> entered = enter();
-  const std::vector<wallet::RecordView> fresh = std::exchange(unpaired_, std::nullopt).value();
-  pairs_->join(wallet, payments, fresh);
-  for (const wallet::RecordView& record : fresh) on_entered(record);
-  return entered;
-}
-
-Result<std::optional<wallet::Request>> Engine::end_last_attempt(wallet::Wallet& wallet,
-                                                                const wallet::Request& next_payment,
-                                                                bool may_withdraw) {
-  const auto draw = wallet.find(to_wallet(Operation::draw), next_payment.ref);
-  auto pay = wallet.find(next_payment.operation, next_payment.ref);
-  PLEDGER_TRY(draw);
-  PLEDGER_TRY(pay);
-  if (!*draw) return std::nullopt;
-  const bool has_free_round = !*pay || may_try_again(**pay);
-  if (may_withdraw && has_free_round && Pairs::may_await_withdrawal(**draw, *pay)) {
-    // It stands for the other copy's payment, so it has no clerk. Pairs withdraws it at once.
-    wallet::Order order = wallet::order_of(next_payment, {});
-    order.amount = (*draw)->request.amount;
-    order.try_again = true;
-    PLEDGER_TRY(enter_pairs(wallet, {&next_payment, 1}, [&] { return wallet.enter(order, {}); }));
-    pay = wallet.find(next_payment.operation, next_payment.ref);
-    PLEDGER_TRY(pay);
-  }
-  return *pay ? pairs_->half_that_is_ending(**draw, **pay) : std::nullopt;
-}
-
-void Engine::on_entered(const wallet::RecordView& record) {
-  if (unpaired_) return unpaired_->push_back(record);
-  const bool is_payment = record->request().operation == to_wallet(Operation::pay);
-  if (is_payment && !records_.contains(record->ticket())) pairs_->follow_pending_draw(*record);
-  if (order_->on_entered(*record)) planner_.settle(record->ticket());
-  stop_gate_->on_entered(*record);
-  // One that the gate holds back may have been drafted, but was not sent.
-  const bool is_listed = overtakers_->is_listed(*record) && !stop_gate_->holds_back(*record);
-  admission_->on_entered(record, is_listed || stop_gate_->was_sent(record->ticket()));
-}
-
-void Engine::admit(const wallet::RecordView& record, bool is_kept_back) {
-  const auto& [ticket, file, state, saved_ruling] = record->saved;
-  records_[ticket] = record;
-  const bool is_put_off = ends_after_its_draw(ticket);
-  const std::optional<wallet::Outcome> ruling = is_put_off ? std::nullopt : saved_ruling;
-  is_kept_back |= is_put_off;
-  // A stop that may have been sent keeps its turn on the line, though it is not planned yet.
-  is_kept_back |= !ruling && stop_gate_->was_sent(ticket) && stop_gate_->holds_back(*record);
-  const LedgerRequest request = from_wallet(state.request);
-  if (request.operation == Operation::release) releases_.insert(ticket);
-  const Rank rank = order_->rank_of(ticket);
-  const Pairs::Link* link = pairs_->link_of(ticket);
-  const bool awaits_draw = link != nullptr && link->stage == Pairs::Stage::drawing;
-  const bool is_held = state.is_held || (is_kept_back && (file != 0 || awaits_draw));
-  if (file != 0 ? is_held || !state.approver.empty() : is_kept_back && !state.is_held) {
-    overtakers_->on_kept_back(rank);
-  }
-  const bool is_resumed = !host_->ready() && !state.is_held;
-  const auto note = request.operation == Operation::return_release
-                        ? released_.find(parse_place(request.ref).value().position)
-                        : released_.end();
-  planner_.enter({.ticket = rank,
-                  .request = request,
-                  .lane = lane_of(*record).first,
-                  .in_file = file != 0,
-                  .is_held = is_held,
-                  .awaits_line = is_kept_back && !is_held,
-                  .ruling = ruling ? std::optional(from_wallet(*ruling)) : std::nullopt,
-                  .reserved = reserved_for(*book_, request),
-                  .note = note != released_.end() ? std::optional(note->second) : std::nullopt,
-                  .cash = admission_->cash_of(ticket),
-                  .lead = ruling ? plan::Lead::none : overtakers_->lead_of(*record),
-                  .place = is_resumed ? std::optional(places_->of(*record, rank)) : std::nullopt,
-                  .payment = payment_with(ticket)});
-  if (const auto draw = draw_awaited_by(ticket))
-    planner_.set_cash(order_->rank_of(*draw), admission_->cash_of(*draw), payment_with(*draw));
-  host_->wake();
-}
-
-// Another copy of the wallet could use the payment's reference between two transactions. So a
-// payment goes with the draw that was entered for it, unless it still awaits approval.
-std::optional<LedgerRequest> Engine::payment_with(wallet::Ticket draw) const {
-  if (admission_->cash_of(draw) != plan::Cash::for_payment) return std::nullopt;
-  const std::vector<Pairs::Link> links = pairs_->links_to(draw);
-  if (!links.back().bank || !records_.contains(links.back().pay)) return std::nullopt;
-  const wallet::RequestRecord& pay = *records_.at(links.back().pay);
-  const bool is_due = !pay.state().is_held && !pay.state().outcome && !pay.saved.ruling;
-  return is_due ? std::optional(from_wallet(pay.request())) : std::nullopt;
-}
-
-std::optional<wallet::Ticket> Engine::draw_awaited_by(wallet::Ticket pay) const {
-  const Pairs::Link* link = pairs_->link_of(pay);
-  // A payment that has been turned down keeps its link as it was.
-  const bool is_awaited =
-      link != nullptr && link->stage == Pairs::Stage::drawing && records_.contains(link->draw);
-  return is_awaited ? std::optional(link->draw) : std::nullopt;
-}
-
-// A wallet with no record knows a failed pair of unequal rounds only if its payment did not end
-// first. So such a payment that has been turned down is planned once its draw is in a seal.
-bool Engine::ends_after_its_draw(wallet::Ticket pay) const {
-  const std::optional<wallet::Ticket> draw = draw_awaited_by(pay);
-  if (!draw || !pairs_->link_of(pay)->bank || !records_.contains(pay)) return false;
-  const wallet::RequestRecord& record = *records_.at(pay);
-  return record.saved.ruling && record.request().round != records_.at(*draw)->request().round;
-}
-
-// A release may have been entered before the cut that it serves was read.
-void Engine::share_reserve() {
-  planner_.set_reserve(book_->reserve(), book_->excess_room());
-  for (const wallet::Ticket ticket : releases_) {
-    planner_.set_reserved(order_->rank_of(ticket),
-                          reserved_for(*book_, from_wallet(records_.at(ticket)->request())));
-  }
-}
-
-// A release that awaits approval does not count, nor a row that may be waiting for one.
-bool Engine::is_releasing_to(MemberId bank) const {
-  return std::ranges::any_of(releases_, [&](wallet::Ticket ticket) {
-    const wallet::RequestRecord& record = *records_.at(ticket);
-    return record.request().to == bank && !record.state().is_held &&
-           (record.saved.file == 0 || record.has_attempt);
+// A row that is not admitted yet does not count, since other requests overtake it.
+bool Engine::has_under_way(Operation operation, MemberId to,
+                           std::optional<wallet::Rank> after) const {
+  const std::ranges::subrange listed(line_changes_.lower_bound({operation, to, {}}),
+                                     line_changes_.lower_bound({operation, to + 1, {}}));
+  return std::ranges::any_of(listed, [&](const auto& each) {
+    const auto& saved = open_.at(std::get<wallet::Ticket>(each)).record->saved;
+    return saved.rank > after && !saved.ruling &&
+           (saved.file == wallet::kNoFile || saved.admission);
   });
 }
 
+bool Engine::is_used_up(const wallet::RequestState& draw, const wallet::RequestState& pay) const {
+  if (draw.outcome != wallet::Outcome::committed || pay.position < draw.position) return false;
+  const std::string& ref = pay.request.ref;
+  if (returned_cash_->left_for(judging::number_of(ref)) < draw.request.amount) return true;
+  const auto repayment = host_->find_record(to_wallet(Operation::repay), ref);
+  if (!repayment || !*repayment) return !repayment;
+  const wallet::RequestState& repay = (*repayment)->state();
+  return repay.outcome == wallet::Outcome::committed && repay.position >= draw.position;
+}
+
+// A request never waits for one of a later rank, or two could wait for each other. So one that a
+// row waits for keeps the rank of its entry.
+void Engine::on_entered(const wallet::RecordView& record) {
+  const wallet::RequestRecord::Saved& saved = record->saved;
+  const auto draw = saved.after && !saved.ruling ? open_.find(*saved.after) : open_.end();
+  const bool awaits_draw = draw != open_.end();
+  const bool awaits_approval = saved.state.is_held || (awaits_draw && draw->second.is_held);
+  list(record);
+  if (!saved.rank) {
+    if (awaits_approval) return;
+    const wallet::Rank at_entry{saved.ticket.value};
+    host_->place(*record, is_awaited_by_a_row(*record) ? at_entry : host_->take_rank(), {});
+  }
+  ranked_[*saved.rank] = record;
+
+  judging::Want want = want_of(*record);
+  want.rank = *saved.rank;
+  want.lane = {record->is_row() ? saved.file.value : judging::number_of(saved.state.clerk),
+               record->is_row()};
+  want.is_blocked = awaits_approval || awaits_draw;
+  if (saved.ruling) want.ruling = from_wallet(*saved.ruling);
+  want.admission = saved.admission;
+  judge_.enter(std::move(want));
+  const wallet::RecordView pay = payment_after(*record);
+  if (pay && !pay->saved.rank && open_.contains(pay->ticket())) on_entered(pay);
+}
+
+void Engine::on_seated(const wallet::RecordView& record) {
+  judge_.enter(want_of(*record, record->saved.seats.back()));
+}
+
+wallet::RecordView Engine::payment_after(const wallet::RequestRecord& draw) const {
+  if (draw.request().operation != to_wallet(Operation::draw)) return nullptr;
+  wallet::RecordView pay = host_->find_unsealed(to_wallet(Operation::pay), draw.request().ref);
+  return pay && pay->saved.after == draw.ticket() && !pay->state().outcome ? pay : nullptr;
+}
+
+bool Engine::is_awaited_by_a_row(const wallet::RequestRecord& record) const {
+  const wallet::RecordView pay = payment_after(record);
+  return !record.saved.seats.empty() || (pay && (pay->is_row() || is_awaited_by_a_row(*pay)));
+}
+
+void Engine::list(const wallet::RecordView& record) {
+  const wallet::Request& request = (record->second ? *record->second : *record).request();
+  const auto [listed, is_new] = open_.try_emplace(record->ticket());
+  if (!is_new) count(listed->second, -1);
+  listed->second = {record, from_wallet(request.operation), request.to, request.amount,
+                    record->state().is_held};
+  count(listed->second, 1);
+  if (!is_new) return;
+  for (const auto& seat : record->saved.seats) judge_.enter(want_of(*record, seat));
+}
+
+void Engine::count(const Open& open, int sign) {
+  if (open.operation == Operation::accept) {
+    accepting_[*open.to] += sign * judging::Cents(open.amount.cents);
+    if (accepting_[*open.to] == 0) accepting_.erase(*open.to);
+  } else if (open.operation == Operation::release || is_switch(open.operation)) {
+    const std::tuple change(open.operation, open.to.value(), open.record->ticket());
+    sign > 0 ? void(line_changes_.insert(change)) : void(line_changes_.erase(change));
+  }
+}
+
 void Engine::on_settled(const wallet::RequestRecord& record) {
-  const Rank rank = order_->rank_of(record.ticket());
-  std::vector<wallet::RecordView> put_off;
-  for (const Pairs::Link& link : pairs_->links_to(record.ticket())) {
-    if (ends_after_its_draw(link.pay)) put_off.push_back(records_.at(link.pay));
+  const wallet::Request& request = record.request();
+  if (const auto pair = pool::pair_of(record)) remember_half(host_->store(), request, *pair);
+  const auto open = open_.extract(record.ticket());
+  if (!open) return;  // It is the second half of a pair that this wallet sent.
+  count(open.mapped(), -1);
+  for (const auto& seat : record.saved.seats) judge_.erase(seat.rank);
+  if (const std::optional<wallet::Rank> rank = record.saved.rank) {
+    planner_.settle(*rank);
+    ranked_.erase(*rank);
   }
-  planner_.settle(rank);
-  records_.erase(record.ticket());
-  for (const wallet::RecordView& pay : put_off) {
-    if (!pay->state().outcome) admit(pay, false);
+
+  if (const wallet::RecordView pay = payment_after(record); pay && !pay->saved.ruling) {
+    if (record.state().outcome != wallet::Outcome::committed ||
+        request.amount != pay->request().amount) {
+      host_->rule(*pay, wallet::Outcome::withdrawn);
+    }
+    on_entered(pay);
   }
-  releases_.erase(record.ticket());
-  overtakers_->on_settled(record.ticket(), rank);
-  order_->on_settled(record.ticket());
-  places_->on_settled(record.ticket());
-  for (const wallet::Ticket stop : stop_gate_->on_settled(record.ticket())) {
-    const auto found = records_.find(stop);
-    if (found == records_.end()) continue;
-    const wallet::RecordView freed = found->second;
-    if (!freed->saved.ruling && !freed->state().outcome) admit(freed, false);
+  if (open.mapped().operation != Operation::pay) return;
+  for (const Operation half : {Operation::draw, Operation::pay}) {
+    const wallet::RecordView left = host_->find_unsealed(to_wallet(half), request.ref);
+    if (left && left->ticket() == record.ticket() && !left->state().outcome) on_entered(left);
   }
-  admission_->on_settled(record);
-  const std::optional<wallet::Ticket> draw = draw_awaited_by(record.ticket());
-  pairs_->on_settled(record.ticket());
-  if (const auto job = job_of_payment_.extract(record.ticket())) planner_.forget(job.mapped());
-  if (draw)
-    planner_.set_cash(order_->rank_of(*draw), admission_->cash_of(*draw), payment_with(*draw));
 }
 
 std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& head,
                                                      std::span<const wallet::Draft::Id> young) {
-  send_back_recalled();
-  admission_->advance();
-  withdraw_unpaid_draws();
+  if (std::exchange(judged_under_, state_of(head)) != state_of(head)) judge_.on_books_changed();
+  planner_.set_reserve(book().reserve().cash);
+  std::vector<plan::JobId> young_jobs;
+  for (const wallet::Draft::Id draft : young) young_jobs.push_back({draft});
+
   const notes::KeyNumber key_number = host_->follower().self()->key_number();
-  std::optional<Job> job = planner().renew(holdings_->under_keys_before(key_number));
-  if (!job) job = planner_.next(head.registry(), host_->cores(), young);
+  std::optional<Job> job = planner_.renew(holdings_->under_keys_before(key_number));
+  if (!job) job = planner_.next(head.registry(), host_->cores(), young_jobs);
   if (!job && std::exchange(is_time_to_tidy_, false) && !host_->is_ledger_busy()) {
     job = planner_.tidy(crypto::random<uint64_t>());
   }
-  save_rulings();
-  save_places();
+  if (!job && planner_.is_unfinished() && !std::exchange(will_go_on_, true)) {
+    host_->store().in_next_slice(lifetime_.guard([this] {
+      will_go_on_ = false;
+      host_->wake();
+    }));
+  }
   if (!job) return std::nullopt;
-  for (const plan::JobId replaced : job->replaces) {
-    line_checks_.erase(replaced);
-    unsent_.erase(replaced);
-  }
-  std::vector<wallet::Ticket>& tickets = unsent_[job->id];
-  for (const Job::Item& item : job->items) tickets.push_back(order_->ticket_at(item.ticket));
-  std::ranges::sort(tickets);
-  confirm(*job);
-  list_overtakers(job->id);
-  wallet::Draft draft = draft_of(*job, head);
-  stop_gate_->on_drafted(draft);
-  return draft;
-}
 
-void Engine::list_overtakers(plan::JobId job) {
-  const auto leads = planner_.leads_of(job, overtakers_->oldest_kept_back());
-  for (const auto& [rank, lead] : leads) overtakers_->on_drafted(*record_at(rank), lead);
-  for (const auto& [rank, lead] : leads) {
-    std::optional<wallet::Ticket> earlier = admission_->claim_before(order_->ticket_at(rank));
-    while (earlier && !overtakers_->is_listed(*records_.at(*earlier))) {
-      overtakers_->on_followed(*records_.at(*earlier));
-      earlier = admission_->claim_before(*earlier);
-    }
-  }
-}
-
-// Both a refusal and a request that must fit a line are sent only once this has been answered.
-void Engine::confirm(const Job& job) {
-  const auto check = std::make_shared<LineCheck>();
-  for (const auto& [rank, outcome] : job.items) {
-    const wallet::Ticket ticket = order_->ticket_at(rank);
-    if (outcome == Outcome::committed && admission_->must_fit(ticket)) {
-      check->tickets.push_back(ticket);
-    }
-  }
-  if (!check->tickets.empty()) line_checks_[job.id] = check;
-  host_->confirm(lifetime_.guard([this, check, mark = planner_.mark()] {
-    check->is_confirmed = true;
-    planner_.on_confirmed(mark);
+  save_admissions();
+  host_->confirm(lifetime_.guard([this, id = job->id] {
+    judge_.on_confirmed(id);
     host_->wake();
   }));
+  return draft_of(*job, head);
 }
 
-// One that is in a job is withdrawn at the job's review, unless it has been sent.
-void Engine::withdraw_unpaid_draws() {
-  save_rulings();  // A refusal that the planner has fixed stands.
-  for (const wallet::Ticket ticket : pairs_->unpaid()) {
-    const wallet::RecordView draw = records_.at(ticket);
-    if (draw->saved.ruling || draw->state().outcome) continue;
-    if (!planner_.has_job(order_->rank_of(ticket))) admission_->refuse(draw, Outcome::withdrawn);
+// A transaction outlives the run that sent it, so after a restart its requests must keep their
+// turn.
+void Engine::save_admissions() {
+  for (const auto& [rank, admission] : judge_.take_admissions()) {
+    const auto found = ranked_.find(rank);
+    if (found != ranked_.end() && !found->second->state().outcome)
+      host_->place(*found->second, rank, admission);
   }
-}
-
-// Later requests are judged without these, so a file's order and the reserve depend on them.
-void Engine::save_rulings() {
-  for (const auto& [rank, outcome] : planner_.take_rulings()) {
-    const wallet::RequestRecord& record = *record_at(rank);
-    if (!record.state().outcome) host_->rule(record, to_wallet(outcome));
-  }
-}
-
-void Engine::save_places() {
-  const auto [places, started] = planner_.take_places();
-  for (const auto& [rank, place] : places) {
-    if (records_.contains(order_->ticket_at(rank))) places_->save(*record_at(rank), place);
-  }
-  if (started) places_->save(*started);
 }
 
 wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
-  wallet::Draft draft{.id = job.id, .is_full = job.is_full, .replaces = job.replaces};
+  wallet::Draft draft{.id = job.id.value, .is_full = job.is_full};
+  for (const plan::JobId replaced : job.replaces) draft.replaces.push_back(replaced.value);
   Plan plan{.anchor = head.anchor(), .outputs = job.outputs};
-  std::vector<wallet::RecordView> entries;
   for (const auto& [rank, outcome] : job.items) {
-    const wallet::RecordView& record = record_at(rank);
+    const wallet::RecordView& record = ranked_.at(rank);
     plan.decisions.push_back({from_wallet(record->request()), outcome});
     draft.items.push_back({record, to_wallet(outcome)});
-    entries.push_back(record);
-    if (std::ranges::count(job.paying, rank) == 0) continue;
-    const wallet::RecordView& pay = records_.at(pairs_->links_to(record->ticket()).back().pay);
-    job_of_payment_[pay->ticket()] = job.id;
-    plan.decisions.push_back({from_wallet(pay->request()), Outcome::committed});
-    draft.items.push_back({pay, wallet::Outcome::committed});
-    entries.push_back(pay);
+    if (!record->second) continue;
+    plan.decisions.push_back({from_wallet(record->second->request()), outcome_of_payment(outcome)});
+    draft.items.push_back({record->second, to_wallet(outcome)});
   }
+  std::vector<wallet::RecordView> entries(draft.items.size());
+  std::ranges::transform(draft.items, entries.begin(), &wallet::Draft::Item::record);
   for (const Piece& piece : job.inputs) {
     plan.inputs.push_back(holdings_->input(piece.id, host_->follower()));
   }
@@ -406,7 +386,6 @@ void Engine::tidy_later() {
   const Duration pause(crypto::random_below(2 * plan::kTidyPause.count()));
   host_->loop().after(pause, lifetime_.guard([this] {
     is_time_to_tidy_ = true;
-    admission_->recheck_later_claims();
     enter_unasked(kMostUnaskedAtOnce / Slicer::kRows);
     host_->wake();
     tidy_later();
@@ -421,14 +400,16 @@ void Engine::enter_unasked(size_t slices_left) {
   for (const wallet::Request& request :
        unasked_requests(book(), holdings_->total(), kMostUnaskedAtOnce)) {
     if (const wallet::RecordView rival = host_->find_unsealed(request.operation, request.ref)) {
-      if (is_answer(from_wallet(request.operation)) &&
-          !planner_.has_job(order_->rank_of(rival->ticket()))) {
-        admission_->make_way_for_return(rival);
+      // An answer that awaits approval would keep the wallet from returning the payment.
+      if (is_answer(from_wallet(request.operation)) && rival->state().is_held) {
+        host_->rule(*rival, wallet::Outcome::withdrawn);
+        on_entered(rival);
       }
       continue;
     }
     // A clerk's release that is on its way pays the cut off too.
-    if (request.operation == to_wallet(Operation::release) && is_releasing_to(*request.to))
+    if (request.operation == to_wallet(Operation::release) &&
+        has_under_way(Operation::release, *request.to))
       continue;
     // The wallet is full or cannot write, and the next turn of the timer will try again.
     if (!host_->enter_unasked(request)) return;
@@ -438,70 +419,9 @@ void Engine::enter_unasked(size_t slices_left) {
   }
 }
 
-Review Engine::review(wallet::Draft::Id draft) {
-  using enum StopGate::Stage;
-  // First, since the planner may keep the draft waiting for a request that waits for these.
-  if (has_recalled(draft)) {
-    planner_.forget(draft);
-    return Review::drop;
-  }
-  Review review = planner().review(draft);
-  if (stop_gate_->set_stage(draft, review == Review::wait ? held_back : coming)) host_->wake();
-  if (review != Review::send) return review;
-  review = stop_gate_->let_through(draft) ? review_on_lines(draft) : Review::wait;
-  if (review != Review::send) return review;
-  stop_gate_->set_stage(draft, sent);
-  unsent_.erase(draft);
-  return review;
-}
+Review Engine::review(wallet::Draft::Id draft) { return planner_.review({draft}); }
 
-// A cut or a payment may have left too little of a line for all the draws that were let through.
-bool Engine::has_recalled(wallet::Draft::Id draft) {
-  const std::vector<wallet::Ticket>& tickets = unsent_.at(draft);
-  admission_->recall_excess(tickets, [this](wallet::Ticket ticket) {
-    const auto has_it = [&](const auto& each) {
-      return std::ranges::binary_search(each.second, ticket);
-    };
-    return !records_.at(ticket)->has_attempt || std::ranges::any_of(unsent_, has_it);
-  });
-  return std::ranges::any_of(
-      tickets, [this](wallet::Ticket ticket) { return admission_->recalled().contains(ticket); });
-}
-
-// One that is in a job gets here after the job's review.
-void Engine::send_back_recalled() {
-  if (admission_->recalled().empty()) return;
-  save_rulings();  // A refusal that the planner has fixed stands.
-  for (const wallet::Ticket ticket : std::set(admission_->recalled())) {
-    if (planner_.has_job(order_->rank_of(ticket))) continue;
-    overtakers_->on_recalled(ticket);
-    admission_->send_back(ticket);
-  }
-}
-
-// Another copy of the wallet, or the other side, may have changed a line unseen.
-Review Engine::review_on_lines(wallet::Draft::Id draft) {
-  const auto found = line_checks_.find(draft);
-  if (found == line_checks_.end()) return Review::send;
-  if (!found->second->is_confirmed) return Review::wait;
-  Review review = Review::send;
-  for (const wallet::Ticket ticket : found->second->tickets) {
-    const std::optional<Outcome> refusal = admission_->refusal_of(ticket);
-    if (!refusal) continue;
-    planner_.forget(draft);
-    admission_->refuse(wallet::RecordView(records_.at(ticket)), *refusal);
-    review = Review::drop;
-  }
-  line_checks_.erase(found);
-  return review;
-}
-
-void Engine::on_dropped(wallet::Draft::Id draft) {
-  line_checks_.erase(draft);
-  unsent_.erase(draft);
-  stop_gate_->on_gone(draft);
-  planner_.fail(draft);
-}
+void Engine::on_dropped(wallet::Draft::Id draft) { planner_.fail({draft}); }
 
 std::optional<std::vector<wallet::HistoryLine>> Engine::read(
     const wallet::SealView& seal, const wallet::Finding& finding,
@@ -513,35 +433,40 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
           : read_itemised(*state_of(seal), *finding.key, self, finding.sender, *finding.scan,
                           finding.detail);
   if (!effects) return std::nullopt;
-  if (draft) {
-    planner_.finish(*draft);
-    stop_gate_->on_gone(*draft);
-  }
+  if (draft) planner_.finish({*draft});
+  remember_pairs(effects->decisions);
+
   std::vector<wallet::HistoryLine> lines = lines_of(*effects);
   LineBook& book = current_book();
   for (const OpeningLine& opening : effects->opened_lines) book.open(opening);
   book.apply({seal.registry(), finding.scan->format, finding.position, seal.header.unix_time_ms},
              lines);
-  share_reserve();
-  admission_->on_book_changed();
   move_notes(finding.position, *effects);
+  returned_cash_->apply(lines, holdings_->total().cash - book.reserve().cash);
+  judge_.on_books_changed();
   return lines;
+}
+
+void Engine::remember_pairs(std::span<const Decision> decisions) {
+  for (size_t index = 1; index < decisions.size(); ++index) {
+    if (!are_halves(decisions[index - 1], decisions[index])) continue;
+    const Pair pair{to_wallet(decisions[index - 1].request), to_wallet(decisions[index].request)};
+    remember_half(host_->store(), pair.draw, pair);
+    remember_half(host_->store(), pair.pay, pair);
+  }
 }
 
 void Engine::move_notes(ledger::Position position, const Effects& effects) {
   wallet::Follower& follower = host_->follower();
   for (const notes::PieceId& id : effects.spent) {
     if (const auto piece = holdings_->spend(id, follower)) planner_.remove(*piece);
-    released_.erase(id.position);
   }
   for (const Piece& piece : holdings_->add(position, effects.notes, follower)) add_note(piece);
 }
 
 void Engine::add_note(const Piece& piece) {
   planner_.add(piece);
-  if (!book_->room_to_return().contains(piece.id.position)) return;
-  released_[piece.id.position] = piece;
-  planner_.set_aside(piece);
+  if (book_->room_to_return().contains(piece.id.position)) planner_.set_aside(piece);
 }
 
 }  // namespace pledger::pool

@@ -1,17 +1,16 @@
-// The pool's part of a wallet: it judges requests, chooses their notes, and keeps the balances
-// and the lines.
+// The pool's part of a wallet: it keeps the balances and the lines, and stands between the wallet's
+// records and the judge and planner.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
 #include <map>
 
-#include "contracts/pool/wallet/admission.h"
 #include "contracts/pool/wallet/holdings.h"
-#include "contracts/pool/wallet/overtakers.h"
-#include "contracts/pool/wallet/places.h"
+#include "contracts/pool/wallet/line_book.h"
+#include "contracts/pool/wallet/pairs.h"
 #include "contracts/pool/wallet/plan/planner.h"
-#include "contracts/pool/wallet/stop_gate.h"
+#include "contracts/pool/wallet/returned_cash.h"
 #include "wallet/wallet.h"
 
 namespace pledger::pool {
@@ -36,25 +35,23 @@ wallet::Contracts pool_alone(bool share_transactions = true);
 class Engine final : public wallet::Contract {
  public:
   explicit Engine(bool share_transactions = true)
-      : planner_(share_transactions ? kMaxRequestsPerTx : 1) {}
+      : planner_(judge_, share_transactions ? kMaxRequestsPerTx : 1) {}
 
   Standing standing() const;
   // As of the newest seal.
   const LineBook& book() const { return current_book(); }
-  // The largest payment that the bank's line would take, after those that are pending or held.
-  Amount left_on_line(MemberId bank) const;
-  // Runs `enter`, and makes a draw-and-pay of each of these payments and the draw of its reference
-  // and amount, which comes before it. That draw is refused if the line would not take the payment.
-  Result<> enter_pairs(const wallet::Wallet& wallet, std::span<const wallet::Request> payments,
-                       absl::FunctionRef<Result<>()> enter);
-  // Call it before a draw-and-pay is tried again. It gives the half of the last attempt whose
-  // outcome must be waited for first, if any. If another copy of the wallet may owe a withdrawal,
-  // this makes it, if it `may_withdraw`.
-  Result<std::optional<wallet::Request>> end_last_attempt(wallet::Wallet& wallet,
-                                                          const wallet::Request& next_payment,
-                                                          bool may_withdraw = true);
-  const Pairs& pairs() const { return *pairs_; }
-
+  // The largest payment that the bank's line could take, whatever becomes of open requests.
+  Amount most_on_line(MemberId bank) const;
+  // The largest payback that an exporter's line would take, after the transactions in flight.
+  Amount left_to_pay_back(MemberId exporter) const;
+  // Empty until the wallet has read a seal that has the member.
+  std::string name_of(MemberId member) const;
+  // Null once the request is in a seal.
+  wallet::RecordView record_of(const wallet::Request& request) const;
+  // Whether it needs no approval itself, and waits for a draw that does.
+  bool awaits_held_draw(const wallet::RequestState& state) const;
+  // For this round of a draw or a payment, however old.
+  Result<std::optional<Pair>> pair_of(const wallet::Request& half) const;
   // Whether the request is a payment to a bank that has committed.
   bool is_payment_to_a_bank(const wallet::RequestState& state) const;
   // Where such a payment stands. None until its seal has been read.
@@ -66,7 +63,9 @@ class Engine final : public wallet::Contract {
                  const wallet::Request& request) const override;
   Amount stake(const wallet::Request& request) const override;
   std::optional<wallet::Undoing> undoing_of(const wallet::RequestState& state) const override;
+  bool is_used_up(const wallet::RequestState& draw, const wallet::RequestState& pay) const override;
   void on_entered(const wallet::RecordView& record) override;
+  void on_seated(const wallet::RecordView& record) override;
   void on_settled(const wallet::RequestRecord& record) override;
   std::optional<wallet::Draft> next(const wallet::SealView& head) override {
     return next_or_replace(head, {});
@@ -74,35 +73,37 @@ class Engine final : public wallet::Contract {
   std::optional<wallet::Draft> next_or_replace(const wallet::SealView& head,
                                                std::span<const wallet::Draft::Id> young) override;
   wallet::Review review(wallet::Draft::Id draft) override;
-  void on_committed(wallet::Draft::Id draft) override { planner_.on_committed(draft); }
+  void on_committed(wallet::Draft::Id draft) override { judge_.on_committed({draft}); }
   void on_dropped(wallet::Draft::Id draft) override;
   std::optional<std::vector<wallet::HistoryLine>> read(
       const wallet::SealView& seal, const wallet::Finding& finding,
       std::optional<wallet::Draft::Id> draft) override;
 
  private:
-  plan::Planner& planner() const;
+  // A request that is in no seal. Its content is kept, since another copy's may replace the
+  // record's.
+  struct Open {
+    wallet::RecordView record;
+    Operation operation{};
+    std::optional<MemberId> to;
+    Amount amount;
+    bool is_held = false;
+  };
+
   LineBook& current_book() const;
-  const wallet::RecordView& record_at(Rank rank) const {
-    return records_.at(order_->ticket_at(rank));
-  }
-  void admit(const wallet::RecordView& record, bool is_kept_back);
-  std::optional<wallet::Ticket> draw_awaited_by(wallet::Ticket pay) const;
-  bool ends_after_its_draw(wallet::Ticket pay) const;
-  void share_reserve();
-  bool is_releasing_to(MemberId bank) const;
-  void list_overtakers(plan::JobId job);
-  void confirm(const plan::Job& job);
-  wallet::Review review_on_lines(wallet::Draft::Id draft);
-  bool has_recalled(wallet::Draft::Id draft);
-  void send_back_recalled();
+  judging::Cents sealed(judging::Counter counter) const;
+  void list(const wallet::RecordView& record);
+  void count(const Open& open, int sign);
+  Amount left_of(Amount amount, MemberId to, bool after_held) const;
+  bool has_under_way(Operation operation, MemberId to,
+                     std::optional<wallet::Rank> after = {}) const;
+  wallet::RecordView payment_after(const wallet::RequestRecord& draw) const;
+  bool is_awaited_by_a_row(const wallet::RequestRecord& record) const;
+  void save_admissions();
+  wallet::Draft draft_of(const plan::Job& job, const wallet::SealView& head);
+  void remember_pairs(std::span<const Decision> decisions);
   void move_notes(ledger::Position position, const Effects& effects);
   void add_note(const plan::Piece& piece);
-  void withdraw_unpaid_draws();
-  void save_rulings();
-  void save_places();
-  wallet::Draft draft_of(const plan::Job& job, const wallet::SealView& head);
-  std::optional<LedgerRequest> payment_with(wallet::Ticket draw) const;
   void tidy_later();
   void enter_unasked(size_t slices_left);
 
@@ -111,30 +112,19 @@ class Engine final : public wallet::Contract {
   std::optional<Holdings> holdings_;
   mutable std::optional<LineBook> book_;  // It begins at the first look that knows the member.
   mutable std::vector<wallet::HistoryEntry> old_dealings_;  // Until then.
-  std::optional<EntryOrder> order_;  // The planner knows each request by its rank.
-  std::optional<Pairs> pairs_;
-  std::optional<std::vector<wallet::RecordView>> unpaired_;  // What `enter_pairs` has entered.
-  std::optional<StopGate> stop_gate_;
-  std::optional<Admission> admission_;
-  std::optional<Overtakers> overtakers_;
-  std::optional<Places> places_;
-  // For each draft that has any: its requests that must fit their lines, and whether the wallet has
-  // read all that had committed when the draft was made.
-  struct LineCheck {
-    std::vector<wallet::Ticket> tickets;
-    bool is_confirmed = false;
-  };
-  std::map<wallet::Draft::Id, std::shared_ptr<LineCheck>> line_checks_;
-  // The requests of each draft that has not been sent, sorted.
-  std::map<wallet::Draft::Id, std::vector<wallet::Ticket>> unsent_;
-  std::map<wallet::Ticket, plan::JobId> job_of_payment_;  // Of those that go with their draws.
-  std::set<wallet::Ticket> releases_;
-  // Released notes with room to be returned. In a freeze, a return has to spend that very note.
-  std::map<ledger::Position, plan::Piece> released_;
-  absl::btree_map<wallet::Ticket, wallet::RecordView> records_;
-  // The planner judges lazily, so even a look at it may change it.
-  mutable plan::Planner planner_;
-  mutable State::Ptr judged_under_;
+  std::optional<ReturnedCash> returned_cash_;
+
+  absl::btree_map<wallet::Ticket, Open> open_;
+  // These follow from it.
+  absl::btree_map<wallet::Rank, wallet::RecordView> ranked_;
+  std::map<MemberId, judging::Cents> accepting_;
+  absl::btree_set<std::tuple<Operation, MemberId, wallet::Ticket>> line_changes_;
+
+  // A look at the judge may move its cursors.
+  mutable judging::Judge judge_{std::bind_front(&Engine::sealed, this)};
+  plan::Planner planner_;
+  State::Ptr judged_under_;
+  bool will_go_on_ = false;
   bool is_time_to_tidy_ = false;
   Lifetime lifetime_;
 };

@@ -41,31 +41,37 @@ Result<> check_answer(const LineBook& book, const wallet::Request& request) {
   return fail("bad_amount", request.ref + " is a payment of " + to_string(payment->amount));
 }
 
-std::optional<Outcome> refusal_on_line(const LineBook& book, const LedgerRequest& request) {
-  const Operation operation = request.operation;
-  const MemberId other = request.to.value();
-  if (operation == Operation::write_off && request.amount > book.lent_to(other).exposure()) {
-    return Outcome::no_debt;
+Amount value_in(const LineBook& book, judging::Counter counter) {
+  using judging::Counter;
+  if (counter.kind == Counter::acceptable) {
+    const auto& open = book.payments().open();
+    const auto found = open.find(judging::place_numbered(counter.of));
+    const bool awaits = found != open.end() && found->second.status == PaymentStatus::awaiting;
+    return awaits ? found->second.amount : Amount{};
   }
-  const bool is_beyond =
-      (operation == Operation::cut && request.amount > book.lent_to(other).cuttable()) ||
-      (operation == Operation::draw && request.amount > book.borrowed_from(other).available()) ||
-      (operation == Operation::accept &&
-       book.payments_to_return().contains(parse_place(request.ref).value()));
-  return is_beyond ? std::optional(Outcome::no_room) : std::nullopt;
-}
-
-Balances reserved_for(const LineBook& book, const LedgerRequest& request) {
-  if (request.operation == Operation::release) {
-    return {.room = book.borrowed_from(request.to.value()).reserved()};
+  const auto other = MemberId(counter.of);
+  const CreditLine line =
+      counter.kind <= Counter::available ? book.borrowed_from(other) : book.lent_to(other);
+  switch (counter.kind) {
+    case Counter::is_open:
+      return {line.is_stopped ? 0 : 1};
+    case Counter::limit:
+      return line.limit;
+    case Counter::called_back:
+      return line.cut;
+    case Counter::available:
+    case Counter::unused:
+      return line.limit - line.cut - line.paid_out - line.awaiting;
+    case Counter::cuttable:
+      return line.limit - line.cut;
+    case Counter::paid_out:
+      return line.paid_out;
+    case Counter::exposure:
+      return line.paid_out - line.written_off;
+    default:
+      PLEDGER_CHECK(counter.kind == Counter::unstopped || counter.kind == Counter::uncut);
+      return {1};
   }
-  if (request.operation == Operation::accept) {
-    const auto payment = book.payments().open().find(parse_place(request.ref).value());
-    return {.cash = payment != book.payments().open().end() ? payment->second.amount : Amount{}};
-  }
-  return answers_a_payment(request.operation)
-             ? change_for_receiver(request.operation, request.amount)
-             : Balances{};
 }
 
 std::vector<wallet::Request> unasked_requests(const LineBook& book, Balances held, size_t most) {

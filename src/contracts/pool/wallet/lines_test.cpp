@@ -79,9 +79,27 @@ TEST_F(Lines, PaymentsThatShareATransactionComeOneByOne) {
   EXPECT_EQ(mill.balances().cash, Amount{29'701});
 }
 
+TEST_F(Lines, PaybacksCannotExceedWhatIsPaidOutWithItsWrittenOffPart) {
+  commit(alder, pool::draw("PLENTY", 20'000));
+  commit(alder, answer(accept, paid("A", 5'000)));
+  commit(alder, send(write_off, "W", 4'000, kMill));
+  EXPECT_EQ(alder.ask(send(pay, "STRANGER", 1, consortium::kPress)).outcome(), Outcome::no_debt);
+  const SharedTold first = alder.enter(send(pay, "FIRST", 3'000, kMill));
+  world.loop.run_for(500ms);
+  const SharedTold over = alder.enter(send(pay, "OVER", 2'001, kMill));
+  EXPECT_EQ(alder.ask(send(pay, "REST", 2'000, kMill)).outcome(), Outcome::committed);
+  EXPECT_EQ(first->outcome(), Outcome::committed);
+  EXPECT_EQ(over->outcome(), Outcome::no_debt);
+
+  rest();
+  world.ledger.commit(kAlder, {pay, "BY AN EARLIER RELEASE", {7}, kMill});
+  rest();
+  EXPECT_EQ(line().paid_out, Amount{-7});
+}
+
 TEST_F(Lines, TheCashOfAnUndecidedPaymentIsReserved) {
   const Payment payment = paid("A", 5'000);
-  EXPECT_EQ(alder.ask(send(pay, "EARLY", 1, kPress)).outcome(), Outcome::no_cash);
+  EXPECT_EQ(alder.ask(send(pay, "EARLY", 1, consortium::kBirch)).outcome(), Outcome::no_cash);
   commit(alder, answer(accept, payment));
   commit(alder, send(pay, "BACK", 2'000, kMill));
   EXPECT_EQ(line().paid_out, Amount{3'000});
@@ -91,7 +109,7 @@ TEST_F(Lines, ReservedCashDoesNotStandInForADrawThatMayYetFail) {
   paid("A", 5'000);
   alder.enter(pool::draw("D", 5'000));
   world.loop.run_for(300ms);
-  const SharedTold payment = alder.enter(send(pay, "P", 5'000, kPress));
+  const SharedTold payment = alder.enter(send(pay, "P", 5'000, consortium::kBirch));
   world.ledger.enact(consortium::SetFrozen{true});
   rest();
   EXPECT_EQ(payment->outcome(), Outcome::no_cash);
@@ -99,18 +117,18 @@ TEST_F(Lines, ReservedCashDoesNotStandInForADrawThatMayYetFail) {
 
 // Later requests may have been sent on the cash that the refused one left. If a restart let it go
 // ahead after all, they would together spend the reserve.
-TEST_F(Lines, ARefusalThatLaterRequestsCountOnOutlastsARestart) {
+TEST_F(Lines, RequestsThatWereNotSentAreJudgedAgainInTheirTurnAfterARestart) {
   paid("A", 5'000);
   commit(alder, pool::draw("D", 1'000));
-  alder.enter(send(pay, "LARGE", 1'500, kPress));
+  alder.enter(send(pay, "LARGE", 1'500, consortium::kBirch));
   world.loop.run_for(700ms);
-  alder.enter(send(pay, "SMALL", 1'000, kPress));
+  alder.enter(send(pay, "SMALL", 1'000, consortium::kBirch));
   world.loop.run_for(200ms);
   world.ledger.commit(kAlder, {Operation::draw, "MORE", {500}});
   alder.cut_power_and_restart();
   rest();
-  EXPECT_EQ(outcome_of(alder.state_of(pay, "LARGE")), Outcome::no_cash);
-  EXPECT_EQ(outcome_of(alder.state_of(pay, "SMALL")), Outcome::committed);
+  EXPECT_EQ(outcome_of(alder.state_of(pay, "LARGE")), Outcome::committed);
+  EXPECT_EQ(outcome_of(alder.state_of(pay, "SMALL")), Outcome::no_cash);
 }
 
 TEST_F(Lines, AReturnWaitsQuietlyForCashThatAnAlteredCopySpent) {

@@ -62,13 +62,14 @@ class Story {
     for (int64_t left = 4 + random.below(14); left > 0; --left) add_step(random, payments);
   }
 
-  void enter(Step step, wallet::FileId file = 0, bool is_held = false) {
+  void enter(Step step, wallet::FileId file = wallet::kNoFile, bool is_held = false) {
     for (Order& order : step) {
       order.clerk = "ana";
       order.needs_approval = is_held;
     }
     if (step.size() == 2) return enter_pair(bank, step, file);
-    ASSERT_TRUE(file != 0 ? bank->enter_file(step, {}, {}, file) : bank->enter(step[0], {}));
+    ASSERT_TRUE(file != wallet::kNoFile ? bank->enter_file(step, {}, {}, file)
+                                        : bank->enter(step[0], {}));
   }
 
   // The outcome of each round of each request, and where that leaves the books. An acceptance shows
@@ -144,7 +145,7 @@ class HastyClerk {
       const bool is_held = random_.one_in(5);
       story.enter(step, file_, is_held);
       if (is_held) held_.push_back(step);
-      if (!is_held || file_ != 0) in_order.push_back(step);
+      if (!is_held || file_ != wallet::kNoFile) in_order.push_back(step);
       if (!held_.empty() && random_.one_in(4)) approve_one();
       if (random_.one_in(steps_to_a_pause)) pause();
     }
@@ -171,7 +172,7 @@ class HastyClerk {
       story.bank.cut_power_and_restart();
       story.bank.wait_until_ready();
     }
-    if (file_ == 0 && random_.one_in(2)) retry_one();
+    if (file_ == wallet::kNoFile && random_.one_in(2)) retry_one();
   }
 
   // As soon as the refusal has its receipt, which may be before its seal.
@@ -198,7 +199,7 @@ class HastyClerk {
     if (!requests.empty()) {
       ASSERT_TRUE(story.bank->approve(requests, "approver"));
     }
-    if (file_ == 0) in_order.push_back(*chosen);
+    if (file_ == wallet::kNoFile) in_order.push_back(*chosen);
     held_.erase(chosen);
   }
 
@@ -221,11 +222,11 @@ void expect_outcomes_of_the_order(uint32_t seed, wallet::FileId file) {
 }
 
 TEST(OneByOne, AClerksRequestsEndAsTheyWouldOneByOne) {
-  for (const uint32_t seed : test_seeds(1, 25)) expect_outcomes_of_the_order(seed, 0);
+  for (const uint32_t seed : test_seeds(1, 25)) expect_outcomes_of_the_order(seed, wallet::kNoFile);
 }
 
 TEST(OneByOne, AFilesRowsEndAsTheyWouldOneByOne) {
-  for (const uint32_t seed : test_seeds(1, 25)) expect_outcomes_of_the_order(seed, 7);
+  for (const uint32_t seed : test_seeds(1, 25)) expect_outcomes_of_the_order(seed, {7});
 }
 
 }  // namespace

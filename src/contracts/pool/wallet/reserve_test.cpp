@@ -12,7 +12,6 @@ namespace {
 
 using consortium::kAlder;
 using consortium::kMill;
-using consortium::kPress;
 using enum Operation;
 
 TEST(Reserve, OfTwoCopiesThatSpendTheSameCashOneIsRefused) {
@@ -22,14 +21,14 @@ TEST(Reserve, OfTwoCopiesThatSpendTheSameCashOneIsRefused) {
   world.ledger.commit(kMill, {pay, "LARGE", {20'000}, kAlder});
   TestParty alder(world, kAlder);
   TestParty copy(world, kAlder);
-  const SharedTold one = alder.enter(send(pay, "ONE", 1'000, kPress));
-  const SharedTold other = copy.enter(send(pay, "OTHER", 9'500, kPress));
+  const SharedTold one = alder.enter(send(pay, "ONE", 1'000, consortium::kBirch));
+  const SharedTold other = copy.enter(send(pay, "OTHER", 9'500, consortium::kBirch));
   world.loop.run_for(10s);
   EXPECT_THAT((std::vector{one->outcome(), other->outcome()}),
               ::testing::UnorderedElementsAre(Outcome::committed, Outcome::no_cash));
   alder.ask(send(stop, "S", 0, kMill));
   world.loop.run_for(15s);
-  EXPECT_TRUE(book_of(alder).payments().open().empty());
+  EXPECT_EQ(book_of(alder).reserve().cash, Amount{});
 }
 
 // Three copies pay out and repay what they can, while payments come and are accepted or returned.
@@ -54,7 +53,7 @@ TEST(Reserve, CopiesNeverSpendIt) {
       } else {
         copy.enter(kind == 5   ? pool::draw(ref, cents)
                    : kind == 6 ? pool::repay(ref, cents)
-                               : send(pay, ref, cents, kPress));
+                               : send(pay, ref, cents, consortium::kBirch));
       }
       world.loop.run_for(random() % 500 * 1ms);
       const Standing standing = copy.standing().value();

@@ -16,12 +16,14 @@ inline std::vector<Payment> payments_of(TestParty& party, bool is_received) {
 }
 
 // Enters a draw and its payment as one, singly or as a row of a file.
-inline void enter_pair(TestParty& party, const std::vector<Order>& both, wallet::FileId file = 0) {
-  const wallet::Request pay = both.at(1).request();
-  EXPECT_TRUE(party->contract<Engine>().enter_pairs(*party.operator->(), {&pay, 1}, [&] {
-    if (file != 0) return party->enter_file(both, {}, {}, file);
-    return party->enter(both[0], {}).and_then([&] { return party->enter(both[1], {}); });
-  }));
+inline void enter_pair(TestParty& party, const std::vector<Order>& both,
+                       wallet::FileId file = wallet::kNoFile) {
+  Order pair = both.at(1);
+  pair.is_pair = true;
+  pair.clerk = both[0].clerk;
+  pair.needs_approval |= both[0].needs_approval;
+  EXPECT_TRUE(file != wallet::kNoFile ? party->enter_file({pair}, {}, {}, file)
+                                      : party->enter(pair, {}));
 }
 
 inline Order answer(Operation operation, const Payment& payment) {

@@ -199,7 +199,10 @@ TEST(Wallet, BadOrdersEnterNothing) {
   EXPECT_EQ(code_of(send(Operation::grant, "A", 1, kPress)), "not_allowed");
   EXPECT_EQ(code_of(send(Operation::pay, "A", 1, 99)), "bad_counterparty");
   EXPECT_EQ(mill->enter_file({draw("A", 1), draw("B", -1)}, {}, {}).error().code, "bad_amount");
-  EXPECT_EQ(mill->enter_file({draw("A", 1), draw("B", 1), draw("C", 1)}, {}, {}).error().code,
+  EXPECT_EQ(mill->enter_file({draw("A", 1), draw("B", 1), draw("C", 1), draw("D", 1), draw("E", 1)},
+                             {}, {})
+                .error()
+                .code,
             "too_many_pending");
   EXPECT_TRUE(mill->pending().empty());
 }

@@ -1,16 +1,29 @@
-// Which requests the next transaction carries, and which notes it spends.
+// Which of the judge's offers the next transaction takes, and which notes it spends.
 #pragma once
 
-#include "contracts/pool/wallet/plan/run.h"
+#include "contracts/pool/wallet/plan/purse.h"
 #include "contracts/pool/wallet/plan/shape.h"
 
 namespace pledger::pool::plan {
 
-// A job for the requests that can go now, or one that merges notes for those that cannot. Nothing
-// if they do best to wait. If both are possible it merges only if it `may_merge_first`, so that the
-// two can take turns. The `run`, if any, gets the space and notes that `turns` leave. `basket` is
-// empty. The job has no id.
-std::optional<Job> choose(const Turns& turns, const Run* run, const Basket& basket,
-                          const Supply& supply, bool may_merge_first);
+struct Choice {
+  Run run;
+  std::optional<Job> job;     // With no id. None if the requests do best to wait.
+  std::vector<Rank> stuck{};  // The requests that lacked only notes.
+  bool lacks_cash = false;    // Some of them do.
+};
+
+struct Scope {
+  const Capacity& capacity;
+  const judging::Docket& docket;
+  absl::FunctionRef<bool(const Run::Offer&)> includes;
+  size_t cores = 0;
+  // If requests could go, and others need a merge. So the two can take turns.
+  bool may_merge_first = false;
+};
+
+// A job for the requests that can go now, or one that merges notes for those that cannot. Single
+// requests get space and notes before rows. `run` is empty.
+Choice choose(const Run& run, const Scope& scope, Supply supply);
 
 }  // namespace pledger::pool::plan

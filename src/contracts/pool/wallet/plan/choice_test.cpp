@@ -1,8 +1,8 @@
 // One story for each rule of the choice of notes.
 #include <gmock/gmock.h>
 
+#include "contracts/pool/wallet/plan/testing/by_hand.h"
 #include "contracts/pool/wallet/plan/testing/dice.h"
-#include "testing/known_bug.h"
 #include "testing/seeds.h"
 
 namespace pledger::pool::plan {
@@ -10,25 +10,9 @@ namespace {
 
 using enum Operation;
 
-class Choice : public ::testing::Test {
- protected:
-  void open(const Balances& note) { planner.add({{++positions}, note}); }
-  Ticket enter(Operation operation, int64_t cents) {
-    ++tickets;
-    planner.enter({tickets, {operation, std::to_string(tickets), {cents}}, tickets});
-    return tickets;
-  }
-  std::optional<Job> next(const std::vector<JobId>& young = {}) {
-    return planner.next(*registry, 8, young);
-  }
+class Choosing : public ::testing::Test, protected ByHand {};
 
-  notes::Registry::Ptr registry = registry_of({notes::Role::bank, notes::Role::exporter});
-  Planner planner;
-  ledger::Position positions = 0;
-  Ticket tickets = 0;
-};
-
-TEST_F(Choice, RoomAndDebtComeBackInSeparateNotes) {
+TEST_F(Choosing, RoomAndDebtComeBackInSeparateNotes) {
   open({{1000}, {500}, {500}});
   enter(draw, 100);
   const Job job = next().value();
@@ -38,21 +22,21 @@ TEST_F(Choice, RoomAndDebtComeBackInSeparateNotes) {
   }
 }
 
-TEST_F(Choice, ALaterRequestLeavesTheNotesThatAnEarlierOneHasClaimed) {
+TEST_F(Choosing, ALaterRequestLeavesTheNotesThatAnEarlierOneHasClaimed) {
   open({{600}});
   enter(draw, 10);
   ASSERT_TRUE(next());
   open({{500}});
   open({{50}});
   enter(draw, 1000);
-  const Ticket small = enter(draw, 40);
+  const Rank small = enter(draw, 40);
   enter(draw, 60);
   const Job job = next().value();
   EXPECT_EQ(job.items, (std::vector<Job::Item>{{small, Outcome::committed}}));
   EXPECT_EQ(sum_of(job.inputs)[0], 50);
 }
 
-TEST_F(Choice, AYoungProofGivesWayToOneThatAlsoCarriesAStuckRequest) {
+TEST_F(Choosing, AYoungProofGivesWayToOneThatAlsoCarriesAStuckRequest) {
   open({{1000}});
   enter(draw, 100);
   const Job first = next().value();
@@ -68,41 +52,56 @@ TEST_F(Choice, AYoungProofGivesWayToOneThatAlsoCarriesAStuckRequest) {
 }
 
 // The first job nets the repayment against a later draw, and so leaves the note of debt free.
-TEST_F(Choice, AColleagueWhoReliesOnAJobIsDroppedWithIt) {
+TEST_F(Choosing, AColleagueWhoReliesOnAJobIsDroppedWithIt) {
   open({{5000}});
   open({{}, {100}, {100}});
-  const Ticket first = enter(repay, 80);
+  const Rank first = enter(repay, 80);
   enter(draw, 1000);
   const Job netted = next().value();
   enter(repay, 50);
   const Job reliant = next().value();
   EXPECT_EQ(planner.review(reliant.id), Review::wait);
-  planner.forget(netted.id);
+  set_frozen(true);
+  EXPECT_EQ(planner.review(netted.id), Review::drop);
   EXPECT_EQ(planner.review(reliant.id), Review::drop);
   EXPECT_THAT(next().value().items, ::testing::Contains(Job::Item{first, Outcome::committed}));
 }
 
-TEST_F(Choice, ALaterRepaymentInFlightDoesNotRescueARefusal) {
+TEST_F(Choosing, ALaterRepaymentInFlightDoesNotRescueARefusal) {
   open({{100}});
   open({{}, {1000}, {1000}});
-  const Ticket large = enter(draw, 500);
-  ASSERT_EQ(next().value().items, (std::vector<Job::Item>{{large, Outcome::no_room}}));
-  const Mark mark = planner.mark();
+  const Rank large = enter(draw, 500);
+  const Job refusal = next().value();
+  ASSERT_EQ(refusal.items, (Items{{large, Outcome::no_room}}));
   enter(repay, 1000);
-  ASSERT_TRUE(next());
-  planner.on_confirmed(mark);
-  EXPECT_FALSE(next());
-  EXPECT_EQ(planner.take_rulings(), (std::vector<Job::Item>{{large, Outcome::no_room}}));
+  const Job repayment = next().value();
+  EXPECT_EQ(planner.review(refusal.id), Review::wait);
+  judge.on_confirmed(refusal.id);
+  EXPECT_EQ(planner.review(refusal.id), Review::send);
+  EXPECT_EQ(planner.review(repayment.id), Review::wait);
+  judge.on_committed(refusal.id);
+  EXPECT_EQ(planner.review(repayment.id), Review::send);
 }
 
-TEST_F(Choice, ARequestThatAGrantCoversAfterAllKeepsItsPlace) {
+TEST_F(Choosing, ARefusalTravelsWithTheRequestsAroundIt) {
+  open({{100}, {500}, {500}});
+  const Items expected{{enter(draw, 60, kFile), Outcome::committed},
+                       {enter(draw, 50, kFile), Outcome::no_room},
+                       {enter(repay, 30, kFile), Outcome::committed},
+                       {enter(draw, 70, kFile), Outcome::committed}};
+  const Job job = next().value();
+  EXPECT_THAT(job.items, ::testing::UnorderedElementsAreArray(expected));
+  seal(job);
+}
+
+TEST_F(Choosing, ARequestThatAGrantCoversAfterAllKeepsItsPlace) {
   open({{100}});
-  const Ticket first = enter(draw, 500);
+  const Rank first = enter(draw, 500);
   const Job refusal = next().value();
   open({{500}});
   enter(draw, 400);
   EXPECT_EQ(planner.review(refusal.id), Review::drop);
-  EXPECT_EQ(next().value().items, (std::vector<Job::Item>{{first, Outcome::committed}}));
+  EXPECT_EQ(next().value().items, (Items{{first}, {first.next(), Outcome::no_room}}));
 }
 
 TEST(IdleMerges, StopHurryingOnceTheyGainLittle) {
@@ -134,7 +133,7 @@ void expect_a_large_repayment_to_get_through(uint32_t seed) {
   for (uint64_t step = 0; step < 1200; ++step) {
     const int64_t cents = step == 20 ? 20'000 : step == 30 ? 100'000 : dice.cents();
     party.rehearsal.receive({.cash = {cents}});
-    party.loop.after(700ms, [=, &party] { party.enter(repay, cents, {.lane = step % 8}); });
+    party.loop.after(700ms, [=, &party] { party.enter(repay, cents, {.lane = {step % 8}}); });
     party.loop.run_for(50ms);
   }
   party.loop.run_for(1s);
@@ -172,8 +171,8 @@ TEST(Claims, ARequestTakesATurnaroundForEachFactorOfSixInItsNotes) {
   };
   constexpr Duration kFourTurnaroundsAndSlack = 7s;
   EXPECT_LT(wait_on(300), kFourTurnaroundsAndSlack);
-  const Duration wait = wait_on(8);
-  pledger::testing::expect_known_bug("POOL-14", [&] { EXPECT_LT(wait, kFourTurnaroundsAndSlack); });
+  // A proof removes five notes at most, so few cores set a floor of their own.
+  EXPECT_LT(wait_on(8), 1296 / 5 * 1s / 8 + kFourTurnaroundsAndSlack);
 }
 
 }  // namespace

@@ -30,8 +30,7 @@ void expect_every_request_to_end(uint32_t seed) {
   for (int64_t steps = dice.below(40); steps >= 0; --steps) {
     const bool is_bulk = dice.one_in(8);
     const bool in_file = is_bulk && dice.one_in(2);
-    const Want want{.lane = uint64_t(in_file ? 10 + dice.below(2) : dice.below(4)),
-                    .in_file = in_file};
+    const Want want{.lane = {uint64_t(in_file ? 10 + dice.below(2) : dice.below(4)), in_file}};
     for (int64_t left = dice.below(is_bulk ? 120 : 3); left >= 0; --left) {
       const int64_t cents = dice.cents();
       const Operation operation = dice.operation();
@@ -77,10 +76,10 @@ TEST(MixedTraffic, RowsKeepTheirOrderWhileColleaguesGoAhead) {
     party.open_room(5000 + dice.below(15'000), 1 + dice.below(20));
     party.rehearsal.fails = [&] { return dice.one_in(15); };
     std::vector<int64_t> rows(1 + dice.below(100));
-    for (int64_t& cents : rows) party.enter(draw, cents = dice.cents(), {.in_file = true});
+    for (int64_t& cents : rows) party.enter(draw, cents = dice.cents(), {.lane = kFile});
     for (uint64_t clerk = 1; clerk <= 15; ++clerk) {
       party.loop.run_for(dice.below(500) * 1ms);
-      party.enter(draw, dice.cents(), {.lane = clerk});
+      party.enter(draw, dice.cents(), {.lane = {clerk}});
       if (dice.one_in(6)) party.rehearsal.restart();
     }
     ASSERT_TRUE(party.settle());
@@ -112,9 +111,9 @@ TEST(MixedTraffic, RepaymentsGetDebtAndCashFromScatteredNotesAndTheWalletThenRes
       party.rehearsal.receive({.cash = {cents}});
       arrived += cents;
       party.loop.run_for(dice.below(100) * 1ms);
-      if (dice.one_in(4)) party.enter(repay, std::exchange(arrived, 0), {.lane = ++repayments});
+      if (dice.one_in(4)) party.enter(repay, std::exchange(arrived, 0), {.lane = {++repayments}});
     }
-    if (arrived > 0) party.enter(repay, arrived, {.lane = ++repayments});
+    if (arrived > 0) party.enter(repay, arrived, {.lane = {++repayments}});
     ASSERT_TRUE(party.settle());
     ASSERT_EQ(party.outcomes(), std::vector(repayments, Outcome::committed));
     // No proof is wasted: each answers a repayment, or makes fewer notes of many.

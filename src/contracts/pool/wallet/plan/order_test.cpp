@@ -43,7 +43,7 @@ TEST(ClerksOrder, FreezesFailuresApprovalsAndRestartsChangeNoOtherOutcome) {
     party.rehearsal.fails = [&] { return dice.one_in(15); };
     struct Asked {
       size_t index = 0;
-      Ticket ticket = 0;
+      Rank rank{};
       Operation operation{};
       Amount amount;
     };
@@ -51,7 +51,7 @@ TEST(ClerksOrder, FreezesFailuresApprovalsAndRestartsChangeNoOtherOutcome) {
     std::vector<Asked> held;
     const auto approve_one = [&] {
       const auto chosen = held.begin() + dice.below(int64_t(held.size()));
-      party.rehearsal.decide(chosen->ticket, std::nullopt);
+      party.rehearsal.decide(chosen->rank, std::nullopt);
       in_order.push_back(*chosen);
       held.erase(chosen);
     };
@@ -60,9 +60,9 @@ TEST(ClerksOrder, FreezesFailuresApprovalsAndRestartsChangeNoOtherOutcome) {
     const int64_t requests_to_a_pause = 1 + dice.below(dice.one_in(3) ? 100 : 5);
     const size_t count = 1 + dice.below(dice.one_in(3) ? 200 : 30);
     for (size_t index = 0; index < count; ++index) {
-      Asked asked{index, 0, dice.operation(), {dice.cents()}};
+      Asked asked{index, {}, dice.operation(), {dice.cents()}};
       const bool is_held = has_approvals && dice.one_in(8);
-      asked.ticket = party.enter(asked.operation, asked.amount.cents, {.is_held = is_held});
+      asked.rank = party.enter(asked.operation, asked.amount.cents, {.is_blocked = is_held});
       (is_held ? held : in_order).push_back(asked);
       if (!held.empty() && dice.one_in(10)) approve_one();
       if (!dice.one_in(requests_to_a_pause)) continue;
@@ -78,7 +78,7 @@ TEST(ClerksOrder, FreezesFailuresApprovalsAndRestartsChangeNoOtherOutcome) {
     }
     ASSERT_TRUE(party.settle());
     const std::vector<Outcome> outcomes = party.outcomes();
-    for (const auto& [index, ticket, operation, amount] : in_order) {
+    for (const auto& [index, rank, operation, amount] : in_order) {
       if (outcomes[index] == Outcome::frozen) continue;
       const auto refusal = shortfall(balances, operation, amount);
       ASSERT_EQ(outcomes[index], refusal.value_or(Outcome::committed)) << "request " << index;

@@ -1,6 +1,7 @@
 // What must hold for any traffic. The rehearsal checks every job, and every refusal's truth.
 #include <gtest/gtest.h>
 
+#include "contracts/pool/wallet/plan/testing/by_hand.h"
 #include "contracts/pool/wallet/plan/testing/dice.h"
 #include "testing/seeds.h"
 
@@ -18,7 +19,7 @@ TEST(Planner, AnswersEveryRequestWhateverFailsAndArrives) {
     party.rehearsal.fails = [&] { return dice.one_in(10); };
     Balances expected = party.rehearsal.balances();
     for (int64_t left = dice.below(150); left >= 0; --left) {
-      party.enter(dice.operation(), dice.cents(), {.lane = uint64_t(dice.below(5))});
+      party.enter(dice.operation(), dice.cents(), {.lane = {uint64_t(dice.below(5))}});
       if (dice.one_in(15)) {
         const Balances sent{{dice.cents()}, {}, {dice.below(2) * dice.cents()}};
         party.rehearsal.receive(sent);
@@ -48,13 +49,13 @@ TEST(Planner, AFilesRowsGetTheOutcomesOfRunningThemInOrder) {
       const Operation operation = dice.operation();
       const Amount amount{dice.cents()};
       const bool is_held = has_approvals && dice.one_in(10);
-      const Ticket ticket =
-          party.enter(operation, amount.cents, {.in_file = true, .is_held = is_held});
+      const Rank rank =
+          party.enter(operation, amount.cents, {.lane = kFile, .is_blocked = is_held});
       std::optional<Outcome> ruling;
       if (is_held && dice.one_in(2)) ruling = Outcome::rejected;
       if (is_held) {
         party.loop.after(dice.below(20'000) * 1ms,
-                         [&party, ticket, ruling] { party.rehearsal.decide(ticket, ruling); });
+                         [&party, rank, ruling] { party.rehearsal.decide(rank, ruling); });
       }
       const auto refusal = ruling ? ruling : shortfall(balances, operation, amount);
       if (!refusal) balances += change_for_sender(operation, amount);
@@ -75,10 +76,10 @@ TEST(Planner, AFilesRowsGetTheOutcomesOfRunningThemInOrder) {
 TEST(Planner, OnlyRowsThatDependOnAnApprovalWaitForIt) {
   Party party;
   party.open_room(1000, 8);
-  const Ticket held = party.enter(draw, 600, {.in_file = true, .is_held = true});
-  party.enter(draw, 300, {.in_file = true});
-  party.enter(draw, 200, {.in_file = true});
-  party.enter(draw, 5000, {.in_file = true});
+  const Rank held = party.enter(draw, 600, {.lane = kFile, .is_blocked = true});
+  party.enter(draw, 300, {.lane = kFile});
+  party.enter(draw, 200, {.lane = kFile});
+  party.enter(draw, 5000, {.lane = kFile});
   party.loop.run_for(60s);
   EXPECT_EQ(party.unanswered(), 2U);
   party.rehearsal.decide(held, std::nullopt);
@@ -88,60 +89,55 @@ TEST(Planner, OnlyRowsThatDependOnAnApprovalWaitForIt) {
 }
 
 TEST(Planner, ARowIsNotRefusedForADrawThatCommitsOnceThePoolReopens) {
-  const auto registry = registry_of({notes::Role::bank, notes::Role::exporter});
-  Planner planner(kMaxRequestsPerTx);
-  planner.add({.balances = {.room = {1000}}});
-  planner.set_bar([](Operation operation) {
-    return operation == draw ? std::optional(Outcome::frozen) : std::nullopt;
-  });
-  planner.enter({.ticket = 1, .request = {draw, "A", {100}}, .in_file = true});
-  planner.enter({.ticket = 2, .request = {repay, "B", {100}}, .in_file = true});
-  planner.on_confirmed(planner.mark());
-  const Job refusal = planner.next(*registry, 8).value();
-  EXPECT_EQ(refusal.items, (std::vector<Job::Item>{{1, Outcome::frozen}}));
+  ByHand wallet;
+  wallet.open({.room = {1000}});
+  wallet.set_frozen(true);
+  const Rank first = wallet.enter(draw, 100, kFile);
+  const Rank second = wallet.enter(repay, 100, kFile);
+  const Job refusals = wallet.next().value();
+  EXPECT_THAT(refusals.items, ::testing::Contains(Job::Item{first, Outcome::frozen}));
 
-  planner.set_bar([](Operation) { return std::nullopt; });
-  planner.fail(refusal.id);
-  EXPECT_EQ(planner.next(*registry, 8).value().items,
-            (std::vector<Job::Item>{{1, Outcome::committed}, {2, Outcome::committed}}));
+  wallet.set_frozen(false);
+  wallet.planner.fail(refusals.id);
+  EXPECT_EQ(wallet.next().value().items, (Items{{first}, {second}}));
 }
 
 TEST(Planner, ARowIsNotRefusedForADrawThatAFreezeThenStops) {
-  const auto registry = registry_of({notes::Role::bank, notes::Role::exporter});
-  Planner planner(kMaxRequestsPerTx);
-  planner.add({.balances = {{300}, {500}, {500}}});
-  planner.enter({.ticket = 1, .request = {repay, "A", {500}}, .in_file = true});
-  planner.enter({.ticket = 2, .request = {draw, "B", {700}}, .in_file = true});
-  planner.enter({.ticket = 3, .request = {draw, "C", {400}}, .in_file = true});
-  planner.enter({.ticket = 4, .request = {draw, "D", {900}}, .in_file = true});
-  planner.on_confirmed(planner.mark());
-  ASSERT_TRUE(planner.next(*registry, 8));
-  // C lacks room only if B commits, and D lacks it either way.
-  EXPECT_EQ(planner.take_rulings(), (std::vector<Job::Item>{{4, Outcome::no_room}}));
+  ByHand wallet(1);
+  wallet.open({.room = {800}});
+  wallet.enter(draw, 700, kFile);
+  const Rank row = wallet.enter(release, 400, kFile);
+  const Job drawing = wallet.next().value();
+  const Job refusal = wallet.next().value();
+  wallet.judge.on_confirmed(refusal.id);
+  EXPECT_EQ(wallet.planner.review(refusal.id), Review::wait);
+
+  wallet.set_frozen(true);
+  EXPECT_EQ(wallet.planner.review(drawing.id), Review::drop);
+  EXPECT_EQ(wallet.planner.review(refusal.id), Review::drop);
+  wallet.seal(wallet.next().value());
+  EXPECT_EQ(wallet.next().value().items, Items{{row}});
 }
 
 TEST(Planner, ADrawWaitsForTheRowsThatWouldLiveOffItAfterAFreeze) {
-  const auto registry = registry_of({notes::Role::bank, notes::Role::exporter});
-  Planner planner(2);
-  for (ledger::Position at = 0; at < 2; ++at) planner.add({{at}, {.room = {1000}}});
-  planner.enter({.ticket = 1, .request = {draw, "A", {100}}, .in_file = true});
-  planner.enter({.ticket = 2, .request = {repay, "B", {100}}, .in_file = true});
-  planner.enter({.ticket = 3, .request = {draw, "C", {100}}, .in_file = true});
-  const Job first = planner.next(*registry, 8).value();
-  const Job second = planner.next(*registry, 8).value();
-  EXPECT_EQ(planner.review(first.id), Review::send);
-  EXPECT_EQ(planner.review(second.id), Review::wait);
-  planner.on_committed(first.id);
-  EXPECT_EQ(planner.review(second.id), Review::send);
+  ByHand wallet(2);
+  for (int note = 0; note < 2; ++note) wallet.open({.room = {1000}});
+  for (const Operation operation : {draw, repay, draw}) wallet.enter(operation, 100, kFile);
+  const Job first = wallet.next().value();
+  const Job second = wallet.next().value();
+  EXPECT_EQ(wallet.planner.review(first.id), Review::send);
+  EXPECT_EQ(wallet.planner.review(second.id), Review::wait);
+  wallet.judge.on_committed(first.id);
+  EXPECT_EQ(wallet.planner.review(second.id), Review::send);
 }
 
 TEST(Planner, AColleagueGoesAheadOfAFlood) {
   for (const bool in_file : {false, true}) {
     Party party;
     party.open_room(1'000'000, 16);
-    for (int row = 0; row < 2000; ++row) party.enter(draw, 100, {.lane = 1, .in_file = in_file});
+    for (int row = 0; row < 2000; ++row) party.enter(draw, 100, {.lane = {1, in_file}});
     party.loop.run_for(1700ms);
-    const Ticket colleague = party.enter(draw, 100, {.lane = 2});
+    const Rank colleague = party.enter(draw, 100, {.lane = {2}});
     ASSERT_TRUE(party.settle());
     EXPECT_LT(party.wait_of(colleague), 1200ms);
   }
@@ -153,7 +149,7 @@ TEST(Planner, ClerksWhoRaceForALimitAreAnsweredInTwoRoundsAndASeal) {
     Party party({.seed = seed});
     party.open_room(10'000, 8);
     for (uint64_t clerk = 0; clerk < 50; ++clerk) {
-      party.enter(draw, dice.cents(), {.lane = clerk});
+      party.enter(draw, dice.cents(), {.lane = {clerk}});
       party.loop.run_for(2ms);
     }
     ASSERT_TRUE(party.settle());
@@ -164,10 +160,10 @@ TEST(Planner, ClerksWhoRaceForALimitAreAnsweredInTwoRoundsAndASeal) {
 TEST(Planner, ALargeDrawIsNotStarvedByABusyPartysSmallOnes) {
   Party party;
   party.open_room(10'000'000, 16);
-  Ticket large = 0;
+  Rank large{};
   for (uint64_t step = 0; step < 4000; ++step) {
-    party.enter(draw, 100, {.lane = step % 50});
-    if (step == 1000) large = party.enter(draw, 9'000'000, {.lane = 50});
+    party.enter(draw, 100, {.lane = {step % 50}});
+    if (step == 1000) large = party.enter(draw, 9'000'000, {.lane = {50}});
     party.loop.run_for(5ms);
   }
   ASSERT_TRUE(party.settle());
@@ -177,7 +173,7 @@ TEST(Planner, ALargeDrawIsNotStarvedByABusyPartysSmallOnes) {
 TEST(Planner, APartyKeepsEnoughNotesForAllTheCoresThatItNeeds) {
   Party party({.cores = 256, .most_requests = 1});
   party.open_room(1'000'000'000, 8);
-  Ticket last = 0;
+  Rank last{};
   for (int count = 0; count < 2000; ++count) {
     last = party.enter(draw, 100);
     party.loop.run_for(10ms);
@@ -207,7 +203,7 @@ TEST(Planner, SumsOfTheLargestAmountsDoNotOverflow) {
   Party party;
   party.open_room(notes::kMaxAmount.cents, 1);
   for (int row = 0; row < 100; ++row) {
-    party.enter(row % 2 == 0 ? draw : repay, notes::kMaxAmount.cents, {.in_file = true});
+    party.enter(row % 2 == 0 ? draw : repay, notes::kMaxAmount.cents, {.lane = kFile});
   }
   ASSERT_TRUE(party.settle());
   EXPECT_EQ(party.outcomes(), std::vector(100, Outcome::committed));
@@ -231,34 +227,31 @@ TEST(Planner, AnIdleWalletMergesItsNotesAndThenFallsSilent) {
   EXPECT_EQ(party.rehearsal.counts().proofs, proofs);
 }
 
-// A successor that got 500 more would pay the first request out of the reserve's note.
-TEST(Planner, WithAReserveNothingOvertakesARefusalThatIsNotCertain) {
-  const auto registry = registry_of({notes::Role::bank, notes::Role::exporter});
-  Planner planner(1);
-  planner.add({{1}, {.cash = {5000}}});
-  planner.add({{2}, {.cash = {1000}}});
-  planner.set_reserve({.cash = {5000}});
-  planner.enter({.ticket = 1, .request = {pay, "LARGE", {1500}, 1}});
-  planner.enter({.ticket = 2, .request = {pay, "SMALL", {1000}, 1}});
-  EXPECT_EQ(planner.next(*registry, 8).value().items.at(0), (Job::Item{1, Outcome::no_cash}));
-  EXPECT_FALSE(planner.next(*registry, 8));
-
-  planner.on_confirmed(planner.mark());
-  EXPECT_EQ(planner.next(*registry, 8).value().items.at(0), (Job::Item{2, Outcome::committed}));
-  EXPECT_EQ(planner.take_rulings(), (std::vector<Job::Item>{{1, Outcome::no_cash}}));
+// After a restart the refused payment could commit beside it, and the reserve's notes would cover
+// both.
+TEST(Planner, NothingTakesWhatARefusalLacksUntilThatHasCommitted) {
+  ByHand wallet(1);
+  wallet.open({.cash = {1000}});
+  const Rank large = wallet.enter(pay, 1500);
+  const Rank small = wallet.enter(pay, 1000);
+  const Job refusal = wallet.next().value();
+  const Job payment = wallet.next().value();
+  EXPECT_EQ(refusal.items, (Items{{large, Outcome::no_cash}}));
+  EXPECT_EQ(payment.items, Items{{small}});
+  EXPECT_EQ(wallet.planner.review(payment.id), Review::wait);
+  wallet.seal(refusal);
+  wallet.seal(payment);
 }
 
-TEST(Planner, AReleaseIsNotRefusedBeforeTheOneThatTakesItsShareOfACutIsSealed) {
-  const auto registry = registry_of({notes::Role::exporter, notes::Role::bank});
-  Planner planner;
-  planner.add({{1}, {{1000}}});
-  planner.set_reserve({{600}});
-  planner.enter({.ticket = 1, .request = {release, "A", {600}, 1}, .reserved = {{600}}});
-  planner.enter({.ticket = 2, .request = {release, "B", {500}, 1}, .reserved = {{500}}});
-  planner.on_confirmed(planner.mark());
-  EXPECT_EQ(planner.next(*registry, 8).value().items,
-            (std::vector<Job::Item>{{1, Outcome::committed}}));
-  EXPECT_TRUE(planner.take_rulings().empty());
+TEST(Planner, ReleasesToOneBankShareWhatIsKeptForItsCut) {
+  ByHand wallet;
+  wallet.open({{1000}});
+  wallet.cut(600);
+  const Items expected{{wallet.enter(draw, 401), Outcome::no_room},
+                       {wallet.enter(release, 600)},
+                       {wallet.enter(release, 500), Outcome::no_room},
+                       {wallet.enter(draw, 400)}};
+  EXPECT_THAT(wallet.next().value().items, ::testing::UnorderedElementsAreArray(expected));
 }
 
 TEST(Planner, AReleaseThatACutCoversWaitsForTheRepaymentsThatMakeItsRoom) {
@@ -269,29 +262,23 @@ TEST(Planner, AReleaseThatACutCoversWaitsForTheRepaymentsThatMakeItsRoom) {
                                              {note(300, 800), note(0, 200)},
                                              {note(300, 200), note(0, 200), note(0, 200)},
                                              {note(150, 200), note(150, 200), note(0, 200)}}) {
-    Planner planner(1);
-    ledger::Position position = 0;
-    for (const Balances& balances : notes) planner.add({{++position}, balances});
-    planner.set_reserve({{1200}});
-    planner.enter({.ticket = 1, .request = {repay, "A", {300}}, .lane = 1});
-    planner.enter({.ticket = 2, .request = {repay, "B", {300}}, .lane = 1});
-    planner.enter(
-        {.ticket = 3, .request = {release, "C", {700}, 1}, .lane = 2, .reserved = {{700}}});
-    for (const Ticket ticket : {1, 2, 3}) {
-      SCOPED_TRACE(::testing::Message() << notes.size() << " notes, ticket " << ticket);
-      const std::optional<Job> job = planner.next(*registry, 8);
+    ByHand wallet(1);
+    for (const Balances& note : notes) wallet.open(note);
+    wallet.cut(1200);
+    for (const Rank rank : {wallet.enter(repay, 300, {{1}}), wallet.enter(repay, 300, {{1}}),
+                            wallet.enter(release, 700)}) {
+      SCOPED_TRACE(::testing::Message() << notes.size() << " notes, request " << rank.value);
+      const std::optional<Job> job = wallet.next();
       ASSERT_TRUE(job);
-      ASSERT_EQ(job->items, (std::vector<Job::Item>{{ticket, Outcome::committed}}));
-      planner.finish(job->id);
-      for (const Piece& input : job->inputs) planner.remove(input);
-      for (const Output& output : job->outputs) planner.add({{++position}, output.balances});
-      planner.settle(ticket);
+      ASSERT_EQ(job->items, Items{{rank}});
+      wallet.seal(*job);
     }
   }
 }
 
 TEST(Renewing, SpendsEachOfTheNotesOnceAndKeepsTheirSum) {
-  Planner planner;
+  ByHand wallet;
+  Planner& planner = wallet.planner;
   std::vector<Piece> old;
   for (int64_t cents = 1; cents <= 8; ++cents) {
     planner.add(old.emplace_back(Piece{{ledger::Position(cents)}, {{cents}}}));

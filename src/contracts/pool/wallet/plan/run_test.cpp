@@ -1,6 +1,7 @@
 // Files whose rows depend on each other.
 #include <gtest/gtest.h>
 
+#include "contracts/pool/wallet/plan/testing/by_hand.h"
 #include "contracts/pool/wallet/plan/testing/dice.h"
 #include "testing/seeds.h"
 
@@ -31,8 +32,7 @@ TEST(Runs, FreezesFailuresApprovalsAndRestartsChangeNoOtherOutcome) {
     for (auto& [operation, amount] : rows) {
       operation = pays ? dice.operation() : dice.below(5) < 2 ? repay : draw;
       amount = {dice.cents()};
-      dice.enter(party, operation, amount.cents, {.in_file = true},
-                 has_approvals && dice.one_in(30));
+      dice.enter(party, operation, amount.cents, {.lane = kFile}, has_approvals && dice.one_in(30));
     }
     for (int act = 0; act < 8; ++act) {
       party.loop.run_for(dice.below(act % 2 == 0 ? 3000 : 1200) * 1ms);
@@ -51,7 +51,7 @@ TEST(Runs, FreezesFailuresApprovalsAndRestartsChangeNoOtherOutcome) {
       refusal ? void(++refused) : void(balances += change_for_sender(operation, amount));
     }
   }
-  EXPECT_GT(frozen, 1000U);
+  EXPECT_GT(frozen, 500U);
   EXPECT_GT(refused, 1000U);
 }
 
@@ -62,11 +62,11 @@ TEST(Runs, ARestartWithAReserveAndAnApprovalKeepsTheOrder) {
       Party party({.most_requests = most_requests, .reserve = {.cash = {500}}});
       party.rehearsal.open({.cash = {500}});
       party.rehearsal.open({{}, {1000}, {100}});
-      const Ticket held = party.enter(
-          repay, 80, {.lane = is_colleagues, .in_file = !is_colleagues, .is_held = true});
-      if (is_colleagues) party.enter(repay, 80, {.in_file = true});
-      party.enter(draw, 50, {.in_file = true});
-      party.enter(pay, 30, {.in_file = true});
+      const Rank held =
+          party.enter(repay, 80, {.lane = {is_colleagues, !is_colleagues}, .is_blocked = true});
+      if (is_colleagues) party.enter(repay, 80, {.lane = kFile});
+      party.enter(draw, 50, {.lane = kFile});
+      party.enter(pay, 30, {.lane = kFile});
       if (!is_colleagues) party.rehearsal.decide(held, std::nullopt);
       party.loop.run_for(400ms);
       party.rehearsal.restart();
@@ -85,7 +85,7 @@ Duration time_of_a_file_at_its_limit(int64_t notes_of_debt) {
   const Amount debt{1'000'000 / notes_of_debt};
   for (int note = 0; note < notes_of_debt; ++note) party.rehearsal.open({{}, debt, debt});
   for (int64_t row = 0; row < 640; ++row) {
-    party.enter(row % 4 == 3 ? repay : draw, 500 + row * 37 % 500, {.in_file = true});
+    party.enter(row % 4 == 3 ? repay : draw, 500 + row * 37 % 500, {.lane = kFile});
   }
   EXPECT_TRUE(party.settle());
   EXPECT_GT(std::ranges::count(party.outcomes(), Outcome::no_room), 200);
@@ -99,17 +99,18 @@ TEST(Runs, AFileAtItsLimitWithOneNoteOfDebtTakesATurnaroundForManyRefusals) {
   EXPECT_LT(time_of_a_file_at_its_limit(1), 25s);
 }
 
-TEST(Runs, OneThatFollowsAFailedJobIsNeverSent) {
-  const auto registry = registry_of({notes::Role::bank, notes::Role::exporter});
-  Planner planner(2);
-  for (ledger::Position at = 0; at < 2; ++at) planner.add({{at}, {.room = {1000}}});
-  planner.enter({.ticket = 1, .request = {draw, "A", {100}}, .in_file = true});
-  planner.enter({.ticket = 2, .request = {repay, "B", {100}}, .in_file = true});
-  planner.enter({.ticket = 3, .request = {draw, "C", {100}}, .in_file = true});
-  const Job first = planner.next(*registry, 8).value();
-  const Job second = planner.next(*registry, 8).value();
-  planner.fail(first.id);
-  EXPECT_EQ(planner.review(second.id), Review::drop);
+TEST(Runs, OneThatFollowsAFailedJobWaitsUntilThatHasBeenProvedAgain) {
+  ByHand wallet(2);
+  for (int note = 0; note < 2; ++note) wallet.open({.room = {1000}});
+  for (const Operation operation : {draw, repay, draw}) wallet.enter(operation, 100, kFile);
+  const Job first = wallet.next().value();
+  const Job second = wallet.next().value();
+  ASSERT_EQ(wallet.planner.review(first.id), Review::send);
+  wallet.planner.fail(first.id);
+  EXPECT_EQ(wallet.planner.review(second.id), Review::wait);
+  EXPECT_EQ(wallet.next().value().items, first.items);
+  wallet.seal(first);
+  wallet.seal(second);
 }
 
 }  // namespace

@@ -30,12 +30,12 @@ class Dice {
   }
   // One that is held is approved or rejected within some seconds.
   void enter(Party& party, Operation operation, int64_t cents, Want want, bool is_held) {
-    want.is_held = is_held;
-    const Ticket ticket = party.enter(operation, cents, want);
+    want.is_blocked = is_held;
+    const Rank rank = party.enter(operation, cents, want);
     if (!is_held) return;
     const auto ruling = one_in(3) ? std::optional(Outcome::rejected) : std::nullopt;
     party.loop.after(below(8000) * 1ms,
-                     [&party, ticket, ruling] { party.rehearsal.decide(ticket, ruling); });
+                     [&party, rank, ruling] { party.rehearsal.decide(rank, ruling); });
   }
 
  private:

@@ -7,6 +7,8 @@ namespace pledger::pool::plan {
 
 using namespace std::chrono_literals;
 
+inline constexpr judging::LaneId kFile{0, true};
+
 class Party {
  public:
   explicit Party(const Rehearsal::Settings& settings = {}) : rehearsal(loop, settings) {}
@@ -18,20 +20,20 @@ class Party {
     }
   }
 
-  // `want` gives all but the request and its ticket.
-  Ticket enter(Operation operation, int64_t cents, Want want = {}) {
+  // `want` gives all but the request and its rank.
+  Rank enter(Operation operation, int64_t cents, Want want = {}) {
     const size_t index = answers_.size();
     answers_.emplace_back();
     want.request = {operation, "REF-" + std::to_string(index), {cents}};
     if (has_counterparty(operation)) want.request.to = cents % 2;
     ++unanswered_;
-    const Ticket ticket = rehearsal.enter(want, [=, this, entered = loop.now()](Outcome outcome) {
+    const Rank rank = rehearsal.enter(want, [=, this, entered = loop.now()](Outcome outcome) {
       --unanswered_;
       answers_[index] = {outcome, loop.now() - entered};
       if (outcome == Outcome::committed) change += change_for_sender(operation, {cents});
     });
-    index_of_[ticket] = index;
-    return ticket;
+    index_of_[rank] = index;
+    return rank;
   }
 
   // Runs until every request is answered and sealed.
@@ -47,7 +49,7 @@ class Party {
     std::ranges::transform(answers_, outcomes.begin(), &Answer::outcome);
     return outcomes;
   }
-  Duration wait_of(Ticket ticket) const { return answers_.at(index_of_.at(ticket)).wait; }
+  Duration wait_of(Rank rank) const { return answers_.at(index_of_.at(rank)).wait; }
   Duration longest_wait() const { return std::ranges::max(answers_, {}, &Answer::wait).wait; }
 
   testing::VirtualLoop loop;
@@ -61,7 +63,7 @@ class Party {
   };
 
   std::vector<Answer> answers_;
-  std::map<Ticket, size_t> index_of_;
+  std::map<Rank, size_t> index_of_;
   size_t unanswered_ = 0;
 };
 

@@ -17,22 +17,33 @@ notes::Registry::Ptr registry_of(const std::vector<notes::Role>& roles) {
 }
 
 Rehearsal::Rehearsal(testing::VirtualLoop& loop, const Settings& settings)
-    : loop_(loop), settings_(settings), random_(settings.seed), planner_(settings.most_requests) {
-  set_terms();
+    : loop_(loop), settings_(settings), random_(settings.seed) {
+  begin_life();
   tidy_later();
 }
 
-void Rehearsal::set_terms() {
-  planner_.set_reserve(settings_.reserve);
-  planner_.set_bar(
-      [is_frozen = seems_frozen_](Operation operation) { return bar(is_frozen, {}, operation); });
+void Rehearsal::begin_life() {
+  judge_.emplace(std::bind_front(&Rehearsal::sealed, this));
+  planner_.emplace(*judge_, settings_.most_requests).set_reserve(settings_.reserve.cash);
+}
+
+// No line limits anything here.
+judging::Cents Rehearsal::sealed(judging::Counter counter) const {
+  using judging::Counter;
+  if (counter.kind <= Counter::cash) return Sums::of(balances_ - settings_.reserve)[counter.kind];
+  if (counter.kind == Counter::standing) {
+    return judging::standing_under(bar(seems_frozen_, {}, Operation::draw));
+  }
+  const bool is_reserve =
+      counter.kind <= Counter::kept_cash || counter.kind == Counter::called_back;
+  return is_reserve ? 0 : judging::kFar / 2;
 }
 
 void Rehearsal::set_frozen(bool is_frozen) {
   is_frozen_ = is_frozen;
   at_next_seal([this, is_frozen] {
     seems_frozen_ = is_frozen;
-    set_terms();
+    judge_->on_books_changed();
     wake();
   });
 }
@@ -41,7 +52,8 @@ void Rehearsal::add_note(const Balances& note) {
   const Piece piece{{next_position_++}, note};
   sealed_.emplace(piece.id, note);
   balances_ += note;
-  planner_.add(piece);
+  planner_->add(piece);
+  judge_->on_books_changed();
 }
 
 void Rehearsal::open(const Balances& note) {
@@ -57,41 +69,36 @@ void Rehearsal::receive(const Balances& note) {
   });
 }
 
-Ticket Rehearsal::enter(Want want, Done done) {
-  want.ticket = next_ticket_++;
-  if (want.is_held && want.in_file) kept_back_.insert(want.ticket);
-  planner_.enter(want);
-  pending_.emplace(want.ticket, Pending{want, std::move(done), history_.size() - 1, loop_.now()});
-  wake();
-  return want.ticket;
+Rank Rehearsal::enter(Want want, Done done) {
+  want.rank = next_rank_.take();
+  pending_.emplace(want.rank, Pending{want, std::move(done), history_.size() - 1, loop_.now()});
+  tell_judge(want);
+  return want.rank;
 }
 
-void Rehearsal::decide(Ticket ticket, std::optional<Outcome> ruling) {
-  if (!ruling && !pending_.at(ticket).want.in_file) {
-    planner_.settle(ticket);
-    auto approved = pending_.extract(ticket);
-    ticket = approved.key() = approved.mapped().want.ticket = next_ticket_++;
+void Rehearsal::tell_judge(const Want& want) {
+  if (!want.is_blocked || want.lane.is_file) judge_->enter(want);
+  wake();
+}
+
+void Rehearsal::decide(Rank rank, std::optional<Outcome> ruling) {
+  if (!pending_.at(rank).want.lane.is_file) {
+    auto approved = pending_.extract(rank);
+    rank = approved.key() = approved.mapped().want.rank = next_rank_.take();
     pending_.insert(std::move(approved));
   }
-  Want& want = pending_.at(ticket).want;
-  want.is_held = false;
+  Want& want = pending_.at(rank).want;
+  want.is_blocked = false;
   want.ruling = ruling;
-  planner_.enter(want);
-  wake();
+  tell_judge(want);
 }
 
 void Rehearsal::restart() {
   ++life_;
-  planner_ = Planner(settings_.most_requests);
-  for (const auto& [id, note] : sealed_) planner_.add({id, note});
-  set_terms();
-  planner_.resume(started_);
-  for (const auto& [ticket, pending] : pending_) {
-    Want want = pending.want;
-    if (!want.is_held && !want.place) want.place = Place{ticket};
-    if (want.ruling) want.lead = Lead::none;
-    planner_.enter(std::move(want));
-  }
+  begin_life();
+  for (const auto& [id, note] : sealed_) planner_->add({id, note});
+  for (const auto& [rank, pending] : pending_) tell_judge(pending.want);
+  unconfirmed_.clear();
   in_review_.clear();
   proofs_.clear();
   last_call_ = {};
@@ -131,30 +138,15 @@ bool Rehearsal::start_next() {
   for (const auto& [id, proof] : std::views::reverse(proofs_)) {
     if (pacer_->is_young(loop_.now(), proof.start, proof.oldest)) young.push_back(id);
   }
-  std::optional<Job> job = planner_.next(*settings_.registry, settings_.cores, young);
-  if (!job && std::exchange(may_tidy_, false)) job = planner_.tidy(random_());
-  save(job);
+  std::optional<Job> job = planner_->next(*settings_.registry, settings_.cores, young);
+  if (!job && std::exchange(may_tidy_, false)) job = planner_->tidy(random_());
+  for (const auto& [rank, admission] : judge_->take_admissions()) {
+    if (pending_.contains(rank)) pending_.at(rank).want.admission = admission;
+  }
+  if (planner_->is_unfinished()) wake();
   if (!job) return false;
   start(std::move(*job));
   return true;
-}
-
-// What the engine writes to its store at each start.
-void Rehearsal::save(const std::optional<Job>& job) {
-  for (const auto& [ticket, outcome] : planner_.take_rulings()) {
-    pending_.at(ticket).want.ruling = outcome;
-  }
-  const auto [places, started] = planner_.take_places();
-  for (const auto& [ticket, place] : places) {
-    if (pending_.contains(ticket)) pending_.at(ticket).want.place = place;
-  }
-  started_ = started.value_or(started_);
-  if (!job) return;
-  const auto kept_back = kept_back_.empty() ? std::nullopt : std::optional(*kept_back_.begin());
-  for (const auto& [ticket, lead] : planner_.leads_of(job->id, kept_back)) {
-    Lead& saved = pending_.at(ticket).want.lead;
-    saved = std::max(saved, lead);
-  }
 }
 
 void Rehearsal::tidy_later() {
@@ -171,7 +163,7 @@ void Rehearsal::start(Job job) {
   for (const JobId id : job.replaces) proofs_.erase(id);
   Proof& proof = proofs_[job.id] = {loop_.now(), loop_.now()};
   for (const Job::Item& item : job.items) {
-    proof.oldest = std::min(proof.oldest, pending_.at(item.ticket).since);
+    proof.oldest = std::min(proof.oldest, pending_.at(item.rank).since);
   }
   pacer_->on_start(loop_.now(), job.is_full);
   confirm(job.id);
@@ -185,15 +177,16 @@ void Rehearsal::start(Job job) {
 
 // As in a wallet, one call serves all the proofs that have started, and calls keep a pause.
 void Rehearsal::confirm(JobId id) {
-  started_mark_ = planner_.mark();
+  unconfirmed_.push_back(id);
   const Instant due =
       std::max(loop_.now() + pacer_->silence(), last_call_ + wallet::Confirmer::kPauseBetweenCalls);
   loop_.after(due - loop_.now(), in_this_life([this, id, started = loop_.now()] {
                 if (!proofs_.contains(id) || last_call_ > started) return;
                 last_call_ = loop_.now();
-                loop_.after(settings_.commit, in_this_life([this, mark = started_mark_] {
-                              at_next_seal(in_this_life([this, mark] {
-                                planner_.on_confirmed(mark);
+                loop_.after(settings_.commit,
+                            in_this_life([this, jobs = std::exchange(unconfirmed_, {})] {
+                              at_next_seal(in_this_life([this, jobs] {
+                                for (const JobId job : jobs) judge_->on_confirmed(job);
                                 wake();
                               }));
                             }));
@@ -201,7 +194,7 @@ void Rehearsal::confirm(JobId id) {
 }
 
 void Rehearsal::review(const Job& job) {
-  const Review review = planner_.review(job.id);
+  const Review review = planner_->review(job.id);
   if (review == Review::wait) in_review_.push_back(job);
   if (review != Review::send) return;
   ++records_out_;
@@ -217,7 +210,7 @@ void Rehearsal::judge(const Job& job, uint32_t life) {
     return spent_.contains(input.id) || !sealed_.contains(input.id);
   };
   const auto is_decided = [&](const Job::Item& item) {
-    return !pending_.contains(item.ticket) || !pending_.at(item.ticket).done;
+    return !pending_.contains(item.rank) || !pending_.at(item.rank).done;
   };
   const bool has_lost =
       std::ranges::any_of(job.inputs, is_spent) || std::ranges::any_of(job.items, is_decided);
@@ -226,7 +219,7 @@ void Rehearsal::judge(const Job& job, uint32_t life) {
   if (has_lost || !fits_the_terms(job) || fails()) {
     if (life != life_) return;
     return at_next_seal(in_this_life([this, id = job.id] {
-      planner_.fail(id);
+      planner_->fail(id);
       wake();
     }));
   }
@@ -235,10 +228,10 @@ void Rehearsal::judge(const Job& job, uint32_t life) {
   history_.push_back(history_.back() + check(job));
   PLEDGER_CHECK(!Sums::of(history_.back() - settings_.reserve).is_short());
   for (const Piece& input : job.inputs) spent_.insert(input.id);
-  for (const auto& [ticket, outcome] : job.items) {
-    std::exchange(pending_.at(ticket).done, nullptr)(outcome);
+  for (const auto& [rank, outcome] : job.items) {
+    std::exchange(pending_.at(rank).done, nullptr)(outcome);
   }
-  if (life == life_) planner_.on_committed(job.id);
+  if (life == life_) judge_->on_committed(job.id);
   wake();
   at_next_seal([this, job, life] { seal(job, life); });
 }
@@ -246,7 +239,7 @@ void Rehearsal::judge(const Job& job, uint32_t life) {
 bool Rehearsal::fits_the_terms(const Job& job) const {
   return std::ranges::all_of(job.items, [&](const Job::Item& item) {
     if (item.outcome != Outcome::committed) return item.outcome != Outcome::frozen || is_frozen_;
-    return !bar(is_frozen_, {}, pending_.at(item.ticket).want.request.operation);
+    return !bar(is_frozen_, {}, pending_.at(item.rank).want.request.operation);
   });
 }
 
@@ -260,23 +253,29 @@ Balances Rehearsal::check(const Job& job) const {
     PLEDGER_CHECK(std::ranges::count(job.inputs, input) == 1);
     held += input.balances;
   }
+  Sums takes;
+  for (const auto& [rank, outcome] : job.items) {
+    if (outcome == Outcome::committed) takes += pending_.at(rank).want.change().losses();
+  }
+
   Balances change;
   Batch batch(*settings_.registry);
-  for (const auto& [ticket, outcome] : job.items) {
-    const auto& [want, done, entered_at, since] = pending_.at(ticket);
+  for (const auto& [rank, outcome] : job.items) {
+    const auto& [want, done, entered_at, since] = pending_.at(rank);
     const LedgerRequest& request = want.request;
     const auto lacks = [&](const Balances& balances) {
       return shortfall(balances, request.operation, request.amount).has_value();
     };
-    PLEDGER_CHECK(!want.is_held);
+    PLEDGER_CHECK(!want.is_blocked);
     PLEDGER_CHECK(batch.add({request, outcome}));
     if (outcome == Outcome::committed) {
       PLEDGER_CHECK(!lacks(held + change));
       change += change_for_sender(request.operation, request.amount);
     } else if (outcome <= Outcome::no_cash) {
-      PLEDGER_CHECK(std::ranges::any_of(
-          std::span(history_).subspan(entered_at), lacks,
-          [&](const Balances& held_then) { return held_then - settings_.reserve; }));
+      PLEDGER_CHECK(std::ranges::any_of(std::span(history_).subspan(entered_at), lacks,
+                                        [&](const Balances& held_then) {
+                                          return held_then - settings_.reserve - takes.balances();
+                                        }));
     }
   }
   PLEDGER_CHECK(job.outputs.size() + (batch.sends() ? 1 : 0) <= ledger::kNotesPerTx);
@@ -289,17 +288,16 @@ Balances Rehearsal::check(const Job& job) const {
 }
 
 void Rehearsal::seal(const Job& job, uint32_t life) {
-  if (life == life_) planner_.finish(job.id);
+  if (life == life_) planner_->finish(job.id);
   for (const Piece& input : job.inputs) {
-    planner_.remove(input);
+    planner_->remove(input);
     balances_ -= input.balances;
     sealed_.erase(input.id);
     spent_.erase(input.id);
   }
   for (const Job::Item& item : job.items) {
-    planner_.settle(item.ticket);
-    pending_.erase(item.ticket);
-    kept_back_.erase(item.ticket);
+    planner_->settle(item.rank);
+    pending_.erase(item.rank);
   }
   for (const Output& output : job.outputs) add_note(output.balances);
   wake();

@@ -19,7 +19,8 @@ namespace pledger::pool::plan {
 notes::Registry::Ptr registry_of(const std::vector<notes::Role>& roles);
 
 // It stops the process on a job that the pool's relation would not accept, on one that takes from
-// the reserve, and on a refusal that was not true at any place in the ledger's order.
+// the reserve, and on a refusal that was true at no place in the ledger's order, even with what its
+// own transaction takes.
 class Rehearsal {
  public:
   struct Settings {
@@ -45,10 +46,10 @@ class Rehearsal {
   // A note that is already sealed, and one that has just committed.
   void open(const Balances& note);
   void receive(const Balances& note);
-  // The ticket is chosen here.
-  Ticket enter(Want want, Done done);
+  // The rank is chosen here.
+  Rank enter(Want want, Done done);
   // Lets a held request go ahead, or gives it a ruling.
-  void decide(Ticket ticket, std::optional<Outcome> ruling);
+  void decide(Rank rank, std::optional<Outcome> ruling);
   // A frozen pool takes no draw. The wallet learns of that with the next seal.
   void set_frozen(bool is_frozen);
   // The wallet forgets its jobs. Those that it has sent still commit.
@@ -93,8 +94,9 @@ class Rehearsal {
   void dispatch();
   bool start_next();
   void start(Job job);
-  void set_terms();
-  void save(const std::optional<Job>& job);
+  void begin_life();
+  judging::Cents sealed(judging::Counter counter) const;
+  void tell_judge(const Want& want);
   bool fits_the_terms(const Job& job) const;
   void confirm(JobId id);
   void review(const Job& job);
@@ -117,25 +119,24 @@ class Rehearsal {
   bool is_frozen_ = false;
 
   // What the wallet has on disk.
-  std::map<Ticket, Pending> pending_;
+  std::map<Rank, Pending> pending_;
   absl::btree_map<notes::PieceId, Balances> sealed_;
   Balances balances_;
   bool seems_frozen_ = false;
-  std::set<Ticket> kept_back_;  // As in Overtakers.
-  Gate::Started started_{};
-  Ticket next_ticket_ = 1;
+  Rank next_rank_{1};
   ledger::Position next_position_ = 0;
 
   // What it has in memory.
   uint32_t life_ = 0;
-  Planner planner_;
+  std::optional<judging::Judge> judge_;
+  std::optional<Planner> planner_;
   std::vector<Job> in_review_;
   std::map<JobId, Proof> proofs_;  // Under way, and not abandoned.
   Machine machine_{settings_};
   std::optional<wallet::Pacer> pacer_{std::in_place, machine_};
   size_t records_out_ = 0;
-  Mark started_mark_ = 0;  // As of the newest proof.
-  Instant last_call_;      // To confirm a position.
+  std::vector<JobId> unconfirmed_;
+  Instant last_call_;  // To confirm a position.
   bool will_dispatch_ = false;
   bool has_alarm_ = false;
   bool may_tidy_ = false;

@@ -1,4 +1,4 @@
-// Room, debt and cash as a vector, for the planner's arithmetic.
+// Room, debt and cash as a vector, for adding up many requests or notes.
 #pragma once
 
 #include <absl/numeric/int128.h>
@@ -7,7 +7,7 @@
 
 #include "contracts/pool/rules/request.h"
 
-namespace pledger::pool::plan {
+namespace pledger::pool {
 
 // Wider than Balances, since the amounts of all waiting requests together can exceed 63 bits.
 struct Sums {
@@ -55,4 +55,4 @@ struct Sums {
   }
 };
 
-}  // namespace pledger::pool::plan
+}  // namespace pledger::pool

@@ -1,0 +1,2 @@
+pledger_part(wallet_judge DEPS pledger_pool absl::btree absl::flat_hash_map absl::flat_hash_set
+                               absl::inlined_vector absl::int128)

@@ -1,0 +1,129 @@
+#include "contracts/pool/wallet/judge/docket.h"
+
+#include "base/check.h"
+#include "contracts/pool/rules/batch.h"
+
+namespace pledger::pool::judging {
+
+Sums Want::change() const {
+  const Balances drawn =
+      is_pair() ? change_for_sender(Operation::draw, request.amount) : Balances{};
+  return Sums::of(change_for_sender(request.operation, request.amount) + drawn);
+}
+
+void Docket::add(Want want) {
+  const Rank rank = want.rank;
+  Lane& lane = lanes_[want.lane];
+  const auto [at, is_new] = entries_.emplace(rank, Entry{std::move(want), &lane});
+  PLEDGER_CHECK(is_new);
+  Entry& entry = at->second;
+  const bool floods = rank > lane.newest && lane.waiting_singles >= kMaxRequestsPerTx;
+  entry.is_row = entry.want.lane.is_file || floods;
+  entry.is_resumed = entry.want.admission.has_value();
+  if (entry.is_resumed) next_turn_ = std::max(next_turn_, entry.want.admission->turn.next());
+  ++lane.entries;
+  lane.newest = std::max(lane.newest, rank);
+  put_on(entry);
+}
+
+// It must be off the docket.
+void Docket::erase(Entry& entry) {
+  if (--entry.lane->entries == 0) lanes_.erase(entry.want.lane);
+  entries_.erase(Rank(entry.want.rank));
+}
+
+Entry* Docket::find(Rank rank) {
+  const auto found = entries_.find(rank);
+  return found != entries_.end() ? &found->second : nullptr;
+}
+
+void Docket::admit(Entry& entry) {
+  if (entry.want.admission) return;
+  take_off(entry);
+  entry.want.admission = {next_turn_.take()};
+  changes_.emplace_back(entry.want.rank, entry.want.admission);
+  put_on(entry);
+}
+
+void Docket::mark_as_early(Entry& entry) {
+  entry.is_early = true;
+  if (entry.outcome == Outcome::committed) return;
+  entry.want.admission.value().only_as = uint8_t(entry.outcome);
+  changes_.emplace_back(entry.want.rank, entry.want.admission);
+}
+
+// A lane's single requests are taken up before its rows, so none of them may be later than a row.
+void Docket::put_on(Entry& entry) {
+  const Want& want = entry.want;
+  Lane& lane = *entry.lane;
+  entry.is_row |= !lane.rows.empty() && lane.rows.begin()->first < want.rank;
+  count(entry, 1);
+  if (want.admission) {
+    PLEDGER_CHECK(admitted_.emplace(want.admission->turn, &entry).second);
+  } else if (entry.is_row) {
+    PLEDGER_CHECK(lane.rows.emplace(want.rank, &entry).second);
+    with_rows_.emplace(want.lane, &lane);
+    if (want.rank < lane.cursor.at) lane.cursor = {};
+  } else {
+    PLEDGER_CHECK(singles_.emplace(want.rank, &entry).second);
+  }
+}
+
+void Docket::take_off(Entry& entry) {
+  const Want& want = entry.want;
+  Lane& lane = *entry.lane;
+  count(entry, -1);
+  if (want.admission) {
+    PLEDGER_CHECK(admitted_.erase(want.admission->turn) == 1);
+    return;
+  }
+  PLEDGER_CHECK((entry.is_row ? lane.rows : singles_).erase(want.rank) == 1);
+  if (lane.rows.empty() || lane.rows.begin()->first >= lane.cursor.at) lane.cursor = {};
+  if (lane.rows.empty()) with_rows_.erase(want.lane);
+}
+
+void Docket::send_back(absl::FunctionRef<bool(const Entry*)> loses_its_turn) {
+  absl::btree_map<Rank, Entry*> unsent;
+  for (const auto& [turn, entry] : admitted_) {
+    if (loses_its_turn(entry)) unsent.emplace(entry->want.rank, entry);
+  }
+  for (const auto& [rank, entry] : unsent) {
+    take_off(*entry);
+    entry->want.admission.reset();
+    entry->is_early = entry->is_resumed = false;
+    entry->is_row = entry->want.lane.is_file;
+    changes_.emplace_back(rank, std::nullopt);
+    put_on(*entry);
+  }
+}
+
+void Docket::on_change() {
+  for (const auto& [id, lane] : with_rows_) lane->cursor.is_stale = true;
+}
+
+std::vector<Lane*> Docket::lanes_in_turn() {
+  std::vector<Lane*> lanes;
+  for (const auto& [id, lane] : with_rows_) {
+    const Lane::Cursor& cursor = lane->cursor;
+    if (cursor.is_stale && cursor.has_passed_dependents && lane->rows.rbegin()->first < cursor.at) {
+      lane->cursor = {};
+    }
+    lanes.push_back(lane);
+  }
+  std::ranges::stable_sort(lanes, {}, &Lane::last_served);
+  return lanes;
+}
+
+void Docket::count(const Entry& entry, int sign) {
+  const Want& want = entry.want;
+  if (!entry.is_row) entry.lane->waiting_singles += sign;
+  if (want.is_blocked) return;
+  waiting_ += sign;
+  if (entry.is_row) waiting_rows_ += sign;
+  waiting_by_operation_.at(size_t(want.request.operation)) += sign;
+  if (want.ruling) return;
+  sign > 0 ? totals_.change += want.change() : totals_.change -= want.change();
+  totals_.amounts += sign * Cents(want.request.amount.cents);
+}
+
+}  // namespace pledger::pool::judging

@@ -1,0 +1,137 @@
+// The open requests, in the order in which the judge takes them up.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "contracts/pool/wallet/judge/rules.h"
+#include "wallet/requests/numbers.h"
+
+namespace pledger::pool::judging {
+
+using wallet::Admission;
+using wallet::Rank;
+using wallet::Turn;
+using JobId = Numbered<struct JobIdTag>;  // A transaction, from the start of its proof to its seal.
+
+// A file, or one clerk's single requests. Each keeps its order.
+struct LaneId {
+  uint64_t name = 0;
+  bool is_file = false;
+
+  auto operator<=>(const LaneId&) const = default;
+};
+
+// A request that needs an outcome. A draw-and-pay is given as its payment.
+struct Want {
+  Rank rank{};  // Also its name.
+  LedgerRequest request{};
+  PayKind kind{};
+  uint16_t round_of_draw = 0;  // Of a draw-and-pay.
+  LaneId lane{};
+  // It keeps its place in its lane, and may or may not commit, but that is not for the judge to say
+  // yet. It awaits approval or its draw, or it stands for a request of another lane.
+  bool is_blocked = false;
+  std::optional<Outcome> ruling{};  // An outcome that is already fixed. Never `committed`.
+  // Set on entry if a transaction from before a restart may have it.
+  std::optional<Admission> admission{};
+
+  bool is_pair() const { return kind == PayKind::with_draw; }
+  // To the member's notes, if it commits.
+  Sums change() const;
+};
+
+// What some requests add to the balances, and the sum of their amounts.
+struct Totals {
+  Sums change;
+  Cents amounts = 0;
+};
+
+struct Lane;
+
+struct Entry {
+  Want want;
+  Lane* lane = nullptr;
+  std::optional<JobId> job{};
+  Outcome outcome{};        // In its job.
+  bool is_row = false;      // Of a file, or of a flood: what one clerk has waiting beyond 64.
+  bool is_resumed = false;  // It came with an admission.
+  bool is_early = false;    // It was admitted ahead of an earlier request of its lane.
+  bool is_doomed = false;   // Its job will never be sent, but has yet to give it up.
+};
+
+using Escrows = absl::flat_hash_map<Counter, Escrow>;
+
+struct Lane {
+  absl::btree_map<Rank, Entry*> rows;  // Those that are not admitted.
+  size_t entries = 0;
+  size_t waiting_singles = 0;  // In no job.
+  Rank newest;
+  JobId last_served;
+
+  // The rows before the cursor are blocked or depend on one that is. Only their sum is looked at.
+  struct Cursor {
+    Rank at;
+    Escrows passed;
+    bool has_passed_dependents = false;
+    bool is_stale = false;  // Something has changed on which they might have depended.
+  } cursor;
+};
+
+// First come the admitted requests that are in no job, then single ones, and then each lane's rows.
+class Docket {
+ public:
+  void add(Want want);
+  void erase(Entry& entry);
+  Entry* find(Rank rank);
+
+  // Gives it the next turn, unless it has one.
+  void admit(Entry& entry);
+  void mark_as_early(Entry& entry);
+  // An entry is off the docket while it is in a job that may commit.
+  void take_off(Entry& entry);
+  void put_on(Entry& entry);
+  void send_back(absl::FunctionRef<bool(const Entry*)> loses_its_turn);
+  // One that was admitted only for its refusal would now get another outcome. It must take its turn
+  // again, with the later ones of its lane. That has to wait until no run is being made.
+  void recall(Rank rank) { recalled_.push_back(rank); }
+  std::vector<Rank> take_recalled() { return std::exchange(recalled_, {}); }
+  // The turns that were given or taken back since the last call.
+  std::vector<std::pair<Rank, std::optional<Admission>>> take_admissions() {
+    return std::exchange(changes_, {});
+  }
+
+  // The counters have changed, or a request has gone.
+  void on_change();
+  // The lanes that have rows, the one that was served longest ago first. One whose cursor is stale
+  // and at its end starts again.
+  std::vector<Lane*> lanes_in_turn();
+
+  const absl::btree_map<Turn, Entry*>& admitted() const { return admitted_; }
+  const absl::btree_map<Rank, Entry*>& singles() const { return singles_; }
+  // Of the requests on it that are not blocked.
+  size_t waiting() const { return waiting_; }
+  size_t waiting_rows() const { return waiting_rows_; }
+  size_t waiting(Operation operation) const { return waiting_by_operation_.at(size_t(operation)); }
+  const Totals& totals() const { return totals_; }  // If all without a ruling were to commit.
+
+ private:
+  void count(const Entry& entry, int sign);
+
+  std::map<Rank, Entry> entries_;
+  std::map<LaneId, Lane> lanes_;
+  absl::btree_map<Turn, Entry*> admitted_;
+  absl::btree_map<Rank, Entry*> singles_;
+  absl::btree_map<LaneId, Lane*> with_rows_;
+  Turn next_turn_;
+  std::vector<std::pair<Rank, std::optional<Admission>>> changes_;
+  std::vector<Rank> recalled_;
+  size_t waiting_ = 0;
+  size_t waiting_rows_ = 0;
+  std::array<size_t, size_t(last_value(Operation{})) + 1> waiting_by_operation_{};
+  Totals totals_;
+};
+
+}  // namespace pledger::pool::judging

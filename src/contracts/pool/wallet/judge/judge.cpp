@@ -1,0 +1,267 @@
+#include "contracts/pool/wallet/judge/judge.h"
+
+#include <ranges>
+
+#include "base/check.h"
+
+namespace pledger::pool::judging {
+
+void Judge::enter(Want want) {
+  PLEDGER_CHECK(want.ruling != Outcome::committed && !(want.is_blocked && want.admission));
+  erase(want.rank);
+  docket_.add(std::move(want));
+}
+
+void Judge::erase(Rank rank) {
+  Entry* entry = docket_.find(rank);
+  if (entry == nullptr) return;
+  PLEDGER_CHECK(!entry->job);
+  docket_.take_off(*entry);
+  docket_.erase(*entry);
+  docket_.on_change();
+}
+
+std::optional<JobId> Judge::job_of(Rank rank) {
+  const Entry* entry = docket_.find(rank);
+  return entry != nullptr ? entry->job : std::nullopt;
+}
+
+bool Judge::may_replace(std::span<const JobId> jobs) const {
+  const auto is_loose = [this](JobId id) {
+    const auto found = jobs_.find(id);
+    return found != jobs_.end() && found->second.stage == Job::unsent &&
+           std::ranges::none_of(found->second.entries, &Entry::is_early);
+  };
+  return std::ranges::all_of(jobs, is_loose) && followers_of(jobs).empty();
+}
+
+Outlook Judge::outlook(Counter counter) const {
+  const auto found = in_flight_.find(counter);
+  const auto [expected, low, high] = found != in_flight_.end() ? found->second : Outlook{};
+  const Cents sealed = sealed_(counter);
+  return {sealed + expected, sealed + low, sealed + high};
+}
+
+Run Judge::begin(std::span<const JobId> without) {
+  std::vector<Entry*> admitted;
+  std::ranges::copy(std::views::values(docket_.admitted()), std::back_inserter(admitted));
+  if (without.empty()) {
+    return {docket_, admitted, [this](Counter counter) { return outlook(counter); }};
+  }
+  Stakes undone;
+  for (const JobId id : without) {
+    std::ranges::copy(jobs_.at(id).entries, std::back_inserter(admitted));
+    for (const Stake& stake : jobs_.at(id).stakes) undone[stake.counter].append(stake);
+  }
+  std::ranges::sort(admitted, {}, [](const Entry* entry) { return entry->want.admission->turn; });
+  return {docket_, admitted, [this, undone](Counter counter) {
+            Outlook rest = outlook(counter);
+            if (const Stake* stake = undone.find(counter)) rest.add(*stake, -1);
+            return rest;
+          }};
+}
+
+bool Judge::must_wait(const Run& run) const {
+  return std::ranges::any_of(run.stakes(), [this](const Stake& stake) {
+    return review({UINT64_MAX}, stake) != Review::send;
+  });
+}
+
+// A row is admitted only once it or a later one goes, so that single requests stay ahead of it.
+void Judge::start(JobId id, Run run) {
+  PLEDGER_CHECK(jobs_.empty() || jobs_.rbegin()->first < id);
+  absl::flat_hash_map<const Lane*, Rank> last_taken;
+  for (const auto& [entry, is_early, outcome] : run.admitted_) {
+    if (!entry->is_row || !run.has_taken(*entry)) continue;
+    Rank& last = last_taken[entry->lane];
+    last = std::max(last, entry->want.rank);
+  }
+  Job& job = jobs_[id] = {{}, std::move(run.stakes_), run.amounts_, !run.needs_confirming_};
+  for (const auto& [entry, is_early, outcome] : run.admitted_) {
+    if (entry->is_row && entry->want.rank > last_taken[entry->lane]) continue;
+    entry->outcome = outcome;
+    docket_.admit(*entry);
+    if (is_early) docket_.mark_as_early(*entry);
+    if (!run.has_taken(*entry)) continue;
+    PLEDGER_CHECK(!std::exchange(entry->job, id));
+    docket_.take_off(*entry);
+    entry->lane->last_served = id;
+    job.entries.push_back(entry);
+  }
+  count(job, 1);
+}
+
+void Judge::count(const Job& job, int sign) {
+  for (const Stake& stake : job.stakes) {
+    Outlook& all = in_flight_[stake.counter];
+    all.add(stake, sign);
+    if (all == Outlook{}) in_flight_.erase(stake.counter);
+  }
+}
+
+void Judge::on_confirmed(JobId id) {
+  if (const auto found = jobs_.find(id); found != jobs_.end()) found->second.is_confirmed = true;
+}
+
+// A later job that has been sent cannot be called back, so it counts as an earlier one.
+Review Judge::review(JobId id, const Stake& stake) const {
+  Cents sure = sealed_(stake.counter);
+  Cents to_come = 0;
+  Cents unsealed_takes = 0;
+  Escrow open;
+  bool follows_a_refusal = false;
+  for (const auto& [other_id, other] : jobs_) {
+    const Stake* theirs = other.stakes.find(stake.counter);
+    if (theirs == nullptr || (other_id >= id && other.stage == Job::unsent)) continue;
+    if (other.stage == Job::committed) {
+      sure += theirs->change();
+      unsealed_takes += std::max<Cents>(0, -theirs->change());
+    } else {
+      to_come += theirs->change();
+      open += theirs->escrow;
+      follows_a_refusal |= theirs->escrow.takes > theirs->taken;
+    }
+  }
+  if (!stake.bounds.hold(sure + to_come)) return Review::drop;
+  // Should that one commit after all, a request that this has passed could come to live off it.
+  if (follows_a_refusal && stake.given > 0) return Review::wait;
+  // A receipt could show a draw and miss the grant before it, so what makes a lack must be sealed.
+  const Bounds bounds = stake.ahead_of(open);
+  return bounds.hold(sure) && bounds.hold(sure + unsealed_takes) ? Review::send : Review::wait;
+}
+
+Review Judge::review(JobId id) const {
+  const auto found = jobs_.find(id);
+  if (found == jobs_.end() || found->second.stage == Job::doomed) return Review::drop;
+  const Job& job = found->second;
+  PLEDGER_CHECK(job.stage == Job::unsent);
+  Review worst = job.is_confirmed ? Review::send : Review::wait;
+  for (const Stake& stake : job.stakes) worst = std::max(worst, review(id, stake));
+  return worst;
+}
+
+void Judge::on_failed(JobId id) {
+  const auto found = jobs_.find(id);
+  if (found != jobs_.end() && found->second.stage == Job::sent) found->second.stage = Job::unsent;
+}
+
+void Judge::on_committed(JobId id) {
+  Job& job = jobs_.at(id);
+  PLEDGER_CHECK(job.stage == Job::sent || job.stage == Job::committed);
+  job.stage = Job::committed;
+}
+
+void Judge::on_sealed(JobId id) {
+  on_committed(id);
+  const Job job = std::move(jobs_.extract(id).mapped());
+  count(job, -1);
+  for (Entry* entry : job.entries) docket_.erase(*entry);
+  docket_.on_change();
+}
+
+std::vector<JobId> Judge::followers_of(std::span<const JobId> jobs) const {
+  absl::flat_hash_set<Counter> shaken;
+  std::vector<JobId> followers;
+  for (const auto& [id, job] :
+       std::ranges::subrange(jobs_.find(std::ranges::min(jobs)), jobs_.end())) {
+    const auto waits = [&, id = id](const Stake& stake) {
+      return shaken.contains(stake.counter) && review(id, stake) != Review::send;
+    };
+    if (std::ranges::count(jobs, id) == 0) {
+      if (job.stage != Job::unsent || std::ranges::none_of(job.stakes, waits)) continue;
+      followers.push_back(id);
+    }
+    for (const Stake& stake : job.stakes) shaken.insert(stake.counter);
+  }
+  return followers;
+}
+
+void Judge::forget(JobId id) {
+  const auto found = jobs_.find(id);
+  if (found == jobs_.end()) return;
+  doom(id);
+  for (Entry* entry : found->second.entries) {
+    entry->job.reset();
+    entry->is_doomed = false;
+  }
+  jobs_.erase(found);
+  docket_.on_change();
+}
+
+void Judge::doom(JobId id) {
+  if (jobs_.at(id).stage == Job::doomed) return;
+  std::vector<JobId> lost = followers_of({&id, 1});
+  lost.push_back(id);
+  std::vector<const Entry*> early;
+  for (const JobId each : lost) {
+    Job& job = jobs_.at(each);
+    PLEDGER_CHECK(std::exchange(job.stage, Job::doomed) < Job::committed);
+    count(job, -1);
+    job.stakes = {};
+    job.amounts = 0;
+    for (Entry* entry : job.entries) {
+      entry->is_doomed = true;
+      docket_.put_on(*entry);
+      if (entry->is_early) early.push_back(entry);
+    }
+  }
+  // These were admitted on the strength of their job's bounds, which are gone now.
+  for (const Entry* entry : early) send_back(*entry);
+}
+
+// The later requests of its lane go back too, or they would be ahead of it.
+void Judge::send_back(const Entry& first) {
+  if (!first.want.admission) return;
+  const bool even_if_resumed = first.is_resumed;
+  const auto is_later = [&](const Entry* entry) {
+    return entry->lane == first.lane && entry->want.rank >= first.want.rank;
+  };
+  for (const auto& [id, job] : jobs_) {
+    if (job.stage == Job::unsent && std::ranges::any_of(job.entries, is_later)) doom(id);
+    for (Entry* entry : job.entries) {
+      if (job.stage == Job::sent && is_later(entry)) docket_.mark_as_early(*entry);
+    }
+  }
+  docket_.send_back([&](const Entry* entry) {
+    return is_later(entry) && (even_if_resumed || !entry->is_resumed);
+  });
+}
+
+void Judge::prepare() {
+  for (const Rank rank : docket_.take_recalled()) {
+    if (const Entry* entry = docket_.find(rank)) send_back(*entry);
+  }
+}
+
+Totals Judge::totals() {
+  constexpr size_t kMostJudged = 1024;
+  constexpr std::array kParts{Counter::room, Counter::debt, Counter::cash};
+  Totals rest = docket_.totals();
+  size_t judged = 0;
+  Run run = begin();
+  run.offer(/*with_rows=*/true, [&](const Run::Offer& offer) {
+    if (++judged > kMostJudged) return Run::Reply::stop;
+    if (offer.want->ruling) return Run::Reply::take;
+    rest = {rest.change - offer.want->change(), rest.amounts - offer.want->request.amount.cents};
+    return Run::Reply::take;
+  });
+
+  Totals all{.amounts = run.amounts_};
+  for (const auto& [id, job] : jobs_) all.amounts += job.amounts;
+  long double share = judged > kMostJudged ? 1 : 0;
+  for (size_t part = 0; part < Sums::kParts; ++part) {
+    const Counter counter{kParts.at(part)};
+    const Cents left = outlook(counter).expected + run.stakes_[counter].change();
+    all.change.parts.at(part) = left - sealed_(counter);
+    if (rest.change[part] >= 0) continue;
+    share = std::clamp((long double)(left) / (long double)(-rest.change[part]), 0.0L, share);
+  }
+  const auto shared = [share](Cents cents) { return Cents(share * (long double)(cents)); };
+  all.amounts += shared(rest.amounts);
+  for (size_t part = 0; part < Sums::kParts; ++part) {
+    all.change.parts.at(part) += shared(rest.change[part]);
+  }
+  return all;
+}
+
+}  // namespace pledger::pool::judging

@@ -1,0 +1,89 @@
+// The one place that gives the pool's requests their outcomes. It has no clock and no I/O.
+//
+// Requests are admitted one at a time, each judged against what those before it will leave. The
+// ledger takes transactions in any order, so one goes ahead of another only if that changes no
+// outcome, whichever of the two fails. The same test, Stake::ahead_of, serves for a request that
+// passes another on the docket, and for a transaction that is sent before an earlier one commits.
+//
+// So what is admitted waits only for what was admitted before it, and in the end for the ledger.
+#pragma once
+
+#include <span>
+
+#include "contracts/pool/wallet/judge/run.h"
+#include "wallet/review.h"
+
+namespace pledger::pool::judging {
+
+using wallet::Review;
+
+class Judge {
+ public:
+  // `sealed` gives the counters as of the newest seal. Call `on_books_changed` when they change.
+  explicit Judge(std::function<Cents(Counter)> sealed) : sealed_(std::move(sealed)) {}
+  Judge(const Judge&) = delete;
+  Judge& operator=(const Judge&) = delete;
+
+  void on_books_changed() { docket_.on_change(); }
+  // Both need a request that is in no job, or unknown.
+  void enter(Want want);
+  void erase(Rank rank);
+  std::optional<JobId> job_of(Rank rank);
+
+  // Whether these unsent jobs could be forgotten without a change to any other.
+  bool may_replace(std::span<const JobId> jobs) const;
+  // Call it before the runs of one start are begun.
+  void prepare();
+  // An empty run, as if those jobs had never started.
+  Run begin(std::span<const JobId> without = {});
+  // Whether it could not be sent before some job in flight has committed.
+  bool must_wait(const Run& run) const;
+  // Admits the run. The jobs that it began without must have been forgotten. Ids must rise.
+  void start(JobId id, Run run);
+  // Save these before the job is sent, and after a restart give each as its Want::admission.
+  auto take_admissions() { return docket_.take_admissions(); }
+
+  // The wallet has read all that a quorum had committed when the job started.
+  void on_confirmed(JobId id);
+  // Whether a job that has been proved may be sent.
+  Review review(JobId id) const;
+  void on_sent(JobId id) { jobs_.at(id).stage = Job::sent; }
+  void on_failed(JobId id);  // It keeps its place, and is unsent again.
+  void on_committed(JobId id);
+  void on_sealed(JobId id);  // That ends its requests too.
+  // It can never commit. Its requests are judged again, as are those of the jobs that waited for
+  // it.
+  void forget(JobId id);
+
+  // Of the requests that are to commit and are in no seal. The far rows of a long file count as far
+  // as the balance covers them on average.
+  Totals totals();
+  Outlook outlook(Counter counter) const;
+  const Docket& docket() const { return docket_; }
+
+ private:
+  struct Job {
+    enum Stage : uint8_t { unsent, sent, committed, doomed };
+
+    std::vector<Entry*> entries;
+    Stakes stakes;
+    Cents amounts = 0;
+    bool is_confirmed = false;
+    Stage stage = unsent;
+  };
+
+  // Of one stake of the job that has or will get this id.
+  Review review(JobId id, const Stake& stake) const;
+  // The unsent jobs that wait for one of these, directly or not.
+  std::vector<JobId> followers_of(std::span<const JobId> jobs) const;
+  void doom(JobId id);
+  void send_back(const Entry& first);
+  void count(const Job& job, int sign);
+
+  std::function<Cents(Counter)> sealed_;
+  Docket docket_;
+  std::map<JobId, Job> jobs_;
+  absl::flat_hash_map<Counter, Outlook> in_flight_;  // What the jobs add to each counter.
+};
+
+}  // namespace pledger::pool::judging

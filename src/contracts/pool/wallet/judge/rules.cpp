@@ -1,0 +1,225 @@
+#include "contracts/pool/wallet/judge/rules.h"
+
+namespace pledger::pool::judging {
+namespace {
+
+using enum Counter::Kind;
+
+// What a rule reads and writes the counters through. It notes the bounds within which each reading
+// would have been the same.
+class Transcript {
+ public:
+  explicit Transcript(Values values) : values_(values) {}
+
+  // For a value that the outcome does not rest on.
+  Cents glance(Counter counter) const { return values_(counter); }
+
+  bool has(Counter counter, Cents least) {
+    Stake& stake = verdict_.stakes[counter];
+    stake.escrow.keep = std::max(stake.escrow.keep, least);
+    const bool is_met = values_(counter) >= least;
+    if (verdict_.outcome != Outcome::committed) return is_met;
+    Bounds& bounds = stake.bounds;
+    is_met ? bounds.floor = std::max(bounds.floor, least)
+           : bounds.ceiling = std::min(bounds.ceiling, least);
+    return is_met;
+  }
+
+  // The counter's value, held within a range.
+  Cents clamped(Counter counter, Cents least, Cents most) {
+    if (has(counter, most)) return most;
+    const Cents value = std::max(values_(counter), least);
+    if (value > least) has(counter, value);
+    has(counter, value + 1);
+    return value;
+  }
+
+  // The first that is not met gives the outcome.
+  void need(Counter counter, Cents least, std::optional<Outcome> otherwise) {
+    if (!has(counter, least) && verdict_.outcome == Outcome::committed)
+      verdict_.outcome = otherwise;
+  }
+
+  // `at_most` is the change under the values that make it largest.
+  void move(Counter counter, Cents change, Cents at_most) {
+    Stake& stake = verdict_.stakes[counter];
+    at_most < 0 ? stake.escrow.takes -= at_most : stake.escrow.gives += at_most;
+    change < 0 ? stake.taken -= change : stake.given += change;
+  }
+  void move(Counter counter, Cents change) { move(counter, change, change); }
+
+  void take(Counter counter, Cents amount, Outcome otherwise) {
+    need(counter, amount, otherwise);
+    move(counter, -amount);
+  }
+
+  void keep_order_on(Counter counter) { verdict_.stakes[counter].escrow.is_ordered = true; }
+  void confirm() { verdict_.needs_confirming = true; }
+  bool is_refused() const { return verdict_.outcome != Outcome::committed; }
+
+  Verdict finish() && {
+    for (Stake& stake : verdict_.stakes) {
+      stake.escrow.keep -= stake.escrow.takes;
+      if (is_refused()) stake.taken = stake.given = 0;
+    }
+    verdict_.needs_confirming |= is_refused();
+    return std::move(verdict_);
+  }
+
+ private:
+  Values values_;
+  Verdict verdict_;
+};
+
+void start_business(Transcript& books, Cents amount) {
+  books.need({standing}, standing_under(Outcome::frozen), Outcome::suspended);
+  books.need({standing}, standing_under(std::nullopt), Outcome::frozen);
+  books.take({room}, amount, Outcome::no_room);
+}
+
+void draw_and_pay(Transcript& books, Cents amount, MemberId bank) {
+  books.confirm();
+  start_business(books, amount);
+  books.need({is_open, bank}, 1, Outcome::no_room);
+  books.take({available, bank}, amount, Outcome::no_room);
+  books.move({debt}, amount);
+}
+
+// One that is beyond the line commits, takes none of the line, and is returned.
+void pay_bank(Transcript& books, Cents amount, MemberId bank) {
+  books.take({cash}, amount, Outcome::no_cash);
+  const bool is_taken = books.has({is_open, bank}, 1);
+  const bool fits = books.has({available, bank}, amount);
+  books.move({available, bank}, is_taken && fits ? -amount : 0, -amount);
+}
+
+// What is beyond the exposure recovers a write-off.
+void pay_back(Transcript& books, Cents amount, MemberId exporter) {
+  books.confirm();
+  books.take({paid_out, exporter}, amount, Outcome::no_debt);
+  books.take({cash}, amount, Outcome::no_cash);
+  books.move({exposure, exporter}, -books.clamped({exposure, exporter}, 0, amount), -amount);
+  books.move({unused, exporter}, amount);
+}
+
+// As far as the bank keeps it, it pays off that bank's cut, out of the room that is kept for cuts.
+void release(Transcript& books, Cents amount, MemberId bank) {
+  const auto exactly = [&](Counter counter) {
+    const Cents value = books.glance(counter);
+    if (value > 0) books.keep_order_on(counter);
+    return books.clamped(counter, value - 1, value + 1);
+  };
+  const Cents cut = exactly({called_back, bank});
+  const Cents kept = std::min(books.clamped({limit, bank}, 0, amount),
+                              books.clamped({available, bank}, -cut, amount - cut) + cut);
+  const Cents for_cut = std::min(cut, kept);
+  const Cents least_room = for_cut == amount ? amount - exactly({kept_room}) : amount - for_cut;
+  books.need({room}, least_room, Outcome::no_room);
+  books.move({room}, for_cut - amount, -amount);
+  books.move({limit, bank}, -kept, -amount);
+  books.move({available, bank}, for_cut - kept, -amount);
+  books.move({called_back, bank}, -for_cut, -std::min(cut, amount));
+  books.move({kept_room}, -for_cut, -std::min(cut, amount));
+}
+
+void accept(Transcript& books, const Place& place, MemberId borrower) {
+  const Counter payment{acceptable, number_of(place)};
+  const Cents amount = books.glance(payment);
+  books.confirm();
+  books.need(payment, 1, Outcome::no_room);
+  if (books.is_refused()) return;  // Nothing lifts an objection, so it holds nothing in escrow.
+  books.need({unstopped, borrower}, 1, Outcome::no_room);
+  books.need({uncut, borrower}, 1, std::nullopt);
+  books.move({cash}, amount);
+  books.move({paid_out, borrower}, amount);
+  books.move({exposure, borrower}, amount);
+  books.move({available, borrower},
+             amount);  // Between banks, it is set off against the other line.
+}
+
+// It takes reserved cash, which is there unless an altered copy of the wallet has spent it.
+void return_payment(Transcript& books, Cents amount, MemberId borrower) {
+  const Cents least = amount - books.glance({kept_cash});
+  if (books.glance({cash}) < least) books.need({cash}, least, Outcome::no_cash);
+  books.move({unused, borrower}, 0, amount);
+}
+
+// Which payments a cut turns back depends on all that await when it commits.
+void cut(Transcript& books, Cents amount, MemberId borrower) {
+  books.confirm();
+  books.take({cuttable, borrower}, amount, Outcome::no_room);
+  if (!books.has({unused, borrower}, amount)) books.keep_order_on({unused, borrower});
+  books.move({unused, borrower}, -amount);
+  books.move({uncut, borrower}, -1);
+}
+
+void pay(Transcript& books, const LedgerRequest& request, PayKind kind) {
+  const Cents amount = request.amount.cents;
+  const MemberId to = request.to.value();
+  if (kind == PayKind::with_draw) return draw_and_pay(books, amount, to);
+  if (books.glance({is_bank, to}) == 0) return pay_back(books, amount, to);
+  if (kind == PayKind::again) {
+    books.take({returned_cash, number_of(request.ref)}, amount, Outcome::no_cash);
+  }
+  pay_bank(books, amount, to);
+}
+
+void repay(Transcript& books, Cents amount, const std::string& ref) {
+  books.take({debt}, amount, Outcome::no_debt);
+  books.take({cash}, amount, Outcome::no_cash);
+  books.move({room}, amount);
+  const Counter own_cash{returned_cash, number_of(ref)};
+  if (const Cents left = books.glance(own_cash); left > 0) books.move(own_cash, -left);
+}
+
+void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
+  const Cents amount = request.amount.cents;
+  const MemberId other = request.to.value_or(0);
+  switch (request.operation) {
+    case Operation::draw:
+      start_business(books, amount);
+      books.move({debt}, amount);
+      return books.move({cash}, amount);
+    case Operation::repay:
+      return repay(books, amount, request.ref);
+    case Operation::grant:
+      start_business(books, amount);
+      books.move({cuttable, other}, amount);
+      return books.move({unused, other}, amount);
+    case Operation::release:
+      return release(books, amount, other);
+    case Operation::pay:
+      return pay(books, request, kind);
+    case Operation::accept:
+      return accept(books, parse_place(request.ref).value(), other);
+    case Operation::return_payment:
+      return return_payment(books, amount, other);
+    case Operation::return_release:
+      return;  // It spends the released note, which is in no counter.
+    case Operation::stop:
+      books.move({unstopped, other}, -1);
+      [[fallthrough]];
+    case Operation::resume:
+      return books.keep_order_on({unstopped, other});
+    case Operation::cut:
+      return cut(books, amount, other);
+    case Operation::write_off:
+      books.confirm();
+      return books.take({exposure, other}, amount, Outcome::no_debt);
+  }
+}
+
+}  // namespace
+
+Verdict verdict_on(const LedgerRequest& request, PayKind kind, Values values) {
+  Transcript books(values);
+  apply_rule(books, request, kind);
+  return std::move(books).finish();
+}
+
+Cents standing_under(std::optional<Outcome> bar) {
+  if (!bar) return 2;
+  return bar == Outcome::frozen ? 1 : 0;
+}
+
+}  // namespace pledger::pool::judging

@@ -1,0 +1,39 @@
+// The outcome that a request gets from the member's balances and lines. Each operation has its
+// rule here, and nothing else in the judge knows one from another.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "contracts/pool/rules/place.h"
+#include "contracts/pool/wallet/judge/stake.h"
+
+namespace pledger::pool::judging {
+
+// The ledger has one operation for all of these.
+enum class PayKind : uint8_t {
+  plain,
+  with_draw,  // A draw-and-pay.
+  again,      // The payment of a draw-and-pay once more, with the cash that its bank returned.
+};
+
+struct Verdict {
+  std::optional<Outcome> outcome = Outcome::committed;  // None if only a seal can tell.
+  Stakes stakes;
+  // Whether it must also hold of all that a quorum had committed when the request came.
+  bool needs_confirming = false;
+};
+
+using Values = absl::FunctionRef<Cents(Counter)>;
+
+Verdict verdict_on(const LedgerRequest& request, PayKind kind, Values values);
+
+// The value of Counter::standing, for what bars a draw.
+Cents standing_under(std::optional<Outcome> bar);
+
+// Counter::of for a payment, and back.
+inline uint64_t number_of(const Place& place) { return place.position << 8U | place.index; }
+inline Place place_numbered(uint64_t number) { return {number >> 8U, uint8_t(number)}; }
+// Counter::of for a reference.
+inline uint64_t number_of(std::string_view ref) { return std::hash<std::string_view>{}(ref); }
+
+}  // namespace pledger::pool::judging

@@ -1,0 +1,262 @@
+#include "contracts/pool/wallet/judge/run.h"
+
+#include "contracts/pool/rules/batch.h"
+
+namespace pledger::pool::judging {
+namespace {
+
+// How many requests a pass goes past. The further it looks, the more it finds for one counterparty.
+constexpr size_t kLookAhead = 1024;
+constexpr size_t kMostRowsLackingNotes = 16;
+constexpr size_t kMostCursorSteps = 2048;
+
+}  // namespace
+
+class Run::Pass {
+ public:
+  Pass(Run& run, Planner planner) : run_(run), planner_(planner) {}
+
+  void over_admitted() {
+    for (size_t at = 0; at < run_.admitted_.size() && !has_stopped_; ++at) {
+      const Entry& entry = *run_.admitted_[at].entry;
+      if (run_.has_taken(entry)) continue;
+      Verdict verdict = judge(entry);
+      const std::optional<Admission>& admission = entry.want.admission;
+      const bool is_recalled =
+          admission && admission->only_as && verdict.outcome != Outcome{*admission->only_as};
+      if (is_recalled) run_.docket_->recall(entry.want.rank);
+      run_.is_unfinished_ |= is_recalled;
+      const bool is_clear = !is_recalled && is_decided(entry, verdict);
+      const Reply reply = run_.replies_[&entry] = is_clear ? offer(entry, verdict) : Reply::skip;
+      if (reply == Reply::take) {
+        run_.admitted_[at].outcome = *verdict.outcome;
+        continue;
+      }
+      leave_amounts_to(entry, verdict);  // It may have been sent, whatever its verdict is now.
+      if (!is_clear || verdict.outcome != Outcome::committed) park(entry, verdict);
+    }
+  }
+
+  void over_singles() {
+    size_t left = look_ahead();
+    for (const auto& [rank, entry] : run_.docket_->singles()) {
+      if (has_stopped_ || left == 0) return;
+      // Those that wait for a draw may be many, and must not hide their colleagues' requests.
+      const bool has_gone = take_up(*entry) == Reply::take;
+      if (!has_gone && run_.replies_.contains(entry)) --left;
+    }
+    has_seen_all_singles_ = true;
+  }
+
+  void over_rows() {
+    if (!has_seen_all_singles_) return;
+    const std::vector<Lane*> lanes = run_.docket_->lanes_in_turn();
+    for (Lane* lane : lanes) {
+      if (has_stopped_) return;
+      if (!move_cursor(*lane)) continue;
+      auto left = int64_t(std::max(look_ahead() / lanes.size(), kMaxRequestsPerTx));
+      for (auto row = lane->rows.lower_bound(lane->cursor.at);
+           row != lane->rows.end() && left > 0 && !has_stopped_; ++row) {
+        const Reply reply = take_up(*row->second);
+        if (reply == Reply::take) continue;
+        left -= reply == Reply::lacks_notes ? int64_t{kLookAhead / kMostRowsLackingNotes} : 1;
+      }
+    }
+  }
+
+ private:
+  struct Passed {
+    Outlook before;
+    Cents change = 0;
+    Escrow escrow;
+  };
+  struct Behind {
+    Escrow parked;
+    Cents keep = -kFar;  // As in Escrow, for the lane's admitted requests.
+  };
+
+  size_t look_ahead() const {
+    return kLookAhead - std::min(run_.docket_->admitted().size(), kLookAhead - kMaxRequestsPerTx);
+  }
+
+  Passed& passed(Counter counter) {
+    const auto [found, is_new] = passed_.try_emplace(counter);
+    if (is_new) found->second.before = run_.before_(counter);
+    return found->second;
+  }
+  Behind behind(const Entry& entry, Counter counter) const {
+    const auto found = behind_.find(std::pair(entry.lane, counter));
+    return found != behind_.end() ? found->second : Behind{};
+  }
+  // The counter at the end of the run so far, and once those that it has passed have committed too.
+  Outlook now(Counter counter) {
+    Outlook outlook = passed(counter).before;
+    if (const Stake* stake = run_.stakes_.find(counter)) outlook.add(*stake);
+    return outlook;
+  }
+  Cents in_turn(Counter counter) {
+    const Cents value = now(counter).expected;
+    return value + passed(counter).change;
+  }
+
+  Verdict judge(const Entry& entry) {
+    const Want& want = entry.want;
+    if (want.ruling) return {.outcome = want.ruling};
+    return verdict_on(want.request, want.kind, [this](Counter each) { return in_turn(each); });
+  }
+
+  bool is_decided(const Entry& entry, const Verdict& verdict) {
+    if (entry.want.is_blocked || !verdict.outcome) return false;
+    return with_parked_.empty() ||
+           std::ranges::all_of(verdict.stakes,
+                               std::bind_front(&Pass::may_pass_parked, this, std::cref(entry)));
+  }
+
+  // It gets the earlier turn for good, so it may count on nothing that is in no seal.
+  bool may_pass_parked(const Entry& entry, const Stake& stake) {
+    if (stake.escrow.is_ordered && in_order_of_entry_.contains(stake.counter)) return false;
+    const Escrow parked = behind(entry, stake.counter).parked;
+    if (parked == Escrow{}) return true;
+    const Bounds bounds = stake.ahead_of(parked);
+    const Outlook outlook = now(stake.counter);
+    const Escrow& admitted = passed(stake.counter).escrow;
+    return bounds.hold(outlook.low - admitted.takes) && bounds.hold(outlook.high + admitted.gives);
+  }
+
+  // Anyone may add to what a colleague's admitted request takes from.
+  Bounds bounds_for_going(const Entry& entry, const Stake& stake) {
+    const auto [parked, keep] = behind(entry, stake.counter);
+    Escrow earlier = passed(stake.counter).escrow;
+    if (stake.taken == 0) earlier.keep = keep;
+    earlier += parked;
+    return stake.ahead_of(earlier);
+  }
+
+  bool had_better_wait(const Entry& entry, const Verdict& verdict) {
+    const auto needs_a_seal = [this](const Stake& stake) {
+      const Stake* in_run = run_.stakes_.find(stake.counter);
+      return passed(stake.counter).before.high + (in_run != nullptr ? in_run->change() : 0) >=
+             stake.bounds.ceiling;
+    };
+    return verdict.outcome != Outcome::committed && !entry.is_row &&
+           entry.want.rank == entry.lane->newest &&
+           std::ranges::any_of(verdict.stakes, needs_a_seal);
+  }
+
+  Reply offer(const Entry& entry, Verdict& verdict) {
+    for (Stake& stake : verdict.stakes) {
+      stake.bounds = bounds_for_going(entry, stake);
+      if (stake.bounds.hold(now(stake.counter).expected)) continue;
+      if (!entry.is_row && !run_.held_up_) run_.held_up_ = entry.want.request.to;
+      return Reply::skip;
+    }
+    if (entry.is_doomed) return Reply::skip;
+    const Reply reply =
+        planner_({&entry.want, *verdict.outcome, entry.is_row, had_better_wait(entry, verdict)});
+    has_stopped_ = reply == Reply::stop;
+    if (reply != Reply::take) return reply;
+    for (const Stake& stake : verdict.stakes) run_.stakes_[stake.counter].append(stake);
+    if (verdict.outcome == Outcome::committed) run_.amounts_ += entry.want.request.amount.cents;
+    run_.needs_confirming_ |= verdict.needs_confirming;
+    return reply;
+  }
+
+  Reply take_up(Entry& entry) {
+    if (const auto known = run_.replies_.find(&entry); known != run_.replies_.end()) {
+      return known->second;
+    }
+    Verdict verdict = judge(entry);
+    const bool is_early = with_parked_.contains(entry.lane);
+    const bool is_clear = is_decided(entry, verdict);
+    const Reply reply = is_clear ? offer(entry, verdict) : Reply::skip;
+    if (reply != Reply::take) {
+      // Behind a parked request it is admitted only by going, so that its job's bounds guard that
+      // one.
+      if (!is_clear || is_early || verdict.outcome != Outcome::committed) {
+        park(entry, verdict);
+        return reply;
+      }
+      leave_amounts_to(entry, verdict);
+    }
+    run_.admitted_.push_back({&entry, is_early, *verdict.outcome});
+    return run_.replies_[&entry] = reply;
+  }
+
+  // Only repayments give room, and nothing but another copy of the wallet can stop one that is
+  // covered. So a later one cannot be what saves an admitted request, and need not wait for it.
+  void leave_amounts_to(const Entry& entry, const Verdict& verdict) {
+    for (const Stake& stake : verdict.stakes) {
+      Passed& all = passed(stake.counter);
+      all.change += stake.change();
+      all.escrow += stake.escrow;
+      if (stake.counter.kind == Counter::room || stake.escrow.takes == 0) continue;
+      Cents& keep = behind_[{entry.lane, stake.counter}].keep;
+      keep = std::max(keep, stake.escrow.keep);
+    }
+  }
+
+  // The last of a line's stops and resumptions decides, whoever entered it.
+  void park(const Entry& entry, const Verdict& verdict) {
+    for (const Stake& stake : verdict.stakes) {
+      with_parked_.insert(entry.lane);
+      behind_[{entry.lane, stake.counter}].parked += stake.escrow;
+      if (stake.counter.kind == Counter::unstopped && stake.escrow.is_ordered && !entry.is_row) {
+        in_order_of_entry_.insert(stake.counter);
+      }
+    }
+  }
+
+  // Moves it past the rows that are blocked or depend on those. Returns whether it got past all.
+  bool move_cursor(Lane& lane) {
+    Lane::Cursor& cursor = lane.cursor;
+    for (const auto& [counter, escrow] : cursor.passed) behind_[{&lane, counter}].parked += escrow;
+    if (!cursor.passed.empty()) with_parked_.insert(&lane);
+    size_t steps = 0;
+    for (auto row = lane.rows.lower_bound(cursor.at); row != lane.rows.end(); ++row) {
+      const Entry& entry = *row->second;
+      if (!entry.want.is_blocked && (cursor.passed.empty() || run_.replies_.contains(&entry))) {
+        return true;
+      }
+      if (++steps > kMostCursorSteps) break;
+      const Verdict verdict = judge(entry);
+      if (is_decided(entry, verdict)) return true;
+      park(entry, verdict);
+      for (const Stake& stake : verdict.stakes) cursor.passed[stake.counter] += stake.escrow;
+      cursor.at = row->first.next();
+      cursor.has_passed_dependents |= !entry.want.is_blocked;
+    }
+    run_.is_unfinished_ |=
+        steps > kMostCursorSteps || (cursor.is_stale && cursor.has_passed_dependents);
+    return false;
+  }
+
+  Run& run_;
+  Planner planner_;
+  absl::flat_hash_map<Counter, Passed> passed_;  // The admitted requests that do not go.
+  absl::flat_hash_map<std::pair<const Lane*, Counter>, Behind> behind_;
+  absl::flat_hash_set<const Lane*> with_parked_;
+  absl::flat_hash_set<Counter> in_order_of_entry_;
+  bool has_seen_all_singles_ = false;
+  bool has_stopped_ = false;
+};
+
+Run::Run(Docket& docket, std::span<Entry* const> admitted, std::function<Outlook(Counter)> before)
+    : docket_(&docket), before_(std::move(before)) {
+  admitted_.reserve(admitted.size());
+  for (Entry* entry : admitted) admitted_.push_back({entry});
+}
+
+void Run::offer(bool with_rows, Planner planner) {
+  held_up_.reset();
+  Pass pass(*this, planner);
+  pass.over_admitted();
+  pass.over_singles();
+  if (with_rows) pass.over_rows();
+}
+
+bool Run::has_taken(const Entry& entry) const {
+  const auto found = replies_.find(&entry);
+  return found != replies_.end() && found->second == Reply::take;
+}
+
+}  // namespace pledger::pool::judging

@@ -1,0 +1,87 @@
+// The requests of one transaction, as the judge admits them one by one.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <functional>
+#include <span>
+
+#include "contracts/pool/wallet/judge/docket.h"
+
+namespace pledger::pool::judging {
+
+// A counter once the transactions in flight have committed, and the least and most that it may be.
+struct Outlook {
+  Cents expected = 0;
+  Cents low = 0;
+  Cents high = 0;
+
+  bool operator==(const Outlook&) const = default;
+  void add(const Stake& stake, int sign = 1) {
+    expected += sign * stake.change();
+    low -= sign * stake.escrow.takes;
+    high += sign * stake.escrow.gives;
+  }
+};
+
+// Each request is judged against what all those before it will leave. It is offered to the planner
+// if it may also go ahead of those before it that are in no transaction: see Stake::ahead_of.
+//
+// One that is to commit and does not go is admitted all the same, and later ones leave it its
+// amounts. A refusal is admitted only by going, since only then is it true of the ledger. Until
+// then it is *parked*, as is a blocked request and one that may not go ahead of a parked one. What
+// is parked holds up only its own lane.
+//
+// Nothing is admitted until Judge::start, so a run may be copied, tried and thrown away. It is good
+// until the judge is next changed.
+class Run {
+ public:
+  struct Offer {
+    const Want* want = nullptr;
+    Outcome outcome{};
+    bool is_row = false;
+    // A refusal that may keep its transaction waiting for a seal, and that nothing is waiting for.
+    bool had_better_wait = false;
+  };
+  enum class Reply : uint8_t {
+    take,
+    skip,
+    lacks_notes,  // Few later rows are then offered, since single requests would stand behind all.
+    stop,
+  };
+  using Planner = absl::FunctionRef<Reply(const Offer&)>;
+
+  Run(Docket& docket, std::span<Entry* const> admitted, std::function<Outlook(Counter)> before);
+
+  // Goes through the docket once. What is taken may let another pass offer more.
+  void offer(bool with_rows, Planner planner);
+
+  // The counterparty of a single request that the last pass could not offer because of others.
+  std::optional<MemberId> held_up() const { return held_up_; }
+  // Whether another run would get further, as through a long file's blocked rows.
+  bool is_unfinished() const { return is_unfinished_; }
+  const Stakes& stakes() const { return stakes_; }
+
+ private:
+  friend class Judge;
+  class Pass;
+
+  struct Admitted {
+    Entry* entry = nullptr;
+    bool is_early = false;
+    Outcome outcome{};
+  };
+  bool has_taken(const Entry& entry) const;
+
+  Docket* docket_;
+  std::function<Outlook(Counter)> before_;
+  std::vector<Admitted> admitted_;  // In turn. Those of this run follow those of the docket.
+  absl::flat_hash_map<const Entry*, Reply> replies_;  // The last for each of those.
+  Stakes stakes_;
+  Cents amounts_ = 0;  // Of the requests that commit.
+  bool needs_confirming_ = false;
+  bool is_unfinished_ = false;
+  std::optional<MemberId> held_up_;
+};
+
+}  // namespace pledger::pool::judging

@@ -1,0 +1,130 @@
+// What requests need of one counter and do to it, and when one may go ahead of others.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "contracts/pool/wallet/judge/sums.h"
+
+namespace pledger::pool::judging {
+
+using Cents = Sums::Cents;
+
+// A number in the member's books on which outcomes depend.
+struct Counter {
+  enum Kind : uint8_t {
+    // The balances, without what is reserved.
+    room,
+    debt,
+    cash,
+    kept_room,  // For cuts.
+    kept_cash,  // For the payments that this bank has yet to answer.
+    standing,   // As `standing_under` gives it.
+    is_bank,    // 1 or 0, for the member `of`.
+
+    // Of the line on which the member borrows from the bank `of`.
+    is_open,  // 1 or 0.
+    limit,
+    called_back,
+    available,
+
+    // Of the line on which it lends to `of`.
+    cuttable,
+    unused,  // What a cut can take without turning a payment back.
+    paid_out,
+    exposure,
+    // These two are 1 in every seal, and each stop or cut takes 1 until then.
+    unstopped,
+    uncut,
+
+    acceptable,     // The amount of the payment `of`, or 0 unless it awaits an answer.
+    returned_cash,  // What is left of a returned payment, for the reference `of`.
+  };
+
+  Kind kind{};
+  uint64_t of = 0;
+
+  bool operator==(const Counter&) const = default;
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, Counter counter) {  // NOLINT(readability-identifier-naming)
+    return Hash::combine(std::move(hash), counter.kind, counter.of);
+  }
+};
+
+// Beyond the sum of all the requests that a wallet can hold.
+inline constexpr Cents kFar = absl::MakeInt128(int64_t{1} << 40, 0);
+
+struct Bounds {
+  Cents floor = -kFar;
+  Cents ceiling = kFar;  // The first value that is too high.
+
+  bool hold(Cents value) const { return floor <= value && value < ceiling; }
+};
+
+// What some requests may do to a counter, whatever outcomes they get.
+struct Escrow {
+  Cents takes = 0;
+  Cents gives = 0;
+  Cents keep = -kFar;       // If this much is left after all that they take, none of them lacks it.
+  bool is_ordered = false;  // What one of them does depends on exactly which others came first.
+
+  bool operator==(const Escrow&) const = default;
+  bool moves() const { return takes > 0 || gives > 0; }
+  void operator+=(const Escrow& other) {
+    takes += other.takes;
+    gives += other.gives;
+    keep = std::max(keep, other.keep);
+    is_ordered |= other.is_ordered;
+  }
+};
+
+// Of one request, or of several that run in turn.
+struct Stake {
+  Counter counter;
+  Bounds bounds{};  // The values beforehand for which the outcomes are right.
+  Cents taken = 0;
+  Cents given = 0;
+  Escrow escrow{};
+
+  Cents change() const { return given - taken; }
+
+  // The values for which these requests may go ahead of `earlier` ones: their outcomes are right
+  // whichever of those commit, and they change none of theirs.
+  Bounds ahead_of(const Escrow& earlier) const {
+    const bool clashes = (earlier.is_ordered && (escrow.is_ordered || escrow.moves())) ||
+                         (escrow.is_ordered && earlier.moves());
+    if (clashes) return {kFar, -kFar};
+    const Cents for_earlier = taken > 0 || given > 0 ? earlier.keep + taken : -kFar;
+    return {std::max(bounds.floor, for_earlier) + earlier.takes, bounds.ceiling - earlier.gives};
+  }
+
+  void append(const Stake& next) {
+    bounds = {std::max(bounds.floor, next.bounds.floor - change()),
+              std::min(bounds.ceiling, next.bounds.ceiling - change())};
+    taken += next.taken;
+    given += next.given;
+    escrow += next.escrow;
+  }
+};
+
+// One for each counter that is concerned.
+class Stakes {
+ public:
+  const Stake* find(Counter counter) const {
+    const auto* found = std::ranges::find(all_, counter, &Stake::counter);
+    return found != all_.end() ? found : nullptr;
+  }
+  Stake& operator[](Counter counter) {
+    auto* found = std::ranges::find(all_, counter, &Stake::counter);
+    return found != all_.end() ? *found : all_.emplace_back(Stake{counter});
+  }
+
+  Stake* begin() { return all_.begin(); }
+  Stake* end() { return all_.end(); }
+  const Stake* begin() const { return all_.begin(); }
+  const Stake* end() const { return all_.end(); }
+
+ private:
+  absl::InlinedVector<Stake, 6> all_;
+};
+
+}  // namespace pledger::pool::judging

@@ -1,0 +1,91 @@
+#include "contracts/pool/wallet/plan/purse.h"
+
+#include "base/check.h"
+#include "contracts/pool/rules/pair.h"
+
+namespace pledger::pool::plan {
+namespace {
+
+bool add_to(Batch& space, const Run::Offer& offer) {
+  if (!offer.want->is_pair()) return space.add({offer.want->request, offer.outcome});
+  const auto [draw, pay] =
+      halves_of({offer.want->request, offer.outcome}, offer.want->round_of_draw);
+  return space.add(draw) && space.add(pay);
+}
+
+// Side by side, they would be read as a draw-and-pay.
+bool look_like_halves(const Want& one, const Want& other) {
+  return !one.is_pair() && !other.is_pair() &&
+         (could_be_halves(one.request, other.request) ||
+          could_be_halves(other.request, one.request));
+}
+
+}  // namespace
+
+Purse::Purse(const Capacity& capacity, const Stock& free)
+    : space_(capacity.registry), most_requests_(capacity.most_requests), free_(&free) {
+  const Sums& total = free.total();
+  const bool is_room_scarcer = total[0] <= std::min(total[1], total[2]);
+  if (!is_room_scarcer) std::ranges::reverse(needs_);
+}
+
+Purse::Purse(const Capacity& capacity, Pieces inputs)
+    : space_(capacity.registry),
+      most_requests_(capacity.most_requests),
+      inputs_(std::move(inputs)) {}
+
+bool Purse::has_space_for(const Run::Offer& offer) const {
+  Batch space = space_;
+  return !is_full() && add_to(space, offer) &&
+         std::ranges::none_of(offers_, [&](const Run::Offer& other) {
+           return look_like_halves(*other.want, *offer.want);
+         });
+}
+
+void Purse::Need::add(const Run::Offer& offer) {
+  if (offer.outcome != Outcome::committed) return;
+  Stretch& stretch = offer.want->request.operation == first_operation ? first : rest;
+  stretch.change += offer.want->change();
+  stretch.need = stretch.need.max(stretch.change.losses());
+}
+
+void Purse::add(const Run::Offer& offer) {
+  PLEDGER_CHECK(add_to(space_, offer));
+  offers_.push_back(offer);
+  for (Need& need : needs_) need.add(offer);
+  if (offer.outcome == Outcome::committed) change_ += offer.want->change();
+}
+
+bool Purse::add_if_covered(const Run::Offer& offer, const Pieces& claimed) {
+  Needs needs = needs_;
+  for (Need& need : needs) need.add(offer);
+  if (!cover(needs, claimed)) return false;
+  add(offer);
+  return true;
+}
+
+bool Purse::cover(const Needs& needs, Pieces claimed) {
+  std::erase_if(claimed, [&](const Piece& note) { return std::ranges::count(inputs_, note) > 0; });
+  for (const Need& need : needs) {
+    if ((sum_of(inputs_) - need.all()).is_short()) {
+      auto inputs = free_ != nullptr ? free_->cover(need.all(), claimed) : std::nullopt;
+      if (!inputs) continue;
+      inputs_ = std::move(*inputs);
+    }
+    first_operation_ = need.first_operation;
+    return true;
+  }
+  return false;
+}
+
+Job Purse::job() const {
+  std::vector<Run::Offer> in_order = offers_;
+  std::ranges::stable_partition(in_order, [this](const Run::Offer& offer) {
+    return offer.want->request.operation == first_operation_;
+  });
+  Job job{.inputs = inputs_};
+  for (const Run::Offer& offer : in_order) job.items.push_back({offer.want->rank, offer.outcome});
+  return job;
+}
+
+}  // namespace pledger::pool::plan

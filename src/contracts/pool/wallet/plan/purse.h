@@ -1,0 +1,69 @@
+// The requests of one transaction, and notes that cover them.
+#pragma once
+
+#include "contracts/pool/wallet/judge/run.h"
+#include "contracts/pool/wallet/plan/stock.h"
+
+namespace pledger::pool::plan {
+
+using judging::Run;
+
+// What limits the requests of one transaction.
+struct Capacity {
+  const notes::Registry& registry;
+  size_t most_requests = kMaxRequestsPerTx;
+};
+
+// A transaction commits whole, so it may run its requests in another order than they were judged
+// in. It needs notes only for the net amount of one side if those that yield that side go first.
+// Only plain draws and repayments are moved, since the order of the others decides their lines.
+class Purse {
+ public:
+  Purse(const Capacity& capacity, const Stock& free);
+  // It has these notes, and takes no others.
+  Purse(const Capacity& capacity, Pieces inputs);
+
+  bool has_space_for(const Run::Offer& offer) const;
+  bool is_full() const { return offers_.size() == most_requests_; }
+  // Without a look at the notes, so `cover` must follow.
+  void add(const Run::Offer& offer);
+  // Both return whether notes other than the claimed ones cover all the requests.
+  bool cover(const Pieces& claimed) { return cover(needs_, claimed); }
+  bool add_if_covered(const Run::Offer& offer, const Pieces& claimed);
+
+  const std::vector<Run::Offer>& offers() const { return offers_; }
+  const Sums& change() const { return change_; }
+  // How many notes the transaction can make for the member.
+  size_t outputs() const { return ledger::kNotesPerTx - (space_.sends() ? 1 : 0); }
+  Job job() const;  // With no outputs yet.
+
+ private:
+  // Some requests that run in turn: what they add up to, and the most that they are down.
+  struct Stretch {
+    Sums change;
+    Sums need;
+  };
+  // One order of the requests.
+  struct Need {
+    std::optional<Operation> first_operation;
+    Stretch first{};
+    Stretch rest{};
+
+    void add(const Run::Offer& offer);
+    Sums all() const { return first.need.max(rest.need - first.change); }
+  };
+  using Needs = std::array<Need, 3>;  // The best first.
+
+  bool cover(const Needs& needs, Pieces claimed);
+
+  Batch space_;
+  size_t most_requests_;
+  const Stock* free_ = nullptr;
+  std::vector<Run::Offer> offers_;
+  Sums change_;
+  Needs needs_{{{Operation::repay}, {}, {Operation::draw}}};
+  Pieces inputs_;
+  std::optional<Operation> first_operation_;  // Of the order that they cover.
+};
+
+}  // namespace pledger::pool::plan

@@ -1,0 +1,42 @@
+// The cash that banks have sent back to the member, as far as it is unspent.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "contracts/pool/wallet/codes.h"
+#include "wallet/store/store.h"
+
+namespace pledger::pool {
+
+// Only with this may a draw-and-pay be tried again without a new draw. It is gone once a payment or
+// a repayment has the same reference. Other requests are taken to spend other cash first, and then
+// the oldest. It follows from the member's history, so the seed restores it.
+class ReturnedCash {
+ public:
+  explicit ReturnedCash(wallet::Store& store) : store_(store) {}
+
+  Result<> load();
+  // Takes a transaction's lines after LineBook::apply, and the cash that is then not reserved.
+  void apply(std::span<const wallet::HistoryLine> lines, Amount cash);
+
+  // `ref` is as judging::number_of gives it.
+  Amount left_for(uint64_t ref) const;
+
+ private:
+  struct Kept {
+    uint64_t number = 0;  // They rise.
+    std::string ref;
+    Amount amount;
+  };
+
+  Result<> read_history();
+  void remember(const Kept& kept);
+  void spend(const std::string& ref);
+
+  wallet::Store& store_;
+  std::map<uint64_t, Kept> kept_;
+  absl::flat_hash_map<uint64_t, uint64_t> numbers_;  // By reference.
+  Amount total_;
+};
+
+}  // namespace pledger::pool
