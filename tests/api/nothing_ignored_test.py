@@ -12,6 +12,10 @@ from local_cluster import pledger
 from promises.program import PLEDGER
 from wallet_case import WalletCase
 
+# These routes would complain of a missing body before they came to the query.
+READ_FIRST = {"sell": {"invoice": "A", "face_value": "1", "max_bids": 1}, "bid": {"rate": "1"},
+              "closeAuction": {"winner": None}}
+
 
 class NothingIgnoredTest(WalletCase):
     exporters = 5
@@ -27,7 +31,7 @@ class NothingIgnoredTest(WalletCase):
         for name, operation in OPERATIONS.items():
             method, path = operation["method"], operation["path"]
             required = "&operation=draw&ref=A" if name == "showRequest" else ""
-            answers = [self.send(method, f"{path}?colour=red{required}")]
+            answers = [self.send(method, f"{path}?colour=red{required}", READ_FIRST.get(name))]
             if "requestBody" not in operation and path.startswith("/v1/"):
                 answers.append(self.send(method, path, {"colour": "red"}))
             for status, text in answers:

@@ -70,7 +70,7 @@ class FoundingTest(unittest.TestCase):
     def test_a_list_that_cannot_be_read_passes_no_draft(self) -> None:
         draft = self.draft(*MEMBERS)
         self.list.write_text("\n".join(self.lines), encoding="utf-16")
-        self.expect_refusal(draft, "line 1 of the list")
+        self.expect_refusal(draft, "is not UTF-8 text")
         self.list.write_text("")
         self.expect_refusal(draft, "the bank alder is not on the list")
 
