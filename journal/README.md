@@ -22,6 +22,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [judging-lines](judging-lines.md) | Judge a line's request again on a confirmed view, and say when a committed request is undone | Yes |
 | [draw-and-pay](draw-and-pay.md) | Save the link from a payment to its draw once, and let everything else read it | Yes |
 | [partial-disclosure](partial-disclosure.md) | An extract proves some lines of each transaction, without the viewing key | Yes |
+| [format-3](format-3.md) | Share out the bytes of the next ledger format | It is a plan |
 
 ## Governance
 
@@ -54,6 +55,11 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [nullifier-store](nullifier-store.md) | Keep nullifiers in our own sorted files, with a fixed budget for filters | Yes |
 | [coded-history](coded-history.md) | Erasure-code old seals, so that any third of the validators can rebuild them | Yes |
 | [stuck-nodes](stuck-nodes.md) | A node whose disk makes no progress gives up the lead, and counts in no margin | Yes |
+| [certificates](certificates.md) | A majority signs each seal, and a validator halts in place of erasing itself | Yes |
+| [sampling-proofs](sampling-proofs.md) | Each validator verifies a secret sample of what commits, on a fixed share of a core | Yes |
+| [signed-votes](signed-votes.md) | A term, a leader and a rejoin each need signatures, and seals hold each validator's newest start | Yes |
+| [bound-on-old-disks-in-the-core](bound-on-old-disks-in-the-core.md) | The log carries the ledger's bound on old disks, in place of guessing at disks from before a change | Yes |
+| [recovery-act](recovery-act.md) | The banks begin a new epoch by an act that anyone with the charter can check, in place of the operators' override | Yes |
 
 ## Relays, the feed and the network
 
@@ -93,6 +99,8 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [after-a-failed-sync](after-a-failed-sync.md) | After a failed sync, write to another file, and start only from what is on the disk | Yes |
 | [a-witness-for-a-logs-end](a-witness-for-a-logs-end.md) | A second synced file says where each log ends, so that a lost end shows | Yes |
 | [guarding-the-store](guarding-the-store.md) | Put a guard under SQLite, which remembers failed syncs and checks pages, and read its log first | Yes |
+| [a-damaged-disk-is-one-crash](a-damaged-disk-is-one-crash.md) | A damaged inode stops its node until `fsck`, and a sync's read-back is never off in silence | Yes |
+| [declared-succession](declared-succession.md) | A restored store declares whose place it takes, and the ledger dates the operator's credentials | Yes |
 
 ## Clerks and operators
 
@@ -107,6 +115,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [import-storage](import-storage.md) | Store an upload in small chunks, and work its result out from its requests | Yes |
 | [long-work](long-work.md) | Run a wallet's long jobs in slices from one queue, and stream long replies as fast as they are read | Yes |
 | [alerts](alerts.md) | Ship tested rules that start from `up` and from what clerks wait for | Yes |
+| [files-by-profile](files-by-profile.md) | Ask once about whatever a file cannot account for, and keep the answers by layout | Yes |
 
 ## Tests and measurements
 
@@ -455,3 +464,4 @@ The file of a bug that is fixed in part says what is left.
 | [WIRE-17: a sign-out and a file's progress got errors across a takeover](bugs/WIRE-17-sign-outs-and-progress-at-a-takeover.md) | Fixed |
 | [WIRE-18: the manual's program wired by the clerk's name](bugs/WIRE-18-the-manual-wired-by-name.md) | Fixed |
 | [WIRE-19: an import's summary said that another clerk wires what nobody was told to wire](bugs/WIRE-19-a-summary-that-named-a-wirer.md) | Fixed |
+| [TRUST-1: one validator made all others store a seal that it had made up](bugs/TRUST-1-one-validator-made-up-a-seal.md) | Fixed |
