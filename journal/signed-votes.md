@@ -44,8 +44,15 @@ Wallets of 0.4 pass over the new field. On real processes, three of them went on
 ## Cost
 
 Among 60, no node makes or checks a signature while a leader lasts, and none makes or checks over 80 in a failover. `Mandates.SignaturesCostNothingBetweenElectionsAndLittleInOne` holds both.
-Four rounds of 31 checks lie on a failover's path, which is about 12 ms at 100 µs each. That is arithmetic. No round trip is added, except one at a cold start, where the leader waits for the signed rejoins.
+Four rounds of 31 checks lie on a failover's path, which is about 12 ms at 100 µs each. No round trip is added, except one at a cold start, where the leader waits for the signed rejoins.
 The tests of failover time on virtual time pass with their limits unchanged.
+
+With 60 idle validators as processes on 32 cores that other work kept full, we killed the leader and timed the moment at which 31 had logged the next. Each release had three runs of five kills, in turns.
+
+| Release | Quickest | Median | Slowest |
+| --- | --- | --- | --- |
+| 0.4 | 38 ms | 43 ms | 63 ms |
+| With signed votes | 47 ms | 58 ms | 72 ms |
 
 ## What failed
 

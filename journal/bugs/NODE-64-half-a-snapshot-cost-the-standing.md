@@ -1,6 +1,8 @@
 # NODE-64: a validator that was cut off in the middle of a snapshot lost its standing
 
-**Fixed in part.** It is a second way to the stop of [CORE-1](CORE-1-a-snapshot-cost-the-standing.md). **Found by** the core tester.
+**Fixed:** [the core now outlives the ledger](../long-lived-core.md), so no repair ends it. `ATrustedLaggard.KeepsItsStandingThoughThePeerThatAnswersLacksTheSealsToo` asked for the opposite before. The rest is the record of the earlier fix.
+
+It is a second way to the stop of [CORE-1](CORE-1-a-snapshot-cost-the-standing.md). **Found by** the core tester.
 
 **How it showed.** A trusted laggard of seven was cut off again for 12 s during its snapshot. Three others died, and it returned. The four had never restarted, but committed nothing, in 2 runs of 2. No data was lost.
 

@@ -153,7 +153,8 @@ struct Core::Parts {
   }
 
   void hand_out(Output& output) {
-    while (local.log.base().index <= handed_out && handed_out < local.commit) {
+    while (!local.is_suspended && local.log.base().index <= handed_out &&
+           handed_out < local.commit) {
       const Entry& entry = local.log.at(++handed_out);
       output.committed.push_back({{handed_out, entry.term}, entry.payload});
     }
@@ -278,25 +279,6 @@ void Core::receiving_from(NodeId peer, Instant now) {
     parts.follower->reassure_leader(now);
 }
 
-std::optional<Continuity> Core::continuity() const {
-  const Local& local = parts_->local;
-  const Log& log = local.log;
-  if (local.recovery.standing() != Standing::trusted || !log.hard_state_synced())
-    return std::nullopt;
-  return Continuity{local.recovery, local.last_read, log.hard_state(),
-                    log.point_at(std::max(log.synced_index(), log.base().index))};
-}
-
-void Core::continue_from(const Continuity& earlier) {
-  Local& local = parts_->local;
-  const HardState& found = local.log.hard_state();
-  const HardState& left = earlier.hard_state;
-  if (found.term != left.term || found.vote != left.vote || found.blank != left.blank) return;
-  if (earlier.synced && !local.log.matches(*earlier.synced)) return;
-  local.recovery.continue_from(earlier.recovery);
-  local.last_read = earlier.last_read;
-}
-
 void Core::connection_closed(NodeId peer, Instant now) {
   Parts& parts = *parts_;
   if (parts.leader) return;
@@ -398,12 +380,23 @@ void Core::restore(Point point, const Roll& roll) {
   if (point.index >= local.log.base().index && !local.log.matches(point)) {
     local.log.reset(point, roll);
     local.commit = point.index;  // It was later only if a leader has lied.
-    if (parts.follower) parts.follower->log_replaced();
+    if (parts.follower) {
+      parts.follower->log_replaced();
+      parts.follower->commits_replaced();
+    }
     if (parts.leader || parts.election.is_campaigning()) parts.stand_down(parts.drained_at);
   }
   local.commit = std::max(local.commit, point.index);
   parts.handed_out = point.index;
 }
+
+void Core::suspend_hand_out() {
+  parts_->local.is_suspended = true;
+  parts_->local.host_busy_since.reset();
+  parts_->handed_out = 0;
+}
+
+void Core::resume_hand_out() { parts_->local.is_suspended = false; }
 
 std::optional<NodeId> Core::leader() const {
   if (parts_->leader) return parts_->local.config.self;

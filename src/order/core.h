@@ -8,8 +8,8 @@
 
 #include "order/config.h"
 #include "order/message.h"
+#include "order/notary.h"
 #include "order/quorum.h"
-#include "order/recovery.h"
 
 namespace pledger::order {
 
@@ -61,17 +61,6 @@ struct Output {
   Instant wake_at;
 };
 
-// What a trusted core leaves to the next one in the same process. Its disk cannot have been swapped
-// for an old one meanwhile, so the next need not rejoin.
-struct Continuity {
-  Recovery recovery;
-  ReadId last_read = 0;  // A leader remembers which reads it has confirmed to this nonce.
-  HardState hard_state;
-  // It has promised nothing past this. A host may leave it out if it knows of a committed entry
-  // that this node never held: a quorum without this node then has all that it acknowledged.
-  std::optional<Point> synced;
-};
-
 class Core {
  public:
   // `nonce` is random and new at each start. Follow with `restore` of the newest seal, if any.
@@ -81,11 +70,6 @@ class Core {
   ~Core();
 
   [[nodiscard]] Output drain(Instant now);
-
-  // None unless the node is trusted and its vote is durable. Destroy this core next.
-  std::optional<Continuity> continuity() const;
-  // Before any other call. It does nothing unless the disk has all that the earlier core synced.
-  void continue_from(const Continuity& earlier);
 
   void receive(NodeId from, Message message, Instant now);
   // Part of something long has come from `peer`, so its messages may be queued behind that. For a
@@ -151,6 +135,11 @@ class Core {
   // Nothing is handed out until they reach the log's base, though the node votes and may lead.
   // `roll` is as of that point.
   void restore(Point point, const Roll& roll);
+  // The host has closed its state, and may open an earlier one, which it names with `restore`. The
+  // node goes on voting and logging, but hands nothing out, counts in no margin, and leads only
+  // until another can.
+  void suspend_hand_out();
+  void resume_hand_out();
 
   std::optional<NodeId> leader() const;
   Term term() const;

@@ -153,6 +153,7 @@ void Following::acknowledge() {
 
   ack_.matched = std::max(ack_.matched, matched);
   ack_.read = read;
+  ack_.is_suspended = local_.is_suspended;
   ack_.unix_time_ms = local_.unix_time_ms;
   owes_ack_ = false;
   standing_sent_ = standing;

@@ -27,6 +27,7 @@ class Following {
   void bodies_arrived() { may_admit_ = true; }
   // The log was replaced or cut short, so it must be compared with the leader's afresh.
   void log_replaced();
+  void commits_replaced() { differs_ = false; }  // By seals, which outweigh any leader's word.
 
   // Moves the entries whose bodies are held into the log, and commits what it can.
   void advance();

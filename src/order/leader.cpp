@@ -57,7 +57,8 @@ void Leader::note_overdue(Instant now) {
 // A node whose disk hangs still answers, so it must also have saved what it was sent.
 bool Leader::is_dependable(NodeId id, Instant now) const {
   const auto found = peers_.find(id);
-  return found != peers_.end() && found->second.standing == Standing::trusted &&
+  if (found == peers_.end()) return false;
+  return found->second.standing == Standing::trusted && !found->second.is_suspended &&
          found->second.is_responsive(local_.config, now) && found->second.matched >= overdue_;
 }
 
@@ -133,6 +134,7 @@ void Leader::on_ack(const Sender& from, const Ack& ack, Instant now) {
   meet(from, ack.rejoin);
   voter.heard_at = now;
   voter.unix_time_ms = ack.unix_time_ms;
+  voter.is_suspended = ack.is_suspended;
   voter.acknowledge(ack, local_.log, next_serial_);
   ask_read(voter, ack.read);
 }
@@ -146,6 +148,7 @@ bool Leader::advance(Instant now) {
   own.standing = local_.recovery.standing();
   own.matched = local_.log.synced_index();
   own.heard_at = now;
+  own.is_suspended = local_.is_suspended;
   own.unix_time_ms = local_.unix_time_ms;
   own.acked_serial = next_serial_;
   if (local_.last_read > local_.confirmed_read.through) ask_read(own, local_.last_read);
@@ -263,7 +266,7 @@ std::optional<NodeId> Leader::heir_of_shunned_lead(Instant now) const {
 }
 
 std::optional<NodeId> Leader::successor(Instant now) const {
-  if (has_left()) return fit_rival(now);
+  if (has_left() || local_.is_suspended) return fit_rival(now);
   const std::optional<NodeId> quicker = succession_.successor();
   return quicker ? quicker : heir_of_shunned_lead(now);
 }

@@ -82,8 +82,9 @@ struct Local {
   std::optional<Instant> host_busy_since;  // See Core::set_host_busy_since.
   unsigned stuck_resignations = 0;         // Lately.
   Instant resigned_stuck_at;
-  bool may_lead = true;     // See Core::set_may_lead.
-  bool shuns_lead = false;  // See Core::set_shuns_lead.
+  bool is_suspended = false;  // See Core::suspend_hand_out.
+  bool may_lead = true;       // See Core::set_may_lead.
+  bool shuns_lead = false;    // See Core::set_shuns_lead.
   unsigned leads_shunned = 0;
   ReadId last_read = 0;
   ConfirmedRead confirmed_read;

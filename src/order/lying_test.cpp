@@ -210,13 +210,19 @@ TEST_F(ALyingLeader, CannotChooseTheVoters) {
   EXPECT_FALSE(logs(Membership{{1}}));
 }
 
-TEST_F(ALyingLeader, CannotReplaceWhatHasCommitted) {
+TEST_F(ALyingLeader, CannotReplaceWhatHasCommittedThoughSealsCan) {
   const std::vector<Entry> before = node.disk.entries;
   ++term;
   node.hear({1}, term, Append{.entries = {command_in(term)}});
   EXPECT_EQ(node.disk.entries, before);
   EXPECT_TRUE(node.status().differs_from_leader);
   EXPECT_FALSE(node.core.available(node.now));
+
+  Roll roll = node.roll();
+  roll.add(rejoin_of({0, Solo::kNonce}));
+  node.core.restore({9, term}, roll);
+  node.hear({1}, term, Append{.serial = 1, .previous = {9, term}, .entries = {command_in(term)}});
+  EXPECT_EQ(node.status().last, 10);
 }
 
 TEST(Rejoins, ANonceReplacesOnlyOneOtherAndTheNextCannotBeForeseen) {
@@ -254,9 +260,13 @@ class Inventor {
         return VoteReply{Stage(below(3)), true, point()};
       case 2:
       case 3:
-        return Ack{
-            near(1), near(last_.index), below(2) == 0 ? std::optional(point()) : std::nullopt,
-            near(0), near(0),           rejoin_of({1, near(1)}, near(1))};
+        return Ack{near(1),
+                   near(last_.index),
+                   below(2) == 0 ? std::optional(point()) : std::nullopt,
+                   near(0),
+                   near(0),
+                   below(2) == 0,
+                   rejoin_of({1, near(1)}, near(1))};
       case 4:
         return std::array<Body, 5>{Trial{near(1)}, Ping{}, Pong{near(1)}, Score{near(1)},
                                    MandateWanted{}}[below(5)];

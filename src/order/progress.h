@@ -18,7 +18,7 @@ struct Progress {
   }
   // Whether it could take over as leader.
   bool is_fit(const Local& local, Instant now) const {
-    return standing == Standing::trusted && matched >= local.commit &&
+    return standing == Standing::trusted && matched >= local.commit && !is_suspended &&
            is_responsive(local.config, now);
   }
   bool can_take_entries(const Log& log, const Config& config) const;
@@ -32,6 +32,7 @@ struct Progress {
   std::optional<Standing> standing;  // Unknown until it answers.
   Index rejoin = kNever;             // Unless this start is the node's newest in the log.
   bool lacks_mandate = true;
+  bool is_suspended = false;
 
   Index matched = 0;
   Index sent;

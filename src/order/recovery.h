@@ -23,10 +23,6 @@ class Recovery {
   bool is_superseded(const Log& log) const;
   // As a restart would: under a new nonce, and no longer trusted.
   void start_again();
-  void continue_from(const Recovery& earlier) {
-    start_ = earlier.start_;
-    standing_ = earlier.standing_;
-  }
 
  private:
   void renew_nonce();

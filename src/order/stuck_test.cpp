@@ -112,6 +112,24 @@ TEST(StuckHost, AStuckNodeWithTheOnlyWholeLogLeadsUntilAnotherHasIt) {
   EXPECT_EQ(cluster.leader(), nodes[2]);
 }
 
+TEST(ClosedHost, ItsNodeHandsOverAndMakesAQuorumAndLaterHandsOutEverythingAgain) {
+  Running cluster(3);
+  const Nodes nodes = cluster.leader_and_next(2);
+  cluster.load(100ms);
+  cluster.touch(nodes[0]).suspend_hand_out();
+  cluster.node(nodes[0]).applied = 0;
+  cluster.load(200ms);
+  const NodeId next = cluster.leader().value();
+  ASSERT_NE(next, nodes[0]);
+  EXPECT_EQ(cluster.status(next).may_fail, 0);
+
+  cluster.crash(cluster.all_but({nodes[0], next}).front());
+  EXPECT_TRUE(cluster.commits_on({next}, 100ms));
+  EXPECT_EQ(cluster.node(nodes[0]).applied, 0);
+  cluster.touch(nodes[0]).resume_hand_out();
+  EXPECT_TRUE(cluster.commits_on({nodes[0], next}, 100ms));
+}
+
 TEST(StuckHost, WhereEveryHostIsStuckEachLeaderStaysLongerThanBefore) {
   Running cluster(3);
   for (const NodeId id : cluster.all()) cluster.touch(id).set_host_busy_since(cluster.now());

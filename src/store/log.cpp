@@ -167,6 +167,15 @@ Result<> Log::replay(SegmentNumber number, bool is_last, const Visitor& visit) {
   return {};
 }
 
+Result<> Log::check_end() const {
+  if (current_.number == 0) return {};
+  const std::string name = numbered_name(kLogPrefix, current_.number);
+  const auto bytes = read_range(*disk_, name, 0, current_.size);
+  PLEDGER_TRY(bytes);
+  if (visit_frames(*bytes, current_.salt, [](ByteView) {}) != current_.size) return damaged(name);
+  return {};
+}
+
 Result<> Log::set_aside(FileSystem& disk) {
   const auto earlier = list_own(disk, kSetAsidePrefix);
   PLEDGER_TRY(earlier);

@@ -35,6 +35,9 @@ class Log {
   // makes syncs cheaper: so keep segments about equal in size.
   Result<> drop_before(SegmentNumber first_kept);
 
+  // Fails unless the newest segment still holds all that was written to it.
+  Result<> check_end() const;
+
   SegmentNumber segment() const { return current_.number; }  // 0 until the first write.
   uint64_t segment_bytes() const { return current_.size; }
 

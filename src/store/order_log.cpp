@@ -23,16 +23,16 @@ Bytes encode_change(const LogChange& change) {
   return record;
 }
 
+struct EarlierHardState {
+  order::Term term = 0;
+  std::optional<order::Start> vote;
+  bool blank = false;
+};
+
 // A record of version 2. One of version 1 lacks the last field.
 struct EarlierWrite {
-  struct HardState {
-    order::Term term = 0;
-    std::optional<order::Start> vote;
-    bool blank = false;
-  };
-
   uint64_t sequence = 0;
-  std::optional<HardState> hard_state;
+  std::optional<EarlierHardState> hard_state;
   std::optional<order::Point> base;
   order::Index first = 0;
   std::vector<order::Entry> entries;

@@ -31,6 +31,7 @@ class OrderLog {
 
   // Durable on return. After a failure it can be called again with the same changes, and more.
   Result<> write(std::span<const LogChange> changes);
+  Result<> check_end() const { return log_.check_end(); }
 
  private:
   class Reader;

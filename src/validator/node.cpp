@@ -163,9 +163,7 @@ void Node::receive_updates(ByteView updates) {
   }
 }
 
-void Node::connection_closed(ValidatorId peer) {
-  if (Replica* replica = parts_->supervisor.replica()) replica->connection_closed(peer);
-}
+void Node::connection_closed(ValidatorId peer) { parts_->supervisor.connection_closed(peer); }
 
 Status Node::status() const { return parts_->status(); }
 

@@ -2,58 +2,39 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/overloaded.h"
-
 namespace pledger::validator {
 namespace {
 
 constexpr Duration kTickGap = 50ms;
-// A shorter catching up would lose more by fetching bodies afterwards than it gained.
-constexpr Duration kLongBehind = 1s;
 
-CatchUp::History history_of(const Storage& storage) {
-  const order::Saved& saved = storage.log_contents.saved;
-  return {saved.base.index,
+CatchUp::History history_of(const Storage& storage, const order::Status& log) {
+  return {log.base,
           storage.archive()->last(),
-          saved.hard_state.blank,
+          log.standing == order::Standing::blank,
           {storage.archive(), storage.certificates, storage.later_hashes}};
-}
-
-// A core that ends while it saves a term leaves no continuity. A log that cannot be written is not
-// waited for, since a snapshot may be what makes room for it.
-bool is_saving_its_term(const Ordering& ordering, Instant now) {
-  const order::Core& core = ordering.core();
-  return ordering.has_started() && core.standing() == order::Standing::trusted &&
-         !core.continuity() && !core.status(now).write_failed;
 }
 
 }  // namespace
 
-Replica::Replica(Context& context, Storage storage, FeedServer& feed, ShardServer& shard_server,
-                 Endings endings)
+Replica::Replica(Context& context, Voter& voter, Storage storage, FeedServer& feed,
+                 ShardServer& shard_server, Endings endings)
     : context_(context),
+      voter_(voter),
       feed_(feed),
       endings_(std::move(endings)),
-      tick_due_(context.now()),
-      wanted_bodies_at_(context.now()),
-      body_refusal_(context),
-      history_at_start_(history_of(storage)),
-      batches_(
-          context, [this] { return commits_.ordering.core().leader(); },
-          [this](const BodyId& id) { commits_.body_held(id, batches_.bodies.records_of(id)); }),
-      commits_(context, storage, batches_, commit_events()),
+      batches_(context, voter.bodies(), [&voter] { return voter.ordering().core().leader(); }),
+      commits_(context, storage, voter.ordering(), batches_, commit_events()),
       intake_(context, batches_, commits_, std::bind_front(&Replica::is_ready, this),
               std::bind_front(&Replica::confirm, this, protocol::Confirm{})),
       old_seals_(context, batches_.cadence, storage.ledger, commits_.ordering, head(), shard_server,
                  {.is_ready = std::bind_front(&Replica::is_current, this),
                   .record_due = std::bind_front(&Sealing::record_is_due, &commits_.sealing),
                   .seal_damaged = std::bind_front(&RepairJobs::seal_damaged, &repairs_)}),
-      repairs_(context, storage, history_at_start_, commits_, old_seals_.reader(),
+      repairs_(context, storage, history_of(storage, voter.ordering().core().status(context.now())),
+               commits_, old_seals_.reader(),
                {.fault = std::bind_front(&Replica::fault, this),
                 .snapshot_wanted =
                     [this](ValidatorId from) {
-                      // The request then lapses, and the next one brings another offer.
-                      if (is_saving_its_term(commits_.ordering, context_.now())) return;
                       if (!std::exchange(has_ended_, true)) endings_.snapshot_wanted(from);
                     },
                 .remaking_wanted =
@@ -71,6 +52,10 @@ Replica::Replica(Context& context, Storage storage, FeedServer& feed, ShardServe
           std::bind_front(&Sealing::record_is_due, &commits_.sealing)),
       ticker_(context.threads.loop, [this] { tick(); }) {
   feed_.reset(storage.archive(), storage.certificates);
+  voter.set_listener(Voter::Listener{
+      .body_held =
+          [this](const BodyId& id) { commits_.body_held(id, batches_.bodies.records_of(id)); },
+      .is_behind = [this] { return repairs_.catch_up().is_behind(); }});
   ticker_.ring_soon();
 }
 
@@ -91,63 +76,6 @@ CommitJobs::Events Replica::commit_events() {
           .due_update = std::bind_front(&Reconfiguration::due_update, &reconfiguration_),
           .is_call_off_due = std::bind_front(&Reconfiguration::is_call_off_due, &reconfiguration_),
           .fault = std::bind_front(&Replica::fault, this)};
-}
-
-void Replica::receive(ValidatorId from, Message message) {
-  std::visit(
-      Overloaded{
-          [&](order::Message& inner) { commits_.ordering.receive(from, std::move(inner)); },
-          [&](CheckRequest& request) { batches_.cosigning.receive(from, std::move(request)); },
-          [&](CheckReply& reply) { batches_.signing.receive(from, std::move(reply)); },
-          [&](const CheckDeclined& declined) { batches_.signing.receive(from, declined); },
-          [&](const Ping& ping) { context_.send(from, Pong{ping.serial}); },
-          [&](const Pong& pong) { batches_.signer_choice.receive(from, pong); },
-          [&](BodyCopy& copy) {
-            const Bringer bringer{from, commits_.ordering.core().leader() == from};
-            if (wants_bodies()) batches_.exchange.receive(bringer, std::move(copy));
-          },
-          // Even while it wants none for itself, since the origin counts on it to pass this on.
-          [&](SignedBody& body) { batches_.courier.receive(from, std::move(body)); },
-          [&](const BodiesWanted& wanted) { batches_.exchange.serve(from, wanted); },
-          [&](const Proposal& proposal) { commits_.proposer.receive(from, proposal); },
-          [&](const SealsWanted& wanted) { repairs_.receive(from, wanted); },
-          [&](SealCopies& copies) { repairs_.receive(from, std::move(copies)); },
-          [&](const SealSigned& signature) { commits_.certifier.receive(from, signature); },
-          [&](const CertificateWanted& wanted) { commits_.certifier.receive(from, wanted); },
-          [&](ledger::Certificate& one) { commits_.certifier.receive(from, std::move(one)); },
-          [&](const ChainCopy& copy) { repairs_.catch_up().receive(from, copy); },
-          [&](const BadProofFound& found) { commits_.bad_proofs.receive(from, found); },
-          [&](const EmptySealWanted& wanted) { commits_.sealing.receive(wanted); },
-          [&](const HoldingWanted& wanted) { old_seals_.receive(from, wanted); },
-          [&](const HoldingReport& report) { old_seals_.receive(from, report); },
-          [&](SegmentCopies& copies) { old_seals_.receive(std::move(copies)); },
-          [&](BlocksCopy& copy) { old_seals_.receive(from, std::move(copy)); },
-          [&](const SnapshotWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },
-          [&](const SpentWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },
-          [&](const ChangeReport& report) { reconfiguration_.receive(from, report); },
-          [&](const ClockReport& report) { commits_.ordering.receive(from, report); },
-          [&](order::LinkReport& report) {
-            commits_.links.receive(from, std::move(report), context_.now());
-          },
-          [&](const FormatReport& report) { commits_.format_switch.receive(from, report); },
-          [](const SetNews&) {},  // The node has taken it.
-          // The supervisor answers the first three, and the rest come too late for its snapshot.
-          [](const ChainWanted&) {},
-          [](const BlocksWanted&) {},
-          [](const SegmentsWanted&) {},
-          [](const SnapshotCopy&) {},
-          [](const SpentCopy&) {},
-          [&](const Fragment& fragment) {
-            if (auto whole = repairs_.join(from, fragment)) receive(from, std::move(*whole));
-          },
-          [&](const Mark& mark) { commits_.cross_check.receive(from, mark); },
-          [&](const MarkWanted& wanted) { commits_.cross_check.receive(from, wanted); },
-      },
-      message);
-}
-
-void Replica::connection_closed(ValidatorId peer) {
-  commits_.ordering.tell().connection_closed(peer, context_.now());
 }
 
 void Replica::submit(Submission transaction, Respond respond) {
@@ -172,10 +100,10 @@ void Replica::confirm(const protocol::Confirm& call, Respond respond) {
 
 Status Replica::status() const {
   const HistoryStatus history = old_seals_.status();
-  const order::Status order = commits_.links.status(context_.now());
+  const order::Status order = voter_.links().status(context_.now());
   return {.id = context_.self(),
           .order = order,
-          .no_link_to = commits_.links.unlinked(),
+          .no_link_to = voter_.links().unlinked(),
           .history = history,
           .serving = is_ready(),
           .ready = is_ready() && history.holds_all_shards && !order.is_stuck &&
@@ -217,17 +145,6 @@ bool Replica::is_current() const {
          !commits_.ordering.halt();
 }
 
-// While it fetches seals, a new body would reach it in one of them before any entry named it.
-bool Replica::wants_bodies() const {
-  return !repairs_.catch_up().is_behind() || commits_.ordering.leads() ||
-         commits_.ordering.waits_for_bodies();
-}
-
-void Replica::decline_bodies_if_long_behind() {
-  if (wants_bodies()) wanted_bodies_at_ = context_.now();
-  if (context_.now() - wanted_bodies_at_ > kLongBehind) body_refusal_.renew();
-}
-
 void Replica::progressed(Result<Progress> progress) {
   if (!progress) return fault(progress.error());
   if (has_ended_) return;
@@ -248,9 +165,9 @@ void Replica::release_cross_checked() {
 }
 
 void Replica::update_state() {
-  if (repairs_.may_vote() && !commits_.ordering.has_started()) commits_.ordering.start();
+  if (!repairs_.catch_up().may_lack_filler()) commits_.ordering.set_silent(false);
+  if (repairs_.may_replay()) commits_.attachment.start_replay();
   if (!commit_when_trusted_) {
-    untrusted_at_ = context_.now();
     const order::Status order = commits_.ordering.core().status(context_.now());
     if (order.standing == order::Standing::trusted) commit_when_trusted_ = order.commit;
   }
@@ -268,31 +185,15 @@ void Replica::update_state() {
   spdlog::info("{} at seal {}", is_ready() ? "ready" : "not ready", head().seal.number);
 }
 
-// A stranded validator votes only so that the others can commit. Until it has its seals it can
-// replay nothing, so its log would grow without bound, and as leader it would close no seal. One
-// that is still silent has nothing to withdraw from, and keeps its standing while it waits.
-void Replica::withdraw_if_history_is_late() {
-  if (!commits_.ordering.has_started()) return;
-  if (repairs_.catch_up().has_whole_history() || context_.now() - untrusted_at_ < kHistoryPatience)
-    return;
-  fault({"stranded", "the seals that the log follows are still missing"});
-}
-
 void Replica::fault(const Error& error) {
   if (!std::exchange(has_ended_, true)) endings_.fault(error);
 }
 
 void Replica::tick() {
   const Instant now = context_.now();
-  const Duration lag = now - std::exchange(tick_due_, now + kTickGap);
-  ticker_.ring_by(tick_due_);
-  context_.metrics.observe(Stage::loop_lag, lag);
-  context_.metrics.body_bytes.Set(batches_.bodies.bytes());
-  commits_.ordering.tell().timer_was_late(lag);
+  ticker_.ring_by(now + kTickGap);
   repairs_.tick();
   update_state();
-  withdraw_if_history_is_late();
-  decline_bodies_if_long_behind();
   batches_.cadence.tick(head().end);
   batches_.signer_choice.tick();
   intake_.tick();

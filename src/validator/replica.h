@@ -1,5 +1,6 @@
 #pragma once
 
+#include "validator/commit/voter.h"
 #include "validator/feed/feed_server.h"
 #include "validator/history/old_seals.h"
 #include "validator/intake/intake_jobs.h"
@@ -9,7 +10,7 @@
 
 namespace pledger::validator {
 
-// One start of a validator on open storage. It holds the jobs and passes events between them, all
+// One opening of a validator's ledger. It holds the jobs and passes events between them, all
 // on the node's loop.
 class Replica {
  public:
@@ -20,18 +21,17 @@ class Replica {
     Callback<Remaking::Start> remaking_wanted;
   };
 
-  Replica(Context& context, Storage storage, FeedServer& feed, ShardServer& shard_server,
-          Endings endings);
+  Replica(Context& context, Voter& voter, Storage storage, FeedServer& feed,
+          ShardServer& shard_server, Endings endings);
+  ~Replica() { voter_.set_listener(std::nullopt); }
 
   void receive(ValidatorId from, Message message);
-  void connection_closed(ValidatorId peer);
   void submit(Submission transaction, Respond respond);
   void submit(ledger::Act act, Respond respond);
   void confirm(const protocol::Confirm& call, Respond respond);
   OldSeals& old_seals() { return old_seals_; }
   void fault(const Error& error);  // Ends it.
 
-  std::optional<order::Continuity> continuity() const { return commits_.ordering.continuity(); }
   const Head& head() const { return commits_.replay.head(); }
   // The newest that a peer has vouched for, or number 0. Only this may be named to a client.
   NamedSeal cross_checked_seal() const {
@@ -45,25 +45,18 @@ class Replica {
   bool is_trusted() const;
   bool is_current() const;
   bool is_ready() const;
-  bool wants_bodies() const;
   void progressed(Result<Progress> progress);
   void release_cross_checked();
   void update_state();
-  void decline_bodies_if_long_behind();
-  void withdraw_if_history_is_late();
   void tick();
 
   Context& context_;
+  Voter& voter_;
   FeedServer& feed_;
   Endings endings_;
   bool has_ended_ = false;
   std::optional<order::Index> commit_when_trusted_;
-  Instant untrusted_at_;  // When the core was last seen not to trust this node.
   FeedServer::State feed_state_ = FeedServer::State::closed;
-  Instant tick_due_;
-  Instant wanted_bodies_at_;
-  BodyRefusal body_refusal_;
-  const CatchUp::History history_at_start_;  // Read before `commits_` takes the log's contents.
 
   // One for each folder of jobs.
   BatchJobs batches_;

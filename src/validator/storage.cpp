@@ -112,4 +112,15 @@ Result<Storage> open_storage(store::FileSystem& disk, const Setup& setup,
   return open_storage(disk, setup, known, verifier);
 }
 
+Result<Storage> reopen_ledger(store::FileSystem& disk, const Setup& setup,
+                              const proof::Verifier& verifier) {
+  auto stored = open_founded(disk, *setup.genesis, setup.policy.sizes, verifier);
+  PLEDGER_TRY(stored);
+  if ((*stored)->has_lost_filler())
+    return fail(kLogMustClose, "seals from before the log are lost");
+  Storage storage{.ledger = std::move(*stored)};
+  PLEDGER_TRY(open_certificates(disk, setup.genesis->charter, storage));
+  return storage;
+}
+
 }  // namespace pledger::validator

@@ -36,4 +36,10 @@ Result<> init_storage(store::FileSystem& disk, const ledger::Genesis& genesis,
 Result<Storage> open_storage(store::FileSystem& disk, const Setup& setup,
                              const ledger::SharedSet& known, const proof::Verifier& verifier);
 
+// The disk has lost something, so the log must be closed and judged as at a start.
+inline constexpr const char* kLogMustClose = "log_must_close";
+// All but the log, which is still open, and its epoch.
+Result<Storage> reopen_ledger(store::FileSystem& disk, const Setup& setup,
+                              const proof::Verifier& verifier);
+
 }  // namespace pledger::validator

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "order/core.h"
+#include "order/timeline.h"
 
 namespace pledger::order::testing {
 

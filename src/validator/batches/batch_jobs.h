@@ -6,24 +6,35 @@
 
 namespace pledger::validator {
 
+// The jobs that check and hold bodies. Entries of the log need them, so they outlast a replica.
+struct BodyJobs {
+  BodyJobs(Context& context, Callback<BodyId> on_held)
+      : checks(context), exchange(context, store, checks, std::move(on_held)) {}
+
+  ProofChecks checks;
+  BodyStore store;
+  BodyExchange exchange;
+};
+
 // One replica's jobs that have batches verified and signed, and that pass their bodies around.
 struct BatchJobs {
-  BatchJobs(Context& context, const KnownLeader& leader, Callback<BodyId> on_held)
+  BatchJobs(Context& context, BodyJobs& lasting, const KnownLeader& leader)
       : cadence(context),
-        checks(context),
+        checks(lasting.checks),
         signer_choice(context),
         signing(context, checks, signer_choice, leader),
         cosigning(context, checks),
-        exchange(context, bodies, checks, std::move(on_held)),
+        bodies(lasting.store),
+        exchange(lasting.exchange),
         courier(context, cadence, signer_choice, bodies, exchange, leader) {}
 
   Cadence cadence;
-  ProofChecks checks;
+  ProofChecks& checks;
   SignerChoice signer_choice;
   Signing signing;
   Cosigning cosigning;
-  BodyStore bodies;
-  BodyExchange exchange;
+  BodyStore& bodies;
+  BodyExchange& exchange;
   Courier courier;
 };
 

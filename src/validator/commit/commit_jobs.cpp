@@ -2,31 +2,27 @@
 
 namespace pledger::validator {
 
-CommitJobs::CommitJobs(Context& context, Storage& storage, BatchJobs& batches, Events events)
+CommitJobs::CommitJobs(Context& context, Storage& storage, Ordering& lasting, BatchJobs& batches,
+                       Events events)
     : fault(std::move(events.fault)),
       replay(context, storage.ledger, std::move(events.progressed)),
       cross_check(
           context, replay.head(), [this] { return ordering.core().leader(); },
           std::move(events.cross_checked)),
-      ordering(context, batches.cadence, batches.bodies, batches.exchange, replay, storage.log,
-               std::move(storage.log_contents),
-               {.before_output = std::bind_front(&Proposer::propose_if_due, &proposer),
-                .leader_changed =
-                    [this, tell_others = std::move(events.leader_changed)]() mutable {
-                      proposer.leader_changed();
-                      sealing.leader_changed();
-                      leader_watch.begin_again();
-                      certifier.leader_changed();
-                      tell_others();
-                    },
-                .committed = std::bind_front(&Proposer::committed, &proposer),
-                .read_confirmed = std::move(events.read_confirmed),
-                .seals_wanted = std::move(events.seals_wanted),
-                .fault = std::ref(fault)}),
-      links(context.self(), ordering.core(),
-            {.reaches = [&context](ValidatorId peer) { return context.transport.reaches(peer); },
-             .send = [&context](ValidatorId to,
-                                const order::LinkReport& report) { context.send(to, report); }}),
+      ordering(lasting),
+      attachment(ordering, replay, batches.cadence,
+                 {.before_output = std::bind_front(&Proposer::propose_if_due, &proposer),
+                  .leader_changed =
+                      [this, tell_others = std::move(events.leader_changed)]() mutable {
+                        proposer.leader_changed();
+                        sealing.leader_changed();
+                        leader_watch.begin_again();
+                        certifier.leader_changed();
+                        tell_others();
+                      },
+                  .committed = std::bind_front(&Proposer::committed, &proposer),
+                  .read_confirmed = std::move(events.read_confirmed),
+                  .seals_wanted = std::move(events.seals_wanted)}),
       proposer(context, batches.cadence, batches.bodies, batches.exchange, ordering, sealing),
       sealing(context, ordering, replay,
               {.format = std::bind_front(&FormatSwitch::due, &format_switch),
@@ -55,13 +51,15 @@ CommitJobs::CommitJobs(Context& context, Storage& storage, BatchJobs& batches, E
 
 void CommitJobs::body_held(const BodyId& id, std::span<const ledger::Prepared> records) {
   replay.read_ahead(records);
-  ordering.unblock();
   proposer.offer(id);
   leader_watch.body_held(id);
 }
 
 void CommitJobs::progressed(Progress progress) {
-  if (progress.absorbed) leader_watch.begin_again();
+  if (progress.absorbed) {
+    leader_watch.begin_again();
+    ordering.gate().date_limit().reached(progress.head.seal.unix_time_ms);
+  }
   sealing.progressed(progress);
   certifier.progressed(progress);
   upkeep.progressed(progress);
@@ -74,7 +72,6 @@ void CommitJobs::progressed(Progress progress) {
 
 void CommitJobs::tick(Instant now) {
   clock_check.tick(ordering.core().majority_time_ms(now));
-  links.tick(now);
   leader_watch.tick();
   sealing.tick();
   certifier.tick();

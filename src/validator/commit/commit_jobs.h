@@ -31,8 +31,8 @@ struct CommitJobs {
     Callback<Error> fault;
   };
 
-  // It takes the log's contents out of `storage`.
-  CommitJobs(Context& context, Storage& storage, BatchJobs& batches, Events events);
+  CommitJobs(Context& context, Storage& storage, Ordering& lasting, BatchJobs& batches,
+             Events events);
 
   void body_held(const BodyId& id, std::span<const ledger::Prepared> records);
   void progressed(Progress progress);
@@ -41,8 +41,8 @@ struct CommitJobs {
   Callback<Error> fault;
   Replay replay;
   CrossCheck cross_check;
-  Ordering ordering;
-  order::LinkWatch links;
+  Ordering& ordering;
+  Ordering::Attachment attachment;
   Proposer proposer;
   Sealing sealing;
   FormatSwitch format_switch;

@@ -17,8 +17,8 @@ class DateLimit {
     reached(context.threads.loop.unix_time_ms());
   }
 
-  // By its own clock, or by what its disk held at the start. Later entries must not count, or a
-  // leader could move the limit ahead in small steps.
+  // By its own clock, a fetched seal, or what its disk held when it was opened. Later entries must
+  // not count, or a leader could move the limit ahead in small steps.
   void reached(uint64_t unix_time_ms);
   bool allows(uint64_t unix_time_ms) const;
 

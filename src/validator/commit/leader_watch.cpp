@@ -32,7 +32,7 @@ void LeaderWatch::tick() {
   const std::optional<ValidatorId> leader = ordering_.core().leader();
   if (!leader || ordering_.leads() || ordering_.halt() || !ordering_.has_room())
     return begin_again();
-  looks_misdated_ = ordering_.refuses_a_date() ? looks_misdated_ + 1 : 0;
+  looks_misdated_ = ordering_.gate().refuses_a_date() ? looks_misdated_ + 1 : 0;
   if (looks_misdated_ > kLooksOfPatience) return leave(*leader, "has dated an entry ahead");
   std::erase_if(watched_, [&](const Watched& one) { return !bodies_.is_loose(one.id); });
   if (ordering_.core().available(now)) remind(*leader);

@@ -17,7 +17,6 @@ struct LoggedBody {
 struct LogContents {
   order::Saved saved;
   std::map<BodyId, SharedBody> bodies;  // At least those that the entries name.
-  std::optional<order::Continuity> continuity = std::nullopt;  // It is never on the disk.
 };
 
 store::LogChange with_bodies(order::Write write, std::vector<LoggedBody> bodies);

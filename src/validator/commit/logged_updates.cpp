@@ -32,7 +32,9 @@ void LoggedUpdates::note(order::Index index, const order::Entry& entry) {
 }
 
 uint64_t LoggedUpdates::version() const {
-  return updates_.empty() ? 0 : version_after(updates_.rbegin()->second);
+  uint64_t highest = 0;
+  for (const auto& [index, one] : updates_) highest = std::max(highest, version_after(one));
+  return highest;
 }
 
 const ledger::ValidatorSet& LoggedUpdates::signed_set() const {

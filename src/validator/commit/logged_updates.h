@@ -13,7 +13,7 @@ class LoggedUpdates {
   LoggedUpdates(Context& context, const order::Saved& saved);
 
   void follow(const order::Write& write);
-  uint64_t version() const;  // Of the set after the last of them. Zero if there is none.
+  uint64_t version() const;  // Of the set after the latest of them. Zero if there is none.
   // The context's set, and those of them that follow it and are signed. It has the keys of all who
   // may have signed what the log holds.
   const ledger::ValidatorSet& signed_set() const;

@@ -1,19 +1,14 @@
 #pragma once
 
-#include "order/core.h"
-#include "store/log_writer.h"
 #include "validator/batches/cadence.h"
-#include "validator/batches/missing_bodies.h"
-#include "validator/commit/date_limit.h"
-#include "validator/commit/logged_bodies.h"
+#include "validator/commit/entry_gate.h"
+#include "validator/commit/log_keeper.h"
 #include "validator/commit/notary.h"
-#include "validator/commit/replay.h"
-#include "validator/timing.h"
 
 namespace pledger::validator {
 
-// Drives the consensus core: gives it time, carries out its writes and messages, keeps the body
-// store in step with its log, and passes what commits to replay.
+// Drives the consensus core: gives it time, carries out its writes and messages, and passes what
+// commits to the ledger of the moment, if one is open.
 class Ordering {
  public:
   struct Events {
@@ -22,65 +17,70 @@ class Ordering {
     Callback<order::Index> committed;
     Callback<order::ConfirmedRead> read_confirmed;
     Callback<order::Index> seals_wanted;
-    Callback<Error> fault;
   };
 
-  Ordering(Context& context, const Cadence& cadence, BodyStore& bodies, BodyExchange& exchange,
-           Replay& replay, std::shared_ptr<store::OrderLog> log, LogContents contents,
-           Events events);
+  // Joins an open ledger to the ordering for as long as it lives.
+  class Attachment {
+   public:
+    Attachment(Ordering& ordering, Replay& replay, const Cadence& cadence, Events events);
+    Attachment(const Attachment&) = delete;
+    Attachment& operator=(const Attachment&) = delete;
+    ~Attachment();
 
-  // Until then the core is silent, as if this validator were still down.
-  void start();
-  bool has_started() const { return started_; }
+    // From now on it is given every entry after its last seal.
+    void start_replay();
+
+   private:
+    friend Ordering;
+
+    Ordering& ordering_;
+    Replay& replay_;
+    const Cadence& cadence_;
+    Events events_;
+    bool replays_ = false;
+  };
+
+  Ordering(Context& context, BodyStore& bodies, BodyExchange& exchange,
+           std::shared_ptr<store::OrderLog> log, LogContents contents, ValidatorId old_disks);
+
+  // A silent validator is as if cut off. It is silent at first.
+  void set_silent(bool is_silent);
+  bool is_silent() const { return is_silent_; }
 
   const order::Core& core() const { return core_; }
   // For telling the core something. Its output follows in a later task, shared with other events.
   order::Core& tell();
-  bool waits_for_bodies() const { return waiting_since_.has_value(); }
-  bool has_room() const { return !replay_.overloaded() && !writer_.overloaded(); }  // For entries.
-  bool refuses_a_date() const;
-  // Why it will not take the leader's next entry, if that has a command that it does not know. It
-  // neither saves nor acknowledges that entry, so the command commits only if a majority knows it.
-  const std::optional<std::string>& halt() const { return halt_; }
-  std::optional<std::string> problem() const;  // A halt, or why it will not end an election.
-  std::optional<order::Continuity> continuity() const { return core_.continuity(); }
-  bool leads() const { return core_.leader() == context_.self(); }
-
   void receive(ValidatorId from, order::Message message);
-  void receive(ValidatorId from, const ClockReport& report) { date_limit_.receive(from, report); }
-  // More bodies are held, or replay or the disk has room for more.
-  void unblock();
+
+  // Without a ledger that replays, the core leads only to hand on its log, which does not count.
+  bool leads() const { return replays() && core_.leader() == context_.self(); }
+  bool has_room() const;  // For more entries.
+  EntryGate& gate() { return gate_; }
+  const EntryGate& gate() const { return gate_; }
+  const std::optional<std::string>& halt() const { return gate_.halt(); }
+  std::optional<std::string> problem() const;  // A halt, or why it will not end an election.
 
  private:
-  bool admits(ByteView bytes) const;
-  uint64_t held_version() const;
-  bool lacks_known_update() const { return held_version() < context_.validators()->version(); }
+  bool replays() const { return ledger_ != nullptr && ledger_->replays_; }
+  bool lacks_known_update() const;
+  void note_sealed_version();
+  void describe_host();
   void drain();
-  void write(order::Write write);
-  void hand_to_replay(const std::vector<order::Committed>& committed);
-  void note_waiting(bool for_bodies, Instant now);
-  void fetch_missing_bodies();
+  void report(const order::Output& output);
   void notice_leader();
 
   Context& context_;
-  const Cadence& cadence_;
   BodyStore& bodies_;
-  Replay& replay_;
-  Events events_;
-  order::Index log_base_;
-  LoggedUpdates logged_updates_;
+  LogKeeper log_;
   Notary notary_;
-  DateLimit date_limit_;
+  EntryGate gate_;
   order::Core core_;
-  store::LogWriter writer_;
-  MissingBodies missing_;
   Alarm drain_alarm_;
   Alarm wake_alarm_;  // Apart from the last, or each message would set a new timer.
-  Alarm fetch_alarm_;
-  bool started_ = false;
-  uint64_t set_version_ = 0;              // Of the members that the core was last told.
-  std::optional<Instant> waiting_since_;  // For bodies.
-  std::optional<std::string> halt_;
+  Attachment* ledger_ = nullptr;
+  bool is_silent_ = true;
+  uint64_t set_version_ = 0;                // Of the members that the core was last told.
+  std::optional<uint64_t> sealed_version_;  // Of the set. None while the log's seals are missing.
   std::pair<order::Term, std::optional<ValidatorId>> known_leader_;
 };
 

@@ -35,11 +35,12 @@ SharedSealedSet read_sealed_set(const ledger::Charter& charter, const ledger::Fi
 
 order::Roll roll_of(const SealedSet& sealed, const ledger::Fields& fields) {
   order::Roll roll{.membership = sealed.membership, .old_disks = sealed.old_disks.bound()};
-  for (size_t id = 0; id < sealed.set->ever().size(); ++id) {
-    const Bytes* nonce = fields.find(ledger::key_of_start(id));
-    if (nonce == nullptr) continue;
-    roll.starts.push_back({order::NodeId(id), decode<order::Nonce>(*nonce).value_or(0)});
+  for (const auto& [key, value] : fields.entries(ledger::kSystem, ledger::kStartsField)) {
+    const auto node = decode<order::NodeId>(key.item.value_or(Bytes{}));
+    const auto nonce = decode<order::Nonce>(*value);
+    if (node && nonce) roll.starts.push_back({*node, *nonce});
   }
+  std::ranges::sort(roll.starts, {}, &order::Start::node);
   return roll;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/pace_setter.h"
-#include "validator/repair/supervisor.h"
+#include "validator/supervisor.h"
 
 namespace pledger::validator {
 

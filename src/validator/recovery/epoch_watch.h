@@ -1,7 +1,7 @@
 #pragma once
 
 #include "validator/recovery/outage.h"
-#include "validator/repair/supervisor.h"
+#include "validator/supervisor.h"
 
 namespace pledger::validator {
 

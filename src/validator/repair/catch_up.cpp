@@ -14,7 +14,6 @@ constexpr Duration kMostPatience = 8s;
 constexpr Duration kShunAfterNothing = 200ms;
 constexpr Duration kLeadersWordLasts = 1s;
 constexpr Duration kWaitForSnapshotsCertificate = 2s;
-constexpr Duration kStrandedAfter = 5s;
 constexpr uint64_t kSealBytesForEachOfSnapshot = 20;  // Roughly, for one transaction.
 
 }  // namespace
@@ -30,7 +29,6 @@ CatchUp::CatchUp(Context& context, Sink sink, const History& history, KnownLeade
                 advance();
               }),
       patience_(kLeastPatience),
-      absorbed_at_(context.now()),
       shunned_until_(context.id_limit()) {}
 
 // An aged ledger has seals from before the log began, which no entry would bring.
@@ -71,7 +69,11 @@ bool CatchUp::note_offer(ValidatorId from, const SealCopies& copies) {
   if (asked_.erase(from) == 0 || !is_behind() || !prefers_snapshot(copies)) return false;
   const ledger::SealNumber needed = copies.snapshot_needs;
   if (needed != 0 && (needed < history_.own.archive->first() || needed > history_.archived)) {
-    return context_.now() - absorbed_at_ < kWaitForSnapshotsCertificate;
+    // The certificate may need this validator's signature, so it is waited for only once.
+    if (!awaited_until_) awaited_until_ = context_.now() + kWaitForSnapshotsCertificate;
+    if (context_.now() >= *awaited_until_) return false;
+    pass_over(from);
+    return true;
   }
   snapshot_offer_ = from;
   return true;
@@ -82,9 +84,6 @@ void CatchUp::receive(ValidatorId from, SealCopies copies) {
   if (copies.last == 0 && copies.seals.empty()) return pass_over(from);
   if (!copies.seals.empty()) hearing();
   const ledger::SealHeader& head = sink_.head.seal;
-  is_stranded_ = head.closed_at.index < history_.log_base &&
-                 std::min(copies.last, hashes_.newest()) <= head.number &&
-                 context_.now() - absorbed_at_ > kStrandedAfter;
   newest_known_ = std::max(newest_known_, copies.last);
   if (copies.snapshot_end == 0 && head.number < copies.coded_through) without_snapshot_ = from;
   // The fewest will do: a peer with more may hold the only copy of some, and that one damaged.
@@ -149,10 +148,7 @@ void CatchUp::accept(ValidatorId from, ledger::SealNumber first,
   advance();
 }
 
-void CatchUp::progressed(const Progress& progress) {
-  if (progress.absorbed) absorbed_at_ = context_.now();
-  advance();
-}
+void CatchUp::progressed() { advance(); }
 
 void CatchUp::tick() {
   const Instant now = context_.now();
@@ -184,6 +180,7 @@ void CatchUp::advance() {
   absorb_arrived();
   if (!is_behind()) {
     patience_ = kLeastPatience;
+    awaited_until_.reset();
     return;
   }
   hashes_.want_from(next_);

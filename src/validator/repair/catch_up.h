@@ -32,10 +32,9 @@ class CatchUp {
 
   bool has_whole_history() const;
   bool is_behind() const;
-  // Seals from before its log are lost, none has been absorbed for a while, and the peer that
-  // answered last lacks them too. Peers may hold them only as entries, which cannot commit again
-  // without this validator's vote, so it must vote before it has them.
-  bool is_stranded() const { return is_stranded_; }
+  // Whether it may lack seals from before the log began. Only the disk's blank mark would show that
+  // after a restart, so the validator must not be trusted yet.
+  bool may_lack_filler() const { return history_.log_base == 0 && !has_whole_history(); }
 
   // A peer whose snapshot would be much less to fetch than the seals up to it. The replica ends for
   // that, so it is given only once a certificate shows that there is more to fetch.
@@ -49,7 +48,7 @@ class CatchUp {
   void receive(ValidatorId from, const ChainCopy& copy) { hashes_.receive(from, copy.chain); }
   // Part of a reply has come, so the others may be queued behind it on this validator's link.
   void hearing();
-  void progressed(const Progress& progress);
+  void progressed();
   void tick();
 
  private:
@@ -85,8 +84,7 @@ class CatchUp {
   Instant arrived_at_;
   uint32_t run_length_ = 1;
   Duration patience_;
-  Instant absorbed_at_;
-  bool is_stranded_ = false;
+  std::optional<Instant> awaited_until_;  // For the certificate of a snapshot that is offered.
   std::vector<Instant> shunned_until_;
   std::set<ValidatorId> asked_;  // Since they last answered.
   std::optional<ValidatorId> snapshot_offer_;

@@ -3,7 +3,6 @@
 namespace pledger::validator {
 namespace {
 
-// Together they are less than kHistoryPatience, after which one that votes loses its standing.
 constexpr Duration kWaitForPeers = 1s;
 constexpr Duration kWaitForHeads = 1s;
 

@@ -48,8 +48,8 @@ RepairJobs::RepairJobs(Context& context, const Storage& storage, const CatchUp::
   if (!awaited_seals_.empty()) seal_repair_.report(awaited_seals_.front());
 }
 
-bool RepairJobs::may_vote() const {
-  return awaited_seals_.empty() && (catch_up_.has_whole_history() || catch_up_.is_stranded());
+bool RepairJobs::may_replay() const {
+  return awaited_seals_.empty() && catch_up_.has_whole_history();
 }
 
 std::optional<Message> RepairJobs::join(ValidatorId from, const Fragment& fragment) {
@@ -63,7 +63,7 @@ void RepairJobs::progressed(const Progress& progress) {
   if (std::exchange(segments_, progress.head.coded.segments) != progress.head.coded.segments) {
     recorded_by_ = progress.head.seal.number;
   }
-  catch_up_.progressed(progress);
+  catch_up_.progressed();
 }
 
 // Every seal that is not coded must be here whole, and no scrub reads before the archive's first.
@@ -100,7 +100,16 @@ void RepairJobs::tick() {
   if (awaited_seals_.empty()) dead_end_.tick();
 }
 
-// A snapshot would fill the leader's link, which every commit crosses.
+// A snapshot would fill the leader's link, which every commit crosses. But it may have been elected
+// by voters that all lack a ledger.
+bool RepairJobs::offers_snapshot() const {
+  const order::Core& core = commits_.ordering.core();
+  return !commits_.ordering.leads() ||
+         std::ranges::none_of(core.membership().voters, [&](ValidatorId id) {
+           return id != context_.self() && core.trusted_nonce(id, context_.now());
+         });
+}
+
 void RepairJobs::receive(ValidatorId from, const SealsWanted& wanted) {
   if (wanted.first == kHeadWanted.first) {
     return context_.send(from, SealCopies{.last = commits_.certifier.certified()});
@@ -110,7 +119,7 @@ void RepairJobs::receive(ValidatorId from, const SealsWanted& wanted) {
       {.last = commits_.replay.head().seal.number,
        .whole_history = catch_up_.has_whole_history(),
        .coded_through = commits_.replay.head().coded.through,
-       .snapshot_end = commits_.ordering.leads() ? 0 : stored_->snapshot_end(),
+       .snapshot_end = offers_snapshot() ? stored_->snapshot_end() : 0,
        .snapshot_needs = commits_.certifier.certified() < recorded_by_ ? recorded_by_ : 0});
 }
 
@@ -132,7 +141,7 @@ bool RepairJobs::awaits_seal(ledger::SealNumber number) const {
   return !awaited_seals_.empty() && awaited_seals_.front() == number;
 }
 
-// The last stays in the list, since this start must not vote: its ledger lacks their keys.
+// The last stays in the list, since this replica must not replay: its ledger lacks their keys.
 void RepairJobs::repaired(ledger::SealNumber number) {
   if (!awaits_seal(number)) return;
   if (awaited_seals_.size() == 1) {
@@ -143,8 +152,7 @@ void RepairJobs::repaired(ledger::SealNumber number) {
   seal_repair_.report(awaited_seals_.front());
 }
 
-// Peers may hold it only as entries, which cannot commit again without this validator's vote. With
-// no checkpoint it starts from before that seal, and can then vote as a stranded validator does.
+// With no checkpoint it starts from before that seal, and can make it again from the log.
 void RepairJobs::give_up_awaited_seal() {
   if (context_.now() - awaited_since_ < kHistoryPatience) return;
   context_.threads.archive.run(

@@ -26,8 +26,7 @@ class RepairJobs {
   RepairJobs(Context& context, const Storage& storage, const CatchUp::History& history,
              CommitJobs& commits, const ReadSeals& read, Events events);
 
-  // Whether it has every seal that it needs in order to vote, or must vote to get them.
-  bool may_vote() const;
+  bool may_replay() const;  // It has every seal that the log follows.
 
   void receive(ValidatorId from, const SealsWanted& wanted);
   void receive(ValidatorId from, SealCopies copies);
@@ -42,6 +41,7 @@ class RepairJobs {
   SnapshotServer& snapshot_server() { return snapshot_server_; }
 
  private:
+  bool offers_snapshot() const;
   void take_snapshot_if_offered();
   bool awaits_seal(ledger::SealNumber number) const;
   void repaired(ledger::SealNumber number);

@@ -103,7 +103,7 @@ void SnapshotSeals::taken(size_t bytes, const Result<>& result) {
   const ledger::SealNumber own_last = stored_.archive->last();
   if (step_ == Step::store) {
     ++head_.seal.number;
-    catch_up().progressed({});
+    catch_up().progressed();
   } else if (step_ == Step::check_record && own_last > 1 && own_last < last_) {
     begin(Step::check_own, own_last + 1, own_last + 1);
   } else {

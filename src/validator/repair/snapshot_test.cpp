@@ -229,7 +229,7 @@ TEST_F(ATrustedLaggard, KeepsItsStandingThoughItIsCutOffAgainDuringItsSnapshot) 
   EXPECT_TRUE(commits_once_three_others_die());
 }
 
-TEST_F(ATrustedLaggard, StillGivesUpItsStandingIfThePeerThatAnswersLacksTheSealsToo) {
+TEST_F(ATrustedLaggard, KeepsItsStandingThoughThePeerThatAnswersLacksTheSealsToo) {
   fall_behind();
   lose_its_seals_to_half_a_snapshot();
   ASSERT_EQ(story.status(laggard).order.standing, order::Standing::trusted);
@@ -240,7 +240,7 @@ TEST_F(ATrustedLaggard, StillGivesUpItsStandingIfThePeerThatAnswersLacksTheSeals
     return from == laggard && is_a<SealCopies>(bytes) ? std::nullopt : std::optional(1ms);
   });
   story.loop.run_for(30s);
-  EXPECT_EQ(story.status(laggard).order.standing, order::Standing::recovering);
+  EXPECT_EQ(story.status(laggard).order.standing, order::Standing::trusted);
   for (const int step : {2, 3, 4, 5, 6}) cluster.start((laggard + step) % 7);
   cluster.heal();
   EXPECT_TRUE(story.settle_coding());
@@ -259,6 +259,20 @@ TEST_F(ATrustedLaggard, KeepsItsStandingThoughItWasCutOffTogetherWithAPeerThatLa
   });
   story.loop.run_for(30s);
   EXPECT_TRUE(commits_once_three_others_die());
+}
+
+TEST_F(ATrustedLaggard, VotesWhileItFetchesASnapshot) {
+  fall_behind();
+  ASSERT_TRUE(connect_until_it_is_sent<SpentCopy>());
+  cluster.set_network([](ValidatorId, ValidatorId, ByteView bytes) {
+    return is_a<SpentCopy>(bytes) || is_a<Fragment>(bytes) ? std::nullopt : std::optional(1ms);
+  });
+  const ValidatorId leader = cluster.newest_leader().value();
+  std::vector<ValidatorId> others = cluster.all();
+  std::erase_if(others, [&](ValidatorId id) { return id == laggard || id == leader; });
+  for (const ValidatorId id : {leader, others[0], others[1]}) cluster.kill(id);
+  EXPECT_TRUE(story.loop.run_until([&] { return cluster.newest_leader().has_value(); }, 1s));
+  EXPECT_EQ(story.metric(laggard, "snapshots_fetched_total"), 0);
 }
 
 TEST(Snapshot, DamagedNullifiersComeFromAPeerOnceTheOldSealsAreGone) {

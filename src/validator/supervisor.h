@@ -7,10 +7,10 @@
 
 namespace pledger::validator {
 
-// Opens the storage and runs a replica on it. After a fault it starts another, which keeps the
-// first one's standing if the disk was at fault. In place of a replica that is far behind, it
-// fetches a snapshot, or makes its state again if no peer has one. At what only a later release can
-// read, or a certificate that contradicts its seals, it halts.
+// Opens the storage, and runs a voter on its log and a replica on its ledger. After a fault it
+// opens the ledger again for another replica, while the voter goes on. In place of a replica that
+// is far behind, it fetches a snapshot, or makes its state again if no peer has one. At what only a
+// later release can read, or a certificate that contradicts its seals, it halts.
 class Supervisor {
  public:
   Supervisor(Context& context, FeedServer& feed);
@@ -18,13 +18,16 @@ class Supervisor {
   // The rest are for the node's loop. Null while the storage is not open.
   Replica* replica() const { return replica_.get(); }
   void receive(ValidatorId from, Message message);
+  void connection_closed(ValidatorId peer);
   Status status() const;
 
  private:
   void after_writes(Task task) const;
+  void check_log_and_open();
   void open();
   void opened(Result<Storage> storage);
   void close();
+  void close_log_too();
   void restart(const Error& error);
   void halt(const Error& error);
   void later(Task step);
@@ -39,12 +42,13 @@ class Supervisor {
   StoredChain stored_;  // Of the last opening.
   ChainServer chain_server_;
   ForkWatch fork_watch_;
+  std::shared_ptr<const store::OrderLog> log_;  // The voter's, for the log's thread.
+  std::unique_ptr<Voter> voter_;
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<SnapshotFetch> snapshot_;
   std::unique_ptr<Remaking> remaking_;
   std::optional<std::string> problem_;
-  std::optional<order::Continuity> continuity_;  // From one replica to the next.
-  std::optional<DiskDoubt> doubt_;  // From an unreadable file until a replica may vote.
+  std::optional<DiskDoubt> doubt_;  // From an unreadable file until a replica may replay.
   bool has_diverged_ = false;
 };
 

@@ -1,8 +1,9 @@
-#include "validator/repair/supervisor.h"
+#include "validator/supervisor.h"
 
 #include <spdlog/spdlog.h>
 
 #include "ledger/system_fields.h"
+#include "store/checked_file.h"
 
 namespace pledger::validator {
 namespace {
@@ -29,6 +30,8 @@ Supervisor::Supervisor(Context& context, FeedServer& feed)
 }
 
 void Supervisor::receive(ValidatorId from, Message message) {
+  if (doubt_ && !replica_) doubt_->receive(from, message);
+  if (voter_ && voter_->take(from, message)) return;
   if (const auto* copy = std::get_if<ChainCopy>(&message)) fork_watch_.receive(from, copy->chain);
   if (const auto* blocks = std::get_if<BlocksWanted>(&message)) {
     shard_server_.serve(from, *blocks);
@@ -44,14 +47,18 @@ void Supervisor::receive(ValidatorId from, Message message) {
     remaking_->receive(from, std::move(message));
   } else if (snapshot_) {
     snapshot_->receive(from, std::move(message));
-  } else if (doubt_) {
-    doubt_->receive(from, message);
   }
+}
+
+void Supervisor::connection_closed(ValidatorId peer) {
+  if (voter_) voter_->connection_closed(peer);
 }
 
 Status Supervisor::status() const {
   if (replica_) return replica_->status();
+  const bool votes = voter_ && !voter_->ordering().is_silent();
   return {.id = context_.self(),
+          .order = votes ? voter_->links().status(context_.now()) : order::Status{},
           .catching_up = snapshot_ || remaking_,
           .has_diverged = has_diverged_,
           .has_forked = fork_watch_.is_proven(),
@@ -77,11 +84,26 @@ void Supervisor::later(Task step) {
   });
 }
 
+// A volume that has failed may come back as it was some time ago.
+void Supervisor::check_log_and_open() {
+  if (!voter_) return open();
+  context_.threads.log.run([this, log = log_] {
+    context_.wary_disk.set_doubt(store::Doubt::all);
+    later([this, whole = log->check_end()] {
+      if (!whole && store::is_lost(whole.error()))
+        return restart({kLogMustClose, whole.error().message});
+      open();
+    });
+  });
+}
+
 void Supervisor::open() {
   const store::Doubt doubt = doubt_ ? doubt_->doubt() : store::Doubt::all;
-  const auto open_disk = [&context = context_, known = context_.validators(),
-                          doubt]() -> Result<Storage> {
+  if (!context_.is_in_epoch()) close_log_too();  // A recovery begins a new one.
+  const auto open_disk = [&context = context_, known = context_.validators(), doubt,
+                          has_log = voter_ != nullptr]() -> Result<Storage> {
     context.wary_disk.set_doubt(doubt);
+    if (has_log) return reopen_ledger(context.disk, context.setup, context.verifier);
     return open_storage(context.disk, context.setup, known, context.verifier);
   };
   after_writes([this, open_disk] {
@@ -93,20 +115,29 @@ void Supervisor::opened(Result<Storage> storage) {
   // While it runs, what cannot be read is only fetched again, or left to the next opening.
   context_.wary_disk.set_doubt(store::Doubt::none);
   if (!storage) {
-    if (!doubt_ && storage.error().code == store::kUnreadable) doubt_.emplace(context_);
+    if (storage.error().code == store::kUnreadable) {
+      if (!doubt_) doubt_.emplace(context_);
+      // Or peers with the same fault would count on this one, and give their files up.
+      if (voter_) voter_->ordering().set_silent(true);
+    }
     return restart(storage.error());
   }
-  // A replica that must mend recent seals never votes, so the next opening need not wait again.
+  // A replica that must mend recent seals never replays, so the next opening need not wait again.
   if (storage->ledger->damaged_recent_seals().empty()) doubt_.reset();
   // Only one of them writes the disk at a time.
   PLEDGER_CHECK(!replica_ && !snapshot_ && !remaking_);
   stored_ = {storage->archive(), storage->certificates, storage->later_hashes};
-  context_.transport.enter(*storage->epoch);
-  context_.adopt(storage->epoch);
+  if (!voter_) {
+    context_.transport.enter(*storage->epoch);
+    context_.adopt(storage->epoch);
+  }
   context_.adopt(storage->validators);
   if (const auto fork = fork_watch_.recall(storage->rivals)) return halt(*fork);
   problem_.reset();
-  storage->log_contents.continuity = std::exchange(continuity_, std::nullopt);
+  if (!voter_) {
+    log_ = storage->log;
+    voter_ = std::make_unique<Voter>(context_, *storage);
+  }
   Replica::Endings endings{
       .fault = [this](const Error& error) { later([this, error] { restart(error); }); },
       .snapshot_wanted =
@@ -115,7 +146,7 @@ void Supervisor::opened(Result<Storage> storage) {
           [this](Remaking::Start start) {
             later([this, start = std::move(start)]() mutable { remake(std::move(start)); });
           }};
-  replica_ = std::make_unique<Replica>(context_, std::move(*storage), feed_, shard_server_,
+  replica_ = std::make_unique<Replica>(context_, *voter_, std::move(*storage), feed_, shard_server_,
                                        std::move(endings));
   spdlog::info("recovering from seal {}", replica_->head().seal.number);
 }
@@ -127,8 +158,13 @@ void Supervisor::close() {
   feed_.cut_off();
 }
 
+void Supervisor::close_log_too() {
+  close();
+  voter_.reset();
+  log_.reset();
+}
+
 void Supervisor::fetch_snapshot(ValidatorId peer) {
-  continuity_ = replica_->continuity();
   const ledger::SealNumber head = replica_->head().seal.number;
   close();
   after_writes([this, peer, head] {
@@ -149,7 +185,6 @@ void Supervisor::fetched_snapshot(const Result<>& fetched) {
 }
 
 void Supervisor::remake(Remaking::Start start) {
-  continuity_ = replica_->continuity();
   close();
   after_writes([this, start = std::move(start)] {
     later([this, start] {
@@ -168,12 +203,10 @@ void Supervisor::remade(const Result<>& ended) {
 
 void Supervisor::restart(const Error& error) {
   if (error.code == kDiverged) return halt(error);
-  if (replica_ && (error.code == store::kIoError || error.code == store::kDamaged)) {
-    continuity_ = replica_->continuity();
-  }
-  close();
+  error.code == kLogMustClose || !context_.is_in_epoch() ? close_log_too() : close();
   // Starting again would only meet these again.
   if (error.code == ledger::kNeedsUpgrade || error.code == kNeedsRecoveryAct) {
+    close_log_too();
     problem_ = error.message;
     return spdlog::error("halted: {}", error.message);
   }
@@ -181,12 +214,12 @@ void Supervisor::restart(const Error& error) {
     spdlog::error("{}; starting again from the disk", error.message);
   }
   context_.metrics.restarts.Increment();
-  context_.threads.loop.after(kRestartDelay, [this] { later([this] { open(); }); });
+  context_.threads.loop.after(kRestartDelay, [this] { later([this] { check_log_and_open(); }); });
 }
 
 void Supervisor::halt(const Error& error) {
   has_diverged_ = true;
-  close();
+  close_log_too();
   feed_.set_state(FeedServer::State::closed);
   fork_watch_.look_closely();
   problem_ =

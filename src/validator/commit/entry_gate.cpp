@@ -1,0 +1,69 @@
+#include "validator/commit/entry_gate.h"
+
+#include <spdlog/spdlog.h>
+
+namespace pledger::validator {
+
+EntryGate::EntryGate(Context& context, BodyStore& bodies, BodyExchange& exchange,
+                     const order::Saved& saved, Ports ports)
+    : context_(context),
+      bodies_(bodies),
+      ports_(std::move(ports)),
+      date_limit_(context),
+      missing_(context, exchange),
+      fetch_alarm_(context.threads.loop, [this] { fetch_what_is_missing(); }) {
+  for (const order::Entry& entry : saved.entries) {
+    date_limit_.reached(date_of(command_of(entry.payload)));
+  }
+}
+
+// Holding a body is enough, since it is written together with the entry.
+bool EntryGate::admits(ByteView bytes) const {
+  Result<Command> command = decode_command(bytes);
+  const bool is_own = ports_.core.leader() == context_.self();
+  return command && ports_.has_room() && (is_own || date_limit_.allows(date_of(*command))) &&
+         std::ranges::all_of(bodies_of(std::move(*command)),
+                             [&](const BodyId& id) { return bodies_.holds(id); });
+}
+
+void EntryGate::set_waiting(bool is_waiting) {
+  const Instant now = context_.now();
+  if (is_waiting) {
+    waiting_since_ = waiting_since_.value_or(now);
+    fetch_alarm_.ring_by(now + MissingBodies::kPollGap);
+  } else if (const auto since = std::exchange(waiting_since_, std::nullopt)) {
+    context_.metrics.observe(Stage::body_wait, now - *since);
+    halt_.reset();
+  }
+}
+
+void EntryGate::unblock() {
+  if (is_waiting()) ports_.try_again();
+}
+
+bool EntryGate::refuses_a_date() const {
+  const std::vector<Bytes> next = ports_.core.missing(1);
+  return !next.empty() && !date_limit_.allows(decode_command(next[0]).map(date_of).value_or(0));
+}
+
+void EntryGate::fetch_what_is_missing() {
+  std::vector<BodyId> ids;
+  for (const Bytes& bytes : ports_.core.missing(kMaxIdsInMessage)) {
+    Result<Command> command = decode_command(bytes);
+    if (!command) {
+      if (!std::exchange(halt_, command.error().message)) spdlog::error("halted: {}", *halt_);
+      break;
+    }
+    // Or the next entry would lose one old body after another, and never have them all at once.
+    const bool is_next = ids.empty();
+    for (const BodyId& id : bodies_of(std::move(*command))) {
+      if (is_next) bodies_.keep(id, context_.now());
+      if (!bodies_.holds(id) && ids.size() < kMaxIdsInMessage) ids.push_back(id);
+    }
+  }
+  missing_.poll(ids, ports_.core.leader());
+  if (refuses_a_date()) date_limit_.ask_peers();
+  unblock();
+}
+
+}  // namespace pledger::validator
