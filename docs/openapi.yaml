@@ -26,6 +26,11 @@ paths:
             schema:
               allOf: [{$ref: "#/components/schemas/Content"}]
               properties:
+                different: &different
+                  type: boolean
+                  description: >
+                    States that this is a new request, though another has the same content and a `ref` that
+                    differs only in spacing or punctuation. Without it, such a call gets `lookalike`.
                 try_again:
                   type: boolean
                   description: >
@@ -415,6 +420,7 @@ paths:
                 ref: {type: string}
                 amount: {$ref: "#/components/schemas/Amount"}
                 counterparty: {type: string}
+                different: *different
                 try_again: {type: boolean, description: "After a return it pays afresh, to any bank. It draws afresh only if the returned cash is gone."}
                 after_receipt: *after-receipt
       responses:
@@ -2146,6 +2152,7 @@ components:
         - auction_closed # 409
         - auction_full # 409
         - conflict # 409
+        - lookalike # 409
         - last_administrator # 409
         - name_taken # 409
         - needs_consent # 409

@@ -3,6 +3,7 @@
 import { isSignedInAs, pause, withQuery } from "./api.js";
 import { column, describe, hasAmount, status } from "./columns.js";
 import { deliver, readAgain } from "./delivery.js";
+import { ask } from "./dialog.js";
 import { button, h, show } from "./dom.js";
 import { money, parseAmount, requireAmount, sentence } from "./format.js";
 import { asOne } from "./pairs.js";
@@ -94,6 +95,16 @@ function editButton(label, line, list, typed) {
   return button(label, edit, { class: "link" });
 }
 
+function differentButton(line, list, typed, error) {
+  const send = () => {
+    line.remove();
+    list.add({ ...typed, different: true });
+  };
+  const title = ["Is ", h("bdi", {}, typed.ref), " a different request?"];
+  const confirm = () => ask(title, "Enter it too", send, h("p", {}, sentence(error.message)));
+  return button("It is different", confirm, { class: "link" });
+}
+
 // `typed` is an order with its amount as the clerk wrote it.
 async function enter(line, list, typed, isFromForm) {
   try {
@@ -113,7 +124,10 @@ async function enter(line, list, typed, isFromForm) {
       isConflict ? explainConflict(holder) : sentence(error.message) + doubt,
       holder && canBeRetried(holder)
         ? retryButton({ ...holder, ...typed, ref: holder.ref, amount: parseAmount(typed.amount) })
-        : isFromForm && editButton("Correct", line, list, typed),
+        : [
+            error.code === "lookalike" && differentButton(line, list, typed, error),
+            isFromForm && editButton("Correct", line, list, typed),
+          ],
     );
   }
 }

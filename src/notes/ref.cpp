@@ -148,4 +148,16 @@ std::string plain_ref(std::string ref) {
   return ref;
 }
 
+std::string letters_and_digits(std::string ref) {
+  const auto text = icu::UnicodeString::fromUTF8(plain_ref(std::move(ref)));
+  icu::UnicodeString kept;
+  for (int32_t at = 0; at < text.length(); at = text.moveIndex32(at, 1)) {
+    const UChar32 next = text.char32At(at);
+    const bool is_parting = (U_GET_GC_MASK(next) & (U_GC_P_MASK | U_GC_Z_MASK)) != 0;
+    if (!is_parting || !known_characters().contains(next)) kept += next;
+  }
+  std::string utf8;
+  return kept.toUTF8String(utf8);
+}
+
 }  // namespace pledger::notes

@@ -22,4 +22,7 @@ Result<std::string> normalise_ref(std::string_view text);
 // plain, so this is a rule for entering requests and no part of their identity.
 std::string plain_ref(std::string ref);
 
+// What is left of a normalised ref's plain form without its spaces and punctuation.
+std::string letters_and_digits(std::string ref);
+
 }  // namespace pledger::notes

@@ -8,7 +8,7 @@ from clerk_case import PASSWORD, ClerkCase
 
 
 class EntryTest(ClerkCase):
-    exporters = 8
+    exporters = 9
 
     def test_keys_typed_after_a_bad_amount_enter_the_next_draws_and_nothing_else(self) -> None:
         page = self.page
@@ -25,6 +25,19 @@ class EntryTest(ClerkCase):
         page.find("[aria-label='Try again LARGE']").send_keys("\nU-4\t500\nU-5\t600\n")
         self.assertEqual(self.balances()["drawn"], "700.00")
         self.assertEqual(self.balances()["pending"], 0)
+
+    def test_a_reference_that_is_typed_again_with_other_spacing_asks(self) -> None:
+        self.start_as("exporter-0009")
+        self.command("wallet", "draw", "INV 1041", "5")
+        self.command("wallet", "draw", "INV/1041", "5", exits=1)
+        self.enter("INV  1041", "5")
+        self.expect_answer('Not entered.*may repeat the draw "INV 1041"')
+        self.assertEqual(self.balances()["drawn"], "5.00")
+        self.page.click("It is different")
+        self.page.agree()
+        self.expect_answer("Committed")
+        self.command("wallet", "draw", "INV/1041", "5", "--different")
+        self.assertEqual(self.balances()["drawn"], "15.00")
 
     def test_a_long_reference_is_never_cut(self) -> None:
         self.start_as("exporter-0002")

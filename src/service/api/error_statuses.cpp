@@ -30,6 +30,7 @@ const std::map<std::string, unsigned, std::less<>>& error_statuses() {
       {"auction_closed", 409},
       {"auction_full", 409},
       {"conflict", 409},
+      {"lookalike", 409},
       {"last_administrator", 409},
       {"name_taken", 409},
       {"needs_consent", 409},

@@ -1,4 +1,5 @@
 // Entering requests, and asking after them.
+#include "service/api/lookalikes.h"
 #include "service/api/open_requests.h"
 #include "service/api/orders.h"
 #include "service/api/routes.h"
@@ -9,12 +10,12 @@ namespace {
 using nlohmann::json;
 
 void reply_once_presentable(Context& context, const Call::Ptr& call, const wallet::Answer& answer) {
-  when_presentable(
-      context, answer.state, answer.novelty == wallet::Novelty::repeat,
-      [&context, call, answer](const Result<>& holds) {
-        if (holds) return reply_with_answer(context, *call, answer);
-        call->send_error(holds.error(), {{"request", view_for(context, *call, answer.state)}});
-      });
+  when_presentable(context, answer.state, answer.novelty == wallet::Novelty::repeat,
+                   [&context, call, answer](const Result<>& holds) {
+                     if (holds) return reply_with_answer(context, *call, answer);
+                     call->send_error(holds.error(),
+                                      {{"request", view_for(context, *call, answer.state)}});
+                   });
 }
 
 Result<> enter(Context& context, const Call::Ptr& call) {
@@ -23,8 +24,10 @@ Result<> enter(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(query.check());
   Input body = body_of(*call);
   const Retry retry = read_retry(body);
+  const bool is_different = body.flag("different");
   const auto request = read_request(context, body);
   PLEDGER_TRY(request);
+  if (!is_different) PLEDGER_TRY(check_unlike_others(context, *request));
   const auto earlier = retry.is_asked ? find_answer(context, name_of(*request)) : std::nullopt;
   PLEDGER_TRY(earlier);
   return enter_and_wait(context, *call, *request,

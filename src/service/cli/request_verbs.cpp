@@ -9,9 +9,7 @@ namespace {
 using nlohmann::json;
 
 Result<> enter(const Caller& caller, const Order& order) {
-  json body = order.content();
-  body["try_again"] = order.try_again;
-  return report(caller, post_and_wait(caller, "/v1/requests", body));
+  return report(caller, post_and_wait(caller, "/v1/requests", order.entry()));
 }
 
 void add_ref(CLI::App& verb, Order& order) {
@@ -58,6 +56,13 @@ json Order::content() const {
           {"counterparty", counterparty.empty() ? json() : json(counterparty)}};
 }
 
+json Order::entry() const {
+  json body = content();
+  body["try_again"] = try_again;
+  if (is_different) body["different"] = true;
+  return body;
+}
+
 Result<json> post_and_wait(const Caller& caller, const std::string& path, const json& body) {
   std::string last_delay;
   const auto on_delay = [&](std::string_view why) {
@@ -91,13 +96,19 @@ void add_try_again(CLI::App& verb, bool& try_again) {
       "and 3 if it awaits approval.");
 }
 
+void add_entry_flags(CLI::App& verb, Order& order) {
+  add_try_again(verb, order.try_again);
+  verb.add_flag("--different", order.is_different,
+                "It is new, though another's reference differs only in spacing or punctuation");
+}
+
 void add_entry(CLI::App& parent, const char* operation, const char* help, bool has_counterparty,
                bool has_amount) {
   auto order = std::make_shared<Order>(Order{.operation = operation});
   CLI::App* verb = parent.add_subcommand(operation, help);
   has_amount ? add_content(*verb, *order) : add_ref(*verb, *order);
   if (has_counterparty) verb->add_option("--to", order->counterparty, "The member")->required();
-  add_try_again(*verb, order->try_again);
+  add_entry_flags(*verb, *order);
   on_call(*verb, [order](const Caller& caller) { return enter(caller, *order); });
 }
 

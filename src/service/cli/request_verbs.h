@@ -12,14 +12,18 @@ struct Order {
   std::string amount;
   std::string counterparty;
   bool try_again = false;
+  bool is_different = false;
 
   nlohmann::json content() const;
+  nlohmann::json entry() const;  // The body of the call that enters it.
 };
 
 // Gives `verb` the arguments REF and AMOUNT.
 void add_content(CLI::App& verb, Order& order);
 
 void add_try_again(CLI::App& verb, bool& try_again);
+// That, and the other flag of a verb that enters `order`.
+void add_entry_flags(CLI::App& verb, Order& order);
 
 // Enters what `body` asks for, and waits for as long as it is pending.
 Result<nlohmann::json> post_and_wait(const Caller& caller, const std::string& path,

@@ -71,9 +71,13 @@ Result<SharedRecord> Book::find(Operation operation, const std::string& ref) con
   if (!record || *record) return record;
   const std::string plain = notes::plain_ref(ref);
   if (plain != ref) return find(operation, plain);
-  const auto spelling = spellings::find(store_, operation, plain);
-  PLEDGER_TRY(spelling);
-  return *spelling ? find_exactly(operation, **spelling) : nullptr;
+  const auto others = spellings::like(store_, operation, plain);
+  PLEDGER_TRY(others);
+  for (const std::string& other : *others) {
+    if (notes::plain_ref(other) == plain) record = find_exactly(operation, other);
+    if (!record || *record) break;
+  }
+  return record;
 }
 
 Result<SharedRecord> Book::find_exactly(Operation operation, const std::string& ref) const {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "testing/virtual_loop.h"
+#include "wallet/requests/spellings.h"
 #include "wallet/store/memory_storage.h"
 #include "wallet/testing/old_draws.h"
 #include "wallet/upgrade/old_rows.h"
@@ -40,6 +41,14 @@ TEST_F(Spellings, ThoseInAReleasedStoreAreFoundByAnyOther) {
   EXPECT_EQ(holder_of("A\u20101-2"), "A-1\u20132");
   for (const char* ref : {"B-1", "B\u20101"}) EXPECT_EQ(holder_of(ref), ref);
   EXPECT_EQ(holder_of("7"), "none");
+}
+
+TEST_F(Spellings, AStoreThatKeptNoPatternsGetsThemFromItsAnswers) {
+  store.put("answers", encode(Operation{}, std::string("INV 17")), {});
+  store.put("wallet_format", {0}, {3});
+  loop.run_for(2 * Store::kLinger);
+  ASSERT_TRUE(upgrade_tables(store));
+  EXPECT_EQ(spellings::like(store, {}, "INV-17").value(), std::vector<std::string>{"INV 17"});
 }
 
 TEST_F(Spellings, ThoseReadFromTheLedgerAfterARestoreAreFoundToo) {

@@ -1,22 +1,77 @@
 #include "wallet/requests/spellings.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
 #include "notes/ref.h"
 
 namespace pledger::wallet::spellings {
 namespace {
 
-constexpr std::string_view kTable = "spellings";  // By operation and plain reference.
+// By operation, the pattern's letters and digits, and the pattern, which is also the value.
+constexpr std::string_view kTable = "ref_patterns.1";
+
+std::string pattern_of(std::string ref) {
+  std::ranges::replace_if(ref, absl::ascii_isdigit, '0');
+  return ref;
+}
+
+Bytes family_of(Operation operation, const std::string& ref) {
+  return encode(operation, pattern_of(notes::letters_and_digits(ref)));
+}
+
+std::string with_digits_of(std::string_view ref, std::string pattern) {
+  const auto* digit = ref.begin();
+  for (char& place : pattern) {
+    digit = std::find_if(digit, ref.end(), absl::ascii_isdigit);
+    if (place == '0' && digit != ref.end()) place = *digit++;
+  }
+  return pattern;
+}
+
+// How many digits come before each place where only spacing or punctuation parts two of them.
+std::vector<size_t> breaks_in(std::string_view ref) {
+  std::vector<size_t> breaks;
+  size_t digits = 0;
+  for (size_t at = 0, after_digit = 0; at < ref.size(); ++at) {
+    if (!absl::ascii_isdigit(ref[at])) continue;
+    const std::string between(ref.substr(after_digit, at - after_digit));
+    if (digits > 0 && !between.empty() && notes::letters_and_digits("0" + between) == "0") {
+      breaks.push_back(digits);
+    }
+    ++digits;
+    after_digit = at + 1;
+  }
+  return breaks;
+}
+
+bool are_grouped_alike(std::string_view one, std::string_view other) {
+  const std::vector<size_t> ones = breaks_in(one);
+  const std::vector<size_t> others = breaks_in(other);
+  return ones.empty() || others.empty() || ones == others;
+}
 
 }  // namespace
 
 void remember(Store& store, Operation operation, const std::string& ref) {
-  const std::string plain = notes::plain_ref(ref);
-  if (plain != ref) store.put(kTable, encode(operation, plain), encode(ref));
+  Bytes pattern = encode(pattern_of(ref));
+  Bytes key = family_of(operation, ref);
+  key.insert(key.end(), pattern.begin(), pattern.end());
+  if (store.get(kTable, key).value_or(std::nullopt)) return;
+  store.put(kTable, std::move(key), std::move(pattern));
 }
 
-Result<std::optional<std::string>> find(const Store& store, Operation operation,
-                                        const std::string& plain) {
-  return store.get_as<std::string>(kTable, encode(operation, plain));
+Result<std::vector<std::string>> like(const Store& store, Operation operation,
+                                      const std::string& ref) {
+  auto patterns = store.list_as<std::string>(kTable, family_of(operation, ref));
+  PLEDGER_TRY(patterns);
+  std::vector<std::string> found;
+  for (std::string& pattern : *patterns) {
+    std::string other = with_digits_of(ref, std::move(pattern));
+    if (other != ref && are_grouped_alike(ref, other)) found.push_back(std::move(other));
+  }
+  return found;
 }
 
 }  // namespace pledger::wallet::spellings

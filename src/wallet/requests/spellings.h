@@ -1,5 +1,8 @@
-// References with the same plain form (notes::plain_ref) name one request. New requests get the
-// plain form, but the first release put others on the ledger, and these must still be found.
+// Finds the requests whose references differ from a given one only in spacing or punctuation.
+//
+// An index of references would cost a scattered write for each request. This keeps their patterns
+// instead, such as "INV-0000", of which a member has few. Filling them with the given reference's
+// digits gives the only spellings that the store can have, and the caller looks those up.
 #pragma once
 
 #include "wallet/requests/request.h"
@@ -7,11 +10,12 @@
 
 namespace pledger::wallet::spellings {
 
-// Call it for each request that enters the store. It writes nothing for a plain reference.
+// Call it for each request that enters the store.
 void remember(Store& store, Operation operation, const std::string& ref);
 
-// The other spelling that a request with this plain reference has, if there is one.
-Result<std::optional<std::string>> find(const Store& store, Operation operation,
-                                        const std::string& plain);
+// The other references that may be in the store, and are like this one. Those whose digits are
+// grouped in two different ways, as 1-11 and 11-1 are, are not alike.
+Result<std::vector<std::string>> like(const Store& store, Operation operation,
+                                      const std::string& ref);
 
 }  // namespace pledger::wallet::spellings

@@ -50,12 +50,9 @@ Result<> upgrade_pending(Store& store) {
   });
 }
 
-// Version 1 saved its attempts. None can commit after the ledger's switch of formats, and one that
-// committed before is read from the feed, so its requests only have to stay pending.
-Result<> drop_attempts(Store& store) {
-  constexpr std::string_view kAttemptsTable = "attempts";
-  return store.list(kAttemptsTable).map([&](const std::vector<Row>& attempts) {
-    for (const Row& row : attempts) store.erase(kAttemptsTable, row.key);
+Result<> drop_table(Store& store, std::string_view table) {
+  return store.list(table).map([&](const std::vector<Row>& rows) {
+    for (const Row& row : rows) store.erase(table, row.key);
   });
 }
 
@@ -89,13 +86,16 @@ Result<> upgrade_tables(Store& store) {
   const auto version = store.get(kFormatTable, key);
   PLEDGER_TRY(version);
   if (*version == encode(uint8_t{1})) {
-    PLEDGER_TRY(remember_spellings_of_answers(store));
     PLEDGER_TRY(upgrade_pending(store));
-    PLEDGER_TRY(drop_attempts(store));
+    // No attempt can commit after the ledger's switch of formats, and one that committed before is
+    // read from the feed, so its requests only have to stay pending.
+    PLEDGER_TRY(drop_table(store, "attempts"));
   } else if (*version && *version != encode(uint8_t{2}) && *version != encode(uint8_t{3})) {
     PLEDGER_TRY(decode_versioned<std::monostate>(kTablesVersion, **version));
   }
   if (*version != encode(kTablesVersion)) {
+    PLEDGER_TRY(remember_spellings_of_answers(store));
+    PLEDGER_TRY(drop_table(store, "spellings"));
     PLEDGER_TRY(version3::upgrade_open_requests(store));
     store.put(kFormatTable, key, encode(kTablesVersion));
   }

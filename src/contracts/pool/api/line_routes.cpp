@@ -1,6 +1,7 @@
 // A party's lines, as lender and as borrower, and drawing on one in a single step.
 #include "contracts/pool/api/csv_reply.h"
 #include "contracts/pool/api/plugin.h"
+#include "service/api/lookalikes.h"
 #include "service/api/orders.h"
 
 namespace pledger::service {
@@ -203,14 +204,19 @@ Result<> draw_and_pay(Context& context, const Call::Ptr& call) {
   if (stated.is_object()) stated["operation"] = "pay";
   Input body(std::move(stated));
   const Retry retry = read_retry(body);
+  const bool is_different = body.flag("different");
   const auto pay = read_request(context, body);
   PLEDGER_TRY(pay);
   if (!pay->to ||
       context.wallet.follower().head()->registry().find(*pay->to)->role != notes::Role::bank) {
     return fail("bad_counterparty", "name the bank that is to pay out");
   }
-  return enter_pair(context, call,
-                    {{to_wallet(Operation::draw), pay->ref, pay->amount}, *pay, retry, wait});
+  const wallet::Request draw{to_wallet(Operation::draw), pay->ref, pay->amount};
+  if (!is_different) {
+    PLEDGER_TRY(check_unlike_others(context, draw));
+    PLEDGER_TRY(check_unlike_others(context, *pay));
+  }
+  return enter_pair(context, call, {draw, *pay, retry, wait});
 }
 
 }  // namespace

@@ -116,11 +116,10 @@ void add_draw_and_pay(CLI::App& wallet) {
   CLI::App* verb = wallet.add_subcommand("draw-and-pay", "Draw, and ask a bank for the money");
   add_content(*verb, *order);
   verb->add_option("--to", order->counterparty, "The bank")->required();
-  add_try_again(*verb, order->try_again);
+  add_entry_flags(*verb, *order);
   on_call(*verb, [order](const Caller& caller) {
-    json body = order->content();
+    json body = order->entry();
     body.erase("operation");
-    body["try_again"] = order->try_again;
     return post_and_wait(caller, "/v1/draw-and-pay", body).and_then([&](const json& reply) {
       std::vector<json> requests{reply["draw"]};
       if (!reply["pay"].is_null()) requests.push_back(reply["pay"]);

@@ -1,0 +1,42 @@
+#include "service/testing/story.h"
+
+namespace pledger::service {
+namespace {
+
+using TypedAgain = Story;
+
+TEST_F(TypedAgain, OtherSpacingOrPunctuationAsksWhetherTheFirstIsOpenOrSealed) {
+  const auto expect_questions = [&] {
+    for (const char* ref :
+         {"INV  27-041", "inv27/041", "INV.27041", "(INV 27\u00B7041)", "I N V 27 041"}) {
+      EXPECT_EQ(enter(draw(ref, "5")).code(), "lookalike") << ref;
+    }
+  };
+  ASSERT_EQ(call("enterer", "POST /v1/requests", draw("INV 27-041", "5")).status, 202);
+  expect_questions();
+  loop.run_for(10s);
+  cut_power_and_restart();
+  loop.run_for(10s);
+  expect_questions();
+  EXPECT_EQ(drawn(), "305.00");
+}
+
+TEST_F(TypedAgain, OtherAmountsDigitsLettersAndGroupsAskNothing) {
+  for (const char* ref : {"A 1-11", "A 11-1", "A 1-12", "\u00C4 1-11", "A 1B11", "A 1-11+"}) {
+    EXPECT_EQ(enter(draw(ref, "5")).json()["status"], "committed") << ref;
+  }
+  EXPECT_EQ(enter(draw("A-1-11", "6")).json()["status"], "committed");
+}
+
+TEST_F(TypedAgain, OneThatWasStatedToBeDifferentIsAnOrdinaryRequestFromThenOn) {
+  enter(draw("INV 7", "5"));
+  nlohmann::json second = draw("INV-7", "5");
+  second["different"] = true;
+  EXPECT_EQ(enter(second).json()["status"], "committed");
+  for (const char* ref : {"INV 7", "INV-7"})
+    EXPECT_EQ(enter(draw(ref, "5")).json()["repeat"], true);
+  EXPECT_EQ(drawn(), "310.00");
+}
+
+}  // namespace
+}  // namespace pledger::service
