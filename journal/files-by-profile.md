@@ -23,7 +23,7 @@ The layout's profile maps topics to answers. All other doubts become one list of
 | Option | Outcome |
 | --- | --- |
 | Ask about every title and every other column | Not built. It needs no vocabulary, but nearly every file would ask, and clerks would learn to confirm unread |
-| A list of harmless words | Chosen, with about 100 words and 50 headings. A word that it lacks costs a question. A word with a capital beside one such as `report` or `Ltd` is a name, unless the title speaks of money |
+| A list of harmless words | Chosen, with about 100 words and 50 headings. A word that it lacks costs a question. Names are told by their form, as described below |
 | No words of alarm at all | Not built. Remarks must pass unasked, and the corpus has `cancelled - see A-9` and `Balance b/f` among them. So three short patterns stay, which raise questions and need no exceptions |
 | Infer from cents that amounts are not in thousands | Not built. Euros have cents too |
 | Enter a left-out row of a result once its cells look sound | Not built. A row that was left out for a shifted cell looks sound there. The clerk clears its status |
@@ -50,6 +50,29 @@ The corpus of awkward files stays, in `contracts/pool/files`. Where it expected 
 
 Without tests, `src/sheets` went from 7,374 lines to about 6,900. The pool's half took 1,100 with it, so the two together grew by 600, where we had hoped to save 1,400.
 The word lists were about 1,200 lines. Guessing columns, questions, units, groups and repeated lines are new, and outweigh them.
+
+## A second reader's files
+
+The samples and the rules had one author. So we wrote new files without looking for what the rules would pass: 85 ordinary ones, and 49 with a title or a column that changes the rows. They are model-labelled, and chosen to be hard.
+The last column was tuned on these files, so new ones will do worse.
+
+| | Release 0.4 | First version | Now |
+| --- | --- | --- | --- |
+| Ordinary files that stop, of 85 | 3 | 70 | 32 |
+| Doubtful files that pass unasked, of 49 | 36 | 38 | 12 |
+
+The first version was wrong in both directions for one reason. It took any word with a capital for a name if `Report` or `Ltd` stood in the title, and none otherwise. So `Hanseatic Timber AG` asked, and `Sales Report Tuhansina` was entered in dollars.
+
+- **A name is two or more words with capitals, or ends in a legal form.** What gives a unit is a sentence or an abbreviation. Over only some of the rows, a name may be that of their kind, and still asks.
+- **ICU knows each language's words for a thousand and a million.** A word that begins like one is never a name. Dollars are not proposed under it either, as they had been for `Summat tuhansina`, which a layout from 0.4 even took unasked. Loading them costs about 15 ms, once.
+- **Values outweigh a heading.** `Details` with `Invoice` and `Payment` under it was free text, so the payment was drawn. A column in which one of the reader's own words stands alone now holds kinds. One that has mostly firms holds names.
+- **A topic has nothing that changes by the month.** A Finnish month or a batch's number asked again each time. So did a column of names, in the first month that had under 13 of them.
+- **A guess passes over a column that counts the rows,** and names the other columns of money. It had proposed `1`, `2` and `3` as references, which conflict a month later.
+
+Of 13 new layouts, 12 import after one confirmation, and their next month after none. In two of those the clerk must notice that the question names a better column of amounts. The other has each customer's details in a row among the invoices, and is refused.
+
+We looked for a rule with no list at all, and found none. `Cuentas por cobrar` and `Valores em milhares` have the same form, as have a column of three names and one of three statuses. Such a rule must ask about both or neither.
+Nor did profiles make the checks of moved cells redundant. An unquoted comma is a slip in one row, which no answer about a layout can foresee.
 
 ## What remains
 

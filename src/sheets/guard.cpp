@@ -1,50 +1,21 @@
 #include "sheets/guard.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <re2/re2.h>
-#include <unicode/dtfmtsym.h>
 
 #include <algorithm>
-#include <span>
 
+#include "sheets/languages.h"
 #include "sheets/text.h"
 
 namespace pledger::sheets {
 namespace {
 
-// Whoever opens the file may have any language, so these are the months' names in all of them.
-const absl::flat_hash_set<std::string>& month_words() {
-  static const absl::flat_hash_set<std::string> kWords = [] {
-    using Symbols = icu::DateFormatSymbols;
-    absl::flat_hash_set<std::string> words;
-    int32_t locales = 0;
-    for (const icu::Locale* first = icu::Locale::getAvailableLocales(locales);
-         const icu::Locale& locale : std::span(first, locales)) {
-      if (*locale.getCountry() != '\0') continue;
-      UErrorCode status = U_ZERO_ERROR;
-      const Symbols symbols(locale, "gregorian", status);
-      if (U_FAILURE(status)) continue;
-      for (const auto width : {Symbols::ABBREVIATED, Symbols::WIDE}) {
-        int32_t months = 0;
-        const icu::UnicodeString* names = symbols.getMonths(months, Symbols::FORMAT, width);
-        for (const icu::UnicodeString& name : std::span(names, months)) {
-          std::string utf8;
-          for (const std::string& word : words_in(fold(name.toUTF8String(utf8))))
-            words.insert(word);
-        }
-      }
-    }
-    return words;
-  }();
-  return kWords;
-}
-
-// Whether the word may be part of a number, a sum of money, a date or a time.
+// Whether the word may be part of a number, a sum of money, a date or a time, in any language.
 bool may_be_in_a_value(const std::string& word) {
   static const RE2 kMarks(
       "e|t|[ap]m?|年|月|日|時|时|分|秒|년|월|일|mrz|sept|"
       "usd|eur|chf|s?fr|kr|r|rm|rp|rs|s|ft|kč|zł|lei|tl|лв|руб|грн|hk|nt");
-  return RE2::FullMatch(word, kMarks) || month_words().contains(word);
+  return RE2::FullMatch(word, kMarks) || is_a_month_anywhere(word);
 }
 
 bool may_be_changed(std::string_view text) {

@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kRowsSampled = 200;
 constexpr size_t kColumnsSampled = 256;
 constexpr size_t kLongestSampleBytes = 64;
+constexpr size_t kRivalsNamed = 4;
 
 // What the first rows have in one column.
 struct Sample {
@@ -115,22 +116,40 @@ Result<bool> any_differs(const Records& records, const Layout& layout, size_t re
   return differs;
 }
 
+bool could_hold(const Column& column, const Layout& layout, const Samples& samples, size_t at) {
+  const Sample& cells = samples.columns[at];
+  const size_t fitting = column.holds == Holds::amount ? cells.numbers : cells.codes;
+  return !layout.keys[at].empty() && 4 * fitting > 3 * samples.rows;
+}
+
+// The other columns of money, such as the net beside the gross, of which a clerk should be told.
+std::vector<size_t> runners_up(const Column& column, const Layout& layout, const Samples& samples,
+                               size_t chosen) {
+  std::vector<size_t> others;
+  for (size_t at = 0; at < samples.columns.size() && column.holds == Holds::amount; ++at) {
+    const Sample& cells = samples.columns[at];
+    if (could_hold(column, layout, samples, at) && cells.with_decimals > 0 &&
+        cells.distinct != samples.columns[chosen].distinct) {
+      others.push_back(at);
+    }
+  }
+  return others;
+}
+
 std::optional<size_t> likeliest(const Column& column, const Layout& layout, const Samples& samples,
                                 std::optional<size_t> by_heading) {
   const bool is_amount = column.holds == Holds::amount;
   std::optional<size_t> best;
-  std::tuple<ptrdiff_t, bool, size_t> best_score;
+  std::tuple<bool, ptrdiff_t, bool, size_t> best_score;
   for (size_t at = 0; at < samples.columns.size(); ++at) {
     const Sample& cells = samples.columns[at];
-    const size_t fitting = is_amount ? cells.numbers : cells.codes;
-    if (layout.keys[at].empty() || (at != by_heading && !layout.ignores(at)) ||
-        4 * fitting <= 3 * samples.rows) {
-      continue;
-    }
+    if (!could_hold(column, layout, samples, at) || (at != by_heading && !layout.ignores(at))) continue;
+    // A column that counts the rows would give the same references next month.
+    const bool counts_rows = cells.first == "1" && cells.distinct.contains(std::to_string(cells.codes));
     const auto hint = std::ranges::find_if(column.hints, [&](const std::string& pattern) {
       return RE2::FullMatch(layout.keys[at], pattern);
     });
-    const std::tuple score(column.hints.end() - hint, at == by_heading,
+    const std::tuple score(!counts_rows, column.hints.end() - hint, at == by_heading,
                            is_amount ? cells.with_decimals : cells.distinct.size());
     if (!best || score > best_score) std::tie(best, best_score) = std::pair(at, score);
   }
@@ -183,7 +202,10 @@ Result<bool> guess_columns(const Records& records, std::span<const Profile> prof
     parts.push_back(fmt::format("the {} from {}, as in {}", column.noun, guess.name_of(*place),
                                 in_quotes(samples->columns[*place].first)));
     if (by_heading && by_heading != place) rivals = {*by_heading};
-    if (!rivals.empty()) parts.back() += ", and not from " + guess.name_of(rivals[0]);
+    if (rivals.empty()) rivals = runners_up(column, guess, *samples, *place);
+    for (size_t named = 0; named < std::min(rivals.size(), kRivalsNamed); ++named) {
+      parts.back() += (named == 0 ? ", and not from " : " or ") + guess.name_of(rivals[named]);
+    }
   }
   // A list that names members may be of any operation.
   if (!guess.is_complete() &&

@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <bit>
@@ -52,6 +53,13 @@ bool is_nil(std::string_view amount) {
   return text.find_first_not_of("0.,-$ ") == text.npos || text == "–" || text == "—";
 }
 
+// As under the headings of a report that was made for a printer.
+bool is_a_rule(const Record& record) {
+  return std::ranges::all_of(record.cells, [](const std::string& cell) {
+    return cell.find_first_not_of("-=_ ") == cell.npos;
+  }) && record.looks.empty() && !record.misquoted;
+}
+
 class LineReader {
  public:
   LineReader(const Grid& grid, Rules& rules, Doubts& doubts)
@@ -79,6 +87,7 @@ class LineReader {
   }
 
   void read(const Record& record) {
+    if (is_a_rule(record)) return;
     if (record.row < layout_.heading_row) return read_note(record);
     if (record.row == layout_.heading_row) return read_headings(record);
     if (own_file_.is_left_out(record)) return found_.skipped[kWasLeftOut].push_back(record.row);
@@ -159,10 +168,11 @@ class LineReader {
       return is_blank(line.reference) && is_blank(line.operation) && is_blank(line.amount);
     }
     if (is_blank(line.reference)) return is_blank(line.operation) || continues_headings(record);
+    static const RE2 kCount(R"(\d+ \p{Ll}{3,}|\pL{3,}: \d+)");  // As in "3 rows".
     const size_t words = std::ranges::count_if(
         words_in(line.reference), [](const std::string& word) { return word.size() > 2; });
     return std::has_single_bit(line.filled) && is_blank(line.amount) &&
-           words > (has_digit(line.reference) ? 1 : 0) && needs_amounts();
+           (words > (has_digit(line.reference) ? 1 : 0) || RE2::FullMatch(line.reference, kCount)) && needs_amounts();
   }
 
   bool needs_amounts() const {

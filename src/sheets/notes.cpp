@@ -5,6 +5,7 @@
 #include <fmt/ranges.h>
 #include <re2/re2.h>
 
+#include "sheets/languages.h"
 #include "sheets/text.h"
 #include "sheets/vocabulary.h"
 
@@ -22,7 +23,7 @@ bool is_alarming(std::string_view text) {
 bool names_a_kind_of_rows(const std::string& label) {
   static const RE2 kPlural(R"([a-z]{3}s\b|payment|credit)");
   const std::string pattern = pattern_of(label);
-  if (is_a_firm(pattern) || pattern.starts_with("page ")) return false;
+  if (is_a_firm(label) || pattern.starts_with("page ")) return false;
   return what_heading_says(heading_key(label)) == Headed::marks ||
          (unknown_words_in(label).empty() && RE2::PartialMatch(pattern, kPlural));
 }
@@ -35,7 +36,7 @@ std::string text_of(const Record& record) {
     const std::string_view cell = record.cell(column).substr(0, kLongestNoteBytes);
     if (text.size() > kLongestNoteBytes) break;
     if (is_blank(cell) || record.look(column).flaws.has(Flaw::merged_down)) continue;
-    text.append(text.empty() ? "" : " ").append(cell);
+    text.append(text.empty() ? "" : ", ").append(cell);
   }
   return text;
 }
@@ -60,18 +61,22 @@ void Notes::doubt_unit(Topic topic, std::string fact, bool seems_harmless) {
   });
 }
 
-void Notes::look_at_title(const std::string& where, std::string_view text) {
-  std::vector<std::string> unknown = unknown_words_in_title(text);
+void Notes::look_at_title(const std::string& where, std::string_view text, bool heads_rows) {
+  std::vector<std::string> unknown =
+      heads_rows && !is_a_firm(text) ? unknown_words_in(text) : unknown_words_in_title(text);
+  // Only what will be the same next month belongs to the topic.
+  if (!may_give_a_unit(text)) std::ranges::replace_if(unknown, is_a_month_anywhere, "M");
   // Two numbers may be a reference and an amount, unless both are as small as a page's or a day's.
-  if (const std::vector<std::string> figures = figures_in(text); figures.size() > 1) {
-    std::ranges::copy_if(figures, std::back_inserter(unknown),
-                         [](const std::string& figure) { return figure.size() > 2; });
+  const std::vector<std::string> figures = figures_in(text);
+  const auto is_long = [](const std::string& figure) { return figure.size() > 2; };
+  if (figures.size() > 1 && std::ranges::any_of(figures, is_long)) {
+    unknown.push_back(fmt::format("{} {}", figures.size(), words_in(pattern_of(text))));
   }
   if (text.size() >= kLongestNoteBytes) unknown.emplace_back("…");
   if (unknown.empty()) return;
   doubt_unit(topic_of("note", "", fmt::format("{}", fmt::join(unknown, " "))),
              fmt::format("{} says {}", where, in_quotes(text)),
-             !is_alarming(text) && figures_in(text).size() < 2);
+             !is_alarming(text) && figures.size() < 2);
 }
 
 // A clerk who states or confirms a column knows the word that heads it. More words may be a unit.
@@ -124,12 +129,12 @@ void Notes::close_label() {
   Label label = *std::exchange(label_, std::nullopt);
   if (label.is_a_section && !may_give_a_unit(label.text)) return;
   // A firm may have any word in its name, and a group's total shows that it is a name.
-  const bool is_surely_a_name = label.has_total || is_a_firm(label.folded_name);
+  const bool is_surely_a_name = label.has_total || is_a_firm(label.name);
   const bool may_be_a_name =
       is_surely_a_name ? !may_unmake_a_row(fold(label.text)) && !is_other_currency(label.name)
                        : !is_alarming(label.text) && figures_in(label.text).size() < 2;
   if (!label.has_rows || !label.column || !may_be_a_name) {
-    return look_at_title(fmt::format("Row {}", label.row), label.text);
+    return look_at_title(fmt::format("Row {}", label.row), label.text, label.has_rows);
   }
   std::vector<Label>& labels = groups_[{*label.column, label.has_total}];
   if (labels.size() < kMostGroupsShown) labels.push_back(std::move(label));
@@ -145,7 +150,7 @@ void Notes::doubt_groups(const std::vector<Label>& labels) {
       first.has_total || labels.size() >= kFewestGroups || layout_.known.answers.contains(topic);
   std::vector<std::string> names;
   for (const Label& label : labels) {
-    if (!is_a_habit) look_at_title(fmt::format("Row {}", label.row), label.text);
+    if (!is_a_habit) look_at_title(fmt::format("Row {}", label.row), label.text, true);
     names.push_back(in_quotes(label.name));
   }
   if (!is_a_habit) return;

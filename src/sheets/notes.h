@@ -15,8 +15,8 @@ class Notes {
   // Both must outlive it.
   Notes(const Layout& layout, Doubts& doubts);
 
-  // `where` is such as "Row 2".
-  void look_at_title(const std::string& where, std::string_view text);
+  // `where` is such as "Row 2". Over only some of the rows, a name may be that of their kind.
+  void look_at_title(const std::string& where, std::string_view text, bool heads_rows = false);
   void look_at_heading(size_t column);
   // These two take the records in order: those that are no requests, and those that may be.
   void look_at_note(const Record& record);

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "sheets/languages.h"
 #include "sheets/text.h"
 
 namespace pledger::sheets {
@@ -21,13 +22,21 @@ constexpr const char* kAreTheyRequests =
 
 bool is_free_text(Headed headed) { return headed == Headed::names || headed == Headed::remarks; }
 
-// A date, a number or a code, unlike "paid 3 may".
+// A date, a number or a code, unlike "paid 3 may" and "05 paid".
 bool is_a_figure(const std::string& text, Headed headed) {
   static const RE2 kLedByAWord(R"(^\pL{4,} )");
-  if (!has_digit(text)) return false;
+  static const RE2 kNumbered(R"((?:\d\d? ?[-.:] ?|0\d )(\pL{3,})[\pL ]*)");
+  if (std::string word; !has_digit(text) || (RE2::FullMatch(text, kNumbered, &word) && !is_a_month_or_day(word))) return false;
   if (headed == Headed::units) return unknown_words_in(text).empty();
   return headed == Headed::unknown && !(RE2::PartialMatch(text, kLedByAWord) &&
                                         RE2::PartialMatch(pattern_of(text), kLedByAWord));
+}
+
+// One of the reader's own words, as in "invoice 9", "open" and "sales invoice", is nobody's name.
+bool is_a_kind(const std::string& pattern) {
+  static const RE2 kOneWord(R"(([a-z]{4,})(?: invoice)?(?:\PL.{0,6}9)?)");
+  std::string word;
+  return RE2::FullMatch(pattern, kOneWord, &word) && unknown_words_in(word).empty();
 }
 
 bool says_no(const std::string& text) {
@@ -50,7 +59,7 @@ bool Values::may_matter(size_t column) const {
 DoubtId Values::doubt_of(size_t column, const std::string& value, std::string_view cell) {
   return doubts_.raise(topic_of("value", layout_.key_of(column), value), [&] {
     return Doubt{.fact = fmt::format("Column {} has {}", layout_.name_of(column), in_quotes(cell)),
-                 .question = kAreTheyRequests,
+                 .question = fmt::format("{} If the column has only names or remarks, one {} answers for all of them, in later files too.", kAreTheyRequests, kIgnore),
                  .choices = {kEnter, kSkip, kIgnore},
                  .column = topic_of("column", layout_.key_of(column))};
   });
@@ -90,23 +99,28 @@ void Values::look_at(const Record& record, size_t column, Line& line) {
   if (text.empty()) return look_at_gap(column, line);
   seen.above.clear();
   const bool is_currency = is_other_currency(cell) && seen.headed != Headed::names;
-  if (is_currency || (may_unmake_a_row(text) && !is_a_firm(text))) {
+  if (is_currency || (may_unmake_a_row(text) && !is_a_firm(cell))) {
     if (is_currency) seen.above = cell;
     return line.doubts.push_back(alarm_of(column, cell));
   }
-  if (is_free_text(seen.headed) || is_a_figure(text, seen.headed)) return;
+  const bool is_free = is_free_text(seen.headed);
+  if (seen.has_too_many || is_a_figure(text, is_free ? Headed::unknown : seen.headed)) return;
+  const bool is_firm = seen.headed != Headed::kinds && is_a_firm(cell);
+  seen.firms_less_others += is_firm ? 1 : -1;
   const Verb* verb = words_.find(text);
-  if (is_dollars(text) || is_a_firm(text) || (is_a_filler(text) && seen.headed != Headed::kinds) ||
+  if (is_dollars(text) || is_firm || (is_a_filler(text) && seen.headed != Headed::kinds) ||
       (seen.headed == Headed::marks && says_no(text)) ||
       (verb != nullptr && verb == words_.find(line.operation))) {
     seen.has_plain_value = true;
     return;
   }
-  if (seen.headed == Headed::marks || seen.headed == Headed::unknown) text = pattern_of(text);
+  if (seen.headed != Headed::kinds && seen.headed != Headed::units) text = pattern_of(text);
+  if (seen.headed == Headed::unknown && text == "M") return;
   auto found = seen.values.find(text);
   if (found == seen.values.end()) {
     seen.has_too_many |= seen.values.size() == kMostKindsAskedAbout;
     if (seen.has_too_many) return;
+    seen.has_a_kind |= is_a_kind(text);
     found = seen.values.emplace(text, doubt_of(column, text, cell)).first;
   }
   if (seen.headed == Headed::kinds && !layout_.key_of(column).ends_with("status")) {
@@ -121,16 +135,22 @@ void Values::finish(size_t column, std::vector<DoubtId>& dropped) {
   const bool was_asked = std::ranges::any_of(seen.values, [&](const auto& value) {
     return layout_.known.answers.contains(topic_of("value", key, value.first));
   });
-  const bool is_unknown = seen.headed == Headed::unknown;
-  const bool is_of_names = is_unknown && !was_asked && seen.values.size() > kMostKinds;
-  if (seen.has_too_many && !is_of_names) {
+  const bool has_many = seen.values.size() > kMostKinds;
+  const bool seems_free = seen.headed == Headed::unknown && !was_asked &&
+                          (has_many || (seen.firms_less_others > 0 && !seen.has_a_kind));
+  const bool has_kinds = !has_many && (was_asked || (seen.has_a_kind && seen.values.size() > 1));
+  const bool is_of_names = seems_free || (is_free_text(seen.headed) && !has_kinds);
+  // A later file may have too few rows to show that the column holds names.
+  if (seems_free || (seen.has_too_many && !is_of_names)) {
     doubts_.raise(topic_of("column", key), [&] {
-      return Doubt{.fact = fmt::format("Column {} has over {} different values",
-                                       layout_.name_of(column), kMostKindsAskedAbout),
+      return Doubt{.fact = fmt::format("Column {} has names, or too many values to ask about each",
+                                       layout_.name_of(column)),
                    .question = "Are all its rows requests? If not, delete the others.",
                    .choices = {kIgnore},
+                   .proposal = seems_free ? kIgnore : "",
                    .is_of_file = true,
-                   .column = topic_of("column", key)};
+                   .column = topic_of("column", key),
+                   .is_aside = seems_free};
     });
   }
   // A word that all rows have tells none of them apart. In a known layout it is a change.
@@ -138,9 +158,9 @@ void Values::finish(size_t column, std::vector<DoubtId>& dropped) {
                           seen.headed != Headed::marks && layout_.known.answers.empty();
   for (const auto& [value, id] : seen.values) {
     if (is_of_names || seen.has_too_many) dropped.push_back(id);
-    if (may_give_a_unit(value)) continue;
-    if (is_uniform && *seen.is_first_filled) doubts_[id].proposal = kEnter;
-    doubts_[id].is_usual = is_uniform && *seen.is_first_filled;
+    if (is_of_names || !is_uniform || !*seen.is_first_filled || may_give_a_unit(value)) continue;
+    doubts_[id].proposal = kEnter;
+    doubts_[id].is_usual = true;
   }
 }
 

@@ -1,95 +1,40 @@
 #include "sheets/vocabulary.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/strip.h>
 #include <re2/re2.h>
-#include <unicode/dtfmtsym.h>
-#include <unicode/ucurr.h>
 
 #include <algorithm>
-#include <span>
 
-#include "base/check.h"
+#include "sheets/languages.h"
 #include "sheets/text.h"
 
 namespace pledger::sheets {
 namespace {
 
-using WordSet = absl::flat_hash_set<std::string>;
-
-const std::string kFirms = "ltd|limited|inc|llc|plc|corp|gmbh|pty|pte";
-// Beside one of these, a word with a capital is a name.
-const std::string kSubjects =
-    kFirms + "|(?:report|export|statement|schedule|drawdown|request)s?|list|source|company|by";
+const std::string kLegalForms =
+    "ltd|limited|inc|ll[cp]|plc|corp(?:oration)?|co|gmbh|pt[ey]|pvt|ag|kg|sa|srl|[bn]v|a[bs]|oy";
+const std::string kMade = "print|prepar|export|generat|creat|check";
+// Such as "Textiles del Sur S.A." and "Birch & Co., Ltd".
+const std::string kFirm =
+    R"([\p{Lu}\d][^\s,:]*(?: (?:\p{Ll}{1,3} |& )?\(?[\p{Lu}\d][^\s,:]*)*,? (?:(?i:)" + kLegalForms +
+    R"()\.?|S\.[AL]\.|[BN]\.V\.))";
 
 bool matches(const std::string& text, const RE2& pattern) { return RE2::FullMatch(text, pattern); }
 
-void add_words(WordSet& set, const icu::UnicodeString& name) {
-  std::string utf8;
-  for (const std::string& word : words_in(fold(name.toUTF8String(utf8)))) set.insert(word);
-}
-
-const WordSet& months_and_days() {
-  static const WordSet kWords = [] {
-    using Symbols = icu::DateFormatSymbols;
-    WordSet words;
-    for (const char* language : {"en", "de", "fr", "es", "pt", "it", "nl", "pl", "tr", "ru"}) {
-      UErrorCode status = U_ZERO_ERROR;
-      const Symbols symbols(icu::Locale(language), "gregorian", status);
-      PLEDGER_CHECK(U_SUCCESS(status));
-      int32_t count = 0;
-      const auto add = [&](const icu::UnicodeString* names) {
-        for (const icu::UnicodeString& name : std::span(names, count)) add_words(words, name);
-      };
-      for (const auto context : {Symbols::FORMAT, Symbols::STANDALONE}) {
-        add(symbols.getMonths(count, context, Symbols::WIDE));
-        add(symbols.getMonths(count, context, Symbols::ABBREVIATED));
-        add(symbols.getWeekdays(count, context, Symbols::WIDE));
-      }
-    }
-    return words;
-  }();
-  return kWords;
-}
-
-struct Currencies {
-  WordSet codes;  // In capitals, and without the US dollar's.
-  WordSet words;  // Of their English names.
-};
-
-const Currencies& currencies() {
-  static const Currencies kAll = [] {
-    Currencies all;
-    UErrorCode status = U_ZERO_ERROR;
-    const icu::LocalUEnumerationPointer codes(
-        ucurr_openISOCurrencies(UCURR_COMMON | UCURR_NON_DEPRECATED, &status));
-    while (const char* code = uenum_next(codes.getAlias(), nullptr, &status)) {
-      all.codes.insert(code);
-      int32_t size = 0;
-      const char16_t* name =
-          ucurr_getName(icu::UnicodeString(code, -1, US_INV).getTerminatedBuffer(), "en",
-                        UCURR_LONG_NAME, nullptr, &size, &status);
-      add_words(all.words, {name, size});
-    }
-    PLEDGER_CHECK(U_SUCCESS(status));
-    all.codes.erase("USD");
-    return all;
-  }();
-  return kAll;
-}
-
 bool is_plain(const std::string& word) {
   static const RE2 kPlain(
-      kSubjects +
-      "|(?:draw|repayment|payment|grant|limit|invoice|bill|receivable|transaction|item|row|detail|"
-      "amount|value|total|balance|dollar|note|account|customer|sale)s?|repay|facilit(?:y|ies)|"
-      "credit|trade|financ(?:e|ing)|ledger|register|summary|sheet|page|data|file|sep|new|open|due|"
-      "net|gross|outstanding|remaining|pending|printed|prepared|exported|generated|created|checked|"
-      "currency|usd|us|all|the|and|are|as|at|for|from|in|of|on|to|date|days|period|daily|"
-      "(?:week|month|quarter|year)(?:ly)?|end|q|fy|st|nd|rd|th|am|pm|gmt|utc|"
+      kLegalForms +
+      "|(?:report|export|statement|schedule|draw(?:down)?|request|list|(?:re)?payment|grant|limit|"
+      "invoice|bill|receivable|transaction|item|row|detail|amount|value|total|balance|dollar|note|"
+      "account|customer|sale)s?|(?:" + kMade + "|financ|end|dat|ag)(?:e|ed|ing)?|source|company|by|repay|facilit(?:y|ies)|credit|trade|ledger|register|"
+      "summary|sheet|page|data|file|sep|new|open|due|net|gross|outstanding|remaining|pending|"
+      "currency|usd|us|all|the|and|are|at|for|from|in|of|on|to|days|period|daily|"
+      "(?:week|month|quarter|year)(?:ly)?|q|fy|st|nd|rd|th|am|pm|gmt|utc|"
       "mon|tue|wed|thu|fri|sat|sun|年|月|日");
-  return matches(word, kPlain) || months_and_days().contains(word);
+  return matches(word, kPlain) || is_a_month_or_day(word);
 }
 
 const std::string kDate =
@@ -126,15 +71,24 @@ std::vector<std::string> unknown_words_in(std::string_view text) {
   return words;
 }
 
+// What gives a unit is a sentence, whose words have no capitals, or else an abbreviation.
 std::vector<std::string> unknown_words_in_title(std::string_view title) {
-  static const RE2 kSubject(R"(\b(?:)" + kSubjects + R"()\b)");
-  static const RE2 kName(R"((?:^|[^\pL(])\p{Lu}[\pL\pM]{2,})");
-  std::vector<std::string> words = unknown_words_in(title);
-  const std::string folded = fold(title);
-  if (!RE2::PartialMatch(folded, kSubject) || may_give_a_unit(title) || may_unmake_a_row(folded)) {
-    return words;
-  }
+  static const RE2 kWholeFirm("(^|[,:] | [-–] )" + kFirm + "($|,| [-–(])");
+  static const std::string kWord = R"((?:\p{Lu}[\p{Ll}\pM]{2,}|\p{Lu}/\p{Lu}\b))";
+  static const RE2 kName("(?::,? " + kWord + "|" + kWord + " (?:& )?" + kWord +
+                         ")(?: (?:& )?" + kWord + ")*");
+  static const RE2 kAuthor("(?i:(?:" + kMade + R"()ed by):?,? \pL+(?:\.? \p{Lu}\pL*)?)");
+  static const RE2 kAbbreviation("[b-df-hj-np-tv-z]{2,}");
   std::string rest(title);
+  if (may_be_a_total(fold(rest))) return unknown_words_in(rest);
+  if (may_unmake_a_row(fold(rest))) return words_in(pattern_of(rest));
+  RE2::GlobalReplace(&rest, kWholeFirm, R"(\1\2)");
+  RE2::Replace(&rest, kAuthor, "");
+  std::vector<std::string> words = unknown_words_in(rest);
+  const auto is_no_name = [folded = fold(rest)](const std::string& word) {
+    return matches(word, kAbbreviation) || absl::StrContains(folded, word + " invoice");
+  };
+  if (std::ranges::any_of(words, is_no_name) || may_give_a_unit(rest)) return words;
   RE2::GlobalReplace(&rest, kName, " ");
   return unknown_words_in(rest);
 }
@@ -151,7 +105,7 @@ std::string pattern_of(std::string_view text) {
   for (auto at = folded.begin(); at != folded.end();) {
     if (is_letter(*at)) {
       const std::string word(at, std::find_if_not(at, folded.end(), is_letter));
-      pattern += months_and_days().contains(word) ? "M" : word;
+      pattern += is_a_month_or_day(word) ? "M" : word;
       at += std::ssize(word);
     } else if (const char next = *at++; !absl::ascii_isdigit(next)) {
       pattern += next;
@@ -173,9 +127,10 @@ bool is_a_date(const std::string& cell) {
   return matches(cell, kWhole);
 }
 
-bool is_a_firm(const std::string& cell) {
-  static const RE2 kFirm(".+ (?:" + kFirms + R"()\.?)");
-  return matches(cell, kFirm);
+bool is_a_firm(std::string_view cell) {
+  static const RE2 kWhole(kFirm);
+  static const RE2 kOfASentence(" (?:by|to|for) ");
+  return RE2::FullMatch(cell, kWhole) && !RE2::PartialMatch(cell, kOfASentence);
 }
 
 bool is_a_filler(const std::string& cell) {
@@ -187,22 +142,22 @@ bool is_other_currency(std::string_view cell) {
   static const RE2 kSign(R"([^\P{Sc}$]|[A-TV-Z][A-Z]?\$)");
   constexpr size_t kLongestBytes = 3;
   return cell.size() <= kLongestBytes &&
-         (currencies().codes.contains(std::string(cell)) || matches(std::string(cell), kSign));
+         (is_a_foreign_code(std::string(cell)) || matches(std::string(cell), kSign));
 }
 
 Headed what_heading_says(const std::string& key) {
   static const RE2 kFigures("(?:pre|un)paid|amount|value|rate|balance|total");
   static const RE2 kSettled("paid|clear(?:ed|ing)|settled");
-  static const RE2 kKinds("type|status|currency|ccy|^sign$");
+  static const RE2 kKinds("type|status|currency|cr?cy|^curr?$|^sign$");
   static const RE2 kUnits("units?|scale|multiplier|factor");
   static const RE2 kRemarks(
-      ".*(?:remark|note|comment|memo|narrative|description|detail|text|goods|address)e?s?|"
-      "bemerkung|kommentar|備考|备注|비고");
+      R"(.*(?:remark|note|comment|memo|narrat|descrip|detail|text|goods|address|bemerk|observa))"
+      R"((?:e?s?|[tc]?i[oó]ne?s?|ive|aires?|ung(?:en)?)\d*|kommentar|備考|备注|비고)");
   static const RE2 kNames(
-      ".*(?:name|buyer|customer|client|debtor|company|party|member|borrower|exporter|beneficiary|"
-      "payee|supplier|vendor|consignee|contact|person|clerk|owner|bank|branch|country|city|region|"
-      "port|destination|vessel|product|email|terms)|(?:enter|creat|prepar|check|approv)edby|by|"
-      "kunde|käufer|cliente");
+      "(?:.*(?:name|buyer|customer|cliente?|debi?tor|company|party|member|borrower|porter|"
+      "beneficiary|payee|supplier|vendor|consignee|contact|person|clerk|owner|manager|rep|user|"
+      "bank|branch|country|city|region|port|destination|vessel|product|email|terms|edby)|by|kunde|"
+      R"(käufer|(?:bill|ship|sold)to)(?:\d*|code|id))");
   const bool has_figures = RE2::PartialMatch(key, kFigures);
   if ((may_unmake_a_row(key) && !may_be_a_total(key)) ||
       (RE2::PartialMatch(key, kSettled) && !has_figures && !RE2::PartialMatch(key, kKinds))) {
@@ -218,13 +173,14 @@ Headed what_heading_says(const std::string& key) {
 
 bool may_name_a_unit(std::string_view text) {
   static const RE2 kOfUnits(
-      R"(\PL.*|.?eur(?:os?)?|.usd|sterling|(?:hundred|thousand|[mb]illion|lakh|crore|cent|unit)s?|)"
+      R"(\PL.*|.?eur(?:os?)?|.usd|sterling|(?:hundred|lakh|lac|crore|cent|unit)s?|)"
       R"(scal\pL+|round\pL+|[km]|m[mn]|mio|tsd|.*[千万円元].*)");
   const std::vector<std::string> words = unknown_words_in(text);
   const auto is_of_units = [&](const std::string& word) {
     const std::string code = absl::AsciiStrToUpper(word);
-    return matches(word, kOfUnits) || currencies().words.contains(word) ||
-           (currencies().codes.contains(code) && text.find(code) != text.npos);
+    return matches(word, kOfUnits) || may_be_a_multiple(word) ||
+           is_in_a_currencys_name(std::string(absl::StripSuffix(word, "s"))) ||
+           is_in_a_currencys_name(word) || (is_a_foreign_code(code) && text.find(code) != text.npos);
   };
   return std::ranges::any_of(words, is_of_units);
 }
@@ -237,8 +193,9 @@ bool may_give_a_unit(std::string_view text) {
 
 bool may_unmake_a_row(const std::string& folded) {
   static const RE2 kCancelled(
-      R"((?:^|\PL|^is)(?:rever[st]|cancel|void|rejected|refused|declined|deleted|withdrawn|)"
-      R"(superseded|duplicate|credit ?(?:note|memo)|do not |e?storn|ann?ul[aelé]|отмен)|取消|作废|취소)");
+      R"((?:^|\PL|^is)(?:rever[st](?:ed|al)|cancel(?:l?(?:ed|a[dt])|\b)|void(?:ed|date|on|\b)|)"
+      R"(rejected|refused|declined|deleted|withdrawn|superseded|duplicate|credit ?(?:note|memo)|)"
+      R"(do not |e?storn(?:o|ier|a[dt])|ann?ull?(?:a[dtc]|[eé]|ier)|отмен)|^paid\b|取消|作废|취소)");
   return RE2::PartialMatch(folded, kCancelled) || may_be_a_total(folded);
 }
 

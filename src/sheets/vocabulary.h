@@ -11,7 +11,7 @@ namespace pledger::sheets {
 // Its folded words, but for dates, dollars and the words that any list of requests may have. Other
 // currencies' signs and powers of ten count as words.
 std::vector<std::string> unknown_words_in(std::string_view text);
-// The same without the names in a title such as "Alder Exports Ltd" or "Prepared by Ann".
+// The same without the names in a title such as "Alder Exports", "Offene Posten" or "Prepared by Ann".
 std::vector<std::string> unknown_words_in_title(std::string_view title);
 
 // Its numbers, but for dates, times and years.
@@ -23,9 +23,11 @@ std::string pattern_of(std::string_view text);
 // These are for folded text.
 bool is_dollars(const std::string& cell);
 bool is_a_date(const std::string& cell);
-bool is_a_firm(const std::string& cell);
 // Reports fill an unused cell with a dash.
 bool is_a_filler(const std::string& cell);
+
+// Whether the whole cell is a name with a legal form.
+bool is_a_firm(std::string_view cell);
 
 // Whether the whole cell is another currency's sign, or its code in capitals.
 bool is_other_currency(std::string_view cell);

@@ -183,7 +183,10 @@ TEST(Profiles, AnExportsTypesMayIncludeAKnownWord) {
 
 TEST(Profiles, ReadingStopsOnceThereIsTooMuchToAskAbout) {
   std::string file = "x,Ref,Type,Amount\n,A-1,draw,5\n";
-  for (int row = 0; row < 30'000; ++row) file += fmt::format("7 {}\n", 10'001 + row);
+  for (int row = 0; row < 30'000; ++row) {
+    for (const char digit : std::to_string(10'001 + row)) file += char(digit - '0' + 'a');
+    file += '\n';
+  }
   int rows = 0;
   EXPECT_EQ(code_of(file, {.is_abandoned = [&] { return ++rows > 20'000; }}), "columns_unclear");
 }

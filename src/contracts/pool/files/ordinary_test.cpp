@@ -1,0 +1,119 @@
+// What firms and clerks put around a table, each beside what looks like it and changes the rows.
+#include "contracts/pool/files/reading_test.h"
+
+namespace pledger::sheets {
+namespace {
+
+const ReadOptions kAllDraws{.operation = "draw"};
+
+std::string under(std::string_view title) {
+  return fmt::format("{}\nRef,Amount\nA-1,5.00\nA-2,6.00\n", title);
+}
+
+using Extra = std::array<const char*, 4>;  // A heading and its three values.
+std::string beside(const Extra& cells) {
+  return fmt::format("Ref,Amount,{}\nA-1,5.00,{}\nA-2,6.00,{}\nA-3,8.00,{}\n", cells[0], cells[1],
+                     cells[2], cells[3]);
+}
+
+ReadOptions once_confirmed(const std::string& file) {
+  const ReadOptions answers = answering({"dollars"}, file, kAllDraws);
+  return {.operation = "draw", .profiles = {read_sheet(as_bytes(file), answers).value().profile}};
+}
+
+TEST(Ordinary, TheNameOfAFirmOrAReportAsksNothing) {
+  for (const char* title :
+       {"Hanseatic Timber AG", "Müller & Söhne KG", "Textiles del Sur S.A.", "ACME CORPORATION",
+        "\"Ningbo Hengda Trading Co., Ltd.\"", "Euro Mills Ltd", "Birch & Sons", "Offene Posten",
+        "A/R Aging Detail", "Customer Ledger Entries", "Debitoren März 2027", "Prepared by: Miller",
+        "For the month ended 31 March 2027"}) {
+    EXPECT_EQ(code_of(under(title), kAllDraws), "accepted") << title;
+  }
+}
+
+TEST(Ordinary, NoCapitalMakesANameOfAUnitOrAKindOfRows) {
+  for (const char* title :
+       {"Sales Report Tuhansina", "Report - Angaben Tausend", "Statement Dalam Ribuan",
+        "Receivables Report TSEK", "Alder Ltd - Lacs", "Report: RMB", "Report Tkr", "Report Thous.",
+        "Rupees Statement", "EUR,Alder Ltd", "IN THOUSANDS AS AT 31 MARCH", "Paid Invoices Report",
+        "Proforma Invoice List", "Credit notes", "Gutschriften"}) {
+    EXPECT_EQ(code_of(under(title), kAllDraws), kAsks) << title;
+  }
+  EXPECT_EQ(code_of(under("") + "Refunds Report\nA-3,8.00", kAllDraws), kAsks);
+}
+
+TEST(Ordinary, DollarsAreNeitherProposedNorInheritedUnderAnyLanguagesThousands) {
+  const ReadOptions inherited{.operation = "draw",
+                              .profiles = {{.headings = {"amount", "ref"}, .is_inherited = true}}};
+  for (const char* title : {"Summat tuhansina", "Belopp i tusental", "Kwoty w tysiącach",
+                            "Tutarlar bin", "Valores em milhares", "Суммы в тысячах"}) {
+    const std::string file = under(title);
+    EXPECT_EQ(code_of(file, answering({}, file, kAllDraws)), kAsks) << title;
+    EXPECT_EQ(code_of(file, inherited), kAsks) << title;
+  }
+}
+
+TEST(Ordinary, ATitleIsNotAskedAboutAgainForItsMonthOrItsFigures) {
+  for (const auto& [first, next] :
+       {std::pair{"Laskut maaliskuuta 2027", "Laskut huhtikuuta 2027"},
+        {"Laskut maaliskuu 2027", "Laskut huhtikuu 2027"},
+        {"Batch 4711 with 2 items", "Batch 4790 with 31 items"}}) {
+    EXPECT_EQ(code_of(under(next), once_confirmed(under(first))), "accepted") << next;
+  }
+}
+
+TEST(Ordinary, ColumnsOfNamesDatesAndRemarksAskNothing) {
+  for (const Extra& cells : std::vector<Extra>{
+           {"Sales Rep", "Ann Lee", "Bob Ray", "Ann Lee"},
+           {"Klant", "Birch BV", "Cedar", "Elm AG"},
+           {"Name 1", "Birch", "Cedar", "Elm"},
+           {"Customer Code", "BIRCH", "CEDAR", "ELM"},
+           {"Modified By", "jsmith", "alee", "jsmith"},
+           {"Bemerkungen", "eilig", "", ""},
+           {"Narration", "Being goods sold", "Being rice sold", ""},
+           {"Month", "March", "March", "April"},
+           {"Customer", "Cancellara", "Storni Hermanos", "Voide"},
+           {"Description", "Reversible jackets", "Annular cutters", "Noise cancelling sets"}}) {
+    EXPECT_EQ(code_of(beside(cells), kAllDraws), "accepted") << beside(cells);
+  }
+}
+
+TEST(Ordinary, ATypeOrAStatusIsNoticedUnderAHeadingOfFreeTextOrBehindANumber) {
+  for (const Extra& cells : std::vector<Extra>{
+           {"Details", "Invoice", "Invoice", "Payment"},
+           {"Description", "Invoice 17", "Invoice 18", "Cheque received"},
+           {"Voucher Name", "Sales", "Sales", "Receipt"},
+           {"State name", "Open", "Open", "Closed"},
+           {"Stage", "1-Open", "1-Open", "3-Closed"},
+           {"Remarks", "", "", "PAID"},
+           {"Remarks", "", "", "Cancelled by Birch Ltd"},
+           {"Type", "", "", "Payment from Birch Ltd"}}) {
+    EXPECT_TRUE(held_back(beside(cells), kAllDraws).contains(4)) << beside(cells);
+  }
+}
+
+TEST(Ordinary, NamesStayNamesInAMonthWithFewOfThem) {
+  std::string busy = "Avoimet laskut\nRef,Amount,Asiakas\n";
+  for (char name = 'a'; name < 'p'; ++name) busy += fmt::format("B-{0:d},5.00,Koivu{0}\n", name);
+  EXPECT_EQ(code_of(beside({"Asiakas", "Tammi", "Kuusi", "Tammi"}), once_confirmed(busy)),
+            "accepted");
+}
+
+TEST(Ordinary, AGuessPassesOverRowNumbersAndNamesTheOtherAmounts) {
+  EXPECT_THAT(asked("N°;Facture;HT;TTC\n1;FA41;5,00;6,00\n2;FA44;10,00;12,00\n"),
+              AllOf(HasSubstr(R"(reference from "Facture")"), HasSubstr(R"(not from "TTC")")));
+}
+
+TEST(Ordinary, AnInvoiceIsNotDrawnInFullUnaskedBesideWhatIsLeftOfIt) {
+  for (const char* heading : {"Balance due", "Outstanding", "Open Balance", "Paid amount"}) {
+    EXPECT_THAT(asked(beside({heading, "5.00", "1.00", "0.00"}), kAllDraws), HasSubstr(heading));
+  }
+}
+
+TEST(Ordinary, APrintedRuleAndACountOfRowsAreNoBadRows) {
+  EXPECT_THAT(read("Ref,Amount\n---,------\nA-1,5.00\nA-2,6.00\n===,======\n2 rows,\n", kAllDraws),
+              ElementsAre("draw A-1 5.00", "draw A-2 6.00"));
+}
+
+}  // namespace
+}  // namespace pledger::sheets
