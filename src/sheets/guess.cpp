@@ -143,9 +143,11 @@ std::optional<size_t> likeliest(const Column& column, const Layout& layout, cons
   std::tuple<bool, ptrdiff_t, bool, size_t> best_score;
   for (size_t at = 0; at < samples.columns.size(); ++at) {
     const Sample& cells = samples.columns[at];
-    if (!could_hold(column, layout, samples, at) || (at != by_heading && !layout.ignores(at))) continue;
+    if (!could_hold(column, layout, samples, at) || (at != by_heading && !layout.ignores(at)))
+      continue;
     // A column that counts the rows would give the same references next month.
-    const bool counts_rows = cells.first == "1" && cells.distinct.contains(std::to_string(cells.codes));
+    const bool counts_rows =
+        cells.first == "1" && cells.distinct.contains(std::to_string(cells.codes));
     const auto hint = std::ranges::find_if(column.hints, [&](const std::string& pattern) {
       return RE2::FullMatch(layout.keys[at], pattern);
     });

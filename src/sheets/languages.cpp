@@ -24,7 +24,8 @@ void add_words(WordSet& set, const icu::UnicodeString& name) {
 std::vector<icu::Locale> all_languages() {
   int32_t count = 0;
   const icu::Locale* first = icu::Locale::getAvailableLocales(count);
-  std::vector<icu::Locale> all(first, first + count);
+  const std::span locales(first, count);
+  std::vector<icu::Locale> all(locales.begin(), locales.end());
   std::erase_if(all, [](const icu::Locale& locale) { return *locale.getCountry() != '\0'; });
   return all;
 }

@@ -55,9 +55,10 @@ bool is_nil(std::string_view amount) {
 
 // As under the headings of a report that was made for a printer.
 bool is_a_rule(const Record& record) {
-  return std::ranges::all_of(record.cells, [](const std::string& cell) {
-    return cell.find_first_not_of("-=_ ") == cell.npos;
-  }) && record.looks.empty() && !record.misquoted;
+  return std::ranges::all_of(
+             record.cells,
+             [](const std::string& cell) { return cell.find_first_not_of("-=_ ") == cell.npos; }) &&
+         record.looks.empty() && !record.misquoted;
 }
 
 class LineReader {
@@ -172,7 +173,9 @@ class LineReader {
     const size_t words = std::ranges::count_if(
         words_in(line.reference), [](const std::string& word) { return word.size() > 2; });
     return std::has_single_bit(line.filled) && is_blank(line.amount) &&
-           (words > (has_digit(line.reference) ? 1 : 0) || RE2::FullMatch(line.reference, kCount)) && needs_amounts();
+           (words > (has_digit(line.reference) ? 1 : 0) ||
+            RE2::FullMatch(line.reference, kCount)) &&
+           needs_amounts();
   }
 
   bool needs_amounts() const {

@@ -26,7 +26,9 @@ bool is_free_text(Headed headed) { return headed == Headed::names || headed == H
 bool is_a_figure(const std::string& text, Headed headed) {
   static const RE2 kLedByAWord(R"(^\pL{4,} )");
   static const RE2 kNumbered(R"((?:\d\d? ?[-.:] ?|0\d )(\pL{3,})[\pL ]*)");
-  if (std::string word; !has_digit(text) || (RE2::FullMatch(text, kNumbered, &word) && !is_a_month_or_day(word))) return false;
+  if (std::string word;
+      !has_digit(text) || (RE2::FullMatch(text, kNumbered, &word) && !is_a_month_or_day(word)))
+    return false;
   if (headed == Headed::units) return unknown_words_in(text).empty();
   return headed == Headed::unknown && !(RE2::PartialMatch(text, kLedByAWord) &&
                                         RE2::PartialMatch(pattern_of(text), kLedByAWord));
@@ -59,7 +61,9 @@ bool Values::may_matter(size_t column) const {
 DoubtId Values::doubt_of(size_t column, const std::string& value, std::string_view cell) {
   return doubts_.raise(topic_of("value", layout_.key_of(column), value), [&] {
     return Doubt{.fact = fmt::format("Column {} has {}", layout_.name_of(column), in_quotes(cell)),
-                 .question = fmt::format("{} If the column has only names or remarks, one {} answers for all of them, in later files too.", kAreTheyRequests, kIgnore),
+                 .question = fmt::format("{} If the column has only names or remarks, one {} "
+                                         "answers for all of them, in later files too.",
+                                         kAreTheyRequests, kIgnore),
                  .choices = {kEnter, kSkip, kIgnore},
                  .column = topic_of("column", layout_.key_of(column))};
   });

@@ -27,7 +27,7 @@ class Values {
     absl::flat_hash_map<std::string, DoubtId> values;
     bool has_too_many = false;
     bool has_plain_value = false;
-    bool has_a_kind = false;   // Such as "Invoice", so its other values may be kinds too.
+    bool has_a_kind = false;  // Such as "Invoice", so its other values may be kinds too.
     int firms_less_others = 0;
     std::optional<bool> is_first_filled;
     std::string above;  // The last value, if it is in doubt.

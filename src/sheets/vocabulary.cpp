@@ -29,7 +29,10 @@ bool is_plain(const std::string& word) {
       kLegalForms +
       "|(?:report|export|statement|schedule|draw(?:down)?|request|list|(?:re)?payment|grant|limit|"
       "invoice|bill|receivable|transaction|item|row|detail|amount|value|total|balance|dollar|note|"
-      "account|customer|sale)s?|(?:" + kMade + "|financ|end|dat|ag)(?:e|ed|ing)?|source|company|by|repay|facilit(?:y|ies)|credit|trade|ledger|register|"
+      "account|customer|sale)s?|(?:" +
+      kMade +
+      "|financ|end|dat|ag)(?:e|ed|ing)?|source|company|by|repay|facilit(?:y|ies)|credit|trade|"
+      "ledger|register|"
       "summary|sheet|page|data|file|sep|new|open|due|net|gross|outstanding|remaining|pending|"
       "currency|usd|us|all|the|and|are|at|for|from|in|of|on|to|days|period|daily|"
       "(?:week|month|quarter|year)(?:ly)?|q|fy|st|nd|rd|th|am|pm|gmt|utc|"
@@ -59,9 +62,11 @@ std::vector<std::string> all_of(const RE2& pattern, const std::string& text) {
 
 std::vector<std::string> unknown_words_in(std::string_view text) {
   static const RE2 kHump(R"((\p{Ll}{2})(\p{Lu}))");
+  static const RE2 kUs(R"(\bU\.S\. |\bUnited States )");
   static const RE2 kToken(R"(([\pL\pM]+|\d+(?:[,.'’ ]000\b)*(?:\.0{4,})?|[^\P{Sc}$]|[%‰^]))");
   static const RE2 kPowerOfTen(R"(10{2,}|0{3,}|(?:10*|000)(?:\D000)+)");
   std::string spaced(text);
+  RE2::GlobalReplace(&spaced, kUs, "US ");
   RE2::GlobalReplace(&spaced, kHump, R"(\1 \2)");
   std::vector<std::string> words = all_of(kToken, without_dates(spaced));
   std::erase_if(words, [](const std::string& word) {
@@ -75,8 +80,8 @@ std::vector<std::string> unknown_words_in(std::string_view text) {
 std::vector<std::string> unknown_words_in_title(std::string_view title) {
   static const RE2 kWholeFirm("(^|[,:] | [-–] )" + kFirm + "($|,| [-–(])");
   static const std::string kWord = R"((?:\p{Lu}[\p{Ll}\pM]{2,}|\p{Lu}/\p{Lu}\b))";
-  static const RE2 kName("(?::,? " + kWord + "|" + kWord + " (?:& )?" + kWord +
-                         ")(?: (?:& )?" + kWord + ")*");
+  static const RE2 kName("(?::,? " + kWord + "|" + kWord + " (?:& )?" + kWord + ")(?: (?:& )?" +
+                         kWord + ")*");
   static const RE2 kAuthor("(?i:(?:" + kMade + R"()ed by):?,? \pL+(?:\.? \p{Lu}\pL*)?)");
   static const RE2 kAbbreviation("[b-df-hj-np-tv-z]{2,}");
   std::string rest(title);
@@ -180,13 +185,14 @@ bool may_name_a_unit(std::string_view text) {
     const std::string code = absl::AsciiStrToUpper(word);
     return matches(word, kOfUnits) || may_be_a_multiple(word) ||
            is_in_a_currencys_name(std::string(absl::StripSuffix(word, "s"))) ||
-           is_in_a_currencys_name(word) || (is_a_foreign_code(code) && text.find(code) != text.npos);
+           is_in_a_currencys_name(word) ||
+           (is_a_foreign_code(code) && text.find(code) != text.npos);
   };
   return std::ranges::any_of(words, is_of_units);
 }
 
 bool may_give_a_unit(std::string_view text) {
-  static const RE2 kOfAmounts(R"(\b(?:amount|figure|value|currenc|dollar|in\b)|usd|\$)");
+  static const RE2 kOfAmounts(R"(\b(?:amount|figure|value|currenc|dollar|in\b)|usd|\$|\(\pL\pL?\))");
   return may_name_a_unit(text) ||
          (RE2::PartialMatch(fold(text), kOfAmounts) && !unknown_words_in(text).empty());
 }

@@ -11,7 +11,8 @@ namespace pledger::sheets {
 // Its folded words, but for dates, dollars and the words that any list of requests may have. Other
 // currencies' signs and powers of ten count as words.
 std::vector<std::string> unknown_words_in(std::string_view text);
-// The same without the names in a title such as "Alder Exports", "Offene Posten" or "Prepared by Ann".
+// The same without the names in a title such as "Alder Exports", "Offene Posten" or "Prepared by
+// Ann".
 std::vector<std::string> unknown_words_in_title(std::string_view title);
 
 // Its numbers, but for dates, times and years.

@@ -206,7 +206,7 @@ TEST(Currencies, ATitleMayNameAnyOfThem) {
                                   "In dollars (Canadian)",
                                   "Amounts in Taiwan dollars",
                                   "AUD 01/03/2027 drawdowns"}) {
-    EXPECT_THAT(asked(title + table), HasSubstr("Row 1 says")) << title;
+    EXPECT_THAT(insisted_on(title + table), HasSubstr("Row 1 says")) << title;
   }
   for (const std::string title :
        {"ALL DRAWDOWNS", "Branch:,ALL", "MILL SDN BHD DRAWDOWNS", "Drawdowns in real time",
@@ -489,7 +489,7 @@ TEST(Currencies, AUnitNeedNotBeKnownToRefuseAFile) {
                                   "Drawdowns in zł",
                                   "Drawdowns (RM)",
                                   "Amounts in RM unless stated"}) {
-    EXPECT_THAT(asked(title + table), HasSubstr("Row 1 says")) << title;
+    EXPECT_THAT(insisted_on(title + table), HasSubstr("Row 1 says")) << title;
   }
   for (const std::string title :
        {"Currency: All", "Currency:,All", "Currency: in USD", "Amounts in USD (converted from EUR)",
@@ -508,7 +508,7 @@ TEST(Currencies, AWordForDollarsDoesNotExcuseTheRestOfAUnit) {
        {"Amounts in US cents", "Amounts in minor units", "Amounts in local currency units",
         "Amounts in Aus dollars", "Amounts in Can. dollars", "Amounts x1000", "In USD hundreds",
         "Amounts in USD cents", "Figures in tens of dollars", "Values (x 1 000)"}) {
-    EXPECT_THAT(asked(title + table), HasSubstr("Row 1 says")) << title;
+    EXPECT_THAT(insisted_on(title + table), HasSubstr("Row 1 says")) << title;
   }
   for (const std::string title :
        {"Amounts in United States dollars", "Amounts in dollars and cents", "Amounts in USD net",
@@ -528,7 +528,7 @@ TEST(Currencies, NoPunctuationHidesAUnitOrMakesOneOfDollars) {
         "Amounts in the smallest currency unit", "Amounts in USD mil", "Amounts in dollars Cdn",
         "Amounts x100", "Amount in minor units", "Amounts reported in minor units",
         "(Amounts in RM)"}) {
-    EXPECT_THAT(asked(title + table), HasSubstr("Row 1 says")) << title;
+    EXPECT_THAT(insisted_on(title + table), HasSubstr("Row 1 says")) << title;
   }
   for (const std::string title :
        {"(Amounts in USD)", "Drawdowns March 2027 (amounts in USD)", "(All amounts in US dollars)",

@@ -31,6 +31,15 @@ TEST(Ordinary, TheNameOfAFirmOrAReportAsksNothing) {
   }
 }
 
+TEST(Ordinary, NorDoesATitleThatSaysDollars) {
+  for (const char* title :
+       {"(Amounts in USD)", "Drawdowns March 2027 (amounts in USD)", "(All amounts in US dollars)",
+        "Amounts in US$", "Amounts in $", "Amounts in U.S. dollars as of 31 March", "Amounts in,USD",
+        "Currency: USD - Page 1", "Currency: United States Dollar", "ALL DRAWDOWNS", "Prepared by,Bob"}) {
+    EXPECT_EQ(code_of(under(title), kAllDraws), "accepted") << title;
+  }
+}
+
 TEST(Ordinary, NoCapitalMakesANameOfAUnitOrAKindOfRows) {
   for (const char* title :
        {"Sales Report Tuhansina", "Report - Angaben Tausend", "Statement Dalam Ribuan",
@@ -54,10 +63,9 @@ TEST(Ordinary, DollarsAreNeitherProposedNorInheritedUnderAnyLanguagesThousands) 
 }
 
 TEST(Ordinary, ATitleIsNotAskedAboutAgainForItsMonthOrItsFigures) {
-  for (const auto& [first, next] :
-       {std::pair{"Laskut maaliskuuta 2027", "Laskut huhtikuuta 2027"},
-        {"Laskut maaliskuu 2027", "Laskut huhtikuu 2027"},
-        {"Batch 4711 with 2 items", "Batch 4790 with 31 items"}}) {
+  for (const auto& [first, next] : {std::pair{"Laskut maaliskuuta 2027", "Laskut huhtikuuta 2027"},
+                                    {"Laskut maaliskuu 2027", "Laskut huhtikuu 2027"},
+                                    {"Batch 4711 with 2 items", "Batch 4790 with 31 items"}}) {
     EXPECT_EQ(code_of(under(next), once_confirmed(under(first))), "accepted") << next;
   }
 }
@@ -79,15 +87,15 @@ TEST(Ordinary, ColumnsOfNamesDatesAndRemarksAskNothing) {
 }
 
 TEST(Ordinary, ATypeOrAStatusIsNoticedUnderAHeadingOfFreeTextOrBehindANumber) {
-  for (const Extra& cells : std::vector<Extra>{
-           {"Details", "Invoice", "Invoice", "Payment"},
-           {"Description", "Invoice 17", "Invoice 18", "Cheque received"},
-           {"Voucher Name", "Sales", "Sales", "Receipt"},
-           {"State name", "Open", "Open", "Closed"},
-           {"Stage", "1-Open", "1-Open", "3-Closed"},
-           {"Remarks", "", "", "PAID"},
-           {"Remarks", "", "", "Cancelled by Birch Ltd"},
-           {"Type", "", "", "Payment from Birch Ltd"}}) {
+  for (const Extra& cells :
+       std::vector<Extra>{{"Details", "Invoice", "Invoice", "Payment"},
+                          {"Description", "Invoice 17", "Invoice 18", "Cheque received"},
+                          {"Voucher Name", "Sales", "Sales", "Receipt"},
+                          {"State name", "Open", "Open", "Closed"},
+                          {"Stage", "1-Open", "1-Open", "3-Closed"},
+                          {"Remarks", "", "", "PAID"},
+                          {"Remarks", "", "", "Cancelled by Birch Ltd"},
+                          {"Type", "", "", "Payment from Birch Ltd"}}) {
     EXPECT_TRUE(held_back(beside(cells), kAllDraws).contains(4)) << beside(cells);
   }
 }

@@ -24,7 +24,9 @@ std::vector<Column> pool_columns() {
            .headings = {"amount", "amountusd", "amountinusd", "amountus", "usdamount", "usd"},
            .hints = {".*usd.*", "(?:open|remaining|pending|outstanding).*|.*(?:amount|balance)due",
                      "amount.*", ".*(?:amount|total)"},
-           .rivals = "amount.*|(?:net|gross|open|remaining|outstanding|paid)amount|outstanding|openbalance|balancedue|" ".*usd.*amount.*|.*amount.*usd.*"},
+           .rivals = "amount.*|(?:net|gross|open|remaining|outstanding|paid)amount|outstanding|"
+                     "openbalance|balancedue|"
+                     ".*usd.*amount.*|.*amount.*usd.*"},
           {.name = "counterparty",
            .noun = "counterparty",
            .holds = Holds::text,

@@ -69,6 +69,11 @@ inline ReadOptions answering(const std::vector<std::string>& answers, const std:
   return options;
 }
 
+// The questions that a clerk who only takes the proposals does not get past.
+inline std::string insisted_on(const std::string& file, const ReadOptions& options = {}) {
+  return asked(file, answering({}, file, options));
+}
+
 // These two are for a file that is sound, and whose clerk says so if asked.
 inline std::vector<std::string> read_if_vouched(const std::string& file,
                                                 const ReadOptions& options = {}) {

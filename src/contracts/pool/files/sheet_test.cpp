@@ -160,6 +160,7 @@ TEST(Sheet, RefusesWhatIsNoTableOfRequests) {
   EXPECT_EQ(failure("").error.code, "no_rows");
   EXPECT_EQ(failure(kHeadings).error.code, "no_rows");
   EXPECT_THAT(read("PK\x03\x04..."), ElementsAre(HasSubstr("workbook")));
+  EXPECT_NE(code_of("ref,type,amount,Amount\nA,draw,1,2"), "accepted");
   EXPECT_THAT(read("ref,type,amount,amount\nA,draw,1,2"), ElementsAre(HasSubstr("two columns")));
   EXPECT_EQ(failure(std::string(kMaxFileBytes + 1, 'x')).error.code, "too_large");
   std::string tall = kHeadings;

@@ -17,7 +17,7 @@ TEST(Wording, DollarsNameACurrencyOnlyIfNothingElseIsSaidOfThem) {
         "Amounts in transaction currency; USD equivalent in the last column",
         "Amounts in local currency - USD/MXN 17.2", "Amounts in Canadian currency ($)",
         "Amounts in Australian currency (dollars)", "Amounts in Canadian currency dollars"}) {
-    EXPECT_EQ(code_of(titled(title)), kAsks) << title;
+    EXPECT_THAT(insisted_on(titled(title)), HasSubstr("Row 1 says")) << title;
   }
   for (const std::string_view title :
        {"Amounts in local currency (USD)", "Amounts in account currency ($)",
@@ -37,7 +37,7 @@ TEST(Wording, AMultipleCountsAnywhereInANoteAboutAmounts) {
         "Amounts in USD - mil", "Amounts in USD mil rounded", "Amounts in USD, minor",
         "Values divided by 1,000", "Figures to the nearest thousand",
         "Amounts in USD, cents included, shown as millions"}) {
-    EXPECT_EQ(code_of(titled(title)), kAsks) << title;
+    EXPECT_THAT(insisted_on(titled(title)), HasSubstr("Row 1 says")) << title;
   }
   for (const std::string_view title :
        {"Amounts in USD. Minor differences are due to rounding", "Amounts in USD, cents included",
@@ -54,7 +54,7 @@ TEST(Wording, NoLaterWordHidesAUnit) {
        {"Amounts in USD, 000s omitted", "Amounts in USD - 000 omitted",
         "Amounts in dollars, Cdn funds", "Amounts in $ - Cdn funds",
         "Beträge in USD - Mio gerundet", "Amounts in USD, in million rounded"}) {
-    EXPECT_EQ(code_of(titled(title)), kAsks) << title;
+    EXPECT_THAT(insisted_on(titled(title)), HasSubstr("Row 1 says")) << title;
   }
 }
 
@@ -83,14 +83,14 @@ TEST(Wording, AUnitIsKnownAsReportsGiveIt) {
                                        "Amounts are converted to local currency",
                                        "Divide all amounts by 100",
                                        "Multiplier: 1000"}) {
-    EXPECT_EQ(code_of(titled(title)), kAsks) << title;
+    EXPECT_THAT(insisted_on(titled(title)), HasSubstr("Row 1 says")) << title;
   }
 }
 
 TEST(Wording, AUnitMayStandInTheCellAfterItsLabel) {
   const std::string table = "\nref,type,amount\nA,draw,1250";
   for (const std::string title : {"Amounts in,local currency", "Scaling,1000"}) {
-    EXPECT_EQ(code_of(title + table), kAsks) << title;
+    EXPECT_THAT(insisted_on(title + table), HasSubstr("Row 1 says")) << title;
   }
   for (const std::string title :
        {"Amounts in,USD", "Amounts in:,US dollars", "Scaling,1", "Rounding,None"}) {
@@ -339,6 +339,8 @@ TEST(Wording, ARejectedStopThatIsBadMayBeLeftOut) {
   };
   EXPECT_TRUE(may_leave_out("cut,20.00"));
   EXPECT_TRUE(may_leave_out("stop,0.00"));
+  EXPECT_THAT(read_skipping("reference,operation,amount,counterparty,status\n"
+                            "A,stop,0.00,nobody,rejected\nB,draw,5.00,,"), ElementsAre("draw B 5.00"));
 }
 
 }  // namespace
