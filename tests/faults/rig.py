@@ -134,8 +134,8 @@ class Rig:
     def await_calm(self) -> None:
         self.await_validators()
         for wallet in self.wallets:
-            # As the command warned, such a token ends if the store has missed an earlier restore.
-            if wallet.is_undated and wallet.is_restored:
+            self.recorder.expect(wallet.has_caught_up, f"{wallet.name} to be ready")
+            if wallet.has_lost_its_token():
                 self.recorder.note(f"  {wallet.name} was restored with no ledger in reach")
                 wallet.stop()
                 wallet.declare_restored()

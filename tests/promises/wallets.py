@@ -132,9 +132,16 @@ class Wallet(Part):
         """A call that overlaps a change of store says nothing about either."""
         return store if store == self.store else -1
 
+    def has_caught_up(self) -> bool:
+        return self.server.ask("GET", "/readyz")[0] == 200
+
     def is_ready(self) -> bool:
-        return self.server.ask("GET", "/readyz")[0] == 200 and (
+        return self.has_caught_up() and (
             not self.is_restored or self.ask("GET", "/v1/policy")[0] == 200)
+
+    def has_lost_its_token(self) -> bool:
+        """As `reset-admin` warns that it may, if the ledger was out of reach."""
+        return self.is_undated and self.is_restored and self.send("GET", "/v1/policy")[0] == 401
 
     def hire(self, clerk: str) -> None:
         self.ask("POST", "/v1/clerks", {"name": clerk, "roles": ["enter"]}, timeout_s=60)
