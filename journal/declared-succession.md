@@ -29,11 +29,14 @@ None of these was built.
 | Spare undated credentials | That is OPS-57 again, for any restore made in an outage |
 | Take any undeclared store's transaction for a sign, always | A replaced store still sends its pending requests, and would unseat its successor |
 
-## Two things that the first draft got wrong
+## What the first draft got wrong
 
 A thief of the seed can restore it and confirm, again and again, and each declaration ends the true wallet's credentials. The party needs those to lock itself. So "replaces all" spares a copy that has not declared itself yet, whose id the thief cannot know, and the runbook gives `reset-admin --beside`.
 
 A removed administrator who reaches an image before it has caught up can give `admin` a token, which the restore would then spare. Release 0.4 had that too. A change by any other clerk now ends the sparing.
+
+A store from 0.4 got its place from any mark of its own, also from one that it read while catching up. If it had stopped just after a change of clerks, it then missed a successor that 0.4 had restored, and went on with its old tokens.
+An upgrade of real wallets showed that. Such a store now gets its place only from a request that ends after it has caught up.
 
 ## What it costs
 

@@ -192,7 +192,8 @@ bool may_name_a_unit(std::string_view text) {
 }
 
 bool may_give_a_unit(std::string_view text) {
-  static const RE2 kOfAmounts(R"(\b(?:amount|figure|value|currenc|dollar|in\b)|usd|\$|\(\pL\pL?\))");
+  static const RE2 kOfAmounts(
+      R"(\b(?:amount|figure|value|currenc|dollar|in\b)|usd|\$|\(\pL\pL?\))");
   return may_name_a_unit(text) ||
          (RE2::PartialMatch(fold(text), kOfAmounts) && !unknown_words_in(text).empty());
 }

@@ -20,7 +20,9 @@ std::string header(const net::HttpRequest& request, std::string_view name) {
 
 Result<Clerk> known(std::optional<Clerk> clerk) {
   if (clerk) return std::move(*clerk);
-  return fail("not_signed_in", "sign in, or send a valid token as `Authorization: Bearer TOKEN`");
+  return fail("not_signed_in",
+              "sign in, or send a valid token as `Authorization: Bearer TOKEN`. "
+              "All tokens end when a wallet is restored, or a restored one replaces it");
 }
 
 std::optional<std::string> cookie(const net::HttpRequest& request, const std::string& name) {

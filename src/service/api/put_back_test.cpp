@@ -331,6 +331,20 @@ TEST_F(ImageWithNewCredentials, FromAGroupsRestoreDoesNotUndoTheOperatorsNextOne
   EXPECT_EQ(call("anew", "GET /v1/session").code(), "");
 }
 
+TEST_F(PutBack, AnImageFromBeforeDeclarationsNoticesItsSuccessorAfterAMarkOfItsOwn) {
+  send_slowly(request_by("administrator", "DELETE /v1/clerks/nobody"));
+  const Image old = storage->after_power_cut();
+  ASSERT_TRUE(Provenance{.generation = Provenance::load(*old)->generation}.save(*old));
+  ASSERT_TRUE(old->apply_and_sync({.tables = {{"provenance.1", {{Bytes{1}, std::nullopt}}}}}));
+  loop.run_for(30s);
+  const Image successor = std::make_shared<wallet::MemoryStorage>();
+  ASSERT_TRUE(Staff::install(*successor, admin_) && Provenance{.has_place = true}.save(*successor));
+  ASSERT_FALSE(is_restored_on(successor));
+  ASSERT_EQ(call("admin", "POST /v1/clerks", {{"name", "joiner"}}).status, 201);
+  EXPECT_TRUE(is_restored_on(old));
+  EXPECT_EQ(enter(draw("a", "1")).code(), "not_signed_in");
+}
+
 TEST_F(PutBack, ATrialRestoreThatNobodyChangesReplacesNoStore) {
   const Image live = take_image();
   ASSERT_TRUE(is_restored_on(from_seed()));

@@ -35,7 +35,9 @@ Result<Provenance> provenance_in(auto& store) {
   using enum Succession::Step;
   const Result<FirstRow> first = row_or(store, kProvenanceKey, FirstRow());
   PLEDGER_TRY(first);
-  const Succession implied{first->stage == Provenance::Stage::current ? settled : undeclared};
+  const Succession implied{
+      .step = first->stage == Provenance::Stage::current ? settled : undeclared,
+      .is_inherited = first->generation > 0};
   return row_or(store, kSuccessionKey, implied).map([&](const Succession& succession) {
     return Provenance{first->generation, first->stage, first->has_new_administrator,
                       first->has_place, succession};

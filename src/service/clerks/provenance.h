@@ -23,6 +23,8 @@ struct Succession {
   bool is_new_copy = false;
   // The operator last gave `admin` credentials after every record before this position.
   ledger::Position issued_at = 0;
+  // It was made before stores declared themselves, and so may be the store that replaced it.
+  bool is_inherited = false;
 };
 
 struct Provenance {

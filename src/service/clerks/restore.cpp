@@ -38,7 +38,11 @@ void Restore::on_mark(const wallet::Marks::Seen& mark) {
   if (mark.is_forgotten || (mark.replaces && provenance_.succession.step == undeclared)) {
     return on_stale(mark.position, "a mark of this wallet that its store does not know of");
   }
-  if (!mark.replaces) return on_past_read();
+  if (!mark.replaces) {
+    // An undeclared successor may come later in the ledger.
+    if (!provenance_.succession.is_inherited) on_past_read();
+    return;
+  }
   provenance_.has_place = true;
   provenance_.succession.is_new_copy = false;
   set_step(settled);

@@ -34,8 +34,9 @@ TEST(Ordinary, TheNameOfAFirmOrAReportAsksNothing) {
 TEST(Ordinary, NorDoesATitleThatSaysDollars) {
   for (const char* title :
        {"(Amounts in USD)", "Drawdowns March 2027 (amounts in USD)", "(All amounts in US dollars)",
-        "Amounts in US$", "Amounts in $", "Amounts in U.S. dollars as of 31 March", "Amounts in,USD",
-        "Currency: USD - Page 1", "Currency: United States Dollar", "ALL DRAWDOWNS", "Prepared by,Bob"}) {
+        "Amounts in US$", "Amounts in $", "Amounts in U.S. dollars as of 31 March",
+        "Amounts in,USD", "Currency: USD - Page 1", "Currency: United States Dollar",
+        "ALL DRAWDOWNS", "Prepared by,Bob"}) {
     EXPECT_EQ(code_of(under(title), kAllDraws), "accepted") << title;
   }
 }

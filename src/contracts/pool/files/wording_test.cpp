@@ -340,7 +340,8 @@ TEST(Wording, ARejectedStopThatIsBadMayBeLeftOut) {
   EXPECT_TRUE(may_leave_out("cut,20.00"));
   EXPECT_TRUE(may_leave_out("stop,0.00"));
   EXPECT_THAT(read_skipping("reference,operation,amount,counterparty,status\n"
-                            "A,stop,0.00,nobody,rejected\nB,draw,5.00,,"), ElementsAre("draw B 5.00"));
+                            "A,stop,0.00,nobody,rejected\nB,draw,5.00,,"),
+              ElementsAre("draw B 5.00"));
 }
 
 }  // namespace
