@@ -64,10 +64,13 @@ The last column was tuned on these files, so new ones will do worse.
 The first version was wrong in both directions for one reason. It took any word with a capital for a name if `Report` or `Ltd` stood in the title, and none otherwise. So `Hanseatic Timber AG` asked, and `Sales Report Tuhansina` was entered in dollars.
 
 - **A name is two or more words with capitals, or ends in a legal form.** What gives a unit is a sentence or an abbreviation. Over only some of the rows, a name may be that of their kind, and still asks.
-- **ICU knows each language's words for a thousand and a million.** A word that begins like one is never a name. Dollars are not proposed under it either, as they had been for `Summat tuhansina`, which a layout from 0.4 even took unasked. Loading them costs about 15 ms, once.
+- **ICU knows each language's words for a thousand and a million.** A word that begins like one is never a name. Dollars are not proposed under it either, as they had been for `Summat tuhansina`, which a layout from 0.4 even took unasked.
+  A second set of 63 files showed that this was not enough: `Svenska Kronor` and six others passed as names. ICU also has each currency's name at home, and with those all 26 doubtful titles ask, as do 9 of the 37 ordinary files. Loading both costs about 20 ms, once.
 - **Values outweigh a heading.** `Details` with `Invoice` and `Payment` under it was free text, so the payment was drawn. A column in which one of the reader's own words stands alone now holds kinds. One that has mostly firms holds names.
 - **A topic has nothing that changes by the month.** A Finnish month or a batch's number asked again each time. So did a column of names, in the first month that had under 13 of them.
 - **A guess passes over a column that counts the rows,** and names the other columns of money. It had proposed `1`, `2` and `3` as references, which conflict a month later.
+
+Looking at free text costs time. In one run each on a busy machine, 200,000 rows of 7 columns took 1.75 CPU seconds, against 1.51 before and 2.91 in release 0.4.
 
 Of 13 new layouts, 12 import after one confirmation, and their next month after none. In two of those the clerk must notice that the question names a better column of amounts. The other has each customer's details in a row among the invoices, and is refused.
 
@@ -77,4 +80,4 @@ Nor did profiles make the checks of moved cells redundant. An unquoted comma is 
 ## What remains
 
 Free text cannot be confirmed. A status that hides in a remark, among a confirmed report's group names, or in bare numbers under an unknown heading, is not noticed.
-Nor is a total whose reference is written like the invoices'. A clerk may also confirm wrongly, where a known wording used to refuse. Expected figures catch all of these but a wrong unit.
+Nor is a total whose reference is written like the invoices', a credit note that only its prefix shows, or a whole report of the wrong kind, such as `Refunds Report`. A clerk may also confirm wrongly, where a known wording used to refuse. Expected figures catch all of these but a wrong unit.

@@ -21,14 +21,17 @@ void add_words(WordSet& set, const icu::UnicodeString& name) {
   for (const std::string& word : words_in(fold(name.toUTF8String(utf8)))) set.insert(word);
 }
 
-std::vector<icu::Locale> all_languages() {
+std::vector<icu::Locale> all_locales(bool of_countries) {
   int32_t count = 0;
   const icu::Locale* first = icu::Locale::getAvailableLocales(count);
-  const std::span locales(first, count);
-  std::vector<icu::Locale> all(locales.begin(), locales.end());
-  std::erase_if(all, [](const icu::Locale& locale) { return *locale.getCountry() != '\0'; });
+  std::vector<icu::Locale> all;
+  for (const icu::Locale& locale : std::span(first, count)) {
+    if ((*locale.getCountry() != '\0') == of_countries) all.push_back(locale);
+  }
   return all;
 }
+
+std::vector<icu::Locale> all_languages() { return all_locales(false); }
 
 WordSet calendar_words(const std::vector<icu::Locale>& languages, bool with_days) {
   using Symbols = icu::DateFormatSymbols;
@@ -116,7 +119,28 @@ bool may_be_a_multiple(const std::string& word) {
   return kStems.contains(stem_of(word));
 }
 
-bool is_in_a_currencys_name(const std::string& word) { return currencies().words.contains(word); }
+bool is_in_a_currencys_name(const std::string& word) {
+  static const WordSet kAtHome = [] {
+    WordSet words;
+    for (const icu::Locale& locale : all_locales(true)) {
+      UErrorCode status = U_ZERO_ERROR;  // It fails for a region with no currency, such as Europe.
+      std::array<char16_t, 64> text{};
+      ucurr_forLocale(locale.getName(), text.data(), text.size(), &status);
+      for (const char* count : {"one", "other"}) {
+        int32_t size = 0;
+        const char16_t* name =
+            ucurr_getPluralName(text.data(), locale.getName(), nullptr, count, &size, &status);
+        if (U_SUCCESS(status)) add_words(words, {name, size});
+      }
+      const int32_t size =
+          uloc_getDisplayKeyword("currency", locale.getName(), text.data(), text.size(), &status);
+      if (U_SUCCESS(status)) add_words(words, {text.data(), size});
+    }
+    absl::erase_if(words, [](const std::string& each) { return each.size() < 4; });  // As "de".
+    return words;
+  }();
+  return currencies().words.contains(word) || kAtHome.contains(word);
+}
 
 bool is_a_foreign_code(const std::string& word) {
   return word != "USD" && currencies().codes.contains(word);

@@ -12,7 +12,7 @@ bool is_a_month_anywhere(const std::string& word);
 // Whether it begins like any language's word for a thousand or more, as "tuhansina" does.
 bool may_be_a_multiple(const std::string& word);
 
-// In English.
+// In English or in the language of its own country. Any language's word for a currency counts too.
 bool is_in_a_currencys_name(const std::string& word);
 // This one takes capitals, and is false for USD.
 bool is_a_foreign_code(const std::string& word);

@@ -99,6 +99,7 @@ void Values::look_at(const Record& record, size_t column, Line& line) {
   Seen& seen = columns_[column];
   const std::string_view cell = record.cell(column).substr(0, kLongestValueBytes);
   std::string text = fold(cell);
+  ++seen.rows;
   if (!seen.is_first_filled) seen.is_first_filled = !text.empty();
   if (text.empty()) return look_at_gap(column, line);
   seen.above.clear();
@@ -122,11 +123,12 @@ void Values::look_at(const Record& record, size_t column, Line& line) {
   if (seen.headed == Headed::unknown && text == "M") return;
   auto found = seen.values.find(text);
   if (found == seen.values.end()) {
-    seen.has_too_many |= seen.values.size() == kMostKindsAskedAbout;
+    seen.has_too_many |= seen.values.size() == (is_free ? kMostKinds + 1 : kMostKindsAskedAbout);
     if (seen.has_too_many) return;
-    seen.has_a_kind |= is_a_kind(text);
     found = seen.values.emplace(text, doubt_of(column, text, cell)).first;
+    if (is_a_kind(text)) seen.of_kinds.push_back(found->second);
   }
+  seen.kinds += std::ranges::count(seen.of_kinds, found->second);
   if (seen.headed == Headed::kinds && !layout_.key_of(column).ends_with("status")) {
     seen.above = cell;
   }
@@ -141,8 +143,9 @@ void Values::finish(size_t column, std::vector<DoubtId>& dropped) {
   });
   const bool has_many = seen.values.size() > kMostKinds;
   const bool seems_free = seen.headed == Headed::unknown && !was_asked &&
-                          (has_many || (seen.firms_less_others > 0 && !seen.has_a_kind));
-  const bool has_kinds = !has_many && (was_asked || (seen.has_a_kind && seen.values.size() > 1));
+                          (has_many || (seen.firms_less_others > 0 && seen.kinds == 0));
+  const bool has_kinds =
+      !has_many && (was_asked || (seen.kinds > (seen.rows > 2 ? 1 : 0) && seen.values.size() > 1));
   const bool is_of_names = seems_free || (is_free_text(seen.headed) && !has_kinds);
   // A later file may have too few rows to show that the column holds names.
   if (seems_free || (seen.has_too_many && !is_of_names)) {

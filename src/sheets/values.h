@@ -25,9 +25,11 @@ class Values {
   struct Seen {
     Headed headed{};
     absl::flat_hash_map<std::string, DoubtId> values;
+    std::vector<DoubtId> of_kinds;
     bool has_too_many = false;
     bool has_plain_value = false;
-    bool has_a_kind = false;  // Such as "Invoice", so its other values may be kinds too.
+    size_t rows = 0;
+    size_t kinds = 0;  // Cells such as "Invoice", so that its other values may be kinds too.
     int firms_less_others = 0;
     std::optional<bool> is_first_filled;
     std::string above;  // The last value, if it is in doubt.

@@ -46,7 +46,8 @@ TEST(Ordinary, NoCapitalMakesANameOfAUnitOrAKindOfRows) {
        {"Sales Report Tuhansina", "Report - Angaben Tausend", "Statement Dalam Ribuan",
         "Receivables Report TSEK", "Alder Ltd - Lacs", "Report: RMB", "Report Tkr", "Report Thous.",
         "Rupees Statement", "EUR,Alder Ltd", "IN THOUSANDS AS AT 31 MARCH", "Paid Invoices Report",
-        "Proforma Invoice List", "Credit notes", "Gutschriften"}) {
+        "Proforma Invoice List", "Credit notes", "Gutschriften", "Moneda Local", "Svenska Kronor",
+        "Türk Lirası"}) {
     EXPECT_EQ(code_of(under(title), kAllDraws), kAsks) << title;
   }
   EXPECT_EQ(code_of(under("") + "Refunds Report\nA-3,8.00", kAllDraws), kAsks);
@@ -78,6 +79,7 @@ TEST(Ordinary, ColumnsOfNamesDatesAndRemarksAskNothing) {
            {"Name 1", "Birch", "Cedar", "Elm"},
            {"Customer Code", "BIRCH", "CEDAR", "ELM"},
            {"Modified By", "jsmith", "alee", "jsmith"},
+           {"Comments", "ok", "new buyer", "pending"},
            {"Bemerkungen", "eilig", "", ""},
            {"Narration", "Being goods sold", "Being rice sold", ""},
            {"Month", "March", "March", "April"},
