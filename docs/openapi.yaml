@@ -322,7 +322,7 @@ paths:
                 properties:
                   entries: &entries {type: array, items: {$ref: "#/components/schemas/Entry"}}
                   for_you:
-                    description: By `sequence`, what the party's own acceptances among them mean for the caller, and which failed entries are halves of a draw-and-pay.
+                    description: By `sequence`, what the party's own acceptances among them mean for the caller, and which entries are halves of a draw-and-pay.
                     additionalProperties:
                       properties:
                         wire: {$ref: "#/components/schemas/Wire"}

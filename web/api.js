@@ -125,10 +125,16 @@ export async function newestEntry() {
 }
 
 // A page of the history, in which each entry has what it means for the clerk who is signed in.
-export async function getHistory(query) {
-  const page = await get("/v1/history", query);
+export async function getHistory(query, unwanted) {
+  const page = await get("/v1/history", query, unwanted);
   const entries = page.entries.map((entry) => ({ ...entry, ...page.for_you[entry.sequence] }));
   return { ...page, entries };
+}
+
+// The same for screens that nobody wires from.
+export async function getHistoryToBrowse(query, unwanted) {
+  const page = await getHistory(query, unwanted);
+  return { ...page, entries: page.entries.map((entry) => ({ ...entry, wire: undefined })) };
 }
 
 export function pause(ms) {

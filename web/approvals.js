@@ -19,7 +19,7 @@ import {
 import { filterForm } from "./filters.js";
 import { count, money, totalOf } from "./format.js";
 import { outcomesCard } from "./outcomes.js";
-import { partsOf, withPairsJoined } from "./pairs.js";
+import { asWhole } from "./pairs.js";
 import { selection } from "./selection.js";
 
 const pageSize = 200;
@@ -51,7 +51,8 @@ function summarise(requests) {
   return [...new Set(requests.map(({ operation }) => operation))].map(sumOf).join(", ");
 }
 
-function nameOf({ operation, ref }) {
+function nameOf(request) {
+  const { operation, ref } = asWhole(request);
   return `${operation} ${ref}`;
 }
 
@@ -82,18 +83,12 @@ async function addPayments(requests, known) {
 
 // A row that a colleague had entered first is that colleague's request, and is decided apart.
 function waitingIn(upload) {
-  const counts = upload.by_row ?? upload;
-  return counts.awaiting_approval - counts.awaiting_from_others;
+  return upload.awaiting_approval - upload.awaiting_from_others;
 }
 
 // A decision on a file also takes the rows that its own clerk is trying again.
 function hasRowsOf(retry, first) {
   return first.tried_again_in === retry.id && first.entered_by === retry.entered_by;
-}
-
-// A decision reaches only the halves that are listed.
-function joined(requests) {
-  return withPairsJoined(requests, { onlyWhole: true });
 }
 
 // The uploads that have rows awaiting approval. A decision takes all of those rows, listed or not.
@@ -104,7 +99,7 @@ function filesCard(signal, verbsFor, decide) {
       problem.attempt(async () => {
         const { rows } = await get(`/v1/imports/${upload.id}/approvals`);
         if (rows.length === 0) throw new Error("No row of this file awaits approval now.");
-        decide(verb, joined(rows.map((row) => ({ entered_by: upload.entered_by, ...row }))));
+        decide(verb, rows.map((row) => ({ entered_by: upload.entered_by, ...row })));
       });
     return button(verb, onclick, { "aria-label": `${verb} ${upload.name}` });
   };
@@ -143,24 +138,22 @@ export function approvalsScreen(session, signal) {
     await problem.attempt(async () => {
       let isFinal = true;
       const overtaken = [];
-      const step = requests.some(({ parts }) => parts) ? maxAtOnce / 2 : maxAtOnce;
       for (let end = 0; end < requests.length; ) {
-        const some = requests.slice(end, (end += step));
-        const parts = some.flatMap(partsOf);
+        const some = requests.slice(end, (end += maxAtOnce));
         const decide = async () => {
           // In an outage, the answer to a rejection waits a while for the ledger.
           reveal(underWay, `${decisions[verb].doing}: ${summarise(requests)}…`);
-          const body = { requests: parts.map(contentOf) };
+          const body = { requests: some.map(contentOf) };
           const path = `/v1/approvals/${verb.toLowerCase()}`;
           const answer = await sendDecision(path, body).finally(() => show(underWay));
           isFinal &&= answer.final;
           overtaken.push(...(answer.not_rejected ?? []));
-          return parts.map((each) => ({ ...each, status: "pending" }));
+          return some.map((each) => ({ ...each, status: "pending" }));
         };
         await (verb === "Approve" ? outcomes.watch(decide) : decide());
         chosen.untick(some);
-        const wasOvertaken = (part) => overtaken.some((other) => nameOf(other) === nameOf(part));
-        const decided = requests.slice(0, end).filter((each) => !partsOf(each).some(wasOvertaken));
+        const wasOvertaken = (each) => overtaken.some((other) => nameOf(other) === nameOf(each));
+        const decided = requests.slice(0, end).filter((each) => !wasOvertaken(each));
         const what = `${decisions[verb].past}: ${summarise(decided)}.`;
         reveal(done, what, !isFinal && ` ${decisions[verb].rest}`);
       }
@@ -242,8 +235,7 @@ export function approvalsScreen(session, signal) {
   const refresh = keepFresh(signal, async () => {
     const waiting = await readPage();
     await addPayments(waiting.requests, payments);
-    const requests = joined(waiting.requests);
-    list.update({ policy: await get("/v1/policy"), ...waiting, requests });
+    list.update({ policy: await get("/v1/policy"), ...waiting });
   });
   keepFresh(signal, outcomes.follow);
   return [

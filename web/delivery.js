@@ -1,5 +1,4 @@
 // Getting a clerk's orders to the wallet, in the order of entry, and reading what became of them.
-// An order makes a list of requests, its parts: a draw and its payment, or else just one.
 import { call, get, isSignedInAs, newestEntry, pause } from "./api.js";
 import { isOpen } from "./standing.js";
 
@@ -11,7 +10,7 @@ addEventListener("beforeunload", (event) => undelivered > 0 && event.preventDefa
 
 async function find(operation, ref, wait = 0) {
   try {
-    return await get("/v1/requests", { operation, ref, wait });
+    return { ...(await get("/v1/requests", { operation, ref, wait })), operation };
   } catch (error) {
     if (error.code === "conflict") return { ...error.details.request, status: "conflict" };
     if (error.code !== "not_found") throw error;
@@ -21,9 +20,11 @@ async function find(operation, ref, wait = 0) {
 
 async function send(order) {
   const { operation, ...content } = order;
-  if (operation !== "draw-and-pay") return [await call("POST", "/v1/requests", order)];
+  if (operation !== "draw-and-pay") return call("POST", "/v1/requests", order);
   const { draw, pay } = await call("POST", "/v1/draw-and-pay", content);
-  return pay ? [draw, pay] : [draw];
+  if (pay) return { ...pay, operation };
+  // A draw by itself has failed under this reference, so no payment was entered.
+  throw Object.assign(new Error(), { code: "conflict", details: { request: draw } });
 }
 
 // A retry must name the answer that it follows, or sending it twice would ask afresh twice. Where
@@ -38,21 +39,20 @@ async function withRetryBound(order) {
 // answer the wallet calls it a repeat, though it may be new. What the wallet held before the first
 // try tells the two apart.
 async function sendUntilAnswered(clerk, order, onTrouble) {
-  const operations = order.operation === "draw-and-pay" ? ["draw", "pay"] : [order.operation];
   let before;
   let mayBeSaved = false;
-  const isOwnTry = (part, index) =>
-    mayBeSaved && part.entered_by === clerk && part.entered_at !== before[index]?.entered_at;
+  const isOwnTry = (request) =>
+    mayBeSaved && request.entered_by === clerk && request.entered_at !== before?.entered_at;
   for (; ; await pause(1000)) {
     let isSent = false;
     try {
       if (!isSignedInAs(clerk)) continue;
       order = await withRetryBound(order);
-      before ??= await Promise.all(operations.map((operation) => find(operation, order.ref)));
+      if (before === undefined) before = await find(order.operation, order.ref);
       if (!isSignedInAs(clerk)) continue;
       isSent = true;
-      const parts = await send(order);
-      return parts.map((part, at) => ({ ...part, repeat: part.repeat && !isOwnTry(part, at) }));
+      const request = await send(order);
+      return { ...request, repeat: request.repeat && !isOwnTry(request) };
     } catch (error) {
       if (!error.passes) throw Object.assign(error, { mayBeSaved });
       mayBeSaved ||= isSent;
@@ -61,7 +61,7 @@ async function sendUntilAnswered(clerk, order, onTrouble) {
   }
 }
 
-// Gives the order's parts, or throws why it was not entered. A repayment must not overtake its
+// Gives the order's request, or throws why it was not entered. A repayment must not overtake its
 // draw, so an order waits until the clerk's earlier ones have been answered.
 export function deliver(clerk, order, onTrouble) {
   ++undelivered;
@@ -72,25 +72,20 @@ export function deliver(clerk, order, onTrouble) {
   return answer;
 }
 
-// The wallet had saved this part, so only a restore can have made it forget.
-function lost(part) {
+// The wallet had saved this request, so only a restore can have made it forget.
+function lost(request) {
   const message = "The wallet was restored, and no longer has this. Enter it again: it counts once.";
-  return { ...part, status: "lost", reason: { message } };
+  return { ...request, status: "lost", reason: { message } };
 }
 
-// If a colleague has tried a part again meanwhile, the newer answer is not this clerk's.
-export async function readAgain(parts) {
-  const newer = [];
-  for (const part of parts) {
-    const isFirstOpen = part === parts.find(({ status }) => status === "pending");
-    const found = await find(part.operation, part.ref, isFirstOpen ? 10 : 0);
-    // The backup may end with an earlier round, which was over before this one began.
-    const isKept = found && !(isOpen(part) && found.entered_at < part.entered_at);
-    const now = isKept ? found : lost(part);
-    // A restore may forget who entered it and when, but a receipt is for good.
-    const hasSameReceipt = part.receipt && part.receipt.position === now.receipt?.position;
-    const isSame = hasSameReceipt || now.entered_at === part.entered_at;
-    newer.push({ ...now, repeat: part.repeat || !isSame });
-  }
-  return newer;
+// If a colleague has tried it again meanwhile, the newer answer is not this clerk's.
+export async function readAgain(request) {
+  const found = await find(request.operation, request.ref, request.status === "pending" ? 10 : 0);
+  // The backup may end with an earlier round, which was over before this one began.
+  const isKept = found && !(isOpen(request) && found.entered_at < request.entered_at);
+  const now = isKept ? found : lost(request);
+  // A restore may forget who entered it and when, but a receipt is for good.
+  const hasSameReceipt = request.receipt && request.receipt.position === now.receipt?.position;
+  const isSame = hasSameReceipt || now.entered_at === request.entered_at;
+  return { ...now, repeat: request.repeat || !isSame };
 }

@@ -6,7 +6,6 @@ import { deliver, readAgain } from "./delivery.js";
 import { ask } from "./dialog.js";
 import { button, h, show } from "./dom.js";
 import { money, parseAmount, requireAmount, sentence } from "./format.js";
-import { asOne } from "./pairs.js";
 import { retryButton } from "./retry.js";
 import { awaitsBank, canBeRetried, earlierEntryOf, hasFailed, isOpen } from "./standing.js";
 
@@ -22,7 +21,7 @@ function pauseFor(request, list) {
 function remarkOn(request) {
   if (!hasFailed(request)) return null;
   return [
-    request.isDrawn && "The amount is still drawn: pay it again, or repay it. ",
+    request.pair?.drawn && "The amount is still drawn: pay it again, or repay it. ",
     request.repeat && `This is the earlier answer, to the entry ${earlierEntryOf(request)}.`,
   ];
 }
@@ -58,10 +57,8 @@ function draw(line, request, remark, action) {
   );
 }
 
-async function follow(line, list, order, parts) {
+async function follow(line, list, request) {
   for (let shown; ; ) {
-    const isPair = order.operation === "draw-and-pay";
-    const request = isPair ? asOne(parts[0], parts[1], order.counterparty) : parts[0];
     const text = JSON.stringify(request);
     if (text !== shown) {
       const action = canBeRetried(request) ? retryButton(request) : paymentLink(request);
@@ -70,11 +67,11 @@ async function follow(line, list, order, parts) {
     }
     shown = text;
     // A colleague may try a failure again.
-    const mayChange = parts.some(isOpen) || awaitsBank(request) || canBeRetried(request);
+    const mayChange = isOpen(request) || awaitsBank(request) || canBeRetried(request);
     if (!line.parentNode || !mayChange) return;
     await pauseFor(request, list);
     if (document.hidden || !isSignedInAs(list.clerk)) continue;
-    parts = await readAgain(parts).catch(() => parts);
+    request = await readAgain(request).catch(() => request);
   }
 }
 
@@ -112,8 +109,8 @@ async function enter(line, list, typed, isFromForm) {
     const drawUnsaved = (why = "") =>
       draw(line, { ...order, status: "not_saved_yet" }, `Keep this page open. ${why}`);
     drawUnsaved();
-    const parts = await deliver(list.clerk, order, (error) => drawUnsaved(sentence(error.message)));
-    await follow(line, list, order, parts);
+    const saved = await deliver(list.clerk, order, (error) => drawUnsaved(sentence(error.message)));
+    await follow(line, list, saved);
   } catch (error) {
     const holder = error.details?.request;
     const doubt = error.mayBeSaved ? " An earlier try may have been saved: look in History." : "";

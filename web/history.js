@@ -1,10 +1,10 @@
 // Searching the history, and the requests that have no answer yet. The results stay current.
-import { get, keepFresh, newestEntry } from "./api.js";
+import { get, getHistoryToBrowse, keepFresh, newestEntry } from "./api.js";
 import { column, moneyColumn } from "./columns.js";
 import { button, field, h, hint, input, live, problemBox, show, table } from "./dom.js";
 import { anyOf, filterForm, memberField } from "./filters.js";
 import { periodOf, sentence } from "./format.js";
-import { historyWithPairs, withPairsJoined } from "./pairs.js";
+import { withPairsJoined } from "./pairs.js";
 import { statusColumn, withRetriesMarked } from "./retry.js";
 import { awaitsBank } from "./standing.js";
 
@@ -45,7 +45,7 @@ function historyFinder(query, signal) {
   let hasOlder = false;
   let readTo = -1;
   const read = (bounds, most) =>
-    historyWithPairs({ ...query, ...bounds, limit: Math.min(most, maxAtOnce) }, signal);
+    getHistoryToBrowse({ ...query, ...bounds, limit: Math.min(most, maxAtOnce) }, signal);
   return async (wanted) => {
     const { sequence: newest } = await newestEntry();
     if (newest > readTo) {
@@ -70,7 +70,7 @@ function historyFinder(query, signal) {
 }
 
 function rowsOf(open, entries) {
-  return withRetriesMarked(withPairsJoined([...open, ...entries]));
+  return withRetriesMarked([...open, ...withPairsJoined(entries)]);
 }
 
 function resultsOf(query, signal) {

@@ -4,7 +4,6 @@ import { column } from "./columns.js";
 import { ask } from "./dialog.js";
 import { button, card, h, live, problemBox, table } from "./dom.js";
 import { count } from "./format.js";
-import { asOne, withPairsJoined } from "./pairs.js";
 import { retryButton, statusColumn } from "./retry.js";
 
 const uploadsAtOnce = 20;
@@ -22,6 +21,7 @@ const counts = [
   ["payments_accepted", "committed", "accepted by the bank"],
   ["payments_returned", "refused", "returned by the bank"],
   ["releases_not_kept", "refused", "not kept by the bank"],
+  ["lines_switched_back", "refused", "stopped or resumed again since"],
   ["accepted_by_others", "refused", "accepted, but not yours to wire"],
 ];
 // The rows that can be tried again together, with the count that may hold some.
@@ -44,18 +44,9 @@ function progress(upload) {
 
 function setbacksIn(upload) {
   const { refused, rejected, conflicts, payments_returned: returned } = upload;
-  const committedInVain = returned + upload.releases_not_kept + upload.accepted_by_others;
+  const committedInVain =
+    returned + upload.releases_not_kept + upload.lines_switched_back + upload.accepted_by_others;
   return refused + rejected + conflicts + committedInVain;
-}
-
-// The halves of a draw-and-pay share a number, even if a correction has put them in conflict.
-function asInTheFile(rows) {
-  const whole = rows.flatMap((each, index) => {
-    if (rows[index - 1]?.row === each.row) return [];
-    const pay = rows[index + 1];
-    return [pay?.row === each.row ? { ...asOne(each, pay), pair: undefined } : each];
-  });
-  return withPairsJoined(whole);
 }
 
 // A row that was corrected after its refusal is in conflict with that refusal until it is tried.
@@ -72,7 +63,7 @@ function setbacksPanel(problem) {
     const asked = upload;
     const { rows } = await get(`/v1/imports/${asked.id}/setbacks`, { limit: wanted });
     if (asked !== upload) return;
-    update({ name: asked.name, rows: asInTheFile(rows), hasMore: rows.length >= wanted });
+    update({ name: asked.name, rows, hasMore: rows.length >= wanted });
   };
   const open = (chosen, limit = setbacksAtOnce) =>
     problem.attempt(async () => {
@@ -103,7 +94,7 @@ async function readUploads(pages) {
   for (let page = 0; page < pages && uploads.length === page * uploadsAtOnce; ++page) {
     const query = { limit: uploadsAtOnce, before: uploads.at(-1)?.id };
     const { imports } = await get("/v1/imports", query);
-    uploads.push(...imports.map((upload) => ({ ...upload, ...upload.by_row })));
+    uploads.push(...imports);
   }
   return uploads;
 }

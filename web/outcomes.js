@@ -4,7 +4,7 @@ import { get, getHistory, newestEntry, unlessCatchingUp } from "./api.js";
 import { answersPayment, column, contentOf } from "./columns.js";
 import { button, card, h, hint, live, table } from "./dom.js";
 import { count } from "./format.js";
-import { withPairsJoined } from "./pairs.js";
+import { asWhole } from "./pairs.js";
 import {
   awaitsBank,
   earlierEntryOf,
@@ -19,8 +19,9 @@ const maxAtOnce = 1000;
 const { operation, ref, amount, status, clerk } = column;
 const columns = [operation, ref, amount, status, clerk];
 
-// Accepting and returning a payment are one request.
+// Accepting and returning a payment are one request, and a draw-and-pay goes by its payment.
 function keyOf(request) {
+  if (request.operation === "draw-and-pay") return `pay ${request.ref}`;
   return `${answersPayment(request) ? "answer" : request.operation} ${request.ref}`;
 }
 
@@ -46,7 +47,8 @@ function whyOvertaken(entry) {
 
 // `decider` is the clerk whose entry this one stands for. The request may by now be another's, and
 // the history does not say when that clerk entered it.
-function settle(request, entry) {
+function settle(request, answer) {
+  const entry = request.operation === "draw-and-pay" ? asWhole(answer) : answer;
   if (JSON.stringify(contentOf(entry)) !== JSON.stringify(contentOf(request))) {
     const reason = { message: whyOvertaken(entry) };
     return Object.assign(request, { status: "too_late", reason, wire: undefined });
@@ -118,7 +120,7 @@ export function outcomesCard(title) {
   const own = () => requests.filter((each) => !wasDecidedBefore(each));
   const draw = () =>
     list.update({
-      own: summarise(withPairsJoined(own(), { onlyWhole: true }), wanted),
+      own: summarise(own(), wanted),
       repeats: requests.filter(wasDecidedBefore),
     });
 
@@ -166,7 +168,7 @@ export function outcomesCard(title) {
     const { request, since } = followed.get(key) ?? {};
     if (!request || entry.sequence <= since) return;
     // A failed return takes nothing from an acceptance, nor the reverse.
-    if (!isBanksAnswer && entry.operation !== request.operation && hasFailed(entry)) return;
+    if (answersPayment(request) && entry.operation !== request.operation && hasFailed(entry)) return;
     if (!isBanksAnswer) settle(request, entry);
     else if (entry.payment.id === request.payment?.id) request.payment = entry.payment;
     if (!mayChange(request)) followed.delete(key);

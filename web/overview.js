@@ -1,11 +1,11 @@
 // Balances, the entry form and the latest requests.
-import { get, keepFresh } from "./api.js";
+import { get, getHistoryToBrowse, keepFresh } from "./api.js";
 import { chartCard } from "./chart.js";
 import { column, tile } from "./columns.js";
 import { card, h, live, table } from "./dom.js";
 import { entryCard } from "./entry.js";
 import { count, money } from "./format.js";
-import { historyWithPairs, withPairsJoined } from "./pairs.js";
+import { withPairsJoined } from "./pairs.js";
 import { statusColumn } from "./retry.js";
 
 function describeCash({ cash, reserved_cash: reserved }) {
@@ -52,7 +52,7 @@ function drawReach(isReachable) {
 // The newest first: those that have no answer yet, and then the history's.
 async function readLatest() {
   const [{ entries }, ...open] = await Promise.all([
-    historyWithPairs({ limit: 8 }),
+    getHistoryToBrowse({ limit: 8 }),
     get("/v1/requests/pending", { limit: 5, order: "newest" }),
     get("/v1/approvals", { limit: 5, order: "newest" }),
   ]);
@@ -72,7 +72,7 @@ export function overviewScreen(session, signal) {
     tiles.update(balances);
     reach.update(balances.ledger_reachable);
     const { entries, unanswered } = await readLatest();
-    latest.update(withPairsJoined([...unanswered, ...entries]));
+    latest.update([...unanswered, ...withPairsJoined(entries)]);
     await chart.follow(entries[0]?.sequence);
   });
   const mayEnter = session.roles.includes("enter");

@@ -14,7 +14,7 @@ function openDialog(request) {
   const amount = input("amount", {
     value: money(request.amount),
     inputmode: "decimal",
-    readonly: answersPayment(request) || request.isDrawn,
+    readonly: answersPayment(request) || request.pair?.drawn,
   });
   const isPayment = ["pay", "draw-and-pay"].includes(request.operation);
   const to = memberField("To", "counterparty", currentSession().party);
@@ -27,7 +27,7 @@ function openDialog(request) {
       ...(isPayment && { counterparty: counterparty.value }),
       amount: requireAmount(amount.value),
       try_again: true,
-      after_receipt: request.lastReceipt ?? request.receipt?.position,
+      after_receipt: request.receipt?.position,
     });
   const what = describe(isPayment ? { operation: request.operation } : request);
   ask(
@@ -37,7 +37,7 @@ function openDialog(request) {
     isPayment && to,
     hasAmount(request) && field("Amount", amount),
     hint(
-      request.isDrawn
+      request.pair?.drawn
         ? "Nothing more is drawn. The payment is sent afresh under the same reference."
         : "It is asked afresh under the same reference, and still counts at most once.",
     ),

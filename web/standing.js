@@ -49,6 +49,9 @@ export function whyTurnedAway(payment) {
 
 function detailOf({ operation, undone, reason, receipt, payment, tried_again: wasRetried }) {
   if (operation === "accept" && reason?.code === "no_room") return whyTurnedAway(payment);
+  if (operation === "draw-and-pay" && reason?.code === "no_room") {
+    return "The amount is more than the unused limit, or than the bank's line would take.";
+  }
   const setback = undone?.message ?? reason?.message;
   if (!setback) return receipt && `Receipt ${receipt.position}`;
   return wasRetried ? `${setback} It has been tried again since.` : setback;

@@ -11,7 +11,7 @@ from local_cluster import eventually
 class BankDayTest(ClerkCase):
     """The page's clerk is `admin`, and each decision on a payment of 100.00 needs approval."""
 
-    exporters = 2
+    exporters = 3
     bank: Client
     boris: Clerk
     olga: Clerk
@@ -96,6 +96,23 @@ class BankDayTest(ClerkCase):
         self.boris("returnPayments", {"ids": [payment]})
         self.olga.decide("approve", "return", payment)
         self.page.expect(r"FOLLOWED\n.*\n.*Returned", "#history")
+
+    def test_an_uploaded_stop_says_that_its_line_was_resumed_since(self) -> None:
+        page = self.page
+        stop, resume = ({"operation": operation, "ref": "FILED", "counterparty": "exporter-0003"}
+                        for operation in ("stop", "resume"))
+        rows = b"reference,operation,amount,counterparty\nFILED,stop,,exporter-0003\n"
+        upload = self.boris("beginImport", rows)["id"]
+        eventually(lambda: self.bank("showImport", id=upload)["awaiting_approval"], "the row")
+        self.boris("enterRequest", resume)
+        for request in (stop, resume):
+            self.olga("approve", {"requests": [request]})
+            self.bank("showRequest", operation=request["operation"], ref="FILED", wait=60)
+        page.go("Upload")
+        page.expect("1 stopped or resumed again since", "#imports")
+        page.click("See why")
+        page.expect("(?s)FILED.*Resumed since", "#setbacks")
+        page.look("stop-resumed-since")
 
     def test_write_off_is_in_view_beside_large_amounts(self) -> None:
         page = self.page

@@ -69,7 +69,7 @@ class DecisionsTest(ClerkCase):
         [payment] = self.api()("listPayments")["payments"]
         bank("returnPayments", {"ids": [payment["id"]]}, wait=30)
         page.expect("(?s)BACK.*Returned.*still drawn", ".entered .failed")
-        page.expect(rf"Pay to {BANK}\s+BACK\s+\S+\s+\$800.00\s+Returned", "#latest")
+        page.expect(rf"Draw and pay to {BANK}\s+BACK\s+\S+\s+\$800.00\s+Returned", "#latest")
         self.enter("back", "800")
         self.expect_answer("Returned.*the earlier answer")
         self.assertNotIn("Committed", page.text(".entered"))
@@ -83,7 +83,8 @@ class DecisionsTest(ClerkCase):
         self.assertEqual(self.balances()["drawn"], "800.00")
         page.go("History")
         page.pick(operation="pay")
-        page.expect(r"(?s)^(?!.*Draw ).*bank-02.*Awaits the bank.*bank-01.*Returned", "#history")
+        page.expect(r"(?s)^(?!.*Draw BACK).*bank-02.*Awaits the bank.*bank-01.*Returned",
+                    "#history")
         newest = self.api()("listPayments")["payments"][0]
         other("acceptPayments", {"ids": [newest["id"]]}, wait=30)
         page.expect("(?s)bank-02.*Accepted.*bank-01.*Returned", "#history")

@@ -90,7 +90,7 @@ class LinesPageTest(ClerkCase):
         self.expect_answer("LATE.*Refused.*unused limit")
         page.expect(f"(?s)Draw and pay to {BANK}.*LATE.*Refused", "#latest")
         self.assertEqual(self.api()("showRequest", operation="pay", ref="late")["status"],
-                         "rejected")
+                         "refused")
         page.click("Try again", ".entered")
         page.fill("dialog", amount="100")
         page.agree()

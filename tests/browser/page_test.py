@@ -104,7 +104,8 @@ class PageTest(ClerkCase):
         rows = "Beleg;Type;Amount\nA-1;draw;1.200,50\nA-2;draw;5.000.000\nA-3;repay;200\n"
         file.write_text(rows + "7,1E+12;draw;5\nA-4;draw;#N/A\n")
         page.choose_file(file)
-        page.expect('The headings found are "Beleg"')
+        page.expect('take the reference from "Beleg"')
+        page.click("Choose other columns")
         page.fill("details", reference_column="Beleg\t")
         page.expect("(?s)Row 5: .*rounded.*Row 6: .*not a number", "#preview")
         page.look("upload-refused")

@@ -11,7 +11,7 @@ BANK = "bank-01"
 
 
 class PairsPageTest(ClerkCase):
-    exporters = 3
+    exporters = 5
 
     def switch_line(self, operation: str) -> None:
         order = {"operation": operation, "ref": self.party, "counterparty": self.party}
@@ -59,6 +59,10 @@ class PairsPageTest(ClerkCase):
         self.expect_one_row(refused, "#history")
         page.pick(status="refused")
         self.expect_one_row(refused, "#history")
+        page.pick(status="", counterparty=BANK)
+        page.expect("Line resumed", "#history")
+        self.expect_one_row(refused, "#history")
+        page.look("refused-pair-by-counterparty")
         page.click("Try again INV-1", "#history")
         page.fill("dialog", amount="50")
         page.agree()
@@ -100,6 +104,75 @@ class PairsPageTest(ClerkCase):
         page.go("Upload")
         page.expect(r"1 committed\s*1 refused\s*1 awaiting the bank", "#imports")
         self.assertNotIn("rejected", page.text("#imports"))
+
+    def test_no_page_of_approvals_splits_a_pair(self) -> None:
+        page, file = self.page, self.folder / "many.csv"
+        self.start_as("exporter-0004")
+        self.add_approver("100")
+        self.api()("enterRequest", {"operation": "draw", "ref": "ODD", "amount": "101"})
+        file.write_text("Ref,Type,Amount,To\n" + "".join(
+            f"N{n},draw-and-pay,{n}.00,{BANK}\n" for n in range(101, 311)))
+        page.go("Upload")
+        page.choose_file(file)
+        page.expect("first of 210 rows.*210 rows will need approval")
+        page.look("preview-of-pairs")
+        page.click("Enter 210 requests")
+        page.expect("210 awaiting approval", "#imports")
+
+        self.become("second", PASSWORD)
+        page.go("Approvals")
+        page.expect(r"Approvals\s*211\b", "nav")
+        page.expect("211 await approval", "#approvals")
+        self.assertEqual(page.text("#approvals").count(f"Draw and pay to {BANK}"), 199)
+        page.click("Approve N299")
+        self.assertEqual(page.agree(), f"Approve: Draw and pay to {BANK} N299 for $299.00?")
+        page.expect("(?s)Draw and pay.*N299.*Awaits the bank", "#outcomes")
+        page.click("Reject many.csv")
+        self.assertEqual(page.agree(), "Reject: 209 × draw-and-pay for $42,856.00?")
+        page.expect("Rejected: 209 × draw-and-pay")
+        page.look("file-of-pairs-rejected")
+        balances = self.balances()
+        self.assertEqual([balances[name] for name in ("drawn", "cash", "awaiting_approval")],
+                         ["299.00", "0.00", 1])
+
+    def test_a_returned_pair_is_still_drawn_only_until_it_is_repaid(self) -> None:
+        page = self.page
+        self.start_as("exporter-0005")
+        page.click("Draw and pay", "#entry")
+        page.fill("#entry", counterparty=BANK)
+        self.enter("INV-1", "80")
+        self.expect_answer("Awaits the bank")
+        payment = self.api()("showRequest", operation="pay", ref="INV-1")["payment"]["id"]
+        self.api(BANK)("returnPayments", {"ids": [payment]}, wait=60)
+        self.expect_answer("Returned.*still drawn")
+        page.expect(f"(?s)Draw and pay to {BANK}.*Returned", "#latest")
+        self.assertEqual(page.text("#latest").count("Draw"), 1)
+        page.look("returned-pair")
+        self.api()("enterRequest", {"operation": "repay", "ref": "INV-1", "amount": "80"}, wait=60)
+        page.persist(lambda: "still drawn" not in page.text(), "the repayment to show")
+        page.click("Try again INV-1", "#latest")
+        page.expect("asked afresh", "dialog")
+        page.agree()
+        self.expect_answer("Awaits the bank")
+        balances = self.balances()
+        self.assertEqual((balances["drawn"], balances["cash"]), ("80.00", "0.00"))
+
+
+class TwoBanksTest(ClerkCase):
+    exporters = 1
+    banks = 2
+
+    def test_a_pair_whose_bank_was_corrected_is_among_the_corrected_rows(self) -> None:
+        page, file = self.page, self.folder / "banks.csv"
+        self.start_as("exporter-0001")
+        for bank in ("bank-02", BANK):
+            file.write_text(f"Ref,Type,Amount,To\nINV-1,draw-and-pay,200,{bank}\n")
+            self.command("import", file, exits=2)
+        page.go("Upload")
+        page.click("Retry corrected rows")
+        page.agree()
+        page.expect(r"1 committed\s*1 awaiting the bank", "#imports")
+        self.assertEqual(self.balances()["drawn"], "200.00")
 
 
 if __name__ == "__main__":

@@ -62,9 +62,15 @@ class PaybacksTest(ClerkCase):
         self.assertEqual([row["payment reference"] for row in self.exported(MILL, "showStatement")
                           if row["entry"] == "accept received"], ["'=INV-1"])
 
-        self.order(LENDER, "pay", "wire-3", "500", MILL)
+        self.start_as(LENDER)
+        self.page.click("Pay", ".segments")
+        self.page.fill("#entry", counterparty=MILL)
+        self.enter("with interest", "500")
+        self.expect_answer(r"Refused.*480\.00")
+        self.page.look("payback-refused")
+        self.order(LENDER, "pay", "wire-3", "480", MILL)
         [line] = [one for one in self.api(LENDER)("listLines")["lines"] if one["member"] == MILL]
-        self.assertEqual((line["paid_out"], line["set_off"]), ("0.00", "20.00"))
+        self.assertEqual((line["paid_out"], line["set_off"]), ("0.00", "0.00"))
         self.assertEqual(self.paid_out_by_export(LENDER, member=MILL), 0)
 
     def test_a_bank_that_borrows_has_no_negative_total_and_finds_its_payments(self) -> None:

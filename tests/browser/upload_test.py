@@ -171,7 +171,7 @@ class UploadTest(ClerkCase):
         page.go("Upload")
         page.choose_file(self.write("pay.csv", "Ref,Type,Amount,To\nA,draw and pay,9,bank-01\n"
                                                "B,draw and pay,2000000,bank-01\n"))
-        page.click("Enter 4 requests")
+        page.click("Enter 2 requests")
         page.expect(r"1 committed\s*1 refused\s*1 awaiting the bank", "#imports")
         page.click("See why")
         page.click("Try again B", "#setbacks")

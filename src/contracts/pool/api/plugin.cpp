@@ -109,7 +109,7 @@ void PoolPlugin::add_for_caller(const Context& context, const Call& call, const 
                                 nlohmann::json& view) const {
   add_wiring(context, call, state, view);
   // An entry of history cannot have these, since it must read the same on a copy of the wallet.
-  if (state.outcome == wallet::Outcome::committed || view.contains("status")) return;
+  if (view.contains("status")) return;
   add_pair(context.wallet, state, view);
   add_reason_of_draw(context, state, view);
 }
