@@ -106,7 +106,11 @@ Script shrunk(Script script, const std::string& promise) {
 
 // Makes what a process needs only once, such as the reader's patterns, ahead of any fork.
 void warm_up() {
-  const Act upload{Verb::upload, {{Operation::draw, "A", {1'000}}}, 0, kClerks[0], "first.csv"};
+  const Act upload{Verb::upload,
+                   {{Operation::draw, "AZ7", {1'000}}, {Operation::pay, "BZ7", {2'000}, 1, true}},
+                   0,
+                   kClerks[0],
+                   "first.csv"};
   Record record;
   PLEDGER_CHECK(!play({.acts = {upload}}, record));
 }

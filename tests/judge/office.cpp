@@ -13,6 +13,13 @@ constexpr Duration kTimeToEnterAFile = 100ms;
 bool is_open(const json& view) { return !view.is_null() && view.at("receipt").is_null(); }
 bool is_held(const json& view) { return is_open(view) && view.at("status") == "awaiting_approval"; }
 
+// Whether the act may start a new round of the request that has this view.
+bool is_free(const json& view, const Act& act) {
+  if (view.is_null()) return act.verb != Verb::retry_file;
+  const bool is_retry = act.verb == Verb::try_again || act.verb == Verb::retry_file;
+  return is_retry && !is_open(view) && view.at("status") != "committed";
+}
+
 json body_of(Operation operation, const Order& order) {
   json body{{"operation", to_string(operation)}, {"ref", order.ref}};
   if (order.amount != Amount{}) body["amount"] = to_string(order.amount);
@@ -33,8 +40,9 @@ std::string csv_of(const std::vector<Order>& rows) {
 // Random acts often repeat or contradict earlier ones. No other error is a fair answer to them.
 void expect_fair(const service::Response& reply, std::string_view line) {
   static const std::set<std::string> kFair{
-      "",          "conflict",    "undone",   "no_change",
-      "over_line", "catching_up", "bad_rows", "not_awaiting_approval"};
+      "",          "conflict",           "undone",
+      "no_change", "over_line",          "catching_up",
+      "bad_rows",  "needs_confirmation", "not_awaiting_approval"};
   if (!kFair.contains(reply.code())) {
     throw Broken{"true_answers", fmt::format("{} got {}", line, reply.text)};
   }
@@ -151,13 +159,17 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
   for (const Order& order : orders) {
     Entry entry{order, copy_, act.clerk, is_file, {}, is_file ? above : single_ones_[act.clerk]};
     bool needs_approval = false;
+    bool was_ignored = reply.code().empty() || reply.code() == "no_change";
     for (const Name& name : names_of(order)) {
       const json after = look_up(name, act.clerk);
+      was_ignored = was_ignored && is_free(before[name], act) && !is_answer(order.operation) &&
+                    after == before[name];
       const auto attempt = new_attempt(name, before[name], after);
       if (!attempt) continue;
       needs_approval = needs_approval || is_held(after);
       latest_[name] = {entries.size(), entry.attempts.emplace_back(*attempt)};
     }
+    if (was_ignored) throw Broken{"true_answers", to_string(order) + " was not entered"};
     if (!entry.attempts.empty() && !reply.code().empty()) {
       throw Broken{"true_answers", to_string(order) + " was entered by a call that was refused"};
     }
@@ -174,7 +186,11 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
     for (const Name& name : names_of(order)) {
       if (!latest_.contains(name)) continue;
       const size_t holder = latest_.at(name).first;
-      if (entries[holder].order == order && (above.empty() || above.back() != holder)) {
+      const Order& held = entries[holder].order;
+      const bool agrees = held.amount == order.amount &&
+                          (name.first == Operation::draw ||
+                           (held.operation == order.operation && held.other == order.other));
+      if (agrees && (above.empty() || above.back() != holder)) {
         above.push_back(holder);
       }
     }
@@ -218,6 +234,9 @@ std::vector<size_t> Office::held() {
     const Entry& entry = world_.record.entries[latest.first];
     if (!entry.started && !entry.was_rejected && is_held(look_up(name))) found.insert(latest.first);
   }
+  const json listed = site.call(kBoss, "GET /v1/approvals?limit=1").json();
+  if (listed.at("count") > found.size())
+    throw Broken{"whole_pair", "too many await: " + listed.dump()};
   return {found.begin(), found.end()};
 }
 

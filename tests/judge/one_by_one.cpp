@@ -3,6 +3,9 @@
 namespace pledger::reference {
 namespace {
 
+// A search that runs out of these counts as a failure.
+constexpr size_t kMostTries = 300'000;
+
 // What a request comes to: nothing if it is refused, or else how much its line takes.
 std::optional<Amount> run(Books& books, const Deed& deed) {
   if (!books.objections(deed).empty()) return std::nullopt;
@@ -28,7 +31,12 @@ class Search {
       }
     }
     is_placed_.resize(nodes_.size());
-    if (place_the_rest(record.opening, 0)) obstacle_ = nullptr;
+    if (!place_the_rest(record.opening, 0)) {
+      is_thorough_ = true;
+      tried_.clear();
+      if (!place_the_rest(record.opening, 0)) return;
+    }
+    obstacle_ = nullptr;
   }
 
   // The step at which the longest order gets stuck, or null if there is a whole one.
@@ -58,16 +66,10 @@ class Search {
   static bool explains(const Books& books, const Node& node) {
     const Step& step = node.step;
     const Deed& deed = step.deed;
-    if (step.entry == nullptr) {
-      return deed.is_received || deed.operation != Operation::return_payment ||
-             books.is_returning(deed.payment);
-    }
     if (step.outcome == Outcome::committed) {
       if (node.is_surprised) return books.objections_of_ledger(deed).empty();
       return books.objections(deed).empty() && books.taken(deed) == step.taken;
     }
-    // Whether a retried pair's own cash was spent is a promise of its own.
-    if (deed.is_pair && !deed.draws && step.outcome == Outcome::no_cash) return true;
     const bool is_over_line = deed.is_pair && deed.amount > books.borrowed[deed.other].available();
     return books.objections(deed).contains(step.outcome) ||
            (step.outcome == Outcome::no_room && (is_over_line || node.is_surprised));
@@ -84,9 +86,22 @@ class Search {
     return run(in_order, node.step.deed) == ahead && in_order == passing;
   }
 
+  bool may_come_next(const Books& books, const Node& node, bool is_due) const {
+    const Deed& deed = node.step.deed;
+    if (node.step.entry == nullptr) {
+      if (deed.is_received) return is_due;
+      if (deed.operation == Operation::return_payment) return books.is_returning(deed.payment);
+      return is_due || (deed.operation == Operation::release && books.objections(deed).empty() &&
+                        deed.amount <= books.borrowed[deed.other].room_kept_for_cut());
+    }
+    // Whether a retried pair's own cash was spent is a promise of its own.
+    if (deed.is_pair && !deed.draws && node.step.outcome == Outcome::no_cash) return true;
+    return explains(books, node) && may_pass_earlier_ones(books, node);
+  }
+
   bool place_the_rest(const Books& books, size_t placed) {
     if (placed == nodes_.size()) return true;
-    if (!tried_.emplace(is_placed_, books).second) return false;
+    if (tried_.size() == kMostTries || !tried_.emplace(is_placed_, books).second) return false;
     const size_t oldest = std::ranges::find(is_placed_, false) - is_placed_.begin();
     if (placed >= most_placed_) {
       most_placed_ = placed;
@@ -97,7 +112,7 @@ class Search {
       const Step& step = node.step;
       if (is_placed_[index] || (index > oldest && step.began >= nodes_[oldest].step.ended))
         continue;
-      if (!explains(books, node) || (step.entry && !may_pass_earlier_ones(books, node))) continue;
+      if (!may_come_next(books, node, index == oldest)) continue;
       Books after = books;
       if (step.first != nullptr && step.first->freezes) {
         after.is_frozen = *step.first->freezes;
@@ -107,6 +122,8 @@ class Search {
       is_placed_[index] = true;
       if (place_the_rest(after, placed + 1)) return true;
       is_placed_[index] = false;
+      // A refusal changes no books, so it hardly ever helps to put one off.
+      if (step.outcome != Outcome::committed && !is_thorough_) break;
     }
     return false;
   }
@@ -114,6 +131,7 @@ class Search {
   std::vector<Node> nodes_;
   std::vector<bool> is_placed_;
   std::set<std::pair<std::vector<bool>, Books>> tried_;
+  bool is_thorough_ = false;
   size_t most_placed_ = 0;
   const Step* obstacle_ = nullptr;
 };

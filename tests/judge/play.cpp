@@ -147,7 +147,8 @@ class Player {
   // A result has a line for each row, which says `committed` only if that is the present truth.
   void compare_result(Site& site, const Office::File& file) const {
     const std::string path = "GET /v1/imports/" + file.id;
-    expect_shown(site.call(kBoss, path).json(), {{"pending", 0}, {"awaiting_approval", 0}});
+    expect_shown(site.call(kBoss, path).json(),
+                 {{"rows", file.rows.size()}, {"pending", 0}, {"awaiting_approval", 0}});
     const std::string result = site.call(kBoss, path + "/result").text;
     const std::vector<std::string> lines = absl::StrSplit(result, '\n', absl::SkipEmpty());
     if (lines.size() != file.rows.size() + 1)

@@ -89,16 +89,20 @@ void check_cash_of_retried_pair(const Record& record, const Step& step) {
   if (drawing == nullptr) return;
   const Event* paying = last_commit_before(record, *step.first, {pay, order.ref});
   const Event* back = paying ? return_before(record, *step.first, *paying) : nullptr;
+  const auto cash_after = [&](const Event& event) {
+    const auto next = std::ranges::upper_bound(record.events, event.position, {}, &Event::position);
+    return std::min(std::to_address(next), step.first)->before.cash;
+  };
   bool may_be_spent = false;
   bool is_spent = false;
   for (const Event& event : record.events) {
+    may_be_spent = may_be_spent || (event.is({repay, order.ref}) && event.has_committed());
     if (&event <= drawing || event.position > step.first->position) continue;
     if (!event.sending || !event.has_committed() || event.is({pay, order.ref})) continue;
     if (event.deed.operation != repay && event.deed.operation != pay) continue;
     may_be_spent = true;
     if (back == nullptr || &event < back || &event > step.first) continue;
-    is_spent = is_spent || event.is({repay, order.ref}) ||
-               event.before.cash - event.deed.amount < order.amount;
+    is_spent = is_spent || event.is({repay, order.ref}) || cash_after(event) < order.amount;
   }
   if (step.outcome == Outcome::no_cash) {
     require(may_be_spent, "no_false_refusal", step, "its cash was untouched");
@@ -112,7 +116,7 @@ void check_payment_behind_draw(const Record& record, const Step& step) {
   const Event* drawing = step.entry->draw ? record.ending(*step.entry->draw) : nullptr;
   if (step.outcome == Outcome::withdrawn) {
     // A wallet also withdraws an answer that awaits approval, to return that payment itself.
-    require((drawing && !drawing->has_committed()) ||
+    require((drawing && (!drawing->has_committed() || drawing->deed.amount != step.deed.amount)) ||
                 step.first->before.is_returning(step.deed.payment),
             "no_false_refusal", step, "nobody withdrew it");
   } else if (step.outcome == Outcome::committed && step.entry->draw) {
@@ -175,11 +179,10 @@ void check_sightings(const Record& record, const std::vector<Step>& steps) {
       return each.sending && view["receipt"].at("position") == each.position &&
              view.at("ref") == each.ref && view.at("operation") == to_string(each.deed.operation);
     });
-    // The payment of a pair that failed may show its draw's reason.
-    const bool shows_its_draw = event != record.events.end() && view.contains("pair") &&
-                                !event->has_committed() && view.at("status") != "committed";
+    // The payment of a pair has the outcome of its draw.
+    const auto pair = std::ranges::find(steps, std::to_address(event), &Step::last);
     if (event == record.events.end() ||
-        (view.at("status") != status_of(event->outcome) && !shows_its_draw)) {
+        (view.at("status") != status_of(pair != steps.end() ? pair->outcome : event->outcome))) {
       throw Broken{"true_answers", "the ledger does not have " + view.dump()};
     }
     if (event->deed.operation != accept) continue;

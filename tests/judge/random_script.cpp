@@ -20,6 +20,10 @@ class Author {
 
   Script write() && {
     set_the_scene();
+    if (!is_lender() && dice_.one_in(30)) {
+      keep_one_clerk_busy();
+      return std::move(script_);
+    }
     for (size_t count = is_lender() ? 1 + dice_.below(4) : 0; count > 0; --count) {
       receive_payment();
       if (dice_.one_in(2)) add(Verb::enter, {answer(Operation::accept, payments_.back())});
@@ -36,6 +40,9 @@ class Author {
 
   bool is_lender() const { return script_.party == kAlder; }
 
+  // Two banks lend to each other.
+  bool acts_as_borrower() { return !is_lender() || (others_.front() == kBirch && dice_.one_in(2)); }
+
   void set_the_scene() {
     script_.party = dice_.one_in(3) ? kAlder : kMill;
     script_.opening = dice_.below(openings().size());
@@ -47,6 +54,7 @@ class Author {
     longest_pause_ = dice_.any_of<Duration>({50ms, 600ms, 2500ms});
     others_ = is_lender() ? std::vector{kMill, kPress, kBirch} : std::vector{kAlder, kBirch};
     others_.resize(1 + dice_.below(others_.size()));
+    if (is_lender() && dice_.one_in(6)) others_ = {kBirch};
     const auto may = [this](unsigned percent, Move move, size_t weight) {
       const bool is_on = dice_.percent(percent);
       if (is_on) moves_.insert(moves_.end(), weight, move);
@@ -63,7 +71,8 @@ class Author {
     may(12, &Author::freeze_or_thaw, 2);
     may(35, &Author::suffer<Verb::restart>, 2);
     may(30, &Author::suffer<Verb::jam>, 2);
-    may(15, &Author::suffer<Verb::blind>, 1);
+    may(20, &Author::act_unaware, 1);
+    may(20, &Author::outlive_transactions, 1);
   }
 
   Act& add(Verb verb, std::vector<Order> orders = {}) {
@@ -78,7 +87,7 @@ class Author {
   // No two of these look alike to the reader of files.
   std::string new_ref() {
     const size_t number = refs_++;
-    return fmt::format("{}{}", char('A' + number % 26), char('X' + number / 26));
+    return fmt::format("{}{}7", char('A' + number % 26), char('Z' - number / 26));
   }
 
   Order order(Operation operation, bool is_pair = false) {
@@ -93,7 +102,7 @@ class Author {
 
   Order own_order() {
     using enum Operation;
-    if (!is_lender()) {
+    if (acts_as_borrower()) {
       if (dice_.one_in(3)) return order(pay, true);
       return order(dice_.any_of({draw, draw, draw, repay, repay, pay, pay, pay, release}));
     }
@@ -155,10 +164,12 @@ class Author {
 
   void receive() {
     using enum Operation;
-    if (is_lender() && !dice_.one_in(4)) return receive_payment();
+    const bool is_from_borrower = !acts_as_borrower();
+    if (is_from_borrower && !dice_.one_in(4)) return receive_payment();
     const Operation operation =
-        is_lender() ? release
-                    : dice_.any_of({cut, cut, stop, resume, grant, accept, return_payment, pay});
+        is_from_borrower
+            ? release
+            : dice_.any_of({cut, cut, stop, resume, grant, accept, return_payment, pay});
     const Order sent = order(operation);
     add(Verb::receive, {answers_a_payment(operation) ? answer(operation, sent) : sent});
   }
@@ -176,8 +187,50 @@ class Author {
     add(Verb::enter, {invoice});
     add(Verb::receive, {answer(Operation::return_payment, invoice)}).pause = 3s;
     if (dice_.one_in(2)) add(Verb::enter, {{Operation::repay, invoice.ref, invoice.amount}});
-    if (dice_.one_in(2)) enter();
+    if (dice_.one_in(2)) {
+      const Amount opening_cash = openings()[script_.opening].limits.front().drawn;
+      add(Verb::enter, {{Operation::repay, new_ref(), opening_cash + invoice.amount}});
+      add(Verb::enter, {order(Operation::draw)}).pause = dice_.up_to(2s);
+    }
     add(Verb::try_again, {invoice}).pause = dice_.up_to(4s);
+  }
+
+  // More requests than one transaction holds. Nobody else acts, or the search would be too long.
+  void keep_one_clerk_busy() {
+    has_second_copy_ = false;
+    clerks_ = 1;
+    longest_pause_ = 10ms;
+    std::vector<Order> orders(70 + dice_.below(80));
+    for (Order& each : orders) each = own_order();
+    if (dice_.one_in(2)) {
+      add(Verb::upload, orders).file = "long.csv";
+    } else {
+      for (const Order& each : orders) add(Verb::enter, {each}).pause = dice_.up_to(longest_pause_);
+    }
+    for (size_t count = dice_.below(6); count > 0; --count) {
+      (this->*dice_.any_of<Move>({&Author::suffer<Verb::restart>, &Author::suffer<Verb::jam>,
+                                  &Author::suffer<Verb::blind>, &Author::decide}))();
+      script_.acts.back().pause = dice_.up_to(3s);
+    }
+  }
+
+  void act_unaware() {
+    suffer<Verb::blind>();
+    receive();
+    enter();
+  }
+
+  // What the wallet sent before a power cut arrives once it is at work again.
+  void outlive_transactions() {
+    const size_t first = script_.acts.size();
+    add(Verb::jam).span = dice_.between(2s, 5s);
+    upload();
+    enter();
+    Act& restart = add(Verb::restart);
+    restart.span = 10ms;
+    restart.pause = dice_.between(500ms, 1500ms);
+    enter();
+    for (Act& act : std::span(script_.acts).subspan(first)) act.copy = 0;
   }
 
   void freeze_or_thaw() { add((is_frozen_ = !is_frozen_) ? Verb::freeze : Verb::thaw); }

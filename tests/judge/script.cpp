@@ -12,7 +12,7 @@ const std::vector<consortium::TestConsortium>& openings() {
   const auto with = [](int64_t unit_cents, int64_t drawn, uint16_t pieces) {
     using enum notes::Role;
     const auto units = [=](int64_t count) { return Amount{count * unit_cents}; };
-    return consortium::TestConsortium{.members = {{"alder", bank, units(36)},
+    return consortium::TestConsortium{.members = {{"alder", bank, units(32)},
                                                   {"birch", bank, units(90)},
                                                   {"cedar", bank, units(90)},
                                                   {"mill", exporter},
@@ -22,7 +22,8 @@ const std::vector<consortium::TestConsortium>& openings() {
                                                  {"mill", "cedar", units(3)},
                                                  {"press", "alder", units(8)},
                                                  {"press", "cedar", units(20)},
-                                                 {"birch", "alder", units(6)}},
+                                                 {"birch", "alder", units(6)},
+                                                 {"alder", "birch", units(7)}},
                                       .pieces = pieces};
   };
   static const std::vector kOpenings{with(1'000, 0, 1), with(1'000, 4, 3), with(1'000, 9, 2),

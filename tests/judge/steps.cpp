@@ -42,7 +42,9 @@ std::vector<Step> steps_of(const Record& record) {
     if (entry.order.is_pair) step.deed.other = entry.order.other;
   }
   for (const Event& event : record.events) {
-    if (!asked_for.contains(&event)) steps.push_back(step_of(event, event));
+    if (asked_for.contains(&event)) continue;
+    steps.push_back(step_of(event, event));
+    if (event.sending) steps.back().began = {};  // The wallet chose when to enter it.
   }
   std::ranges::stable_sort(steps, {},
                            [](const Step& step) { return std::pair(step.ended, step.last); });

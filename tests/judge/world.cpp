@@ -43,7 +43,11 @@ void World::on_arrival(const Sending& sending) {
   if (sent == nullptr) return;
   const ledger::TreeHash leaf = leaf_of(std::get<ledger::Transaction>(*sent).statement);
   Arrival& first = arrivals_.try_emplace(leaf, Arrival{loop.now(), sending}).first->second;
-  if (sending.at < first.sending->at) first.sending = sending;
+  if (sending.at >= first.sending->at) return;
+  first.sending = sending;  // A later envelope with the same transaction had overtaken this one.
+  for (Event& event : record.events) {
+    if (event.position == first.position) event.sending = sending;
+  }
 }
 
 void World::read_ledger() {
@@ -77,7 +81,8 @@ void World::read_row(const consortium::Sighting& row) {
       deed.payment = is_addressed(decision) ? place : Place{record.events.size(), UINT8_MAX};
     }
     if (is_addressed(decision)) ++place.index;
-    const auto& [at, sending] = arrivals_.at(row.row->leaf);
+    auto& [at, sending, position] = arrivals_.at(row.row->leaf);
+    position = row.position;
     add({row.position, at, {}, sending, request.ref, deed, decision.outcome});
   }
 }
@@ -110,7 +115,8 @@ std::optional<pool::LedgerRequest> World::request_for(const Order& order) const 
   if (!answers_a_payment(order.operation)) return request;
   const Event* payment = nullptr;
   for (const Event& event : record.events) {
-    if (event.deed.other != order.other || !record.books.undecided.contains(event.deed.payment)) {
+    if (event.deed.is_received || event.deed.operation != Operation::pay ||
+        event.deed.other != order.other || !record.books.undecided.contains(event.deed.payment)) {
       continue;
     }
     if (payment == nullptr || event.ref == order.ref) payment = &event;

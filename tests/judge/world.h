@@ -36,6 +36,7 @@ class World {
   struct Arrival {
     Instant at;
     std::optional<Sending> sending;
+    std::optional<ledger::Position> position;  // Once it is in the record.
   };
 
   bool submit(MemberId sender, const std::vector<pool::Decision>& decisions);
