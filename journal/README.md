@@ -60,6 +60,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [signed-votes](signed-votes.md) | A term, a leader and a rejoin each need signatures, and seals hold each validator's newest start | Yes |
 | [bound-on-old-disks-in-the-core](bound-on-old-disks-in-the-core.md) | The log carries the ledger's bound on old disks, in place of guessing at disks from before a change | Yes |
 | [recovery-act](recovery-act.md) | The banks begin a new epoch by an act that anyone with the charter can check, in place of the operators' override | Yes |
+| [long-lived-core](long-lived-core.md) | A repair closes only the ledger, and the core goes on voting | Yes |
 
 ## Relays, the feed and the network
 
