@@ -18,6 +18,8 @@ It may still be elected, since its log may be the only one that can be, and it h
 
 - **The only validator with a ledger became the leader,** now that the others could elect it. A leader offered no snapshot, to spare its link, so the others never got one. It now offers one when no other voter has a ledger.
 - **A volume may come back old after a fault.** Reading the log again had caught that by the way. The end of the log is now checked before the ledger is reopened, and if it has gone the core ends too.
+- **A validator that waited for a damaged recent seal now hears the leader,** and so fetches newer seals meanwhile. In one seed of the simulator the damaged one left the window and was dropped, and the validator waited for good. It now opens its ledger again then.
+- **Blank validators took over 20 s to fetch a recovered ledger.** We first blamed their choice of peers for headers, and changing that did nothing. They were waiting for a snapshot's certificate that needed their own signatures, anew after each seal, and each wait doubled a timeout. They now wait once.
 
 ## Where the core is still silent, or ends
 

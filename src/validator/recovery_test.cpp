@@ -322,6 +322,23 @@ TEST(Recovery, ADamagedRecentSealIsFetchedAndTheNullifiersAreKept) {
   EXPECT_TRUE(story.fill_seals(1, 2));
 }
 
+TEST(Recovery, ADamagedSealIsNoLongerWaitedForOnceItHasLeftTheWindow) {
+  Story story(3);
+  const ValidatorId damaged = story.follower();
+  ASSERT_TRUE(story.fill_seals(damaged, 20));
+  story.cluster.kill(damaged);
+  store::MemoryFileSystem& disk = story.cluster.disk(damaged);
+  ASSERT_TRUE(disk.remove(disk.list("seals-").value().at(2)));
+  ASSERT_TRUE(story.fill_seals(story.leader(), ledger::kWindowSeals));
+  story.cluster.set_network([](ValidatorId, ValidatorId, ByteView bytes) {
+    const Message message = decode_message(bytes).value();
+    const auto* wanted = std::get_if<SealsWanted>(&message);
+    return wanted != nullptr && wanted->first < 15 ? std::nullopt : std::optional(1ms);
+  });
+  story.cluster.start(damaged);
+  EXPECT_TRUE(story.loop.run_until([&] { return story.status(damaged).serving; }, 10s));
+}
+
 TEST(Recovery, ManyDamagedRecentSealsAreFetchedInOneStart) {
   Story story(3);
   ASSERT_TRUE(story.fill_seals(0, 60));

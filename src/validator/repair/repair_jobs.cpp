@@ -1,5 +1,6 @@
 #include "validator/repair/repair_jobs.h"
 
+#include "ledger/recent_keys.h"
 #include "store/kept_checkpoints.h"
 
 namespace pledger::validator {
@@ -64,6 +65,11 @@ void RepairJobs::progressed(const Progress& progress) {
     recorded_by_ = progress.head.seal.number;
   }
   catch_up_.progressed();
+  // It may then be dropped, with the seal that would show a copy of it to be true.
+  if (!awaited_seals_.empty() &&
+      awaited_seals_.front() < ledger::RecentKeys::first_kept(progress.head.seal.number)) {
+    events_.fault({store::kDamaged, "the damaged seals are no longer recent"});
+  }
 }
 
 // Every seal that is not coded must be here whole, and no scrub reads before the archive's first.
