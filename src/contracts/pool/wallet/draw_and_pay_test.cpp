@@ -77,6 +77,21 @@ TEST_F(DrawAndPay, ADecisionOnEitherHalfIsOneOnBoth) {
   }
 }
 
+TEST_F(DrawAndPay, ARetryDoesNotPayWithCashThatARepaymentOnItsWayIsTaking) {
+  enter(pair("A", 8'000));
+  rest();
+  const Payment payment = payments_of(mill, false).back();
+  mill.enter(repay("A", 8'000));
+  world.loop.run_for(100ms);
+  world.ledger.commit(kBirch, from_wallet(answer_to(payment, Operation::return_payment)));
+  world.loop.run_for(600ms);
+  std::vector again = pair("A", 8'000);
+  again[1].try_again = true;
+  enter(again);
+  rest();
+  EXPECT_EQ(outcomes("A"), Outcomes(committed, no_cash));
+}
+
 TEST_F(DrawAndPay, TheSeedRestoresExactlyThePairsWithTheirOutcomes) {
   enter(pair("GOOD", 1'000));
   enter(pair("OVER", 20'000));

@@ -23,27 +23,6 @@ Amount in_range(judging::Cents cents) {
   return {int64_t(std::clamp<judging::Cents>(cents, 0, notes::kMaxAmount.cents))};
 }
 
-// All but its place.
-judging::Want want_of(const wallet::RequestRecord& record) {
-  using judging::PayKind;
-  if (record.second) {
-    return {.request = from_wallet(record.second->request()),
-            .kind = PayKind::with_draw,
-            .round_of_draw = record.request().round};
-  }
-  return {.request = from_wallet(record.request()),
-          .kind = record.saved.repeats_second ? PayKind::again : PayKind::plain};
-}
-
-judging::Want want_of(const wallet::RequestRecord& record,
-                      const wallet::RequestRecord::Seat& seat) {
-  judging::Want want = want_of(record);
-  want.rank = seat.rank;
-  want.lane = {seat.file.value, true};
-  want.is_blocked = true;
-  return want;
-}
-
 }  // namespace
 
 Result<Standing> standing_of(const wallet::Wallet& wallet) {
@@ -108,6 +87,7 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
 
 Result<> Engine::open(wallet::Host& host) {
   host_ = &host;
+  open_.emplace(host, judge_, planner_);
   viewing_key_ = notes::viewing_key(host.key());
   tidy_later();
   PLEDGER_TRY(book_.emplace(host.store()).load());
@@ -137,9 +117,7 @@ Amount Engine::stake(const wallet::Request& request) const {
 // What a bank accepts from another is set off against what it has borrowed there.
 Amount Engine::most_on_line(MemberId bank) const {
   if (book().borrowed_from(bank).is_stopped) return {};
-  const auto accepting = accepting_.find(bank);
-  return in_range(sealed({judging::Counter::available, bank}) +
-                  (accepting != accepting_.end() ? accepting->second : 0));
+  return in_range(sealed({judging::Counter::available, bank}) + open_->accepting(bank));
 }
 
 Amount Engine::left_to_pay_back(MemberId exporter) const {
@@ -159,9 +137,7 @@ wallet::RecordView Engine::record_of(const wallet::Request& request) const {
 bool Engine::awaits_held_draw(const wallet::RequestState& state) const {
   if (state.outcome || state.is_held || state.request.operation != to_wallet(Operation::pay))
     return false;
-  const wallet::RequestRecord::Saved& saved = record_of(state.request)->saved;
-  const auto draw = saved.after && !saved.ruling ? open_.find(*saved.after) : open_.end();
-  return draw != open_.end() && draw->second.is_held;
+  return open_->awaits_held_draw(*record_of(state.request));
 }
 
 Result<std::optional<Pair>> Engine::pair_of(const wallet::Request& half) const {
@@ -197,22 +173,11 @@ std::optional<wallet::Undoing> Engine::undoing_of(const wallet::RequestState& st
   // The book knows nothing yet of one that is in no seal.
   const wallet::RecordView unsealed = host_->find_unsealed(state.request.operation, request.ref);
   const bool is_stop = request.operation == Operation::stop;
-  const bool holds = (unsealed || book().lent_to(*request.to).is_stopped == is_stop) &&
-                     !has_under_way(is_stop ? Operation::resume : Operation::stop, *request.to,
-                                    unsealed ? unsealed->saved.rank : std::nullopt);
+  const bool holds =
+      (unsealed || book().lent_to(*request.to).is_stopped == is_stop) &&
+      !open_->has_under_way(is_stop ? Operation::resume : Operation::stop, *request.to,
+                            unsealed ? unsealed->saved.rank : std::nullopt);
   return holds ? std::nullopt : std::optional(undoing_of_switch(request.operation));
-}
-
-// A row that is not admitted yet does not count, since other requests overtake it.
-bool Engine::has_under_way(Operation operation, MemberId to,
-                           std::optional<wallet::Rank> after) const {
-  const std::ranges::subrange listed(line_changes_.lower_bound({operation, to, {}}),
-                                     line_changes_.lower_bound({operation, to + 1, {}}));
-  return std::ranges::any_of(listed, [&](const auto& each) {
-    const auto& saved = open_.at(std::get<wallet::Ticket>(each)).record->saved;
-    return saved.rank > after && !saved.ruling &&
-           (saved.file == wallet::kNoFile || saved.admission);
-  });
 }
 
 bool Engine::is_used_up(const wallet::RequestState& draw, const wallet::RequestState& pay) const {
@@ -223,95 +188,6 @@ bool Engine::is_used_up(const wallet::RequestState& draw, const wallet::RequestS
   if (!repayment || !*repayment) return !repayment;
   const wallet::RequestState& repay = (*repayment)->state();
   return repay.outcome == wallet::Outcome::committed && repay.position >= draw.position;
-}
-
-// A request never waits for one of a later rank, or two could wait for each other. So one that a
-// row waits for keeps the rank of its entry.
-void Engine::on_entered(const wallet::RecordView& record) {
-  const wallet::RequestRecord::Saved& saved = record->saved;
-  const auto draw = saved.after && !saved.ruling ? open_.find(*saved.after) : open_.end();
-  const bool awaits_draw = draw != open_.end();
-  const bool awaits_approval = saved.state.is_held || (awaits_draw && draw->second.is_held);
-  list(record);
-  if (!saved.rank) {
-    if (awaits_approval) return;
-    const wallet::Rank at_entry{saved.ticket.value};
-    host_->place(*record, is_awaited_by_a_row(*record) ? at_entry : host_->take_rank(), {});
-  }
-  ranked_[*saved.rank] = record;
-
-  judging::Want want = want_of(*record);
-  want.rank = *saved.rank;
-  want.lane = {record->is_row() ? saved.file.value : judging::number_of(saved.state.clerk),
-               record->is_row()};
-  want.is_blocked = awaits_approval || awaits_draw;
-  if (saved.ruling) want.ruling = from_wallet(*saved.ruling);
-  want.admission = saved.admission;
-  judge_.enter(std::move(want));
-  const wallet::RecordView pay = payment_after(*record);
-  if (pay && !pay->saved.rank && open_.contains(pay->ticket())) on_entered(pay);
-}
-
-void Engine::on_seated(const wallet::RecordView& record) {
-  judge_.enter(want_of(*record, record->saved.seats.back()));
-}
-
-wallet::RecordView Engine::payment_after(const wallet::RequestRecord& draw) const {
-  if (draw.request().operation != to_wallet(Operation::draw)) return nullptr;
-  wallet::RecordView pay = host_->find_unsealed(to_wallet(Operation::pay), draw.request().ref);
-  return pay && pay->saved.after == draw.ticket() && !pay->state().outcome ? pay : nullptr;
-}
-
-bool Engine::is_awaited_by_a_row(const wallet::RequestRecord& record) const {
-  const wallet::RecordView pay = payment_after(record);
-  return !record.saved.seats.empty() || (pay && (pay->is_row() || is_awaited_by_a_row(*pay)));
-}
-
-void Engine::list(const wallet::RecordView& record) {
-  const wallet::Request& request = (record->second ? *record->second : *record).request();
-  const auto [listed, is_new] = open_.try_emplace(record->ticket());
-  if (!is_new) count(listed->second, -1);
-  listed->second = {record, from_wallet(request.operation), request.to, request.amount,
-                    record->state().is_held};
-  count(listed->second, 1);
-  if (!is_new) return;
-  for (const auto& seat : record->saved.seats) judge_.enter(want_of(*record, seat));
-}
-
-void Engine::count(const Open& open, int sign) {
-  if (open.operation == Operation::accept) {
-    accepting_[*open.to] += sign * judging::Cents(open.amount.cents);
-    if (accepting_[*open.to] == 0) accepting_.erase(*open.to);
-  } else if (open.operation == Operation::release || is_switch(open.operation)) {
-    const std::tuple change(open.operation, open.to.value(), open.record->ticket());
-    sign > 0 ? void(line_changes_.insert(change)) : void(line_changes_.erase(change));
-  }
-}
-
-void Engine::on_settled(const wallet::RequestRecord& record) {
-  const wallet::Request& request = record.request();
-  if (const auto pair = pool::pair_of(record)) remember_half(host_->store(), request, *pair);
-  const auto open = open_.extract(record.ticket());
-  if (!open) return;  // It is the second half of a pair that this wallet sent.
-  count(open.mapped(), -1);
-  for (const auto& seat : record.saved.seats) judge_.erase(seat.rank);
-  if (const std::optional<wallet::Rank> rank = record.saved.rank) {
-    planner_.settle(*rank);
-    ranked_.erase(*rank);
-  }
-
-  if (const wallet::RecordView pay = payment_after(record); pay && !pay->saved.ruling) {
-    if (record.state().outcome != wallet::Outcome::committed ||
-        request.amount != pay->request().amount) {
-      host_->rule(*pay, wallet::Outcome::withdrawn);
-    }
-    on_entered(pay);
-  }
-  if (open.mapped().operation != Operation::pay) return;
-  for (const Operation half : {Operation::draw, Operation::pay}) {
-    const wallet::RecordView left = host_->find_unsealed(to_wallet(half), request.ref);
-    if (left && left->ticket() == record.ticket() && !left->state().outcome) on_entered(left);
-  }
 }
 
 std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& head,
@@ -335,7 +211,7 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
   }
   if (!job) return std::nullopt;
 
-  save_admissions();
+  open_->save_admissions();
   host_->confirm(lifetime_.guard([this, id = job->id] {
     judge_.on_confirmed(id);
     host_->wake();
@@ -343,22 +219,12 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
   return draft_of(*job, head);
 }
 
-// A transaction outlives the run that sent it, so after a restart its requests must keep their
-// turn.
-void Engine::save_admissions() {
-  for (const auto& [rank, admission] : judge_.take_admissions()) {
-    const auto found = ranked_.find(rank);
-    if (found != ranked_.end() && !found->second->state().outcome)
-      host_->place(*found->second, rank, admission);
-  }
-}
-
 wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
   wallet::Draft draft{.id = job.id.value, .is_full = job.is_full};
   for (const plan::JobId replaced : job.replaces) draft.replaces.push_back(replaced.value);
   Plan plan{.anchor = head.anchor(), .outputs = job.outputs};
   for (const auto& [rank, outcome] : job.items) {
-    const wallet::RecordView& record = ranked_.at(rank);
+    const wallet::RecordView& record = open_->at(rank);
     plan.decisions.push_back({from_wallet(record->request()), outcome});
     draft.items.push_back({record, to_wallet(outcome)});
     if (!record->second) continue;
@@ -409,7 +275,7 @@ void Engine::enter_unasked(size_t slices_left) {
     }
     // A clerk's release that is on its way pays the cut off too.
     if (request.operation == to_wallet(Operation::release) &&
-        has_under_way(Operation::release, *request.to))
+        open_->has_under_way(Operation::release, *request.to))
       continue;
     // The wallet is full or cannot write, and the next turn of the timer will try again.
     if (!host_->enter_unasked(request)) return;

@@ -1,5 +1,5 @@
-// The pool's part of a wallet: it keeps the balances and the lines, and stands between the wallet's
-// records and the judge and planner.
+// The pool's part of a wallet: it keeps the balances and the lines, and makes the planner's jobs
+// into transactions.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -8,6 +8,7 @@
 
 #include "contracts/pool/wallet/holdings.h"
 #include "contracts/pool/wallet/line_book.h"
+#include "contracts/pool/wallet/open_requests.h"
 #include "contracts/pool/wallet/pairs.h"
 #include "contracts/pool/wallet/plan/planner.h"
 #include "contracts/pool/wallet/returned_cash.h"
@@ -64,9 +65,9 @@ class Engine final : public wallet::Contract {
   Amount stake(const wallet::Request& request) const override;
   std::optional<wallet::Undoing> undoing_of(const wallet::RequestState& state) const override;
   bool is_used_up(const wallet::RequestState& draw, const wallet::RequestState& pay) const override;
-  void on_entered(const wallet::RecordView& record) override;
-  void on_seated(const wallet::RecordView& record) override;
-  void on_settled(const wallet::RequestRecord& record) override;
+  void on_entered(const wallet::RecordView& record) override { open_->on_entered(record); }
+  void on_seated(const wallet::RecordView& record) override { open_->on_seated(record); }
+  void on_settled(const wallet::RequestRecord& record) override { open_->on_settled(record); }
   std::optional<wallet::Draft> next(const wallet::SealView& head) override {
     return next_or_replace(head, {});
   }
@@ -80,26 +81,8 @@ class Engine final : public wallet::Contract {
       std::optional<wallet::Draft::Id> draft) override;
 
  private:
-  // A request that is in no seal. Its content is kept, since another copy's may replace the
-  // record's.
-  struct Open {
-    wallet::RecordView record;
-    Operation operation{};
-    std::optional<MemberId> to;
-    Amount amount;
-    bool is_held = false;
-  };
-
   LineBook& current_book() const;
   judging::Cents sealed(judging::Counter counter) const;
-  void list(const wallet::RecordView& record);
-  void count(const Open& open, int sign);
-  Amount left_of(Amount amount, MemberId to, bool after_held) const;
-  bool has_under_way(Operation operation, MemberId to,
-                     std::optional<wallet::Rank> after = {}) const;
-  wallet::RecordView payment_after(const wallet::RequestRecord& draw) const;
-  bool is_awaited_by_a_row(const wallet::RequestRecord& record) const;
-  void save_admissions();
   wallet::Draft draft_of(const plan::Job& job, const wallet::SealView& head);
   void remember_pairs(std::span<const Decision> decisions);
   void move_notes(ledger::Position position, const Effects& effects);
@@ -114,15 +97,10 @@ class Engine final : public wallet::Contract {
   mutable std::vector<wallet::HistoryEntry> old_dealings_;  // Until then.
   std::optional<ReturnedCash> returned_cash_;
 
-  absl::btree_map<wallet::Ticket, Open> open_;
-  // These follow from it.
-  absl::btree_map<wallet::Rank, wallet::RecordView> ranked_;
-  std::map<MemberId, judging::Cents> accepting_;
-  absl::btree_set<std::tuple<Operation, MemberId, wallet::Ticket>> line_changes_;
-
   // A look at the judge may move its cursors.
   mutable judging::Judge judge_{std::bind_front(&Engine::sealed, this)};
   plan::Planner planner_;
+  std::optional<OpenRequests> open_;
   State::Ptr judged_under_;
   bool will_go_on_ = false;
   bool is_time_to_tidy_ = false;

@@ -109,7 +109,6 @@ Review Judge::review(JobId id, const Stake& stake) const {
   Cents to_come = 0;
   Cents unsealed_takes = 0;
   Escrow open;
-  bool follows_a_refusal = false;
   for (const auto& [other_id, other] : jobs_) {
     const Stake* theirs = other.stakes.find(stake.counter);
     if (theirs == nullptr || (other_id >= id && other.stage == Job::unsent)) continue;
@@ -119,12 +118,9 @@ Review Judge::review(JobId id, const Stake& stake) const {
     } else {
       to_come += theirs->change();
       open += theirs->escrow;
-      follows_a_refusal |= theirs->escrow.takes > theirs->taken;
     }
   }
   if (!stake.bounds.hold(sure + to_come)) return Review::drop;
-  // Should that one commit after all, a request that this has passed could come to live off it.
-  if (follows_a_refusal && stake.given > 0) return Review::wait;
   // A receipt could show a draw and miss the grant before it, so what makes a lack must be sealed.
   const Bounds bounds = stake.ahead_of(open);
   return bounds.hold(sure) && bounds.hold(sure + unsealed_takes) ? Review::send : Review::wait;

@@ -7,7 +7,7 @@ namespace {
 
 // How many requests a pass goes past. The further it looks, the more it finds for one counterparty.
 constexpr size_t kLookAhead = 1024;
-constexpr size_t kMostRowsLackingNotes = 16;
+constexpr size_t kMostRowsLackingNotes = 128;
 constexpr size_t kMostCursorSteps = 2048;
 
 }  // namespace
@@ -182,14 +182,12 @@ class Run::Pass {
     return run_.replies_[&entry] = reply;
   }
 
-  // Only repayments give room, and nothing but another copy of the wallet can stop one that is
-  // covered. So a later one cannot be what saves an admitted request, and need not wait for it.
   void leave_amounts_to(const Entry& entry, const Verdict& verdict) {
     for (const Stake& stake : verdict.stakes) {
       Passed& all = passed(stake.counter);
       all.change += stake.change();
       all.escrow += stake.escrow;
-      if (stake.counter.kind == Counter::room || stake.escrow.takes == 0) continue;
+      if (stake.escrow.takes == 0) continue;
       Cents& keep = behind_[{entry.lane, stake.counter}].keep;
       keep = std::max(keep, stake.escrow.keep);
     }

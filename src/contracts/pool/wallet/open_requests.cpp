@@ -1,0 +1,168 @@
+#include "contracts/pool/wallet/open_requests.h"
+
+#include "contracts/pool/wallet/pairs.h"
+
+namespace pledger::pool {
+namespace {
+
+// All but its place.
+judging::Want want_of(const wallet::RequestRecord& record) {
+  using judging::PayKind;
+  if (record.second) {
+    return {.request = from_wallet(record.second->request()),
+            .kind = PayKind::with_draw,
+            .round_of_draw = record.request().round};
+  }
+  return {.request = from_wallet(record.request()),
+          .kind = record.saved.repeats_second ? PayKind::again : PayKind::plain};
+}
+
+judging::Want want_of(const wallet::RequestRecord& record,
+                      const wallet::RequestRecord::Seat& seat) {
+  judging::Want want = want_of(record);
+  want.rank = seat.rank;
+  want.lane = {seat.file.value, true};
+  want.is_blocked = true;
+  return want;
+}
+
+}  // namespace
+
+// A request never waits for one of a later rank, or two could wait for each other. So one that a
+// row waits for keeps the rank of its entry.
+void OpenRequests::on_entered(const wallet::RecordView& record) {
+  const wallet::RequestRecord::Saved& saved = record->saved;
+  const bool awaits_draw = saved.after && !saved.ruling && open_.contains(*saved.after);
+  const bool awaits_approval = saved.state.is_held || awaits_held_draw(*record);
+  list(record);
+  if (!saved.rank) {
+    if (awaits_approval) return;
+    const wallet::Rank at_entry{saved.ticket.value};
+    host_.place(*record, is_awaited_by_a_row(*record) ? at_entry : host_.take_rank(), {});
+  }
+  ranked_[*saved.rank] = record;
+
+  judging::Want want = want_of(*record);
+  want.rank = *saved.rank;
+  want.lane = {record->is_row() ? saved.file.value : judging::number_of(saved.state.clerk),
+               record->is_row()};
+  want.is_blocked = awaits_approval || awaits_draw || awaits_repayment(*record);
+  if (saved.ruling) want.ruling = from_wallet(*saved.ruling);
+  want.admission = saved.admission;
+  judge_.enter(std::move(want));
+  const wallet::RecordView pay = payment_after(*record);
+  if (pay && !pay->saved.rank && open_.contains(pay->ticket())) on_entered(pay);
+}
+
+void OpenRequests::on_seated(const wallet::RecordView& record) {
+  judge_.enter(want_of(*record, record->saved.seats.back()));
+}
+
+void OpenRequests::on_settled(const wallet::RequestRecord& record) {
+  const wallet::Request& request = record.request();
+  if (const auto pair = pool::pair_of(record)) remember_half(host_.store(), request, *pair);
+  const auto open = open_.extract(record.ticket());
+  if (!open) return;  // It is the second half of a pair that this wallet sent.
+  count(open.mapped(), -1);
+  for (const auto& seat : record.saved.seats) judge_.erase(seat.rank);
+  if (const std::optional<wallet::Rank> rank = record.saved.rank) {
+    planner_.settle(*rank);
+    ranked_.erase(*rank);
+  }
+
+  if (const wallet::RecordView pay = payment_after(record); pay && !pay->saved.ruling) {
+    if (record.state().outcome != wallet::Outcome::committed ||
+        request.amount != pay->request().amount) {
+      host_.rule(*pay, wallet::Outcome::withdrawn);
+    }
+    on_entered(pay);
+  }
+  if (open.mapped().operation == Operation::repay) {
+    const wallet::RecordView pay = host_.find_unsealed(to_wallet(Operation::pay), request.ref);
+    if (pay && pay->saved.repeats_second && !pay->saved.admission &&
+        !(pay->saved.rank && judge_.job_of(*pay->saved.rank))) {
+      on_entered(pay);
+    }
+  }
+  if (open.mapped().operation != Operation::pay) return;
+  for (const Operation half : {Operation::draw, Operation::pay}) {
+    const wallet::RecordView left = host_.find_unsealed(to_wallet(half), request.ref);
+    if (left && left->ticket() == record.ticket() && !left->state().outcome) on_entered(left);
+  }
+}
+
+// A transaction outlives the run that sent it, so after a restart its requests must keep their
+// turn.
+void OpenRequests::save_admissions() {
+  for (const auto& [rank, admission] : judge_.take_admissions()) {
+    const auto found = ranked_.find(rank);
+    if (found != ranked_.end() && !found->second->state().outcome)
+      host_.place(*found->second, rank, admission);
+  }
+}
+
+wallet::RecordView OpenRequests::payment_after(const wallet::RequestRecord& draw) const {
+  if (draw.request().operation != to_wallet(Operation::draw)) return nullptr;
+  wallet::RecordView pay = host_.find_unsealed(to_wallet(Operation::pay), draw.request().ref);
+  return pay && pay->saved.after == draw.ticket() && !pay->state().outcome ? pay : nullptr;
+}
+
+bool OpenRequests::is_awaited_by_a_row(const wallet::RequestRecord& record) const {
+  const wallet::RecordView pay = payment_after(record);
+  return !record.saved.seats.empty() || (pay && (pay->is_row() || is_awaited_by_a_row(*pay)));
+}
+
+void OpenRequests::list(const wallet::RecordView& record) {
+  const wallet::Request& request = (record->second ? *record->second : *record).request();
+  const auto [listed, is_new] = open_.try_emplace(record->ticket());
+  if (!is_new) count(listed->second, -1);
+  listed->second = {record, from_wallet(request.operation), request.to, request.amount,
+                    record->state().is_held};
+  count(listed->second, 1);
+  if (!is_new) return;
+  for (const auto& seat : record->saved.seats) judge_.enter(want_of(*record, seat));
+}
+
+void OpenRequests::count(const Open& open, int sign) {
+  if (open.operation == Operation::accept) {
+    accepting_[*open.to] += sign * judging::Cents(open.amount.cents);
+    if (accepting_[*open.to] == 0) accepting_.erase(*open.to);
+  } else if (open.operation == Operation::release || is_switch(open.operation)) {
+    const std::tuple change(open.operation, open.to.value(), open.record->ticket());
+    sign > 0 ? void(line_changes_.insert(change)) : void(line_changes_.erase(change));
+  }
+}
+
+// A row that is not admitted yet does not count, since other requests overtake it.
+bool OpenRequests::has_under_way(Operation operation, MemberId to,
+                                 std::optional<wallet::Rank> after) const {
+  const std::ranges::subrange listed(line_changes_.lower_bound({operation, to, {}}),
+                                     line_changes_.lower_bound({operation, to + 1, {}}));
+  return std::ranges::any_of(listed, [&](const auto& each) {
+    const auto& saved = open_.at(std::get<wallet::Ticket>(each)).record->saved;
+    return saved.rank > after && !saved.ruling &&
+           (saved.file == wallet::kNoFile || saved.admission);
+  });
+}
+
+// A repayment of its reference that was judged before the return was read has no stake in that
+// cash.
+bool OpenRequests::awaits_repayment(const wallet::RequestRecord& pay) const {
+  const wallet::RequestRecord::Saved& saved = pay.saved;
+  if (!saved.repeats_second || saved.ruling || saved.admission) return false;
+  const auto repay = host_.find_unsealed(to_wallet(Operation::repay), pay.request().ref);
+  return repay && repay->saved.admission;
+}
+
+bool OpenRequests::awaits_held_draw(const wallet::RequestRecord& pay) const {
+  const auto draw =
+      pay.saved.after && !pay.saved.ruling ? open_.find(*pay.saved.after) : open_.end();
+  return draw != open_.end() && draw->second.is_held;
+}
+
+judging::Cents OpenRequests::accepting(MemberId borrower) const {
+  const auto found = accepting_.find(borrower);
+  return found != accepting_.end() ? found->second : 0;
+}
+
+}  // namespace pledger::pool

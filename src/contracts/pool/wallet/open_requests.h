@@ -1,0 +1,59 @@
+// Keeps the judge's docket in step with the wallet's records of the pool's open requests.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "contracts/pool/wallet/codes.h"
+#include "contracts/pool/wallet/plan/planner.h"
+#include "wallet/contract.h"
+
+namespace pledger::pool {
+
+class OpenRequests {
+ public:
+  OpenRequests(wallet::Host& host, judging::Judge& judge, plan::Planner& planner)
+      : host_(host), judge_(judge), planner_(planner) {}
+
+  // These three are as in wallet::Contract.
+  void on_entered(const wallet::RecordView& record);
+  void on_seated(const wallet::RecordView& record);
+  void on_settled(const wallet::RequestRecord& record);
+  // Call it whenever a job has started.
+  void save_admissions();
+
+  const wallet::RecordView& at(wallet::Rank rank) const { return ranked_.at(rank); }
+  bool awaits_held_draw(const wallet::RequestRecord& pay) const;
+  // The sum of the open acceptances of a borrower's payments.
+  judging::Cents accepting(MemberId borrower) const;
+  // Whether a release, a stop or a resumption with a later rank is on its way to that member.
+  bool has_under_way(Operation operation, MemberId to,
+                     std::optional<wallet::Rank> after = {}) const;
+
+ private:
+  // The content is kept, since another copy's may replace the record's.
+  struct Open {
+    wallet::RecordView record;
+    Operation operation{};
+    std::optional<MemberId> to;
+    Amount amount;
+    bool is_held = false;
+  };
+
+  void list(const wallet::RecordView& record);
+  void count(const Open& open, int sign);
+  wallet::RecordView payment_after(const wallet::RequestRecord& draw) const;
+  bool is_awaited_by_a_row(const wallet::RequestRecord& record) const;
+  bool awaits_repayment(const wallet::RequestRecord& pay) const;
+
+  wallet::Host& host_;
+  judging::Judge& judge_;
+  plan::Planner& planner_;
+  absl::btree_map<wallet::Ticket, Open> open_;
+
+  // These follow from it.
+  absl::btree_map<wallet::Rank, wallet::RecordView> ranked_;
+  std::map<MemberId, judging::Cents> accepting_;
+  absl::btree_set<std::tuple<Operation, MemberId, wallet::Ticket>> line_changes_;
+};
+
+}  // namespace pledger::pool
