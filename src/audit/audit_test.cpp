@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "audit/finality.h"
 #include "crypto/random.h"
 #include "ledger/sample_recovery.h"
 #include "ledger/validator_set.h"
@@ -132,6 +133,28 @@ TEST_F(AuditTest, FindsOneBadProofAmongMany) {
   EXPECT_EQ(run().error().code, "bad_proof");
   ASSERT_TRUE(store::AttesterLog(disk_).add(checkpoint(disk_).header, {{99, {0, 1}}, {1, {2, 1}}}));
   EXPECT_TRUE(run().error().message.ends_with("first says that cedar-1 and birch-1 attested it"));
+}
+
+TEST_F(AuditTest, ChecksACertificateOfLaterVotersOnceASealNamesThem) {
+  const ledger::SharedSet founders = ledger::ValidatorSet::of_founders(genesis_.charter);
+  ledger::SignedUpdate update{{.members = {0, 1, 2}, .voters = {0}}};
+  for (const ledger::ValidatorId id : {0, 1}) {
+    update.signatures.push_back({id, signers_[id].sign(hash_of(id_, update.update))});
+  }
+  const ledger::SharedSet later = advanced(founders, std::array{update});
+  const ledger::SealHeader head = checkpoint(disk_).header;
+  const ledger::SealVote vote{electorate_of(*later), head.number, hash_of(head)};
+  for (const bool is_true : {true, false}) {
+    MemoryFileSystem disk;
+    const auto certificates = store::CertificateStore::open(disk).value();
+    certificates->add({vote, {{0, signers_[is_true ? 0 : 1].sign(hash_of(id_, vote))}}});
+    ASSERT_TRUE(certificates->save());
+    Finality finality = Finality::open(std::array{Copy{"first", &disk}}).value();
+    ASSERT_TRUE(finality.check(head, *founders));
+    EXPECT_EQ(finality.newest().number, 0);
+    EXPECT_EQ(finality.check({.number = head.number + 1}, *later).has_value(), is_true);
+    EXPECT_EQ(finality.newest() == vote, is_true);
+  }
 }
 
 TEST_F(AuditTest, FindsADoubleSpend) {

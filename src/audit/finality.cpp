@@ -50,17 +50,24 @@ Result<Finality> Finality::open(std::span<const Copy> copies) {
 Result<> Finality::check(const ledger::SealHeader& header, const ledger::ValidatorSet& validators) {
   // Both the voters before a change and those after it certify the seal that makes it.
   const ledger::Electorate before = std::exchange(electorate_, electorate_of(validators));
-  for (const Folder& folder : folders_) {
-    if (!folder.newest || folder.newest->seal.number != header.number) continue;
+  for (Folder& folder : folders_) {
+    if (!folder.newest) continue;
     const ledger::SealVote& vote = folder.newest->seal;
-    if (vote.hash != hash_of(header) || vote.electorate < before ||
-        !check_past_certificate(validators, *folder.newest)) {
+    const auto refusal = [&] {
       return fail(
           ledger::kBadCertificate,
           fmt::format("{}: its certificate of seal {} is not that seal's voters' word for it",
-                      folder.name, header.number));
+                      folder.name, vote.number));
+    };
+    if (vote.number == header.number) {
+      if (vote.hash != hash_of(header) || vote.electorate < before) return refusal();
+      folder.is_due = true;
     }
-    newest_ = vote;
+    // A history's first certificate may be from voters whom only a later seal names.
+    if (!folder.is_due || vote.electorate > electorate_) continue;
+    folder.is_due = false;
+    if (!check_past_certificate(validators, *folder.newest)) return refusal();
+    if (vote.number >= newest_.number) newest_ = vote;
   }
   return {};
 }

@@ -28,6 +28,7 @@ class Finality {
     std::unique_ptr<store::CertificateStore> certificates;
     std::optional<ledger::Certificate> newest;
     std::optional<ledger::Rivals> rivals;
+    bool is_due = false;  // The newest has met its seal, and its signatures are unchecked.
   };
 
   std::optional<ledger::CertifiedChain> chain_of(Sources& sources, size_t copy,
