@@ -1,5 +1,7 @@
 # MONEY-9: an acceptance can commit after a stop that release 0.3 sent
 
+**Closed.** The upgrade admits an open stop ahead of every acceptance that was not listed as sent. What 0.3 had already sent is covered by an upgrade step. The rest of this entry is from before that.
+
 **Found by** tracing a lead of the second tester of the fixes of who wires, whose random runs had 7 acceptances after a stop in the round that spanned an upgrade.
 
 **How it showed.** Of 9 reruns, 2 had such acceptances. In both, the stop was in a seal before 0.3 was killed, and the acceptances were sealed 0.34 s after the kill, which is less than one proof took.

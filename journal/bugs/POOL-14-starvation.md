@@ -1,5 +1,7 @@
 # POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one
 
+**Fixed** by [one judge](../one-judge.md), whose cursor passes any number of rows that depend on an approval. The time for thousands of notes is a limit, and the manual states it. The rest of this entry is from before that.
+
 **Found by** the reader of the code, the stress tester, and a seed of the planner's own test.
 
 **How it showed.** Under a stream of tiny releases, a bank's grant was pending after a minute. A file of 3,000 rows stood still while a later one of 20,000 ran.

@@ -1,5 +1,7 @@
 # REC-52: draw-and-pays overshot a line that had shrunk
 
+**Fixed** by [one judge](../one-judge.md), apart from a pair that has been sent. That is [a race with no cure](../one-judge.md#the-races-that-remain), and nobody wires it. The rest of this entry is from before that.
+
 **Found by** the tester of the record of requests. Release 0.3 has it too.
 
 **How it showed.** A file had 2,000 pairs of 500 on a line of 1,000,000. A second after the upload the bank cut 400,000, or a colleague paid 400,000.

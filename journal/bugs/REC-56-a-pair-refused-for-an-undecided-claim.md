@@ -1,6 +1,8 @@
 # REC-56: a draw-and-pay is refused for a later claim that has no outcome yet
 
-**Found by** the tester of the record of requests. It is open in part.
+**Fixed** by [one judge](../one-judge.md): a request that may yet fail gets no other refused. The rest of this entry is from before that.
+
+**Found by** the tester of the record of requests.
 
 **How it showed.** A file's draw-and-pay got `no_room` with its whole line free. A later file had a payment to the same bank that got `no_cash`, below a row that awaited approval.
 Rows that were recalled after a cut were refused in the same way.

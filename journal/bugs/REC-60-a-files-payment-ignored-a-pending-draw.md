@@ -1,6 +1,8 @@
 # REC-60: a file's payment does not wait for a pending draw from elsewhere
 
-**Open.** **Found by** the tester of the record of requests. Release 0.3 has it too.
+**Fixed** by [one judge](../one-judge.md), where such a payment keeps its place in its lane, and by [entering files whole](../pairs-and-files-whole.md). The rest of this entry is from before that.
+
+**Found by** the tester of the record of requests. Release 0.3 has it too.
 
 **How it showed.** A draw awaited approval. A file's payment of the same reference and amount committed from other cash. The draw was then rejected, and the bank was still asked to wire.
 

@@ -1,6 +1,8 @@
 # REC-62: a single payment that waits for its draw loses its turn on the line
 
-**Open.** Each answer is true, and the returned cash can be paid again.
+**Fixed** by [one judge](../one-judge.md), where a payment that waits for its draw keeps its place in its lane. The rest of this entry is from before that.
+
+Each answer is true, and the returned cash can be paid again.
 
 **Found by** the testers of the fix of [REC-60](REC-60-a-files-payment-ignored-a-pending-draw.md) and of its undoing. It is older than both.
 

@@ -1,5 +1,7 @@
 # SHEET-29: a file that waited behind a long one did not say that a row awaits approval
 
+**Fixed** by [entering files whole](../pairs-and-files-whole.md): no import waits for another. The rest of this entry is from before that.
+
 **Found by** the tester of the last fix of [SHEET-26](SHEET-26-rows-entered-as-part-of-another-file.md). No release has it.
 
 **How it showed.** A file of over 6,000 rows was stuck behind a row that awaited approval. A later file had one of the stuck rows above that held row.

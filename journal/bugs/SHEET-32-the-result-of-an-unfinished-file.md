@@ -1,6 +1,8 @@
 # SHEET-32: the result of a file that is not entered whole cannot be uploaded
 
-**Open.** Nothing is entered, and the same result is taken once the file has been entered whole. Release 0.3 has it too.
+**Fixed** by [entering files whole](../pairs-and-files-whole.md). The rest of this entry is from before that.
+
+Nothing is entered, and the same result is taken once the file has been entered whole. Release 0.3 has it too.
 
 **Found by** the tester of the fix of [SHEET-29](SHEET-29-a-file-behind-a-long-one.md).
 

@@ -1,6 +1,8 @@
 # SHEET-35: a result whose stop was resumed since is taken as a success
 
-**Open.** Nothing is entered twice.
+**Fixed.** The import counts the line as switched back and lists the row, and the command exits 2. The rest of this entry is from before that.
+
+Nothing is entered twice.
 
 **Found by** the tester of the record of requests.
 

@@ -1,5 +1,7 @@
 # WIRE-11: a wallet misnamed the clerk of a request that an earlier run had entered
 
+**Closed.** What 0.2 had already sent is covered by an upgrade step, and nobody is told to wire it. The rest of this entry is from before that.
+
 **Found by** the testers of the known bugs and of the clients' record.
 
 **How it showed.** After a restore from a backup that had the pending acceptance, its clerk was `(unknown)`. After a takeover, a group claimed a draw that a second copy had got through.

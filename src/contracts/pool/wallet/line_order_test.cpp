@@ -399,6 +399,18 @@ TEST_F(LineOrder, BetweenBanksAPairWaitsForTheAcceptanceThatSetsItOff) {
   EXPECT_THAT(outcomes(alder, pair), Each(committed));
 }
 
+TEST_F(LineOrder, BetweenBanksItAlsoWaitsWhileThatAcceptanceWaitsForACut) {
+  world.ledger.commit(kAlder, {grant, "G", {5'000}, kBirch});
+  world.ledger.commit(kBirch, {grant, "G", {200}, kAlder});
+  world.ledger.commit(kBirch, {Operation::draw, "LOAN", {1'000}});
+  world.ledger.commit(kBirch, {pay, "LOAN", {1'000}, kAlder});
+  rest();
+  std::vector rows{send(pay, "SMALL", 100, kBirch), send(cut, "C", 100, kBirch),
+                   answer(accept, payments_of(alder, true).at(0)), send(pay, "BACK", 600, kBirch)};
+  rows.front().is_pair = rows.back().is_pair = true;
+  EXPECT_THAT(run_file(alder, rows), Each(committed));
+}
+
 // The first row's refusal is true only once the pair's cash has gone, and the write-off awaits it.
 TEST_F(LineOrder, APaymentWhoseDrawHasCommittedWaitsForNothingOnItsLine) {
   world.ledger.commit(kBirch, {grant, "G", {5'000}, kAlder});

@@ -1,0 +1,82 @@
+# One judge for every request
+
+## The problem
+
+A wallet had two schedulers. One kept requests in order on each line, and the other on the balances. Each waited for the other, and a timer of 20 s broke their deadlocks.
+Seven tables rebuilt their order after a restart. Every fix had left a remainder, such as [REC-56](bugs/REC-56-a-pair-refused-for-an-undecided-claim.md) and [REC-62](bugs/REC-62-a-single-payment-behind-its-draw-is-overtaken.md).
+
+It also failed the main job. Near a limit, a refusal had to be true of a seal before its clerk's next request could go. One exporter with 150 requests a second, a quarter of them from one program, had a p99 of 26 to 32 s.
+
+Figures are the p99 from entry to answer in seconds, from `planning_bench` on virtual time with the workloads of `bench/one-machine` and seed 201. "Busy" is that one exporter.
+
+## The design
+
+Requests are admitted one at a time, each against what those before it will leave. That is a serial order, so the only question left is when the ledger may take them in another.
+
+A rule reads and moves *counters*, and leaves a transcript as a Kachina transaction does: the bounds within which its readings hold, and the most that it could take and give. `Stake::ahead_of` says for which values one transcript may pass others.
+That one test is used for a request that passes a waiting one, for a row that passes one which awaits approval, and for a transaction that is sent before an earlier one has committed. A stop, a cut and a freeze are counters too, so no table of conflicts is left.
+Every wait is for something that was admitted or entered earlier, so there is no cycle and no timer.
+
+A request's turn is a field of its own record, which is synced before sending anyway. The judge has no table.
+
+### Where it departs from the first sketch
+
+The sketch admitted a request only if its verdict was the same at the lowest and highest that the open ones could leave. Near a limit that is almost never so, and each step would cost a turnaround.
+So a request is judged against the expected value, and the low and high bounds decide only when its transaction may be *sent*. Proofs then overlap. The sketch's test is kept for passing a parked request, for the reason under [what went wrong](#what-went-wrong).
+
+### What makes a refusal true
+
+A refusal used to be true of some seal. It now travels with its neighbours, so it may be true only after requests of its own transaction, which takes effect at one moment.
+The checks of the simulator, the rehearsal and the fault runs therefore count what a refusal's own transaction takes. Anything else that makes the lack must still be in a seal.
+
+## The numbers
+
+| Workload | Before | After |
+| --- | --- | --- |
+| Busy, seeds 1 and 2 | 32.4; 26.1 | 1.52; 1.88 |
+| Busy, twelve fresh seeds | not run | 1.48 to 2.35, and 3.40 at most |
+| `limit` | 2.26, with 6.44% refused | 1.50, with 6.63% |
+| `limit` with commits of 200 ms | 23.9 | 2.01 |
+| `beside-files`: the slowest file | 14.6 | 9.6 |
+| `race`; `bursts`; `busiest`; `paybacks` | 1.19; 1.63; 1.15; 1.26 | 1.18; 1.59; 1.15; 1.26 |
+| `paybacks`: repayments whose cash has just come | 2.36 | **2.56** |
+| `bank-file`: the whole file | 69.0 | **71.6** |
+| One wallet with 1,800 requests a second on 64 cores | 3.62, in 5.6 s of CPU | 2.23, in 5.1 s |
+
+The old planner proved a bank's doubtful refusals in spare starts, up to half a minute early. The model flatters that, since such a proof would outlive its root, and the judge does not do it.
+The last row is 94 µs a request with the rehearsal around it. A profile has the judge's look-ups of counters and the search for notes on top. Neither has been tuned.
+
+On real processes with the `delay` prover, three fresh seeds of Busy had 1.50, 1.53 and 1.50, and 2.77 at most. Every answer was right.
+
+### What each choice gains by itself
+
+| Without | Effect |
+| --- | --- |
+| Taking the longest start that the notes cover as a whole, and not request by request | `limit` 1.73, and the slowest file 18.9 |
+| Holding starts back while two proved transactions wait | With commits of 200 ms, `limit` 2.69 in place of 2.01. Busy went both ways: 2.12 and 2.60 in place of 2.91 and 2.56 |
+| Looking past 128 rows that lack notes, and not 16 | The slowest file 11.8, and a bank's 73.0 |
+| Leaving a refusal that needs a seal out of a transaction whose change is awaited | One of 50 races for a limit took 3.5 s |
+
+| Tried and dropped | Result |
+| --- | --- |
+| Always leaving such refusals out | `limit` 2.00, and 7.0 at most |
+| Letting a repayment pass its own lane's waiting draws | Nothing: 1.87 against 1.88. We had expected the busy clerk to need it. It also needed a second rule to stay right across a thaw |
+| Trusting a receipt, and not a seal, for the draws that make a refusal true ([patch](one-judge-receipts.patch)) | The slowest file 10.9 in place of 11.8, and `limit` the same. But a grant can commit before those draws, and the refusal is then true at no place in the ledger. The rehearsal's check showed that in two of five rounds |
+
+## What went wrong
+
+The old property tests, with freezes, failures, approvals and restarts, found three faults in the first version. All were a request that had passed a parked one, and so kept an earlier turn.
+
+- It had passed on the strength of a transaction in flight, which then failed. Passing a parked request now counts on nothing that is unsealed.
+- It had passed as a refusal, and after a restart and a thaw it committed. Such an admission now saves its refusal, and is taken back if the outcome changes.
+- Taking it back left later requests of its lane ahead of it. They now go back with it.
+
+The reference model in `tests/judge` found three more: a pair that passed for another copy's after a restart, a retried row that waited for rows below it, and a retry that overtook a repayment of its own reference.
+
+## The races that remain
+
+The ledger takes two of the pool's transactions in either order unless they share a nullifier or a request key. A cut is the bank's transaction and a pair the borrower's, so they share neither, and a pair that has been sent commits.
+Only a public field for each line could order them, and that would show who deals with whom. The payment is marked for return in both books, so nobody is told to wire.
+
+A stop and another copy's acceptance could share a note, but the relation has no such note, and a line would then take one transaction at a time. [WIRE-16](bugs/WIRE-16-acceptance-after-the-stop.md) has the other options.
+That payment was within its line, and exactly one clerk is told to wire it.
