@@ -113,7 +113,8 @@ std::optional<RecordSegment> CodingRounds::due_record() const {
   // While the voters change, holdings would have to be enough in both sets.
   const order::NodeIds& voters = head_.validators->set->voters();
   const order::Membership& membership = ordering_.core().membership();
-  if (!plan_ || membership.is_joint() || membership.voters != voters) return std::nullopt;
+  if (!plan_ || !codes_more() || membership.is_joint() || membership.voters != voters)
+    return std::nullopt;
   // The plan may be older than the set.
   const size_t shards = std::max<size_t>(plan_->needed, ledger::shards_needed(voters.size()));
   std::map<ledger::SegmentHash, std::vector<ledger::Holding>> by_hash;

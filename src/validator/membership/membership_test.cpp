@@ -764,6 +764,29 @@ TEST(ChangingValidators, TheVotersStayUntilEveryMajorityOfTheNewSetCouldRebuildH
   EXPECT_TRUE(changes.end_with({0, 1, 2, 4, 5, 6, 7}));
 }
 
+TEST(ChangingValidators, ASegmentThatWasPlannedAmongSevenDoesNotHoldUpSix) {
+  CodedStory story;
+  Changes changes(story);
+  ASSERT_TRUE(story.grow_old());
+  bool have_six_voters = false;
+  story.cluster.set_network([&](ValidatorId, ValidatorId, ByteView bytes) {
+    const Message message = decode_message(bytes).value();
+    const auto* signature = std::get_if<SealSigned>(&message);
+    have_six_voters |= signature != nullptr && signature->vote.electorate.since > 0;
+    if (std::holds_alternative<HoldingReport>(message) && !have_six_voters)
+      return std::optional<Duration>();
+    return std::optional<Duration>(std::holds_alternative<ChangeReport>(message) ? 900ms : 1ms);
+  });
+  ASSERT_TRUE(story.fill_seals(story.leader(), 40));
+  ledger::ValidatorIds rest = story.cluster.all();
+  std::erase(rest, story.follower());
+  changes.order(0, {story.follower()});
+  ASSERT_TRUE(changes.end_with(rest));
+  const order::Index last = story.status(story.leader()).order.last;
+  story.loop.run_for(3s);
+  EXPECT_EQ(story.status(story.leader()).order.last, last);
+}
+
 TEST(ChangingValidators, JoinersHoldShardsOfHistoryFromBeforeTheyJoined) {
   CodedStory story;
   Changes changes(story);
