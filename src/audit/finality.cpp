@@ -95,7 +95,7 @@ Result<> Finality::check_no_fork(Sources& sources, const ledger::ValidatorSet& v
 
 std::optional<ledger::CertifiedChain> Finality::chain_of(Sources& sources, size_t copy,
                                                          ledger::SealNumber from) const {
-  auto certificate = folders_[copy].certificates->at_or_after(from);
+  auto certificate = folders_[copy].certificates->by_voters_of(from);
   if (!certificate) return std::nullopt;
   ledger::CertifiedChain chain{std::move(*certificate)};
   for (ledger::SealNumber number = from + 1; number <= chain.certificate.seal.number; ++number) {

@@ -19,13 +19,21 @@ ledger::SealNumber certified_by(const Certificate& certificate) { return certifi
 // A file is named for the first seal that it could certify.
 uint64_t file_for(ledger::SealNumber number) { return number - number % kSealsForOneFile; }
 
+// Of two for one seal, it gives the later voters'.
 std::optional<Certificate> first_from(const auto& certificates, ledger::SealNumber number) {
   const auto found = std::ranges::lower_bound(certificates, number, {}, certified_by);
-  return found == certificates.end() ? std::nullopt : std::optional(*found);
+  if (found == certificates.end()) return std::nullopt;
+  return *std::prev(std::ranges::upper_bound(certificates, certified_by(*found), {}, certified_by));
+}
+
+bool hands_over(const ledger::SealVote& from, const ledger::SealVote& to) {
+  return from.electorate.epoch == to.electorate.epoch && from.electorate < to.electorate &&
+         from.number <= to.number;
 }
 
 void append_last(auto& certificates, const Certificate& certificate) {
-  while (!certificates.empty() && certified_by(certificates.back()) >= certified_by(certificate)) {
+  while (!certificates.empty() && certified_by(certificates.back()) >= certified_by(certificate) &&
+         !hands_over(certificates.back().seal, certificate.seal)) {
     certificates.pop_back();
   }
   certificates.push_back(certificate);
@@ -56,6 +64,7 @@ void CertificateStore::add(const Certificate& certificate) {
   const ledger::SealVote& seal = certificate.seal;
   const ledger::SealVote last = recent_.empty() ? ledger::SealVote{} : recent_.back().seal;
   if (!is_newer(seal, last)) return;
+  if (!recent_.empty() && hands_over(last, seal)) append_last(unkept_, recent_.back());
   if (recent_.empty() || seal.electorate != last.electorate ||
       seal.number / kSealsForOneKept != last.number / kSealsForOneKept) {
     append_last(unkept_, certificate);
@@ -97,6 +106,15 @@ std::optional<Certificate> CertificateStore::at_or_after(ledger::SealNumber numb
     }
   }
   return recent;
+}
+
+std::optional<Certificate> CertificateStore::by_voters_of(ledger::SealNumber number) const {
+  for (auto file = file_from(file_for(number)); file; file = file_from(*file + 1)) {
+    for (const Certificate& kept : kept_in(*file)) {
+      if (certified_by(kept) >= number) return kept;
+    }
+  }
+  return recent_at_or_after(number);
 }
 
 std::optional<Certificate> CertificateStore::newest_within(ledger::SealNumber first,

@@ -29,6 +29,9 @@ class CertificateStore {
 
   // The oldest of this seal or a later one.
   std::optional<ledger::Certificate> at_or_after(ledger::SealNumber number) const;
+  // The same, but from the voters who first certified that seal, if it has any of theirs. The two
+  // sides of a fork have those in common, whoever came after.
+  std::optional<ledger::Certificate> by_voters_of(ledger::SealNumber number) const;
   std::optional<ledger::Certificate> newest_within(ledger::SealNumber first,
                                                    ledger::SealNumber last) const;
 

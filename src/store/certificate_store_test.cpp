@@ -52,6 +52,18 @@ TEST_F(KeptCertificates, ADamagedFileLeavesTheOthers) {
   EXPECT_EQ(seal_in(store_->at_or_after(1)), 4096);
 }
 
+TEST_F(KeptCertificates, IncludeTheLastOfEarlierVotersAsEvidence) {
+  const ledger::Certificate handover{{.number = 9001}};
+  const ledger::Certificate again{{.electorate = {.since = 2}, .number = 9001}};
+  store_->add(handover);
+  store_->add(again);
+  store_->add({{.electorate = {.since = 2}, .number = 9002}});
+  ASSERT_TRUE(store_->save());
+  reopen();
+  EXPECT_EQ(store_->by_voters_of(8999), handover);
+  EXPECT_EQ(store_->at_or_after(8999), again);
+}
+
 TEST_F(KeptCertificates, NewVotersReplaceTheOldOnesCertificateOfOneSeal) {
   const ledger::Certificate again{{.electorate = {.since = 2}, .number = 9000}};
   store_->add(again);

@@ -134,6 +134,7 @@ Error ForkWatch::error() const {
   for (const ValidatorId id : *finding.signed_both) {
     names.push_back(context_.validators()->ever()[id].info.name);
   }
+  if (names.empty()) names = {"an audit of both sides can tell who"};
   return {kDiverged, fmt::format("the ledger has forked: seal {} has two certificates, and {} "
                                  "signed both",
                                  finding.rivals.number, fmt::join(names, ", "))};
