@@ -61,15 +61,16 @@ ledger::SealNumber last_in_common(const store::Archive& archive, const RecoveryA
 }
 
 Result<> take_seals_back(store::FileSystem& disk, const RecoveryAct& act,
-                         const ledger::SealVote& own) {
+                         const ledger::SealVote& own, bool was_blank) {
   const auto archive = store::Archive::open(disk);
   PLEDGER_TRY(archive);
   const auto rivals = store::read_whole(disk, store::kRivalsName).and_then(ledger::decode_rivals);
   const bool has_met_rival = rivals && rivals->other.certificate.seal.electorate.epoch >=
                                            act.terms().certificate.seal.electorate.epoch;
-  const ledger::SealNumber undisputed = has_met_rival    ? 0
-                                        : own.number > 0 ? own.number
-                                                         : UINT64_MAX;
+  // A blank disk may have been fetching from either side of a fork.
+  const ledger::SealNumber undisputed = has_met_rival                 ? 0
+                                        : own.number > 0 || was_blank ? own.number
+                                                                      : UINT64_MAX;
   const ledger::SealNumber common = last_in_common(**archive, act, undisputed);
   if (common == (*archive)->last()) return {};
   return store::set_seals_aside(disk, shelf_of(act.terms()), common);
@@ -92,7 +93,8 @@ ledger::Epoch epoch_of_disk(const std::optional<RecoveryAct>& act,
 
 Result<> install_act(store::FileSystem& disk, const ledger::LedgerId& ledger,
                      const RecoveryAct& act, bool accepts_loss) {
-  PLEDGER_TRY(store::load_identity(disk, ledger));
+  const auto identity = store::load_identity(disk, ledger);
+  PLEDGER_TRY(identity);
   const auto own = load_act(disk);
   PLEDGER_TRY(own);
   const auto certified = newest_certified(disk);
@@ -115,7 +117,7 @@ Result<> install_act(store::FileSystem& disk, const ledger::LedgerId& ledger,
                       certified->number));
     }
     PLEDGER_TRY(begin_log(disk, ledger, act));
-    PLEDGER_TRY(take_seals_back(disk, act, *certified));
+    PLEDGER_TRY(take_seals_back(disk, act, *certified, identity->blank));
   }
   PLEDGER_TRY(save_act(disk, act));
   return store::save_identity(disk, {ledger, false});

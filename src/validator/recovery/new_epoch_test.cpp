@@ -7,6 +7,8 @@
 #include "audit/audit.h"
 #include "ledger/old_disks.h"
 #include "ledger/sample.h"
+#include "store/identity.h"
+#include "store/set_aside.h"
 #include "validator/testing/coded_story.h"
 #include "validator/testing/recovering.h"
 #include "validator/testing/story.h"
@@ -490,6 +492,22 @@ TEST(Testimony, IsGivenOnlyToAValidatorAndOnlyOnceNothingCommits) {
   EXPECT_EQ(status_for(member, witness), 200);
   EXPECT_EQ(status_for(member, (witness + 1) % 3), 403);
   EXPECT_EQ(status_for(make_validator(7).second.signer, witness), 403);
+}
+
+TEST(NewEpoch, ABlankDiskDropsWhatItHadFetchedFromTheOtherSideOfAFork) {
+  Story story(3);
+  Disaster disaster(story);
+  const ledger::SealNumber differing = story.fork(2, 3);
+  store::MemoryFileSystem fetching = story.cluster.disk(2);
+  ASSERT_TRUE(store::set_seals_aside(fetching, "unfetched.", differing));
+  ASSERT_TRUE(store::save_identity(fetching, {story.cluster.ledger(), true}));
+  for (const ValidatorId id : story.cluster.all()) story.cluster.start(id);
+  const RecoveryAct act = disaster.draft(0);
+
+  story.cluster.kill(2);
+  story.cluster.disk(2) = fetching;
+  for (const ValidatorId id : story.cluster.all()) disaster.install(id, act);
+  EXPECT_TRUE(story.settle());
 }
 
 }  // namespace
