@@ -5,18 +5,12 @@
 #include "protocol/routes.h"
 #include "validator/commit/replay.h"
 #include "validator/testing/coded_story.h"
+#include "validator/testing/made_up_seal.h"
 
 namespace pledger::validator::testing {
 namespace {
 
 using namespace std::chrono_literals;
-
-// Lets the thief's ledger spend a nullifier again.
-struct ForgetfulSpentSet final : ledger::SpentSet {
-  std::optional<ledger::Spend> find(const ledger::Nullifier&) override { return {}; }
-  void add(std::span<const ledger::SpentEntry>) override {}
-  void forget_from(ledger::Position) override {}
-};
 
 // The parameter says whether the liar is the leader that was elected.
 class LyingPeer : public ::testing::TestWithParam<bool> {
@@ -33,33 +27,18 @@ class LyingPeer : public ::testing::TestWithParam<bool> {
     story_.loop.run_for(200ms);
   }
 
+  Get feed_of(ValidatorId id) {
+    return [=, this](const std::string& path) { return story_.get(id, path).body; };
+  }
   ledger::Seal seal_at(ValidatorId id, ledger::SealNumber number) {
-    ledger::SealFiles files;
-    for (const ledger::Part part : ledger::kParts) {
-      const Bytes body = story_.get(id, protocol::feed_path({number, 1, part})).body;
-      files[index_of(part)] = to_bytes(protocol::split_feed_files(body).value().at(0));
-    }
-    return ledger::read_seal(files).value();
+    return fetch_seal(feed_of(id), number);
   }
 
-  // The next seal, with a transaction that has no proof, and a new majority of governors.
   ledger::Sealed make_up_seal(const ledger::Nullifiers& nullifiers) {
-    ForgetfulSpentSet spent;
-    ledger::Ledger own(story_.cluster.ledger(), spent);
     const Status status = story_.status(sound_);
-    for (ledger::SealNumber number = 1; number <= status.seal; ++number) {
-      EXPECT_TRUE(own.absorb(seal_at(sound_, number)));
-    }
-    auto transaction = ledger::sample::transaction(9999, {own.head().number, own.head().root});
-    transaction.statement.nullifiers = nullifiers;
-    const auto prepared = ledger::prepare(story_.cluster.ledger(), transaction).value();
-    EXPECT_EQ(own.apply({&prepared, 1}).front().verdict, ledger::Verdict::committed);
-    for (uint32_t bank = 10; bank < 14; ++bank) {
-      const Bytes key = encode(ledger::sample::governor(bank).key());
-      own.record(ledger::FieldChange{{ledger::kSystem, ledger::kGovernorsField, key}, Bytes{}});
-    }
-    const order::Term term = status.order.term + (GetParam() ? 0 : 1);
-    return own.seal({status.order.last + 1000, term}, own.head().unix_time_ms + 1).value();
+    return testing::make_up_seal(
+        story_.cluster.ledger(), feed_of(sound_), status.seal, nullifiers,
+        {status.order.last + 1000, status.order.term + (GetParam() ? 0 : 1)});
   }
 
   // What might pass for its certificate: the liar's signature alone, and under every name, and a

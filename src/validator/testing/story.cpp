@@ -54,9 +54,12 @@ ledger::Transaction Story::transaction(const std::optional<ledger::Anchor>& anch
 }
 
 ledger::Transaction Story::proved(ledger::Transaction transaction) const {
-  transaction.proof = proof::MockProver(proof::CpuCost{})
-                          .prove(cluster.ledger(), transaction.statement, NoRules())
-                          .value();
+  return testing::proved(cluster.ledger(), std::move(transaction));
+}
+
+ledger::Transaction proved(const ledger::LedgerId& ledger, ledger::Transaction transaction) {
+  transaction.proof =
+      proof::MockProver(proof::CpuCost{}).prove(ledger, transaction.statement, NoRules()).value();
   return transaction;
 }
 

@@ -82,6 +82,7 @@ class FixedVerdict final : public proof::Verifier {
   bool verdict_;
 };
 
+ledger::Transaction proved(const ledger::LedgerId& ledger, ledger::Transaction transaction);
 bool is_committed(const protocol::Reply& reply);
 
 }  // namespace pledger::validator::testing
