@@ -71,14 +71,30 @@ struct Core::Parts {
   // Voters that have been replaced may have elected the leader that replaced them, or begun the
   // term after. They have no say in any later one.
   void consider(const Mandate& mandate, Term term, Instant now) {
-    const bool names_leader = mandate.leader && !local.elected();
+    const bool names_leader = mandate.leader && would_follow(*mandate.leader);
     if (term < local.term() || (term == local.term() && !names_leader)) return;
     const bool is_later = term > local.log.point_at(local.commit).term + (mandate.leader ? 0 : 1);
     const NodeIds first = is_later ? local.log.membership_at(local.commit).voters : NodeIds{};
     auto proof = verified(local.notary, mandate, term, voter_sets_from(local.notary, first));
     if (!proof) return;
     if (term > local.term()) return raise_term(term, std::move(proof), now);
+    if (local.elected()) forget_rival_leader();
     local.log.set_mandate(std::move(*proof));
+  }
+
+  // A voter that votes twice can give a term two leaders. Once one has fallen silent, those who
+  // followed it must be able to join the other.
+  bool would_follow(const Start& claimant) const {
+    return !local.elected() || (local.elected() != claimant && !leader && !leader_is_live);
+  }
+
+  // Its entries would pass for the other's.
+  void forget_rival_leader() {
+    follower.reset();
+    Log& log = local.log;
+    const Index kept =
+        std::max(local.commit, log.latest_within({log.last().index, local.term() - 1}).index);
+    if (kept < log.last().index) log.truncate_from(kept + 1);
   }
 
   // Whoever has the later term proves it. Terms from before votes were signed have no proof, so
@@ -110,7 +126,7 @@ struct Core::Parts {
   }
 
   void on_append(const Sender& from, Message& message, Instant now) {
-    if (!local.elected()) return ask_for_mandate(from, message);
+    if (would_follow({from.id, from.nonce})) return ask_for_mandate(from, message);
     if (local.elected() != Start{from.id, from.nonce}) return;
     if (!follower) follower.emplace(local, holds_bodies, from);
     leader_is_live = true;

@@ -50,6 +50,7 @@ void Following::on_append(Append append, bool is_for_this_start, Instant now) {
   if (has(append.commit)) leader_commit_ = std::max(leader_commit_, append.commit.index);
   if (is_for_this_start && !differs_) local_.confirm(append.read);
   if (append.appointment) appointment_ = append.appointment;
+  may_admit_ |= std::exchange(lacks_proof_, false);
   owes_ack_ |= append.wants_ack || !fits;
   if (append.serial < ack_.serial) return;
 
@@ -117,8 +118,11 @@ bool Following::admit(Entry& entry) {
   const Index index = *verified_ + 1;
   if (log.matches({index, entry.term})) return true;
   differs_ |= index <= local_.commit;
-  if (differs_ || !holds_bodies_of(entry) ||
-      !is_proven(local_.notary, log, index - 1, entry.payload)) {
+  if (differs_ || !holds_bodies_of(entry)) return false;
+  if (!is_proven(local_.notary, log, index - 1, entry.payload)) {
+    // If others have taken it, a lying leader has left this node with other entries before it.
+    if (index <= leader_commit_) seals_wanted_ = {index, entry.term};
+    lacks_proof_ = true;
     return false;
   }
   if (index <= log.last().index) log.truncate_from(index);

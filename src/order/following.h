@@ -68,6 +68,7 @@ class Following {
   std::optional<LatencyProbe> probe_;
   std::optional<Signature> appointment_;
   bool differs_ = false;
+  bool lacks_proof_ = false;  // Of the first pending entry.
 
   Instant reassured_at_ = Instant::min();
   Ack ack_;  // As last sent, but for `serial` and `resume`, which follow the newest Append.

@@ -92,6 +92,20 @@ TEST(Mandates, AVoteWithABadSignatureIsNotCounted) {
   EXPECT_EQ(node.status().role, Role::leader);
 }
 
+TEST(Mandates, OneThatFollowedTheLoserOfADoubleVoteJoinsTheWinner) {
+  Solo node(5);
+  const Append winners{.entries = {command_in(1, 2)}};
+  node.hear({1}, 1, Append{.entries = {command_in(1, 1)}});
+  node.hear({2}, 1, winners);
+  EXPECT_EQ(node.status().leader, 1);
+  node.wait(1s);
+  node.hear_as_it_is(2, {.term = 1, .nonce = 1, .body = winners});
+  EXPECT_TRUE(node.last<MandateWanted>(2));
+  node.hear({2}, 1, winners);
+  EXPECT_EQ(node.status().leader, 2);
+  EXPECT_EQ(node.disk.entries, winners.entries);
+}
+
 TEST(Mandates, VotersThatHaveBeenReplacedElectNobodyLater) {
   Solo node(3, {.hard_state = {2}, .base = {9, 2}, .roll = {Membership{{0, 1, 2, 3, 4}}}});
   node.voter_sets.push_back(range(0, 5));

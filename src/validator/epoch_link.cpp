@@ -19,9 +19,13 @@ void EpochLink::enter(const ledger::ValidatorSet& set) {
   stamp_.resize(kStampBytes);
 }
 
+ByteView EpochLink::message_in(ByteView bytes) {
+  return bytes.subspan(bytes.size() >= kStampBytes && bytes[0] == kStamped ? kStampBytes : 0);
+}
+
 EpochLink::Opened EpochLink::open(ByteView bytes) const {
-  const size_t size = bytes.size() >= kStampBytes && bytes[0] == kStamped ? kStampBytes : 0;
-  return {bytes.subspan(size), std::ranges::equal(bytes.first(size), stamp_)};
+  const ByteView message = message_in(bytes);
+  return {message, std::ranges::equal(bytes.first(bytes.size() - message.size()), stamp_)};
 }
 
 void EpochLink::send(ValidatorId to, SharedBytes message) {

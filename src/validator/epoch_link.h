@@ -21,6 +21,7 @@ class EpochLink final : public Transport {
     bool is_of_this_epoch = false;
   };
   Opened open(ByteView bytes) const;
+  static ByteView message_in(ByteView bytes);
 
   void send(ValidatorId to, SharedBytes message) override;
   bool reaches(ValidatorId peer) const override { return below_.reaches(peer); }

@@ -1,6 +1,7 @@
 // One validator that lies in consensus, with its own key.
 #include <gmock/gmock.h>
 
+#include "ledger/sample.h"
 #include "protocol/routes.h"
 #include "validator/commit/notary.h"
 #include "validator/testing/story.h"
@@ -36,6 +37,23 @@ class ALyingVoter : public ::testing::Test {
     const order::Message message{term,       nonces[liar],    order::Standing::trusted,
                                  nonces[id], std::move(body), std::move(mandate)};
     cluster.node(id).receive(liar, *encode_message(message));
+  }
+
+  // As the leader, has `id` commit a body whose origin's signature is false.
+  void log_body(ValidatorId id, Records records, std::array<ValidatorId, 2> signers) {
+    const BodyRules rules(cluster.genesis().charter);
+    const Bytes batch = rules.encode_batch({1, std::move(records)});
+    const BatchHash hash = rules.hash_of(batch);
+    const crypto::Signer cosigner(cluster.secrets(signers[1]).signer);
+    const std::vector<Attestation> both{{signers[0]}, rules.attest(hash, {}, signers[1], cosigner)};
+    const BodyCopy copy{id_of(hash, both), std::make_shared<Body>(batch, both)};
+    cluster.node(id).receive(liar, *encode_message(copy));
+    tell(id, before.term,
+         order::Append{
+             .serial = UINT64_MAX,
+             .previous = {before.last, before.term},
+             .entries = {{before.term, order::Command{encode_command(OrderBodies{{copy.id}})}}},
+             .commit = {before.last + 1, before.term}});
   }
 
   // With another down too, so that a cold start could not make up for a lost standing.
@@ -94,6 +112,59 @@ TEST_F(ALyingVoter, TakesNobodysStandingEvenAsTheLeader) {
              .newest_start = claim.start.nonce});
   }
   expect_the_rest_to_go_on();
+}
+
+TEST_F(ALyingVoter, CannotLeaveACosignerWithABodyThatNobodyTakesFromIt) {
+  take_over(story.leader());
+  const ValidatorId cosigner = (liar + 1) % cluster.size();
+  log_body(cosigner, {story.transaction()}, {liar, cosigner});
+  story.loop.run_for(20ms);
+  cluster.kill(liar);
+  ASSERT_TRUE(story.settle(2s));
+  EXPECT_EQ(story.leader(), cosigner);
+  EXPECT_TRUE(story.fill_seals(sound[0], 1));
+}
+
+TEST_F(ALyingVoter, GetsNoBadProofLoggedAsItsOnlySigner) {
+  take_over(story.leader());
+  ledger::Transaction unproved = story.transaction();
+  unproved.proof = {};
+  log_body(sound[0], {unproved}, {sound[1], liar});
+  story.loop.run_for(20ms);
+  EXPECT_EQ(story.status(sound[0]).order.last, before.last);
+}
+
+TEST_F(ALyingVoter, CannotLeaveThemDifferingInWhatNoSealHolds) {
+  take_over(story.leader());
+  for (const ValidatorId id : sound) log_body(id, {}, {liar, id});
+  story.loop.run_for(20ms);
+  cluster.kill(liar);
+  ASSERT_TRUE(story.settle(2s));
+  for (const ValidatorId id : sound) cluster.call(id, protocol::Confirm{}, [](const auto&) {});
+  story.loop.run_for(3s);
+  EXPECT_TRUE(story.fill_seals(sound[0], 1));
+}
+
+TEST_F(ALyingVoter, CannotStrandAFollowerByGivingItAnotherRejoin) {
+  take_over(story.leader());
+  const ValidatorId misled = sound[0];
+  const order::RejoinClaim claim{{liar, 7}, nonces.at(liar)};
+  for (const ValidatorId id : sound) {
+    order::Entry entry{before.term};
+    if (id == misled) entry.payload = order::Rejoin{claim.start, claim.replaces, sign(claim)};
+    tell(id, before.term,
+         order::Append{
+             .serial = UINT64_MAX, .previous = {before.last, before.term}, .entries = {entry}});
+  }
+  story.loop.run_for(20ms);
+  cluster.cut_off({misled});
+  cluster.kill(liar);
+  story.loop.run_for(1s);
+  cluster.heal();
+  cluster.start(liar);
+  story.loop.run_for(1s);
+  ASSERT_TRUE(story.fill_seals(story.leader(), 1));
+  EXPECT_TRUE(story.settle(3s));
 }
 
 // The leader runs the true program, and the test alters what it sends and gets.
@@ -177,6 +248,22 @@ TEST_F(ACrookedLeader, IsLeftIfItOrdersEveryBodyButOne) {
   EXPECT_NE(story.status(origin).order.leader, leader);
   ASSERT_TRUE(story.settle());
   EXPECT_EQ(story.status(origin).position, before + 81);
+}
+
+TEST_F(ACrookedLeader, IsLeftIfItDoesNotCarryOutItsOwnRemoval) {
+  cluster.set_network([&](ValidatorId, ValidatorId to, ByteView bytes) {
+    return to == leader && is_a<ChangeReport>(bytes) ? std::nullopt : std::optional(1ms);
+  });
+  const ledger::ValidatorChange change{
+      .remove = {cluster.genesis().charter.validators[leader].name}};
+  ledger::Act act{{.sequence = 1, .steps = {script_of(change, {})}}};
+  for (const uint32_t bank : {0, 1}) {
+    act.endorsements.push_back(
+        endorse(cluster.ledger(), act.motion, ledger::sample::governor(bank)));
+  }
+  ASSERT_TRUE(is_committed(story.call(origin, act)));
+  story.loop.run_for(15s);
+  EXPECT_FALSE(story.status(origin).validators->is_member(leader));
 }
 
 TEST_F(ACrookedLeader, IsNotSuspectedInOneThatAnOriginKeepsABodyFrom) {

@@ -95,7 +95,8 @@ Result<> BodyRules::check(const BodyCopy& copy, Bringer sender, const PairKeys& 
     const bool is_receivers = same_operator(one.signer, receiver.self());
     needs_origin = needs_origin || is_senders || (is_receivers && !sender.leads);
   }
-  if (needs_origin && !holds(batch, all.front())) return fail("bad_body", "a signature is wrong");
+  if (needs_origin && !holds(batch, all.front()))
+    return fail(kLacksOriginsWord, "a signature is wrong");
   return {};
 }
 
@@ -131,6 +132,11 @@ Result<Admitted> BodyRules::admitted_of(const Body& body) const {
   }
   if (!bad.empty()) sums.clear();
   return Admitted{without(std::move(batch.records), bad), std::move(sums)};
+}
+
+bool BodyRules::has_true_sums(const Admitted& admitted) const {
+  return admitted.sums.empty() ||
+         encode(admitted.sums) == encode(ledger::sums_of(ledger_, admitted.records));
 }
 
 ledger::PreparedBatch BodyRules::prepare(Admitted admitted) const {

@@ -16,6 +16,9 @@ using Places = std::vector<uint32_t>;  // Of records in a batch, rising.
 inline constexpr size_t kMaxBatchRecords = 64;
 inline constexpr size_t kMaxBatchBytes = ledger::kMaxActBytes + (256 << 10);
 
+// A body's only flaw is its origin's signature, for which a receiver's own checks can stand in.
+inline constexpr const char* kLacksOriginsWord = "lacks_origins_word";
+
 struct Batch {
   uint64_t salt = 0;  // Records that are sent again make a new body, and so get new receipts.
   Records records;
@@ -92,6 +95,7 @@ class BodyRules {
   Result<> check(const BodyCopy& copy, Bringer sender, const PairKeys& receiver) const;
 
   Result<Admitted> admitted_of(const Body& body) const;
+  bool has_true_sums(const Admitted& admitted) const;
   ledger::PreparedBatch prepare(Admitted admitted) const;
 
  private:

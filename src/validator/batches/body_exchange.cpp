@@ -51,7 +51,7 @@ void BodyExchange::receive(Bringer from, BodyCopy copy) {
     verify_and_unpack(from, copy, context_.now());
   } else if (copy.body->batch.size() <= kMostBytesUnpackedAtOnce) {
     const Instant arrived = context_.now();
-    finish(from, copy, arrived, unpacked(context_, from, copy));
+    take(from, copy, arrived, unpacked(context_, from, copy));
   } else {
     unpack(from, copy, context_.now());
   }
@@ -101,7 +101,7 @@ void BodyExchange::unpack(Bringer from, const BodyCopy& copy, Instant arrived) {
       context_.threads.helpers, context_.threads.loop,
       [&context = context_, from, copy] { return unpacked(context, from, copy); },
       lifetime_.guard([this, from, copy, arrived](Result<PreparedBatch> records) {
-        finish(from, copy, arrived, std::move(records));
+        take(from, copy, arrived, std::move(records));
       }));
 }
 
@@ -117,6 +117,24 @@ void BodyExchange::verify_and_unpack(Bringer from, const BodyCopy& copy, Instant
         if (!admitted) return finish(from, copy, arrived, fail(admitted.error()));
         checks_.verify(std::move(admitted->records), verified);
       }));
+}
+
+// A co-signer takes its leader's word for the origin, and has only its own to give once it leads.
+// Nothing could then commit, unless its followers do the origin's work.
+void BodyExchange::take(Bringer from, const BodyCopy& copy, Instant arrived,
+                        Result<PreparedBatch> records) {
+  if (records || !from.leads || records.error().code != kLacksOriginsWord) {
+    return finish(from, copy, arrived, std::move(records));
+  }
+  Result<Admitted> admitted = context_.rules.admitted_of(*copy.body);
+  if (!admitted || !context_.rules.has_true_sums(*admitted))
+    return finish(from, copy, arrived, std::move(records));
+  checks_.verify(std::move(admitted->records),
+                 lifetime_.guard([this, from, copy, arrived, flaw = records.error()](
+                                     Records all, const Places& bad) {
+                   if (!bad.empty()) return finish(from, copy, arrived, fail(flaw));
+                   finish(from, copy, arrived, context_.rules.prepare({std::move(all)}));
+                 }));
 }
 
 void BodyExchange::finish(Bringer from, const BodyCopy& copy, Instant arrived,

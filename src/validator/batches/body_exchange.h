@@ -33,6 +33,7 @@ class BodyExchange {
   void note_surplus(const BodyId& id);
   void unpack(Bringer from, const BodyCopy& copy, Instant arrived);
   void verify_and_unpack(Bringer from, const BodyCopy& copy, Instant arrived);
+  void take(Bringer from, const BodyCopy& copy, Instant arrived, Result<PreparedBatch> records);
   void finish(Bringer from, const BodyCopy& copy, Instant arrived, Result<PreparedBatch> records);
 
   Context& context_;

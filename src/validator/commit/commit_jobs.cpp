@@ -32,7 +32,7 @@ CommitJobs::CommitJobs(Context& context, Storage& storage, Ordering& lasting, Ba
       format_switch(context, ordering, replay.head(),
                     std::bind_front(&Sealing::record_is_due, &sealing)),
       clock_check(context),
-      leader_watch(context, batches.bodies, ordering),
+      leader_watch(context, batches.bodies, ordering, replay.head()),
       held_results(replay.head(), cross_check, std::move(events.released)),
       upkeep(context, storage.ledger, storage.certificates, ordering,
              {.synced = std::bind_front(&Certifier::synced, &certifier), .fault = std::ref(fault)}),
@@ -79,6 +79,9 @@ void CommitJobs::tick(Instant now) {
   bad_proofs.tick();
   sampling.tick();
   format_switch.tick();
+  // Replays that differ only in what no seal holds agree again after the next seal.
+  const ledger::SealNumber seal = replay.head().seal.number;
+  if (cross_check.is_stuck() && certifier.certified() == seal) sealing.want(seal + 1);
 }
 
 }  // namespace pledger::validator

@@ -9,6 +9,7 @@ constexpr Duration kBodyIsLateAfter = 1s;
 // Patience is counted in looks and not in time, so that a pause of this validator uses up none.
 constexpr Duration kLeaderLookGap = 500ms;
 constexpr unsigned kLooksOfPatience = 4;
+constexpr unsigned kLooksForRemoval = 20;
 // The leader fetches what it lacks from everyone who reminds it, over a link that may be full.
 constexpr size_t kBodiesInReminder = 4;
 
@@ -22,7 +23,7 @@ void LeaderWatch::body_held(const BodyId& id) { watched_.push_back({id, context_
 
 void LeaderWatch::begin_again() {
   watched_.clear();
-  looks_misdated_ = 0;
+  looks_misdated_ = looks_unwanted_ = 0;
 }
 
 void LeaderWatch::tick() {
@@ -34,8 +35,20 @@ void LeaderWatch::tick() {
     return begin_again();
   looks_misdated_ = ordering_.gate().refuses_a_date() ? looks_misdated_ + 1 : 0;
   if (looks_misdated_ > kLooksOfPatience) return leave(*leader, "has dated an entry ahead");
+  looks_unwanted_ = can_replace_unwanted(*leader) ? looks_unwanted_ + 1 : 0;
+  if (looks_unwanted_ > kLooksForRemoval) leave(*leader, "has not carried out its own removal");
   std::erase_if(watched_, [&](const Watched& one) { return !bodies_.is_loose(one.id); });
   if (ordering_.core().available(now)) remind(*leader);
+}
+
+// A sound leader may be waiting for joiners, but then its successor waits just as well.
+bool LeaderWatch::can_replace_unwanted(ValidatorId leader) const {
+  const auto is_wanted = [&](ValidatorId id) {
+    return std::ranges::count(head_.validators->wanted, id) > 0;
+  };
+  const order::NodeIds& voters = ordering_.core().membership().voters;
+  return !is_wanted(leader) &&
+         ledger::is_majority(std::ranges::count_if(voters, is_wanted), voters.size());
 }
 
 void LeaderWatch::remind(ValidatorId leader) {

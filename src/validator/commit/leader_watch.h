@@ -6,13 +6,14 @@
 
 namespace pledger::validator {
 
-// On a follower, leaves a leader that keeps up its heartbeats and yet does not order a body, or
-// that dates an entry ahead. The leader is first reminded of the body and can fetch it from here,
-// so an origin cannot unseat a leader by sending it nothing.
+// On a follower, leaves a leader that keeps up its heartbeats and yet does not order a body, that
+// dates an entry ahead, or that stays on after an act has removed it. The leader is first reminded
+// of the body and can fetch it from here, so an origin cannot unseat a leader by sending it
+// nothing.
 class LeaderWatch {
  public:
-  LeaderWatch(const Context& context, const BodyStore& bodies, Ordering& ordering)
-      : context_(context), bodies_(bodies), ordering_(ordering) {}
+  LeaderWatch(const Context& context, const BodyStore& bodies, Ordering& ordering, const Head& head)
+      : context_(context), bodies_(bodies), ordering_(ordering), head_(head) {}
 
   void body_held(const BodyId& id);
   // For a new leader, and after fetching a seal, which may hold any of the bodies.
@@ -26,14 +27,17 @@ class LeaderWatch {
     unsigned reminders = 0;
   };
 
+  bool can_replace_unwanted(ValidatorId leader) const;
   void remind(ValidatorId leader);
   void leave(ValidatorId leader, std::string_view why);
 
   const Context& context_;
   const BodyStore& bodies_;
   Ordering& ordering_;
+  const Head& head_;
   std::deque<Watched> watched_;  // Oldest first.
   unsigned looks_misdated_ = 0;
+  unsigned looks_unwanted_ = 0;
   Instant look_at_;
   unsigned leavings_ = 0;  // Lately.
   std::optional<Instant> left_at_;

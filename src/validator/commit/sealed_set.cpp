@@ -24,6 +24,7 @@ SharedSealedSet read_sealed_set(const ledger::Charter& charter, const ledger::Fi
   }
   const ledger::WantedValidators wanted(charter, fields);
   sealed.next = next_update(*sealed.set, wanted, voters);
+  sealed.wanted = wanted.ids();
   sealed.old_disks = old_disks_of(*sealed.set, fields);
   sealed.call_off = wanted.due_call_off();
   // Joiners that had voted could no longer be called off.

@@ -14,6 +14,7 @@ struct SealedSet {
   size_t changes = 0;                           // That the governors have ordered.
   std::optional<ledger::FieldChange> call_off;  // That the last of them is waiting for.
   ledger::OldDisks old_disks;
+  ledger::ValidatorIds wanted;  // The voters once those changes have ended.
 
   bool is_changing() const {
     return next || call_off || membership != order::Membership{set->voters()};
