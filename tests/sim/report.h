@@ -33,14 +33,26 @@ enum class Promise : uint8_t {
   all_are_answered,   // Soon after the faults end, no request is open and all have recovered.
   majority_serves,    // A minority's hung disks, bad sectors or poor links do not stop commits.
   health_is_true,     // A validator whose disk hangs is not ready, and counts in no margin.
+  // The rest are kept while one validator lies.
+  certified_is_valid,  // No majority signs a seal with anything that clients and banks did not ask.
+  signs_one_chain,     // All that a sound validator signs lies on one chain.
+  no_rivals,           // An even number of voters with sound disks certify one chain.
+  rivals_name_liar,    // The evidence of a fork names the liar, and nobody who is sound.
+  nothing_is_erased,   // A sound validator keeps each seal that it has synced, until it is coded.
+  serves_certified,    // It serves a seal, or passes on a certificate, only once a majority signed.
+  audit_is_right,      // The audit passes one history, and reports a fork.
+  rest_go_on,  // Without the liar, they need an operator only if it has split their history.
 };
 
 inline constexpr std::array kPromiseNames{
-    "commit_survives",  "history_survives", "one_history",     "nullifier_once",    "key_once",
-    "verdict_is_right", "root_window",      "reads_are_fresh", "minority_refuses",  "exactly_once",
-    "refusal_is_true",  "saved_is_kept",    "decision_holds",  "reads_own_writes",  "books_balance",
-    "lines_hold",       "lines_agree",      "locks_hold",      "acts_bind_at_once", "time_is_true",
-    "nothing_leaks",    "all_are_answered", "majority_serves", "health_is_true"};
+    "commit_survives",    "history_survives", "one_history",       "nullifier_once",
+    "key_once",           "verdict_is_right", "root_window",       "reads_are_fresh",
+    "minority_refuses",   "exactly_once",     "refusal_is_true",   "saved_is_kept",
+    "decision_holds",     "reads_own_writes", "books_balance",     "lines_hold",
+    "lines_agree",        "locks_hold",       "acts_bind_at_once", "time_is_true",
+    "nothing_leaks",      "all_are_answered", "majority_serves",   "health_is_true",
+    "certified_is_valid", "signs_one_chain",  "no_rivals",         "rivals_name_liar",
+    "nothing_is_erased",  "serves_certified", "audit_is_right",    "rest_go_on"};
 
 // Counts that show what the seeds reached.
 enum class Count : uint8_t {
@@ -75,6 +87,12 @@ enum class Count : uint8_t {
   auction_moves,
   auction_crashes,
   set_updates,
+  lies,
+  lying_leaders,
+  split_histories,
+  rivals,
+  proven_forks,
+  recoveries,
   virtual_seconds,
   steps,
 };
@@ -110,6 +128,12 @@ inline constexpr std::array kCountNames{"requests",
                                         "auction_moves",
                                         "auction_crashes",
                                         "set_updates",
+                                        "lies",
+                                        "lying_leaders",
+                                        "split_histories",
+                                        "rivals",
+                                        "proven_forks",
+                                        "recoveries",
                                         "virtual_seconds",
                                         "steps"};
 

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/cores.h"
+#include "sim/lying/trial.h"
 #include "sim/sweep.h"
 
 namespace {
@@ -37,6 +38,13 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1, 1024));
   app.add_flag("--trace", sweep.is_traced, "Print every fault, order, answer and log line");
   app.add_flag("--stop-at-first", sweep.stops_at_first, "Start no more seeds after a violation");
+  app.add_flag("--liar", sweep.has_liar, "Run validators alone, of which one lies");
+  app.callback([&] {
+    if (sweep.has_liar && (sweep.validators.first < pledger::sim::kFewestWithLiar ||
+                           sweep.validators.last > pledger::sim::kMostWithLiar)) {
+      throw CLI::ValidationError("--liar", "it needs 3 to 60 validators");
+    }
+  });
   CLI11_PARSE(app, argc, argv);
   return run(sweep) == 0 ? 0 : 1;
 }

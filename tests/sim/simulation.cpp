@@ -181,19 +181,7 @@ class Simulation {
   }
 
   std::string describe() const {
-    std::string text;
-    for (const ValidatorId id : validators_.present()) {
-      if (!validators_.is_up(id)) continue;
-      const validator::Status status = validators_.status(id);
-      text += fmt::format(
-          "\n  v{} ready {} trusted {} role {} term {} log {}/{}/{} seal {} coded {} lacks {} "
-          "voters {} set {} {}{}",
-          id, status.ready, status.trusted(), int(status.order.role), status.order.term,
-          status.order.base, status.order.commit, status.order.last, status.seal,
-          status.history.coded_through, status.history.shards_missing,
-          fmt::join(status.order.membership.all(), ","), status.validators->version(),
-          status.change.value_or(""), status.problem.value_or(""));
-    }
+    std::string text = validators_.describe();
     for (const Office& office : offices_) text += "\n  " + office.describe_wait();
     return text;
   }

@@ -9,6 +9,7 @@
 #include <atomic>
 
 #include "base/check.h"
+#include "sim/lying/trial.h"
 #include "sim/simulation.h"
 
 namespace pledger::sim {
@@ -59,8 +60,8 @@ class Sweeper {
   }
 
   void complain(uint64_t seed, std::string_view promise, std::string_view detail) const {
-    fmt::print("--validators {} --seeds {} broke {}: {}\n", validators_for(seed), seed, promise,
-               detail);
+    fmt::print("{}--validators {} --seeds {} broke {}: {}\n", sweep_.has_liar ? "--liar " : "",
+               validators_for(seed), seed, promise, detail);
     std::fflush(stdout);
   }
 
@@ -78,7 +79,8 @@ class Sweeper {
 
   void run_seed(uint64_t seed) {
     alarm(kMostSecondsForASeed);
-    const Report report = simulate(validators_for(seed), seed, sweep_.is_traced);
+    const Report report =
+        (sweep_.has_liar ? simulate_liar : simulate)(validators_for(seed), seed, sweep_.is_traced);
     for (const auto& [promise, detail] : report.violations) {
       complain(seed, kPromiseNames.at(static_cast<size_t>(promise)), detail);
     }

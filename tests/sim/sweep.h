@@ -18,6 +18,7 @@ struct Sweep {
   unsigned processes = 1;
   bool is_traced = false;
   bool stops_at_first = false;
+  bool has_liar = false;
 };
 
 // Prints each violation and the totals. Returns how many seeds failed.

@@ -108,6 +108,10 @@ void Validators::stop(ValidatorId id, bool cuts_power) {
 }
 
 void Validators::send(ValidatorId from, ValidatorId to, validator::SharedBytes message) {
+  intercept ? intercept(from, to, std::move(message)) : transmit(from, to, std::move(message));
+}
+
+void Validators::transmit(ValidatorId from, ValidatorId to, validator::SharedBytes message) {
   if (message != last_scanned_) world_.leaks.scan_bytes(*message, "a message between validators");
   last_scanned_ = message;
   world_.report[Count::snapshots] += is_snapshot_request(*message);
@@ -126,6 +130,23 @@ void Validators::carry(ValidatorId from, ValidatorId to, validator::SharedBytes 
   world_.carry(world_.between_validators, [this, from, to, read = std::move(read)]() mutable {
     if (!is_cut(from, to) && is_up(to)) machines_[to].process->post(std::move(read));
   });
+}
+
+std::string Validators::describe() const {
+  std::string text;
+  for (const ValidatorId id : present()) {
+    if (!is_up(id)) continue;
+    const validator::Status status = this->status(id);
+    text += fmt::format(
+        "\n  v{} ready {} trusted {} role {} term {} log {}/{}/{} seal {} coded {} lacks {} "
+        "voters {} set {} {}{}",
+        id, status.ready, status.trusted(), int(status.order.role), status.order.term,
+        status.order.base, status.order.commit, status.order.last, status.seal,
+        status.history.coded_through, status.history.shards_missing,
+        fmt::join(status.order.membership.all(), ","), status.validators->version(),
+        status.change.value_or(""), status.problem.value_or(""));
+  }
+  return text;
 }
 
 void Validators::cut(const ValidatorIds& from, const ValidatorIds& to) {

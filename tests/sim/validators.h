@@ -33,6 +33,7 @@ class Validators final : public validator::testing::Machines {
   // All the machines, until `keep_only`. Those of joiners and leavers may not vote.
   const ValidatorIds& present() const { return present_; }
   void keep_only(const ValidatorIds& voters);
+  std::string describe() const;  // A line for each that is up.
 
   void start(ValidatorId id);  // A joiner's start waits for its admission.
   // With the power goes whatever was not synced, and peers see no connection close.
@@ -43,6 +44,10 @@ class Validators final : public validator::testing::Machines {
   void heal();
   // Since when it has been on a side of a split that is short of a majority.
   std::optional<Duration> in_minority_since(ValidatorId id) const { return minority_since_[id]; }
+
+  // If it is set, it gets all that the nodes send, and may `transmit` that or anything else.
+  std::function<void(ValidatorId from, ValidatorId to, validator::SharedBytes)> intercept;
+  void transmit(ValidatorId from, ValidatorId to, validator::SharedBytes message);
 
  private:
   bool is_cut(ValidatorId from, ValidatorId to) const { return cuts_[from * size() + to]; }

@@ -50,5 +50,8 @@ int crypto_sign_detached(unsigned char* sig, unsigned long long*, const unsigned
 int crypto_sign_verify_detached(const unsigned char* sig, const unsigned char* m,
                                 unsigned long long mlen, const unsigned char* pk) {
   const Word expected = tag(pk, m, mlen);
-  return std::equal(sig, sig + kSize, expected.bytes.begin()) ? 0 : -1;
+  const auto holds = [&](const unsigned char* half) {
+    return std::ranges::equal(ByteView(half, kSize), expected.bytes);
+  };
+  return holds(sig) && holds(sig + kSize) ? 0 : -1;
 }

@@ -1,0 +1,258 @@
+#include "sim/lying/aftermath.h"
+
+#include "audit/audit.h"
+#include "sim/relay.h"
+#include "store/certificate_store.h"
+#include "store/names.h"
+#include "validator/recovery/new_epoch.h"
+#include "validator/testing/recovering.h"
+
+namespace pledger::sim {
+namespace {
+
+constexpr Duration kGoOnWithin = 20s;
+constexpr Duration kChangeEndsWithin = 60s;
+// For each to compare its seals with every peer's.
+constexpr Duration kForkIsFoundWithin = 5s;
+
+constexpr const char* kStillCommits = "still_commits";
+
+class Aftermath {
+ public:
+  explicit Aftermath(Stage& stage) : stage_(stage) {}
+
+  void settle() {
+    // As leader it could mislead its replacement for ever, and so keep that change from ending.
+    const bool lies_on = !stage_.replaces_liar && stage_.world.dice.one_in(2);
+    if (!lies_on) stage_.stop_liar();
+    stage_.has_load = false;
+    const bool is_removed = remove_liar(true);
+    oracle_.check();
+    if (has_split()) judge_split();
+    if (!is_removed || has_split_) {
+      stage_.require(has_split_ || (lies_on && stage_.has_liar_led()), Promise::rest_go_on,
+                     "they have one history and stall");
+      if (report_.violations.empty()) mend();
+    }
+    if (report_.violations.empty()) close_books();
+  }
+
+ private:
+  bool has_split() {
+    const auto differs = [&](ValidatorId id) {
+      return validators_.status(id).order.differs_from_leader;
+    };
+    return has_split_ =
+               has_split_ || oracle_.has_split() || std::ranges::any_of(stage_.sound(), differs);
+  }
+
+  bool remove_liar(bool ends_at_split) {
+    const ValidatorIds voters = stage_.ask_for_removal();
+    const auto has_followed = [&](ValidatorId id) {
+      const validator::Status status = validators_.status(id);
+      return !status.change && status.validators->members() == voters;
+    };
+    const auto is_done = [&] {
+      return stage_.are_ready(voters) && std::ranges::all_of(voters, has_followed);
+    };
+    const Duration limit =
+        ledger::is_coded_among(stage_.world.founding.founders()) ? kChangeEndsWithin : kGoOnWithin;
+    for (Duration waited{}; !stage_.wait_until(is_done, 1s); waited += 1s) {
+      oracle_.read_disks();
+      if (waited >= limit || (ends_at_split && has_split())) return false;
+      stage_.ask_for_removal();
+    }
+    return stage_.go_on(voters, kGoOnWithin);
+  }
+
+  Result<audit::Report> audit_of(const ValidatorIds& ids) {
+    std::deque<store::MemoryFileSystem> images;
+    std::vector<audit::Copy> copies;
+    for (const ValidatorId id : ids) {
+      copies.push_back({fmt::format("v{}", id), &images.emplace_back(validators_.disk(id))});
+    }
+    store::MemoryFileSystem scratch;
+    return audit::audit(
+        validators_.genesis(), copies, proof::MockVerifier(proof::CpuCost{}),
+        [](auto&&...) { return Result<>{}; }, scratch);
+  }
+
+  void judge_split() {
+    ++report_[Count::split_histories];
+    stage_.pass(kForkIsFoundWithin);
+    oracle_.check();
+    report_[Count::rivals] = oracle_.has_rivals();
+    if (oracle_.has_only_even_sound_sets()) {
+      stage_.require(!oracle_.has_rivals(), Promise::no_rivals, "two histories have majorities");
+      stage_.require(stage_.has_liar_led(), Promise::one_history, "a follower has split them");
+    }
+    judge_evidence();
+  }
+
+  void judge_evidence() {
+    std::vector<ledger::SealHash> certified;
+    for (const ValidatorId id : stage_.sound()) {
+      store::FileSystem& disk = validators_.disk(id);
+      if (const auto saved = store::CertificateStore::open(disk).value()->newest())
+        certified.push_back(saved->seal.hash);
+      const auto rivals = read_whole(disk, store::kRivalsName).and_then(ledger::decode_rivals);
+      auto named = rivals.and_then(
+          std::bind_front(ledger::check_rivals, *validators_.status(id).validators));
+      if (!named) continue;
+      is_forked_ = true;
+      // Those of different voters need have no signer in common. The audit must still find it.
+      if (named->empty() &&
+          rivals->one.certificate.seal.electorate != rivals->other.certificate.seal.electorate)
+        continue;
+      const bool names_excused =
+          std::erase_if(*named, std::bind_front(&Oracle::is_excused, &oracle_)) > 0;
+      stage_.require(*named == ValidatorIds{stage_.liar()} || (names_excused && named->empty()),
+                     Promise::rivals_name_liar,
+                     fmt::format("v{} blames [{}]", id, fmt::join(*named, ",")));
+    }
+    is_forked_ |= !oracle_.are_on_one_chain(certified);
+    if (!is_forked_) return;
+    ++report_[Count::proven_forks];
+    const auto verdict = audit_of(stage_.sound());
+    if (!stage_.require(!verdict, Promise::audit_is_right, "the audit passes a fork")) return;
+    const std::string& text = verdict.error().message;
+    stage_.require(verdict.error().code == "forked", Promise::audit_is_right, text);
+    for (const ValidatorId id : validators_.all()) {
+      const bool is_named = text.find(fmt::format("validator {} (", id)) != std::string::npos;
+      stage_.require(is_named == (id == stage_.liar()) ||
+                         (is_named ? oracle_.is_excused(id) : report_[Count::spoiled_disks] > 0),
+                     Promise::rivals_name_liar, text);
+    }
+  }
+
+  bool do_some_commit() {
+    stage_.pass(3s);
+    ValidatorIds ready = stage_.sound();
+    std::erase_if(ready, [&](ValidatorId id) { return !stage_.are_ready({id}); });
+    return !ready.empty() && stage_.go_on({ready.front()}, 3s);
+  }
+
+  // The runbook's "Two histories" and "A leaked validator key".
+  void mend() {
+    if (recover_if_stopped()) return;
+    stage_.stop_liar();
+    if (recover_if_stopped()) return;
+    stage_.pass(kForkIsFoundWithin);
+    for (const ValidatorId id : stage_.sound()) {
+      const validator::Status status = validators_.status(id);
+      if (!status.has_diverged && !status.order.differs_from_leader) continue;
+      validators_.stop(id, false);
+      oracle_.excuse(id);
+      validators_.disk(id) = {};
+      validators_.start(id);
+    }
+    stage_.require(remove_liar(false), Promise::rest_go_on, "new disks do not help the misled");
+  }
+
+  bool recover_if_stopped() {
+    if (!is_forked_ && do_some_commit()) return false;
+    const ValidatorIds survivors = stage_.sound();
+    drafted_at_ = stage_.world.now();
+    const auto act = draft(survivors);
+    if (!act && act.error().code == kStillCommits) return false;
+    const Result<> done = act.and_then(std::bind_front(&Aftermath::install, this, survivors));
+    if (!done) stage_.require(false, Promise::rest_go_on, "no recovery: " + done.error().message);
+    ++report_[Count::recoveries];
+    return true;
+  }
+
+  Result<> install(const ValidatorIds& survivors, const validator::RecoveryAct& act) {
+    const ValidatorIds voters = act.link().update.voters;
+    oracle_.allow_voters(voters);
+    oracle_.learn(act.tail);
+    for (const ValidatorId id : survivors) {
+      validators_.stop(id, false);
+      oracle_.excuse(id);
+      Result<> installed = install_at(validators_, id, enacted(validators_, act));
+      // With the liar's signature, the others may have certified more since the draft.
+      if (!installed && installed.error().code == "loss_not_accepted") {
+        kept_until_ = drafted_at_;
+        installed = install_act(validators_.disk(id), stage_.world.founding.id,
+                                enacted(validators_, act), true);
+      }
+      PLEDGER_TRY(installed);
+    }
+    stage_.callers.read_afresh();
+    for (const ValidatorId id : voters) validators_.start(id);
+    if (stage_.go_on(voters, kChangeEndsWithin)) return {};
+    return fail("stalled", "the act does not help");
+  }
+
+  Result<validator::Inquiry::Testimonies> hear_witnesses(ValidatorId drafter,
+                                                         const ledger::SharedSet& set,
+                                                         const ValidatorIds& witnesses,
+                                                         order::Index sealed) {
+    const crypto::Signer signer(validators_.secrets(drafter).signer);
+    validator::Inquiry::Testimonies testimonies;
+    for (const ValidatorId id : witnesses) {
+      if (!validators_.is_up(id)) continue;
+      const auto response = std::make_shared<wallet::Response>();
+      validators_.node(id).handle(
+          validator::testimony_request(*set, signer, id, sealed),
+          [=](const net::HttpReply& reply) { *response = response_of(reply); });
+      stage_.wait_until([&] { return response->status != wallet::Response::kNone; }, kGoOnWithin);
+      if (response->status != wallet::Response::kOk) {
+        return fail(
+            response->status == validator::kStillCommitsStatus ? kStillCommits : "no_testimony",
+            fmt::format("v{} answers {}", id, response->status));
+      }
+      testimonies[id] = validator::decode_testimony(response->body).value();
+    }
+    return testimonies;
+  }
+
+  // Where the most is certified, and else at the next.
+  Result<validator::RecoveryAct> draft(ValidatorIds drafters) {
+    std::ranges::stable_sort(drafters, std::greater(),
+                             [&](ValidatorId id) { return stage_.callers.last_read(id).number; });
+    Result<validator::RecoveryAct> act;
+    for (const ValidatorId id : drafters) {
+      const ledger::SharedSet set = validators_.status(id).validators;
+      validator::Inquiry inquiry{std::bind_front(&Aftermath::hear_witnesses, this, id, set)};
+      if (set->is_member(stage_.liar())) inquiry.without = {set->ever()[stage_.liar()].info.name};
+      validators_.keep_known_set(id);
+      validators_.stop(id, false);
+      oracle_.excuse(id);
+      act = draft_at(validators_, id, inquiry);
+      if (act) break;
+      validators_.start(id);
+      if (act.error().code != "draft_elsewhere") break;
+    }
+    return act;
+  }
+
+  void close_books() {
+    stage_.pass(1s);
+    oracle_.check();
+    ValidatorIds voters = stage_.sound();
+    std::erase_if(voters, [&](ValidatorId id) { return !stage_.are_ready({id}); });
+    const ledger::SealHash head = hash_of(stage_.callers.last_read(voters.front()));
+    if (report_[Count::rivals] == 0) oracle_.require_served_seals_in(head, kept_until_);
+    const bool is_leader_sure = report_[Count::faults] == 0 || oracle_.has_only_even_sound_sets();
+    if (!stage_.has_liar_led() && is_leader_sure) oracle_.require_commits_in(head);
+    const auto verdict = audit_of(voters);
+    stage_.require(verdict.has_value(), Promise::audit_is_right,
+                   verdict ? "" : verdict.error().message);
+    report_[Count::seals] = verdict ? verdict->seals : 0;
+  }
+
+  Stage& stage_;
+  Validators& validators_ = stage_.validators;
+  Oracle& oracle_ = stage_.oracle;
+  Report& report_ = stage_.world.report;
+  Duration drafted_at_{};
+  Duration kept_until_ = Duration::max();  // No seal that was served by then may be lost.
+  bool has_split_ = false;
+  bool is_forked_ = false;  // Sound validators hold certificates of two histories.
+};
+
+}  // namespace
+
+void settle_after_liar(Stage& stage) { Aftermath(stage).settle(); }
+
+}  // namespace pledger::sim

@@ -1,0 +1,45 @@
+// Validators with callers, whose every message the oracle hears and a liar may alter.
+#pragma once
+
+#include "sim/lying/liar.h"
+#include "sim/lying/oracle.h"
+
+namespace pledger::sim {
+
+class Stage {
+ public:
+  Stage(const Founding& founding, uint64_t seed, bool is_traced);
+
+  void corrupt(ValidatorId id);
+  void stop_liar();
+  ValidatorId liar() const { return liar_id_.value(); }
+  bool has_liar_led() const { return has_liar_led_; }
+  ValidatorIds sound() const;  // Those that are up.
+
+  void pass(Duration span);
+  bool wait_until(const std::function<bool()>& done, Duration limit);
+  bool are_ready(const ValidatorIds& ids) const;
+  // Whether they come to commit a new transaction, and all to serve the seal that has it.
+  bool go_on(const ValidatorIds& ids, Duration limit);
+  // The banks' act against the liar, which may bring in the spare machine. Gives the new voters.
+  ValidatorIds ask_for_removal();
+  bool require(bool holds, Promise promise, std::string_view otherwise);
+
+  World world;
+  Validators validators{world};
+  Callers callers{world, validators};
+  Oracle oracle{world, validators, callers};
+  const bool replaces_liar = world.dice.one_in(2);
+  bool has_load = true;
+
+ private:
+  void intercept(ValidatorId from, ValidatorId to, validator::SharedBytes bytes);
+
+  std::optional<ValidatorId> liar_id_;
+  std::optional<Liar> liar_;
+  bool has_liar_led_ = false;
+  std::optional<ledger::Act> removal_;
+  ValidatorIds voters_after_removal_;
+};
+
+}  // namespace pledger::sim

@@ -1,0 +1,151 @@
+#include "sim/lying/trial.h"
+
+#include "ledger/sample.h"
+#include "sim/lying/aftermath.h"
+#include "testing/seeded_random.h"
+
+namespace pledger::sim {
+namespace {
+
+// Whole seals begin to go after a window of 16 s.
+constexpr Duration kUntilSealsAreDropped = 22s;
+
+// With one spare machine.
+Founding found_for_liar(size_t validators, bool everyone_verifies) {
+  auto [charter, secrets] = validator::testing::make_operators(
+      validators, everyone_verifies ? ledger::kEveryValidatorVerifies : 2);
+  secrets.push_back(validator::testing::make_validator(validators).second);
+  return {.genesis = std::make_shared<const ledger::Genesis>(charter, ledger::sample::founding()),
+          .id = id_of(charter),
+          .validators = secrets};
+}
+
+class Trial {
+ public:
+  Trial(const Founding& founding, uint64_t seed, bool is_traced)
+      : stage_(founding, seed, is_traced) {}
+
+  Report run() {
+    if (stage_.require(stage_.go_on(stage_.sound(), 5s), Promise::all_are_answered,
+                       "nothing starts")) {
+      lie();
+      settle_after_liar(stage_);
+    }
+    stage_.oracle.check();
+    world_.report[Count::lying_leaders] = stage_.has_liar_led();
+    world_.report[Count::virtual_seconds] = world_.now() / 1s;
+    world_.report[Count::steps] = world_.scheduler.steps();
+    return world_.report;
+  }
+
+ private:
+  void lie() {
+    const bool drops_seals = ledger::is_coded_among(size_) && dice_.one_in(4);
+    pass(drops_seals ? kUntilSealsAreDropped : dice_.up_to(1s));
+    const ValidatorId anyone = dice_.below(size_);
+    stage_.corrupt(dice_.one_in(2) ? anyone : validators_.newest_leader().value_or(anyone));
+    const order::Status before = validators_.status(anyone).order;
+    const Duration storm = drops_seals ? 8s : dice_.any_of<Duration>({1s, 2s, 3s, 5s});
+    const size_t faults = dice_.any_of({0, 0, 1, 2, 4}) + drops_seals;
+    for (size_t count = 0; count < faults; ++count) {
+      const bool wipes = drops_seals && count == 0;
+      world_.scheduler.after(wipes ? 0s : dice_.up_to(storm),
+                             [=, this] { wipes ? restart(victim(), true) : strike(); });
+    }
+    const bool banks_act = dice_.one_in(3);
+    const Duration before_act = dice_.up_to(storm);
+    pass(before_act);
+    if (banks_act) stage_.ask_for_removal();
+    pass(storm - before_act);
+    if (faults == 0 && before.leader != stage_.liar()) require_service(before.term);
+    world_.report[Count::faults] = faults;
+    world_.is_calm = true;
+    world_.between_validators = {};
+    validators_.heal();
+  }
+
+  void require_service(order::Term term) {
+    ValidatorIds founders = stage_.sound();
+    std::erase(founders, size_);
+    stage_.require(stage_.go_on(founders, 3s), Promise::majority_serves,
+                   "a follower holds the others up");
+    for (const ValidatorId id : founders) {
+      stage_.require(validators_.status(id).order.term == term, Promise::majority_serves,
+                     "a follower has ended a sound leader's term");
+    }
+  }
+
+  void pass(Duration span) {
+    for (; span > 0s; span -= 8s) {
+      stage_.pass(std::min<Duration>(span, 8s));
+      stage_.oracle.read_disks();
+    }
+  }
+
+  ValidatorId victim() {
+    const ValidatorIds sound = stage_.sound();
+    const ValidatorId leader = validators_.newest_leader().value_or(stage_.liar());
+    return leader == stage_.liar() || dice_.one_in(3) ? dice_.pick(sound) : leader;
+  }
+
+  void strike() {
+    const ValidatorId id = victim();
+    const Duration span = dice_.between(200ms, 2s);
+    switch (dice_.below(4)) {
+      case 0:
+        return restart(id, dice_.one_in(4));
+      case 1:
+        world_.trace("pause v{} for {} ms", id, span / 1ms);
+        validators_[id].process->pause();
+        return world_.scheduler.after(span,
+                                      [process = validators_[id].process] { process->resume(); });
+      case 2:
+        return split_around(id, span);
+      default:
+        world_.trace("the network gets worse");
+        world_.between_validators = {dice_.up_to(10ms), dice_.up_to(10ms), 5, 5, 2};
+    }
+  }
+
+  // The liar reaches both sides.
+  void split_around(ValidatorId id, Duration span) {
+    std::array<ValidatorIds, 2> sides;
+    const unsigned odds = dice_.any_of({2, 100});
+    for (const ValidatorId one : stage_.sound())
+      sides[one == id || dice_.one_in(odds)].push_back(one);
+    validators_.cut(sides[0], sides[1]);
+    validators_.cut(sides[1], sides[0]);
+    world_.scheduler.after(span, [this] { validators_.heal(); });
+  }
+
+  // The liar and those that start again are together a minority.
+  void restart(ValidatorId id, bool wipes) {
+    if (2 * (++restarts_ + 1) >= size_) return;
+    validators_.stop(id, dice_.one_in(2));
+    if (wipes) {
+      world_.trace("wipe v{}", id);
+      ++world_.report[Count::spoiled_disks];
+      stage_.oracle.excuse(id);
+      validators_.disk(id) = {};
+    }
+    validators_.start(id);
+  }
+
+  Stage stage_;
+  World& world_ = stage_.world;
+  Dice& dice_ = world_.dice;
+  Validators& validators_ = stage_.validators;
+  const size_t size_ = world_.founding.founders();
+  size_t restarts_ = 0;
+};
+
+}  // namespace
+
+Report simulate_liar(size_t validators, uint64_t seed, bool is_traced) {
+  Dice dice(~seed);
+  const testing::SeededRandom seeded(dice.next());
+  const Founding founding = found_for_liar(validators, dice.one_in(4));
+  return Trial(founding, seed, is_traced).run();
+}
+
+}  // namespace pledger::sim
