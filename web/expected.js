@@ -16,12 +16,15 @@ export function expectedFigures(onchange) {
   return { element, values };
 }
 
+export const importPolicyText = (areRequired) =>
+  `A file's count and total are ${areRequired ? "required" : "optional"}.`;
+
 export function importPolicyCard(signal) {
   const path = "/v1/import-policy";
   const problem = problemBox();
   const current = live(
     ({ requires_figures: areRequired }) => [
-      h("p", { role: "status" }, `A file's count and total are ${areRequired ? "required" : "optional"}.`),
+      h("p", { role: "status" }, importPolicyText(areRequired)),
       hint("The clerk types them from the system that made the file. If they differ, nothing is entered."),
       h(
         "div",

@@ -2,6 +2,7 @@
 import { call, get, keepFresh } from "./api.js";
 import { policyText } from "./approvals.js";
 import { button, card, h, hint, live, problemBox } from "./dom.js";
+import { importPolicyText } from "./expected.js";
 
 // The frame replaces it with one that draws the screen afresh. A reload would erase the list of
 // entries, which is the only record of those that the restore has lost.
@@ -22,12 +23,14 @@ export function restoreCard(signal) {
       shown.clerks.map(({ name, roles }) => h("li", {}, `${name}: ${roles.join(", ") || "no role"}`)),
     ),
     h("p", {}, policyText(shown)),
+    h("p", {}, importPolicyText(shown.requires_figures)),
     button("These are right: take requests again", confirmAll(shown), { class: "primary" }),
   ]);
   keepFresh(signal, async () => {
     const { clerks } = await get("/v1/clerks");
     const { approval_above } = await get("/v1/policy");
-    summary.update({ clerks: clerks.map(({ name, roles }) => ({ name, roles })), approval_above });
+    const { requires_figures } = await get("/v1/import-policy");
+    summary.update({ clerks: clerks.map(({ name, roles }) => ({ name, roles })), approval_above, requires_figures });
   });
   return card(
     "Confirm this restored wallet",

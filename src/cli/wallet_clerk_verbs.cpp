@@ -5,6 +5,7 @@
 
 #include "base/files.h"
 #include "cli/verbs.h"
+#include "contracts/pool/cli/verbs.h"
 #include "service/cli/wallet_calls.h"
 
 namespace pledger::cli {
@@ -126,6 +127,9 @@ Result<> confirm_restore(const Caller& caller, bool is_sure) {
   PLEDGER_TRY(listed);
   Result<json> stated = caller.api.get("/v1/policy");
   PLEDGER_TRY(stated);
+  const auto of_files = caller.api.get("/v1/import-policy");
+  PLEDGER_TRY(of_files);
+  stated->update(*of_files);
   for (const json& clerk : listed->at("clerks")) {
     (*stated)["clerks"].push_back({{"name", clerk["name"]}, {"roles", clerk["roles"]}});
   }
@@ -140,9 +144,10 @@ Result<> confirm_restore(const Caller& caller, bool is_sure) {
   return caller.print(stated, [&](const json& shown) {
     for (const json& clerk : shown["clerks"]) print_clerk(clerk);
     print_policy(shown);
-    fmt::print("{}\n", is_sure
-                           ? "Confirmed. Passwords work again, and programs need new tokens."
-                           : "Correct these with `clerks` and `policy`, then confirm with --yes.");
+    print_import_policy(shown);
+    fmt::print("{}\n", is_sure ? "Confirmed. Passwords work again, and programs need new tokens."
+                               : "Correct these with `clerks`, `policy` and `import-policy`, then "
+                                 "confirm with --yes.");
   });
 }
 

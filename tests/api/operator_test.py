@@ -81,6 +81,10 @@ class RestoreTest(OperatorCase):
         self.assertEqual(self.admin.refusal("beginImport", file)["code"], "restored")
         shown = json.loads(pledger("wallet", "confirm-restore", "--json", "--login",
                                    self.login).stdout)
+        self.assertIs(shown["requires_figures"], False)
+        self.assertEqual(
+            self.admin.refusal("confirmRestore", shown | {"requires_figures": True})["code"],
+            "conflict")
         self.admin("removeClerk", name="leaver")
         self.assertEqual(self.admin.refusal("confirmRestore", shown)["code"], "conflict")
         pledger("wallet", "confirm-restore", "--yes", "--login", self.login)

@@ -187,6 +187,12 @@ Result<std::map<std::string, std::vector<Role>>> read_clerks(std::vector<Input> 
 Result<> confirm_restore(Context& context, const Call::Ptr& call) {
   Input body = body_of(*call);
   const auto clerks = read_clerks(body.objects("clerks", Staff::kMaxClerks));
+  bool plugins_agree = true;
+  for (const auto& plugin : context.plugins.all()) {
+    const Result<bool> agrees = plugin->agrees_with_policy(context, body);
+    PLEDGER_TRY(agrees);
+    plugins_agree &= *agrees;
+  }
   const auto threshold = read_threshold(body);
   PLEDGER_TRY(threshold);
   PLEDGER_TRY(clerks);
@@ -195,10 +201,10 @@ Result<> confirm_restore(Context& context, const Call::Ptr& call) {
   const auto is_same = [](const auto& stated, const auto& held) {
     return stated.first == held.first && stated.second == held.second.roles;
   };
-  if (*threshold != context.approvals.threshold() ||
+  if (!plugins_agree || *threshold != context.approvals.threshold() ||
       !std::ranges::equal(*clerks, context.staff.all(), is_same)) {
     return fail("conflict",
-                "these are not the clerks, roles and approval amount that are in force");
+                "these are not the clerks, roles and policy that are in force");
   }
   PLEDGER_TRY(context.restore.confirm());
   context.reply_to_change_of_access(call, AuditTrail::kConfirmedRestore, json::object());

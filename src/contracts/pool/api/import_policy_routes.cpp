@@ -32,6 +32,13 @@ Result<> set_import_policy(Context& context, const Call::Ptr& call) {
 
 }  // namespace
 
+Result<bool> PoolPlugin::agrees_with_policy(Context& context, Input& stated) const {
+  if (!stated.has("requires_figures")) return true;
+  return ImportProfiles(context.wallet.store()).requires_figures().map([&](bool are_required) {
+    return stated.flag("requires_figures") == are_required;
+  });
+}
+
 Routes import_policy_routes() {
   return {{"GET", "/v1/import-policy", AnyClerk{}, show_import_policy},
           {"PUT", "/v1/import-policy", Role::administer, set_import_policy}};

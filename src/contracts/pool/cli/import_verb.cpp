@@ -285,14 +285,16 @@ void add_import_policy(CLI::App& wallet) {
     const json body = {{"requires_figures", *figures == "required"}};
     return caller.print(
         figures->empty() ? caller.api.get(path) : caller.api.call("PUT", path, body),
-        [](const json& policy) {
-          fmt::print("A file's count and total are {}.\n",
-                     policy["requires_figures"] == true ? "required" : "optional");
-        });
+        print_import_policy);
   });
 }
 
 }  // namespace
+
+void print_import_policy(const json& policy) {
+  fmt::print("A file's count and total are {}.\n",
+             policy["requires_figures"] == true ? "required" : "optional");
+}
 
 void add_import_verb(CLI::App& app) {
   add_import_policy(*app.get_subcommand("wallet"));
