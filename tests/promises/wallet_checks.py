@@ -223,14 +223,15 @@ def refusals_are_deserved(seen: Evidence) -> Cases:
                     entry.operation != "write-off"):
                 entered = min((request.sent for request in seen.requests_of[key]
                                if request.amount == entry.amount), default=0)
-                states = spendable[key[0]][book.count_below(seen.taken.before(entered)):
-                                           book.count_below(entry.position + 1) + 1]
+                first = book.count_below(seen.taken.before(entered))
+                states = spendable[key[0]][first:book.count_below(entry.position + 1) + 1]
                 part = SHORTFALLS.index(entry.reason) if entry.reason in SHORTFALLS else 0
                 taken = sum(min(0, after((0, 0, 0), other.operation, other.amount)[part])
                             for other in beside(book, entry))
+                before = book.count_below(entry.position)  # Later states have lost it already.
                 fell_short = entry.reason in SHORTFALLS and any(
-                    after(state, entry.operation, entry.amount)[part] + taken < 0
-                    for state in states)
+                    after(state, entry.operation, entry.amount)[part] + taken * (at <= before) < 0
+                    for at, state in enumerate(states, first))
                 yield (fell_short or was_beyond_its_line(seen, key[0], entry, entered)
                        or was_beyond_what_is_owed(seen, key[0], entry, entered)
                        or shares_its_draws_refusal(book, entry),

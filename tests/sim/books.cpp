@@ -181,7 +181,12 @@ void Books::check_outcome(const FinalLedger& final, MemberId member, const Decid
   } else if (outcome == Outcome::no_room || outcome == Outcome::no_debt ||
              outcome == Outcome::no_cash) {
     const auto is_true = [&](const Moment& moment) { return is_short(moment, member, decided); };
-    report_.require(final.at_some_moment(std::max(entered.told_end, came), position + 1, is_true),
+    // By then the requests beside it have taken their share, which must not count twice.
+    const auto is_true_after = [&](const Moment& moment) {
+      return is_short(moment, member, {decided.decision, decided.place});
+    };
+    report_.require(final.at_some_moment(std::max(entered.told_end, came), position, is_true) ||
+                    final.at_some_moment(position + 1, position + 1, is_true_after),
                     Promise::refusal_is_true,
                     fmt::format("{} was covered from its entry to its refusal", request.ref));
   } else {

@@ -45,6 +45,7 @@ void Faults::strike_change(ValidatorId leader, const ValidatorIds& voters) {
 
 // Three founders become five while one is down. Another then goes back to its first disk, as
 // many as the bound allows, so that two founders are a majority of the set that their logs name.
+// Or else two go back, and only the files beside their keys keep them from leading.
 void Faults::strike_growth(Duration span) {
   if (world_.is_calm) return;
   // A new ledger starts only once every founder has answered.
@@ -75,11 +76,16 @@ void Faults::await_growth(const std::map<ValidatorId, DiskImage>& first_images) 
     return world_.scheduler.after(50ms, [=, this] { await_growth(first_images); });
   }
   ++world_.report[Count::faults];
-  disk_images_[1] = first_images.at(1);
-  spoil(1, Spoiling::roll_back);
+  const bool are_two = dice_.one_in(2);
+  for (ValidatorId id = are_two ? 0 : 1; id < 2; ++id) {
+    if (are_two) validators_.keep_known_set(id);
+    disk_images_[id] = first_images.at(id);
+    spoil(id, Spoiling::roll_back);
+  }
   validators_[2].is_kept_down = false;
-  for (const ValidatorId id : {1, 2}) validators_.start(id);
+  for (ValidatorId id = are_two ? 0 : 1; id < 3; ++id) validators_.start(id);
   for (const ValidatorId id : {0, 3, 4}) {
+    if (id == 0 && are_two) continue;
     validators_.stop(id, true);
     undos_.after(dice_.up_to(5s), [this, id] { validators_.start(id); });
   }
