@@ -186,7 +186,7 @@ void Books::check_outcome(const FinalLedger& final, MemberId member, const Decid
       return is_short(moment, member, {decided.decision, decided.place});
     };
     report_.require(final.at_some_moment(std::max(entered.told_end, came), position, is_true) ||
-                    final.at_some_moment(position + 1, position + 1, is_true_after),
+                        final.at_some_moment(position + 1, position + 1, is_true_after),
                     Promise::refusal_is_true,
                     fmt::format("{} was covered from its entry to its refusal", request.ref));
   } else {

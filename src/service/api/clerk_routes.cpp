@@ -203,8 +203,7 @@ Result<> confirm_restore(Context& context, const Call::Ptr& call) {
   };
   if (!plugins_agree || *threshold != context.approvals.threshold() ||
       !std::ranges::equal(*clerks, context.staff.all(), is_same)) {
-    return fail("conflict",
-                "these are not the clerks, roles and policy that are in force");
+    return fail("conflict", "these are not the clerks, roles and policy that are in force");
   }
   PLEDGER_TRY(context.restore.confirm());
   context.reply_to_change_of_access(call, AuditTrail::kConfirmedRestore, json::object());

@@ -22,7 +22,9 @@ class Plugin {
   virtual Result<> open(Context& /*context*/) { return {}; }
   virtual Routes routes() const { return {}; }
   // Reads whichever of its own rules for clerks the confirmation of a restore restates.
-  virtual Result<bool> agrees_with_policy(Context& /*context*/, Input& /*stated*/) const { return true; }
+  virtual Result<bool> agrees_with_policy(Context& /*context*/, Input& /*stated*/) const {
+    return true;
+  }
   // Calls `add(name, value, help)` for each of its metrics, none of which may be a private value.
   using AddMetric = std::function<void(const std::string&, double, std::string)>;
   virtual void add_metrics(const Context& /*context*/, const AddMetric& /*add*/) const {}
