@@ -68,6 +68,7 @@ class Author {
     may(has_second_copy_ ? 80 : 20, &Author::repeat, 2);
     may(is_lender() ? 0 : 25, &Author::draw_then_pay, 2);
     may(is_lender() ? 0 : 15, &Author::offer_invoice_again, 1);
+    may(has_second_copy_ && !is_lender() ? 40 : 0, &Author::take_a_pairs_reference, 1);
     may(12, &Author::freeze_or_thaw, 2);
     may(35, &Author::suffer<Verb::restart>, 2);
     may(30, &Author::suffer<Verb::jam>, 2);
@@ -180,6 +181,13 @@ class Author {
     Act& second = add(Verb::enter, {payment});
     second.copy = first.copy;
     if (!dice_.one_in(4)) second.clerk = first.clerk;
+  }
+
+  void take_a_pairs_reference() {
+    Order payment = order(Operation::pay);
+    const size_t copy = add(Verb::enter, {payment}).copy;
+    payment.is_pair = true;
+    add(Verb::enter, {payment}).copy = 1 - copy;
   }
 
   void offer_invoice_again() {
