@@ -192,6 +192,7 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
                            (held.operation == order.operation && held.other == order.other));
       if (agrees && (above.empty() || above.back() != holder)) {
         above.push_back(holder);
+        if (is_file && reply.code().empty()) in_files_.insert(holder);
       }
     }
   }
@@ -201,14 +202,11 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
 bool Office::is_awaited_by_a_row(size_t index) const {
   const std::vector<Entry>& entries = world_.record.entries;
   for (size_t other = index + 1; other < entries.size(); ++other) {
-    const Entry& later = entries[other];
-    const bool pays_from_it = later.draw && later.order.ref == entries[index].order.ref;
-    if (later.is_row ? pays_from_it || std::ranges::count(later.follows, index) > 0
-                     : pays_from_it && is_awaited_by_a_row(other)) {
-      return true;
-    }
+    const bool pays_from_it =
+        entries[other].draw && entries[other].order.ref == entries[index].order.ref;
+    if (pays_from_it && is_awaited_by_a_row(other)) return true;
   }
-  return false;
+  return in_files_.contains(index);
 }
 
 void Office::start(size_t index, Instant at) {
@@ -260,8 +258,8 @@ void Office::decide(size_t index, bool approves) {
   world_.note(to_string(Act{approves ? Verb::approve : Verb::reject, {entry.order}, copy_, kBoss}));
   if (!approves) {
     // The answer waits for the ledger, and the history goes on meanwhile.
-    entry.was_rejected = true;
-    return site.send_and_leave(kBoss, line, body.dump());
+    entry.was_rejected = site.send_and_leave(kBoss, line, body.dump());
+    return;
   }
   const service::Response reply = site.call(kBoss, line, body.dump());
   expect_fair(reply, line);

@@ -44,6 +44,7 @@ class Office {
   std::map<Name, std::pair<size_t, Attempt>> latest_;       // With its entry.
   std::map<std::string, std::vector<size_t>> single_ones_;  // Each clerk's, once started.
   std::map<size_t, size_t> behind_held_draws_;              // Single payments, by their draws.
+  std::set<size_t> in_files_;
 };
 
 // The requests that an order stands for. A pair's draw comes first.

@@ -1,5 +1,7 @@
 #include "judge/one_by_one.h"
 
+#include <numeric>
+
 namespace pledger::reference {
 namespace {
 
@@ -49,18 +51,18 @@ class Search {
     std::vector<size_t> follows{};
   };
 
-  // A surprise cannot make a refusal false, unless it undoes a payment that travels with it.
+  // A surprise cannot make a refusal false, unless that rests on a request which travels with it.
   static bool is_surprised(const Record& record, const Step& step) {
-    const auto is_on_a_line = [](const Event* event) {
-      return has_counterparty(event->deed.operation);
-    };
     const std::vector<const Event*> unknown = surprises(record, step);
     if (step.outcome == Outcome::committed) return !unknown.empty();
-    return std::ranges::any_of(unknown, is_on_a_line) &&
-           std::ranges::any_of(record.events, [&](const Event& event) {
-             return event.position == step.first->position && &event < step.first &&
-                    event.has_committed() && is_on_a_line(&event);
-           });
+    return std::ranges::any_of(unknown, [&](const Event* surprise) {
+      return std::ranges::any_of(record.events, [&](const Event& event) {
+        if (event.position != step.first->position || !event.has_committed()) return false;
+        if (surprise->sending) return true;  // Each copy may have refused for its own requests.
+        return step.outcome == Outcome::no_room && &event < step.first &&
+               has_counterparty(surprise->deed.operation) && has_counterparty(event.deed.operation);
+      });
+    });
   }
 
   static bool explains(const Books& books, const Node& node) {
@@ -72,7 +74,7 @@ class Search {
     }
     const bool is_over_line = deed.is_pair && deed.amount > books.borrowed[deed.other].available();
     return books.objections(deed).contains(step.outcome) ||
-           (step.outcome == Outcome::no_room && (is_over_line || node.is_surprised));
+           (step.outcome == Outcome::no_room && is_over_line) || node.is_surprised;
   }
 
   bool may_pass_earlier_ones(const Books& books, const Node& node) const {
@@ -107,7 +109,12 @@ class Search {
       most_placed_ = placed;
       obstacle_ = &nodes_[oldest].step;
     }
-    for (size_t index = oldest; index < nodes_.size(); ++index) {
+    std::vector<size_t> candidates(nodes_.size() - oldest);
+    std::iota(candidates.begin(), candidates.end(), oldest);
+    std::ranges::stable_partition(candidates, [this](size_t index) {
+      return nodes_[index].step.outcome != Outcome::committed;
+    });
+    for (const size_t index : candidates) {
       const Node& node = nodes_[index];
       const Step& step = node.step;
       if (is_placed_[index] || (index > oldest && step.began >= nodes_[oldest].step.ended))

@@ -69,7 +69,9 @@ void check_approval(const Step& step) {
 
 void check_pair(const Record& record, const Step& step) {
   const Event& drawing = *record.ending(step.entry->attempts.front());
-  const Event& paying = *record.ending(step.entry->attempts.back());
+  // Another copy may have ended the payment while the call was under way.
+  const Event& paying = step.entry->attempts.size() == 2 ? *record.ending(step.entry->attempts[1])
+                                                         : *record.last({pay, drawing.ref});
   if (step.deed.draws) {
     require(&paying == &drawing + 1 && paying.position == drawing.position &&
                 paying.has_committed() == drawing.has_committed(),
@@ -131,7 +133,8 @@ Books without(const Record& record, const Step& step, std::span<const Event* con
   Books books = record.opening;
   for (const Event& event : record.events) {
     if (event.freezes || !event.has_committed() || std::ranges::count(left_out, &event)) continue;
-    if (&event < step.first) books.commit(event.deed, event.before.taken(event.deed));
+    const Books& judged_by = event.position == step.first->position ? books : event.before;
+    if (&event < step.first) books.commit(event.deed, judged_by.taken(event.deed));
     if (&event <= step.last || event.position != step.last->position) continue;
     if (event.deed.operation == repay) books.room += event.deed.amount;
     if (event.deed.operation == draw) books.cash += event.deed.amount;
@@ -260,7 +263,7 @@ void check_outcomes(const Record& record) {
     if (step.entry == nullptr || step.first == nullptr) continue;
     check_once(record, step);
     check_approval(step);
-    if (step.entry->attempts.size() == 2) {
+    if (step.deed.is_pair && step.entry->attempts.front().name.first == draw) {
       check_pair(record, step);
     } else {
       check_payment_behind_draw(record, step);

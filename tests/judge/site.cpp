@@ -78,10 +78,11 @@ std::shared_ptr<service::Response> Site::begin(const std::string& clerk, std::st
   return begin_call(*service_, service::TestService::request_by(clerk, line, body));
 }
 
-void Site::send_and_leave(const std::string& clerk, std::string_view line,
+bool Site::send_and_leave(const std::string& clerk, std::string_view line,
                           const std::string& body) {
   const auto response = begin(clerk, line, body);
   world_.loop.run_for(1ms + 4 * world_.script.disk_time);
+  return response->code().empty();
 }
 
 service::Response Site::call(const std::string& clerk, std::string_view line,

@@ -16,8 +16,8 @@ class Site final : private wallet::Transport, private Workers {
   // Runs the world until the wallet is ready, and then until it has answered.
   service::Response call(const std::string& clerk, std::string_view line,
                          const std::string& body = "");
-  // The same, but only until what the call asked for is on the disk.
-  void send_and_leave(const std::string& clerk, std::string_view line, const std::string& body);
+  // The same, but only until what the call asked for is on the disk. False if it is refused.
+  bool send_and_leave(const std::string& clerk, std::string_view line, const std::string& body);
 
   void cut_power(Duration span);
   void jam(Duration span) { jammed_until_ = world_.loop.now() + span; }
