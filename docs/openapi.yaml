@@ -983,6 +983,64 @@ paths:
         "200": *done
         "202": {$ref: "#/components/responses/NotRecorded"}
         default: *error
+  /v1/recovery:
+    get:
+      operationId: showRecovery
+      x-role: view
+      summary: What recoveries of the ledger have lost, oldest first, and how far this wallet has read.
+      parameters:
+        - {name: after, in: query, description: A loss's number. By default the last confirmed., schema: {type: integer}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+      responses:
+        "200":
+          description: One page. It needs no ledger.
+          content:
+            application/json:
+              schema:
+                required: [epoch, seal, certificate, stopped, last, lost, next_after]
+                properties:
+                  epoch: {type: integer, description: 0 until the first recovery.}
+                  seal:
+                    type: [object, "null"]
+                    properties: {number: {type: integer}, hash: {type: string}, end: {type: integer}}
+                  certificate: {type: [string, "null"], description: "The newest that it has, in hex."}
+                  stopped: {type: boolean, description: New requests get `recovered`.}
+                  last: {type: integer, description: "The number of the last loss, or 0."}
+                  next_after: {type: [integer, "null"]}
+                  lost:
+                    type: array
+                    items:
+                      required: [number, kind, operation, ref, amount, counterparty, about, entered_by, was, receipt, may_have_been_wired]
+                      properties:
+                        number: {type: integer}
+                        kind: {enum: [answer, doubt, transfer, dropped], description: See sync.md.}
+                        operation: {type: string}
+                        ref: {type: string}
+                        amount: {type: string}
+                        details: {type: object}
+                        counterparty: {type: [string, "null"]}
+                        about: {type: [string, "null"], description: "A payment's id, or for its answer, its reference."}
+                        entered_by: {type: [string, "null"]}
+                        was: {type: [string, "null"], description: The status that was lost.}
+                        receipt: {type: [object, "null"], properties: {position: {type: integer}}}
+                        may_have_been_wired: {type: boolean}
+        default: *error
+  /v1/recovery/confirm:
+    post:
+      operationId: confirmRecovery
+      x-role: administer
+      summary: Take requests again, and ask for the lost ones again.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [last]
+              properties:
+                last: {type: integer, description: As the list gave it.}
+      responses:
+        "200": *done
+        default: *error
   /v1/backups:
     get:
       operationId: showBackups
@@ -1752,7 +1810,7 @@ components:
       content:
         application/json:
           schema:
-            required: [name, roles, party, ledger, restored, csrf_token]
+            required: [name, roles, party, ledger, restored, recovered, csrf_token]
             properties:
               name: {type: string}
               roles: {$ref: "#/components/schemas/Roles"}
@@ -1762,6 +1820,7 @@ components:
                 properties: {name: {type: string}, test: {type: boolean}}
               release: {type: string, description: "The wallet's, such as 0.5.0."}
               restored: {type: boolean, description: A restore awaits confirmation.}
+              recovered: {type: boolean, description: The losses of a recovery await confirmation.}
               csrf_token: &text-or-null {type: [string, "null"]}
             additionalProperties: false
     Error:
@@ -2162,6 +2221,7 @@ components:
         - out_of_turn # 409
         - over_line # 409
         - rejected # 409
+        - recovered # 409
         - restored # 409
         - too_soon # 409
         - undone # 409

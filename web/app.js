@@ -138,7 +138,7 @@ function header(allowed, current, signal) {
   ];
 }
 
-function drawBanners({ ledger, party, restored }) {
+function drawBanners({ ledger, party, restored, recovered }) {
   return [
     ledger.test && h("p", { class: "banner" }, "This is a test ledger: no real money."),
     Object.entries(restrictions).map(
@@ -151,12 +151,19 @@ function drawBanners({ ledger, party, restored }) {
         "This wallet was restored, and takes no new request until an administrator has confirmed " +
           "its clerks.",
       ),
+    recovered &&
+      h(
+        "p",
+        { class: "banner trouble" },
+        "The ledger was recovered, and has lost answers that this wallet gave. It takes no new " +
+          "request until an administrator has gone through them, under Clerks.",
+      ),
   ];
 }
 
 // What the screens depend on. A suspension changes only a banner, and so disturbs nobody's work.
-function powersIn({ roles, party, restored }) {
-  return JSON.stringify([roles, restored, party?.role, party?.locked, party?.retired]);
+function powersIn({ roles, party, restored, recovered }) {
+  return JSON.stringify([roles, restored, recovered, party?.role, party?.locked, party?.retired]);
 }
 
 async function followSession(signal) {

@@ -21,6 +21,7 @@ import {
 import { importPolicyCard } from "./expected.js";
 import { capitalise, money, requireAmount, when } from "./format.js";
 import { pagedList } from "./pages.js";
+import { recoveryCard } from "./recovery.js";
 import { restoreCard } from "./restore.js";
 
 const roles = ["view", "enter", "approve", "administer"];
@@ -202,6 +203,7 @@ export function clerksScreen(session, signal) {
   const staff = staffCard(signal);
   return [
     session.restored && restoreCard(signal),
+    session.recovered && recoveryCard(signal),
     staff.element,
     h("div", { class: "pair" }, addCard(staff.refresh), policyCard(signal)),
     importPolicyCard(signal),

@@ -88,6 +88,9 @@ class PathKeeper final : public wallet::Follower {
   ledger::TreePath path(ledger::Position) const override { unused(); }
   void when_reached(ledger::Position, Task) override { unused(); }
   void catch_up(Task) override { unused(); }
+  void stop() override { unused(); }
+  void go_on() override { unused(); }
+  Result<> forget_all() override { unused(); }
   wallet::Progress progress() const override { unused(); }
   const std::optional<Error>& failure() const override { unused(); }
 

@@ -210,6 +210,7 @@ void add_wallet_verb(CLI::App& app, BeforeWallet before_wallet) {
   add_group_verbs(wallet);
   add_history_verb(wallet);
   add_clerk_verbs(wallet);
+  add_wallet_recovery_verbs(wallet);
 }
 
 }  // namespace pledger::cli

@@ -127,6 +127,12 @@ class Contract {
   // The draft can never commit, so its requests and notes are free again.
   virtual void on_dropped(Draft::Id draft) = 0;
 
+  // What the request's line of history will be about. See HistoryLine.
+  virtual std::string about(const Request& /*request*/) const { return {}; }
+  // Erases from the store all that `read` has put there. The contract is then opened afresh, and
+  // reads its rows again.
+  virtual Result<> forget_feed() { return {}; }
+
   // Called for each seal, before its rows are read.
   virtual void on_seal(const SealView& /*seal*/) {}
   // Applies a row whose tag names the member, and returns its lines of history, which may be

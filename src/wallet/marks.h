@@ -66,6 +66,11 @@ class Marks final : public Contract {
   Result<> check(const SealView&, const notes::Member&, const Request&) const override {
     return fail("bad_operation", "no such operation");
   }
+  // The ledger may have lost the last mark.
+  Result<> forget_feed() override {
+    want();
+    return {};
+  }
   void on_entered(const RecordView&) override {}
   void on_settled(const RequestRecord&) override {}
   std::optional<Draft> next(const SealView& head) override;

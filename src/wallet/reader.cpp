@@ -26,6 +26,7 @@ Result<> Reader::open(Storage& storage, Outbox& outbox, const Follower& follower
 }
 
 void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
+  if (parts_.turning_back.rereads_to()) return read_again(seal, findings);
   if (seal.header.end > seal.tree.first()) parts_.book.on_new_root(seal.header.number);
   for (const auto& contract : parts_.contracts) contract->on_seal(seal);
   for (const Finding& finding : findings) {
@@ -36,7 +37,7 @@ void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
     for (HistoryLine& line : lines) {
       HistoryEntry& entry = history_.add(seal.header, finding.position, std::move(line));
       if (const auto* decision = std::get_if<Decision>(&entry.what))
-        settle(*decision, source, entry);
+        settle(seal, *decision, source, entry);
     }
   }
   record_history(seal);
@@ -78,6 +79,19 @@ std::vector<HistoryLine> Reader::read(const SealView& seal, Finding finding) {
   return {};
 }
 
+// The book and the history have all this, and marks, which have no operations, keep nothing of it.
+void Reader::read_again(const SealView& seal, std::span<const Finding> findings) {
+  for (const auto& contract : parts_.contracts) contract->on_seal(seal);
+  for (const Finding& finding : findings) {
+    for (const auto& contract : parts_.contracts) {
+      if (!contract->vocabulary().operations.empty() && contract->read(seal, finding, {})) break;
+    }
+  }
+  if (seal.header.number < parts_.turning_back.rereads_to()->number) return;
+  parts_.turning_back.on_reread(seal);
+  parts_.reopen();
+}
+
 // The row may answer a pending request. Under a later root the ledger would take that one again.
 void Reader::stop_at(ledger::Position position) {
   if (fault_) return;
@@ -102,9 +116,18 @@ Book::Source Reader::source_of(const SealView& seal, const Finding& finding,
           finding.position, seal.header.unix_time_ms};
 }
 
-void Reader::settle(const Decision& decision, const Book::Source& source, HistoryEntry& entry) {
+void Reader::settle(const SealView& seal, const Decision& decision, const Book::Source& source,
+                    HistoryEntry& entry) {
   const SharedRecord record = parts_.book.find_unsealed(decision.request);
   if (record) outbox_->drop_rival(*record);
+  if (!parts_.losses.all().empty()) {
+    parts_.losses.on_sealed(decision.request, ledger::epoch_start_of(seal.fields).epoch);
+    // No clerk is named, so none is told to act a second time.
+    if (record && parts_.book.clerk_acts_on(decision) &&
+        parts_.losses.may_have_acted_on(decision.request, entry.about)) {
+      record->saved.state.clerk = kUnknownClerk;
+    }
+  }
   RequestState state = parts_.book.archive(decision, source);
   if (record) {
     parts_.contracts[parts_.catalogue.index_of_contract(decision.request.operation)]->on_settled(

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "wallet/outbox/outbox.h"
+#include "wallet/turning_back.h"
 
 namespace pledger::wallet {
 
@@ -15,6 +16,9 @@ class Reader final : public Listener {
     Store& store;
     Book& book;
     const Observers& observers;
+    Losses& losses;
+    TurningBack& turning_back;
+    std::function<void()> reopen;
   };
 
   explicit Reader(const Parts& parts) : parts_(parts) {}
@@ -29,10 +33,12 @@ class Reader final : public Listener {
 
  private:
   std::vector<HistoryLine> read(const SealView& seal, Finding finding);
+  void read_again(const SealView& seal, std::span<const Finding> findings);
   void stop_at(ledger::Position position);
   Book::Source source_of(const SealView& seal, const Finding& finding,
                          std::span<const HistoryLine> lines) const;
-  void settle(const Decision& decision, const Book::Source& source, HistoryEntry& entry);
+  void settle(const SealView& seal, const Decision& decision, const Book::Source& source,
+              HistoryEntry& entry);
   void record_history(const SealView& seal);
 
   Parts parts_;

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kPatienceForSeal = std::chrono::seconds(2);
 constexpr Duration kPatienceForQuorum = std::chrono::seconds(2);  // Longer than an election.
 
+constexpr std::string_view kCertificateTable = "certificate.1";  // It has one row, with no key.
+
 tl::unexpected<Error> catching_up() {
   return fail("catching_up", "the wallet is catching up with the ledger; try again in a moment");
 }
@@ -53,16 +55,22 @@ class RunningWallet final : public Wallet, Host {
             ports_.loop, store_, catalogue_,
             [this](SharedRecord record) { announce(std::move(record)); }, observers_.on_hold_ended),
         desk_({ports_.loop, store_, book_, contracts_, catalogue_, counters_, options.max_pending,
-               options.check_may_act, std::bind_front(&RunningWallet::check, this),
+               [this] {
+                 return check_may_act_().and_then([this] { return losses_.check_confirmed(); });
+               },
+               std::bind_front(&RunningWallet::check, this),
                std::bind_front(&RunningWallet::on_entered, this)}),
-        reader_({ports_.loop, *this, contracts_, catalogue_, store_, book_, observers_}) {}
+        reader_({ports_.loop, *this, contracts_, catalogue_, store_, book_, observers_, losses_,
+                 turning_back_, [this] { reopen(); }}) {}
 
   Result<> open() {
     PLEDGER_TRY(upgrade_tables(store_));
     const auto unanswered = book_.load();
     PLEDGER_TRY(unanswered);
     PLEDGER_TRY(outage_.load());
-    const auto may_hear = [this] { return outage_.may_hear(); };
+    PLEDGER_TRY(losses_.load());
+    PLEDGER_TRY(turning_back_.load());
+    const auto may_hear = [this] { return !is_closing_ && outage_.may_hear(); };
     client_.observe_outages([this] { on_stall(); }, may_hear);
     std::vector<Listener*> listeners = ports_.listeners;
     listeners.push_back(&reader_);
@@ -74,7 +82,9 @@ class RunningWallet final : public Wallet, Host {
                         .check_acts = ports_.check_acts,
                         .scratch = {ports_.scratch_folder},
                         .may_hear = may_hear,
-                        .on_starting_over = [this] { on_starting_over(); }},
+                        .on_starting_over = [this] { on_starting_over(); },
+                        .epoch = turning_back_.epoch(),
+                        .on_recovery = [this] { on_recovery(); }},
                        client_.validators().ledger, notes::viewing_key(key_), std::move(listeners));
     PLEDGER_TRY(follower);
     follower_ = std::move(*follower);
@@ -86,7 +96,7 @@ class RunningWallet final : public Wallet, Host {
       if (!catalogue_.knows(record->request().operation)) {
         return fail("unknown_version", "the store has a request of a contract that is not known");
       }
-      on_entered(record);
+      if (!turning_back_.rereads_to()) on_entered(record);
     }
     follower_->catch_up([this] { on_ready(); });
     return {};
@@ -94,7 +104,7 @@ class RunningWallet final : public Wallet, Host {
 
   bool ready() const override { return is_ready_; }
   bool is_open() const override {
-    return is_ready_ || (has_waited_for_quorum_ && follower_->was_level() &&
+    return is_ready_ || (has_waited_for_quorum_ && !is_closing_ && follower_->was_level() &&
                          follower_->self() != nullptr && check_may_act_());
   }
   void when_ready(Task task) override {
@@ -183,6 +193,16 @@ class RunningWallet final : public Wallet, Host {
 
   const Catalogue& catalogue() const override { return catalogue_; }
   const Contracts& contracts() const override { return contracts_; }
+  const Losses& losses() const override { return losses_; }
+  void confirm_losses() override {
+    PLEDGER_CHECK(is_ready_);
+    losses_.confirm();
+    outbox_->start();
+  }
+  Result<std::optional<ledger::Certificate>> newest_certificate() override {
+    save_certificate();
+    return store_.get_as<ledger::Certificate>(kCertificateTable, {});
+  }
   const Counters& counters() const override { return counters_; }
   std::optional<Error> fault() const override {
     if (follower_->failure()) return follower_->failure();
@@ -234,16 +254,46 @@ class RunningWallet final : public Wallet, Host {
 
   // Those who waited run in this task, so that what they carry over comes before any new order.
   void on_ready() {
+    if (is_closing_) return;
+    if (turning_back_.rereads_to() || turning_back_.epoch() < client_.validators().set()->epoch()) {
+      return follower_->catch_up([this] { on_ready(); });
+    }
     const bool has_withdrawn = !check_may_act_() && outage_.withdraw_early_entries();
     outage_.on_caught_up();
-    if (has_withdrawn) return store_.when_durable(ports_.reopen);
+    if (has_withdrawn) return reopen();
     is_ready_ = true;
     book_.on_caught_up();
-    outbox_->start();
+    if (losses_.check_confirmed()) outbox_->start();
     for (Task& task : std::exchange(awaiting_ready_, {})) task();
   }
 
+  void on_recovery() {
+    store_.when_durable([this] {
+      if (is_closing_) return;
+      const Result<bool> must_reopen = turning_back_.heed(*client_.validators().set());
+      if (!must_reopen && store_.storage()->damage()) return;
+      // Part of the change may be in memory, so nothing more may be saved.
+      if (!must_reopen) halt(must_reopen.error().message.c_str(), __FILE__, __LINE__);
+      *must_reopen ? reopen() : follower_->go_on();
+    });
+  }
+
+  void reopen() {
+    is_closing_ = true;
+    is_ready_ = false;
+    outbox_->stop();
+    follower_->stop();
+    store_.when_durable(ports_.reopen);
+  }
+
+  void save_certificate() {
+    const auto& newest = client_.seal_check().newest();
+    if (!newest || std::exchange(saved_certificate_, newest->seal) == newest->seal) return;
+    store_.put(kCertificateTable, {}, encode(*newest));
+  }
+
   void on_stall() {
+    save_certificate();
     outage_.on_stall();
     has_waited_for_quorum_ |= client_.longest_wait() >= kPatienceForQuorum;
   }
@@ -291,6 +341,7 @@ class RunningWallet final : public Wallet, Host {
   // In a task of its own, so that those who are told may enter more.
   void announce(SharedRecord record) {
     ++(record->state().outcome == Outcome::committed ? counters_.committed : counters_.refused);
+    if (catalogue_.clerk_acts_on(record->request().operation)) save_certificate();
     if (record->waiters.empty() && !observers_.on_outcome && !record->was_beaten) return;
     ports_.loop.post(lifetime_.guard([this, record = std::move(record)] {
       for (auto& [id, waiter] : std::exchange(record->waiters, {})) waiter();
@@ -311,12 +362,16 @@ class RunningWallet final : public Wallet, Host {
   Catalogue catalogue_;
   Book book_;
   Outage outage_{store_, book_};
+  Losses losses_{store_, catalogue_};
+  TurningBack turning_back_{{*this, contracts_, catalogue_, book_, outage_, losses_}};
   Desk desk_;
   Reader reader_;
   std::unique_ptr<Follower> follower_;
   std::optional<Outbox> outbox_;
   bool is_ready_ = false;
   bool has_waited_for_quorum_ = false;
+  bool is_closing_ = false;
+  ledger::SealVote saved_certificate_;
   std::vector<Task> awaiting_ready_;
   Lifetime lifetime_;
 };

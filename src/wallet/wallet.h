@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "wallet/contract.h"
+#include "wallet/losses.h"
 #include "wallet/outbox/waits.h"
 
 namespace pledger::wallet {
@@ -159,6 +160,13 @@ class Wallet {
     }
     halt("the wallet has this contract", __FILE__, __LINE__);
   }
+
+  // While any is unconfirmed, the wallet takes no new request and sends nothing.
+  virtual const Losses& losses() const = 0;
+  // The wallet must be ready, since the list may change until then.
+  virtual void confirm_losses() = 0;
+  // For the banks, when they draft a recovery.
+  virtual Result<std::optional<ledger::Certificate>> newest_certificate() = 0;
 
   virtual const Counters& counters() const = 0;
   // What keeps requests from their answers and needs an operator, if anything.

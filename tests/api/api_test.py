@@ -36,6 +36,7 @@ class ApiTest(unittest.TestCase):
         for operation_id in ("showLive", "showReady", "showMetrics", "backUp", "showBackups",
                              "listAuditTrail", "listPaybacks"):
             admin(operation_id)
+        admin("confirmRecovery", {"last": admin("showRecovery")["last"]})
         # tests/consortium and wallet_group_test.py call the operations that have these tags.
         self.assertEqual(admin("showSession")["release"], pledger("--version").stdout.split()[1])
         self.assertEqual(Client.succeeded, {

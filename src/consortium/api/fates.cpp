@@ -59,6 +59,11 @@ std::vector<Fates::Entry> Fates::closed(uint64_t now_ms) const {
 }
 
 void Fates::on_seal(const wallet::SealView& seal, std::span<const wallet::Finding>) {
+  // The wallet reads the ledger again, perhaps because a recovery has left out some acts.
+  if (seal.header.number == 1) {
+    for (const auto& [hash, entry] : std::exchange(entries_, {}))
+      store_->erase(kTable, encode(hash));
+  }
   if (!changes_the_agenda(seal)) return;
   const uint64_t now_ms = seal.header.unix_time_ms;
   const PublicView view{seal.fields, pool::state_of(seal), now_ms};

@@ -51,7 +51,7 @@ TestLedger::TestLedger(const TestConsortium& consortium)
 
 TestLedger::TestLedger(TestGenesis genesis)
     : genesis_(std::move(genesis)), id_(ledger::id_of(genesis_.genesis.charter)) {
-  keep(ledger_.found(genesis_.genesis.founding).value());
+  keep(ledger_->found(genesis_.genesis.founding).value());
 }
 
 notes::SpendingKey TestLedger::key(notes::MemberId member) const {
@@ -123,12 +123,12 @@ Result<ledger::Receipt> TestLedger::submit(ledger::Record record) {
 
 Result<ledger::Receipt> TestLedger::apply(ledger::Record record) {
   return ledger::prepare(id_, std::move(record)).map([&](const ledger::Prepared& prepared) {
-    return ledger_.apply({&prepared, 1}).front();
+    return ledger_->apply({&prepared, 1}).front();
   });
 }
 
 void TestLedger::seal(bool even_if_empty) {
-  if (const auto sealed = ledger_.seal({seals_.size(), 1}, unix_time_ms_, even_if_empty)) {
+  if (const auto sealed = ledger_->seal({seals_.size(), 1}, unix_time_ms_, even_if_empty)) {
     keep(*sealed);
   }
 }
@@ -177,8 +177,28 @@ ledger::Verdict TestLedger::force(ledger::Motion motion) {
 
 void TestLedger::absorb(const ledger::SealFiles& files) {
   PLEDGER_CHECK(
-      ledger_.absorb(ledger::read_seal(files).value(), ledger::FillerRule::allowed).has_value());
+      ledger_->absorb(ledger::read_seal(files).value(), ledger::FillerRule::allowed).has_value());
   keep({.files = files});
+}
+
+void TestLedger::recover(const ledger::ValidatorSet& validators, ledger::SignedUpdate& link) {
+  auto& [terms, endorsements] = link.recovery.value();
+  std::vector<ledger::Seal> kept = std::exchange(seals_, {});
+  kept.resize(terms.kept.number);
+  leaves_.clear();
+  ledger_.reset();
+  ledger_.emplace(id_, spent_.emplace());
+  for (ledger::Seal& seal : kept) absorb(ledger::encode_seal(seal));
+
+  const ledger::UpdateHash hash = hash_of(validators.ledger(), link.update, terms);
+  endorsements.clear();
+  for (const notes::Member& member : state_->registry().members()) {
+    if (member.role != notes::Role::bank) continue;
+    const crypto::Signer governor = governor_of(key(member.id));
+    endorsements.push_back({governor.key(), governor.sign(hash)});
+  }
+  keep(ledger_->begin_epoch(link));
+  keep(ledger_->begin_epoch(link));
 }
 
 void TestLedger::keep(const ledger::Sealed& sealed) {

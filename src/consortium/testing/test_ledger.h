@@ -6,6 +6,7 @@
 #include "consortium/governance.h"
 #include "consortium/test_genesis.h"
 #include "ledger/ledger.h"
+#include "ledger/validator_set.h"
 #include "proof/mock.h"
 
 namespace pledger::consortium {
@@ -47,11 +48,11 @@ class TestLedger {
   const ledger::LedgerId& id() const { return id_; }
   const TestGenesis& genesis() const { return genesis_; }
   const std::vector<ledger::Seal>& seals() const { return seals_; }
-  const ledger::Fields& fields() const { return ledger_.sealed_fields(); }
+  const ledger::Fields& fields() const { return ledger_->sealed_fields(); }
   const pool::State::Ptr& state() const { return state_; }
   PublicView view() const { return {fields(), state_}; }
   const proof::Prover& prover() const { return prover_; }
-  ledger::Anchor anchor() const { return {ledger_.head().number, ledger_.head().root}; }
+  ledger::Anchor anchor() const { return {ledger_->head().number, ledger_->head().root}; }
 
   notes::SpendingKey key(notes::MemberId member) const;
   void add_seed(const notes::Seed& seed) { genesis_.seeds.push_back(seed); }
@@ -71,6 +72,9 @@ class TestLedger {
   void seal(bool even_if_empty = false);
   // Takes a seal that was made elsewhere.
   void absorb(const ledger::SealFiles& files);
+  // Goes back to the seal that the link keeps, has every bank sign the link, and begins its epoch.
+  // `plan` is of no use from then on.
+  void recover(const ledger::ValidatorSet& validators, ledger::SignedUpdate& link);
   void set_time(uint64_t unix_time_ms) { unix_time_ms_ = unix_time_ms; }
   // Plans, proves, submits and seals a request that must commit.
   void commit(notes::MemberId member, const pool::LedgerRequest& request);
@@ -88,8 +92,8 @@ class TestLedger {
   TestGenesis genesis_;
   ledger::LedgerId id_;
   proof::MockProver prover_{proof::CpuCost::zero()};
-  ledger::MemorySpentSet spent_;
-  ledger::Ledger ledger_{id_, spent_};
+  std::optional<ledger::MemorySpentSet> spent_{std::in_place};
+  std::optional<ledger::Ledger> ledger_{std::in_place, id_, *spent_};
   std::vector<ledger::Seal> seals_;
   std::vector<ledger::TreeHash> leaves_;
   pool::State::Ptr state_;

@@ -40,6 +40,7 @@ const std::map<std::string, unsigned, std::less<>>& error_statuses() {
       {"out_of_turn", 409},
       {"over_line", 409},
       {"rejected", 409},
+      {"recovered", 409},
       {"restored", 409},
       {"too_soon", 409},
       {"undone", 409},

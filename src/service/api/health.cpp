@@ -105,6 +105,8 @@ void Health::release_waiters() {
 void Health::log_changes() {
   std::optional<Error> trouble = problem();
   if (!trouble && restore_.is_unconfirmed()) trouble = restore_.check_confirmed().error();
+  if (const Result<> whole = wallet_.losses().check_confirmed(); !trouble && !whole)
+    trouble = whole.error();
   const std::string message = trouble ? trouble->message : "";
   if (message == logged_ && (!trouble || loop_.now() - logged_at_ < kBetweenReminders)) return;
   if (!trouble) {

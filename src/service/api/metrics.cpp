@@ -80,7 +80,8 @@ std::string metrics_text(Context& context) {
   add("restored", context.restore.is_unconfirmed(), "Whether a restore awaits confirmation.");
   add("access_recorded", context.marks.are_recorded(),
       "Whether the ledger has a mark of every change of clerks and policy.");
-  add("fault", wallet.fault().has_value(), "Whether it needs an operator.");
+  add("fault", wallet.fault() || !wallet.losses().check_confirmed(),
+      "Whether it needs an operator.");
   const std::optional<Duration> backup_age = context.backups.age();
   add("backup_age_seconds",
       backup_age ? seconds(*backup_age) : std::numeric_limits<double>::infinity(),

@@ -15,7 +15,9 @@ Result<> show_ready(Context& context, const Call::Ptr& call) {
   context.health.when_probed([&context, call] {
     const std::optional<Error> problem = context.health.problem();
     // A restored wallet must be reachable through a load balancer, or nobody could confirm it.
-    const char* serving = context.restore.is_unconfirmed() ? "restored" : "ready";
+    const char* serving = context.restore.is_unconfirmed()            ? "restored"
+                          : context.wallet.losses().check_confirmed() ? "ready"
+                                                                      : "recovered";
     call->send(net::make_reply(problem ? 503 : 200, "text/plain",
                                (problem ? problem->code : serving) + "\n"));
   });

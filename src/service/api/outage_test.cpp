@@ -35,8 +35,9 @@ TEST_F(Outage, ARestartedWalletTakesRequestsAndShowsWhatItsLastSealHolds) {
     EXPECT_EQ(get("/v1/history")["entries"][0]["ref"], "BEFORE");
     EXPECT_EQ(call("", "GET /readyz").status, 503);
   }
+  EXPECT_EQ(upload("ROW,draw,4\n").json()["pending"], 1);
   stop_ledger(false);
-  EXPECT_EQ(drawn(), "332.00");
+  EXPECT_EQ(drawn(), "336.00");
 }
 
 TEST_F(Outage, NoAnswerIsTakenBackWheneverTheLedgerAndTheWalletStop) {

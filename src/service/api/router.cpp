@@ -85,8 +85,7 @@ Result<> check_knows_caller(const Context& context, const Route& route) {
       std::ranges::any_of(kHousekeeping, is_route)) {
     return {};
   }
-  const bool only_enters = std::get<Role>(route.need) == Role::enter &&
-                           !is_route("/v1/governance") && !is_route("/v1/imports");
+  const bool only_enters = std::get<Role>(route.need) == Role::enter && !is_route("/v1/governance");
   return only_enters && context.wallet.is_open() ? Result<>() : check_caught_up(context);
 }
 
@@ -129,7 +128,7 @@ Result<> admit(Context& context, const Route& route, Call& call) {
 Router::Router(const Plugins& plugins) {
   const auto add = [this](Routes more) { std::ranges::move(more, std::back_inserter(routes_)); };
   for (const auto group : {request_routes, approval_routes, clerk_routes, history_routes,
-                           operator_routes, page_routes, session_routes}) {
+                           operator_routes, page_routes, recovery_routes, session_routes}) {
     add(group());
   }
   for (const auto& plugin : plugins.all()) add(plugin->routes());

@@ -11,6 +11,7 @@ Routes clerk_routes();
 Routes history_routes();
 Routes operator_routes();
 Routes page_routes();
+Routes recovery_routes();
 Routes request_routes();
 Routes session_routes();
 

@@ -33,6 +33,7 @@ json session_json(const Context& context, const Clerk& clerk,
           {"ledger", {{"name", context.setup.charter.name}, {"test", context.setup.charter.test}}},
           {"release", release()},
           {"restored", context.restore.is_unconfirmed()},
+          {"recovered", !context.wallet.losses().check_confirmed()},
           {"csrf_token", secret ? json(Sessions::csrf_token(*secret)) : json()}};
 }
 

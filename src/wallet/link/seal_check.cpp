@@ -21,8 +21,12 @@ std::optional<Backing> SealCheck::check(uint32_t source, const protocol::ScanRep
     // That of earlier voters counts for nothing, since their keys may have leaked.
     if (certificate->seal.electorate == electorate_of(*set)) {
       if (!holds(*set, *certificate)) return std::nullopt;
-      validators_.note_governors(certificate->seal.governors);
       backing.certificate = certificate;
+      const auto age_of = [](const ledger::SealVote& vote) {
+        return std::pair(vote.electorate, vote.number);
+      };
+      if (!newest_ || age_of(newest_->seal) < age_of(certificate->seal)) newest_ = certificate;
+      validators_.note_governors(newest_->seal.governors);
     }
   }
   if (backing.certifies(reply.last.number)) return backing;

@@ -28,6 +28,8 @@ class SealCheck {
   std::optional<Backing> check(uint32_t source, const protocol::ScanReply& reply,
                                std::string_view signature);
 
+  const std::optional<ledger::Certificate>& newest() const { return newest_; }
+
   // From now on it checks two of each certificate's signatures, drawn at random, until it meets a
   // false one. One validator can never pass that, and a few almost never. It is for a wallet that
   // tells nobody to part with real money.
@@ -47,6 +49,7 @@ class SealCheck {
   const Loop& loop_;
   Transport& transport_;
   const KnownValidators& validators_;
+  std::optional<ledger::Certificate> newest_;
   bool may_sample_ = false;
   bool has_met_forgery_ = false;
   std::map<uint32_t, Doubt> doubts_;

@@ -203,6 +203,52 @@ void Book::go_on_alone(const SharedRecord& half, bool has_other_committed) {
   half->state().is_held ? decline(half, Outcome::withdrawn, {}) : rule(*half, Outcome::withdrawn);
 }
 
+Result<> Book::take_back(std::span<const RequestState> answers) {
+  std::map<Rank, SharedRecord> later;
+  for (const SharedRecord& record : unsealed_) {
+    if (record->saved.rank && record->first.expired()) later.emplace(*record->saved.rank, record);
+  }
+
+  std::vector<OpenRequest> again;
+  ledger::Position last_position = 0;
+  for (const RequestState& answer : answers) {
+    const Request& request = answer.request;
+    const auto newest = find_exactly(request.operation, request.ref);
+    PLEDGER_TRY(newest);
+    if (!*newest || (*newest)->request() != request) continue;
+    store_.erase(kAnswersTable, encode(catalogue_.refs_of(request.operation), request.ref));
+    RequestState state = (*newest)->state();
+    const Outcome outcome = std::exchange(state.outcome, std::nullopt).value();
+    const auto ruling = outcome == Outcome::committed ? std::nullopt : std::optional(outcome);
+    const bool is_same_transaction = std::exchange(last_position, state.position) == state.position;
+    state.position = 0;
+    const RequestRecord::Saved* before = again.empty() ? nullptr : &again.back().saved;
+    if (before != nullptr && is_same_transaction && before->ruling == ruling &&
+        catalogue_.followed_by(request.operation) == before->state.request.operation &&
+        before->state.request.ref == request.ref &&
+        before->state.request.amount == request.amount) {
+      again.back().second = std::move(state);
+    } else {
+      again.push_back({{.state = std::move(state), .ruling = ruling}});
+    }
+  }
+  for (OpenRequest& request : again) add(std::move(request), /*has_rank=*/true);
+  // No root from before the recovery is valid, so nothing that was admitted can still commit.
+  for (const auto& [rank, record] : later) {
+    record->saved.state.outcome.reset();
+    if (record->second) record->second->saved.state.outcome.reset();
+    place(*record, take_rank(), std::nullopt);
+  }
+  return {};
+}
+
+void Book::drop(const SharedRecord& record) {
+  unlist(record->ticket());
+  store_.erase(kPendingTable, ordered_key(record->ticket().value));
+  if (record->second) unsealed_.erase(record->second);
+  unsealed_.erase(record);
+}
+
 SharedRecord Book::remember(OpenRequest request) {
   SharedRecord record = remember(std::move(request.saved));
   const RequestRecord::Saved& saved = record->saved;

@@ -66,6 +66,11 @@ class Book {
   };
   // Returns the request as it is now kept.
   RequestState archive(const Decision& decision, const Source& source);
+  // A recovery has lost these sealed answers, which are in the ledger's order. Each request that
+  // has no later round is pending again, ahead of all others, and a refusal will be made again.
+  // After this and `drop`, contracts must be opened afresh.
+  Result<> take_back(std::span<const RequestState> answers);
+  void drop(const SharedRecord& record);
   // An earlier run of this very wallet, which a restore has made it forget, may have named any root
   // that the ledger had by now.
   void on_caught_up() { has_caught_up_ = true; }

@@ -158,6 +158,12 @@ Result<Span> take_blocks(sql::Connection& connection, const Summary& summary, bo
 
 Result<> append(sql::Connection& connection, std::span<const HistoryRow> rows) {
   for (const HistoryRow& row : rows) {
+    if (row.erases()) {
+      PLEDGER_TRY(connection.run("DELETE FROM history WHERE sequence >= ?", row.sequence));
+      PLEDGER_TRY(connection.run("DELETE FROM blocks WHERE until > ?", row.sequence));
+      PLEDGER_TRY(connection.run("DELETE FROM short_blocks WHERE until > ?", row.sequence));
+      continue;
+    }
     PLEDGER_TRY(connection.run("INSERT INTO history VALUES(?, ?, ?, ?, ?)", row.sequence,
                                row.unix_time_ms, row.labels, as_bytes(row.text), row.body));
   }

@@ -15,7 +15,20 @@ WriteBatch MemoryStorage::Contents::apply(const WriteBatch& batch) {
       if (value) table.emplace(key, *value);
     }
   }
-  history.insert(history.end(), batch.history.begin(), batch.history.end());
+  if (batch.history.empty()) return undo;
+  const auto rows_from = [this](uint64_t sequence) {
+    return std::ranges::lower_bound(history, sequence, {}, &HistoryRow::sequence);
+  };
+  const uint64_t first = std::ranges::min(batch.history, {}, &HistoryRow::sequence).sequence;
+  undo.history = {HistoryRow::erasing_from(first)};
+  undo.history.insert(undo.history.end(), rows_from(first), history.end());
+  for (const HistoryRow& row : batch.history) {
+    if (row.erases()) {
+      history.erase(rows_from(row.sequence), history.end());
+    } else {
+      history.push_back(row);
+    }
+  }
   return undo;
 }
 
@@ -42,7 +55,6 @@ Result<> MemoryStorage::sync() {
   }
   ++syncs_;
   undo_.clear();
-  synced_history_ = contents_.history.size();
   return {};
 }
 
@@ -120,8 +132,6 @@ std::shared_ptr<MemoryStorage> MemoryStorage::after_power_cut() const {
   auto survivor = std::make_shared<MemoryStorage>();
   survivor->contents_ = contents_;
   for (auto undo = undo_.rbegin(); undo != undo_.rend(); ++undo) survivor->contents_.apply(*undo);
-  survivor->contents_.history.resize(synced_history_);
-  survivor->synced_history_ = synced_history_;
   return survivor;
 }
 

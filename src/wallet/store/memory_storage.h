@@ -54,7 +54,6 @@ class MemoryStorage final : public Storage {
   mutable std::mutex mutex_;
   Contents contents_;
   std::vector<WriteBatch> undo_;  // One for each unsynced batch.
-  size_t synced_history_ = 0;
   size_t syncs_ = 0;
   Work work_;
   size_t last_sync_ = std::numeric_limits<size_t>::max();

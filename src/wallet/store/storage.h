@@ -23,12 +23,18 @@ inline bool has_prefix(ByteView key, ByteView prefix) {
 
 // One line of history. Sequence numbers rise, and times never fall as they do.
 struct HistoryRow {
+  static constexpr uint64_t kErasing = std::numeric_limits<uint64_t>::max();
+
   uint64_t sequence = 0;
   uint64_t unix_time_ms = 0;
   uint32_t labels = 0;  // One bit for each kind that a query may ask for.
   std::string text;     // What a search looks in.
   Bytes body;
   bool operator==(const HistoryRow&) const = default;
+
+  // In a batch, this erases the rows from that sequence on.
+  static HistoryRow erasing_from(uint64_t sequence) { return {sequence, kErasing}; }
+  bool erases() const { return unix_time_ms == kErasing; }
 };
 
 // Bounds include `from` and exclude `until`. The next page moves one of the sequence bounds.

@@ -35,6 +35,22 @@ class DatabaseTest : public ::testing::Test {
 };
 
 // As they do between SQLCipher 3 and 4.
+TEST_F(DatabaseTest, HistoryCanBeErasedFromASequenceOnAndGrowAgain) {
+  const auto rows = [](uint64_t first, uint64_t end, const std::string& text) {
+    WriteBatch batch;
+    for (uint64_t at = first; at < end; ++at) batch.history.push_back({at, at, 1, text, {1}});
+    return batch;
+  };
+  for (const std::shared_ptr<Storage>& storage :
+       std::vector<std::shared_ptr<Storage>>{open(), std::make_shared<MemoryStorage>()}) {
+    ASSERT_TRUE(storage->apply(rows(0, 1000, "early")));
+    ASSERT_TRUE(storage->apply({.history = {HistoryRow::erasing_from(300)}}));
+    ASSERT_TRUE(storage->apply(rows(400, 900, "later")));
+    EXPECT_EQ(storage->history({.containing = {{"early"}}, .limit = 2000})->size(), 300U);
+    EXPECT_EQ(storage->history({.containing = {{"later"}}, .limit = 2000})->size(), 500U);
+  }
+}
+
 TEST_F(DatabaseTest, OpensAfterTheLibrarysDefaultsHaveChanged) {
   ASSERT_TRUE(open()->apply(one_row("key", "value")));
   sql::Connection library = sql::Connection::open(":memory:").value();

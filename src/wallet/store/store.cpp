@@ -40,6 +40,15 @@ void Store::erase(std::string_view table, Bytes key) {
   open_table(table).insert_or_assign(std::move(key), std::nullopt);
 }
 
+Result<> Store::clear(std::initializer_list<std::string_view> tables) {
+  for (const std::string_view table : tables) {
+    auto rows = list(table);
+    PLEDGER_TRY(rows);
+    for (Row& row : *rows) erase(table, std::move(row.key));
+  }
+  return {};
+}
+
 void Store::append(HistoryRow row) {
   count_write(row.text.size() + row.body.size());
   open_.history.push_back(std::move(row));

@@ -42,6 +42,8 @@ class Store {
 
   void put(std::string_view table, Bytes key, Bytes value);
   void erase(std::string_view table, Bytes key);
+  // Erases every row of each table, which it must first read.
+  Result<> clear(std::initializer_list<std::string_view> tables);
   void append(HistoryRow row);
   // Runs `task` once every write so far, and the rest of this loop task's, is durable.
   // With `patience` the sync may start that much later, and so serve more writes.

@@ -86,6 +86,15 @@ void Feed::drop_uncertified() {
 
 void Feed::on_reply(const protocol::Reply& reply) {
   if (!chain_) return;
+  // A wallet that read past a recovery's seal may get no other sign of it for a long time, since
+  // the new seals have numbers that it has passed.
+  const SharedSeal& last = chain_->last();
+  if (last && reply.receipt.position >= ledger::first_position_after(last->header.end, 0, 0)) {
+    FeedSources& sources = client_.feed_sources();
+    client_.validators().ask(sources.transport(),
+                             sources.of_lane(client_.counts().calls % FeedSources::kLanes),
+                             loop_.now());
+  }
   scans_.know(reply.seal);
   if (reply.state_seal <= reply.seal) state_seal_ = reply.state_seal;
   look_for_state();

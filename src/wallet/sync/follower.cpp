@@ -100,19 +100,37 @@ class FeedFollower final : public Follower {
           if (!first_confirmed_) on_first_confirmed(reply);
           when_reached(reply.receipt.position, [this, task = std::move(task)]() mutable {
             // A waypoint may have been put off while the wallet was catching up.
-            if (taken_ == head_ && is_waypoint(*head_)) save_waypoint(head_);
+            if (mode_ != Mode::stopped && taken_ == head_ && is_waypoint(*head_))
+              save_waypoint(head_);
             task();
           });
         }));
   }
 
+  void stop() override {
+    mode_ = Mode::stopped;
+    if (head_) save();
+  }
+  void go_on() override {
+    mode_ = Mode::applying;
+    turn_back_after({}, [] {});
+  }
+  Result<> forget_all() override {
+    PLEDGER_CHECK(mode_ == Mode::stopped);
+    // Any seal that it has read may hold a transaction of the member's.
+    bookmark_.set_details_for_others(std::max(details_.for_others(), bookmark_.cursor().number));
+    PLEDGER_TRY(tree_.erase_saved());
+    return bookmark_.start_over().map([this] { bookmark_.save(); });
+  }
+
   Progress progress() const override {
-    return {reached(), confirmed_, details_.last() > head_number(), std::max(scanned_, reached())};
+    return {reached(), confirmed_, details_.last() > head_number(), std::max(scanned_, reached()),
+            bookmark_.cursor().number};
   }
   const std::optional<Error>& failure() const override { return failure_; }
 
  private:
-  enum class Mode : uint8_t { applying, scanning_to_head, scanning_until_turn };
+  enum class Mode : uint8_t { applying, scanning_to_head, scanning_until_turn, stopped };
 
   ledger::Position reached() const { return head_ ? head_->header.end : 0; }
   ledger::SealNumber head_number() const { return head_ ? head_->header.number : 0; }
@@ -136,8 +154,10 @@ class FeedFollower final : public Follower {
     saved_updates_ = updates->size();
     saved_version_ = updates->empty() ? 0 : version_after(updates->back());
     ports_.client.validators().learn(*updates);
-    ports_.client.observe_validators(
-        lifetime_.guard([this](const ledger::ValidatorSet& set) { save_updates(set); }));
+    ports_.client.observe_validators(lifetime_.guard([this](const ledger::ValidatorSet& set) {
+      save_updates(set);
+      if (std::exchange(epoch_, set.epoch()) < set.epoch()) on_recovery();
+    }));
     return {};
   }
 
@@ -150,6 +170,12 @@ class FeedFollower final : public Follower {
       ports_.store.put(kUpdatesTable, ordered_key(saved_updates_++), encode(update));
     }
     ports_.store.when_durable([] {});
+  }
+
+  void on_recovery() {
+    mode_ = Mode::stopped;
+    ports_.loop.post(
+        lifetime_.guard([this] { ports_.on_recovery ? ports_.on_recovery() : go_on(); }));
   }
 
   void read_from_waypoint() {
@@ -184,6 +210,7 @@ class FeedFollower final : public Follower {
 
   void receive(const Result<SharedSeal>& seal) {
     ports_.client.follow_validators();  // So an update is saved no later than the seal that has it.
+    if (mode_ == Mode::stopped) return;
     if (!seal && seal.error().code == kUncertified) return read_again();
     if (!seal) {
       failure_ = seal.error();
@@ -362,6 +389,7 @@ class FeedFollower final : public Follower {
     mode_ = Mode::scanning_until_turn;
     ports_.loop.after(delay,
                       lifetime_.guard([this, widen_details = std::move(widen_details)]() mutable {
+                        if (mode_ == Mode::stopped) return;
                         widen_details();
                         save_detail_need();
                         bookmark_.rewind();
@@ -436,8 +464,8 @@ class FeedFollower final : public Follower {
   }
 
   void wake_waiters() {
-    const bool is_level =
-        is_at_cursor() && taken_ && taken_->header == head_->header && is_certified();
+    const bool is_level = mode_ != Mode::stopped && is_at_cursor() && taken_ &&
+                          taken_->header == head_->header && is_certified();
     while (is_level && !waiters_.empty() && waiters_.begin()->first <= reached()) {
       has_woken_ = true;
       if (!bookmark_.is_certified() && !ports_.needs_every_row) {
@@ -458,6 +486,7 @@ class FeedFollower final : public Follower {
   Bookmark bookmark_;
   uint64_t saved_updates_ = 0;
   uint64_t saved_version_ = 0;
+  ledger::Epoch epoch_ = ports_.epoch;
   SparseTree tree_;
   DetailNeed details_;
   std::optional<SealScanner> scanner_;

@@ -53,6 +53,11 @@ struct FollowerPorts {
   // The key has turned out to replace an earlier one, so listeners will see the seals again from
   // the genesis, with the findings of all the member's keys. They had none until now.
   std::function<void()> on_starting_over = {};
+  // The validators are in a later epoch than this one. The follower has stopped until `go_on`,
+  // since listeners may have seen seals that were left out. Without the callback it goes on by
+  // itself.
+  ledger::Epoch epoch = 0;
+  std::function<void()> on_recovery = {};
 };
 
 struct Progress {
@@ -60,6 +65,7 @@ struct Progress {
   ledger::Position confirmed = 0;  // The furthest that a quorum has confirmed to this wallet.
   bool reads_details = false;
   ledger::Position fetched = 0;  // What is beyond `reached` waits to be applied.
+  ledger::SealNumber seal = 0;   // The last that listeners have seen.
 };
 
 // An empty store restores from the member's admission, and an old one from shortly before it
@@ -99,6 +105,12 @@ class Follower {
   // Runs `task` once head() covers a position that a quorum confirmed after this call.
   // Call it at the start: the first answer also sets where catching up ends.
   virtual void catch_up(Task task) = 0;
+
+  // While it is stopped, listeners see nothing and no waiter runs.
+  virtual void stop() = 0;
+  virtual void go_on() = 0;
+  // Has the next follower on this store read from the start. This one must stay stopped.
+  virtual Result<> forget_all() = 0;
 
   virtual Progress progress() const = 0;
   // Why it has stopped for good: the feed contradicts a validator, a seal is not understood, or an

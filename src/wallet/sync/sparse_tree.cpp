@@ -21,6 +21,11 @@ Result<> SparseTree::load() {
   return {};
 }
 
+Result<> SparseTree::erase_saved() {
+  unsaved_.clear();
+  return store_.clear({kLeaves, kNodes});
+}
+
 void SparseTree::advance(const TreeStep& step) {
   for (size_t level = 0; level < ledger::kTreeDepth; ++level) {
     NodeId right = NodeId::above(step.first(), level);

@@ -14,6 +14,7 @@ class SparseTree {
  public:
   explicit SparseTree(Store& store) : store_(store) {}
   Result<> load();
+  Result<> erase_saved();
 
   // Takes the next seal's step. It writes nothing until `save`.
   void advance(const TreeStep& step);

@@ -69,9 +69,28 @@ void FakeNetwork::post(uint32_t route, uint32_t validator, Bytes envelope, Durat
   });
 }
 
-// These validators never change, so it is left to time out.
-void FakeNetwork::get_updates(uint32_t, uint64_t, Duration timeout, Callback<Response> done) {
-  expect(timeout, std::move(done));
+// It is left to time out unless there is a recovery to tell of.
+void FakeNetwork::get_updates(uint32_t source, uint64_t first, Duration timeout,
+                              Callback<Response> done) {
+  const Pending pending = expect(timeout, std::move(done));
+  if (set_->version() == 0 || relays.at(source).refuses || relays.at(source).silent) return;
+  respond(pending, 2 * one_way, {Response::kOk, ledger::encode_updates(set_->updates_from(first))});
+}
+
+void FakeNetwork::recover(ledger::SealNumber kept) {
+  ledger::SignedUpdate link = ledger::sample::recovery(
+      *set_, signers_, ledger_.seals().at(kept - 1).header, set_->voters());
+  ledger::Recovery& terms = link.recovery->terms;
+  terms.governors = ledger::governor_keys(ledger_.fields());
+  terms.certificate.seal.governors = ledger::governors_hash(terms.governors);
+  for (auto& [signer, signature] : terms.certificate.signatures) {
+    signature = signers_[signer].sign(hash_of(set_->ledger(), terms.certificate.seal));
+  }
+  ledger_.recover(*set_, link);
+  set_ = advanced(set_, std::array{link});
+  files_.clear();
+  certificates_.clear();
+  wanted_seal_ = 0;
 }
 
 void FakeNetwork::ping(uint32_t route, Duration timeout, Callback<Response> done) {

@@ -96,6 +96,9 @@ class FakeNetwork final : public Transport {
   size_t most_open_for_a_seal = 0;           // Requests for the feed, at once.
   size_t feed_bytes = 0;                     // In the replies to those.
 
+  // The banks begin a new epoch after that seal, with the same validators.
+  void recover(ledger::SealNumber kept);
+
   // The constructor calls it. Call it again after clearing the loop.
   void keep_sealing();
 

@@ -13,6 +13,7 @@ class Auctioneer final : public wallet::SimpleContract {
   const Book& book() const { return book_; }
 
  private:
+  Result<> forget_feed() override { return book_.erase_saved(); }
   Result<> load() override { return book_.load(host().store()); }
   Result<> check_request(const wallet::SealView& head, const notes::Member& self,
                          const wallet::Request& request) const override;

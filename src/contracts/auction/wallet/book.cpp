@@ -42,4 +42,6 @@ std::optional<Book::Entry> Book::award_of(const LotId& lot) const {
   return std::nullopt;
 }
 
+Result<> Book::erase_saved() { return store_->clear({kEntries}); }
+
 }  // namespace pledger::auction

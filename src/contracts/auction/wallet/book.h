@@ -14,6 +14,7 @@ class Book {
   };
 
   Result<> load(wallet::Store& store);
+  Result<> erase_saved();
   void add(const Entry& entry);
 
   // A lot's entries, in the ledger's order.

@@ -41,6 +41,8 @@ Result<> Pledges::load() {
   });
 }
 
+Result<> Pledges::forget_feed() { return host().store().clear({kItemsTable, kBookTable}); }
+
 bool Pledges::is_serial(const SealView& head) const { return relation_at(head) == contract(); }
 
 // The relation ties the book to the message, so even a thief's pledge leaves it usable.

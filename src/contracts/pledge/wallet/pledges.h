@@ -18,6 +18,7 @@ class Pledges final : public wallet::SimpleContract {
   };
 
   Result<> load() override;
+  Result<> forget_feed() override;
   bool is_serial(const wallet::SealView& head) const override;
   void on_sent(const wallet::SealView& seal, ledger::Position position,
                const notes::OwnTransaction& transaction) override;

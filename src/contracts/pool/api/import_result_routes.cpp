@@ -64,9 +64,8 @@ Result<> list_imports(Context& context, const Call::Ptr& call) {
     before = decode<ImportId>(from_hex(*last_seen).value_or(Bytes{})).value_or(ImportId{});
   const auto newest = imports_of(context).newest(limit, before);
   PLEDGER_TRY(newest);
-  show_imports(context, call, *newest, [call](json views) {
-    call->reply({{"imports", std::move(views)}});
-  });
+  show_imports(context, call, *newest,
+               [call](json views) { call->reply({{"imports", std::move(views)}}); });
   return {};
 }
 

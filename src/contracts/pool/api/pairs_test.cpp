@@ -314,8 +314,7 @@ TEST_F(Paired, ItIsOneItemInEveryListAndCount) {
   EXPECT_EQ(json({get(file)["refused"], get(file)["rejected"], get(file)["awaiting_approval"]}),
             json({1, 1, 0}));
   const json refused = get("/v1/history?counterparty=alder&status=refused").at("entries").at(0);
-  EXPECT_EQ(json({refused["ref"], refused["reason"]["code"]}),
-            json({"B", "no_room"}));
+  EXPECT_EQ(json({refused["ref"], refused["reason"]["code"]}), json({"B", "no_room"}));
 }
 
 TEST_F(Paired, OneThatWasReturnedAndRepaidIsNoLongerDrawnAndDrawsAfresh) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "contracts/pool/api/plugin.h"
 #include "contracts/pool/wallet/codes.h"
 
 namespace pledger::service {
@@ -19,11 +20,20 @@ std::string how_to_wire(const Context& context, const wallet::Request& acceptanc
 std::string instruction(const Context& context, const Call& call, Wirer wirer,
                         const RequestState& state) {
   if (wirer == Wirer::you) return how_to_wire(context, state.request);
+  if (wirer == Wirer::unknown && !context.wallet.ready()) {
+    return "Do not wire it yet. The wallet has restarted, so ask again once it reaches the ledger.";
+  }
   if (wirer == Wirer::unknown && state.clerk != wallet::kUnknownClerk) {
     return fmt::format(
         "Do not wire it. A clerk called {} accepted it before the wallet was restored, so ask an "
         "administrator whether it was wired.",
         state.clerk);
+  }
+  if (wirer == Wirer::unknown && context.wallet.losses().may_have_acted_on(
+                                     state.request, engine_of(context).about(state.request))) {
+    return "Do not wire it. A recovery of the ledger lost an earlier acceptance of this payment, "
+           "so "
+           "ask an administrator whether it was wired then.";
   }
   if (wirer == Wirer::unknown) {
     return "Do not wire it. The wallet cannot tell who accepted it, so ask an administrator.";
@@ -67,7 +77,8 @@ Wirer who_wires(const Context& context, const Call& call, std::string_view clerk
 
 bool may_have_changed_hands(const Context& context, std::string_view clerk, uint64_t since_ms) {
   return context.audit_trail.was_removed_since(clerk, since_ms) ||
-         context.audit_trail.was_restored_since(since_ms) || context.restore.is_unconfirmed();
+         context.audit_trail.was_restored_since(since_ms) || context.restore.is_unconfirmed() ||
+         !context.wallet.ready();
 }
 
 void add_wiring(const Context& context, const Call& call, const RequestState& shown,

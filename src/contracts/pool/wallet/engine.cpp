@@ -108,6 +108,18 @@ Result<> Engine::check(const wallet::SealView& head, const notes::Member& self,
   return is_answer(from_wallet(request.operation)) ? check_answer(book(), request) : Result<>();
 }
 
+std::string Engine::about(const wallet::Request& request) const {
+  if (!answers_a_payment(from_wallet(request.operation))) return {};
+  return received_payment(book(), request.ref).value_or(Payment()).ref;
+}
+
+// The lines must have begun, or the next start would read them from the history as well.
+Result<> Engine::forget_feed() {
+  PLEDGER_TRY(current_book().erase_saved());
+  PLEDGER_TRY(returned_cash_->erase_saved());
+  return holdings_->erase_saved();
+}
+
 Amount Engine::stake(const wallet::Request& request) const {
   if (!is_switch(from_wallet(request.operation)) || !request.to) return request.amount;
   const CreditLine line = book().lent_to(*request.to);

@@ -68,6 +68,8 @@ class Engine final : public wallet::Contract {
   void on_entered(const wallet::RecordView& record) override { open_->on_entered(record); }
   void on_seated(const wallet::RecordView& record) override { open_->on_seated(record); }
   void on_settled(const wallet::RequestRecord& record) override { open_->on_settled(record); }
+  std::string about(const wallet::Request& request) const override;
+  Result<> forget_feed() override;
   std::optional<wallet::Draft> next(const wallet::SealView& head) override {
     return next_or_replace(head, {});
   }

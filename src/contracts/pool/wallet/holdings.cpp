@@ -109,4 +109,6 @@ bool Holdings::has_note_at(ledger::Position position) const {
   return next != notes_.end() && next->first.first == position;
 }
 
+Result<> Holdings::erase_saved() { return store_.clear({kNotesTable}); }
+
 }  // namespace pledger::pool

@@ -14,6 +14,7 @@ class Holdings {
 
   // Returns the unspent pieces.
   Result<std::vector<plan::Piece>> load();
+  Result<> erase_saved();
   const Balances& total() const { return total_; }
 
   // Takes the notes of a transaction in the seal at hand, and returns their pieces.

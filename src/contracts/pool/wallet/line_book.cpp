@@ -290,4 +290,9 @@ void LineBook::track(const Payment& payment, bool is_added) {
   }
 }
 
+Result<> LineBook::erase_saved() {
+  PLEDGER_TRY(payments_.erase_saved());
+  return store_.clear({kLinesTable, kExcessesTable, kNotKeptTable});
+}
+
 }  // namespace pledger::pool

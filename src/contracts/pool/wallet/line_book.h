@@ -31,6 +31,7 @@ class LineBook {
   explicit LineBook(wallet::Store& store) : store_(store), payments_(store) {}
 
   Result<> load();
+  Result<> erase_saved();
   // Says who the member is, once in the life of the store and before anything is applied.
   void begin(MemberId self);
   bool has_begun() const { return self_.has_value(); }

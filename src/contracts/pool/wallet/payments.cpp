@@ -181,4 +181,8 @@ Result<std::vector<Payment>> Payments::list(const PaymentFilter& filter,
   }
 }
 
+Result<> Payments::erase_saved() {
+  return store_.clear({kOpenTable, kDecidedTable, kObjectedTable, kIndexTable});
+}
+
 }  // namespace pledger::pool

@@ -50,6 +50,7 @@ class Payments {
   explicit Payments(wallet::Store& store) : store_(store) {}
 
   Result<> load();
+  Result<> erase_saved();
   // Adds a payment, or replaces an open one.
   void put(const Payment& payment);
   // Marks payments for return. They are awaiting ones of one line, in order, and none of its others

@@ -74,4 +74,6 @@ void ReturnedCash::spend(const std::string& ref) {
   store_.erase(kReturnedCashTable, wallet::ordered_key(number.mapped()));
 }
 
+Result<> ReturnedCash::erase_saved() { return store_.clear({kReturnedCashTable}); }
+
 }  // namespace pledger::pool

@@ -16,6 +16,7 @@ class ReturnedCash {
   explicit ReturnedCash(wallet::Store& store) : store_(store) {}
 
   Result<> load();
+  Result<> erase_saved();
   // Takes a transaction's lines after LineBook::apply, and the cash that is then not reserved.
   void apply(std::span<const wallet::HistoryLine> lines, Amount cash);
 

@@ -1,0 +1,212 @@
+// A wallet after the banks have recovered the ledger.
+#include "service/testing/story.h"
+
+namespace pledger::service {
+namespace {
+
+using consortium::kAlder;
+using consortium::kMill;
+using ::testing::ElementsAre;
+
+void cut_off(TestService& party, bool is_cut_off = true) {
+  for (auto& relay : party.network.relays) relay = {.refuses = is_cut_off};
+}
+
+void recover(TestService& party, ledger::SealNumber kept) {
+  cut_off(party);
+  party.loop.run_for(5s);
+  party.network.recover(kept);
+  cut_off(party, false);
+}
+
+std::vector<std::string> losses_of(TestService& party) {
+  std::vector<std::string> lines;
+  const json recovery = party.call("viewer", "GET /v1/recovery").json();
+  for (const json& loss : recovery.at("lost")) {
+    lines.push_back(loss.value("kind", "") + " " + loss.value("operation", "") + " " +
+                    loss.value("ref", ""));
+  }
+  return lines;
+}
+
+void confirm_losses(TestService& party) {
+  const json last = party.call("viewer", "GET /v1/recovery").json()["last"];
+  EXPECT_EQ(party.call("administrator", "POST /v1/recovery/confirm", {{"last", last}}).status, 200);
+  party.loop.run_for(20s);
+}
+
+class Recovered : public Story {
+ protected:
+  ledger::SealNumber seal_after(const json& order) {
+    EXPECT_EQ(enter(order).status, 200);
+    loop.run_for(1s);
+    return ledger.anchor().seal;
+  }
+  // Only a wallet that knows each of its notes, and their paths, can do this.
+  void expect_can_spend_all() {
+    EXPECT_EQ(get("/v1/balances")["drawn"], drawn());
+    EXPECT_EQ(enter(draw("THE REST", to_string(on_ledger().room))).json()["status"], "committed");
+    loop.run_for(1s);
+    const json all{{"operation", "repay"}, {"ref", "ALL"}, {"amount", to_string(on_ledger().cash)}};
+    EXPECT_EQ(enter(all).json()["status"], "committed");
+    EXPECT_EQ(get("/v1/history")["entries"][0]["balances"]["drawn"], drawn());
+  }
+};
+
+TEST_F(Recovered, AWalletThatLostNothingGoesOnByItself) {
+  const ledger::SealNumber kept = seal_after(draw("KEPT", "10"));
+  cut_off(*this);
+  ASSERT_EQ(enter(draw("WAITED", "20")).status, 202);
+  recover(*this, kept);
+  EXPECT_EQ(status_of_draw("WAITED"), "committed");
+  EXPECT_EQ(get("/v1/recovery")["epoch"], 1);
+  EXPECT_THAT(losses_of(*this), ElementsAre());
+  expect_can_spend_all();
+}
+
+TEST_F(Recovered, AQuickAnswerThatWasLostIsListedAndAskedAgainOnlyOnceConfirmed) {
+  const ledger::SealNumber kept = seal_after(draw("KEPT", "10"));
+  for (auto& relay : network.relays) relay.stuck_at = kept;
+  ASSERT_EQ(enter(draw("LOST", "20")).json()["status"], "committed");
+  recover(*this, kept);
+
+  EXPECT_EQ(drawn(), "310.00");
+  EXPECT_THAT(losses_of(*this), ElementsAre("answer draw LOST"));
+  EXPECT_EQ(status_of_draw("LOST"), "pending");
+  EXPECT_EQ(enter(draw("NEW", "1")).code(), "recovered");
+  EXPECT_EQ(call("", "GET /readyz").text, "recovered\n");
+  EXPECT_EQ(call("administrator", "POST /v1/recovery/confirm", {{"last", 7}}).code(), "conflict");
+  confirm_losses(*this);
+  EXPECT_EQ(drawn(), "330.00");
+  expect_can_spend_all();
+}
+
+TEST_F(Recovered, ACrashDoesNotHideALostAnswerOrInventOne) {
+  const ledger::SealNumber read = seal_after(draw("READ", "10"));
+  for (auto& relay : network.relays) relay.stuck_at = read;
+  const json repayment{{"operation", "repay"}, {"ref", "KEPT"}, {"amount", "5"}};
+  const ledger::SealNumber kept = seal_after(repayment);
+  begin(request_by("enterer", "POST /v1/requests", draw("LOST", "20").dump()));
+  loop.run_for(3s);
+  cut_off(*this);
+  cut_power_and_restart();
+  recover(*this, kept);
+  EXPECT_EQ(drawn(), "305.00");
+  EXPECT_THAT(losses_of(*this), ElementsAre("doubt draw LOST"));
+}
+
+TEST(RecoveredAtAnyMoment, AWalletThatReadLostSealsTurnsBackAndKeepsAllElse) {
+  struct Mill : Recovered {
+    void TestBody() override {}
+    void play(Duration crash_after) {
+      const ledger::SealNumber kept = seal_after(draw("KEPT", "10"));
+      const json history = get("/v1/history")["entries"];
+      ledger.commit(kAlder, {pool::Operation::grant, "G", {5000}, kMill});
+      const json pair{{"ref", "PAIR"}, {"amount", "20"}, {"counterparty", "alder"}};
+      ASSERT_EQ(call("enterer", "POST /v1/draw-and-pay?wait=30", pair).status, 200);
+      seal_after(draw("TOO MUCH", "9000"));
+      recover(*this, kept);
+      loop.run_for(crash_after);
+      cut_power_and_restart();
+
+      EXPECT_EQ(drawn(), "310.00");
+      EXPECT_THAT(losses_of(*this), ElementsAre("transfer grant G", "answer draw PAIR",
+                                                "answer pay PAIR", "answer draw TOO MUCH"));
+      EXPECT_EQ(get("/v1/history")["entries"], history);
+      EXPECT_EQ(get("/v1/payments")["payments"], json::array());
+      EXPECT_EQ(get("/v1/session")["restored"], false);
+      confirm_losses(*this);
+      EXPECT_EQ(drawn(), "330.00");
+      EXPECT_EQ(status_of_draw("TOO%20MUCH"), "refused");
+      EXPECT_EQ(get("/v1/payments")["payments"].size(), 1U);
+      expect_can_spend_all();
+    }
+  };
+  for (const int crash_after_ms : {0, 100, 200, 300, 500, 700, 1000, 1050, 1100, 1300, 10'000}) {
+    SCOPED_TRACE(crash_after_ms);
+    Mill().play(crash_after_ms * 1ms);
+  }
+}
+
+TEST_F(Recovered, AWalletThatIsAheadOfTheNewLedgerAndSawNoOutageLearnsOfIt) {
+  const ledger::SealNumber kept = seal_after(draw("KEPT", "10"));
+  for (const char* ref : {"A", "B", "C"}) seal_after(draw(ref, "1"));
+  network.recover(kept);
+  loop.run_for(10s);
+  EXPECT_EQ(losses_of(*this).size(), 3U);
+}
+
+TEST_F(Recovered, ARequestToAMemberWhoseAdmissionWasLostIsDropped) {
+  const ledger::SealNumber kept = seal_after(draw("KEPT", "10"));
+  const notes::Seed seed = notes::random_seed();
+  ledger.enact(consortium::Admit{
+      {consortium::enrolment_of("elm", notes::Role::bank, notes::spending_key(seed))}});
+  loop.run_for(1s);
+  seal_after({{"operation", "pay"}, {"ref", "P"}, {"amount", "1"}, {"counterparty", "elm"}});
+  recover(*this, kept);
+  loop.run_for(20s);
+  EXPECT_THAT(losses_of(*this), ElementsAre("answer pay P", "dropped pay P"));
+  confirm_losses(*this);
+  expect_can_spend_all();
+}
+
+// A bank whose clerk has been told to wire a payment of the mill's.
+class RecoveredBank : public ::testing::Test, public TestService {
+ protected:
+  RecoveredBank() : TestService(kAlder) {
+    before_payment = ledger.anchor().seal;
+    payment = ledger.plan(kMill, {{{pool::Operation::pay, "INV-7", {500}, kAlder}}});
+    pay();
+    before_acceptance = ledger.anchor().seal;
+    first_id = newest_payment();
+    EXPECT_EQ(accept(first_id)["wire"]["by"], "you");
+  }
+
+  void pay() {
+    payment.anchor = ledger.anchor();
+    EXPECT_EQ(ledger.submit(ledger.prove(kMill, payment).value())->verdict,
+              ledger::Verdict::committed);
+    loop.run_for(1s);
+  }
+  json newest_payment() { return call("viewer", "GET /v1/payments").json()["payments"][0]["id"]; }
+  json accept(const json& id) {
+    return call("enterer", "POST /v1/requests?wait=30", {{"operation", "accept"}, {"ref", id}})
+        .json();
+  }
+
+  pool::Plan payment;
+  ledger::SealNumber before_payment = 0;
+  ledger::SealNumber before_acceptance = 0;
+  json first_id;
+};
+
+TEST_F(RecoveredBank, NobodyIsToldToWireAPaymentWhoseAcceptanceWasLost) {
+  recover(*this, before_acceptance);
+  loop.run_for(20s);
+  EXPECT_EQ(call("viewer", "GET /v1/recovery").json()["lost"][0]["may_have_been_wired"], true);
+  confirm_losses(*this);
+  cut_power_and_restart();
+  wait_until_ready();
+  const json again = accept(first_id);
+  EXPECT_EQ(again["status"], "committed");
+  EXPECT_EQ(again["wire"]["by"], "unknown");
+  EXPECT_THAT(again["wire"].value("message", ""), ::testing::HasSubstr("recovery"));
+}
+
+TEST_F(RecoveredBank, NorWhenThePaymentWasLostTooAndComesAgainUnderANewId) {
+  recover(*this, before_payment);
+  loop.run_for(20s);
+  pay();
+  confirm_losses(*this);
+  const std::string old_one =
+      "GET /v1/requests?operation=accept&ref=" + first_id.get<std::string>();
+  EXPECT_EQ(call("enterer", old_one).json()["wire"]["by"], "nobody");
+  EXPECT_EQ(call("enterer", old_one).json()["reason"]["code"], "withdrawn");
+  ASSERT_NE(newest_payment(), first_id);
+  const json again = accept(newest_payment());
+  EXPECT_EQ(again["status"], "committed");
+  EXPECT_EQ(again["wire"]["by"], "unknown");
+}
+
+}  // namespace
+}  // namespace pledger::service

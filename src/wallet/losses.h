@@ -1,0 +1,65 @@
+// What a recovery of the ledger has taken back, of all that this wallet had shown.
+#pragma once
+
+#include <map>
+
+#include "ledger/recovery.h"
+#include "wallet/requests/catalogue.h"
+#include "wallet/store/store.h"
+
+namespace pledger::wallet {
+
+struct Loss {
+  enum class Kind : uint8_t {
+    answer,    // The request had the outcome in `state`.
+    doubt,     // It was under way when the wallet stopped, so it may have had one.
+    transfer,  // Another member's request, which is `state.request.to`'s.
+    dropped,   // The request names a member whose admission was lost, so it cannot be asked again.
+  };
+  friend constexpr Kind last_value(Kind) { return Kind::dropped; }
+
+  Kind kind{};
+  RequestState state;
+  std::string about{};         // As in HistoryEntry.
+  std::string counterparty{};  // Its name.
+  ledger::Epoch epoch = 0;     // That the recovery began.
+  uint64_t number = 0;         // From 1, with gaps.
+};
+
+// Losses are kept for good. Used from the wallet's loop.
+class Losses {
+ public:
+  Losses(Store& store, const Catalogue& catalogue) : store_(store), catalogue_(catalogue) {}
+  Result<> load();
+
+  void add(Loss loss);
+  // The request has its outcome in a seal of that epoch. If it was only in doubt, and that is from
+  // before the recovery, it was not lost.
+  void on_sealed(const Request& request, ledger::Epoch epoch);
+  const std::map<uint64_t, Loss>& all() const { return all_; }
+
+  // The number of the newest, and of the newest that an administrator has confirmed.
+  uint64_t last() const { return all_.empty() ? 0 : all_.rbegin()->first; }
+  uint64_t last_confirmed() const { return last_confirmed_; }
+  // Fails with `recovered` unless those are the same.
+  Result<> check_confirmed() const;
+  void confirm();
+
+  // Whether a clerk may have acted on a lost answer to the same question. The other member may have
+  // asked it again, under a new id and its old reference, which is `about`.
+  bool may_have_acted_on(const Request& request, const std::string& about) const;
+  bool may_have_acted_on(const Loss& loss) const;
+
+ private:
+  void index(const Loss& loss);
+
+  Store& store_;
+  const Catalogue& catalogue_;
+  std::map<uint64_t, Loss> all_;
+  uint64_t last_confirmed_ = 0;
+  std::map<Bytes, uint64_t> doubts_;  // By encoded request.
+  // The losses that a clerk acts on, by counterparty, whether the text is `about`, and the text.
+  std::multimap<std::tuple<std::optional<MemberId>, bool, std::string>, uint64_t> acted_on_;
+};
+
+}  // namespace pledger::wallet

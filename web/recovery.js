@@ -1,0 +1,64 @@
+// What a recovery of the ledger has lost, and the administrator's word to go on.
+import { call, get, keepFresh } from "./api.js";
+import { button, card, h, hint, live, problemBox, table } from "./dom.js";
+import { capitalise, money } from "./format.js";
+import { restoreHooks } from "./restore.js";
+
+const fates = {
+  answer: (loss) => `Was ${loss.was}`,
+  doubt: () => "May have had an answer",
+  transfer: () => "Was received",
+  dropped: () => "Dropped: its counterparty is no member",
+};
+
+const columns = [
+  { title: "Request", class: "words", cell: (loss) => `${capitalise(loss.operation)} ${loss.ref}` },
+  { title: "About", class: "words", cell: (loss) => loss.about },
+  { title: "Amount", class: "number", cell: (loss) => money(loss.amount) },
+  { title: "Counterparty", class: "words", cell: (loss) => loss.counterparty },
+  { title: "Clerk", class: "words", cell: (loss) => loss.entered_by },
+  {
+    title: "Before the recovery",
+    class: "words",
+    cell: (loss) => [
+      fates[loss.kind](loss),
+      loss.may_have_been_wired && h("strong", {}, ". Find out whether it was wired"),
+    ],
+  },
+];
+
+async function readLosses() {
+  const { lost, last, next_after } = await get("/v1/recovery");
+  for (let after = next_after; after !== null; ) {
+    const page = await get("/v1/recovery", { after });
+    lost.push(...page.lost);
+    after = page.next_after;
+  }
+  return { lost, last };
+}
+
+export function recoveryCard(signal) {
+  const problem = problemBox();
+  const confirm = (last) => () =>
+    problem.attempt(async () => {
+      await call("POST", "/v1/recovery/confirm", { last });
+      await restoreHooks.onConfirmed();
+    });
+  const list = live(
+    ({ lost, last }) => [
+      table(columns, lost, "Nothing was lost."),
+      button("I have gone through these: go on", confirm(last), { class: "primary" }),
+    ],
+    { id: "losses" },
+  );
+  keepFresh(signal, async () => list.update(await readLosses()));
+  return card(
+    "The ledger was recovered, and has lost these",
+    hint(
+      "Correct your own books, and then confirm. The wallet then asks for its own requests again. " +
+        "It never tells anyone to wire a payment whose acceptance is listed here.",
+    ),
+    list.element,
+    problem.element,
+  );
+}
