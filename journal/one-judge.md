@@ -71,7 +71,7 @@ The old property tests, with freezes, failures, approvals and restarts, found th
 - It had passed as a refusal, and after a restart and a thaw it committed. Such an admission now saves its refusal, and is taken back if the outcome changes.
 - Taking it back left later requests of its lane ahead of it. They now go back with it.
 
-The reference model in `tests/judge` found three more: a pair that passed for another copy's after a restart, a retried row that waited for rows below it, and a retry that overtook a repayment of its own reference.
+The reference model in `tests/judge` found four more: a pair that passed for another copy's after a restart, a retried row that waited for rows below it, and two ways in which a retried payment did not see an unsealed repayment take its cash.
 
 ## The races that remain
 

@@ -77,19 +77,43 @@ TEST_F(DrawAndPay, ADecisionOnEitherHalfIsOneOnBoth) {
   }
 }
 
-TEST_F(DrawAndPay, ARetryDoesNotPayWithCashThatARepaymentOnItsWayIsTaking) {
-  enter(pair("A", 8'000));
-  rest();
-  const Payment payment = payments_of(mill, false).back();
+class Retried : public DrawAndPay {
+ protected:
+  Retried() {
+    enter(pair("A", 8'000));
+    rest();
+  }
+
+  void return_it() {
+    const Payment payment = payments_of(mill, false).back();
+    world.ledger.commit(kBirch, from_wallet(answer_to(payment, Operation::return_payment)));
+    ASSERT_TRUE(world.loop.run_until([&] { return book_of(mill).payments().open().empty(); }, 5s));
+  }
+
+  // With slow commits, so that it is proved before the requests ahead of it are in a seal.
+  void expect_its_retry_to_be_refused() {
+    std::vector again = pair("A", 8'000);
+    again[1].try_again = true;
+    enter(again);
+    world.loop.run_for(800ms);
+    for (auto& validator : world.network.validators) validator.extra_delay = 600ms;
+    rest();
+    EXPECT_EQ(outcomes("A"), Outcomes(committed, no_cash));
+  }
+};
+
+TEST_F(Retried, ItDoesNotPayOnceARepaymentOfItsReferenceIsOnItsWay) {
   mill.enter(repay("A", 8'000));
-  world.loop.run_for(100ms);
-  world.ledger.commit(kBirch, from_wallet(answer_to(payment, Operation::return_payment)));
-  world.loop.run_for(600ms);
-  std::vector again = pair("A", 8'000);
-  again[1].try_again = true;
-  enter(again);
-  rest();
-  EXPECT_EQ(outcomes("A"), Outcomes(committed, no_cash));
+  world.loop.run_for(1ms);
+  return_it();
+  expect_its_retry_to_be_refused();
+}
+
+TEST_F(Retried, ItDoesNotPayWithTheCashOfADrawOnceItsOwnIsBeingSpent) {
+  return_it();
+  mill.enter(repay("OTHER", mill.balances().cash.cents - 7'999));
+  mill.enter(draw("NEXT", 8'000));
+  expect_its_retry_to_be_refused();
 }
 
 TEST_F(DrawAndPay, TheSeedRestoresExactlyThePairsWithTheirOutcomes) {

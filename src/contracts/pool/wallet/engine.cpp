@@ -78,6 +78,8 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
       const notes::Member* member = follower.head()->registry().find(MemberId(counter.of));
       return member != nullptr && member->role == notes::Role::bank ? 1 : 0;
     }
+    case Counter::other_cash:
+      return in_range(sealed({Counter::cash}) - returned_cash_->total().cents).cents;
     case Counter::returned_cash:
       return returned_cash_->left_for(counter.of).cents;
     default:

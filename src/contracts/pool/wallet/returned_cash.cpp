@@ -51,7 +51,10 @@ void ReturnedCash::apply(std::span<const wallet::HistoryLine> lines, Amount cash
       store_.put(kReturnedCashTable, wallet::ordered_key(kept.number), encode(kept));
     }
     const auto* own = std::get_if<wallet::Decision>(&line.what);
-    if (own != nullptr && Balances::of(line.change).cash < Amount{}) spend(own->request.ref);
+    if (own == nullptr) continue;
+    // A transaction's order is not that of its clerks, so what it yields may have come last.
+    const Amount change = Balances::of(line.change).cash;
+    change < Amount{} ? spend(own->request.ref) : void(cash -= change);
   }
   while (!kept_.empty() && total_ > cash) spend(std::string(kept_.begin()->second.ref));
 }

@@ -22,6 +22,7 @@ class ReturnedCash {
 
   // `ref` is as judging::number_of gives it.
   Amount left_for(uint64_t ref) const;
+  Amount total() const { return total_; }
 
  private:
   struct Kept {

@@ -100,6 +100,7 @@ void pay_back(Transcript& books, Cents amount, MemberId exporter) {
   books.take({cash}, amount, Outcome::no_cash);
   books.move({exposure, exporter}, -books.clamped({exposure, exporter}, 0, amount), -amount);
   books.move({unused, exporter}, amount);
+  books.move({other_cash}, -amount);
 }
 
 // As far as the bank keeps it, it pays off that bank's cut, out of the room that is kept for cuts.
@@ -160,6 +161,9 @@ void pay(Transcript& books, const LedgerRequest& request, PayKind kind) {
   if (books.glance({is_bank, to}) == 0) return pay_back(books, amount, to);
   if (kind == PayKind::again) {
     books.take({returned_cash, number_of(request.ref)}, amount, Outcome::no_cash);
+    books.need({other_cash}, 0, std::nullopt);  // Only a seal tells whose cash is spent beyond it.
+  } else {
+    books.move({other_cash}, -amount);
   }
   pay_bank(books, amount, to);
 }
@@ -168,6 +172,7 @@ void repay(Transcript& books, Cents amount, const std::string& ref) {
   books.take({debt}, amount, Outcome::no_debt);
   books.take({cash}, amount, Outcome::no_cash);
   books.move({room}, amount);
+  books.move({other_cash}, -amount);
   const Counter own_cash{returned_cash, number_of(ref)};
   if (const Cents left = books.glance(own_cash); left > 0) books.move(own_cash, -left);
 }

@@ -38,6 +38,7 @@ struct Counter {
 
     acceptable,     // The amount of the payment `of`, or 0 unless it awaits an answer.
     returned_cash,  // What is left of a returned payment, for the reference `of`.
+    other_cash,     // The cash beyond all of those. What is not sealed yet can only lower it.
   };
 
   Kind kind{};
