@@ -37,6 +37,26 @@ No message crashed a validator, and no seed certified a bad proof, a second spen
 
 For the spoiled signature we first thought of having everyone check the origin's. That costs every validator a check for each body, to guard against what almost never happens.
 
+## Two runs of 20,000 fresh seeds
+
+Both had 3 to 8 validators. Neither certified an invalid seal, made rivals among an even number with sound disks, crashed or erased anything.
+
+Seeds 100001 to 120000 had 11 failures, which led to these fixes:
+
+- Replay recorded an update that had been signed on the other side of a split, with no act on this side. The audit and the recovery then refused that seal. Replay now requires the update to be the one that is due.
+- A follower did not see that its leader lacked entries which it had already dropped, and stayed ready.
+- A snapshot's seals could come from both sides of a fork. Each must now follow the last.
+- Installing an act compared only the numbers of certified seals, so it dropped another history of the same length in silence. It also kept the seals of a validator that lagged on the dropped side.
+- Three were the simulated operators' faults. They replaced halted validators only once, accepted a draft that dropped a certified seal, and missed a fork that showed late.
+
+Seeds 200001 to 220000 then told 27 million lies. The liar led in 12,761, split the history in 2,601, and left a proven fork in 425. There were 1,850 recoveries. Six failed, and these are **open**:
+
+| Seeds | What happens | What is known |
+| --- | --- | --- |
+| 201879, 205232, 209294, 213702, 214236 | Validators will not lead, since their logs lack an update that they know of | In 201879 the leader passed on a signed update that it never logged at the others, so nobody led again. A validator might lead if all that it lacks is the update that its own seal makes due. That weakens the guard against disks from before a change, and is untried. So is the recovery act as a cure |
+| 212775 | A sound leader's term ended, with no fault but a lying follower | Not yet traced |
+| 118905, from the first run | One misled follower is not ready, and its status gives no reason | Nothing commits in its history, so it makes no seal for a certificate to contradict |
+
 ## Wrong guesses in the oracle
 
 - The cheap stand-in for Ed25519 compared only half of a signature, so a sound validator seemed to pass on a false certificate. It now compares all.
@@ -53,7 +73,7 @@ Unchecked mandates passed because a liar that had led was allowed to stall. The 
 
 ## What one liar can still do
 
-- As leader it can stall the ledger, and followers leave it only for an omitted body, a false date or its own removal. It must be cut off, or left out of a recovery act.
+- As leader it can stall the ledger, and followers leave it only for an omitted body, a false date or its own removal. The others must block its address at their peer ports, or it must be left out of a recovery act.
 - As leader it can mislead a joiner for as long as it leads, so the act that removes it should add nobody.
 - Among an odd number it can fork the ledger as a follower too, if the others are split. A recovery then drops one side's certified seals.
 - Between a draft and its installation it can help the others to certify more. The installation then says so, and asks for `--accept-loss`.

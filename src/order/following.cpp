@@ -95,7 +95,9 @@ std::optional<Signature> Following::take_appointment() {
 bool Following::accept(Point previous, std::vector<Entry> entries) {
   if (!has(previous)) {
     if (!local_.log.matches(previous)) {
-      differs_ |= previous.index >= local_.log.base().index && previous.index <= local_.commit;
+      const Point base = local_.log.base();
+      differs_ |=
+          previous.index < base.index ? previous.term > base.term : previous.index <= local_.commit;
       return false;
     }
     pending_.clear();

@@ -106,6 +106,14 @@ TEST(Mandates, OneThatFollowedTheLoserOfADoubleVoteJoinsTheWinner) {
   EXPECT_EQ(node.disk.entries, winners.entries);
 }
 
+TEST(Mandates, ALeaderThatLacksWhatTheLogHasDroppedIsSeenToDiffer) {
+  Solo node(5, {.hard_state = {1}, .base = {9, 1}});
+  node.hear({1}, 2, Append{.previous = {5, 1}});
+  EXPECT_FALSE(node.status().differs_from_leader);
+  node.hear({1}, 2, Append{.previous = {6, 2}});
+  EXPECT_TRUE(node.status().differs_from_leader);
+}
+
 TEST(Mandates, VotersThatHaveBeenReplacedElectNobodyLater) {
   Solo node(3, {.hard_state = {2}, .base = {9, 2}, .roll = {Membership{{0, 1, 2, 3, 4}}}});
   node.voter_sets.push_back(range(0, 5));

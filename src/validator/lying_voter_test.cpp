@@ -167,6 +167,26 @@ TEST_F(ALyingVoter, CannotStrandAFollowerByGivingItAnotherRejoin) {
   EXPECT_TRUE(story.settle(3s));
 }
 
+TEST_F(ALyingVoter, CannotRecordAnUpdateThatWasSignedInAnotherHistory) {
+  take_over(story.leader());
+  ledger::SignedUpdate link{{0, {}, cluster.all(), sound}};
+  for (const ValidatorId id : cluster.all()) {
+    link.signatures.push_back(
+        {id,
+         crypto::Signer(cluster.secrets(id).signer).sign(hash_of(cluster.ledger(), link.update))});
+  }
+  const ledger::SealNumber last = story.status(sound[0]).seal;
+  tell(sound[0], before.term,
+       order::Append{
+           .serial = UINT64_MAX,
+           .previous = {before.last, before.term},
+           .entries = {{before.term, order::Command{encode_command(RecordUpdate{0, link})}}},
+           .commit = {before.last + 1, before.term}});
+  story.loop.run_for(20ms);
+  EXPECT_EQ(story.status(sound[0]).order.commit, before.last + 1);
+  EXPECT_EQ(story.status(sound[0]).seal, last);
+}
+
 // The leader runs the true program, and the test alters what it sends and gets.
 class ACrookedLeader : public ::testing::Test {
  protected:

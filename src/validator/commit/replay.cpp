@@ -112,7 +112,10 @@ class Replay::Runner {
   }
 
   Result<> record(order::Point point, const RecordUpdate& command) {
-    const bool holds = advanced(validators_->set, std::array{command.update}) != validators_->set;
+    // Its signers may have been given an act that this history lacks.
+    const bool holds = validators_->next &&
+                       encode(*validators_->next) == encode(command.update.update) &&
+                       advanced(validators_->set, std::array{command.update}) != validators_->set;
     if (holds) ledger_.record(change_of(command.update));
     return close(point, {command.unix_time_ms, holds});
   }

@@ -67,10 +67,12 @@ Result<> take_seals_back(store::FileSystem& disk, const RecoveryAct& act,
   const auto rivals = store::read_whole(disk, store::kRivalsName).and_then(ledger::decode_rivals);
   const bool has_met_rival = rivals && rivals->other.certificate.seal.electorate.epoch >=
                                            act.terms().certificate.seal.electorate.epoch;
+  const bool may_be_dropped = act.findings.unkept != 0 && own.number <= act.findings.unkept &&
+                              act.findings.unkept <= act.terms().kept.number;
   // A blank disk may have been fetching from either side of a fork.
-  const ledger::SealNumber undisputed = has_met_rival                 ? 0
-                                        : own.number > 0 || was_blank ? own.number
-                                                                      : UINT64_MAX;
+  const ledger::SealNumber undisputed = has_met_rival || may_be_dropped ? 0
+                                        : own.number > 0 || was_blank   ? own.number
+                                                                        : UINT64_MAX;
   const ledger::SealNumber common = last_in_common(**archive, act, undisputed);
   if (common == (*archive)->last()) return {};
   return store::set_seals_aside(disk, shelf_of(act.terms()), common);
@@ -107,8 +109,12 @@ Result<> install_act(store::FileSystem& disk, const ledger::LedgerId& ledger,
                                          epoch));
   }
   if (epoch < act.terms().epoch) {
-    if (certified->number > act.terms().kept.number && !act.findings.is_loss_certain() &&
-        !accepts_loss) {
+    const auto archive = store::Archive::open(disk);
+    PLEDGER_TRY(archive);
+    const bool is_unkept = certified->number > act.terms().kept.number ||
+                           (certified->number <= (*archive)->last() &&
+                            certified->number > last_in_common(**archive, act, certified->number));
+    if (is_unkept && !act.findings.is_loss_certain() && !accepts_loss) {
       return fail(
           "loss_not_accepted",
           fmt::format("this validator has a certificate of seal {}, which the act leaves out "

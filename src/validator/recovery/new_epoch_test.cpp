@@ -7,6 +7,7 @@
 #include "audit/audit.h"
 #include "ledger/old_disks.h"
 #include "ledger/sample.h"
+#include "store/certificate_store.h"
 #include "store/identity.h"
 #include "store/set_aside.h"
 #include "validator/testing/coded_story.h"
@@ -492,6 +493,34 @@ TEST(Testimony, IsGivenOnlyToAValidatorAndOnlyOnceNothingCommits) {
   EXPECT_EQ(status_for(member, witness), 200);
   EXPECT_EQ(status_for(member, (witness + 1) % 3), 403);
   EXPECT_EQ(status_for(make_validator(7).second.signer, witness), 403);
+}
+
+TEST(NewEpoch, AnotherCertifiedHistoryOfTheSameLengthIsNotDroppedInSilence) {
+  Story story(3);
+  story.fork(2, 3);
+  for (const ValidatorId id : {0, 1}) story.cluster.start(id);
+  const Result<> installed = install_at(story.cluster, 2, Disaster(story).draft(0));
+  ASSERT_FALSE(installed);
+  EXPECT_EQ(installed.error().code, "loss_not_accepted");
+}
+
+TEST(NewEpoch, OneThatLagsOnTheDroppedSideAndNeverSawTheForkGoesOn) {
+  Story story(3);
+  Disaster disaster(story);
+  const ledger::SealNumber differing = story.fork(2, 3);
+  store::MemoryFileSystem lagging = story.cluster.disk(2);
+  ASSERT_TRUE(store::set_seals_aside(lagging, "unfetched.", differing));
+  const auto header = store::Archive::open(lagging).value()->header(differing).value();
+  const auto certificates = store::CertificateStore::open(lagging).value();
+  certificates->add(story.certificate({.number = differing, .hash = hash_of(header)}, {1, 2}));
+  ASSERT_TRUE(certificates->save());
+  for (const ValidatorId id : story.cluster.all()) story.cluster.start(id);
+  const RecoveryAct act = disaster.draft(0);
+
+  story.cluster.kill(2);
+  story.cluster.disk(2) = lagging;
+  for (const ValidatorId id : story.cluster.all()) disaster.install(id, act);
+  EXPECT_TRUE(story.settle());
 }
 
 TEST(NewEpoch, ABlankDiskDropsWhatItHadFetchedFromTheOtherSideOfAFork) {

@@ -40,6 +40,11 @@ class SnapshotSeals::Writer {
 
   // Seals that the disk has are kept, since it may have promised to. `put` compares them.
   Result<> write(const FetchedSeal& fetched) {
+    // In a fork, each of them may be certified on another side.
+    const auto previous = std::exchange(last_written_, hash_of(fetched.seal.header));
+    if (previous && previous != fetched.seal.header.previous) {
+      return fail("mismatched", "the seals before the snapshot are of two histories");
+    }
     if (!archive_) {
       auto archive = store::Archive::open(context_.disk, context_.setup.policy.sizes.segment_bytes);
       PLEDGER_TRY(archive);
@@ -56,6 +61,7 @@ class SnapshotSeals::Writer {
   const ledger::Snapshot snapshot_;
   const std::shared_ptr<const store::Archive> before_;
   std::unique_ptr<store::Archive> archive_;
+  std::optional<ledger::SealHash> last_written_;
   Result<> health_;
 };
 

@@ -60,6 +60,7 @@ class Aftermath {
     for (Duration waited{}; !stage_.wait_until(is_done, 1s); waited += 1s) {
       oracle_.read_disks();
       if (waited >= limit || (ends_at_split && has_split())) return false;
+      if (!ends_at_split) replace_disks_of_misled();
       stage_.ask_for_removal();
     }
     return stage_.go_on(voters, kGoOnWithin);
@@ -78,7 +79,7 @@ class Aftermath {
   }
 
   void judge_split() {
-    ++report_[Count::split_histories];
+    report_[Count::split_histories] = 1;
     stage_.pass(kForkIsFoundWithin);
     oracle_.check();
     report_[Count::rivals] = oracle_.has_rivals();
@@ -112,7 +113,7 @@ class Aftermath {
     }
     is_forked_ |= !oracle_.are_on_one_chain(certified);
     if (!is_forked_) return;
-    ++report_[Count::proven_forks];
+    report_[Count::proven_forks] = 1;
     const auto verdict = audit_of(stage_.sound());
     if (!stage_.require(!verdict, Promise::audit_is_right, "the audit passes a fork")) return;
     const std::string& text = verdict.error().message;
@@ -122,6 +123,17 @@ class Aftermath {
       stage_.require(is_named == (id == stage_.liar()) ||
                          (is_named ? oracle_.is_excused(id) : report_[Count::spoiled_disks] > 0),
                      Promise::rivals_name_liar, text);
+    }
+  }
+
+  void replace_disks_of_misled() {
+    for (const ValidatorId id : stage_.sound()) {
+      const validator::Status status = validators_.status(id);
+      if (!status.has_diverged && !status.order.differs_from_leader) continue;
+      validators_.stop(id, false);
+      oracle_.excuse(id);
+      validators_.disk(id) = {};
+      validators_.start(id);
     }
   }
 
@@ -137,20 +149,12 @@ class Aftermath {
     if (recover_if_stopped()) return;
     stage_.stop_liar();
     if (recover_if_stopped()) return;
-    stage_.pass(kForkIsFoundWithin);
-    for (const ValidatorId id : stage_.sound()) {
-      const validator::Status status = validators_.status(id);
-      if (!status.has_diverged && !status.order.differs_from_leader) continue;
-      validators_.stop(id, false);
-      oracle_.excuse(id);
-      validators_.disk(id) = {};
-      validators_.start(id);
-    }
     stage_.require(remove_liar(false), Promise::rest_go_on, "new disks do not help the misled");
   }
 
   bool recover_if_stopped() {
     if (!is_forked_ && do_some_commit()) return false;
+    if (has_split()) judge_split();
     const ValidatorIds survivors = stage_.sound();
     drafted_at_ = stage_.world.now();
     const auto act = draft(survivors);
@@ -165,6 +169,8 @@ class Aftermath {
     const ValidatorIds voters = act.link().update.voters;
     oracle_.allow_voters(voters);
     oracle_.learn(act.tail);
+    stage_.world.trace("the act keeps seal {}, and drops certified seal {}",
+                       act.terms().kept.number, act.findings.unkept);
     for (const ValidatorId id : survivors) {
       validators_.stop(id, false);
       oracle_.excuse(id);
@@ -210,6 +216,7 @@ class Aftermath {
   Result<validator::RecoveryAct> draft(ValidatorIds drafters) {
     std::ranges::stable_sort(drafters, std::greater(),
                              [&](ValidatorId id) { return stage_.callers.last_read(id).number; });
+    const bool may_have_rivals = !oracle_.has_only_even_sound_sets();
     Result<validator::RecoveryAct> act;
     for (const ValidatorId id : drafters) {
       const ledger::SharedSet set = validators_.status(id).validators;
@@ -219,6 +226,11 @@ class Aftermath {
       validators_.stop(id, false);
       oracle_.excuse(id);
       act = draft_at(validators_, id, inquiry);
+      oracle_.read_disks();
+      report_[Count::rivals] |= uint64_t{may_have_rivals && oracle_.has_rivals()};
+      // The command refuses such an act unless it is told to accept the loss.
+      if (act && act->findings.unkept != 0 && report_[Count::rivals] == 0)
+        act = fail("draft_elsewhere", "it drops a certified seal");
       if (act) break;
       validators_.start(id);
       if (act.error().code != "draft_elsewhere") break;
