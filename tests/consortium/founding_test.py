@@ -50,6 +50,21 @@ class FoundingTest(unittest.TestCase):
     def test_a_founder_sees_how_many_operators_check_a_proof(self) -> None:
         self.assertIn("Only one operator checks", self.open(self.draft(*MEMBERS)))
 
+    def test_the_founders_choose_the_bound_on_old_disks(self) -> None:
+        for name in ("alder-2", "alder-3"):
+            self.make_keys(name, "validator", name)
+        draft = self.folder / "draft.json"
+        drafting: list[str | Path] = [
+            "genesis", "draft", "--name=tessaly", "--capacity=100", "--verifiers=1", "--out", draft,
+            "--members", self.folder / "alder/member.json",
+            "--validators", *self.folder.glob("*/validator.json")]
+        self.assertIn("at most 1 old", pledger(*drafting, "--old-disks=2", exits=1).stderr)
+        pledger(*drafting, "--old-disks=0")
+        self.assertIn("old disks is 0, so a start after a power cut needs 2", self.open(draft))
+        pledger("genesis", "assemble", draft, self.opening, "--dir", self.folder)
+        draft.write_text(json.dumps(json.loads(draft.read_text()) | {"old_disks": 1}))
+        pledger("genesis", "assemble", draft, self.opening, "--dir", self.folder, exits=1)
+
     def test_validators_are_shown_in_the_order_of_the_genesis(self) -> None:
         self.make_keys("alder", "validator", "second")
         shown = pledger("genesis", "draft", "--name=tessaly", "--capacity=100", "--verifiers=1",

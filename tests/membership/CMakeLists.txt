@@ -4,6 +4,7 @@ endif()
 
 pledger_python_test(changing_validators_test)
 pledger_python_test(no_shows_test)
+pledger_python_test(old_disks_test)
 
 find_package(CLI11 REQUIRED)
 add_executable(voters_search search_main.cpp model.cpp)

@@ -1,6 +1,7 @@
 if(PLEDGER_TESTS)
   pledger_python_test(blocks_test)
+  pledger_python_test(disasters_test)
   pledger_python_test(repeated_steps_test)
   pledger_python_test(runbook_test)
-  set_tests_properties(runbook_test PROPERTIES PROCESSORS 4)
+  set_tests_properties(disasters_test runbook_test PROPERTIES PROCESSORS 4)
 endif()

@@ -26,6 +26,10 @@ def told(printed: str, role: str, founder: Machine) -> str:
     return f"{fingerprint}  {role}  {founder.variables['NAME']}\n"
 
 
+def names_of(machines: list[Machine]) -> list[str]:
+    return [machine.variables["NAME"] for machine in machines]
+
+
 class Deployment:
     """Validators at three sites, two relays, the office, and the wallet of the bank `alder`."""
 
@@ -135,6 +139,30 @@ class Deployment:
         self.wallet.follow(heading, 1)
         for bank in other_signers:
             (self.wallet.home / f"{bank.variables['NAME']}.signature").unlink()
+
+    def draft_the_act(self, drafter: Machine, *options: str) -> str:
+        Machine.followed.add(("Drafting the act", 0))
+        return drafter.run(Machine.blocks["Drafting the act", 0].replace(
+            "--out", " ".join([*options, "--out"])))
+
+    def recover(self, validators: list[Machine], *options: str,
+                other_signers: tuple[Machine, ...] = ()) -> str:
+        """Gives what the draft printed."""
+        drafter = validators[0]
+        said = self.draft_the_act(drafter, *options)
+        for bank in (self.wallet, *other_signers):
+            bank.receive(drafter.home / "recovery.act")
+            bank.follow("Signing the act")
+            drafter.receive(*bank.home.glob("*.recovery-signature"))
+        drafter.follow("Signing the act", 1)
+        shutil.copy(drafter.home / "recovery.act", self.folder)
+        self.install_the_act(validators)
+        return said
+
+    def install_the_act(self, validators: list[Machine]) -> None:
+        for validator in validators:
+            validator.receive(self.folder / "recovery.act")
+            validator.follow("Installing the act")
 
     def admit_a_bank(self, name: str) -> Machine:
         bank = self.add_machine(name, LISTEN=self.reserve_address())

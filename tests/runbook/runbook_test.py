@@ -16,7 +16,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from threading import Event
 
-from deployment import Deployment, as_logged
+from deployment import Deployment, as_logged, names_of
 from failing_group import failing_disk
 from local_cluster import SOURCE, eventually
 from machine import Machine
@@ -52,8 +52,7 @@ class RunbookTest(unittest.TestCase):
         self.replace_a_leaked_seed()
         self.run_the_wallet_as_a_group()
         missed = {heading for heading, _ in set(Machine.blocks) - Machine.followed}
-        self.assertEqual(missed - {"A full disk", "Drafting the act", "Signing the act",
-                                   "Installing the act"}, set())
+        self.assertEqual(missed - {"A full disk", "After a recovery"}, set())
 
     def test_a_validator_outlasts_a_full_disk(self) -> None:
         self.assertIn("OWN_MOUNTS", os.environ, "a small disk needs user namespaces")
@@ -177,18 +176,18 @@ class RunbookTest(unittest.TestCase):
 
     def restart_without_a_site(self) -> None:
         validators = self.site.validators
-        self.site.wallet.run("pledger govern propose old-disks 1 --out proposal.json "
-                             "--login /var/lib/pledger/wallet/admin.toml")
-        self.site.enact_the_proposal()
-        eventually(lambda: "old disks is 1," in validators[0].run("pledger status"), "the bound")
-        self.await_commits()
         for validator in validators:
             validator.switch_off()
         running = [each for each in validators if each not in validators[::3]]
         for validator in running:
             validator.run("systemctl start pledger-validator")
+        eventually(lambda: f"cannot commit. {len(running)} of" in running[0].run(
+            "pledger status || :"), "the validators to start")
+        self.site.recover(running, "--returning", *names_of(validators[::3]))
         self.await_commits()
-        self.bring_back(validators[::3])
+        self.site.install_the_act(validators[::3])
+        for validator in validators[::3]:
+            validator.run('pledger status --ready "$NAME" --wait 120')
 
     def change_the_banks(self) -> None:
         """The first bank that joins also retires, and its vote is needed for that."""
