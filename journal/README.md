@@ -19,8 +19,8 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [one-codec](one-codec.md) | One codec by reflection, and no Protocol Buffers | Yes |
 | [contracts-as-plugins](contracts-as-plugins.md) | A contract is one folder, and its requests take the common path | Yes |
 | [lenders-lines](lenders-lines.md) | A lender's line is a function of the ledger's history alone | Yes |
-| [judging-lines](judging-lines.md) | Judge a line's request again on a confirmed view, and say when a committed request is undone | Yes |
-| [draw-and-pay](draw-and-pay.md) | Save the link from a payment to its draw once, and let everything else read it | Yes |
+| [judging-lines](judging-lines.md) | Judge a line's request again on a confirmed view, and say when a committed request is undone | In part. one-judge replaced its queue |
+| [draw-and-pay](draw-and-pay.md) | Save the link from a payment to its draw once, and let everything else read it | No. pairs-and-files-whole replaced it |
 | [partial-disclosure](partial-disclosure.md) | An extract proves some lines of each transaction, without the viewing key | Yes |
 | [format-3](format-3.md) | Share out the bytes of the next ledger format | It is a plan |
 
@@ -49,7 +49,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [batch-sums](batch-sums.md) | A batch's signers add up its ciphertexts | Yes |
 | [couriers](couriers.md) | Size batches and broadcasts to the machine, and let validators take turns to spread small bodies | Yes |
 | [validator-cpu](validator-cpu.md) | Index request keys by short prints, and write the log around the page cache | Yes. The target of 30 µs is missed |
-| [second-opinion](second-opinion.md) | No answer leaves until a second validator's replay agrees | Yes |
+| [second-opinion](second-opinion.md) | No answer leaves until a second validator's replay agrees | For answers. A seal now needs a certificate |
 | [replay-without-stalls](replay-without-stalls.md) | Encode and hash each record as it commits, so that closing a seal is quick | Yes |
 | [seals-are-the-ledger](seals-are-the-ledger.md) | The chain of seals is the feed, the archive and the state transfer | Yes, but with coded history a blank validator starts from a snapshot |
 | [nullifier-store](nullifier-store.md) | Keep nullifiers in our own sorted files, with a fixed budget for filters | Yes |
@@ -66,12 +66,12 @@ the code of its day. The last column says whether it still holds, and [the docs]
 
 | Entry | Decision | Does it stand? |
 | --- | --- | --- |
-| [relay-reads-once](relay-reads-once.md) | One relay process checks and caches each seal, in place of HAProxy | Yes |
+| [relay-reads-once](relay-reads-once.md) | One relay process checks and caches each seal, in place of HAProxy | Yes, but certificates replaced its two witnesses |
 | [relay-cpu](relay-cpu.md) | The relay ends TLS itself, and encrypts each reply from shared buffers | Yes |
 | [relay-connections](relay-connections.md) | Calls travel on HTTP/2, on few connections, through HAProxy | HTTP/2 does. relay-reads-once supersedes the HAProxy parts |
 | [one-member-against-the-rest](one-member-against-the-rest.md) | The relay limits each member, and validators answer cheaply whatever cannot commit | Yes, though no longer through HAProxy |
 | [lost-site](lost-site.md) | The relay finds lost validators for all its wallets, and wallets allow for distance | Yes, though the relay now probes on its connection for calls |
-| [signed-feed](signed-feed.md) | A validator signs the last seal of each reply | Yes. A relay now also wants a second validator's word |
+| [signed-feed](signed-feed.md) | A validator signs the last seal of each reply | Only for old ranges. certificates-at-readers replaced the rest |
 | [pacing-the-feed](pacing-the-feed.md) | Spread each seal's replies over time, so that votes do not wait behind them | Yes, and relays now do the same |
 | [two-lanes](two-lanes.md) | A wallet reads from two relays in turn | Yes, but feed-on-full-links changed when it asks the other |
 | [feed-on-full-links](feed-on-full-links.md) | Wallets keep off the relays for calls, and learn how long to wait from the quicker relay, so that full links are not flooded | Yes |
@@ -84,7 +84,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | --- | --- | --- |
 | [wallet-port](wallet-port.md) | One wallet serves every contract, and its outbox pulls drafts from them | Yes |
 | [counted-notes](counted-notes.md) | Plan notes so that a party's clerks never wait on each other, given unlimited provers | No. note-choice replaced this planner |
-| [note-choice](note-choice.md) | Start full transactions at a steady pace, and choose notes in turn | Yes |
+| [note-choice](note-choice.md) | Start full transactions at a steady pace, and choose notes in turn | The rules for notes do. one-judge replaced its line, gate and runs |
 | [pacing-by-the-ledgers-rate](pacing-by-the-ledgers-rate.md) | Wallets start slowly, and widen their gap by the rate in the seals | The slow start does. The pace that servers publish replaced the rest |
 | [failover-and-hedging](failover-and-hedging.md) | The wallet ranks validators, hedges late calls and throttles itself | In part. simpler-link took out most of the throttles |
 | [simpler-link](simpler-link.md) | One adaptive limit, one retry budget and three ranks of validator | The budget and the ranks do. The published pace and a cap replaced the limit |
@@ -94,7 +94,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [following-cheaply](following-cheaply.md) | Check a seal at the head on the wallet's own loop, with fewer copies | Yes |
 | [wallet-store](wallet-store.md) | One SQLCipher file, in which a task of the loop is the transaction | Yes |
 | [wallet-group](wallet-group.md) | Three machines replicate the store's writes, and a takeover is a restart | Yes |
-| [restored-wallets](restored-wallets.md) | A wallet notices that it was restored, by marks on the ledger too, and awaits an administrator | Yes |
+| [restored-wallets](restored-wallets.md) | A wallet notices that it was restored, by marks on the ledger too, and awaits an administrator | In part. declared-succession replaced its guesses |
 | [scheduled-backups](scheduled-backups.md) | Make whole copies on the wallet's disk, and move them to a mounted folder | Yes |
 | [fetching-apart-from-applying](fetching-apart-from-applying.md) | A wallet fetches its past at the pace of its link, and applies it from a file | Yes |
 | [after-a-failed-sync](after-a-failed-sync.md) | After a failed sync, write to another file, and start only from what is on the disk | Yes |
@@ -110,10 +110,10 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [clerks-service](clerks-service.md) | Nothing is proved before its approval, and the history is the event log | Yes |
 | [the-wait-over-https](the-wait-over-https.md) | The API and the benchmark wait in one way, and entry starts no sync of its own | Yes |
 | [decisions-on-the-page](decisions-on-the-page.md) | One dialog, which opens on Cancel, comes before each decision that moves money | Yes |
-| [spreadsheets](spreadsheets.md) | Refuse a row by name wherever it might be read as another valid row | Yes |
+| [spreadsheets](spreadsheets.md) | Refuse a row by name wherever it might be read as another valid row | In part. files-by-profile replaced its word lists |
 | [workbooks-as-shown](workbooks-as-shown.md) | Read a cell as the sheet shows it, and refuse what is not understood | Yes |
 | [no-guesses-in-files](no-guesses-in-files.md) | Compare a file's new rows with the wallet's requests, and ask wherever a guess would decide | Yes |
-| [import-storage](import-storage.md) | Store an upload in small chunks, and work its result out from its requests | Yes |
+| [import-storage](import-storage.md) | Store an upload in small chunks, and work its result out from its requests | The storage does. pairs-and-files-whole replaced its counts |
 | [long-work](long-work.md) | Run a wallet's long jobs in slices from one queue, and stream long replies as fast as they are read | Yes |
 | [alerts](alerts.md) | Ship tested rules that start from `up` and from what clerks wait for | Yes |
 | [files-by-profile](files-by-profile.md) | Ask once about whatever a file cannot account for, and keep the answers by layout | Yes |
@@ -139,6 +139,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [figures-of-release-0.2](figures-of-release-0.2.md) | The quarter-end as it was published with 0.2, on a shared feed | A record |
 | [twenty-thousand-again](twenty-thousand-again.md) | Win back format 2's rate by batch sums, coding that gives way, and a quicker table of keys | The changes do. The figures are those of 0.2 |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Time the peak on 0.3 and with the fixes of 0.4 | A record. They take 10 to 20% more CPU time, and add 0.4 s near a limit |
+| [cost-of-the-judge-and-certificates](cost-of-the-judge-and-certificates.md) | Time 0.4 against the one judge with certificates | A record |
 
 ## Bugs
 
@@ -164,14 +165,14 @@ The file of a bug that is fixed in part says what is left.
 | [CLIENT-17: two forms of a row that were uploaded at one moment were both drawn](bugs/CLIENT-17-two-uploads-at-one-moment.md) | Fixed |
 | [CORE-1: a validator that took a snapshot lost its standing](bugs/CORE-1-a-snapshot-cost-the-standing.md) | Fixed |
 | [CORE-2: an expired proposal was enacted across an election](bugs/CORE-2-expired-act-at-an-election.md) | Fixed |
-| [CORE-3: a damaged inode kept a validator from starting](bugs/CORE-3-a-damaged-inode.md) | Fixed in part |
+| [CORE-3: a damaged inode kept a validator from starting](bugs/CORE-3-a-damaged-inode.md) | Fixed: a damaged disk is one crash |
 | [CORE-4: a name's first address hid its others](bugs/CORE-4-first-address-hides-the-others.md) | Fixed |
 | [CORE-5: catching up needed twice the bandwidth of following](bugs/CORE-5-catching-up-on-a-narrow-link.md) | Fixed |
 | [CORE-6: a snapshot never arrived over a slow link](bugs/CORE-6-snapshot-on-a-slow-link.md) | Fixed |
 | [CORE-7: the removal of a validator waits for holders of old history](bugs/CORE-7-removal-waits-for-holders.md) | Kept by design |
 | [CORE-8: a joiner whose `validator-set` was damaged could not start](bugs/CORE-8-a-joiners-damaged-set.md) | Fixed |
 | [CORE-13: a log that was lost with its mark, or cut short, passed for a whole one](bugs/CORE-13-a-log-lost-with-its-mark.md) | Fixed |
-| [CORE-14: founders on old disks beat the joiners' next dial, and the joiners then erased the true ledger](bugs/CORE-14-joiners-that-redial-slowly.md) | Fixed in part |
+| [CORE-14: founders on old disks beat the joiners' next dial, and the joiners then erased the true ledger](bugs/CORE-14-joiners-that-redial-slowly.md) | Fixed within the ledger's bound on old disks |
 | [CORE-15: status counted validators below their reserve as margin](bugs/CORE-15-low-disks-count-as-margin.md) | Fixed |
 | [DISK-1: one failed read of a backup's copy stopped a sound wallet](bugs/DISK-1-a-failed-read-of-a-backup.md) | Fixed |
 | [DISK-2: one failed read of the mark hid the loss of a wallet's log](bugs/DISK-2-a-failed-read-of-the-mark.md) | Fixed |
@@ -193,7 +194,7 @@ The file of a bug that is fixed in part says what is left.
 | [GUARD-3: the posted signature of a bank that had locked itself still counted](bugs/GUARD-3-locked-banks-signature.md) | Fixed |
 | [GUARD-4: an image passed unnoticed after a second copy, or an early start under a new key](bugs/GUARD-4-images-that-passed-unnoticed.md) | Fixed |
 | [GUARD-5: a thief's memo stopped the new key's wallet, and a decline could record a repayment](bugs/GUARD-5-free-memos.md) | Fixed |
-| [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed in part |
+| [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
 | [GUARD-7: a period's total was wrong, lost, or unknown to a later member](bugs/GUARD-7-wrong-and-lost-totals.md) | Fixed |
 | [GUARD-8: a true statement often failed its check on a quiet ledger](bugs/GUARD-8-true-statement-fails.md) | Fixed |
 | [GUARD-9: consents were dropped, lapsed early or were used up for nothing](bugs/GUARD-9-consents-lost.md) | Fixed |
@@ -201,7 +202,7 @@ The file of a bug that is fixed in part says what is left.
 | [GUARD-11: a suspended bank could win an auction](bugs/GUARD-11-suspended-winner.md) | Fixed |
 | [GUARD-12: an act too large, a post after a new key, and joiners that never came](bugs/GUARD-12-admissions-posts-and-no-shows.md) | Fixed |
 | [GUARD-13: the pace of a rebuild showed where a member was busy](bugs/GUARD-13-pace-of-a-rebuild.md) | Fixed |
-| [GUARD-14: an image from before an unmarked change brings a clerk back](bugs/GUARD-14-image-before-an-unmarked-change.md) | Open |
+| [GUARD-14: an image from before an unmarked change brings a clerk back](bugs/GUARD-14-image-before-an-unmarked-change.md) | A stated limit |
 | [GUARD-15: a member's own lock left proposals open, and a later release's post vanished](bugs/GUARD-15-own-locks-and-later-posts.md) | Fixed |
 | [GUARD-16: three ways for a secret to reach a disk in the clear](bugs/GUARD-16-secrets-on-disk.md) | Fixed |
 | [GUARD-17: a retried mark stood out, and a retry showed how many notes it spent](bugs/GUARD-17-retries-that-stand-out.md) | Fixed |
@@ -213,8 +214,8 @@ The file of a bug that is fixed in part says what is left.
 | [LOSS-4: views showed what was not saved](bugs/LOSS-4-unsaved-request-shown.md) | Fixed |
 | [LOSS-5: a disk that had lost its log passed for a whole one](bugs/LOSS-5-lost-log-files.md) | Fixed |
 | [LOSS-6: a true answer to the runbook's question reversed a spend](bugs/LOSS-6-blank-disks-and-the-override.md) | Fixed |
-| [LOSS-7: two running copies of one validator accepted a nullifier twice](bugs/LOSS-7-two-copies-of-a-validator.md) | Fixed, except beside 0.3 |
-| [LOSS-8: two old disks of five reversed a spend](bugs/LOSS-8-images-from-before-a-change.md) | Fixed in part |
+| [LOSS-7: two running copies of one validator accepted a nullifier twice](bugs/LOSS-7-two-copies-of-a-validator.md) | Fixed |
+| [LOSS-8: two old disks of five reversed a spend](bugs/LOSS-8-images-from-before-a-change.md) | Fixed within the ledger's bound on old disks |
 | [LOSS-9: a backup was mixed with the old write-ahead log](bugs/LOSS-9-backup-under-an-old-log.md) | Fixed |
 | [LOSS-10: copies of a damaged store pushed out the sound backups](bugs/LOSS-10-damaged-backups.md) | Fixed |
 | [LOSS-11: a backup dated by a wrong clock was restored in place of the newest](bugs/LOSS-11-backup-dated-ahead.md) | Fixed |
@@ -223,12 +224,12 @@ The file of a bug that is fixed in part says what is left.
 | [LOSS-14: a validator that had diverged and was ahead never noticed](bugs/LOSS-14-diverged-and-ahead.md) | Fixed |
 | [LOSS-15: one bad bit in the write-ahead log dropped later requests in silence](bugs/LOSS-15-bad-bit-in-the-log.md) | Fixed |
 | [LOSS-16: a lost oldest index was never noticed](bugs/LOSS-16-lost-oldest-index.md) | Fixed |
-| [LOSS-17: old images of a group's members passed for whole](bugs/LOSS-17-old-images-of-a-group.md) | Fixed in part |
+| [LOSS-17: old images of a group's members passed for whole](bugs/LOSS-17-old-images-of-a-group.md) | A stated limit |
 | [LOSS-18: an interrupted `go-alone` ruined the last member, and a failed `form` replaced the certificates](bugs/LOSS-18-interrupted-group-commands.md) | Fixed |
 | [LOSS-18: the runbook's restore stopped if the data folder was gone](bugs/LOSS-18-restore-without-data.md) | Fixed |
 | [LOSS-19: a validator that fetched a snapshot erased its ledger on one peer's word](bugs/LOSS-19-erased-on-one-peers-word.md) | Fixed |
 | [LOSS-20: a damaged seal can be mended from another history](bugs/LOSS-20-a-seal-mended-with-no-check.md) | Fixed |
-| [LOSS-21: a validator that started with a damaged seal took another history's, and erased itself](bugs/LOSS-21-a-start-took-a-seal-of-another-history.md) | Fixed in part |
+| [LOSS-21: a validator that started with a damaged seal took another history's, and erased itself](bugs/LOSS-21-a-start-took-a-seal-of-another-history.md) | Fixed |
 | [LOSS-22: during the upgrade, the runbook's count for an override was too low](bugs/LOSS-22-the-override-during-an-upgrade.md) | Fixed |
 | [MONEY-1: after a restore, a late acceptance was called another copy's](bugs/MONEY-1-a-late-acceptance-after-a-restore.md) | Fixed |
 | [MONEY-2: after a restart, a wallet's own acceptances committed after its stop](bugs/MONEY-2-acceptances-from-before-a-restart.md) | Fixed |
@@ -236,18 +237,18 @@ The file of a bug that is fixed in part says what is left.
 | [MONEY-4: a draw-and-pay that failed under 0.3 was still split on the page](bugs/MONEY-4-a-pair-that-failed-under-0.3.md) | Fixed |
 | [MONEY-5: the late rows of a removed clerk's file told her namesake to wire](bugs/MONEY-5-late-rows-of-a-removed-clerks-file.md) | Fixed |
 | [MONEY-6: after a restart, a stop overtook the acceptances that shared its proof](bugs/MONEY-6-a-stop-that-shared-a-proof.md) | Fixed |
-| [MONEY-8: a rebuilt wallet split a failed pair whose draw had failed alone before](bugs/MONEY-8-a-forgotten-pair-of-unequal-rounds.md) | Fixed in part |
-| [MONEY-9: an acceptance can commit after a stop that release 0.3 sent](bugs/MONEY-9-a-stop-that-0.3-sent.md) | Fixed in part |
-| [NODE-1: a read error that passed made a sound disk blank for good](bugs/NODE-1-a-passing-read-error.md) | Fixed in part |
+| [MONEY-8: a rebuilt wallet split a failed pair whose draw had failed alone before](bugs/MONEY-8-a-forgotten-pair-of-unequal-rounds.md) | Ended by the upgrade and its steps |
+| [MONEY-9: an acceptance can commit after a stop that release 0.3 sent](bugs/MONEY-9-a-stop-that-0.3-sent.md) | Ended by the upgrade and its steps |
+| [NODE-1: a read error that passed made a sound disk blank for good](bugs/NODE-1-a-passing-read-error.md) | Fixed: a damaged disk is one crash |
 | [NODE-2: a sync of seals that failed cost a validator its standing](bugs/NODE-2-a-failed-sync-cost-the-standing.md) | Fixed |
 | [NODE-3: damaged nullifiers were neither scrubbed nor mended](bugs/NODE-3-damaged-nullifiers-were-not-mended.md) | Fixed |
 | [NODE-5: two members that had lost only their stores waited for good](bugs/NODE-5-two-lost-stores.md) | Fixed |
 | [NODE-6: a validator died when the reader of its log went away](bugs/NODE-6-a-closed-log.md) | Fixed |
 | [NODE-7: joiners followed a leader on old disks, and dropped a confirmed draw](bugs/NODE-7-joiners-follow-old-disks.md) | Fixed |
-| [NODE-8: founders on old disks stopped the cluster for good by holding an election](bugs/NODE-8-founders-that-held-an-election.md) | Fixed in part |
+| [NODE-8: founders on old disks stopped the cluster for good by holding an election](bugs/NODE-8-founders-that-held-an-election.md) | Fixed within the ledger's bound on old disks |
 | [NODE-9: `group replace` took a blank successor for the third member](bugs/NODE-9-a-blank-third-member.md) | Fixed |
 | [NODE-10: a committed removal lapsed if the joiners came while its call-off waited](bugs/NODE-10-call-off-overtaken.md) | Fixed |
-| [NODE-11: a validator that missed an update gave up its standing, so one dead validator of three stopped the cluster](bugs/NODE-11-a-missed-update-costs-the-standing.md) | Fixed in part |
+| [NODE-11: a validator that missed an update gave up its standing, so one dead validator of three stopped the cluster](bugs/NODE-11-a-missed-update-costs-the-standing.md) | Fixed |
 | [NODE-12: a relay switched its feed to the founders' fork, and kept it once the true ledger was back](bugs/NODE-12-a-relay-keeps-the-founders-fork.md) | Fixed |
 | [NODE-20: unreadable seals and one validator that was behind ended a coded ledger](bugs/NODE-20-unreadable-seals-and-a-laggard.md) | Fixed |
 | [NODE-21: validators that had given their index up counted as menders, so all gave it up](bugs/NODE-21-menders-that-gave-up-too.md) | Fixed |
@@ -256,16 +257,16 @@ The file of a bug that is fixed in part says what is left.
 | [NODE-23: a leader whose certificate had expired kept the lead](bugs/NODE-23-a-leader-whose-certificate-expired.md) | Fixed |
 | [NODE-24: `group replace` passed on a member that was itself blank](bugs/NODE-24-replace-on-a-blank-member.md) | Fixed |
 | [NODE-25: a member with unreadable pages exited at every start](bugs/NODE-25-unreadable-pages-at-a-start.md) | Fixed |
-| [NODE-30: a validator that had once fetched seals could not name a laggard, so one death of three stopped commits](bugs/NODE-30-a-survivor-that-had-fetched-seals.md) | Fixed in part |
+| [NODE-30: a validator that had once fetched seals could not name a laggard, so one death of three stopped commits](bugs/NODE-30-a-survivor-that-had-fetched-seals.md) | Fixed |
 | [NODE-31: a draft that a crash left in a data folder prevented the next mending](bugs/NODE-31-a-draft-that-a-crash-left.md) | Fixed |
 | [NODE-32: the move to `data/renewed` took the operator's own files with it](bugs/NODE-32-the-operators-files-moved-too.md) | Fixed |
 | [NODE-40: kept checkpoints piled up until the disk was full](bugs/NODE-40-kept-checkpoints-piled-up.md) | Fixed |
 | [NODE-50: an operator's dated file loses its path at the move to `data/renewed`](bugs/NODE-50-a-dated-file-that-moved.md) | Fixed |
 | [NODE-60: with bad runs and a damaged recent seal at every validator, nothing committed](bugs/NODE-60-a-damaged-seal-beside-bad-runs.md) | Fixed |
 | [NODE-61: a full disk after the checkpoint's rename removed that checkpoint's runs](bugs/NODE-61-a-full-disk-after-the-checkpoints-rename.md) | Fixed |
-| [NODE-62: nothing commits if the only validator with sound nullifiers has a damaged seal](bugs/NODE-62-the-only-sound-runs-beside-a-damaged-seal.md) | Open |
+| [NODE-62: nothing commits if the only validator with sound nullifiers has a damaged seal](bugs/NODE-62-the-only-sound-runs-beside-a-damaged-seal.md) | Fixed |
 | [NODE-63: a snapshot that began while a term was being saved cost a validator its standing](bugs/NODE-63-a-snapshot-began-before-a-term-was-saved.md) | Fixed |
-| [NODE-64: a validator that was cut off in the middle of a snapshot lost its standing](bugs/NODE-64-half-a-snapshot-cost-the-standing.md) | Fixed in part |
+| [NODE-64: a validator that was cut off in the middle of a snapshot lost its standing](bugs/NODE-64-half-a-snapshot-cost-the-standing.md) | Fixed |
 | [NODE-65: a validator with no descriptor to spare aborted at its first wait for a seal](bugs/NODE-65-no-descriptor-for-the-first-timer.md) | Fixed |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
 | [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
@@ -295,23 +296,23 @@ The file of a bug that is fixed in part says what is left.
 | [OPS-37: the check of a backup wrote to it](bugs/OPS-37-a-check-that-wrote.md) | Fixed |
 | [OPS-40: an old group that merely started made its successor count as restored](bugs/OPS-40-an-old-group-that-marked.md) | Fixed |
 | [OPS-41: after `fsck` the spare mark was ignored, and a cut log passed for whole](bugs/OPS-41-the-spare-mark-after-fsck.md) | Fixed |
-| [OPS-42: the check of a backup called two kinds of bad one whole](bugs/OPS-42-bad-backups-that-passed.md) | Fixed in part |
+| [OPS-42: the check of a backup called two kinds of bad one whole](bugs/OPS-42-bad-backups-that-passed.md) | Ended by the upgrade and its steps |
 | [OPS-43: two runs of `member keys` on one folder both succeeded](bugs/OPS-43-two-runs-made-keys.md) | Fixed |
 | [OPS-50: a wallet without relays asked too few validators](bugs/OPS-50-a-wallet-without-relays-asked-too-few.md) | Fixed |
 | [OPS-51: `group replace` shut out the only member with a store](bugs/OPS-51-the-only-member-with-a-store-was-replaced.md) | Fixed |
 | [OPS-52: a restarted wallet forgot a change of validators, and believed founders on old disks](bugs/OPS-52-a-restart-forgot-the-change-of-validators.md) | Fixed |
 | [OPS-53: the pings of a group without relays trusted only founders](bugs/OPS-53-pings-that-trusted-only-founders.md) | Fixed |
-| [OPS-54: `group form` could not always be run again, and `group replace` passed on a replaced member](bugs/OPS-54-three-slips-in-forming-and-replacing.md) | Fixed in part |
+| [OPS-54: `group form` could not always be run again, and `group replace` passed on a replaced member](bugs/OPS-54-three-slips-in-forming-and-replacing.md) | Fixed |
 | [OPS-55: an interrupted `validator init` often cannot be run again](bugs/OPS-55-an-interrupted-init.md) | Kept by design |
 | [OPS-56: a command's output replaced a device or a pipe](bugs/OPS-56-a-device-replaced-by-a-file.md) | Fixed |
-| [OPS-57: an image kept the credentials of an `admin` who had since been removed](bugs/OPS-57-an-image-kept-a-new-administrator.md) | Fixed in part |
-| [OPS-58: a sound second copy is called restored](bugs/OPS-58-a-sound-second-copy-is-called-restored.md) | Open |
+| [OPS-57: an image kept the credentials of an `admin` who had since been removed](bugs/OPS-57-an-image-kept-a-new-administrator.md) | Fixed |
+| [OPS-58: a sound second copy is called restored](bugs/OPS-58-a-sound-second-copy-is-called-restored.md) | Fixed |
 | [OPS-59: an image that lacked only an approval passed unnoticed](bugs/OPS-59-an-image-that-lacked-an-approval.md) | Fixed |
-| [OPS-60: a second `group form` ignored its arguments](bugs/OPS-60-a-second-form-ignored-its-arguments.md) | Fixed in part |
+| [OPS-60: a second `group form` ignored its arguments](bugs/OPS-60-a-second-form-ignored-its-arguments.md) | Fixed |
 | [OPS-61: a crash just after another copy's first mark made a sound copy count as restored](bugs/OPS-61-a-crash-just-after-another-copys-mark.md) | Fixed |
 | [OPS-62: a repair that was run as root left files that the wallet could not read](bugs/OPS-62-repairs-run-as-root.md) | Fixed |
-| [OPS-63: a group made a repair after its command had failed](bugs/OPS-63-a-repair-made-after-its-command-failed.md) | Fixed in part |
-| [OPS-64: `may_fail` was 1 although no follower could reach a relay](bugs/OPS-64-followers-that-reach-no-relay.md) | Open |
+| [OPS-63: a group made a repair after its command had failed](bugs/OPS-63-a-repair-made-after-its-command-failed.md) | Fixed |
+| [OPS-64: `may_fail` was 1 although no follower could reach a relay](bugs/OPS-64-followers-that-reach-no-relay.md) | Fixed |
 | [OPS-65: `admin.toml` forgot the company's authority](bugs/OPS-65-a-login-that-forgot-the-companys-authority.md) | Fixed |
 | [OPS-66: a scheduled backup removed the copy that the runbook's block was making](bugs/OPS-66-a-scheduled-backup-removed-the-operators-copy.md) | Fixed |
 | [OPS-67: a backup by hand could leave no room for the scheduled ones](bugs/OPS-67-no-room-after-a-backup-by-hand.md) | Kept by design |
@@ -328,11 +329,11 @@ The file of a bug that is fixed in part says what is left.
 | [POOL-11: a release and the wallet's own return blocked each other](bugs/POOL-11-release-and-return.md) | Fixed |
 | [POOL-12: a return and a stop waited for the approval of an unrelated row](bugs/POOL-12-waiting-for-unrelated-approvals.md) | Fixed |
 | [POOL-13: two copies of a bank's wallet spent the reserve](bugs/POOL-13-copies-and-the-reserve.md) | Fixed |
-| [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed in part |
+| [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
 | [POOL-15: the export of payments and the totals of lines had figures that never were](bugs/POOL-15-exports-that-do-not-add-up.md) | Fixed |
 | [POOL-16: the page's statements overlapped where daylight saving starts at midnight](bugs/POOL-16-a-day-with-no-midnight.md) | Fixed |
 | [POOL-17: the page misled in small ways](bugs/POOL-17-misleading-screens.md) | Fixed |
-| [READ-1: a follower behind a long queue is slow to know that it is in a minority](bugs/READ-1-a-minority-that-hears-late.md) | Open |
+| [READ-1: a follower behind a long queue is slow to know that it is in a minority](bugs/READ-1-a-minority-that-hears-late.md) | A stated limit |
 | [REC-1: under "Amounts in US cents", 1250 drew 1,250.00](bugs/REC-1-a-unit-beside-a-word-for-dollars.md) | Fixed |
 | [REC-2: an unquoted comma in a name drew the column before the amount](bugs/REC-2-a-comma-in-a-name.md) | Fixed |
 | [REC-3: a reference that had lost its punctuation was drawn again](bugs/REC-3-lost-punctuation.md) | Fixed |
@@ -356,37 +357,37 @@ The file of a bug that is fixed in part says what is left.
 | [REC-41: a restart just after first meeting a second copy counted as a restore](bugs/REC-41-a-restart-just-after-a-meeting.md) | Fixed |
 | [REC-50: a draw-and-pay was refused for claims that took nothing of its line](bugs/REC-50-a-pair-refused-for-claims-that-took-nothing.md) | Fixed |
 | [REC-51: who wires went by a clock that can step back](bugs/REC-51-who-wires-by-a-wrong-clock.md) | Fixed |
-| [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed in part |
+| [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed, but for a race with what has been sent |
 | [REC-53: a payment's id must be typed as it is, and a command may call its own entry a repeat](bugs/REC-53-two-answers-that-are-kept.md) | Kept by design |
 | [REC-54: a call that waited across its clerk's removal was dated after it](bugs/REC-54-a-call-that-outlived-its-clerk.md) | Fixed |
 | [REC-55: two files waited for each other for ever](bugs/REC-55-two-files-waited-for-ever.md) | Fixed |
-| [REC-56: a draw-and-pay is refused for a later claim that has no outcome yet](bugs/REC-56-a-pair-refused-for-an-undecided-claim.md) | Fixed in part |
+| [REC-56: a draw-and-pay is refused for a later claim that has no outcome yet](bugs/REC-56-a-pair-refused-for-an-undecided-claim.md) | Fixed |
 | [REC-57: a draw-and-pay was split when the wallet had room for one more request](bugs/REC-57-a-pair-split-at-the-cap.md) | Fixed |
 | [REC-58: a file counted a stop as committed while its new try awaited approval, or was rejected](bugs/REC-58-a-stop-tried-again-counted-as-committed.md) | Fixed |
 | [REC-59: a restart tied a payment to a draw that had been refused before it](bugs/REC-59-a-restart-tied-a-payment-to-a-refused-draw.md) | Fixed |
-| [REC-60: a file's payment does not wait for a pending draw from elsewhere](bugs/REC-60-a-files-payment-ignored-a-pending-draw.md) | Open |
+| [REC-60: a file's payment does not wait for a pending draw from elsewhere](bugs/REC-60-a-files-payment-ignored-a-pending-draw.md) | Fixed |
 | [REC-61: a file counted a row as refused while its result said `conflict`](bugs/REC-61-a-conflict-was-counted-late.md) | Fixed |
-| [REC-62: a single payment that waits for its draw loses its turn on the line](bugs/REC-62-a-single-payment-behind-its-draw-is-overtaken.md) | Open |
+| [REC-62: a single payment that waits for its draw loses its turn on the line](bugs/REC-62-a-single-payment-behind-its-draw-is-overtaken.md) | Fixed |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |
 | [SHEET-6 to 8: totals by customer were drawn, and long exports had totals by chance](bugs/SHEET-6-totals-missed-and-made-up.md) | Fixed |
 | [SHEET-9: a file that was first read in the wrong encoding was drawn again in the right one](bugs/SHEET-9-a-wrong-encoding-made-digits.md) | Fixed |
 | [SHEET-10, 11 and 19: `pledger import` printed wrong totals, never ended, or claimed a repeat](bugs/SHEET-10-11-19-import-beside-a-restart.md) | Fixed |
-| [SHEET-12 to 18: more wordings that were read wrongly, or refused needlessly](bugs/SHEET-12-the-readers-fourth-round.md) | Fixed in part |
+| [SHEET-12 to 18: more wordings that were read wrongly, or refused needlessly](bugs/SHEET-12-the-readers-fourth-round.md) | Fixed |
 | [SHEET-20 and 21: a file was taken for a stored import whose rows were paired or numbered otherwise](bugs/SHEET-20-21-a-file-taken-for-another-with-its-requests.md) | Fixed |
 | [SHEET-22: a long file lost its order when it was uploaded again while under way](bugs/SHEET-22-two-uploads-of-one-long-file.md) | Fixed |
-| [SHEET-23 to 25: more headings, totals and titles that were read wrongly, or refused needlessly](bugs/SHEET-23-the-readers-fifth-round.md) | Fixed in part |
+| [SHEET-23 to 25: more headings, totals and titles that were read wrongly, or refused needlessly](bugs/SHEET-23-the-readers-fifth-round.md) | Fixed |
 | [SHEET-26: a file that repeated another upload's row lost its order](bugs/SHEET-26-rows-entered-as-part-of-another-file.md) | Fixed |
-| [SHEET-27: a row does not wait for one above it that another upload or a single request entered](bugs/SHEET-27-no-order-behind-another-uploads-row.md) | Open |
-| [SHEET-28: headings of money were misread both ways, and some closing totals were drawn](bugs/SHEET-28-headings-misread-both-ways.md) | Fixed in part |
-| [SHEET-29: a file that waited behind a long one did not say that a row awaits approval](bugs/SHEET-29-a-file-behind-a-long-one.md) | Fixed in part |
+| [SHEET-27: a row does not wait for one above it that another upload or a single request entered](bugs/SHEET-27-no-order-behind-another-uploads-row.md) | Fixed |
+| [SHEET-28: headings of money were misread both ways, and some closing totals were drawn](bugs/SHEET-28-headings-misread-both-ways.md) | Fixed |
+| [SHEET-29: a file that waited behind a long one did not say that a row awaits approval](bugs/SHEET-29-a-file-behind-a-long-one.md) | Fixed |
 | [SHEET-30: the wallet refused its own result if the file had a stop or a resumption](bugs/SHEET-30-a-result-with-a-stop-was-refused.md) | Fixed |
 | [SHEET-31: a retry overtook rows that its file had yet to enter](bugs/SHEET-31-a-retry-overtook-its-own-file.md) | Fixed |
-| [SHEET-32: the result of a file that is not entered whole cannot be uploaded](bugs/SHEET-32-the-result-of-an-unfinished-file.md) | Open |
-| [SHEET-33: a file that a spreadsheet had saved again resumed a stopped line](bugs/SHEET-33-a-respelt-resumption.md) | Fixed in part |
-| [SHEET-34: a bad row that is a rejected stop cannot be left out](bugs/SHEET-34-a-rejected-stop-taken-for-a-heading.md) | Open |
-| [SHEET-35: a result whose stop was resumed since is taken as a success](bugs/SHEET-35-a-result-with-a-resumed-stop.md) | Open |
+| [SHEET-32: the result of a file that is not entered whole cannot be uploaded](bugs/SHEET-32-the-result-of-an-unfinished-file.md) | Fixed |
+| [SHEET-33: a file that a spreadsheet had saved again resumed a stopped line](bugs/SHEET-33-a-respelt-resumption.md) | Fixed |
+| [SHEET-34: a bad row that is a rejected stop cannot be left out](bugs/SHEET-34-a-rejected-stop-taken-for-a-heading.md) | Fixed |
+| [SHEET-35: a result whose stop was resumed since is taken as a success](bugs/SHEET-35-a-result-with-a-resumed-stop.md) | Fixed |
 | [STALL-1: a leader aborted when its log worked again](bugs/STALL-1-abort-after-a-failed-log-write.md) | Fixed |
 | [STALL-2: one hung disk blocked every election](bugs/STALL-2-hung-disk-blocks-elections.md) | Fixed |
 | [STALL-3: a leader that could not save seals kept the lead](bugs/STALL-3-leader-that-cannot-save-seals.md) | Fixed |
@@ -429,8 +430,8 @@ The file of a bug that is fixed in part says what is left.
 | [STORE-9: a restart while the pool was still full destroyed the store](bugs/STORE-9-a-restart-on-a-full-pool.md) | Fixed |
 | [STORE-10: a half-copied store was used](bugs/STORE-10-a-half-copied-store-was-used.md) | Fixed |
 | [STORE-11: on a full disk, the loss of a wallet's log was noticed and then forgotten](bugs/STORE-11-a-loss-forgotten-on-a-full-disk.md) | Fixed |
-| [STORE-12: the look for damaged inodes stopped a validator that did not need the file](bugs/STORE-12-a-look-that-ended-all-writing.md) | Fixed in part |
-| [STORE-13: a damaged inode of `wallet.db-mark` kept a sound wallet from starting](bugs/STORE-13-a-damaged-inode-of-the-mark.md) | Fixed in part |
+| [STORE-12: the look for damaged inodes stopped a validator that did not need the file](bugs/STORE-12-a-look-that-ended-all-writing.md) | Fixed: a damaged disk is one crash |
+| [STORE-13: a damaged inode of `wallet.db-mark` kept a sound wallet from starting](bugs/STORE-13-a-damaged-inode-of-the-mark.md) | A stated limit |
 | [STORE-14: a thin volume that dropped part of a write made validators and members blank](bugs/STORE-14-validators-did-not-read-back.md) | Fixed |
 | [STORE-15: a backup to a thin volume that filled counted as whole](bugs/STORE-15-a-backup-on-a-thin-volume.md) | Fixed |
 | [STORE-16: the spare mark is ignored if `fsck` mends the usual one](bugs/STORE-16-a-mended-mark.md) | Fixed |
@@ -458,12 +459,12 @@ The file of a bug that is fixed in part says what is left.
 | [WIRE-8: a row that could not be read passed for a missing one](bugs/WIRE-8-unreadable-rows.md) | Fixed |
 | [WIRE-9: a leader of an earlier release misread what a later one had saved](bugs/WIRE-9-groups-of-mixed-releases.md) | Fixed |
 | [WIRE-10: by the manual, a bank that had borrowed wired its repayment twice](bugs/WIRE-10-a-borrowing-bank-wires-twice.md) | Fixed |
-| [WIRE-11: a wallet misnamed the clerk of a request that an earlier run had entered](bugs/WIRE-11-clerks-after-a-restart.md) | Fixed in part |
+| [WIRE-11: a wallet misnamed the clerk of a request that an earlier run had entered](bugs/WIRE-11-clerks-after-a-restart.md) | Ended by the upgrade and its steps |
 | [WIRE-12: one payment's acceptance passed for another's](bugs/WIRE-12-receipts-without-the-payments-id.md) | Fixed |
 | [WIRE-13: the manual's filter never saw a return on an open stream](bugs/WIRE-13-returns-on-an-open-stream.md) | Fixed |
 | [WIRE-14: a rejection got 409 and had rejected some, and approvals failed for some spellings](bugs/WIRE-14-rejections-in-part.md) | Fixed |
 | [WIRE-15: exit codes and counts differed from the manual's](bugs/WIRE-15-exit-codes-and-retried-rows.md) | Fixed |
-| [WIRE-16: an acceptance committed after its own wallet's stop was answered](bugs/WIRE-16-acceptance-after-the-stop.md) | Fixed in part |
+| [WIRE-16: an acceptance committed after its own wallet's stop was answered](bugs/WIRE-16-acceptance-after-the-stop.md) | Fixed, but for a race with what has been sent |
 | [WIRE-17: a sign-out and a file's progress got errors across a takeover](bugs/WIRE-17-sign-outs-and-progress-at-a-takeover.md) | Fixed |
 | [WIRE-18: the manual's program wired by the clerk's name](bugs/WIRE-18-the-manual-wired-by-name.md) | Fixed |
 | [WIRE-19: an import's summary said that another clerk wires what nobody was told to wire](bugs/WIRE-19-a-summary-that-named-a-wirer.md) | Fixed |
