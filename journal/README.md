@@ -77,6 +77,8 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [feed-on-full-links](feed-on-full-links.md) | Wallets keep off the relays for calls, and learn how long to wait from the quicker relay, so that full links are not flooded | Yes |
 | [no-private-retrieval](no-private-retrieval.md) | Every wallet reads the whole scan feed, with no private retrieval | Yes |
 | [tls-channel](tls-channel.md) | One class drives OpenSSL for the mesh and for HTTP | Yes |
+| [certificates-at-readers](certificates-at-readers.md) | Every reply of the feed carries its certificate. Banks check all of it, and exporters two signatures | Yes |
+| [restarting-in-an-outage](restarting-in-an-outage.md) | A wallet notes when answers stop, so that it can restart and serve without taking one back | Yes |
 
 ## Wallets
 
@@ -102,6 +104,8 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [guarding-the-store](guarding-the-store.md) | Put a guard under SQLite, which remembers failed syncs and checks pages, and read its log first | Yes |
 | [a-damaged-disk-is-one-crash](a-damaged-disk-is-one-crash.md) | A damaged inode stops its node until `fsck`, and a sync's read-back is never off in silence | Yes |
 | [declared-succession](declared-succession.md) | A restored store declares whose place it takes, and the ledger dates the operator's credentials | Yes |
+| [one-judge](one-judge.md) | One pure judge admits every request with its amounts in escrow, and the planner only packs notes | Yes |
+| [pairs-and-files-whole](pairs-and-files-whole.md) | A draw-and-pay is one record, and a file is entered whole | Yes |
 
 ## Clerks and operators
 
@@ -140,6 +144,8 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [twenty-thousand-again](twenty-thousand-again.md) | Win back format 2's rate by batch sums, coding that gives way, and a quicker table of keys | The changes do. The figures are those of 0.2 |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Time the peak on 0.3 and with the fixes of 0.4 | A record. They take 10 to 20% more CPU time, and add 0.4 s near a limit |
 | [cost-of-the-judge-and-certificates](cost-of-the-judge-and-certificates.md) | Time 0.4 against the one judge with certificates | A record |
+| [a-liar-in-the-simulator](a-liar-in-the-simulator.md) | A simulated validator alters what its true program sends, and an oracle counts signatures for itself | Yes |
+| [the-page-on-a-busy-day](the-page-on-a-busy-day.md) | Where the list to wire from stands, and what the wallet tells the page | Yes |
 
 ## Bugs
 
