@@ -54,7 +54,8 @@ TEST_F(DroppedBlocks, AReadThatFailsIsNoPass) {
 }
 
 TEST_F(DroppedBlocks, AFileIsNotOpenedWithNoDescriptorToReadItBack) {
-  // UBSan needs descriptors of its own to check a type for the first time, so make one error first.
+  // UBSan needs descriptors of its own the first time that it meets a type.
+  ASSERT_TRUE(disk->open("first", Open::create));
   ASSERT_FALSE(disk->open("missing", Open::read));
   const auto next_descriptor = static_cast<rlim_t>(Descriptor(::dup(STDERR_FILENO)).get());
   rlimit usual{};
