@@ -79,6 +79,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [tls-channel](tls-channel.md) | One class drives OpenSSL for the mesh and for HTTP | Yes |
 | [certificates-at-readers](certificates-at-readers.md) | Every reply of the feed carries its certificate. Banks check all of it, and exporters two signatures | Yes |
 | [restarting-in-an-outage](restarting-in-an-outage.md) | A wallet notes when answers stop, so that it can restart and serve without taking one back | Yes |
+| [turning-back](turning-back.md) | After a recovery a wallet reads the kept seals again, and asks for its lost requests again once confirmed | Yes |
 
 ## Wallets
 
@@ -146,6 +147,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [cost-of-the-judge-and-certificates](cost-of-the-judge-and-certificates.md) | Time 0.4 against the one judge with certificates | A record |
 | [a-liar-in-the-simulator](a-liar-in-the-simulator.md) | A simulated validator alters what its true program sends, and an oracle counts signatures for itself | Yes |
 | [the-page-on-a-busy-day](the-page-on-a-busy-day.md) | Where the list to wire from stands, and what the wallet tells the page | Yes |
+| [reference-model](reference-model.md) | Hold the wallet to any allowed order of requests, not to a second scheduler | Yes |
 
 ## Bugs
 

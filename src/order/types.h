@@ -17,7 +17,7 @@ using Term = uint64_t;
 using Nonce = uint64_t;  // Names one start of one node. Zero names none.
 using ReadId = uint64_t;
 
-using NodeIds = std::vector<NodeId>;              // Sorted and distinct.
+using NodeIds = std::vector<NodeId>;                   // Sorted and distinct.
 using Signature = Blob<64, struct ClaimSignatureTag>;  // Of a Claim. See notary.h.
 
 struct Point {
