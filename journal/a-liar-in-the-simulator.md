@@ -54,7 +54,7 @@ Seeds 200001 to 220000 then told 27 million lies. The liar led in 12,761, split 
 | Seeds | What happens | What is known |
 | --- | --- | --- |
 | 201879, 205232, 209294, 213702, 214236 | Validators will not lead, since their logs lack an update that they know of | In 201879 the leader passed on a signed update that it never logged at the others, so nobody led again. A validator might lead if all that it lacks is the update that its own seal makes due. That weakens the guard against disks from before a change, and is untried. So is the recovery act as a cure |
-| 212775 | A sound leader's term ended, with no fault but a lying follower | Not yet traced |
+| 212775 | A sound leader's term ended, with no fault but a lying follower | Four followers held a body that the leader did not order, and left it. The liar may have sent them an old one again. It cost one election |
 | 118905, from the first run | One misled follower is not ready, and its status gives no reason | Nothing commits in its history, so it makes no seal for a certificate to contradict |
 
 ## Wrong guesses in the oracle
