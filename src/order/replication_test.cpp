@@ -235,7 +235,10 @@ TEST(Replication, MalformedMessagesChangeNothing) {
   follower.hear({1}, 1, Append{.previous = {3, 1}, .entries = {command_in(0)}});
   follower.hear({7}, 9, Append{});
   EXPECT_EQ(follower.disk.entries, kThreeOfTermOne.entries);
-  EXPECT_EQ(follower.disk.hard_state.term, 1);
+  EXPECT_EQ(follower.disk.base, kThreeOfTermOne.base);
+  HardState state = follower.disk.hard_state;
+  state.mandate.reset();  // The leader's proof of its term was sound.
+  EXPECT_EQ(state, kThreeOfTermOne.hard_state);
 
   Solo leader(3);
   leader.win({{1}, {2}});
