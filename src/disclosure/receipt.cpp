@@ -54,6 +54,16 @@ pool::Indices index_of_payment(const Located& found, const notes::ViewingKey& ke
   return {};
 }
 
+// The ledger records a draw-and-pay's refusal only for its draw.
+bool was_refused_with_its_draw(const Located& found, const notes::ViewingKey& key,
+                               const pool::Claim& claim) {
+  const auto& [request, outcome] = claim.decision;
+  if (request.operation != pool::Operation::pay || outcome == pool::Outcome::committed)
+    return false;
+  const auto effects = read_own(*found.pool, key, claim.member, found.rows.scan, found.rows.detail);
+  return effects && std::ranges::count(effects->decisions, claim.decision) == 0;
+}
+
 const char* kind_of_receipt(const Json& document) {
   for (const char* kind : {kPaymentWithIdKind, kPaymentKind}) {
     if (check_kind(document, kind)) return kind;
@@ -68,6 +78,9 @@ Result<Json> make_receipt(const Located& found, const proof::Prover& prover,
   const notes::Member* member = found.pool->registry().find(address_of(key));
   if (member == nullptr) return fail("not_a_member", "a receipt is of a member's request");
   pool::Claim claim{member->id, decision};
+  if (was_refused_with_its_draw(found, key, claim)) {
+    return fail("not_found", "this payment was refused with its draw: ask for the draw's receipt");
+  }
   claim.indices = index_of_payment(found, key, claim);
   return prove_receipt(prover, *found.pool, key, found.rows, claim)
       .map([&](const ledger::Proof& proof) {

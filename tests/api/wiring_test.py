@@ -111,6 +111,17 @@ class WiringTest(unittest.TestCase):
         self.assertIn(f'pay "R-1" 100.00 from {MILL} as payment {payment},', told)
         self.assertIn(f'accept "{payment}" to {MILL},', told)
 
+    def test_a_refused_draw_and_pay_has_only_the_receipt_of_its_draw(self) -> None:
+        mill = Client(self.cluster.login_file(MILL))
+        room = {"ref": "ALL", "amount": mill("showBalances")["available"]}
+        mill("enterRequest", {"operation": "draw", **room}, wait=60)
+        mill("drawAndPay", {"ref": "R-2", "amount": "1.00", "counterparty": BANK}, wait=60)
+        mill("enterRequest", {"operation": "repay", **room}, wait=60)
+        self.assertIn("the draw's receipt",
+                      mill.refusal("makeReceipt", {"operation": "pay", "ref": "R-2"})["message"])
+        receipt = mill("makeReceipt", {"operation": "draw", "ref": "R-2"})["receipt"]
+        self.assertEqual(receipt["outcome"], "no_room")
+
     def test_an_auctions_move_has_the_exit_codes_of_any_request(self) -> None:
         proposal = self.bank("propose", {"action": "deploy", "contract": "auction/1"})
         banks = (self.bank, Client(self.cluster.login_file("bank-02")))
