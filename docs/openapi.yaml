@@ -979,6 +979,7 @@ paths:
                     required: [name, roles]
                     properties: {name: {type: string}, roles: {$ref: "#/components/schemas/Roles"}}
                 approval_above: {anyOf: [{$ref: "#/components/schemas/Amount"}, {type: "null"}]}
+                requires_figures: {type: boolean}
       responses:
         "200": *done
         "202": {$ref: "#/components/responses/NotRecorded"}
