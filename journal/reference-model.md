@@ -27,8 +27,19 @@ Of those, 96 were calls refused as `over_line` for payments that had no outcome 
 | A retried row waited for a held row below it | 5 of 20,000 | Fixed |
 | A retried pair paid alone, behind a repayment that was entered before the return was read | 1 of 10,000 | Fixed |
 | Between banks, a pair was refused ahead of an acceptance that waited for a cut | 1 of 20,000 | Not seen again with later seeds, and not traced |
-| A retried pair pays alone, though open requests spend its cash and then draw more (seed 17637) | One | Open |
-| Once another copy has paid a pair's reference, its draw is passed by a later payment, which gets `no_cash` (seed 88451) | One | Open |
+| A retried pair paid alone, though open requests spent its cash and then drew more | 1 of 100,000 | Fixed |
+
+## 100,000 histories
+
+Seeds 1 to 100,000 took 8 minutes on four cores at 9b25c877. They had 311,322 pairs, 649,643 rows, 84,398 cuts and stops, 66,052 restarts and 18,903 second copies. In 897 cases a request passed a bound in a way that the model allows.
+
+Four disagreed. One was the last fault above, whose seed passes since 5110f729. The others still fail, and the model has not been widened to allow them.
+
+| Seed | What happens |
+| --- | --- |
+| 22160 | One copy repays a returned pair while another has its retry on the way, so the retry pays from other cash |
+| 72968 | A file's cut goes ahead of its payback, which changed nothing when it left. A payment arrives meanwhile and is returned, though it would have fitted in the file's order |
+| 88451 | Once another copy has paid a pair's reference, its draw is passed by a later payment of its clerk, which gets `no_cash` |
 
 ## Its own mistakes
 
