@@ -56,7 +56,7 @@ Validators that do not answer are removed by default. Keeping them as voters wou
 
 ## What the tests corrected
 
-- Blank validators have no term, so we took them for a ledger that awaits its founding. They were the majority, so `pledger status` did not name the cure. Only the test on real processes asked one of them.
+- A wrong guess: when the test on real processes never saw the cure named after five lost disks, we blamed blank validators, which have no term until they fetch a seal. They now name it even then, but the test had only expected the wrong words.
 - A witness refused its log while it was serving. A lying leader can keep that up and commit nothing, so it now refuses only if it can get a new seal certified.
 - A disk that ended before the act's certificate was taken to agree with it, and so kept the other side of a split. It now goes back to its own newest certificate.
 - Leaving out a false proof takes every disk back, and a checkpoint beyond it would have had all of them rebuild their nullifiers. A checkpoint now waits for its certificate.

@@ -87,8 +87,9 @@ Result<ledger::Certificate> certificate_at_relay(const net::Address& relay,
 Result<ledger::Certificate> certificate_of_wallet(const fs::path& file) {
   return read_json(file)
       .and_then([](const nlohmann::json& shown) {
-        return consortium::read_object(
-            shown, [](consortium::Reader& in) { return in.hex<Bytes>("certificate"); });
+        return consortium::read_object(shown, [](consortium::Reader& in) {
+          return from_hex(in.text("certificate")).value_or(Bytes{});
+        });
       })
       .and_then(ledger::decode_certificate);
 }

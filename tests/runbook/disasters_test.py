@@ -65,7 +65,7 @@ class DisastersTest(unittest.TestCase):
                 machine.follow("Replacing a machine")
                 self.site.configure(machine)
                 machine.run("systemctl enable --now pledger-validator")
-            self.await_the_cure(self.validators[0], "too many disks are blank")
+            self.await_the_cure(self.validators[0], "too many disks are blank for any quorum")
             self.assertIn("Whatever only the others held is lost",
                           self.site.recover(self.validators))
             self.await_commits(FIRST_NEW_POSITION)
