@@ -52,3 +52,5 @@ Each of the 17 in `tests/judge/planted` is caught, one of them by the wallet's o
 
 One more was never caught in 16,000, and is not kept: forgetting the order of admission at a restart. Probably the new transaction always shares a request's key with the one that is on its way, so that only one commits.
 Showing it would take a colleague beside a file of several transactions, which the search has not been tried on.
+
+Seed 88451 has since been fixed. A pair has no stake in cash, but the draw that is left of it does, so the judge now drops the unsent transactions behind a request that enters ahead of them in its lane. One that has been sent cannot be recalled.

@@ -100,6 +100,9 @@ class PairedAtTwoCopies : public Paired {
     order.is_pair = operations == kBoth;
     EXPECT_TRUE(other_->enter(order, {}));
   }
+  void enter_single_at_other(const wallet::Request& request) {
+    EXPECT_TRUE(other_->enter(wallet::order_of(request, "ana"), {}));
+  }
   void fail_at_other(const std::vector<pool::Operation>& operations) {
     enter_at_other(operations);
     loop.run_for(10s);
@@ -220,6 +223,18 @@ TEST_F(PairedAtTwoCopies, ADrawOnItsWayDoesNotCommitAloneIfItsPaymentFailsElsewh
   const std::string total = drawn();
   const bool is_paid = state_of("pay", "F").at("status") == "committed";
   EXPECT_EQ(total, is_paid ? "800.00" : "300.00");
+}
+
+// The refusal of G is being proved when the wallet reads that only the draw is left of F.
+// The cash is then 200.00, and 400.00 with that draw.
+TEST_F(PairedAtTwoCopies, ADrawWhosePaymentWasMadeElsewhereStaysAheadOfItsClerksNextRequest) {
+  enter_single_at_other({to_wallet(pool::Operation::pay), "F", {20'000}, consortium::kAlder});
+  enter_single_at_other({to_wallet(pool::Operation::draw), "H", {10'000}});
+  loop.run_for(400ms);
+  ASSERT_EQ(draw_and_pay(pair("F", "200"), 0).status, 202);
+  loop.run_for(500ms);
+  EXPECT_EQ(enter(half("pay", pair("G", "350"))).json().at("status"), "committed");
+  EXPECT_EQ(drawn(), "600.00");
 }
 
 // Whichever copy is first, and by however little.

@@ -8,8 +8,21 @@ namespace pledger::pool::judging {
 
 void Judge::enter(Want want) {
   PLEDGER_CHECK(want.ruling != Outcome::committed && !(want.is_blocked && want.admission));
-  erase(want.rank);
+  const Rank rank = want.rank;
+  const bool is_new = docket_.find(rank) == nullptr;
+  erase(rank);
   docket_.add(std::move(want));
+
+  // The half that another copy leaves of a pair enters ahead of requests that were judged without
+  // it. Those that have not been sent are judged again.
+  const Entry& entered = *docket_.find(rank);
+  if (!is_new || entered.want.ruling || rank == entered.lane->newest) return;
+  const auto is_later = [&](const Entry* entry) {
+    return entry->lane == entered.lane && entry->want.rank > rank;
+  };
+  for (const auto& [id, job] : jobs_) {
+    if (job.stage == Job::unsent && std::ranges::any_of(job.entries, is_later)) doom(id);
+  }
 }
 
 void Judge::erase(Rank rank) {
