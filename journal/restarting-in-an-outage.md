@@ -22,3 +22,9 @@ That happens when the wallet and the ledger stop within about a second of each o
 **The store may be an old image,** whose clerks have since been removed. It learns that only by catching up. So until then it takes entries and nothing else that acts, denies no reference, and tells nobody to wire.
 If it turns out to be an image, those entries are withdrawn. Holding them for approval would have kept more, but a party with one clerk has nobody to approve them.
 A removed clerk can read such an image during the outage, which was not so before.
+
+## Balances and history wait after all
+
+Storms with the seeds 8101 and 8104 broke the promise that a wallet shows no less than anyone knew when it started. No wallet can keep that and also show its last seal with no quorum.
+We kept the promise: a restarted wallet takes requests and answers about them, but its balances and history get `catching_up` until the ledger is back.
+The other way is to hold a wallet to that promise only once it says that it is ready. [This patch](restarting-in-an-outage.patch) changes the check so.

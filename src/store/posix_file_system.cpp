@@ -155,8 +155,9 @@ class PosixFileSystem final : public FileSystem {
     const int descriptor = ::openat(folder_.get(), name.c_str(), flags, 0640);
     if (descriptor < 0) return failure("open", path_ / name);
     const Result<int> direct = mode == Open::read ? -1 : open_for_read_back(name);
-    auto file = std::make_unique<PosixFile>(descriptor, direct.value_or(-1), path_ / name);
+    if (!direct) ::close(descriptor);
     PLEDGER_TRY(direct);
+    auto file = std::make_unique<PosixFile>(descriptor, *direct, path_ / name);
     if (mode == Open::update)
       PLEDGER_TRY(checked(settle_on_disk(descriptor), "sync", path_ / name));
     return file;

@@ -165,9 +165,7 @@ class RunningWallet final : public Wallet, Host {
 
   void when_current(Callback<Result<>> done) override {
     if (!is_ready_) {
-      const Result<> whole = !is_open()             ? catching_up()
-                             : outage_.has_doubts() ? in_doubt()
-                                                    : Result<>();
+      const Result<> whole = catching_up();
       return ports_.loop.post(lifetime_.guard(std::bind_front(std::move(done), whole)));
     }
     // Whichever comes first takes the callback: the seal, or the end of patience.
@@ -179,6 +177,10 @@ class RunningWallet final : public Wallet, Host {
   }
 
   void history(HistoryQuery query, Callback<Result<std::vector<HistoryEntry>>> done) override {
+    if (!is_ready_) {
+      const Result<std::vector<HistoryEntry>> none = catching_up();
+      return ports_.loop.post(lifetime_.guard(std::bind_front(std::move(done), none)));
+    }
     when_current(
         [this, query = std::move(query), done = std::move(done)](Result<> current) mutable {
           current ? more_history(std::move(query), std::move(done)) : done(fail(current.error()));

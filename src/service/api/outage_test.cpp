@@ -18,7 +18,7 @@ class Outage : public Story {
   }
 };
 
-TEST_F(Outage, ARestartedWalletTakesRequestsAndShowsWhatItsLastSealHolds) {
+TEST_F(Outage, ARestartedWalletTakesRequestsAndAnswersAboutOldOnes) {
   ASSERT_EQ(enter(draw("BEFORE", "10")).status, 200);
   loop.run_for(1s);
   stop_ledger();
@@ -30,9 +30,8 @@ TEST_F(Outage, ARestartedWalletTakesRequestsAndShowsWhatItsLastSealHolds) {
     EXPECT_EQ(ask_after("BEFORE").json()["status"], "committed");
     EXPECT_EQ(enter(draw("BEFORE", "10")).json()["repeat"], true);
     EXPECT_EQ(ask_after("DURING").json()["status"], "pending");
-    EXPECT_EQ(get("/v1/balances")["drawn"], "310.00");
-    EXPECT_EQ(get("/v1/balances")["ledger_reachable"], false);
-    EXPECT_EQ(get("/v1/history")["entries"][0]["ref"], "BEFORE");
+    EXPECT_EQ(get("/v1/balances")["error"]["code"], "catching_up");
+    EXPECT_EQ(get("/v1/history")["error"]["code"], "catching_up");
     EXPECT_EQ(call("", "GET /readyz").status, 503);
   }
   EXPECT_EQ(upload("ROW,draw,4\n").json()["pending"], 1);
