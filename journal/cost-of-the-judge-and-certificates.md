@@ -27,3 +27,14 @@ also reads 2 kB more for each seal, and each validator samples proofs on up to a
 
 Sixty validators at 500 transactions a second were timed only on a machine with other heavy load. Apart from sampling, each took 13.8, 12.2 and 13.0% of a core on 0.4, and 15.0, 13.6 and 13.6% with certificates.
 A request that needs change from the last transaction now also waits for its seal's sync and certificate. Signing on a small synced record, in place of the whole synced seal, is the untried way to shorten that.
+
+## Files and paybacks
+
+These three cases ran side by side on the same kind of machine, in turn with 0.4, on the seeds 7201 to 7203. Sharing the machine lengthens every wait. Every answer was right.
+
+| Case, in seconds | 3e96f673 | e30f916f |
+| --- | --- | --- |
+| `beside-files`, the slowest row | 15.4, 16.0, 16.1 | 11.0, 10.8, 10.6 |
+| Its p99 apart from rows | 1.181, 1.183, 1.176 | 1.183, 1.180, 1.199 |
+| `bank-file`, the slowest row | 73.1, 72.1, 72.8 | 74.3, 72.6, 72.8 |
+| `paybacks`, p99 | 1.42, 1.39, 1.32 | 1.31, 1.30, 1.42 |
