@@ -477,4 +477,5 @@ The file of a bug that is fixed in part says what is left.
 | [WIRE-18: the manual's program wired by the clerk's name](bugs/WIRE-18-the-manual-wired-by-name.md) | Fixed |
 | [WIRE-19: an import's summary said that another clerk wires what nobody was told to wire](bugs/WIRE-19-a-summary-that-named-a-wirer.md) | Fixed |
 | [TRUST-1: one validator made all others store a seal that it had made up](bugs/TRUST-1-one-validator-made-up-a-seal.md) | Fixed |
-| [TRUST-11: one draw too many after a recovery behind a partition](bugs/TRUST-11-one-draw-too-many-after-a-recovery.md) | Open |
+| [TRUST-11: a wallet's list of lost answers is wrong after a recovery behind a partition](bugs/TRUST-11-wrong-losses-after-a-recovery.md) | Open |
+| [TRUST-12: two requests were withdrawn with nobody asking](bugs/TRUST-12-withdrawn-with-nobody-asking.md) | Open |
