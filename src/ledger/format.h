@@ -6,8 +6,9 @@
 
 namespace pledger::ledger {
 
-// In format 1 each request spent a nullifier. Format 2 has request keys and larger boxes.
-enum class Format : uint8_t { v1 = 1, v2 = 2 };
+// In format 1 each request spent a nullifier. Format 2 has request keys and larger boxes. Format 3
+// has hints, leaves that cover their rows, outlines and loans.
+enum class Format : uint8_t { v1 = 1, v2 = 2, v3 = 3 };
 
 // What this release makes. It reads every earlier format too.
 inline constexpr Format kCurrentFormat = Format::v2;
