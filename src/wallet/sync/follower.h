@@ -35,6 +35,9 @@ class Listener {
   virtual void on_seal(const SealView& seal, std::span<const Finding> findings) = 0;
 };
 
+class SealSource;
+struct SourceParts;
+
 struct FollowerPorts {
   Loop& loop;
   Workers& workers;  // For scanning. Not the provers', or seals would wait behind proofs.
@@ -58,6 +61,8 @@ struct FollowerPorts {
   // itself.
   ledger::Epoch epoch = 0;
   std::function<void()> on_recovery = {};
+  // Without it, the follower reads scan files.
+  std::function<std::unique_ptr<SealSource>(const SourceParts&)> source = {};
 };
 
 struct Progress {

@@ -5,18 +5,10 @@
 
 #include "notes/scanner.h"
 #include "wallet/sync/file_stream.h"
+#include "wallet/sync/found_row.h"
 #include "wallet/sync/seal_view.h"
 
 namespace pledger::wallet {
-
-// A row whose tag names the member. See Finding.
-struct FoundRow {
-  ledger::Position position = 0;
-  notes::MemberId sender = 0;
-  notes::KeyNumber key_number = 0;
-  ledger::ScanRow scan;
-  std::optional<ledger::DetailRow> detail;
-};
 
 // Many seals are searched at once, on the workers. Used from one loop.
 class SealScanner {

@@ -1,0 +1,170 @@
+#include "wallet/sync/applier.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace pledger::wallet {
+
+Applier::Applier(const FollowerPorts& ports, const Keyring& keyring,
+                 std::vector<Listener*> listeners)
+    : ports_(ports),
+      keyring_(keyring),
+      listeners_(std::move(listeners)),
+      bookmark_(ports.store),
+      tree_(ports.store) {}
+
+Result<> Applier::load(const ledger::LedgerId& ledger) {
+  const auto waypoint = bookmark_.load(ledger);
+  PLEDGER_TRY(waypoint);
+  PLEDGER_TRY(tree_.load());
+  waypoint_ = *waypoint;
+  const auto head = bookmark_.is_certified() ? bookmark_.view_of_cursor(waypoint_) : waypoint_;
+  PLEDGER_TRY(head);
+  head_ = *head;
+  return {};
+}
+
+bool Applier::is_certified() const {
+  return head_ && (bookmark_.is_certified() || head_number() <= certified_);
+}
+
+void Applier::keep(ledger::Position position) {
+  PLEDGER_CHECK(is_telling_findings_ && position >= head_->tree.first() && position < reached());
+  tree_.keep(position, head_->tree);
+}
+
+ledger::TreePath Applier::path(ledger::Position position) const {
+  PLEDGER_CHECK(is_at_cursor());
+  return tree_.path(position, head_->tree);
+}
+
+void Applier::when_reached(ledger::Position end, Task task) {
+  waiters_.emplace(end, std::move(task));
+  wake_waiters();
+}
+
+Result<> Applier::forget_all() {
+  PLEDGER_CHECK(is_stopped_);
+  // Any seal that it has read may hold a transaction of the member's.
+  bookmark_.set_details_for_others(
+      std::max(bookmark_.details_for_others(), bookmark_.cursor().number));
+  PLEDGER_TRY(tree_.erase_saved());
+  return bookmark_.start_over().map([this] { bookmark_.save(); });
+}
+
+const notes::Member* Applier::member_in(const SealView& seal) const {
+  return seal.registry().find(keyring_.first_address());
+}
+
+bool Applier::is_applied(const SealView& seal) const {
+  return seal.header.number <= bookmark_.cursor().number;
+}
+
+bool Applier::needs_details(const SealView& seal, std::span<const FoundRow> found) const {
+  return !is_applied(seal) && std::ranges::any_of(found, [&](const FoundRow& row) {
+    if (row.detail || row.sender != member_in(seal)->id) return false;
+    return std::ranges::none_of(listeners_,
+                                [&](const Listener* listener) { return listener->made(row.scan); });
+  });
+}
+
+// A wallet that is being rebuilt reads seals faster than a disk takes its history.
+bool Applier::needs_disk(ledger::SealNumber seal) const {
+  return ports_.store.is_far_behind() || (seal > bookmark_.cursor().number && !ports_.may_hear());
+}
+
+// A restore cannot wait for a certificate, since years of history may come before the first.
+bool Applier::may_take(ledger::SealNumber seal) const {
+  return !bookmark_.is_certified() || seal <= certified_;
+}
+
+void Applier::rewind() {
+  bookmark_.rewind();
+  taken_ = waypoint_;
+  certified_ = 0;
+}
+
+void Applier::take(const SharedSeal& seal, std::span<const FoundRow> found, bool is_waypoint) {
+  const bool is_new = !is_applied(*seal);
+  const SharedSeal& skipped = seal->skipped_through;
+  // Nothing of the member's can be in the seals that were skipped.
+  PLEDGER_CHECK(!is_new ||
+                (skipped ? self() == nullptr : seal->tree.first() >= bookmark_.cursor().end));
+  if (is_new && !skipped && seal->tree.first() > reached())
+    tree_.skip(head_->tree, seal->tree.first());
+  if (skipped) bookmark_.skip(taken_->fields, skipped->fields);
+  bookmark_.advance(*seal);
+  taken_ = seal;
+  if (is_new || seal->header.number >= head_number()) head_ = seal;
+  if (is_new) {
+    tree_.advance(seal->tree);
+    tell(*seal, found);
+  }
+  if (skipped || is_waypoint) return save_waypoint(seal);
+  if (is_new && !found.empty()) save();
+}
+
+void Applier::tell(const SealView& seal, std::span<const FoundRow> found) {
+  std::vector<Finding> findings;
+  for (const FoundRow& row : found) {
+    findings.push_back({.position = row.position,
+                        .sender = row.sender,
+                        .scan = &row.scan,
+                        .detail = row.detail ? &*row.detail : nullptr,
+                        .key = &keyring_.keys().at(row.key_number)});
+  }
+  is_telling_findings_ = !findings.empty();
+  for (Listener* listener : listeners_) listener->on_seal(seal, findings);
+  is_telling_findings_ = false;
+}
+
+void Applier::wake_waiters() {
+  const bool is_level =
+      !is_stopped_ && is_at_cursor() && taken_ && taken_->header == head_->header && is_certified();
+  while (is_level && !waiters_.empty() && waiters_.begin()->first <= reached()) {
+    has_woken_ = true;
+    if (!bookmark_.is_certified() && !ports_.needs_every_row) {
+      bookmark_.set_certified(true);
+      save_at_once();
+    }
+    ports_.loop.post(lifetime_.guard(std::move(waiters_.extract(waiters_.begin()).mapped())));
+  }
+}
+
+void Applier::give_up_certificates() {
+  if (!has_woken_) bookmark_.set_certified(false);
+}
+
+Result<> Applier::start_over() {
+  PLEDGER_TRY(bookmark_.start_over());
+  waypoint_ = nullptr;
+  save_at_once();
+  return {};
+}
+
+void Applier::set_details_for_others(ledger::SealNumber last) {
+  if (bookmark_.details_for_others() == last) return;
+  bookmark_.set_details_for_others(last);
+  save_at_once();
+}
+
+void Applier::save_waypoint(const SharedSeal& seal) {
+  waypoint_ = seal;
+  bookmark_.set_waypoint(*seal);
+  save_at_once();
+}
+
+// Left to linger, it would reach the disk sooner in a wallet that has other things to write, and
+// a crash would show which kind this is.
+void Applier::save_at_once() {
+  save();
+  ports_.store.when_durable([] {});
+}
+
+void Applier::save() {
+  tree_.save();
+  bookmark_.save();
+}
+
+}  // namespace pledger::wallet
