@@ -120,6 +120,8 @@ class Contract {
                                                std::span<const Draft::Id> /*young*/) {
     return next(head);
   }
+  // Whether it owes a transaction that no request asks for yet, so that the wallet must stay open.
+  virtual bool has_duties() const { return false; }
   // Whether a draft that has been proved may be sent.
   virtual Review review(Draft::Id /*draft*/) { return Review::send; }
   // The draft has its receipt. Its seal is still to come.

@@ -74,6 +74,9 @@ class Marks final : public Contract {
   void on_entered(const RecordView&) override {}
   void on_settled(const RequestRecord&) override {}
   std::optional<Draft> next(const SealView& head) override;
+  bool has_duties() const override {
+    return saved_.recorded < std::max(saved_.wanted, wanted_for_held_);
+  }
   void on_dropped(Draft::Id) override { is_in_flight_ = false; }
   std::optional<std::vector<HistoryLine>> read(const SealView& seal, const Finding& finding,
                                                std::optional<Draft::Id> draft) override;

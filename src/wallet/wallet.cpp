@@ -74,18 +74,18 @@ class RunningWallet final : public Wallet, Host {
     client_.observe_outages([this] { on_stall(); }, may_hear);
     std::vector<Listener*> listeners = ports_.listeners;
     listeners.push_back(&reader_);
-    auto follower =
-        Follower::open({.loop = ports_.loop,
-                        .workers = ports_.scanning,
-                        .client = client_,
-                        .store = store_,
-                        .check_acts = ports_.check_acts,
-                        .scratch = {ports_.scratch_folder},
-                        .may_hear = may_hear,
-                        .on_starting_over = [this] { on_starting_over(); },
-                        .epoch = turning_back_.epoch(),
-                        .on_recovery = [this] { on_recovery(); }},
-                       client_.validators().ledger, notes::viewing_key(key_), std::move(listeners));
+    auto follower = ports_.open_follower({.loop = ports_.loop,
+                                          .workers = ports_.scanning,
+                                          .client = client_,
+                                          .store = store_,
+                                          .check_acts = ports_.check_acts,
+                                          .scratch = {ports_.scratch_folder},
+                                          .may_hear = may_hear,
+                                          .on_starting_over = [this] { on_starting_over(); },
+                                          .epoch = turning_back_.epoch(),
+                                          .on_recovery = [this] { on_recovery(); }},
+                                         client_.validators().ledger, notes::viewing_key(key_),
+                                         std::move(listeners));
     PLEDGER_TRY(follower);
     follower_ = std::move(*follower);
     outbox_.emplace(Outbox::Parts{ports_, contracts_, store_, client_, *follower_, book_, counters_,
@@ -107,6 +107,14 @@ class RunningWallet final : public Wallet, Host {
     return is_ready_ || (has_waited_for_quorum_ && !is_closing_ && follower_->was_level() &&
                          follower_->self() != nullptr && check_may_act_());
   }
+  bool is_at_rest() const override {
+    if (is_closing_ || !store_.is_all_saved() || !outbox_->is_empty()) return false;
+    if (follower_->failure() || reader_.fault()) return true;
+    if (!is_ready_ || !follower_->has_applied_head()) return false;
+    if (!follower_->check_key() || !losses_.check_confirmed()) return true;
+    return book_.pending().empty() && std::ranges::none_of(contracts_, &Contract::has_duties);
+  }
+
   void when_ready(Task task) override {
     if (is_ready_) return ports_.loop.post(lifetime_.guard(std::move(task)));
     awaiting_ready_.emplace_back(lifetime_.guard(std::move(task)));

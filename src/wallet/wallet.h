@@ -26,6 +26,8 @@ struct Ports {
   // Must have the wallet destroyed later, and opened again on its storage. The store has changed in
   // a way that contracts take in only at a start.
   std::function<void()> reopen = [] {};
+  // A host gives its own, which reads no feed.
+  std::function<decltype(Follower::open)> open_follower = Follower::open;
 };
 
 struct Options {
@@ -101,6 +103,8 @@ class Wallet {
   // ledger is stopped. Otherwise what returns a Result fails with `catching_up`. Until it is ready,
   // so does whatever could show less than it once confirmed.
   virtual bool is_open() const = 0;
+  // Whether closing it would lose and delay nothing, until a clerk or a row for it comes.
+  virtual bool is_at_rest() const = 0;
   virtual void when_ready(Task task) = 0;
   // Runs `task` once the wallet shows all that had committed before this call.
   virtual void catch_up(Task task) = 0;

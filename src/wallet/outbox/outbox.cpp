@@ -70,6 +70,8 @@ bool Outbox::start_next() {
       ledger::format_of(head.fields) != ledger::kCurrentFormat) {
     return false;
   }
+  if (!parts_.follower.has_applied_head()) return false;
+  if (!parts_.ports.proving.take_core(lifetime_.guard([this] { dispatch(); }))) return false;
   std::optional<Draft> draft;
   is_drafting_ = true;
   for (size_t asked = 0; asked < parts_.contracts.size() && !draft; ++asked) {
@@ -78,6 +80,7 @@ bool Outbox::start_next() {
     if (draft) begin(contract, *draft, head);
   }
   is_drafting_ = false;
+  if (!draft) parts_.ports.proving.free_core();
   if (std::exchange(has_joined_, false) && !draft) confirmer_.ask_for(confirmer_.next_call());
   if (!parts_.book.pending().empty() && (!draft || !draft->is_full)) {
     meter_.on_spare_start(parts_.ports.loop.now());
@@ -197,6 +200,7 @@ void Outbox::prove(Attempt& attempt, Built built) {
 
 void Outbox::free_prover() {
   pacer_.on_end();
+  parts_.ports.proving.free_core();
   wake();
 }
 

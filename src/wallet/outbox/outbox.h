@@ -53,6 +53,7 @@ class Outbox {
 
   // The records that hold every outcome given so far end here.
   ledger::Position committed_end() const { return committed_end_; }
+  bool is_empty() const { return attempts_.empty(); }
   const std::optional<Error>& fault() const { return fault_; }
 
  private:

@@ -24,6 +24,11 @@ class Proving {
   virtual Duration proof_time() const = 0;
   virtual void prove(const ledger::LedgerId& ledger, Built built,
                      Callback<Result<ledger::Transaction>> done) = 0;
+
+  // Where wallets share the cores, each takes one before it drafts, so that no proof waits while
+  // its root grows old. If none is free, `try_again` runs when it is this wallet's turn.
+  virtual bool take_core(Task /*try_again*/) { return true; }
+  virtual void free_core() {}
 };
 
 // Runs `prover` on `workers`, which should have a thread for each of `cores`.

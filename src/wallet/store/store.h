@@ -49,6 +49,7 @@ class Store {
   // With `patience` the sync may start that much later, and so serve more writes.
   void when_durable(Task task, Duration patience = {});
 
+  bool is_all_saved() const { return open_.empty() && !writing_; }
   // Whether the unsaved writes are as many as one batch should have. Readers wait while a batch is
   // applied, so long work asks this between its slices, and others need not.
   bool is_full() const { return open_bytes_ >= kFullBytes; }

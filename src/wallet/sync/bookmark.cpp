@@ -16,18 +16,37 @@ uint64_t stretch_of(const ledger::SealHeader& header) {
   return (header.end + header.number * kRowsForEachSeal) / kRowsBetweenWaypoints;
 }
 
-}  // namespace
-
-Result<SharedSeal> Bookmark::load(const ledger::LedgerId& ledger) {
-  saved_.ledger = ledger;
-  const auto row = store_.get(Saved::kTable, {});
+Result<Bookmark::Saved> saved_in(const Store& store, const ledger::LedgerId& ledger) {
+  using Saved = Bookmark::Saved;
+  const auto row = store.get(Saved::kTable, {});
   PLEDGER_TRY(row);
-  if (!*row) return nullptr;
-  const auto saved = decode_versioned<Saved>(Saved::kVersion, **row);
-  PLEDGER_TRY(saved);
-  if (saved->ledger != ledger) {
+  if (!*row) return Saved{.ledger = ledger};
+  auto saved = decode_versioned<Saved>(Saved::kVersion, **row);
+  if (saved && saved->ledger != ledger) {
     return fail("wrong_ledger", "this wallet's store belongs to another ledger");
   }
+  return saved;
+}
+
+}  // namespace
+
+Result<ledger::SealHeader> Bookmark::cursor_in(const Store& store, const ledger::LedgerId& ledger) {
+  return saved_in(store, ledger).map([](const Saved& saved) { return saved.cursor; });
+}
+
+Result<> Bookmark::move_cursor(Store& store, const ledger::LedgerId& ledger,
+                               const ledger::SealHeader& cursor) {
+  return saved_in(store, ledger).map([&](Saved saved) {
+    saved.cursor = cursor;
+    saved.details_for_others = DetailNeed::kOpen;
+    store.erase(kHead, {});
+    store.put(Saved::kTable, {}, encode_versioned(Saved::kVersion, saved));
+  });
+}
+
+Result<SharedSeal> Bookmark::load(const ledger::LedgerId& ledger) {
+  const auto saved = saved_in(store_, ledger);
+  PLEDGER_TRY(saved);
   saved_ = *saved;
   if (!saved_.has_fields) return nullptr;
 

@@ -27,6 +27,12 @@ class Bookmark {
 
   explicit Bookmark(Store& store) : store_(store) {}
 
+  // For a wallet whose host reads the ledger, and which keeps only a cursor. Alone, it would read
+  // on from its last waypoint, or else from its admission.
+  static Result<ledger::SealHeader> cursor_in(const Store& store, const ledger::LedgerId& ledger);
+  static Result<> move_cursor(Store& store, const ledger::LedgerId& ledger,
+                              const ledger::SealHeader& cursor);
+
   // Returns the waypoint's view: null if the store is new.
   Result<SharedSeal> load(const ledger::LedgerId& ledger);
 

@@ -11,10 +11,40 @@ Bytes key_of(const NodeId& node) { return ordered_key(node.end(), node.level); }
 
 }  // namespace
 
+std::vector<LateNode> late_nodes_in(const TreeStep& step) {
+  std::vector<LateNode> nodes;
+  for (size_t level = 0; level < ledger::kTreeDepth; ++level) {
+    NodeId right = NodeId::above(step.first(), level);
+    right.index |= 1;
+    if (step.is_complete(right) && right.sibling().begin() < step.first())
+      nodes.push_back({right, step.complete_node(right)});
+  }
+  return nodes;
+}
+
+std::vector<LateNode> late_nodes_in_gap(const TreeStep& last, ledger::Position first) {
+  std::vector<LateNode> nodes;
+  for (size_t level = 0; level < ledger::kTreeDepth; ++level) {
+    NodeId right = NodeId::above(last.frontier().size, level);
+    right.index |= 1;
+    if (right.end() <= first) nodes.push_back({right, last.open_node(right)});
+  }
+  return nodes;
+}
+
+KeptLeaf KeptLeaf::in(const TreeStep& step, ledger::Position position) {
+  KeptLeaf leaf{position, step.frontier().size};
+  for (size_t level = 0; level < ledger::kTreeDepth; ++level) {
+    const NodeId sibling = NodeId::above(position, level).sibling();
+    if (step.is_complete(sibling)) leaf.siblings.push_back(step.complete_node(sibling));
+  }
+  return leaf;
+}
+
 Result<> SparseTree::load() {
-  auto leaves = store_.list_as<Leaf>(kLeaves);
+  auto leaves = store_.list_as<KeptLeaf>(kLeaves);
   PLEDGER_TRY(leaves);
-  for (Leaf& leaf : *leaves) leaves_[leaf.position] = std::move(leaf);
+  for (KeptLeaf& leaf : *leaves) leaves_[leaf.position] = std::move(leaf);
   const auto nodes = store_.list_as<LateNode>(kNodes);
   PLEDGER_TRY(nodes);
   for (const LateNode& node : *nodes) late_.emplace(node.id, node.hash);
@@ -26,35 +56,15 @@ Result<> SparseTree::erase_saved() {
   return store_.clear({kLeaves, kNodes});
 }
 
-void SparseTree::advance(const TreeStep& step) {
-  for (size_t level = 0; level < ledger::kTreeDepth; ++level) {
-    NodeId right = NodeId::above(step.first(), level);
-    right.index |= 1;
-    if (step.is_complete(right) && has_leaf_under(right.sibling())) {
-      late_.emplace(right, step.complete_node(right));
-      unsaved_.push_back(right);
-    }
+void SparseTree::add(std::span<const LateNode> nodes) {
+  for (const auto& [id, hash] : nodes) {
+    if (has_leaf_under(id.sibling()) && late_.emplace(id, hash).second) unsaved_.push_back(id);
   }
 }
 
-void SparseTree::skip(const TreeStep& last, ledger::Position first) {
-  for (size_t level = 0; level < ledger::kTreeDepth; ++level) {
-    NodeId right = NodeId::above(last.frontier().size, level);
-    right.index |= 1;
-    if (right.end() <= first && has_leaf_under(right.sibling())) {
-      late_.emplace(right, last.open_node(right));
-      unsaved_.push_back(right);
-    }
-  }
-}
-
-void SparseTree::keep(ledger::Position position, const TreeStep& step) {
-  Leaf leaf{position, step.frontier().size};
-  for (size_t level = 0; level < ledger::kTreeDepth; ++level) {
-    const NodeId sibling = NodeId::above(position, level).sibling();
-    if (step.is_complete(sibling)) leaf.siblings.push_back(step.complete_node(sibling));
-  }
-  store_.put(kLeaves, key_of(position), encode(leaf));
+void SparseTree::keep(KeptLeaf leaf) {
+  store_.put(kLeaves, key_of(leaf.position), encode(leaf));
+  const ledger::Position position = leaf.position;
   leaves_[position] = std::move(leaf);
 }
 
@@ -69,7 +79,7 @@ void SparseTree::forget(ledger::Position position) {
 }
 
 ledger::TreePath SparseTree::path(ledger::Position position, const TreeStep& step) const {
-  const Leaf& leaf = leaves_.at(position);
+  const KeptLeaf& leaf = leaves_.at(position);
   ledger::TreePath path;
   size_t early = 0;
   for (size_t level = 0; level < ledger::kTreeDepth; ++level) {

@@ -8,6 +8,25 @@
 
 namespace pledger::wallet {
 
+// A right-hand node that was completed after some of the leaves under its sibling.
+struct LateNode {
+  NodeId id;
+  ledger::TreeHash hash;
+};
+
+// All that the leaves from before a step can need of it.
+std::vector<LateNode> late_nodes_in(const TreeStep& step);
+// The same for the positions that a recovery has left empty after `last`, up to `first`.
+std::vector<LateNode> late_nodes_in_gap(const TreeStep& last, ledger::Position first);
+
+struct KeptLeaf {
+  ledger::Position position = 0;
+  uint64_t tree_size = 0;
+  std::vector<ledger::TreeHash> siblings;  // Those complete at `tree_size`, from level 0 up.
+
+  static KeptLeaf in(const TreeStep& step, ledger::Position position);
+};
+
 // A leaf is stored once, with the siblings that were complete at its own seal. Siblings that
 // complete later are shared by all the leaves beside them, so no leaf is ever written again.
 class SparseTree {
@@ -17,11 +36,14 @@ class SparseTree {
   Result<> erase_saved();
 
   // Takes the next seal's step. It writes nothing until `save`.
-  void advance(const TreeStep& step);
+  void advance(const TreeStep& step) { add(late_nodes_in(step)); }
   // A recovery has left the positions after `last` empty, up to `first`.
-  void skip(const TreeStep& last, ledger::Position first);
+  void skip(const TreeStep& last, ledger::Position first) { add(late_nodes_in_gap(last, first)); }
+  // Takes those of the nodes that its leaves need.
+  void add(std::span<const LateNode> nodes);
   // Keeps a leaf of the step that was last taken.
-  void keep(ledger::Position position, const TreeStep& step);
+  void keep(ledger::Position position, const TreeStep& step) { keep(KeptLeaf::in(step, position)); }
+  void keep(KeptLeaf leaf);
   void forget(ledger::Position position);
   // `step` is the last one taken.
   ledger::TreePath path(ledger::Position position, const TreeStep& step) const;
@@ -30,20 +52,10 @@ class SparseTree {
   void save();
 
  private:
-  struct Leaf {
-    ledger::Position position = 0;
-    uint64_t tree_size = 0;
-    std::vector<ledger::TreeHash> siblings;  // Those complete at `tree_size`, from level 0 up.
-  };
-  struct LateNode {
-    NodeId id;
-    ledger::TreeHash hash;
-  };
-
   bool has_leaf_under(const NodeId& node) const;
 
   Store& store_;
-  std::map<ledger::Position, Leaf> leaves_;
+  std::map<ledger::Position, KeptLeaf> leaves_;
   std::map<NodeId, ledger::TreeHash> late_;
   std::vector<NodeId> unsaved_;
 };

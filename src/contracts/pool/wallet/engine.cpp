@@ -262,6 +262,11 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
   return draft;
 }
 
+bool Engine::has_duties() const {
+  return !unasked_requests(book(), holdings_->total(), 1).empty() ||
+         !holdings_->under_keys_before(host_->follower().self()->key_number()).empty();
+}
+
 void Engine::tidy_later() {
   const Duration pause(crypto::random_below(2 * plan::kTidyPause.count()));
   host_->loop().after(pause, lifetime_.guard([this] {

@@ -70,6 +70,7 @@ class Engine final : public wallet::Contract {
   void on_settled(const wallet::RequestRecord& record) override { open_->on_settled(record); }
   std::string about(const wallet::Request& request) const override;
   Result<> forget_feed() override;
+  bool has_duties() const override;
   std::optional<wallet::Draft> next(const wallet::SealView& head) override {
     return next_or_replace(head, {});
   }
