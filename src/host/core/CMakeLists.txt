@@ -1,0 +1,1 @@
+pledger_part(host_core DEPS pledger_wallet TEST_DEPS pledger_pool_wallet pledger_wallet_testing)

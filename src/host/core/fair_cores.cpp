@@ -1,0 +1,140 @@
+#include "host/core/fair_cores.h"
+
+#include "base/check.h"
+
+namespace pledger::host {
+
+class FairCores::Queue {
+ public:
+  struct Place {
+    size_t cores_held = 0;
+    uint64_t arrival = 0;
+    auto operator<=>(const Place&) const = default;
+  };
+
+  explicit Queue(size_t cores) : cores_(cores) {}
+
+  // Returns nothing if it has taken a core. Otherwise `grant` runs, on any thread, once it has.
+  std::optional<Place> take_or_wait(size_t cores_held, Task grant) {
+    const std::scoped_lock lock(mutex_);
+    if (load_.busy < cores_) {
+      load_.most_busy = std::max(load_.most_busy, ++load_.busy);
+      return std::nullopt;
+    }
+    return waiting_.emplace(Place{cores_held, arrivals_++}, std::move(grant)).first->first;
+  }
+
+  void move_up(Place& place, size_t cores_held) {
+    const std::scoped_lock lock(mutex_);
+    auto waiter = waiting_.extract(place);
+    if (!waiter) return;
+    place.cores_held = cores_held;
+    waiter.key() = place;
+    waiting_.insert(std::move(waiter));
+  }
+
+  void give_back() {
+    std::unique_lock lock(mutex_);
+    PLEDGER_CHECK(load_.busy > 0);
+    if (waiting_.empty()) return void(--load_.busy);
+    auto next = waiting_.extract(waiting_.begin());
+    lock.unlock();
+    next.mapped()();
+  }
+
+  void forget_waiters() {
+    const std::scoped_lock lock(mutex_);
+    waiting_.clear();
+  }
+
+  Load load() {
+    const std::scoped_lock lock(mutex_);
+    return {load_.busy, load_.most_busy, waiting_.size()};
+  }
+
+ private:
+  const size_t cores_;
+  std::mutex mutex_;
+  Load load_;
+  uint64_t arrivals_ = 0;
+  std::map<Place, Task> waiting_;
+};
+
+class FairCores::Share final : public wallet::Proving {
+ public:
+  Share(Loop& loop, const Options& options, std::shared_ptr<Queue> queue)
+      : loop_(loop), holding_(std::make_shared<Holding>(loop, options, std::move(queue))) {}
+
+  size_t slots() const override { return holding_->pooled.slots(); }
+  Duration proof_time() const override { return holding_->pooled.proof_time(); }
+
+  void prove(const ledger::LedgerId& ledger, wallet::Built built,
+             Callback<Result<ledger::Transaction>> done) override {
+    holding_->pooled.prove(ledger, std::move(built),
+                           [holding = holding_, done = std::move(done)](auto proved) mutable {
+                             done(std::move(proved));
+                           });
+  }
+
+  bool take_core(Task try_again) override {
+    if (std::exchange(has_turn_, false)) return true;
+    try_again_ = std::move(try_again);
+    if (place_) return false;
+    place_ = holding_->queue->take_or_wait(
+        holding_->cores, [&loop = loop_, self = std::weak_ptr(self_), queue = holding_->queue] {
+          loop.post([=] { self.expired() ? queue->give_back() : (*self.lock())->use_turn(); });
+        });
+    if (!place_) ++holding_->cores;
+    return !place_;
+  }
+
+  void free_core() override {
+    PLEDGER_CHECK(holding_->cores > 0);
+    --holding_->cores;
+    if (place_) holding_->queue->move_up(*place_, holding_->cores);
+    holding_->queue->give_back();
+  }
+
+ private:
+  struct Holding {
+    Holding(Loop& loop, const Options& options, std::shared_ptr<Queue> queue)
+        : pooled(loop, options.workers, options.prover,
+                 std::min(options.cores, options.most_for_one), options.proof_time),
+          queue(std::move(queue)) {}
+    ~Holding() {
+      for (; cores > 0; --cores) queue->give_back();
+    }
+
+    wallet::PooledProving pooled;
+    const std::shared_ptr<Queue> queue;
+    size_t cores = 0;
+  };
+
+  void use_turn() {
+    place_.reset();
+    ++holding_->cores;
+    has_turn_ = true;
+    std::exchange(try_again_, nullptr)();
+    if (std::exchange(has_turn_, false)) free_core();
+  }
+
+  Loop& loop_;
+  const std::shared_ptr<Holding> holding_;
+  const std::shared_ptr<Share*> self_ = std::make_shared<Share*>(this);
+  std::optional<Queue::Place> place_;
+  Task try_again_;
+  bool has_turn_ = false;
+};
+
+FairCores::FairCores(const Options& options)
+    : options_(options), queue_(std::make_shared<Queue>(options.cores)) {}
+
+FairCores::~FairCores() { queue_->forget_waiters(); }
+
+std::unique_ptr<wallet::Proving> FairCores::share_on(Loop& loop) const {
+  return std::make_unique<Share>(loop, options_, queue_);
+}
+
+FairCores::Load FairCores::load() const { return queue_->load(); }
+
+}  // namespace pledger::host

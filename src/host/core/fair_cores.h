@@ -1,0 +1,44 @@
+// Shares the provers' cores among wallets, so that one member's file cannot starve another.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "wallet/outbox/proving.h"
+
+namespace pledger::host {
+
+// A core that comes free goes to the waiting wallet that has the fewest, and among those to the one
+// that has waited longest. Thread-safe.
+class FairCores {
+ public:
+  struct Options {
+    Workers& workers;  // With a thread for each core, unless the prover burns no CPU time.
+    const proof::Prover& prover;
+    size_t cores = 1;
+    size_t most_for_one = 8;
+    Duration proof_time{};  // As for wallet::PooledProving.
+  };
+  struct Load {
+    size_t busy = 0;
+    size_t most_busy = 0;
+    size_t waiting = 0;  // Wallets.
+  };
+
+  explicit FairCores(const Options& options);
+  // Nobody gets a turn afterwards.
+  ~FairCores();
+
+  // For one wallet on that loop. A proof that outlives it keeps its core until it ends.
+  std::unique_ptr<wallet::Proving> share_on(Loop& loop) const;
+  Load load() const;
+
+ private:
+  class Queue;
+  class Share;
+
+  const Options options_;
+  const std::shared_ptr<Queue> queue_;
+};
+
+}  // namespace pledger::host

@@ -1,0 +1,331 @@
+#include "host/core/host.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "contracts/pool/wallet/test_party.h"
+
+namespace pledger::pool {
+namespace {
+
+using consortium::kAlder;
+using consortium::kMill;
+using consortium::kPress;
+
+struct PoolGuest final : host::Guest {
+  explicit PoolGuest(std::unique_ptr<Wallet> opened) : opened(std::move(opened)) {}
+  Wallet& wallet() override { return *opened; }
+  std::unique_ptr<Wallet> opened;
+};
+
+// A member is named by the index of its seed in the test ledger.
+class TestHost {
+ public:
+  explicit TestHost(TestWorld& world, std::initializer_list<MemberId> members = {kMill, kPress})
+      : world_(world) {
+    for (const MemberId member : members) stores[member] = std::make_shared<MemoryStorage>();
+    cut_power_and_restart();
+  }
+
+  host::Host* operator->() { return &*host_; }
+
+  void cut_power_and_restart() {
+    auto& loop = world_.loop;
+    host_.reset();
+    mail = mail->after_power_cut();
+    host_.emplace(host::Ports{{loop, loop, 2, world_.network, world_.network.directory(),
+                               consortium::check_acts},
+                              mail,
+                              {{loop, world_.network}, {loop, world_.network}},
+                              loop,
+                              loop,
+                              {loop, world_.ledger.prover(), 2, 8, 1s}},
+                  host::Options{.linger = 5s});
+    for (auto& [member, store] : stores) add(member, store->after_power_cut());
+    EXPECT_TRUE(host_->start());
+    for (const MemberId member : awake_) host_->wake(seats_.at(member));
+    loop.run_for(1s);
+  }
+
+  void add(MemberId member,
+           std::shared_ptr<MemoryStorage> store = std::make_shared<MemoryStorage>()) {
+    stores[member] = std::move(store);
+    const auto open_storage = [=, this]() -> Result<std::shared_ptr<wallet::Storage>> {
+      awake_.insert(member);
+      // The host waits until it is the last holder.
+      return std::shared_ptr<wallet::Storage>(stores.at(member).get(),
+                                              [kept = stores.at(member)](auto*) {});
+    };
+    const auto open = [=, this](wallet::Ports ports) {
+      return Wallet::open(world_.ledger.genesis().seeds.at(member), world_.network.directory(),
+                          pool_alone(), std::move(ports))
+          .map([](auto wallet) -> std::unique_ptr<host::Guest> {
+            return std::make_unique<PoolGuest>(std::move(wallet));
+          });
+    };
+    seats_[member] = host_->add({viewing_key(world_.ledger.key(member)), open_storage, open,
+                                 [=, this] { awake_.erase(member); }},
+                                member % 2);
+  }
+
+  Result<host::Guest*> visit(MemberId member) {
+    std::optional<Result<host::Guest*>> guest;
+    host_->visit(seats_.at(member), [&](Result<host::Guest*> result) { guest = result; });
+    world_.loop.run_until([&] { return guest.has_value(); }, 60s);
+    return guest.value();
+  }
+
+  Wallet& wallet_of(MemberId member) {
+    for (int tries = 0; tries < 200; ++tries) {
+      if (const auto guest = visit(member); guest && (*guest)->wallet().ready()) break;
+      world_.loop.run_for(100ms);
+    }
+    return visit(member).value()->wallet();
+  }
+
+  std::optional<Outcome> ask(MemberId member, Order order) {
+    const auto outcome = std::make_shared<std::optional<Outcome>>();
+    EXPECT_TRUE(wallet_of(member).enter(
+        std::move(order), {.final = [=](const Answer& a) { *outcome = outcome_of(a.state); }}));
+    world_.loop.run_until([&] { return outcome->has_value(); }, 60s);
+    return *outcome;
+  }
+
+  void wait_until_all_sleep() {
+    world_.loop.run_for(1s);
+    EXPECT_TRUE(world_.loop.run_until([&] { return host_->tally().open == 0; }, 120s));
+  }
+
+  // It has what a lone wallet finds from the seed, and the path of every note.
+  void expect_as_if_alone(MemberId member) {
+    wait_until_all_sleep();
+    TestParty alone(world_, member);
+    const Balances balances = alone.balances();
+    EXPECT_EQ(standing_of(wallet_of(member)).value().balances, balances);
+    std::vector<HistoryEntry> history;
+    wallet_of(member).history({.newest_first = false, .limit = 5000},
+                              [&](auto entries) { history = entries.value(); });
+    world_.loop.run_for(100ms);
+    for (HistoryEntry& entry : history) entry.clerk.clear();
+    EXPECT_EQ(history, alone.history());
+    const std::string ref = "ALL-" + std::to_string(world_.ledger.seals().size());
+    EXPECT_EQ(ask(member, draw(ref, balances.room.cents)), Outcome::committed);
+    EXPECT_EQ(ask(member, repay(ref, balances.limit().cents)), Outcome::committed);
+    EXPECT_EQ(wallet_of(member).counters().faults, 0U);
+  }
+
+  std::shared_ptr<MemoryStorage> mail = std::make_shared<MemoryStorage>();
+  std::map<MemberId, std::shared_ptr<MemoryStorage>> stores;
+
+ private:
+  TestWorld& world_;
+  std::map<MemberId, host::Seat> seats_;
+  std::set<MemberId> awake_;
+  std::optional<host::Host> host_;
+};
+
+struct HostedWorld : TestWorld {
+  void from_alder(Operation operation, MemberId to, int64_t cents) {
+    ledger.seal();
+    ledger.commit(kAlder, {operation, "A-" + std::to_string(ledger.seals().size()), {cents}, to});
+  }
+
+  bool has_fetched_seal(ledger::SealNumber seal) const {
+    return std::ranges::count(network.fetched, seal, &protocol::FeedRange::first) > 0;
+  }
+};
+
+class Hosting : public ::testing::Test, public HostedWorld {};
+
+TEST_F(Hosting, WakingFetchesNothingAndWaitsForNoSealHoweverLongTheWalletSlept) {
+  TestHost host(*this);
+  EXPECT_EQ(host.ask(kMill, draw("INV-1", 1000)), Outcome::committed);
+  host.wait_until_all_sleep();
+  const size_t syncs = host.stores[kMill]->syncs();
+  const size_t mail_bytes = host.mail->size_bytes();
+  add_seals(*this, 150);
+  loop.run_for(5s);
+  EXPECT_EQ(host.stores[kMill]->syncs(), syncs);
+  EXPECT_LT(host.mail->size_bytes(), mail_bytes + 1000);
+
+  for (auto& relay : network.relays) relay.silent = true;
+  const Instant before = loop.now();
+  EXPECT_TRUE(host.wallet_of(kMill).ready());
+  EXPECT_EQ(loop.now(), before);
+  for (auto& relay : network.relays) relay.silent = false;
+  host.expect_as_if_alone(kMill);
+}
+
+TEST_F(Hosting, ASleepingWalletWakesToGiveBackWhatItsBankHasCut) {
+  TestHost host(*this);
+  host.wait_until_all_sleep();
+  const Amount room = ledger.restore(kMill).balances.room;
+  from_alder(Operation::cut, kMill, 500);
+  host.wait_until_all_sleep();
+  EXPECT_EQ(ledger.restore(kMill).balances.room, room - Amount{500});
+}
+
+TEST_F(Hosting, ASavedRequestCommitsAfterACrashWithNoClerkThere) {
+  TestHost host(*this);
+  bool is_saved = false;
+  ASSERT_TRUE(host.wallet_of(kPress).enter(draw("INV-1", 700),
+                                           {.saved = [&](const Answer&) { is_saved = true; }}));
+  ASSERT_TRUE(loop.run_until([&] { return is_saved; }, 1s));
+  host.cut_power_and_restart();
+  host.wait_until_all_sleep();
+  EXPECT_EQ(ledger.restore(kPress).balances.room, Amount{49300});
+}
+
+TEST_F(Hosting, ANewcomerNeedsNoneOfThePast) {
+  add_seals(*this, 5);
+  TestHost host(*this, {});
+  ledger.add_seed(notes::random_seed());
+  const MemberId loom = ledger.genesis().seeds.size() - 1;
+  network.fetched.clear();
+  host.add(loom);
+  EXPECT_EQ(host.wallet_of(loom).enter(draw("EARLY", 1), {}).error().code, "not_a_member");
+  ledger.enact(consortium::Admit{
+      {consortium::enrolment_of("loom", notes::Role::exporter, ledger.key(loom))}});
+  from_alder(Operation::grant, loom, 900);
+  loop.run_for(1s);
+  EXPECT_EQ(host.ask(loom, draw("INV-1", 800)), Outcome::committed);
+  EXPECT_FALSE(has_fetched_seal(1));
+}
+
+TEST_F(Hosting, AStoreMovesFromALoneWalletToTheHostAndBack) {
+  TestHost host(*this, {kPress});
+  std::optional<TestParty> alone(std::in_place, *this, kMill);
+  alone->ask(draw("ALONE", 100));
+  add_seals(*this, 60);
+  loop.run_for(3s);
+  const auto store = alone->storage;
+  alone.reset();
+  from_alder(Operation::grant, kMill, 900);
+  add_seals(*this, 9);
+  loop.run_for(1s);
+  host.add(kMill, store);
+  host.expect_as_if_alone(kMill);
+
+  host.wait_until_all_sleep();
+  add_seals(*this, 9);
+  expect_can_spend_everything(
+      alone.emplace(*this, kMill, PartyOptions(), host.stores[kMill]->after_power_cut()));
+}
+
+TEST_F(Hosting, AnOldBackupIsServedFromTheMail) {
+  TestHost host(*this);
+  host.ask(kMill, draw("INV-1", 100));
+  host.wait_until_all_sleep();
+  const auto backup = host.stores[kMill]->after_power_cut();
+  for (int grant = 0; grant < 70; ++grant) from_alder(Operation::grant, kMill, 1);
+  host.ask(kMill, draw("INV-2", 100));
+  host.wait_until_all_sleep();
+  host.stores[kMill] = backup;
+  network.fetched.clear();
+  EXPECT_EQ(standing_of(host.wallet_of(kMill)).value().balances, ledger.restore(kMill).balances);
+  EXPECT_FALSE(has_fetched_seal(1));
+}
+
+TEST_F(Hosting, ANewKeyFindsTheWholeHistoryAndShutsTheOldHostOut) {
+  TestHost old_host(*this);
+  TestHost new_host(*this, {});
+  old_host.ask(kMill, draw("INV-1", 100));
+  old_host.wait_until_all_sleep();
+  const Balances before = ledger.restore(kMill).balances;
+  const MemberId renewed = ledger.renew(kMill);
+  new_host.add(renewed);
+  EXPECT_EQ(new_host.wallet_of(renewed).follower().self(), nullptr);
+  from_alder(Operation::grant, kMill, 900);
+  new_host.expect_as_if_alone(renewed);
+  EXPECT_EQ(old_host.wallet_of(kMill).enter(draw("LATE", 1), {}).error().code, "locked");
+  EXPECT_EQ(standing_of(old_host.wallet_of(kMill)).value().balances, before);
+}
+
+TEST_F(Hosting, ItHoldsNoBanksWallet) {
+  TestHost host(*this, {kAlder});
+  loop.run_for(2s);
+  EXPECT_EQ(host.visit(kAlder).value()->wallet().enter(draw("X", 1), {}).error().code, "bank");
+}
+
+TEST_F(Hosting, ADamagedStoreStopsOnlyItsMember) {
+  TestHost host(*this);
+  host.wait_until_all_sleep();
+  host.stores[kMill]->damage_table("sync.cursor");
+  from_alder(Operation::grant, kMill, 900);
+  EXPECT_EQ(host.visit(kMill).error().code, "storage");
+  EXPECT_EQ(host->tally().failing, 1U);
+  host.expect_as_if_alone(kPress);
+}
+
+TEST_F(Hosting, ARecoveryTurnsBackTheOpenAndTheSleepingAlike) {
+  TestHost host(*this);
+  for (const MemberId member : {kMill, kPress}) host.ask(member, draw("KEPT", 100));
+  add_seals(*this, 3);
+  loop.run_for(1s);
+  const ledger::SealNumber kept = ledger.anchor().seal;
+  host.ask(kPress, draw("LOST", 20));
+  host.wait_until_all_sleep();
+  host.ask(kMill, draw("LOST", 20));
+  loop.run_for(1s);
+  network.recover(kept);
+  loop.run_for(20s);
+  for (const MemberId member : {kMill, kPress}) {
+    EXPECT_EQ(host.wallet_of(member).losses().all().size(), 1U);
+    host.wallet_of(member).confirm_losses();
+    EXPECT_EQ(host.ask(member, draw("LOST", 20)), Outcome::committed);
+    host.expect_as_if_alone(member);
+  }
+}
+
+TEST_F(Hosting, OneMembersFileDelaysAnothersDrawByLessThanAProof) {
+  TestHost host(*this);
+  std::vector<Order> file;
+  file.reserve(3000);
+  for (int row = 0; row < 3000; ++row) file.push_back(draw(std::to_string(row), 1));
+  ASSERT_TRUE(host.wallet_of(kMill).enter_file(file, {}, {}));
+  ASSERT_TRUE(loop.run_until([&] { return host->provers().busy == 2; }, 5s));
+  const Instant before = loop.now();
+  EXPECT_EQ(host.ask(kPress, draw("INV-1", 1)), Outcome::committed);
+  EXPECT_LT(loop.now() - before, 2s);
+  EXPECT_GT(host.wallet_of(kMill).pending().size(), 2000U);
+  host.wait_until_all_sleep();
+  EXPECT_EQ(host->provers().most_busy, 2U);
+  EXPECT_EQ(host->provers().busy, 0U);
+}
+
+TEST(HostingProperty, AnyHistoryOfCrashesAndLostStoresGivesALoneWalletsStatement) {
+  const char* asked = std::getenv("PLEDGER_SEEDS");
+  for (int seed = 0; seed < (asked != nullptr ? std::stoi(asked) : 12) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    HostedWorld world;
+    world.network.keeps_certificate = [](ledger::SealNumber seal) { return seal % 7 == 0; };
+    TestHost host(world);
+    auto old_mail = host.mail->after_power_cut();
+    for (int step = 0; step < 40; ++step) {
+      const MemberId member = random() % 2 == 0 ? kMill : kPress;
+      const std::array<std::function<void()>, 8> events{
+          [&] { world.from_alder(Operation::grant, member, 1 + step); },
+          [&] { add_seals(world, random() % 9); },
+          [&] { EXPECT_TRUE(host.wallet_of(member).enter(draw(std::to_string(step), 5), {})); },
+          [&] { EXPECT_EQ(host.ask(member, draw(std::to_string(step), 7)), Outcome::committed); },
+          [&] { host.wait_until_all_sleep(); },
+          [&] { host.cut_power_and_restart(); },
+          [&] {
+            old_mail = random() % 3 == 0 ? std::make_shared<MemoryStorage>()
+                                         : host.mail->after_power_cut();
+          },
+          [&] {
+            host.mail = old_mail;
+            host.cut_power_and_restart();
+          }};
+      events[random() % events.size()]();
+      world.loop.run_for(random() % 1500 * 1ms);
+    }
+    for (const MemberId member : {kMill, kPress}) host.expect_as_if_alone(member);
+  }
+}
+
+}  // namespace
+}  // namespace pledger::pool

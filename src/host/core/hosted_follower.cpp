@@ -1,0 +1,286 @@
+#include "host/core/hosted_follower.h"
+
+#include "wallet/sync/bookmark.h"
+#include "wallet/sync/keyring.h"
+
+namespace pledger::host {
+namespace {
+
+// It is *level* while it has all its mail. Its head is then the window's, and moves with no work
+// here. Otherwise its head is the last seal that it took, and it is collecting the rest.
+class HostedFollower final : public wallet::Follower, Window::Addressee {
+ public:
+  HostedFollower(const Lodging& lodging, const wallet::FollowerPorts& ports,
+                 const ledger::LedgerId& ledger, const notes::ViewingKey& key,
+                 std::vector<wallet::Listener*> listeners)
+      : window_(lodging.window),
+        seat_(lodging.seat),
+        may_borrow_confirmation_(lodging.was_at_rest),
+        ports_(ports),
+        ledger_(ledger),
+        listeners_(std::move(listeners)),
+        keyring_(ports.store, key),
+        tree_(ports.store) {
+    window_.add(seat_, *this);
+  }
+
+  ~HostedFollower() override { window_.remove(seat_); }
+
+  Result<> start() {
+    const auto cursor = wallet::Bookmark::cursor_in(ports_.store, ledger_);
+    PLEDGER_TRY(cursor);
+    PLEDGER_TRY(tree_.load());
+    PLEDGER_TRY(keyring_.load());
+    cursor_ = *cursor;
+    if (cursor_.number > 0) {
+      // It may have shown any head of the host's, and has saved only those with mail.
+      own_head_ = window_.lost_head_since(epoch_);
+      if (!own_head_) own_head_ = view_of(cursor_);
+    }
+    ports_.client.observe_validators(lifetime_.guard([this](const ledger::ValidatorSet& set) {
+      if (std::exchange(epoch_, set.epoch()) < set.epoch()) on_recovery();
+    }));
+    collect();
+    return {};
+  }
+
+  // Whoever looks may be waiting for a later seal.
+  const SharedSeal& head() const override {
+    if (!edge_) return own_head_;
+    if (!std::exchange(is_watching_, true)) window_.watch(seat_);
+    return window_.head();
+  }
+  bool is_certified() const override { return newest() != nullptr; }
+  bool was_level() const override { return was_level_; }
+  bool has_applied_head() const override { return edge_ && telling_ == nullptr; }
+  const notes::Member* self() const override {
+    return newest() ? newest()->registry().find(keyring_.first_address()) : nullptr;
+  }
+  Result<> check_key() const override { return keyring_.check(self()); }
+
+  void keep(ledger::Position position) override {
+    PLEDGER_CHECK(telling_ != nullptr);
+    const auto letter = std::ranges::find(telling_->letters, position,
+                                          [](const Letter& each) { return each.leaf.position; });
+    PLEDGER_CHECK(letter != telling_->letters.end());
+    tree_.keep(letter->leaf);
+  }
+  void forget(ledger::Position position) override { tree_.forget(position); }
+  ledger::TreePath path(ledger::Position position) const override {
+    PLEDGER_CHECK(has_applied_head());
+    bring_tree_to_head();
+    return tree_.path(position, window_.head()->tree);
+  }
+
+  void when_reached(ledger::Position end, Task task) override {
+    waiters_.emplace(end, std::move(task));
+    wake_waiters();
+  }
+
+  void catch_up(Task task) override {
+    if (std::exchange(may_borrow_confirmation_, false) && window_.is_level() && !is_stopped_) {
+      confirmed_ = window_.head()->header.end;
+      return when_reached(confirmed_, std::move(task));
+    }
+    ports_.client.confirm(
+        lifetime_.guard([this, task = std::move(task)](const protocol::Reply& reply) mutable {
+          confirmed_ = std::max(confirmed_, reply.receipt.position);
+          when_reached(reply.receipt.position, std::move(task));
+        }));
+  }
+
+  void stop() override {
+    leave_head();
+    is_stopped_ = true;
+    collecting_.reset();
+  }
+
+  void go_on() override {
+    is_stopped_ = false;
+    collect();
+  }
+
+  Result<> forget_all() override {
+    PLEDGER_CHECK(is_stopped_);
+    wallet::Bookmark bookmark(ports_.store);
+    PLEDGER_TRY(bookmark.load(ledger_));
+    PLEDGER_TRY(tree_.erase_saved());
+    return bookmark.start_over().map([&] { bookmark.save(); });
+  }
+
+  wallet::Progress progress() const override {
+    const ledger::SealHeader& header = newest() ? newest()->header : cursor_;
+    return {.reached = header.end,
+            .confirmed = confirmed_,
+            .fetched = window_.head() ? window_.head()->header.end : header.end,
+            .seal = header.number};
+  }
+
+  const std::optional<Error>& failure() const override {
+    return failure_ ? failure_ : window_.failure();
+  }
+
+ private:
+  const SharedSeal& newest() const { return edge_ ? window_.head() : own_head_; }
+
+  SharedSeal view_of(const ledger::SealHeader& header) const {
+    return dated(*window_.head(), header, *ports_.client.validators().set(), epoch_);
+  }
+
+  void on_recovery() {
+    stop();
+    ports_.loop.post(
+        lifetime_.guard([this] { ports_.on_recovery ? ports_.on_recovery() : go_on(); }));
+  }
+
+  void bring_tree_to_head() const {
+    if (edge_ != window_.edge())
+      tree_.add(Window::bridge_from(*std::exchange(edge_, window_.edge())));
+  }
+
+  void leave_head() {
+    if (std::exchange(edge_, nullptr)) own_head_ = window_.head();
+  }
+
+  void fall_behind() override {
+    leave_head();
+    ports_.client.follow_validators();
+    collect();
+  }
+
+  void on_head(const Parcel* parcel) override {
+    is_watching_ = false;
+    if (!edge_) return;
+    if (keyring_.lacks_keys(*window_.head()) || is_bank() || (parcel != nullptr && needs_disk())) {
+      edge_ = nullptr;
+      own_head_ = window_.last_head();
+      return collect();
+    }
+    if (parcel != nullptr) bring_tree_to_head();
+    tell(window_.head(), parcel);
+    wake_waiters();
+  }
+
+  bool is_bank() const {
+    const notes::Member* member = window_.head()->registry().find(keyring_.first_address());
+    return member != nullptr && member->role == notes::Role::bank;
+  }
+
+  bool needs_disk() const { return ports_.store.is_far_behind() || !ports_.may_hear(); }
+
+  void collect() {
+    if (is_stopped_ || failure_ || collecting_) return;
+    collecting_.emplace();
+    window_.collect(seat_, cursor_, collecting_->guard([this](const Result<Bundle>& bundle) {
+      collecting_.reset();
+      const Result<> taken = bundle ? take(*bundle) : fail(bundle.error());
+      if (taken) return;
+      failure_ = taken.error();
+      // The recovery may have kept another history than the one that it had read.
+      if (own_head_ && ledger::epoch_start_of(own_head_->fields).epoch < epoch_) on_recovery();
+    }));
+  }
+
+  Result<> take(const Bundle& bundle) {
+    if (is_bank()) return fail("bank", "a host holds no bank's wallet; run it on its own machine");
+    if (own_head_ &&
+        own_head_ == window_.lost_head_since(ledger::epoch_start_of(own_head_->fields).epoch))
+      return fail(wallet::contradiction(own_head_->header.number));
+    if (keyring_.lacks_keys(*window_.head())) {
+      PLEDGER_TRY(keyring_.learn(*window_.head()));
+      PLEDGER_TRY(wallet::Bookmark::move_cursor(ports_.store, ledger_, cursor_ = {}));
+      if (ports_.on_starting_over) ports_.on_starting_over();
+      collect();
+      return {};
+    }
+    if (!bundle.parcels.empty() && needs_disk()) {
+      ports_.store.when_durable(collecting_.emplace().guard([this] {
+        collecting_.reset();
+        collect();
+      }));
+      return {};
+    }
+    for (const auto& [bridge, parcel] : bundle.parcels) {
+      tree_.add(bridge);
+      tell(own_head_ = view_of(parcel.header), &parcel);
+      if (is_stopped_) return {};
+    }
+    if (!bundle.to_head) {
+      collect();
+      return {};
+    }
+    tree_.add(*bundle.to_head);
+    edge_ = window_.edge();
+    own_head_ = nullptr;
+    was_level_ = true;
+    tell(window_.head(), nullptr);
+    wake_waiters();
+    return {};
+  }
+
+  // A listener may stop the follower, and so replace `seal`.
+  void tell(SharedSeal seal, const Parcel* parcel) {
+    std::vector<wallet::Finding> findings;
+    if (parcel != nullptr) {
+      const Result<> moved = wallet::Bookmark::move_cursor(ports_.store, ledger_, parcel->header);
+      if (!moved) {
+        failure_ = moved.error();
+        return stop();
+      }
+      PLEDGER_CHECK(std::exchange(cursor_, parcel->header).number < parcel->header.number);
+      for (const Letter& letter : parcel->letters) {
+        findings.push_back({.position = letter.leaf.position,
+                            .sender = letter.sender,
+                            .scan = &letter.scan,
+                            .detail = letter.detail ? &*letter.detail : nullptr,
+                            .key = &keyring_.keys().at(letter.key_number)});
+      }
+    }
+    telling_ = parcel;
+    for (wallet::Listener* listener : listeners_) listener->on_seal(*seal, findings);
+    telling_ = nullptr;
+    if (parcel != nullptr) tree_.save();
+  }
+
+  void wake_waiters() {
+    while (edge_ && !waiters_.empty() && waiters_.begin()->first <= head()->header.end)
+      ports_.loop.post(lifetime_.guard(std::move(waiters_.extract(waiters_.begin()).mapped())));
+  }
+
+  Window& window_;
+  const Seat seat_;
+  bool may_borrow_confirmation_;
+  const wallet::FollowerPorts ports_;
+  const ledger::LedgerId ledger_;
+  const std::vector<wallet::Listener*> listeners_;
+  wallet::Keyring keyring_;
+  ledger::Epoch epoch_ = ports_.epoch;
+  ledger::SealHeader cursor_;  // The last seal that had mail.
+
+  mutable wallet::SparseTree tree_;
+  mutable std::shared_ptr<const Window::Edge> edge_;  // Where the tree is. Null unless it is level.
+  mutable bool is_watching_ = false;
+  SharedSeal own_head_;
+  const Parcel* telling_ = nullptr;
+
+  bool was_level_ = false;
+  bool is_stopped_ = false;
+  ledger::Position confirmed_ = 0;
+  std::multimap<ledger::Position, Task> waiters_;
+  std::optional<Error> failure_;
+  std::optional<Lifetime> collecting_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<wallet::Follower>> open_hosted_follower(
+    const Lodging& lodging, const wallet::FollowerPorts& ports, const ledger::LedgerId& ledger,
+    const notes::ViewingKey& key, std::vector<wallet::Listener*> listeners) {
+  auto follower =
+      std::make_unique<HostedFollower>(lodging, ports, ledger, key, std::move(listeners));
+  PLEDGER_TRY(follower->start());
+  return follower;
+}
+
+}  // namespace pledger::host

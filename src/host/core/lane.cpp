@@ -1,0 +1,223 @@
+#include "host/core/lane.h"
+
+#include "host/core/hosted_follower.h"
+
+namespace pledger::host {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kBetweenSweeps = 500ms;
+// A wallet that is not ready by then says so itself.
+constexpr Duration kPatienceForReady = 1s;
+constexpr Duration kPauseAfterFailure = 10s;
+constexpr Duration kBetweenTriesUnasked = 5min;
+// Clerks then find the disk's workers free, however many wallets have mail.
+constexpr size_t kMostOpeningUnasked = 2;
+
+}  // namespace
+
+void Lane::add(Seat seat, Member member) {
+  PLEDGER_CHECK(rooms_.emplace(seat, Room{.member = std::move(member)}).second);
+}
+
+void Lane::take(Post post) {
+  for (const Seat seat : window_.take(std::move(post))) wake(seat);
+  open_wanted();
+}
+
+bool Lane::refuses(const Room& room) const {
+  return room.refusal && parts_.loop.now() < room.refuses_until;
+}
+
+void Lane::visit(Seat seat, Visit visit) {
+  Room& room = rooms_.at(seat);
+  if (refuses(room)) return visit(fail(*room.refusal));
+  room.stays_until = parts_.loop.now() + parts_.linger;
+  if (room.receives) return visit(room.guest.get());
+  if (!window_.head()) {
+    return visit(fail(window_.failure().value_or(
+        Error{"catching_up", "the host is catching up with the ledger; try again in a moment"})));
+  }
+  if (room.stage == Stage::closed && occupied_.size() >= parts_.most_open)
+    return visit(fail("busy", "the host has too many wallets open; try again in a moment"));
+  room.visits.push_back(std::move(visit));
+  if (room.stage == Stage::closed) open(seat);
+}
+
+void Lane::wake(Seat seat) {
+  Room& room = rooms_.at(seat);
+  if (room.stage == Stage::open) return;
+  room.is_wanted = true;
+  if (room.stage != Stage::closed || refuses(room) || std::exchange(room.is_queued, true)) return;
+  wanted_.push_back(seat);
+  ++parts_.tally.awaiting_room;
+  open_wanted();
+}
+
+void Lane::shut(Seat seat, Error why, Task done) {
+  Room& room = rooms_.at(seat);
+  turn_away(room, why);
+  set_failing(room, false);
+  room.refusal = std::move(why);
+  room.refuses_until = Instant::max();
+  if (room.stage == Stage::closed) return done();
+  room.awaiting_close.push_back(std::move(done));
+  if (room.stage == Stage::open) close(seat, false);
+}
+
+void Lane::let_in(Seat seat) {
+  Room& room = rooms_.at(seat);
+  room.refusal.reset();
+  room.was_at_rest = false;
+  wake(seat);
+}
+
+// The last quarter of the room is for clerks.
+void Lane::open_wanted() {
+  while (window_.head() && !wanted_.empty() && opening_ < kMostOpeningUnasked &&
+         occupied_.size() * 4 < parts_.most_open * 3) {
+    const Seat seat = wanted_.front();
+    wanted_.pop_front();
+    --parts_.tally.awaiting_room;
+    Room& room = rooms_.at(seat);
+    room.is_queued = false;
+    if (room.is_wanted && room.stage == Stage::closed && !refuses(room)) open(seat);
+  }
+}
+
+void Lane::open(Seat seat) {
+  Room& room = rooms_.at(seat);
+  PLEDGER_CHECK(std::exchange(room.stage, Stage::opening) == Stage::closed);
+  occupied_.insert(seat);
+  ++opening_;
+  ++parts_.tally.open;
+  ++parts_.tally.openings;
+  offload(parts_.disk, parts_.loop, room.member.open_storage,
+          lifetime_.guard(std::bind_front(&Lane::on_storage, this, seat)));
+  if (!std::exchange(will_sweep_, true))
+    parts_.loop.after(kBetweenSweeps, lifetime_.guard([this] { sweep(); }));
+}
+
+void Lane::on_storage(Seat seat, Result<std::shared_ptr<wallet::Storage>> storage) {
+  Room& room = rooms_.at(seat);
+  --opening_;
+  open_wanted();
+  if (!storage) return on_failure(seat, storage.error());
+  room.storage = std::move(*storage);
+  if (refuses(room) || !window_.head()) return close(seat, false);
+  room.proving = parts_.cores.share_on(parts_.loop);
+  const auto reopen = [this, seat] {
+    if (rooms_.at(seat).stage != Stage::open) return;
+    close(seat, false);
+    wake(seat);
+  };
+  auto guest =
+      room.member.open({.loop = parts_.loop,
+                        .disk = parts_.disk,
+                        .scanning = parts_.building,
+                        .proving = *room.proving,
+                        .transport = parts_.transport,
+                        .storage = room.storage,
+                        .check_acts = parts_.check_acts,
+                        .reopen = [this, reopen] { parts_.loop.post(lifetime_.guard(reopen)); },
+                        .open_follower = std::bind_front(
+                            open_hosted_follower, Lodging{window_, seat, room.was_at_rest})});
+  if (!guest) return on_failure(seat, guest.error());
+  room.guest = std::move(*guest);
+  room.stage = Stage::open;
+  room.is_wanted = false;
+  room.guest->wallet().when_ready([this, &room] { receive(room); });
+  room.patience = parts_.loop.start_timer(kPatienceForReady, [this, &room] { receive(room); });
+}
+
+void Lane::receive(Room& room) {
+  room.receives = true;
+  room.patience.reset();
+  for (Visit& visit : std::exchange(room.visits, {})) visit(room.guest.get());
+}
+
+void Lane::on_failure(Seat seat, Error error) {
+  Room& room = rooms_.at(seat);
+  turn_away(room, error);
+  if (!refuses(room)) {
+    set_failing(room, true);
+    room.refusal = std::move(error);
+    room.refuses_until = parts_.loop.now() + kPauseAfterFailure;
+  }
+  close(seat, false);
+  room.patience = parts_.loop.start_timer(kBetweenTriesUnasked, [this, seat] { wake(seat); });
+}
+
+void Lane::turn_away(Room& room, const Error& error) {
+  for (Visit& visit : std::exchange(room.visits, {})) visit(fail(error));
+}
+
+void Lane::set_failing(Room& room, bool is_failing) {
+  if (std::exchange(room.is_failing, is_failing) == is_failing) return;
+  is_failing ? ++parts_.tally.failing : --parts_.tally.failing;
+}
+
+// Over half full, it also closes those whose clerks have been away longest.
+void Lane::sweep() {
+  std::vector<std::pair<Instant, Seat>> open;
+  for (const Seat seat : occupied_) {
+    Room& room = rooms_.at(seat);
+    if (room.stage != Stage::open) continue;
+    open.emplace_back(room.stays_until, seat);
+    const std::optional<Error> fault = room.guest->wallet().fault();
+    set_failing(room, fault && fault->code != "locked");
+  }
+  std::ranges::sort(open);
+  size_t left = open.size();
+  for (const auto& [stays_until, seat] : open) {
+    if (stays_until > parts_.loop.now() && left * 2 <= parts_.most_open) break;
+    Room& room = rooms_.at(seat);
+    if (!room.receives || room.guest->is_in_use() || !room.guest->wallet().is_at_rest()) continue;
+    if (!room.is_failing) parts_.on_rest(seat, room.guest->wallet().follower().progress().seal);
+    close(seat, !room.is_failing);
+    --left;
+  }
+  will_sweep_ = !occupied_.empty();
+  if (will_sweep_) parts_.loop.after(kBetweenSweeps, lifetime_.guard([this] { sweep(); }));
+}
+
+void Lane::close(Seat seat, bool is_at_rest) {
+  Room& room = rooms_.at(seat);
+  room.stage = Stage::closing;
+  room.was_at_rest = is_at_rest;
+  room.receives = false;
+  room.patience.reset();
+  room.guest.reset();
+  room.proving.reset();
+  let_go_of_storage(seat);
+}
+
+// Closing a store syncs it. A worker may still be reading it for the wallet that has gone.
+void Lane::let_go_of_storage(Seat seat) {
+  Room& room = rooms_.at(seat);
+  if (room.storage.use_count() > 1)
+    return parts_.loop.after(10ms, lifetime_.guard([this, seat] { let_go_of_storage(seat); }));
+  offload(
+      parts_.disk, parts_.loop,
+      [storage = std::move(room.storage),
+       on_rest = room.was_at_rest ? room.member.on_rest : nullptr]() mutable {
+        storage.reset();
+        if (on_rest) on_rest();
+        return true;
+      },
+      lifetime_.guard([this, seat](bool) { on_closed(seat); }));
+}
+
+void Lane::on_closed(Seat seat) {
+  Room& room = rooms_.at(seat);
+  room.stage = Stage::closed;
+  occupied_.erase(seat);
+  --parts_.tally.open;
+  for (Task& done : std::exchange(room.awaiting_close, {})) done();
+  for (Visit& waiting : std::exchange(room.visits, {})) visit(seat, std::move(waiting));
+  if (room.is_wanted) wake(seat);
+  open_wanted();
+}
+
+}  // namespace pledger::host

@@ -1,0 +1,97 @@
+// The members that share one loop. It opens a wallet when a clerk or mail comes for it, and closes
+// it once it has been at rest for a while.
+#pragma once
+
+#include <atomic>
+#include <deque>
+
+#include "host/core/fair_cores.h"
+#include "host/core/guest.h"
+#include "host/core/window.h"
+
+namespace pledger::host {
+
+// The guest is good until the task ends, and its wallet is ready unless that takes long.
+using Visit = Callback<Result<Guest*>>;
+
+// Any thread may read these.
+struct Tally {
+  std::atomic<size_t> open = 0;
+  std::atomic<size_t> awaiting_room = 0;  // Closed wallets with mail or work.
+  std::atomic<size_t> failing = 0;        // They do not open, or have a fault.
+  std::atomic<uint64_t> openings = 0;
+};
+
+// Used from its loop.
+class Lane {
+ public:
+  struct Parts {
+    Loop& loop;
+    wallet::Transport& transport;
+    Workers& disk;
+    Workers& building;
+    const FairCores& cores;
+    ledger::ActCheck check_acts;
+    Window::Collect collect;
+    std::function<void(Seat, ledger::SealNumber)> on_rest;  // As Mailroom's.
+    Tally& tally;
+    size_t most_open = 0;
+    Duration linger{};
+  };
+
+  explicit Lane(Parts parts) : parts_(std::move(parts)), window_(parts_.collect) {}
+
+  void add(Seat seat, Member member);
+  void take(Post post);
+  // These do what Host's do.
+  void visit(Seat seat, Visit visit);
+  void wake(Seat seat);
+  void shut(Seat seat, Error why, Task done);
+  void let_in(Seat seat);
+
+ private:
+  enum class Stage : uint8_t { closed, opening, open, closing };
+
+  struct Room {
+    Member member;
+    Stage stage = Stage::closed;
+    bool is_wanted = false;  // It must open, or open again, with no visit.
+    bool is_queued = false;
+    bool was_at_rest = true;
+    bool is_failing = false;
+    std::optional<Error> refusal;  // What visits get, until `refuses_until`.
+    Instant refuses_until;
+    Instant stays_until;
+    std::vector<Visit> visits;
+    std::vector<Task> awaiting_close;
+    std::shared_ptr<wallet::Storage> storage;
+    std::unique_ptr<wallet::Proving> proving;
+    std::unique_ptr<Guest> guest;
+    bool receives = false;  // Visits no longer wait.
+    Timer patience;
+  };
+
+  bool refuses(const Room& room) const;
+  void open_wanted();
+  void open(Seat seat);
+  void on_storage(Seat seat, Result<std::shared_ptr<wallet::Storage>> storage);
+  void receive(Room& room);
+  void on_failure(Seat seat, Error error);
+  void turn_away(Room& room, const Error& error);
+  void set_failing(Room& room, bool is_failing);
+  void sweep();
+  void close(Seat seat, bool is_at_rest);
+  void let_go_of_storage(Seat seat);
+  void on_closed(Seat seat);
+
+  const Parts parts_;
+  Window window_;
+  std::map<Seat, Room> rooms_;
+  std::set<Seat> occupied_;  // All that are not closed.
+  std::deque<Seat> wanted_;
+  size_t opening_ = 0;
+  bool will_sweep_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::host

@@ -1,0 +1,297 @@
+#include "host/core/mailroom.h"
+
+#include <spdlog/spdlog.h>
+
+#include "crypto/random.h"
+#include "ledger/system_fields.h"
+
+namespace pledger::host {
+namespace {
+
+constexpr std::string_view kSavedTable = "mail.state.1";  // It has one row, with no key.
+constexpr std::string_view kLostHeads = "mail.lost_heads.1";
+constexpr std::string_view kEnrolments = "mail.members.1";
+
+constexpr Duration kPauseAfterFalseSeals = std::chrono::seconds(1);
+
+}  // namespace
+
+Mailroom::Mailroom(ReadingPorts ports, Workers& disk, std::shared_ptr<wallet::Storage> storage,
+                   std::function<void(Post)> on_post)
+    : ports_(std::move(ports)),
+      on_post_(std::move(on_post)),
+      store_(ports_.loop, disk, std::move(storage)),
+      client_(ports_.loop, ports_.transport, ports_.validators) {}
+
+Result<> Mailroom::prepare(wallet::Store& store, const SealView& seal) {
+  wallet::Bookmark bookmark(store);
+  PLEDGER_TRY(bookmark.load(seal.ledger));
+  bookmark.advance(seal);
+  bookmark.set_waypoint(seal);
+  bookmark.save();
+  return {};
+}
+
+void Mailroom::add(Seat seat, const notes::ViewingKey& key) {
+  Member& member = members_[seat] = {key, {address_of(key)}};
+  if (search_) search_->add(seat, key);
+  if (head_) enrol(member);
+}
+
+void Mailroom::remove(Seat seat) {
+  store_.erase(kEnrolments, encode(members_.at(seat).enrolment.address));
+  members_.erase(seat);
+  unpublished_.erase(seat);
+  unposted_.erase(seat);
+  callers_.erase(seat);
+  lacking_past_.erase(seat);
+}
+
+Result<> Mailroom::start() {
+  const auto saved = store_.get_as<Saved>(kSavedTable, {});
+  PLEDGER_TRY(saved);
+  saved_ = saved->value_or(Saved());
+  const auto head = wallet::Bookmark(store_).load(ports_.validators->ledger);
+  PLEDGER_TRY(head);
+  head_ = *head;
+  if (head_) ports_.validators->note_governors(ledger::governors_hash(head_->fields));
+  PLEDGER_TRY(updates_.load(client_));
+  PLEDGER_TRY(load_lost_heads());
+  PLEDGER_TRY(load_enrolments());
+  confirm();
+  read_on();
+  if (failure_) return fail(*failure_);
+  if (head_) stop_at_head();
+  client_.observe_validators([this](const ledger::ValidatorSet& set) {
+    updates_.save(set);
+    if (saved_.epoch < set.epoch()) on_recovery(/*is_contradicted=*/false);
+  });
+  post();
+  return {};
+}
+
+Result<> Mailroom::load_lost_heads() {
+  const auto states = store_.list_as<ledger::PublicState>(kLostHeads);
+  PLEDGER_TRY(states);
+  for (const auto& [header, frontier, fields] : *states) {
+    const auto view =
+        wallet::resume_view(ports_.validators->ledger, header, frontier, wallet::fields_of(fields));
+    PLEDGER_TRY(view);
+    lost_heads_.push_back(*view);
+  }
+  return {};
+}
+
+Result<> Mailroom::load_enrolments() {
+  const auto saved = store_.list_as<Enrolment>(kEnrolments);
+  PLEDGER_TRY(saved);
+  std::map<notes::Address, Enrolment> unclaimed;
+  for (const Enrolment& enrolment : *saved) unclaimed[enrolment.address] = enrolment;
+  for (auto& [seat, member] : members_) {
+    if (!head_) break;
+    const auto claimed = unclaimed.extract(member.enrolment.address);
+    claimed ? void(member.enrolment = claimed.mapped()) : enrol(member);
+    if (member.enrolment.has_unread_mail) unposted_[seat];
+  }
+  for (const auto& [address, enrolment] : unclaimed) store_.erase(kEnrolments, encode(address));
+  return {};
+}
+
+void Mailroom::enrol(Member& member) {
+  const SealView& searched = sorter_ ? *sorter_->searched() : *head_;
+  const notes::Address address = member.enrolment.address;
+  save(member.enrolment = {.address = address,
+                           .since = searched.header.number,
+                           .was_stranger = head_->registry().find(address) == nullptr &&
+                                           searched.registry().find(address) == nullptr});
+}
+
+void Mailroom::save(const Enrolment& enrolment) {
+  store_.put(kEnrolments, encode(enrolment.address), encode(enrolment));
+}
+
+void Mailroom::note_mail(Seat seat, std::optional<Parcel> parcel) {
+  unposted_[seat] = std::move(parcel);
+  Enrolment& enrolment = members_.at(seat).enrolment;
+  if (!std::exchange(enrolment.has_unread_mail, true)) save(enrolment);
+}
+
+void Mailroom::on_rest(Seat seat, ledger::SealNumber read) {
+  const auto member = members_.find(seat);
+  if (member == members_.end() || member->second.last_mail > read || unposted_.contains(seat))
+    return;
+  Enrolment& enrolment = member->second.enrolment;
+  if (std::exchange(enrolment.has_unread_mail, false)) save(enrolment);
+}
+
+Mailroom::Status Mailroom::status() const {
+  return {.head = is_recovering_ ? nullptr : head_,
+          .is_level = head_ && has_met_keys_ && confirmed_ && head_->header.end >= *confirmed_,
+          .awaiting_past = lacking_past_.size(),
+          .past_reached = backfill_ ? backfill_->reached() : 0,
+          .failure = failure_ ? failure_ : store_.failure()};
+}
+
+// The search is made anew, since seals that turned out false may have given it false members.
+void Mailroom::read_on() {
+  sorter_.reset();
+  search_.reset();
+  unpublished_.clear();
+  const auto loaded = bookmark_.emplace(store_).load(ports_.validators->ledger);
+  if (!loaded) return stop(loaded.error());
+  filing_.emplace(head_, saved_.last_stop);
+  if (head_) {
+    search_.emplace(ports_.loop, ports_.workers, ports_.threads);
+    for (auto& [seat, member] : members_) {
+      search_->add(seat, member.key);
+      member.enrolment.since = std::min(member.enrolment.since, head_->header.number);
+    }
+    search_->find(head_, [this](const auto&) {
+      has_met_keys_ = true;
+      post();
+    });
+  }
+  const auto on_error = [this](const Error& error) {
+    if (error.code == wallet::kUncertified) return read_again_soon();
+    const bool is_contradicted = error.code == wallet::contradiction({}).code;
+    is_contradicted&& recovery_ahead() ? on_recovery(is_contradicted) : stop(error);
+  };
+  sorter_.emplace(
+      Sorter::Parts{ports_.loop, ports_.workers, client_, ports_.check_acts,
+                    search_ ? &*search_ : nullptr,
+                    head_ ? std::nullopt : std::optional(crypto::random<notes::Address>()),
+                    std::bind_front(&Mailroom::on_seal, this), on_error},
+      head_);
+}
+
+void Mailroom::read_again_soon() {
+  sorter_.reset();
+  ports_.loop.after(kPauseAfterFalseSeals, lifetime_.guard([this] {
+    if (!sorter_ && !is_recovering_ && !failure_) read_on();
+  }));
+}
+
+void Mailroom::on_seal(const SharedSeal& seal, Parcels parcels) {
+  client_.follow_validators();
+  if (is_recovering_) return;
+  bookmark_->advance(*seal);
+  filing_->add_seal(seal);
+  std::erase_if(parcels, [&](const auto& entry) { return !members_.contains(entry.first); });
+  for (const auto& [seat, parcel] : parcels) {
+    filing_->add_parcel(members_.at(seat).enrolment.address, parcel);
+    unpublished_[seat] = seal->header.number;
+  }
+  publish(std::move(parcels));
+}
+
+// Makes the last seal that was read the head, if it is certified.
+void Mailroom::publish(Parcels newest) {
+  const SharedSeal seal = filing_->last();
+  if (!seal || !seal->is_certified) return;
+  if (!head_ && seal->header.end < confirmed_.value_or(UINT64_MAX)) return;
+  const SharedSeal before = std::exchange(head_, seal);
+  Bridge bridge = filing_->write_to(shelves_);
+  save_head();
+  for (const auto& [seat, last] : std::exchange(unpublished_, {})) {
+    members_.at(seat).last_mail = last;
+    const bool is_alone = before->header.number + 1 == seal->header.number;
+    note_mail(seat, is_alone ? std::optional(std::move(newest.at(seat))) : std::nullopt);
+  }
+  if (!before) {
+    read_on();
+    stop_at_head();
+    for (auto& [seat, member] : members_) {
+      enrol(member);
+      if (!member.enrolment.was_stranger) note_mail(seat, std::nullopt);
+    }
+  } else if (store_.is_far_behind()) {
+    store_.when_durable(sorter_->hold());
+  }
+  post(std::move(bridge));
+  serve_all();
+}
+
+// Every certified seal is a waypoint, so where a restart begins shows nothing of any member.
+void Mailroom::save_head() {
+  bookmark_->set_waypoint(*head_);
+  bookmark_->save();
+  saved_.last_stop = filing_->last_stop();
+  store_.put(kSavedTable, {}, encode(saved_));
+}
+
+void Mailroom::stop_at_head() {
+  PLEDGER_CHECK(filing_->last() == head_);
+  filing_->add_stop();
+  filing_->write_to(shelves_);
+  save_head();
+}
+
+void Mailroom::post(Bridge bridge) {
+  const Status now = status();
+  on_post_({now.head, now.is_level, std::move(bridge), std::exchange(unposted_, {}), lost_heads_,
+            failure_});
+}
+
+void Mailroom::confirm() {
+  confirmed_.reset();
+  client_.confirm([this](const protocol::Reply& reply) {
+    confirmed_ = reply.receipt.position;
+    head_ || !sorter_ ? post() : publish({});
+  });
+}
+
+std::optional<ledger::KeptSeal> Mailroom::recovery_ahead() const {
+  if (!head_) return std::nullopt;
+  const ledger::SharedSet validators = ports_.validators->set();
+  const auto* next = validators->recovery_after(ledger::epoch_start_of(head_->fields).epoch);
+  return next != nullptr ? std::optional(next->kept) : std::nullopt;
+}
+
+// The sorters may be in the middle of a call, so they go in a later task.
+void Mailroom::on_recovery(bool is_contradicted) {
+  if (std::exchange(is_recovering_, true)) return;
+  post();
+  ports_.loop.post(lifetime_.guard([=, this] {
+    sorter_.reset();
+    backfill_.reset();
+    lacking_past_.clear();
+    store_.when_durable([=, this] {
+      const auto kept = recovery_ahead();
+      if (is_contradicted || (kept && head_->header.number >= kept->number &&
+                              ledger::hash_of(head_->header) != kept->hash)) {
+        if (const Result<> emptied = start_over(); !emptied) return stop(emptied.error());
+      }
+      saved_.epoch = ports_.validators->set()->epoch();
+      store_.put(kSavedTable, {}, encode(saved_));
+      is_recovering_ = false;
+      confirm();
+      read_on();
+      post();
+      serve_all();
+    });
+  }));
+}
+
+Result<> Mailroom::start_over() {
+  PLEDGER_TRY(shelves_.clear());
+  PLEDGER_TRY(store_.clear({kEnrolments}));
+  PLEDGER_TRY(bookmark_->start_over());
+  bookmark_->save();
+  store_.put(
+      kLostHeads, wallet::ordered_key(lost_heads_.size()),
+      encode(ledger::PublicState{head_->header, head_->tree.frontier(), head_->fields.entries()}));
+  lost_heads_.push_back(std::exchange(head_, nullptr));
+  for (auto& [seat, member] : members_) member.last_mail = 0;
+  saved_.last_stop = 0;
+  return {};
+}
+
+void Mailroom::stop(Error error) {
+  spdlog::error("the host has stopped reading the ledger: {}", error.message);
+  failure_ = std::move(error);
+  sorter_.reset();
+  post();
+  serve_all();
+}
+
+}  // namespace pledger::host

@@ -1,0 +1,128 @@
+// Reads each seal once for all of a host's members, and keeps their rows until they ask.
+//
+// A member is *enrolled* at some seal, and its mail is kept from there on. If its wallet needs any
+// from before, a Backfill fetches that. An empty store first reads up to the present as a stranger
+// would, and enrols everyone there. So a new host, a lost store and a recovery take one path.
+#pragma once
+
+#include "host/core/backfill.h"
+#include "wallet/sync/bookmark.h"
+#include "wallet/sync/saved_updates.h"
+
+namespace pledger::host {
+
+// Used from the loop of its ports. No callback runs after destruction.
+class Mailroom {
+ public:
+  struct Status {
+    SharedSeal head;
+    bool is_level = false;
+    size_t awaiting_past = 0;  // Members whose past is being read.
+    ledger::Position past_reached = 0;
+    std::optional<Error> failure;
+  };
+
+  Mailroom(ReadingPorts ports, Workers& disk, std::shared_ptr<wallet::Storage> storage,
+           std::function<void(Post)> on_post);
+
+  // For a benchmark whose wallets start from stores that have read up to `seal`. It has an empty
+  // store begin there too.
+  static Result<> prepare(wallet::Store& store, const SealView& seal);
+
+  // A member of an earlier run must be added before `start`, or its mail is no longer kept.
+  void add(Seat seat, const notes::ViewingKey& key);
+  void remove(Seat seat);
+  Result<> start();
+
+  // Gives the member's mail after `cursor`. The answer may come in the call, or wait until that
+  // mail is here. Either way it falls in order among the posts. A later call replaces this one.
+  void collect(Seat seat, const ledger::SealHeader& cursor, Callback<Result<Bundle>> done);
+  // The member's wallet has closed with nothing left to do, after reading up to this seal.
+  void on_rest(Seat seat, ledger::SealNumber read);
+
+  Status status() const;
+  wallet::Client& client() { return client_; }
+  wallet::Store& store() { return store_; }
+
+ private:
+  struct Enrolment {
+    notes::Address address;
+    ledger::SealNumber since = 0;  // All its mail after this seal is here.
+    bool was_stranger = false;     // At that seal.
+    bool has_unread_mail = false;
+  };
+  struct Member {
+    notes::ViewingKey key;
+    Enrolment enrolment;
+    ledger::SealNumber last_mail = 0;  // In this run.
+  };
+  struct Saved {
+    ledger::Epoch epoch = 0;  // The newest that it has heeded.
+    ledger::Position last_stop = 0;
+  };
+  struct Caller {
+    ledger::SealHeader cursor;
+    Callback<Result<Bundle>> done;
+    bool has_had_backfill = false;
+  };
+
+  Result<> load_lost_heads();
+  Result<> load_enrolments();
+  void enrol(Member& member);
+  void save(const Enrolment& enrolment);
+  void note_mail(Seat seat, std::optional<Parcel> parcel);
+
+  void read_on();
+  void read_again_soon();
+  void on_seal(const SharedSeal& seal, Parcels parcels);
+  void publish(Parcels newest);
+  void save_head();
+  void stop_at_head();
+  void post(Bridge bridge = {});
+  void confirm();
+  std::optional<ledger::KeptSeal> recovery_ahead() const;
+  void on_recovery(bool is_contradicted);
+  Result<> start_over();
+  void stop(Error error);
+
+  Result<std::optional<Bundle>> bundle_for(const Member& member, ledger::SealNumber after,
+                                           ledger::Position from);
+  Result<std::optional<ledger::Position>> start_for(const Member& member,
+                                                    const ledger::SealHeader& cursor);
+  bool is_kept_after(const Member& member, ledger::SealNumber seal) const;
+  void serve(Seat seat);
+  void serve_all();
+  void backfill();
+  void on_backfilled(const Result<>& result);
+
+  const ReadingPorts ports_;
+  const std::function<void(Post)> on_post_;
+  wallet::Store store_;
+  wallet::Client client_;
+  wallet::SavedUpdates updates_{store_};
+  Shelves shelves_{store_};
+  Saved saved_;
+  std::map<Seat, Member> members_;
+
+  // These go beyond `head_` while seals lack a certificate.
+  std::optional<wallet::Bookmark> bookmark_;
+  std::optional<Search> search_;
+  std::optional<Shelves::Filing> filing_;
+  std::optional<Sorter> sorter_;
+  std::map<Seat, ledger::SealNumber> unpublished_;  // Each member's last seal with mail.
+
+  SharedSeal head_;
+  std::map<Seat, std::optional<Parcel>> unposted_;
+  std::vector<SharedSeal> lost_heads_;
+  std::optional<ledger::Position> confirmed_;
+  bool has_met_keys_ = false;
+  bool is_recovering_ = false;
+  std::map<Seat, Caller> callers_;  // Those that wait.
+  std::set<Seat> lacking_past_;     // Among those.
+  bool will_backfill_ = false;
+  std::optional<Backfill> backfill_;
+  std::optional<Error> failure_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::host

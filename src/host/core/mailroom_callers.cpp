@@ -1,0 +1,145 @@
+// How the mailroom answers a wallet that asks for its mail.
+#include <spdlog/spdlog.h>
+
+#include "host/core/mailroom.h"
+
+namespace pledger::host {
+namespace {
+
+constexpr size_t kParcelsInABundle = 64;
+// Members that are added together, and those that wake together, then share one reading.
+constexpr Duration kGatheringForBackfill = std::chrono::milliseconds(200);
+
+}  // namespace
+
+void Mailroom::collect(Seat seat, const ledger::SealHeader& cursor, Callback<Result<Bundle>> done) {
+  if (!members_.contains(seat)) return;
+  client_.follow_validators();
+  callers_[seat] = {cursor, std::move(done)};
+  lacking_past_.erase(seat);
+  serve(seat);
+}
+
+void Mailroom::serve_all() {
+  std::vector<Seat> seats;
+  for (const auto& [seat, caller] : callers_) {
+    if (failure_ || !lacking_past_.contains(seat)) seats.push_back(seat);
+  }
+  for (const Seat seat : seats) serve(seat);
+}
+
+void Mailroom::serve(Seat seat) {
+  const auto caller = callers_.find(seat);
+  if (caller == callers_.end()) return;
+  const auto answer = [&](Result<Bundle> bundle) {
+    lacking_past_.erase(seat);
+    callers_.extract(caller).mapped().done(std::move(bundle));
+  };
+  if (failure_) return answer(fail(*failure_));
+  const ledger::SealHeader& cursor = caller->second.cursor;
+  const Member& member = members_.at(seat);
+  if (!head_ || is_recovering_ ||
+      head_->header.number < std::max(cursor.number, member.enrolment.since)) {
+    return;
+  }
+  const auto start = start_for(member, cursor);
+  auto bundle = start.and_then([&](const auto& from) {
+    return from ? bundle_for(member, cursor.number, *from) : std::nullopt;
+  });
+  if (!bundle) return answer(fail(bundle.error()));
+  if (!*bundle && caller->second.has_had_backfill) return answer(fail(wallet::damaged_store()));
+  if (!*bundle) {
+    lacking_past_.insert(seat);
+    return backfill();
+  }
+  if ((*bundle)->to_head || !(*bundle)->parcels.empty()) return answer(std::move(**bundle));
+  store_.when_durable([this, seat] { serve(seat); });
+}
+
+bool Mailroom::is_kept_after(const Member& member, ledger::SealNumber seal) const {
+  const Enrolment& enrolment = member.enrolment;
+  if (enrolment.since <= seal) return true;
+  // A key that was a stranger's may have become an old member's new one.
+  const notes::Member* record = head_->registry().find(enrolment.address);
+  return enrolment.was_stranger && (record == nullptr || record->number_of(enrolment.address) == 0);
+}
+
+// Where the first bridge begins. None if the shelves lack something.
+Result<std::optional<ledger::Position>> Mailroom::start_for(const Member& member,
+                                                            const ledger::SealHeader& cursor) {
+  if (!is_kept_after(member, cursor.number)) return std::nullopt;
+  if (cursor.number == 0) return 0;
+  const auto stop = shelves_.stop_at(cursor.number);
+  PLEDGER_TRY(stop);
+  if (*stop && **stop != ledger::hash_of(cursor)) return fail(wallet::contradiction(cursor.number));
+  if (*stop) return cursor.end;
+  if (!is_kept_after(member, 0)) return std::nullopt;
+  // A wallet that has had no row has no leaf.
+  return shelves_.parcels(member.enrolment.address, 0, 1).map([&](const auto& first) {
+    const bool had_rows = !first.empty() && first.front().header.number <= cursor.number;
+    return had_rows ? std::nullopt : std::optional<ledger::Position>(0);
+  });
+}
+
+Result<std::optional<Bundle>> Mailroom::bundle_for(const Member& member, ledger::SealNumber after,
+                                                   ledger::Position from) {
+  auto parcels = shelves_.parcels(member.enrolment.address, after, kParcelsInABundle);
+  PLEDGER_TRY(parcels);
+  Bundle bundle;
+  for (Parcel& parcel : *parcels) {
+    PLEDGER_CHECK(parcel.header.number <= head_->header.number);
+    auto bridge = shelves_.bridge(std::exchange(from, parcel.header.end), parcel.header.end);
+    PLEDGER_TRY(bridge);
+    if (!*bridge) return std::nullopt;
+    after = parcel.header.number;
+    bundle.parcels.emplace_back(std::move(**bridge), std::move(parcel));
+  }
+  if (parcels->size() == kParcelsInABundle || after < member.last_mail) return bundle;
+  auto to_head = shelves_.bridge(from, head_->header.end);
+  PLEDGER_TRY(to_head);
+  bundle.to_head = std::move(*to_head);
+  return bundle.to_head ? std::optional(std::move(bundle)) : std::nullopt;
+}
+
+// It reads for every member whose past is missing, since that costs little more than for one.
+void Mailroom::backfill() {
+  if (backfill_ || lacking_past_.empty() || std::exchange(will_backfill_, true)) return;
+  ports_.loop.after(kGatheringForBackfill, lifetime_.guard([this] {
+    will_backfill_ = false;
+    client_.follow_validators();
+    if (lacking_past_.empty() || is_recovering_ || failure_) return;
+    if (filing_->last() != head_) return backfill();
+    stop_at_head();
+    Backfill::Order order{.until = head_};
+    for (const auto& [seat, member] : members_) {
+      const bool waits = lacking_past_.contains(seat);
+      if (waits) order.stops.insert(callers_.at(seat).cursor.number);
+      if (waits || (!is_kept_after(member, 0) && member.enrolment.since <= head_->header.number))
+        order.members.emplace(seat, member.key);
+    }
+    spdlog::info("reading the ledger's past for {} members", order.members.size());
+    backfill_.emplace(ports_, store_, std::move(order),
+                      std::bind_front(&Mailroom::on_backfilled, this));
+  }));
+}
+
+void Mailroom::on_backfilled(const Result<>& result) {
+  if (!result) {
+    backfill_.reset();
+    return result.error().code == wallet::kUncertified ? backfill() : stop(result.error());
+  }
+  const Backfill::Order& order = backfill_->order();
+  for (const auto& [seat, key] : order.members) {
+    if (!members_.contains(seat)) continue;
+    members_.at(seat).enrolment.since = 0;
+    save(members_.at(seat).enrolment);
+    if (lacking_past_.erase(seat) == 0) continue;
+    Caller& caller = callers_.at(seat);
+    caller.has_had_backfill = order.stops.contains(caller.cursor.number);
+  }
+  backfill_.reset();
+  serve_all();
+  backfill();
+}
+
+}  // namespace pledger::host

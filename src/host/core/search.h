@@ -1,0 +1,52 @@
+// Finds the rows of many members in each seal.
+#pragma once
+
+#include <deque>
+
+#include "base/loop.h"
+#include "host/core/mail.h"
+
+namespace pledger::host {
+
+// Used from one loop. The keys are split into shares, which are searched at once on the workers.
+class Search {
+ public:
+  struct Hit {
+    size_t row = 0;
+    Seat seat;
+    notes::MemberId sender = 0;
+    notes::KeyNumber key_number = 0;
+    bool is_own = false;
+    auto operator<=>(const Hit&) const = default;
+  };
+
+  Search(Loop& loop, Workers& workers, size_t shares);
+
+  // It counts from the next call of `find`. The key may be admitted later. A bank's finds nothing.
+  void add(Seat seat, const notes::ViewingKey& key);
+  // The hits are in row order, and the answers in the order of the calls.
+  void find(SharedSeal seal, Callback<std::vector<Hit>> done);
+
+ private:
+  class Share;
+  using Keys = std::vector<std::pair<Seat, notes::ViewingKey>>;
+  struct Job {
+    SharedSeal seal;
+    Callback<std::vector<Hit>> done;
+    std::vector<Hit> hits;
+  };
+
+  void begin_job();
+  void on_share_searched(const std::vector<Hit>& hits);
+
+  Loop& loop_;
+  Workers& workers_;
+  std::vector<std::shared_ptr<Share>> shares_;
+  std::vector<Keys> new_keys_;  // By share.
+  size_t keys_added_ = 0;
+  std::deque<Job> jobs_;  // Only the first is under way.
+  size_t shares_left_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::host

@@ -1,0 +1,123 @@
+#include "host/core/shelves.h"
+
+namespace pledger::host {
+namespace {
+
+using wallet::NodeId;
+using wallet::ordered_key;
+
+constexpr std::string_view kStops = "mail.stops.1";      // By seal: its hash.
+constexpr std::string_view kNodes = "mail.nodes.1";      // By end, and then level.
+constexpr std::string_view kParcels = "mail.parcels.1";  // By seal, and then member.
+// The same keys the other way round, with no values. So the large rows are only ever appended.
+constexpr std::string_view kIndex = "mail.index.1";
+
+Bytes node_key(const NodeId& node) { return ordered_key(node.end(), node.level); }
+
+struct IndexKey {
+  notes::Address member;
+  uint64_t big_endian_seal = 0;
+};
+
+struct ParcelKey {
+  uint64_t big_endian_seal = 0;
+  notes::Address member;
+};
+
+Bytes index_key(const notes::Address& member, ledger::SealNumber seal) {
+  return encode(IndexKey{member, __builtin_bswap64(seal)});
+}
+
+}  // namespace
+
+Shelves::Filing::Filing(SharedSeal from, ledger::Position last_stop)
+    : last_(std::move(from)), last_stop_(last_stop), written_to_(last_ ? last_->header.end : 0) {}
+
+// Nobody has a leaf before seals that were skipped, so nothing leads across those.
+void Shelves::Filing::add_seal(const SharedSeal& seal) {
+  const SharedSeal& before = seal->skipped_through ? seal->skipped_through : last_;
+  if (before && seal->tree.first() > before->header.end)
+    add_nodes(wallet::late_nodes_in_gap(before->tree, seal->tree.first()));
+  add_nodes(wallet::late_nodes_in(seal->tree));
+  last_ = seal;
+}
+
+void Shelves::Filing::add_nodes(const Bridge& nodes) {
+  for (const wallet::LateNode& node : nodes) {
+    const ledger::Position first_leaf_served = node.id.sibling().begin();
+    if (first_leaf_served < last_stop_) nodes_.push_back(node);
+    if (first_leaf_served < written_to_) bridge_.push_back(node);
+  }
+}
+
+void Shelves::Filing::add_stop() {
+  stops_[last_->header.number] = ledger::hash_of(last_->header);
+  last_stop_ = last_->header.end;
+}
+
+void Shelves::Filing::add_parcel(const notes::Address& member, const Parcel& parcel) {
+  add_stop();
+  parcels_[last_->header.number][member] = encode(parcel);
+}
+
+Bridge Shelves::Filing::write_to(Shelves& shelves) {
+  wallet::Store& store = shelves.store_;
+  for (const auto& [id, hash] : std::exchange(nodes_, {}))
+    store.put(kNodes, node_key(id), encode(hash));
+  for (const auto& [seal, stop] : std::exchange(stops_, {}))
+    store.put(kStops, ordered_key(seal), encode(stop));
+  for (auto& [seal, parcels] : std::exchange(parcels_, {})) {
+    for (auto& [member, parcel] : parcels) {
+      store.put(kParcels, ordered_key(seal, member), std::move(parcel));
+      store.put(kIndex, index_key(member, seal), {});
+    }
+  }
+  written_to_ = last_->header.end;
+  return std::exchange(bridge_, {});
+}
+
+Result<std::optional<ledger::SealHash>> Shelves::stop_at(ledger::SealNumber seal) const {
+  return store_.get_as<ledger::SealHash>(kStops, ordered_key(seal));
+}
+
+Result<std::optional<Bridge>> Shelves::bridge(ledger::Position from, ledger::Position to) const {
+  Bridge bridge;
+  for (size_t level = 0; level < ledger::kTreeDepth; ++level) {
+    NodeId right = NodeId::above(from, level);
+    right.index |= 1;
+    if (right.end() > to || right.sibling().begin() >= from) continue;
+    const auto hash = store_.get_as<ledger::TreeHash>(kNodes, node_key(right));
+    PLEDGER_TRY(hash);
+    if (!*hash) return std::nullopt;
+    bridge.push_back({right, **hash});
+  }
+  return bridge;
+}
+
+Result<std::vector<Parcel>> Shelves::parcels(const notes::Address& member, ledger::SealNumber after,
+                                             size_t most) const {
+  const auto keys = store_.saved_keys(kIndex, index_key(member, after + 1), most);
+  PLEDGER_TRY(keys);
+  std::vector<Parcel> parcels;
+  for (const Bytes& bytes : *keys) {
+    const auto key = decode<IndexKey>(bytes);
+    PLEDGER_TRY(key);
+    if (key->member != member) break;
+    auto parcel = store_.get_as<Parcel>(kParcels, encode(ParcelKey{key->big_endian_seal, member}));
+    PLEDGER_TRY(parcel);
+    if (!*parcel) return fail(wallet::damaged_store());
+    parcels.push_back(std::move(**parcel));
+  }
+  return parcels;
+}
+
+Result<> Shelves::clear() {
+  for (const std::string_view table : {kStops, kNodes, kParcels, kIndex}) {
+    auto keys = store_.saved_keys(table, {}, SIZE_MAX);
+    PLEDGER_TRY(keys);
+    for (Bytes& key : *keys) store_.erase(table, std::move(key));
+  }
+  return {};
+}
+
+}  // namespace pledger::host
