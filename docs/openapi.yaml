@@ -961,6 +961,24 @@ paths:
                         action: {type: string, description: "For people, so its wording may change."}
                       additionalProperties: false
         default: *error
+  /v1/restore/requests:
+    get:
+      operationId: listUnconfirmed
+      x-role: administer
+      summary: The requests that the wallet took before it knew of its restore. They wait for the confirmation.
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - *order
+        - *after
+        - *search
+        - *by_clerk
+        - *counterparty
+        - *operation
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/until"
+      responses:
+        "200": {$ref: "#/components/responses/Requests"}
+        default: *error
   /v1/restore/confirm:
     post:
       operationId: confirmRestore
@@ -980,6 +998,9 @@ paths:
                     properties: {name: {type: string}, roles: {$ref: "#/components/schemas/Roles"}}
                 approval_above: {anyOf: [{$ref: "#/components/schemas/Amount"}, {type: "null"}]}
                 requires_figures: {type: boolean}
+                withdraw_requests:
+                  type: boolean
+                  description: Withdraw all that wait for this. Otherwise those that these clerks and this policy allow are carried out.
       responses:
         "200": *done
         "202": {$ref: "#/components/responses/NotRecorded"}

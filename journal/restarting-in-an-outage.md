@@ -20,7 +20,7 @@ Without the note, the requests that were pending are in doubt. They, the balance
 That happens when the wallet and the ledger stop within about a second of each other, as in a common power cut. A running wallet also refuses its balances while an answer is unsealed.
 
 **The store may be an old image,** whose clerks have since been removed. It learns that only by catching up. So until then it takes entries and nothing else that acts, denies no reference, and tells nobody to wire.
-If it turns out to be an image, those entries are withdrawn. Holding them for approval would have kept more, but a party with one clerk has nobody to approve them.
+If it turns out to be an image, those entries wait until its administrator confirms the clerks. At first they were withdrawn, which [broke a promise](bugs/TRUST-12-withdrawn-with-nobody-asking.md).
 A removed clerk can read such an image during the outage, which was not so before.
 
 ## Balances and history wait after all

@@ -8,6 +8,24 @@ import { importPolicyText } from "./expected.js";
 // entries, which is the only record of those that the restore has lost.
 export const restoreHooks = { async onConfirmed() {} };
 
+function waitingList({ count, requests }) {
+  const words = ({ operation, ref, amount, counterparty, entered_by }) =>
+    [operation, ref, amount, counterparty, "by", entered_by].filter(Boolean).join(" ");
+  return [
+    h(
+      "p",
+      {},
+      `Requests that the wallet took before it knew of its restore: ${count}. ` +
+        "Confirming carries out those that these clerks and this policy allow.",
+    ),
+    h(
+      "ul",
+      {},
+      requests.map((request) => h("li", {}, words(request))),
+    ),
+  ];
+}
+
 export function restoreCard(signal) {
   const problem = problemBox();
   // Sends back exactly what was on the screen, so that nothing else can be confirmed in its place.
@@ -16,7 +34,7 @@ export function restoreCard(signal) {
       await call("POST", "/v1/restore/confirm", shown);
       await restoreHooks.onConfirmed();
     });
-  const summary = live((shown) => [
+  const summary = live(({ shown, waiting }) => [
     h(
       "ul",
       {},
@@ -24,13 +42,19 @@ export function restoreCard(signal) {
     ),
     h("p", {}, policyText(shown)),
     h("p", {}, importPolicyText(shown.requires_figures)),
+    ...(waiting.count ? waitingList(waiting) : []),
     button("These are right: take requests again", confirmAll(shown), { class: "primary" }),
+    ...(waiting.count
+      ? [button("Confirm, and withdraw those requests", confirmAll({ ...shown, withdraw_requests: true }))]
+      : []),
   ]);
   keepFresh(signal, async () => {
     const { clerks } = await get("/v1/clerks");
     const { approval_above } = await get("/v1/policy");
     const { requires_figures } = await get("/v1/import-policy");
-    summary.update({ clerks: clerks.map(({ name, roles }) => ({ name, roles })), approval_above, requires_figures });
+    const waiting = await get("/v1/restore/requests?limit=1000");
+    const stated = clerks.map(({ name, roles }) => ({ name, roles }));
+    summary.update({ shown: { clerks: stated, approval_above, requires_figures }, waiting });
   });
   return card(
     "Confirm this restored wallet",

@@ -122,7 +122,30 @@ void add_consent(CLI::App& wallet) {
   });
 }
 
-Result<> confirm_restore(const Caller& caller, bool is_sure) {
+Result<json> unconfirmed_requests(const Caller& caller) {
+  json all = json::array();
+  for (json after = 0; !after.is_null();) {
+    const auto page = caller.api.get("/v1/restore/requests?limit=1000&after=" + after.dump());
+    PLEDGER_TRY(page);
+    std::ranges::copy(page->at("requests"), std::back_inserter(all));
+    after = page->at("next_after");
+  }
+  return all;
+}
+
+void print_unconfirmed(const json& requests) {
+  if (requests.empty()) return;
+  fmt::print(
+      "The wallet took these requests before it knew of its restore. Confirming carries out those "
+      "that these clerks and this policy allow, unless you add --withdraw-requests:\n");
+  for (const json& request : requests) {
+    fmt::print("  {} {:?} {} {} by {}\n", text_of(request, "operation"), text_of(request, "ref"),
+               text_of(request, "amount"), text_of(request, "counterparty"),
+               text_of(request, "entered_by"));
+  }
+}
+
+Result<> confirm_restore(const Caller& caller, bool is_sure, bool withdraws) {
   const auto listed = caller.api.get("/v1/clerks");
   PLEDGER_TRY(listed);
   Result<json> stated = caller.api.get("/v1/policy");
@@ -134,9 +157,14 @@ Result<> confirm_restore(const Caller& caller, bool is_sure) {
     (*stated)["clerks"].push_back({{"name", clerk["name"]}, {"roles", clerk["roles"]}});
   }
   if (is_sure) {
+    if (withdraws) (*stated)["withdraw_requests"] = true;
     const auto confirmed = caller.api.call("POST", "/v1/restore/confirm", *stated);
     PLEDGER_TRY(confirmed);
     stated->update(*confirmed);
+  } else {
+    const auto requests = unconfirmed_requests(caller);
+    PLEDGER_TRY(requests);
+    if (!requests->empty()) (*stated)["requests"] = *requests;
   }
   // A missing record only earns a warning: a wallet whose key was replaced also counts as restored,
   // and it cannot put a mark on the ledger.
@@ -145,6 +173,7 @@ Result<> confirm_restore(const Caller& caller, bool is_sure) {
     for (const json& clerk : shown["clerks"]) print_clerk(clerk);
     print_policy(shown);
     print_import_policy(shown);
+    print_unconfirmed(shown.value("requests", json::array()));
     fmt::print("{}\n", is_sure ? "Confirmed. Passwords work again, and programs need new tokens."
                                : "Correct these with `clerks`, `policy` and `import-policy`, then "
                                  "confirm with --yes.");
@@ -156,7 +185,13 @@ void add_confirm_restore(CLI::App& wallet) {
   CLI::App* verb = wallet.add_subcommand(
       "confirm-restore", "Show a restored wallet's clerks and policy, or confirm them");
   verb->add_flag("--yes", *is_sure, "They are right, so take requests again");
-  on_call(*verb, [is_sure](const Caller& caller) { return confirm_restore(caller, *is_sure); });
+  const CLI::Option* withdraws =
+      verb->add_flag("--withdraw-requests")
+          ->description("Withdraw the requests that it took before it knew of its restore")
+          ->needs("--yes");
+  on_call(*verb, [is_sure, withdraws](const Caller& caller) {
+    return confirm_restore(caller, *is_sure, bool(*withdraws));
+  });
 }
 
 Result<> print_audit_trail(const Caller& caller) {

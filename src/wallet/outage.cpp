@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "wallet/contract.h"
+#include <algorithm>
 
 namespace pledger::wallet {
 namespace {
@@ -52,17 +52,20 @@ bool Outage::may_hear() {
   return note_ == Note::none;
 }
 
-void Outage::on_caught_up() {
+void Outage::on_caught_up(bool is_store_old) {
   last_in_doubt_.reset();
-  if (std::exchange(first_early_, std::nullopt)) store_.erase(kEarlyTable, {});
+  if (!is_store_old || !first_early_) return forget_early_entries();
+  const Book::ByTicket early(book_.pending().lower_bound(*first_early_), book_.pending().end());
+  for (const auto& [ticket, record] : early) {
+    const bool may_be_on_its_way = record->has_attempt || record->saved.admission;
+    if (!may_be_on_its_way && !record->saved.ruling) set_unconfirmed(record, true);
+  }
+  if (unconfirmed_entries().empty()) return;
+  spdlog::warn("requests from before the wallet knew of its restore wait for its confirmation");
 }
 
 bool Outage::is_in_doubt(const RequestRecord& record) const {
   return !record.state().outcome && !record.state().is_held && record.ticket() <= last_in_doubt_;
-}
-
-bool Outage::has_doubts() const {
-  return !book_.pending().empty() && is_in_doubt(*book_.pending().begin()->second);
 }
 
 void Outage::on_early_entry(const RequestRecord& record) {
@@ -71,19 +74,35 @@ void Outage::on_early_entry(const RequestRecord& record) {
   store_.put(kEarlyTable, {}, encode(*first_early_));
 }
 
-bool Outage::withdraw_early_entries() {
-  if (!first_early_) return false;
-  const auto early_in = [this](const Book::ByTicket& records) {
-    return Book::ByTicket(records.lower_bound(*first_early_), records.end());
-  };
-  for (const auto& [ticket, record] : early_in(book_.pending())) {
-    if (!record->saved.ruling) book_.rule(*record, Outcome::withdrawn);
+const Book::ByTicket& Outage::unconfirmed_entries() {
+  unconfirmed_.clear();
+  if (!first_early_) return unconfirmed_;
+  std::ranges::copy_if(book_.pending(), std::inserter(unconfirmed_, unconfirmed_.end()),
+                       [](const auto& each) { return each.second->awaits_confirmation(); });
+  return unconfirmed_;
+}
+
+void Outage::confirm_early_entries(const Stands& stands, const std::string& administrator) {
+  for (const auto& [ticket, record] : unconfirmed_entries()) {
+    if (!stands(record->state())) {
+      record->saved.state.declined_by = administrator;
+      if (record->second) record->second->saved.state.declined_by = administrator;
+      book_.rule(*record, Outcome::withdrawn);
+    }
+    set_unconfirmed(record, false);
   }
-  for (const auto& [ticket, record] : early_in(book_.held())) {
-    book_.decline(record, Outcome::withdrawn, kWalletsOwnName);
-  }
-  spdlog::warn("withdrawing the requests that were entered before the wallet knew of its restore");
-  return true;
+  forget_early_entries();
+}
+
+void Outage::set_unconfirmed(const SharedRecord& record, bool is_unconfirmed) {
+  record->is_unconfirmed = is_unconfirmed;
+  if (record->second) record->second->is_unconfirmed = is_unconfirmed;
+  on_changed_(record);
+}
+
+void Outage::forget_early_entries() {
+  unconfirmed_.clear();
+  if (std::exchange(first_early_, std::nullopt)) store_.erase(kEarlyTable, {});
 }
 
 }  // namespace pledger::wallet

@@ -12,7 +12,12 @@ namespace pledger::wallet {
 
 class Outage {
  public:
-  Outage(Store& store, Book& book) : store_(store), book_(book) {}
+  // Whether a request that an old store took is to be carried out.
+  using Stands = std::function<bool(const RequestState&)>;
+
+  // `on_changed` must tell the request's contract.
+  Outage(Store& store, Book& book, std::function<void(const SharedRecord&)> on_changed)
+      : store_(store), book_(book), on_changed_(std::move(on_changed)) {}
 
   // The book must be loaded.
   Result<> load();
@@ -20,27 +25,33 @@ class Outage {
   void on_stall();
   // Whether the wallet may learn new outcomes now. If not, it may once the store is durable.
   bool may_hear();
-  // It has read all that had committed when it started.
-  void on_caught_up();
+  // It has read all that had committed when it started. If that showed its store to be old, the
+  // early entries wait for `confirm_early_entries`.
+  void on_caught_up(bool is_store_old);
 
   // Whether an earlier run may have given this request an outcome that the store lacks.
   bool is_in_doubt(const RequestRecord& record) const;
-  bool has_doubts() const;
 
   // A request was entered before the wallet caught up, so its store may be an old image, and the
   // clerk one who has since been removed.
   void on_early_entry(const RequestRecord& record);
-  // The store has turned out to be such an image. Returns whether there were any.
-  bool withdraw_early_entries();
+  const Book::ByTicket& unconfirmed_entries();
+  // Those that do not stand are withdrawn in the administrator's name.
+  void confirm_early_entries(const Stands& stands, const std::string& administrator);
 
  private:
   enum class Note : uint8_t { none, saved, being_erased };
 
+  void set_unconfirmed(const SharedRecord& record, bool is_unconfirmed);
+  void forget_early_entries();
+
   Store& store_;
   Book& book_;
+  std::function<void(const SharedRecord&)> on_changed_;
   Note note_ = Note::none;
   std::optional<Ticket> last_in_doubt_;
   std::optional<Ticket> first_early_;
+  Book::ByTicket unconfirmed_;
 };
 
 }  // namespace pledger::wallet

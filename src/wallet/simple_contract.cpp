@@ -44,7 +44,11 @@ Result<> SimpleContract::check(const SealView& head, const notes::Member& self,
 }
 
 void SimpleContract::on_entered(const RecordView& record) {
-  if (!record->state().is_held) waiting_.emplace(record->ticket(), record);
+  if (record->state().is_held || record->awaits_confirmation()) {
+    waiting_.erase(record->ticket());
+  } else {
+    waiting_.emplace(record->ticket(), record);
+  }
 }
 
 Outcome SimpleContract::judge(const SealView& head, const RequestRecord& record) const {

@@ -203,6 +203,12 @@ class RunningWallet final : public Wallet, Host {
 
   const Catalogue& catalogue() const override { return catalogue_; }
   const Contracts& contracts() const override { return contracts_; }
+  const RecordsByTicket& unconfirmed_entries() override { return outage_.unconfirmed_entries(); }
+  void confirm_entries(const Outage::Stands& stands, const std::string& administrator) override {
+    PLEDGER_CHECK(is_ready_);
+    outage_.confirm_early_entries(stands, administrator);
+    outbox_->wake();
+  }
   const Losses& losses() const override { return losses_; }
   void confirm_losses() override {
     PLEDGER_CHECK(is_ready_);
@@ -268,9 +274,7 @@ class RunningWallet final : public Wallet, Host {
     if (turning_back_.rereads_to() || turning_back_.epoch() < client_.validators().set()->epoch()) {
       return follower_->catch_up([this] { on_ready(); });
     }
-    const bool has_withdrawn = !check_may_act_() && outage_.withdraw_early_entries();
-    outage_.on_caught_up();
-    if (has_withdrawn) return reopen();
+    outage_.on_caught_up(/*is_store_old=*/!check_may_act_());
     is_ready_ = true;
     book_.on_caught_up();
     if (losses_.check_confirmed()) outbox_->start();
@@ -371,7 +375,9 @@ class RunningWallet final : public Wallet, Host {
   const Marks* marks_;  // Or null.
   Catalogue catalogue_;
   Book book_;
-  Outage outage_{store_, book_};
+  Outage outage_{store_, book_, [this](const SharedRecord& record) {
+                   contract_of(record->request()).on_entered(record);
+                 }};
   Losses losses_{store_, catalogue_};
   TurningBack turning_back_{{*this, contracts_, catalogue_, book_, outage_, losses_}};
   Desk desk_;

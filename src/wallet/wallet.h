@@ -165,6 +165,13 @@ class Wallet {
     halt("the wallet has this contract", __FILE__, __LINE__);
   }
 
+  // The requests that it took before it had caught up, if `check_may_act` failed once it had. They
+  // stay pending, and none is sent.
+  virtual const RecordsByTicket& unconfirmed_entries() = 0;
+  // Those that stand go on, and the administrator withdraws the rest. The wallet must be ready.
+  virtual void confirm_entries(const std::function<bool(const RequestState&)>& stands,
+                               const std::string& administrator) = 0;
+
   // While any is unconfirmed, the wallet takes no new request and sends nothing.
   virtual const Losses& losses() const = 0;
   // The wallet must be ready, since the list may change until then.

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "service/api/open_requests.h"
 #include "service/api/routes.h"
 #include "service/clerks/password.h"
 
@@ -182,11 +183,25 @@ Result<std::map<std::string, std::vector<Role>>> read_clerks(std::vector<Input> 
   return clerks;
 }
 
+Result<> list_unconfirmed(Context& context, const Call::Ptr& call) {
+  PLEDGER_TRY(check_caught_up(context));
+  return list_open(context, call, context.wallet.unconfirmed_entries());
+}
+
+// Whether the clerks and the policy that are now in force would have let it through.
+bool would_pass_today(const Context& context, const RequestState& state) {
+  if (state.clerk == wallet::kWalletsOwnName || !state.approver.empty()) return true;
+  const Clerk* clerk = context.staff.find(state.clerk);
+  return clerk != nullptr && clerk->may(Role::enter) &&
+         !context.approvals.is_needed_for(state.request);
+}
+
 // The administrator restates the clerks and the policy, so that the confirmation holds for what
 // they looked at and nothing else.
 Result<> confirm_restore(Context& context, const Call::Ptr& call) {
   Input body = body_of(*call);
   const auto clerks = read_clerks(body.objects("clerks", Staff::kMaxClerks));
+  const bool withdraws = body.flag("withdraw_requests");
   bool plugins_agree = true;
   for (const auto& plugin : context.plugins.all()) {
     const Result<bool> agrees = plugin->agrees_with_policy(context, body);
@@ -206,6 +221,9 @@ Result<> confirm_restore(Context& context, const Call::Ptr& call) {
     return fail("conflict", "these are not the clerks, roles and policy that are in force");
   }
   PLEDGER_TRY(context.restore.confirm());
+  context.wallet.confirm_entries(
+      [&](const RequestState& state) { return !withdraws && would_pass_today(context, state); },
+      call->clerk.name);
   context.reply_to_change_of_access(call, AuditTrail::kConfirmedRestore, json::object());
   return {};
 }
@@ -241,6 +259,7 @@ Routes clerk_routes() {
           without_body({"POST", "/v1/clerks/{name}/token", Role::administer, issue_token}),
           {"DELETE", "/v1/clerks/{name}/token", Role::administer, revoke_token},
           with_query({"GET", "/v1/audit-trail", Role::administer, list_audit_trail}),
+          with_query({"GET", "/v1/restore/requests", Role::administer, list_unconfirmed}),
           {"POST", "/v1/restore/confirm", Role::administer, confirm_restore, kMaxStaffBytes}};
 }
 

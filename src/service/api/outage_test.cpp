@@ -67,22 +67,70 @@ TEST_F(Outage, NoAnswerIsTakenBackWheneverTheLedgerAndTheWalletStop) {
   EXPECT_GT(told, 10);
 }
 
-TEST_F(Outage, AnOldImageDeniesNothingAndWithdrawsWhatARemovedClerkEntered) {
-  loop.run_for(2s);
-  const auto image = storage->after_power_cut();
-  ASSERT_EQ(enter(draw("FORGOTTEN", "10")).status, 200);
-  ASSERT_EQ(call("administrator", "DELETE /v1/clerks/both").status, 200);
-  stop_ledger();
-  storage = image;
-  restart();
+// The image lacks a draw and the removal of the clerk `both`, and cannot know that yet.
+class OldImageInAnOutage : public Outage {
+ protected:
+  void SetUp() override {
+    loop.run_for(2s);
+    const auto image = storage->after_power_cut();
+    ASSERT_EQ(enter(draw("FORGOTTEN", "10")).status, 200);
+    ASSERT_EQ(call("administrator", "DELETE /v1/clerks/both").status, 200);
+    stop_ledger();
+    storage = image;
+    restart();
+  }
+  void let_the_administrator_in() {
+    stop_ledger(false);
+    EXPECT_EQ(drawn(), "310.00");
+    put_back(storage->after_power_cut());
+    EXPECT_EQ(drawn(), "310.00");
+  }
+  json shown(const std::string& target) { return call("admin", "GET " + target).json(); }
+  json shown_draw(const std::string& ref) {
+    return shown("/v1/requests?operation=draw&ref=" + ref);
+  }
+};
 
+TEST_F(OldImageInAnOutage, WhatItTookWaitsForTheConfirmationAndIsThenCarriedOut) {
   EXPECT_EQ(ask_after("FORGOTTEN").code(), "catching_up");
-  EXPECT_EQ(enter(draw("BY THE REMOVED", "100"), "both").status, 202);
+  EXPECT_EQ(enter(draw("FORGOTTEN", "10")).status, 202);
+  EXPECT_EQ(enter(draw("SOUND", "100")).status, 202);
+  EXPECT_EQ(upload("FIRST,draw,4\nSECOND,repay,2\n").status, 202);
   restart();
-  stop_ledger(false);
+  let_the_administrator_in();
+  EXPECT_EQ(shown_draw("SOUND")["status"], "pending");
+  EXPECT_EQ(shown("/v1/restore/requests")["count"], 3);
+
+  ASSERT_EQ(send(confirmation_of_restore()).status, 200);
+  EXPECT_EQ(drawn(), "412.00");
+  EXPECT_EQ(shown("/v1/restore/requests")["count"], 0);
+}
+
+TEST_F(OldImageInAnOutage, TheConfirmedClerksAndPolicyDecideWhichEntriesStand) {
+  EXPECT_EQ(enter(draw("REMOVED", "1"), "both").status, 202);
+  EXPECT_EQ(enter(draw("LARGE", "100")).status, 202);
+  EXPECT_EQ(enter(draw("SOUND", "20")).status, 202);
+  let_the_administrator_in();
+  ASSERT_EQ(call("admin", "DELETE /v1/clerks/both").status, 200);
+  ASSERT_EQ(call("admin", "PUT /v1/policy", {{"approval_above", "50"}}).status, 200);
+  ASSERT_EQ(send(confirmation_of_restore()).status, 200);
+
+  EXPECT_EQ(drawn(), "330.00");
+  for (const char* ref : {"REMOVED", "LARGE"}) {
+    EXPECT_EQ(shown_draw(ref)["reason"]["code"], "withdrawn");
+    EXPECT_THAT(shown_draw(ref)["reason"].dump(), ::testing::HasSubstr("admin"));
+  }
+}
+
+TEST_F(OldImageInAnOutage, TheAdministratorCanWithdrawAllThatItTook) {
+  EXPECT_EQ(enter(draw("BY-A-STOLEN-TOKEN", "100")).status, 202);
+  let_the_administrator_in();
+  json stated = json::parse(confirmation_of_restore().body);
+  stated["withdraw_requests"] = true;
+  ASSERT_EQ(call("admin", "POST /v1/restore/confirm", stated).status, 200);
+  restart();
   EXPECT_EQ(drawn(), "310.00");
-  EXPECT_EQ(ledger.restore(consortium::kMill).history.back().decisions.at(0).outcome,
-            pool::Outcome::withdrawn);
+  EXPECT_EQ(shown_draw("BY-A-STOLEN-TOKEN")["reason"]["code"], "withdrawn");
 }
 
 TEST_F(Outage, AStoreThatKnowsOfItsRestoreStaysClosed) {

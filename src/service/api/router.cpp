@@ -77,7 +77,7 @@ Result<> check_can_show(Context& context, const net::HttpRequest& request) {
 
 // Until it has caught up, a wallet cannot tell whether its store was put back, and so whether the
 // caller is still a clerk. Only its own housekeeping goes on, so that a clerk can always be
-// removed. So does the entry of requests, which the wallet withdraws if it was put back.
+// removed. So does the entry of requests, which wait for a confirmation if it was put back.
 Result<> check_knows_caller(const Context& context, const Route& route) {
   constexpr std::array kHousekeeping{"/v1/clerks", "/v1/policy", "/v1/consents", "/v1/backups"};
   const auto is_route = [&](const char* path) { return route.path.starts_with(path); };

@@ -43,9 +43,12 @@ wallet::Order Approvals::order_for(const wallet::Request& request, const std::st
 void Approvals::apply_rules(wallet::Order& order) const {
   const std::optional<uint64_t> dated = dater_(order.operation, order.clerk);
   if (!order.entered_ms) order.entered_ms = dated;
-  const size_t contract = wallet_.catalogue().index_of_contract(order.operation);
-  order.needs_approval =
-      needs_approval(wallet_.contracts()[contract]->stake(order.request()), threshold_);
+  order.needs_approval = is_needed_for(order.request());
+}
+
+bool Approvals::is_needed_for(const wallet::Request& request) const {
+  const size_t contract = wallet_.catalogue().index_of_contract(request.operation);
+  return needs_approval(wallet_.contracts()[contract]->stake(request), threshold_);
 }
 
 Result<> Approvals::enter(const wallet::Request& request, const std::string& clerk, bool try_again,

@@ -24,7 +24,9 @@ class Approvals {
   // Requests that already wait go on waiting.
   void set_threshold(std::optional<notes::Amount> threshold);
 
-  // Removes it from the storage of a wallet that is not running.
+  bool is_needed_for(const wallet::Request& request) const;
+
+  // Removes the amount from the storage of a wallet that is not running.
   static Result<> remove_threshold(wallet::Storage& storage);
 
   // `done` gets the request once it is final or held, or else as it stands after `patience`.

@@ -46,6 +46,8 @@ struct RequestRecord {
   bool has_attempt = false;
   bool is_from_earlier_run = false;  // So a transaction that this run did not make may be its own.
   bool was_beaten = false;           // Another store may have got the outcome for it.
+  // An old store took it, so it may be in no draft until its clerk is confirmed. See Outage.
+  bool is_unconfirmed = false;
   // The leaves of the attempts that release 0.3 saved. Only where its clerk acts on it.
   std::vector<ledger::TreeHash> earlier_attempts;
   // The seal at which the ledger first called its key spent, though the member had not used it.
@@ -54,6 +56,7 @@ struct RequestRecord {
 
   Ticket ticket() const { return saved.ticket; }
   bool is_row() const { return saved.file != kNoFile; }
+  bool awaits_confirmation() const { return is_unconfirmed && !saved.ruling; }
   const RequestState& state() const { return saved.state; }
   // If another copy of the wallet wins the reference, this becomes that copy's request.
   const Request& request() const { return saved.state.request; }

@@ -1,5 +1,6 @@
 #include "contracts/pool/wallet/open_requests.h"
 
+#include "contracts/pool/wallet/credit_line.h"
 #include "contracts/pool/wallet/pairs.h"
 
 namespace pledger::pool {
@@ -46,7 +47,8 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
   want.rank = *saved.rank;
   want.lane = {record->is_row() ? saved.file.value : judging::number_of(saved.state.clerk),
                record->is_row()};
-  want.is_blocked = awaits_approval || awaits_draw || awaits_repayment(*record);
+  want.is_blocked =
+      awaits_approval || awaits_draw || awaits_repayment(*record) || record->awaits_confirmation();
   if (saved.ruling) want.ruling = from_wallet(*saved.ruling);
   want.admission = saved.admission;
   judge_.enter(std::move(want));
