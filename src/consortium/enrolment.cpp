@@ -51,7 +51,7 @@ Result<> check(const Enrolment& enrolment) {
 }
 
 Result<> check_new_names(std::span<const Enrolment> newcomers,
-                         std::span<const notes::Member> members) {
+                         const notes::Members& members) {
   const auto names_of = [](const auto& named) {
     std::vector<std::string> names;
     names.reserve(named.size());

@@ -16,8 +16,8 @@ namespace {
 
 std::vector<std::string> active_banks(const notes::Registry& registry) {
   std::vector<std::string> names;
-  for (const notes::Member& member : registry.members()) {
-    if (member.role == notes::Role::bank && member.may_start_business() && !member.locked)
+  for (const notes::Member& member : registry.banks()) {
+    if (member.may_start_business() && !member.locked)
       names.push_back(member.name);
   }
   return names;

@@ -42,19 +42,20 @@ Steps carry_out(const PublicView& view, const Admit& admit) {
   if (admit.members.empty() || admit.members.size() > kMaxAdmissions) {
     return fail("bad_proposal", fmt::format("an act admits 1 to {} members", kMaxAdmissions));
   }
-  std::vector<notes::Member> members = view.pool->registry().members();
+  const notes::Registry& before = view.pool->registry();
+  std::vector<notes::Member> members;
   ledger::Script records{pool::contract(), {require_newest_registry(*view.pool)}};
   ledger::Script votes{ledger::kSystem};
   std::set<crypto::SignerKey> new_governors;
   for (const Enrolment& enrolment : admit.members) {
     PLEDGER_TRY(check_admission(view, enrolment, new_governors));
-    members.push_back(member_of(enrolment, static_cast<notes::MemberId>(members.size())));
+    members.push_back(member_of(enrolment, static_cast<notes::MemberId>(before.members().size() + members.size())));
     records.transcript.push_back(record_member(members.back()));
     if (!enrolment.bank) continue;
     votes.transcript.push_back(appoint_governor(enrolment.name, enrolment.bank->governor));
     records.transcript.push_back(record_next_opener(members.back().id, enrolment.bank->opener));
   }
-  const Result<notes::Registry> registry = notes::Registry::of(std::move(members));
+  const Result<notes::Registry> registry = before.with(std::move(members));
   PLEDGER_TRY(registry);
   notes::add_registry_root(records.transcript, registry->root());
   return std::vector<ledger::Step>{records, votes};

@@ -1,7 +1,5 @@
 #include "consortium/proposal_id.h"
 
-#include <algorithm>
-
 #include "crypto/hash.h"
 #include "crypto/random.h"
 
@@ -12,10 +10,6 @@ namespace {
 constexpr int kCheckBits = 23;
 constexpr uint64_t kNonces = uint64_t{1} << (53 - kCheckBits);
 
-uint64_t locks_in(const notes::Registry& registry) {
-  return std::ranges::count(registry.members(), true, &notes::Member::locked);
-}
-
 uint64_t id_with(uint64_t nonce, uint64_t locks) {
   const auto hash = crypto::hash<std::array<uint8_t, 32>>("proposal id", nonce);
   const uint64_t pad = decode<uint64_t>(ByteView(hash).first(sizeof pad)).value();
@@ -25,12 +19,12 @@ uint64_t id_with(uint64_t nonce, uint64_t locks) {
 }  // namespace
 
 uint64_t new_proposal_id(const notes::Registry& registry) {
-  return id_with(1 + crypto::random<uint64_t>() % (kNonces - 1), locks_in(registry));
+  return id_with(1 + crypto::random<uint64_t>() % (kNonces - 1), registry.locked_count());
 }
 
 bool is_from_before_a_lock(uint64_t id, const notes::Registry& registry) {
   const uint64_t locks_then = (id - id_with(id >> kCheckBits, 0)) % (uint64_t{1} << kCheckBits);
-  return locks_then < locks_in(registry);
+  return locks_then < registry.locked_count();
 }
 
 }  // namespace pledger::consortium

@@ -23,9 +23,7 @@ ledger::Query require_newest_registry(const pool::State& pool) {
 }
 
 Result<ledger::Script> replace_member(const PublicView& view, const notes::Member& member) {
-  std::vector<notes::Member> members = view.pool->registry().members();
-  members[member.id] = member;
-  const Result<notes::Registry> registry = notes::Registry::of(std::move(members));
+  const Result<notes::Registry> registry = view.pool->registry().with({member});
   PLEDGER_TRY(registry);
   ledger::Transcript transcript{require_newest_registry(*view.pool), record_member(member),
                                 ledger::Clear{notes::kRegistriesField}};

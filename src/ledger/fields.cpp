@@ -1,14 +1,17 @@
 #include "ledger/fields.h"
 
-#include <algorithm>
+#include <set>
 
 namespace pledger::ledger {
 
+const Fields::Field& Fields::named(const Name& name) const {
+  static const Field empty;
+  const auto field = fields_.find(name);
+  return field == fields_.end() ? empty : field->second;
+}
+
 const Bytes* Fields::find(const FieldKey& key) const {
-  const auto field = fields_.find(Name{key.contract, key.field});
-  if (field == fields_.end()) return nullptr;
-  const auto entry = field->second->find(key.item);
-  return entry == field->second->end() ? nullptr : &entry->second;
+  return named({key.contract, key.field}).entries.find(key.item);
 }
 
 ByteView Fields::value(const ContractId& contract, const FieldName& field) const {
@@ -22,44 +25,56 @@ bool Fields::contains(const ContractId& contract, const FieldName& field, ByteVi
 
 std::vector<FieldChange> Fields::entries(const ContractId& contract, const FieldName& field) const {
   std::vector<FieldChange> found;
-  const auto entries = fields_.find(Name{contract, field});
-  if (entries == fields_.end()) return found;
-  for (const auto& [item, value] : *entries->second)
+  for (const auto& [item, value] : named({contract, field}).entries)
     found.push_back({{contract, field, item}, value});
   return found;
 }
 
-std::vector<FieldChange> Fields::entries() const {
-  std::vector<FieldChange> all;
-  for (const auto& [name, field] : fields_) {
-    std::ranges::move(entries(name.first, name.second), std::back_inserter(all));
+std::vector<FieldChange> Fields::changes_since(const Fields& earlier) const {
+  std::set<Name> names;
+  for (const Fields* side : {this, &earlier}) {
+    for (const auto& [name, field] : side->fields_) names.insert(name);
   }
-  return all;
+  std::vector<FieldChange> changes;
+  for (const Name& name : names) {
+    named(name).entries.for_each_change_since(
+        earlier.named(name).entries, [&](const std::optional<Bytes>& item, const Bytes* value) {
+          changes.push_back({{name.first, name.second, item},
+                             value == nullptr ? std::nullopt : std::optional(*value)});
+        });
+  }
+  return changes;
 }
 
 bool Fields::agrees_on(const Fields& other, const ContractId& contract,
                        const FieldName& field) const {
   const Name name{contract, field};
-  const auto ours = fields_.find(name);
-  const auto theirs = other.fields_.find(name);
-  if (ours == fields_.end() || theirs == other.fields_.end())
-    return ours == fields_.end() && theirs == other.fields_.end();
-  return ours->second == theirs->second || *ours->second == *theirs->second;
+  bool agrees = true;
+  named(name).entries.for_each_change_since(other.named(name).entries,
+                                            [&](const auto&...) { agrees = false; });
+  return agrees;
 }
 
 void Fields::apply(const FieldChange& change) {
   const Name name{change.key.contract, change.key.field};
-  auto& shared = fields_[name];
-  if (!shared) shared = std::make_shared<Entries>();
-  if (shared.use_count() > 1) shared = std::make_shared<Entries>(*shared);
-  // Taking a reference orders this write after the reads of a copy that another thread dropped.
-  const std::shared_ptr<Entries> entries = shared;
+  Field& field = fields_[name];
+  field.reading = nullptr;
   if (change.value) {
-    entries->insert_or_assign(change.key.item, *change.value);
+    field.entries.put(change.key.item, *change.value);
   } else {
-    entries->erase(change.key.item);
+    field.entries.erase(change.key.item);
   }
-  if (entries->empty()) fields_.erase(name);
+  if (field.entries.empty()) fields_.erase(name);
+}
+
+void Fields::keep_reading(const ContractId& contract, const FieldName& field,
+                          std::shared_ptr<const void> reading) {
+  fields_.at({contract, field}).reading = std::move(reading);
+}
+
+std::shared_ptr<const void> Fields::reading(const ContractId& contract,
+                                            const FieldName& field) const {
+  return named({contract, field}).reading;
 }
 
 }  // namespace pledger::ledger

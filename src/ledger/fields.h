@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "base/shared_map.h"
 #include "ledger/transcript.h"
 
 namespace pledger::ledger {
@@ -24,7 +25,7 @@ struct FieldChange {
 };
 
 // The public fields of all contracts. A wallet keeps a copy by applying each seal's changes.
-// Copies share each field until it changes, so a snapshot for every seal is cheap.
+// Copies share all that has not changed, so a snapshot for every seal is cheap.
 class Fields {
  public:
   const Bytes* find(const FieldKey& key) const;
@@ -34,17 +35,30 @@ class Fields {
   // The field's value, if set, and then its items in byte order.
   std::vector<FieldChange> entries(const ContractId& contract, const FieldName& field) const;
   // The changes that build this state from nothing.
-  std::vector<FieldChange> entries() const;
+  std::vector<FieldChange> entries() const { return changes_since({}); }
+  // The changes that build it from `earlier`, in key order. It is quick between related copies.
+  std::vector<FieldChange> changes_since(const Fields& earlier) const;
   // Whether the field has the same entries in both. It is quick if the copies still share it.
   bool agrees_on(const Fields& other, const ContractId& contract, const FieldName& field) const;
 
   void apply(const FieldChange& change);
 
+  // A reader may leave beside a field what it has worked out from that field alone. Copies share
+  // it, and the field's next change drops it. Each field has one type of reading.
+  void keep_reading(const ContractId& contract, const FieldName& field,
+                    std::shared_ptr<const void> reading);
+  std::shared_ptr<const void> reading(const ContractId& contract, const FieldName& field) const;
+
  private:
-  using Entries = absl::btree_map<std::optional<Bytes>, Bytes>;  // By item.
+  struct Field {
+    SharedMap<std::optional<Bytes>, Bytes> entries;  // By item.
+    std::shared_ptr<const void> reading;
+  };
   using Name = std::pair<ContractId, FieldName>;
 
-  absl::btree_map<Name, std::shared_ptr<Entries>> fields_;
+  const Field& named(const Name& name) const;
+
+  absl::btree_map<Name, Field> fields_;
 };
 
 }  // namespace pledger::ledger

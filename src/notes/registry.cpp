@@ -1,17 +1,15 @@
 #include "notes/registry.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "crypto/hash.h"
 #include "proof/proof.h"
 
 namespace pledger::notes {
 namespace {
-
-using Level = std::vector<RegistryRoot>;
 
 RegistryRoot leaf_of(const Member& member) {
   const Bytes record = encode_record(member);
@@ -20,31 +18,40 @@ RegistryRoot leaf_of(const Member& member) {
   return {hasher.finish()};
 }
 
-RegistryRoot parent_of(const RegistryRoot& left, const RegistryRoot& right) {
-  return crypto::hash<RegistryRoot>("member node", left, right);
+RegistryRoot parent_of(uint32_t index, const RegistryRoot& node, const RegistryRoot& sibling) {
+  return index % 2 == 0 ? crypto::hash<RegistryRoot>("member node", node, sibling)
+                        : crypto::hash<RegistryRoot>("member node", sibling, node);
 }
 
-// A subtree with no members is all zeros at every level.
-RegistryRoot node_at(const Level& level, size_t index) {
-  return index < level.size() ? level[index] : RegistryRoot{};
+Result<> check_is_newest(const Registry& registry, const ledger::Fields& fields) {
+  const ByteView newest = fields.value(registry_contract(), kRegistriesField);
+  if (decode<RegistryRoot>(newest) == registry.root()) return {};
+  return fail("bad_registry", "the members on the ledger do not match its newest registry root");
 }
 
-std::vector<Level> tree_over(const std::vector<Member>& members) {
-  std::vector<Level> levels(kRegistryDepth + 1);
-  for (const Member& member : members) levels[0].push_back(leaf_of(member));
-  for (size_t depth = 0; depth < kRegistryDepth; ++depth) {
-    const Level& below = levels[depth];
-    for (size_t i = 0; i < below.size(); i += 2) {
-      levels[depth + 1].push_back(parent_of(below[i], node_at(below, i + 1)));
+bool is_of_a_member(const ledger::FieldChange& change) {
+  return change.key.contract == registry_contract() && change.key.field == kMembersField;
+}
+
+// `changes` lead from the fields of `before` to `fields`.
+Result<Registry::Ptr> read_changes(const ledger::Fields& fields, const Registry& before,
+                                   std::span<const ledger::FieldChange> changes) {
+  std::vector<Member> members;
+  for (const ledger::FieldChange& change : changes) {
+    if (!is_of_a_member(change)) continue;
+    if (!change.value) return fail("bad_registry", "a member's record has been removed");
+    Result<Member> member = decode_record(*change.value);
+    PLEDGER_TRY(member);
+    if (!change.key.item || decode<MemberId>(*change.key.item) != member->id) {
+      return fail("bad_registry", "a member's record is not under its id");
     }
+    members.push_back(std::move(*member));
   }
-  return levels;
-}
-
-template <class Map, class Key>
-const Member* look_up(const Map& index, const Key& key, const std::vector<Member>& members) {
-  const auto found = index.find(key);
-  return found == index.end() ? nullptr : &members[found->second];
+  std::ranges::sort(members, {}, &Member::id);
+  Result<Registry> registry = before.with(std::move(members));
+  PLEDGER_TRY(registry);
+  PLEDGER_TRY(check_is_newest(*registry, fields));
+  return std::make_shared<const Registry>(std::move(*registry));
 }
 
 }  // namespace
@@ -103,84 +110,138 @@ bool may_deal(const Member& one, const Member& other) {
 
 RegistryRoot root_of(const Membership& membership) {
   RegistryRoot node = leaf_of(membership.member);
-  for (size_t depth = 0; depth < kRegistryDepth; ++depth) {
-    const RegistryRoot& sibling = membership.path[depth];
-    node =
-        (membership.member.id >> depth & 1) ? parent_of(sibling, node) : parent_of(node, sibling);
+  for (size_t level = 0; level < kRegistryDepth; ++level) {
+    node = parent_of(membership.member.id >> level, node, membership.path[level]);
   }
   return node;
 }
 
+const Member& Members::at(MemberId id) const {
+  const Member* member = by_id_.find(id);
+  if (member == nullptr) throw std::out_of_range("no member has this id");
+  return *member;
+}
+
 Result<Registry> Registry::of(std::vector<Member> members) {
-  if (members.empty() || members.size() > kMaxMembers) {
-    return fail("bad_registry", fmt::format("a registry has 1 to {} members", kMaxMembers));
+  return Registry().with(std::move(members));
+}
+
+Result<Registry> Registry::with(std::vector<Member> changed) const {
+  Registry next = *this;
+  for (const Member& member : changed) {
+    if (const Member* before = find(member.id)) next.drop_from_indexes(*before);
   }
-  Registry registry;
-  absl::flat_hash_set<crypto::ExchangeKey> exchange_keys;
-  for (const Member& member : members) {
-    PLEDGER_TRY(check_name(member.name));
-    if (member.id != registry.by_name_.size()) {
+  Nodes leaves;
+  for (Member& member : changed) {
+    const MemberId id = member.id;
+    if (id > next.members_.size() || (!leaves.empty() && id <= leaves.back().first)) {
       return fail("bad_registry", "members' ids must count from 0");
     }
-    if (!registry.by_name_.emplace(member.name, member.id).second) {
-      return fail("bad_registry", "two members are named " + member.name);
-    }
-    if (member.earlier_keys.size() > kMaxKeyNumber) {
-      return fail("bad_registry",
-                  fmt::format("a member can have at most {} new keys", kMaxKeyNumber));
-    }
-    for (KeyNumber number = 0; number <= member.key_number(); ++number) {
-      const PublicKeys& keys = member.keys_at(number);
-      if (!registry.by_address_.emplace(keys.address, member.id).second ||
-          !exchange_keys.insert(keys.exchange).second) {
-        return fail("bad_registry", member.name + " has another member's keys, or an earlier one");
-      }
+    PLEDGER_TRY(next.add_to_indexes(member));
+    leaves.emplace_back(id, leaf_of(member));
+    next.members_.by_id_.put(id, std::move(member));
+  }
+  if (next.members_.size() == 0 || next.members_.size() > kMaxMembers) {
+    return fail("bad_registry", fmt::format("a registry has 1 to {} members", kMaxMembers));
+  }
+  if (!leaves.empty()) next.set_leaves(std::move(leaves));
+  return next;
+}
+
+void Registry::drop_from_indexes(const Member& member) {
+  by_name_.erase(member.name);
+  for (KeyNumber number = 0; number <= member.key_number(); ++number) {
+    by_address_.erase(member.keys_at(number).address);
+    by_exchange_key_.erase(member.keys_at(number).exchange);
+  }
+  banks_.by_id_.erase(member.id);
+  locked_count_ -= member.locked;
+}
+
+Result<> Registry::add_to_indexes(const Member& member) {
+  PLEDGER_TRY(check_name(member.name));
+  if (!by_name_.put(member.name, member.id)) {
+    return fail("bad_registry", "two members are named " + member.name);
+  }
+  if (member.earlier_keys.size() > kMaxKeyNumber) {
+    return fail("bad_registry",
+                fmt::format("a member can have at most {} new keys", kMaxKeyNumber));
+  }
+  for (KeyNumber number = 0; number <= member.key_number(); ++number) {
+    const PublicKeys& keys = member.keys_at(number);
+    if (!by_address_.put(keys.address, member.id) ||
+        !by_exchange_key_.put(keys.exchange, member.id)) {
+      return fail("bad_registry", member.name + " has another member's keys, or an earlier one");
     }
   }
-  registry.levels_ = tree_over(members);
-  registry.members_ = std::move(members);
-  return registry;
+  if (member.role == Role::bank) banks_.by_id_.put(member.id, member);
+  locked_count_ += member.locked;
+  return {};
+}
+
+// A subtree with no members is all zeros at every level.
+RegistryRoot Registry::node_at(size_t level, uint32_t index) const {
+  const RegistryRoot* node = levels_[level].find(index);
+  return node == nullptr ? RegistryRoot{} : *node;
+}
+
+void Registry::set_leaves(Nodes changed) {
+  for (size_t level = 0; level < kRegistryDepth; ++level) {
+    for (const auto& [index, node] : changed) levels_[level].put(index, node);
+    Nodes above;
+    for (const auto& [index, node] : changed) {
+      if (!above.empty() && above.back().first == index / 2) continue;
+      above.emplace_back(index / 2, parent_of(index, node, node_at(level, index ^ 1)));
+    }
+    changed = std::move(above);
+  }
+  PLEDGER_CHECK(changed.size() == 1);
+  root_ = changed.front().second;
 }
 
 Result<Registry::Ptr> Registry::read(const ledger::Fields& fields) {
-  const ledger::ContractId& contract = registry_contract();
-  std::vector<Member> members;
-  for (const ledger::FieldChange& entry : fields.entries(contract, kMembersField)) {
-    Result<Member> member = decode_record(*entry.value);
-    PLEDGER_TRY(member);
-    members.push_back(std::move(*member));
-  }
-  std::ranges::sort(members, {}, &Member::id);
-  Result<Registry> registry = of(std::move(members));
-  PLEDGER_TRY(registry);
-  if (decode<RegistryRoot>(fields.value(contract, kRegistriesField)) != registry->root()) {
-    return fail("bad_registry", "the members on the ledger do not match its newest registry root");
-  }
-  return std::make_shared<const Registry>(std::move(*registry));
+  const auto kept =
+      std::static_pointer_cast<const Registry>(fields.reading(registry_contract(), kMembersField));
+  if (!kept) return read_changes(fields, {}, fields.entries(registry_contract(), kMembersField));
+  return check_is_newest(*kept, fields).map([&] { return kept; });
+}
+
+Result<Registry::Ptr> Registry::keep_in(ledger::Fields& fields, const ledger::Fields& before,
+                                        std::span<const ledger::FieldChange> changes) {
+  const Result<Ptr> earlier = read(before);
+  const Result<Ptr> registry = earlier ? read_changes(fields, **earlier, changes) : read(fields);
+  if (registry) fields.keep_reading(registry_contract(), kMembersField, *registry);
+  return registry;
 }
 
 bool Registry::is_outdated_by(std::span<const ledger::FieldChange> changes) {
-  return std::ranges::any_of(changes, [](const ledger::FieldChange& change) {
-    return change.key.contract == registry_contract() && change.key.field == kMembersField;
-  });
+  return std::ranges::any_of(changes, is_of_a_member);
 }
 
-const Member* Registry::find(MemberId id) const {
-  return id < members_.size() ? &members_[id] : nullptr;
+std::vector<const Member*> Registry::changed_since(const Registry& earlier) const {
+  std::vector<const Member*> changed;
+  members_.by_id_.for_each_change_since(earlier.members_.by_id_, [&](MemberId, const Member* now) {
+    if (now != nullptr) changed.push_back(now);
+  });
+  return changed;
 }
+
+const Member* Registry::find(MemberId id) const { return members_.by_id_.find(id); }
 
 const Member* Registry::find(std::string_view name) const {
-  return look_up(by_name_, absl::string_view(name.data(), name.size()), members_);
+  const MemberId* id = by_name_.find(name);
+  return id == nullptr ? nullptr : find(*id);
 }
 
 const Member* Registry::find(const Address& address) const {
-  return look_up(by_address_, address, members_);
+  const MemberId* id = by_address_.find(address);
+  return id == nullptr ? nullptr : find(*id);
 }
 
 Membership Registry::membership(MemberId id) const {
   Membership membership{members_.at(id)};
-  for (size_t depth = 0; depth < kRegistryDepth; ++depth) {
-    membership.path[depth] = node_at(levels_[depth], (id >> depth) ^ 1);
+  for (size_t level = 0; level < kRegistryDepth; ++level) {
+    membership.path[level] = node_at(level, (id >> level) ^ 1);
   }
   return membership;
 }

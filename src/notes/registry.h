@@ -1,8 +1,7 @@
 // The consortium's members, as public fields and as a Merkle tree over them.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <boost/iterator/transform_iterator.hpp>
 #include <memory>
 
 #include "base/codec.h"
@@ -72,20 +71,58 @@ struct Membership {
 
 RegistryRoot root_of(const Membership& membership);
 
-// Immutable, so any number of threads and wallets may share one.
+// Members' records, in the order of their ids. Copies share them.
+class Members {
+  struct Record {
+    const Member& operator()(const std::pair<MemberId, Member>& entry) const {
+      return entry.second;
+    }
+  };
+
+ public:
+  size_t size() const { return by_id_.size(); }
+  auto from(MemberId first) const {
+    return boost::make_transform_iterator(by_id_.lower_bound(first), Record{});
+  }
+  auto begin() const { return from(0); }
+  auto end() const { return boost::make_transform_iterator(by_id_.end(), Record{}); }
+  const Member& at(MemberId id) const;  // It must be here.
+  const Member& operator[](MemberId id) const { return at(id); }
+
+ private:
+  friend class Registry;
+
+  SharedMap<MemberId, Member> by_id_;
+};
+
+// Immutable, so any number of threads and wallets may share one. One that is made from another
+// shares all that has not changed, and takes time only for the change.
 class Registry {
  public:
   using Ptr = std::shared_ptr<const Registry>;
 
-  // Fails on ids that do not count from 0, an unfit name, or a repeated name or key.
+  Registry() = default;  // With no members.
   static Result<Registry> of(std::vector<Member> members);
-  // Takes some milliseconds. Fails before the genesis.
+  // With these records in place of those that have their ids, or after the last. Fails on ids that
+  // are out of order or leave a gap, an unfit name, or a repeated name or key.
+  Result<Registry> with(std::vector<Member> changed) const;
+
+  // Takes microseconds for each member, unless `keep_in` has been at these fields. Fails before the
+  // genesis.
   static Result<Ptr> read(const ledger::Fields& fields);
+  // Reads the members of `fields`, which are those of `before` after `changes`, and keeps the result
+  // in them.
+  static Result<Ptr> keep_in(ledger::Fields& fields, const ledger::Fields& before = {},
+                             std::span<const ledger::FieldChange> changes = {});
   // Whether a seal with these changes calls for a new Registry.
   static bool is_outdated_by(std::span<const ledger::FieldChange> changes);
 
-  const RegistryRoot& root() const { return levels_.back().front(); }
-  const std::vector<Member>& members() const { return members_; }  // Indexed by id.
+  const RegistryRoot& root() const { return root_; }
+  const Members& members() const { return members_; }
+  const Members& banks() const { return banks_; }
+  // The records that are new or different.
+  std::vector<const Member*> changed_since(const Registry& earlier) const;
+  size_t locked_count() const { return locked_count_; }
   size_t key_count() const { return by_address_.size(); }  // Earlier keys too. It only rises.
   // Each returns null for a stranger. An address may be one that the member had before.
   const Member* find(MemberId id) const;
@@ -96,12 +133,21 @@ class Registry {
   Result<Membership> membership(const SpendingKey& key) const;
 
  private:
-  Registry() = default;
+  using Nodes = std::vector<std::pair<uint32_t, RegistryRoot>>;  // Of one level, by rising index.
 
-  std::vector<Member> members_;
-  std::vector<std::vector<RegistryRoot>> levels_;
-  absl::flat_hash_map<std::string, MemberId> by_name_;
-  absl::flat_hash_map<Address, MemberId> by_address_;
+  void drop_from_indexes(const Member& member);
+  Result<> add_to_indexes(const Member& member);
+  RegistryRoot node_at(size_t level, uint32_t index) const;
+  void set_leaves(Nodes changed);
+
+  Members members_;
+  Members banks_;
+  size_t locked_count_ = 0;
+  std::array<SharedMap<uint32_t, RegistryRoot>, kRegistryDepth> levels_;
+  RegistryRoot root_;
+  SharedMap<std::string, MemberId> by_name_;
+  SharedMap<Address, MemberId> by_address_;
+  SharedMap<crypto::ExchangeKey, MemberId> by_exchange_key_;
 };
 
 }  // namespace pledger::notes
