@@ -35,6 +35,27 @@ TEST(Registry, ProvesEachMemberAndNoOtherRecord) {
   EXPECT_EQ(registry.find(11), nullptr);
 }
 
+TEST(Registry, GrowsAndChangesToWhatItWouldBeBuiltAs) {
+  std::vector<Member> all = members(200);
+  Registry grown;
+  for (size_t from = 0, count = 1; from < all.size(); from += count++) {
+    const Registry before = grown;
+    std::vector<Member> changed(all.begin() + from, all.begin() + std::min(all.size(), from + count));
+    if (from > 0) {
+      all[from / 2].locked = !all[from / 2].locked;
+      changed.insert(changed.begin(), all[from / 2]);
+    }
+    grown = before.with(changed).value();
+    const Registry built = Registry::of({all.begin(), all.begin() + changed.back().id + 1}).value();
+    EXPECT_EQ(grown.root(), built.root());
+    EXPECT_EQ(grown.locked_count(), built.locked_count());
+    EXPECT_EQ(grown.changed_since(before).size(), changed.size());
+    EXPECT_EQ(root_of(grown.membership(from / 3)), grown.root());
+  }
+  all[7].name = all[150].name;
+  EXPECT_FALSE(grown.with({all[7]}));
+}
+
 TEST(Registry, RefusesRepeatsAndUnfitNames) {
   for (const char* name : {"m0", "", "../m", "a/b", " m", "m\n"}) {
     std::vector<Member> all = members(3);

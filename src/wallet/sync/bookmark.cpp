@@ -1,16 +1,21 @@
 #include "wallet/sync/bookmark.h"
 
 #include "base/check.h"
+#include "wallet/sync/commons.h"
 
 namespace pledger::wallet {
 namespace {
 
 constexpr std::string_view kFields = "sync.fields";
-constexpr std::string_view kHead = "sync.head";  // It has at most one row, with no key.
+// Each has at most one row, with no key.
+constexpr std::string_view kHead = "sync.head";
+constexpr std::string_view kBase = "sync.base";
 
 // About 8 s at the peak, and at most 48 MB for a restart to fetch again.
 constexpr uint32_t kRowsBetweenWaypoints = 50'000;
 constexpr uint64_t kRowsForEachSeal = 1000;
+// Until the next waypoint, each save of the cursor writes a seal's changes again.
+constexpr size_t kMostChangesCarried = 100;
 
 uint64_t stretch_of(const ledger::SealHeader& header) {
   return (header.end + header.number * kRowsForEachSeal) / kRowsBetweenWaypoints;
@@ -50,24 +55,37 @@ Result<SharedSeal> Bookmark::load(const ledger::LedgerId& ledger) {
   saved_ = *saved;
   if (!saved_.has_fields) return nullptr;
 
+  const auto base = store_.get_as<ledger::SealHash>(kBase, {});
+  PLEDGER_TRY(base);
+  has_base_ = base->has_value();
+  if (has_base_ && (!commons_ || commons_->base_hash() != **base)) {
+    PLEDGER_TRY(drop_fields());
+    saved_.details_for_others = std::max(saved_.details_for_others, DetailNeed::kOpen);
+    save();
+    return nullptr;
+  }
+
   const auto head = store_.get_as<Head>(kHead, {});
   PLEDGER_TRY(head);
+  const auto entries = store_.list_as<ledger::FieldChange>(kFields);
+  PLEDGER_TRY(entries);
+  const auto waypoint =
+      resume_view(ledger, saved_.waypoint, saved_.frontier,
+                  has_base_ ? commons_->base() : ledger::Fields(), *entries, commons_);
+  PLEDGER_TRY(waypoint);
   is_certified_ = head->has_value();
   const Head at_cursor = head->value_or(Head{saved_.frontier});
   cursor_frontier_ = at_cursor.frontier;
-  for (const auto& [key, value] : at_cursor.changes) cursor_changes_[key] = value;
-
-  const auto entries = store_.list_as<ledger::FieldChange>(kFields);
-  PLEDGER_TRY(entries);
-  return resume_view(ledger, saved_.waypoint, saved_.frontier, fields_of(*entries));
+  cursor_fields_ = saved_fields_ = (*waypoint)->fields;
+  for (const ledger::FieldChange& change : at_cursor.changes) cursor_fields_.apply(change);
+  return waypoint;
 }
 
 Result<SharedSeal> Bookmark::view_of_cursor(const SharedSeal& waypoint) const {
   PLEDGER_CHECK(is_certified_);
   if (waypoint->header == saved_.cursor) return waypoint;
-  ledger::Fields fields = waypoint->fields;
-  for (const auto& [key, value] : cursor_changes_) fields.apply({key, value});
-  return resume_view(saved_.ledger, saved_.cursor, cursor_frontier_, std::move(fields));
+  return resume_view(saved_.ledger, saved_.cursor, cursor_frontier_, waypoint->fields,
+                     cursor_fields_.changes_since(waypoint->fields), commons_);
 }
 
 void Bookmark::set_certified(bool is_certified) {
@@ -75,66 +93,57 @@ void Bookmark::set_certified(bool is_certified) {
 }
 
 void Bookmark::advance(const SealView& seal) {
-  if (saved_.has_fields) {
-    for (const auto& [key, value] : seal.changes) unsaved_fields_[key] = value;
-  }
   if (seal.header.number < saved_.cursor.number) return;
-  if (seal.header.number == saved_.cursor.number) cursor_changes_ = unsaved_fields_;
-  if (saved_.has_fields) {
-    for (const auto& [key, value] : seal.changes) cursor_changes_[key] = value;
-  }
   saved_.cursor = seal.header;
   cursor_frontier_ = seal.tree.frontier();
-}
-
-void Bookmark::skip(const ledger::Fields& from, const ledger::Fields& to) {
-  for (const ledger::FieldChange& entry : from.entries()) unsaved_fields_[entry.key].reset();
-  for (ledger::FieldChange& entry : to.entries())
-    unsaved_fields_[entry.key] = std::move(entry.value);
+  cursor_fields_ = seal.fields;
 }
 
 Result<> Bookmark::start_over() {
-  const auto entries = store_.list_as<ledger::FieldChange>(kFields);
-  PLEDGER_TRY(entries);
-  for (const ledger::FieldChange& entry : *entries) store_.erase(kFields, encode(entry.key));
-  unsaved_fields_.clear();
+  return drop_fields().map([this] { saved_.cursor = {}; });
+}
+
+Result<> Bookmark::drop_fields() {
+  PLEDGER_TRY(store_.clear({kFields, kBase}));
   set_certified(false);
-  saved_ = {.ledger = saved_.ledger, .details_for_others = saved_.details_for_others};
+  saved_fields_ = {};
+  has_base_ = false;
+  saved_ = {.ledger = saved_.ledger,
+            .cursor = saved_.cursor,
+            .details_for_others = saved_.details_for_others};
   return {};
 }
 
 bool Bookmark::is_due(const SealView& seal) const {
-  return !saved_.has_fields || stretch_of(seal.header) != stretch_of(saved_.waypoint);
+  return !saved_.has_fields || seal.changes.size() > kMostChangesCarried || stretch_of(seal.header) != stretch_of(saved_.waypoint);
 }
 
 void Bookmark::set_waypoint(const SealView& seal) {
   saved_.waypoint = seal.header;
   saved_.frontier = seal.tree.frontier();
   save_fields(seal.fields);
-  if (seal.header.number == saved_.cursor.number) cursor_changes_.clear();
 }
 
 void Bookmark::save() {
   store_.put(Saved::kTable, {}, encode_versioned(Saved::kVersion, saved_));
   if (!is_certified_) return;
-  Head head{cursor_frontier_};
-  for (const auto& [key, value] : cursor_changes_) head.changes.push_back({key, value});
-  store_.put(kHead, {}, encode(head));
+  store_.put(kHead, {}, encode(Head{cursor_frontier_, cursor_fields_.changes_since(saved_fields_)}));
 }
 
 void Bookmark::save_fields(const ledger::Fields& fields) {
-  if (!std::exchange(saved_.has_fields, true)) {
-    for (ledger::FieldChange& entry : fields.entries()) {
-      unsaved_fields_[entry.key] = std::move(entry.value);
-    }
+  if (!std::exchange(saved_.has_fields, true) && commons_) {
+    has_base_ = true;
+    saved_fields_ = commons_->base();
+    store_.put(kBase, {}, encode(commons_->base_hash()));
   }
-  for (const auto& [key, value] : std::exchange(unsaved_fields_, {})) {
-    if (value) {
-      store_.put(kFields, encode(key), encode(ledger::FieldChange{key, value}));
+  for (const ledger::FieldChange& change : fields.changes_since(saved_fields_)) {
+    if (change.value || (has_base_ && commons_->base().find(change.key) != nullptr)) {
+      store_.put(kFields, encode(change.key), encode(change));
     } else {
-      store_.erase(kFields, encode(key));
+      store_.erase(kFields, encode(change.key));
     }
   }
+  saved_fields_ = fields;
 }
 
 }  // namespace pledger::wallet

@@ -25,7 +25,8 @@ class Bookmark {
     ledger::SealNumber details_for_others = DetailNeed::kOpen;
   };
 
-  explicit Bookmark(Store& store) : store_(store) {}
+  explicit Bookmark(Store& store, std::shared_ptr<Commons> commons = {})
+ : store_(store), commons_(std::move(commons)) {}
 
   // For a wallet whose host reads the ledger, and which keeps only a cursor. Alone, it would read
   // on from its last waypoint, or else from its admission.
@@ -52,10 +53,6 @@ class Bookmark {
 
   // Takes each seal after the waypoint, in memory.
   void advance(const SealView& seal);
-  // The seals between these two states will not be taken.
-  void skip(const ledger::Fields& from, const ledger::Fields& to);
-  // The seals after the waypoint will be taken again.
-  void rewind() { unsaved_fields_.clear(); }
   // Forgets the cursor and the waypoint, so that reading begins at the genesis.
   Result<> start_over();
   // Whether the schedule makes this seal the next waypoint.
@@ -70,16 +67,18 @@ class Bookmark {
     ledger::Frontier frontier;
     std::vector<ledger::FieldChange> changes;
   };
-  using Changes = std::map<ledger::FieldKey, std::optional<Bytes>>;
 
+  Result<> drop_fields();
   void save_fields(const ledger::Fields& fields);
 
   Store& store_;
+  std::shared_ptr<Commons> commons_;
   Saved saved_;
-  Changes unsaved_fields_;
+  ledger::Fields saved_fields_;
+  bool has_base_ = false;  // Whether the store has only how they differ from Commons::base.
   bool is_certified_ = false;
   ledger::Frontier cursor_frontier_;
-  Changes cursor_changes_;  // Since the waypoint.
+  ledger::Fields cursor_fields_;
 };
 
 }  // namespace pledger::wallet

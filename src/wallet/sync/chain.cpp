@@ -1,6 +1,7 @@
 #include "wallet/sync/chain.h"
 
 #include "base/check.h"
+#include "wallet/sync/commons.h"
 
 namespace pledger::wallet {
 
@@ -16,9 +17,11 @@ Result<ledger::Detail> read_details(const ledger::SealHeader& header, size_t row
   return detail;
 }
 
-Chain::Chain(const ledger::LedgerId& ledger, const SharedSeal& from, ledger::ActCheck check_acts)
+Chain::Chain(const ledger::LedgerId& ledger, const SharedSeal& from, ledger::ActCheck check_acts,
+ std::shared_ptr<Commons> commons)
     : ledger_(ledger),
       check_acts_(std::move(check_acts)),
+      commons_(std::move(commons)),
       last_(from),
       needs_genesis_(from && ledger::format_of(from->fields) == ledger::Format::v1),
       last_hash_(from ? ledger::hash_of(from->header) : ledger::SealHash{ledger.bytes}) {
@@ -50,14 +53,21 @@ Result<SharedSeal> Chain::append(FetchedSeal seal, SharedSeal skipped_through) {
   PLEDGER_CHECK(!needs_genesis_);
   TreeStep tree = step_after(last_, seal.scan.rows.leaves());
   PLEDGER_TRY(check(seal.header, tree));
-  const std::vector<ledger::ActNotice> acts = seal.scan.acts;
-  auto view = view_after(ledger_, last_, std::move(seal), std::move(tree));
+  auto view = view_after(ledger_, last_, std::move(seal), std::move(tree), commons_);
   PLEDGER_TRY(view);
-  if (last_) PLEDGER_TRY(check_acts_(ledger_, last_->fields, view->fields, acts));
+  if (last_) PLEDGER_TRY(check_acts_of(*view));
   view->skipped_through = std::move(skipped_through);
   last_ = std::make_shared<const SealView>(std::move(*view));
   last_hash_ = ledger::hash_of(last_->header);
   return last_;
+}
+
+Result<> Chain::check_acts_of(const SealView& next) const {
+  Commons* const commons = next.acts.empty() ? nullptr : next.commons.get();
+  if (commons != nullptr && commons->has_passed_acts(next.header)) return {};
+  PLEDGER_TRY(check_acts_(ledger_, last_->fields, next.fields, next.acts));
+  if (commons != nullptr) commons->note_passed_acts(next.header);
+  return {};
 }
 
 Result<> Chain::check(const ledger::SealHeader& header, const TreeStep& grown) const {

@@ -15,7 +15,8 @@ Result<ledger::Detail> read_details(const ledger::SealHeader& header, size_t row
 class Chain {
  public:
   // Goes on after `from`, or starts before the genesis if it is null.
-  Chain(const ledger::LedgerId& ledger, const SharedSeal& from, ledger::ActCheck check_acts);
+  Chain(const ledger::LedgerId& ledger, const SharedSeal& from, ledger::ActCheck check_acts,
+ std::shared_ptr<Commons> commons = {});
 
   const SharedSeal& last() const { return last_; }
   const ledger::SealHash& last_hash() const { return last_hash_; }
@@ -38,9 +39,11 @@ class Chain {
   ledger::SealNumber number() const { return last_ ? last_->header.number : 0; }
   Result<SharedSeal> append(FetchedSeal seal, SharedSeal skipped_through);
   Result<> check(const ledger::SealHeader& header, const TreeStep& grown) const;
+  Result<> check_acts_of(const SealView& next) const;
 
   ledger::LedgerId ledger_;
   ledger::ActCheck check_acts_;
+  std::shared_ptr<Commons> commons_;
   SharedSeal last_;
   bool needs_genesis_ = false;
   ledger::SealHash last_hash_;

@@ -31,17 +31,16 @@ bool passes_a_period_end(const SealView& from, const SealView& to) {
 }  // namespace
 
 Feed::Feed(Loop& loop, Workers& workers, Client& client, ledger::ActCheck check_acts,
-           std::optional<notes::Address> newcomer)
+           std::optional<notes::Address> newcomer, std::shared_ptr<Commons> commons)
     : loop_(loop),
       workers_(workers),
       client_(client),
       check_acts_(std::move(check_acts)),
       newcomer_(newcomer),
+      commons_(std::move(commons)),
       scans_(
           loop, client.feed_sources(), ledger::Part::scan, FileStream::AtEnd::poll,
           [this] { pump(); }, &client.seal_check()),
-      genesis_details_(loop, client.feed_sources(), ledger::Part::detail, FileStream::AtEnd::stop,
-                       [this] { pump(); }),
       asking_(
           loop, client, [] { return protocol::Confirm{}; },
           [this](const auto&) {
@@ -51,12 +50,8 @@ Feed::Feed(Loop& loop, Workers& workers, Client& client, ledger::ActCheck check_
 
 void Feed::start(const SharedSeal& from, Receiver receiver) {
   receiver_ = std::move(receiver);
-  chain_.emplace(client_.validators().ledger, from, check_acts_);
+  chain_.emplace(client_.validators().ledger, from, check_acts_, commons_);
   scans_.seek(chain_->needs_genesis() ? 1 : chain_->next());
-  if (!from) {
-    genesis_details_.seek(1);
-    genesis_details_.know(1);
-  }
   client_.observe(
       lifetime_.guard([this](uint32_t, const protocol::Reply& reply) { on_reply(reply); }));
   asking_.wake();
@@ -123,7 +118,7 @@ void Feed::on_state(FetchedSeal seal) {
   const std::optional<ledger::PublicState>& state = seal.detail.state_before;
   if (!state || !may_skip_to(number)) return;
   const auto before = resume_view(client_.validators().ledger, state->header, state->frontier,
-                                  fields_of(state->fields));
+                                  {}, state->fields, commons_);
   if (!before) return;
   // Only its act shows whether a change to what guards the pool's total was allowed.
   const bool passes_a_change =
@@ -172,22 +167,18 @@ void Feed::pump() {
 
 bool Feed::read_next() {
   const ledger::SealNumber number = chain_->next() + readings_.size();
-  if (number == 1 && !genesis_detail_) {
-    genesis_detail_ = genesis_details_.take();
-    if (!genesis_detail_) return false;
-  }
   if (scans_.next() != number) scans_.seek(number);
   auto file = scans_.take();
   if (!file) return false;
   const Reading reading = readings_.emplace_back(std::make_shared<Reading::element_type>());
-  if (number > 1 && file->reply->size() <= kQuickBytes) {
+  if (file->reply->size() <= kQuickBytes) {
     *reading = read_files(*file, std::nullopt);
     return true;
   }
   offload(
       workers_, loop_,
-      [file = std::move(*file), detail = std::exchange(genesis_detail_, {})] {
-        return read_files(file, detail);
+      [file = std::move(*file)] {
+ return read_files(file, std::nullopt);
       },
       lifetime_.guard([this, reading](Result<FetchedSeal> seal) {
         *reading = std::move(seal);
@@ -259,7 +250,6 @@ void Feed::reject(const Error& error) {
   spdlog::warn("fetching seal {} again from another source: {}", seal, error.message);
   readings_.clear();
   scans_.reject(seal);
-  if (seal == 1) genesis_details_.reject(seal);
 }
 
 // One validator's word on a new seal must not stop a wallet. An old seal seldom has a certificate

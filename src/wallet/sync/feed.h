@@ -22,7 +22,7 @@ class Feed {
   // the last seal with a ledger::PublicState in which that is still so. It skips no seal that ends
   // a period.
   Feed(Loop& loop, Workers& workers, Client& client, ledger::ActCheck check_acts,
-       std::optional<notes::Address> newcomer = {});
+       std::optional<notes::Address> newcomer = {}, std::shared_ptr<Commons> commons = {});
 
   // Goes on after `from`, or from the genesis if that is null.
   void start(const SharedSeal& from, Receiver receiver);
@@ -57,12 +57,11 @@ class Feed {
   Client& client_;
   ledger::ActCheck check_acts_;
   std::optional<notes::Address> newcomer_;
+  std::shared_ptr<Commons> commons_;
   Lifetime lifetime_;
   Receiver receiver_;
   size_t rows_handed_out_ = 0;  // And not yet acknowledged.
   FileStream scans_;
-  FileStream genesis_details_;
-  std::optional<FeedFile> genesis_detail_;
   std::deque<Reading> readings_;
   // The newest seal with a state, as validators name it, and the newest that a search began at.
   ledger::SealNumber state_seal_ = 0;

@@ -317,6 +317,7 @@ TEST_F(NewcomerTest, StartsAtItsAdmissionAndMissesNothingAfterIt) {
   for (int start = 0; start < 2; ++start) {
     const auto viewer = open_loom(storage);
     ASSERT_TRUE(catches_up(*viewer));
+    EXPECT_EQ(std::ranges::count(details_fetched(), 1U), 0) << "it has no opening in the genesis";
     EXPECT_LT(viewer->seals_seen, kSealsBetween / 3);
     EXPECT_EQ(viewer->follower->head()->fields.entries(), ledger.fields().entries());
     const auto lines = viewer->store.list_as<Viewer::Line>("lines").value();

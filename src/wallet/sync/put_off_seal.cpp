@@ -17,7 +17,7 @@ PutOffSeal PutOffSeal::of(const SealView& seal, std::vector<FoundRow> found) {
 Result<SharedSeal> PutOffSeal::view(const ledger::LedgerId& ledger, SharedSeal before) const {
   if (const auto& state = skipped_through) {
     const auto skipped =
-        resume_view(ledger, state->header, state->frontier, fields_of(state->fields));
+        resume_view(ledger, state->header, state->frontier, {}, state->fields, before->commons);
     PLEDGER_TRY(skipped);
     before = *skipped;
   }

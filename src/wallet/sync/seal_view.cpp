@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "wallet/link/seal_check.h"
+#include "wallet/sync/commons.h"
 
 namespace pledger::wallet {
 namespace {
@@ -26,7 +27,8 @@ TreeStep step_after(const SharedSeal& before, std::vector<ledger::TreeHash> leav
 }
 
 Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& before,
-                            FetchedSeal seal, TreeStep tree) {
+                            FetchedSeal seal, TreeStep tree,
+ const std::shared_ptr<Commons>& commons_for_genesis) {
   SealView view{.ledger = ledger,
                 .header = seal.header,
                 .rows = std::move(seal.scan.rows),
@@ -34,16 +36,28 @@ Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& be
                 .changes = std::move(seal.scan.changes),
                 .acts = std::move(seal.scan.acts),
                 .tree = std::move(tree),
-                .fields = before ? before->fields : ledger::Fields()};
+                .commons = before ? before->commons : commons_for_genesis};
   view.is_certified = seal.backing && seal.backing->certifies(seal.header.number);
   view.tags = tags_of(view.rows);
-  for (const ledger::FieldChange& change : view.changes) view.fields.apply(change);
   const bool has_new_members = !before || notes::Registry::is_outdated_by(view.changes);
-  const auto members = has_new_members ? notes::Registry::read(view.fields) : before->members;
+  const bool is_after_an_act = has_new_members || has_an_act(view.changes);
+  Commons* const commons = is_after_an_act ? view.commons.get() : nullptr;
+  if (commons != nullptr && commons->lend_to(view)) return view;
+
+  static const ledger::Fields none;
+  const ledger::Fields& earlier = before ? before->fields : none;
+  view.fields = earlier;
+  for (const ledger::FieldChange& change : view.changes) view.fields.apply(change);
+  const auto members = has_new_members
+                           ? notes::Registry::keep_in(view.fields, earlier, view.changes)
+                           : before->members;
   PLEDGER_TRY(members);
   view.members = *members;
-  view.cache =
-      has_new_members || has_an_act(view.changes) ? std::make_shared<ActCache>() : before->cache;
+  view.cache = is_after_an_act ? std::make_shared<ActCache>() : before->cache;
+  if (commons != nullptr) {
+    commons->offer(view);
+    commons->lend_to(view);  // Another thread may have been first.
+  }
   return view;
 }
 
@@ -58,15 +72,19 @@ ledger::Fields fields_of(std::span<const ledger::FieldChange> entries) {
 }
 
 Result<SharedSeal> resume_view(const ledger::LedgerId& ledger, const ledger::SealHeader& header,
-                               const ledger::Frontier& frontier, ledger::Fields fields) {
-  auto members = notes::Registry::read(fields);
+                               const ledger::Frontier& frontier, const ledger::Fields& fields,
+ std::span<const ledger::FieldChange> changes, std::shared_ptr<Commons> commons) {
+  ledger::Fields changed = fields;
+  for (const ledger::FieldChange& change : changes) changed.apply(change);
+  auto members = notes::Registry::keep_in(changed, fields, changes);
   PLEDGER_TRY(members);
   return std::make_shared<const SealView>(SealView{.ledger = ledger,
                                                    .header = header,
                                                    .tree = TreeStep(frontier),
-                                                   .fields = std::move(fields),
+                                                   .fields = std::move(changed),
                                                    .members = std::move(*members),
-                                                   .cache = std::make_shared<ActCache>()});
+                                                   .cache = std::make_shared<ActCache>(),
+ .commons = std::move(commons)});
 }
 
 }  // namespace pledger::wallet

@@ -14,6 +14,7 @@
 namespace pledger::wallet {
 
 struct Backing;
+class Commons;
 
 // A seal's files, each checked against its header.
 struct FetchedSeal {
@@ -49,7 +50,7 @@ struct SealView {
   // Empty, or one for each position from `tree.first()`. See FollowerPorts::needs_every_row.
   ledger::PackedRows rows;
   notes::TagColumns tags;  // Of `rows`.
-  // Empty, unless the feed had to fetch them, as it does for the genesis.
+  // Empty, unless the feed had to fetch them, as it does for a seal that it skips to.
   std::vector<ledger::DetailRow> details;
   std::vector<ledger::FieldChange> changes;
   std::vector<ledger::ActNotice> acts;
@@ -58,6 +59,7 @@ struct SealView {
   ledger::Fields fields;
   notes::Registry::Ptr members;
   std::shared_ptr<ActCache> cache;
+  std::shared_ptr<Commons> commons;  // Or null. The views that follow this one have it too.
 
   // Whether it came under a certificate. One that did not may be covered by a later seal's.
   bool is_certified = false;
@@ -76,13 +78,16 @@ TreeStep step_after(const SharedSeal& before, std::vector<ledger::TreeHash> leav
 // The view of a seal that follows `before`, which is null for the genesis. `tree` has the
 // seal's leaves. It checks nothing, and fails only if the members cannot be read.
 Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& before,
-                            FetchedSeal seal, TreeStep tree);
+                            FetchedSeal seal, TreeStep tree,
+ const std::shared_ptr<Commons>& commons_for_genesis = {});
 
 notes::TagColumns tags_of(const ledger::PackedRows& rows);
 ledger::Fields fields_of(std::span<const ledger::FieldChange> entries);
 
-// A view without rows, from what a store keeps of a seal in order to go on after it.
+// A view without rows, from what a store keeps of a seal in order to go on after it. It has
+// `fields` after `changes`.
 Result<SharedSeal> resume_view(const ledger::LedgerId& ledger, const ledger::SealHeader& header,
-                               const ledger::Frontier& frontier, ledger::Fields fields);
+                               const ledger::Frontier& frontier, const ledger::Fields& fields,
+ std::span<const ledger::FieldChange> changes = {}, std::shared_ptr<Commons> commons = {});
 
 }  // namespace pledger::wallet

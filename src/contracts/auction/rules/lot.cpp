@@ -44,8 +44,8 @@ ledger::FieldName bids_field(const LotId& lot) { return "bids/" + to_hex(lot); }
 BankKeys bank_keys_of(const notes::Registry& registry) {
   static_assert(notes::kRegistryDepth <= 16);
   BankKeys keys;
-  for (const notes::Member& member : registry.members()) {
-    if (member.role == notes::Role::bank && member.key_number() > 0 && !member.retired &&
+  for (const notes::Member& member : registry.banks()) {
+    if (member.key_number() > 0 && !member.retired &&
         keys.size() < kMaxBankKeys) {
       keys.push_back({static_cast<uint16_t>(member.id), static_cast<uint8_t>(member.key_number())});
     }

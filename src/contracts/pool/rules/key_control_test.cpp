@@ -34,10 +34,8 @@ class KeyControl : public testing::Test {
 
   // No measure changes these parts of a record yet, so the test writes the script.
   void rewrite(const notes::Member& member, std::vector<ledger::Step> steps = {}) {
-    std::vector<notes::Member> members = ledger.state()->registry().members();
-    members[member.id] = member;
     ledger::Transcript script{record_member(member), ledger::Clear{notes::kRegistriesField}};
-    notes::add_registry_root(script, notes::Registry::of(members).value().root());
+    notes::add_registry_root(script, ledger.state()->registry().with({member}).value().root());
     steps.emplace_back(ledger::Script{contract(), script});
     ASSERT_EQ(ledger.force({.steps = steps}), Verdict::committed);
   }
