@@ -106,14 +106,20 @@ paths:
       operationId: listMembers
       x-role: view
       summary: The consortium's members.
+      parameters:
+        - {name: limit, in: query, description: "Without it, the list is whole.", schema: {type: integer, minimum: 1, maximum: 1000}}
+        - *after
+        - {name: search, in: query, description: "Part of a name, in any case.", schema: {type: string}}
+        - {name: role, in: query, schema: {enum: [bank, exporter]}}
       responses:
         "200":
           description: In order of admission.
           content:
             application/json:
               schema:
-                required: [members]
+                required: [members, next_after]
                 properties:
+                  next_after: {type: [integer, "null"]}
                   members: {type: array, items: {$ref: "#/components/schemas/Member"}}
         default: *error
 

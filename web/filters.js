@@ -3,6 +3,7 @@ import { get, withQuery } from "./api.js";
 import { field, h, input, select, show } from "./dom.js";
 import { capitalise } from "./format.js";
 
+const MOST_SUGGESTED = 50;
 let memberLists = 0;
 
 // `onChange` runs once the clerk pauses.
@@ -39,18 +40,24 @@ export function anyOf(name, values) {
   return select(name, [["", "Any"], ...values.map((value) => [value, capitalise(value)])]);
 }
 
-// It suggests the members with which `party` may deal.
+// It suggests the members with which `party` may deal, among those whose names have what is typed.
 export function memberField(label, name, party) {
   const names = h("datalist", { id: `members-${++memberLists}` });
-  const mayDeal = (member) =>
-    member.name !== party?.name && (party?.role === "bank" || member.role === "bank");
-  const load = async () => {
-    const { members } = await get("/v1/members");
+  const role = party?.role === "bank" ? "" : "bank";
+  let suggestedFor;
+  const suggest = async ({ target }) => {
+    const search = target.value.trim();
+    if (search === suggestedFor) return;
+    const asked = withQuery("/v1/members", { search, role, limit: MOST_SUGGESTED });
+    // A name can be typed without suggestions, and the form says what is wrong with it.
+    const page = await get(asked).catch(() => null);
+    if (!page || search !== target.value.trim()) return;
+    suggestedFor = search;
+    const others = page.members.filter((member) => member.name !== party?.name);
     show(
       names,
-      members.filter(mayDeal).map((member) => h("option", { value: member.name })),
+      others.map((member) => h("option", { value: member.name })),
     );
   };
-  const onfocus = () => names.childElementCount || load();
-  return field(label, [input(name, { list: names.id, onfocus }), names]);
+  return field(label, [input(name, { list: names.id, onfocus: suggest, oninput: suggest }), names]);
 }

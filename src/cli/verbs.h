@@ -47,6 +47,7 @@ void add_approval_verbs(CLI::App& wallet);
 void add_clerk_verbs(CLI::App& wallet);
 void add_group_verbs(CLI::App& wallet);
 void add_history_verb(CLI::App& wallet);
+void add_members_verb(CLI::App& wallet);
 void add_wallet_recovery_verbs(CLI::App& wallet);
 
 }  // namespace pledger::cli

@@ -209,6 +209,7 @@ void add_wallet_verb(CLI::App& app, BeforeWallet before_wallet) {
   add_approval_verbs(wallet);
   add_group_verbs(wallet);
   add_history_verb(wallet);
+  add_members_verb(wallet);
   add_clerk_verbs(wallet);
   add_wallet_recovery_verbs(wallet);
 }

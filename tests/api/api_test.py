@@ -56,6 +56,14 @@ class ApiTest(unittest.TestCase):
         eventually(lambda: admin("showBalances")["limit"] == "1000010.00", "the grant")
         self.assertEqual(admin("listPending")["count"], 0)
         self.assertEqual(admin("listMembers")["members"][0]["name"], "bank-01")
+        found = admin("listMembers", search=" PORTER-000", limit=2)
+        self.assertEqual([one["name"] for one in found["members"]],
+                         ["exporter-0001", "exporter-0002"])
+        rest = admin("listMembers", after=found["next_after"])
+        self.assertEqual(found["members"] + rest["members"],
+                         admin("listMembers", role="exporter")["members"])
+        self.assertIsNone(rest["next_after"])
+        self.assertEqual(admin("listMembers", search="exporter", role="bank")["members"], [])
 
     def deal_with_a_bank(self, _: Client) -> None:
         """lines_test.py tells the whole story."""

@@ -172,6 +172,8 @@ class WalletTest(unittest.TestCase):
         self.wallet("show", "draw", "big", "--wait=60")
 
         self.assertEqual(self.drawn(), "557.00")
+        self.assertRegex(self.wallet("members", "--search=EXPORTER", "--limit=1"),
+                         r"^exporter  exporter-0001\nFor more, add --after \d+\n$")
         self.assertEqual(self.wallet("history", "--status=refused").count("\n"), 1)
         self.assertIn('"557.00"', self.wallet("statement").splitlines()[-1])
 

@@ -70,25 +70,13 @@ Result<> list_pending(Context& context, const Call::Ptr& call) {
   return list_open(context, call, context.wallet.pending());
 }
 
-Result<> list_members(Context& context, const Call::Ptr& call) {
-  const auto head = current_seal(context);
-  PLEDGER_TRY(head);
-  json members = json::array();
-  for (const notes::Member& member : (*head)->registry().members()) {
-    members.push_back(member_json(member));
-  }
-  call->reply({{"members", std::move(members)}});
-  return {};
-}
-
 }  // namespace
 
 Routes request_routes() {
   return {repeatable(with_query(
               {"POST", "/v1/requests", Role::enter, retrying<enter>, kMaxJsonBytes, true})),
           with_query({"GET", "/v1/requests", Role::view, show}),
-          with_query({"GET", "/v1/requests/pending", Role::view, list_pending}),
-          {"GET", "/v1/members", Role::view, list_members}};
+          with_query({"GET", "/v1/requests/pending", Role::view, list_pending})};
 }
 
 }  // namespace pledger::service

@@ -9,6 +9,7 @@ namespace pledger::service {
 Routes approval_routes();
 Routes clerk_routes();
 Routes history_routes();
+Routes member_routes();
 Routes operator_routes();
 Routes page_routes();
 Routes recovery_routes();

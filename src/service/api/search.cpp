@@ -11,8 +11,6 @@ namespace {
 
 using wallet::HistoryQuery;
 
-constexpr size_t kMaxSearchBytes = 256;
-
 std::string folded(const std::string& text) {
   return notes::normalise_ref(text).value_or(std::string(absl::StripAsciiWhitespace(text)));
 }
@@ -30,6 +28,8 @@ bool has_clerk(const Record& record, const std::optional<std::string>& clerk) {
 
 }  // namespace
 
+std::string as_searched(const std::string& text) { return notes::plain_ref(folded(text)); }
+
 HistoryQuery::Spellings spellings_of(const std::string& typed, const notes::Registry& registry) {
   const std::string normal = folded(typed);
   const std::string plain = notes::plain_ref(normal);
@@ -40,7 +40,7 @@ HistoryQuery::Spellings spellings_of(const std::string& typed, const notes::Regi
   for (const notes::Member& member : registry.members()) {
     if (std::ranges::all_of(member.name, absl::ascii_isascii)) continue;
     if (!HistoryQuery::has_one_of(spellings, member.name) &&
-        notes::plain_ref(folded(member.name)).find(plain) != std::string::npos) {
+        as_searched(member.name).find(plain) != std::string::npos) {
       spellings.push_back(member.name);
     }
   }
@@ -71,7 +71,7 @@ Result<Search> Search::read(const Context& context, Input& query) {
     PLEDGER_TRY(MemberNames(registry).find(*member).map([&](auto id) { search.member = id; }));
   }
   if (!folded(text).empty()) search.text = spellings_of(text, registry);
-  if (clerk) search.clerk = absl::AsciiStrToLower(notes::plain_ref(folded(*clerk)));
+  if (clerk) search.clerk = absl::AsciiStrToLower(as_searched(*clerk));
   return search;
 }
 

@@ -5,6 +5,11 @@
 
 namespace pledger::service {
 
+inline constexpr size_t kMaxSearchBytes = 256;
+
+// Without the differences of case, width and dashes that a search ignores.
+std::string as_searched(const std::string& text);
+
 // The ways in which the wallet may hold a part of a reference or a name that was typed as `typed`.
 // The text is read as an entered reference is. Blank text gives the empty spelling, which is in
 // all.
