@@ -43,13 +43,17 @@ Steps carry_out(const PublicView& view, const Admit& admit) {
     return fail("bad_proposal", fmt::format("an act admits 1 to {} members", kMaxAdmissions));
   }
   const notes::Registry& before = view.pool->registry();
+  if (ledger::format_of(view.fields) < ledger::Format::v3 &&
+      before.size() + admit.members.size() > size_t{1} << notes::kFirstRegistryDepth) {
+    return fail("bad_registry", "the registry is full until the ledger has switched to format 3");
+  }
   std::vector<notes::Member> members;
   ledger::Script records{pool::contract(), {require_newest_registry(*view.pool)}};
   ledger::Script votes{ledger::kSystem};
   std::set<crypto::SignerKey> new_governors;
   for (const Enrolment& enrolment : admit.members) {
     PLEDGER_TRY(check_admission(view, enrolment, new_governors));
-    members.push_back(member_of(enrolment, static_cast<notes::MemberId>(before.members().size() + members.size())));
+    members.push_back(member_of(enrolment, static_cast<notes::MemberId>(before.size() + members.size())));
     records.transcript.push_back(record_member(members.back()));
     if (!enrolment.bank) continue;
     votes.transcript.push_back(appoint_governor(enrolment.name, enrolment.bank->governor));

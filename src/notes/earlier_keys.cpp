@@ -39,7 +39,7 @@ Bytes wrap_key(const ViewingKey& earlier, const ViewingKey& next) {
 std::vector<Bytes> wrapped_keys(const ledger::Fields& fields, MemberId member, KeyNumber number) {
   std::vector<Bytes> wrapped(number);
   for (KeyNumber earlier = 0; earlier < number; ++earlier) {
-    const Owner owner{static_cast<uint16_t>(member), earlier};
+    const Owner owner{member, earlier};
     if (const Bytes* found = fields.find({registry_contract(), kEarlierKeysField, encode(owner)})) {
       wrapped[earlier] = *found;
     }

@@ -12,6 +12,15 @@ constexpr uint8_t kNoteVersion = 1;
 
 }  // namespace
 
+bool read_custom(Decoder& decoder, Owner& owner) {
+  uint16_t low = 0;
+  uint8_t key_number = 0;
+  uint8_t high = 0;
+  if (!decoder.read(low) || !decoder.read(key_number) || !decoder.read(high)) return false;
+  owner = {MemberId{high} << 16 | low, key_number};
+  return true;
+}
+
 Values piece_values(const Content& content, uint16_t index) {
   PLEDGER_CHECK(index < content.count);
   const bool is_last = index + 1 == content.count;

@@ -33,18 +33,24 @@ struct Content {
 // Each value is divided by the count, and the last piece takes the remainders.
 Values piece_values(const Content& content, uint16_t index);
 
-// A member under one of its keys. With key 0, this has the same encoding as the member's id, which
-// is what the notes of format 1 commit to.
+// A member under one of its keys.
 struct Owner {
-  uint16_t member = 0;
+  MemberId member = 0;
   KeyNumber key_number = 0;
   bool operator==(const Owner&) const = default;
 };
-static_assert(kMaxMembers - 1 <= UINT16_MAX && sizeof(Owner) == sizeof(MemberId));
 
-inline Owner owner_of(const Member& member) {
-  return {static_cast<uint16_t>(member.id), member.key_number()};
+// With key 0 and an id of 16 bits, this is the encoding of the id, which is what the notes of format
+// 1 commit to. In format 2 the last byte was the key number's, and always zero.
+void encode_custom(auto& sink, const std::same_as<Owner> auto& owner) {
+  static_assert(kRegistryDepth <= 24 && kMaxKeyNumber <= UINT8_MAX);
+  encode_to(sink, static_cast<uint16_t>(owner.member));
+  encode_to(sink, static_cast<uint8_t>(owner.key_number));
+  encode_to(sink, static_cast<uint8_t>(owner.member >> 16));
 }
+bool read_custom(Decoder& decoder, Owner& owner);
+
+inline Owner owner_of(const Member& member) { return {member.id, member.key_number()}; }
 
 struct Note {
   Owner owner;

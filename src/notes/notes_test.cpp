@@ -56,6 +56,32 @@ TEST(Registry, GrowsAndChangesToWhatItWouldBeBuiltAs) {
   EXPECT_FALSE(grown.with({all[7]}));
 }
 
+TEST(Registry, ProvesMembersOnBothSidesOfItsFirstDepth) {
+  const auto numbered = [](MemberId id) {
+    Member member{.id = id, .name = std::to_string(id), .role = Role::exporter};
+    std::ranges::copy(encode(id), member.keys.address.bytes.begin());
+    std::ranges::copy(encode(id), member.keys.exchange.bytes.begin());
+    return member;
+  };
+  constexpr MemberId kFull = 1 << kFirstRegistryDepth;
+  std::vector<Member> all;
+  for (MemberId id = 0; id < kFull; ++id) all.push_back(numbered(id));
+  const Registry grown = Registry::of(all)->with({numbered(kFull), numbered(kFull + 1)}).value();
+  for (const MemberId id : {MemberId{0}, kFull - 1, kFull, kFull + 1}) {
+    Membership membership = grown.membership(id);
+    EXPECT_EQ(root_of(membership), grown.root());
+    membership.path[kFirstRegistryDepth] = {};
+    EXPECT_NE(root_of(membership), grown.root());
+  }
+}
+
+TEST(Owner, KeepsItsBytesAndTellsAMillionMembersApart) {
+  EXPECT_EQ(encode(Owner{65'535, 10}), encode(uint16_t{65'535}, uint16_t{10}));
+  for (const Owner owner : {Owner{65'536, 0}, Owner{kMaxMembers - 1, kMaxKeyNumber}}) {
+    EXPECT_EQ(decode<Owner>(encode(owner)).value(), owner);
+  }
+}
+
 TEST(Registry, RefusesRepeatsAndUnfitNames) {
   for (const char* name : {"m0", "", "../m", "a/b", " m", "m\n"}) {
     std::vector<Member> all = members(3);

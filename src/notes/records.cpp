@@ -85,7 +85,7 @@ std::optional<OwnRecord> unpack_own_record(ByteView bytes) {
   for (PieceId& piece : record.spent) piece = unpack_piece(in);
   for (Content& content : record.kept) content = unpack_content(in);
   if (counts >> kSentShift != 0) {
-    record.sent = {{static_cast<uint16_t>(in.number(kMaxMembers - 1)),
+    record.sent = {{static_cast<MemberId>(in.number(kMaxMembers - 1)),
                     static_cast<KeyNumber>(in.number(kMaxKeyNumber))},
                    unpack_content(in)};
   }

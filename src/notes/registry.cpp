@@ -18,7 +18,8 @@ RegistryRoot leaf_of(const Member& member) {
   return {hasher.finish()};
 }
 
-RegistryRoot parent_of(uint32_t index, const RegistryRoot& node, const RegistryRoot& sibling) {
+RegistryRoot parent_of(size_t level, uint32_t index, const RegistryRoot& node, const RegistryRoot& sibling) {
+  if (level >= kFirstRegistryDepth && index % 2 == 0 && sibling == RegistryRoot{}) return node;
   return index % 2 == 0 ? crypto::hash<RegistryRoot>("member node", node, sibling)
                         : crypto::hash<RegistryRoot>("member node", sibling, node);
 }
@@ -111,7 +112,7 @@ bool may_deal(const Member& one, const Member& other) {
 RegistryRoot root_of(const Membership& membership) {
   RegistryRoot node = leaf_of(membership.member);
   for (size_t level = 0; level < kRegistryDepth; ++level) {
-    node = parent_of(membership.member.id >> level, node, membership.path[level]);
+    node = parent_of(level, membership.member.id >> level, node, membership.path[level]);
   }
   return node;
 }
@@ -191,7 +192,7 @@ void Registry::set_leaves(Nodes changed) {
     Nodes above;
     for (const auto& [index, node] : changed) {
       if (!above.empty() && above.back().first == index / 2) continue;
-      above.emplace_back(index / 2, parent_of(index, node, node_at(level, index ^ 1)));
+      above.emplace_back(index / 2, parent_of(level, index, node, node_at(level, index ^ 1)));
     }
     changed = std::move(above);
   }

@@ -15,8 +15,11 @@ using MemberId = uint32_t;   // From 0, in order of admission.
 using KeyNumber = uint16_t;  // From 0, in the order in which a member had its keys.
 using RegistryRoot = Digest<struct RegistryRootTag>;
 
-inline constexpr size_t kRegistryDepth = 16;
+inline constexpr size_t kRegistryDepth = 20;
 inline constexpr size_t kMaxMembers = size_t{1} << kRegistryDepth;
+// Before format 3 the tree had only this depth. Above it, a node with no members to its right is
+// its own parent, so a registry that fits it has the same root in every format.
+inline constexpr size_t kFirstRegistryDepth = 16;
 // A member's record must fit the transcript with which it locks itself.
 inline constexpr KeyNumber kMaxKeyNumber = 10;
 
@@ -118,6 +121,7 @@ class Registry {
   static bool is_outdated_by(std::span<const ledger::FieldChange> changes);
 
   const RegistryRoot& root() const { return root_; }
+  size_t size() const { return members_.size(); }
   const Members& members() const { return members_; }
   const Members& banks() const { return banks_; }
   // The records that are new or different.

@@ -28,7 +28,7 @@ Json governance_json(const PublicView& view) {
   Json answer{{"next_act", act_count(view.fields)},
               {"capacity", to_string(view.pool->capacity())},
               {"frozen", view.pool->terms().frozen},
-              {"members", view.pool->registry().members().size()}};
+              {"members", view.pool->registry().size()}};
   Json& banks = answer["banks"] = Json::array();
   for (const Governor& governor : governors_of(view.fields)) banks.push_back(governor.name);
   Json& suspended = answer["suspended"] = Json::array();

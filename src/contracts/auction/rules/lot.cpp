@@ -42,12 +42,12 @@ Result<> check(const Lot& lot) {
 ledger::FieldName bids_field(const LotId& lot) { return "bids/" + to_hex(lot); }
 
 BankKeys bank_keys_of(const notes::Registry& registry) {
-  static_assert(notes::kRegistryDepth <= 16);
+  static_assert(notes::kRegistryDepth <= 20 && notes::kMaxKeyNumber < 16);
   BankKeys keys;
   for (const notes::Member& member : registry.banks()) {
     if (member.key_number() > 0 && !member.retired &&
         keys.size() < kMaxBankKeys) {
-      keys.push_back({static_cast<uint16_t>(member.id), static_cast<uint8_t>(member.key_number())});
+      keys.push_back({static_cast<uint16_t>(member.id), static_cast<uint8_t>((member.id >> 16) * 16 + member.key_number())});
     }
   }
   return keys;
@@ -55,7 +55,7 @@ BankKeys bank_keys_of(const notes::Registry& registry) {
 
 bool has_listed_key(const notes::Member& bank, const BankKeys& keys) {
   const auto named = std::ranges::find(keys, bank.id, &BankKey::bank);
-  return bank.key_number() == (named == keys.end() ? 0 : named->number);
+  return bank.key_number() == (named == keys.end() ? 0 : named->number());
 }
 
 ledger::FieldName keys_field(const LotId& lot) { return "keys/" + to_hex(lot); }

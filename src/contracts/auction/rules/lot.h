@@ -36,9 +36,12 @@ ledger::FieldName bids_field(const LotId& lot);
 // The key with which each bank may bid for a lot, which is the one that it had at the listing. A
 // bank that is not named has its first key.
 struct BankKey {
-  uint16_t bank = 0;
-  uint8_t number = 0;
+  uint16_t low_bits = 0;  // Of the bank's id.
+  uint8_t high_bits_and_number = 0;
   bool operator==(const BankKey&) const = default;
+
+  notes::MemberId bank() const { return notes::MemberId{high_bits_and_number} / 16 << 16 | low_bits; }
+  notes::KeyNumber number() const { return high_bits_and_number % 16; }
 };
 using BankKeys = std::vector<BankKey>;
 inline constexpr size_t kMaxBankKeys = 200;  // A transcript has no room for many more.
