@@ -80,6 +80,7 @@ class RunningWallet final : public Wallet, Host {
                                           .store = store_,
                                           .check_acts = ports_.check_acts,
                                           .scratch = {ports_.scratch_folder},
+                                          .commons = ports_.commons,
                                           .may_hear = may_hear,
                                           .on_starting_over = [this] { on_starting_over(); },
                                           .epoch = turning_back_.epoch(),

@@ -11,7 +11,7 @@ Applier::Applier(const FollowerPorts& ports, const Keyring& keyring,
     : ports_(ports),
       keyring_(keyring),
       listeners_(std::move(listeners)),
-      bookmark_(ports.store),
+      bookmark_(ports.store, ports.commons),
       tree_(ports.store) {}
 
 Result<> Applier::load(const ledger::LedgerId& ledger) {
@@ -80,7 +80,6 @@ bool Applier::may_take(ledger::SealNumber seal) const {
 }
 
 void Applier::rewind() {
-  bookmark_.rewind();
   taken_ = waypoint_;
   certified_ = 0;
 }
@@ -93,7 +92,6 @@ void Applier::take(const SharedSeal& seal, std::span<const FoundRow> found, bool
                 (skipped ? self() == nullptr : seal->tree.first() >= bookmark_.cursor().end));
   if (is_new && !skipped && seal->tree.first() > reached())
     tree_.skip(head_->tree, seal->tree.first());
-  if (skipped) bookmark_.skip(taken_->fields, skipped->fields);
   bookmark_.advance(*seal);
   taken_ = seal;
   if (is_new || seal->header.number >= head_number()) head_ = seal;

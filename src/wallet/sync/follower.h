@@ -51,6 +51,7 @@ struct FollowerPorts {
   // be in memory, since nothing waits for it.
   bool needs_every_row = false;
   Scratch scratch = {};  // For seals that have been fetched, and wait to be applied.
+  std::shared_ptr<Commons> commons = {};
   // While it returns false, listeners see no new seal. It is asked again once the store is durable.
   std::function<bool()> may_hear = [] { return true; };
   // The key has turned out to replace an earlier one, so listeners will see the seals again from
