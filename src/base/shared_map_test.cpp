@@ -35,7 +35,8 @@ TEST(SharedMap, EveryCopyKeepsItsOwnEntriesAndKnowsItsChanges) {
     using Entries = std::vector<std::pair<int, int>>;
     ASSERT_EQ(Entries(map.begin(), map.end()), Entries(model.begin(), model.end()));
     ASSERT_EQ(map.size(), model.size());
-    for (int key = -1; key < 2500; key += 7) ASSERT_EQ(map.find(key) != nullptr, model.contains(key));
+    for (int key = -1; key < 2500; key += 7)
+      ASSERT_EQ(map.find(key) != nullptr, model.contains(key));
     Copy other = copies[dice() % copies.size()];
     map.for_each_change_since(other.map, [&](int key, const int* value) {
       const auto before = other.model.extract(key);

@@ -50,8 +50,7 @@ Result<> check(const Enrolment& enrolment) {
   return {};
 }
 
-Result<> check_new_names(std::span<const Enrolment> newcomers,
-                         const notes::Members& members) {
+Result<> check_new_names(std::span<const Enrolment> newcomers, const notes::Members& members) {
   const auto names_of = [](const auto& named) {
     std::vector<std::string> names;
     names.reserve(named.size());

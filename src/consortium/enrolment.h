@@ -31,8 +31,7 @@ Enrolment enrolment_of(const std::string& name, notes::Role role, const notes::S
 // Refuses an unfit name, an unusable key, or a false proof of possession.
 Result<> check(const Enrolment& enrolment);
 // Refuses names that look like one another, or like a member's. See notes::check_new_names.
-Result<> check_new_names(std::span<const Enrolment> newcomers,
-                         const notes::Members& members);
+Result<> check_new_names(std::span<const Enrolment> newcomers, const notes::Members& members);
 // Stands for all its public keys, in a form that two people can compare by telephone.
 std::string fingerprint_of(const Enrolment& enrolment);
 std::string fingerprint_of(const ledger::ValidatorInfo& validator);  // With its operator.

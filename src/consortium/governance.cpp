@@ -17,8 +17,7 @@ namespace {
 std::vector<std::string> active_banks(const notes::Registry& registry) {
   std::vector<std::string> names;
   for (const notes::Member& member : registry.banks()) {
-    if (member.may_start_business() && !member.locked)
-      names.push_back(member.name);
+    if (member.may_start_business() && !member.locked) names.push_back(member.name);
   }
   return names;
 }

@@ -53,7 +53,8 @@ Steps carry_out(const PublicView& view, const Admit& admit) {
   std::set<crypto::SignerKey> new_governors;
   for (const Enrolment& enrolment : admit.members) {
     PLEDGER_TRY(check_admission(view, enrolment, new_governors));
-    members.push_back(member_of(enrolment, static_cast<notes::MemberId>(before.size() + members.size())));
+    members.push_back(
+        member_of(enrolment, static_cast<notes::MemberId>(before.size() + members.size())));
     records.transcript.push_back(record_member(members.back()));
     if (!enrolment.bank) continue;
     votes.transcript.push_back(appoint_governor(enrolment.name, enrolment.bank->governor));

@@ -40,8 +40,8 @@ struct Owner {
   bool operator==(const Owner&) const = default;
 };
 
-// With key 0 and an id of 16 bits, this is the encoding of the id, which is what the notes of format
-// 1 commit to. In format 2 the last byte was the key number's, and always zero.
+// With key 0 and an id of 16 bits, this is the encoding of the id, which is what the notes of
+// format 1 commit to. In format 2 the last byte was the key number's, and always zero.
 void encode_custom(auto& sink, const std::same_as<Owner> auto& owner) {
   static_assert(kRegistryDepth <= 24 && kMaxKeyNumber <= UINT8_MAX);
   encode_to(sink, static_cast<uint16_t>(owner.member));

@@ -40,7 +40,8 @@ TEST(Registry, GrowsAndChangesToWhatItWouldBeBuiltAs) {
   Registry grown;
   for (size_t from = 0, count = 1; from < all.size(); from += count++) {
     const Registry before = grown;
-    std::vector<Member> changed(all.begin() + from, all.begin() + std::min(all.size(), from + count));
+    std::vector<Member> changed(all.begin() + from,
+                                all.begin() + std::min(all.size(), from + count));
     if (from > 0) {
       all[from / 2].locked = !all[from / 2].locked;
       changed.insert(changed.begin(), all[from / 2]);

@@ -18,7 +18,8 @@ RegistryRoot leaf_of(const Member& member) {
   return {hasher.finish()};
 }
 
-RegistryRoot parent_of(size_t level, uint32_t index, const RegistryRoot& node, const RegistryRoot& sibling) {
+RegistryRoot parent_of(size_t level, uint32_t index, const RegistryRoot& node,
+                       const RegistryRoot& sibling) {
   if (level >= kFirstRegistryDepth && index % 2 == 0 && sibling == RegistryRoot{}) return node;
   return index % 2 == 0 ? crypto::hash<RegistryRoot>("member node", node, sibling)
                         : crypto::hash<RegistryRoot>("member node", sibling, node);

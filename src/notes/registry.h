@@ -113,8 +113,8 @@ class Registry {
   // Takes microseconds for each member, unless `keep_in` has been at these fields. Fails before the
   // genesis.
   static Result<Ptr> read(const ledger::Fields& fields);
-  // Reads the members of `fields`, which are those of `before` after `changes`, and keeps the result
-  // in them.
+  // Reads the members of `fields`, which are those of `before` after `changes`, and keeps the
+  // result in them.
   static Result<Ptr> keep_in(ledger::Fields& fields, const ledger::Fields& before = {},
                              std::span<const ledger::FieldChange> changes = {});
   // Whether a seal with these changes calls for a new Registry.

@@ -23,12 +23,12 @@ struct Ports {
   ledger::ActCheck check_acts = {};           // A Feed needs it.
   Replication* replication = nullptr;         // Only for the leader of a group.
   std::filesystem::path scratch_folder = {};  // See Scratch.
-  std::shared_ptr<Commons> commons = {};      // For the wallets of one process.
   // Must have the wallet destroyed later, and opened again on its storage. The store has changed in
   // a way that contracts take in only at a start.
   std::function<void()> reopen = [] {};
   // A host gives its own, which reads no feed.
   std::function<decltype(Follower::open)> open_follower = Follower::open;
+  std::shared_ptr<Commons> commons = {};  // For wallets in one process that each read the feed.
 };
 
 struct Options {

@@ -127,8 +127,9 @@ Result<> admit(Context& context, const Route& route, Call& call) {
 
 Router::Router(const Plugins& plugins) {
   const auto add = [this](Routes more) { std::ranges::move(more, std::back_inserter(routes_)); };
-  for (const auto group : {request_routes, approval_routes, clerk_routes, history_routes,
-                           member_routes, operator_routes, page_routes, recovery_routes, session_routes}) {
+  for (const auto group :
+       {request_routes, approval_routes, clerk_routes, history_routes, member_routes,
+        operator_routes, page_routes, recovery_routes, session_routes}) {
     add(group());
   }
   for (const auto& plugin : plugins.all()) add(plugin->routes());

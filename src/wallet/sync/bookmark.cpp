@@ -115,7 +115,8 @@ Result<> Bookmark::drop_fields() {
 }
 
 bool Bookmark::is_due(const SealView& seal) const {
-  return !saved_.has_fields || seal.changes.size() > kMostChangesCarried || stretch_of(seal.header) != stretch_of(saved_.waypoint);
+  return !saved_.has_fields || seal.changes.size() > kMostChangesCarried ||
+         stretch_of(seal.header) != stretch_of(saved_.waypoint);
 }
 
 void Bookmark::set_waypoint(const SealView& seal) {
@@ -127,7 +128,8 @@ void Bookmark::set_waypoint(const SealView& seal) {
 void Bookmark::save() {
   store_.put(Saved::kTable, {}, encode_versioned(Saved::kVersion, saved_));
   if (!is_certified_) return;
-  store_.put(kHead, {}, encode(Head{cursor_frontier_, cursor_fields_.changes_since(saved_fields_)}));
+  store_.put(kHead, {},
+             encode(Head{cursor_frontier_, cursor_fields_.changes_since(saved_fields_)}));
 }
 
 void Bookmark::save_fields(const ledger::Fields& fields) {

@@ -26,7 +26,7 @@ class Bookmark {
   };
 
   explicit Bookmark(Store& store, std::shared_ptr<Commons> commons = {})
- : store_(store), commons_(std::move(commons)) {}
+      : store_(store), commons_(std::move(commons)) {}
 
   // For a wallet whose host reads the ledger, and which keeps only a cursor. Alone, it would read
   // on from its last waypoint, or else from its admission.

@@ -18,7 +18,7 @@ Result<ledger::Detail> read_details(const ledger::SealHeader& header, size_t row
 }
 
 Chain::Chain(const ledger::LedgerId& ledger, const SharedSeal& from, ledger::ActCheck check_acts,
- std::shared_ptr<Commons> commons)
+             std::shared_ptr<Commons> commons)
     : ledger_(ledger),
       check_acts_(std::move(check_acts)),
       commons_(std::move(commons)),

@@ -16,7 +16,7 @@ class Chain {
  public:
   // Goes on after `from`, or starts before the genesis if it is null.
   Chain(const ledger::LedgerId& ledger, const SharedSeal& from, ledger::ActCheck check_acts,
- std::shared_ptr<Commons> commons = {});
+        std::shared_ptr<Commons> commons = {});
 
   const SharedSeal& last() const { return last_; }
   const ledger::SealHash& last_hash() const { return last_hash_; }

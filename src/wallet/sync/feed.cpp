@@ -117,8 +117,8 @@ void Feed::on_state(FetchedSeal seal) {
   const ledger::SealNumber number = seal.header.number;
   const std::optional<ledger::PublicState>& state = seal.detail.state_before;
   if (!state || !may_skip_to(number)) return;
-  const auto before = resume_view(client_.validators().ledger, state->header, state->frontier,
-                                  {}, state->fields, commons_);
+  const auto before = resume_view(client_.validators().ledger, state->header, state->frontier, {},
+                                  state->fields, commons_);
   if (!before) return;
   // Only its act shows whether a change to what guards the pool's total was allowed.
   const bool passes_a_change =
@@ -176,10 +176,7 @@ bool Feed::read_next() {
     return true;
   }
   offload(
-      workers_, loop_,
-      [file = std::move(*file)] {
- return read_files(file, std::nullopt);
-      },
+      workers_, loop_, [file = std::move(*file)] { return read_files(file, std::nullopt); },
       lifetime_.guard([this, reading](Result<FetchedSeal> seal) {
         *reading = std::move(seal);
         pump();

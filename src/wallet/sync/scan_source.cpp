@@ -54,7 +54,8 @@ class ScanSource final : public SealSource {
   void read_from_waypoint() {
     const bool may_skip = !ports_.needs_every_row && !ports_.hides_member;
     feed_.emplace(ports_.loop, ports_.workers, ports_.client, ports_.check_acts,
-                  may_skip ? std::optional(parts_.keyring.first_address()) : std::nullopt, ports_.commons);
+                  may_skip ? std::optional(parts_.keyring.first_address()) : std::nullopt,
+                  ports_.commons);
     scanner_.emplace(ports_.loop, ports_.workers, ports_.client.feed_sources(),
                      parts_.keyring.keys(), ports_.hides_member, [this] { read_ready_seals(); });
     scanner_->read_details_to(details_.last());

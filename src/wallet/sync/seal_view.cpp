@@ -28,7 +28,7 @@ TreeStep step_after(const SharedSeal& before, std::vector<ledger::TreeHash> leav
 
 Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& before,
                             FetchedSeal seal, TreeStep tree,
- const std::shared_ptr<Commons>& commons_for_genesis) {
+                            const std::shared_ptr<Commons>& commons_for_genesis) {
   SealView view{.ledger = ledger,
                 .header = seal.header,
                 .rows = std::move(seal.scan.rows),
@@ -73,7 +73,8 @@ ledger::Fields fields_of(std::span<const ledger::FieldChange> entries) {
 
 Result<SharedSeal> resume_view(const ledger::LedgerId& ledger, const ledger::SealHeader& header,
                                const ledger::Frontier& frontier, const ledger::Fields& fields,
- std::span<const ledger::FieldChange> changes, std::shared_ptr<Commons> commons) {
+                               std::span<const ledger::FieldChange> changes,
+                               std::shared_ptr<Commons> commons) {
   ledger::Fields changed = fields;
   for (const ledger::FieldChange& change : changes) changed.apply(change);
   auto members = notes::Registry::keep_in(changed, fields, changes);
@@ -84,7 +85,7 @@ Result<SharedSeal> resume_view(const ledger::LedgerId& ledger, const ledger::Sea
                                                    .fields = std::move(changed),
                                                    .members = std::move(*members),
                                                    .cache = std::make_shared<ActCache>(),
- .commons = std::move(commons)});
+                                                   .commons = std::move(commons)});
 }
 
 }  // namespace pledger::wallet

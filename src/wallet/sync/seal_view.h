@@ -79,7 +79,7 @@ TreeStep step_after(const SharedSeal& before, std::vector<ledger::TreeHash> leav
 // seal's leaves. It checks nothing, and fails only if the members cannot be read.
 Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& before,
                             FetchedSeal seal, TreeStep tree,
- const std::shared_ptr<Commons>& commons_for_genesis = {});
+                            const std::shared_ptr<Commons>& commons_for_genesis = {});
 
 notes::TagColumns tags_of(const ledger::PackedRows& rows);
 ledger::Fields fields_of(std::span<const ledger::FieldChange> entries);
@@ -88,6 +88,7 @@ ledger::Fields fields_of(std::span<const ledger::FieldChange> entries);
 // `fields` after `changes`.
 Result<SharedSeal> resume_view(const ledger::LedgerId& ledger, const ledger::SealHeader& header,
                                const ledger::Frontier& frontier, const ledger::Fields& fields,
- std::span<const ledger::FieldChange> changes = {}, std::shared_ptr<Commons> commons = {});
+                               std::span<const ledger::FieldChange> changes = {},
+                               std::shared_ptr<Commons> commons = {});
 
 }  // namespace pledger::wallet

@@ -22,8 +22,7 @@ const auction::Book& book_of(const Context& context) {
 
 // The public listing, with the bids and the award that this member can read.
 Json listing_json(const Context& context, const Listing& listing) {
-  const notes::Members& members =
-      context.wallet.follower().head()->registry().members();
+  const notes::Members& members = context.wallet.follower().head()->registry().members();
   const auction::LotId id = id_of(listing.lot);
   Json answer{{"id", to_hex(id)},
               {"seller", members.at(listing.lot.seller).name},

@@ -45,9 +45,9 @@ BankKeys bank_keys_of(const notes::Registry& registry) {
   static_assert(notes::kRegistryDepth <= 20 && notes::kMaxKeyNumber < 16);
   BankKeys keys;
   for (const notes::Member& member : registry.banks()) {
-    if (member.key_number() > 0 && !member.retired &&
-        keys.size() < kMaxBankKeys) {
-      keys.push_back({static_cast<uint16_t>(member.id), static_cast<uint8_t>((member.id >> 16) * 16 + member.key_number())});
+    if (member.key_number() > 0 && !member.retired && keys.size() < kMaxBankKeys) {
+      keys.push_back({static_cast<uint16_t>(member.id),
+                      static_cast<uint8_t>((member.id >> 16) * 16 + member.key_number())});
     }
   }
   return keys;

@@ -40,7 +40,9 @@ struct BankKey {
   uint8_t high_bits_and_number = 0;
   bool operator==(const BankKey&) const = default;
 
-  notes::MemberId bank() const { return notes::MemberId{high_bits_and_number} / 16 << 16 | low_bits; }
+  notes::MemberId bank() const {
+    return notes::MemberId{high_bits_and_number} / 16 << 16 | low_bits;
+  }
   notes::KeyNumber number() const { return high_bits_and_number % 16; }
 };
 using BankKeys = std::vector<BankKey>;

@@ -22,13 +22,20 @@ class Viewer final : public Listener {
  public:
   Viewer(testing::VirtualLoop& loop, FakeNetwork& network, const notes::ViewingKey& key,
          std::shared_ptr<MemoryStorage> disk, bool hides_member = false, Scratch scratch = {},
- std::shared_ptr<Commons> commons = {})
+         std::shared_ptr<Commons> commons = {})
       : storage(std::move(disk)),
         store(loop, loop, storage),
         key_(key),
         client_(loop, network, network.directory()) {
-    follower = Follower::open({.loop = loop, .workers = loop, .client = client_, .store = store, .check_acts = consortium::check_acts, .hides_member = hides_member, .scratch = std::move(scratch), .commons = std::move(commons)},
-network.directory()->ledger, key, {this})
+    follower = Follower::open({.loop = loop,
+                               .workers = loop,
+                               .client = client_,
+                               .store = store,
+                               .check_acts = consortium::check_acts,
+                               .hides_member = hides_member,
+                               .scratch = std::move(scratch),
+                               .commons = std::move(commons)},
+                              network.directory()->ledger, key, {this})
                    .value();
     follower->catch_up([] {});
   }
