@@ -66,6 +66,7 @@ TEST(Registry, ProvesMembersOnBothSidesOfItsFirstDepth) {
   };
   constexpr MemberId kFull = 1 << kFirstRegistryDepth;
   std::vector<Member> all;
+  all.reserve(kFull);
   for (MemberId id = 0; id < kFull; ++id) all.push_back(numbered(id));
   const Registry grown = Registry::of(all)->with({numbered(kFull), numbered(kFull + 1)}).value();
   for (const MemberId id : {MemberId{0}, kFull - 1, kFull, kFull + 1}) {

@@ -202,7 +202,7 @@ void Registry::set_leaves(Nodes changed) {
 }
 
 Result<Registry::Ptr> Registry::read(const ledger::Fields& fields) {
-  const auto kept =
+  auto kept =
       std::static_pointer_cast<const Registry>(fields.reading(registry_contract(), kMembersField));
   if (!kept) return read_changes(fields, {}, fields.entries(registry_contract(), kMembersField));
   return check_is_newest(*kept, fields).map([&] { return kept; });
@@ -211,7 +211,7 @@ Result<Registry::Ptr> Registry::read(const ledger::Fields& fields) {
 Result<Registry::Ptr> Registry::keep_in(ledger::Fields& fields, const ledger::Fields& before,
                                         std::span<const ledger::FieldChange> changes) {
   const Result<Ptr> earlier = read(before);
-  const Result<Ptr> registry = earlier ? read_changes(fields, **earlier, changes) : read(fields);
+  Result<Ptr> registry = earlier ? read_changes(fields, **earlier, changes) : read(fields);
   if (registry) fields.keep_reading(registry_contract(), kMembersField, *registry);
   return registry;
 }

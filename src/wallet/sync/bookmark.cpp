@@ -69,9 +69,8 @@ Result<SharedSeal> Bookmark::load(const ledger::LedgerId& ledger) {
   PLEDGER_TRY(head);
   const auto entries = store_.list_as<ledger::FieldChange>(kFields);
   PLEDGER_TRY(entries);
-  const auto waypoint =
-      resume_view(ledger, saved_.waypoint, saved_.frontier,
-                  has_base_ ? commons_->base() : ledger::Fields(), *entries, commons_);
+  auto waypoint = resume_view(ledger, saved_.waypoint, saved_.frontier,
+                              has_base_ ? commons_->base() : ledger::Fields(), *entries, commons_);
   PLEDGER_TRY(waypoint);
   is_certified_ = head->has_value();
   const Head at_cursor = head->value_or(Head{saved_.frontier});

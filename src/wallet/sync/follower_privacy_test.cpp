@@ -183,14 +183,14 @@ TEST(FollowerPrivacy, WhatIsFetchedDoesNotDependOnPartyOperationOrAmount) {
             fetches(kAlder, kMill, {draw, "A", {1}}));
 }
 
-TEST(FollowerPrivacy, AKeyThatIsNotYetAdmittedReadsNoDetailsButTheGenesis) {
+TEST(FollowerPrivacy, AKeyThatIsNotYetAdmittedReadsNoDetails) {
   FollowedWorld world;
   world.trade(2);
   Viewer newcomer(world.loop, world.network,
                   notes::viewing_key(notes::spending_key(notes::random_seed())),
                   std::make_shared<MemoryStorage>());
   ASSERT_TRUE(world.catches_up(newcomer));
-  EXPECT_EQ(world.details_fetched(), Seals{1});
+  EXPECT_EQ(world.details_fetched(), Seals{});
 }
 
 TEST(FollowerPrivacy, AReaderOfAnothersKeyDoesNotShowWhenItsMemberWasAdmitted) {

@@ -14,14 +14,16 @@ PutOffSeal PutOffSeal::of(const SealView& seal, std::vector<FoundRow> found) {
   return put_off;
 }
 
-Result<SharedSeal> PutOffSeal::view(const ledger::LedgerId& ledger, SharedSeal before) const {
+Result<SharedSeal> PutOffSeal::view(const ledger::LedgerId& ledger, SharedSeal before,
+                                    const std::shared_ptr<Commons>& commons) const {
   if (const auto& state = skipped_through) {
     const auto skipped =
-        resume_view(ledger, state->header, state->frontier, {}, state->fields, before->commons);
+        resume_view(ledger, state->header, state->frontier, {}, state->fields, commons);
     PLEDGER_TRY(skipped);
     before = *skipped;
   }
-  auto view = view_after(ledger, before, {header, {{}, changes, acts}}, step_after(before, leaves));
+  auto view = view_after(ledger, before, {header, {{}, changes, acts}}, step_after(before, leaves),
+                         commons);
   PLEDGER_TRY(view);
   PLEDGER_CHECK(view->tree.root() == header.root);
   if (skipped_through) view->skipped_through = std::move(before);

@@ -10,7 +10,8 @@ struct PutOffSeal {
   static PutOffSeal of(const SealView& seal, std::vector<FoundRow> found);
 
   // `before` is the view of the seal that the feed gave before this one. The result has no rows.
-  Result<SharedSeal> view(const ledger::LedgerId& ledger, SharedSeal before) const;
+  Result<SharedSeal> view(const ledger::LedgerId& ledger, SharedSeal before,
+                          const std::shared_ptr<Commons>& commons = {}) const;
 
   ledger::SealHeader header;
   std::vector<ledger::TreeHash> leaves;

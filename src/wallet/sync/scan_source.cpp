@@ -109,7 +109,7 @@ class ScanSource final : public SealSource {
 
   // The feed's pace is the pace of this, so it waits neither for listeners nor for the store.
   void read_ready_seals() {
-    while (const SealScanner::Scanned* scanned = parts_.failure ? nullptr : scanner_->front()) {
+    while (const SealScanner::Scanned* scanned = doubts_backlog() ? nullptr : scanner_->front()) {
       if (mode_ == Mode::applying && backlog_->is_full()) break;
       const SharedSeal seal = scanned->seal;
       if (seal->is_certified) applier_.on_certified(seal->header.number);
@@ -183,7 +183,8 @@ class ScanSource final : public SealSource {
   }
 
   void take_late(const PutOffSeal& put_off) {
-    const auto seal = put_off.view(ports_.client.validators().ledger, applier_.taken());
+    const auto seal =
+        put_off.view(ports_.client.validators().ledger, applier_.taken(), ports_.commons);
     if (!seal) {
       parts_.failure = seal.error();
       return;
