@@ -79,5 +79,5 @@ Nor did profiles make the checks of moved cells redundant. An unquoted comma is 
 
 ## What remains
 
-Free text cannot be confirmed. A status that hides in a remark, among a confirmed report's group names, or in bare numbers under an unknown heading, is not noticed.
+[Comparing rows](odd-rows.md) has since ended much of this. Free text cannot be confirmed. A status that hides in a remark, among a confirmed report's group names, or in bare numbers under an unknown heading, is not noticed.
 Nor is a total whose reference is written like the invoices', a credit note that only its prefix shows, or a whole report of the wrong kind, such as `Refunds Report`. A clerk may also confirm wrongly, where a known wording used to refuse. Expected figures catch all of these but a wrong unit.

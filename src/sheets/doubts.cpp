@@ -32,6 +32,17 @@ Topic topic_of(std::string_view kind, std::string_view column, std::string_view 
       short_hash("pledger.sheets.topic", as_bytes(kind), as_bytes(column), as_bytes(text))};
 }
 
+Doubt doubt_of_value(std::string_view column_name, std::string_view column_key,
+                     std::string_view shown) {
+  return {.fact = fmt::format("Column {} has {}", column_name, shown),
+          .question = fmt::format("Are such rows requests to enter, or are they to be skipped? If "
+                                  "this column never decides that, one {} answers for all its "
+                                  "values, in later files too.",
+                                  kIgnore),
+          .choices = {kEnter, kSkip, kIgnore},
+          .column = topic_of("column", column_key)};
+}
+
 // Most are about columns that prove to hold names, and never become questions.
 Result<> Doubts::check_room() const {
   if (doubts_.size() > 100 * kMaxQuestions) return too_many(doubts_.back().doubt);
@@ -133,6 +144,7 @@ Result<> Doubts::settle(const std::vector<Line>& lines, const Confirmation& conf
   if (!numbers.empty()) {
     return fail("needs_confirmation", "these questions still need answers: " + list_rows(numbers));
   }
+  for (const Topic topic : remembered_) profile.answers[topic] = kYes;
   open = {};
   return {};
 }

@@ -27,6 +27,10 @@ struct Doubt {
   bool is_usual = false;  // An inherited profile takes its first choice unasked.
 };
 
+// About the rows that have something in a column that says what kind they are.
+Doubt doubt_of_value(std::string_view column_name, std::string_view column_key,
+                     std::string_view shown);
+
 struct Question {
   std::string text;
   std::vector<uint32_t> rows;
@@ -51,6 +55,8 @@ class Doubts {
   }
   // Fails with `columns_unclear` once there are so many that reading on would only fill the memory.
   Result<> check_room() const;
+  // The profile gains the topic unasked, if a clerk confirms this file.
+  void remember(Topic topic) { remembered_.push_back(topic); }
   Doubt& operator[](DoubtId id) { return doubts_.at(size_t(id)).doubt; }
 
   // Answers them from the profile and the confirmation, and adds the latter's answers to the
@@ -78,6 +84,7 @@ class Doubts {
                 Answers& answers) const;
 
   std::vector<Entry> doubts_;
+  std::vector<Topic> remembered_;
   absl::flat_hash_map<Topic, DoubtId> ids_;
 };
 

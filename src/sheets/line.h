@@ -9,6 +9,7 @@
 namespace pledger::sheets {
 
 enum class DoubtId : uint32_t {};
+enum class TraitId : uint32_t {};
 
 struct Line {
   uint32_t number = 0;  // As the spreadsheet shows it.
@@ -28,6 +29,8 @@ struct Line {
   std::string upload;
   std::string row_of_upload;
 
+  std::vector<TraitId> traits;
+  bool may_be_a_total = false;
   std::vector<DoubtId> doubts;
   std::string flaw;                 // Why these cells may not be the request that they seem to be.
   bool flaw_spoils_others = false;  // As a second row of headings does.

@@ -63,14 +63,15 @@ bool is_a_rule(const Record& record) {
 
 class LineReader {
  public:
-  LineReader(const Grid& grid, Rules& rules, Doubts& doubts)
+  LineReader(const Grid& grid, Rules& rules, Doubts& doubts, Traits& traits)
       : layout_(grid.layout),
         separator_(grid.separator),
         rules_(rules),
+        traits_(traits),
         words_(*layout_.form, layout_.mapping),
         own_file_(layout_),
         notes_(layout_, doubts),
-        values_(layout_, doubts),
+        values_(layout_, doubts, traits),
         strays_(layout_),
         shifts_(layout_, separator_),
         misfits_(layout_) {
@@ -223,6 +224,9 @@ class LineReader {
     constexpr size_t kMostGaps = 64;
     const size_t width = std::max(record.cells.size(), std::min(layout_.keys.size(), kMostGaps));
     for (size_t column = 0; column < width; ++column) {
+      if (separator_ == 0 && layout_.holds_amounts(column) && !is_nil(record.cell(column))) {
+        traits_.note_colours(column, record.look(column), line);
+      }
       if (!layout_.ignores(column) || own_file_.is_wallets_word(record, column, line)) continue;
       values_.look_at(record, column, line);
       line.hash_of_rest =
@@ -319,6 +323,7 @@ class LineReader {
   const Layout& layout_;
   char separator_;
   Rules& rules_;
+  Traits& traits_;
   Words words_;
   OwnFile own_file_;
   Notes notes_;
@@ -333,9 +338,9 @@ class LineReader {
 
 }  // namespace
 
-Result<Lines> read_lines(const Grid& grid, const ReadOptions& options, Rules& rules,
-                         Doubts& doubts) {
-  LineReader reader(grid, rules, doubts);
+Result<Lines> read_lines(const Grid& grid, const ReadOptions& options, Rules& rules, Doubts& doubts,
+                         Traits& traits) {
+  LineReader reader(grid, rules, doubts, traits);
   bool is_abandoned = false;
   PLEDGER_TRY(grid.records([&](const Record& record) {
     reader.read(record);

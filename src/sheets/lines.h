@@ -1,8 +1,7 @@
 // The rows under a table's headings, before their cells are given a meaning.
 #pragma once
 
-#include "sheets/doubts.h"
-#include "sheets/layout.h"
+#include "sheets/traits.h"
 
 namespace pledger::sheets {
 
@@ -41,7 +40,7 @@ struct Lines {
 
 // Skips empty rows and repeated headings, and stops after one more than kMaxRows. A title or a
 // footnote becomes a line with a flaw if it is plainly a request.
-Result<Lines> read_lines(const Grid& grid, const ReadOptions& options, Rules& rules,
-                         Doubts& doubts);
+Result<Lines> read_lines(const Grid& grid, const ReadOptions& options, Rules& rules, Doubts& doubts,
+                         Traits& traits);
 
 }  // namespace pledger::sheets

@@ -53,6 +53,8 @@ class Flaws {
 struct Look {
   bool is_number = false;  // So its text has a decimal point, whatever the clerk's locale.
   Flaws flaws;
+  uint32_t ink = 0;  // These two are in RGB, and black if they are automatic or have no one colour.
+  uint32_t fill = 0;
 };
 
 // What a cell is read as, which decides the flaws that matter.

@@ -118,12 +118,13 @@ std::optional<DoubtId> ask_to_keep_operation(const Layout& layout, Doubts& doubt
 
 // Settles every doubt, and leaves only the lines that are meant as requests.
 Result<> account_for(const Grid& grid, bool is_guessed, const ReadOptions& options, Doubts& doubts,
-                     Table& table) {
+                     Traits& traits, Table& table) {
   const Layout& layout = grid.layout;
   Reading& reading = table.reading;
   find_totals(table.lines, layout, options, doubts, reading.skipped);
   doubt_operations(table.lines, layout, is_guessed && layout.known.answers.empty(), doubts);
   doubt_repeats(table.lines, doubts);
+  traits.doubt_odd_lines(table.lines);
   const std::optional<DoubtId> lasting = ask_to_keep_operation(layout, doubts);
   Profile& profile = reading.profile = reading.known = layout.known;
   PLEDGER_TRY(doubts.settle(table.lines, options.confirmation, profile, table.questions));
@@ -151,7 +152,8 @@ Result<> read_into(Table& table, ByteView file, const Form& form, const ReadOpti
   PLEDGER_TRY(check_no_other_has_requests(*grids));
   PLEDGER_TRY(check(grid.layout, rules.advice_on(grid.layout)));
   reading.ignored_columns = list_headings(grid.layout, true);
-  Result<Lines> found = read_lines(grid, options, rules, doubts);
+  Traits traits(grid.layout, doubts);
+  Result<Lines> found = read_lines(grid, options, rules, doubts, traits);
   PLEDGER_TRY(found);
   if (found->lines.empty()) return fail("no_rows", "there are no rows under the headings");
   if (found->lines.size() > kMaxRows) {
@@ -162,7 +164,7 @@ Result<> read_into(Table& table, ByteView file, const Form& form, const ReadOpti
   reading.skipped = std::move(found->skipped);
   // No answer would make such a file sound, so the clerk is spared the questions.
   if (std::ranges::none_of(table.lines, &Line::flaw_spoils_others)) {
-    PLEDGER_TRY(account_for(grid, *is_guessed, options, doubts, table));
+    PLEDGER_TRY(account_for(grid, *is_guessed, options, doubts, traits, table));
   }
   std::tie(reading.number_format, table.error) =
       read_rows(table.lines, grid.layout, reading.unit, options);

@@ -101,10 +101,8 @@ class TotalFinder {
     for (const Summand& row : rows_) {
       Line& line = *row.line;
       if (!line.flaw.empty() || line.is_marked_as_entered) continue;
-      if (!(row.cannot_be_a_request || row.is_labelled || row.sums > 0) ||
-          options.says_is_different(line.number)) {
-        continue;
-      }
+      line.may_be_a_total = row.cannot_be_a_request || row.is_labelled || row.sums > 0;
+      if (!line.may_be_a_total || options.says_is_different(line.number)) continue;
       // Whoever gave a row an operation may have meant a request.
       const bool is_bare = is_sparse(line) || !layout_.operation || row.verb == nullptr;
       const bool is_a_label = row.is_labelled && !has_digit(line.reference) && !layout_.operation &&

@@ -48,8 +48,8 @@ bool says_no(const std::string& text) {
 
 }  // namespace
 
-Values::Values(const Layout& layout, Doubts& doubts)
-    : layout_(layout), doubts_(doubts), words_(*layout.form, layout.mapping) {
+Values::Values(const Layout& layout, Doubts& doubts, Traits& traits)
+    : layout_(layout), doubts_(doubts), traits_(traits), words_(*layout.form, layout.mapping) {
   for (const std::string& key : layout.keys) columns_.push_back({what_heading_says(key)});
 }
 
@@ -60,12 +60,7 @@ bool Values::may_matter(size_t column) const {
 
 DoubtId Values::doubt_of(size_t column, const std::string& value, std::string_view cell) {
   return doubts_.raise(topic_of("value", layout_.key_of(column), value), [&] {
-    return Doubt{.fact = fmt::format("Column {} has {}", layout_.name_of(column), in_quotes(cell)),
-                 .question = fmt::format("{} If the column has only names or remarks, one {} "
-                                         "answers for all of them, in later files too.",
-                                         kAreTheyRequests, kIgnore),
-                 .choices = {kEnter, kSkip, kIgnore},
-                 .column = topic_of("column", layout_.key_of(column))};
+    return doubt_of_value(layout_.name_of(column), layout_.key_of(column), in_quotes(cell));
   });
 }
 
@@ -104,12 +99,18 @@ void Values::look_at(const Record& record, size_t column, Line& line) {
   if (text.empty()) return look_at_gap(column, line);
   seen.above.clear();
   const bool is_currency = is_other_currency(cell) && seen.headed != Headed::names;
-  if (is_currency || (may_unmake_a_row(text) && !is_a_firm(cell))) {
+  const bool is_remark = seen.headed == Headed::remarks && !is_a_filler(text);
+  if (is_currency || (may_unmake_a_row(text) && !is_a_firm(cell)) ||
+      (is_remark && (cites_another(cell, line.reference) ||
+                     std::ranges::any_of(words_in(std::string(cell)), is_other_currency)))) {
     if (is_currency) seen.above = cell;
     return line.doubts.push_back(alarm_of(column, cell));
   }
   const bool is_free = is_free_text(seen.headed);
-  if (seen.has_too_many || is_a_figure(text, is_free ? Headed::unknown : seen.headed)) return;
+  const bool is_figure = is_a_figure(text, is_free ? Headed::unknown : seen.headed);
+  if (is_remark) traits_.note_remark(column, cell, line);
+  if (is_figure && seen.headed == Headed::unknown) traits_.note_figure(column, cell, line);
+  if (seen.has_too_many || is_figure) return;
   const bool is_firm = seen.headed != Headed::kinds && is_a_firm(cell);
   seen.firms_less_others += is_firm ? 1 : -1;
   const Verb* verb = words_.find(text);
@@ -147,6 +148,7 @@ void Values::finish(size_t column, std::vector<DoubtId>& dropped) {
   const bool has_kinds =
       !has_many && (was_asked || (seen.kinds > (seen.rows > 2 ? 1 : 0) && seen.values.size() > 1));
   const bool is_of_names = seems_free || (is_free_text(seen.headed) && !has_kinds);
+  if (!is_of_names) traits_.forget_remarks(column);
   // A later file may have too few rows to show that the column holds names.
   if (seems_free || (seen.has_too_many && !is_of_names)) {
     doubts_.raise(topic_of("column", key), [&] {

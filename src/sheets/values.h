@@ -1,17 +1,17 @@
-// Accounting for the cells that a request is not read from. Dates, numbers, names and remarks say
-// nothing of their row. Any other word may be a type, a status or a unit, and so is a doubt.
+// Accounting for the cells that a request is not read from. Figures and remarks are only compared
+// with their neighbours, and names pass. Any other word may be a type, a status or a unit, and so
+// is a doubt.
 #pragma once
 
-#include "sheets/doubts.h"
-#include "sheets/layout.h"
+#include "sheets/traits.h"
 #include "sheets/vocabulary.h"
 
 namespace pledger::sheets {
 
 class Values {
  public:
-  // Both must outlive it.
-  Values(const Layout& layout, Doubts& doubts);
+  // All must outlive it.
+  Values(const Layout& layout, Doubts& doubts, Traits& traits);
 
   // Takes the cells of the rows that may be requests, in order.
   void look_at(const Record& record, size_t column, Line& line);
@@ -42,6 +42,7 @@ class Values {
 
   const Layout& layout_;
   Doubts& doubts_;
+  Traits& traits_;
   Words words_;
   std::vector<Seen> columns_;
 };

@@ -156,12 +156,13 @@ Headed what_heading_says(const std::string& key) {
   static const RE2 kKinds("type|status|currency|cr?cy|^curr?$|^sign$");
   static const RE2 kUnits("units?|scale|multiplier|factor");
   static const RE2 kRemarks(
-      R"(.*(?:remark|note|comment|memo|narrat|descrip|detail|text|goods|address|bemerk|observa))"
+      R"(.*(?:remark|note|comment|memo|narrat|descrip|detail|text|bemerk|observa))"
       R"((?:e?s?|[tc]?i[oó]ne?s?|ive|aires?|ung(?:en)?)\d*|kommentar|備考|备注|비고)");
   static const RE2 kNames(
       "(?:.*(?:name|buyer|customer|cliente?|debi?tor|company|party|member|borrower|porter|"
       "beneficiary|payee|supplier|vendor|consignee|contact|person|clerk|owner|manager|rep|user|"
-      "bank|branch|country|city|region|port|destination|vessel|product|email|terms|edby)|by|kunde|"
+      "bank|branch|country|city|region|port|destination|vessel|product|goods|address|email|terms|"
+      "edby)|by|kunde|"
       R"(käufer|(?:bill|ship|sold)to)(?:\d*|code|id))");
   const bool has_figures = RE2::PartialMatch(key, kFigures);
   if ((may_unmake_a_row(key) && !may_be_a_total(key)) ||

@@ -61,8 +61,11 @@ class SpreadsheetsTest(unittest.TestCase):
         self.become("exporter-0001")
         rows = "".join(f'"{ref}",draw,1.10\n' for ref in REFERENCES)
         result = self.folder / "result.csv"
-        self.run_as_clerk("import", self.write("may.csv", "ref,type,amount\n" + rows),
-                          f"--different-rows={REFERENCES.index('TRUE') + 2}", "--result", result)
+        may = self.write("may.csv", "ref,type,amount\n" + rows)
+        different = str(REFERENCES.index("TRUE") + 2)
+        asked = self.clerk.refusal("beginImport", may.read_bytes(), different_rows=different)
+        self.run_as_clerk("import", may, "--different-rows", different, "--result", result,
+                          "--confirm", asked["confirm"], "--answers", "1=ignore-column")
         twice = self.saved_again(self.saved_again(result, "csv"), "csv")
         for file in (twice, self.saved_again(result, "xlsx")):
             self.assertIn(f"{len(REFERENCES)} entered before, 0 new",

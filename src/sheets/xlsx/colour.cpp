@@ -1,6 +1,7 @@
 #include "sheets/xlsx/colour.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <re2/re2.h>
@@ -103,6 +104,11 @@ std::string Palette::colour_of(const Element& element) const {
   const double tint = element.number("tint").value_or(0);
   return std::abs(tint) > 0 && std::abs(tint) <= 1 && !colour.empty() ? tinted(colour, tint)
                                                                       : colour;
+}
+
+uint32_t rgb_of(std::string_view colour) {
+  uint32_t rgb = 0;
+  return absl::SimpleHexAtoi(std::string(colour), &rgb) ? rgb : 0;
 }
 
 bool is_lost_on(std::string_view colour, std::string_view fill) {

@@ -26,6 +26,9 @@ class Palette {
   std::vector<std::string> indexed_;
 };
 
+// Black for one that has no digits.
+uint32_t rgb_of(std::string_view colour);
+
 // Whether text in the one colour cannot be made out on the other. Excel shows text of the automatic
 // colour in black, whatever its fill.
 bool is_lost_on(std::string_view colour, std::string_view fill);

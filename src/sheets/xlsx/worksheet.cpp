@@ -114,7 +114,8 @@ class SheetReader {
     for (const Cell& cell : cells_) {
       if (cell.shown.text.empty()) continue;
       const auto changes = [&](const RuledRange* rule) { return rule->may_change(cell, cells_); };
-      Look look{std::holds_alternative<double>(cell.value), cell.shown.flaws};
+      Look look{std::holds_alternative<double>(cell.value), cell.shown.flaws,
+                rgb_of(cell.style->font.colour), rgb_of(cell.style->fill)};
       look.flaws.add(Flaw::changed_by_rule, std::ranges::any_of(rules, changes));
       look.flaws.add(Flaw::stale_result,
                      cell.formula_to_run && !has_current_result(cell, record_.row, cells_));

@@ -8,13 +8,31 @@ namespace {
 
 class Lookalike : public Story {
  protected:
+  // These files mix series of references, which the clerk says are all requests.
+  Response vouch_for(const std::string& line, const std::string& file) {
+    Response reply = send(request_by("enterer", line, file));
+    if (reply.text.find("has values like") == std::string::npos) return reply;
+    const json error = reply.json()["error"];
+    std::string query =
+        fmt::format("{}confirm={}&answers=1=enter", line.find('?') == std::string::npos ? '?' : '&',
+                    error["confirm"].get<std::string>());
+    for (size_t number = 2; number <= error["questions"].size(); ++number) {
+      query += fmt::format(",{}=enter", number);
+    }
+    reply = send(request_by("enterer", line + query, file));
+    EXPECT_NE(reply.code(), "needs_confirmation") << reply.text;
+    return reply;
+  }
   Response send_file(const std::string& file, const std::string& query = "") {
-    return send(request_by("enterer", "POST /v1/imports" + query, file));
+    return vouch_for("POST /v1/imports" + query, file);
+  }
+  Response upload(const std::string& rows) {
+    return send_file("reference,operation,amount\n" + rows);
   }
   // The rows that a preview takes for known requests.
   std::string alike_in(const std::string& rows) {
     const std::string file = "reference,operation,amount,other\n" + rows;
-    const json reply = send(request_by("enterer", "POST /v1/import-previews", file)).json();
+    const json reply = vouch_for("POST /v1/import-previews", file).json();
     return reply.contains("error") ? reply["error"].value("lookalikes", "?") : "";
   }
 };

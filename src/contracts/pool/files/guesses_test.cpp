@@ -134,7 +134,8 @@ TEST(Amounts, OtherHeadingsPutTheRowsUnderThemInDoubt) {
                                 "ref,type,,amount", "ref,type,fee 2027,amount"}) {
     EXPECT_EQ(code_of(first + top + "\nB,draw,60.00,12000.00", kLeavingOut), "bad_rows") << top;
   }
-  EXPECT_EQ(code_of(first + "April,,,\nB,draw,tbd,USD\nC,draw,6.00,", kLeavingOut), "accepted");
+  EXPECT_EQ(code_if_vouched(first + "April,,,\nB,draw,tbd,USD\nC,draw,6.00,", kLeavingOut),
+            "accepted");
 }
 
 TEST(Encodings, ValidUtf8IsUtf8) {
@@ -324,8 +325,8 @@ TEST(Totals, LongExportsHaveNoneByChance) {
     equal += fmt::format("INV-{},draw,500.00\n", 10'000 + row);
   }
   EXPECT_EQ(read(codes).size(), 5'000);
-  EXPECT_EQ(read(small + "PO/2027/88,draw,15000.00").size(), 5'001);
-  EXPECT_EQ(read(equal + "INV-1100A,draw,20000.00").size(), 5'001);
+  EXPECT_EQ(read_if_vouched(small + "PO/2027/88,draw,15000.00").size(), 5'001);
+  EXPECT_EQ(read_if_vouched(equal + "INV-1100A,draw,20000.00").size(), 5'001);
 }
 
 TEST(Totals, APeriodStandsOutAmongReferencesOfTheSameShape) {
@@ -335,7 +336,7 @@ TEST(Totals, APeriodStandsOutAmongReferencesOfTheSameShape) {
         << period;
   }
   EXPECT_THAT(held_back(kApart + "417-1,5.00,,\n417-2,5.00,,\n2027-03,10.00,,"), ElementsAre(4));
-  EXPECT_EQ(read(kApart + rows + "Mar-2027,50.00,,").size(), 4);
+  EXPECT_EQ(read_if_vouched(kApart + rows + "Mar-2027,50.00,,").size(), 4);
   EXPECT_EQ(read(kApart + "Jan-2027,5.00,,\nFeb-2027,5.00,,\nMar-2027,10.00,,").size(), 3);
   EXPECT_EQ(read(kApart + "2025,5.00,,\n2026,5.00,,\n2027,10.00,,").size(), 3);
   EXPECT_EQ(read(kApart + "1998,5.00,,\n1999,5.00,,\n2000,10.00,,").size(), 3);
@@ -572,7 +573,8 @@ TEST(Totals, TheLengthOfALabelAndAWordAfterAnInvoicesNumberDecideNothing) {
   const std::string rows =
       "INV-101,100.10,,\nINV-102,250.25,,\nINV-102A,10.00,,\nINV-103,333.33,,\n";
   for (const std::string label : {"Siemens", "Overall"}) {
-    EXPECT_THAT(held_back(fmt::format("{}{}{},693.68", kApart, rows, label)), ElementsAre(6));
+    EXPECT_THAT(asked(fmt::format("{}{}{},693.68", kApart, rows, label)),
+                HasSubstr(label + "\" is not written like the others, and has the sum"));
   }
   for (const std::string words : {"lump sum", "Soma Ltd", "C/F"}) {
     EXPECT_EQ(read_if_vouched(fmt::format("{}{}INV-104 {},77.00", kApart, rows, words)).size(), 5)

@@ -78,7 +78,7 @@ class Export {
   }
 
   void change_the_meaning() {
-    const size_t kind = below(5);
+    const size_t kind = below(7);
     if (kind == 0) {
       insert_note(below(rows_.size() + 1),
                   one_of({"Summat tuhansina", "Amounts in EUR", "$'000", "Mitätöidyt laskut"}),
@@ -89,6 +89,14 @@ class Export {
       must_be_refused = true;
     } else if (Entry& row = add_invoice(); kind == 2 && type_) {
       row.cells[*type_] = one_of({"Payment", "Refund", "Estimate", "Hyvitys", "DZ", "7"});
+      row.request = "";
+    } else if (kind == 3) {
+      row.cells[reference_].insert(0, one_of({"CN-", "GS", "退"}));
+      row.request = "";
+    } else if (kind == 4) {
+      for (Entry& each : rows_) each.cells.emplace_back();
+      rows_[top_].cells.back() = "Remarks";
+      row.cells.back() = one_of({"Refund", "maksettu 3.5.", "已付款"});
       row.request = "";
     } else {
       row.cells[reference_] = one_of({"Total 17001", "Balance C-1001", "Yhteensä 4417", ""});
@@ -137,7 +145,8 @@ class Export {
     Entry row = rows_[at - 1];
     const notes::Amount amount{int64_t(1 + below(9'999'999))};
     std::string& reference = row.cells[reference_];
-    reference.insert(reference.find('4'), std::to_string(++added_));
+    reference.replace(reference.rfind(std::to_string(last_)), 2, std::to_string(last_ + 1));
+    ++last_;
     row.cells[amount_] = to_string(amount);
     row.request = fmt::format("draw {} {}", reference, to_string(amount));
     for (Entry& total : std::span(rows_).subspan(at)) {
@@ -152,7 +161,7 @@ class Export {
   size_t reference_ = 0;
   size_t amount_ = 0;
   std::optional<size_t> type_;
-  int added_ = 0;
+  int last_ = 47;  // The end of the last invoice's number.
   char separator_ = ',';
   bool is_reversed_ = false;
 };

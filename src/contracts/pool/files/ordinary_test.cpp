@@ -4,8 +4,6 @@
 namespace pledger::sheets {
 namespace {
 
-const ReadOptions kAllDraws{.operation = "draw"};
-
 std::string under(std::string_view title) {
   return fmt::format("{}\nRef,Amount\nA-1,5.00\nA-2,6.00\n", title);
 }
@@ -80,7 +78,7 @@ TEST(Ordinary, ColumnsOfNamesDatesAndRemarksAskNothing) {
            {"Customer Code", "BIRCH", "CEDAR", "ELM"},
            {"Modified By", "jsmith", "alee", "jsmith"},
            {"Comments", "ok", "new buyer", "pending"},
-           {"Bemerkungen", "eilig", "", ""},
+           {"Bemerkungen", "eilig", "", "per Luftfracht"},
            {"Narration", "Being goods sold", "Being rice sold", ""},
            {"Month", "March", "March", "April"},
            {"Customer", "Cancellara", "Storni Hermanos", "Voide"},

@@ -58,6 +58,7 @@ std::vector<Verb> pool_verbs() {
   of(draw).has_option = of(repay).has_option = true;
   of(draw).is_routine = of(repay).is_routine = true;
   of(stop).has_amount = of(resume).has_amount = false;
+  of(accept).has_series = of(return_payment).has_series = false;
   // Beside any other operation a limit is there for information.
   of(grant).amount_headings = {"limit", "limitusd", "creditlimit", "limitamount", "facilityamount"};
   verbs.push_back(

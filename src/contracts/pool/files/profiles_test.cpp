@@ -4,8 +4,6 @@
 namespace pledger::sheets {
 namespace {
 
-const ReadOptions kAllDraws{.operation = "draw"};
-
 // What a wallet reads with, once its clerk has confirmed and entered the file.
 ReadOptions after(const std::vector<std::string>& answers, const std::string& file,
                   const ReadOptions& options = {}) {

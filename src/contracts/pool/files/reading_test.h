@@ -15,6 +15,7 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
 inline const std::string kHeadings = "reference,operation,amount\n";
+inline const ReadOptions kAllDraws{.operation = "draw"};
 
 inline std::string encoded(const std::string& utf8, const char* encoding) {
   const auto wide = icu::UnicodeString::fromUTF8(utf8);

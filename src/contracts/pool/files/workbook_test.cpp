@@ -8,7 +8,7 @@
 namespace pledger::sheets {
 namespace {
 
-enum Style : uint8_t { kPlain, kZeros, kDate, kYen, kDollars, kStruck, kUnderTest };
+enum Style : uint8_t { kPlain, kZeros, kDate, kYen, kDollars, kStruck, kUnderTest, kRed };
 
 std::string text(const std::string& value, Style style = kPlain) {
   return fmt::format(R"(<c t="inlineStr" s="{}"><is><t>{}</t></is></c>)", int{style}, value);
@@ -52,9 +52,10 @@ std::map<std::string, std::string> parts_of(const std::string& rows, const Extra
           <numFmt numFmtId="167" formatCode=')x" +
                             extras.format + R"('/></numFmts>
           <fonts><mc:AlternateContent><mc:Choice><font/></mc:Choice><mc:Fallback><font/>
-          </mc:Fallback></mc:AlternateContent><font><strike/></font></fonts>
+          </mc:Fallback></mc:AlternateContent><font><strike/></font>
+          <font><color rgb="FFFF0000"/></font></fonts>
           <cellXfs><xf/><xf numFmtId="164"/><xf numFmtId="14"/><xf numFmtId="165"/>
-          <xf numFmtId="166"/><xf fontId="1"/><xf numFmtId="167"/></cellXfs>
+          <xf numFmtId="166"/><xf fontId="1"/><xf numFmtId="167"/><xf fontId="2"/></cellXfs>
           <dxfs><dxf><font><strike/></font></dxf><dxf><font><strike val="0"/>
           <color rgb="FF9C0006"/></font><fill/><border/></dxf></dxfs></s>)"},
       {"xl/1.xml", sheet(rows)},
@@ -81,6 +82,13 @@ std::string amount_shown(const std::string& value, const std::string& format) {
 
 std::string reference_shown(const std::string& value, const std::string& format) {
   return outcome(draw(number(value, kUnderTest), number("1")), {.format = format});
+}
+
+TEST(Workbook, ARedAmountAmongBlackOnesIsAskedAbout) {
+  const std::string file =
+      workbook(kTop + draw(text("A"), number("5")) + draw(text("B"), number("6", kRed)) +
+               draw(text("C"), number("8")));
+  EXPECT_THAT(read_skipping(file), ElementsAre("draw A 5.00", "draw C 8.00"));
 }
 
 TEST(Workbook, CellsAreReadAsTheyAreShown) {

@@ -1,0 +1,125 @@
+// Rows that only their difference from the others gives away.
+#include "contracts/pool/files/reading_test.h"
+
+namespace pledger::sheets {
+namespace {
+
+using Strings = std::vector<std::string>;
+
+std::string with_references(const Strings& references) {
+  std::string file = "Ref,Amount\n";
+  for (const std::string& reference : references) file += reference + ",5.25\n";
+  return file;
+}
+
+// A heading, and then its values.
+std::string with_cells(const Strings& cells) {
+  std::string file = "Ref,Amount," + cells[0];
+  for (size_t row = 1; row < cells.size(); ++row) {
+    file += fmt::format("\nINV-{},5.25,{}", row, cells[row]);
+  }
+  return file;
+}
+
+ReadOptions having_said(const std::string& answers, const std::string& file) {
+  ReadOptions options = answering({}, file, kAllDraws);
+  options.confirmation.answers = parse_answers(answers).value();
+  return {.profiles = {read_sheet(as_bytes(file), options).value().profile}};
+}
+
+TEST(OddRows, AReferenceOfAnotherSeriesNeedsAnAnswer) {
+  for (const Strings& references :
+       std::vector<Strings>{{"INV-1", "INV-2", "CN-17"},
+                            {"INV-1", "CN-17"},
+                            {"RE1", "RE2", "GS1", "GS2"},
+                            {"1041", "1044", "1044C"},
+                            {"売1", "売2", "返3"},
+                            {"1800000041", "1800000044", "1600000007"}}) {
+    const std::string file = with_references(references);
+    EXPECT_TRUE(held_back(file, answering({}, file, kAllDraws)).contains(references.size() + 1))
+        << file;
+  }
+  EXPECT_THAT(read_skipping(kHeadings + "INV-1,draw,5\nCN-17,draw,6\nINV-2,draw,8"),
+              ElementsAre("draw INV-1 5.00", "draw INV-2 8.00"));
+}
+
+TEST(OddRows, OneSeriesForEachOperationAsksNothing) {
+  for (const Strings& references :
+       std::vector<Strings>{{"INV-9", "inv10", "INV/2027/11"},
+                            {"7", "998", "999", "1000", "1000-2"},
+                            {"MAR-A1", "MAR-A2", "APR-A1"},
+                            {"9f1c2e-77ab", "0b4d1a-e3c9", "5a6b7c-8d"}}) {
+    EXPECT_EQ(code_of(with_references(references), kAllDraws), "accepted") << references[0];
+  }
+  EXPECT_EQ(code_of(kHeadings + "INV-1,draw,5\nINV-2,draw,6\nPMT-1,repay,8"), "accepted");
+  EXPECT_EQ(code_of(kHeadings + "INV-1,draw,5\nINV-2,draw,6\nEX-1,draw,8\nEX-2,draw,9"),
+            "accepted");
+}
+
+TEST(OddRows, AnAnswerHoldsForItsSeriesAndANewOneAsksAgain) {
+  const ReadOptions known = having_said("2=skip", with_references({"INV-1", "INV-2", "CN-17"}));
+  EXPECT_THAT(read(with_references({"CN-18", "CN-19", "INV-3"}), known),
+              ElementsAre("draw INV-3 5.25"));
+  EXPECT_EQ(code_of(with_references({"CN-20"}), known), "no_rows");
+  EXPECT_THAT(held_back(with_references({"INV-3", "PMT-1"}), known), ElementsAre(3));
+  EXPECT_THAT(insisted_on(with_references({"PMT-1", "PMT-2"}), known), HasSubstr("PMT-1"));
+}
+
+TEST(OddRows, ACodeFigureOrRemarkThatMostRowsLackNeedsAnAnswer) {
+  for (const Strings& cells :
+       std::vector<Strings>{{"Notes", "", "", "Refund"},
+                            {"Remarks", "-", "-", "on jo maksettu"},
+                            {"Text", "Lieferung 1", "Lieferung 2", "Rückgabe"},
+                            {"Memo", "Tuch", "Reis", "Nachlass zu INV-1"},
+                            {"Memo", "Tuch", "Reis", "Tee in EUR"},
+                            {"Belegart", "R1", "R1", "G2"},
+                            {"Beleg", "RE 4417", "RE 4418", "ZA 901"},
+                            {"Währung", "840", "840", "978"},
+                            {"Offen", "1", "1", "0"},
+                            {"Kurs", "1", "1", "17.25"},
+                            {"Saldo", "50.00", "60.00", "-80.00"},
+                            {"Maksettu", "0.00", "0.00", "5.25"},
+                            {"Bezahlt am", "", "", "03.05.2027"}}) {
+    EXPECT_THAT(read_skipping(with_cells(cells), kAllDraws),
+                ElementsAre("draw INV-1 5.25", "draw INV-2 5.25"))
+        << cells[0];
+  }
+  EXPECT_EQ(code_of(with_cells({"BS", "01", "15", "01", "15"}), kAllDraws), kAsks);
+}
+
+TEST(OddRows, WhatAConfirmedFileShowedToBeCommonIsNoExceptionLater) {
+  for (const auto& [first, next] : std::vector<std::pair<Strings, Strings>>{
+           {{"Age", "29", "22", "20"}, {"Age", "7", "7", "3"}},
+           {{"PO", "PO-7", "PO-8", ""}, {"PO", "", "", "PO-9"}},
+           {{"Memo", "Cloth", "Rice", "Tea"}, {"Memo", "Silk", "Silk", "Jute"}}}) {
+    EXPECT_EQ(code_of(with_cells(next), having_said("", "Avoimet laskut\n" + with_cells(first))),
+              "accepted")
+        << first[0];
+  }
+}
+
+TEST(OddRows, ASavedSkipHoldsAmongAnyNumberOfOtherRemarks) {
+  Strings cells{"Notes"};
+  for (int row = 0; row < 1'500; ++row) {
+    cells.push_back(
+        fmt::format("x{:c}{:c}{:c}", 'a' + (row % 26), 'a' + (row / 26 % 26), 'a' + (row / 676)));
+  }
+  cells.emplace_back("Refund");
+  const ReadOptions known = having_said("1=skip", with_cells({"Notes", "", "", "Refund"}));
+  EXPECT_EQ(read(with_cells(cells), known).size(), 1'500);
+}
+
+TEST(OddRows, ManyDifferentExceptionsAreOneQuestion) {
+  Strings references;
+  for (int row = 0; row < 600; ++row) {
+    references.push_back(row % 4 > 0
+                             ? fmt::format("INV-{}", row)
+                             : fmt::format("X{:c}{:c}-1", 'A' + (row % 26), 'A' + (row / 26)));
+  }
+  const std::string file = with_references(references);
+  EXPECT_THAT(insisted_on(file, kAllDraws), HasSubstr("Too many"));
+  EXPECT_EQ(read(file, answering({kIgnore}, file, kAllDraws)).size(), 600);
+}
+
+}  // namespace
+}  // namespace pledger::sheets

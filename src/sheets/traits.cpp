@@ -1,0 +1,234 @@
+#include "sheets/traits.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+#include <re2/re2.h>
+
+#include "sheets/damage.h"
+#include "sheets/text.h"
+#include "sheets/vocabulary.h"
+
+namespace pledger::sheets {
+namespace {
+
+constexpr size_t kMostTraitsAskedAbout = 12;
+constexpr size_t kMostTraitsKept = 1'000;
+constexpr size_t kMostColumnsWithTraits = 256;
+constexpr size_t kLongestCodeBytes = 3;
+constexpr const char* kAnyOther = "*";
+
+bool is_most(size_t part, size_t whole) { return 3 * part >= 2 * whole; }
+
+// The letters of a random code, which follow digits again and again, say nothing.
+std::string letters_of(std::string_view cell) {
+  static const RE2 kRandom("9[a-z].*9[a-z]");
+  std::string pattern = pattern_of(cell);
+  if (RE2::PartialMatch(pattern, kRandom)) return kAnyOther;
+  std::erase_if(pattern, [](char c) { return absl::ascii_isascii(c) && !absl::ascii_isalpha(c); });
+  return pattern;
+}
+
+}  // namespace
+
+void Traits::note(Facet facet, std::string value, std::string_view cell, Line& line) {
+  if (facet.first >= kMostColumnsWithTraits && layout_.ignores(facet.first)) return;
+  auto& known = known_[facet];
+  if (known.size() >= kMostTraitsKept && !known.contains(value) &&
+      !layout_.known.answers.contains(topic("asked", {}, facet, value))) {
+    value = kAnyOther;
+  }
+  const auto [found, is_new] = known.try_emplace(value, TraitId(traits_.size()));
+  if (is_new) traits_.push_back({facet, std::move(value), in_quotes(cell)});
+  line.traits.push_back(found->second);
+}
+
+void Traits::note_figure(size_t column, std::string_view cell, Line& line) {
+  const bool is_short = cell.size() <= kLongestCodeBytes;
+  note({column, Aspect::code}, is_short ? fold(cell) : kAnyOther, cell, line);
+  if (cell.find_first_not_of("0.,-$ ") == cell.npos) return;
+  std::string shape = letters_of(cell);
+  if (absl::StrContains(shape, 'M') || (!shape.empty() && is_a_date(fold(cell)))) shape.clear();
+  if (!is_short && (cell.starts_with('-') || cell.starts_with('(') || cell.ends_with('-'))) {
+    shape += '-';
+  }
+  note({column, Aspect::shape}, std::move(shape), cell, line);
+}
+
+void Traits::note_remark(size_t column, std::string_view cell, Line& line) {
+  note({column, Aspect::wording}, pattern_of(cell), cell, line);
+}
+
+void Traits::note_colours(size_t column, Look look, Line& line) {
+  note({column, Aspect::ink}, std::to_string(look.ink), line.amount, line);
+  note({column, Aspect::fill}, std::to_string(look.fill), line.amount, line);
+}
+
+// Some systems give each kind of document a range of plain numbers, far from the others.
+void Traits::note_references(const Peers& peers) {
+  std::vector<std::pair<uint64_t, Line*>> numbered;
+  for (Line* line : peers.lines) {
+    // Systems number their documents in capitals, and a person may call a request anything.
+    if (!has_digit(line->reference) || damage_to(line->reference) ||
+        (peers.name_their_operation && absl::ascii_islower(line->reference[0]))) {
+      continue;
+    }
+    if (uint64_t number = 0; absl::SimpleAtoi(line->reference, &number)) {
+      numbered.emplace_back(number, line);
+    }
+    note({*layout_.reference, Aspect::series}, letters_of(line->reference), line->reference, *line);
+  }
+  std::ranges::sort(numbered);
+  std::vector<uint64_t> gaps;
+  for (size_t at = 1; at < numbered.size(); ++at) {
+    gaps.push_back(numbered[at].first - numbered[at - 1].first);
+  }
+  std::erase(gaps, 0);
+  std::ranges::sort(gaps);
+  const uint64_t usual_gap = gaps.empty() ? 0 : gaps[(gaps.size() - 1) / 2];
+  std::string range;
+  for (size_t at = 0; at < numbered.size(); ++at) {
+    const auto& [number, line] = numbered[at];
+    if (at == 0 || (number - numbered[at - 1].first) / 1'000 > usual_gap) {
+      range = std::to_string(number);
+      std::fill(range.begin() + (range.size() < 8 ? 1 : 2), range.end(), '0');
+    }
+    note({*layout_.reference, Aspect::range}, range, line->reference, *line);
+  }
+}
+
+Topic Traits::topic(std::string_view kind, const Peers& peers, Facet facet,
+                    std::string_view value) const {
+  return topic_of(fmt::format("{} {} {}", kind, int(facet.second), peers.operation),
+                  layout_.key_of(facet.first), value);
+}
+
+bool Traits::tells_apart(const Peers& peers, Facet facet, const Holders& holders) {
+  const Answers& saved = layout_.known.answers;
+  const size_t rows = peers.lines.size();
+  size_t filled = 0;
+  size_t most = 0;
+  size_t fewest = rows;
+  bool has_others = false;
+  for (const auto& [id, lines] : holders) {
+    const bool is_other = traits_[size_t(id)].value == kAnyOther;
+    has_others |= is_other;
+    filled += lines.size();
+    fewest = std::min(fewest, lines.size());
+    if (!is_other) most = std::max(most, lines.size());
+  }
+  const bool has_exceptions = holders.size() > 1 && is_most(most, rows);
+  // Stripes give two rows in three one fill.
+  if (facet.second == Aspect::fill) return has_exceptions && rows > 3;
+  if (facet.second == Aspect::series || facet.second == Aspect::range) {
+    // Whoever gives each row its operation may well take them from several series.
+    const bool is_mixed =
+        has_exceptions || (holders.size() > 1 && holders.size() <= kMostTraitsAskedAbout &&
+                           !peers.name_their_operation && (most > 1 || !has_others));
+    if (is_mixed && facet.second == Aspect::series) doubts_.remember(topic("mixed", peers, facet));
+    return is_mixed || saved.contains(topic("mixed", peers, facet));
+  }
+  // A short file may by chance make an exception of what a confirmed one showed to be common.
+  const auto is_new = [&](const auto& holder) {
+    const Topic common = topic("common", peers, facet, traits_[size_t(holder.first)].value);
+    if (is_most(holder.second.size(), rows)) doubts_.remember(common);
+    return !saved.contains(common);
+  };
+  const bool has_news = std::ranges::count_if(holders, is_new) > 0;
+  if (is_most(rows - filled, rows)) return has_news && facet.second != Aspect::code;
+  const bool has_few_kinds = holders.size() > 1 && holders.size() <= 3 && !has_others && fewest > 1;
+  if (has_exceptions || has_few_kinds) return !saved.contains(topic("varies", peers, facet));
+  if (holders.size() > 2 || has_others) doubts_.remember(topic("varies", peers, facet));
+  return false;
+}
+
+Doubt Traits::describe(const Trait& trait, bool is_usual, bool is_one_of_many) const {
+  const auto [column, aspect] = trait.facet;
+  const bool is_exact = aspect == Aspect::wording || aspect == Aspect::code;
+  Doubt doubt = doubt_of_value(layout_.name_of(column), layout_.key_of(column),
+                               (is_exact ? "" : "values like ") + trait.example);
+  if (aspect == Aspect::ink || aspect == Aspect::fill) {
+    doubt.fact = "Some amounts have the colours that " + trait.example + " has";
+  }
+  if (is_usual) {
+    doubt.proposal = kEnter;
+    doubt.is_aside = true;
+  } else if (is_one_of_many) {
+    doubt.question =
+        "Too many such values set rows apart to ask about each. Are all these rows requests? If "
+        "not, delete the others.";
+    doubt.choices = {kIgnore};
+  } else {
+    doubt.question.insert(0, "That sets these rows apart from others. ");
+  }
+  return doubt;
+}
+
+// A saved answer holds even in a file where nothing stands out.
+void Traits::doubt(const Peers& peers, Facet facet, const Holders& holders) {
+  const bool is_telling = tells_apart(peers, facet, holders);
+  const auto topic_for = [&](TraitId id) {
+    return topic("trait", peers, facet, traits_[size_t(id)].value);
+  };
+  const auto is_open = [&](const auto& holder) {
+    return !layout_.known.answers.contains(topic_for(holder.first));
+  };
+  const bool has_many = size_t(std::ranges::count_if(holders, is_open)) > kMostTraitsAskedAbout;
+  for (const auto& holder : holders) {
+    if (!is_telling && is_open(holder)) continue;
+    const bool is_usual = holders.size() > 1 && is_most(holder.second.size(), peers.lines.size()) &&
+                          std::ranges::all_of(holders, is_open);
+    const bool is_one_of_many = has_many && !is_usual && is_open(holder);
+    const DoubtId id = doubts_.raise(
+        is_one_of_many ? topic("many", peers, facet) : topic_for(holder.first),
+        [&] { return describe(traits_[size_t(holder.first)], is_usual, is_one_of_many); });
+    if (!is_one_of_many) {
+      doubts_.remember(topic("asked", {}, facet, traits_[size_t(holder.first)].value));
+    }
+    for (Line* line : holder.second) line->doubts.push_back(id);
+  }
+}
+
+void Traits::doubt_odd_lines(std::vector<Line>& lines) {
+  const Words words(*layout_.form, layout_.mapping);
+  std::map<std::string, Peers> by_operation;
+  for (Line& line : lines) {
+    const Verb* verb = words.find(line.operation);
+    if (!line.flaw.empty() || line.may_be_a_total || line.is_marked_as_entered ||
+        (verb == nullptr ? line.doubts.empty() : !verb->has_amount)) {
+      continue;
+    }
+    const std::string operation = verb != nullptr ? verb->name : fold(line.operation);
+    Peers& peers = by_operation[operation];
+    peers.operation = operation;
+    peers.name_their_operation = verb != nullptr && layout_.stated_operation.empty();
+    peers.lines.push_back(&line);
+  }
+  for (const auto& [operation, peers] : by_operation) {
+    const Verb* verb = words.find(operation);
+    if (verb == nullptr || verb->has_series) note_references(peers);
+    std::map<Facet, Holders> facets;
+    for (Line* line : peers.lines) {
+      for (const TraitId id : line->traits) facets[traits_[size_t(id)].facet][id].push_back(line);
+    }
+    for (const auto& [facet, holders] : facets) {
+      if (known_.contains(facet)) doubt(peers, facet, holders);
+    }
+  }
+}
+
+bool cites_another(std::string_view remark, std::string_view reference) {
+  const std::string_view prefix = reference.substr(0, reference.find_first_of("0123456789"));
+  if (prefix.size() < 2 || prefix == reference) return false;
+  for (size_t at = remark.find(prefix); at != remark.npos; at = remark.find(prefix, at + 1)) {
+    if ((at == 0 || !absl::ascii_isalnum(remark[at - 1])) &&
+        has_digit(remark.substr(at + prefix.size(), 1)) &&
+        !remark.substr(at).starts_with(reference)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace pledger::sheets
