@@ -69,7 +69,24 @@ void find_by_tag(benchmark::State& state) {
     benchmark::DoNotOptimize(notes::find_tags(keys, salts, tags));
   state.SetItemsProcessed(state.iterations() * state.range(0) * state.range(1));
 }
-BENCHMARK(find_by_tag)->ArgsProduct({{40, 3040}, {1, 500, 5000}});
+BENCHMARK(find_by_tag)->ArgsProduct({{200, 30'000}, {1, 375, 2900}});
+
+// One seal of format 3, whose rows name five anchors. The index is made anew, as a lone wallet's
+// is.
+void find_by_hint(benchmark::State& state) {
+  std::vector<notes::TagKey> keys(state.range(0));
+  for (auto& key : keys) key = notes::TagKey(crypto::random<Blob<16, notes::TagKeyTag>>());
+  std::vector<ledger::Tag> hints(state.range(1));
+  std::ranges::generate(hints, [] {
+    return ledger::Hint(90 + crypto::random_below(5), crypto::random<uint32_t>(),
+                        crypto::random<uint32_t>())
+        .tag();
+  });
+  for ([[maybe_unused]] auto _ : state) {
+    benchmark::DoNotOptimize(notes::HintIndex(100, hints).find(ledger::Hint::Side::peer, keys));
+  }
+}
+BENCHMARK(find_by_hint)->ArgsProduct({{200, 30'000, 2'000'000}, {1, 375, 2900}});
 
 // What each row would cost with a one-time key in place of the tags.
 void find_by_trial_decryption(benchmark::State& state) {

@@ -119,6 +119,7 @@ class Builder {
   Result<> make_genesis() {
     consortium::TestConsortium founders = plan_.consortium;
     founders.old_disks = plan_.old_disks;
+    founders.format = plan_.format;
     auto made = consortium::make_test_genesis(layout_.charter(), founders);
     PLEDGER_TRY(made);
     made_ = std::move(*made);

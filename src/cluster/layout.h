@@ -44,6 +44,7 @@ struct Plan {
 
   std::optional<uint32_t> verifiers;  // By default two, or as many as a majority can muster.
   std::optional<uint16_t> old_disks;  // By default the largest minority.
+  ledger::Format format = ledger::kCurrentFormat;
   History history;
 
   std::vector<std::string> wallets;  // The members that get a `pledger wallet` on this machine.

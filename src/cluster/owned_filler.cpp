@@ -45,9 +45,10 @@ class Owner {
       const auto effects = pool::read_own(state, key, id_, genesis.scan.rows[match.row],
                                           genesis.detail.rows[match.row]);
       if (!effects) continue;
-      for (const auto& [note, slot, commitments] : effects->notes) {
+      for (const notes::HeldNote& held : effects->notes) {
+        const notes::Note& note = held.note;
         for (uint16_t index = 0; index < note.content.count; ++index) {
-          const notes::PieceId id{match.row, slot, index};
+          const notes::PieceId id{match.row, held.slot, index};
           const auto nullifier = notes::piece_nullifier(state.scope(), key, note, id);
           pieces_.push_back(
               {id, ledger::scoped(pool::contract(), nullifier), pool::balances_of(note, index)});
@@ -82,7 +83,7 @@ class Owner {
     const ledger::Salt& salt = scan.delivery.salt;
     const notes::MadeNotes made = notes::make_notes_of_format1(
         {scope, salt, channel_, channel_}, owner_, record, detail.nullifiers[0]);
-    scan.leaf = ledger::leaf_of(scope.contract, made.commitments);
+    scan.leaf = ledger::leaf_of_notes(scope.contract, made.commitments);
     scan.delivery.own_tag = notes::tag_of(tag_key_, salt);
     detail.own_box = notes::format1::encrypt_own_record(channel_.box_key(scope, salt), record);
   }
@@ -120,7 +121,7 @@ Result<std::vector<Owner>> read_owners(const ledger::Genesis& genesis,
   PLEDGER_TRY(seal);
   const auto state = pool::State::read(id, ledger.sealed_fields());
   PLEDGER_TRY(state);
-  const notes::TagColumns tags = notes::tags_of(seal->scan.rows);
+  const notes::TagColumns tags = notes::tags_of(1, seal->scan.rows);
   std::vector<Owner> owners;
   for (const notes::Seed& seed : seeds) {
     const notes::ViewingKey key = notes::viewing_key(notes::spending_key(seed));

@@ -57,7 +57,7 @@ TEST_F(ActCheck, PassesEveryMeasureAndALock) {
   for (const Measure& measure : std::vector<Measure>{
            Admit{{enrolment_of("dogwood", notes::Role::bank, notes::spending_key(seed))}},
            SetSuspended{"mill"}, SetSuspended{"mill", false}, SetFrozen{}, SetFrozen{false},
-           Deploy{"auction/1"}, EndPeriod{}, NewFormat{ledger::Format{3}}}) {
+           Deploy{"auction/1"}, EndPeriod{}, NewFormat{ledger::Format{4}}}) {
     ledger.enact(measure);
     ASSERT_EQ(ledger.seals().back().scan.acts.size(), 1U);
     EXPECT_EQ(verdict(), "none") << describe(measure);
@@ -131,7 +131,8 @@ TEST_F(ActCheck, EachMeasureGivesItsPinnedMotion) {
   const Founding founding{
       sample_charter(), {}, 1, {enrolment_of("alder", notes::Role::bank, key(0))}};
   const pool::State::Ptr state = founding_state(founding).value();
-  const ledger::Fields fields;
+  ledger::Fields fields;
+  fields.apply({{ledger::kSystem, ledger::kFormatField}, encode(ledger::Format::v2)});
   std::string ids;
   for (const Measure& measure : std::vector<Measure>{
            Admit{{enrolment_of("mill", notes::Role::exporter, key(1))}}, SetSuspended{"alder"},

@@ -192,6 +192,7 @@ Json to_document(const Founding& founding) {
                                 {"opening_interval_ms", founding.decryption_interval_ms},
                                 {"members", members_json(founding.members)}});
   if (founding.old_disks) document["old_disks"] = *founding.old_disks;
+  if (founding.format != ledger::Format::v2) document["ledger_format"] = founding.format;
   return document;
 }
 
@@ -207,7 +208,10 @@ Result<Founding> read_founding(const Json& document) {
                     in.items("members", read_enrolment),
                     in.has("old_disks")
                         ? std::optional<uint16_t>(in.integer("old_disks", UINT16_MAX))
-                        : std::nullopt};
+                        : std::nullopt,
+                    in.has("ledger_format")
+                        ? static_cast<ledger::Format>(in.integer("ledger_format", UINT8_MAX))
+                        : ledger::Format::v2};
   });
 }
 

@@ -47,6 +47,9 @@ Result<pool::State::Ptr> founding_state(const Founding& founding) {
   }
   PLEDGER_TRY(
       ledger::check_bound(founding.old_disks.value_or(0), founding.charter.validators.size()));
+  if (!is_known(founding.format) || founding.format < ledger::kOldestWrittenFormat) {
+    return fail("bad_format", "this release cannot found a ledger in the draft's format");
+  }
   std::vector<notes::Member> members;
   crypto::Point sum_key;
   for (const Enrolment& enrolment : founding.members) {
@@ -57,16 +60,16 @@ Result<pool::State::Ptr> founding_state(const Founding& founding) {
     sum_key = sum_key + *opener;
   }
   return notes::Registry::of(std::move(members)).and_then([&](notes::Registry&& registry) {
-    return pool::State::of(ledger::id_of(founding.charter), {.sum_key = sum_key.encode()},
-                           founding.capacity,
-                           std::make_shared<const notes::Registry>(std::move(registry)));
+    return pool::State::of(
+        ledger::id_of(founding.charter), {.sum_key = sum_key.encode()}, founding.capacity,
+        std::make_shared<const notes::Registry>(std::move(registry)), founding.format);
   });
 }
 
 pool::Intake founding_intake(const Founding& founding) {
   using Nonce = decltype(pool::Intake::nonce);
   // A draft that chooses no bound must give the same genesis as it always has.
-  const auto& [charter, capacity, interval_ms, members, old_disks] = founding;
+  const auto& [charter, capacity, interval_ms, members, old_disks, format] = founding;
   Nonce nonce = crypto::hash<Nonce>("founding intake", charter, capacity, interval_ms, members);
   if (old_disks) nonce = crypto::hash<Nonce>("founding bound", nonce, *old_disks);
   return {nonce, capacity, charter.test};
@@ -77,8 +80,9 @@ Result<ledger::Genesis> genesis_of(const Founding& founding, const pool::State& 
   auto steps = intake_steps(founding_intake(founding), std::move(openings));
   PLEDGER_TRY(steps);
   steps->insert(steps->begin(), {system_script(founding), pool_script(founding, state)});
-  return ledger::Genesis{founding.charter,
-                         {0, "Found " + founding.charter.name, std::move(*steps)}};
+  return ledger::Genesis{
+      founding.charter,
+      {0, "Found " + founding.charter.name, std::move(*steps), {}, founding.format}};
 }
 
 }  // namespace pledger::consortium

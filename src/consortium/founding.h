@@ -18,6 +18,7 @@ struct Founding {
   uint64_t decryption_interval_ms = kDefaultDecryptionIntervalMs;
   std::vector<Enrolment> members;     // A member's id is its index.
   std::optional<uint16_t> old_disks;  // See ledger/old_disks.h.
+  ledger::Format format = ledger::kCurrentFormat;
 };
 
 // The pool as the founders' openings are proved against it.

@@ -153,7 +153,7 @@ Result<ledger::Motion> motion_of(const PublicView& view, const Proposal& proposa
                           describe(proposal.measure),
                           std::move(steps),
                           encode_proposal(proposal),
-                          ledger::kCurrentFormat,
+                          std::max(ledger::format_of(view.fields), ledger::kOldestWrittenFormat),
                           proposal.expires_unix_ms};
   });
 }

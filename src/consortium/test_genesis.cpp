@@ -127,6 +127,7 @@ Result<TestGenesis> make_test_genesis(const ledger::Charter& charter,
   std::ranges::generate(seeds, notes::random_seed);
   Founding founding{charter, *capacity, consortium.decryption_interval_ms};
   founding.old_disks = consortium.old_disks;
+  founding.format = consortium.format;
   founding.members.resize(seeds.size());
   for_each_index(seeds.size(), threads, [&](size_t i) {
     const TestMember& member = consortium.members[i];

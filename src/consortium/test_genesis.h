@@ -31,6 +31,7 @@ struct TestConsortium {
   // three take a transaction.
   uint16_t pieces = pool::kOpeningNotes;
   std::optional<uint16_t> old_disks;
+  ledger::Format format = ledger::kCurrentFormat;
 };
 
 struct TestGenesis {

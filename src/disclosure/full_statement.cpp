@@ -98,7 +98,7 @@ Result<ledger::Position> add_genesis(LedgerReader& reader, const wallet::SealVie
   const notes::ViewingKey& first_key = earlier->empty() ? key : earlier->at(0);
   wallet::HistoryBuilder entries;
   for (const auto& [row, sender] :
-       notes::Scanner(first_key, member->id).find(wallet::tags_of(genesis->scan.rows))) {
+       notes::Scanner(first_key, member->id).find(notes::tags_of(1, genesis->scan.rows))) {
     const ledger::ScanRow scan = genesis->scan.rows.at(row);
     const wallet::Finding finding{row, sender, &scan, &genesis->detail.rows[row], &first_key};
     for (const auto& entry : entries_of(head, genesis->header, finding, entries))

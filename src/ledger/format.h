@@ -10,18 +10,20 @@ namespace pledger::ledger {
 // has hints, leaves that cover their rows, outlines and loans.
 enum class Format : uint8_t { v1 = 1, v2 = 2, v3 = 3 };
 
-// What this release makes. It reads every earlier format too.
-inline constexpr Format kCurrentFormat = Format::v2;
+// What a new ledger starts in. This release reads every format, and its wallets write format 2 on a
+// ledger that the banks have not switched.
+inline constexpr Format kCurrentFormat = Format::v3;
+inline constexpr Format kOldestWrittenFormat = Format::v2;
 
-constexpr bool is_known(Format format) { return format == Format::v1 || format == Format::v2; }
+constexpr bool is_known(Format format) { return format >= Format::v1 && format <= kCurrentFormat; }
 
-// In both formats.
+// In every format.
 inline constexpr size_t kNullifiersPerTx = 6;
 inline constexpr size_t kNotesPerTx = 3;
 inline constexpr size_t kMaxTranscriptBytes = 1024;
 inline constexpr size_t kPeerBoxBytes = 176;  // Every wallet reads this of every transaction.
 
-// In format 2.
+// From format 2.
 inline constexpr size_t kRequestKeyBytes = 10;
 inline constexpr size_t kRequestKeysPerTx = 64;
 inline constexpr size_t kOwnBoxBytes = 1600;

@@ -8,7 +8,10 @@
 #include "base/overloaded.h"
 #include "ledger/act_times.h"
 #include "ledger/governors.h"
+#include "ledger/hint.h"
 #include "ledger/next_seal.h"
+#include "ledger/outline.h"
+#include "ledger/period_end.h"
 #include "ledger/recent_keys.h"
 #include "ledger/spends.h"
 #include "ledger/starts.h"
@@ -26,6 +29,10 @@ SpentHash with(SpentHash hash, std::span<const SpentEntry> entries) {
   return hash;
 }
 
+auto hint_keys_of(const Statement& statement) {
+  return keys_of(Hint(statement.delivery.peer_tag), statement.anchor.seal);
+}
+
 }  // namespace
 
 class Ledger::State {
@@ -35,7 +42,9 @@ class Ledger::State {
   void foresee(const Prepared& prepared) {
     for (const auto& transaction : prepared.transactions) spent.foresee(transaction.spends);
     if (const auto* transaction = std::get_if<Transaction>(&prepared.record)) {
-      keys.foresee(transaction->statement.contract, transaction->statement.keys);
+      const Statement& statement = transaction->statement;
+      keys.foresee(statement.contract, statement.keys);
+      keys.foresee(statement.contract, hint_keys_of(statement));
     }
   }
 
@@ -109,10 +118,44 @@ class Ledger::State {
     }
   }
 
+  // The next seal's changes, and which of them its outline leaves out.
+  std::pair<std::vector<FieldChange>, RunningSums> close_fields(uint64_t unix_time_ms) {
+    if (next_seal.format() < Format::v3) return {fields.unsealed_changes(), {}};
+    for (const FieldKey& sum : fields.sums()) {
+      if (!is_listed(kRunningSumsField, encode(sum)))
+        write_system(Insert{kRunningSumsField, encode(sum)});
+    }
+    const auto period_end = next_period_end(fields.sealed(), head.unix_time_ms);
+    if (next_seal.has_acts() || (period_end && *period_end <= unix_time_ms)) {
+      for (const FieldChange& listed : fields.sealed().entries(kSystem, kRunningSumsField)) {
+        if (const auto sum = decode<FieldKey>(listed.key.item.value_or(Bytes{})))
+          fields.restate(*sum);
+      }
+      return {fields.unsealed_changes(), {}};
+    }
+    std::vector<FieldChange> changes = fields.unsealed_changes();
+    RunningSums running;
+    for (const FieldKey& sum : fields.sums()) {
+      const auto change = std::ranges::lower_bound(changes, sum, {}, &FieldChange::key);
+      if (change != changes.end() && change->key == sum)
+        running.push_back(change - changes.begin());
+    }
+    return {std::move(changes), std::move(running)};
+  }
+
   void add_keys(const Evidence& evidence, SealNumber seal) {
-    const Overloaded add{[&](const Remainder& rest) { keys.add(rest.contract, rest.keys, seal); },
+    const Overloaded add{[&](const Remainder& rest) {
+                           keys.add(rest.contract, rest.keys, seal);
+                           add_hint(rest, rest.hint, seal);
+                         },
                          [&](const Act& act) { add_keys(transactions_of(act.motion), seal); }};
     for (const auto& record : evidence.records) std::visit(add, record);
+  }
+
+  // An act's transactions name their makers, so their hints may repeat.
+  void add_hint(const auto& transaction, const Tag& hint, SealNumber seal) {
+    if (transaction.format < Format::v3) return;
+    keys.add(transaction.contract, keys_of(Hint(hint), transaction.anchor.seal), seal);
   }
 
   void add_keys(std::span<const Transaction* const> transactions, SealNumber seal) {
@@ -175,7 +218,8 @@ class Ledger::State {
     const bool is_current =
         statement.format == next_seal.format() && window.holds(statement.anchor);
     const Receipt receipt = !is_current ? aborted(Verdict::stale_root)
-                            : first || any_spent(spends.subspan(1)) || repeats_a_key(statement)
+                            : first || any_spent(spends.subspan(1)) || repeats_a_key(statement) ||
+                                    repeats_a_hint(statement)
                                 ? aborted(Verdict::spent)
                                 : settle(prepared, run(statement, addends));
     if (receipt.verdict != Verdict::committed && !window.has_left(statement.anchor.seal)) {
@@ -224,6 +268,9 @@ class Ledger::State {
       unsealed_spent = with(unsealed_spent, entries);
     }
     add_keys(transactions_of(prepared.record), head.number + 1);
+    if (const auto* one = std::get_if<Transaction>(&prepared.record)) {
+      add_hint(one->statement, one->statement.delivery.peer_tag, head.number + 1);
+    }
     next_seal.add(prepared);
     // The spent set and the seal must give each transaction the same position.
     PLEDGER_CHECK(next_seal.end() == position + std::holds_alternative<Act>(prepared.record));
@@ -234,6 +281,11 @@ class Ledger::State {
 
   bool repeats_a_key(const Statement& statement) const {
     return keys.has_any(statement.contract, statement.keys);
+  }
+
+  bool repeats_a_hint(const Statement& statement) const {
+    return statement.format >= Format::v3 &&
+           keys.has_any(statement.contract, hint_keys_of(statement));
   }
 
   bool any_spent(std::span<const Nullifier> nullifiers) {
@@ -333,8 +385,8 @@ std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bo
     state_->write_system(Assign{kStateSealField, encode(header.number)});
     state_->date_unsealed_acts(header.unix_time_ms);
   }
-  const std::vector<FieldChange> changes = state_->fields.unsealed_changes();
-  SealFiles files = next_seal.close(header, changes, state_before);
+  const auto [changes, running_sums] = state_->close_fields(header.unix_time_ms);
+  SealFiles files = next_seal.close(header, head().outlines, changes, running_sums, state_before);
   state_->advance(header, next_seal.frontier(), changes, next_seal.aborts());
   next_seal = NextSeal(format(), state_->next_start(), files);
   return Sealed{header, std::move(files)};

@@ -1,5 +1,8 @@
 #include "ledger/next_seal.h"
 
+#include "ledger/leaf.h"
+#include "ledger/outline.h"
+
 namespace pledger::ledger {
 namespace {
 
@@ -26,9 +29,10 @@ void NextSeal::add(const Prepared& prepared) {
   if (const auto* transaction = std::get_if<Transaction>(&prepared.record)) {
     const Statement& statement = transaction->statement;
     add_rows(statement, prepared.transactions.front().leaf);
-    evidence_.add(kRemainderIndex,
-                  Remainder{statement.contract, statement.anchor, statement.transcript,
-                            statement.notes, transaction->proof, statement.keys, format_});
+    evidence_.add(
+        kRemainderIndex,
+        Remainder{statement.contract, statement.anchor, statement.transcript, statement.notes,
+                  transaction->proof, statement.keys, format_, statement.delivery.peer_tag});
     return;
   }
   auto effects = prepared.transactions.begin();
@@ -37,7 +41,7 @@ void NextSeal::add(const Prepared& prepared) {
   }
   const Act& act = std::get<Act>(prepared.record);
   acts_.push_back({end(), prepared.id, act.motion.proposal});
-  add_rows({.leaf = crypto::hash<TreeHash>("pledger.act-leaf", prepared.id)}, DetailRow{});
+  add_rows({.leaf = leaf_of_act(prepared.id)}, DetailRow{});
   evidence_.add(kActIndex, act);
 }
 
@@ -47,16 +51,22 @@ void NextSeal::add_rows(const Statement& statement, const TreeHash& leaf) {
 
 void NextSeal::add_rows(const ScanRow& scan, const DetailRow& detail) {
   frontier_.append(scan.leaf);
+  hints_.push_back(scan.delivery.peer_tag);
   scan_.add_row(scan);
   detail_.add_row(detail);
 }
 
-SealFiles NextSeal::close(SealHeader& header, const std::vector<FieldChange>& changes,
+SealFiles NextSeal::close(SealHeader& header, const OutlineHash& earlier_outlines,
+                          const std::vector<FieldChange>& changes, const RunningSums& running_sums,
                           const std::optional<PublicState>& state_before) {
   header.format = format_;
   header.end = frontier_.size;
   header.root = frontier_.root();
-  SealFiles files{finish_scan(std::move(scan_), header, changes, acts_),
+  if (format_ >= Format::v3) {
+    header.outlines = hash_after(
+        earlier_outlines, outline_of(header, std::move(hints_), changes, running_sums, acts_));
+  }
+  SealFiles files{finish_scan(std::move(scan_), header, changes, acts_, running_sums),
                   finish_detail(std::move(detail_), header, state_before),
                   std::move(evidence_).finish(header, aborts_)};
   write_header(header, files);

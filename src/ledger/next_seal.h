@@ -21,8 +21,9 @@ class NextSeal {
   void add(const Prepared& prepared);
   void add(const Abort& entry) { aborts_.push_back(entry); }
 
-  // Fills in the header's format, end, root and part hashes. Nothing may be added afterwards.
-  SealFiles close(SealHeader& header, const std::vector<FieldChange>& changes,
+  // Fills in the header's format, end, root and hashes. Nothing may be added afterwards.
+  SealFiles close(SealHeader& header, const OutlineHash& earlier_outlines,
+                  const std::vector<FieldChange>& changes, const RunningSums& running_sums,
                   const std::optional<PublicState>& state_before);
 
  private:
@@ -34,6 +35,7 @@ class NextSeal {
   SealFileWriter scan_;
   SealFileWriter detail_;
   SealFileWriter evidence_;
+  std::vector<Tag> hints_;
   std::vector<ActNotice> acts_;
   std::vector<Abort> aborts_;
 };

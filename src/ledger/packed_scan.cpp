@@ -4,6 +4,16 @@
 
 namespace pledger::ledger {
 
+PackedRows::PackedRows(std::span<const ScanRow> rows) {
+  auto bytes = std::make_shared<Bytes>(rows.size() * kRowBytes);
+  for (size_t row = 0; row < rows.size(); ++row) {
+    std::memcpy(&(*bytes)[row * kRowBytes], &rows[row], kRowBytes);
+    format_ = rows[row].format;
+  }
+  rows_ = *bytes;
+  owner_ = std::move(bytes);
+}
+
 ScanRow PackedRows::at(size_t row) const {
   PLEDGER_CHECK(row < size());
   ScanRow decoded;
@@ -22,7 +32,8 @@ Result<PackedScan> read_packed_scan(const SealHeader& header, ByteView scan_file
     if (bytes > rest.size()) return false;
     scan.rows = PackedRows(std::move(owner), rest.first(bytes), header.format);
     decoder = Decoder(rest.subspan(bytes));
-    return decoder.read(scan.changes) && (header.format == Format::v1 || decoder.read(scan.acts));
+    return decoder.read(scan.changes) && (header.format == Format::v1 || decoder.read(scan.acts)) &&
+           (header.format < Format::v3 || decoder.read(scan.running_sums));
   };
   return read_part<PackedScan>(header, Part::scan, scan_file, read);
 }

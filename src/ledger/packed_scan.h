@@ -18,7 +18,10 @@ class PackedRows {
   // It holds on to `owner`, which keeps `rows` alive.
   PackedRows(std::shared_ptr<const Bytes> owner, ByteView rows, Format format)
       : owner_(std::move(owner)), rows_(rows), format_(format) {}
+  // A copy of rows that have one format.
+  explicit PackedRows(std::span<const ScanRow> rows);
 
+  Format format() const { return format_; }
   size_t size() const { return rows_.size() / kRowBytes; }
   ScanRow at(size_t row) const;
 
@@ -26,6 +29,10 @@ class PackedRows {
   std::vector<Salt> salts() const { return column<Salt>(offsetof(ScanRow, delivery.salt)); }
   std::vector<Tag> own_tags() const { return column<Tag>(offsetof(ScanRow, delivery.own_tag)); }
   std::vector<Tag> peer_tags() const { return column<Tag>(offsetof(ScanRow, delivery.peer_tag)); }
+  template <class Start>
+  std::vector<Start> starts_of_boxes() const {
+    return column<Start>(offsetof(ScanRow, delivery.peer_box));
+  }
 
  private:
   template <class Field>
@@ -47,6 +54,7 @@ struct PackedScan {
   PackedRows rows;
   std::vector<FieldChange> changes;
   std::vector<ActNotice> acts;
+  RunningSums running_sums;
 };
 
 // Checks what `read_scan` does. `owner` holds the file, or is null if that outlives the result.

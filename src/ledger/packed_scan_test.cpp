@@ -20,7 +20,7 @@ ScanRow row_from(uint8_t first_byte, Format format) {
 }
 
 TEST(PackedScan, GivesTheRowsAndColumnsThatWereWrittenAndKeepsTheirFile) {
-  for (const Format format : {Format::v1, Format::v2}) {
+  for (const Format format : {Format::v1, Format::v2, Format::v3}) {
     Seal seal{.header = {.format = format}};
     for (uint8_t row = 0; row < 3; ++row) seal.scan.rows.push_back(row_from(row, format));
     auto file = std::make_shared<const Bytes>(encode_seal(seal)[index_of(Part::scan)]);
@@ -42,7 +42,7 @@ TEST(PackedScan, RefusesAChangedByteAndACountBeyondTheFile) {
   SealHeader header;
   SealFileWriter writer(header.format, Part::scan);
   writer.add(uint8_t{1});  // It counts as a row, and is far too short for one.
-  Bytes file = finish_scan(std::move(writer), header, {}, {});
+  Bytes file = finish_scan(std::move(writer), header, {}, {}, {});
   EXPECT_EQ(read_packed_scan(header, file, nullptr).error().code, "malformed");
   file.back() ^= 1;
   EXPECT_EQ(read_packed_scan(header, file, nullptr).error().code, "damaged");

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "base/sorted_set.h"
+#include "ledger/leaf.h"
 
 namespace pledger::ledger {
 namespace {

@@ -3,6 +3,8 @@
 
 #include "base/codec.h"
 #include "crypto/hash.h"
+#include "ledger/hint.h"
+#include "ledger/leaf.h"
 #include "ledger/ledger.h"
 
 namespace pledger::ledger::sample {
@@ -46,6 +48,9 @@ inline Transaction transaction(uint64_t serial, const Anchor& anchor, Transcript
   for (size_t slot = 0; slot < kNotesPerTx; ++slot) {
     statement.notes[slot] = crypto::hash<Commitment>("sample.note", serial, slot);
   }
+  // Serial numbers that lie close together, or that differ only in their high bits, share no part.
+  const auto part = static_cast<Hint::Part>(serial + (serial >> Hint::kPartBits) * 0x9E3779B1);
+  if (format >= Format::v3) statement.delivery.peer_tag = Hint(anchor.seal, part, part).tag();
   return {statement, {}};
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "ledger/leaf.h"
 #include "ledger/packed_scan.h"
 #include "ledger/seal_file.h"
 
@@ -60,7 +61,7 @@ SealFiles encode_seal(Seal& seal) {
   SealFileWriter records(header.format, Part::evidence);
   for (const auto& record : evidence.records) records.add(record);
   SealFiles files{finish_scan(write_rows(header.format, Part::scan, scan.rows), header,
-                              scan.changes, scan.acts),
+                              scan.changes, scan.acts, scan.running_sums),
                   finish_detail(write_rows(header.format, Part::detail, detail.rows), header,
                                 detail.state_before),
                   std::move(records).finish(header, evidence.aborts)};
@@ -85,7 +86,9 @@ Result<SealHeader> read_header(ByteView scan_file) {
 Result<Scan> read_scan(const SealHeader& header, ByteView scan_file) {
   auto packed = read_packed_scan(header, scan_file, nullptr);
   PLEDGER_TRY(packed);
-  Scan scan{.changes = std::move(packed->changes), .acts = std::move(packed->acts)};
+  Scan scan{.changes = std::move(packed->changes),
+            .acts = std::move(packed->acts),
+            .running_sums = std::move(packed->running_sums)};
   scan.rows.reserve(packed->rows.size());
   for (size_t row = 0; row < packed->rows.size(); ++row) scan.rows.push_back(packed->rows.at(row));
   return scan;

@@ -11,6 +11,7 @@
 namespace pledger::ledger {
 
 using PartHash = Digest<struct PartHashTag>;
+using OutlineHash = Digest<struct OutlineHashTag>;
 
 // A seal is stored and served as three files, so that each reader fetches only what it needs.
 enum class Part : uint8_t { scan, detail, evidence };
@@ -35,12 +36,14 @@ struct SealHeader {
   std::array<PartHash, kParts.size()> parts;
   SpentHash spent;                 // Of every nullifier since the genesis. Zero in format 1.
   Format format = kCurrentFormat;  // Of its rows and files. Filler is always in format 1.
+  OutlineHash outlines;            // See outline.h. Zero before format 3.
   bool operator==(const SealHeader&) const = default;
 
   static void layout(auto& self, Format format, auto&& fields) {
     fields(self.number, self.previous, self.closed_at, self.unix_time_ms, self.end, self.root,
            self.parts);
     if (format != Format::v1) fields(self.spent);
+    if (format >= Format::v3) fields(self.outlines);
   }
 };
 
@@ -89,11 +92,15 @@ struct ActNotice {
   bool operator==(const ActNotice&) const = default;
 };
 
+// The places among a seal's changes of the sums that its outline leaves out.
+using RunningSums = std::vector<uint32_t>;
+
 // What every wallet reads. `changes` has the last value of each entry that was written.
 struct Scan {
   std::vector<ScanRow> rows;
   std::vector<FieldChange> changes;
   std::vector<ActNotice> acts;  // From format 2.
+  RunningSums running_sums;     // From format 3.
 };
 
 // All that a wallet needs in order to read on after a seal.
@@ -125,10 +132,12 @@ struct Remainder {
   Proof proof;
   RequestKeys keys;
   Format format = kCurrentFormat;
+  Tag hint;  // From format 3. It is here too, so that a validator's start reads only this file.
 
   static void layout(auto& self, Format format, auto&& fields) {
     fields(self.contract, self.anchor, self.transcript, self.notes, self.proof,
            Fixed{self.keys, shape_of(format).request_keys});
+    if (format >= Format::v3) fields(self.hint);
   }
 };
 

@@ -45,9 +45,11 @@ Bytes SealFileWriter::close(SealHeader& header) {
 }
 
 Bytes finish_scan(SealFileWriter writer, SealHeader& header,
-                  const std::vector<FieldChange>& changes, const std::vector<ActNotice>& acts) {
-  return header.format == Format::v1 ? std::move(writer).finish(header, changes)
-                                     : std::move(writer).finish(header, changes, acts);
+                  const std::vector<FieldChange>& changes, const std::vector<ActNotice>& acts,
+                  const RunningSums& running_sums) {
+  if (header.format == Format::v1) return std::move(writer).finish(header, changes);
+  if (header.format == Format::v2) return std::move(writer).finish(header, changes, acts);
+  return std::move(writer).finish(header, changes, acts, running_sums);
 }
 
 Bytes finish_detail(SealFileWriter writer, SealHeader& header,

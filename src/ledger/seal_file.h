@@ -80,7 +80,8 @@ class SealFileWriter {
 
 // These end a file with what follows its rows.
 Bytes finish_scan(SealFileWriter writer, SealHeader& header,
-                  const std::vector<FieldChange>& changes, const std::vector<ActNotice>& acts);
+                  const std::vector<FieldChange>& changes, const std::vector<ActNotice>& acts,
+                  const RunningSums& running_sums);
 Bytes finish_detail(SealFileWriter writer, SealHeader& header,
                     const std::optional<PublicState>& state_before);
 

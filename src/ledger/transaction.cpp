@@ -8,10 +8,6 @@ RecordId id_of(const Statement& statement) {
   return crypto::hash<RecordId>("pledger.transaction", statement);
 }
 
-TreeHash leaf_of(const ContractId& contract, const Commitments& notes) {
-  return crypto::hash<TreeHash>("pledger.leaf", contract, notes);
-}
-
 Nullifier scoped(const ContractId& contract, const Nullifier& nullifier) {
   return crypto::hash<Nullifier>("pledger.scoped", contract, nullifier);
 }

@@ -25,11 +25,16 @@ struct Anchor {
   bool operator==(const Anchor&) const = default;
 };
 
+// An anchor, with the one format in which the ledger takes transactions that name it.
+struct Footing : Anchor {
+  Format format = kCurrentFormat;
+};
+
 // What a running wallet needs to find and open a note that was sent to it.
 struct Delivery {
   Salt salt;
   Tag own_tag;
-  Tag peer_tag;
+  Tag peer_tag;  // From format 3 it is a Hint.
   PeerBox peer_box{};
   bool operator==(const Delivery&) const = default;
 };
@@ -63,13 +68,6 @@ struct Transaction {
 
 // The id leaves the proof out, so a second proof of one statement is the same transaction.
 RecordId id_of(const Statement& statement);
-
-// The transaction's leaf in the note tree. The ledger hashes the contract in, so that no contract
-// can make another's notes.
-TreeHash leaf_of(const ContractId& contract, const Commitments& notes);
-inline TreeHash leaf_of(const Statement& statement) {
-  return leaf_of(statement.contract, statement.notes);
-}
 
 // A nullifier as the ledger stores it, so that no contract can block another's.
 Nullifier scoped(const ContractId& contract, const Nullifier& nullifier);

@@ -52,10 +52,22 @@ void TranscriptRunner::undo() {
   }
 }
 
+std::vector<FieldKey> TranscriptRunner::sums() const {
+  std::vector<FieldKey> keys;
+  keys.reserve(sums_.size());
+  for (const auto& [key, sum] : sums_) keys.push_back(key);
+  return keys;
+}
+
+void TranscriptRunner::restate(const FieldKey& key) {
+  touched_.insert(key);
+  restated_.insert(key);
+}
+
 std::vector<FieldChange> TranscriptRunner::unsealed_changes() const {
   std::vector<FieldChange> changes;
   for (const FieldKey& key : touched_) {
-    if (auto value = read(key); value != entry_in(sealed_, key)) {
+    if (auto value = read(key); value != entry_in(sealed_, key) || restated_.contains(key)) {
       changes.push_back({key, std::move(value)});
     }
   }
@@ -66,6 +78,7 @@ void TranscriptRunner::advance(std::span<const FieldChange> changes) {
   PLEDGER_CHECK(undo_.empty());  // No seal closes in the middle of a record.
   for (const FieldKey& key : touched_) current_.apply({key, entry_in(sealed_, key)});
   touched_.clear();
+  restated_.clear();
   sums_.clear();
   for (const FieldChange& change : changes) {
     sealed_.apply(change);

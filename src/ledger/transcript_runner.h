@@ -21,7 +21,12 @@ class TranscriptRunner {
   const Fields& current() const { return current_; }
   const Fields& sealed() const { return sealed_; }
 
-  // The entries that differ from the last seal, in key order.
+  // The fields whose last write since the last seal added to a sum, in key order.
+  std::vector<FieldKey> sums() const;
+  // Puts the entry among the next seal's changes, even if it has not changed.
+  void restate(const FieldKey& key);
+
+  // The entries that differ from the last seal or are restated, in key order.
   std::vector<FieldChange> unsealed_changes() const;
   // Drops unsealed writes, and moves on by one seal's changes.
   void advance(std::span<const FieldChange> changes);
@@ -44,6 +49,7 @@ class TranscriptRunner {
   // Sums stay decoded between seals, in place of their entries in current_.
   std::map<FieldKey, crypto::Ciphertext> sums_;
   std::set<FieldKey> touched_;
+  std::set<FieldKey> restated_;
   std::vector<Saved> undo_;
 };
 

@@ -31,7 +31,7 @@ enum class Verdict : uint8_t {
   committed,
   stale_root,         // Never commits. Prove again.
   transcript_failed,  // Never commits. Prove again.
-  spent,              // Never commits: another transaction used a nullifier or a request key.
+  spent,              // Never commits: another transaction used a nullifier, request key or hint.
   under_signed,       // An act without valid signatures of a majority of the governors.
   out_of_turn,        // An act whose number is used, or that has expired.
 };

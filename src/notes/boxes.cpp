@@ -56,8 +56,9 @@ std::optional<Delivered> decrypt_delivery(const crypto::Key& key, const ledger::
     return Delivered{
         {old->other_notes, old->content, 0, std::move(old->memo)}, {}, old->first_nullifier};
   }
-  const auto plain = crypto::decrypt(key, kRecordNonce, row.delivery.peer_box);
-  auto record = plain ? unpack_peer_record(*plain) : std::nullopt;
+  const auto plain = crypto::decrypt(
+      key, kRecordNonce, ByteView(row.delivery.peer_box).subspan(peer_check_bytes(row.format)));
+  auto record = plain ? unpack_peer_record(row.format, *plain) : std::nullopt;
   if (!record) return std::nullopt;
   const size_t size = record->attachment_bytes;
   if (size == 0 || detail == nullptr) return Delivered{std::move(*record)};
@@ -103,7 +104,12 @@ std::optional<ReceivedNote> open_received_on(const Channel& channel, const Scope
                 kReceiverSlot};
   std::ranges::copy(record.other_notes, held.commitments.begin());
   held.commitments[kReceiverSlot] = commitment_of(scope, held.note);
-  if (ledger::leaf_of(scope.contract, held.commitments) != row.leaf) return std::nullopt;
+  if (row.format >= ledger::Format::v3) {
+    held.format = ledger::Format::v3;
+    held.detail_or_senders_side = record.senders_side;
+    held.delivery = hash_of(row.delivery);
+  }
+  if (leaf_of(scope.contract, held) != row.leaf) return std::nullopt;
   return ReceivedNote{
       held, {std::move(record.memo), std::move(attachment)}, record.attachment_bytes > 0};
 }
@@ -135,6 +141,30 @@ MadeNotes commit_to(const Notes& notes, const Scope& scope, const OwnRecord& rec
   return made;
 }
 
+// Gives the notes what opens a leaf of format 3.
+void add_row_hashes(MadeNotes& made, const ledger::RowHash& detail,
+                    const ledger::RowHash& delivery) {
+  for (HeldNote& held : made.kept) {
+    held.format = ledger::Format::v3;
+    held.detail_or_senders_side =
+        held.slot == kReceiverSlot ? ledger::senders_side(made.commitments, detail) : detail;
+    held.delivery = delivery;
+  }
+}
+
+Result<ledger::OwnBox> encrypt_own_box(const Secrets& secrets, const OwnRecord& record,
+                                       ByteView attachment) {
+  const crypto::Key key = secrets.own.box_key(secrets.scope, secrets.salt);
+  const size_t taken = std::min(ledger::kOwnBoxBytes, sizeof(MaskedSize) + attachment.size());
+  const Result<Bytes> own = encrypt_padded(key, pack(record), ledger::kOwnBoxBytes - taken);
+  PLEDGER_TRY(own);
+  Packer box;
+  box.raw(encode(static_cast<MaskedSize>(attachment.size() ^ mask_of(key))));
+  box.raw(*own);
+  box.raw(attachment);
+  return box.take();
+}
+
 }  // namespace
 
 MadeNotes make_notes(const Secrets& secrets, Owner sender, const OwnRecord& record,
@@ -150,29 +180,40 @@ MadeNotes make_notes_of_format1(const Secrets& secrets, Owner sender, const OwnR
   return commit_to(notes_of(secrets, sender, record, &first_nullifier), secrets.scope, record);
 }
 
-Result<Boxes> encrypt_boxes(const Secrets& secrets, const OwnRecord& record,
-                            const ledger::Commitments& commitments, const Message& message) {
-  const crypto::Key own_key = secrets.own.box_key(secrets.scope, secrets.salt);
+Result<std::vector<HeldNote>> add_notes_and_boxes(ledger::Statement& statement,
+                                                  const Secrets& secrets, Owner sender,
+                                                  const OwnRecord& record, const Message& message) {
+  const ledger::Format format = statement.format;
+  const bool covers_rows = format >= ledger::Format::v3;
+  MadeNotes made = make_notes(secrets, sender, record, message);
+  statement.notes = made.commitments;
+
   const crypto::Key peer_key = secrets.peer.box_key(secrets.scope, secrets.salt);
   const Bytes attachment = message.attachment.empty()
                                ? Bytes{}
                                : crypto::encrypt(peer_key, kAttachmentNonce, message.attachment);
+  Result<ledger::OwnBox> own_box = encrypt_own_box(secrets, record, attachment);
+  PLEDGER_TRY(own_box);
+  statement.own_box = std::move(*own_box);
+  const ledger::RowHash detail = covers_rows ? hash_of_detail_row(statement) : ledger::RowHash{};
+
   PeerRecord for_peer;
   if (record.sent) {
-    for_peer = {
-        {commitments[0], commitments[1]}, record.sent->content, attachment.size(), message.memo};
+    for_peer = {{made.commitments[0], made.commitments[1]},
+                record.sent->content,
+                attachment.size(),
+                message.memo,
+                ledger::senders_side(made.commitments, detail)};
   }
-  const size_t taken = std::min(ledger::kOwnBoxBytes, sizeof(MaskedSize) + attachment.size());
-  const Result<Bytes> own = encrypt_padded(own_key, pack(record), ledger::kOwnBoxBytes - taken);
-  const Result<Bytes> peer = encrypt_padded(peer_key, pack(for_peer), ledger::kPeerBoxBytes);
-  PLEDGER_TRY(own);
+  const size_t check_bytes = peer_check_bytes(format);
+  const Result<Bytes> peer =
+      encrypt_padded(peer_key, pack(format, for_peer), ledger::kPeerBoxBytes - check_bytes);
   PLEDGER_TRY(peer);
-
-  Packer own_box;
-  own_box.raw(encode(static_cast<MaskedSize>(attachment.size() ^ mask_of(own_key))));
-  own_box.raw(*own);
-  own_box.raw(attachment);
-  return Boxes{own_box.take(), decode<ledger::PeerBox>(*peer).value()};
+  const PeerCheck check = check_of(secrets.peer.tag_key(), secrets.salt);
+  std::ranges::copy(
+      *peer, std::copy_n(check.bytes.begin(), check_bytes, statement.delivery.peer_box.begin()));
+  if (covers_rows) add_row_hashes(made, detail, hash_of(statement.delivery));
+  return std::move(made.kept);
 }
 
 std::optional<OwnTransaction> open_own(const Scope& scope, const Registry& registry,
@@ -200,7 +241,17 @@ std::optional<OwnTransaction> open_own(const Scope& scope, const Registry& regis
   const Secrets secrets{scope, salt, own, *peer};
   MadeNotes made = is_old ? make_notes_of_format1(secrets, *sender, *record, detail.nullifiers[0])
                           : make_notes(secrets, *sender, *record, message);
-  if (ledger::leaf_of(scope.contract, made.commitments) != row.leaf) return std::nullopt;
+  if (row.format < ledger::Format::v3) {
+    if (ledger::leaf_of_notes(scope.contract, made.commitments) != row.leaf) return std::nullopt;
+  } else {
+    const ledger::RowHash of_detail = hash_of(detail);
+    const ledger::RowHash of_delivery = hash_of(row.delivery);
+    const ledger::RowHash side = ledger::senders_side(made.commitments, of_detail);
+    if (ledger::leaf_of(scope.contract, side, made.commitments.back(), of_delivery) != row.leaf) {
+      return std::nullopt;
+    }
+    add_row_hashes(made, of_detail, of_delivery);
+  }
   return OwnTransaction{std::move(*record), std::move(made.kept), std::move(message)};
 }
 

@@ -11,14 +11,20 @@
 
 namespace pledger::notes {
 
+constexpr size_t peer_check_bytes(ledger::Format format) {
+  return format < ledger::Format::v3 ? 0 : PeerCheck::kSize;
+}
+
 // The bytes that a contract can always use for its own memo, its attachment and the spare fields
 // of its notes, together.
 inline constexpr size_t kOwnBoxRoom =
     ledger::kOwnBoxBytes - sizeof(uint16_t) - 2 * crypto::kCipherOverhead - kMaxOwnRecordOverhead;
 // Likewise for the content of the receiver's note, and the memo that goes with it. An attachment
 // takes one byte of this.
-inline constexpr size_t kPeerBoxRoom =
-    ledger::kPeerBoxBytes - crypto::kCipherOverhead - kPeerRecordOverhead;
+constexpr size_t peer_box_room(ledger::Format format) {
+  return ledger::kPeerBoxBytes - peer_check_bytes(format) - crypto::kCipherOverhead -
+         peer_record_overhead(format);
+}
 
 // What a contract tells the receiver of a note.
 struct Message {
@@ -48,13 +54,11 @@ MadeNotes make_notes(const Secrets& secrets, Owner sender, const OwnRecord& reco
 MadeNotes make_notes_of_format1(const Secrets& secrets, Owner sender, const OwnRecord& record,
                                 const ledger::Nullifier& first_nullifier);
 
-struct Boxes {
-  ledger::OwnBox own;
-  ledger::PeerBox peer{};
-};
-// Fails with `bad_plan` if a record is too large for its box.
-Result<Boxes> encrypt_boxes(const Secrets& secrets, const OwnRecord& record,
-                            const ledger::Commitments& commitments, const Message& message);
+// Gives a statement that has all else its notes and both boxes, and returns the notes that the
+// sender keeps. Fails with `bad_plan` if a record is too large for its box.
+Result<std::vector<HeldNote>> add_notes_and_boxes(ledger::Statement& statement,
+                                                  const Secrets& secrets, Owner sender,
+                                                  const OwnRecord& record, const Message& message);
 
 struct OwnTransaction {
   OwnRecord record;

@@ -58,6 +58,27 @@ OwnRecord own_record(const Frame& frame) {
   return record;
 }
 
+// A delivery that still lacks its box.
+ledger::Delivery tags_for(const Frame& frame, const Secrets& secrets,
+                          const ledger::Footing& anchor) {
+  const TagKey own_key = secrets.own.tag_key();
+  const TagKey peer_key = secrets.peer.tag_key();
+  const ledger::Tag own_tag = tag_of(own_key, frame.salt);
+  if (anchor.format < ledger::Format::v3)
+    return {frame.salt, own_tag, tag_of(peer_key, frame.salt)};
+
+  const auto& salt = frame.salt.bytes;
+  const HintCounters counters =
+      frame.counters.value_or(HintCounters{static_cast<uint16_t>(salt[0] | salt[1] << 8), salt[2]});
+  const bool is_sought = frame.sender.member.role == Role::exporter && !frame.names_sender;
+  const uint32_t own = counters.own % (is_sought ? kOwnCounters : kUnsoughtCounters);
+  // With no counterparty, the second part must differ whenever the first does.
+  const uint32_t peer = frame.parcel ? counters.peer % kPeerCounters : own;
+  const ledger::Hint hint(anchor.seal, hint_part(own_key, anchor.seal, own),
+                          hint_part(peer_key, anchor.seal, peer));
+  return {frame.salt, own_tag, hint.tag()};
+}
+
 Result<> check_values(const Content& content) {
   return require(std::ranges::all_of(content.values, in_range), "a note's values are in range");
 }
@@ -74,13 +95,15 @@ Result<> check_keys(const Frame& frame, const ViewingKey& key) {
 
 Result<> check_input(const Scope& scope, MemberId sender, const Input& input,
                      const ledger::Root& root) {
-  const auto& [note, slot, commitments] = input.held;
+  const Note& note = input.held.note;
+  const uint8_t slot = input.held.slot;
+  const ledger::Commitments& commitments = input.held.commitments;
   PLEDGER_TRY(require(note.owner.member == sender, "each input is the sender's"));
   PLEDGER_TRY(check_values(note.content));
   PLEDGER_TRY(require(input.index < note.content.count, "each piece is within its note's count"));
   PLEDGER_TRY(require(slot < commitments.size() && commitments[slot] == commitment_of(scope, note),
                       "each input opens its commitment"));
-  const ledger::TreeHash leaf = ledger::leaf_of(scope.contract, commitments);
+  const ledger::TreeHash leaf = leaf_of(scope.contract, input.held);
   return require(ledger::root_from_path(leaf, input.position, input.path) == root,
                  "each input is in the tree under the anchor");
 }
@@ -127,7 +150,7 @@ Result<> check_content(const Content& content) {
   return check_values(content);
 }
 
-Result<Framed> assemble(const Scope& scope, const Frame& frame, const ledger::Anchor& anchor,
+Result<Framed> assemble(const Scope& scope, const Frame& frame, const ledger::Footing& anchor,
                         const ledger::Transcript& transcript) {
   if (frame.inputs.size() + frame.markers.size() + frame.present_markers.size() >
           ledger::kNullifiersPerTx ||
@@ -144,28 +167,26 @@ Result<Framed> assemble(const Scope& scope, const Frame& frame, const ledger::An
   if (!peer) return fail("bad_counterparty", "the counterparty's registered key is unusable");
 
   const Secrets secrets{scope, frame.salt, Channel::own(key), *peer};
-  const OwnRecord record = own_record(frame);
-  const Message message = frame.parcel ? frame.parcel->message : Message{};
-  MadeNotes made = make_notes(secrets, owner_of(sender), record, message);
   const Result<ledger::Nullifiers> nullifiers = nullifiers_of(scope, key, frame);
-  Result<Boxes> boxes = encrypt_boxes(secrets, record, made.commitments, message);
   PLEDGER_TRY(nullifiers);
-  PLEDGER_TRY(boxes);
-  return Framed{{.contract = scope.contract,
-                 .anchor = anchor,
-                 .transcript = transcript,
-                 .nullifiers = *nullifiers,
-                 .notes = made.commitments,
-                 .delivery = {frame.salt, tag_of(secrets.own.tag_key(), frame.salt),
-                              tag_of(peer->tag_key(), frame.salt), boxes->peer},
-                 .own_box = std::move(boxes->own),
-                 .keys = request_keys(scope, key, nullifiers->front(), frame.requests)},
-                std::move(made.kept)};
+  ledger::Statement statement{.contract = scope.contract,
+                              .anchor = {anchor.seal, anchor.root},
+                              .transcript = transcript,
+                              .nullifiers = *nullifiers,
+                              .delivery = tags_for(frame, secrets, anchor),
+                              .keys = request_keys(scope, key, nullifiers->front(), frame.requests),
+                              .format = anchor.format};
+  auto kept = add_notes_and_boxes(statement, secrets, owner_of(sender), own_record(frame),
+                                  frame.parcel ? frame.parcel->message : Message{});
+  PLEDGER_TRY(kept);
+  return Framed{std::move(statement), std::move(*kept)};
 }
 
 Result<> check_frame(const Scope& scope, const Frame& frame, const ledger::Transcript& transcript,
                      const ledger::Statement& statement) {
   const ViewingKey key = viewing_key(frame.key);
+  PLEDGER_TRY(
+      require(statement.format >= ledger::kOldestWrittenFormat, "the format has request keys"));
   PLEDGER_TRY(check_keys(frame, key));
   for (const Input& input : frame.inputs) {
     PLEDGER_TRY(check_input(scope, frame.sender.member.id, input, statement.anchor.root));
@@ -173,7 +194,8 @@ Result<> check_frame(const Scope& scope, const Frame& frame, const ledger::Trans
   for (const Content& content : frame.kept) PLEDGER_TRY(check_content(content));
   if (frame.parcel) PLEDGER_TRY(check_parcel(frame, key));
 
-  const Result<Framed> derived = assemble(scope, frame, statement.anchor, transcript);
+  const Result<Framed> derived =
+      assemble(scope, frame, {statement.anchor, statement.format}, transcript);
   PLEDGER_TRY(derived);
   PLEDGER_TRY(check_same(statement, derived->statement));
   PLEDGER_TRY(require(are_distinct(frame.requests), "no request is carried twice"));

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "notes/boxes.h"
+#include "notes/hints.h"
 
 namespace pledger::notes {
 
@@ -42,6 +43,11 @@ struct Frame {
   // requests, so that a transaction that is made again shares all six with the failed one. It must
   // differ between transactions that commit.
   std::optional<ledger::Salt> dummy_seed;
+  // For the hint. By default they come from the salt, and may by chance repeat under the anchor.
+  std::optional<HintCounters> counters;
+  // Whether the transcript shows everyone who the sender is. No wallet needs a hint of such a row,
+  // so a thief of the key cannot hold it up by using all of the sender's counters.
+  bool names_sender = false;
 };
 
 ledger::Salt dummy_seed_from(ByteView unique);
@@ -53,7 +59,7 @@ struct Framed {
 
 // Fails only if the frame does not fit a transaction, lacks an earlier key that it needs, or has a
 // receiver whose key is unusable.
-Result<Framed> assemble(const Scope& scope, const Frame& frame, const ledger::Anchor& anchor,
+Result<Framed> assemble(const Scope& scope, const Frame& frame, const ledger::Footing& anchor,
                         const ledger::Transcript& transcript);
 
 // Checks keys, ownership, tree paths, ranges, that the sender is not locked, and that the statement

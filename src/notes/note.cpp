@@ -31,6 +31,15 @@ Values piece_values(const Content& content, uint16_t index) {
   return piece;
 }
 
+ledger::TreeHash leaf_of(const ledger::ContractId& contract, const HeldNote& held) {
+  if (held.format < ledger::Format::v3) return ledger::leaf_of_notes(contract, held.commitments);
+  const ledger::RowHash side =
+      held.slot + 1U == ledger::kNotesPerTx
+          ? held.detail_or_senders_side
+          : ledger::senders_side(held.commitments, held.detail_or_senders_side);
+  return ledger::leaf_of(contract, side, held.commitments.back(), held.delivery);
+}
+
 ledger::Commitment commitment_of(const Scope& scope, const Note& note) {
   return crypto::hash<ledger::Commitment>("note", kNoteVersion, scope, note);
 }

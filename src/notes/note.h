@@ -2,8 +2,7 @@
 // `count` pieces, each spent on its own. Later notes are one piece.
 #pragma once
 
-#include "ledger/transaction.h"
-#include "ledger/tree.h"
+#include "ledger/leaf.h"
 #include "notes/amount.h"
 #include "notes/registry.h"
 
@@ -65,8 +64,24 @@ struct HeldNote {
   Note note;
   uint8_t slot = 0;
   ledger::Commitments commitments;
+  // The format that brought in its leaf's rule. In format 3 it needs two more hashes: see
+  // ledger/leaf.h. The last slot then has `senders_side` in place of the other commitments.
+  ledger::Format format = ledger::Format::v1;
+  ledger::RowHash detail_or_senders_side;
+  ledger::RowHash delivery;
   bool operator==(const HeldNote&) const = default;
+
+  static void layout(auto& self, ledger::Format format, auto&& fields) {
+    fields(self.note, self.slot, self.commitments);
+    if (format >= ledger::Format::v3) fields(self.detail_or_senders_side, self.delivery);
+  }
 };
+
+// The codec must find these from a HeldNote.
+using ledger::encode_custom;
+using ledger::read_custom;
+
+ledger::TreeHash leaf_of(const ledger::ContractId& contract, const HeldNote& held);
 
 struct PieceId {
   ledger::Position position = 0;  // Of the transaction that made the note.

@@ -153,7 +153,7 @@ TEST(Tags, AreFoundInBatchesOfAnySize) {
       }
     }
     std::vector<TagHit> hits = find_tags(keys, salts, tags);
-    std::ranges::sort(hits, {}, &TagHit::salt);
+    std::ranges::sort(hits, {}, &TagHit::row);
     EXPECT_EQ(hits, expected) << count;
   }
 }
@@ -163,7 +163,8 @@ ledger::ScanRow row_between(MemberId sender, const Member& receiver) {
   return {
       {},
       {salt, tag_of(Channel::own(key_of(sender)).tag_key(), salt),
-       tag_of(Channel::to(key_of(sender), sender, receiver.id, receiver.keys)->tag_key(), salt)}};
+       tag_of(Channel::to(key_of(sender), sender, receiver.id, receiver.keys)->tag_key(), salt)},
+      ledger::Format::v2};
 }
 
 TEST(Scanner, FindsOwnRowsAndThoseOfMembersThatItHasMet) {
@@ -172,9 +173,9 @@ TEST(Scanner, FindsOwnRowsAndThoseOfMembersThatItHasMet) {
                          ledger::ScanRow{}, row_between(4, all[0])};
   Scanner scanner(key_of(0), 0);
   scanner.meet(Registry::of(members(4)).value());
-  EXPECT_THAT(scanner.find(tags_of(rows)), testing::ElementsAre(Match{0, 2}, Match{1, 0}));
+  EXPECT_THAT(scanner.find(tags_of(2, rows)), testing::ElementsAre(Match{0, 2}, Match{1, 0}));
   scanner.meet(Registry::of(all).value());
-  EXPECT_THAT(scanner.find(tags_of(rows)),
+  EXPECT_THAT(scanner.find(tags_of(2, rows)),
               testing::ElementsAre(Match{0, 2}, Match{1, 0}, Match{4, 4}));
 }
 
@@ -184,7 +185,7 @@ TEST(Scanner, IsNotFooledByAnotherSpellingOfASendersKey) {
   all[3].keys.exchange.bytes.back() ^= 0x80;  // X25519 ignores this bit.
   Scanner scanner(key_of(0), 0);
   scanner.meet(Registry::of(all).value());
-  EXPECT_THAT(scanner.find(tags_of(std::vector{row_between(2, all[0])})),
+  EXPECT_THAT(scanner.find(tags_of(2, std::vector{row_between(2, all[0])})),
               testing::ElementsAre(Match{0, 2}));
 }
 

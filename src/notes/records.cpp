@@ -93,19 +93,27 @@ std::optional<OwnRecord> unpack_own_record(ByteView bytes) {
   return in.ok() ? std::optional(std::move(record)) : std::nullopt;
 }
 
-Bytes pack(const PeerRecord& record) {
+Bytes pack(ledger::Format format, const PeerRecord& record) {
   Packer out;
-  for (const ledger::Commitment& commitment : record.other_notes) out.raw(commitment);
+  if (format < ledger::Format::v3) {
+    for (const ledger::Commitment& commitment : record.other_notes) out.raw(commitment);
+  } else {
+    out.raw(record.senders_side);
+  }
   pack_content(out, record.content);
   out.number(record.attachment_bytes);
   out.sized(record.memo);
   return out.take();
 }
 
-std::optional<PeerRecord> unpack_peer_record(ByteView bytes) {
+std::optional<PeerRecord> unpack_peer_record(ledger::Format format, ByteView bytes) {
   Unpacker in(bytes);
   PeerRecord record;
-  for (ledger::Commitment& commitment : record.other_notes) in.raw(commitment.bytes);
+  if (format < ledger::Format::v3) {
+    for (ledger::Commitment& commitment : record.other_notes) in.raw(commitment.bytes);
+  } else {
+    in.raw(record.senders_side.bytes);
+  }
   record.content = unpack_content(in);
   record.attachment_bytes = in.number(ledger::kOwnBoxBytes);
   record.memo = in.sized();

@@ -11,7 +11,7 @@
 namespace pledger::notes {
 namespace {
 
-RegistryRoot leaf_of(const Member& member) {
+RegistryRoot leaf_of_member(const Member& member) {
   const Bytes record = encode_record(member);
   crypto::Hasher hasher("member");
   hasher(record.data(), record.size());
@@ -111,7 +111,7 @@ bool may_deal(const Member& one, const Member& other) {
 }
 
 RegistryRoot root_of(const Membership& membership) {
-  RegistryRoot node = leaf_of(membership.member);
+  RegistryRoot node = leaf_of_member(membership.member);
   for (size_t level = 0; level < kRegistryDepth; ++level) {
     node = parent_of(level, membership.member.id >> level, node, membership.path[level]);
   }
@@ -140,7 +140,7 @@ Result<Registry> Registry::with(std::vector<Member> changed) const {
       return fail("bad_registry", "members' ids must count from 0");
     }
     PLEDGER_TRY(next.add_to_indexes(member));
-    leaves.emplace_back(id, leaf_of(member));
+    leaves.emplace_back(id, leaf_of_member(member));
     next.members_.by_id_.put(id, std::move(member));
   }
   if (next.members_.size() == 0 || next.members_.size() > kMaxMembers) {

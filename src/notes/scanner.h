@@ -3,8 +3,8 @@
 
 #include <span>
 
-#include "ledger/seal.h"
 #include "notes/channel.h"
+#include "notes/row_search.h"
 
 namespace pledger::notes {
 
@@ -13,14 +13,6 @@ struct Match {
   MemberId sender = 0;  // The member's own id for a transaction that it made.
   bool operator==(const Match&) const = default;
 };
-
-// What a scanner reads of some rows. It is public, so many scanners may share one.
-struct TagColumns {
-  std::vector<ledger::Salt> salts;
-  std::vector<ledger::Tag> own;
-  std::vector<ledger::Tag> peer;
-};
-TagColumns tags_of(std::span<const ledger::ScanRow> rows);
 
 // `find` may run on many threads at once; `meet` needs the scanner to itself.
 class Scanner {
@@ -31,12 +23,10 @@ class Scanner {
   // each. Call it with the registry as of a seal, or a later one, before scanning that seal.
   void meet(const Registry& registry);
 
-  // The pairs of a key and a tag that `find` would test.
-  size_t work_for(const TagColumns& tags) const {
-    return tags.own.size() + senders_.size() * tags.peer.size();
-  }
+  size_t work_for(const TagColumns& tags) const { return search_.work_for(tags); }
+  const RowSearch& search() const { return search_; }
 
-  // In row order. Tags are 64 bits, and any contract can write one, so a match is only a reason to
+  // In row order. Any contract can write any tag, so a match is only a reason to
   // try the box: pass over a row that no contract's reader opens.
   std::vector<Match> find(const TagColumns& tags) const;
 
@@ -44,9 +34,7 @@ class Scanner {
   ViewingKey key_;
   MemberId self_;
   std::vector<KeyNumber> keys_met_;  // How many of each member's.
-  TagKey own_tag_key_;
-  std::vector<MemberId> senders_;
-  std::vector<TagKey> sender_tag_keys_;
+  RowSearch search_;
 };
 
 }  // namespace pledger::notes

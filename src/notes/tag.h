@@ -10,13 +10,18 @@ using TagKey = Secret<Blob<16, struct TagKeyTag>>;
 
 ledger::Tag tag_of(const TagKey& key, const ledger::Salt& salt);
 
+// From format 3 a peer box starts with half of such a tag, which confirms the row's hint.
+using PeerCheck = Blob<4, struct PeerCheckTag>;
+PeerCheck check_of(const TagKey& key, const ledger::Salt& salt);
+PeerCheck check_in(const ledger::Delivery& delivery);
+
 struct TagHit {
   size_t key = 0;
-  size_t salt = 0;
-  bool operator==(const TagHit&) const = default;
+  size_t row = 0;
+  auto operator<=>(const TagHit&) const = default;
 };
 
-// Every pair for which tag_of(keys[key], salts[salt]) is tags[salt], in no set order.
+// Every pair for which tag_of(keys[key], salts[row]) is tags[row], in no set order.
 std::vector<TagHit> find_tags(std::span<const TagKey> keys, std::span<const ledger::Salt> salts,
                               std::span<const ledger::Tag> tags);
 

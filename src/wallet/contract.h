@@ -4,6 +4,7 @@
 #pragma once
 
 #include "wallet/history/history.h"
+#include "wallet/outbox/hint_turns.h"
 #include "wallet/outbox/proving.h"
 #include "wallet/requests/authorship.h"
 #include "wallet/requests/catalogue.h"
@@ -29,6 +30,7 @@ struct Draft {
   bool is_full = true;
   // Young drafts that the contract has forgotten for this one. They are never sent.
   std::vector<Id> replaces{};
+  HintTurn turn{};  // From Host::take_turn.
 };
 
 // Stands for the clerk of a request that the wallet made itself. No clerk can have this name.
@@ -64,6 +66,8 @@ class Host {
   virtual RecordView find_unsealed(Operation operation, const std::string& ref) const = 0;
   // The newest round under this reference, or null.
   virtual Result<RecordView> find_record(Operation operation, const std::string& ref) const = 0;
+  // The counters for the frame of a draft on the head, which may send a note to `counterparty`.
+  virtual HintTurn take_turn(std::optional<MemberId> counterparty) = 0;
   // A rank that is later than all so far.
   virtual Rank take_rank() = 0;
   // Saves the request's place. No transaction that is drafted from now on is sent before that.

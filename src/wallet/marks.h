@@ -25,7 +25,8 @@ class Marks final : public Contract {
  public:
   // Builds a transaction of that contract, which spends and makes nothing. See notes::Frame.
   using BuildBlank = Result<Built> (*)(const SealView&, const notes::SpendingKey&,
-                                       const ledger::Salt& salt, const ledger::Salt& dummy_seed);
+                                       const ledger::Salt& salt, const ledger::Salt& dummy_seed,
+                                       const HintTurn& turn);
   // A mark of the member's, in the ledger.
   struct Seen {
     ledger::Position position = 0;

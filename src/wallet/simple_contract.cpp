@@ -66,13 +66,15 @@ std::optional<Draft> SimpleContract::next(const SealView& head) {
     if (started_.contains(id)) started_.at(id).is_confirmed = true;
     host_->wake();
   }));
-  return Draft{id, {{record, outcome}}, [built = build_with_outcome(head, record, outcome)] {
-                 return built;
-               }};
+  const HintTurn turn = host_->take_turn(receiver_of(head, record->request()));
+  return Draft{.id = id,
+               .items = {{record, outcome}},
+               .build = [built = build_with_outcome(head, record, outcome, turn)] { return built; },
+               .turn = turn};
 }
 
 Result<Built> SimpleContract::build_with_outcome(const SealView& head, const RecordView& record,
-                                                 Outcome outcome) const {
+                                                 Outcome outcome, const HintTurn& turn) const {
   const Request& request = record->request();
   const Decision decision{request, outcome};
   const auto sender = head.registry().membership(host_->key());
@@ -85,7 +87,8 @@ Result<Built> SimpleContract::build_with_outcome(const SealView& head, const Rec
       .salt = salt_for(host_->key(), host_->store_id(), head.header.number, {&record, 1}),
       .requests = {encode(request.operation, request.ref, request.round)},
       .memo = encode_versioned(kMemoVersion, decision),
-      .earlier_keys = *earlier_keys};
+      .earlier_keys = *earlier_keys,
+      .counters = turn.counters};
   if (decision.outcome == Outcome::committed) return build(head, request, std::move(frame));
   auto witness = std::make_shared<notes::DeclineWitness>(relation_at(head), std::move(frame));
   return notes::assemble({head.ledger, witness->id}, witness->frame, head.anchor(),

@@ -37,6 +37,11 @@ class SimpleContract : public Contract {
   // gets it as an error, and nothing is saved. One that arises later goes on the ledger.
   virtual std::optional<Outcome> refusal(const SealView& head, const notes::Member& self,
                                          const Request& request) const = 0;
+  // The member to whom the request's transaction sends a note.
+  virtual std::optional<MemberId> receiver_of(const SealView& /*head*/,
+                                              const Request& request) const {
+    return request.to;
+  }
   // Builds the transaction of a request that nothing stops. `frame` has the sender, a fresh salt,
   // the request's key and the memo. Add the notes and markers, and leave the rest as it is.
   virtual Result<Built> build(const SealView& head, const Request& request,
@@ -61,8 +66,8 @@ class SimpleContract : public Contract {
   std::optional<std::vector<HistoryLine>> read_as(const ledger::ContractId& relation,
                                                   const SealView& seal, const Finding& finding);
   Outcome judge(const SealView& head, const RequestRecord& record) const;
-  Result<Built> build_with_outcome(const SealView& head, const RecordView& record,
-                                   Outcome outcome) const;
+  Result<Built> build_with_outcome(const SealView& head, const RecordView& record, Outcome outcome,
+                                   const HintTurn& turn) const;
 
   Host* host_ = nullptr;
   notes::ViewingKey viewing_key_;

@@ -254,6 +254,9 @@ class RunningWallet final : public Wallet, Host {
     return book_.find(operation, ref);
   }
 
+  HintTurn take_turn(std::optional<MemberId> counterparty) override {
+    return outbox_->take_turn(counterparty);
+  }
   Rank take_rank() override { return book_.take_rank(); }
 
   void place(const RequestRecord& record, Rank rank, std::optional<Admission> admission) override {

@@ -11,7 +11,7 @@ from promises.wire import Reader, digest, number
 
 PARTS = ["scan", "detail", "evidence"]
 # By the first byte of a seal's files. Only the filler of an aged ledger is in format 1.
-HEADER_BYTES = {1: 200, wire.FORMAT: 248}
+HEADER_BYTES = {1: 200, wire.FORMAT: 280}
 DETAIL_ROW_BYTES = 32 * wire.NULLIFIERS + wire.OWN_BOX_BYTES + 32
 SCAN_ROW_BYTES = 32 + wire.DELIVERY_BYTES
 WINDOW = 64
@@ -85,8 +85,13 @@ class Seal:
 
 
 def samples_of(notes: bytes, delivery: bytes, own_box: bytes) -> bytes:
-    """The three commitments, the salt, both tags and both boxes."""
-    return b"".join([notes[:8], notes[32:40], notes[64:72], delivery[8:40], own_box[:8]])
+    """The three commitments, the salt, the tag, the hint and both boxes.
+
+    The hint's last six bits repeat the public anchor, so six more bits of the box stand in for them.
+    """
+    hint = delivery[24:31] + bytes([delivery[31] & 3 | delivery[40] & ~3])
+    return b"".join([notes[:8], notes[32:40], notes[64:72], delivery[8:24], hint, delivery[32:40],
+                     own_box[:8]])
 
 
 def read_rows(scan: bytes, detail: bytes, evidence: bytes, end: int) -> Iterator[Row | Act]:
@@ -117,6 +122,7 @@ def read_rows(scan: bytes, detail: bytes, evidence: bytes, end: int) -> Iterator
             details.take(32)
             records.take(wire.PROOF_BYTES)
             keys = records.take(wire.REQUEST_KEYS * wire.KEY_BYTES)
+            records.take(wire.HINT_BYTES)
             yield Row(position, contract, nullifiers,
                       digest("pledger.transaction", *statement, keys).hex(), anchor, root.hex(),
                       sum(map(len, statement)) + len(keys), samples_of(*statement[2:]), keys,

@@ -11,7 +11,8 @@ OWN_BOX_BYTES = 1600
 REQUEST_KEYS = 64
 KEY_BYTES = 10
 PROOF_BYTES = 192
-FORMAT = 2
+HINT_BYTES = 8
+FORMAT = 3
 MARK = b"\xff" * 7 + bytes([FORMAT])  # Before each statement, motion and header.
 
 # What follows the field's name in each kind of query: a size, a list, or an optional contract.

@@ -119,8 +119,10 @@ void CallCheck::check_receipt(const FinalLedger& final, const Sent& sent,
   };
   const bool spends_twice = std::ranges::any_of(sent.statement.nullifiers, was_spent);
   const bool repeats_a_key = final.has_recent_key(sent.statement, receipt.position);
-  report_.require(receipt.verdict == Verdict::spent && (spends_twice || repeats_a_key),
-                  Promise::verdict_is_right, "a transaction was aborted for no reason");
+  report_.require(
+      receipt.verdict == Verdict::spent &&
+          (spends_twice || repeats_a_key || final.repeats_a_hint(sent.statement, receipt.position)),
+      Promise::verdict_is_right, "a transaction was aborted for no reason");
   report_[Count::repeated_keys] += repeats_a_key && !spends_twice;
 }
 

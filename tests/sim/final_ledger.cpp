@@ -2,6 +2,7 @@
 
 #include "contracts/auction/rules/lot.h"
 #include "contracts/pool/rules/reader.h"
+#include "ledger/hint.h"
 
 namespace pledger::sim {
 namespace {
@@ -27,6 +28,15 @@ void check_times(const std::vector<ledger::Seal>& seals, World& world) {
   }
   world.report.require(time_of(seals.back()) < world.scheduler.unix_time_ms() + kUsualClockErrorMs,
                        Promise::time_is_true, "a seal is dated in the future");
+}
+
+std::vector<Bytes> hint_parts_of(const ledger::Statement& statement) {
+  if (statement.format < ledger::Format::v3) return {};
+  const auto named = [&](ledger::Hint::Side side) {
+    return encode(statement.contract, statement.anchor.seal, side,
+                  ledger::Hint(statement.delivery.peer_tag).part(side));
+  };
+  return {named(ledger::Hint::Side::own), named(ledger::Hint::Side::peer)};
 }
 
 }  // namespace
@@ -59,7 +69,9 @@ FinalLedger::FinalLedger(World& world, const std::vector<ledger::Seal>& seals)
   moments_.emplace(0, Moment{founding_.opening, Lines(founding_, report_)});
   check_times(seals, world);
   for (const ledger::Seal& seal : seals) {
-    if (seal.header.format == ledger::Format::v1) switch_ = seal.header.number;
+    ledger::Fields changed;
+    for (const ledger::FieldChange& change : seal.scan.changes) changed.apply(change);
+    format_after_.push_back(std::max(seal.header.format, format_of(changed)));
   }
   const Senders senders(founding_);
   for (const ledger::Seal& seal : std::span(seals).subspan(1)) {
@@ -130,9 +142,9 @@ ledger::SealNumber FinalLedger::newest_seal_at(ledger::Position position) const 
 bool FinalLedger::is_recent(const ledger::Statement& statement, ledger::Position position) const {
   const ledger::SealNumber newest = newest_seal_at(position);
   const ledger::SealNumber anchor = statement.anchor.seal;
-  const bool is_in_format =
-      statement.format == ledger::Format::v1 ? newest < switch_ : anchor >= switch_;
-  return is_in_format && anchor <= newest && anchor + kPromisedRoots > newest;
+  return anchor >= 1 && anchor <= newest && anchor + kPromisedRoots > newest &&
+         format_after_[anchor - 1] == statement.format &&
+         format_after_[newest - 1] == statement.format;
 }
 
 bool FinalLedger::has_recent_key(const ledger::Statement& statement,
@@ -144,6 +156,14 @@ bool FinalLedger::has_recent_key(const ledger::Statement& statement,
     return std::any_of(first, last, [&](const auto& use) {
       return use.second < position && newest_seal_at(use.second) + kPromisedRoots > newest;
     });
+  });
+}
+
+bool FinalLedger::repeats_a_hint(const ledger::Statement& statement,
+                                 ledger::Position position) const {
+  return std::ranges::any_of(hint_parts_of(statement), [&](const Bytes& part) {
+    const auto use = hint_uses_.find(part);
+    return use != hint_uses_.end() && use->second < position;
   });
 }
 
@@ -171,6 +191,10 @@ void FinalLedger::add(const ledger::Statement& statement, ledger::Position posit
     report_.require(std::all_of(first, last, is_covered), Promise::key_once,
                     "a request key was accepted again under a root older than its first use");
     key_uses_.emplace(key, position);
+  }
+  for (Bytes& part : hint_parts_of(statement)) {
+    report_.require(hint_uses_.emplace(std::move(part), position).second, Promise::key_once,
+                    "a part of a hint was accepted twice under one anchor");
   }
   report_[Count::old_commits] += statement.format == ledger::Format::v1;
   report_.require(is_recent(statement, position), Promise::root_window,

@@ -37,6 +37,9 @@ class FinalLedger {
   // As of the newest seal that can have closed before `position` was filled.
   bool is_recent(const ledger::Statement& statement, ledger::Position position) const;
   // Whether one of its keys was used before `position`, in a seal that may still have counted.
+  ledger::Format format() const { return format_after_.back(); }
+  // Whether a commit before `position` had one of the same parts under the same anchor.
+  bool repeats_a_hint(const ledger::Statement& statement, ledger::Position position) const;
   bool has_recent_key(const ledger::Statement& statement, ledger::Position position) const;
   bool has_act_between(const ledger::Anchor& anchor, ledger::Position position) const;
   bool is_suspended(MemberId member, ledger::Position position) const;
@@ -68,8 +71,9 @@ class FinalLedger {
   std::vector<ledger::Position> acts_;  // A member's own lock counts as one.
   Bars bars_;
   std::multimap<ledger::RequestKey, ledger::Position> key_uses_;
+  std::map<Bytes, ledger::Position> hint_uses_;
   std::map<ledger::Position, Moment> moments_;  // Each is before its position.
-  ledger::SealNumber switch_ = 0;               // The last seal in format 1, or 0.
+  std::vector<ledger::Format> format_after_;    // For each seal, from the first.
 };
 
 }  // namespace pledger::sim

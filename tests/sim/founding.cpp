@@ -59,6 +59,8 @@ class ActPlanner {
     suspend(kMill, false);
     suspend(kAlder, true);
     suspend(kAlder, false);
+    if (rehearsal_.anchor().format != ledger::kCurrentFormat)
+      add(NewFormat{ledger::kCurrentFormat});
   }
 
  private:
@@ -156,7 +158,8 @@ Founding found(const Shape& shape) {
                   {"mill", exporter},
                   {"press", exporter}},
       .limits = {{"mill", "alder", units(100), units(30)}, {"press", "birch", units(40)}},
-      .pieces = pieces};
+      .pieces = pieces,
+      .format = std::max(format, ledger::kOldestWrittenFormat)};
   founding.opening = {{{units(200)}, {units(160)}, {units(70), units(30), units(30)}, {units(40)}}};
   founding.opening_lines = {{0, 2, units(100)}, {1, 3, units(40)}};
 

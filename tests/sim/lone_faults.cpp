@@ -16,11 +16,11 @@ constexpr Duration kServedWithin = 10s;
 }  // namespace
 
 LoneFaults::LoneFaults(World& world, Validators& validators, Relays& relays,
-                       const ledger::SealHeader& newest)
+                       const ledger::Footing& anchor)
     : world_(world),
       dice_(world.dice),
       validators_(validators),
-      anchor_{newest.number, newest.root},
+      anchor_(anchor),
       most_victims_((validators.present().size() - 1) / 2),
       process_(world.start_process("lone")),
       transport_(relays.connect(process_)),
@@ -99,7 +99,8 @@ void LoneFaults::impoverish_links() {
 
 void LoneFaults::require_service(std::string_view fault) {
   for (size_t call = 0; call < kLoneCalls; ++call) {
-    ledger::Statement statement = ledger::sample::transaction(call + 1, anchor_).statement;
+    ledger::Statement statement =
+        ledger::sample::transaction(call + 1, anchor_, {}, anchor_.format).statement;
     statement.contract = pool::contract();
     client_.submit(with_proof(world_.founding.id, statement), [this](const protocol::Reply& reply) {
       answers_ += reply.receipt.verdict == ledger::Verdict::committed;

@@ -9,8 +9,7 @@ namespace pledger::sim {
 
 class LoneFaults {
  public:
-  LoneFaults(World& world, Validators& validators, Relays& relays,
-             const ledger::SealHeader& newest);
+  LoneFaults(World& world, Validators& validators, Relays& relays, const ledger::Footing& anchor);
   ~LoneFaults() { process_.kill(); }
 
   // One of them, by lot. It is never undone, so it must be the last thing in a seed.
@@ -29,7 +28,7 @@ class LoneFaults {
   World& world_;
   Dice& dice_;
   Validators& validators_;
-  const ledger::Anchor anchor_;
+  const ledger::Footing anchor_;
   const size_t most_victims_;
   Process& process_;
   std::unique_ptr<wallet::Transport> transport_;

@@ -26,7 +26,7 @@ class Senders {
   // Null for a straggler's copy, which has no tags.
   const Sender* of(const ledger::ScanRow& row) const {
     for (const auto& [sender, scanner] : known_) {
-      if (!scanner.find(notes::tags_of({&row, 1})).empty()) return &sender;
+      if (!scanner.search().channels_of(row).empty()) return &sender;
     }
     PLEDGER_CHECK(row.delivery.own_tag == ledger::Tag{});
     return nullptr;

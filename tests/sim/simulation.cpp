@@ -209,7 +209,9 @@ class Simulation {
     if (!report_.violations.empty()) return;
     // Seals went on while the ledger was read, so its last root may soon be too old to prove by.
     const auto newest = read_newest_header(world_, validators_).value_or(seals.back().header);
-    LoneFaults(world_, validators_, relays_, newest).try_one();
+    LoneFaults(world_, validators_, relays_,
+               {{newest.number, newest.root}, std::max(newest.format, final.format())})
+        .try_one();
   }
 
   World world_;
@@ -239,7 +241,9 @@ class Simulation {
 Report simulate(size_t validators, uint64_t seed, bool is_traced) {
   Dice dice(~seed);
   const bool everyone_verifies = dice.one_in(4) || validators < 2;
-  const ledger::Format format = dice.one_in(3) ? ledger::Format::v1 : ledger::Format::v2;
+  // A ledger of an earlier format is switched to the current one by its last act.
+  const ledger::Format later = seed % 3 == 0 ? ledger::Format::v2 : ledger::kCurrentFormat;
+  const ledger::Format format = dice.one_in(3) ? ledger::Format::v1 : later;
   const uint16_t pieces = dice.any_of({1, 8});
   const uint64_t random_seed = dice.next();
   const bool has_group = dice.one_in(3);

@@ -9,7 +9,8 @@ namespace {
 
 // A transaction of format 2 under the same root, from before the switch. It is nobody's.
 ledger::Statement in_new_format(const ledger::Statement& old) {
-  ledger::Statement statement = ledger::sample::transaction(0, old.anchor).statement;
+  ledger::Statement statement =
+      ledger::sample::transaction(0, old.anchor, {}, ledger::Format::v2).statement;
   statement.contract = old.contract;
   return statement;
 }
@@ -37,12 +38,14 @@ Stragglers::Stragglers(World& world, Relays& relays, CallCheck& calls, Duration 
 }
 
 // The copy has the same requests and root but other notes, so only its request keys can stop it.
-// It has no tags, so that if it commits the final check reports that, and no wallet stops first.
+// No wallet knows its tags, so that if it commits the final check reports that, and no wallet stops
+// first.
 void Stragglers::copy_sometimes(const ledger::Statement& committed) {
   if (committed.format == ledger::Format::v1 || !world_.dice.one_in(8)) return;
   ledger::Statement copy = committed;
   std::ranges::generate(copy.nullifiers, crypto::random<ledger::Nullifier>);
-  copy.delivery.own_tag = copy.delivery.peer_tag = {};
+  copy.delivery.own_tag = {};
+  copy.delivery.peer_tag = crypto::random<ledger::Tag>();
   const ledger::Transaction transaction = with_proof(world_.founding.id, copy);
   if (world_.dice.one_in(2)) return send_after(world_.dice.up_to(span_), transaction);
   send_at_seal(copy.anchor.seal + ledger::kWindowSeals - 1, transaction);

@@ -49,6 +49,13 @@ ledger::Charter sample_charter() { return {.name = "sample", .test = true}; }
 TestLedger::TestLedger(const TestConsortium& consortium)
     : TestLedger(make_test_genesis(sample_charter(), consortium, 1).value()) {}
 
+TestLedger::TestLedger(ledger::Format founded_in)
+    : TestLedger([&] {
+        TestConsortium consortium = sample_consortium();
+        consortium.format = founded_in;
+        return consortium;
+      }()) {}
+
 TestLedger::TestLedger(TestGenesis genesis)
     : genesis_(std::move(genesis)), id_(ledger::id_of(genesis_.genesis.charter)) {
   keep(ledger_->found(genesis_.genesis.founding).value());
@@ -63,7 +70,7 @@ std::vector<Sighting> TestLedger::scan(notes::MemberId member) const {
   scanner.meet(state_->registry());
   std::vector<Sighting> sightings;
   for (const auto& [header, scan, detail, evidence] : seals_) {
-    for (const auto [row, sender] : scanner.find(notes::tags_of(scan.rows))) {
+    for (const auto [row, sender] : scanner.find(notes::tags_of(header.number, scan.rows))) {
       sightings.push_back(
           {header.end - scan.rows.size() + row, sender, &scan.rows[row], &detail.rows[row]});
     }
@@ -111,7 +118,10 @@ pool::Plan TestLedger::plan(notes::MemberId member, std::vector<pool::Decision> 
 
 Result<ledger::Transaction> TestLedger::prove(notes::MemberId member,
                                               const pool::Plan& plan) const {
-  return build_and_prove(prover_, state_, key(member), plan);
+  pool::Plan counted = plan;
+  const uint16_t count = proofs_[member]++;
+  if (!plan.counters) counted.counters = {count, static_cast<uint8_t>(count)};
+  return build_and_prove(prover_, state_, key(member), counted);
 }
 
 Result<ledger::Receipt> TestLedger::submit(ledger::Record record) {
@@ -175,6 +185,12 @@ ledger::Verdict TestLedger::force(ledger::Motion motion) {
   return verdict;
 }
 
+void TestLedger::switch_format() {
+  enact(NewFormat{ledger::kCurrentFormat});
+  ledger_->raise_format(ledger::kCurrentFormat);
+  seal();
+}
+
 void TestLedger::absorb(const ledger::SealFiles& files) {
   PLEDGER_CHECK(
       ledger_->absorb(ledger::read_seal(files).value(), ledger::FillerRule::allowed).has_value());
@@ -208,7 +224,7 @@ void TestLedger::keep(const ledger::Sealed& sealed) {
   const auto changes_state = [](const ledger::FieldChange& change) {
     const ledger::FieldName& field = change.key.field;
     return field == pool::kTermsField || field == pool::kCapacityField ||
-           field == notes::kMembersField;
+           field == notes::kMembersField || field == ledger::kFormatField;
   };
   if (std::ranges::any_of(seal.scan.changes, changes_state)) {
     state_ = pool::State::read(id_, fields()).value();

@@ -44,6 +44,7 @@ class TestLedger {
  public:
   explicit TestLedger(const TestConsortium& consortium = sample_consortium());
   explicit TestLedger(TestGenesis genesis);
+  explicit TestLedger(ledger::Format founded_in);
 
   const ledger::LedgerId& id() const { return id_; }
   const TestGenesis& genesis() const { return genesis_; }
@@ -52,7 +53,9 @@ class TestLedger {
   const pool::State::Ptr& state() const { return state_; }
   PublicView view() const { return {fields(), state_}; }
   const proof::Prover& prover() const { return prover_; }
-  ledger::Anchor anchor() const { return {ledger_->head().number, ledger_->head().root}; }
+  ledger::Footing anchor() const {
+    return {{ledger_->head().number, ledger_->head().root}, ledger_->format()};
+  }
 
   notes::SpendingKey key(notes::MemberId member) const;
   void add_seed(const notes::Seed& seed) { genesis_.seeds.push_back(seed); }
@@ -85,6 +88,8 @@ class TestLedger {
   notes::MemberId renew(notes::MemberId member);
   // What a dishonest majority can do: has every bank sign any motion as the next act, and seals it.
   ledger::Verdict force(ledger::Motion motion);
+  // Makes the seal that switches to the current format, as the validators would.
+  void switch_format();
 
  private:
   void keep(const ledger::Sealed& sealed);
@@ -95,6 +100,7 @@ class TestLedger {
   std::optional<ledger::MemorySpentSet> spent_{std::in_place};
   std::optional<ledger::Ledger> ledger_{std::in_place, id_, *spent_};
   std::vector<ledger::Seal> seals_;
+  mutable std::map<notes::MemberId, uint16_t> proofs_;  // For the counters of hints.
   std::vector<ledger::TreeHash> leaves_;
   pool::State::Ptr state_;
   uint64_t unix_time_ms_ = 0;

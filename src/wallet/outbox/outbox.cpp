@@ -11,6 +11,8 @@ namespace pledger::wallet {
 namespace {
 
 constexpr Duration kPauseAfterFault = std::chrono::seconds(10);
+// Two hints match by chance, or because another copy of the wallet drew the same counter.
+constexpr size_t kMostIdleClashes = 4;
 
 }  // namespace
 
@@ -52,8 +54,32 @@ Pacer::Conditions Outbox::conditions() const {
           .seals_behind = std::max(parts_.client.newest_seal(), read) - read};
 }
 
+HintTurn Outbox::take_turn(std::optional<MemberId> counterparty) {
+  const ledger::Footing anchor = parts_.follower.head()->anchor();
+  if (anchor.format < ledger::Format::v3) return {};
+  return turns_.take(anchor.seal, parts_.follower.self()->role, counterparty);
+}
+
+// The attempts that took the counters usually bring the next seal. If none is left, an idle ledger
+// must be asked for one.
+void Outbox::tend_parked() {
+  const ledger::SealNumber head = parts_.follower.head()->header.number;
+  while (!parked_.empty() && attempts_.at(*parked_.begin()).unused_turn->anchor != head) {
+    const Attempt attempt = remove(*parked_.begin());
+    attempt.contract->on_dropped(attempt.draft);
+  }
+  const bool may_commit = std::ranges::any_of(attempts_, [](const auto& entry) {
+    const Stage stage = entry.second.stage;
+    return stage != Stage::parked && stage != Stage::proved && stage != Stage::failed;
+  });
+  if (!parked_.empty() && !may_commit && std::exchange(wanted_seal_, head + 1) != head + 1) {
+    parts_.client.confirm([](const protocol::Reply&) {}, {.wanted_seal = wanted_seal_});
+  }
+}
+
 void Outbox::dispatch() {
   for (const Id id : std::exchange(in_review_, {})) review(attempts_.at(id));
+  tend_parked();
   Loop& loop = parts_.ports.loop;
   std::optional<Duration> wait;
   const bool is_resuming = std::exchange(is_resuming_, false);
@@ -65,9 +91,10 @@ void Outbox::dispatch() {
 
 bool Outbox::start_next() {
   const SealView& head = *parts_.follower.head();
-  // A root from before the ledger's switch of formats is no good to a transaction of this format.
+  // The validators leave format 1 by themselves, and no root from before that is any good.
   if (is_stopped_ || !parts_.follower.check_key() ||
-      ledger::format_of(head.fields) != ledger::kCurrentFormat) {
+      parked_.size() >= parts_.ports.proving.slots() ||
+      ledger::format_of(head.fields) < ledger::kOldestWrittenFormat) {
     return false;
   }
   if (!parts_.follower.has_applied_head()) return false;
@@ -146,6 +173,12 @@ void Outbox::begin(Contract& contract, Draft& draft, const SealView& head) {
     attempt.items.emplace_back(record, outcome);
     attempt.oldest = std::min(attempt.oldest, record->pending_since);
   }
+  attempt.unused_turn = draft.turn;
+  if (draft.turn.awaits_seal) {
+    attempt.stage = Stage::parked;
+    parked_.insert(id);
+    return;
+  }
   Counters& counters = parts_.counters;
   ++counters.proofs;
   counters.housekeeping_proofs += draft.items.empty() ? 1 : 0;
@@ -174,8 +207,8 @@ void Outbox::begin(Contract& contract, Draft& draft, const SealView& head) {
 void Outbox::prove(Attempt& attempt, Built built) {
   attempt.stage = Stage::proving;
   attempt.transaction.statement = built.statement;
-  const ledger::TreeHash leaf = ledger::leaf_of(built.statement);
-  PLEDGER_CHECK(by_leaf_.emplace(leaf, attempt.id).second);
+  attempt.leaf = ledger::leaf_of(built.statement);
+  PLEDGER_CHECK(by_leaf_.emplace(attempt.leaf, attempt.id).second);
   // Nothing is sent before the entries, approvals and rulings are on disk. Their sync
   // may start late and serve many attempts, as long as it ends before the proof does.
   auto parts_left = std::make_shared<int>(2);
@@ -218,6 +251,7 @@ void Outbox::review(Attempt& attempt) {
 
 void Outbox::send(Attempt& attempt) {
   attempt.stage = Stage::sent;
+  attempt.unused_turn.reset();
   attempt.sent_at = parts_.ports.loop.now();
   attempt.call = parts_.client.submit(
       attempt.transaction, with_attempt(attempt.id, std::bind_front(&Outbox::on_reply, this)));
@@ -251,6 +285,7 @@ void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
 void Outbox::on_commit(Attempt& attempt, ledger::Position position) {
   if (attempt.stage == Stage::committed) return;
   fault_.reset();
+  idle_clashes_ = 0;
   ++parts_.counters.transactions;
   committed_end_ = std::max(committed_end_, position + 1);
   for (const auto& [record, outcome] : attempt.items) {
@@ -281,11 +316,12 @@ void Outbox::time_commit(const Attempt& attempt) {
   if (parts_.observers.on_commit) parts_.observers.on_commit(now - attempt.sent_at);
 }
 
-// Request keys are short, so another member's may match one of these by chance. It expires with
-// the window of roots, and the requests are tried until then. A spend that outlasts it is a fault.
+// Request keys and hints are short, so another member's may match one of these by chance. It
+// expires with the window of roots, and the requests are tried until then. A spend that outlasts it
+// is a fault.
 void Outbox::on_unexplained_spend(Attempt& attempt) {
   const ledger::SealNumber now = parts_.follower.head()->header.number;
-  bool may_be_chance = false;
+  bool may_be_chance = attempt.items.empty() && ++idle_clashes_ <= kMostIdleClashes;
   for (const auto& [record, outcome] : attempt.items) {
     if (!record->blocked_since) record->blocked_since = now;
     may_be_chance |= now <= *record->blocked_since + 2 * ledger::kWindowSeals;
@@ -349,7 +385,9 @@ void Outbox::drop(Id id) {
 Outbox::Attempt Outbox::remove(Id id) {
   Attempt attempt = std::move(attempts_.extract(id).mapped());
   if (attempt.call) parts_.client.cancel(*attempt.call);
-  by_leaf_.erase(ledger::leaf_of(attempt.transaction.statement));
+  by_leaf_.erase(attempt.leaf);
+  if (attempt.unused_turn) turns_.give_back(*attempt.unused_turn);
+  parked_.erase(id);
   in_review_.erase(id);
   for (const auto& [record, outcome] : attempt.items) {
     PLEDGER_CHECK(std::exchange(record->has_attempt, false));

@@ -43,6 +43,7 @@ class Outbox {
   void wake();
   bool is_ledger_busy() const { return pacer_.is_busy(conditions()); }
   void confirm(Task task);
+  HintTurn take_turn(std::optional<MemberId> counterparty);
 
   bool has_made(const ledger::TreeHash& leaf) const { return by_leaf_.contains(leaf); }
   // A row under the member's key is in the seal at hand. If an attempt made it, that attempt ends.
@@ -59,6 +60,7 @@ class Outbox {
  private:
   using Id = uint64_t;
   enum class Stage : uint8_t {
+    parked,  // Its anchor has no counter left for it, so the next seal drops it.
     building,
     proving,
     proved,  // It waits for the store's sync, and for its contract's review.
@@ -78,6 +80,8 @@ class Outbox {
     Instant started_at;
     Instant oldest;  // The entry of its oldest request.
     Instant sent_at;
+    std::optional<HintTurn> unused_turn;  // Until it is sent.
+    ledger::TreeHash leaf;                // Once it is built.
   };
 
   // A callback that runs `step(attempt, arguments...)` if the attempt is still here.
@@ -87,6 +91,7 @@ class Outbox {
   Pacer::Conditions conditions() const;
   void dispatch();
   bool start_next();
+  void tend_parked();
   std::vector<Draft::Id> young_drafts(const Contract& contract) const;
   void abandon(const Contract& contract, Draft::Id draft);
   void confirm_later(Id id);
@@ -110,6 +115,10 @@ class Outbox {
   WaitMeter meter_;
   std::map<Id, Attempt> attempts_;
   std::map<ledger::TreeHash, Id> by_leaf_;
+  HintTurns turns_;
+  std::set<Id> parked_;
+  ledger::SealNumber wanted_seal_ = 0;  // The last one that parked attempts asked for.
+  size_t idle_clashes_ = 0;             // Unexplained spends in a row, of attempts with no request.
   std::set<Id> in_review_;
   std::set<Id> silent_;  // Attempts that have yet to ask for a confirmed position, dropped or not.
   bool is_drafting_ = false;

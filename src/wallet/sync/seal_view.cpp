@@ -38,7 +38,7 @@ Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& be
                 .tree = std::move(tree),
                 .commons = before ? before->commons : commons_for_genesis};
   view.is_certified = seal.backing && seal.backing->certifies(seal.header.number);
-  view.tags = tags_of(view.rows);
+  view.tags = notes::tags_of(view.header.number, view.rows);
   const bool has_new_members = !before || notes::Registry::is_outdated_by(view.changes);
   const bool is_after_an_act = has_new_members || has_an_act(view.changes);
   Commons* const commons = is_after_an_act ? view.commons.get() : nullptr;
@@ -59,10 +59,6 @@ Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& be
     commons->lend_to(view);  // Another thread may have been first.
   }
   return view;
-}
-
-notes::TagColumns tags_of(const ledger::PackedRows& rows) {
-  return {rows.salts(), rows.own_tags(), rows.peer_tags()};
 }
 
 ledger::Fields fields_of(std::span<const ledger::FieldChange> entries) {

@@ -67,7 +67,7 @@ struct SealView {
   std::shared_ptr<const SealView> skipped_through;
 
   const notes::Registry& registry() const { return *members; }
-  ledger::Anchor anchor() const { return {header.number, header.root}; }
+  ledger::Footing anchor() const { return {{header.number, header.root}, format_of(fields)}; }
 };
 
 using SharedSeal = std::shared_ptr<const SealView>;
@@ -81,7 +81,6 @@ Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& be
                             FetchedSeal seal, TreeStep tree,
                             const std::shared_ptr<Commons>& commons_for_genesis = {});
 
-notes::TagColumns tags_of(const ledger::PackedRows& rows);
 ledger::Fields fields_of(std::span<const ledger::FieldChange> entries);
 
 // A view without rows, from what a store keeps of a seal in order to go on after it. It has

@@ -59,7 +59,8 @@ notes::Frame frame_of(const MoveWitness& witness) {
                      .salt = witness.salt,
                      .requests = witness.requests,
                      .memo = witness.memo,
-                     .earlier_keys = witness.earlier_keys};
+                     .earlier_keys = witness.earlier_keys,
+                     .counters = witness.counters};
   const auto kind = static_cast<uint8_t>(witness.move.index());
   // Whose a listing or a closing is, is public. A replaced key must not tell whose a bid is. Only
   // one of a bank's keys may bid for a lot, so the bank still has one marker for it.
@@ -118,7 +119,7 @@ Result<> MoveWitness::satisfies(const ledger::LedgerId& ledger,
 }
 
 Result<ledger::Statement> MoveWitness::statement(const ledger::LedgerId& ledger,
-                                                 const ledger::Anchor& anchor) const {
+                                                 const ledger::Footing& anchor) const {
   return notes::assemble({ledger, contract()}, frame_of(*this), anchor, transcript_of(*this))
       .map([](notes::Framed&& framed) { return std::move(framed.statement); });
 }

@@ -36,6 +36,7 @@ struct MoveWitness final : proof::Witness {
   // As in notes::Frame. They tie the move to a clerk's request, and the rules leave them free.
   std::vector<Bytes> requests;
   Bytes memo;
+  std::optional<notes::HintCounters> counters;
 
   ledger::ContractId contract() const override { return auction::contract(); }
   Result<> satisfies(const ledger::LedgerId& ledger,
@@ -43,7 +44,7 @@ struct MoveWitness final : proof::Witness {
 
   // The one statement that this witness can satisfy, whether or not it does.
   Result<ledger::Statement> statement(const ledger::LedgerId& ledger,
-                                      const ledger::Anchor& anchor) const;
+                                      const ledger::Footing& anchor) const;
 };
 
 // Whether this member may ever bid this rate for the lot. Fails with `not_allowed` or `bad_amount`.

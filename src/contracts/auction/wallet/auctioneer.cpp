@@ -50,6 +50,13 @@ std::optional<Request> Auctioneer::made_before(const ledger::Fields& fields, con
   return std::nullopt;
 }
 
+std::optional<notes::MemberId> Auctioneer::receiver_of(const SealView& head,
+                                                       const Request& request) const {
+  if (request.operation != kBid) return request.to;
+  const auto lot = lot_of(head.fields, host().follower().self()->id, request);
+  return lot ? std::optional(lot->seller) : std::nullopt;
+}
+
 Result<wallet::Built> Auctioneer::build(const SealView& head, const Request& request,
                                         notes::Frame frame) const {
   const Lot lot = lot_of(head.fields, frame.sender.member.id, request).value();
@@ -64,6 +71,7 @@ Result<wallet::Built> Auctioneer::build(const SealView& head, const Request& req
   Result<MoveWitness> witness = make_witness(head.registry(), frame.key, lot, move);
   PLEDGER_TRY(witness);
   witness->requests = std::move(frame.requests);
+  witness->counters = frame.counters;
   witness->memo = std::move(frame.memo);
   witness->earlier_keys = std::move(frame.earlier_keys);
   return witness->statement(head.ledger, head.anchor()).map([&](ledger::Statement&& statement) {

@@ -19,6 +19,8 @@ class Auctioneer final : public wallet::SimpleContract {
                          const wallet::Request& request) const override;
   std::optional<wallet::Outcome> refusal(const wallet::SealView& head, const notes::Member& self,
                                          const wallet::Request& request) const override;
+  std::optional<notes::MemberId> receiver_of(const wallet::SealView& head,
+                                             const wallet::Request& request) const override;
   Result<wallet::Built> build(const wallet::SealView& head, const wallet::Request& request,
                               notes::Frame frame) const override;
   void on_sent(const wallet::SealView& seal, ledger::Position position,

@@ -27,7 +27,7 @@ Result<> FirstWitness::satisfies(const ledger::LedgerId& ledger,
 }
 
 Result<ledger::Statement> FirstWitness::statement(const ledger::LedgerId& ledger,
-                                                  const ledger::Anchor& anchor) const {
+                                                  const ledger::Footing& anchor) const {
   return notes::assemble({ledger, contract()}, frame, anchor, transcript_of(frame))
       .map([](notes::Framed&& framed) { return std::move(framed.statement); });
 }

@@ -15,7 +15,7 @@ struct FirstWitness final : proof::Witness {
   Result<> satisfies(const ledger::LedgerId& ledger,
                      const ledger::Statement& statement) const override;
   Result<ledger::Statement> statement(const ledger::LedgerId& ledger,
-                                      const ledger::Anchor& anchor) const;
+                                      const ledger::Footing& anchor) const;
 
   notes::Frame frame;
 };

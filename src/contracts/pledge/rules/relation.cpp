@@ -92,7 +92,7 @@ Result<> PledgeWitness::satisfies(const ledger::LedgerId& ledger,
 }
 
 Result<ledger::Statement> PledgeWitness::statement(const ledger::LedgerId& ledger,
-                                                   const ledger::Anchor& anchor) const {
+                                                   const ledger::Footing& anchor) const {
   return notes::assemble({ledger, contract()}, frame, anchor, transcript())
       .map([](notes::Framed&& framed) { return std::move(framed.statement); });
 }

@@ -42,7 +42,7 @@ struct PledgeWitness final : proof::Witness {
   Result<> satisfies(const ledger::LedgerId& ledger,
                      const ledger::Statement& statement) const override;
   Result<ledger::Statement> statement(const ledger::LedgerId& ledger,
-                                      const ledger::Anchor& anchor) const;
+                                      const ledger::Footing& anchor) const;
 
   ledger::Transcript transcript() const;
 

@@ -8,7 +8,8 @@ namespace pledger::pool {
 namespace {
 
 Result<wallet::Built> build_blank(const wallet::SealView& head, const notes::SpendingKey& key,
-                                  const ledger::Salt& salt, const ledger::Salt& dummy_seed) {
+                                  const ledger::Salt& salt, const ledger::Salt& dummy_seed,
+                                  const wallet::HintTurn& turn) {
   const Result<notes::Membership> sender = head.registry().membership(key);
   PLEDGER_TRY(sender);
   auto witness = std::make_shared<RequestWitness>();
@@ -18,6 +19,7 @@ Result<wallet::Built> build_blank(const wallet::SealView& head, const notes::Spe
   witness->salt = salt;
   witness->dummy_seed = dummy_seed;
   witness->plan.anchor = head.anchor();
+  witness->plan.counters = turn.counters;
   return witness->assemble().map(
       [&](notes::Framed&& framed) { return wallet::Built{std::move(framed.statement), witness}; });
 }

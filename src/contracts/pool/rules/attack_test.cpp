@@ -327,7 +327,11 @@ TEST_F(Attack, ABoxCopiedOntoAnotherLeafIsPassedOver) {
   ledger::ScanRow row{ledger::leaf_of(sent), sent.delivery};
   ASSERT_TRUE(read_received(*ledger.state(), mill, kMill, kAlder, row));
 
-  row.leaf = ledger::leaf_of(proof::contract_id("other/1"), sent.notes);
+  row.leaf = [&] {
+    ledger::Statement elsewhere = sent;
+    elsewhere.contract = proof::contract_id("other/1");
+    return leaf_of(elsewhere);
+  }();
   EXPECT_FALSE(read_received(*ledger.state(), mill, kMill, kAlder, row));
   EXPECT_FALSE(read_own(*ledger.state(), viewing_key(witness.key), kAlder, row,
                         {sent.nullifiers, sent.own_box}));

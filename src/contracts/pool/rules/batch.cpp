@@ -11,7 +11,8 @@ constexpr size_t kMaxSentContentBytes = 19;
 constexpr size_t kMaxReleaseMarkBytes = 3;
 
 constexpr size_t kOwnRoom = notes::kOwnBoxRoom - kMaxMemoOverhead - kMaxReleaseMarkBytes;
-constexpr size_t kScanRowRoom = notes::kPeerBoxRoom - kMaxSentContentBytes;
+constexpr size_t kScanRowRoom =
+    notes::peer_box_room(ledger::kOldestWrittenFormat) - kMaxSentContentBytes;
 
 }  // namespace
 

@@ -25,11 +25,12 @@ inline notes::Content content_of(const Output& output) { return {output.balances
 // The ledger catches a request that was decided after the anchor. The caller must know of every one
 // that was decided under it.
 struct Plan {
-  ledger::Anchor anchor;
+  ledger::Footing anchor;
   std::vector<notes::Input> inputs;
   std::vector<Decision> decisions;
   std::vector<Output> outputs;
-  notes::EarlierKeys earlier_keys;  // For inputs that were made for one of them.
+  notes::EarlierKeys earlier_keys;              // For inputs that were made for one of them.
+  std::optional<notes::HintCounters> counters;  // As in notes::Frame.
 };
 
 // A transaction before its proof, and what it will do.

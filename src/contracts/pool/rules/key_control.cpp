@@ -39,7 +39,7 @@ class KeyWitness final : public proof::Witness {
     return notes::check_frame({ledger, contract()}, frame_, transcript_, statement);
   }
 
-  Result<Unproved> build(const State& state, const ledger::Anchor& anchor) const {
+  Result<Unproved> build(const State& state, const ledger::Footing& anchor) const {
     return notes::assemble(state.scope(), frame_, anchor, transcript_)
         .map([&](notes::Framed&& framed) {
           return Unproved{std::move(framed.statement), std::make_shared<KeyWitness>(*this)};
@@ -51,7 +51,8 @@ class KeyWitness final : public proof::Witness {
     return {.key = key,
             .sender = sender,
             .salt = crypto::random<ledger::Salt>(),
-            .memo = pack_own_memo({})};
+            .memo = pack_own_memo({}),
+            .names_sender = true};
   }
 
   notes::Frame frame_;
@@ -61,7 +62,7 @@ class KeyWitness final : public proof::Witness {
 }  // namespace
 
 Result<Unproved> build_lock(const State::Ptr& state, const notes::SpendingKey& key,
-                            const ledger::Anchor& anchor) {
+                            const ledger::Footing& anchor) {
   return state->registry().membership(key).and_then([&](const notes::Membership& sender) {
     return KeyWitness(key, sender).build(*state, anchor);
   });
@@ -72,7 +73,7 @@ Result<Unproved> build_consent(const State::Ptr& state, const notes::SpendingKey
   const notes::Member* member = state->registry().find(succession.member);
   if (member == nullptr) return fail("unknown_member", "no member has this id");
   // Its wallets read this row too, and need the key's true number for that.
-  return KeyWitness(key, succession, member->earlier_keys).build(*state, ledger::Anchor{});
+  return KeyWitness(key, succession, member->earlier_keys).build(*state, {{}, state->format()});
 }
 
 Result<std::vector<ledger::Step>> consent_steps(const Succession& succession,

@@ -10,7 +10,7 @@ namespace pledger::pool {
 // Locks the sender, with no bank's help. It is public who did so. It replaces the registry's roots,
 // so every proof in flight is made again, and nothing of the member's can commit after it.
 Result<Unproved> build_lock(const State::Ptr& state, const notes::SpendingKey& key,
-                            const ledger::Anchor& anchor);
+                            const ledger::Footing& anchor);
 
 inline constexpr const char* kSuccessionField = "succession";  // Set only while an act runs.
 

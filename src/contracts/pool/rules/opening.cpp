@@ -41,6 +41,7 @@ notes::Frame frame_of(const OpeningWitness& witness) {
   notes::Frame frame{witness.key, witness.sender, witness.salt};
   for (const Output& output : opening.outputs) frame.kept.push_back(content_of(output));
   frame.memo = pack_own_memo({.opening = true, .lines = opening.lines});
+  frame.names_sender = true;
   return frame;
 }
 
@@ -95,7 +96,7 @@ Result<> OpeningWitness::satisfies(const ledger::LedgerId& ledger,
 }
 
 Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key,
-                       const Opening& opening) {
+                       const Opening& opening, const ledger::Anchor& anchor) {
   const Result<notes::Membership> sender = state->registry().membership(key);
   const Result<Balances> total = total_of(opening);
   PLEDGER_TRY(sender);
@@ -108,8 +109,9 @@ Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key,
   witness->opening = opening;
 
   const notes::Frame frame = frame_of(*witness);
-  const Result<notes::Framed> framed = notes::assemble(state->scope(), frame, ledger::Anchor{},
-                                                       opening_transcript(*witness, frame, *total));
+  const Result<notes::Framed> framed =
+      notes::assemble(state->scope(), frame, {anchor, state->format()},
+                      opening_transcript(*witness, frame, *total));
   PLEDGER_TRY(framed);
   return Unproved{framed->statement,
                   witness,

@@ -47,7 +47,7 @@ struct OpeningWitness final : proof::Witness {
 
 // It names no anchor, since an act checks none.
 Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key,
-                       const Opening& opening);
+                       const Opening& opening, const ledger::Anchor& anchor = {});
 
 // A bank's one opening, with its share as room. Its blinding comes from its secret with each other
 // taker, so that all add up to zero. The intake's nonce must depend on the list of takers.

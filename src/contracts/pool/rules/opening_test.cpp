@@ -14,9 +14,9 @@ using ledger::Verdict;
 class Openings : public testing::Test {
  protected:
   Result<ledger::Transaction> open(MemberId member, const Balances& balances) const {
-    Unproved built =
-        build(ledger.state(), ledger.key(member), Opening{intake, {{balances}}}).value();
-    built.statement.anchor = ledger.anchor();
+    const Unproved built =
+        build(ledger.state(), ledger.key(member), Opening{intake, {{balances}}}, ledger.anchor())
+            .value();
     return prove(ledger.prover(), *ledger.state(), built);
   }
 

@@ -122,9 +122,12 @@ TEST(Pool, TheLargestRecordsFitBesideAFullBatch) {
                                 notes::Sent{{UINT16_MAX, notes::kMaxKeyNumber}, largest},
                                 Bytes(notes::kOwnBoxRoom / 2)};
   const notes::Channel channel = notes::Channel::own({});
-  const notes::Message message{Bytes(notes::kPeerBoxRoom - packed_size(largest) - 1),
-                               Bytes(notes::kOwnBoxRoom - record.memo.size())};
-  EXPECT_TRUE(encrypt_boxes({{}, {}, channel, channel}, record, {}, message));
+  for (const ledger::Format format : {ledger::Format::v2, ledger::Format::v3}) {
+    const notes::Message message{Bytes(notes::peer_box_room(format) - packed_size(largest) - 1),
+                                 Bytes(notes::kOwnBoxRoom - record.memo.size())};
+    ledger::Statement statement{.format = format};
+    EXPECT_TRUE(add_notes_and_boxes(statement, {{}, {}, channel, channel}, {}, record, message));
+  }
   EXPECT_EQ(notes::unpack_own_record(pack(record)), record);
 }
 
@@ -186,7 +189,7 @@ TEST(Pool, ARefusalIsFinalUntilTheRoundIsRaised) {
 }
 
 TEST(Pool, PiecesOfANoteOfFormat1AreSpentApart) {
-  TestLedger ledger;
+  TestLedger ledger(ledger::Format::v2);
   notes::HeldNote old{{{kPress}, {{Amount{50'000}}, 3}, {{1}}, {{2}}}};
   old.commitments[0] = commitment_of(ledger.state()->scope(), old.note);
   ledger::Transaction maker = ledger.prove(kPress, ledger.plan(kPress, {})).value();
@@ -200,6 +203,7 @@ TEST(Pool, PiecesOfANoteOfFormat1AreSpentApart) {
         {ledger.anchor(), {ledger.input(old, position, piece)}, {}, {{cents(room, 0, 0)}}});
   };
   EXPECT_EQ(spend(2, 16'668), Verdict::committed);
+  ledger.switch_format();
   EXPECT_EQ(spend(0, 16'666), Verdict::committed);
   EXPECT_EQ(spend(2, 16'668), Verdict::spent);
 }
@@ -306,6 +310,7 @@ TEST(Pool, AFullTransactionsBytesLookLikeThoseOfASingleRequest) {
 std::vector<ledger::Transaction> independent_requests(const TestLedger& ledger) {
   std::vector<ledger::Transaction> transactions;
   for (const MemberId member : {kAlder, kBirch, kMill, kPress}) {
+    uint8_t sent = 0;
     for (const auto& [id, piece] : ledger.restore(member).unspent) {
       const bool has_room = piece.balances.room > Amount{};
       const bool is_even = transactions.size() % 2 == 0;
@@ -315,10 +320,12 @@ std::vector<ledger::Transaction> independent_requests(const TestLedger& ledger) 
                                      : (is_even ? repay : pay),
                             std::to_string(transactions.size()), Amount{1 + id.slot + id.index}};
       if (has_counterparty(request.operation)) request.to = kCedar;
-      const Plan plan{ledger.anchor(),
-                      {ledger.input(piece.held, id.position, id.index)},
-                      {{request}},
-                      {{piece.balances + change_for_sender(request.operation, request.amount)}}};
+      Plan plan{ledger.anchor(),
+                {ledger.input(piece.held, id.position, id.index)},
+                {{request}},
+                {{piece.balances + change_for_sender(request.operation, request.amount)}}};
+      plan.counters = {static_cast<uint16_t>(transactions.size()), sent};
+      if (request.to) ++sent;
       transactions.push_back(ledger.prove(member, plan).value());
     }
   }

@@ -30,7 +30,7 @@ struct PostWitness final : proof::Witness {
 }  // namespace
 
 Result<Unproved> build_post(const State::Ptr& state, const notes::SpendingKey& key,
-                            const ledger::Anchor& anchor, uint8_t slot, Bytes content) {
+                            const ledger::Footing& anchor, uint8_t slot, Bytes content) {
   const Result<notes::Membership> sender = state->registry().membership(key);
   PLEDGER_TRY(sender);
   auto witness = std::make_shared<PostWitness>();

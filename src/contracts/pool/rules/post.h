@@ -17,6 +17,6 @@ struct PostSlot {
 
 // It spends and makes nothing. Only a bank that is neither locked nor retired can prove it.
 Result<Unproved> build_post(const State::Ptr& state, const notes::SpendingKey& key,
-                            const ledger::Anchor& anchor, uint8_t slot, Bytes content);
+                            const ledger::Footing& anchor, uint8_t slot, Bytes content);
 
 }  // namespace pledger::pool

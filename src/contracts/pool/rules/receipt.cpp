@@ -47,14 +47,14 @@ bool is_recorded(const State& state, const notes::ViewingKey& key, const Rows& r
                  const Excerpt& claim) {
   notes::Scanner scanner(key, claim.member);
   scanner.meet(state.registry());
-  const auto found = scanner.find(notes::tags_of({&rows.scan, 1}));
-  if (found.empty()) return false;
-  const auto& [row, sender] = found.front();
-  const auto effects =
-      sender == claim.member
-          ? read_own(state, key, claim.member, rows.scan, rows.detail)
-          : read_itemised(state, key, claim.member, sender, rows.scan, &rows.detail);
-  return effects && is_part_of(claim, state.registry(), *effects);
+  const auto found = scanner.search().channels_of(rows.scan);
+  return std::ranges::any_of(found, [&](const notes::ChannelEnds& ends) {
+    const auto effects =
+        ends.sender == claim.member
+            ? read_own(state, key, claim.member, rows.scan, rows.detail)
+            : read_itemised(state, key, claim.member, ends.sender, rows.scan, &rows.detail);
+    return effects && is_part_of(claim, state.registry(), *effects);
+  });
 }
 
 Bytes words_of(const Claim& claim) { return encode(claim.member, claim.decision); }

@@ -73,7 +73,9 @@ TEST(Receipts, CannotBeProvedFromABoxThatTheMemberMadeUpLater) {
                                notes::Channel::unheard(key)};
   const auto can_prove = [&](const Decision& decision) {
     own.record.memo = pack_own_memo({.decisions = {decision}});
-    rows.detail.own_box = encrypt_boxes(secrets, own.record, {}, {}).value().own;
+    ledger::Statement made_up;
+    add_notes_and_boxes(made_up, secrets, {}, own.record, {}).value();
+    rows.detail.own_box = made_up.own_box;
     return prove_receipt(ledger.prover(), *ledger.state(), key, rows, Claim{kMill, decision})
         .has_value();
   };

@@ -25,12 +25,13 @@ Result<Terms> decode_terms(ByteView bytes) {
 }
 
 State::State(const ledger::LedgerId& ledger, const Terms& terms, notes::Amount capacity,
-             notes::Registry::Ptr registry, const crypto::Point& sum_key)
+             notes::Registry::Ptr registry, const crypto::Point& sum_key, ledger::Format format)
     : scope_{ledger, contract()},
       terms_(terms),
       capacity_(capacity),
       registry_(std::move(registry)),
-      sum_key_(sum_key) {}
+      sum_key_(sum_key),
+      format_(format) {}
 
 Result<State::Ptr> State::read(const ledger::LedgerId& ledger, const ledger::Fields& fields) {
   return notes::Registry::read(fields).and_then(
@@ -42,11 +43,12 @@ Result<State::Ptr> State::read(const ledger::LedgerId& ledger, const ledger::Fie
   const auto terms = decode_terms(fields.value(contract(), kTermsField));
   const auto capacity = decode<notes::Amount>(fields.value(contract(), kCapacityField));
   if (!terms || !capacity) return fail("no_pool", "this ledger has no credit pool");
-  return of(ledger, *terms, *capacity, std::move(registry));
+  return of(ledger, *terms, *capacity, std::move(registry), format_of(fields));
 }
 
 Result<State::Ptr> State::of(const ledger::LedgerId& ledger, const Terms& terms,
-                             notes::Amount capacity, notes::Registry::Ptr registry) {
+                             notes::Amount capacity, notes::Registry::Ptr registry,
+                             ledger::Format format) {
   const std::optional<crypto::Point> sum_key = crypto::Point::decode(terms.sum_key);
   if (!sum_key || *sum_key == crypto::Point()) {
     return fail("no_pool", "the pool's terms have no key to encrypt its total under");
@@ -54,7 +56,7 @@ Result<State::Ptr> State::of(const ledger::LedgerId& ledger, const Terms& terms,
   if (!notes::in_range(capacity)) {
     return fail("bad_amount", "the capacity can be at most " + to_string(notes::kMaxAmount));
   }
-  return Ptr(new State(ledger, terms, capacity, std::move(registry), *sum_key));
+  return Ptr(new State(ledger, terms, capacity, std::move(registry), *sum_key, format));
 }
 
 crypto::CiphertextBytes State::encrypt(notes::Amount change,

@@ -43,24 +43,27 @@ class State {
   static Result<Ptr> read(const ledger::LedgerId& ledger, const ledger::Fields& fields,
                           notes::Registry::Ptr registry);
   static Result<Ptr> of(const ledger::LedgerId& ledger, const Terms& terms, notes::Amount capacity,
-                        notes::Registry::Ptr registry);
+                        notes::Registry::Ptr registry,
+                        ledger::Format format = ledger::kCurrentFormat);
 
   const notes::Scope& scope() const { return scope_; }
   const Terms& terms() const { return terms_; }
   notes::Amount capacity() const { return capacity_; }
   const notes::Registry& registry() const { return *registry_; }
+  ledger::Format format() const { return format_; }
   // An addend for `outstanding`.
   crypto::CiphertextBytes encrypt(notes::Amount change, const crypto::Scalar& randomness) const;
 
  private:
   State(const ledger::LedgerId& ledger, const Terms& terms, notes::Amount capacity,
-        notes::Registry::Ptr registry, const crypto::Point& sum_key);
+        notes::Registry::Ptr registry, const crypto::Point& sum_key, ledger::Format format);
 
   notes::Scope scope_;
   Terms terms_;
   notes::Amount capacity_;
   notes::Registry::Ptr registry_;
   crypto::FixedBase sum_key_;
+  ledger::Format format_;
 };
 
 }  // namespace pledger::pool

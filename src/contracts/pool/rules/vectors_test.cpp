@@ -14,7 +14,7 @@ notes::Member member(uint8_t id, const char* name, notes::Role role) {
 }
 
 // A bank with a note of format 1, 10.00 of room in four pieces, grants 1.00 out of the last.
-RequestWitness sample_grant() {
+RequestWitness sample_grant(ledger::Format format = ledger::Format::v2) {
   const auto registry = notes::Registry::of({member(0, "bank", notes::Role::bank),
                                              member(1, "exporter", notes::Role::exporter)})
                             .value();
@@ -30,8 +30,8 @@ RequestWitness sample_grant() {
 
   notes::Input input{.held = {{{}, {{Amount{1000}}, 4}, {{3}}, {{4}}}}, .position = 5, .index = 3};
   input.held.commitments[0] = commitment_of(witness.state->scope(), input.held.note);
-  const ledger::TreeHash leaf = ledger::leaf_of(contract(), input.held.commitments);
-  witness.plan = {{6, ledger::root_from_path(leaf, input.position, input.path).value()},
+  const ledger::TreeHash leaf = leaf_of(contract(), input.held);
+  witness.plan = {{{6, ledger::root_from_path(leaf, input.position, input.path).value()}, format},
                   {input},
                   {{{Operation::grant, "G-1", {100}, 1}}},
                   {{{.room = {150}}}}};

@@ -245,6 +245,11 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
     plan.decisions.push_back({from_wallet(record->second->request()), outcome_of_payment(outcome)});
     draft.items.push_back({record->second, to_wallet(outcome)});
   }
+  const auto addressed =
+      std::ranges::find_if(plan.decisions, [](const Decision& one) { return is_addressed(one); });
+  draft.turn =
+      host_->take_turn(addressed == plan.decisions.end() ? std::nullopt : addressed->request.to);
+  plan.counters = draft.turn.counters;
   std::vector<wallet::RecordView> entries(draft.items.size());
   std::ranges::transform(draft.items, entries.begin(), &wallet::Draft::Item::record);
   for (const Piece& piece : job.inputs) {

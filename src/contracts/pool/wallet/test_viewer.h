@@ -95,7 +95,7 @@ struct FollowedWorld {
                               Viewer* maker = nullptr) {
     const auto built =
         pool::build(ledger.state(), ledger.key(member), ledger.plan(member, {{request}})).value();
-    const auto leaf = ledger::leaf_of(pool::contract(), built.statement.notes);
+    const auto leaf = ledger::leaf_of(built.statement);
     if (maker != nullptr) maker->attempts[leaf] = built.effects;
     return pool::prove(ledger.prover(), *ledger.state(), built).value();
   }

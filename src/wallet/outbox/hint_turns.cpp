@@ -1,0 +1,39 @@
+#include "wallet/outbox/hint_turns.h"
+
+#include "crypto/random.h"
+
+namespace pledger::wallet {
+
+uint16_t HintTurns::Counters::take(uint32_t bound) {
+  auto counter = static_cast<uint16_t>(crypto::random_below(bound - taken_.size()));
+  auto above = taken_.begin();
+  for (; above != taken_.end() && *above <= counter; ++above) ++counter;
+  taken_.insert(above, counter);
+  return counter;
+}
+
+HintTurn HintTurns::take(ledger::SealNumber anchor, notes::Role role,
+                         std::optional<notes::MemberId> counterparty) {
+  if (std::exchange(anchor_, anchor) != anchor) {
+    own_ = {};
+    by_counterparty_.clear();
+  }
+  const uint32_t own_bound =
+      role == notes::Role::bank ? notes::kUnsoughtCounters : notes::kOwnCounters;
+  Counters* peer = counterparty ? &by_counterparty_[*counterparty] : nullptr;
+  HintTurn turn{anchor, counterparty};
+  turn.awaits_seal = own_.are_all_taken(own_bound) ||
+                     (peer != nullptr && peer->are_all_taken(notes::kPeerCounters));
+  if (turn.awaits_seal) return turn;
+  turn.counters = {own_.take(own_bound),
+                   static_cast<uint8_t>(peer != nullptr ? peer->take(notes::kPeerCounters) : 0)};
+  return turn;
+}
+
+void HintTurns::give_back(const HintTurn& turn) {
+  if (turn.anchor != anchor_ || !turn.counters) return;
+  own_.give_back(turn.counters->own);
+  if (turn.counterparty) by_counterparty_[*turn.counterparty].give_back(turn.counters->peer);
+}
+
+}  // namespace pledger::wallet
