@@ -46,6 +46,10 @@ That seal also ends every earlier root. So nothing proved before the recovery co
 After a power cut, the last confirmed requests are only in logs. The drafter takes the log that consensus would elect, verifies every proof, and replays it with the validators' own code, so that its seals are those that wallets saw.
 The act carries those seals. Each validator judges them again as the audit would, or one drafter could slip in a governor that no bank can see offline.
 
+If the witnesses are a minority, that log may end in entries that never committed, and keeping them gives their positions out twice. So when a newer certificate shows that the others went on, the act ends at the newest seal that is certified or the drafter's own.
+That can lose the last seal or two of true commits, in an act that already loses some, and wallets ask for those again. We chose it over two payments with one id. With no such certificate the end is kept, since after lost disks it may be the only copy of confirmed requests.
+Positions can then still be used twice, and wallets [find that out](turning-back.md#what-was-lost).
+
 | Who makes the epoch's first seals | Outcome |
 | --- | --- |
 | The drafter, with the act as their certificate | Circular: they hold the banks' signatures, for the audit and for restoring wallets |

@@ -154,13 +154,30 @@ class Drafter {
     if (best == nullptr) return {};
     auto whole = ask({holder}, head.index);
     PLEDGER_TRY(whole);
-    const Testimony& log = (*whole)[holder];
+    Testimony& log = (*whole)[holder];
     if (!log.passes_through(head) || order::is_behind(log.last(), best->last())) {
       return fail("no_testimony", name_of(holder) + " has not given its whole log; try again");
     }
-    return replay_log_tail(setup_, verifier_, storage_.ledger, log).map([&](bool is_whole) {
-      findings_.met_bad_proof |= !is_whole;
-    });
+    const auto is_whole = replay_log_tail(setup_, verifier_, storage_.ledger, log);
+    PLEDGER_TRY(is_whole);
+    findings_.met_bad_proof |= !*is_whole;
+    return have_others_gone_on() ? keep_only_committed(std::move(log), head.index) : Result<>();
+  }
+
+  bool have_others_gone_on() const {
+    return findings_.could_all_miss_a_commit() && !is_kept(certificates_.front());
+  }
+
+  // The log's end may never have committed, and then the others have given its positions, which are
+  // also payments' ids, to other records.
+  Result<> keep_only_committed(Testimony log, order::Index sealed) {
+    const auto certified = newest_kept().and_then(
+        [this](const ledger::Certificate& one) { return archive().header(one.seal.number); });
+    PLEDGER_TRY(certified);
+    const size_t committed = std::max(sealed, point_of(*certified).index) - log.base.index;
+    log.entries.resize(std::min(log.entries.size(), committed));
+    PLEDGER_TRY(open());
+    return replay_log_tail(setup_, verifier_, storage_.ledger, log).map([](bool) {});
   }
 
   void count_logs(const Testimony* best, order::Point head) {

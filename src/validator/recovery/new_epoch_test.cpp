@@ -259,6 +259,36 @@ TEST(NewEpoch, FencesOutAMajorityThatLivesOnAndErasesNothingOfIt) {
       }));
 }
 
+TEST(NewEpoch, GivesNoPositionOfAMajorityThatWentOnToAnotherRecord) {
+  Story story(5);
+  Disaster disaster(story);
+  disaster.confirm(0);
+  ASSERT_TRUE(story.settle());
+  const ValidatorId leader = story.leader();
+  const ValidatorId survivor = (leader + 1) % 5;
+  const ValidatorId other = (leader + 2) % 5;
+  const ledger::Transaction never_committed = story.transaction(story.newest_anchor(leader));
+  story.cluster.cut_off({leader, survivor});
+  ASSERT_FALSE(is_committed(story.call(leader, never_committed)));
+  story.loop.run_for(3s);
+  const protocol::Reply lost = story.call(other, story.transaction(story.newest_anchor(other)));
+  ASSERT_TRUE(is_committed(lost));
+  ASSERT_TRUE(story.fill_seals(other, 12));
+
+  Inquiry inquiry;
+  inquiry.shown = testimony_of(story.cluster.disk(other), story.cluster.ledger(), 0)->certificates;
+  inquiry.ask = [&](const auto&, order::Index sealed) {
+    return Inquiry::Testimonies{
+        {survivor,
+         testimony_of(story.cluster.disk(survivor), story.cluster.ledger(), sealed).value()}};
+  };
+  const RecoveryAct act = disaster.draft(leader, inquiry);
+  EXPECT_EQ(act.terms().kept.end, lost.receipt.position);
+  disaster.install_all(act);
+  story.loop.run_for(3s);
+  disaster.confirm(leader);
+}
+
 TEST(NewEpoch, TakesInAReplacedMachineThatNeverSawTheActAndCanEndInAnother) {
   Story story(5);
   Disaster disaster(story);

@@ -58,7 +58,7 @@ std::string words_for_losses(const Findings& found) {
   const int minority = (found.voters - 1) / 2;
   text += fmt::format("It was drafted from the logs of {} of the {} validators.", found.logs,
                       found.voters);
-  if (found.logs <= minority) {
+  if (found.could_all_miss_a_commit()) {
     return text + " Whatever only the others held is lost, even if it was confirmed.\n";
   }
   if (found.is_loss_certain()) return text + "\n";

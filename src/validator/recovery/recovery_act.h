@@ -14,6 +14,7 @@ struct Findings {
   ledger::SealNumber unkept = 0;  // The newest certified seal that was shown and is not kept, or 0.
   bool met_bad_proof = false;     // Nothing is kept from there on.
 
+  bool could_all_miss_a_commit() const { return logs <= (voters - 1) / 2; }
   bool is_loss_certain() const { return unkept != 0 || met_bad_proof; }
 };
 
