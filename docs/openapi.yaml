@@ -1025,19 +1025,20 @@ paths:
           content:
             application/json:
               schema:
-                required: [epoch, seal, certificate, stopped, last, lost, next_after]
+                required: [epoch, seal, certificate, checking, stopped, last, lost, moved, next_after]
                 properties:
                   epoch: {type: integer, description: 0 until the first recovery.}
                   seal:
                     type: [object, "null"]
                     properties: {number: {type: integer}, hash: {type: string}, end: {type: integer}}
                   certificate: {type: [string, "null"], description: "The newest that it has, in hex."}
+                  checking: {type: boolean, description: "The wallet has yet to read all that was kept, so the lists may grow."}
                   stopped: {type: boolean, description: New requests get `recovered`.}
                   last: {type: integer, description: "The number of the last loss, or 0."}
                   next_after: {type: [integer, "null"]}
                   lost:
                     type: array
-                    items:
+                    items: &loss
                       required: [number, kind, operation, ref, amount, counterparty, about, entered_by, was, receipt, may_have_been_wired]
                       properties:
                         number: {type: integer}
@@ -1052,6 +1053,8 @@ paths:
                         was: {type: [string, "null"], description: The status that was lost.}
                         receipt: {type: [object, "null"], properties: {position: {type: integer}}}
                         may_have_been_wired: {type: boolean}
+                        new_receipt: {description: Only in `moved`., properties: {position: {type: integer}}}
+                  moved: {type: array, items: *loss, description: "These stand, but at other positions."}
         default: *error
   /v1/recovery/confirm:
     post:

@@ -19,14 +19,29 @@ Contracts hold much in memory that follows from an outcome, and none can undo on
 We had assumed that a wallet hears of a recovery through the outage before it, or through a certificate from validators that it does not know. A test failed now and then, and showed a third case.
 The old majority served the wallet until the last moment, so it is ahead of the new seals, and the survivors answer its calls. It now asks for updates when a reply names a position in a later epoch's range.
 
+## What was lost
+
+At first an answer was lost if its position was past the act's end. That [lost draws and doubled others](bugs/TRUST-11-wrong-losses-after-a-recovery.md), because the recovered ledger need not be a prefix of the old one.
+
+| Option | Verdict |
+| --- | --- |
+| Compare the kept seal's hash too | It does not say where the histories part, nor help a wallet that has only receipts |
+| Go back to the act's certificate | Wrong after a fork, where both sides have certificates |
+| **Look for each answer in the recovered ledger** | Chosen, and the only one built |
+
+Quick answers, and requests [in doubt](restarting-in-an-outage.md) after a crash, become *claims* at once. A wallet that reads again compares each seal's entries with its history, and from the first difference the rest of the history becomes claims too.
+Every line that it reads strikes the claim that it bears out. Those that are left at the new epoch's first seal are the losses, so the list never shows one that is later taken off.
+The price is that a wallet with a quick answer now restarts even if that answer was kept.
+
+A claim may be found at another position. Calling that lost would have a clerk reverse a draw that stands, and saying nothing would leave a wrong payment id in the books. So it has a list of its own.
+With this change alone, three runs on real processes had 9, 7 and 6 such draws. Once their new receipts were taken, the clerks' record was the ledger's in all three. Without it, three of three failed.
+
 ## What becomes of a lost request
 
 It is pending again, and is asked again after the confirmation. Dropping it was simpler, but the wallet had promised it an outcome, and the clerk has acted on the first one.
 A lost refusal is made again as a refusal, since the clerk may have found the money elsewhere. A draw and its payment come back as a pair.
 
 A wallet that lost nothing does not stop. Three thousand administrators confirming an empty list would only lengthen the outage.
-
-After a crash the wallet cannot know which quick answers it gave. It lists every request that was [in doubt](restarting-in-an-outage.md), and takes off the list those that it then finds in a kept seal.
 
 ## Not wiring twice
 
@@ -36,4 +51,4 @@ So the bank's wallet also bars the payer's reference. A barred acceptance is sav
 ## Limits
 
 - A store that is restored from the seed, or from a backup from before the recovery, knows no bar for acceptances that it never saw.
-- Going back trusts that the wallet's seals up to the act's were the act's own. One that followed a rival certificate from before that seal, and read past it, keeps the rival's history and must be restored from its seed.
+- A wallet on a rival history that is shorter than the act's learns so from a certificate of the new validators. If it returns so late that no reply near its place has one, it may stay at `checking`. That was not tested.

@@ -11,6 +11,9 @@ const fates = {
   dropped: () => "Dropped: its counterparty is no member",
 };
 
+const moved = (loss) =>
+  `Had receipt ${loss.receipt.position}. It stands, with receipt ${loss.new_receipt.position}`;
+
 const columns = [
   { title: "Request", class: "words", cell: (loss) => `${capitalise(loss.operation)} ${loss.ref}` },
   { title: "About", class: "words", cell: (loss) => loss.about },
@@ -21,18 +24,19 @@ const columns = [
     title: "Before the recovery",
     class: "words",
     cell: (loss) => [
-      fates[loss.kind](loss),
+      (loss.new_receipt ? moved : fates[loss.kind])(loss),
       loss.may_have_been_wired && h("strong", {}, ". Find out whether it was wired"),
     ],
   },
 ];
 
 async function readLosses() {
-  const { lost, last, next_after } = await get("/v1/recovery");
-  for (let after = next_after; after !== null; ) {
-    const page = await get("/v1/recovery", { after });
-    lost.push(...page.lost);
-    after = page.next_after;
+  let page = await get("/v1/recovery");
+  const { last } = page;
+  const lost = [...page.lost, ...page.moved];
+  while (page.next_after !== null) {
+    page = await get("/v1/recovery", { after: page.next_after });
+    lost.push(...page.lost, ...page.moved);
   }
   return { lost, last };
 }

@@ -9,12 +9,20 @@ namespace {
 
 using nlohmann::json;
 
+// The wallet restarts itself after a recovery, which is just when this is asked.
+Result<json> read_page(const Caller& caller, const std::string& query) {
+  return caller.api.send_patiently({.method = "GET", .target = "/v1/recovery" + query}, {}, false)
+      .and_then(service::read_response);
+}
+
 Result<json> read_losses(const Caller& caller, bool wants_all) {
-  Result<json> whole = caller.api.get(wants_all ? "/v1/recovery?after=0" : "/v1/recovery");
+  Result<json> whole = read_page(caller, wants_all ? "?after=0" : "");
   while (whole && !whole->at("next_after").is_null()) {
-    const auto page = caller.api.get("/v1/recovery?after=" + whole->at("next_after").dump());
+    const auto page = read_page(caller, "?after=" + whole->at("next_after").dump());
     PLEDGER_TRY(page);
-    for (const json& loss : page->at("lost")) (*whole)["lost"].push_back(loss);
+    for (const char* list : {"lost", "moved"}) {
+      for (const json& loss : page->at(list)) (*whole)[list].push_back(loss);
+    }
     (*whole)["next_after"] = page->at("next_after");
   }
   return whole;
@@ -22,6 +30,10 @@ Result<json> read_losses(const Caller& caller, bool wants_all) {
 
 std::string fate_of(const json& loss) {
   const std::string kind = text_of(loss, "kind");
+  if (loss.contains("new_receipt")) {
+    return fmt::format("its receipt was {}, and is now {}", loss["receipt"]["position"].dump(),
+                       loss["new_receipt"]["position"].dump());
+  }
   if (kind == "transfer") return "was received";
   if (kind == "doubt") return "may have had an answer";
   if (kind == "dropped") return "is dropped, since its counterparty is no member";
@@ -29,14 +41,9 @@ std::string fate_of(const json& loss) {
                      loss["receipt"]["position"].dump());
 }
 
-void print_losses(const json& recovery) {
-  fmt::print("The ledger is in epoch {}.\n", recovery["epoch"].dump());
-  if (const json& seal = recovery["seal"]; !seal.is_null()) {
-    fmt::print("This wallet has read up to seal {}.\n", seal["number"].dump());
-  }
-  if (recovery["lost"].empty()) return fmt::print("No lost answer awaits confirmation.\n");
-  fmt::print("The ledger has lost these:\n");
-  for (const json& loss : recovery["lost"]) {
+void print_loss_list(std::string_view heading, const json& losses) {
+  if (!losses.empty()) fmt::print("{}\n", heading);
+  for (const json& loss : losses) {
     std::string line;
     for (const char* part : {"operation", "ref", "amount", "counterparty", "about", "entered_by"}) {
       if (const std::string text = text_of(loss, part); !text.empty()) line += " " + text;
@@ -44,6 +51,23 @@ void print_losses(const json& recovery) {
     fmt::print(" {}: {}{}\n", line, fate_of(loss),
                loss["may_have_been_wired"] == true ? ". FIND OUT WHETHER IT WAS WIRED" : "");
   }
+}
+
+bool has_losses(const json& recovery) {
+  return !recovery["lost"].empty() || !recovery["moved"].empty();
+}
+
+void print_losses(const json& recovery) {
+  fmt::print("The ledger is in epoch {}.\n", recovery["epoch"].dump());
+  if (const json& seal = recovery["seal"]; !seal.is_null()) {
+    fmt::print("This wallet has read up to seal {}.\n", seal["number"].dump());
+  }
+  if (recovery["checking"] == true) {
+    return fmt::print("It is still holding its answers against the ledger. Ask again later.\n");
+  }
+  if (!has_losses(recovery)) return fmt::print("No lost answer awaits confirmation.\n");
+  print_loss_list("The ledger has lost these:", recovery["lost"]);
+  print_loss_list("The ledger has these in another place:", recovery["moved"]);
 }
 
 Result<> confirm_recovery(const Caller& caller, bool is_sure) {
@@ -55,7 +79,7 @@ Result<> confirm_recovery(const Caller& caller, bool is_sure) {
   }
   return caller.print(recovery, [&](const json& shown) {
     print_losses(shown);
-    if (shown["lost"].empty()) return;
+    if (shown["checking"] == true || !has_losses(shown)) return;
     fmt::print("{}\n", is_sure ? "Confirmed. The wallet now asks for its lost requests again."
                                : "Correct your own books, then confirm with --yes.");
   });

@@ -1,7 +1,5 @@
 #include "wallet/losses.h"
 
-#include <algorithm>
-
 namespace pledger::wallet {
 namespace {
 
@@ -20,7 +18,7 @@ Result<> Losses::load() {
 }
 
 void Losses::add(Loss loss) {
-  loss.number = std::max(last(), last_confirmed_) + 1;
+  loss.number = last() + 1;
   store_.put(kLossesTable, ordered_key(loss.number), encode(loss));
   index(loss);
 }
@@ -28,17 +26,9 @@ void Losses::add(Loss loss) {
 void Losses::index(const Loss& loss) {
   all_.emplace(loss.number, loss);
   const Request& request = loss.state.request;
-  if (loss.kind == Loss::Kind::doubt) doubts_[encode(request)] = loss.number;
   if (!may_have_acted_on(loss)) return;
-  acted_on_.emplace(std::tuple(request.to, false, request.ref), loss.number);
-  if (!loss.about.empty()) acted_on_.emplace(std::tuple(request.to, true, loss.about), loss.number);
-}
-
-void Losses::on_sealed(const Request& request, ledger::Epoch epoch) {
-  const auto doubt = doubts_.extract(encode(request));
-  if (!doubt || all_.at(doubt.mapped()).epoch <= epoch) return;
-  all_.erase(doubt.mapped());
-  store_.erase(kLossesTable, ordered_key(doubt.mapped()));
+  acted_on_.emplace(request.to, false, request.ref);
+  if (!loss.about.empty()) acted_on_.emplace(request.to, true, loss.about);
 }
 
 Result<> Losses::check_confirmed() const {
@@ -51,7 +41,7 @@ Result<> Losses::check_confirmed() const {
 }
 
 void Losses::confirm() {
-  last_confirmed_ = std::max(last(), last_confirmed_);
+  last_confirmed_ = last();
   store_.put(kConfirmedTable, {}, encode(last_confirmed_));
 }
 
@@ -61,12 +51,8 @@ bool Losses::may_have_acted_on(const Loss& loss) const {
 }
 
 bool Losses::may_have_acted_on(const Request& request, const std::string& about) const {
-  const auto has = [&](bool is_about, const std::string& text) {
-    const auto [first, end] = acted_on_.equal_range({request.to, is_about, text});
-    return std::any_of(first, end,
-                       [this](const auto& entry) { return all_.contains(entry.second); });
-  };
-  return has(false, request.ref) || has(true, about);
+  return acted_on_.contains({request.to, false, request.ref}) ||
+         acted_on_.contains({request.to, true, about});
 }
 
 }  // namespace pledger::wallet

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "ledger/recovery.h"
 #include "wallet/requests/catalogue.h"
@@ -23,7 +24,9 @@ struct Loss {
   std::string about{};         // As in HistoryEntry.
   std::string counterparty{};  // Its name.
   ledger::Epoch epoch = 0;     // That the recovery began.
-  uint64_t number = 0;         // From 1, with gaps.
+  uint64_t number = 0;         // From 1.
+  // If this is set, the recovered ledger has it at this position, and only its receipt is lost.
+  std::optional<ledger::Position> moved_to{};
 };
 
 // Losses are kept for good. Used from the wallet's loop.
@@ -33,9 +36,6 @@ class Losses {
   Result<> load();
 
   void add(Loss loss);
-  // The request has its outcome in a seal of that epoch. If it was only in doubt, and that is from
-  // before the recovery, it was not lost.
-  void on_sealed(const Request& request, ledger::Epoch epoch);
   const std::map<uint64_t, Loss>& all() const { return all_; }
 
   // The number of the newest, and of the newest that an administrator has confirmed.
@@ -57,9 +57,8 @@ class Losses {
   const Catalogue& catalogue_;
   std::map<uint64_t, Loss> all_;
   uint64_t last_confirmed_ = 0;
-  std::map<Bytes, uint64_t> doubts_;  // By encoded request.
   // The losses that a clerk acts on, by counterparty, whether the text is `about`, and the text.
-  std::multimap<std::tuple<std::optional<MemberId>, bool, std::string>, uint64_t> acted_on_;
+  std::set<std::tuple<std::optional<MemberId>, bool, std::string>> acted_on_;
 };
 
 }  // namespace pledger::wallet

@@ -17,7 +17,10 @@ constexpr std::string_view kUnreadableTable = "unreadable_rows";  // By position
 Result<> Reader::open(Storage& storage, Outbox& outbox, const Follower& follower) {
   outbox_ = &outbox;
   follower_ = &follower;
-  const auto newest = storage.history({.limit = 1}).and_then(from_rows);
+  is_rereading_ = parts_.turning_back.is_rereading();
+  const auto newest =
+      storage.history({.until_sequence = parts_.turning_back.first_unchecked(), .limit = 1})
+          .and_then(from_rows);
   PLEDGER_TRY(newest);
   if (!newest->empty()) history_ = HistoryBuilder(newest->front().after);
   return parts_.store.list_as<ledger::Position>(kUnreadableTable).map([&](const auto& positions) {
@@ -26,23 +29,30 @@ Result<> Reader::open(Storage& storage, Outbox& outbox, const Follower& follower
 }
 
 void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
-  if (parts_.turning_back.rereads_to()) return read_again(seal, findings);
   if (seal.header.end > seal.tree.first()) parts_.book.on_new_root(seal.header.number);
   for (const auto& contract : parts_.contracts) contract->on_seal(seal);
-  for (const Finding& finding : findings) {
-    std::vector<HistoryLine> lines = read(seal, finding);
-    const Book::Source source = source_of(seal, finding, lines);
-    if (source.origin.is_forgotten && parts_.observers.on_forgotten)
-      parts_.observers.on_forgotten(finding.position);
-    for (HistoryLine& line : lines) {
-      HistoryEntry& entry = history_.add(seal.header, finding.position, std::move(line));
-      if (const auto* decision = std::get_if<Decision>(&entry.what))
-        settle(seal, *decision, source, entry);
-    }
+  const bool must_reopen = parts_.turning_back.on_seal(seal);
+  if (is_rereading_) {
+    read_again(seal, findings);
+  } else {
+    for (const Finding& finding : findings) record(seal, finding, read(seal, finding));
   }
   record_history(seal);
+  if (must_reopen) return parts_.reopen();
   const bool has_requests = !parts_.book.pending().empty();
   if (has_requests || !findings.empty()) outbox_->wake();
+}
+
+void Reader::record(const SealView& seal, const Finding& finding, std::vector<HistoryLine> lines) {
+  const Book::Source source = source_of(seal, finding, lines);
+  // The book of a wallet that has turned back lacks the rounds before a request's last.
+  if (source.origin.is_forgotten && !is_rereading_ && parts_.observers.on_forgotten)
+    parts_.observers.on_forgotten(finding.position);
+  for (HistoryLine& line : lines) {
+    HistoryEntry& entry = history_.add(seal.header, finding.position, std::move(line));
+    parts_.turning_back.on_entry(entry);
+    if (const auto* decision = std::get_if<Decision>(&entry.what)) settle(*decision, source, entry);
+  }
 }
 
 std::vector<HistoryLine> Reader::read(const SealView& seal, Finding finding) {
@@ -57,12 +67,11 @@ std::vector<HistoryLine> Reader::read(const SealView& seal, Finding finding) {
   }
   for (const auto& contract : parts_.contracts) {
     if (made && made->contract != contract.get()) continue;
+    // Marks, which have no operations, keep what they have read.
+    if (is_rereading_ && contract->vocabulary().operations.empty()) continue;
     auto lines = contract->read(seal, finding, made ? std::optional(made->draft) : std::nullopt);
     if (!lines) continue;
-    if (is_own && !lines->empty()) {
-      OwnRows{seal.header.unix_time_ms, *finding.scan, *finding.detail}.save(parts_.store,
-                                                                             finding.position);
-    }
+    if (!lines->empty() && !is_rereading_) save_if_own(seal, finding);
     return std::move(*lines);
   }
   // Any contract can copy a tag, so most such rows mean nothing. But the relations of this
@@ -72,24 +81,35 @@ std::vector<HistoryLine> Reader::read(const SealView& seal, Finding finding) {
     return words.id == finding.detail->contract ||
            std::ranges::count(words.earlier_ids, finding.detail->contract) > 0;
   };
-  if (is_own && std::ranges::any_of(parts_.contracts, is_named)) {
+  if (is_own && !is_rereading_ && std::ranges::any_of(parts_.contracts, is_named)) {
     parts_.store.put(kUnreadableTable, ordered_key(finding.position), encode(finding.position));
     stop_at(finding.position);
   }
   return {};
 }
 
-// The book and the history have all this, and marks, which have no operations, keep nothing of it.
+// As long as the history agrees with the seals, they are for the contracts alone.
 void Reader::read_again(const SealView& seal, std::span<const Finding> findings) {
-  for (const auto& contract : parts_.contracts) contract->on_seal(seal);
+  std::vector<std::vector<HistoryLine>> rows;
+  HistoryBuilder known = history_;
   for (const Finding& finding : findings) {
-    for (const auto& contract : parts_.contracts) {
-      if (!contract->vocabulary().operations.empty() && contract->read(seal, finding, {})) break;
-    }
+    for (const HistoryLine& line : rows.emplace_back(read(seal, finding)))
+      known.add(seal.header, finding.position, line);
   }
-  if (seal.header.number < parts_.turning_back.rereads_to()->number) return;
-  parts_.turning_back.on_reread(seal);
-  parts_.reopen();
+  if (parts_.turning_back.check_history(known.take())) {
+    history_ = known;
+    return;
+  }
+  for (size_t row = 0; row < rows.size(); ++row) {
+    if (!rows[row].empty()) save_if_own(seal, findings[row]);
+    record(seal, findings[row], std::move(rows[row]));
+  }
+}
+
+void Reader::save_if_own(const SealView& seal, const Finding& finding) {
+  if (finding.sender != follower_->self()->id) return;
+  OwnRows{seal.header.unix_time_ms, *finding.scan, *finding.detail}.save(parts_.store,
+                                                                         finding.position);
 }
 
 // The row may answer a pending request. Under a later root the ledger would take that one again.
@@ -116,20 +136,16 @@ Book::Source Reader::source_of(const SealView& seal, const Finding& finding,
           finding.position, seal.header.unix_time_ms};
 }
 
-void Reader::settle(const SealView& seal, const Decision& decision, const Book::Source& source,
-                    HistoryEntry& entry) {
+void Reader::settle(const Decision& decision, const Book::Source& source, HistoryEntry& entry) {
   const SharedRecord record = parts_.book.find_unsealed(decision.request);
   if (record) outbox_->drop_rival(*record);
-  if (!parts_.losses.all().empty()) {
-    parts_.losses.on_sealed(decision.request, ledger::epoch_start_of(seal.fields).epoch);
-    // No clerk is named, so none is told to act a second time.
-    if (record && parts_.book.clerk_acts_on(decision) &&
-        parts_.losses.may_have_acted_on(decision.request, entry.about)) {
-      record->saved.state.clerk = kUnknownClerk;
-    }
+  // No clerk is named, so none is told to act a second time.
+  if (record && parts_.book.clerk_acts_on(decision) &&
+      parts_.turning_back.may_have_acted_on(decision.request, entry.about)) {
+    record->saved.state.clerk = kUnknownClerk;
   }
   RequestState state = parts_.book.archive(decision, source);
-  if (record) {
+  if (record && !is_rereading_) {
     parts_.contracts[parts_.catalogue.index_of_contract(decision.request.operation)]->on_settled(
         *record);
   }

@@ -16,7 +16,6 @@ class Reader final : public Listener {
     Store& store;
     Book& book;
     const Observers& observers;
-    Losses& losses;
     TurningBack& turning_back;
     std::function<void()> reopen;
   };
@@ -34,16 +33,18 @@ class Reader final : public Listener {
  private:
   std::vector<HistoryLine> read(const SealView& seal, Finding finding);
   void read_again(const SealView& seal, std::span<const Finding> findings);
+  void save_if_own(const SealView& seal, const Finding& finding);
   void stop_at(ledger::Position position);
   Book::Source source_of(const SealView& seal, const Finding& finding,
                          std::span<const HistoryLine> lines) const;
-  void settle(const SealView& seal, const Decision& decision, const Book::Source& source,
-              HistoryEntry& entry);
+  void record(const SealView& seal, const Finding& finding, std::vector<HistoryLine> lines);
+  void settle(const Decision& decision, const Book::Source& source, HistoryEntry& entry);
   void record_history(const SealView& seal);
 
   Parts parts_;
   Outbox* outbox_ = nullptr;
   const Follower* follower_ = nullptr;
+  bool is_rereading_ = false;  // Until the wallet reopens.
   HistoryBuilder history_;
   std::optional<Error> fault_;
   Lifetime lifetime_;

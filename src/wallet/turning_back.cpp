@@ -2,15 +2,20 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "wallet/history/own_rows.h"
 
 namespace pledger::wallet {
 namespace {
 
-constexpr std::string_view kEpochTable = "epoch.1";  // It has one row, with no key.
+// Each has at most one row, with no key.
+constexpr std::string_view kEpochTable = "epoch.1";
+constexpr std::string_view kOldMembersTable = "epoch.members";
 
-bool has_lost(const ledger::Recovery& recovery, ledger::Position position) {
-  return recovery.kept.end <= position && position < recovery.first_position;
+// In all but the clerks' names, which the ledger does not have.
+bool is_same_entry(const HistoryEntry& one, const HistoryEntry& other) {
+  return one.sequence == other.sequence && one.unix_time_ms == other.unix_time_ms &&
+         one.what == other.what && one.change == other.change;
 }
 
 RequestState state_in(const HistoryEntry& entry) {
@@ -33,109 +38,162 @@ RequestState state_in(const HistoryEntry& entry) {
 }  // namespace
 
 Result<> TurningBack::load() {
-  return parts_.host.store().get_as<Saved>(kEpochTable, {}).map([this](const auto& saved) {
-    saved_ = saved.value_or(Saved());
-  });
+  const auto saved = parts_.store.get_as<Saved>(kEpochTable, {});
+  PLEDGER_TRY(saved);
+  saved_ = saved->value_or(Saved());
+  auto members = parts_.store.get_as<std::vector<std::string>>(kOldMembersTable, {});
+  PLEDGER_TRY(members);
+  if (*members) members_ = std::move(**members);
+  return claims_.load();
 }
 
-Result<bool> TurningBack::heed(const ledger::ValidatorSet& validators) {
-  const Follower& follower = parts_.host.follower();
-  const SharedSeal& head = follower.head();
-  const ledger::Epoch epoch_read = head ? ledger::epoch_start_of(head->fields).epoch : 0;
-  const ledger::SealNumber last_read =
-      saved_.rereads_to ? saved_.rereads_to->number : follower.progress().seal;
-  std::vector<const ledger::Recovery*> recoveries;
-  std::optional<ledger::KeptSeal> back_to;
-  while (const ledger::Recovery* recovery = validators.recovery_after(saved_.epoch)) {
-    recoveries.push_back(recovery);
-    saved_.epoch = recovery->epoch;
-    if (epoch_read < recovery->epoch &&
-        recovery->kept.number < (back_to ? back_to->number : last_read)) {
-      back_to = recovery->kept;
-    }
+ledger::Epoch TurningBack::epoch_read() const {
+  const SharedSeal& head = parts_.host.follower().head();
+  return head ? ledger::epoch_start_of(head->fields).epoch : 0;
+}
+
+bool TurningBack::heed(const ledger::ValidatorSet& validators) {
+  saved_.epoch = validators.epoch();
+  save();
+  const ledger::Recovery* recovery = validators.recovery_after(epoch_read());
+  if (recovery == nullptr) return false;
+  if (const SharedSeal& head = parts_.host.follower().head(); head && !is_rereading()) {
+    members_.clear();
+    for (const notes::Member& member : head->registry().members()) members_.push_back(member.name);
   }
 
-  std::vector<RequestState> unsealed;
+  bool has_quick_answers = false;  // They are not saved, so reopening takes them back.
   for (const SharedRecord& record : parts_.book.unsealed()) {
     const RequestState& state = record->state();
-    const auto is_lost = [&](const auto* recovery) { return has_lost(*recovery, state.position); };
-    if (state.outcome ? std::ranges::any_of(recoveries, is_lost)
-                      : parts_.outage.is_in_doubt(*record)) {
-      unsealed.push_back(state);
-    }
+    if (!state.outcome && !parts_.outage.is_in_doubt(*record)) continue;
+    claims_.add(loss_of(state.outcome ? Loss::Kind::answer : Loss::Kind::doubt, state,
+                        contract_of(state.request).about(state.request)));
+    has_quick_answers |= state.outcome.has_value();
   }
-  if (back_to) PLEDGER_TRY(drop_history(*back_to));
-  bool must_reopen = back_to.has_value();
-  for (const RequestState& state : unsealed) {
-    lose(state.outcome ? Loss::Kind::answer : Loss::Kind::doubt, state,
-         contract_of(state.request).about(state.request));
-    must_reopen |= state.outcome.has_value();
-  }
-  if (back_to) PLEDGER_TRY(forget_feed(*back_to));
-  save();
-  return must_reopen;
+  if (!has_read_other_seals(recovery->kept)) return has_quick_answers;
+  insist(forget_feed());
+  return true;
 }
 
-Result<> TurningBack::drop_history(const ledger::KeptSeal& kept) {
-  Store& store = parts_.host.store();
-  const uint64_t first = sequence_after(kept.end - 1);
+// A wallet that is behind the kept seal finds out by reading on, and then heeds the recovery again.
+bool TurningBack::has_read_other_seals(const ledger::KeptSeal& kept) const {
+  const Follower& follower = parts_.host.follower();
+  const SharedSeal& head = follower.head();
+  return (follower.failure() && is_contradiction(*follower.failure())) ||
+         follower.progress().seal > kept.number ||
+         (head && head->header.number == kept.number && hash_of(head->header) != kept.hash);
+}
+
+Result<> TurningBack::forget_feed() {
+  spdlog::warn(
+      "a recovery has left out seals that the wallet read. It needs no restore, and reads the "
+      "ledger again");
+  for (const auto& contract : parts_.contracts) PLEDGER_TRY(contract->forget_feed());
+  saved_.is_rereading = true;
+  saved_.first_unchecked = 0;
+  save();
+  parts_.store.put(kOldMembersTable, {}, encode(members_));
+  return parts_.host.follower().forget_all();
+}
+
+bool TurningBack::check_history(std::span<const HistoryEntry> entries) {
+  if (entries.empty()) return true;
+  if (first_unchecked() == HistoryQuery::kNoEnd) return false;
+  const auto shown =
+      parts_.store
+          .saved_history(
+              {.from_sequence = first_unchecked(), .newest_first = false, .limit = entries.size()})
+          .and_then(from_rows);
+  if (!shown || !std::ranges::equal(*shown, entries, is_same_entry)) {
+    insist(drop_unchecked_history());
+    return false;
+  }
+  saved_.first_unchecked = entries.back().sequence + 1;
+  save();
+  return true;
+}
+
+Result<> TurningBack::drop_unchecked_history() {
+  const uint64_t first = std::exchange(saved_.first_unchecked, HistoryQuery::kNoEnd);
+  if (first == HistoryQuery::kNoEnd) return {};
+  save();
+  Store& store = parts_.store;
   const auto entries =
       store.saved_history({.from_sequence = first, .newest_first = false, .limit = SIZE_MAX})
           .and_then(from_rows);
   PLEDGER_TRY(entries);
   std::vector<RequestState> answers;
   for (const HistoryEntry& entry : *entries) {
+    store.erase(OwnRows::kTable, ordered_key(entry.position));
     if (std::holds_alternative<Opening>(entry.what)) continue;
     const bool is_own = std::holds_alternative<Decision>(entry.what);
-    lose(is_own ? Loss::Kind::answer : Loss::Kind::transfer, state_in(entry), entry.about);
+    claims_.add(
+        loss_of(is_own ? Loss::Kind::answer : Loss::Kind::transfer, state_in(entry), entry.about));
     if (is_own) answers.push_back(state_in(entry));
-    store.erase(OwnRows::kTable, ordered_key(entry.position));
   }
   store.append(HistoryRow::erasing_from(first));
   return parts_.book.take_back(answers);
 }
 
-Result<> TurningBack::forget_feed(const ledger::KeptSeal& kept) {
-  spdlog::warn("a recovery has left out the seals after {}, so the wallet reads the ledger again",
-               kept.number);
-  for (const auto& contract : parts_.contracts) PLEDGER_TRY(contract->forget_feed());
-  saved_.rereads_to = kept;
-  return parts_.host.follower().forget_all();
+void TurningBack::on_entry(const HistoryEntry& entry) {
+  if (claims_.empty() || std::holds_alternative<Opening>(entry.what)) return;
+  const auto claim = claims_.strike(state_in(entry), std::holds_alternative<Transfer>(entry.what));
+  if (claim && claim->kind == Loss::Kind::answer)
+    parts_.book.decide_again(claim->state, entry.position);
 }
 
-void TurningBack::on_reread(const SealView& kept) {
+bool TurningBack::may_have_acted_on(const Request& request, const std::string& about) const {
+  return parts_.losses.may_have_acted_on(request, about) || claims_.may_have_acted_on(request);
+}
+
+bool TurningBack::on_seal(const SealView& seal) {
+  if ((claims_.empty() && !is_rereading()) || ledger::epoch_start_of(seal.fields).epoch < epoch())
+    return false;
+  insist(drop_unchecked_history());
+  claims_.conclude();
+  if (!std::exchange(saved_.is_rereading, false)) return false;
+  save();
+  parts_.store.erase(kOldMembersTable, {});
+  review_open_requests(seal);
+  return true;
+}
+
+void TurningBack::review_open_requests(const SealView& head) {
   const notes::Member* self = parts_.host.follower().self();
   const auto is_stranger = [&](const SharedRecord& half) {
-    return half && half->request().to && kept.registry().find(*half->request().to) == nullptr;
+    if (!half || !half->request().to) return false;
+    const notes::Member* other = head.registry().find(*half->request().to);
+    return other == nullptr || (other->id < members_.size() && other->name != members_[other->id]);
   };
   Book::ByTicket open = parts_.book.pending();
   open.insert(parts_.book.held().begin(), parts_.book.held().end());
   for (const auto& [ticket, record] : open) {
     const Request& request = record->request();
     if (is_stranger(record) || is_stranger(record->second)) {
-      lose(Loss::Kind::dropped, record->state());
+      parts_.losses.add(loss_of(Loss::Kind::dropped, record->state()));
       parts_.book.drop(record);
     } else if (self != nullptr && !record->saved.ruling &&
-               !contract_of(request).check(kept, *self, request)) {
+               !contract_of(request).check(head, *self, request)) {
       parts_.host.rule(*record, Outcome::withdrawn);  // Such as the answer to a lost payment.
     }
   }
-  saved_.rereads_to.reset();
-  save();
 }
 
-void TurningBack::lose(Loss::Kind kind, const RequestState& state, std::string about) {
-  const SharedSeal& head = parts_.host.follower().head();
+Loss TurningBack::loss_of(Loss::Kind kind, const RequestState& state, std::string about) const {
   const std::optional<MemberId>& to = state.request.to;
-  const notes::Member* other = head && to ? head->registry().find(*to) : nullptr;
-  parts_.losses.add(
-      {kind, state, std::move(about), other != nullptr ? other->name : "", saved_.epoch});
+  return {kind, state, std::move(about), to && *to < members_.size() ? members_[*to] : "", epoch()};
+}
+
+// Part of the change may be in memory, so nothing more may be saved. A damaged store saves nothing.
+void TurningBack::insist(const Result<>& done) const {
+  if (!done && !parts_.store.storage()->damage())
+    halt(done.error().message.c_str(), __FILE__, __LINE__);
 }
 
 Contract& TurningBack::contract_of(const Request& request) const {
   return *parts_.contracts[parts_.catalogue.index_of_contract(request.operation)];
 }
 
-void TurningBack::save() { parts_.host.store().put(kEpochTable, {}, encode(saved_)); }
+void TurningBack::save() { parts_.store.put(kEpochTable, {}, encode(saved_)); }
 
 }  // namespace pledger::wallet

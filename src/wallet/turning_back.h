@@ -1,13 +1,18 @@
-// Takes a wallet back to the seal that a recovery of the ledger keeps.
+// Holds what a wallet has shown against the ledger that a recovery leaves.
 //
-// Most wallets have read no further, and lose at most their quick answers. One that has drops its
-// later history, and everything that its contracts derive from the feed. It then reads the kept
-// seals again for them alone, so its requests, its earlier history and its clerks' names stay.
+// That ledger need not be a prefix of the one that the wallet knew: the survivors' log may end in
+// other transactions, or the same in another order. So neither a position nor a seal's number says
+// what was kept. Whatever the wallet cannot vouch for becomes a claim, and is lost unless the
+// wallet reads it before the new epoch's first seal.
+//
+// Most wallets' seals are the recovered ledger's, and their claims are only quick answers. Any
+// other erases what its contracts derive from the feed, and reads the ledger again. Its history
+// stays as far as the ledger agrees with it, and the rest becomes claims.
 // Each step that changes what the contracts have loaded ends in a reopening of the wallet.
 #pragma once
 
+#include "wallet/claims.h"
 #include "wallet/contract.h"
-#include "wallet/losses.h"
 #include "wallet/outage.h"
 
 namespace pledger::wallet {
@@ -16,6 +21,7 @@ class TurningBack {
  public:
   struct Parts {
     Host& host;
+    Store& store;
     const Contracts& contracts;
     const Catalogue& catalogue;
     Book& book;
@@ -23,33 +29,50 @@ class TurningBack {
     Losses& losses;
   };
 
-  explicit TurningBack(const Parts& parts) : parts_(parts) {}
+  explicit TurningBack(const Parts& parts) : parts_(parts), claims_(parts.store, parts.losses) {}
   Result<> load();
 
   ledger::Epoch epoch() const { return saved_.epoch; }  // The newest that it has heeded.
+  ledger::Epoch epoch_read() const;                     // That of the follower's head.
   // Heeds the recoveries since then. The follower must have stopped, and the store be durable.
   // Returns whether the wallet must reopen.
-  Result<bool> heed(const ledger::ValidatorSet& validators);
+  bool heed(const ledger::ValidatorSet& validators);
 
-  // While this is set, the seals up to that one are for the contracts alone.
-  const std::optional<ledger::KeptSeal>& rereads_to() const { return saved_.rereads_to; }
-  // Call it when they have read that seal, and then reopen.
-  void on_reread(const SealView& kept);
+  // While it is, contracts know of no request.
+  bool is_rereading() const { return saved_.is_rereading; }
+  // The history from this sequence on has yet to be held against the ledger.
+  uint64_t first_unchecked() const { return saved_.first_unchecked; }
+  // Whether a seal's entries are the next in the history. If not, the rest of it becomes claims.
+  bool check_history(std::span<const HistoryEntry> entries);
+  // Call it before any other entry is recorded. If the wallet had given its outcome, the book gets
+  // that back.
+  void on_entry(const HistoryEntry& entry);
+  // Whether a clerk may have acted on an answer to the same question that the ledger lacks.
+  bool may_have_acted_on(const Request& request, const std::string& about) const;
+  // Call it before each seal's rows are read. Returns whether the wallet must reopen after them.
+  bool on_seal(const SealView& seal);
 
  private:
   struct Saved {
     ledger::Epoch epoch = 0;
-    std::optional<ledger::KeptSeal> rereads_to;
+    bool is_rereading = false;
+    uint64_t first_unchecked = HistoryQuery::kNoEnd;
   };
 
-  Result<> drop_history(const ledger::KeptSeal& kept);
-  Result<> forget_feed(const ledger::KeptSeal& kept);
-  void lose(Loss::Kind kind, const RequestState& state, std::string about = {});
+  bool has_read_other_seals(const ledger::KeptSeal& kept) const;
+  Result<> forget_feed();
+  Result<> drop_unchecked_history();
+  void review_open_requests(const SealView& head);
+  Loss loss_of(Loss::Kind kind, const RequestState& state, std::string about = {}) const;
+  void insist(const Result<>& done) const;
   Contract& contract_of(const Request& request) const;
   void save();
 
   Parts parts_;
+  Claims claims_;
   Saved saved_;
+  // By id, as the wallet knew them. The recovered ledger may lack one, or give its id to another.
+  std::vector<std::string> members_;
 };
 
 }  // namespace pledger::wallet

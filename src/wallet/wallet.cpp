@@ -60,7 +60,7 @@ class RunningWallet final : public Wallet, Host {
                },
                std::bind_front(&RunningWallet::check, this),
                std::bind_front(&RunningWallet::on_entered, this)}),
-        reader_({ports_.loop, *this, contracts_, catalogue_, store_, book_, observers_, losses_,
+        reader_({ports_.loop, *this, contracts_, catalogue_, store_, book_, observers_,
                  turning_back_, [this] { reopen(); }}) {}
 
   Result<> open() {
@@ -97,7 +97,7 @@ class RunningWallet final : public Wallet, Host {
       if (!catalogue_.knows(record->request().operation)) {
         return fail("unknown_version", "the store has a request of a contract that is not known");
       }
-      if (!turning_back_.rereads_to()) on_entered(record);
+      if (!turning_back_.is_rereading()) on_entered(record);
     }
     follower_->catch_up([this] { on_ready(); });
     return {};
@@ -105,8 +105,9 @@ class RunningWallet final : public Wallet, Host {
 
   bool ready() const override { return is_ready_; }
   bool is_open() const override {
-    return is_ready_ || (has_waited_for_quorum_ && !is_closing_ && follower_->was_level() &&
-                         follower_->self() != nullptr && check_may_act_());
+    return is_ready_ ||
+           (has_waited_for_quorum_ && !is_closing_ && follower_->was_level() &&
+            !turning_back_.is_rereading() && follower_->self() != nullptr && check_may_act_());
   }
   bool is_at_rest() const override {
     if (is_closing_ || !store_.is_all_saved() || !outbox_->is_empty()) return false;
@@ -211,6 +212,9 @@ class RunningWallet final : public Wallet, Host {
     outbox_->wake();
   }
   const Losses& losses() const override { return losses_; }
+  bool knows_its_losses() const override {
+    return turning_back_.epoch_read() >= client_.validators().set()->epoch();
+  }
   void confirm_losses() override {
     PLEDGER_CHECK(is_ready_);
     losses_.confirm();
@@ -275,9 +279,7 @@ class RunningWallet final : public Wallet, Host {
   // Those who waited run in this task, so that what they carry over comes before any new order.
   void on_ready() {
     if (is_closing_) return;
-    if (turning_back_.rereads_to() || turning_back_.epoch() < client_.validators().set()->epoch()) {
-      return follower_->catch_up([this] { on_ready(); });
-    }
+    if (!knows_its_losses()) return follower_->catch_up([this] { on_ready(); });
     outage_.on_caught_up(/*is_store_old=*/!check_may_act_());
     is_ready_ = true;
     book_.on_caught_up();
@@ -288,11 +290,7 @@ class RunningWallet final : public Wallet, Host {
   void on_recovery() {
     store_.when_durable([this] {
       if (is_closing_) return;
-      const Result<bool> must_reopen = turning_back_.heed(*client_.validators().set());
-      if (!must_reopen && store_.storage()->damage()) return;
-      // Part of the change may be in memory, so nothing more may be saved.
-      if (!must_reopen) halt(must_reopen.error().message.c_str(), __FILE__, __LINE__);
-      *must_reopen ? reopen() : follower_->go_on();
+      turning_back_.heed(*client_.validators().set()) ? reopen() : follower_->go_on();
     });
   }
 
@@ -383,7 +381,7 @@ class RunningWallet final : public Wallet, Host {
                    contract_of(record->request()).on_entered(record);
                  }};
   Losses losses_{store_, catalogue_};
-  TurningBack turning_back_{{*this, contracts_, catalogue_, book_, outage_, losses_}};
+  TurningBack turning_back_{{*this, store_, contracts_, catalogue_, book_, outage_, losses_}};
   Desk desk_;
   Reader reader_;
   std::unique_ptr<Follower> follower_;

@@ -175,6 +175,8 @@ class Wallet {
 
   // While any is unconfirmed, the wallet takes no new request and sends nothing.
   virtual const Losses& losses() const = 0;
+  // False from when it hears of a recovery until it has read all that the recovery kept.
+  virtual bool knows_its_losses() const = 0;
   // The wallet must be ready, since the list may change until then.
   virtual void confirm_losses() = 0;
   // For the banks, when they draft a recovery.

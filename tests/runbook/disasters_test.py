@@ -3,7 +3,6 @@ used to recover. The clerks' own record of their answers is then held against th
 
 import itertools
 import json
-import os
 import unittest
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -92,7 +91,6 @@ class DisastersTest(unittest.TestCase):
             running[0].run("pledger status --settled --may-fail 4 --wait 120")
         self.expect_the_record(lost[0])
 
-    @unittest.skipUnless(os.environ.get("OPEN_BUGS"), "it fails: see journal/bugs/TRUST-11")
     def test_the_majority_lives_on_behind_a_partition(self) -> None:
         site = self.site
         site.set_up()

@@ -197,15 +197,18 @@ void TestLedger::absorb(const ledger::SealFiles& files) {
   keep({.files = files});
 }
 
-void TestLedger::recover(const ledger::ValidatorSet& validators, ledger::SignedUpdate& link) {
-  auto& [terms, endorsements] = link.recovery.value();
+void TestLedger::go_back_to(ledger::SealNumber last) {
   std::vector<ledger::Seal> kept = std::exchange(seals_, {});
-  kept.resize(terms.kept.number);
+  kept.resize(last);
   leaves_.clear();
   ledger_.reset();
   ledger_.emplace(id_, spent_.emplace());
   for (ledger::Seal& seal : kept) absorb(ledger::encode_seal(seal));
+}
 
+void TestLedger::recover(const ledger::ValidatorSet& validators, ledger::SignedUpdate& link) {
+  auto& [terms, endorsements] = link.recovery.value();
+  go_back_to(terms.kept.number);
   const ledger::UpdateHash hash = hash_of(validators.ledger(), link.update, terms);
   endorsements.clear();
   for (const notes::Member& member : state_->registry().members()) {

@@ -75,6 +75,7 @@ class TestLedger {
   void seal(bool even_if_empty = false);
   // Takes a seal that was made elsewhere.
   void absorb(const ledger::SealFiles& files);
+  void go_back_to(ledger::SealNumber last);
   // Goes back to the seal that the link keeps, has every bank sign the link, and begins its epoch.
   // `plan` is of no use from then on.
   void recover(const ledger::ValidatorSet& validators, ledger::SignedUpdate& link);

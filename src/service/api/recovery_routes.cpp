@@ -21,6 +21,7 @@ json loss_json(const Context& context, const Views& views, const Loss& loss) {
                {"was", state.outcome ? json(to_string(status_of(state))) : json()},
                {"receipt", state.outcome ? json{{"position", state.position}} : json()},
                {"may_have_been_wired", context.wallet.losses().may_have_acted_on(loss)}});
+  if (loss.moved_to) view["new_receipt"] = {{"position", *loss.moved_to}};
   return view;
 }
 
@@ -35,18 +36,21 @@ Result<> show_recovery(Context& context, const Call::Ptr& call) {
 
   const Views views = context.views();
   json lost = json::array();
+  json moved = json::array();
   auto next = losses.all().upper_bound(after);
-  for (; next != losses.all().end() && lost.size() < limit; ++next) {
-    lost.push_back(loss_json(context, views, next->second));
+  for (; next != losses.all().end() && lost.size() + moved.size() < limit; ++next) {
+    (next->second.moved_to ? moved : lost).push_back(loss_json(context, views, next->second));
   }
   json reply{
       {"epoch", context.wallet.client().validators().set()->epoch()},
       {"seal", nullptr},
       {"certificate", *certificate ? json(to_hex(encode_certificate(**certificate))) : json()},
+      {"checking", !context.wallet.knows_its_losses()},
       {"stopped", !losses.check_confirmed()},
       {"last", losses.last()},
-      {"next_after", next == losses.all().end() ? json() : lost.back()["number"]}};
+      {"next_after", next == losses.all().end() ? json() : json(std::prev(next)->first)}};
   reply["lost"] = std::move(lost);
+  reply["moved"] = std::move(moved);
   if (const wallet::Follower& follower = context.wallet.follower(); follower.is_certified()) {
     const ledger::SealHeader& header = follower.head()->header;
     reply["seal"] = {

@@ -6,6 +6,7 @@ namespace {
 
 using consortium::kAlder;
 using consortium::kMill;
+using consortium::kPress;
 using ::testing::ElementsAre;
 
 void cut_off(TestService& party, bool is_cut_off = true) {
@@ -41,6 +42,13 @@ class Recovered : public Story {
     EXPECT_EQ(enter(order).status, 200);
     loop.run_for(1s);
     return ledger.anchor().seal;
+  }
+  ledger::Record last_record() { return ledger::records_of(ledger.seals().back()).value().back(); }
+  notes::Seed admit_bank(const std::string& name) {
+    notes::Seed seed = notes::random_seed();
+    const notes::SpendingKey key = notes::spending_key(seed);
+    ledger.enact(consortium::Admit{{consortium::enrolment_of(name, notes::Role::bank, key)}});
+    return seed;
   }
   // Only a wallet that knows each of its notes, and their paths, can do this.
   void expect_can_spend_all() {
@@ -138,9 +146,7 @@ TEST_F(Recovered, AWalletThatIsAheadOfTheNewLedgerAndSawNoOutageLearnsOfIt) {
 
 TEST_F(Recovered, ARequestToAMemberWhoseAdmissionWasLostIsDropped) {
   const ledger::SealNumber kept = seal_after(draw("KEPT", "10"));
-  const notes::Seed seed = notes::random_seed();
-  ledger.enact(consortium::Admit{
-      {consortium::enrolment_of("elm", notes::Role::bank, notes::spending_key(seed))}});
+  admit_bank("elm");
   loop.run_for(1s);
   seal_after({{"operation", "pay"}, {"ref", "P"}, {"amount", "1"}, {"counterparty", "elm"}});
   recover(*this, kept);
@@ -148,6 +154,135 @@ TEST_F(Recovered, ARequestToAMemberWhoseAdmissionWasLostIsDropped) {
   EXPECT_THAT(losses_of(*this), ElementsAre("answer pay P", "dropped pay P"));
   confirm_losses(*this);
   expect_can_spend_all();
+}
+
+// The survivors' log ended otherwise than the majority's, from which the wallet had its answers.
+// Each letter is a transaction: the mill's draw `A`, a grant `G` to it, or another's `x`. A `|`
+// ends a seal. The majority had "A|B|G|", where `B` is another draw.
+enum class Sight : uint8_t { quick_answers, seals };
+using Rivalry = std::tuple<std::string, Sight, /*crash_after=*/int>;
+
+class RivalEnding : public Recovered, public ::testing::WithParamInterface<Rivalry> {};
+
+TEST_P(RivalEnding, EachAnswerIsInTheLedgerOrListedAndTakesEffectOnce) {
+  const auto [ending, sight, crash_after_ms] = GetParam();
+  const ledger::SealNumber common = seal_after(draw("KEPT", "10"));
+  const ledger::Position first = ledger.seals().back().header.end;
+  if (sight == Sight::quick_answers) {
+    for (auto& relay : network.relays) relay.stuck_at = common;
+  }
+  seal_after(draw("A", "1"));
+  const ledger::Record draw_a = last_record();
+  if (sight == Sight::seals) {
+    seal_after(draw("B", "2"));
+    ledger.commit(kAlder, {pool::Operation::grant, "G", {5000}, kMill});
+    loop.run_for(1s);
+  }
+
+  cut_off(*this);
+  loop.run_for(5s);
+  ledger.go_back_to(common);
+  std::map<char, ledger::Position> places;
+  for (ledger::Position next = first; const char step : ending) {
+    if (step == '|') {
+      ledger.seal(/*even_if_empty=*/true);
+      continue;
+    }
+    const notes::MemberId member = step == 'G' ? kAlder : kPress;
+    const pool::LedgerRequest request =
+        step == 'G' ? pool::LedgerRequest{pool::Operation::grant, "G", {5000}, kMill}
+                    : pool::LedgerRequest{pool::Operation::draw, std::to_string(next), {1}};
+    const ledger::Record record =
+        step == 'A' ? draw_a : ledger.prove(member, ledger.plan(member, {{request}})).value();
+    ASSERT_EQ(ledger.submit(record)->verdict, ledger::Verdict::committed);
+    places[step] = next++;
+  }
+  network.recover(ledger.anchor().seal);
+  cut_off(*this, false);
+  if (crash_after_ms > 0) {
+    loop.run_for(crash_after_ms * 1ms);
+    cut_power_and_restart();
+  }
+  loop.run_for(20s);
+
+  std::vector<std::string> lost;
+  std::vector<std::string> moved;
+  for (ledger::Position shown = first;
+       const char step : std::string(sight == Sight::seals ? "ABG" : "A")) {
+    if (!places.contains(step)) lost.push_back({step});
+    if (places.contains(step) && places[step] != shown) moved.push_back({step});
+    ++shown;
+  }
+  const json recovery = get("/v1/recovery");
+  const auto refs_in = [&](const char* list) {
+    std::vector<std::string> refs;
+    for (const json& loss : recovery.value(list, json::array())) refs.push_back(loss["ref"]);
+    return refs;
+  };
+  EXPECT_EQ(refs_in("lost"), lost);
+  // A crash forgets the receipt of a quick answer.
+  if (sight == Sight::seals || crash_after_ms == 0) {
+    EXPECT_THAT(refs_in("moved"), ::testing::UnorderedElementsAreArray(moved));
+  }
+  EXPECT_EQ(get("/v1/session")["restored"], false);
+
+  confirm_losses(*this);
+  EXPECT_EQ(drawn(), sight == Sight::seals ? "313.00" : "311.00");
+  const json answer = enter(draw("A", "1")).json();
+  EXPECT_EQ(answer["entered_by"], "enterer");
+  if (places.contains('A')) {
+    EXPECT_EQ(answer["receipt"]["position"], places['A']);
+  }
+  expect_can_spend_all();
+}
+
+INSTANTIATE_TEST_SUITE_P(Recovered, RivalEnding,
+                         ::testing::Combine(::testing::Values("x|", "A|", "xA|", "AxG|", "x|x|x|",
+                                                              "x|G|x|x|A|"),
+                                            ::testing::Values(Sight::quick_answers, Sight::seals),
+                                            ::testing::Values(0, 300, 1100)));
+
+TEST_F(Recovered, ARefusalThatIsKeptWhileItsNextTryIsLostIsNotListed) {
+  const ledger::SealNumber common = seal_after(draw("KEPT", "10"));
+  seal_after(draw("A", "9000"));
+  const ledger::Record refusal = last_record();
+  json again = draw("A", "1");
+  again["try_again"] = true;
+  seal_after(again);
+  ledger.go_back_to(common);
+  ASSERT_EQ(ledger.submit(refusal)->verdict, ledger::Verdict::committed);
+  ledger.seal();
+  network.recover(ledger.anchor().seal);
+  loop.run_for(20s);
+  EXPECT_THAT(losses_of(*this), ElementsAre("answer draw A"));
+  EXPECT_EQ(get("/v1/history")["entries"][0]["entered_by"], "enterer");
+  EXPECT_EQ(get("/v1/session")["restored"], false);
+  confirm_losses(*this);
+  EXPECT_EQ(drawn(), "311.00");
+}
+
+TEST_F(Recovered, AReceiptOfTheOldEpochIsNotBelievedAfterwards) {
+  recover(*this, seal_after(draw("KEPT", "10")));
+  loop.run_for(20s);
+  for (auto& validator : network.validators) {
+    validator.lie = [](protocol::Reply& reply) {
+      if (reply.answer == protocol::Answer::judged) reply.receipt.position = 99;
+    };
+  }
+  EXPECT_GE(enter(draw("NEW", "1")).json()["receipt"]["position"], 10'000'000'000);
+}
+
+TEST_F(Recovered, NoPaymentGoesToAnotherMemberWhoHasTheLostOnesNumber) {
+  const ledger::SealNumber common = seal_after(draw("KEPT", "10"));
+  admit_bank("elm");
+  loop.run_for(1s);
+  seal_after({{"operation", "pay"}, {"ref", "P"}, {"amount", "1"}, {"counterparty", "elm"}});
+  ledger.go_back_to(common);
+  ledger.add_seed(admit_bank("fir"));
+  network.recover(ledger.anchor().seal);
+  loop.run_for(20s);
+  EXPECT_THAT(losses_of(*this), ElementsAre("answer pay P", "dropped pay P"));
+  EXPECT_EQ(get("/v1/recovery")["lost"][0]["counterparty"], "elm");
 }
 
 // A bank whose clerk has been told to wire a payment of the mill's.
@@ -191,6 +326,22 @@ TEST_F(RecoveredBank, NobodyIsToldToWireAPaymentWhoseAcceptanceWasLost) {
   EXPECT_EQ(again["status"], "committed");
   EXPECT_EQ(again["wire"]["by"], "unknown");
   EXPECT_THAT(again["wire"].value("message", ""), ::testing::HasSubstr("recovery"));
+}
+
+TEST_F(RecoveredBank, NorWhenTheSurvivorsHadThePaymentUnderAnotherId) {
+  const ledger::Record paid =
+      ledger::records_of(ledger.seals().at(before_acceptance - 1)).value().back();
+  ledger.go_back_to(before_payment);
+  for (const char* ref : {"X", "Y"}) ledger.commit(kPress, {pool::Operation::draw, ref, {1}});
+  ASSERT_EQ(ledger.submit(paid)->verdict, ledger::Verdict::committed);
+  ledger.seal();
+  network.recover(ledger.anchor().seal);
+  loop.run_for(20s);
+  EXPECT_THAT(losses_of(*this), ElementsAre("answer accept " + first_id.get<std::string>()));
+  EXPECT_EQ(call("viewer", "GET /v1/recovery").json()["moved"][0]["ref"], "INV-7");
+  confirm_losses(*this);
+  ASSERT_NE(newest_payment(), first_id);
+  EXPECT_EQ(accept(newest_payment())["wire"]["by"], "unknown");
 }
 
 TEST_F(RecoveredBank, NorWhenThePaymentWasLostTooAndComesAgainUnderANewId) {

@@ -269,8 +269,13 @@ void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
     const bool moves_real_money = std::ranges::any_of(attempt.items, [&](const auto& item) {
       return parts_.book.clerk_acts_on({item.first->request(), item.second});
     });
-    return moves_real_money ? await_certified_seal(attempt, receipt.position)
-                            : on_commit(attempt, receipt.position);
+    // The wallet may have listed its losses since an earlier epoch's validator said this.
+    const ledger::SharedSet validators = parts_.client.validators().set();
+    const ledger::SignedUpdate* link = validators->last_recovery();
+    const bool may_be_lost =
+        link != nullptr && receipt.position < link->recovery->terms.first_position;
+    return moves_real_money || may_be_lost ? await_certified_seal(attempt, receipt.position)
+                                           : on_commit(attempt, receipt.position);
   }
   // Proving again before the wallet has read the cause would only fail again.
   attempt.stage = Stage::failed;

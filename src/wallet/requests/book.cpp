@@ -232,7 +232,11 @@ Result<> Book::take_back(std::span<const RequestState> answers) {
       again.push_back({{.state = std::move(state), .ruling = ruling}});
     }
   }
-  for (OpenRequest& request : again) add(std::move(request), /*has_rank=*/true);
+  for (OpenRequest& request : again) {
+    const SharedRecord record = add(std::move(request), /*has_rank=*/true);
+    record->is_from_earlier_run = true;
+    if (record->second) record->second->is_from_earlier_run = true;
+  }
   // No root from before the recovery is valid, so nothing that was admitted can still commit.
   for (const auto& [rank, record] : later) {
     record->saved.state.outcome.reset();
@@ -240,6 +244,13 @@ Result<> Book::take_back(std::span<const RequestState> answers) {
     place(*record, take_rank(), std::nullopt);
   }
   return {};
+}
+
+void Book::decide_again(RequestState answer, ledger::Position position) {
+  const Decision decision{answer.request, std::exchange(answer.outcome, std::nullopt).value()};
+  // It is not pending if it has a later round.
+  if (!find_unsealed(decision.request)) add({{.state = std::move(answer)}}, /*has_rank=*/true);
+  decide(decision, position);
 }
 
 void Book::drop(const SharedRecord& record) {

@@ -70,6 +70,8 @@ class Book {
   // has no later round is pending again, ahead of all others, and a refusal will be made again.
   // After this and `drop`, contracts must be opened afresh.
   Result<> take_back(std::span<const RequestState> answers);
+  // The recovered ledger has an answer that was taken back. `archive` must follow.
+  void decide_again(RequestState answer, ledger::Position position);
   void drop(const SharedRecord& record);
   // An earlier run of this very wallet, which a restore has made it forget, may have named any root
   // that the ledger had by now.

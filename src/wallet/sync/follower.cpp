@@ -1,6 +1,7 @@
 #include "wallet/sync/follower.h"
 
 #include "ledger/system_fields.h"
+#include "wallet/sync/chain.h"
 #include "wallet/sync/saved_updates.h"
 #include "wallet/sync/scan_source.h"
 
@@ -21,7 +22,8 @@ class FeedFollower final : public Follower {
     if (is_certified())
       ports_.client.validators().note_governors(ledger::governors_hash(head()->fields));
     PLEDGER_TRY(updates_.load(ports_.client));
-    const SourceParts parts{ports_, keyring_, applier_, first_confirmed_, failure_};
+    const SourceParts parts{ports_,           keyring_, applier_,
+                            first_confirmed_, failure_, [this] { on_contradicted(); }};
     source_ = ports_.source ? ports_.source(parts) : scan_source(parts);
     source_->start();
     ports_.client.observe_validators(lifetime_.guard([this](const ledger::ValidatorSet& set) {
@@ -95,6 +97,12 @@ class FeedFollower final : public Follower {
         lifetime_.guard([this] { ports_.on_recovery ? ports_.on_recovery() : go_on(); }));
   }
 
+  // The seals that a recovery keeps may be rivals of those that the old validators certified.
+  void on_contradicted() {
+    if (ports_.on_recovery && head() && ledger::epoch_start_of(head()->fields).epoch < epoch_)
+      on_recovery();
+  }
+
   const FollowerPorts ports_;
   Keyring keyring_;
   Applier applier_;
@@ -108,6 +116,8 @@ class FeedFollower final : public Follower {
 };
 
 }  // namespace
+
+bool is_contradiction(const Error& failure) { return failure.code == contradiction({}).code; }
 
 Result<std::unique_ptr<Follower>> Follower::open(const FollowerPorts& ports,
                                                  const ledger::LedgerId& ledger,

@@ -59,7 +59,7 @@ struct FollowerPorts {
   std::function<void()> on_starting_over = {};
   // The validators are in a later epoch than this one. The follower has stopped until `go_on`,
   // since listeners may have seen seals that were left out. Without the callback it goes on by
-  // itself.
+  // itself. It is called again if the seals that were kept then contradict those.
   ledger::Epoch epoch = 0;
   std::function<void()> on_recovery = {};
   // Without it, the follower reads scan files.
@@ -123,5 +123,8 @@ class Follower {
   // act fails its check.
   virtual const std::optional<Error>& failure() const = 0;
 };
+
+// Whether a follower stopped because a certificate contradicts a seal that it had applied.
+bool is_contradiction(const Error& failure);
 
 }  // namespace pledger::wallet

@@ -81,12 +81,16 @@ class ScanSource final : public SealSource {
     if (!seal && seal.error().code == kUncertified) return read_again();
     if (!seal) {
       parts_.failure = seal.error();
+      if (is_contradiction(seal.error())) parts_.on_contradicted();
       return work_off_backlog();
     }
     waypoints_certificate_.reset();
     const ledger::SealHeader& cursor = applier_.bookmark().cursor();
     has_rival_ |= (*seal)->header.number == cursor.number && (*seal)->header != cursor;
-    if (has_rival_ && (*seal)->is_certified) parts_.failure = contradiction(cursor.number);
+    if (has_rival_ && (*seal)->is_certified) {
+      parts_.failure = contradiction(cursor.number);
+      parts_.on_contradicted();
+    }
     if (has_rival_) return parts_.failure ? void() : feed_->acknowledge(**seal);
     // Those that were applied before a restart are fetched, checked and searched like the rest, or
     // the requests for them would show where the cursor is.

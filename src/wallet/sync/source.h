@@ -13,6 +13,8 @@ struct SourceParts {
   // The answer to the follower's first Confirm, which says where catching up ends.
   const std::optional<protocol::Reply>& first_confirmed;
   std::optional<Error>& failure;  // A source sets it when it stops for good.
+  // It then calls this, if a certificate contradicts a seal that has been applied.
+  std::function<void()> on_contradicted;
 
   bool is_after_start(ledger::Position end) const {
     return first_confirmed && end >= first_confirmed->receipt.position;
