@@ -744,7 +744,7 @@ paths:
     get:
       operationId: listSetbacks
       x-role: view
-      summary: The rows that now stand refused, rejected, in conflict, returned or not kept.
+      summary: The rows that now stand refused, rejected, in conflict, returned or not kept, or whose line was switched back.
       parameters: &page-of-rows
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 200000}}
         - {name: after, in: query, description: The last row of a page., schema: {type: integer}}
@@ -1770,7 +1770,10 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer}
+    token:
+      type: http
+      scheme: bearer
+      description: A clerk's. The lock, proposals, consents and the viewing key also take the one that `--seed-file` derives from the party's seed.
 
   parameters:
     wait:

@@ -8,7 +8,7 @@ Two faults were left. A sound copy that had been stopped counted as restored ([O
 
 ## The design
 
-- A *copy* is one of a party's wallets, with its own clerks. It keeps its id through restores. `--beside` makes a new one.
+- A *copy* is one of a party's wallets, with its own clerks. It keeps its id through restores. `wallet restore` and `reset-admin --beside` make a new one.
 - A restored store's first mark is a *declaration*. It replaces the other stores of its copy, or of all copies if it comes from the seed and so does not know which it is.
 - A store is stale if the ledger has a declaration that replaces it, or a transaction of its own that it lacks. Whether it was running has no part in that.
 - `reset-admin`, `restore` and `init` ask the ledger for its position, and save it with the credentials. A sign before that position spares `admin`, and a later one does not.
@@ -31,16 +31,28 @@ None of these was built.
 
 ## What the first draft got wrong
 
-A thief of the seed can restore it and confirm, again and again, and each declaration ends the true wallet's credentials. The party needs those to lock itself. So "replaces all" spares a copy that has not declared itself yet, whose id the thief cannot know, and the runbook gives `reset-admin --beside`.
-
 A removed administrator who reaches an image before it has caught up can give `admin` a token, which the restore would then spare. Release 0.4 had that too. A change by any other clerk now ends the sparing.
 
 A store from 0.4 got its place from any mark of its own, also from one that it read while catching up. If it had stopped just after a change of clerks, it then missed a successor that 0.4 had restored, and went on with its old tokens.
 An upgrade of real wallets showed that. Such a store now gets its place only from a request that ends after it has caught up.
 
+## A thief of the seed
+
+At first `wallet restore` replaced all unless it was given `--beside`. But that verb is how the manual had always made a second copy, so three scripts that followed it ended the first copy's tokens, and the two copies then unseated each other at every confirmation.
+It now runs beside the others unless it is given `--replace`.
+
+A thief can give that too, again and again, and each declaration ends the credentials that the party needs to lock itself. No store can tell that declaration from its owner's.
+So the four calls that lead to a new key also take a token that is derived from the seed: the lock, the viewing key, the proposal and the consent. Nothing on the ledger ends that token, and it allows nothing that the seed does not.
+
+| Other way | Why not |
+| --- | --- |
+| Stop the wallet and run `reset-admin --beside`, whose new copy no thief can name | This was built first. It is a second procedure for the worst hour, and needs the wallet's machine |
+| Let an administrator's ended token still lock and consent | A removed administrator could then lock the party through any old image |
+| Let a wallet that is running ignore a declaration | That is the guess from timing again, and a machine that is given up while it runs would keep its clerks |
+
 ## What it costs
 
-- A second copy needs `--beside`. Without it, the first change there ends the first copy's tokens, even while that runs. Tests and scripts that make a second copy now give that option, and check what they did before.
+- A lost wallet that is rebuilt by a plain `wallet restore` is replaced by nothing, so an image of it with all its marks would serve its old clerks. The runbook rebuilds one with `wallet init`, which replaces all, and `restore` says when to give `--replace`.
 - The three commands wait up to four seconds for a ledger that is out of reach, and warn. Credentials that could not be dated end if the store has any earlier restore still to read, and `reset-admin` must be run again.
 - Two copies that 0.4 made both count as the first copy. Restoring one replaces the other, once, after which `reset-admin --beside` parts them.
 

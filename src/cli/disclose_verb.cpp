@@ -2,6 +2,7 @@
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
+#include "cli/seed_calls.h"
 #include "cli/verbs.h"
 #include "disclosure/statement_file.h"
 #include "service/cli/document_files.h"
@@ -172,7 +173,8 @@ void add_disclose_verb(CLI::App& app) {
                        auto action) -> CLI::App& {
     CLI::App& verb = *disclose.add_subcommand(name, help);
     verb.add_option(file, options->file, "The file")->required();
-    on_call(verb, [=](const Caller& caller) { return action(caller, *options); });
+    const auto on = std::string_view(name) == "key" ? on_call_by_clerk_or_seed : on_call;
+    on(verb, [=](const Caller& caller) { return action(caller, *options); });
     return verb;
   };
   const char* key_help = "A file with the party's viewing key; the wallet's own by default";

@@ -1,5 +1,6 @@
 // `pledger govern propose`: one verb for each measure.
 #include "cli/govern_calls.h"
+#include "cli/seed_calls.h"
 #include "cli/verbs.h"
 #include "service/cli/document_files.h"
 
@@ -18,7 +19,7 @@ CLI::App& add_measure(
   auto expires = std::make_shared<std::string>();
   verb.add_option("--out", *out, "The proposal to write")->required();
   verb.add_option("--expires", *expires, "When it lapses, in RFC 3339; in two weeks by default");
-  on_call(verb, [=](const Caller& caller) {
+  on_call_by_clerk_or_seed(verb, [=](const Caller& caller) {
     Result<json> body = fields();
     if (body) (*body)["action"] = action;
     if (body && !expires->empty()) (*body)["expires"] = *expires;

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/govern_calls.h"
+#include "cli/seed_calls.h"
 #include "cli/verbs.h"
 #include "consortium/documents.h"
 #include "service/cli/document_files.h"
@@ -77,12 +78,13 @@ void add_steps(CLI::App& govern) {
                             "This would be");
           });
 
-  on_call(add_step(govern, *options, "consent",
-                   "Add this member's consent to its new key or its retirement"),
-          [options](const Caller& caller) {
-            return post_act(caller, "consents", body_with_proposal(options->proposal),
-                            "Consented to", "proposal", options->proposal);
-          });
+  on_call_by_clerk_or_seed(add_step(govern, *options, "consent",
+                                    "Add this member's consent to its new key or its retirement"),
+                           [options](const Caller& caller) {
+                             return post_act(caller, "consents",
+                                             body_with_proposal(options->proposal), "Consented to",
+                                             "proposal", options->proposal);
+                           });
 
   CLI::App& sign = add_step(govern, *options, "sign", "As a bank, sign a proposal");
   sign.add_option("--out", options->out, "The signature to write")->required();

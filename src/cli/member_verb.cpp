@@ -5,6 +5,7 @@
 
 #include "base/descriptor.h"
 #include "cli/member_files.h"
+#include "cli/seed_calls.h"
 #include "cli/verbs.h"
 #include "consortium/documents.h"
 #include "consortium/member_keys.h"
@@ -137,8 +138,9 @@ void add_member_verb(CLI::App& app) {
   verb->add_option("--replaces", options->replaced,
                    "For a member's new key, the file with its present viewing key");
   on_run(*verb, [options] { return make_keys(*options); });
-  on_call(*member.add_subcommand("lock", "Stop this member's seed from doing anything, for good"),
-          lock);
+  on_call_by_clerk_or_seed(
+      *member.add_subcommand("lock", "Stop this member's seed from doing anything, for good"),
+      lock);
 }
 
 }  // namespace pledger::cli

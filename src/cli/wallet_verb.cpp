@@ -55,9 +55,10 @@ Result<> init(InitOptions options) {
     fmt::print(
         "Once it runs, add its clerks and policy, and then: pledger wallet confirm-restore\n{}\n",
         options.restore.is_beside
-            ? "It will run beside the party's other wallets."
+            ? "It will run beside the party's other wallets. To take the place of a lost one, make "
+              "it with --replace."
             : "From the first of those changes it replaces the party's other wallets, whose tokens "
-              "end. For a second copy, give --beside.");
+              "end.");
   }
   return {};
 }
@@ -69,7 +70,7 @@ CLI::Option* add_path(CLI::App& verb, const char* name, fs::path& path, const ch
 
 void add_init(CLI::App& wallet, const char* name, const char* help, bool is_restore) {
   auto options = std::make_shared<InitOptions>();
-  options->restore.is_restore = is_restore;
+  options->restore = {.is_restore = is_restore, .is_beside = is_restore};
   Config& config = options->wallet.config;
   CLI::App& verb = *wallet.add_subcommand(name, help);
   verb.add_option("folder", options->folder, "Where to put it")->required();
@@ -85,7 +86,11 @@ void add_init(CLI::App& wallet, const char* name, const char* help, bool is_rest
   add_addresses(verb, "--validator", config.validators, "Without relays: each, in order");
   verb.add_option("--listen", options->listen, "Where to serve clerks")->capture_default_str();
   verb.add_option("--host", options->wallet.hosts, "Each name by which clerks reach it");
-  if (is_restore) verb.add_flag("--beside", options->restore.is_beside, kBesideHelp);
+  if (is_restore) {
+    verb.add_flag(
+        "--beside,!--replace", options->restore.is_beside,
+        "Run beside the party's other wallets, which is the default, or end their tokens");
+  }
   on_run(verb, [options] { return init(*options); });
 }
 

@@ -83,7 +83,7 @@ def second_copy(cluster: LocalCluster) -> Iterator[tuple[Client, Gate]]:
         pledger("wallet", "restore", folder, "--seed-file", folder / "seed", "--passphrase-file",
                 folder / "passphrase", "--charter", cluster.folder / "charter",
                 "--relay", gate.address, "--relay-authority", first / "office-certificate.pem",
-                "--relay-certificate", first / "member.pem", "--listen", address, "--beside")
+                "--relay-certificate", first / "member.pem", "--listen", address)
         configure(folder / "wallet.toml", proving_ms=20)
         with cluster.wallet_run_by_hand(folder):
             eventually(lambda: is_ready(address, folder), "the second copy")

@@ -286,7 +286,7 @@ class WalletGroupTest(unittest.TestCase):
         address = reserve_address(self.cluster.ports)
         pledger("wallet", "restore", copy, "--seed-file", copy / "seed", "--passphrase-file",
                 copy / "passphrase", "--charter", layout / "charter", "--validator", validator,
-                "--listen", address)
+                "--listen", address, "--replace")
         configure(copy / "wallet.toml", proving_ms=20)
         self.start()
         first = self.leader()

@@ -1,6 +1,7 @@
 """A member's seed is stolen and used, and the member carries on under a new key."""
 
 import unittest
+from collections.abc import Sequence
 from typing import Any
 
 from local_cluster import eventually, pledger
@@ -21,17 +22,20 @@ class LeakedSeedTest(unittest.TestCase):
         entries = self.world.ask(wallet, "wallet", "history")["entries"]
         return [(entry["operation"], entry["amount"], entry["receipt"]) for entry in entries]
 
-    def replace_key(self, old: str, new: str, name: str, role: str, start_first: bool) -> None:
+    def replace_key(self, old: str, new: str, name: str, role: str, start_first: bool,
+                    by_seed: Sequence[str] = ()) -> None:
         world = self.world
         keys = world.folder / new / "keys"
         said = pledger("member", "keys", "--dir", keys, "--name", name, "--role", role,
                        "--replaces", world.folder / old / "keys/viewing-key").stdout
         if start_first:
             world.make_wallet(new)
-        proposal = world.propose("new-key", keys / "new-key.json")
+        proposal = world.public / "proposal.json"
+        world.ask(old if by_seed else "alder", "govern", "propose", "new-key",
+                  keys / "new-key.json", "--out", proposal, *by_seed)
         self.assertIn("needs the old key's consent",
                       world.refusal("birch", "govern", "sign", proposal, "--out", keys / "x"))
-        world.ask(old, "govern", "consent", proposal)
+        world.ask(old, "govern", "consent", proposal, *by_seed)
         [newcomer] = world.ask("birch", "govern", "review", proposal)["newcomers"]
         self.assertIn(newcomer["fingerprint"], said)
         world.carry(proposal, by="alder")
@@ -52,17 +56,17 @@ class LeakedSeedTest(unittest.TestCase):
         world.confirm_restore("thief")
         world.ask("thief", "wallet", "draw", "THEFT", "30")
 
-        # The thief's wallet has replaced the member's, which follows the runbook to get back in.
-        world.kill_wallet("mill")
-        pledger("wallet", "reset-admin", "--beside", "--config",
-                world.login("mill").with_name("wallet.toml"))
-        world.start_wallet("mill")
-        world.ask("mill", "member", "lock")
+        # The thief's wallet has replaced the member's, and ended all its tokens.
+        eventually(lambda: "sign in" in world.refusal("mill", "wallet", "show", "draw", "NONE"),
+                   "the member's tokens to end")
+        by_seed = ["--seed-file", str(world.folder / "mill/keys/seed")]
+        world.ask("mill", "member", "lock", *by_seed)
+        world.ask("mill", "disclose", "key", "--out", world.folder / "mill/key", *by_seed)
         self.assertEqual(world.ask("thief", "govern", "show")["locked"], ["mill"])
         self.assertIn("is locked", world.refusal("thief", "wallet", "draw", "THEFT-2", "30"))
-        history = self.history("mill")
+        history = self.history("thief")
 
-        self.replace_key("mill", "mill-2", "mill", "exporter", start_first=False)
+        self.replace_key("mill", "mill-2", "mill", "exporter", start_first=False, by_seed=by_seed)
         self.assertEqual(self.balances("mill-2"), ("5000.00", "1030.00", "1030.00"))
         self.assertEqual(self.history("mill-2"), history)
         self.assertTrue(world.ask("mill-2", "wallet", "draw", "INV-1", "1000")["repeat"])
@@ -70,7 +74,7 @@ class LeakedSeedTest(unittest.TestCase):
         world.ask("thief", "govern", "show")
         self.assertIn("has a new key", world.refusal("thief", "wallet", "draw", "THEFT-3", "30"))
         self.assertEqual(self.history("thief"), history)
-        self.assertIn("has a new key", world.refusal("mill", "wallet", "statement"),
+        self.assertIn("has a new key", world.refusal("thief", "wallet", "statement"),
                       "or its statement would lack INV-2")
 
         self.replace_key("mill-2", "mill-3", "mill", "exporter", start_first=True)

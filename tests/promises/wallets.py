@@ -55,7 +55,7 @@ class Wallet(Part):
         run(PLEDGER, "wallet", "restore", self.folder, "--seed-file", seed, "--passphrase-file",
             self.folder / "passphrase", "--charter", layout / "charter", "--relay", *relays,
             "--relay-authority", office, "--relay-certificate", member, "--listen", str(self.place),
-            *self.beside)
+            *(self.beside or ["--replace"]))
         configure(self.config, provers=2, proving_ms=proving_ms)
         self.server = Server(str(self.place), (self.folder / "authority.pem").read_text())
         self.servers = [self.server]

@@ -6,6 +6,8 @@
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "crypto/hash.h"
 
 namespace pledger::service {
@@ -23,6 +25,14 @@ Result<Clerk> known(std::optional<Clerk> clerk) {
   return fail("not_signed_in",
               "sign in, or send a valid token as `Authorization: Bearer TOKEN`. "
               "All tokens end when a wallet is restored, or a restored one replaces it");
+}
+
+// A thief of the seed can end every clerk's credentials, by a restore that replaces this wallet.
+bool leads_to_a_new_key(const net::HttpRequest& request) {
+  constexpr std::array<std::string_view, 4> kPaths{
+      "/v1/governance/lock", "/v1/governance/proposals", "/v1/governance/consents",
+      "/v1/disclosure/viewing-key"};
+  return std::ranges::count(kPaths, request.path()) > 0;
 }
 
 std::optional<std::string> cookie(const net::HttpRequest& request, const std::string& name) {
@@ -49,7 +59,14 @@ Result<Clerk> Authenticator::identify(const net::HttpRequest& request) {
   constexpr const char* kBearer = "Bearer ";
   if (const std::string given = header(request, "Authorization");
       absl::StartsWithIgnoreCase(given, kBearer)) {
-    return known(staff_.copy_of(hash_token(given.substr(std::strlen(kBearer)))));
+    const TokenHash token = hash_token(given.substr(std::strlen(kBearer)));
+    if (leads_to_a_new_key(request) && token == hash_token(token_of(seed_))) {
+      return Clerk{kSeedsHolder, {Role::view, Role::administer}};
+    }
+    return known(staff_.copy_of(token)).map_error([&](Error error) {
+      if (leads_to_a_new_key(request)) error.message += ". This command also takes --seed-file";
+      return error;
+    });
   }
   const std::optional<std::string> secret = session_secret(request);
   if (!secret) return known(std::nullopt);

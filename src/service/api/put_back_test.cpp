@@ -384,6 +384,27 @@ TEST_F(PutBack, ANewCopyIsNotShutOutByAThiefWhoReplacesAll) {
   EXPECT_EQ(call("admin", "GET /v1/session").code(), "");
 }
 
+TEST_F(PutBack, TheSeedStillLeadsToANewKeyOnAReplacedWalletAndDoesNothingElse) {
+  const Image owners = take_image();
+  ASSERT_TRUE(is_restored_on(from_seed()));
+  ASSERT_EQ(send(confirmation_of_restore()).status, 200);
+  ASSERT_TRUE(is_restored_on(owners));
+
+  const std::string token = token_of(ledger.genesis().seeds.at(consortium::kMill));
+  std::vector<std::string> open;
+  for (const Route& route : routes()) {
+    if (std::holds_alternative<Anyone>(route.need)) continue;
+    const std::string line = route.method + " " + route.path;
+    EXPECT_EQ(call(token_of(notes::random_seed()), line).code(), "not_signed_in") << line;
+    const std::string code = call(token, line).code();
+    if (code != "not_signed_in") open.push_back(code.empty() ? line : line + " needs a body");
+  }
+  EXPECT_THAT(open, ::testing::UnorderedElementsAre("POST /v1/governance/lock",
+                                                    "POST /v1/disclosure/viewing-key",
+                                                    "POST /v1/governance/proposals needs a body",
+                                                    "POST /v1/governance/consents needs a body"));
+}
+
 TEST_F(PutBack, ARemovedClerkCannotTakeOverTheAdminThatAnImageIsAboutToSpare) {
   const Image before = take_image();
   ASSERT_EQ(administer("DELETE /v1/clerks/almighty").status, 200);

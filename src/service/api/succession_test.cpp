@@ -11,10 +11,10 @@ enum class Step : uint8_t {
   take_image,
   put_image_back,     // With no command.
   restore_image,      // With `reset-admin --restored`.
-  restore_from_seed,  // `wallet restore`.
+  restore_from_seed,  // `wallet restore --replace`.
   reset_admin,
   remove_clerk,
-  remove_clerk_at_copy,  // It runs `wallet restore --beside` first, unless a sound copy exists.
+  remove_clerk_at_copy,  // It runs `wallet restore` first, unless a sound copy exists.
 };
 constexpr std::array kStepNames{"image", "put back", "restore",       "seed",
                                 "reset", "remove",   "remove at copy"};

@@ -26,6 +26,10 @@ Result<Role> parse_role(std::string_view text) {
 
 std::string random_token() { return to_hex(crypto::random<TokenHash>()); }
 
+std::string token_of(const notes::Seed& seed) {
+  return to_hex(crypto::hash<TokenHash>("pledger.seed.token", seed.reveal()));
+}
+
 TokenHash hash_token(std::string_view token) {
   return crypto::hash<TokenHash>("pledger.token", as_bytes(token));
 }

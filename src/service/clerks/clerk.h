@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "notes/keys.h"
 
 namespace pledger::service {
 
@@ -20,6 +21,11 @@ using TokenHash = Digest<struct TokenHashTag>;
 // A secret for a session or an API token. Only its hash is kept.
 std::string random_token();
 TokenHash hash_token(std::string_view token);
+
+// The token of whoever holds the party's seed. Nothing on the ledger ends it, and it is good only
+// for the calls that lead to a new key, which the seed allows anyway. No clerk can have that name.
+std::string token_of(const notes::Seed& seed);
+inline constexpr const char* kSeedsHolder = "(seed)";
 
 // The clerk that a new wallet starts with, and that its operator can reset.
 inline constexpr const char* kFirstAdministrator = "admin";

@@ -18,8 +18,7 @@ struct Succession {
 
   Step step = Step::settled;
   wallet::CopyId copy = wallet::CopyId::first;
-  // The ledger does not know of that copy yet, so a store that replaces all leaves it alone. A
-  // thief of the seed therefore cannot keep the party from a wallet that can lock it.
+  // The ledger does not know of that copy yet, so a store that replaces all leaves it alone.
   bool is_new_copy = false;
   // The operator last gave `admin` credentials after every record before this position.
   ledger::Position issued_at = 0;

@@ -16,6 +16,7 @@ class ApiClient {
   using MayResend = std::function<bool(const Error& passing)>;
 
   static Result<ApiClient> open(const std::filesystem::path& login_file);
+  void use_token(std::string token) { login_.token = std::move(token); }
 
   Result<nlohmann::json> get(const std::string& target) const { return call("GET", target, {}); }
   // A null `body` sends none.
