@@ -12,7 +12,7 @@ namespace {
 
 constexpr uint8_t kPostVersion = 1;
 constexpr size_t kPartBytes = pool::kMaxPostBytes - 48;
-constexpr size_t kMaxParts = 16;
+constexpr size_t kSlotsLeftForSignatures = 16;
 
 struct Part {
   uint8_t index = 0;
@@ -107,6 +107,14 @@ std::vector<OpenProposal> agenda_of(const PublicView& view) {
   return agenda;
 }
 
+Result<OpenProposal> find_open(const PublicView& view, const std::string& hash) {
+  for (OpenProposal& open : agenda_of(view)) {
+    if (to_hex(open.hash) == hash) return std::move(open);
+  }
+  return fail("not_found",
+              "this proposal is not open: it may have been enacted, been voided or expired");
+}
+
 std::set<std::string> banks_with_later_posts(const PublicView& view) {
   const notes::Registry& registry = view.pool->registry();
   std::set<std::string> names;
@@ -146,17 +154,19 @@ std::vector<ledger::Endorsement> endorsements_of(const PublicView& view, const O
   return valid;
 }
 
-Result<std::vector<Bytes>> posts_of(const Proposal& proposal, const notes::Member& bank) {
+Result<std::vector<Bytes>> posts_of(const PublicView& view, const Proposal& proposal, const notes::Member& bank) {
   const Bytes whole = encode(Posted{bank.keys.address, encode_proposal(proposal)});
-  if (whole.size() > kMaxParts * kPartBytes) {
-    return fail("too_large", "this proposal is too large to post; pass it to the banks as a file");
+  const size_t slots = pool::post_slots(ledger::format_of(view.fields));
+  if (whole.size() > (slots - kSlotsLeftForSignatures) * kPartBytes) {
+    return fail("too_large", "this proposal is too large to post; split it, or pass it to the banks as a file");
   }
+  const ProposalHash hash = hash_of(proposal);
   std::vector<Bytes> posts;
   for (size_t at = 0; at < whole.size(); at += kPartBytes) {
     const ByteView bytes = ByteView(whole).subspan(at, std::min(kPartBytes, whole.size() - at));
     posts.push_back(encode_versioned(
         kPostVersion,
-        Post{hash_of(proposal), Part{static_cast<uint8_t>(posts.size()), to_bytes(bytes)}}));
+        Post{hash, Part{static_cast<uint8_t>(posts.size()), to_bytes(bytes)}}));
   }
   return posts;
 }
@@ -165,17 +175,14 @@ Bytes post_of(const ProposalHash& proposal, const ledger::Endorsement& endorseme
   return encode_versioned(kPostVersion, Post{proposal, endorsement});
 }
 
-Result<std::optional<NextPost>> next_post(const PublicView& view, notes::MemberId bank,
+Result<std::vector<MissingPost>> missing_posts(const PublicView& view, notes::MemberId bank,
                                           std::span<const Bytes> wanted) {
   const std::vector<OpenProposal> agenda = agenda_of(view);
   std::vector<Bytes> missing(wanted.begin(), wanted.end());
   std::deque<uint8_t> free_slots;
   std::vector<uint8_t> later_slots;  // They may be of use or not, so they are taken last.
-  const auto is_of_wanted = [&](const Post& post) {
-    return decode_post(wanted.front()).map([&](const Post& first) { return first.proposal; }) ==
-           post.proposal;
-  };
-  for (uint8_t slot = 0; slot < pool::kPostSlots; ++slot) {
+  const Result<Post> first = decode_post(wanted.empty() ? Bytes{} : wanted.front());
+  for (uint8_t slot = 0; slot < pool::post_slots(ledger::format_of(view.fields)); ++slot) {
     const Bytes* content =
         view.fields.find({pool::contract(), pool::kPostsField, encode(pool::PostSlot{bank, slot})});
     if (content != nullptr && std::erase(missing, *content) > 0) continue;
@@ -184,19 +191,25 @@ Result<std::optional<NextPost>> next_post(const PublicView& view, notes::MemberI
       continue;
     }
     const Result<Post> post = decode_post(content != nullptr ? *content : Bytes{});
-    if (post && std::ranges::count(agenda, post->proposal, &OpenProposal::hash) > 0) continue;
-    // Parts that an earlier key posted go first, or they would be read in place of the new ones.
-    post && !wanted.empty() && is_of_wanted(*post) ? free_slots.push_front(slot)
-                                                   : free_slots.push_back(slot);
+    // A signature of an earlier act goes first, and so do parts that an earlier key posted, which
+    // would be read in place of the new ones.
+    if (post && first && post->proposal == first->proposal &&
+        post->what.index() == first->what.index()) {
+      free_slots.push_front(slot);
+    } else if (!post || std::ranges::count(agenda, post->proposal, &OpenProposal::hash) == 0) {
+      free_slots.push_back(slot);
+    }
   }
-  if (missing.empty()) return std::nullopt;
   free_slots.insert(free_slots.end(), later_slots.begin(), later_slots.end());
   if (free_slots.size() < missing.size()) {
     return fail("too_many_pending",
                 "this bank has posted all that it may until some proposals are "
                 "enacted or expire; pass files meanwhile");
   }
-  return NextPost{free_slots.front(), missing.front()};
+  std::vector<MissingPost> placed;
+  placed.reserve(missing.size());
+  for (Bytes& content : missing) placed.push_back({free_slots[placed.size()], std::move(content)});
+  return placed;
 }
 
 }  // namespace pledger::consortium

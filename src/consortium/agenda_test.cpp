@@ -10,6 +10,8 @@
 namespace pledger::consortium {
 namespace {
 
+constexpr uint8_t kSlots = pool::post_slots(ledger::kCurrentFormat);
+
 class Agenda : public testing::Test {
  protected:
   Result<ledger::Transaction> proved(notes::MemberId member, uint8_t slot,
@@ -19,20 +21,28 @@ class Agenda : public testing::Test {
         build_post(ledger.state(), ledger.key(member), ledger.anchor(), slot, content).value());
   }
   Result<> post(notes::MemberId bank, const std::vector<Bytes>& wanted) {
-    for (;;) {
-      const auto next = next_post(ledger.view(), bank, wanted);
-      PLEDGER_TRY(next);
-      if (!*next) return {};
-      const auto receipt = ledger.submit(proved(bank, (*next)->slot, (*next)->content).value());
-      PLEDGER_CHECK(receipt.value().verdict == ledger::Verdict::committed);
+    return missing_posts(ledger.view(), bank, wanted).map([&](const auto& missing) {
+      for (const auto& [slot, content] : missing) {
+        const auto receipt = ledger.submit(proved(bank, slot, content).value());
+        PLEDGER_CHECK(receipt.value().verdict == ledger::Verdict::committed);
+      }
       ledger.seal();
+      PLEDGER_CHECK(missing_posts(ledger.view(), bank, wanted).value().empty());
+    });
+  }
+  static Admit firms(const std::string& name, size_t count) {
+    Admit admit;
+    while (admit.members.size() < count) {
+      admit.members.push_back(enrolment_of(name + std::to_string(admit.members.size()), notes::Role::exporter,
+                                           spending_key(notes::random_seed())));
     }
+    return admit;
   }
   Proposal proposed(const Measure& measure) const {
     return propose(ledger.view(), measure).value();
   }
   std::vector<Bytes> parts_of(notes::MemberId bank, const Proposal& proposal) const {
-    return posts_of(proposal, ledger.state()->registry().members()[bank]).value();
+    return posts_of(ledger.view(), proposal, ledger.state()->registry().members()[bank]).value();
   }
 
   TestLedger ledger;
@@ -59,6 +69,44 @@ TEST_F(Agenda, ShowsAProposalOfManyPartsWithOnlyItsTrueSignatures) {
   EXPECT_EQ(endorsements_of(ledger.view(), agenda_of(ledger.view()).at(0)), std::vector{real});
   ledger.enact(proposal);
   EXPECT_TRUE(agenda_of(ledger.view()).empty());
+}
+
+TEST_F(Agenda, OneProposalAdmitsTwoThousandFirms) {
+  const Proposal proposal = proposed(firms("Yamato Precision Parts no. ", 2000));
+  ASSERT_TRUE(post(kAlder, parts_of(kAlder, proposal)));
+  ledger.enact(agenda_of(ledger.view()).at(0).proposal);
+  EXPECT_EQ(ledger.state()->registry().size(), 2005U);
+}
+
+TEST_F(Agenda, ListsOfOtherExportersDoNotVoidAnAdmissionAndOtherChangesDo) {
+  const Admit first = firms("loom ", 3);
+  const Proposal other = proposed(firms("kiln ", 2));
+  const Proposal third = proposed(firms("forge ", 2));
+  const Proposal overlapping = proposed(Admit{{first.members[1]}});
+  const Proposal bank = proposed(
+      Admit{{enrolment_of("oak", notes::Role::bank, spending_key(notes::random_seed()))}});
+  const auto signature = [&] {
+    return post_of(hash_of(other), endorse(ledger.view(), other, ledger.key(kAlder)).value());
+  };
+  const auto signers = [&] {
+    return endorsements_of(ledger.view(), agenda_of(ledger.view()).at(0)).size();
+  };
+  ASSERT_TRUE(post(kAlder, parts_of(kAlder, other)));
+  ASSERT_TRUE(post(kAlder, {signature()}));
+  ledger.enact(first);
+  EXPECT_EQ(check_open(ledger.view(), overlapping).error().code, "out_of_turn");
+  EXPECT_EQ(check_open(ledger.view(), bank).error().code, "out_of_turn");
+  EXPECT_EQ(signers(), 0U);
+  ASSERT_TRUE(post(kAlder, {signature()}));
+  EXPECT_EQ(signers(), 1U);
+  EXPECT_EQ(agenda_of(ledger.view()).at(0).unchecked_endorsements.size(), 1U);
+
+  const ledger::Fields before = ledger.fields();
+  ledger.enact(other);
+  EXPECT_TRUE(check_acts(ledger.id(), before, ledger.fields(), ledger.seals().back().scan.acts));
+  EXPECT_TRUE(check_open(ledger.view(), third));
+  ledger.enact(SetSuspended{"mill"});
+  EXPECT_EQ(check_open(ledger.view(), third).error().code, "out_of_turn");
 }
 
 TEST_F(Agenda, AMembersOwnLockVoidsEarlierProposalsAboutMembersAndNoOthers) {
@@ -123,7 +171,7 @@ TEST_F(Agenda, ABankWithANewKeyCanPostItsLapsedProposalAgain) {
   ledger.enact(change);
   ASSERT_TRUE(agenda_of(ledger.view()).empty());
 
-  const NextPost next = next_post(ledger.view(), kCedar, parts_of(kCedar, lapsing)).value().value();
+  const MissingPost next = missing_posts(ledger.view(), kCedar, parts_of(kCedar, lapsing)).value().at(0);
   const auto built = build_post(ledger.state(), key, ledger.anchor(), next.slot, next.content);
   ASSERT_TRUE(ledger.submit(pool::prove(ledger.prover(), *ledger.state(), built.value()).value()));
   ledger.seal();
@@ -143,8 +191,8 @@ TEST_F(Agenda, AnAdmissionThatNoActCouldHoldIsRefusedWhenItIsProposed) {
 
 TEST_F(Agenda, ABankHasOnlyItsSlotsAndGetsThemBack) {
   EXPECT_FALSE(proved(kMill, 0, {}));
-  EXPECT_FALSE(proved(kAlder, pool::kPostSlots, {}));
-  for (size_t i = 0; i < pool::kPostSlots; ++i)
+  EXPECT_FALSE(proved(kAlder, kSlots, {}));
+  for (size_t i = 0; i < kSlots; ++i)
     ASSERT_TRUE(post(kAlder, parts_of(kAlder, proposed(SetFrozen{}))));
   const std::vector<Bytes> more = parts_of(kAlder, proposed(Deploy{"a/1"}));
   EXPECT_EQ(post(kAlder, more).error().code, "too_many_pending");
@@ -153,9 +201,9 @@ TEST_F(Agenda, ABankHasOnlyItsSlotsAndGetsThemBack) {
 }
 
 TEST_F(Agenda, WhatAThiefPostedForGoodLapsesAndFreesTheBanksSlots) {
-  for (size_t i = 0; i < pool::kPostSlots; ++i)
+  for (size_t i = 0; i < kSlots; ++i)
     ASSERT_TRUE(post(kCedar, parts_of(kCedar, proposed(Deploy{"junk/1"}))));
-  ASSERT_EQ(agenda_of(ledger.view()).size(), pool::kPostSlots);
+  ASSERT_EQ(agenda_of(ledger.view()).size(), kSlots);
   ledger.enact(Lock{"cedar"});
   EXPECT_TRUE(agenda_of(ledger.view()).empty());
 
@@ -173,7 +221,7 @@ TEST_F(Agenda, WhatAThiefPostedForGoodLapsesAndFreesTheBanksSlots) {
       ledger::Verdict::committed);
   ledger.seal();
   EXPECT_TRUE(agenda_of(ledger.view()).empty());
-  EXPECT_TRUE(next_post(ledger.view(), kCedar, parts_of(kCedar, proposed(SetFrozen{}))));
+  EXPECT_TRUE(missing_posts(ledger.view(), kCedar, parts_of(kCedar, proposed(SetFrozen{}))));
 }
 
 // Unlike a file, a post has been through no reader of JSON.

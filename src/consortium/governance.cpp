@@ -66,6 +66,18 @@ Result<> check_has_no_rival(const PublicView& view, const Measure& measure) {
   return {};
 }
 
+Result<> check_none_is_admitted(const PublicView& view, const Measure& measure) {
+  if (!outlasts_admissions(view.fields, measure)) return {};
+  const notes::Registry& registry = view.pool->registry();
+  for (const Enrolment& firm : std::get<Admit>(measure).members) {
+    const notes::Member* member = registry.find(firm.name);
+    if (member == nullptr) member = registry.find(firm.keys.address);
+    if (member == nullptr) continue;
+    return fail("out_of_turn", member->name + " is a member already; propose the others again");
+  }
+  return {};
+}
+
 Result<> check_in_turn(const PublicView& view, const Proposal& proposal) {
   if (proposal.ledger != view.pool->scope().ledger) {
     return fail("wrong_ledger", "this proposal is for another ledger");
@@ -115,6 +127,7 @@ bool is_deployed(const ledger::Fields& fields, const ledger::ContractId& contrac
 Result<> check_open(const PublicView& view, const Proposal& proposal) {
   PLEDGER_TRY(check_in_turn(view, proposal));
   PLEDGER_TRY(check_has_no_rival(view, proposal.measure));
+  PLEDGER_TRY(check_none_is_admitted(view, proposal.measure));
   if (changes_members(proposal.measure) &&
       is_from_before_a_lock(proposal.id, view.pool->registry())) {
     return fail("out_of_turn",
@@ -150,7 +163,7 @@ Result<ledger::Motion> motion_of(const PublicView& view, const Proposal& proposa
   return steps_of(view, proposal.measure, proposal.id).map([&](std::vector<ledger::Step>&& steps) {
     steps.emplace_back(raise_versions(view.fields, proposal.measure));
     return ledger::Motion{proposal.id,
-                          describe(proposal.measure),
+                          describe(proposal.measure, ledger::format_of(view.fields)),
                           std::move(steps),
                           encode_proposal(proposal),
                           std::max(ledger::format_of(view.fields), ledger::kOldestWrittenFormat),
@@ -211,7 +224,7 @@ Result<ledger::Act> act_of(const PublicView& view, const Proposal& proposal,
     }
     if (!crypto::is_signed_by(endorsement.governor, id, endorsement.signature)) {
       return fail("bad_signature",
-                  "the signature of " + governor->name + " is forged, or is for another proposal");
+                  "the signature of " + governor->name + " is forged, is for another proposal, or is from before the last admission");
     }
     if (signers.insert(endorsement.governor).second) act.endorsements.push_back(endorsement);
   }

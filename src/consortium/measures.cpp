@@ -39,8 +39,9 @@ Result<> check_admission(const PublicView& view, const Enrolment& enrolment,
 }
 
 Steps carry_out(const PublicView& view, const Admit& admit) {
-  if (admit.members.empty() || admit.members.size() > kMaxAdmissions) {
-    return fail("bad_proposal", fmt::format("an act admits 1 to {} members", kMaxAdmissions));
+  const size_t most = ledger::format_of(view.fields) < ledger::Format::v3 ? 1000 : kMaxAdmissions;
+  if (admit.members.empty() || admit.members.size() > most) {
+    return fail("bad_proposal", fmt::format("an act admits 1 to {} members", most));
   }
   const notes::Registry& before = view.pool->registry();
   if (ledger::format_of(view.fields) < ledger::Format::v3 &&

@@ -9,6 +9,7 @@ namespace pledger::consortium {
 namespace {
 
 constexpr uint8_t kProposalVersion = 1;
+constexpr size_t kMostNamed = 20;
 
 std::string words_for(const ledger::ValidatorChange& change) {
   std::vector<std::string> parts;
@@ -32,9 +33,17 @@ Result<Proposal> decode_proposal(ByteView bytes) {
   return decode_versioned<Proposal>(kProposalVersion, bytes);
 }
 
-std::string describe(const Measure& measure) {
+bool admits_only_exporters(const Measure& measure) {
+  const Admit* admit = std::get_if<Admit>(&measure);
+  return admit != nullptr && std::ranges::none_of(admit->members, [](const Enrolment& member) { return member.bank.has_value(); });
+}
+
+std::string describe(const Measure& measure, ledger::Format format) {
   const Overloaded words{
-      [](const Admit& admit) {
+      [&](const Admit& admit) {
+        if (const auto& all = admit.members; format >= ledger::Format::v3 && all.size() > kMostNamed && admits_only_exporters(measure)) {
+          return fmt::format("Admit {} exporters, from {} to {}", all.size(), all.front().name, all.back().name);
+        }
         std::vector<std::string> members;
         members.reserve(admit.members.size());
         for (const Enrolment& member : admit.members) {

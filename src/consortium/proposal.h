@@ -9,7 +9,7 @@
 
 namespace pledger::consortium {
 
-inline constexpr size_t kMaxAdmissions = 1000;  // In one act.
+inline constexpr size_t kMaxAdmissions = 2000;  // In one act.
 // An act holds each opening twice, as a step and in its proposal, and must stay within its size.
 inline constexpr size_t kMaxTakers = 64;
 
@@ -96,7 +96,9 @@ struct Proposal {
 Bytes encode_proposal(const Proposal& proposal);
 Result<Proposal> decode_proposal(ByteView bytes);
 
-// One sentence, which is also the act's title on the ledger.
-std::string describe(const Measure& measure);
+bool admits_only_exporters(const Measure& measure);
+
+// One sentence, which is also the act's title on a ledger of that format.
+std::string describe(const Measure& measure, ledger::Format format = ledger::Format::v3);
 
 }  // namespace pledger::consortium

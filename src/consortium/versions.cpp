@@ -10,6 +10,9 @@ namespace {
 // Among the ledger's own fields. It has an item for each subject and each of its past versions.
 constexpr const char* kVersionsField = "versions";
 
+// Counts those changes to the members that only admitted exporters.
+constexpr const char* kAdmissions = "admissions";
+
 using Subjects = std::vector<std::string>;
 
 // The members are one subject, since each act about one of them writes the root of the whole tree.
@@ -42,7 +45,11 @@ uint64_t version_of(const ledger::Fields& fields, const Measure& measure) {
   uint64_t sum = 0;
   for (const std::string& subject : subjects_of(measure))
     sum += version_of_subject(fields, subject);
-  return sum;
+  return outlasts_admissions(fields, measure) ? sum - version_of_subject(fields, kAdmissions) : sum;
+}
+
+bool outlasts_admissions(const ledger::Fields& fields, const Measure& measure) {
+  return ledger::format_of(fields) >= ledger::Format::v3 && admits_only_exporters(measure);
 }
 
 bool changes_members(const Measure& measure) {
@@ -51,7 +58,9 @@ bool changes_members(const Measure& measure) {
 
 ledger::Script raise_versions(const ledger::Fields& fields, const Measure& measure) {
   ledger::Script script{ledger::kSystem};
-  for (const std::string& subject : subjects_of(measure)) {
+  Subjects subjects = subjects_of(measure);
+  if (outlasts_admissions(fields, measure)) subjects.emplace_back(kAdmissions);
+  for (const std::string& subject : subjects) {
     const Bytes item = encode(subject, version_of_subject(fields, subject));
     script.transcript.emplace_back(ledger::Contains{kVersionsField, item, false});
     script.transcript.emplace_back(ledger::Insert{kVersionsField, item});

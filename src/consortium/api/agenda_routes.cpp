@@ -1,50 +1,19 @@
 // Posting proposals and signatures on the ledger, and showing what is open and what has closed.
 #include "consortium/agenda.h"
+#include "consortium/api/posting.h"
 #include "consortium/api/routes.h"
+#include "consortium/versions.h"
 
 namespace pledger::service {
 namespace {
 
 using namespace consortium;
 
-struct Posting {
-  Call::Ptr call;
-  std::vector<Bytes> posts;
-  Slots::Slot turn;
-  std::function<Result<>(const PublicView&)> then;  // Answers the call.
-};
-
-// Makes one post after another, until the ledger has them all. So one that failed is made again.
-Result<> post_all(Context& context, const Posting& posting) {
-  auto on_reply = context.lifetime.guard([&context, posting](const protocol::Reply& reply) {
-    const Result<> going = reply.answer == protocol::Answer::invalid
-                               ? fail("internal", "a validator found a post invalid")
-                               : post_all(context, posting);
-    if (!going) posting.call->send_error(going.error());
-  });
-  auto on_proved = context.lifetime.guard(
-      [&context, call = posting.call, on_reply](const Result<ledger::Transaction>& post) {
-        if (!post) return call->send_error(post.error());
-        context.wallet.client().submit(*post, on_reply);
-      });
-  return with_fresh_seal(
-      context, posting.call,
-      [&context, posting, on_proved](const wallet::SealView& head) -> Result<> {
-        PLEDGER_TRY(context.wallet.follower().check_key());
-        const notes::Member& self = *context.wallet.follower().self();
-        if (self.role != notes::Role::bank || self.retired) {
-          return fail("not_allowed", "only a bank can post; give the proposal to one as a file");
-        }
-        const PublicView view = public_view(context);
-        const auto next = next_post(view, self.id, posting.posts);
-        PLEDGER_TRY(next);
-        if (!*next) return posting.then(view);
-        return build_post(view.pool, notes::spending_key(context.setup.seed), head.anchor(),
-                          (*next)->slot, (*next)->content)
-            .map([&](const pool::Unproved& built) {
-              context.proving.prove(head.ledger, {built.statement, built.witness}, on_proved);
-            });
-      });
+// `then` answers the call.
+void post_for(Context& context, const Call::Ptr& call, std::vector<Bytes> posts,
+              const Slots::Slot& turn, std::function<Result<>(const PublicView&)> then) {
+  post_all(context, {std::move(posts), turn, std::bind_front(with_fresh_seal, std::ref(context), call),
+                     std::move(then), [call](const Error& error) { call->send_error(error); }});
 }
 
 Json open_json(const Reviewer& reviewer, const PublicView& view, const OpenProposal& open) {
@@ -63,14 +32,6 @@ Json open_json(const Reviewer& reviewer, const PublicView& view, const OpenPropo
     }
   }
   return answer;
-}
-
-Result<OpenProposal> find_open(const PublicView& view, const std::string& hash) {
-  for (OpenProposal& open : agenda_of(view)) {
-    if (to_hex(open.hash) == hash) return std::move(open);
-  }
-  return fail("not_found",
-              "this proposal is not open: it may have been enacted, been voided or expired");
 }
 
 // The list goes by the wallet's clock, because an idle ledger's time stands still, and no proposal
@@ -120,8 +81,8 @@ Result<> post(Context& context, const Call::Ptr& call, const Slots::Slot& turn) 
   return with_present_view(context, call, [=, &context](const PublicView& view) -> Result<> {
     PLEDGER_TRY(context.wallet.follower().check_key());
     PLEDGER_TRY(Reviewer(context).review(view, *proposal));
-    return posts_of(*proposal, *context.wallet.follower().self()).and_then([&](const auto& posts) {
-      return post_all(context, {call, posts, turn, answer});
+    return posts_of(view, *proposal, *context.wallet.follower().self()).map([&](const auto& posts) {
+      post_for(context, call, posts, turn, answer);
     });
   });
 }
@@ -152,12 +113,14 @@ Result<> sign(Context& context, const Call::Ptr& call, const Slots::Slot& turn) 
         const auto endorsement =
             endorse(view, open->proposal, notes::spending_key(context.setup.seed));
         PLEDGER_TRY(endorsement);
-        const auto then = [&context, call, turn, motion = motion_of(view, open->proposal).value(),
+        const auto then = [&context, call, turn, hash = open->hash, stands = outlasts_admissions(view.fields, open->proposal.measure), motion = motion_of(view, open->proposal).value(),
                            answer =
                                open_json(Reviewer(context), view, *open)](const PublicView& after) {
+          if (stands) standing_votes_of(context).add(hash);
           return enact_if_carried(context, call, after, motion, answer, turn);
         };
-        return post_all(context, {call, {post_of(open->hash, *endorsement)}, turn, then});
+        post_for(context, call, {post_of(open->hash, *endorsement)}, turn, then);
+ return {};
       });
 }
 

@@ -7,6 +7,7 @@
 #include "consortium/api/validator_checks.h"
 #include "consortium/member_keys.h"
 #include "consortium/sums.h"
+#include "consortium/versions.h"
 
 namespace pledger::service {
 namespace {
@@ -220,6 +221,7 @@ class Governance final : public Plugin {
   }
   Result<> open(Context& context) override {
     PLEDGER_TRY(fates.attach(context.wallet.store()));
+    PLEDGER_TRY(standing_votes.open(context, posting));
     return period_ends.attach(context.wallet.store());
   }
   Routes routes() const override {
@@ -242,8 +244,9 @@ class Governance final : public Plugin {
 
   wallet::PeriodEnds period_ends;
   Fates fates;
+  mutable StandingVotes standing_votes;
   const Slots posting{1};
-  const Slots waiting_to_post{pool::kPostSlots};
+  const Slots waiting_to_post{64};
   mutable std::optional<net::WorkerPool> agenda_thread;
 };
 
@@ -300,8 +303,15 @@ void submit(Context& context, const Call::Ptr& call, const ledger::Act& act, Jso
                    slot](const protocol::Reply& reply) {
     context.wallet.follower().catch_up(
         context.lifetime.guard([&context, call, motion, summary, reply, slot] {
-          is_enacted(public_view(context), motion) ? call->reply(summary, 201)
-                                                   : call->send_error(refusal_of(reply));
+          const PublicView view = public_view(context);
+          if (is_enacted(view, motion)) return call->reply(summary, 201);
+          // Another list got in first, and the wallets that posted their votes will sign again.
+          const Proposal proposal = decode_proposal(motion.proposal).value();
+          if (summary.contains("enacted") && outlasts_admissions(view.fields, proposal.measure) &&
+              check_open(view, proposal)) {
+            return call->reply(with(summary, "enacted", false));
+          }
+          call->send_error(refusal_of(reply));
         }));
   };
   context.wallet.client().submit(act, context.lifetime.guard(std::move(conclude)));
@@ -326,6 +336,10 @@ Result<> with_turn_to_post(Context& context, const Call::Ptr& call,
 }
 
 const Fates& fates_of(const Context& context) { return context.plugins.get<Governance>().fates; }
+
+StandingVotes& standing_votes_of(const Context& context) {
+  return context.plugins.get<Governance>().standing_votes;
+}
 
 Workers& agenda_thread(const Context& context) {
   auto& thread = context.plugins.get<Governance>().agenda_thread;

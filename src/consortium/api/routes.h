@@ -3,10 +3,11 @@
 
 #include "consortium/api/fates.h"
 #include "consortium/api/public_view.h"
+#include "consortium/api/standing_votes.h"
 
 namespace pledger::service {
 
-// Room for a proposal that admits kMaxAdmissions banks.
+// Room for any proposal that fits an act.
 inline constexpr size_t kMaxProposalBytes = 1 << 20;
 
 Result<consortium::Proposal> proposal_in(const nlohmann::json& body);
@@ -35,6 +36,7 @@ void submit(Context& context, const Call::Ptr& call, const ledger::Act& act, nlo
 Result<> with_turn_to_post(Context& context, const Call::Ptr& call,
                            std::function<Result<>(const Slots::Slot&)> act);
 const consortium::Fates& fates_of(const Context& context);
+StandingVotes& standing_votes_of(const Context& context);
 // Other banks decide how long the agenda takes to review, so that has a thread of its own.
 Workers& agenda_thread(const Context& context);
 Routes agenda_routes();

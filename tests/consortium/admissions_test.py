@@ -1,0 +1,50 @@
+"""The banks vote once for each long list of firms, in any order."""
+
+import json
+import secrets
+import unittest
+
+from local_cluster import eventually
+from real_consortium import Consortium
+
+
+class AdmissionsTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.world = Consortium()
+        self.addCleanup(self.world.close)
+        self.world.found()
+
+    def post_list(self, bank: str, trade: str, count: int) -> str:
+        files = [self.world.folder / f"{trade}-{number}.json" for number in range(count)]
+        for number, file in enumerate(files):
+            file.write_text(json.dumps({
+                "format": "pledger-member/1", "name": f"Yamato {trade} Works no. {number}",
+                "role": "exporter", "address": secrets.token_hex(32),
+                "exchange": secrets.token_hex(32)}))
+        proposal = self.world.propose("admit", *files)
+        return str(self.world.ask(bank, "govern", "post", proposal)["hash"])
+
+    def test_a_vote_for_one_list_stands_when_another_is_admitted_first(self) -> None:
+        world = self.world
+        before = world.ask("mill", "govern", "show")["members"]
+        looms, kilns = self.post_list("alder", "Loom", 2000), self.post_list("birch", "Kiln", 500)
+        unwanted = self.post_list("birch", "Forge", 2)
+        self.assertFalse(world.ask("alder", "govern", "approve", kilns)["enacted"])
+        self.assertFalse(world.ask("birch", "govern", "approve", looms)["enacted"])
+        self.assertTrue(world.ask("cedar", "govern", "approve", looms)["enacted"])
+
+        def signers() -> dict[str, list[str]]:
+            agenda = world.ask("cedar", "govern", "agenda")["proposals"]
+            return {one["hash"]: one["signed"] for one in agenda}
+        eventually(lambda: signers() == {kilns: ["alder"], unwanted: []}, "the renewed signature")
+        self.assertTrue(world.ask("cedar", "govern", "approve", kilns)["enacted"])
+        self.assertEqual(world.ask("mill", "govern", "show")["members"], before + 2500)
+        [last] = world.ask("birch", "wallet", "members", "--search=kiln works no. 499")["members"]
+        world.ask("birch", "wallet", "grant", "FIRST", "10", "--to", last["name"])
+        world.ask("birch", "wallet", "grant", "MILL", "10", "--to", "mill")
+        world.ask("mill", "govern", "show")  # It catches up first.
+        world.ask("mill", "wallet", "release", "BACK", "10", "--to", "birch")
+
+
+if __name__ == "__main__":
+    unittest.main()
