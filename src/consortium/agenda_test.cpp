@@ -109,6 +109,21 @@ TEST_F(Agenda, ListsOfOtherExportersDoNotVoidAnAdmissionAndOtherChangesDo) {
   EXPECT_EQ(check_open(ledger.view(), third).error().code, "out_of_turn");
 }
 
+TEST(AdmissionInFormat2, IsVoidedByAnotherAndOutlastsTheSwitch) {
+  TestLedger ledger(ledger::Format::v2);
+  const auto admitting = [&](const char* name) {
+    const auto firm = enrolment_of(name, notes::Role::exporter, spending_key(notes::random_seed()));
+    return propose(ledger.view(), Admit{{firm}}).value();
+  };
+  const Proposal voided = admitting("kiln");
+  ledger.enact(admitting("loom"));
+  const Proposal kept = admitting("forge");
+  ledger.switch_format();
+  ledger.enact(admitting("lathe"));
+  EXPECT_EQ(check_open(ledger.view(), voided).error().code, "out_of_turn");
+  EXPECT_TRUE(motion_of(ledger.view(), kept));
+}
+
 TEST_F(Agenda, AMembersOwnLockVoidsEarlierProposalsAboutMembersAndNoOthers) {
   const Proposal suspension = proposed(SetSuspended{"mill"});
   const Proposal freeze = proposed(SetFrozen{true});
