@@ -36,7 +36,8 @@ Admit firms(size_t count) {
   Admit admit;
   while (admit.members.size() < count) {
     admit.members.push_back(enrolment_of(fmt::format("firm {} of {}", admit.members.size(), count),
-                                         notes::Role::exporter, spending_key(notes::random_seed())));
+                                         notes::Role::exporter,
+                                         spending_key(notes::random_seed())));
   }
   return admit;
 }
@@ -45,7 +46,8 @@ class Consortium {
  public:
   Consortium(size_t banks, size_t members) : banks_(banks), founded_(genesis_of(banks, members)) {
     const ledger::Sealed genesis = ledger_.found(founded_.genesis.founding).value();
-    fmt::print("a wallet reads the genesis in {:.0f} ms\n", milliseconds_of([&] { read(genesis); }));
+    fmt::print("a wallet reads the genesis in {:.0f} ms\n",
+               milliseconds_of([&] { read(genesis); }));
     const Stopwatch watch;
     bank_.meet(chain_.last()->registry());
     fmt::print("a bank meets every member in {:.2f} s, with {:.2f} s of CPU\n", watch.seconds(),

@@ -154,19 +154,20 @@ std::vector<ledger::Endorsement> endorsements_of(const PublicView& view, const O
   return valid;
 }
 
-Result<std::vector<Bytes>> posts_of(const PublicView& view, const Proposal& proposal, const notes::Member& bank) {
+Result<std::vector<Bytes>> posts_of(const PublicView& view, const Proposal& proposal,
+                                    const notes::Member& bank) {
   const Bytes whole = encode(Posted{bank.keys.address, encode_proposal(proposal)});
   const size_t slots = pool::post_slots(ledger::format_of(view.fields));
   if (whole.size() > (slots - kSlotsLeftForSignatures) * kPartBytes) {
-    return fail("too_large", "this proposal is too large to post; split it, or pass it to the banks as a file");
+    return fail("too_large",
+                "this proposal is too large to post; split it, or pass it to the banks as a file");
   }
   const ProposalHash hash = hash_of(proposal);
   std::vector<Bytes> posts;
   for (size_t at = 0; at < whole.size(); at += kPartBytes) {
     const ByteView bytes = ByteView(whole).subspan(at, std::min(kPartBytes, whole.size() - at));
     posts.push_back(encode_versioned(
-        kPostVersion,
-        Post{hash, Part{static_cast<uint8_t>(posts.size()), to_bytes(bytes)}}));
+        kPostVersion, Post{hash, Part{static_cast<uint8_t>(posts.size()), to_bytes(bytes)}}));
   }
   return posts;
 }
@@ -176,7 +177,7 @@ Bytes post_of(const ProposalHash& proposal, const ledger::Endorsement& endorseme
 }
 
 Result<std::vector<MissingPost>> missing_posts(const PublicView& view, notes::MemberId bank,
-                                          std::span<const Bytes> wanted) {
+                                               std::span<const Bytes> wanted) {
   const std::vector<OpenProposal> agenda = agenda_of(view);
   std::vector<Bytes> missing(wanted.begin(), wanted.end());
   std::deque<uint8_t> free_slots;

@@ -32,16 +32,17 @@ std::set<std::string> banks_with_later_posts(const PublicView& view);
 std::vector<ledger::Endorsement> endorsements_of(const PublicView& view, const OpenProposal& open);
 
 // What a bank posts to put a proposal on the agenda. Fails with `too_large`.
-Result<std::vector<Bytes>> posts_of(const PublicView& view, const Proposal& proposal, const notes::Member& bank);
+Result<std::vector<Bytes>> posts_of(const PublicView& view, const Proposal& proposal,
+                                    const notes::Member& bank);
 Bytes post_of(const ProposalHash& proposal, const ledger::Endorsement& endorsement);
 
-// Those of `wanted` that the bank has not posted, each in a slot that holds nothing that is still of
-// use. Fails with `too_many_pending` if they do not fit.
+// Those of `wanted` that the bank has not posted, each in a slot that holds nothing that is still
+// of use. Fails with `too_many_pending` if they do not fit.
 struct MissingPost {
   uint8_t slot = 0;
   Bytes content;
 };
 Result<std::vector<MissingPost>> missing_posts(const PublicView& view, notes::MemberId bank,
-                                          std::span<const Bytes> wanted);
+                                               std::span<const Bytes> wanted);
 
 }  // namespace pledger::consortium

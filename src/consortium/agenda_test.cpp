@@ -33,7 +33,8 @@ class Agenda : public testing::Test {
   static Admit firms(const std::string& name, size_t count) {
     Admit admit;
     while (admit.members.size() < count) {
-      admit.members.push_back(enrolment_of(name + std::to_string(admit.members.size()), notes::Role::exporter,
+      admit.members.push_back(enrolment_of(name + std::to_string(admit.members.size()),
+                                           notes::Role::exporter,
                                            spending_key(notes::random_seed())));
     }
     return admit;
@@ -83,8 +84,8 @@ TEST_F(Agenda, ListsOfOtherExportersDoNotVoidAnAdmissionAndOtherChangesDo) {
   const Proposal other = proposed(firms("kiln ", 2));
   const Proposal third = proposed(firms("forge ", 2));
   const Proposal overlapping = proposed(Admit{{first.members[1]}});
-  const Proposal bank = proposed(
-      Admit{{enrolment_of("oak", notes::Role::bank, spending_key(notes::random_seed()))}});
+  const Proposal bank =
+      proposed(Admit{{enrolment_of("oak", notes::Role::bank, spending_key(notes::random_seed()))}});
   const auto signature = [&] {
     return post_of(hash_of(other), endorse(ledger.view(), other, ledger.key(kAlder)).value());
   };
@@ -186,7 +187,8 @@ TEST_F(Agenda, ABankWithANewKeyCanPostItsLapsedProposalAgain) {
   ledger.enact(change);
   ASSERT_TRUE(agenda_of(ledger.view()).empty());
 
-  const MissingPost next = missing_posts(ledger.view(), kCedar, parts_of(kCedar, lapsing)).value().at(0);
+  const MissingPost next =
+      missing_posts(ledger.view(), kCedar, parts_of(kCedar, lapsing)).value().at(0);
   const auto built = build_post(ledger.state(), key, ledger.anchor(), next.slot, next.content);
   ASSERT_TRUE(ledger.submit(pool::prove(ledger.prover(), *ledger.state(), built.value()).value()));
   ledger.seal();

@@ -224,7 +224,8 @@ Result<ledger::Act> act_of(const PublicView& view, const Proposal& proposal,
     }
     if (!crypto::is_signed_by(endorsement.governor, id, endorsement.signature)) {
       return fail("bad_signature",
-                  "the signature of " + governor->name + " is forged, is for another proposal, or is from before the last admission");
+                  "the signature of " + governor->name +
+                      " is forged, is for another proposal, or is from before the last admission");
     }
     if (signers.insert(endorsement.governor).second) act.endorsements.push_back(endorsement);
   }

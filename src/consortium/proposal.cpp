@@ -35,14 +35,19 @@ Result<Proposal> decode_proposal(ByteView bytes) {
 
 bool admits_only_exporters(const Measure& measure) {
   const Admit* admit = std::get_if<Admit>(&measure);
-  return admit != nullptr && std::ranges::none_of(admit->members, [](const Enrolment& member) { return member.bank.has_value(); });
+  return admit != nullptr && std::ranges::none_of(admit->members, [](const Enrolment& member) {
+           return member.bank.has_value();
+         });
 }
 
 std::string describe(const Measure& measure, ledger::Format format) {
   const Overloaded words{
       [&](const Admit& admit) {
-        if (const auto& all = admit.members; format >= ledger::Format::v3 && all.size() > kMostNamed && admits_only_exporters(measure)) {
-          return fmt::format("Admit {} exporters, from {} to {}", all.size(), all.front().name, all.back().name);
+        if (const auto& all = admit.members; format >= ledger::Format::v3 &&
+                                             all.size() > kMostNamed &&
+                                             admits_only_exporters(measure)) {
+          return fmt::format("Admit {} exporters, from {} to {}", all.size(), all.front().name,
+                             all.back().name);
         }
         std::vector<std::string> members;
         members.reserve(admit.members.size());

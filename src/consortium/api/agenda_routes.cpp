@@ -12,8 +12,9 @@ using namespace consortium;
 // `then` answers the call.
 void post_for(Context& context, const Call::Ptr& call, std::vector<Bytes> posts,
               const Slots::Slot& turn, std::function<Result<>(const PublicView&)> then) {
-  post_all(context, {std::move(posts), turn, std::bind_front(with_fresh_seal, std::ref(context), call),
-                     std::move(then), [call](const Error& error) { call->send_error(error); }});
+  post_all(context,
+           {std::move(posts), turn, std::bind_front(with_fresh_seal, std::ref(context), call),
+            std::move(then), [call](const Error& error) { call->send_error(error); }});
 }
 
 Json open_json(const Reviewer& reviewer, const PublicView& view, const OpenProposal& open) {
@@ -113,14 +114,16 @@ Result<> sign(Context& context, const Call::Ptr& call, const Slots::Slot& turn) 
         const auto endorsement =
             endorse(view, open->proposal, notes::spending_key(context.setup.seed));
         PLEDGER_TRY(endorsement);
-        const auto then = [&context, call, turn, hash = open->hash, stands = outlasts_admissions(view.fields, open->proposal.measure), motion = motion_of(view, open->proposal).value(),
+        const auto then = [&context, call, turn, hash = open->hash,
+                           stands = outlasts_admissions(view.fields, open->proposal.measure),
+                           motion = motion_of(view, open->proposal).value(),
                            answer =
                                open_json(Reviewer(context), view, *open)](const PublicView& after) {
           if (stands) standing_votes_of(context).add(hash);
           return enact_if_carried(context, call, after, motion, answer, turn);
         };
         post_for(context, call, {post_of(open->hash, *endorsement)}, turn, then);
- return {};
+        return {};
       });
 }
 

@@ -44,7 +44,8 @@ Result<> begin_round(Context& context, const Posting& posting, const wallet::Sea
   PLEDGER_TRY(missing);
   if (missing->empty()) return posting.then(view);
   missing->resize(std::clamp<size_t>(context.proving.slots(), 1, missing->size()));
-  const auto round = std::make_shared<PostingRound>(PostingRound{context, posting, missing->size()});
+  const auto round =
+      std::make_shared<PostingRound>(PostingRound{context, posting, missing->size()});
   const notes::SpendingKey key = notes::spending_key(context.setup.seed);
   for (const auto& [slot, content] : *missing) {
     const auto built = build_post(view.pool, key, head.anchor(), slot, content);

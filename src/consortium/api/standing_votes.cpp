@@ -72,9 +72,10 @@ void StandingVotes::sign_again(const ProposalHash& proposal, const Slots::Slot& 
   const auto endorsement = endorse(view, open->proposal, notes::spending_key(context.setup.seed));
   if (!endorsement) return warn(endorsement.error());
   const auto with_seal = [&context](SealAnswer answer) {
-    context.wallet.catch_up(context.lifetime.guard([&context, answer = std::move(answer)]() mutable {
-      (void)answer(*context.wallet.follower().head());  // Errors go to `warn`.
-    }));
+    context.wallet.catch_up(
+        context.lifetime.guard([&context, answer = std::move(answer)]() mutable {
+          (void)answer(*context.wallet.follower().head());  // Errors go to `warn`.
+        }));
     return Result<>();
   };
   const size_t signers_before = std::ranges::count_if(

@@ -22,7 +22,8 @@ struct PostWitness final : proof::Witness {
     const notes::Member& sender = frame.sender.member;
     PLEDGER_TRY(
         notes::require(sender.role == notes::Role::bank && !sender.retired, "only a bank posts"));
-    PLEDGER_TRY(notes::require(slot < post_slots(statement.format), "a post is in one of its bank's slots"));
+    PLEDGER_TRY(notes::require(slot < post_slots(statement.format),
+                               "a post is in one of its bank's slots"));
     return notes::check_frame({ledger, contract()}, frame, transcript(), statement);
   }
 };

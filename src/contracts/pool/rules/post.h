@@ -7,7 +7,9 @@
 namespace pledger::pool {
 
 inline constexpr const char* kPostsField = "posts";  // Item: an encoded PostSlot.
-constexpr uint8_t post_slots(ledger::Format format) { return format < ledger::Format::v3 ? 64 : 255; }
+constexpr uint8_t post_slots(ledger::Format format) {
+  return format < ledger::Format::v3 ? 64 : 255;
+}
 inline constexpr size_t kMaxPostBytes = 896;  // What a transcript has room for.
 
 struct PostSlot {
