@@ -112,8 +112,9 @@ Result<> StoredLedger::restore() {
   saved_seal_ = ledger_.emplace(id_, *nullifiers_, checkpoint).head().number;
   cut_ = {saved_seal_};
   new_snapshot_.reset();
-  snapshot_end_ =
-      snapshot().map([](const auto& one) { return one.checkpoint.header.end; }).value_or(0);
+  const Result<ledger::Snapshot> offered = snapshot();
+  snapshot_end_ = offered ? offered->checkpoint.header.end : 0;
+  snapshot_seal_ = offered ? offered->checkpoint.header.number : UINT64_MAX;
   const auto kept = list_own(disk_, kKeptCheckpointPrefix);
   PLEDGER_TRY(kept);
   // Its own seal may be unknown, but no checkpoint is saved before its seals are.
@@ -233,6 +234,7 @@ Result<> StoredLedger::maintain() {
     return saving->snapshot ? save_snapshot(disk_, *saving->snapshot) : Result<>{};
   }));
   if (!saving) return {};
+  if (saving->snapshot) snapshot_seal_ = saving->snapshot->checkpoint.header.number;
   saved_seal_ = saving->seal;
   if (saving->snapshot) snapshot_end_ = saving->snapshot->checkpoint.header.end;
   return remove_kept_if_replaced();

@@ -63,9 +63,9 @@ class StoredLedger {
   bool overloaded() const;
 
   // These five may be called from any thread.
-  // No restart needs the seals up to this one.
+  // No restart needs the seals up to this one, and nor does a peer that takes the snapshot.
   ledger::SealNumber unneeded_through() const {
-    return replaces_kept_ != 0 ? 0 : ledger::before_window(saved_seal_);
+    return replaces_kept_ != 0 ? 0 : ledger::before_window(std::min(saved_seal_.load(), snapshot_seal_.load()));
   }
   // The newest whose nullifiers are all saved, so that they can be exported.
   Result<ledger::Snapshot> snapshot() const;
@@ -120,6 +120,7 @@ class StoredLedger {
   // A checkpoint from this seal on replaces the one that is kept. 0 if none is.
   std::atomic<ledger::SealNumber> replaces_kept_ = 0;
   mutable std::atomic<ledger::Position> snapshot_end_ = 0;
+  std::atomic<ledger::SealNumber> snapshot_seal_ = UINT64_MAX;
   mutable std::atomic<bool> is_snapshot_unread_ = false;
 };
 
