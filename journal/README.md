@@ -22,7 +22,8 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [judging-lines](judging-lines.md) | Judge a line's request again on a confirmed view, and say when a committed request is undone | In part. one-judge replaced its queue |
 | [draw-and-pay](draw-and-pay.md) | Save the link from a payment to its draw once, and let everything else read it | No. pairs-and-files-whole replaced it |
 | [partial-disclosure](partial-disclosure.md) | An extract proves some lines of each transaction, without the viewing key | Yes |
-| [format-3](format-3.md) | Share out the bytes of the next ledger format | It is a plan |
+| [format-3](format-3.md) | The first plan for the bytes of format 3 | In part |
+| [hints-and-whole-leaves](hints-and-whole-leaves.md) | One hint with hidden counters serves banks, hosts and light wallets, and a leaf covers both rows | Yes |
 
 ## Governance
 

@@ -1,6 +1,7 @@
 # Sharing out the bytes of format 3
 
-**Nothing here is built.** The sizes are arithmetic from format 2's encoders, and the costs are estimates. The format may change until release 0.5.
+This is the first plan, with sizes from arithmetic and costs from estimates. [Hints and whole leaves](hints-and-whole-leaves.md) replaced its scan row, its peer box and its search, and says why.
+The 24 bytes of the own box were not needed, since a store's declaration fitted in the salt.
 
 ## The problem
 
