@@ -15,7 +15,7 @@ using Turn = Numbered<struct TurnTag>;
 struct Admission {
   Turn turn;
   // It went ahead of an earlier request of its clerk or file, which it could do only with this
-  // refusal.
+  // result. The number is its contract's.
   std::optional<uint8_t> only_as{};
 };
 

@@ -81,6 +81,7 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
     case Counter::other_cash:
       return in_range(sealed({Counter::cash}) - returned_cash_->total().cents).cents;
     case Counter::returned_cash:
+    case Counter::was_returned:
       return returned_cash_->left_for(counter.of).cents;
     default:
       return value_in(book(), counter).cents;
@@ -97,7 +98,7 @@ Result<> Engine::open(wallet::Host& host) {
     PLEDGER_TRY(
         read_old_dealings(host.store()).map([&](auto read) { old_dealings_ = std::move(read); }));
   }
-  PLEDGER_TRY(returned_cash_.emplace(host.store()).load());
+  PLEDGER_TRY(returned_cash_.emplace(host).load());
   return holdings_.emplace(host.store()).load().map([&](const std::vector<Piece>& pieces) {
     for (const Piece& piece : pieces) add_note(piece);
   });
@@ -223,9 +224,9 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
       host_->wake();
     }));
   }
+  open_->save_admissions();  // Turns may have been taken back, though nothing starts.
   if (!job) return std::nullopt;
 
-  open_->save_admissions();
   host_->confirm(lifetime_.guard([this, id = job->id] {
     judge_.on_confirmed(id);
     host_->wake();

@@ -25,11 +25,15 @@ Result<> ReturnedCash::load() {
   });
 }
 
-// For a store of release 0.4 or before. While nothing is kept, it skips to the next return.
+// For a store of release 0.4 or before. While nothing is kept, it skips ahead.
 Result<> ReturnedCash::read_history() {
   for (wallet::HistoryQuery query{.newest_first = false};;) {
     const bool skips = kept_.empty();
-    query.with_labels = skips ? wallet::label_of(to_wallet(Operation::return_payment)) : 0;
+    if (skips) {
+      const Result<uint64_t> next = next_that_may_keep(query.from_sequence);
+      PLEDGER_TRY(next);
+      query.from_sequence = *next;
+    }
     query.limit = skips ? 1 : 1'000;
     const auto page = store_.saved_history(query).and_then(wallet::from_rows);
     PLEDGER_TRY(page);
@@ -42,16 +46,35 @@ Result<> ReturnedCash::read_history() {
   }
 }
 
+Result<uint64_t> ReturnedCash::next_that_may_keep(uint64_t from_sequence) const {
+  wallet::HistoryQuery query{.from_sequence = from_sequence, .newest_first = false, .limit = 1};
+  for (const uint32_t labels :
+       {wallet::label_of(to_wallet(Operation::return_payment)),
+        wallet::label_of(to_wallet(Operation::pay)) | wallet::kRejectedLabel}) {
+    query.with_labels = labels;
+    const auto first = store_.saved_history(query);
+    PLEDGER_TRY(first);
+    if (!first->empty()) query.until_sequence = first->front().sequence;
+  }
+  return query.until_sequence;
+}
+
+// After the first round, an earlier payment may have taken the draw's cash.
+bool ReturnedCash::leaves_its_draw(const wallet::Decision& decision) const {
+  const auto& [pay, outcome] = decision;
+  if (pay.operation != to_wallet(Operation::pay) || pay.round > 0) return false;
+  if (outcome != wallet::Outcome::rejected && outcome != wallet::Outcome::withdrawn) return false;
+  const auto draw = host_.find_record(to_wallet(Operation::draw), pay.ref).value_or(nullptr);
+  return draw && draw->state().outcome == wallet::Outcome::committed &&
+         draw->request().amount == pay.amount;
+}
+
 void ReturnedCash::apply(std::span<const wallet::HistoryLine> lines, Amount cash) {
   for (const wallet::HistoryLine& line : lines) {
-    if (const wallet::Transfer* returned = return_in(line)) {
-      spend(line.about);
-      const Kept kept{kept_.empty() ? 0 : kept_.rbegin()->first + 1, line.about, returned->amount};
-      remember(kept);
-      store_.put(kReturnedCashTable, wallet::ordered_key(kept.number), encode(kept));
-    }
+    if (const wallet::Transfer* returned = return_in(line)) keep(line.about, returned->amount);
     const auto* own = std::get_if<wallet::Decision>(&line.what);
     if (own == nullptr) continue;
+    if (leaves_its_draw(*own)) keep(own->request.ref, own->request.amount);
     // A transaction's order is not that of its clerks, so what it yields may have come last.
     const Amount change = Balances::of(line.change).cash;
     change < Amount{} ? spend(own->request.ref) : void(cash -= change);
@@ -62,6 +85,13 @@ void ReturnedCash::apply(std::span<const wallet::HistoryLine> lines, Amount cash
 Amount ReturnedCash::left_for(uint64_t ref) const {
   const auto found = numbers_.find(ref);
   return found != numbers_.end() ? kept_.at(found->second).amount : Amount{};
+}
+
+void ReturnedCash::keep(const std::string& ref, Amount amount) {
+  spend(ref);
+  const Kept kept{kept_.empty() ? 0 : kept_.rbegin()->first + 1, ref, amount};
+  remember(kept);
+  store_.put(kReturnedCashTable, wallet::ordered_key(kept.number), encode(kept));
 }
 
 void ReturnedCash::remember(const Kept& kept) {

@@ -1,10 +1,11 @@
-// The cash that banks have sent back to the member, as far as it is unspent.
+// The cash that banks have sent back to the member, as far as it is unspent. That of a draw whose
+// first payment was rejected or withdrawn counts as sent back too.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include "contracts/pool/wallet/codes.h"
-#include "wallet/store/store.h"
+#include "wallet/contract.h"
 
 namespace pledger::pool {
 
@@ -13,7 +14,7 @@ namespace pledger::pool {
 // the oldest. It follows from the member's history, so the seed restores it.
 class ReturnedCash {
  public:
-  explicit ReturnedCash(wallet::Store& store) : store_(store) {}
+  explicit ReturnedCash(wallet::Host& host) : host_(host), store_(host.store()) {}
 
   Result<> load();
   Result<> erase_saved();
@@ -32,9 +33,13 @@ class ReturnedCash {
   };
 
   Result<> read_history();
+  Result<uint64_t> next_that_may_keep(uint64_t from_sequence) const;
+  bool leaves_its_draw(const wallet::Decision& decision) const;
+  void keep(const std::string& ref, Amount amount);
   void remember(const Kept& kept);
   void spend(const std::string& ref);
 
+  const wallet::Host& host_;
   wallet::Store& store_;
   std::map<uint64_t, Kept> kept_;
   absl::flat_hash_map<uint64_t, uint64_t> numbers_;  // By reference.

@@ -47,8 +47,8 @@ void Docket::admit(Entry& entry) {
 
 void Docket::mark_as_early(Entry& entry) {
   entry.is_early = true;
-  if (entry.outcome == Outcome::committed) return;
-  entry.want.admission.value().only_as = uint8_t(entry.outcome);
+  entry.want.admission.value().only_as = entry.result;
+  if (!changes_.empty() && changes_.back().first == entry.want.rank) changes_.pop_back();
   changes_.emplace_back(entry.want.rank, entry.want.admission);
 }
 

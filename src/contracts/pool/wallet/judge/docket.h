@@ -55,7 +55,7 @@ struct Entry {
   Want want;
   Lane* lane = nullptr;
   std::optional<JobId> job{};
-  Outcome outcome{};        // In its job.
+  uint8_t result = 0;       // Of its verdict in its job.
   bool is_row = false;      // Of a file, or of a flood: what one clerk has waiting beyond 64.
   bool is_resumed = false;  // It came with an admission.
   bool is_early = false;    // It was admitted ahead of an earlier request of its lane.
@@ -94,8 +94,8 @@ class Docket {
   void take_off(Entry& entry);
   void put_on(Entry& entry);
   void send_back(absl::FunctionRef<bool(const Entry*)> loses_its_turn);
-  // One that was admitted only for its refusal would now get another outcome. It must take its turn
-  // again, with the later ones of its lane. That has to wait until no run is being made.
+  // One that was admitted early would now get another result. It must take its turn again, with the
+  // later ones of its lane. That has to wait until no run is being made.
   void recall(Rank rank) { recalled_.push_back(rank); }
   std::vector<Rank> take_recalled() { return std::exchange(recalled_, {}); }
   // The turns that were given or taken back since the last call.

@@ -84,15 +84,15 @@ bool Judge::must_wait(const Run& run) const {
 void Judge::start(JobId id, Run run) {
   PLEDGER_CHECK(jobs_.empty() || jobs_.rbegin()->first < id);
   absl::flat_hash_map<const Lane*, Rank> last_taken;
-  for (const auto& [entry, is_early, outcome] : run.admitted_) {
+  for (const auto& [entry, is_early, result] : run.admitted_) {
     if (!entry->is_row || !run.has_taken(*entry)) continue;
     Rank& last = last_taken[entry->lane];
     last = std::max(last, entry->want.rank);
   }
   Job& job = jobs_[id] = {{}, std::move(run.stakes_), run.amounts_, !run.needs_confirming_};
-  for (const auto& [entry, is_early, outcome] : run.admitted_) {
+  for (const auto& [entry, is_early, result] : run.admitted_) {
     if (entry->is_row && entry->want.rank > last_taken[entry->lane]) continue;
-    entry->outcome = outcome;
+    entry->result = result;
     docket_.admit(*entry);
     if (is_early) docket_.mark_as_early(*entry);
     if (!run.has_taken(*entry)) continue;
@@ -128,6 +128,8 @@ Review Judge::review(JobId id, const Stake& stake) const {
     if (other.stage == Job::committed) {
       sure += theirs->change();
       unsealed_takes += std::max<Cents>(0, -theirs->change());
+      // A receipt gives the outcomes, and only a seal shows what a line took.
+      if (theirs->may_take_more) open.takes += theirs->escrow.takes - theirs->taken;
     } else {
       to_come += theirs->change();
       open += theirs->escrow;

@@ -45,12 +45,24 @@ class Transcript {
     Stake& stake = verdict_.stakes[counter];
     at_most < 0 ? stake.escrow.takes -= at_most : stake.escrow.gives += at_most;
     change < 0 ? stake.taken -= change : stake.given += change;
+    stake.may_take_more |= at_most < change;
+    stake.escrow.does_more_than_drain = true;
   }
   void move(Counter counter, Cents change) { move(counter, change, change); }
 
   void take(Counter counter, Cents amount, Outcome otherwise) {
     need(counter, amount, otherwise);
     move(counter, -amount);
+  }
+
+  // Takes the amount, or else all that there is.
+  void drain(Counter counter, Cents amount) {
+    move(counter, -clamped(counter, 0, amount), -amount);
+    verdict_.stakes[counter].escrow.does_more_than_drain = false;
+  }
+
+  void expect_back(Cents part, Cents amount) {
+    if (part > 0 && !is_refused()) verdict_.comes_back = part < amount ? Share::part : Share::all;
   }
 
   void keep_order_on(Counter counter) { verdict_.stakes[counter].escrow.is_ordered = true; }
@@ -60,7 +72,8 @@ class Transcript {
   Verdict finish() && {
     for (Stake& stake : verdict_.stakes) {
       stake.escrow.keep -= stake.escrow.takes;
-      if (is_refused()) stake.taken = stake.given = 0;
+      if (is_refused())
+        stake = {.counter = stake.counter, .bounds = stake.bounds, .escrow = stake.escrow};
     }
     verdict_.needs_confirming |= is_refused();
     return std::move(verdict_);
@@ -90,7 +103,9 @@ void pay_bank(Transcript& books, Cents amount, MemberId bank) {
   books.take({cash}, amount, Outcome::no_cash);
   const bool is_taken = books.has({is_open, bank}, 1);
   const bool fits = books.has({available, bank}, amount);
-  books.move({available, bank}, is_taken && fits ? -amount : 0, -amount);
+  const Cents kept = is_taken && fits ? amount : 0;
+  books.move({available, bank}, -kept, -amount);
+  books.expect_back(amount - kept, amount);
 }
 
 // What is beyond the exposure recovers a write-off.
@@ -98,7 +113,7 @@ void pay_back(Transcript& books, Cents amount, MemberId exporter) {
   books.confirm();
   books.take({paid_out, exporter}, amount, Outcome::no_debt);
   books.take({cash}, amount, Outcome::no_cash);
-  books.move({exposure, exporter}, -books.clamped({exposure, exporter}, 0, amount), -amount);
+  books.drain({exposure, exporter}, amount);
   books.move({unused, exporter}, amount);
   books.move({other_cash}, -amount);
 }
@@ -121,6 +136,7 @@ void release(Transcript& books, Cents amount, MemberId bank) {
   books.move({available, bank}, for_cut - kept, -amount);
   books.move({called_back, bank}, -for_cut, -std::min(cut, amount));
   books.move({kept_room}, -for_cut, -std::min(cut, amount));
+  books.expect_back(amount - kept, amount);
 }
 
 void accept(Transcript& books, const Place& place, MemberId borrower) {
@@ -145,11 +161,12 @@ void return_payment(Transcript& books, Cents amount, MemberId borrower) {
   books.move({unused, borrower}, 0, amount);
 }
 
-// Which payments a cut turns back depends on all that await when it commits.
+// Which payments a cut turns back depends on all that await when it commits. More may come while it
+// is on its way, so it keeps its order however much of the line is unused.
 void cut(Transcript& books, Cents amount, MemberId borrower) {
   books.confirm();
   books.take({cuttable, borrower}, amount, Outcome::no_room);
-  if (!books.has({unused, borrower}, amount)) books.keep_order_on({unused, borrower});
+  books.keep_order_on({unused, borrower});
   books.move({unused, borrower}, -amount);
   books.move({uncut, borrower}, -1);
 }
@@ -160,6 +177,7 @@ void pay(Transcript& books, const LedgerRequest& request, PayKind kind) {
   if (kind == PayKind::with_draw) return draw_and_pay(books, amount, to);
   if (books.glance({is_bank, to}) == 0) return pay_back(books, amount, to);
   if (kind == PayKind::again) {
+    books.confirm();
     books.take({returned_cash, number_of(request.ref)}, amount, Outcome::no_cash);
     books.need({other_cash}, 0, std::nullopt);  // Only a seal tells whose cash is spent beyond it.
   } else {
@@ -174,7 +192,9 @@ void repay(Transcript& books, Cents amount, const std::string& ref) {
   books.move({room}, amount);
   books.move({other_cash}, -amount);
   const Counter own_cash{returned_cash, number_of(ref)};
-  if (const Cents left = books.glance(own_cash); left > 0) books.move(own_cash, -left);
+  if (books.glance({was_returned, own_cash.of}) == 0) return;
+  books.keep_order_on(own_cash);
+  books.move(own_cash, -books.glance(own_cash));
 }
 
 void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {

@@ -16,11 +16,19 @@ enum class PayKind : uint8_t {
   again,      // The payment of a draw-and-pay once more, with the cash that its bank returned.
 };
 
+enum class Share : uint8_t { none, part, all };
+
 struct Verdict {
   std::optional<Outcome> outcome = Outcome::committed;  // None if only a seal can tell.
+  Share comes_back{};  // Of a payment or a release that commits, since its line does not take it.
   Stakes stakes;
   // Whether it must also hold of all that a quorum had committed when the request came.
   bool needs_confirming = false;
+
+  // What its clerk gets, as Admission::only_as keeps that.
+  uint8_t result() const {
+    return outcome ? uint8_t(comes_back) << 4U | uint8_t(*outcome) : UINT8_MAX;
+  }
 };
 
 using Values = absl::FunctionRef<Cents(Counter)>;

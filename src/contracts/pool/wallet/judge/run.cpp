@@ -23,13 +23,13 @@ class Run::Pass {
       Verdict verdict = judge(entry);
       const std::optional<Admission>& admission = entry.want.admission;
       const bool is_recalled =
-          admission && admission->only_as && verdict.outcome != Outcome{*admission->only_as};
+          admission && admission->only_as && verdict.result() != *admission->only_as;
       if (is_recalled) run_.docket_->recall(entry.want.rank);
       run_.is_unfinished_ |= is_recalled;
       const bool is_clear = !is_recalled && is_decided(entry, verdict);
       const Reply reply = run_.replies_[&entry] = is_clear ? offer(entry, verdict) : Reply::skip;
       if (reply == Reply::take) {
-        run_.admitted_[at].outcome = *verdict.outcome;
+        run_.admitted_[at].result = verdict.result();
         continue;
       }
       leave_amounts_to(entry, verdict);  // It may have been sent, whatever its verdict is now.
@@ -178,7 +178,7 @@ class Run::Pass {
       }
       leave_amounts_to(entry, verdict);
     }
-    run_.admitted_.push_back({&entry, is_early, *verdict.outcome});
+    run_.admitted_.push_back({&entry, is_early, verdict.result()});
     return run_.replies_[&entry] = reply;
   }
 

@@ -69,7 +69,7 @@ class Run {
   struct Admitted {
     Entry* entry = nullptr;
     bool is_early = false;
-    Outcome outcome{};
+    uint8_t result = 0;
   };
   bool has_taken(const Entry& entry) const;
 

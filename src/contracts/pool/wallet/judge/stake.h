@@ -29,7 +29,7 @@ struct Counter {
 
     // Of the line on which it lends to `of`.
     cuttable,
-    unused,  // What a cut can take without turning a payment back.
+    unused,  // No rule reads it. A cut keeps its order with whatever moves it.
     paid_out,
     exposure,
     // These two are 1 in every seal, and each stop or cut takes 1 until then.
@@ -38,6 +38,7 @@ struct Counter {
 
     acceptable,     // The amount of the payment `of`, or 0 unless it awaits an answer.
     returned_cash,  // What is left of a returned payment, for the reference `of`.
+    was_returned,   // The same as of the newest seal, since nothing moves it.
     other_cash,     // The cash beyond all of those. What is not sealed yet can only lower it.
   };
 
@@ -67,14 +68,17 @@ struct Escrow {
   Cents gives = 0;
   Cents keep = -kFar;       // If this much is left after all that they take, none of them lacks it.
   bool is_ordered = false;  // What one of them does depends on exactly which others came first.
+  bool does_more_than_drain = false;  // Draining leaves the same value in any order.
 
   bool operator==(const Escrow&) const = default;
   bool moves() const { return takes > 0 || gives > 0; }
+  bool only_drains() const { return moves() && !does_more_than_drain; }
   void operator+=(const Escrow& other) {
     takes += other.takes;
     gives += other.gives;
     keep = std::max(keep, other.keep);
     is_ordered |= other.is_ordered;
+    does_more_than_drain |= other.does_more_than_drain;
   }
 };
 
@@ -85,6 +89,8 @@ struct Stake {
   Cents taken = 0;
   Cents given = 0;
   Escrow escrow{};
+  bool may_take_more =
+      false;  // With the same outcomes, as a payment does that comes to fit its line.
 
   Cents change() const { return given - taken; }
 
@@ -94,6 +100,7 @@ struct Stake {
     const bool clashes = (earlier.is_ordered && (escrow.is_ordered || escrow.moves())) ||
                          (escrow.is_ordered && earlier.moves());
     if (clashes) return {kFar, -kFar};
+    if (escrow.only_drains() && earlier.only_drains()) return bounds;
     const Cents for_earlier = taken > 0 || given > 0 ? earlier.keep + taken : -kFar;
     return {std::max(bounds.floor, for_earlier) + earlier.takes, bounds.ceiling - earlier.gives};
   }
@@ -104,6 +111,7 @@ struct Stake {
     taken += next.taken;
     given += next.given;
     escrow += next.escrow;
+    may_take_more |= next.may_take_more;
   }
 };
 

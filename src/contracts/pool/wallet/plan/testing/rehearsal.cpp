@@ -36,7 +36,7 @@ judging::Cents Rehearsal::sealed(judging::Counter counter) const {
   }
   const bool is_reserve =
       counter.kind <= Counter::kept_cash || counter.kind == Counter::called_back;
-  return is_reserve ? 0 : judging::kFar / 2;
+  return is_reserve || counter.kind == Counter::was_returned ? 0 : judging::kFar / 2;
 }
 
 void Rehearsal::set_frozen(bool is_frozen) {
