@@ -16,16 +16,50 @@ std::optional<Amount> run(Books& books, const Deed& deed) {
   return taken;
 }
 
+void apply(Books& books, const Step& step, Amount taken) {
+  if (step.first != nullptr && step.first->freezes) {
+    books.is_frozen = *step.first->freezes;
+  } else if (step.outcome == Outcome::committed) {
+    books.commit(step.deed, taken);
+  }
+}
+
+bool is_refusal_true(const Books& books, const Step& step) {
+  const Deed& deed = step.deed;
+  const bool is_over_line = deed.is_pair && deed.amount > books.borrowed[deed.other].available();
+  return books.objections(deed).contains(step.outcome) ||
+         (step.outcome == Outcome::no_room && is_over_line);
+}
+
+// Whether `retry` paid once more from a draw that the repayment names, and that came before both.
+bool takes_returned_cash(const Record& record, const Step& repayment, const Step& retry) {
+  using enum Operation;
+  if (!retry.deed.is_pair || retry.deed.draws || retry.outcome != Outcome::committed) return false;
+  const std::string& ref = retry.last->ref;
+  if (repayment.outcome != Outcome::committed || !repayment.last->is({repay, ref})) return false;
+  bool was_paid = false;
+  for (const Event& event : std::span(record.events.data(), retry.last)) {
+    if (!event.has_committed()) continue;
+    if (event.is({draw, ref}) && &event > repayment.last) return false;
+    was_paid = event.is({pay, ref}) || (was_paid && !event.is({draw, ref}));
+  }
+  return was_paid;
+}
+
 class Search {
  public:
-  Search(const Record& record, const std::vector<Step>& steps, bool keeps_order) {
+  Search(const Record& record, const std::vector<Step>& steps, bool keeps_order)
+      : opening_(record.opening) {
     std::map<const Entry*, size_t> of_entry;
     for (const Step& step : steps) {
       if (step.outcome >= Outcome::rejected) continue;
       of_entry[step.entry] = nodes_.size();
-      nodes_.push_back({step, is_surprised(record, step)});
+      nodes_.push_back({step, excuses_of(record, step)});
     }
     for (Node& node : nodes_) {
+      for (size_t other = 0; other < nodes_.size(); ++other) {
+        if (takes_returned_cash(record, nodes_[other].step, node.step)) node.precedes = other;
+      }
       if (!keeps_order || node.step.entry == nullptr) continue;
       for (const size_t earlier : node.step.entry->follows) {
         const auto found = of_entry.find(&record.entries[earlier]);
@@ -33,29 +67,33 @@ class Search {
       }
     }
     is_placed_.resize(nodes_.size());
-    if (!place_the_rest(record.opening, 0)) {
-      is_thorough_ = true;
+    for (const Way way : {Way::as_ended, Way::as_entered, Way::thorough}) {
+      way_ = way;
       tried_.clear();
-      if (!place_the_rest(record.opening, 0)) return;
+      if (!place_the_rest(opening_, 0)) continue;
+      obstacle_ = nullptr;
+      return;
     }
-    obstacle_ = nullptr;
   }
 
   // The step at which the longest order gets stuck, or null if there is a whole one.
   const Step* obstacle() const { return obstacle_; }
 
  private:
+  // Which orders are tried first. All are held to the same rules.
+  enum class Way : uint8_t { as_ended, as_entered, thorough };
+
   struct Node {
     const Step& step;
-    bool is_surprised = false;
+    std::vector<const Event*> surprises;
     std::vector<size_t> follows{};
+    std::optional<size_t> precedes{};
   };
 
   // A surprise cannot make a refusal false, unless that rests on a request which travels with it.
-  static bool is_surprised(const Record& record, const Step& step) {
-    const std::vector<const Event*> unknown = surprises(record, step);
-    if (step.outcome == Outcome::committed) return !unknown.empty();
-    return std::ranges::any_of(unknown, [&](const Event* surprise) {
+  static std::vector<const Event*> excuses_of(const Record& record, const Step& step) {
+    std::vector<const Event*> unknown = surprises(record, step);
+    const bool may_be_false = std::ranges::any_of(unknown, [&](const Event* surprise) {
       return std::ranges::any_of(record.events, [&](const Event& event) {
         if (event.position != step.first->position || !event.has_committed()) return false;
         if (surprise->sending) return true;  // Each copy may have refused for its own requests.
@@ -63,18 +101,34 @@ class Search {
                has_counterparty(surprise->deed.operation) && has_counterparty(event.deed.operation);
       });
     });
+    if (step.outcome != Outcome::committed && !may_be_false) unknown.clear();
+    return unknown;
   }
 
-  static bool explains(const Books& books, const Node& node) {
+  // After the steps that are placed, as the wallet expected them when it sent `step`.
+  Books without(std::span<const Event* const> unknown, const Step& step) const {
+    Books books = opening_;
+    for (const Step* placed : order_) {
+      if (std::ranges::count(unknown, placed->last) > 0) continue;
+      const bool was_foreseen = placed->last != nullptr && placed->last > unknown.front() &&
+                                placed->last->position <= step.last->position;
+      apply(books, *placed, was_foreseen ? books.taken(placed->deed) : placed->taken);
+    }
+    return books;
+  }
+
+  bool explains(const Books& books, const Node& node) const {
     const Step& step = node.step;
     const Deed& deed = step.deed;
     if (step.outcome == Outcome::committed) {
-      if (node.is_surprised) return books.objections_of_ledger(deed).empty();
+      if (!node.surprises.empty()) return books.objections_of_ledger(deed).empty();
       return books.objections(deed).empty() && books.taken(deed) == step.taken;
     }
-    const bool is_over_line = deed.is_pair && deed.amount > books.borrowed[deed.other].available();
-    return books.objections(deed).contains(step.outcome) ||
-           (step.outcome == Outcome::no_room && is_over_line) || node.is_surprised;
+    if (is_refusal_true(books, step)) return true;
+    for (std::span unknown = node.surprises; !unknown.empty(); unknown = unknown.subspan(1)) {
+      if (is_refusal_true(without(unknown, step), step)) return true;
+    }
+    return false;
   }
 
   bool may_pass_earlier_ones(const Books& books, const Node& node) const {
@@ -96,6 +150,7 @@ class Search {
       return is_due || (deed.operation == Operation::release && books.objections(deed).empty() &&
                         deed.amount <= books.borrowed[deed.other].room_kept_for_cut());
     }
+    if (node.precedes && is_placed_[*node.precedes]) return false;
     // Whether a retried pair's own cash was spent is a promise of its own.
     if (deed.is_pair && !deed.draws && node.step.outcome == Outcome::no_cash) return true;
     return explains(books, node) && may_pass_earlier_ones(books, node);
@@ -111,6 +166,10 @@ class Search {
     }
     std::vector<size_t> candidates(nodes_.size() - oldest);
     std::iota(candidates.begin(), candidates.end(), oldest);
+    if (way_ == Way::as_entered) {
+      std::ranges::stable_sort(candidates, {},
+                               [this](size_t index) { return nodes_[index].step.began; });
+    }
     std::ranges::stable_partition(candidates, [this](size_t index) {
       return nodes_[index].step.outcome != Outcome::committed;
     });
@@ -121,24 +180,24 @@ class Search {
         continue;
       if (!may_come_next(books, node, index == oldest)) continue;
       Books after = books;
-      if (step.first != nullptr && step.first->freezes) {
-        after.is_frozen = *step.first->freezes;
-      } else if (step.outcome == Outcome::committed) {
-        after.commit(step.deed, step.taken);
-      }
+      apply(after, step, step.taken);
       is_placed_[index] = true;
+      order_.push_back(&step);
       if (place_the_rest(after, placed + 1)) return true;
+      order_.pop_back();
       is_placed_[index] = false;
       // A refusal changes no books, so it hardly ever helps to put one off.
-      if (step.outcome != Outcome::committed && !is_thorough_) break;
+      if (step.outcome != Outcome::committed && way_ != Way::thorough) break;
     }
     return false;
   }
 
+  Books opening_;
   std::vector<Node> nodes_;
   std::vector<bool> is_placed_;
+  std::vector<const Step*> order_;
   std::set<std::pair<std::vector<bool>, Books>> tried_;
-  bool is_thorough_ = false;
+  Way way_{};
   size_t most_placed_ = 0;
   const Step* obstacle_ = nullptr;
 };

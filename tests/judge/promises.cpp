@@ -84,6 +84,31 @@ void check_pair(const Record& record, const Step& step) {
   }
 }
 
+// Whether the party may have spent the cash that came at `back`, by the end of the step's
+// transaction. Cash has no names, so that is so once it has had less than all that ever came back.
+bool may_have_spent(const Record& record, const Event& back, const Step& step) {
+  Amount returned;
+  Amount least;  // In the transaction at hand, if what that yields comes last.
+  ledger::Position position = 0;
+  for (const Event& event : record.events) {
+    if (event.position > step.first->position) break;
+    if (std::exchange(position, event.position) != event.position) least = event.before.free_cash();
+    const Deed& deed = event.deed;
+    const bool is_turned_down = deed.operation == pay && event.outcome >= Outcome::rejected &&
+                                last_commit_before(record, event, {draw, event.ref});
+    if (&event == &back || is_turned_down ||
+        (deed.is_received && deed.operation == return_payment)) {
+      returned += deed.amount;
+    }
+    if (event.sending && event.has_committed() &&
+        (deed.operation == repay || deed.operation == pay)) {
+      least -= deed.amount;
+    }
+    if (&event >= &back && least < returned) return true;
+  }
+  return false;
+}
+
 // A pair whose payment came back still has its cash, unless the party has spent that.
 void check_cash_of_retried_pair(const Record& record, const Step& step) {
   const Order& order = step.entry->order;
@@ -95,16 +120,20 @@ void check_cash_of_retried_pair(const Record& record, const Step& step) {
     const auto next = std::ranges::upper_bound(record.events, event.position, {}, &Event::position);
     return std::min(std::to_address(next), step.first)->before.cash;
   };
-  bool may_be_spent = false;
+  // The ledger's order says nothing of these two. `check_one_by_one` must put the payment first.
+  const auto is_simultaneous = [&, unknown = surprises(record, step)](const Event& repayment) {
+    return repayment.position == step.first->position ||
+           (std::ranges::count(unknown, &repayment) > 0 && repayment.at >= step.began);
+  };
+  bool may_be_spent = may_have_spent(record, *std::max(drawing, back ? back : drawing), step);
   bool is_spent = false;
   for (const Event& event : record.events) {
-    may_be_spent = may_be_spent || (event.is({repay, order.ref}) && event.has_committed());
-    if (&event <= drawing || event.position > step.first->position) continue;
     if (!event.sending || !event.has_committed() || event.is({pay, order.ref})) continue;
     if (event.deed.operation != repay && event.deed.operation != pay) continue;
-    may_be_spent = true;
-    if (back == nullptr || &event < back || &event > step.first) continue;
-    is_spent = is_spent || event.is({repay, order.ref}) || cash_after(event) < order.amount;
+    may_be_spent = may_be_spent || event.is({repay, order.ref});
+    if (back == nullptr || &event < std::max(back, drawing) || &event > step.first) continue;
+    is_spent = is_spent || (event.is({repay, order.ref}) && !is_simultaneous(event)) ||
+               cash_after(event) < order.amount;
   }
   if (step.outcome == Outcome::no_cash) {
     require(may_be_spent, "no_false_refusal", step, "its cash was untouched");

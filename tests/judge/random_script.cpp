@@ -34,6 +34,25 @@ class Author {
     return std::move(script_);
   }
 
+  // Requests on one line, with a fault and another's act while each batch of them is under way.
+  Script write_races() && {
+    set_the_scene();
+    others_ = {is_lender() && dice_.one_in(2) ? kBirch : others_.front()};
+    has_second_copy_ = dice_.one_in(2);
+    longest_pause_ = dice_.any_of<Duration>({300ms, 1200ms});
+    for (size_t count = is_lender() ? 1 + dice_.below(3) : 0; count > 0; --count) receive_payment();
+    for (size_t count = 1 + dice_.below(2); count > 0; --count) {
+      if (dice_.one_in(2)) suffer<Verb::jam>();
+      !is_lender() && dice_.one_in(3) ? work_on_one_invoice() : upload();
+      for (size_t more = 2 + dice_.below(4); more > 0; --more) {
+        (this->*dice_.any_of<Move>({&Author::suffer<Verb::restart>, &Author::suffer<Verb::blind>,
+                                    &Author::receive, &Author::receive, &Author::enter,
+                                    &Author::enter, &Author::decide}))();
+      }
+    }
+    return std::move(script_);
+  }
+
  private:
   using Move = void (Author::*)();
   static constexpr size_t kMostRequests = 20;
@@ -203,6 +222,19 @@ class Author {
     add(Verb::try_again, {invoice}).pause = dice_.up_to(4s);
   }
 
+  void work_on_one_invoice() {
+    const Order invoice = order(Operation::pay, true);
+    if (dice_.one_in(3)) add(Verb::enter, {{Operation::draw, invoice.ref, invoice.amount}});
+    const size_t copy = add(Verb::enter, {invoice}).copy;
+    add(Verb::approve, {invoice}).copy = copy;
+    decide();
+    add(Verb::receive, {answer(Operation::return_payment, invoice)}).pause = 3s;
+    const Order repayment{Operation::repay, invoice.ref, invoice.amount};
+    for (size_t count = 1 + dice_.below(3); count > 0; --count) {
+      dice_.one_in(2) ? add(Verb::try_again, {invoice}) : add(Verb::enter, {repayment});
+    }
+  }
+
   // More requests than one transaction holds. Nobody else acts, or the search would be too long.
   void keep_one_clerk_busy() {
     has_second_copy_ = false;
@@ -266,5 +298,6 @@ class Author {
 }  // namespace
 
 Script random_script(uint64_t seed) { return Author(seed).write(); }
+Script random_races(uint64_t seed) { return Author(seed).write_races(); }
 
 }  // namespace pledger::reference

@@ -63,6 +63,7 @@ inline constexpr std::array kClerks{"ana", "bea", "cyd"};
 const std::vector<consortium::TestConsortium>& openings();
 
 Script random_script(uint64_t seed);
+Script random_races(uint64_t seed);
 std::string to_string(const Order& order);
 std::string to_string(const Act& act);
 

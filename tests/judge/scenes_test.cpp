@@ -1,0 +1,177 @@
+// Histories that chance seldom produces. Each is held to the whole model, as a random one is.
+#include <gmock/gmock.h>
+
+#include "consortium/testing/test_ledger.h"
+#include "judge/play.h"
+
+namespace pledger::reference {
+namespace {
+
+using namespace std::chrono_literals;
+using consortium::kAlder;
+using consortium::kBirch;
+using consortium::kMill;
+using enum pool::Operation;
+using enum pool::Outcome;
+
+Order pair(std::string ref, int64_t cents, MemberId bank) {
+  return {pay, std::move(ref), {cents}, bank, true};
+}
+
+class Scene : public ::testing::Test {
+ protected:
+  Act& add(Verb verb, std::vector<Order> orders = {}, Duration pause = {}) {
+    Act act{.verb = verb, .orders = std::move(orders), .pause = pause};
+    if (verb <= Verb::upload) act.clerk = kClerks[0];
+    if (verb == Verb::upload) act.file = std::to_string(script.acts.size()) + ".csv";
+    return script.acts.emplace_back(std::move(act));
+  }
+
+  void play_it() {
+    record = {};
+    const Broken broken = play(script, record).value_or(Broken{});
+    EXPECT_EQ(broken.promise, "") << broken.detail;
+  }
+  void TearDown() override {
+    if (HasFailure()) std::cout << story_of(script, record);
+  }
+
+  const Event& last(Operation operation, const std::string& ref) const {
+    const Event* event = record.last({operation, ref});
+    if (event == nullptr) throw std::out_of_range(ref + " has not ended");
+    return *event;
+  }
+
+  Script script{.party = kAlder, .cores = 8};
+  Record record;
+};
+
+TEST_F(Scene, ACutWaitsForThePaybackAboveItThoughNoPaymentAwaitsYet) {
+  add(Verb::receive, {{pay, "FIRST", {3'000}, kMill}});
+  add(Verb::jam).span = 2s;
+  add(Verb::upload,
+      {{accept, "FIRST", {}, kMill}, {pay, "BACK", {3'000}, kMill}, {cut, "LESS", {6'000}, kMill}});
+  add(Verb::receive, {{pay, "LATE", {3'000}, kMill}}, 1300ms);
+  play_it();
+  EXPECT_EQ(record.books.lent[kMill].awaiting, Amount{3'000});
+}
+
+TEST_F(Scene, APairWaitsToSeeWhatALineTookOfAPaymentThatAGrantOvertook) {
+  script.party = kMill;
+  script.opening = 2;
+  add(Verb::jam).span = 2s;
+  add(Verb::enter, {{pay, "OVER", {7'000}, kBirch}});
+  add(Verb::receive, {{grant, "MORE", {2'000}, kBirch}}, 1100ms);
+  add(Verb::enter, {pair("NEXT", 5'000, kBirch)}, 100ms);
+  add(Verb::blind, {}, 500ms).span = 3s;
+  play_it();
+  EXPECT_EQ(last(draw, "NEXT").outcome, no_room);
+}
+
+TEST_F(Scene, APaybackPassesAHeldOneThoughBothRecoverAWriteOff) {
+  script.approval_above = {6'000};
+  for (const char* ref : {"FIRST", "SECOND"}) {
+    add(Verb::receive, {{pay, ref, {5'000}, kMill}});
+    add(Verb::enter, {{accept, ref, {}, kMill}});
+  }
+  add(Verb::enter, {{write_off, "LOST", {6'000}, kMill}});
+  add(Verb::upload, {{pay, "HELD", {7'000}, kMill}, {pay, "BELOW", {2'000}, kMill}}, 5s);
+  play_it();
+  EXPECT_LT(last(pay, "BELOW").position, last(pay, "HELD").position);
+}
+
+TEST_F(Scene, ACutIsReleasedThoughItSentARowsReleaseBackBehindAnApproval) {
+  script = {.party = kMill, .opening = 1, .approval_above = Amount{6'000}};
+  add(Verb::upload, {{release, "HELD", {7'000}, kAlder}, {release, "BELOW", {2'000}, kAlder}});
+  add(Verb::receive, {{cut, "LESS", {1'000}, kAlder}});
+  play_it();
+  EXPECT_EQ(record.books.borrowed[kAlder].cut, Amount{});
+}
+
+// The acceptance has to wait for the cut's seal. The row below needs its set-off only once another
+// copy has taken the line, and by then the wallet has restarted.
+class RowThatWentAhead : public Scene {
+ protected:
+  void play_with(const Order& row) {
+    add(Verb::enter, {{draw, "CASH", {3'000}}});
+    add(Verb::receive, {{pay, "OWED", {3'000}, kBirch}}, 2s);
+    add(Verb::upload, {{cut, "LESS", {1'000}, kBirch}, {accept, "OWED", {}, kBirch}, row});
+    add(Verb::enter, {pair("ELSEWHERE", 5'000, kBirch)}).copy = 1;
+    add(Verb::restart).span = 1500ms;
+    play_it();
+    EXPECT_EQ(record.books.borrowed[kBirch].awaiting, Amount{8'000});
+  }
+};
+
+TEST_F(RowThatWentAhead, TakesItsTurnAgainRatherThanBeRefused) {
+  play_with(pair("BELOW", 3'000, kBirch));
+}
+
+TEST_F(RowThatWentAhead, TakesItsTurnAgainRatherThanBeReturned) {
+  play_with({pay, "BELOW", {3'000}, kBirch});
+}
+
+class ReturnedPair : public Scene {
+ protected:
+  ReturnedPair() {
+    script.party = kMill;
+    script.opening = 4;
+    script.cores = 1;
+    add(Verb::enter, {invoice});
+    add(Verb::receive, {{return_payment, invoice.ref, {}, kAlder}}, 3s);
+  }
+
+  const Order invoice = pair("INVOICE", 6'000, kAlder);
+  const Order repayment{repay, invoice.ref, invoice.amount};
+};
+
+TEST_F(ReturnedPair, IsNotPaidByACopyThatHasYetToReadItsRepayment) {
+  add(Verb::enter, {repayment}).copy = 1;
+  add(Verb::blind, {}, 700ms).span = 5s;
+  add(Verb::try_again, {invoice}, 2s);
+  play_it();
+  EXPECT_EQ(last(pay, invoice.ref).outcome, no_cash);
+}
+
+TEST_F(ReturnedPair, IsNotOvertakenByItsClerksLaterRepayment) {
+  add(Verb::try_again, {invoice}, 1s);
+  add(Verb::enter, {repayment}, 500ms);
+  add(Verb::jam, {}, 400ms).span = 3s;
+  for (script.seed = 0; script.seed < 8 && !HasFailure(); ++script.seed) {
+    play_it();
+    EXPECT_LT(last(pay, invoice.ref).position, last(repay, invoice.ref).position);
+  }
+}
+
+TEST_F(ReturnedPair, EndsAsInOneWalletIfAnotherCopyRepaysWhileItIsOnItsWay) {
+  add(Verb::try_again, {invoice}, 500ms);
+  add(Verb::enter, {repayment}).clerk = kClerks[1];
+  play_it();
+  const Books in_one_wallet = record.books;
+
+  script.acts.at(3).copy = 1;
+  std::swap(script.acts[2], script.acts[3]);
+  add(Verb::blind).span = 2s;
+  play_it();
+  ASSERT_LT(last(repay, invoice.ref).position, last(pay, invoice.ref).position);
+  EXPECT_EQ(last(pay, invoice.ref).outcome, committed);
+  EXPECT_EQ(record.books.cash, in_one_wallet.cash);
+  EXPECT_EQ(record.books.drawn, in_one_wallet.drawn);
+  EXPECT_EQ(record.books.borrowed, in_one_wallet.borrowed);
+}
+
+TEST_F(Scene, APairDoesNotDrawAgainForAPaymentThatWasRejected) {
+  script = {.party = kMill, .opening = 4, .approval_above = Amount{3'000}};
+  const Order invoice = pair("INVOICE", 6'000, kAlder);
+  add(Verb::enter, {{draw, invoice.ref, invoice.amount}});
+  add(Verb::approve, {invoice});
+  add(Verb::enter, {invoice}, 2s);
+  add(Verb::reject, {invoice});
+  add(Verb::try_again, {invoice}, 2s);
+  add(Verb::approve, {invoice});
+  play_it();
+  EXPECT_EQ(record.books.drawn, record.opening.drawn + invoice.amount);
+}
+
+}  // namespace
+}  // namespace pledger::reference
