@@ -50,7 +50,7 @@ TEST(Registry, GrowsAndChangesToWhatItWouldBeBuiltAs) {
     const Registry built = Registry::of({all.begin(), all.begin() + changed.back().id + 1}).value();
     EXPECT_EQ(grown.root(), built.root());
     EXPECT_EQ(grown.locked_count(), built.locked_count());
-    EXPECT_EQ(grown.changed_since(before).size(), changed.size());
+    EXPECT_EQ(grown.members().changed_since(before.members()).size(), changed.size());
     EXPECT_EQ(root_of(grown.membership(from / 3)), grown.root());
   }
   all[7].name = all[150].name;

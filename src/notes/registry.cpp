@@ -220,9 +220,9 @@ bool Registry::is_outdated_by(std::span<const ledger::FieldChange> changes) {
   return std::ranges::any_of(changes, is_of_a_member);
 }
 
-std::vector<const Member*> Registry::changed_since(const Registry& earlier) const {
+std::vector<const Member*> Members::changed_since(const Members& earlier) const {
   std::vector<const Member*> changed;
-  members_.by_id_.for_each_change_since(earlier.members_.by_id_, [&](MemberId, const Member* now) {
+  by_id_.for_each_change_since(earlier.by_id_, [&](MemberId, const Member* now) {
     if (now != nullptr) changed.push_back(now);
   });
   return changed;

@@ -91,6 +91,9 @@ class Members {
   auto end() const { return boost::make_transform_iterator(by_id_.end(), Record{}); }
   const Member& at(MemberId id) const;  // It must be here.
   const Member& operator[](MemberId id) const { return at(id); }
+  const Member* find(MemberId id) const { return by_id_.find(id); }
+  // The records that are new or different.
+  std::vector<const Member*> changed_since(const Members& earlier) const;
 
  private:
   friend class Registry;
@@ -124,8 +127,6 @@ class Registry {
   size_t size() const { return members_.size(); }
   const Members& members() const { return members_; }
   const Members& banks() const { return banks_; }
-  // The records that are new or different.
-  std::vector<const Member*> changed_since(const Registry& earlier) const;
   size_t locked_count() const { return locked_count_; }
   size_t key_count() const { return by_address_.size(); }  // Earlier keys too. It only rises.
   // Each returns null for a stranger. An address may be one that the member had before.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/parallel.h"
+
 namespace pledger::notes {
 
 Scanner::Scanner(const ViewingKey& key, MemberId self) : key_(key), self_(self) {
@@ -11,15 +13,34 @@ Scanner::Scanner(const ViewingKey& key, MemberId self) : key_(key), self_(self) 
 void Scanner::meet(const Registry& registry) {
   const Member* self = registry.find(self_);
   if (self == nullptr) return;  // Nothing was sent to a member before it was admitted.
-  keys_met_.resize(std::max(keys_met_.size(), registry.members().size()));
-  for (const Member& other : registry.members()) {
-    if (!may_deal(*self, other)) continue;
-    for (KeyNumber& met = keys_met_[other.id]; met <= other.key_number(); ++met) {
-      if (const auto channel = Channel::from(other.id, other.keys_at(met), key_, self_)) {
-        search_.add({other.id, self_}, channel->tag_key());
-      }
+  if (registry.key_count() <= key_count_) return;
+  const Members& others = self->role == Role::bank ? registry.members() : registry.banks();
+  struct Meeting {
+    const Member* other;
+    KeyNumber number;
+    std::optional<TagKey> tag_key{};
+  };
+  std::vector<Meeting> meetings;
+  for (const Member* other : others.changed_since(met_)) {
+    if (!may_deal(*self, *other)) continue;
+    const Member* before = met_.find(other->id);
+    for (KeyNumber number = before != nullptr ? before->key_number() + 1 : 0;
+         number <= other->key_number(); ++number) {
+      meetings.push_back({other, number});
     }
   }
+  constexpr size_t kMostOnOneThread = 2000;
+  const size_t threads = meetings.size() <= kMostOnOneThread ? 1 : usable_cores();
+  for_each_index(meetings.size(), threads, [&](size_t index) {
+    auto& [other, number, tag_key] = meetings[index];
+    if (const auto channel = Channel::from(other->id, other->keys_at(number), key_, self_))
+      tag_key = channel->tag_key();
+  });
+  for (const auto& [other, number, tag_key] : meetings) {
+    if (tag_key) search_.add({other->id, self_}, *tag_key);
+  }
+  met_ = others;
+  key_count_ = registry.key_count();
 }
 
 std::vector<Match> Scanner::find(const TagColumns& tags) const {

@@ -20,7 +20,8 @@ class Scanner {
   Scanner(const ViewingKey& key, MemberId self);
 
   // Learns the counterparties' keys that are new in `registry`, at one key exchange (about 50 µs)
-  // each. Call it with the registry as of a seal, or a later one, before scanning that seal.
+  // each, and on every core if they are many. Call it with the registry as of a seal, or a later
+  // one, before scanning that seal.
   void meet(const Registry& registry);
 
   size_t work_for(const TagColumns& tags) const { return search_.work_for(tags); }
@@ -33,7 +34,8 @@ class Scanner {
  private:
   ViewingKey key_;
   MemberId self_;
-  std::vector<KeyNumber> keys_met_;  // How many of each member's.
+  Members met_;
+  size_t key_count_ = 0;  // Of the registry that they are from.
   RowSearch search_;
 };
 
