@@ -87,7 +87,7 @@ class Seal:
 def samples_of(notes: bytes, delivery: bytes, own_box: bytes) -> bytes:
     """The three commitments, the salt, the tag, the hint and both boxes.
 
-    The hint's last six bits repeat the public anchor, so six more bits of the box stand in for them.
+    The hint's last six bits repeat the public anchor, so bits of the box stand in for them.
     """
     hint = delivery[24:31] + bytes([delivery[31] & 3 | delivery[40] & ~3])
     return b"".join([notes[:8], notes[32:40], notes[64:72], delivery[8:24], hint, delivery[32:40],
