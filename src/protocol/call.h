@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/record.h"
+#include "protocol/fetch.h"
 
 namespace pledger::protocol {
 
@@ -16,7 +17,8 @@ struct Confirm {
 // No seal has this number, so release 0.2 takes it for a plain Confirm.
 inline constexpr Confirm kConfirmWithRoom{.wanted_seal = ~ledger::SealNumber{0}};
 
-using Call = std::variant<Confirm, ledger::Record>;
+// A Fetch is answered with a Fetched, and the others with a Reply.
+using Call = std::variant<Confirm, ledger::Record, Fetch>;
 
 enum class Answer : uint8_t {
   judged,       // The committed order gave `receipt`.

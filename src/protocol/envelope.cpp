@@ -32,6 +32,20 @@ Keys derive_keys(const ledger::LedgerId& ledger, const crypto::Key& shared,
   return {derive("pledger.call-key"), derive("pledger.reply-key")};
 }
 
+Bytes reply_envelope(const crypto::Key& reply_key, ByteView plain) {
+  const auto nonce = crypto::random<uint64_t>();
+  return encode_versioned(kEnvelopeVersion,
+                          ReplyEnvelope{nonce, crypto::encrypt(reply_key, nonce, plain)});
+}
+
+Result<Bytes> plain_reply(const crypto::Key& reply_key, ByteView envelope) {
+  const auto parts = decode_versioned<ReplyEnvelope>(kEnvelopeVersion, envelope);
+  PLEDGER_TRY(parts);
+  auto plain = crypto::decrypt(reply_key, parts->nonce, parts->encrypted);
+  if (!plain) return fail("malformed", "the reply is not encrypted to this call");
+  return std::move(*plain);
+}
+
 }  // namespace
 
 EncryptedCall encrypt_call(const ledger::LedgerId& ledger, const crypto::ExchangeKey& validator,
@@ -60,17 +74,19 @@ Result<OpenedCall> open_call(const ledger::LedgerId& ledger, const crypto::Key& 
 }
 
 Bytes encrypt_reply(const crypto::Key& reply_key, const Reply& reply) {
-  const auto nonce = crypto::random<uint64_t>();
-  return encode_versioned(kEnvelopeVersion,
-                          ReplyEnvelope{nonce, crypto::encrypt(reply_key, nonce, encode(reply))});
+  return reply_envelope(reply_key, encode(reply));
 }
 
 Result<Reply> open_reply(const crypto::Key& reply_key, ByteView envelope) {
-  const auto parts = decode_versioned<ReplyEnvelope>(kEnvelopeVersion, envelope);
-  PLEDGER_TRY(parts);
-  const auto plain = crypto::decrypt(reply_key, parts->nonce, parts->encrypted);
-  if (!plain) return fail("malformed", "the reply is not encrypted to this call");
-  return decode<Reply>(*plain);
+  return plain_reply(reply_key, envelope).and_then(decode<Reply>);
+}
+
+Bytes encrypt_fetched(const crypto::Key& reply_key, Fetch::Kind kind, const Fetched& fetched) {
+  return reply_envelope(reply_key, encode_fetched(kind, fetched));
+}
+
+Result<Fetched> open_fetched(const crypto::Key& reply_key, ByteView envelope) {
+  return plain_reply(reply_key, envelope).and_then(decode_fetched);
 }
 
 }  // namespace pledger::protocol

@@ -29,5 +29,7 @@ Result<OpenedCall> open_call(const ledger::LedgerId& ledger, const crypto::Key& 
 // Safe to call again with one key, as a replayed envelope makes a validator do.
 Bytes encrypt_reply(const crypto::Key& reply_key, const Reply& reply);
 Result<Reply> open_reply(const crypto::Key& reply_key, ByteView envelope);
+Bytes encrypt_fetched(const crypto::Key& reply_key, Fetch::Kind kind, const Fetched& fetched);
+Result<Fetched> open_fetched(const crypto::Key& reply_key, ByteView envelope);
 
 }  // namespace pledger::protocol

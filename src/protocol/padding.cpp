@@ -14,12 +14,6 @@ Bytes encode_padded(const Call& call) {
   return plain;
 }
 
-Result<Call> decode_padded(ByteView plain) {
-  Decoder decoder(plain);
-  Call call;
-  const auto is_zero = [](uint8_t byte) { return byte == 0; };
-  if (decoder.read(call) && std::ranges::all_of(decoder.rest(), is_zero)) return call;
-  return fail("malformed", "the envelope does not hold a call");
-}
+Result<Call> decode_padded(ByteView plain) { return decode_before_zeros<Call>(plain); }
 
 }  // namespace pledger::protocol

@@ -69,6 +69,8 @@ TEST(Routes, ReadWhatTheyWriteAndNothingElse) {
   EXPECT_EQ(parse_feed_path(feed_path(range)), range);
   const FeedRange certified{.first = 7, .is_header_only = true, .with_certificate = true};
   EXPECT_EQ(parse_feed_path(feed_path(certified)), certified);
+  const FeedRange summary{.first = 7, .count = 9, .with_certificate = true, .is_summary = true};
+  EXPECT_EQ(parse_feed_path(feed_path(summary)), summary);
   EXPECT_EQ(parse_call_path(call_path(59)), 59);
   for (const char* path : {"/v1/seals/0/1/scan", "/v1/seals/1/0/scan", "/v1/seals/1/1025/scan",
                            "/v1/seals/-1/1/scan", "/v1/seals/1/1/x", "/v1/seals/1/1/scan/",

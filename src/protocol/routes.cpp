@@ -16,6 +16,7 @@ constexpr std::string_view kFeedPrefix = "/v1/seals/";
 constexpr std::array<std::string_view, ledger::kParts.size()> kPartNames{"scan", "detail",
                                                                          "evidence"};
 constexpr std::string_view kHeaderName = "header";
+constexpr std::string_view kSummaryName = "summary";
 constexpr std::string_view kCertifiedSuffix = "/certified";
 
 template <class Number>
@@ -24,6 +25,11 @@ std::optional<Number> parse_number(std::string_view text) {
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
   if (error != std::errc{} || end != text.data() + text.size()) return std::nullopt;
   return number;
+}
+
+std::string_view part_name_of(const FeedRange& range) {
+  if (range.is_header_only) return kHeaderName;
+  return range.is_summary ? kSummaryName : kPartNames[index_of(range.part)];
 }
 
 }  // namespace
@@ -43,8 +49,7 @@ std::optional<uint64_t> parse_updates_path(std::string_view path) {
 }
 
 std::string feed_path(const FeedRange& range) {
-  return fmt::format("{}{}/{}/{}{}", kFeedPrefix, range.first, range.count,
-                     range.is_header_only ? kHeaderName : kPartNames[index_of(range.part)],
+  return fmt::format("{}{}/{}/{}{}", kFeedPrefix, range.first, range.count, part_name_of(range),
                      range.with_certificate ? kCertifiedSuffix : "");
 }
 
@@ -58,14 +63,16 @@ std::optional<FeedRange> parse_feed_path(std::string_view path) {
   const auto first = parse_number<ledger::SealNumber>(words[0]);
   const auto count = parse_number<uint32_t>(words[1]);
   const bool is_header_only = words[2] == kHeaderName;
-  const auto* part = is_header_only ? kPartNames.begin() : std::ranges::find(kPartNames, words[2]);
+  const bool is_summary = words[2] == kSummaryName;
+  const auto* part =
+      is_header_only || is_summary ? kPartNames.begin() : std::ranges::find(kPartNames, words[2]);
   if (!first || *first == 0 || *first > UINT64_MAX - kMaxFeedSeals || !count || *count == 0 ||
       *count > kMaxFeedSeals || part == kPartNames.end() ||
       (with_certificate && part != kPartNames.begin())) {
     return std::nullopt;
   }
-  return FeedRange{*first, *count, ledger::kParts[part - kPartNames.begin()], is_header_only,
-                   with_certificate};
+  return FeedRange{*first,         *count,           ledger::kParts[part - kPartNames.begin()],
+                   is_header_only, with_certificate, is_summary};
 }
 
 void append_feed_file(Bytes& body, ByteView file) { append_encoded(body, file); }

@@ -25,14 +25,17 @@ inline constexpr const char* kUpdatesHeader = "Pledger-Updates";
 // validator holds the request for up to kFeedHoldMs, and then answers 204. A reply with all COUNT
 // seals is immutable, and any HTTP cache may keep it. Scan files come with a feed signature.
 // The PART `header` gives scan files that end after their headers.
-// With `/certified` after `scan` or `header`, one more item ends the reply: the certificate of the
-// newest of its seals for which the server has one. That item is empty if it has none.
+// The PART `summary` gives one file, which is a ledger::Summary of all the reply's seals. It ends
+// at the newest of them that has a certificate, if any has. With `/certified` after `scan`,
+// `header` or `summary`, one more item ends the reply: the certificate of the newest of its seals
+// for which the server has one. That item is empty if it has none.
 struct FeedRange {
   ledger::SealNumber first = 1;
   uint32_t count = 1;
   ledger::Part part = ledger::Part::scan;
   bool is_header_only = false;
   bool with_certificate = false;
+  bool is_summary = false;  // Its `part` is scan, as that of a header is.
   auto operator<=>(const FeedRange&) const = default;
 };
 

@@ -1,4 +1,5 @@
-// A feed reply of scan files or of their headers, as relays and wallets both take it apart.
+// A feed reply of scan files, of their headers or of their summary, as relays and wallets both take
+// it apart.
 #pragma once
 
 #include "ledger/certificate.h"

@@ -98,6 +98,9 @@ void Calls::serve(const net::HttpRequest& request, HttpRespond respond) {
     return respond(
         marked_as_fault(net::error_reply(400, opened.error().code, opened.error().message)));
   }
+  if (const auto* fetch = opened->call ? std::get_if<protocol::Fetch>(&*opened->call) : nullptr) {
+    return respond({200, {}, {net::share(encrypt_fetched(opened->reply_key, fetch->kind, {}))}});
+  }
   context_.threads.loop.post(
       [this, call = check_shape(ledger, std::move(opened->call)), key = opened->reply_key,
        updates = fanout::updates_known_to_sender(request), respond = std::move(respond)]() mutable {
