@@ -307,7 +307,7 @@ paths:
       operationId: showHistory
       x-role: view
       summary: Search the history, newest first.
-      parameters:
+      parameters: &history-search
         - *search
         - *by_clerk
         - *counterparty
@@ -336,6 +336,24 @@ paths:
                         status: {description: "With `reason`, that of the draw for which a payment was withdrawn."}
                         reason: {type: object}
                         tried_again: {const: true, description: The request has had a later attempt.}
+                  next_before: {type: [integer, "null"]}
+        default: *error
+  /v1/history/last-known:
+    get:
+      operationId: showLastKnown
+      x-role: view
+      summary: The history as of the wallet's last seal, which needs no ledger. The newest entry has the balances.
+      parameters: *history-search
+      responses:
+        "200":
+          description: One page. It may lack what has committed since, and even answers that this wallet gave.
+          content:
+            application/json:
+              schema:
+                required: [as_of, entries, next_before]
+                properties:
+                  as_of: {required: [seal, time], properties: {seal: *count, time: {type: string}}}
+                  entries: *entries
                   next_before: {type: [integer, "null"]}
         default: *error
   /v1/events:

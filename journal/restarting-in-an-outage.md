@@ -28,3 +28,6 @@ A removed clerk can read such an image during the outage, which was not so befor
 Storms with the seeds 8101 and 8104 broke the promise that a wallet shows no less than anyone knew when it started. No wallet can keep that and also show its last seal with no quorum.
 We kept the promise: a restarted wallet takes requests and answers about them, but its balances and history get `catching_up` until the ledger is back.
 The other way is to hold a wallet to that promise only once it says that it is ready. [This patch](restarting-in-an-outage.patch) changes the check so.
+
+Clerks still need figures in an outage. So a route of its own gives the history as of the last seal, with that seal's number and time, and its newest entry has the balances.
+A field or a parameter on the old routes would have done for new programs, but an old one would not look for the field, and one route would have had two promises. The new one gives no `available` and tells nobody to wire.

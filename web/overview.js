@@ -4,7 +4,7 @@ import { chartCard } from "./chart.js";
 import { column, tile } from "./columns.js";
 import { card, h, live, table } from "./dom.js";
 import { entryCard } from "./entry.js";
-import { count, money } from "./format.js";
+import { count, money, when } from "./format.js";
 import { withPairsJoined } from "./pairs.js";
 import { statusColumn } from "./retry.js";
 
@@ -49,6 +49,19 @@ function drawReach(isReachable) {
   );
 }
 
+// For a wallet that cannot tell its present balances, as after a restart with the ledger stopped.
+function drawLastKnown(known) {
+  if (!known) return null;
+  const { limit, drawn, cash } = known.entries[0]?.balances ?? {};
+  const { time, operation, ref, amount, status } = column;
+  return card(
+    `Last known, as of ${when(known.as_of.time)}`,
+    h("p", { class: "notice" }, "These are not current. Anything that has happened since is missing."),
+    limit && h("p", {}, `Limit ${money(limit)}, drawn ${money(drawn)}, cash ${money(cash)}.`),
+    table([time, operation, ref, amount, status], known.entries, "Nothing yet."),
+  );
+}
+
 // The newest first: those that have no answer yet, and then the history's.
 async function readLatest() {
   const [{ entries }, ...open] = await Promise.all([
@@ -67,8 +80,15 @@ export function overviewScreen(session, signal) {
   const chart = chartCard();
   tiles.update({});
   const reach = live(drawReach, { role: "status" });
+  const lastKnown = live(drawLastKnown, { id: "last-known" });
   const refresh = keepFresh(signal, async () => {
-    const balances = await get("/v1/balances");
+    const balances = await get("/v1/balances").catch(async (error) => {
+      if (error.code === "catching_up") {
+        lastKnown.update(await get("/v1/history/last-known", { limit: 20 }).catch(() => null));
+      }
+      throw error;
+    });
+    lastKnown.update(null);
     tiles.update(balances);
     reach.update(balances.ledger_reachable);
     const { entries, unanswered } = await readLatest();
@@ -79,6 +99,7 @@ export function overviewScreen(session, signal) {
   return [
     !mayEnter && reach.element,
     tiles.element,
+    lastKnown.element,
     h(
       "div",
       { class: "pair" },

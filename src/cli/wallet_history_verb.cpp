@@ -18,9 +18,25 @@ void print_history(const json& page) {
   }
 }
 
+void print_last_known(const nlohmann::json& known) {
+  fmt::print("Last known, as of {}. Anything that has happened since is missing.\n",
+             text_of(known["as_of"], "time"));
+  if (known["entries"].empty()) return;
+  for (const char* name : {"limit", "drawn", "cash"}) {
+    fmt::print("{:<10}{:>20}\n", name, text_of(known["entries"][0]["balances"], name));
+  }
+  for (const auto& entry : known["entries"])
+    fmt::print("{} {}\n", text_of(entry, "time"), describe(entry));
+}
+
 }  // namespace
 
 void add_history_verb(CLI::App& wallet) {
+  on_call(*wallet.add_subcommand(
+              "last-known", "Show the balances and latest entries as of the wallet's last seal"),
+          [](const Caller& caller) {
+            return caller.print(caller.api.get("/v1/history/last-known"), print_last_known);
+          });
   auto query = std::make_shared<Query>();
   CLI::App* verb = wallet.add_subcommand("history", "Search the history, newest first");
   add_parameter(*verb, *query, "search", "Part of a reference, a clerk or a counterparty");

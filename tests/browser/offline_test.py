@@ -163,6 +163,8 @@ class OfflineTest(ClerkCase):
             page.go("Overview")
             page.expect("quorum", ".banner.sticky")
             self.assertNotIn("0 requests pending", page.text())
+            page.expect("Last known, as of", "#last-known")
+            page.expect("Limit", "#last-known")
             page.look("restarted-without-quorum")
 
 

@@ -50,6 +50,8 @@ struct Reading {
   HistoryQuery query;
   size_t limit = 0;
   Slots::Slot slot{};
+  json as_of =
+      json();  // Only if the entries may be out of date. Nobody is then told to act on them.
   std::vector<HistoryEntry> found{};
   json for_you = json::object();
 
@@ -84,8 +86,8 @@ struct Reading {
         return Result<>();
       });
     }
-    json rest{{"next_before", found.size() > limit ? json(found[count - 1].sequence) : json()},
-              {"for_you", std::move(for_you)}};
+    json rest{{"next_before", found.size() > limit ? json(found[count - 1].sequence) : json()}};
+    as_of.is_null() ? rest["for_you"] = std::move(for_you) : rest["as_of"] = std::move(as_of);
     context.reply_with_list(
         call, "entries", count,
         [views = context.views(), found = std::move(found)](size_t index) {
@@ -129,6 +131,9 @@ Result<> from_cursor(Context& context, const Call::Ptr& call, uint64_t after,
   return {};
 }
 
+enum class Freshness : uint8_t { current, last_known };
+
+template <Freshness kFreshness>
 Result<> show_history(Context& context, const Call::Ptr& call) {
   Input input = query_of(*call);
   const size_t limit = input.number("limit", 1, kMaxPageEntries).value_or(50);
@@ -146,9 +151,18 @@ Result<> show_history(Context& context, const Call::Ptr& call) {
   query.is_abandoned = [call] { return !call->is_wanted(); };
   const auto slot = query.containing.empty() ? Slots::Slot() : context.search_slots.take();
   PLEDGER_TRY(slot);
-  const Reading reading{context, call, *search, std::move(query), limit, *slot};
+  Reading reading{context, call, *search, std::move(query), limit, *slot};
+  if (kFreshness == Freshness::last_known) {
+    const auto head = current_seal(context);
+    PLEDGER_TRY(head);
+    const ledger::SealHeader& seal = (*head)->header;
+    reading.as_of = {{"seal", seal.number}, {"time", time_text(seal.unix_time_ms)}};
+    uint64_t& until = reading.query.until_sequence;
+    until = std::min(until, wallet::sequence_after(seal.end - 1));
+  }
   return from_cursor(context, call, after.value_or(0), [reading] {
-    Reading(reading).read(&wallet::Wallet::history);
+    Reading(reading).read(kFreshness == Freshness::current ? &wallet::Wallet::history
+                                                           : &wallet::Wallet::more_history);
     return Result<>();
   });
 }
@@ -168,7 +182,9 @@ Result<> stream_events(Context& context, const Call::Ptr& call) {
 }  // namespace
 
 Routes history_routes() {
-  return {with_query({"GET", "/v1/history", Role::view, show_history}),
+  return {with_query({"GET", "/v1/history", Role::view, show_history<Freshness::current>}),
+          with_query(
+              {"GET", "/v1/history/last-known", Role::view, show_history<Freshness::last_known>}),
           with_query({"GET", "/v1/events", Role::view, stream_events})};
 }
 

@@ -39,6 +39,23 @@ TEST_F(Outage, ARestartedWalletTakesRequestsAndAnswersAboutOldOnes) {
   EXPECT_EQ(drawn(), "336.00");
 }
 
+TEST_F(Outage, ARestartedWalletShowsWhatItLastKnewAsThatAndNothingElse) {
+  ASSERT_EQ(enter(draw("BEFORE", "10")).status, 200);
+  loop.run_for(2s);
+  const json history = get("/v1/history")["entries"];
+  const ledger::SealHeader last = ledger.seals().back().header;
+  stop_ledger();
+  restart();
+  ledger.seal(true);
+
+  const json known = get("/v1/history/last-known");
+  EXPECT_EQ(known["as_of"], (json{{"seal", last.number}, {"time", time_text(last.unix_time_ms)}}));
+  EXPECT_EQ(known["entries"], history);
+  EXPECT_EQ(known["entries"][0]["balances"]["drawn"], "310.00");
+  EXPECT_FALSE(known.contains("for_you"));
+  EXPECT_EQ(get("/v1/balances")["error"]["code"], "catching_up");
+}
+
 TEST_F(Outage, NoAnswerIsTakenBackWheneverTheLedgerAndTheWalletStop) {
   int told = 0;
   for (Duration moment = 0ms; moment < 2500ms; moment += 50ms) {
