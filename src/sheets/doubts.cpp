@@ -32,15 +32,18 @@ Topic topic_of(std::string_view kind, std::string_view column, std::string_view 
       short_hash("pledger.sheets.topic", as_bytes(kind), as_bytes(column), as_bytes(text))};
 }
 
-Doubt doubt_of_value(std::string_view column_name, std::string_view column_key,
-                     std::string_view shown) {
-  return {.fact = fmt::format("Column {} has {}", column_name, shown),
-          .question = fmt::format("Are such rows requests to enter, or are they to be skipped? If "
-                                  "this column never decides that, one {} answers for all its "
-                                  "values, in later files too.",
-                                  kIgnore),
-          .choices = {kEnter, kSkip, kIgnore},
-          .column = topic_of("column", column_key)};
+Doubt doubt_of_value(const Layout& layout, size_t column, std::string_view shown,
+                     std::vector<std::string> choices) {
+  Doubt doubt{.fact = fmt::format("Column {} has {}", layout.name_of(column), shown),
+              .question = "Are such rows requests to enter, or are they to be skipped?",
+              .choices = std::move(choices)};
+  if (doubt.choices.back() != kIgnore) return doubt;
+  if (doubt.choices.size() == 1) doubt.question = "Too many differ to ask about each.";
+  doubt.question +=
+      " If this column never keeps a row out, one ignore-column answers for all its values, in "
+      "later files too.";
+  doubt.column = topic_of("column", layout.key_of(column));
+  return doubt;
 }
 
 // Most are about columns that prove to hold names, and never become questions.

@@ -2,8 +2,8 @@
 // profile, or else becomes a question, and no file is read while one is open.
 #pragma once
 
+#include "sheets/layout.h"
 #include "sheets/line.h"
-#include "sheets/options.h"
 
 namespace pledger::sheets {
 
@@ -28,8 +28,8 @@ struct Doubt {
 };
 
 // About the rows that have something in a column that says what kind they are.
-Doubt doubt_of_value(std::string_view column_name, std::string_view column_key,
-                     std::string_view shown);
+Doubt doubt_of_value(const Layout& layout, size_t column, std::string_view shown,
+                     std::vector<std::string> choices = {kEnter, kSkip, kIgnore});
 
 struct Question {
   std::string text;

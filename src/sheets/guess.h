@@ -3,7 +3,6 @@
 #pragma once
 
 #include "sheets/doubts.h"
-#include "sheets/layout.h"
 
 namespace pledger::sheets {
 

@@ -31,8 +31,6 @@ std::vector<icu::Locale> all_locales(bool of_countries) {
   return all;
 }
 
-std::vector<icu::Locale> all_languages() { return all_locales(false); }
-
 WordSet calendar_words(const std::vector<icu::Locale>& languages, bool with_days) {
   using Symbols = icu::DateFormatSymbols;
   WordSet words;
@@ -94,7 +92,7 @@ bool is_a_month_or_day(const std::string& word) {
 }
 
 bool is_a_month_anywhere(const std::string& word) {
-  static const WordSet kWords = calendar_words(all_languages(), false);
+  static const WordSet kWords = calendar_words(all_locales(false), false);
   return kWords.contains(word);
 }
 
@@ -103,7 +101,7 @@ bool may_be_a_multiple(const std::string& word) {
     using icu::number::Notation;
     WordSet words;
     UErrorCode status = U_ZERO_ERROR;
-    for (const icu::Locale& language : all_languages()) {
+    for (const icu::Locale& language : all_locales(false)) {
       const auto in_words =
           icu::number::NumberFormatter::withLocale(language).notation(Notation::compactLong());
       for (const double number : {1e3, 5e3, 5e5, 1e6, 5e6, 5e7, 5e9}) {

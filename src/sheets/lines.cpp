@@ -8,10 +8,9 @@
 #include <algorithm>
 #include <bit>
 
-#include "sheets/misfits.h"
+#include "sheets/moved_cells.h"
 #include "sheets/notes.h"
 #include "sheets/own_files.h"
-#include "sheets/splits.h"
 #include "sheets/strays.h"
 #include "sheets/text.h"
 #include "sheets/values.h"
@@ -138,7 +137,10 @@ class LineReader {
     for (const SplitFinder& splits : splits_) {
       for (const size_t row : splits.split_rows()) has_moved(row, kSplit, true);
     }
-    notes_.finish();
+    const auto is_plain = [&](const Line& line) {
+      return line.operation.empty() || words_.find(line.operation) != nullptr;
+    };
+    notes_.finish(layout_.stated_operation.empty() && std::ranges::all_of(lines, is_plain));
     values_.finish(lines);
     // A file that was cut short must stay too long.
     if (lines.size() <= kMaxRows) rules_.join(lines);

@@ -1,4 +1,4 @@
-// The rows under a table's headings, before their cells are given a meaning.
+// The rows under a table's headings, and the meaning of their cells.
 #pragma once
 
 #include "sheets/traits.h"
@@ -42,5 +42,11 @@ struct Lines {
 // footnote becomes a line with a flaw if it is plainly a request.
 Result<Lines> read_lines(const Grid& grid, const ReadOptions& options, Rules& rules, Doubts& doubts,
                          Traits& traits);
+
+// Gives each line's cells their meaning, under one number format, or the line a flaw. Returns that
+// format, with `number_format_unclear` if the file does not settle it.
+std::pair<NumberFormat, std::optional<Error>> read_rows(std::vector<Line>& lines,
+                                                        const Layout& layout, Unit unit,
+                                                        const ReadOptions& options);
 
 }  // namespace pledger::sheets

@@ -47,9 +47,9 @@ Notes::Notes(const Layout& layout, Doubts& doubts) : layout_(layout), doubts_(do
   }
 }
 
-void Notes::doubt_unit(Topic topic, std::string fact, bool seems_harmless) {
+DoubtId Notes::doubt_unit(Topic topic, std::string fact, bool seems_harmless) {
   units_.insert(topic);
-  doubts_.raise(topic, [&] {
+  return doubts_.raise(topic, [&] {
     return Doubt{.fact = std::move(fact),
                  .question =
                      "What do the amounts count? Do not confirm if this gives another "
@@ -74,9 +74,11 @@ void Notes::look_at_title(const std::string& where, std::string_view text, bool 
   }
   if (text.size() >= kLongestNoteBytes) unknown.emplace_back("…");
   if (unknown.empty()) return;
-  doubt_unit(topic_of("note", "", fmt::format("{}", fmt::join(unknown, " "))),
-             fmt::format("{} says {}", where, in_quotes(text)),
-             !is_alarming(text) && figures.size() < 2);
+  const DoubtId id = doubt_unit(topic_of("note", "", fmt::format("{}", fmt::join(unknown, " "))),
+                                fmt::format("{} says {}", where, in_quotes(text)),
+                                !is_alarming(text) && figures.size() < 2);
+  titles_.try_emplace(id, true).first->second &=
+      !heads_rows && unknown.size() == 1 && is_in_a_plain_phrase(unknown[0], text);
 }
 
 // A clerk who states or confirms a column knows the word that heads it. More words may be a unit.
@@ -165,9 +167,10 @@ void Notes::doubt_groups(const std::vector<Label>& labels) {
 }
 
 // A unit is never assumed to hold without the words that gave it, nor to have gone with them.
-void Notes::finish() {
+void Notes::finish(bool rows_name_operations) {
   close_label();
   for (const auto& [place, labels] : groups_) doubt_groups(labels);
+  for (const auto& [id, is_mild] : titles_) doubts_[id].is_aside = is_mild && rows_name_operations;
   std::string lost;
   for (const auto& [topic, answer] : layout_.known.answers) {
     if (unit_named(answer).value_or(Unit::dollars) == Unit::dollars) continue;

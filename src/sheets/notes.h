@@ -6,7 +6,6 @@
 #include <set>
 
 #include "sheets/doubts.h"
-#include "sheets/layout.h"
 
 namespace pledger::sheets {
 
@@ -21,7 +20,8 @@ class Notes {
   // These two take the records in order: those that are no requests, and those that may be.
   void look_at_note(const Record& record);
   void look_at_line(const Record& record, Line& line);
-  void finish();
+  // Where each row names its operation, no title decides what kind they are.
+  void finish(bool rows_name_operations);
 
  private:
   // A note under the headings.
@@ -36,7 +36,7 @@ class Notes {
     bool has_total = false;  // A later row names it again, as "Total for Birch Ltd" does.
   };
 
-  void doubt_unit(Topic topic, std::string fact, bool seems_harmless);
+  DoubtId doubt_unit(Topic topic, std::string fact, bool seems_harmless);
   void close_label();
   void doubt_groups(const std::vector<Label>& labels);
 
@@ -46,6 +46,7 @@ class Notes {
   std::vector<size_t> remarks_;                                   // The columns that are headed so.
   std::map<std::pair<size_t, bool>, std::vector<Label>> groups_;  // By column and `has_total`.
   std::set<Topic> units_;
+  std::map<DoubtId, bool> titles_;  // Whether each could at most name a kind of rows.
 };
 
 // A record's cells as one text.

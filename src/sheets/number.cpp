@@ -48,8 +48,7 @@ std::optional<Unit> unit_named(std::string_view name) {
 
 bool is_a_number(std::string_view cell) {
   static const RE2 kNumber(R"([^\pL\d]*\d[\d.,' ]*[^\pL\d]*)");
-  return has_digit(cell) &&
-         (RE2::FullMatch({cell.data(), cell.size()}, kNumber) || bare_number(cell).has_value());
+  return has_digit(cell) && (RE2::FullMatch(cell, kNumber) || bare_number(cell).has_value());
 }
 
 Result<std::string> bare_number(std::string_view cell) {
@@ -61,7 +60,7 @@ Result<std::string> bare_number(std::string_view cell) {
   static const RE2 kForeign(R"([^\d#]{1,4}[\d.,' ]*\d|\d[\d.,' ]*[^\d]{1,4})");
   // Folding would turn the power or footnote in 10² into a digit.
   static const RE2 kRaised(R"(\p{No})");
-  if (RE2::PartialMatch({cell.data(), cell.size()}, kRaised)) {
+  if (RE2::PartialMatch(cell, kRaised)) {
     return unreadable("has a raised digit or a fraction's sign: write it in plain digits");
   }
   const std::string text = absl::StrReplaceAll(fold(cell), {{"’", "'"}});
@@ -84,7 +83,7 @@ Result<std::string> bare_number(std::string_view cell) {
 }
 
 bool fits(std::string_view number, NumberFormat format) {
-  return RE2::FullMatch({number.data(), number.size()}, shape_of(format));
+  return RE2::FullMatch(number, shape_of(format));
 }
 
 Result<notes::Amount> read_amount(std::string_view number, NumberFormat format, Unit unit) {
@@ -92,7 +91,7 @@ Result<notes::Amount> read_amount(std::string_view number, NumberFormat format, 
   const size_t places = kDecimalsToACent.at(size_t(unit));
   std::string digits;
   std::string decimals;
-  if (!RE2::FullMatch({number.data(), number.size()}, shape_of(format), &digits, &decimals)) {
+  if (!RE2::FullMatch(number, shape_of(format), &digits, &decimals)) {
     return unreadable(
         fmt::format("is not a number with a decimal {}, as this file's are", name_of(format)));
   }

@@ -1,10 +1,9 @@
-#include "sheets/rows.h"
-
 #include <fmt/format.h>
 #include <re2/re2.h>
 
 #include "notes/ref.h"
 #include "sheets/damage.h"
+#include "sheets/lines.h"
 #include "sheets/text.h"
 
 namespace pledger::sheets {

@@ -6,7 +6,6 @@
 #include "sheets/encodings.h"
 #include "sheets/guess.h"
 #include "sheets/own_files.h"
-#include "sheets/rows.h"
 #include "sheets/strays.h"
 #include "sheets/text.h"
 #include "sheets/totals.h"

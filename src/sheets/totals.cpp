@@ -130,9 +130,7 @@ class TotalFinder {
   void find_what_is_usual() {
     constexpr size_t kMostLabels = 12;
     absl::flat_hash_map<std::string_view, size_t> counts;
-    for (const Summand& row : rows_) {
-      ++counts[row.style];
-    }
+    for (const Summand& row : rows_) ++counts[row.style];
     for (const Summand& row : rows_) {
       const size_t count = counts[row.style];
       if (!has_digit(row.style)) continue;

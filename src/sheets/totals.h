@@ -2,7 +2,6 @@
 #pragma once
 
 #include "sheets/doubts.h"
-#include "sheets/layout.h"
 
 namespace pledger::sheets {
 

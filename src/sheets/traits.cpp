@@ -30,6 +30,21 @@ std::string letters_of(std::string_view cell) {
   return pattern;
 }
 
+// Some systems give each kind of document a range of plain numbers, far from the others.
+bool has_wide_gap(std::vector<uint64_t> numbers) {
+  std::ranges::sort(numbers);
+  std::vector<uint64_t> gaps;
+  for (size_t at = 1; at < numbers.size(); ++at) gaps.push_back(numbers[at] - numbers[at - 1]);
+  std::erase(gaps, 0);
+  std::ranges::sort(gaps);
+  return !gaps.empty() && gaps.back() / 1'000 > gaps[(gaps.size() - 1) / 2];
+}
+
+std::string range_of(uint64_t number) {
+  const std::string digits = std::to_string(number);
+  return fmt::format("{} {}", digits.size(), digits.substr(0, digits.size() < 6 ? 0 : 2));
+}
+
 }  // namespace
 
 void Traits::note(Facet facet, std::string value, std::string_view cell, Line& line) {
@@ -65,37 +80,20 @@ void Traits::note_colours(size_t column, Look look, Line& line) {
   note({column, Aspect::fill}, std::to_string(look.fill), line.amount, line);
 }
 
-// Some systems give each kind of document a range of plain numbers, far from the others.
-void Traits::note_references(const Peers& peers) {
-  std::vector<std::pair<uint64_t, Line*>> numbered;
+void Traits::note_references(Peers& peers) {
+  std::vector<uint64_t> numbers;
   for (Line* line : peers.lines) {
+    const std::string& reference = line->reference;
     // Systems number their documents in capitals, and a person may call a request anything.
-    if (!has_digit(line->reference) || damage_to(line->reference) ||
-        (peers.name_their_operation && absl::ascii_islower(line->reference[0]))) {
-      continue;
+    const bool is_typed = peers.name_their_operation && absl::ascii_islower(reference[0]);
+    if (is_typed || !has_digit(reference) || damage_to(reference)) continue;
+    note({*layout_.reference, Aspect::series}, letters_of(reference), reference, *line);
+    if (uint64_t number = 0; absl::SimpleAtoi(reference, &number)) {
+      numbers.push_back(number);
+      note({*layout_.reference, Aspect::range}, range_of(number), reference, *line);
     }
-    if (uint64_t number = 0; absl::SimpleAtoi(line->reference, &number)) {
-      numbered.emplace_back(number, line);
-    }
-    note({*layout_.reference, Aspect::series}, letters_of(line->reference), line->reference, *line);
   }
-  std::ranges::sort(numbered);
-  std::vector<uint64_t> gaps;
-  for (size_t at = 1; at < numbered.size(); ++at) {
-    gaps.push_back(numbered[at].first - numbered[at - 1].first);
-  }
-  std::erase(gaps, 0);
-  std::ranges::sort(gaps);
-  const uint64_t usual_gap = gaps.empty() ? 0 : gaps[(gaps.size() - 1) / 2];
-  std::string range;
-  for (size_t at = 0; at < numbered.size(); ++at) {
-    const auto& [number, line] = numbered[at];
-    if (at == 0 || (number - numbered[at - 1].first) / 1'000 > usual_gap) {
-      range = std::to_string(number);
-      std::fill(range.begin() + (range.size() < 8 ? 1 : 2), range.end(), '0');
-    }
-    note({*layout_.reference, Aspect::range}, range, line->reference, *line);
-  }
+  peers.has_far_numbers = has_wide_gap(std::move(numbers));
 }
 
 Topic Traits::topic(std::string_view kind, const Peers& peers, Facet facet,
@@ -106,6 +104,7 @@ Topic Traits::topic(std::string_view kind, const Peers& peers, Facet facet,
 
 bool Traits::tells_apart(const Peers& peers, Facet facet, const Holders& holders) {
   const Answers& saved = layout_.known.answers;
+  if (saved.contains(topic("mixed", peers, facet))) return true;
   const size_t rows = peers.lines.size();
   size_t filled = 0;
   size_t most = 0;
@@ -121,13 +120,17 @@ bool Traits::tells_apart(const Peers& peers, Facet facet, const Holders& holders
   const bool has_exceptions = holders.size() > 1 && is_most(most, rows);
   // Stripes give two rows in three one fill.
   if (facet.second == Aspect::fill) return has_exceptions && rows > 3;
-  if (facet.second == Aspect::series || facet.second == Aspect::range) {
+  if (facet.second == Aspect::range) {
+    return peers.has_far_numbers && holders.size() > 1 &&
+           (has_exceptions || !peers.name_their_operation);
+  }
+  if (facet.second == Aspect::series) {
     // Whoever gives each row its operation may well take them from several series.
     const bool is_mixed =
         has_exceptions || (holders.size() > 1 && holders.size() <= kMostTraitsAskedAbout &&
                            !peers.name_their_operation && (most > 1 || !has_others));
-    if (is_mixed && facet.second == Aspect::series) doubts_.remember(topic("mixed", peers, facet));
-    return is_mixed || saved.contains(topic("mixed", peers, facet));
+    if (is_mixed) doubts_.remember(topic("mixed", peers, facet));
+    return is_mixed;
   }
   // A short file may by chance make an exception of what a confirmed one showed to be common.
   const auto is_new = [&](const auto& holder) {
@@ -138,7 +141,11 @@ bool Traits::tells_apart(const Peers& peers, Facet facet, const Holders& holders
   const bool has_news = std::ranges::count_if(holders, is_new) > 0;
   if (is_most(rows - filled, rows)) return has_news && facet.second != Aspect::code;
   const bool has_few_kinds = holders.size() > 1 && holders.size() <= 3 && !has_others && fewest > 1;
-  if (has_exceptions || has_few_kinds) return !saved.contains(topic("varies", peers, facet));
+  if (has_exceptions || has_few_kinds) {
+    if (saved.contains(topic("varies", peers, facet))) return false;
+    doubts_.remember(topic("mixed", peers, facet));
+    return true;
+  }
   if (holders.size() > 2 || has_others) doubts_.remember(topic("varies", peers, facet));
   return false;
 }
@@ -146,19 +153,15 @@ bool Traits::tells_apart(const Peers& peers, Facet facet, const Holders& holders
 Doubt Traits::describe(const Trait& trait, bool is_usual, bool is_one_of_many) const {
   const auto [column, aspect] = trait.facet;
   const bool is_exact = aspect == Aspect::wording || aspect == Aspect::code;
-  Doubt doubt = doubt_of_value(layout_.name_of(column), layout_.key_of(column),
-                               (is_exact ? "" : "values like ") + trait.example);
+  const std::string shown = (is_exact && !is_one_of_many ? "" : "values like ") + trait.example;
+  if (is_one_of_many) return doubt_of_value(layout_, column, shown, {kIgnore});
+  Doubt doubt = doubt_of_value(layout_, column, shown);
   if (aspect == Aspect::ink || aspect == Aspect::fill) {
     doubt.fact = "Some amounts have the colours that " + trait.example + " has";
   }
   if (is_usual) {
     doubt.proposal = kEnter;
     doubt.is_aside = true;
-  } else if (is_one_of_many) {
-    doubt.question =
-        "Too many such values set rows apart to ask about each. Are all these rows requests? If "
-        "not, delete the others.";
-    doubt.choices = {kIgnore};
   } else {
     doubt.question.insert(0, "That sets these rows apart from others. ");
   }
@@ -167,7 +170,7 @@ Doubt Traits::describe(const Trait& trait, bool is_usual, bool is_one_of_many) c
 
 // A saved answer holds even in a file where nothing stands out.
 void Traits::doubt(const Peers& peers, Facet facet, const Holders& holders) {
-  const bool is_telling = tells_apart(peers, facet, holders);
+  const bool is_telling = known_.contains(facet) && tells_apart(peers, facet, holders);
   const auto topic_for = [&](TraitId id) {
     return topic("trait", peers, facet, traits_[size_t(id)].value);
   };
@@ -205,30 +208,15 @@ void Traits::doubt_odd_lines(std::vector<Line>& lines) {
     peers.name_their_operation = verb != nullptr && layout_.stated_operation.empty();
     peers.lines.push_back(&line);
   }
-  for (const auto& [operation, peers] : by_operation) {
+  for (auto& [operation, peers] : by_operation) {
     const Verb* verb = words.find(operation);
     if (verb == nullptr || verb->has_series) note_references(peers);
     std::map<Facet, Holders> facets;
     for (Line* line : peers.lines) {
       for (const TraitId id : line->traits) facets[traits_[size_t(id)].facet][id].push_back(line);
     }
-    for (const auto& [facet, holders] : facets) {
-      if (known_.contains(facet)) doubt(peers, facet, holders);
-    }
+    for (const auto& [facet, holders] : facets) doubt(peers, facet, holders);
   }
-}
-
-bool cites_another(std::string_view remark, std::string_view reference) {
-  const std::string_view prefix = reference.substr(0, reference.find_first_of("0123456789"));
-  if (prefix.size() < 2 || prefix == reference) return false;
-  for (size_t at = remark.find(prefix); at != remark.npos; at = remark.find(prefix, at + 1)) {
-    if ((at == 0 || !absl::ascii_isalnum(remark[at - 1])) &&
-        has_digit(remark.substr(at + prefix.size(), 1)) &&
-        !remark.substr(at).starts_with(reference)) {
-      return true;
-    }
-  }
-  return false;
 }
 
 }  // namespace pledger::sheets

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "sheets/doubts.h"
-#include "sheets/layout.h"
 
 namespace pledger::sheets {
 
@@ -45,10 +44,11 @@ class Traits {
     std::string operation;
     std::vector<Line*> lines;
     bool name_their_operation = false;
+    bool has_far_numbers = false;
   };
 
   void note(Facet facet, std::string value, std::string_view cell, Line& line);
-  void note_references(const Peers& peers);
+  void note_references(Peers& peers);
   Topic topic(std::string_view kind, const Peers& peers, Facet facet,
               std::string_view value = "") const;
   bool tells_apart(const Peers& peers, Facet facet, const Holders& holders);
@@ -60,8 +60,5 @@ class Traits {
   std::vector<Trait> traits_;
   absl::flat_hash_map<Facet, absl::flat_hash_map<std::string, TraitId>> known_;
 };
-
-// Whether the remark names another document of the reference's series, as a credit note's does.
-bool cites_another(std::string_view remark, std::string_view reference);
 
 }  // namespace pledger::sheets

@@ -1,11 +1,11 @@
 #include "sheets/values.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <re2/re2.h>
 
 #include <set>
 
-#include "sheets/languages.h"
 #include "sheets/text.h"
 
 namespace pledger::sheets {
@@ -17,18 +17,12 @@ constexpr size_t kMostKindsAskedAbout = 40;
 // Only so much of a remark is looked at, since a workbook may repeat one long text in every row.
 constexpr size_t kLongestValueBytes = 1'024;
 
-constexpr const char* kAreTheyRequests =
-    "Are such rows requests to enter, or are they to be skipped?";
-
 bool is_free_text(Headed headed) { return headed == Headed::names || headed == Headed::remarks; }
 
-// A date, a number or a code, unlike "paid 3 may" and "05 paid".
+// A date, a number or a code, unlike "paid 3 may".
 bool is_a_figure(const std::string& text, Headed headed) {
   static const RE2 kLedByAWord(R"(^\pL{4,} )");
-  static const RE2 kNumbered(R"((?:\d\d? ?[-.:] ?|0\d )(\pL{3,})[\pL ]*)");
-  if (std::string word;
-      !has_digit(text) || (RE2::FullMatch(text, kNumbered, &word) && !is_a_month_or_day(word)))
-    return false;
+  if (!has_digit(text)) return false;
   if (headed == Headed::units) return unknown_words_in(text).empty();
   return headed == Headed::unknown && !(RE2::PartialMatch(text, kLedByAWord) &&
                                         RE2::PartialMatch(pattern_of(text), kLedByAWord));
@@ -39,6 +33,14 @@ bool is_a_kind(const std::string& pattern) {
   static const RE2 kOneWord(R"(([a-z]{4,})(?: invoice)?(?:\PL.{0,6}9)?)");
   std::string word;
   return RE2::FullMatch(pattern, kOneWord, &word) && unknown_words_in(word).empty();
+}
+
+// A credit note's remark names the invoice, by a reference of the same series.
+bool speaks_of_more(std::string_view remark, const std::string& reference) {
+  return std::ranges::any_of(words_in(std::string(remark)), is_other_currency) ||
+         (has_digit(remark) && has_digit(reference) && absl::ascii_isalpha(reference[0]) &&
+          remark.find(reference) == remark.npos &&
+          pattern_of(remark).find(pattern_of(reference)) != remark.npos);
 }
 
 bool says_no(const std::string& text) {
@@ -58,20 +60,14 @@ bool Values::may_matter(size_t column) const {
          columns_[column].headed != Headed::names;
 }
 
-DoubtId Values::doubt_of(size_t column, const std::string& value, std::string_view cell) {
-  return doubts_.raise(topic_of("value", layout_.key_of(column), value), [&] {
-    return doubt_of_value(layout_.name_of(column), layout_.key_of(column), in_quotes(cell));
-  });
-}
-
 DoubtId Values::alarm_of(size_t column, std::string_view cell) {
   return doubts_.raise(topic_of("alarm", layout_.key_of(column), pattern_of(cell)), [&] {
-    return Doubt{.fact = fmt::format("Column {} has {}", layout_.name_of(column), in_quotes(cell)),
-                 .question = is_other_currency(cell)
-                                 ? "That may be another currency. Skip such rows, or enter them "
-                                   "if their amounts are US dollars all the same."
-                                 : kAreTheyRequests,
-                 .choices = {kEnter, kSkip}};
+    Doubt doubt = doubt_of_value(layout_, column, in_quotes(cell), {kEnter, kSkip});
+    if (is_other_currency(cell)) {
+      doubt.question =
+          "That may be another currency. Skip such rows, unless they are in US dollars.";
+    }
+    return doubt;
   });
 }
 
@@ -79,14 +75,10 @@ DoubtId Values::alarm_of(size_t column, std::string_view cell) {
 void Values::look_at_gap(size_t column, Line& line) {
   const Seen& seen = columns_[column];
   if (seen.above.empty() || !*seen.is_first_filled) return;
-  line.doubts.push_back(
-      doubts_.raise(topic_of("gap", layout_.key_of(column), fold(seen.above)), [&] {
-        return Doubt{.fact = fmt::format("Column {} is empty under {}, which may hold there too",
-                                         layout_.name_of(column), in_quotes(seen.above)),
-                     .question = kAreTheyRequests,
-                     .choices = {kEnter, kSkip},
-                     .column = topic_of("column", layout_.key_of(column))};
-      }));
+  const Topic topic = topic_of("gap", layout_.key_of(column), fold(seen.above));
+  line.doubts.push_back(doubts_.raise(topic, [&] {
+    return doubt_of_value(layout_, column, "gaps that may stand for " + in_quotes(seen.above));
+  }));
 }
 
 void Values::look_at(const Record& record, size_t column, Line& line) {
@@ -99,17 +91,19 @@ void Values::look_at(const Record& record, size_t column, Line& line) {
   if (text.empty()) return look_at_gap(column, line);
   seen.above.clear();
   const bool is_currency = is_other_currency(cell) && seen.headed != Headed::names;
-  const bool is_remark = seen.headed == Headed::remarks && !is_a_filler(text);
-  if (is_currency || (may_unmake_a_row(text) && !is_a_firm(cell)) ||
-      (is_remark && (cites_another(cell, line.reference) ||
-                     std::ranges::any_of(words_in(std::string(cell)), is_other_currency)))) {
+  const bool is_free = is_free_text(seen.headed);
+  const bool is_figure = is_a_figure(text, is_free ? Headed::unknown : seen.headed);
+  const bool is_remark =
+      (seen.headed == Headed::remarks || (seen.headed == Headed::unknown && !is_figure)) &&
+      !is_a_filler(text) && !is_dollars(text);
+  const bool is_alarming =
+      may_unmake_a_row(text) || (is_remark && speaks_of_more(cell, line.reference));
+  if (is_currency || (is_alarming && !is_a_firm(cell))) {
     if (is_currency) seen.above = cell;
     return line.doubts.push_back(alarm_of(column, cell));
   }
-  const bool is_free = is_free_text(seen.headed);
-  const bool is_figure = is_a_figure(text, is_free ? Headed::unknown : seen.headed);
-  if (is_remark) traits_.note_remark(column, cell, line);
   if (is_figure && seen.headed == Headed::unknown) traits_.note_figure(column, cell, line);
+  if (is_remark) traits_.note_remark(column, cell, line);
   if (seen.has_too_many || is_figure) return;
   const bool is_firm = seen.headed != Headed::kinds && is_a_firm(cell);
   seen.firms_less_others += is_firm ? 1 : -1;
@@ -126,14 +120,27 @@ void Values::look_at(const Record& record, size_t column, Line& line) {
   if (found == seen.values.end()) {
     seen.has_too_many |= seen.values.size() == (is_free ? kMostKinds + 1 : kMostKindsAskedAbout);
     if (seen.has_too_many) return;
-    found = seen.values.emplace(text, doubt_of(column, text, cell)).first;
+    const DoubtId id = doubts_.raise(topic_of("value", layout_.key_of(column), text), [&] {
+      return doubt_of_value(layout_, column, in_quotes(cell));
+    });
+    found = seen.values.emplace(text, id).first;
     if (is_a_kind(text)) seen.of_kinds.push_back(found->second);
   }
+  ++seen.rows_in_doubt;
   seen.kinds += std::ranges::count(seen.of_kinds, found->second);
   if (seen.headed == Headed::kinds && !layout_.key_of(column).ends_with("status")) {
     seen.above = cell;
   }
   line.doubts.push_back(found->second);
+}
+
+// Types and statuses repeat, and are seldom all phrases.
+bool Values::is_too_varied_for_kinds(const Seen& seen) {
+  const bool all_differ = seen.values.size() == seen.rows_in_doubt;
+  const bool are_phrases = std::ranges::all_of(
+      seen.values, [](const auto& value) { return words_in(value.first).size() > 1; });
+  return seen.kinds == 0 && (all_differ || are_phrases) &&
+         seen.values.size() >= (all_differ && are_phrases ? 3 : 6);
 }
 
 void Values::finish(size_t column, std::vector<DoubtId>& dropped) {
@@ -143,23 +150,21 @@ void Values::finish(size_t column, std::vector<DoubtId>& dropped) {
     return layout_.known.answers.contains(topic_of("value", key, value.first));
   });
   const bool has_many = seen.values.size() > kMostKinds;
+  const bool has_firms = seen.firms_less_others > 0 && seen.kinds == 0;
+  // A later file may have too few rows to show that the column holds names.
   const bool seems_free = seen.headed == Headed::unknown && !was_asked &&
-                          (has_many || (seen.firms_less_others > 0 && seen.kinds == 0));
+                          (has_many || has_firms || is_too_varied_for_kinds(seen) ||
+                           layout_.known.answers.contains(topic_of("names", key)));
+  if (seems_free) doubts_.remember(topic_of("names", key));
   const bool has_kinds =
       !has_many && (was_asked || (seen.kinds > (seen.rows > 2 ? 1 : 0) && seen.values.size() > 1));
   const bool is_of_names = seems_free || (is_free_text(seen.headed) && !has_kinds);
-  if (!is_of_names) traits_.forget_remarks(column);
-  // A later file may have too few rows to show that the column holds names.
-  if (seems_free || (seen.has_too_many && !is_of_names)) {
+  if (!is_of_names || (seems_free && has_firms)) traits_.forget_remarks(column);
+  if (seen.has_too_many && !is_of_names) {
     doubts_.raise(topic_of("column", key), [&] {
-      return Doubt{.fact = fmt::format("Column {} has names, or too many values to ask about each",
-                                       layout_.name_of(column)),
-                   .question = "Are all its rows requests? If not, delete the others.",
-                   .choices = {kIgnore},
-                   .proposal = seems_free ? kIgnore : "",
-                   .is_of_file = true,
-                   .column = topic_of("column", key),
-                   .is_aside = seems_free};
+      Doubt doubt = doubt_of_value(layout_, column, "words", {kIgnore});
+      doubt.is_of_file = true;
+      return doubt;
     });
   }
   // A word that all rows have tells none of them apart. In a known layout it is a change.
@@ -206,10 +211,9 @@ void doubt_operations(std::vector<Line>& lines, const Layout& layout, bool may_p
       continue;
     }
     line.doubts.push_back(doubts.raise(topic(line), [&] {
-      return Doubt{.fact = fmt::format("Column {} has {}", layout.name_of(*layout.operation),
-                                       in_quotes(line.operation)),
-                   .question = "Which operation are such rows, or are they to be skipped?",
-                   .choices = choices};
+      Doubt doubt = doubt_of_value(layout, *layout.operation, in_quotes(line.operation), choices);
+      doubt.question = "Which operation are such rows, or are they to be skipped?";
+      return doubt;
     }));
     raised.insert(line.doubts.back());
   }

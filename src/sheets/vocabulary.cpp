@@ -22,8 +22,6 @@ const std::string kFirm =
     R"([\p{Lu}\d][^\s,:]*(?: (?:\p{Ll}{1,3} |& )?\(?[\p{Lu}\d][^\s,:]*)*,? (?:(?i:)" + kLegalForms +
     R"()\.?|S\.[AL]\.|[BN]\.V\.))";
 
-bool matches(const std::string& text, const RE2& pattern) { return RE2::FullMatch(text, pattern); }
-
 bool is_plain(const std::string& word) {
   static const RE2 kPlain(
       kLegalForms +
@@ -37,7 +35,7 @@ bool is_plain(const std::string& word) {
       "currency|usd|us|all|the|and|are|at|for|from|in|of|on|to|days|period|daily|"
       "(?:week|month|quarter|year)(?:ly)?|q|fy|st|nd|rd|th|am|pm|gmt|utc|"
       "mon|tue|wed|thu|fri|sat|sun|年|月|日");
-  return matches(word, kPlain) || is_a_month_or_day(word);
+  return RE2::FullMatch(word, kPlain) || is_a_month_or_day(word);
 }
 
 const std::string kDate =
@@ -58,6 +56,16 @@ std::vector<std::string> all_of(const RE2& pattern, const std::string& text) {
   return found;
 }
 
+// Whether it may say what the amounts count, or which documents these are.
+bool qualifies(std::string_view title) {
+  static const RE2 kAbbreviation("[b-df-hj-np-tv-z]{2,}");
+  const auto is_no_name = [folded = fold(title)](const std::string& word) {
+    return RE2::FullMatch(word, kAbbreviation) || absl::StrContains(folded, word + " invoice") ||
+           (word.ends_with('s') && absl::StrContains(folded, word + " report"));
+  };
+  return std::ranges::any_of(unknown_words_in(title), is_no_name) || may_give_a_unit(title);
+}
+
 }  // namespace
 
 std::vector<std::string> unknown_words_in(std::string_view text) {
@@ -70,7 +78,7 @@ std::vector<std::string> unknown_words_in(std::string_view text) {
   RE2::GlobalReplace(&spaced, kHump, R"(\1 \2)");
   std::vector<std::string> words = all_of(kToken, without_dates(spaced));
   std::erase_if(words, [](const std::string& word) {
-    return has_digit(word) ? !matches(word, kPowerOfTen) : is_plain(word);
+    return has_digit(word) ? !RE2::FullMatch(word, kPowerOfTen) : is_plain(word);
   });
   if (text.ends_with("ALL")) words.emplace_back("all");  // The code of the lek.
   return words;
@@ -80,22 +88,28 @@ std::vector<std::string> unknown_words_in(std::string_view text) {
 std::vector<std::string> unknown_words_in_title(std::string_view title) {
   static const RE2 kWholeFirm("(^|[,:] | [-–] )" + kFirm + "($|,| [-–(])");
   static const std::string kWord = R"((?:\p{Lu}[\p{Ll}\pM]{2,}|\p{Lu}/\p{Lu}\b))";
-  static const RE2 kName("(?::,? " + kWord + "|" + kWord + " (?:& )?" + kWord + ")(?: (?:& )?" +
-                         kWord + ")*");
+  static const RE2 kName("(?::,? " + kWord + "|" + kWord + " (?:report\\b|(?:& )?" + kWord +
+                         "))(?: (?:& )?" + kWord + ")*");
   static const RE2 kAuthor("(?i:(?:" + kMade + R"()ed by):?,? \pL+(?:\.? \p{Lu}\pL*)?)");
-  static const RE2 kAbbreviation("[b-df-hj-np-tv-z]{2,}");
   std::string rest(title);
   if (may_be_a_total(fold(rest))) return unknown_words_in(rest);
   if (may_unmake_a_row(fold(rest))) return words_in(pattern_of(rest));
   RE2::GlobalReplace(&rest, kWholeFirm, R"(\1\2)");
   RE2::Replace(&rest, kAuthor, "");
-  std::vector<std::string> words = unknown_words_in(rest);
-  const auto is_no_name = [folded = fold(rest)](const std::string& word) {
-    return matches(word, kAbbreviation) || absl::StrContains(folded, word + " invoice");
-  };
-  if (std::ranges::any_of(words, is_no_name) || may_give_a_unit(rest)) return words;
-  RE2::GlobalReplace(&rest, kName, " ");
+  if (!qualifies(rest)) RE2::GlobalReplace(&rest, kName, " ");
   return unknown_words_in(rest);
+}
+
+bool is_in_a_plain_phrase(const std::string& word, std::string_view title) {
+  const std::string folded = fold(title);
+  const auto is_beside = [&](const std::string& other) {
+    return other.size() > 3 && is_plain(other) && !is_a_month_or_day(other) &&
+           (absl::StrContains(folded, other + " " + word) ||
+            absl::StrContains(folded, word + " " + other));
+  };
+  return word.size() > 3 && title.find(word.substr(1)) != title.npos &&
+         std::ranges::any_of(words_in(folded), is_beside) && !qualifies(title) &&
+         !may_unmake_a_row(folded);
 }
 
 std::vector<std::string> figures_in(std::string_view text) {
@@ -124,12 +138,12 @@ std::string pattern_of(std::string_view text) {
 bool is_dollars(const std::string& cell) {
   static const RE2 kDollars(
       R"(usd(?: ?\(?\$\)?)?|(?:(?:u\.?s\.?|united states|american)[ -]?)?(?:\$|dollars?)|\$ ?usd?)");
-  return matches(cell, kDollars);
+  return RE2::FullMatch(cell, kDollars);
 }
 
 bool is_a_date(const std::string& cell) {
   static const RE2 kWhole(kDate + R"((?:[ t]\d\d?:.*)?)");
-  return matches(cell, kWhole);
+  return RE2::FullMatch(cell, kWhole);
 }
 
 bool is_a_firm(std::string_view cell) {
@@ -140,14 +154,14 @@ bool is_a_firm(std::string_view cell) {
 
 bool is_a_filler(const std::string& cell) {
   static const RE2 kFiller("[-–—]*|#?n/a|#.*[!?]");
-  return matches(cell, kFiller);
+  return RE2::FullMatch(cell, kFiller);
 }
 
 bool is_other_currency(std::string_view cell) {
   static const RE2 kSign(R"([^\P{Sc}$]|[A-TV-Z][A-Z]?\$)");
   constexpr size_t kLongestBytes = 3;
   return cell.size() <= kLongestBytes &&
-         (is_a_foreign_code(std::string(cell)) || matches(std::string(cell), kSign));
+         (is_a_foreign_code(std::string(cell)) || RE2::FullMatch(cell, kSign));
 }
 
 Headed what_heading_says(const std::string& key) {
@@ -172,9 +186,9 @@ Headed what_heading_says(const std::string& key) {
   if (RE2::PartialMatch(key, kKinds)) {
     return has_figures || key.ends_with("date") ? Headed::unknown : Headed::kinds;
   }
-  if (matches(key, kUnits)) return Headed::units;
-  if (matches(key, kRemarks)) return Headed::remarks;
-  return matches(key, kNames) ? Headed::names : Headed::unknown;
+  if (RE2::FullMatch(key, kUnits)) return Headed::units;
+  if (RE2::FullMatch(key, kRemarks)) return Headed::remarks;
+  return RE2::FullMatch(key, kNames) ? Headed::names : Headed::unknown;
 }
 
 bool may_name_a_unit(std::string_view text) {
@@ -184,7 +198,7 @@ bool may_name_a_unit(std::string_view text) {
   const std::vector<std::string> words = unknown_words_in(text);
   const auto is_of_units = [&](const std::string& word) {
     const std::string code = absl::AsciiStrToUpper(word);
-    return matches(word, kOfUnits) || may_be_a_multiple(word) ||
+    return RE2::FullMatch(word, kOfUnits) || may_be_a_multiple(word) ||
            is_in_a_currencys_name(std::string(absl::StripSuffix(word, "s"))) ||
            is_in_a_currencys_name(word) ||
            (is_a_foreign_code(code) && text.find(code) != text.npos);
@@ -214,7 +228,7 @@ bool may_be_a_total(const std::string& folded) {
       R"(\pL*(?:total|summe|saldo\pL*|繰越)|sum|solde)(?: |$))*)");
   static const RE2 kOfAPrice("payment|due|invoice");
   return RE2::PartialMatch(folded, kOfSums) && !RE2::PartialMatch(folded, kOfAPrice) &&
-         matches(absl::StrJoin(unknown_words_in(folded), " "), kOnlyOfSums);
+         RE2::FullMatch(absl::StrJoin(unknown_words_in(folded), " "), kOnlyOfSums);
 }
 
 }  // namespace pledger::sheets

@@ -15,6 +15,10 @@ std::vector<std::string> unknown_words_in(std::string_view text);
 // Ann".
 std::vector<std::string> unknown_words_in_title(std::string_view title);
 
+// Whether one of those is like "funding" in "Weekly funding request": it gives no unit, but may
+// still name any kind of rows.
+bool is_in_a_plain_phrase(const std::string& word, std::string_view title);
+
 // Its numbers, but for dates, times and years.
 std::vector<std::string> figures_in(std::string_view text);
 

@@ -1,7 +1,7 @@
 #include "contracts/pool/api/csv_reply.h"
 
 #include "sheets/csv.h"
-#include "sheets/guard.h"
+#include "sheets/damage.h"
 
 namespace pledger::service {
 

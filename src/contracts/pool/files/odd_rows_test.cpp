@@ -65,6 +65,20 @@ TEST(OddRows, AnAnswerHoldsForItsSeriesAndANewOneAsksAgain) {
   EXPECT_THAT(insisted_on(with_references({"PMT-1", "PMT-2"}), known), HasSubstr("PMT-1"));
 }
 
+TEST(OddRows, AnAnswerHoldsForItsRangeInAFileTooShortToShowRanges) {
+  for (const std::string credit : {"16", "19"}) {
+    const std::string first = with_references({"1800000041", "1800000044", credit + "00000007"});
+    EXPECT_THAT(
+        read(with_references({"1800000050", credit + "00000009"}), having_said("2=skip", first)),
+        ElementsAre("draw 1800000050 5.25"));
+  }
+}
+
+TEST(OddRows, ANewCodeAsksAgainEvenAmongAsManyOthers) {
+  const ReadOptions known = having_said("2=skip", with_cells({"BS", "01", "01", "15"}));
+  EXPECT_THAT(held_back(with_cells({"BS", "01", "15", "11"}), known), ElementsAre(4));
+}
+
 TEST(OddRows, ACodeFigureOrRemarkThatMostRowsLackNeedsAnAnswer) {
   for (const Strings& cells :
        std::vector<Strings>{{"Notes", "", "", "Refund"},

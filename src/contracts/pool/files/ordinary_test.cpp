@@ -22,9 +22,9 @@ ReadOptions once_confirmed(const std::string& file) {
 TEST(Ordinary, TheNameOfAFirmOrAReportAsksNothing) {
   for (const char* title :
        {"Hanseatic Timber AG", "Müller & Söhne KG", "Textiles del Sur S.A.", "ACME CORPORATION",
-        "\"Ningbo Hengda Trading Co., Ltd.\"", "Euro Mills Ltd", "Birch & Sons", "Offene Posten",
-        "A/R Aging Detail", "Customer Ledger Entries", "Debitoren März 2027", "Prepared by: Miller",
-        "For the month ended 31 March 2027"}) {
+        "\"Ningbo Hengda Trading Co., Ltd.\"", "Euro Mills Ltd", "Birch & Sons", "Alder report",
+        "Offene Posten", "A/R Aging Detail", "Customer Ledger Entries", "Debitoren März 2027",
+        "Prepared by: Miller", "For the month ended 31 March 2027"}) {
     EXPECT_EQ(code_of(under(title), kAllDraws), "accepted") << title;
   }
 }
@@ -44,11 +44,27 @@ TEST(Ordinary, NoCapitalMakesANameOfAUnitOrAKindOfRows) {
        {"Sales Report Tuhansina", "Report - Angaben Tausend", "Statement Dalam Ribuan",
         "Receivables Report TSEK", "Alder Ltd - Lacs", "Report: RMB", "Report Tkr", "Report Thous.",
         "Rupees Statement", "EUR,Alder Ltd", "IN THOUSANDS AS AT 31 MARCH", "Paid Invoices Report",
-        "Proforma Invoice List", "Credit notes", "Gutschriften", "Moneda Local", "Svenska Kronor",
-        "Türk Lirası"}) {
+        "Proforma Invoice List", "Credit notes", "Gutschriften", "Refunds Report", "Moneda Local",
+        "Svenska Kronor", "Türk Lirası"}) {
     EXPECT_EQ(code_of(under(title), kAllDraws), kAsks) << title;
   }
   EXPECT_EQ(code_of(under("") + "Refunds Report\nA-3,8.00", kAllDraws), kAsks);
+}
+
+TEST(Ordinary, AnEnglishTitleAsksOnlyIfItCouldDecideWhatTheRowsAre) {
+  for (const std::string title :
+       {"Weekly funding request", "Alder Exports - final list for 14 April"}) {
+    EXPECT_THAT(read(fmt::format("{}\n{}A-1,draw,5", title, kHeadings)),
+                ElementsAre("draw A-1 5.00"));
+    EXPECT_THAT(asked(under(title), kAllDraws), HasSubstr("Row 1 says"));
+  }
+  const std::string types = "\nRef,Type,Amount\nA-1,Invoice,5";
+  const auto profile = read_sheet(as_bytes(types), answering({"draw"}, types)).value().profile;
+  EXPECT_EQ(code_of("Invoices already settled" + types, {.profiles = {profile}}), kAsks);
+  for (const char* title : {"Draft invoices", "Drawdown list - pence", "Drawdowns quoted as pence",
+                            "Drawdowns TSEK", "Report of rejected requests"}) {
+    EXPECT_EQ(code_of(fmt::format("{}\n{}A-1,draw,5", title, kHeadings)), kAsks) << title;
+  }
 }
 
 TEST(Ordinary, DollarsAreNeitherProposedNorInheritedUnderAnyLanguagesThousands) {
@@ -74,6 +90,8 @@ TEST(Ordinary, ColumnsOfNamesDatesAndRemarksAskNothing) {
   for (const Extra& cells : std::vector<Extra>{
            {"Sales Rep", "Ann Lee", "Bob Ray", "Ann Lee"},
            {"Klant", "Birch BV", "Cedar", "Elm AG"},
+           {"Nabywca", "Harbor Foods", "Kite Apparel", "Delta Agro"},
+           {"Uwagi", "drugi kontener", "wysyłka w piątek", "nowy klient"},
            {"Name 1", "Birch", "Cedar", "Elm"},
            {"Customer Code", "BIRCH", "CEDAR", "ELM"},
            {"Modified By", "jsmith", "alee", "jsmith"},

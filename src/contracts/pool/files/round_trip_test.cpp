@@ -1,6 +1,6 @@
 // Files that a wallet wrote, on their way out and when they come back.
 #include "contracts/pool/files/reading_test.h"
-#include "sheets/guard.h"
+#include "sheets/damage.h"
 #include "sheets/writer.h"
 
 namespace pledger::sheets {

@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "contracts/pool/files/sheet.h"
-#include "sheets/guard.h"
+#include "sheets/damage.h"
 
 namespace pledger::sheets {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "contracts/pool/files/reading_test.h"
 #include "sheets/csv.h"
-#include "sheets/guard.h"
+#include "sheets/damage.h"
 
 namespace pledger::sheets {
 namespace {
