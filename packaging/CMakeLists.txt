@@ -4,6 +4,7 @@ set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME production)
 install(TARGETS pledger DESTINATION bin)
 install(FILES pledger-relay.service pledger-validator.service pledger-wallet.service
         DESTINATION lib/systemd/system)
+install(FILES pledger-prover.service DESTINATION lib/systemd/system)
 install(FILES alerts.yml prometheus.yml DESTINATION share/pledger)
 
 # The manual keeps the source's layout, and has every file that it links to.

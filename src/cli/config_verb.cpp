@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/verbs.h"
+#include "provers/worker.h"
 #include "relay/config.h"
 #include "service/folder/config.h"
 #include "status/config.h"
@@ -34,6 +35,7 @@ void add_config_verb(CLI::App& app) {
   add_part(
       *verb, "validator",
       validator::Config{.genesis = shared / "genesis", .keys = own / "keys", .data = own / "data"});
+  add_part(*verb, "prover", provers::Config{});
   add_part(*verb, "relay",
            relay::Config{.certificate = own / "relay.pem",
                          .member_authority = shared / "office.crt",

@@ -21,6 +21,7 @@ void add_disclose_verb(CLI::App& app);
 void add_genesis_verb(CLI::App& app);
 void add_govern_verb(CLI::App& app);
 void add_member_verb(CLI::App& app);
+void add_prover_verb(CLI::App& app);
 void add_recovery_verb(CLI::App& app);
 void add_relay_verb(CLI::App& app);
 void add_status_verb(CLI::App& app);

@@ -17,6 +17,8 @@ class Witness {
   // Fails, naming the rule but no private value, unless the whole relation holds.
   virtual Result<> satisfies(const ledger::LedgerId& ledger,
                              const ledger::Statement& statement) const = 0;
+  // For a prover on another machine. A witness with no encoding is proved where it was made.
+  virtual std::optional<Bytes> encoded() const { return std::nullopt; }
 };
 
 // Stands for the hash of the verifying key of the relation with this name, such as "pool/1".

@@ -1,1 +1,1 @@
-pledger_part(service DEPS pledger_discovery pledger_service_api)
+pledger_part(service DEPS pledger_discovery pledger_provers pledger_service_api)

@@ -4,6 +4,7 @@
 
 #include "base/files.h"
 #include "discovery/discovery.h"
+#include "provers/pinning.h"
 #include "service/folder/seed_file.h"
 #include "service/folder/store_file.h"
 
@@ -43,6 +44,14 @@ Result<net::Expiries> read_expiries(const Config& config) {
   return expiries;
 }
 
+Result<net::Tls> read_provers_tls(const Config& config) {
+  if (config.remote_provers.empty()) return {};
+  if (config.prover_key.empty() || config.prover_certificates.empty()) {
+    return fail("bad_config", "`remote_provers` needs `prover_key` and `prover_certificates`");
+  }
+  return provers::read_pinned_tls(config.prover_key, config.prover_certificates);
+}
+
 }  // namespace
 
 Result<wallet::Endpoints> read_endpoints(const Config& config, const ledger::Charter& charter) {
@@ -62,10 +71,12 @@ Result<Materials> read_materials(const Config& config) {
   PLEDGER_TRY(server_tls);
   const auto expiries = read_expiries(config);
   PLEDGER_TRY(expiries);
+  const auto provers_tls = read_provers_tls(config);
+  PLEDGER_TRY(provers_tls);
   const auto seed = load_seed(config);
   PLEDGER_TRY(seed);
   PLEDGER_TRY(check_store_is_there(config.data));
-  return Materials{*seed, *charter, *server_tls, *endpoints, *expiries};
+  return Materials{*seed, *charter, *server_tls, *endpoints, *expiries, *provers_tls};
 }
 
 }  // namespace pledger::service

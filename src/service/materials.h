@@ -15,6 +15,7 @@ struct Materials {
   net::Tls server_tls;
   wallet::Endpoints endpoints;
   net::Expiries certificates;
+  net::Tls provers_tls;
 };
 
 Result<Materials> read_materials(const Config& config);

@@ -25,7 +25,7 @@ Runtime::Runtime(const Config& config, std::function<void()> reopen)
       provers_("prover", cores_, net::Priority::low),
       scanning_("scan", std::min(4U, usable_cores())),
       prover_(config.proving_time),
-      proving_(loop_, provers_, prover_, cores_, config.proving_time) {
+      local_proving_(loop_, provers_, prover_, cores_, config.proving_time) {
   return_freed_memory_at_once();
 }
 
@@ -49,6 +49,9 @@ Result<> Runtime::open(const Materials& materials, Plugins plugins,
   ports.reopen = reopen_;
   Result<> opened;
   loop_.call([&] {
+    for (const net::Address& worker : config_.remote_provers) {
+      proving_.add(provers::open_link(loop_, worker, materials.provers_tls));
+    }
     opened = Service::open({materials.seed,
                             materials.charter,
                             wallet::Client::Validators::of(materials.charter),

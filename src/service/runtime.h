@@ -3,6 +3,7 @@
 
 #include "net/worker_pool.h"
 #include "proof/mock.h"
+#include "provers/spread_proving.h"
 #include "service/api/service.h"
 #include "service/materials.h"
 
@@ -38,7 +39,9 @@ class Runtime {
   net::WorkerPool backing_up_{"backup", 1};
   std::stop_source stopping_;
   proof::MockProver prover_;
-  wallet::PooledProving proving_;
+  proof::MockVerifier verifier_;
+  wallet::PooledProving local_proving_;
+  provers::SpreadProving proving_{loop_, local_proving_, scanning_, verifier_};
   std::unique_ptr<wallet::Transport> transport_;
   std::unique_ptr<Service> service_;
 };

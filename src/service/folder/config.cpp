@@ -29,6 +29,12 @@ config::Settings settings_of(Config& config) {
        "The certificate by which the relays know this member, followed by its key."},
       {"provers", &config.provers,
        "The most proofs to make at once. 0 is one for each usable core."},
+      {"remote_provers", &config.remote_provers,
+       "The party's machines that run `pledger prover run`."},
+      {"prover_key", &config.prover_key,
+       "The key by which they know this wallet, from `pledger prover key`."},
+      {"prover_certificates", &config.prover_certificates,
+       "The certificates of their keys, in one file."},
       {"proving_ms", &config.proving_time, "The CPU time that the mock prover spends on a proof."}};
 }
 

@@ -27,6 +27,9 @@ struct Config {
 
   uint32_t provers = 0;
   std::chrono::milliseconds proving_time{1000};
+  std::vector<net::Address> remote_provers;
+  std::filesystem::path prover_key;
+  std::filesystem::path prover_certificates;
 };
 
 config::Settings settings_of(Config& config);

@@ -18,6 +18,7 @@ struct RequestWitness final : proof::Witness {
   ledger::ContractId contract() const override { return pool::contract(); }
   Result<> satisfies(const ledger::LedgerId& ledger,
                      const ledger::Statement& statement) const override;
+  std::optional<Bytes> encoded() const override;
 
   // The one statement that this witness can satisfy, whether or not it does.
   Result<notes::Framed> assemble() const;

@@ -1,0 +1,42 @@
+// `pledger prover run`: a server that makes proofs for one party's wallets, and keeps nothing.
+#pragma once
+
+#include <atomic>
+
+#include "config/settings.h"
+#include "net/http_server.h"
+#include "net/worker_pool.h"
+#include "proof/mock.h"
+#include "provers/job.h"
+
+namespace pledger::provers {
+
+// prover.toml. `settings_of` says what each field means.
+struct Config {
+  net::Address listen{"127.0.0.1", 7600};
+  std::filesystem::path key = "prover.pem";
+  std::filesystem::path wallets = "wallets.crt";
+  uint32_t cores = 0;
+};
+
+config::Settings settings_of(Config& config);
+
+class Worker {
+ public:
+  static Result<std::unique_ptr<Worker>> start(const Config& config, WitnessReader read_witness);
+
+  uint16_t port() const { return server_->port(); }
+
+ private:
+  Worker(const Config& config, WitnessReader read_witness);
+  void serve(net::HttpRequest request, const net::Responder& responder);
+
+  const WitnessReader read_witness_;
+  const proof::MockProver prover_;
+  const uint16_t cores_;
+  std::atomic<size_t> jobs_ = 0;
+  net::WorkerPool pool_;
+  std::unique_ptr<net::HttpServer> server_;  // Last, since it feeds the pool.
+};
+
+}  // namespace pledger::provers
