@@ -73,6 +73,26 @@ The old property tests, with freezes, failures, approvals and restarts, found th
 
 The reference model in `tests/judge` found four more: a pair that passed for another copy's after a restart, a retried row that waited for rows below it, and two ways in which a retried payment did not see an unsealed repayment take its cash.
 
+Longer runs and a second reading found these. Each has a scene in `tests/judge/scenes_test.cpp` that failed before its fix.
+
+| What a clerk saw | Cause | Fix |
+| --- | --- | --- |
+| A row was refused, or its payment returned, though the acceptance above it would have covered it (seed 16529 of an older generator) | It had passed that acceptance while it fitted either way. Only refusals saved that they had passed, so after a restart it kept its turn when another copy took the line | Every request that passes saves its result, with whether its line takes it, and goes back if that changes |
+| A payment was returned that the payback above a cut would have made room for (72968) | The cut passed while no payment awaited. But a borrower can add one at any time, so no bound on the unused line is safe | A cut keeps its order with all that moves that line |
+| A pair drew past its line (121914, 158228) | A grant overtook an over-line payment, which then fitted. The judge took that payment's receipt to confirm that it had taken nothing | What may yet have been taken stays in escrow until the seal |
+| A retry paid from other cash, seconds after another copy had repaid the invoice | Nothing made a lagging copy catch up first | It is confirmed like a pair |
+| A clerk's repayment overtook the retry that the clerk had entered before it | In its turn no returned cash was left, so it had no stake in that | It keeps its order while the seal has such cash |
+| A pair drew twice, after its payment alone had been rejected | Only returned cash was followed, so that draw counted as used up | Its cash is followed in the same way |
+| A draw and its payment never ended (234302) | The approved draw took a new rank. A file then repeated the held payment, which therefore kept its older one, and each waited for the other | The rank before each seat is kept free for its request |
+| A payback waited for a held one (180934) | Both recovered a write-off, and each depended on how much was left to recover | Two that only drain a counter may pass each other |
+| A cut was not released until an approval came (7507 with `--races`) | A row's release had lost its turn, but that was saved only with the next proof | It is saved at once |
+
+A first guess for seed 16529 was that a parked acceptance held nothing in escrow. The test written for that passed, since it lacked the restart and the second copy. Playing the seed with its own generator showed the cause at once.
+
+The fixes have costs. A cut waits for the paybacks, grants and returns that were admitted before it on its line, and a held cut holds up those below it in its file.
+A request that goes back gives up its escrow, though a transaction from before the restart may still carry it. That needs a cut or another copy to have overtaken that transaction, so it is one of the races below. Keeping the escrow would have made colleagues wait for an approval.
+A rejected payment's cash is followed only in its first round, since the wallet keeps no record of whether an earlier round took it. A later one draws afresh, and the spare cash can be repaid.
+
 ## The races that remain
 
 The ledger takes two of the pool's transactions in either order unless they share a nullifier or a request key. A cut is the bank's transaction and a pair the borrower's, so they share neither, and a pair that has been sent commits.
@@ -80,3 +100,17 @@ Only a public field for each line could order them, and that would show who deal
 
 A stop and another copy's acceptance could share a note, but the relation has no such note, and a line would then take one transaction at a time. [WIRE-16](bugs/WIRE-16-acceptance-after-the-stop.md) has the other options.
 That payment was within its line, and exactly one clerk is told to wire it.
+
+A retry and another copy's repayment of that reference can be on their way together (seed 22160). Both commit, with the answers and the books that one wallet gives when it admits the retry first, and one payment awaits the bank.
+Only the two rows may stand the other way round. A cure would have to make the two conflict:
+
+| Option | Why not |
+| --- | --- |
+| Both spend the returned note | The repayment may have left before the return existed |
+| The retry also spends every note with debt | A busy wallet would stop repaying for each retry |
+| The retry uses up the repayment's request key | The invoice's real repayment, weeks later, would find its reference withdrawn |
+
+None would rule out that ending, since the retry wins half of such conflicts and the repayment then follows it.
+
+A request may also pass an earlier one of its clerk while neither needs the other. If another copy then spends the cash, the earlier one can come to live off a later draw that has left (26402 with `--races`, once in 52,000).
+Each answer is true where the ledger has it, and no bound is passed. The cures are to let no draw leave before the payments ahead of it have committed, or to refuse a payment whose cash is there. We took neither, and the model still reports it.

@@ -26,25 +26,46 @@ Of those, 96 were calls refused as `over_line` for payments that had no outcome 
 | After a power cut, a wallet took its own pair for a forgotten one, and ended every credential | 58 of 4,000 | Fixed |
 | A retried row waited for a held row below it | 5 of 20,000 | Fixed |
 | A retried pair paid alone, behind a repayment that was entered before the return was read | 1 of 10,000 | Fixed |
-| Between banks, a pair was refused ahead of an acceptance that waited for a cut | 1 of 20,000 | Not seen again with later seeds, and not traced |
+| Between banks, a pair was refused ahead of an acceptance that waited for a cut | 1 of 20,000 | Fixed |
 | A retried pair paid alone, though open requests spent its cash and then drew more | 1 of 100,000 | Fixed |
 
 ## 100,000 histories
 
 Seeds 1 to 100,000 took 8 minutes on four cores at 9b25c877. They had 311,322 pairs, 649,643 rows, 84,398 cuts and stops, 66,052 restarts and 18,903 second copies. In 897 cases a request passed a bound in a way that the model allows.
 
-Four disagreed. One was the last fault above, whose seed passes since 5110f729. The others still fail, and the model has not been widened to allow them.
+| Seeds | Wallet | Disagreed |
+| --- | --- | --- |
+| 1 to 100,000 | 9b25c877 | 4: 17637, 22160, 72968 and 88451 |
+| 100,001 to 200,000 | With the first and last of those fixed | 5: two overshoots, one needless wait, one like 22160, and a search that ran out of tries |
+| 200,001 to 300,000 | With all of those dealt with | 1: a draw and its payment waited for each other |
+| 1 to 52,000 with `--races` | The same, but for a cut's release | 8: two such releases, five from a new check that was too strict, and one race with another copy |
 
-| Seed | What happens |
-| --- | --- |
-| 22160 | One copy repays a returned pair while another has its retry on the way, so the retry pays from other cash |
-| 72968 | A file's cut goes ahead of its payback, which changed nothing when it left. A payment arrives meanwhile and is returned, though it would have fitted in the file's order |
-| 88451 | Once another copy has paid a pair's reference, its draw is passed by a later payment of its clerk, which gets `no_cash` |
+[The judge's entry](one-judge.md#what-went-wrong) has the causes. Most of these turn up once in 100,000, so a clean run bounds how common a fault is, and no more. Three others were found only by reading the rules and writing a scene.
+Seeds change with the generator, which is how one went untraced. So a finding now becomes a named scene, and new kinds of history got a generator of their own, `--races`.
+
+In 88451, a pair had no stake in cash, but the draw that another copy left of it did. The judge now drops the unsent transactions behind a request that enters ahead of them in its lane.
 
 ## Its own mistakes
 
 A first long run, which was cut short, reported 25 histories. All but the last two above were the model's.
 It took a refused rejection for a rejection, missed a file's last row among those that wait, knew too few of the races above, and ran out of tries where dozens of refusals shared a transaction. The search now places refusals first.
+
+## A second reading
+
+Every change to the model since its first version was read again for checks that had been loosened. Two could hide a wrong answer.
+
+| It allowed | Now |
+| --- | --- |
+| Any refusal, for any reason, that travelled with a commit while another copy acted | The reason must be true without what that copy did |
+| A retry that drew afresh or got `no_cash`, once the party had paid or repaid anything | The cash must have fallen below all that came back, or a repayment must have its reference |
+
+The others follow from the manual: a transaction nets its requests, a release for a cut may use another cut's room, and a request that a row waits for keeps its place.
+
+One check was replaced. It failed any retry that stood behind a repayment of its reference *in the ledger*, though the manual promises only the outcomes of some order.
+It now passes over a repayment in the retry's own transaction, and one by another copy that committed after the retry was entered and was unread when that left.
+In return the search must place every such retry ahead of that repayment, which it did not have to before. A repayment that had ended before the retry began fails both checks.
+
+The search also tries the order of entry now, under the same rules. Seed 174313, with 130 requests of one clerk, had run out of tries.
 
 ## Planted faults
 
@@ -52,5 +73,3 @@ Each of the 17 in `tests/judge/planted` is caught, one of them by the wallet's o
 
 One more was never caught in 16,000, and is not kept: forgetting the order of admission at a restart. Probably the new transaction always shares a request's key with the one that is on its way, so that only one commits.
 Showing it would take a colleague beside a file of several transactions, which the search has not been tried on.
-
-Seed 88451 has since been fixed. A pair has no stake in cash, but the draw that is left of it does, so the judge now drops the unsent transactions behind a request that enters ahead of them in its lane. One that has been sent cannot be recalled.

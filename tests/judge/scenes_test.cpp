@@ -88,6 +88,19 @@ TEST_F(Scene, ACutIsReleasedThoughItSentARowsReleaseBackBehindAnApproval) {
   EXPECT_EQ(record.books.borrowed[kAlder].cut, Amount{});
 }
 
+TEST_F(Scene, APaymentThatAFileRepeatsStaysBehindItsApprovedDraw) {
+  script = {.party = kMill, .opening = 0, .approval_above = Amount{3'000}};
+  const Order payment{pay, "INVOICE", {4'000}, kAlder};
+  add(Verb::enter, {{draw, "BUSY", {1'000}}});
+  add(Verb::enter, {{draw, payment.ref, payment.amount}}, 600ms);
+  add(Verb::enter, {payment});
+  add(Verb::approve, {payment});  // The first that awaits is the draw.
+  add(Verb::upload, {payment});
+  add(Verb::approve, {payment});
+  play_it();
+  EXPECT_EQ(last(pay, payment.ref).outcome, committed);
+}
+
 // The acceptance has to wait for the cut's seal. The row below needs its set-off only once another
 // copy has taken the line, and by then the wallet has restarted.
 class RowThatWentAhead : public Scene {

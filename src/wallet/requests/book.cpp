@@ -119,6 +119,7 @@ void Book::add_seat(RequestRecord& record, FileId file) {
       std::ranges::count(seats, file, &RequestRecord::Seat::file) > 0) {
     return;
   }
+  take_rank();  // The rank before a seat is kept for its request, which may have none yet.
   seats.push_back({file, take_rank()});
   save(record);
 }

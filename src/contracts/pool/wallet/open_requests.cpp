@@ -30,7 +30,18 @@ judging::Want want_of(const wallet::RequestRecord& record,
 }  // namespace
 
 // A request never waits for one of a later rank, or two could wait for each other. So one that a
-// row waits for keeps the rank of its entry.
+// row waits for keeps the rank of its entry, or else stands between its draw and that row.
+wallet::Rank OpenRequests::first_rank_of(const wallet::RequestRecord& record) {
+  if (!is_awaited_by_a_row(record)) return host_.take_rank();
+  const wallet::RequestRecord::Saved& saved = record.saved;
+  const wallet::Rank at_entry{saved.ticket.value};
+  const auto draw = saved.after ? open_.find(*saved.after) : open_.end();
+  const auto of_draw = draw != open_.end() ? draw->second.record->saved.rank : std::nullopt;
+  if (of_draw < at_entry) return at_entry;
+  const wallet::Rank before_row{saved.seats.at(0).rank.value - 1};
+  return of_draw < before_row ? before_row : host_.take_rank();  // A recovery ranks a draw anew.
+}
+
 void OpenRequests::on_entered(const wallet::RecordView& record) {
   const wallet::RequestRecord::Saved& saved = record->saved;
   const bool awaits_draw = saved.after && !saved.ruling && open_.contains(*saved.after);
@@ -38,8 +49,7 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
   list(record);
   if (!saved.rank) {
     if (awaits_approval) return;
-    const wallet::Rank at_entry{saved.ticket.value};
-    host_.place(*record, is_awaited_by_a_row(*record) ? at_entry : host_.take_rank(), {});
+    host_.place(*record, first_rank_of(*record), {});
   }
   ranked_[*saved.rank] = record;
 
