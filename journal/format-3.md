@@ -55,7 +55,7 @@ The table grows with dormant members too: 300,000 would take about 0.1 of a core
 | --- | --- | --- |
 | Header | 32 bytes for the running hash of outlines | Light wallets |
 | Registry | Depth 20 in place of 16. A note's owner keeps its four bytes: the id's high bits take the key number's unused byte, so old notes keep their commitments | A million members |
-| A seal with an act | It no longer has the whole public state. That is written once the changes since the last copy are as large as the copy | Cheap acts |
+| A seal with an act | It no longer has the whole public state. Unless it is small, that is [copied by the count of rows](cheap-acts.md) | Cheap acts |
 | A removal of validators | It is judged by the largest set that has voted, so no call-off is written | Less code |
 
 Certificates, signed votes, the bound on old disks and the recovery act take no bytes of format 3. They lie beside the seals or in system fields, so that a ledger has them before its banks switch.

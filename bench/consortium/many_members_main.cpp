@@ -81,6 +81,11 @@ class Consortium {
                ledger::size_of(sealed.files), validator_ms, exporter_ms, bank_ms, review_ms);
   }
 
+  void cut_checkpoint(const char* when) const {
+    fmt::print("a checkpoint and its hash hold up a validator for {:.2f} ms {}\n",
+               milliseconds_of([&] { hash_of(ledger_.checkpoint()); }), when);
+  }
+
  private:
   notes::SpendingKey key(notes::MemberId id) const { return spending_key(founded_.seeds[id]); }
 
@@ -116,4 +121,6 @@ int main(int argc, char** argv) {
   consortium.enact("admit 1,000", firms(1000));
   consortium.enact("suspend", SetSuspended{"member-999"});
   consortium.enact("freeze", SetFrozen{});
+  consortium.cut_checkpoint("after a change of members");
+  consortium.cut_checkpoint("otherwise");
 }

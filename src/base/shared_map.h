@@ -116,6 +116,8 @@ class SharedMap {
   // Where the key is, or would go. The map must not be empty.
   Place place_of(const auto& key) const {
     const auto is_before = [&](const Entry& entry) { return entry.first < key; };
+    // Keys often come in order.
+    if (is_before(runs_->back()->back())) return {runs_->size() - 1, runs_->back()->size()};
     const auto run = std::partition_point(runs_->begin(), runs_->end() - 1,
                                           [&](const auto& one) { return is_before(one->back()); });
     const auto entry = std::ranges::partition_point(**run, is_before);

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include "crypto/hash.h"
+#include "notes/similar_names.h"
 
 namespace pledger::consortium {
 namespace {
@@ -35,7 +36,7 @@ Enrolment enrolment_of(const std::string& name, notes::Role role, const notes::S
 
 Result<> check(const Enrolment& enrolment) {
   PLEDGER_TRY(notes::check_name(enrolment.name));
-  if (!crypto::shared_key(crypto::random_key(), enrolment.keys.exchange)) {
+  if (!crypto::is_usable(enrolment.keys.exchange)) {
     return fail("bad_key", enrolment.name + " has an unusable key");
   }
   if (!enrolment.bank) return {};
@@ -51,13 +52,10 @@ Result<> check(const Enrolment& enrolment) {
 }
 
 Result<> check_new_names(std::span<const Enrolment> newcomers, const notes::Members& members) {
-  const auto names_of = [](const auto& named) {
-    std::vector<std::string> names;
-    names.reserve(named.size());
-    for (const auto& one : named) names.push_back(one.name);
-    return names;
-  };
-  return notes::check_new_names(names_of(newcomers), names_of(members));
+  std::vector<std::string> names;
+  names.reserve(newcomers.size());
+  for (const Enrolment& newcomer : newcomers) names.push_back(newcomer.name);
+  return notes::check_new_names(names, names_like(names, members));
 }
 
 std::string fingerprint_of(const Enrolment& enrolment) {

@@ -1,5 +1,7 @@
 #include "crypto/cipher.h"
 
+#include <algorithm>
+
 #include "crypto/hash.h"
 #include "crypto/random.h"
 #include "crypto/sodium.h"
@@ -42,6 +44,22 @@ ExchangeKey exchange_key(const Key& secret) {
   ExchangeKey key;
   PLEDGER_CHECK(crypto_scalarmult_base(key.bytes.data(), secret.reveal().bytes.data()) == 0);
   return key;
+}
+
+// Every secret is a multiple of 8, so the shared point is zero for just these, whose order
+// divides 8.
+bool is_usable(ExchangeKey key) {
+  constexpr std::array kOfSmallOrder{
+      "0000000000000000000000000000000000000000000000000000000000000000",
+      "0100000000000000000000000000000000000000000000000000000000000000",
+      "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
+      "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
+      "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+      "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+      "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"};
+  key.bytes.back() &= 0x7f;
+  return std::ranges::count(kOfSmallOrder, to_hex(key), [](std::string_view hex) { return hex; }) ==
+         0;
 }
 
 std::optional<Key> shared_key(const Key& mine, const ExchangeKey& theirs) {

@@ -23,5 +23,6 @@ ExchangeKey exchange_key(const Key& secret);
 
 // The same key on both sides, or none if `theirs` is a weak point.
 std::optional<Key> shared_key(const Key& mine, const ExchangeKey& theirs);
+bool is_usable(ExchangeKey key);  // Whether shared_key gives one, without the exchange.
 
 }  // namespace pledger::crypto

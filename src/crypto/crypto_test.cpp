@@ -52,6 +52,24 @@ TEST(Cipher, BothSidesShareAKeyUnlessAPointIsWeak) {
   EXPECT_FALSE(shared_key(first, ExchangeKey{}));
 }
 
+TEST(Exchange, AKeyIsUsableJustWhenAnExchangeWorks) {
+  const std::string high(60, 'f');
+  size_t unusable = 0;
+  for (const std::string& hex :
+       {std::string(64, '0'), "00" + high + "7f",
+        std::string("00eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800"),
+        std::string("009c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157")}) {
+    for (int variant = 0; variant < 512; ++variant) {
+      ExchangeKey key = decode<ExchangeKey>(*from_hex(hex)).value();
+      key.bytes.front() = variant / 2;
+      key.bytes.back() |= variant % 2 << 7;
+      EXPECT_EQ(is_usable(key), shared_key(random_key(), key).has_value());
+      unusable += !is_usable(key);
+    }
+  }
+  EXPECT_EQ(unusable, 14U);
+}
+
 TEST(Signature, BindsTheMessageAndTheSigner) {
   const Signer signer(random_key());
   const Signature signature = signer.sign(as_bytes("yes"));

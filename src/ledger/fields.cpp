@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "crypto/hash.h"
+
 namespace pledger::ledger {
 
 const Fields::Field& Fields::named(const Name& name) const {
@@ -55,11 +57,45 @@ bool Fields::agrees_on(const Fields& other, const ContractId& contract,
   return agrees;
 }
 
+FieldsHash Fields::hash() const {
+  std::vector<FieldsHash> hashes;
+  for (const auto& [name, field] : fields_) {
+    std::call_once(field.hash->once, [&] {
+      crypto::Hasher hasher("pledger.field");
+      encode_to(hasher, FieldKey{name.first, name.second});
+      for (const auto& [item, value] : field.entries) {
+        encode_to(hasher, item);
+        encode_to(hasher, value);
+      }
+      field.hash->hash = {hasher.finish()};
+    });
+    hashes.push_back(field.hash->hash);
+  }
+  return crypto::hash<FieldsHash>("pledger.fields", hashes);
+}
+
+bool read_custom(Decoder& decoder, Fields& fields) {
+  fields = {};
+  uint32_t count = 0;
+  if (!decoder.read(count)) return false;
+  for (std::optional<FieldKey> last; count > 0; --count) {
+    FieldChange entry;
+    if (!decoder.read(entry) || !entry.value || (last && entry.key <= *last)) return false;
+    fields.apply(entry);
+    last = std::move(entry.key);
+  }
+  return true;
+}
+
 void Fields::apply(const FieldChange& change) {
   const Name name{change.key.contract, change.key.field};
   Field& field = fields_[name];
   field.reading = nullptr;
+  field.hash = std::make_shared<LazyHash>();
+  if (const Bytes* old = field.entries.find(change.key.item))
+    bytes_ -= encoded_size(change.key) + encoded_size(std::optional<ByteView>(*old));
   if (change.value) {
+    bytes_ += encoded_size(change);
     field.entries.put(change.key.item, *change.value);
   } else {
     field.entries.erase(change.key.item);

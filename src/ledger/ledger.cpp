@@ -15,6 +15,7 @@
 #include "ledger/recent_keys.h"
 #include "ledger/spends.h"
 #include "ledger/starts.h"
+#include "ledger/state_copies.h"
 #include "ledger/system_fields.h"
 #include "ledger/transcript_runner.h"
 #include "ledger/validator_set.h"
@@ -108,6 +109,12 @@ class Ledger::State {
     std::span addends(&sum, 1);
     fields.run(key.contract, {AddToSum{key.field}}, addends);
     fields.keep();
+  }
+
+  void note_former_governors() {
+    if (fields.current().agrees_on(fields.sealed(), kSystem, kGovernorsField)) return;
+    const FormerGovernors former{head.number, governor_keys(fields.sealed())};
+    write_system(Assign{kFormerGovernorsField, encode(former)});
   }
 
   void date_unsealed_acts(uint64_t unix_time_ms) {
@@ -295,7 +302,11 @@ class Ledger::State {
 };
 
 CheckpointHash hash_of(const Checkpoint& checkpoint) {
-  return crypto::hash<CheckpointHash>("pledger.checkpoint", checkpoint);
+  const auto& [header, frontier, spent, window, fields, aborts] = checkpoint;
+  if (header.format < Format::v3)
+    return crypto::hash<CheckpointHash>("pledger.checkpoint", checkpoint);
+  return crypto::hash<CheckpointHash>("pledger.checkpoint", header, frontier, spent, window,
+                                      fields.hash(), aborts);
 }
 
 bool vouches_for(const Seal& seal, const Snapshot& snapshot) {
@@ -312,8 +323,8 @@ Ledger::Ledger(const LedgerId& id, SpentSet& spent, const std::optional<Checkpoi
   state_->frontier = checkpoint->frontier;
   state_->sealed_spent = state_->unsealed_spent = checkpoint->spent;
   state_->window = Window(checkpoint->header.number, checkpoint->window, checkpoint->aborts);
-  state_->fields.advance(checkpoint->fields);
-  state_->understood = check_understood(checkpoint->fields);
+  state_->fields = TranscriptRunner(checkpoint->fields);
+  state_->understood = check_understood(checkpoint->fields.entries());
   state_->keys = RecentKeys(head().number);
   if (format() != Format::v1) state_->newest_unrecalled = head().number;
   state_->next_seal = NextSeal(format(), state_->next_start());
@@ -380,10 +391,15 @@ std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bo
   if (next_seal.format() != Format::v1) header.spent = state_->unsealed_spent;
   PLEDGER_CHECK(next_seal.end() >= head().end);
   std::optional<PublicState> state_before;
-  if (next_seal.has_acts() && next_seal.format() != Format::v1 && head().number > 0) {
+  if (head().number > 0 &&
+      holds_state(next_seal.format(), next_seal.has_acts(), sealed_fields().bytes(),
+                  start_of_next_seal(sealed_fields(), head().end), end())) {
     state_before = {head(), state_->frontier, sealed_fields().entries()};
     state_->write_system(Assign{kStateSealField, encode(header.number)});
+  }
+  if (next_seal.has_acts() && next_seal.format() != Format::v1 && head().number > 0) {
     state_->date_unsealed_acts(header.unix_time_ms);
+    if (next_seal.format() >= Format::v3) state_->note_former_governors();
   }
   const auto [changes, running_sums] = state_->close_fields(header.unix_time_ms);
   SealFiles files = next_seal.close(header, head().outlines, changes, running_sums, state_before);
@@ -490,7 +506,7 @@ Checkpoint Ledger::checkpoint() const {
           state_->frontier,
           state_->sealed_spent,
           state_->window.roots(),
-          sealed_fields().entries(),
+          sealed_fields(),
           state_->window.sealed_aborts()};
 }
 

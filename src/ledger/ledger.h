@@ -22,7 +22,7 @@ struct Checkpoint {
   Frontier frontier;
   SpentHash spent;
   std::vector<Root> window;  // Oldest first.
-  std::vector<FieldChange> fields;
+  Fields fields;
   std::vector<Abort> aborts;
 };
 

@@ -10,6 +10,8 @@ namespace pledger::ledger {
 // Replays transcripts on the public fields, and knows what changed since the last seal.
 class TranscriptRunner {
  public:
+  explicit TranscriptRunner(const Fields& sealed = {}) : sealed_(sealed), current_(sealed) {}
+
   // Returns whether every query held, and takes an addend off `addends` for each AddToSum.
   // Either way, its writes stay until keep() or undo().
   bool run(const ContractId& contract, const Transcript& transcript,

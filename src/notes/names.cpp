@@ -29,8 +29,8 @@ bool has_invisible_character(const icu::UnicodeString& name) {
   return false;
 }
 
-// Names look alike if they share one of these. Each is the skeleton of Unicode Technical Standard
-// 39, without case. Folding the case first makes "MILL" like "mill", and last, "miIl".
+}  // namespace
+
 std::array<std::string, 2> appearances_of(const std::string& name) {
   UErrorCode status = U_ZERO_ERROR;
   static const icu::LocalUSpoofCheckerPointer checker(uspoof_open(&status));
@@ -53,8 +53,6 @@ std::array<std::string, 2> appearances_of(const std::string& name) {
   PLEDGER_CHECK(U_SUCCESS(status));
   return appearances;
 }
-
-}  // namespace
 
 Result<> check_name(std::string_view name) {
   if (!name.empty() && name.size() <= kMaxNameBytes && is_utf8(name) && !name.starts_with('.') &&

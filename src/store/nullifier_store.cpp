@@ -186,6 +186,10 @@ void NullifierStore::forget_from(ledger::Position first) {
 }
 
 void NullifierStore::freeze(Bytes state) {
+  freeze_unencoded([state = std::move(state)] { return state; });
+}
+
+void NullifierStore::freeze_unencoded(std::function<Bytes()> state) {
   PLEDGER_CHECK(!has_frozen_);
   UnsavedEntries next(room_for(std::max<size_t>(added_, sizes_.run_entries)));
   auto frozen =
@@ -211,11 +215,12 @@ Result<> NullifierStore::maintain(const std::function<Result<>()>& before_saving
 }
 
 Result<> NullifierStore::save_frozen() {
-  PLEDGER_TRY(extend(tree_->runs(), {frozen_->unsaved.entries()}, frozen_->state));
+  Bytes state = frozen_->state();
+  PLEDGER_TRY(extend(tree_->runs(), {frozen_->unsaved.entries()}, state));
   std::unique_lock lock(mutex_);
   const std::unique_ptr<Frozen> saved = std::move(frozen_);
   lock.unlock();
-  saved_state_ = std::move(saved->state);
+  saved_state_ = std::move(state);
   has_frozen_ = false;
   return {};
 }

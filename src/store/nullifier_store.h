@@ -64,6 +64,8 @@ class NullifierStore final : public ledger::SpentSet {
   bool has_frozen() const { return has_frozen_; }
   // Sets aside what was added, for `maintain` to save atomically with `state`. Needs !has_frozen().
   void freeze(Bytes state);
+  // The same, with a state that `maintain` encodes on its own thread.
+  void freeze_unencoded(std::function<Bytes()> state);
 
   bool needs_maintenance() const { return has_frozen_ || has_merge_ || damaged_; }
   bool overloaded() const;
@@ -75,7 +77,7 @@ class NullifierStore final : public ledger::SpentSet {
  private:
   struct Frozen {
     UnsavedEntries unsaved;
-    Bytes state;
+    std::function<Bytes()> state;
   };
   // Entries to be written as one run, or as several if they are many.
   struct Lot {

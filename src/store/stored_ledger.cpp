@@ -187,7 +187,7 @@ bool StoredLedger::is_all_archived() const {
 void StoredLedger::cut_checkpoint() {
   cut_ = {ledger_->head().number, std::exchange(new_snapshot_, nullptr)};
   cut_seal_ = cut_.seal;
-  nullifiers_->freeze(state_of(id_, ledger_->checkpoint()));
+  nullifiers_->freeze_unencoded(std::bind_front(state_of, id_, ledger_->checkpoint()));
 }
 
 Bytes StoredLedger::state_of(const ledger::LedgerId& id, const ledger::Checkpoint& checkpoint) {

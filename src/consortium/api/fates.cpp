@@ -32,7 +32,8 @@ std::string_view to_string(Fate fate) {
   return kNames.at(static_cast<size_t>(fate));
 }
 
-Result<> Fates::attach(wallet::Store& store) {
+Result<> Fates::attach(wallet::Store& store, const wallet::Follower& follower) {
+  follower_ = &follower;
   store_ = &store;
   const auto rows = store.list_as<Saved>(kTable);
   PLEDGER_TRY(rows);
@@ -89,6 +90,11 @@ void Fates::on_seal(const wallet::SealView& seal, std::span<const wallet::Findin
 }
 
 void Fates::put(const Entry& entry) {
+  constexpr size_t kManyFirms = 20;
+  const Admit* admit = std::get_if<Admit>(&entry.proposal.measure);
+  const notes::Member* self = follower_->self();
+  const bool is_bank = self != nullptr && self->role == notes::Role::bank;
+  if (!is_bank && admit != nullptr && admit->members.size() > kManyFirms) return;
   const ProposalHash hash = hash_of(entry.proposal);
   store_->put(kTable, encode(hash),
               encode(Saved{encode_proposal(entry.proposal), entry.fate, entry.unix_time_ms}));

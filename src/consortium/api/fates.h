@@ -28,11 +28,11 @@ class Fates final : public wallet::Listener {
     uint64_t unix_time_ms = 0;  // When it met that fate.
   };
 
-  // Call it in the task that opens the wallet. `store` must outlive the following.
-  Result<> attach(wallet::Store& store);
+  // Call it in the task that opens the wallet. Both must outlive the following.
+  Result<> attach(wallet::Store& store, const wallet::Follower& follower);
 
   // Those that are not open at `now_ms`, the latest first. It has every act, and of the other
-  // proposals those that were posted.
+  // proposals those that were posted. Only a bank keeps those that admit many members.
   std::vector<Entry> closed(uint64_t now_ms) const;
 
   bool made(const ledger::ScanRow&) const override { return false; }
@@ -43,6 +43,7 @@ class Fates final : public wallet::Listener {
   void forget_oldest();
 
   wallet::Store* store_ = nullptr;
+  const wallet::Follower* follower_ = nullptr;
   std::map<ProposalHash, Entry> entries_;
 };
 

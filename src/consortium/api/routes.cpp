@@ -8,6 +8,7 @@
 #include "consortium/member_keys.h"
 #include "consortium/sums.h"
 #include "consortium/versions.h"
+#include "notes/similar_names.h"
 
 namespace pledger::service {
 namespace {
@@ -212,6 +213,16 @@ Result<> enact(Context& context, const Call::Ptr& call) {
   });
 }
 
+// The first review of an admission would otherwise do this on the wallet's loop.
+void learn_looks_of_names(const Context& context) {
+  constexpr size_t kFewMembers = 5000;
+  const notes::Member* self = context.wallet.follower().self();
+  if (self == nullptr || self->role != notes::Role::bank) return;
+  const notes::Members& members = context.wallet.follower().head()->registry().members();
+  if (members.size() > kFewMembers)
+    agenda_thread(context).run([members] { names_like({}, members); });
+}
+
 class Governance final : public Plugin {
  public:
   void add_to(wallet::Ports& ports) override {
@@ -220,8 +231,10 @@ class Governance final : public Plugin {
     ports.listeners.push_back(&fates);
   }
   Result<> open(Context& context) override {
-    PLEDGER_TRY(fates.attach(context.wallet.store()));
+    PLEDGER_TRY(fates.attach(context.wallet.store(), context.wallet.follower()));
     PLEDGER_TRY(standing_votes.open(context, posting));
+    context.wallet.when_ready(
+        context.lifetime.guard([&context] { learn_looks_of_names(context); }));
     return period_ends.attach(context.wallet.store());
   }
   Routes routes() const override {

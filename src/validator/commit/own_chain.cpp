@@ -28,10 +28,9 @@ std::optional<ledger::SealVote> vote_before(const ledger::SealVote& seal,
   const auto detail = archive.read(seal.number, ledger::Part::detail).and_then([&](ByteView bytes) {
     return ledger::read_detail(*header, bytes);
   });
-  if (!detail || !detail->state_before) return std::nullopt;
-  ledger::Fields fields;
-  for (const ledger::FieldChange& entry : detail->state_before->fields) fields.apply(entry);
-  before.governors = governors_hash(fields);
+  const auto governors = detail ? governors_before(scan->changes, *detail) : std::nullopt;
+  if (!governors) return std::nullopt;
+  before.governors = ledger::governors_hash(*governors);
   return before;
 }
 

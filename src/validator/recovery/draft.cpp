@@ -192,17 +192,12 @@ class Drafter {
     }
   }
 
-  // The first seal with an act holds the public state before it.
   Result<std::vector<crypto::SignerKey>> governors_before(
       std::span<const ledger::SealFiles> tail) const {
     for (const ledger::SealFiles& files : tail) {
       const auto seal = ledger::read_seal(files);
       PLEDGER_TRY(seal);
-      if (!seal->detail.state_before) continue;
-      ledger::Fields fields;
-      for (const ledger::FieldChange& entry : seal->detail.state_before->fields)
-        fields.apply(entry);
-      return governor_keys(fields);
+      if (auto keys = ledger::governors_before(seal->scan.changes, seal->detail)) return *keys;
     }
     return governor_keys(ledger().sealed_fields());
   }

@@ -43,7 +43,7 @@ TEST(Snapshot, OneThatTheSealsDoNotVouchForIsNeverUsed) {
   const ValidatorId blank = story.follower();
   const auto sound = store::load_snapshot(story.cluster.disk(0)).value();
   ledger::Snapshot wrong = sound;
-  wrong.checkpoint.fields.pop_back();
+  wrong.checkpoint.fields.apply({wrong.checkpoint.fields.entries().back().key, std::nullopt});
   wrong.coded.snapshot = hash_of(wrong.checkpoint);
   for (ValidatorId id = 0; id < 7; ++id) ASSERT_TRUE(save_snapshot(story.cluster.disk(id), wrong));
   story.wipe(blank);

@@ -90,7 +90,7 @@ void ForgeHistory::alter(ValidatorId, validator::Message& message) {
       Overloaded{[&](validator::SnapshotCopy& copy) {
                    if (dice().one_in(3)) return;
                    auto& [checkpoint, coded] = copy.snapshot;
-                   checkpoint.fields.push_back(false_governor());
+                   checkpoint.fields.apply(false_governor());
                    if (!dice().one_in(4)) coded.snapshot = hash_of(checkpoint);
                  },
                  [&](validator::SpentCopy& copy) { spoil(copy.entries); },
