@@ -2,15 +2,19 @@
 
 #include "notes/ref.h"
 #include "wallet/desk.h"
+#include "wallet/link/slots.h"
 #include "wallet/marks.h"
 #include "wallet/outage.h"
 #include "wallet/reader.h"
+#include "wallet/sync/light_source.h"
+#include "wallet/sync/scan_source.h"
 #include "wallet/upgrade/tables.h"
 
 namespace pledger::wallet {
 namespace {
 
 constexpr Duration kPatienceForSeal = std::chrono::seconds(2);
+constexpr size_t kMostSlotsAwaited = 15;  // Besides, for the rows before a light wallet's own.
 constexpr Duration kPatienceForQuorum = std::chrono::seconds(2);  // Longer than an election.
 
 constexpr std::string_view kCertificateTable = "certificate.1";  // It has one row, with no key.
@@ -63,7 +67,7 @@ class RunningWallet final : public Wallet, Host {
         reader_({ports_.loop, *this, contracts_, catalogue_, store_, book_, observers_,
                  turning_back_, [this] { reopen(); }}) {}
 
-  Result<> open() {
+  Result<> open(FeedMode feed) {
     PLEDGER_TRY(upgrade_tables(store_));
     const auto unanswered = book_.load();
     PLEDGER_TRY(unanswered);
@@ -74,19 +78,21 @@ class RunningWallet final : public Wallet, Host {
     client_.observe_outages([this] { on_stall(); }, may_hear);
     std::vector<Listener*> listeners = ports_.listeners;
     listeners.push_back(&reader_);
-    auto follower = ports_.open_follower({.loop = ports_.loop,
-                                          .workers = ports_.scanning,
-                                          .client = client_,
-                                          .store = store_,
-                                          .check_acts = ports_.check_acts,
-                                          .scratch = {ports_.scratch_folder},
-                                          .commons = ports_.commons,
-                                          .may_hear = may_hear,
-                                          .on_starting_over = [this] { on_starting_over(); },
-                                          .epoch = turning_back_.epoch(),
-                                          .on_recovery = [this] { on_recovery(); }},
-                                         client_.validators().ledger, notes::viewing_key(key_),
-                                         std::move(listeners));
+    auto follower = ports_.open_follower(
+        {.loop = ports_.loop,
+         .workers = ports_.scanning,
+         .client = client_,
+         .store = store_,
+         .check_acts = ports_.check_acts,
+         .scratch = {ports_.scratch_folder},
+         .commons = ports_.commons,
+         .may_hear = may_hear,
+         .on_starting_over = [this] { on_starting_over(); },
+         .epoch = turning_back_.epoch(),
+         .on_recovery = [this] { on_recovery(); },
+         .source = feed == FeedMode::light ? light_source : scan_source,
+         .on_tip = [this] { outbox_->on_tip(); }},
+        client_.validators().ledger, notes::viewing_key(key_), std::move(listeners));
     PLEDGER_TRY(follower);
     follower_ = std::move(*follower);
     outbox_.emplace(Outbox::Parts{ports_, contracts_, store_, client_, *follower_, book_, counters_,
@@ -182,7 +188,9 @@ class RunningWallet final : public Wallet, Host {
     const auto reply = [done = std::make_shared<decltype(done)>(std::move(done))](Result<> result) {
       if (*done) std::exchange(*done, nullptr)(std::move(result));
     };
-    ports_.loop.after(kPatienceForSeal, lifetime_.guard([reply] { reply(catching_up()); }));
+    const int64_t slots = std::min(follower_->progress().waiting_rows, kMostSlotsAwaited);
+    ports_.loop.after(kPatienceForSeal + slots * Slots::kLongestGap,
+                      lifetime_.guard([reply] { reply(catching_up()); }));
     follower_->when_reached(outbox_->committed_end(), [reply] { reply({}); });
   }
 
@@ -244,6 +252,7 @@ class RunningWallet final : public Wallet, Host {
   StoreId store_id() const override { return marks_ != nullptr ? marks_->store_id() : 0; }
   Loop& loop() override { return ports_.loop; }
   bool is_ledger_busy() const override { return outbox_->is_ledger_busy(); }
+  bool awaits_mail() const override { return outbox_->awaits_mail(); }
   size_t cores() const override { return ports_.proving.slots(); }
   void wake() override { outbox_->wake(); }
   void confirm(Task task) override { outbox_->confirm(std::move(task)); }
@@ -402,7 +411,7 @@ Result<std::unique_ptr<Wallet>> Wallet::open(const notes::Seed& seed,
                                              Observers observers) {
   auto wallet = std::make_unique<RunningWallet>(seed, std::move(ledger), std::move(contracts),
                                                 std::move(ports), options, std::move(observers));
-  PLEDGER_TRY(wallet->open());
+  PLEDGER_TRY(wallet->open(options.feed));
   return wallet;
 }
 

@@ -31,11 +31,18 @@ struct Ports {
   std::shared_ptr<Commons> commons = {};  // For wallets in one process that each read the feed.
 };
 
+// How much of the ledger a wallet reads. See light_source.
+enum class FeedMode : uint8_t { full, light };
+
 struct Options {
   size_t max_pending =
       250'000;  // Single ones. As many may await approval, and twice as many be rows.
   // While it fails, no request is made, approved or declined. Repeats are still answered.
   std::function<Result<>()> check_may_act = [] { return Result<>{}; };
+  // Light takes a twentieth of the bytes. It is not the default, since a relay's operator and a
+  // validator's who collude learn more of it. Choose it for a small exporter on a slow line. See
+  // journal/light-wallets.md.
+  FeedMode feed = FeedMode::full;
 };
 
 // None of these is private, apart from showing how busy the party is.

@@ -20,7 +20,11 @@ CallCheck::Arrival CallCheck::on_call(size_t validator, ByteView envelope) {
       protocol::open_call(founding.id, founding.validators[validator].envelope, envelope).value();
   Arrival arrival{.reply_key = opened.reply_key, .told_end = told_end_};
   const auto* record = std::get_if<ledger::Record>(&opened.call.value());
-  arrival.is_confirm = record == nullptr;
+  arrival.is_confirm = std::holds_alternative<protocol::Confirm>(*opened.call);
+  if (const auto* fetch = std::get_if<protocol::Fetch>(&*opened.call)) {
+    arrival.is_fetch = true;
+    report_[Count::slots] += fetch->kind == protocol::Fetch::Kind::row;
+  }
   if (const auto* transaction = std::get_if<ledger::Transaction>(record)) {
     arrival.transaction = ledger::id_of(transaction->statement);
     const auto [sent, is_new] =
@@ -33,6 +37,7 @@ CallCheck::Arrival CallCheck::on_call(size_t validator, ByteView envelope) {
 
 void CallCheck::on_reply(const Arrival& call, ByteView envelope,
                          std::optional<Duration> in_minority_for) {
+  if (call.is_fetch) return;
   const protocol::Reply reply = protocol::open_reply(call.reply_key, envelope).value();
   if (reply.seal > 0) on_seal(reply.seal, reply.seal_hash);
   report_.require(reply.answer != Answer::invalid, Promise::verdict_is_right,

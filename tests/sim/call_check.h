@@ -12,6 +12,7 @@ class CallCheck {
   struct Arrival {
     crypto::Key reply_key;
     bool is_confirm = false;
+    bool is_fetch = false;
     std::optional<ledger::RecordId> transaction;
     bool is_first_copy = false;
     ledger::Position told_end = 0;

@@ -31,8 +31,9 @@ constexpr size_t kMostClosingTurns = 20;
 
 class Simulation {
  public:
-  Simulation(const Founding& founding, uint64_t seed, bool has_group, bool is_traced)
+  Simulation(const Founding& founding, uint64_t seed, bool has_group, bool has_light_wallets, bool is_traced)
       : world_(seed, founding, is_traced) {
+    world_.has_light_wallets = has_light_wallets;
     for (MemberId member = 0; member < kMembers; ++member) open_office(member);
     // A second copy of a wallet competes for the same notes and references.
     if (world_.dice.one_in(2)) open_office(world_.dice.below(kMembers));
@@ -236,9 +237,7 @@ class Simulation {
   bool is_stuck_ = false;
 };
 
-}  // namespace
-
-Report simulate(size_t validators, uint64_t seed, bool is_traced) {
+Report run_seed(size_t validators, uint64_t seed, bool has_light_wallets, bool is_traced) {
   Dice dice(~seed);
   const bool everyone_verifies = dice.one_in(4) || validators < 2;
   // A ledger of an earlier format is switched to the current one by its last act.
@@ -253,7 +252,17 @@ Report simulate(size_t validators, uint64_t seed, bool is_traced) {
   const Founding& founding =
       founding_for({validators, everyone_verifies, pieces, format, changes, key_change});
   const testing::SeededRandom seeded(random_seed);
-  return Simulation(founding, seed, has_group, is_traced).run();
+  return Simulation(founding, seed, has_group, has_light_wallets, is_traced).run();
+}
+
+}  // namespace
+
+Report simulate(size_t validators, uint64_t seed, bool is_traced) {
+  return run_seed(validators, seed, /*has_light_wallets=*/false, is_traced);
+}
+
+Report simulate_light(size_t validators, uint64_t seed, bool is_traced) {
+  return run_seed(validators, seed, /*has_light_wallets=*/true, is_traced);
 }
 
 }  // namespace pledger::sim

@@ -9,5 +9,7 @@ namespace pledger::sim {
 // The same arguments give the same run. One at a time in a process, since it takes over the random
 // generator and the log. A trace goes to standard output.
 Report simulate(size_t validators, uint64_t seed, bool is_traced = false);
+// The same, but most starts of a wallet are in light mode.
+Report simulate_light(size_t validators, uint64_t seed, bool is_traced = false);
 
 }  // namespace pledger::sim

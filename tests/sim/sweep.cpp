@@ -15,6 +15,16 @@
 namespace pledger::sim {
 namespace {
 
+std::string_view option_of(const Sweep& sweep) {
+  if (sweep.has_liar) return "--liar ";
+  return sweep.has_light_wallets ? "--light " : "";
+}
+
+auto simulator_of(const Sweep& sweep) {
+  if (sweep.has_liar) return simulate_liar;
+  return sweep.has_light_wallets ? simulate_light : simulate;
+}
+
 constexpr unsigned kMostSecondsForASeed = 600;
 
 // In memory that all the children share.
@@ -60,7 +70,7 @@ class Sweeper {
   }
 
   void complain(uint64_t seed, std::string_view promise, std::string_view detail) const {
-    fmt::print("{}--validators {} --seeds {} broke {}: {}\n", sweep_.has_liar ? "--liar " : "",
+    fmt::print("{}--validators {} --seeds {} broke {}: {}\n", option_of(sweep_),
                validators_for(seed), seed, promise, detail);
     std::fflush(stdout);
   }
@@ -80,7 +90,7 @@ class Sweeper {
   void run_seed(uint64_t seed) {
     alarm(kMostSecondsForASeed);
     const Report report =
-        (sweep_.has_liar ? simulate_liar : simulate)(validators_for(seed), seed, sweep_.is_traced);
+        simulator_of(sweep_)(validators_for(seed), seed, sweep_.is_traced);
     for (const auto& [promise, detail] : report.violations) {
       complain(seed, kPromiseNames.at(static_cast<size_t>(promise)), detail);
     }

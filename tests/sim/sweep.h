@@ -19,6 +19,7 @@ struct Sweep {
   bool is_traced = false;
   bool stops_at_first = false;
   bool has_liar = false;
+  bool has_light_wallets = false;
 };
 
 // Prints each violation and the totals. Returns how many seeds failed.

@@ -50,6 +50,7 @@ class World {
   Weather between_validators;
   Weather to_wallets;
   bool is_calm = false;
+  bool has_light_wallets = false;
 
  private:
   void carry_once(const Weather& weather, Task deliver);

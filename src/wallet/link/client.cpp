@@ -35,8 +35,12 @@ Client::Client(Loop& loop, Transport& transport, std::shared_ptr<const Validator
   follow_validators();
 }
 
-Client::CallId Client::submit(ledger::Record record, Done done) {
+Client::CallId Client::submit(ledger::Record record, Done done, OnPath on_path) {
+  const auto* transaction = std::get_if<ledger::Transaction>(&record);
+  const bool has_hint =
+      transaction != nullptr && transaction->statement.format >= ledger::Format::v3;
   const CallId id = begin(std::move(record), std::move(done));
+  if (has_hint) calls_.at(id).on_path = on_path ? std::move(on_path) : [](auto&&...) {};
   ++open_records_;
   if (is_in_outage()) {  // Even a first copy is then paid for, so new records do not add to it.
     overdue_.emplace_back(id, calls_.at(id).timer);
@@ -208,7 +212,10 @@ void Client::send_copy(CallId id, OpenCall& open) {
   open.waiting_on.push_back(validator);
   picker_.on_sent(validator);
   routes_.on_sent(route);
-  encrypt_and_post({id, kind, validator, route, now, set_->epoch()}, open.call);
+  encrypt_and_post(
+      route, validator, open.call,
+      std::bind_front(&Client::on_response, this,
+                      Copy{id, kind, validator, route, now, set_->epoch(), open.on_path}));
   send_after(id, open, hedge_delay(open));
 }
 
@@ -237,15 +244,15 @@ Duration Client::hedge_delay(const OpenCall& open) const {
                                  : retry_times_.search_delay(now, now - open.began);
 }
 
-void Client::encrypt_and_post(const Copy& copy, std::shared_ptr<const protocol::Call> call) {
-  auto encrypt = [ledger = validators_->ledger, key = set_->ever()[copy.validator].info.envelope,
+void Client::encrypt_and_post(uint32_t route, uint32_t validator,
+                              std::shared_ptr<const protocol::Call> call,
+                              Callback<const crypto::Key&, const Response&> done) {
+  auto encrypt = [ledger = validators_->ledger, key = set_->ever()[validator].info.envelope,
                   call = std::move(call)] { return protocol::encrypt_call(ledger, key, *call); };
-  auto post = [this, copy](protocol::EncryptedCall encrypted) {
-    transport_.post(
-        copy.route, copy.validator, std::move(encrypted.envelope), kTimeout,
-        lifetime_.guard([this, copy, key = encrypted.reply_key](const Response& response) {
-          on_response(copy, key, response);
-        }));
+  auto post = [this, route, validator,
+               done = std::move(done)](protocol::EncryptedCall encrypted) mutable {
+    transport_.post(route, validator, std::move(encrypted.envelope), kTimeout,
+                    lifetime_.guard(std::bind_front(std::move(done), encrypted.reply_key)));
   };
   if (workers_ == nullptr || open_records_ <= kMostEncryptedOnLoop) return post(encrypt());
   offload(*workers_, loop_, std::move(encrypt), lifetime_.guard(std::move(post)));

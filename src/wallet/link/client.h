@@ -42,8 +42,13 @@ class Client {
   Client(Loop& loop, Transport& transport, std::shared_ptr<const Validators> validators,
          Workers* workers = nullptr);
 
-  // The answer is `judged` or `invalid`.
-  CallId submit(ledger::Record record, Done done);
+  // The answer is `judged` or `invalid`. Each verdict on a transaction of format 3 is followed by a
+  // Fetch of its path. For a commit, `on_path` gets whatever comes back, unchecked.
+  using OnPath = std::function<void(ledger::Position, const std::vector<ledger::TreeHash>&)>;
+  CallId submit(ledger::Record record, Done done, OnPath on_path = {});
+  // It is sent once. `done` gets nothing unless the validator replies.
+  using OnFetched = Callback<const std::optional<protocol::Fetched>&>;
+  void fetch(uint32_t route, uint32_t validator, const protocol::Fetch& call, OnFetched done);
   // The answer is `confirmed`. It also finds a quick validator and a near relay, so
   // a `submit` in the next seconds is quick even if half of the validators are silent.
   CallId confirm(Done done, protocol::Confirm call = {});
@@ -80,6 +85,8 @@ class Client {
   // Why calls get no answer, once none has had one for a while.
   std::optional<Error> obstacle() const;
   const Validators& validators() const { return *validators_; }
+  const Transport& transport() const { return transport_; }
+  const Routes& routes() const { return routes_; }
   FeedSources& feed_sources() { return feed_sources_; }
   SealCheck& seal_check() { return seal_check_; }
   const Counts& counts() const { return counts_; }
@@ -88,6 +95,7 @@ class Client {
   struct OpenCall {
     std::shared_ptr<const protocol::Call> call;
     Done done;
+    OnPath on_path;  // Set if a verdict is followed by a Fetch.
     Instant began;
     Instant last_sent;
     Instant due_at;                    // Of its timer.
@@ -109,6 +117,7 @@ class Client {
     uint32_t route;
     Instant sent;
     ledger::Epoch epoch;
+    OnPath on_path;
   };
 
   CallId begin(protocol::Call call, Done done);
@@ -123,9 +132,12 @@ class Client {
   uint32_t next_route(OpenCall& open) const;
   Duration hedge_delay(const OpenCall& open) const;
   void send_after(CallId id, OpenCall& open, Duration delay);
-  void encrypt_and_post(const Copy& copy, std::shared_ptr<const protocol::Call> call);
+  void encrypt_and_post(uint32_t route, uint32_t validator,
+                        std::shared_ptr<const protocol::Call> call,
+                        Callback<const crypto::Key&, const Response&> done);
   void on_response(const Copy& copy, const crypto::Key& reply_key, const Response& response);
   void on_answer(const Copy& copy, const protocol::Reply& reply);
+  void fetch_path(const Copy& copy, const ledger::Receipt& receipt);
   void deliver(Done done, const protocol::Reply& reply);
   void learn_from(const Copy& copy, const protocol::Reply& reply);
   void on_copy_failed(const Copy& copy, bool is_busy);

@@ -43,6 +43,7 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
   validators_pace_.add(copy.validator, loop_.now(), protocol::open_pace(reply_key, response.pace));
   newest_seal_.add(copy.validator, loop_.now(), reply->seal);
   if (observer_) observer_(copy.validator, *reply);
+  if (copy.on_path && reply->answer == Answer::judged) fetch_path(copy, reply->receipt);
   if (is_final(copy.kind, reply->answer)) return on_answer(copy, *reply);
   obstacles_.on_declined(reply->answer, loop_.now());
   reply->answer == Answer::unavailable ? picker_.on_unavailable(copy.validator, loop_.now())

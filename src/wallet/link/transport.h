@@ -35,6 +35,8 @@ class Transport {
   virtual uint32_t routes() const = 0;
   virtual void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
                     Callback<Response> done) = 0;
+  // Who runs that relay. Unless a transport knows better, each has an operator of its own.
+  virtual std::string operator_of(uint32_t route) const { return std::to_string(route); }
   // The relay itself answers, with kOk if it can reach any validator that is ready.
   virtual void ping(uint32_t route, Duration timeout, Callback<Response> done) = 0;
 

@@ -47,7 +47,7 @@ void Outbox::wake() {
 }
 
 Pacer::Conditions Outbox::conditions() const {
-  const ledger::SealNumber read = parts_.follower.head()->header.number;
+  const ledger::SealNumber read = parts_.follower.tip()->header.number;
   return {.validators_pace = parts_.client.pace_of_validators(),
           .relays_pace = parts_.client.feed_sources().pace(),
           .records_out = parts_.client.records_out(),
@@ -55,7 +55,7 @@ Pacer::Conditions Outbox::conditions() const {
 }
 
 HintTurn Outbox::take_turn(std::optional<MemberId> counterparty) {
-  const ledger::Footing anchor = parts_.follower.head()->anchor();
+  const ledger::Footing anchor = parts_.follower.tip()->anchor();
   if (anchor.format < ledger::Format::v3) return {};
   return turns_.take(anchor.seal, parts_.follower.self()->role, counterparty);
 }
@@ -63,7 +63,7 @@ HintTurn Outbox::take_turn(std::optional<MemberId> counterparty) {
 // The attempts that took the counters usually bring the next seal. If none is left, an idle ledger
 // must be asked for one.
 void Outbox::tend_parked() {
-  const ledger::SealNumber head = parts_.follower.head()->header.number;
+  const ledger::SealNumber head = parts_.follower.tip()->header.number;
   while (!parked_.empty() && attempts_.at(*parked_.begin()).unused_turn->anchor != head) {
     const Attempt attempt = remove(*parked_.begin());
     attempt.contract->on_dropped(attempt.draft);
@@ -77,7 +77,21 @@ void Outbox::tend_parked() {
   }
 }
 
+void Outbox::on_tip() {
+  if (was_unsettled_ || !attempts_.empty()) wake();
+}
+
+// Refusals wait only for the rows that were known when the wait began, or a flood would starve
+// them.
+void Outbox::note_mail() {
+  was_unsettled_ = !is_settled();
+  if (!awaited_seal_) awaited_seal_ = parts_.follower.tip()->header.number;
+  if (*awaited_seal_ <= parts_.follower.head()->header.number || is_settled())
+    awaited_seal_.reset();
+}
+
 void Outbox::dispatch() {
+  note_mail();
   for (const Id id : std::exchange(in_review_, {})) review(attempts_.at(id));
   tend_parked();
   Loop& loop = parts_.ports.loop;
@@ -90,19 +104,20 @@ void Outbox::dispatch() {
 }
 
 bool Outbox::start_next() {
-  const SealView& head = *parts_.follower.head();
+  const SealView& head = *parts_.follower.tip();
   // The validators leave format 1 by themselves, and no root from before that is any good.
   if (is_stopped_ || !parts_.follower.check_key() ||
       parked_.size() >= parts_.ports.proving.slots() ||
       ledger::format_of(head.fields) < ledger::kOldestWrittenFormat) {
     return false;
   }
-  if (!parts_.follower.has_applied_head()) return false;
+  if (!parts_.follower.has_applied_head() || !parts_.follower.may_name_tip()) return false;
   if (!parts_.ports.proving.take_core(lifetime_.guard([this] { dispatch(); }))) return false;
   std::optional<Draft> draft;
   is_drafting_ = true;
   for (size_t asked = 0; asked < parts_.contracts.size() && !draft; ++asked) {
     Contract& contract = *parts_.contracts[next_contract_++ % parts_.contracts.size()];
+    if (!is_settled() && !contract.drafts_ahead_of_mail()) continue;
     draft = contract.next_or_replace(head, young_drafts(contract));
     if (draft) begin(contract, *draft, head);
   }
@@ -157,8 +172,8 @@ void Outbox::abandon(const Contract& contract, Draft::Id draft) {
 }
 
 // Exactly once rests on this step. Every transaction of the member's under the root has been
-// applied, and none of them answered these requests. Any that does is newer than the root, so the
-// ledger still has its request keys for as long as the root is valid.
+// applied or is an attempt, and none of them answered these requests. Any that does is newer than
+// the root, so the ledger still has its request keys for as long as the root is valid.
 void Outbox::begin(Contract& contract, Draft& draft, const SealView& head) {
   PLEDGER_CHECK(parts_.follower.has_applied_head());
   for (const Draft::Id replaced : draft.replaces) abandon(contract, replaced);
@@ -245,6 +260,8 @@ void Outbox::review(Attempt& attempt) {
     case Review::drop:
       return drop(attempt.id);
     case Review::wait:
+      // Held until the mail is in, it would name an older root than others, and so show the mail.
+      if (!is_settled()) return drop(attempt.id);
       in_review_.insert(attempt.id);
   }
 }
@@ -254,7 +271,20 @@ void Outbox::send(Attempt& attempt) {
   attempt.unused_turn.reset();
   attempt.sent_at = parts_.ports.loop.now();
   attempt.call = parts_.client.submit(
-      attempt.transaction, with_attempt(attempt.id, std::bind_front(&Outbox::on_reply, this)));
+      attempt.transaction, with_attempt(attempt.id, std::bind_front(&Outbox::on_reply, this)),
+      with_attempt(attempt.id, std::bind_front(&Outbox::on_path, this)));
+}
+
+void Outbox::on_path(Attempt& attempt, ledger::Position position,
+                     const std::vector<ledger::TreeHash>& siblings) {
+  Follower& follower = parts_.follower;
+  if (!follower.progress().is_light) return;
+  const ledger::Statement& statement = attempt.transaction.statement;
+  follower.on_placed({.position = position,
+                      .sender = follower.self()->id,
+                      .scan = scan_row_of(statement),
+                      .detail = detail_row_of(statement),
+                      .siblings = siblings});
 }
 
 void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
@@ -266,6 +296,9 @@ void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
   }
   const ledger::Receipt& receipt = reply.receipt;
   if (receipt.verdict == ledger::Verdict::committed) {
+    // Nobody waits for a merge. If a recovery lost one that counted as committed, nothing would
+    // free its notes.
+    if (attempt.items.empty()) return await_certified_seal(attempt, receipt.position);
     const bool moves_real_money = std::ranges::any_of(attempt.items, [&](const auto& item) {
       return parts_.book.clerk_acts_on({item.first->request(), item.second});
     });
@@ -325,7 +358,7 @@ void Outbox::time_commit(const Attempt& attempt) {
 // expires with the window of roots, and the requests are tried until then. A spend that outlasts it
 // is a fault.
 void Outbox::on_unexplained_spend(Attempt& attempt) {
-  const ledger::SealNumber now = parts_.follower.head()->header.number;
+  const ledger::SealNumber now = parts_.follower.tip()->header.number;
   bool may_be_chance = attempt.items.empty() && ++idle_clashes_ <= kMostIdleClashes;
   for (const auto& [record, outcome] : attempt.items) {
     if (!record->blocked_since) record->blocked_since = now;

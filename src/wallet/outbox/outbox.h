@@ -41,6 +41,9 @@ class Outbox {
   void stop() { is_stopped_ = true; }
   // Asks the contracts for drafts and reviews, in a later task.
   void wake();
+  // See FollowerPorts::on_tip.
+  void on_tip();
+  bool awaits_mail() const { return awaited_seal_.has_value(); }
   bool is_ledger_busy() const { return pacer_.is_busy(conditions()); }
   void confirm(Task task);
   HintTurn take_turn(std::optional<MemberId> counterparty);
@@ -89,6 +92,8 @@ class Outbox {
   auto with_attempt(Id id, Step step);
 
   Pacer::Conditions conditions() const;
+  bool is_settled() const { return parts_.follower.head() == parts_.follower.tip(); }
+  void note_mail();
   void dispatch();
   bool start_next();
   void tend_parked();
@@ -101,6 +106,8 @@ class Outbox {
   void review(Attempt& attempt);
   void send(Attempt& attempt);
   void on_reply(Attempt& attempt, const protocol::Reply& reply);
+  void on_path(Attempt& attempt, ledger::Position position,
+               const std::vector<ledger::TreeHash>& siblings);
   void on_commit(Attempt& attempt, ledger::Position position);
   void await_certified_seal(Attempt& attempt, ledger::Position claimed);
   void time_commit(const Attempt& attempt);
@@ -129,6 +136,8 @@ class Outbox {
   bool is_stopped_ = false;
   bool is_resuming_ = false;  // Until the first dispatch, if requests were pending at the start.
   bool will_dispatch_ = false;
+  bool was_unsettled_ = false;  // At the last dispatch.
+  std::optional<ledger::SealNumber> awaited_seal_;
   ledger::Position committed_end_ = 0;
   std::optional<Error> fault_;
   Alarm alarm_{parts_.ports.loop, [this] { dispatch(); }};

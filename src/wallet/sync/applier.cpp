@@ -30,13 +30,14 @@ bool Applier::is_certified() const {
 }
 
 void Applier::keep(ledger::Position position) {
-  PLEDGER_CHECK(is_telling_findings_ && position >= head_->tree.first() && position < reached());
-  tree_.keep(position, head_->tree);
+  const auto row = std::ranges::lower_bound(at_hand_, position, {}, &FoundRow::position);
+  PLEDGER_CHECK(row != at_hand_.end() && row->position == position);
+  tree_.keep(KeptLeaf::in(taken_->tree, position, row->siblings));
 }
 
 ledger::TreePath Applier::path(ledger::Position position) const {
   PLEDGER_CHECK(is_at_cursor());
-  return tree_.path(position, head_->tree);
+  return tree_.path(position, tip()->tree);
 }
 
 void Applier::when_reached(ledger::Position end, Task task) {
@@ -61,11 +62,15 @@ bool Applier::is_applied(const SealView& seal) const {
   return seal.header.number <= bookmark_.cursor().number;
 }
 
+bool Applier::is_from_elsewhere(const SealView& seal, const FoundRow& row) const {
+  return row.sender == member_in(seal)->id &&
+         std::ranges::none_of(listeners_,
+                              [&](const Listener* each) { return each->made(row.scan); });
+}
+
 bool Applier::needs_details(const SealView& seal, std::span<const FoundRow> found) const {
   return !is_applied(seal) && std::ranges::any_of(found, [&](const FoundRow& row) {
-    if (row.detail || row.sender != member_in(seal)->id) return false;
-    return std::ranges::none_of(listeners_,
-                                [&](const Listener* listener) { return listener->made(row.scan); });
+    return !row.detail && is_from_elsewhere(seal, row);
   });
 }
 
@@ -82,6 +87,14 @@ bool Applier::may_take(ledger::SealNumber seal) const {
 void Applier::rewind() {
   taken_ = waypoint_;
   certified_ = 0;
+  tip_ = nullptr;
+  tree_.forget_ahead();
+}
+
+void Applier::look_ahead(const SharedSeal& seal) {
+  PLEDGER_CHECK(seal->tree.first() == tip()->header.end);
+  tip_ = seal;
+  tree_.look_ahead(seal->tree);
 }
 
 void Applier::take(const SharedSeal& seal, std::span<const FoundRow> found, bool is_waypoint) {
@@ -95,15 +108,24 @@ void Applier::take(const SharedSeal& seal, std::span<const FoundRow> found, bool
   bookmark_.advance(*seal);
   taken_ = seal;
   if (is_new || seal->header.number >= head_number()) head_ = seal;
-  if (is_new) {
-    tree_.advance(seal->tree);
-    tell(*seal, found);
-  }
+  if (is_new) apply(seal, found);
   if (skipped || is_waypoint) return save_waypoint(seal);
   if (is_new && !found.empty()) save();
 }
 
-void Applier::tell(const SealView& seal, std::span<const FoundRow> found) {
+void Applier::apply(const SharedSeal& seal, std::span<const FoundRow> found) {
+  tree_.advance(seal->tree);
+  tree_.forget_ahead(seal->header.end);
+  if (tip_ && tip_->header.number <= seal->header.number) tip_ = nullptr;
+  for (const SharedSeal& passed : seal->passed) {
+    const auto later = std::ranges::lower_bound(found, passed->header.end, {}, &FoundRow::position);
+    tell(passed, {found.begin(), later});
+    found = {later, found.end()};
+  }
+  tell(seal, found);
+}
+
+void Applier::tell(const SharedSeal& seal, std::span<const FoundRow> found) {
   std::vector<Finding> findings;
   for (const FoundRow& row : found) {
     findings.push_back({.position = row.position,
@@ -112,9 +134,10 @@ void Applier::tell(const SealView& seal, std::span<const FoundRow> found) {
                         .detail = row.detail ? &*row.detail : nullptr,
                         .key = &keyring_.keys().at(row.key_number)});
   }
-  is_telling_findings_ = !findings.empty();
-  for (Listener* listener : listeners_) listener->on_seal(seal, findings);
-  is_telling_findings_ = false;
+  head_ = seal;
+  at_hand_ = found;
+  for (Listener* listener : listeners_) listener->on_seal(*seal, findings);
+  at_hand_ = {};
 }
 
 void Applier::wake_waiters() {

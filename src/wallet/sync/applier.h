@@ -17,8 +17,9 @@ class Applier {
 
   // These do what Follower's of the same names do.
   const SharedSeal& head() const { return head_; }
+  const SharedSeal& tip() const { return tip_ ? tip_ : head_; }
   bool is_certified() const;
-  bool has_applied_head() const { return is_at_cursor() && !is_telling_findings_; }
+  bool has_applied_head() const { return is_at_cursor() && at_hand_.empty(); }
   const notes::Member* self() const { return head_ ? member_in(*head_) : nullptr; }
   void keep(ledger::Position position);
   void forget(ledger::Position position) { tree_.forget(position); }
@@ -35,7 +36,9 @@ class Applier {
   // The last seal that was taken. After `rewind` it is the waypoint, and may be behind the head.
   const SharedSeal& taken() const { return taken_; }
   bool is_applied(const SealView& seal) const;
-  // Whether one is a new transaction under the member's key that this wallet did not make.
+  // Whether it is a transaction under the member's key that this wallet did not make.
+  bool is_from_elsewhere(const SealView& seal, const FoundRow& row) const;
+  // Whether one is so, and new, and has no detail row.
   bool needs_details(const SealView& seal, std::span<const FoundRow> found) const;
   // Whether this seal must wait until the store is durable.
   bool needs_disk(ledger::SealNumber seal) const;
@@ -48,10 +51,13 @@ class Applier {
   void on_certified(ledger::SealNumber seal) { certified_ = seal; }
   // Takes the seal after `taken`. One that was applied before `rewind` is only passed.
   void take(const SharedSeal& seal, std::span<const FoundRow> found, bool is_waypoint);
+  // Makes the seal after the tip the new tip. It must be certified, and is taken later.
+  void look_ahead(const SharedSeal& seal);
   // Call it after taking or certifying some seals.
   void wake_waiters();
   // While it is stopped, no waiter runs.
   void set_stopped(bool is_stopped) { is_stopped_ = is_stopped; }
+  bool is_stopped() const { return is_stopped_; }
 
   // Goes on as a restore does, unless somebody may be showing what has been applied.
   void give_up_certificates();
@@ -63,7 +69,8 @@ class Applier {
 
  private:
   bool is_at_cursor() const { return head_ && head_number() == bookmark_.cursor().number; }
-  void tell(const SealView& seal, std::span<const FoundRow> found);
+  void apply(const SharedSeal& seal, std::span<const FoundRow> found);
+  void tell(const SharedSeal& seal, std::span<const FoundRow> found);
   void save_at_once();
 
   const FollowerPorts& ports_;
@@ -74,10 +81,11 @@ class Applier {
   SharedSeal waypoint_;
   SharedSeal taken_;
   SharedSeal head_;
+  SharedSeal tip_;  // Null unless it is beyond the head.
   ledger::SealNumber certified_ = 0;
   std::multimap<ledger::Position, Task> waiters_;
   bool has_woken_ = false;
-  bool is_telling_findings_ = false;
+  std::span<const FoundRow> at_hand_;  // While listeners are being told of them.
   bool is_stopped_ = false;
   Lifetime lifetime_;
 };

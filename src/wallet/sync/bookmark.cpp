@@ -13,7 +13,7 @@ constexpr std::string_view kBase = "sync.base";
 
 // About 8 s at the peak, and at most 48 MB for a restart to fetch again.
 constexpr uint32_t kRowsBetweenWaypoints = 50'000;
-constexpr uint64_t kRowsForEachSeal = 1000;
+constexpr uint64_t kRowsForEachSeal = kRowsBetweenWaypoints / Bookmark::kMostSealsBetweenWaypoints;
 // Until the next waypoint, each save of the cursor writes a seal's changes again.
 constexpr size_t kMostChangesCarried = 100;
 
@@ -114,8 +114,11 @@ Result<> Bookmark::drop_fields() {
 }
 
 bool Bookmark::is_due(const SealView& seal) const {
-  return !saved_.has_fields || seal.changes.size() > kMostChangesCarried ||
-         stretch_of(seal.header) != stretch_of(saved_.waypoint);
+  return !saved_.has_fields || is_due_after(saved_.waypoint, seal);
+}
+
+bool Bookmark::is_due_after(const ledger::SealHeader& waypoint, const SealView& seal) {
+  return seal.changes.size() > kMostChangesCarried || stretch_of(seal.header) != stretch_of(waypoint);
 }
 
 void Bookmark::set_waypoint(const SealView& seal) {

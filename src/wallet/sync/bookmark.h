@@ -57,6 +57,8 @@ class Bookmark {
   Result<> start_over();
   // Whether the schedule makes this seal the next waypoint.
   bool is_due(const SealView& seal) const;
+  static bool is_due_after(const ledger::SealHeader& waypoint, const SealView& seal);
+  static constexpr ledger::SealNumber kMostSealsBetweenWaypoints = 50;
   void set_waypoint(const SealView& seal);
   void set_details_for_others(ledger::SealNumber last) { saved_.details_for_others = last; }
   void save();

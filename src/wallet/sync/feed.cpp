@@ -3,14 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/period_end.h"
-#include "ledger/system_fields.h"
+#include "wallet/sync/feed_duties.h"
 
 namespace pledger::wallet {
 namespace {
 
 constexpr size_t kReadingsAtOnce = 16;
-// A validator's word on its newest seal exposes a source that lags, and one that runs ahead.
-constexpr Duration kAskInterval = std::chrono::seconds(3);
 // A shorter way is read sooner than a state is fetched.
 constexpr ledger::SealNumber kLeastSkipped = 16;
 // A reply up to this size is checked on the loop, since waking a worker would cost as much again.
@@ -81,15 +79,7 @@ void Feed::drop_uncertified() {
 
 void Feed::on_reply(const protocol::Reply& reply) {
   if (!chain_) return;
-  // A wallet that read past a recovery's seal may get no other sign of it for a long time, since
-  // the new seals have numbers that it has passed.
-  const SharedSeal& last = chain_->last();
-  if (last && reply.receipt.position >= ledger::first_position_after(last->header.end, 0, 0)) {
-    FeedSources& sources = client_.feed_sources();
-    client_.validators().ask(sources.transport(),
-                             sources.of_lane(client_.counts().calls % FeedSources::kLanes),
-                             loop_.now());
-  }
+  if (chain_->last()) look_for_recovery(client_, chain_->last()->header, reply, loop_.now());
   scans_.know(reply.seal);
   if (reply.state_seal <= reply.seal) state_seal_ = reply.state_seal;
   look_for_state();
@@ -227,15 +217,9 @@ void Feed::search_again() {
   if (std::exchange(has_cut_skip_short_, false)) searched_from_ = 0;
 }
 
-// A seal may announce that what follows it needs a later release. Going on would mean trusting
-// validators that have left, or waiting in silence for a seal that can be read.
 void Feed::learn_from(const SealView& seal) {
-  const Result<> learnt = client_.validators().learn(seal.fields);
-  if (!learnt) return stop_at(seal.header.number, learnt.error());
-  if (!is_known(ledger::format_of(seal.fields))) {
-    stop_at(seal.header.number,
-            {ledger::kNeedsUpgrade, "the ledger has a newer format; install the newest release"});
-  }
+  const Result<> learnt = learn_from_seal(client_, seal);
+  if (!learnt) stop_at(seal.header.number, learnt.error());
 }
 
 void Feed::give(Result<SharedSeal> seal) {

@@ -1,6 +1,7 @@
 #include "wallet/sync/file_stream.h"
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
 
 #include "base/fading.h"
@@ -94,10 +95,18 @@ void FileStream::know(ledger::SealNumber seal) {
 std::optional<FeedFile> FileStream::take() {
   auto file = files_.extract(next_);
   if (!file) return std::nullopt;
-  ++next_;
+  next_ = file.mapped().seal + 1;
   buffered_bytes_ -= file.mapped().bytes.size();
   fill();
   return std::move(file.mapped());
+}
+
+// Summaries are asked for in aligned runs, so that many wallets ask a relay for the same ones.
+uint32_t FileStream::count_from(ledger::SealNumber first) const {
+  if (first > known_ || first <= last_single_.value_or(0)) return 1;
+  const uint64_t count = std::min<uint64_t>(seals_per_range_, known_ - first + 1);
+  if (!last_single_) return count;
+  return uint32_t{1} << std::countr_zero(std::bit_floor(count) | (first - 1));
 }
 
 // On a busy ledger each lane polls for one of the next two seals. So a poll is already waiting when
@@ -109,8 +118,7 @@ void FileStream::fill() {
   const size_t most_polls = at_end_ == AtEnd::stop ? 0 : is_ledger_busy_ ? FeedSources::kLanes : 1;
   while (requests_.size() < (unasked_ <= known_ ? kRangesAtOnce : most_polls) &&
          buffered_bytes_ < kMaxBufferedBytes) {
-    const auto count =
-        unasked_ <= known_ ? std::min<uint64_t>(seals_per_range_, known_ - unasked_ + 1) : 1;
+    const uint32_t count = count_from(unasked_);
     begin(std::exchange(unasked_, unasked_ + count), count);
   }
   if (requests_.empty()) return;
@@ -144,7 +152,8 @@ protocol::FeedRange FileStream::range_of(ledger::SealNumber first, const Ask& as
           .count = ask.count,
           .part = part_,
           .is_header_only = ask.want == Want::header,
-          .with_certificate = ask.want == Want::files && part_ == ledger::Part::scan};
+          .with_certificate = ask.want == Want::files && part_ == ledger::Part::scan,
+          .is_summary = ask.want == Want::files && last_single_.has_value()};
 }
 
 void FileStream::Request::forget_past_asks() {
@@ -311,6 +320,7 @@ bool FileStream::accept(Requests::iterator request, const Ask& asked, Response& 
   const auto reply = std::make_shared<const Bytes>(std::move(response.body));
   std::vector<ByteView> files;
   std::shared_ptr<const Backing> backing;
+  uint64_t seals_in_a_file = 1;
   if (part_ != ledger::Part::scan) {
     files = protocol::split_feed_files(*reply).value_or(files);
   } else if (auto scans = protocol::read_scan_reply(range_of(first, asked), *reply)) {
@@ -318,6 +328,7 @@ bool FileStream::accept(Requests::iterator request, const Ask& asked, Response& 
     if (!checked) return false;
     backing = std::make_shared<const Backing>(std::move(*checked));
     files = std::move(scans->files);
+    if (last_single_) seals_in_a_file = scans->last.number + 1 - first;
   }
   if (files.empty() || files.size() > asked.count) return false;
   sources_.on_delivered(asked.source);
@@ -330,13 +341,13 @@ bool FileStream::accept(Requests::iterator request, const Ask& asked, Response& 
   ledger::SealNumber seal = first;
   for (const ByteView file : files) {
     if (seal >= next_) {
-      files_[seal] = {seal, reply, file, backing};
+      files_[seal] = {seal + seals_in_a_file - 1, reply, file, backing};
       buffered_bytes_ += file.size();
     }
-    ++seal;
+    seal += seals_in_a_file;
   }
   is_ledger_busy_ |= asked.is_poll;
-  if (!asked.is_poll) learn_speed(asked, files.size(), reply->size());
+  if (!asked.is_poll) learn_speed(asked, seal - first, reply->size());
   const ledger::SealNumber rest = std::max(seal, next_);
   if (rest < first + count) {
     begin(rest, first + count - rest);

@@ -11,7 +11,7 @@
 namespace pledger::wallet {
 
 struct FeedFile {
-  ledger::SealNumber seal = 0;
+  ledger::SealNumber seal = 0;         // A summary's last.
   std::shared_ptr<const Bytes> reply;  // Owns `bytes`.
   ByteView bytes;
   std::shared_ptr<const Backing> backing;  // Of a scan file's reply.
@@ -31,6 +31,10 @@ class FileStream {
   FileStream(Loop& loop, FeedSources& sources, ledger::Part part, AtEnd at_end, Task on_ready,
              SealCheck* check = nullptr);
 
+  // Has it fetch summaries in place of scan files. Up to that seal, each is of one seal only.
+  void ask_for_summaries(ledger::SealNumber last_single) {
+    last_single_ = std::max(last_single_.value_or(0), last_single);
+  }
   // Goes on from `seal`. What was fetched or asked for beyond it is kept, unless it goes back.
   void seek(ledger::SealNumber seal);
   // The file of `seal` was bad: after a pause, go on from there without its source.
@@ -75,6 +79,7 @@ class FileStream {
   using Requests = std::map<ledger::SealNumber, Request>;  // By first seal.
 
   protocol::FeedRange range_of(ledger::SealNumber first, const Ask& ask) const;
+  uint32_t count_from(ledger::SealNumber first) const;
   void start_again_at(ledger::SealNumber seal);
   void fill();
   void begin(ledger::SealNumber first, uint32_t count);
@@ -99,7 +104,8 @@ class FileStream {
   AtEnd at_end_;
   Task on_ready_;
   SealCheck* check_;
-  ledger::SealNumber next_ = 0;  // Zero until the first `seek`.
+  std::optional<ledger::SealNumber> last_single_;  // Set if it fetches summaries.
+  ledger::SealNumber next_ = 0;                    // Zero until the first `seek`.
   ledger::SealNumber unasked_ = 0;
   ledger::SealNumber known_ = 0;
   ledger::SealNumber sought_ = 0;  // It was said to exist, and not every source has been asked yet.

@@ -40,6 +40,13 @@ class FeedFollower final : public Follower {
   const notes::Member* self() const override { return applier_.self(); }
   Result<> check_key() const override { return keyring_.check(self()); }
 
+  const SharedSeal& tip() const override { return applier_.tip(); }
+  bool may_name_tip() const override { return source_->may_name_tip(); }
+  void on_placed(const FoundRow& row) override { source_->on_placed(row); }
+  std::map<notes::MemberId, size_t> waiting_rows_by_sender() const override {
+    return source_->waiting_rows_by_sender();
+  }
+
   void keep(ledger::Position position) override { applier_.keep(position); }
   void forget(ledger::Position position) override { applier_.forget(position); }
   ledger::TreePath path(ledger::Position position) const override {

@@ -5,6 +5,7 @@
 #include "notes/keys.h"
 #include "wallet/link/client.h"
 #include "wallet/store/store.h"
+#include "wallet/sync/found_row.h"
 #include "wallet/sync/seal_view.h"
 #include "wallet/sync/spool.h"
 
@@ -31,7 +32,7 @@ class Listener {
 
   // Called for each seal in order, with findings in position order. Writes to the store from here
   // are atomic with the follower's cursor, so a seal with findings is seen exactly once. One
-  // without may be seen again after a restart.
+  // without may be seen again after a restart. A Leap leaves out those in which nothing happened.
   virtual void on_seal(const SealView& seal, std::span<const Finding> findings) = 0;
 };
 
@@ -64,6 +65,8 @@ struct FollowerPorts {
   std::function<void()> on_recovery = {};
   // Without it, the follower reads scan files.
   std::function<std::unique_ptr<SealSource>(const SourceParts&)> source = {};
+  // Follower::tip or may_name_tip may have changed, though listeners have seen no seal.
+  std::function<void()> on_tip = [] {};
 };
 
 struct Progress {
@@ -72,6 +75,8 @@ struct Progress {
   bool reads_details = false;
   ledger::Position fetched = 0;  // What is beyond `reached` waits to be applied.
   ledger::SealNumber seal = 0;   // The last that listeners have seen.
+  bool is_light = false;         // Whether it is reading summaries just now.
+  size_t waiting_rows = 0;       // That a light wallet has found, and has yet to fetch.
 };
 
 // An empty store restores from the member's admission, and an old one from shortly before it
@@ -100,10 +105,20 @@ class Follower {
   // Fails with `not_a_member` or `locked` unless the key can prove transactions as of head().
   virtual Result<> check_key() const = 0;
 
+  // The newest seal that it knows, whose root proofs name. A light wallet's head() stays behind
+  // this while rows wait to be fetched, and naming that older root would show as much.
+  virtual const SharedSeal& tip() const { return head(); }
+  // Whether the seals between the two have no act, and no transaction of the member's that the
+  // listeners did not make.
+  virtual bool may_name_tip() const { return true; }
+  // A validator says where one of the listeners' transactions is. That may spare a slot.
+  virtual void on_placed(const FoundRow& /*row*/) {}
+  virtual std::map<notes::MemberId, size_t> waiting_rows_by_sender() const { return {}; }
+
   // Starts keeping the path of a finding in the seal at hand. Only from `on_seal`.
   virtual void keep(ledger::Position position) = 0;
   virtual void forget(ledger::Position position) = 0;
-  // The path of a kept position under head()'s anchor. After a restart, wait for `catch_up`.
+  // The path of a kept position under tip()'s anchor. After a restart, wait for `catch_up`.
   virtual ledger::TreePath path(ledger::Position position) const = 0;
 
   // Runs `task` once head() is certified, and covers `end` records.

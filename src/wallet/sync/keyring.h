@@ -17,6 +17,7 @@ class Keyring {
   Result<> learn(const SealView& seal);
 
   const std::vector<notes::ViewingKey>& keys() const { return keys_; }  // By number.
+  notes::KeyNumber own_number() const { return keys_.size() - 1; }
   const notes::Address& first_address() const { return first_address_; }
   // As Follower::check_key. `member` is null for a stranger.
   Result<> check(const notes::Member* member) const;

@@ -65,6 +65,9 @@ struct SealView {
   bool is_certified = false;
   // Set if the seals before this one were skipped. It has the state at the last of them.
   std::shared_ptr<const SealView> skipped_through;
+  // Where `tree` spans several seals, as a Leap's does: the earlier ones that listeners must see.
+  // Their headers have only what outlines give, and their trees are empty.
+  std::vector<std::shared_ptr<const SealView>> passed;
 
   const notes::Registry& registry() const { return *members; }
   ledger::Footing anchor() const { return {{header.number, header.root}, format_of(fields)}; }

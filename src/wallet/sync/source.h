@@ -37,6 +37,11 @@ class SealSource {
   virtual void on_caught_up() {}
   // Fills in what only the source knows.
   virtual void add_to(Progress& /*progress*/) const {}
+
+  // As Follower's, for a source that reads ahead of the applier.
+  virtual bool may_name_tip() const { return true; }
+  virtual void on_placed(const FoundRow& /*row*/) {}
+  virtual std::map<notes::MemberId, size_t> waiting_rows_by_sender() const { return {}; }
 };
 
 }  // namespace pledger::wallet

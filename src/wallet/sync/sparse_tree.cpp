@@ -32,11 +32,13 @@ std::vector<LateNode> late_nodes_in_gap(const TreeStep& last, ledger::Position f
   return nodes;
 }
 
-KeptLeaf KeptLeaf::in(const TreeStep& step, ledger::Position position) {
+KeptLeaf KeptLeaf::in(const TreeStep& step, ledger::Position position,
+                      std::span<const ledger::TreeHash> lowest) {
   KeptLeaf leaf{position, step.frontier().size};
   for (size_t level = 0; level < ledger::kTreeDepth; ++level) {
     const NodeId sibling = NodeId::above(position, level).sibling();
-    if (step.is_complete(sibling)) leaf.siblings.push_back(step.complete_node(sibling));
+    if (!step.is_complete(sibling)) continue;
+    leaf.siblings.push_back(level < lowest.size() ? lowest[level] : step.complete_node(sibling));
   }
   return leaf;
 }
@@ -78,6 +80,19 @@ void SparseTree::forget(ledger::Position position) {
   }
 }
 
+void SparseTree::look_ahead(const TreeStep& step) {
+  for (const auto& [id, hash] : late_nodes_in(step)) ahead_[{id.end(), id.level}] = hash;
+}
+
+void SparseTree::forget_ahead(ledger::Position end) {
+  ahead_.erase(ahead_.begin(), ahead_.upper_bound({end, ledger::kTreeDepth}));
+}
+
+const ledger::TreeHash& SparseTree::late_node(const NodeId& id) const {
+  const auto kept = late_.find(id);
+  return kept != late_.end() ? kept->second : ahead_.at({id.end(), id.level});
+}
+
 ledger::TreePath SparseTree::path(ledger::Position position, const TreeStep& step) const {
   const KeptLeaf& leaf = leaves_.at(position);
   ledger::TreePath path;
@@ -87,7 +102,7 @@ ledger::TreePath SparseTree::path(ledger::Position position, const TreeStep& ste
     if (sibling.end() <= leaf.tree_size) {
       path[level] = leaf.siblings.at(early++);
     } else {
-      path[level] = step.is_complete(sibling) ? late_.at(sibling) : step.open_node(sibling);
+      path[level] = step.is_complete(sibling) ? late_node(sibling) : step.open_node(sibling);
     }
   }
   return path;

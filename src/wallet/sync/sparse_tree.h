@@ -24,7 +24,9 @@ struct KeptLeaf {
   uint64_t tree_size = 0;
   std::vector<ledger::TreeHash> siblings;  // Those complete at `tree_size`, from level 0 up.
 
-  static KeptLeaf in(const TreeStep& step, ledger::Position position);
+  // See FoundRow::siblings for `lowest`.
+  static KeptLeaf in(const TreeStep& step, ledger::Position position,
+                     std::span<const ledger::TreeHash> lowest = {});
 };
 
 // A leaf is stored once, with the siblings that were complete at its own seal. Siblings that
@@ -45,19 +47,24 @@ class SparseTree {
   void keep(ledger::Position position, const TreeStep& step) { keep(KeptLeaf::in(step, position)); }
   void keep(KeptLeaf leaf);
   void forget(ledger::Position position);
-  // `step` is the last one taken.
+  // Lets `path` reach under the root of a step that will be taken later. It is kept only in memory.
+  void look_ahead(const TreeStep& step);
+  void forget_ahead(ledger::Position end = UINT64_MAX);  // Of the steps up to there.
+  // `step` is the last one taken, or looked ahead to.
   ledger::TreePath path(ledger::Position position, const TreeStep& step) const;
 
   // Belongs in the same loop task as the saving of the cursor.
   void save();
 
  private:
+  const ledger::TreeHash& late_node(const NodeId& id) const;
   bool has_leaf_under(const NodeId& node) const;
 
   Store& store_;
   std::map<ledger::Position, KeptLeaf> leaves_;
   std::map<NodeId, ledger::TreeHash> late_;
   std::vector<NodeId> unsaved_;
+  std::map<std::pair<ledger::Position, uint8_t>, ledger::TreeHash> ahead_;  // By end and level.
 };
 
 }  // namespace pledger::wallet

@@ -71,6 +71,44 @@ TEST_P(SparseTreeTest, PathsGiveTheLedgersRootAndForgettingLeavesNothing) {
   EXPECT_EQ(storage->size_bytes(), 0U);
 }
 
+TEST_P(SparseTreeTest, CoversKeepPathsUnderTheNewestRootWhileLeavesComeLate) {
+  std::mt19937 random(test_seed(GetParam()));
+  struct Waiting {
+    TreeStep step;
+    KeptLeaf leaf;
+  };
+  std::deque<Waiting> unsettled;
+  std::vector<ledger::Position> kept;
+  Store other_store{loop, loop, std::make_shared<MemoryStorage>()};
+  SparseTree light(other_store);
+  for (int seal = 0; seal < 100; ++seal) {
+    const ledger::Frontier before = whole;
+    grow(1 + random() % (random() % 8 == 0 ? 300 : 8));
+    ledger::Cover cover{before.size};
+    while (cover.end < whole.size) cover.append(std::array{leaf_at(cover.end)});
+    const TreeStep covered = TreeStep::over(before, cover);
+    ASSERT_EQ(covered.frontier(), whole);
+
+    const ledger::Position hit = cover.begin + random() % (cover.end - cover.begin);
+    tree->keep(hit, step);
+    const ledger::TreePath fetched = tree->path(hit, step);
+    const size_t levels = NodeId::covering(hit, cover.begin, cover.end).level;
+    light.look_ahead(covered);
+    unsettled.push_back({covered, KeptLeaf::in(covered, hit, std::span(fetched).first(levels))});
+    for (; !unsettled.empty() && random() % 2 == 0; unsettled.pop_front()) {
+      const auto& [settled, leaf] = unsettled.front();
+      light.advance(settled);
+      light.forget_ahead(settled.frontier().size);
+      light.keep(leaf);
+      kept.push_back(leaf.position);
+    }
+    for (const ledger::Position position : kept) {
+      ASSERT_EQ(ledger::root_from_path(leaf_at(position), position, light.path(position, covered)),
+                step.root());
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SparseTreeTest, ::testing::Range(0U, 8U));
 
 }  // namespace

@@ -1,28 +1,20 @@
 // How the note tree grew from one seal to the next.
 #pragma once
 
+#include <map>
 #include <vector>
 
-#include "ledger/tree.h"
+#include "ledger/cover.h"
 
 namespace pledger::wallet {
 
-struct NodeId {
-  uint8_t level = 0;
-  uint64_t index = 0;
-  auto operator<=>(const NodeId&) const = default;
-
-  ledger::Position begin() const { return index << level; }
-  ledger::Position end() const { return (index + 1) << level; }
-  NodeId sibling() const { return {level, index ^ 1}; }
-  static NodeId above(ledger::Position leaf, size_t level) {
-    return {static_cast<uint8_t>(level), leaf >> level};
-  }
-};
+using ledger::NodeId;
 
 class TreeStep {
  public:
   explicit TreeStep(const ledger::Frontier& before = {}, std::vector<ledger::TreeHash> leaves = {});
+  // It knows no node below those of the cover, which must begin where `before` ends.
+  static TreeStep over(const ledger::Frontier& before, const ledger::Cover& cover);
 
   ledger::Position first() const { return before_.size; }
   const ledger::Frontier& frontier() const { return after_; }
@@ -35,11 +27,14 @@ class TreeStep {
   const ledger::TreeHash& open_node(const NodeId& node) const;
 
  private:
+  void find_frontier();
+
   ledger::Frontier before_;
   ledger::Frontier after_;
   ledger::TreePath edge_;
   std::vector<ledger::TreeHash> completed_;  // Level after level, from the leaves up.
   std::array<uint32_t, ledger::kTreeDepth> level_starts_{};
+  std::map<NodeId, ledger::TreeHash> covered_;  // In place of those two, for a step over a cover.
 };
 
 }  // namespace pledger::wallet

@@ -54,19 +54,39 @@ void FakeNetwork::respond(const Pending& pending, Duration delay, Response respo
 
 void FakeNetwork::post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
                        Callback<Response> done) {
-  called.push_back(validator);
+  const auto opened = protocol::open_call(ledger_.id(), keys_.at(validator), envelope).value();
+  const auto* fetch = std::get_if<protocol::Fetch>(&opened.call.value());
+  const size_t bytes = envelope.size();
+  fetch != nullptr ? fetches.push_back({loop_.now(), bytes, validator, *fetch})
+                   : called.push_back(validator);
   const Pending pending = expect(timeout, std::move(done));
   const Validator& to = validators.at(validator);
   const Relay& relay = relays.at(route);
   if (relay.refuses) return respond(pending, 2 * one_way, {});
   if (relay.silent || relay.drops_calls || to.health == Health::silent) return;
-  if (to.health == Health::refusing) {
+  if (to.health == Health::refusing || relay.passes_only_to.value_or(validator) != validator) {
     return respond(pending, 2 * one_way + relay.extra_delay, {kBadGateway});
   }
   const Duration delay = one_way + delay_at(relay) + to.extra_delay;
-  loop_.after(delay, [=, this, envelope = std::move(envelope)] {
-    take_call(validator, envelope, pending);
+  loop_.after(delay, [=, this, is_fetch = fetch != nullptr] {
+    is_fetch ? take_fetch(validator, opened, loop_.now() + protocol::kLongestPathHold, pending)
+             : take_call(validator, bytes, opened, pending);
   });
+}
+
+void FakeNetwork::take_fetch(uint32_t validator, const protocol::OpenedCall& opened,
+                             Instant hold_until, const Pending& pending) {
+  const auto& call = std::get<protocol::Fetch>(*opened.call);
+  const bool is_for_path = call.kind == protocol::Fetch::Kind::path;
+  if (is_for_path && call.position >= ledger_.seals().back().header.end &&
+      loop_.now() < hold_until) {
+    return loop_.after(kLookInterval,
+                       [=, this] { take_fetch(validator, opened, hold_until, pending); });
+  }
+  protocol::Fetched fetched = light_server_->fetch(call, served_from);
+  if (const auto& lie = validators[validator].lie_in_fetch) lie(fetched);
+  respond(pending, one_way + (is_for_path ? Duration{} : protocol::kRowReplyDelay),
+          {Response::kOk, protocol::encrypt_fetched(opened.reply_key, call.kind, fetched)});
 }
 
 // It is left to time out unless there is a recovery to tell of.
@@ -89,6 +109,7 @@ void FakeNetwork::recover(ledger::SealNumber kept) {
   ledger_.recover(*set_, link);
   set_ = advanced(set_, std::array{link});
   files_.clear();
+  light_server_.emplace(ledger_);
   certificates_.clear();
   wanted_seal_ = 0;
 }
@@ -104,9 +125,9 @@ Duration FakeNetwork::delay_at(const Relay& relay) const {
   return std::max(relay.connected_at - loop_.now(), Duration{}) + relay.extra_delay;
 }
 
-void FakeNetwork::take_call(uint32_t validator, const Bytes& envelope, const Pending& pending) {
-  const auto opened = protocol::open_call(ledger_.id(), keys_[validator], envelope).value();
-  envelopes.push_back({loop_.now(), envelope.size(), opened.call.value()});
+void FakeNetwork::take_call(uint32_t validator, size_t bytes, const protocol::OpenedCall& opened,
+                            const Pending& pending) {
+  envelopes.push_back({loop_.now(), bytes, opened.call.value()});
   const Duration queue = std::max(verifier_free_at_ - loop_.now(), Duration{});
   const bool is_full =
       queue > longest_queue && std::holds_alternative<ledger::Record>(*opened.call);
@@ -198,6 +219,29 @@ void FakeNetwork::serve(uint32_t source, const protocol::FeedRange& range, Insta
     return loop_.after(kLookInterval,
                        [=, this] { serve(source, range, hold_until, pending, control); });
   }
+  Response response =
+      range.is_summary ? summary_reply(relay, range, last) : files_reply(relay, range, last);
+  response.pace = protocol::write_pace(relay.pace);
+  const Bytes& body = response.body;
+  const ledger::SealNumber end = std::min(range.first + range.count, last + 1);
+  feed_bytes += body.size();
+  const Duration queued = std::max(link_free_at_ - loop_.now(), Duration{});
+  if (relay.stops_midway) {
+    control->received_bytes = 1;
+    return;
+  }
+  const Duration delay =
+      relay.feed_delay + static_cast<int64_t>(end - range.first) * relay.time_for_each_seal;
+  for (size_t sent = 1; sent < body.size(); sent += kPacketBytes) {
+    loop_.after(queued + delay + static_cast<int64_t>(sent) * time_for_each_feed_byte,
+                [control, sent] { control->received_bytes = sent; });
+  }
+  link_free_at_ = loop_.now() + queued + std::ssize(body) * time_for_each_feed_byte;
+  respond(pending, link_free_at_ - loop_.now() + 2 * one_way + delay, std::move(response));
+}
+
+Response FakeNetwork::files_reply(const Relay& relay, const protocol::FeedRange& range,
+                                  ledger::SealNumber last) {
   Bytes body;
   ledger::SealHeader signed_header;
   std::optional<std::pair<ledger::SealNumber, ledger::SealHeader>> certified;
@@ -216,22 +260,27 @@ void FakeNetwork::serve(uint32_t source, const protocol::FeedRange& range, Insta
         body, has_one ? certificate(relay, certified->first, certified->second) : Bytes());
   }
   if (range.is_header_only) body.resize(std::min(body.size(), kHeaderBytes));
-  feed_bytes += body.size();
-  const Duration queued = std::max(link_free_at_ - loop_.now(), Duration{});
-  if (relay.stops_midway) {
-    control->received_bytes = 1;
-    return;
-  }
-  const Duration delay =
-      relay.feed_delay + static_cast<int64_t>(end - range.first) * relay.time_for_each_seal;
-  for (size_t sent = 1; sent < body.size(); sent += kPacketBytes) {
-    loop_.after(queued + delay + static_cast<int64_t>(sent) * time_for_each_feed_byte,
-                [control, sent] { control->received_bytes = sent; });
-  }
-  link_free_at_ = loop_.now() + queued + std::ssize(body) * time_for_each_feed_byte;
-  respond(pending, link_free_at_ - loop_.now() + 2 * one_way + delay,
-          {Response::kOk, std::move(body), protocol::sign_feed(0, signers_.front(), signed_header),
-           protocol::write_pace(relay.pace)});
+  return {Response::kOk, std::move(body), protocol::sign_feed(0, signers_.front(), signed_header)};
+}
+
+Response FakeNetwork::summary_reply(const Relay& relay, const protocol::FeedRange& range,
+                                    ledger::SealNumber last) {
+  const ledger::SealNumber most = std::min(range.first + range.count - 1, last);
+  ledger::SealNumber certified = most;
+  while (certified >= range.first && certified != last && !keeps_certificate(certified))
+    --certified;
+  const bool has_certificate = certified >= range.first;
+  ledger::Summary summary = light_server_->summary(range.first, has_certificate ? certified : most);
+  if (summary.cover.begin < served_from) return {kBadGateway};
+  ledger::SealHeader signed_header = summary.header;
+  if (relay.tamper_with_summary) relay.tamper_with_summary(summary);
+  if (relay.helpers > 0) signed_header = summary.header;
+  Bytes body;
+  protocol::append_feed_file(body, encode_summary(summary));
+  protocol::append_feed_file(body, has_certificate && !relay.drops_certificates
+                                       ? certificate(relay, certified, signed_header)
+                                       : Bytes());
+  return {Response::kOk, std::move(body), protocol::sign_feed(0, signers_.front(), signed_header)};
 }
 
 Bytes FakeNetwork::certificate(const Relay& relay, ledger::SealNumber seal,

@@ -4,9 +4,11 @@
 #include <functional>
 
 #include "consortium/testing/test_ledger.h"
+#include "protocol/envelope.h"
 #include "protocol/pace_setter.h"
 #include "testing/virtual_loop.h"
 #include "wallet/link/client.h"
+#include "wallet/testing/light_server.h"
 
 namespace pledger::wallet {
 
@@ -28,6 +30,7 @@ class FakeNetwork final : public Transport {
     // Changes what it says of the newest seal.
     std::function<void(protocol::Reply&)> lie = nullptr;
     std::optional<Duration> false_pace;
+    std::function<void(protocol::Fetched&)> lie_in_fetch = nullptr;
   };
   struct Relay {
     bool silent = false;
@@ -48,6 +51,9 @@ class FakeNetwork final : public Transport {
     bool drops_certificates = false;
     Duration pace{};
     size_t feed_requests = 0;  // That it has been sent.
+    std::function<void(ledger::Summary&)> tamper_with_summary = nullptr;
+    std::optional<uint32_t> passes_only_to{};  // It says that it cannot reach other validators.
+    std::optional<std::string> operator_name{};
   };
 
   // It seals every 250 ms. The ledger may also be used directly.
@@ -59,6 +65,9 @@ class FakeNetwork final : public Transport {
   uint32_t routes() const override { return relays.size() - feed_relays; }
   uint32_t sources() const override { return relays.size(); }
   bool has_feed_relays() const override { return feed_relays > 0; }
+  std::string operator_of(uint32_t route) const override {
+    return relays.at(route).operator_name.value_or(Transport::operator_of(route));
+  }
   void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
             Callback<Response> done) override;
   void get_updates(uint32_t source, uint64_t first, Duration timeout,
@@ -81,6 +90,7 @@ class FakeNetwork final : public Transport {
   std::function<bool(ledger::SealNumber)> keeps_certificate = [](ledger::SealNumber) {
     return true;
   };
+  ledger::Position served_from = 0;  // To light wallets.
   size_t max_reply_bytes = protocol::kMaxFeedBytes;
   Duration time_for_each_feed_byte{};  // Replies share the link, and take turns.
 
@@ -90,6 +100,14 @@ class FakeNetwork final : public Transport {
     protocol::Call call;
   };
 
+  struct FetchSeen {
+    Instant sent;
+    size_t bytes = 0;
+    uint32_t validator = 0;
+    protocol::Fetch call;
+  };
+
+  std::vector<FetchSeen> fetches;            // These are left out of the next two.
   std::vector<Envelope> envelopes;           // Those that a validator opened.
   std::vector<uint32_t> called;              // The validator of each envelope.
   std::vector<protocol::FeedRange> fetched;  // Each request for the feed.
@@ -108,10 +126,17 @@ class FakeNetwork final : public Transport {
   Pending expect(Duration timeout, Callback<Response> done);
   void respond(const Pending& pending, Duration delay, Response response);
   Duration delay_at(const Relay& relay) const;
-  void take_call(uint32_t validator, const Bytes& envelope, const Pending& pending);
+  void take_call(uint32_t validator, size_t bytes, const protocol::OpenedCall& opened,
+                 const Pending& pending);
+  void take_fetch(uint32_t validator, const protocol::OpenedCall& opened, Instant hold_until,
+                  const Pending& pending);
   protocol::Reply answer(Health health, const Result<protocol::Call>& call);
   void serve(uint32_t source, const protocol::FeedRange& range, Instant hold_until,
              const Pending& pending, const net::SharedControl& control);
+  Response files_reply(const Relay& relay, const protocol::FeedRange& range,
+                       ledger::SealNumber last);
+  Response summary_reply(const Relay& relay, const protocol::FeedRange& range,
+                         ledger::SealNumber last);
   Bytes certificate(const Relay& relay, ledger::SealNumber seal, const ledger::SealHeader& shown);
   const Bytes& file(ledger::SealNumber seal, ledger::Part part);
 
@@ -123,6 +148,7 @@ class FakeNetwork final : public Transport {
   std::map<ledger::SealNumber, ledger::Certificate> certificates_;
   std::shared_ptr<const Client::Validators> directory_;
   std::vector<ledger::SealFiles> files_;
+  std::optional<LightServer> light_server_{ledger_};
   std::map<protocol::FeedRange, size_t> open_requests_;
   ledger::SealNumber wanted_seal_ = 0;
   ledger::Position committed_ = 0;

@@ -43,6 +43,7 @@ struct PartyOptions {
   bool share_transactions = true;
   size_t max_pending = wallet::Options{}.max_pending;
   std::function<std::unique_ptr<wallet::Contract>()> make_second_contract = nullptr;
+  wallet::FeedMode feed = wallet::FeedMode::full;
 };
 
 // What a clerk has been told of one order.
@@ -85,10 +86,18 @@ class TestParty {
   void wait_until_ready() {
     EXPECT_TRUE(world_.loop.run_until([&] { return wallet_->ready(); }, 60s));
   }
-  // It is not ready yet when this returns.
-  void cut_power_and_restart() {
+  // Until the restart.
+  void cut_power() {
     wallet_.reset();
     storage = storage->after_power_cut();
+  }
+  void restart_with(wallet::FeedMode feed) {
+    options_.feed = feed;
+    cut_power_and_restart();
+  }
+  // It is not ready yet when this returns.
+  void cut_power_and_restart() {
+    cut_power();
     open();
   }
 
@@ -156,7 +165,7 @@ class TestParty {
                             storage,
                             {},
                             consortium::check_acts},
-                           {options_.max_pending})
+                           {.max_pending = options_.max_pending, .feed = options_.feed})
                   .value();
   }
 

@@ -170,6 +170,7 @@ Choice Planner::compose(const Capacity& capacity, size_t cores, std::span<const 
   for (const JobId id : without) std::ranges::copy(jobs_.at(id).inputs, std::back_inserter(inputs));
   for (const Piece& input : inputs) till_.put_back(input);
   const auto is_ordinary = [this](const Run::Offer& offer) {
+    if (holds_refusals_ && offer.outcome != Outcome::committed) return false;
     return !commits(offer, Operation::return_payment) && note_for(offer) == nullptr;
   };
   Choice choice = choose(judge_.begin(without),

@@ -42,6 +42,8 @@ class Planner {
   void settle(Rank rank);
   // The cash that only the returns of payments may spend.
   void set_reserve(Amount cash) { reserved_cash_ = cash; }
+  // Meanwhile no refusal goes into a job. What may cover the request is about to be read.
+  void hold_refusals(bool holds) { holds_refusals_ = holds; }
   // Keeps a released note that was just added for its return, which in a freeze must spend it.
   void set_aside(const Piece& piece);
 
@@ -91,6 +93,7 @@ class Planner {
   std::optional<uint64_t> calls_until_chosen_;  // Of `tidy`.
   bool has_stuck_ = false;                      // The last call of `next` lacked notes.
   bool is_unfinished_ = false;
+  bool holds_refusals_ = false;
   bool has_just_merged_ = false;
   bool has_just_given_back_ = false;
   bool is_merging_ = false;  // `tidy` has begun, and has more to do.

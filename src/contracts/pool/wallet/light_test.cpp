@@ -1,0 +1,140 @@
+#include "contracts/pool/wallet/test_light.h"
+
+namespace pledger::pool {
+namespace {
+
+using consortium::kMill;
+using consortium::kPress;
+
+struct LightWallet : ::testing::Test, LightWorld {};
+
+TEST_F(LightWallet, SpendsItsGrantsAndItsChangeWithoutAScanFile) {
+  network.fetched.clear();
+  for (int round = 0; round < 5; ++round) {
+    grant(kMill, 1000);
+    keep_granting(kPress, 1s);
+    EXPECT_TRUE(mill.ask(draw("D" + std::to_string(round), 3000)).final->is_committed());
+  }
+  catch_up(mill);
+  expect_can_spend_everything(mill);
+  EXPECT_EQ(scan_files_asked(), 0U);
+  expect_books_of_a_full_wallet(mill);
+}
+
+TEST_F(LightWallet, ItsChangeNeedsNoSlot) {
+  for (auto& validator : network.validators) {
+    validator.lie_in_fetch = [](protocol::Fetched& fetched) {
+      if (fetched.row) fetched = {};
+    };
+  }
+  expect_can_spend_everything(mill);
+}
+
+TEST_F(LightWallet, ADrawJustAfterItsGrantWaitsForItAndIsProvedOnce) {
+  ASSERT_TRUE(mill.ask(draw("ALL", mill.balances().room.cents)).final->is_committed());
+  mill.settle();
+  for (int round = 0; round < 10; ++round) {
+    grant(kMill, 500);
+    loop.run_for(50ms);
+    const Told told = mill.ask(draw("D" + std::to_string(round), 500));
+    EXPECT_EQ(told.outcome(), Outcome::committed);
+    EXPECT_LT(told.wait, 2500ms);
+  }
+  EXPECT_EQ(mill->counters().proofs_again, 0U);
+}
+
+TEST_F(LightWallet, InAFloodCoveredRequestsGoOnAndARefusalStillComes) {
+  keep_granting(kMill, 3s);
+  const SharedTold covered = mill.enter(draw("COVERED", 100));
+  const SharedTold uncovered = mill.enter(draw("TOO MUCH", 1'000'000, "ben"));
+  keep_granting(kMill, 2s);
+  ASSERT_GT(waiting_rows(), 0U);
+  EXPECT_EQ(covered->outcome(), Outcome::committed);
+  EXPECT_LT(covered->wait, 1100ms);
+  EXPECT_FALSE(uncovered->final);
+  mill.settle();
+  EXPECT_EQ(uncovered->outcome(), Outcome::no_room);
+}
+
+TEST_F(LightWallet, ChangesModeBothWaysWithRowsStillToFetch) {
+  keep_granting(kMill, 20s);
+  mill.enter(draw("BEFORE", 100));
+  keep_granting(kMill, 2s);
+  ASSERT_GT(waiting_rows(), 0U);
+  mill.restart_with(wallet::FeedMode::full);
+  mill.wait_until_ready();
+  EXPECT_TRUE(mill.ask(draw("BETWEEN", 200)).final->is_committed());
+  EXPECT_FALSE(is_light());
+  grant(kMill, 700);
+
+  mill.restart_with(wallet::FeedMode::light);
+  EXPECT_TRUE(is_light());
+  mill.wait_until_ready();
+  expect_books_of_a_full_wallet(mill);
+  expect_can_spend_everything(mill);
+}
+
+TEST_F(LightWallet, ABackupFetchesAFewTransactionsAndScansForMany) {
+  for (const size_t missed : {3, 25}) {
+    loop.run_for(2s);
+    const auto backup = mill.storage->after_power_cut();
+    for (size_t count = 0; count < missed; ++count) {
+      mill.ask(draw(std::to_string(missed * 100 + count), 10));
+    }
+    mill.settle();
+    network.fetched.clear();
+    mill.storage = backup;
+    mill.cut_power_and_restart();
+    mill.wait_until_ready();
+    await_light_feed();
+    EXPECT_EQ(scan_files_asked() > 0, missed > 16);
+    EXPECT_EQ(mill.ask(draw(std::to_string(missed * 100), 10)).final->novelty, Novelty::repeat);
+    expect_books_of_a_full_wallet(mill);
+  }
+}
+
+TEST_F(LightWallet, ScansWhatIsOlderThanValidatorsServe) {
+  mill.cut_power();
+  for (int count = 0; count < 100; ++count) grant(count % 10 == 0 ? kMill : kPress);
+  network.served_from = ledger.seals().back().header.end - 20;
+  mill.cut_power_and_restart();
+  mill.wait_until_ready();
+  await_light_feed();
+  expect_books_of_a_full_wallet(mill);
+}
+
+TEST_F(LightWallet, SeesTheActsInAStretch) {
+  mill.cut_power();
+  add_seals(*this, 130);
+  ledger.enact(consortium::SetFrozen{true});
+  for (int count = 0; count < 130; ++count) ledger.seal(/*even_if_empty=*/true);
+  mill.cut_power_and_restart();
+  mill.wait_until_ready();
+  EXPECT_EQ(mill.ask(draw("D", 1)).outcome(), Outcome::frozen);
+}
+
+TEST_F(LightWallet, FollowsARecoveryThatLeavesOutWhatItHadNotSettled) {
+  grant(kMill, 5);
+  catch_up(mill);
+  for (auto& validator : network.validators)
+    validator.lie_in_fetch = [](auto& reply) { reply = {}; };
+  grant(kMill, 7);
+  const ledger::SealNumber kept = ledger.seals().size();
+  keep_granting(kMill, 20s);
+  network.recover(kept);
+  for (auto& validator : network.validators) validator.lie_in_fetch = nullptr;
+  catch_up(mill);
+  EXPECT_TRUE(is_light());
+  EXPECT_EQ(mill.balances().room.cents, 70'012);
+  EXPECT_TRUE(mill.ask(draw("D", 70'012)).final->is_committed());
+  expect_books_of_a_full_wallet(mill);
+}
+
+TEST_F(LightWallet, ABankReadsInFullWhateverItIsSetTo) {
+  TestParty bank(*this, consortium::kBirch, kLight);
+  loop.run_for(5s);
+  EXPECT_FALSE(bank->follower().progress().is_light);
+}
+
+}  // namespace
+}  // namespace pledger::pool

@@ -1,0 +1,148 @@
+#include "wallet/link/slots.h"
+
+#include <bit>
+
+#include "crypto/random.h"
+
+namespace pledger::wallet {
+namespace {
+
+// Old decoys are spread evenly over the doublings of age, up to the last of these.
+constexpr size_t kYoungestDoubling = 10;
+constexpr size_t kOldestDoubling = 26;
+constexpr size_t kLargestBatch = 512;
+// Far more than one validator, or one operator's relays, can make fail in a row.
+constexpr uint32_t kMostTriesOfDecoy = 16;
+// So that no operator can steer slots to a partner, by failing the calls to all other validators.
+constexpr int kOperatorsToAvoid = 2;
+constexpr Duration kFailureCountsFor = std::chrono::minutes(2);
+
+template <class T>
+T any_of(const std::vector<T>& choices) {
+  return choices[crypto::random_below(choices.size())];
+}
+
+}  // namespace
+
+Slots::Slots(Loop& loop, Client& client, OnRow on_row)
+    : loop_(loop), client_(client), on_row_(std::move(on_row)) {
+  await_slot();
+}
+
+void Slots::follow(const ledger::Frontier& frontier) {
+  while (!trees_.empty() && trees_.back().end >= frontier.size) trees_.pop_back();
+  trees_.push_back(cover_of(frontier));
+  if (trees_.size() > ledger::kWindowSeals) trees_.pop_front();
+}
+
+void Slots::want(ledger::Position position, bool goes_first) {
+  errands_[position] = {.goes_first = goes_first};
+}
+
+void Slots::forget(ledger::Position first, ledger::Position end) {
+  errands_.erase(errands_.lower_bound(first), errands_.lower_bound(end));
+}
+
+ledger::Position Slots::served_from() const {
+  return served_from_.get(loop_.now(), client_.validators().set()->voters().size() == 1);
+}
+
+void Slots::await_slot() {
+  const Duration spread(crypto::random_below((kLongestGap - kShortestGap).count()));
+  loop_.after(kShortestGap + spread, lifetime_.guard([this] {
+    await_slot();
+    if (!trees_.empty()) use_slot();
+  }));
+}
+
+void Slots::use_slot() {
+  const ledger::Position end = trees_.back().end;
+  const ledger::Position decoy = draw_decoy(std::exchange(end_at_last_slot_, end).value_or(end));
+  const Sent sent{due_errand().value_or(decoy), next_route(), draw_validator()};
+  Errand& errand = errands_.try_emplace(sent.position, Errand{.is_decoy = true}).first->second;
+  ++errand.tries;
+  errand.due_at = loop_.now() + kLongestGap;
+  client_.fetch(sent.route, sent.validator, {protocol::Fetch::Kind::row, sent.position},
+                lifetime_.guard(std::bind_front(&Slots::on_reply, this, sent)));
+}
+
+// A run of rising positions would mark one wallet. But a draw among all that wait could pass over
+// the oldest for ever, and nothing later can be applied before it. So they go in shuffled batches.
+std::optional<ledger::Position> Slots::due_errand() {
+  std::vector<ledger::Position> first;
+  std::vector<ledger::Position> others;
+  const Instant now = loop_.now();
+  for (const auto& [position, errand] : errands_) {
+    if (errand.due_at <= now) (errand.goes_first ? first : others).push_back(position);
+  }
+  if (!first.empty()) return any_of(first);
+  if (others.empty()) return std::nullopt;
+  if (others.front() > last_of_batch_) last_of_batch_ = others[std::min(others.size(), kLargestBatch) - 1];
+  others.erase(std::ranges::upper_bound(others, last_of_batch_), others.end());
+  return any_of(others);
+}
+
+ledger::Position Slots::draw_decoy(ledger::Position first_new) const {
+  const ledger::Position end = trees_.back().end;
+  const auto aged = [end](uint64_t least, uint64_t beyond) {
+    return end - 1 - least - crypto::random<uint64_t>() % (beyond - least);
+  };
+  if (first_new < end && crypto::random_below(2) == 0) return aged(0, end - first_new);
+  const uint64_t served = end - std::min(served_from(), end - 1);
+  const size_t oldest =
+      std::clamp<size_t>(std::bit_width(served - 1), kYoungestDoubling, kOldestDoubling);
+  const size_t doubling = oldest - crypto::random_below(oldest - kYoungestDoubling + 1);
+  const uint64_t beyond = uint64_t{1} << doubling;
+  return aged(doubling == kYoungestDoubling ? 0 : beyond / 2, std::min(beyond, served));
+}
+
+uint32_t Slots::draw_validator() const {
+  const auto is_recent = [&](const auto& failure) {
+    return loop_.now() - failure.second < kFailureCountsFor;
+  };
+  const ledger::SharedSet set = client_.validators().set();
+  ledger::ValidatorIds sound = set->voters();
+  for (const auto& [validator, failures] : failures_) {
+    if (std::ranges::count_if(failures, is_recent) >= kOperatorsToAvoid)
+      std::erase(sound, validator);
+  }
+  return any_of(sound.empty() ? set->voters() : sound);
+}
+
+uint32_t Slots::next_route() {
+  const Routes& routes = client_.routes();
+  const std::optional<uint32_t> next = routes.best_besides(failed_routes_);
+  if (next && !routes.is_down(*next) && loop_.now() - failed_at_ < kShortMemory) return *next;
+  failed_routes_.clear();
+  return routes.best();
+}
+
+void Slots::on_silence(const Sent& sent) {
+  failures_[sent.validator][client_.transport().operator_of(sent.route)] = failed_at_ = loop_.now();
+  failed_routes_.push_back(sent.route);
+}
+
+// What a validator says never changes the relay, which would then learn of it.
+void Slots::on_reply(const Sent& sent, const std::optional<protocol::Fetched>& fetched) {
+  fetched ? void(failures_.erase(sent.validator)) : on_silence(sent);
+  if (fetched && fetched->end > 0) served_from_.add(sent.validator, loop_.now(), fetched->first);
+  const auto found = errands_.find(sent.position);
+  if (found == errands_.end()) return;
+  const Errand errand = found->second;
+  if (fetched && is_proved(sent.position, *fetched)) {
+    errands_.erase(found);
+    if (!errand.is_decoy) on_row_(sent.position, *fetched);
+  } else if (errand.is_decoy &&
+             (errand.tries >= kMostTriesOfDecoy || sent.position < served_from())) {
+    errands_.erase(found);
+  } else {
+    found->second.due_at = Instant::min();
+  }
+}
+
+bool Slots::is_proved(ledger::Position position, const protocol::Fetched& fetched) const {
+  const auto later = std::ranges::upper_bound(trees_, fetched.end, {}, &ledger::Cover::end);
+  return later != trees_.begin() && fetched.proves_row(position, *std::prev(later));
+}
+
+}  // namespace pledger::wallet

@@ -1,0 +1,68 @@
+// Fetches rows for a light wallet, one in each slot: a row that it wants, or else a decoy. The
+// slots come at random times, which nothing that the wallet owns, sends or awaits can move.
+#pragma once
+
+#include "wallet/link/client.h"
+
+namespace pledger::wallet {
+
+// A decoy is checked and tried again as a wanted row is, so no server can tell the two apart by
+// failing. Used from one loop.
+class Slots {
+ public:
+  static constexpr Duration kShortestGap = std::chrono::milliseconds(500);
+  static constexpr Duration kLongestGap = std::chrono::seconds(1);
+
+  // Gets a wanted row once it has proved itself. It is then wanted no longer.
+  using OnRow = Callback<ledger::Position, const protocol::Fetched&>;
+
+  Slots(Loop& loop, Client& client, OnRow on_row);
+
+  // The tree as far as the wallet has read. One that is no larger takes the last ones' place.
+  void follow(const ledger::Frontier& frontier);
+  void want(ledger::Position position, bool goes_first);
+  void forget(ledger::Position first, ledger::Position end);
+
+  // The oldest position that validators say they serve. One of them cannot raise it.
+  ledger::Position served_from() const;
+
+ private:
+  struct Errand {
+    bool is_decoy = false;
+    bool goes_first = false;
+    uint32_t tries = 0;
+    Instant due_at = Instant::min();
+  };
+  struct Sent {
+    ledger::Position position = 0;
+    uint32_t route = 0;
+    uint32_t validator = 0;
+  };
+  // The operators through whose relays a validator has failed since it last answered, and when.
+  using Failures = std::map<std::string, Instant>;
+
+  void await_slot();
+  void use_slot();
+  std::optional<ledger::Position> due_errand();
+  ledger::Position draw_decoy(ledger::Position first_new) const;
+  uint32_t draw_validator() const;
+  uint32_t next_route();
+  void on_silence(const Sent& sent);
+  void on_reply(const Sent& sent, const std::optional<protocol::Fetched>& fetched);
+  bool is_proved(ledger::Position position, const protocol::Fetched& fetched) const;
+
+  Loop& loop_;
+  Client& client_;
+  OnRow on_row_;
+  std::deque<ledger::Cover> trees_;  // The last few, since a validator may be behind the wallet.
+  std::optional<ledger::Position> end_at_last_slot_;
+  std::map<ledger::Position, Errand> errands_;
+  ledger::Position last_of_batch_ = 0;
+  std::map<uint32_t, Failures> failures_;  // By validator.
+  std::vector<uint32_t> failed_routes_;
+  Instant failed_at_;
+  Hearsay<ledger::Position> served_from_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::wallet

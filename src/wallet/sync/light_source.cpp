@@ -1,0 +1,139 @@
+#include "wallet/sync/light_source.h"
+
+#include <spdlog/spdlog.h>
+
+#include "wallet/sync/scan_source.h"
+#include "wallet/sync/summary_source.h"
+
+namespace pledger::wallet {
+namespace {
+
+// Sources change only on this clock, so the moment shows nothing.
+constexpr Duration kReviewGap = std::chrono::seconds(1);
+constexpr size_t kMostRowsFromElsewhere = 16;
+// How many reviews in a row must find it stuck before what validators serve. A row is given longer,
+// since a few validators that lack it must not make mail change the source.
+constexpr int kReviewsStuckAtSummary = 5;
+constexpr int kReviewsStuckAtRow = 120;
+
+class LightSource final : public SealSource {
+ public:
+  explicit LightSource(const SourceParts& parts) : parts_(parts) { review_later(); }
+
+  void start() override {
+    is_stopped_ = false;
+    const SharedSeal& waypoint = applier_.waypoint();
+    const bool is_near_cursor =
+        waypoint && applier_.bookmark().cursor().number <= waypoint->header.number + Bookmark::kMostSealsBetweenWaypoints;
+    is_near_cursor&& may_leap_from(*waypoint) ? read_summaries() : read_scan_files();
+  }
+  void stop() override {
+    is_stopped_ = true;
+    present().stop();
+  }
+  void on_first_confirmed() override { present().on_first_confirmed(); }
+  void on_caught_up() override {
+    has_caught_up_ = true;
+    present().on_caught_up();
+  }
+  void on_placed(const FoundRow& row) override { present().on_placed(row); }
+  bool may_name_tip() const override { return present().may_name_tip(); }
+  void add_to(Progress& progress) const override { present().add_to(progress); }
+  std::map<notes::MemberId, size_t> waiting_rows_by_sender() const override {
+    return present().waiting_rows_by_sender();
+  }
+
+ private:
+  SealSource& present() const { return summaries_ ? *summaries_ : *scans_; }
+
+  bool may_leap_from(const SealView& seal) const {
+    const notes::Member* member = applier_.member_in(seal);
+    return applier_.bookmark().is_certified() && seal.header.format >= ledger::Format::v3 &&
+           seal.header.end >= scans_until_ && member != nullptr &&
+           member->role == notes::Role::exporter &&
+           member->key_number() >= parts_.keyring.own_number();
+  }
+
+  void read_summaries() {
+    scans_.reset();
+    summaries_ = std::make_unique<SummarySource>(parts_);
+    summaries_->start();
+  }
+
+  void read_scan_files() {
+    summaries_.reset();
+    scans_ = scan_source(parts_);
+    scans_->start();
+    if (parts_.first_confirmed) scans_->on_first_confirmed();
+  }
+
+  void review_later() {
+    parts_.ports.loop.after(kReviewGap, lifetime_.guard([this] {
+      review_later();
+      if (is_stopped_ || parts_.failure || !parts_.first_confirmed) return;
+      summaries_ ? review_summaries() : review_scans();
+    }));
+  }
+
+  // Where applying has fallen behind fetching, its place shows something of the member's rows.
+  void review_scans() {
+    const SharedSeal head = applier_.head();
+    Progress progress;
+    scans_->add_to(progress);
+    if (!applier_.has_applied_head() || applier_.taken() != head ||
+        progress.fetched != head->header.end || !may_leap_from(*head)) {
+      return;
+    }
+    spdlog::info("the wallet reads the light feed after seal {}", head->header.number);
+    applier_.save_waypoint(head);
+    read_summaries();
+  }
+
+  void review_summaries() {
+    const ledger::Position start = parts_.first_confirmed->receipt.position;
+    if (summaries_->rows_from_elsewhere() > kMostRowsFromElsewhere) {
+      return has_caught_up_
+                 ? scan_until(UINT64_MAX, "another copy of it is at work, until its next start")
+                 : scan_until(start, "its store lacks many of its member's transactions");
+    }
+    const ledger::Position needed = summaries_->needed_from();
+    const ledger::Position served = summaries_->served_from();
+    const bool is_stuck =
+        std::exchange(needed_at_last_review_, needed) == needed && needed < served;
+    reviews_stuck_ = is_stuck ? reviews_stuck_ + 1 : 0;
+    Progress progress;
+    summaries_->add_to(progress);
+    if (reviews_stuck_ < (progress.fetched < served ? kReviewsStuckAtSummary : kReviewsStuckAtRow))
+      return;
+    // What they serve moves on meanwhile.
+    scan_until(served + (std::max(start, served) - served) / 8,
+               "it is further behind than the light feed reaches");
+  }
+
+  void scan_until(ledger::Position end, std::string_view reason) {
+    spdlog::warn("the wallet reads the full feed, since {}", reason);
+    scans_until_ = end;
+    reviews_stuck_ = 0;
+    read_scan_files();
+  }
+
+  const SourceParts parts_;
+  Applier& applier_ = parts_.applier;
+  // One of these is set.
+  std::unique_ptr<SummarySource> summaries_;
+  std::unique_ptr<SealSource> scans_;
+  ledger::Position scans_until_ = 0;
+  ledger::Position needed_at_last_review_ = 0;
+  int reviews_stuck_ = 0;
+  bool has_caught_up_ = false;
+  bool is_stopped_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<SealSource> light_source(const SourceParts& parts) {
+  return std::make_unique<LightSource>(parts);
+}
+
+}  // namespace pledger::wallet

@@ -1,0 +1,49 @@
+// The source that reads summaries, and fetches the rows of its hits in slots.
+#pragma once
+
+#include "wallet/link/slots.h"
+#include "wallet/sync/source.h"
+#include "wallet/sync/summary_feed.h"
+#include "wallet/sync/unsettled.h"
+
+namespace pledger::wallet {
+
+// It is started only once. See light_source for when a wallet can use it.
+class SummarySource final : public SealSource {
+ public:
+  explicit SummarySource(const SourceParts& parts);
+
+  void start() override;
+  void stop() override { is_stopped_ = true; }
+  void on_placed(const FoundRow& row) override;
+  bool may_name_tip() const override { return unsettled_.may_name_tip(); }
+  void add_to(Progress& progress) const override;
+  std::map<notes::MemberId, size_t> waiting_rows_by_sender() const override;
+
+  ledger::Position served_from() const { return slots_.served_from(); }
+  // The oldest position of which it needs a row or a hint.
+  ledger::Position needed_from() const;
+  // The member's transactions that it has had to fetch, since this run did not make them.
+  size_t rows_from_elsewhere() const { return rows_from_elsewhere_; }
+
+ private:
+  void on_summary(HintSearch::Searched searched, bool is_certified);
+  void on_doubt();
+  void on_row(ledger::Position position, const protocol::Fetched& fetched);
+  void use_placed();
+  void settle();
+  void fail_with(const Error& error);
+
+  const SourceParts parts_;
+  Unsettled unsettled_;
+  Slots slots_;
+  std::optional<SummaryFeed> feed_;
+  std::map<ledger::Position, FoundRow> placed_;  // Until their summaries come.
+  std::map<ledger::Position, Timer> pauses_;     // Of the rows that have just been fetched.
+  size_t rows_from_elsewhere_ = 0;
+  bool waits_for_disk_ = false;
+  bool is_stopped_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::wallet

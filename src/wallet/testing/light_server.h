@@ -1,0 +1,29 @@
+// What FakeNetwork serves to light wallets, worked out from whole seals in the plainest way.
+#pragma once
+
+#include "consortium/testing/test_ledger.h"
+#include "ledger/summary.h"
+#include "protocol/fetch.h"
+
+namespace pledger::wallet {
+
+// Make a new one after a recovery.
+class LightServer {
+ public:
+  explicit LightServer(const consortium::TestLedger& ledger) : ledger_(ledger) {}
+
+  ledger::Summary summary(ledger::SealNumber first, ledger::SealNumber last);
+  protocol::Fetched fetch(const protocol::Fetch& call, ledger::Position served_from);
+
+ private:
+  void take_new_seals();
+  ledger::TreeHash node(const ledger::NodeId& id);
+
+  const consortium::TestLedger& ledger_;
+  size_t seals_taken_ = 0;
+  std::map<ledger::SealNumber, ledger::Summary> summaries_;
+  std::map<ledger::Position, ledger::WholeRow> rows_;
+  std::map<ledger::NodeId, ledger::TreeHash> nodes_;
+};
+
+}  // namespace pledger::wallet
