@@ -1873,6 +1873,10 @@ components:
               release: {type: string, description: "The wallet's, such as 0.5.0."}
               restored: {type: boolean, description: A restore awaits confirmation.}
               recovered: {type: boolean, description: The losses of a recovery await confirmation.}
+              feed: {enum: [full, light], description: What the wallet is reading just now.}
+              behind:
+                type: [string, "null"]
+                description: While it is far behind the ledger, its progress and the time left, in words.
               csrf_token: &text-or-null {type: [string, "null"]}
             additionalProperties: false
     Error:

@@ -138,9 +138,10 @@ function header(allowed, current, signal) {
   ];
 }
 
-function drawBanners({ ledger, party, restored, recovered }) {
+function drawBanners({ ledger, party, restored, recovered, behind }) {
   return [
     ledger.test && h("p", { class: "banner" }, "This is a test ledger: no real money."),
+    behind && h("p", { class: "banner trouble" }, sentence(behind)),
     Object.entries(restrictions).map(
       ([name, words]) => party?.[name] && h("p", { class: "banner trouble" }, words),
     ),

@@ -189,6 +189,7 @@ class Builder {
                            .relays = addresses.relays,
                            .provers = plan_.provers,
                            .proving_time = plan_.proving_time};
+    if (plan_.has_light_exporters && member->role == notes::Role::exporter) config.feed = "light";
     if (addresses.relays.empty()) {
       config.validators = addresses.validators;
     } else {

@@ -49,6 +49,7 @@ struct Plan {
 
   std::vector<std::string> wallets;  // The members that get a `pledger wallet` on this machine.
   std::vector<std::string> groups;   // Those of them whose wallet is a group of three.
+  bool has_light_exporters = false;  // Whether the exporters among them read the light feed.
   uint32_t provers = 0;              // Of each of those wallets. 0 is one for each core.
   std::chrono::milliseconds proving_time{1000};
   bool has_fast_senders = false;  // Some member sends more calls than a relay allows by default.

@@ -52,6 +52,16 @@ Result<net::Tls> read_provers_tls(const Config& config) {
   return provers::read_pinned_tls(config.prover_key, config.prover_certificates);
 }
 
+Result<wallet::FeedMode> read_feed_mode(const Config& config) {
+  if (config.feed == "full") return wallet::FeedMode::full;
+  if (config.feed != "light") return fail("bad_config", R"(`feed` is "full" or "light")");
+  if (config.relays.empty()) {
+    return fail("bad_config",
+                "a light wallet needs `relays`, or validators would see whose rows it fetches");
+  }
+  return wallet::FeedMode::light;
+}
+
 }  // namespace
 
 Result<wallet::Endpoints> read_endpoints(const Config& config, const ledger::Charter& charter) {
@@ -65,6 +75,8 @@ Result<Materials> read_materials(const Config& config) {
   PLEDGER_TRY(charter);
   const auto endpoints = read_endpoints(config, *charter);
   PLEDGER_TRY(endpoints);
+  const auto feed = read_feed_mode(config);
+  PLEDGER_TRY(feed);
   const auto server_tls = net::read_identity(config.certificate).and_then([](const auto& identity) {
     return net::Tls::make({.identity = identity});
   });
@@ -76,7 +88,7 @@ Result<Materials> read_materials(const Config& config) {
   const auto seed = load_seed(config);
   PLEDGER_TRY(seed);
   PLEDGER_TRY(check_store_is_there(config.data));
-  return Materials{*seed, *charter, *server_tls, *endpoints, *expiries, *provers_tls};
+  return Materials{*seed, *charter, *server_tls, *endpoints, *expiries, *provers_tls, *feed};
 }
 
 }  // namespace pledger::service

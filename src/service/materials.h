@@ -5,6 +5,7 @@
 #include "notes/keys.h"
 #include "service/folder/config.h"
 #include "wallet/link/https_transport.h"
+#include "wallet/wallet.h"
 
 namespace pledger::service {
 
@@ -16,6 +17,7 @@ struct Materials {
   wallet::Endpoints endpoints;
   net::Expiries certificates;
   net::Tls provers_tls;
+  wallet::FeedMode feed = wallet::FeedMode::full;
 };
 
 Result<Materials> read_materials(const Config& config);

@@ -60,7 +60,9 @@ Result<> Runtime::open(const Materials& materials, Plugins plugins,
                             workers_,
                             endpoints,
                             {config_.backups, &backing_up_, stopping_.get_token()},
-                            std::move(restores)},
+                            std::move(restores),
+                            wallet::Options{}.max_pending,
+                            materials.feed},
                            std::move(plugins), std::move(ports))
                  .map([&](std::unique_ptr<Service> service) { service_ = std::move(service); });
   });

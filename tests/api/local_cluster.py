@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from promises.crew import wait_until
-from promises.program import PATIENCE_S, PLEDGER, run_exiting
+from promises.program import IS_LIGHT, PATIENCE_S, PLEDGER, run_exiting
 
 SOURCE = Path(__file__).parents[2]
 
@@ -95,6 +95,8 @@ class LocalCluster:
         self.scratch = tempfile.TemporaryDirectory(prefix="pledger-")
         self.folder = Path(self.scratch.name) / "cluster"
         self.ports = ExitStack()
+        if IS_LIGHT and "--relays=0" not in options:
+            options = [*options, "--light"]
         while True:
             self.run("lay-out", f"--validators={validators}", f"--banks={banks}",
                      f"--exporters={exporters}", f"--proving-ms={proving_ms}", *options)

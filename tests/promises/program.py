@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 PLEDGER = os.environ.get("PLEDGER", str(Path(__file__).parents[2] / "build/pledger"))
+IS_LIGHT = os.environ.get("PLEDGER_FEED") == "light"  # For the exporters' wallets.
 PATIENCE_S = 120  # For sanitizers on a busy machine. A passing test never waits this long.
 
 

@@ -13,7 +13,7 @@ from urllib.parse import urlencode
 from promises.https import LOST, Server
 from promises.parties import PARTIES, Party, balances_in, to_cents, to_text
 from promises.processes import Part, Place
-from promises.program import PLEDGER, configure, run, run_exiting
+from promises.program import IS_LIGHT, PLEDGER, configure, run, run_exiting
 from promises.record import BalanceRead, HistoryRead, Knock, LinesRead, Start, StatementRead, Tape
 
 NEWEST_PAGE = 12
@@ -57,6 +57,8 @@ class Wallet(Part):
             "--relay-authority", office, "--relay-certificate", member, "--listen", str(self.place),
             *(self.beside or ["--replace"]))
         configure(self.config, provers=2, proving_ms=proving_ms)
+        if IS_LIGHT:
+            configure(self.config, feed="light")  # A bank's wallet reads in full all the same.
         self.server = Server(str(self.place), (self.folder / "authority.pem").read_text())
         self.servers = [self.server]
         self.take_new_token()

@@ -58,10 +58,10 @@ Office::Running Office::open(std::shared_ptr<wallet::Storage> storage, wallet::R
                       consortium::check_acts};
   ports.replication = group;
   const bool is_light = world_.has_light_wallets && !world_.dice.one_in(6);
-  auto opened =
-      wallet::Wallet::open(world_.founding.seeds[member_][key_number_],
-                           wallet::Client::Validators::of(world_.founding.genesis->charter),
-                           std::move(contracts), ports, {.feed = is_light ? wallet::FeedMode::light : wallet::FeedMode::full});
+  auto opened = wallet::Wallet::open(
+      world_.founding.seeds[member_][key_number_],
+      wallet::Client::Validators::of(world_.founding.genesis->charter), std::move(contracts), ports,
+      {.feed = is_light ? wallet::FeedMode::light : wallet::FeedMode::full});
   if (opened) {
     running.wallet = std::move(*opened);
   } else {

@@ -39,7 +39,8 @@ int main(int argc, char** argv) {
   app.add_flag("--trace", sweep.is_traced, "Print every fault, order, answer and log line");
   app.add_flag("--stop-at-first", sweep.stops_at_first, "Start no more seeds after a violation");
   app.add_flag("--liar", sweep.has_liar, "Run validators alone, of which one lies");
-  app.add_flag("--light", sweep.has_light_wallets, "Start most wallets in light mode")->excludes("--liar");
+  app.add_flag("--light", sweep.has_light_wallets, "Start most wallets in light mode")
+      ->excludes("--liar");
   app.callback([&] {
     if (sweep.has_liar && (sweep.validators.first < pledger::sim::kFewestWithLiar ||
                            sweep.validators.last > pledger::sim::kMostWithLiar)) {

@@ -31,7 +31,8 @@ constexpr size_t kMostClosingTurns = 20;
 
 class Simulation {
  public:
-  Simulation(const Founding& founding, uint64_t seed, bool has_group, bool has_light_wallets, bool is_traced)
+  Simulation(const Founding& founding, uint64_t seed, bool has_group, bool has_light_wallets,
+             bool is_traced)
       : world_(seed, founding, is_traced) {
     world_.has_light_wallets = has_light_wallets;
     for (MemberId member = 0; member < kMembers; ++member) open_office(member);

@@ -89,8 +89,7 @@ class Sweeper {
 
   void run_seed(uint64_t seed) {
     alarm(kMostSecondsForASeed);
-    const Report report =
-        simulator_of(sweep_)(validators_for(seed), seed, sweep_.is_traced);
+    const Report report = simulator_of(sweep_)(validators_for(seed), seed, sweep_.is_traced);
     for (const auto& [promise, detail] : report.violations) {
       complain(seed, kPromiseNames.at(static_cast<size_t>(promise)), detail);
     }

@@ -167,6 +167,7 @@ CLI::App* add_plan_options(CLI::App& verb, ClusterOptions& options) {
   group->add_option("--exporters", options.exporters)->check(CLI::Range(0, 100'000));
   group->add_option("--wallets", options.wallets, "How many members get a wallet, banks first");
   group->add_option("--group", options.plan.groups, "A member whose wallet is a group of three");
+  group->add_flag("--light", options.plan.has_light_exporters, "Exporters read the light feed");
   group->add_option("--proving-ms", options.proving_ms, "The CPU time of a proof");
   group->add_option("--history-notes", options.plan.history.notes, "Age the ledger first");
   group

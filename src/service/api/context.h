@@ -31,6 +31,7 @@ struct Setup {
   // What the operator has said of a group that was put back. It is in force from the first call.
   std::vector<Repair> restores{};
   size_t max_pending = wallet::Options{}.max_pending;
+  wallet::FeedMode feed = wallet::FeedMode::full;
 };
 
 // All that routes work with. Used from `loop`.

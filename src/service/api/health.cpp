@@ -39,12 +39,13 @@ std::optional<Error> Health::problem() const {
     if (has_heard) return Error{"no_quorum", "no quorum of validators answers"};
     return Error{"catching_up", "waiting for a quorum of validators"};
   }
-  if (!wallet_.ready()) {
-    return Error{"catching_up",
-                 fmt::format("catching up: {} of {} records read, and {} fetched", progress.reached,
-                             progress.confirmed, progress.fetched)};
-  }
+  if (!wallet_.ready()) return Error{"catching_up", "catching up: " + forecast_.describe(progress)};
   if (progress.reached < awaited_ && loop_.now() - awaited_since_ > kLongestLag) {
+    if (progress.waiting_rows > 0 && progress.fetched >= awaited_) {
+      return Error{
+          "catching_up",
+          "rows for this party come faster than a light wallet fetches them; the page says whose"};
+    }
     return Error{"catching_up", "validators answer, but the relays' feed of seals is far behind"};
   }
   if (wallet_.client().longest_wait() > kLongestCommit) {
@@ -54,6 +55,25 @@ std::optional<Error> Health::problem() const {
   return Error{"not_a_member",
                "no member of this ledger has this wallet's seed: it is the wrong seed, or the "
                "consortium has not admitted the party yet"};
+}
+
+std::optional<std::string> Health::lag() const {
+  const wallet::Follower& follower = wallet_.follower();
+  const wallet::Progress progress = follower.progress();
+  if (!wallet_.ready() && progress.confirmed > 0) {
+    return "the wallet is catching up: " + forecast_.describe(progress);
+  }
+  const Duration wait = time_to_fetch(progress.waiting_rows);
+  if (wait <= kLongestLag) return std::nullopt;
+  const auto senders = follower.waiting_rows_by_sender();
+  const auto [sender, rows] =
+      *std::ranges::max_element(senders, {}, [](const auto& each) { return each.second; });
+  const notes::Member* member = follower.tip()->registry().find(sender);
+  return fmt::format(
+      "the wallet needs about {} to fetch {} rows, of which {} are from {}. Balances and refusals "
+      "wait for them. If this lasts, set feed = \"full\" in wallet.toml, and restart the wallet",
+      in_round_words(wait), progress.waiting_rows, rows,
+      member != nullptr ? member->name : "a new bank");
 }
 
 bool Health::is_ledger_reachable() const {
@@ -70,6 +90,7 @@ void Health::when_probed(Task task) {
 void Health::watch() {
   const bool is_waiting = wallet_.client().longest_wait() > kBetweenLooks;
   probe_if_older_than(is_waiting ? kBetweenProbes : kBetweenIdleProbes);
+  if (!wallet_.ready()) forecast_.note(loop_.now(), wallet_.follower().progress());
   log_changes();
   loop_.after(kBetweenLooks, lifetime_.guard([this] { watch(); }));
 }

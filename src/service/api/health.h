@@ -2,6 +2,7 @@
 // what this says.
 #pragma once
 
+#include "service/api/forecast.h"
 #include "service/clerks/restore.h"
 #include "wallet/wallet.h"
 
@@ -16,6 +17,9 @@ class Health {
   // What keeps requests from their answers. Its code is one word that anyone may see.
   std::optional<Error> problem() const;
   bool is_ledger_reachable() const;
+  // For clerks: how far the wallet is behind the ledger, if they would notice. It may name a
+  // counterparty, so it must reach no log.
+  std::optional<std::string> lag() const;
 
   // Runs `task` once `problem` rests on a recent call to the ledger, which takes a few seconds at
   // most. However often it is used, it makes at most one call a second.
@@ -36,6 +40,7 @@ class Health {
   // A position that a probe confirmed, and when. It is renewed once the wallet has read that far.
   ledger::Position awaited_ = 0;
   Instant awaited_since_;
+  Forecast forecast_;
   std::vector<Task> waiters_;
   std::string logged_;
   Instant logged_at_;

@@ -90,6 +90,8 @@ std::string metrics_text(Context& context) {
       "Whether the last scheduled backup failed.");
   add("position", progress.reached, "The ledger records that it has read.");
   add("confirmed_position", progress.confirmed, "The ledger records that a quorum confirmed.");
+  add("light", progress.is_light, "Whether it is reading the light feed.");
+  add("waiting_rows", progress.waiting_rows, "Rows that a light wallet has yet to fetch.");
   add("pending_requests", wallet.pending().size(), "Requests with no answer yet.");
   add("requests_awaiting_approval", wallet.held().size(), "Requests that wait for a second clerk.");
   add("oldest_request_seconds", seconds(longest_wait_of_a_clerk(context)),

@@ -15,7 +15,8 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
   auto wallet = wallet::Wallet::open(
       setup.seed, setup.validators, plugins_.make_contracts(), std::move(ports),
       {.max_pending = setup.max_pending,
-       .check_may_act = [this] { return context_->restore.check_confirmed(); }},
+       .check_may_act = [this] { return context_->restore.check_confirmed(); },
+       .feed = setup.feed},
       {.on_outcome = [this](const wallet::RequestState& state) { on_outcome(state); },
        .on_hold_ended =
            [this](const wallet::RequestState& state) {

@@ -27,6 +27,7 @@ json session_json(const Context& context, const Clerk& clerk,
   for (const Role role : kAllRoles) {
     if (clerk.may(role)) roles.push_back(to_string(role));
   }
+  const std::optional<std::string> lag = context.health.lag();
   return {{"name", clerk.name},
           {"roles", std::move(roles)},
           {"party", party_json(context)},
@@ -34,6 +35,8 @@ json session_json(const Context& context, const Clerk& clerk,
           {"release", release()},
           {"restored", context.restore.is_unconfirmed()},
           {"recovered", !context.wallet.losses().check_confirmed()},
+          {"feed", context.wallet.follower().progress().is_light ? "light" : "full"},
+          {"behind", lag ? json(*lag) : json()},
           {"csrf_token", secret ? json(Sessions::csrf_token(*secret)) : json()}};
 }
 

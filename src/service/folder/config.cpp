@@ -27,6 +27,10 @@ config::Settings settings_of(Config& config) {
       {"relay_authority", &config.relay_authority, "The certificate that vouches for the relays."},
       {"relay_certificate", &config.relay_certificate,
        "The certificate by which the relays know this member, followed by its key."},
+      {"feed", &config.feed,
+       "\"full\", or \"light\" for a small exporter on a slow line. Light reads a twentieth as "
+       "much, "
+       "but a relay and a validator that collude could in time learn which banks it deals with."},
       {"provers", &config.provers,
        "The most proofs to make at once. 0 is one for each usable core."},
       {"remote_provers", &config.remote_provers,

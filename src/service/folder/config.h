@@ -24,6 +24,7 @@ struct Config {
   std::vector<net::Address> validators;
   std::filesystem::path relay_authority;
   std::filesystem::path relay_certificate;
+  std::string feed = "full";
 
   uint32_t provers = 0;
   std::chrono::milliseconds proving_time{1000};

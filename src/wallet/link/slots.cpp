@@ -77,7 +77,8 @@ std::optional<ledger::Position> Slots::due_errand() {
   }
   if (!first.empty()) return any_of(first);
   if (others.empty()) return std::nullopt;
-  if (others.front() > last_of_batch_) last_of_batch_ = others[std::min(others.size(), kLargestBatch) - 1];
+  if (others.front() > last_of_batch_)
+    last_of_batch_ = others[std::min(others.size(), kLargestBatch) - 1];
   others.erase(std::ranges::upper_bound(others, last_of_batch_), others.end());
   return any_of(others);
 }

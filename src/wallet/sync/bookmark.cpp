@@ -118,7 +118,8 @@ bool Bookmark::is_due(const SealView& seal) const {
 }
 
 bool Bookmark::is_due_after(const ledger::SealHeader& waypoint, const SealView& seal) {
-  return seal.changes.size() > kMostChangesCarried || stretch_of(seal.header) != stretch_of(waypoint);
+  return seal.changes.size() > kMostChangesCarried ||
+         stretch_of(seal.header) != stretch_of(waypoint);
 }
 
 void Bookmark::set_waypoint(const SealView& seal) {

@@ -24,7 +24,8 @@ class LightSource final : public SealSource {
     is_stopped_ = false;
     const SharedSeal& waypoint = applier_.waypoint();
     const bool is_near_cursor =
-        waypoint && applier_.bookmark().cursor().number <= waypoint->header.number + Bookmark::kMostSealsBetweenWaypoints;
+        waypoint && applier_.bookmark().cursor().number <=
+                        waypoint->header.number + Bookmark::kMostSealsBetweenWaypoints;
     is_near_cursor&& may_leap_from(*waypoint) ? read_summaries() : read_scan_files();
   }
   void stop() override {

@@ -66,8 +66,9 @@ Result<> Unsettled::push(Saved saved, const SharedSeal& view) {
       waiting_[hit.position] = hit;
       if (hit.is_own) own_.insert(hit.position);
     }
-    const bool has_an_act = std::ranges::any_of(saved.leap.stops, [](const Leap::Stop& stop) { return !stop.acts.empty(); });
- if (has_an_act || view->members != last_->members) with_acts_.insert(view->header.number);
+    const bool has_an_act = std::ranges::any_of(
+        saved.leap.stops, [](const Leap::Stop& stop) { return !stop.acts.empty(); });
+    if (has_an_act || view->members != last_->members) with_acts_.insert(view->header.number);
   }
   last_ = view;
   if (!steps_.emplace_back(Step{std::move(saved), view}).saved.is_certified) return {};

@@ -216,7 +216,8 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
   const notes::KeyNumber key_number = host_->follower().self()->key_number();
   std::optional<Job> job = planner_.renew(holdings_->under_keys_before(key_number));
   if (!job) job = planner_.next(head.registry(), host_->cores(), young_jobs);
-  if (!job && std::exchange(is_time_to_tidy_, false) && !host_->is_ledger_busy() && !host_->awaits_mail()) {
+  if (!job && std::exchange(is_time_to_tidy_, false) && !host_->is_ledger_busy() &&
+      !host_->awaits_mail()) {
     job = planner_.tidy(crypto::random<uint64_t>());
   }
   if (!job && planner_.is_unfinished() && !std::exchange(will_go_on_, true)) {

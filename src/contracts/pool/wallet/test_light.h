@@ -10,7 +10,9 @@ namespace pledger::pool {
 inline const PartyOptions kLight{.feed = wallet::FeedMode::light};
 
 struct LightWorld : testing::SeededRandom, TestWorld {
-  LightWorld() : SeededRandom(test_seed(0)), TestWorld(consortium::sample_consortium(16)) { await_light_feed(); }
+  LightWorld() : SeededRandom(test_seed(0)), TestWorld(consortium::sample_consortium(16)) {
+    await_light_feed();
+  }
 
   bool is_light() { return mill->follower().progress().is_light; }
   void await_light_feed() {
@@ -53,8 +55,7 @@ struct LightWorld : testing::SeededRandom, TestWorld {
   static std::vector<Bytes> statement_of(TestParty& party) {
     std::vector<Bytes> lines;
     for (const HistoryEntry& entry : party.history()) {
-      lines.push_back(
-          encode(entry.position, entry.unix_time_ms, entry.what, entry.after));
+      lines.push_back(encode(entry.position, entry.unix_time_ms, entry.what, entry.after));
     }
     return lines;
   }
