@@ -11,6 +11,7 @@ from story import INVOICE, Story
 from tapped_cluster import PACKETS, TappedCluster
 
 TRANSACTION = b"\1\0"  # How a call starts that is a record, and no act.
+FETCH = b"\2"  # The next byte is its kind.
 
 
 def files_in(*folders: Path) -> list[Path]:
@@ -113,12 +114,15 @@ class PlantedTest(unittest.TestCase):
         records += [self.story.monitoring[f"relay {relay.name}"] for relay in self.cluster.relays]
         self.assertEqual(names.found_in(*records), set())
 
-    def test_all_transactions_have_one_size_and_so_have_all_replies(self) -> None:
+    def test_all_transactions_have_one_size_and_so_have_all_replies_of_a_kind(self) -> None:
         exchanges = self.exchanges()
         sizes = [len(call) for call, _ in exchanges if call.startswith(TRANSACTION)]
         self.assertGreaterEqual(len(sizes), 11)
         self.assertEqual(len(set(sizes)), 1)
-        self.assertEqual(len({len(reply) for _, reply in exchanges if reply}), 1)
+        replies = {(call[:2] if call.startswith(FETCH) else b"", len(reply))
+                   for call, reply in exchanges if reply}
+        self.assertEqual(len(replies), len(dict(replies)))
+        self.assertLessEqual({b"", FETCH + b"\1"}, dict(replies).keys())
 
     def test_packets(self) -> None:
         packets = self.cluster.taps.bytes_of(PACKETS)
