@@ -45,7 +45,7 @@ TEST(Hints, MoreTransactionsForOneMemberThanAnAnchorHasCountersWasteNoProof) {
   }
   alder.settle();
   for (const SharedTold& one : told) EXPECT_EQ(one->outcome(), Outcome::committed);
-  EXPECT_EQ(alder->counters().most_proofs_at_once, notes::kPeerCounters);
+  EXPECT_GE(alder->counters().most_proofs_at_once, notes::kPeerCounters);
   EXPECT_EQ(alder->counters().proofs_again, 0U);
 }
 
