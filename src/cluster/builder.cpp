@@ -148,6 +148,7 @@ class Builder {
     config.validators_on_machine =
         std::ranges::count(peers_, peers_[part.index].host, &net::Address::host);
     config.whole_history_mib = plan_.history.whole_mib;
+    if (config.whole_history_mib != store::kWholeHistoryMib) config.cached_rows = 0;
 
     return configure_validator(layout_, part, std::move(config));
   }

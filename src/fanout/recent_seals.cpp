@@ -7,6 +7,8 @@
 #include "base/check.h"
 #include "crypto/random.h"
 #include "fanout/seal_replies.h"
+#include "ledger/summary.h"
+#include "protocol/feed_signature.h"
 
 namespace pledger::fanout {
 namespace {
@@ -24,6 +26,16 @@ net::SharedBytes framed(const protocol::FeedRange& kind, ByteView file) {
   Bytes body;
   append_file(body, kind, file);
   return net::share(std::move(body));
+}
+
+// A summary's file ends with its outlines, so replies share those, and differ only in this.
+net::SharedBytes summary_head(const Bytes& framed_header, const ledger::Cover& cover,
+                              uint32_t outlines, size_t outline_bytes) {
+  Bytes head = framed_header;
+  append_encoded(head, cover, outlines);
+  const auto size = static_cast<uint32_t>(head.size() - sizeof(uint32_t) + outline_bytes);
+  std::ranges::copy(encode(size), head.begin());
+  return net::share(std::move(head));
 }
 
 }  // namespace
@@ -56,12 +68,37 @@ void RecentSeals::add(ledger::SealNumber number, ByteView scan, ByteView detail,
       Seal{framed({.is_header_only = true}, scan), framed({}, scan), framed({}, detail),
            std::move(signature), certificate.empty() ? nullptr : framed({}, certificate)});
   bytes_ += added.scan->size() + added.detail->size();
+  if (options_.makes_summaries) summarise_newest(scan);
   while (seals_.size() > options_.most_seals ||
          (bytes_ > options_.most_bytes && seals_.size() > 1)) {
     bytes_ -= seals_.front().scan->size() + seals_.front().detail->size();
     seals_.pop_front();
   }
   answer_held();
+}
+
+void RecentSeals::summarise_newest(ByteView scan_file) {
+  const ledger::SealHeader header = ledger::read_header(scan_file).value();
+  Seal& seal = seals_.back();
+  seal.end = header.end;
+  if (header.format < ledger::Format::v3) return;
+  const auto scan = read_packed_scan(header, scan_file, nullptr);
+  // A seal with no rows may hold a recovery's gap, which only the seal before it shows.
+  if (!scan || (seals_.size() == 1 && scan->rows.size() == 0)) return;
+  ledger::Summary summary = summary_of(
+      header, *scan, seals_.size() > 1 ? seal_at(last_ - 1).end : header.end - scan->rows.size());
+  seal.outline = net::share(encode(summary.outlines.front()));
+  seal.cover = std::move(summary.cover);
+  seal.summary_head = summary_head(*seal.header, seal.cover, 1, seal.outline->size());
+}
+
+const RecentSeals::Seal& RecentSeals::seal_at(ledger::SealNumber number) const {
+  return seals_.at(seals_.size() - 1 - (last_ - number));
+}
+
+bool RecentSeals::is_in_memory(const protocol::FeedRange& range) const {
+  return range.first + seals_.size() > last_ && range.part != Part::evidence &&
+         (!range.is_summary || seal_at(range.first).outline);
 }
 
 bool RecentSeals::must_wait(const protocol::FeedRange& range) const {
@@ -81,8 +118,7 @@ void RecentSeals::get(const protocol::FeedRange& range, Reader reader) {
 void RecentSeals::answer(const protocol::FeedRange& range, Reader reader) {
   if (state_ == State::closed) return reader.respond(ask_another("this server is starting"));
   if (range.first > last_) return reader.respond(ask_another("this server reaches no quorum"));
-  if (range.first + seals_.size() <= last_ || range.part == Part::evidence)
-    return serve_old_(range, std::move(reader));
+  if (!is_in_memory(range)) return serve_old_(range, std::move(reader));
   // A header is tiny, and a whole relay waits for it.
   if (range.is_header_only) return reader.respond(from_memory(range));
   using enum ReplyPacer::Age;
@@ -127,6 +163,7 @@ void RecentSeals::expire_held() {
 }
 
 net::HttpReply RecentSeals::from_memory(const protocol::FeedRange& range) const {
+  if (range.is_summary) return summary_from_memory(range);
   const auto file = range.is_header_only       ? &Seal::header
                     : range.part == Part::scan ? &Seal::scan
                                                : &Seal::detail;
@@ -143,6 +180,36 @@ net::HttpReply RecentSeals::from_memory(const protocol::FeedRange& range) const 
   if (range.with_certificate) body.push_back(certificate ? certificate : framed({}, {}));
   return seals_reply(std::move(body), is_complete,
                      range.part == Part::scan ? std::prev(seal)->signature : "");
+}
+
+net::HttpReply RecentSeals::summary_from_memory(const protocol::FeedRange& range) const {
+  std::vector<const Seal*> run;
+  for (size_t bytes = 0; run.size() < range.count && range.first + run.size() <= last_ &&
+                         bytes <= protocol::kMaxFeedBytes;) {
+    const Seal& seal = seal_at(range.first + run.size());
+    if (!seal.outline) break;
+    bytes += run.emplace_back(&seal)->outline->size();
+  }
+  const auto certified = std::find_if(
+      run.rbegin(), run.rend(), [](const Seal* seal) { return seal->certificate != nullptr; });
+  if (range.with_certificate && certified != run.rend()) run.erase(certified.base(), run.end());
+
+  const Seal& last = *run.back();
+  net::HttpReply reply;  // The usual headers would take 3% of a light wallet's link.
+  if (!range.with_certificate || !last.certificate)
+    reply.headers.emplace_back(protocol::kFeedSignatureHeader, last.signature);
+  reply.body.reserve(run.size() + 3);
+  for (const Seal* seal : run) reply.body.push_back(seal->outline);
+  net::SharedBytes head = last.summary_head;
+  if (run.size() > 1) {
+    ledger::Cover cover{run.front()->cover.begin};
+    for (const Seal* seal : run) cover.append(seal->cover);
+    head = summary_head(*last.header, cover, run.size(), net::body_size(reply));
+  }
+  reply.body.insert(reply.body.begin(), std::move(head));
+  if (range.with_certificate)
+    reply.body.push_back(last.certificate ? last.certificate : framed({}, {}));
+  return reply;
 }
 
 }  // namespace pledger::fanout

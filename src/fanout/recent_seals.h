@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "fanout/reply_pacer.h"
+#include "ledger/cover.h"
 #include "protocol/routes.h"
 
 namespace pledger::fanout {
@@ -19,6 +20,7 @@ class RecentSeals {
   struct Options {
     size_t most_seals = 0;
     size_t most_bytes = 0;
+    bool makes_summaries = false;  // Otherwise they count as not in memory.
   };
   // Gets the requests for seals that exist and are not in memory.
   using ServeOld = std::function<void(const protocol::FeedRange&, Reader)>;
@@ -53,6 +55,10 @@ class RecentSeals {
     net::SharedBytes detail;
     std::string signature;
     net::SharedBytes certificate;  // Or null.
+    ledger::Position end = 0;
+    net::SharedBytes outline;  // Null if the seal has no summary here.
+    ledger::Cover cover;
+    net::SharedBytes summary_head;  // What precedes the outline in a summary of this seal alone.
   };
 
   bool must_wait(const protocol::FeedRange& range) const;
@@ -60,7 +66,11 @@ class RecentSeals {
   void answer_held();
   static void shuffle_in_runs(std::vector<Poll>& polls);
   void expire_held();
+  void summarise_newest(ByteView scan);
+  const Seal& seal_at(ledger::SealNumber number) const;
+  bool is_in_memory(const protocol::FeedRange& range) const;
   net::HttpReply from_memory(const protocol::FeedRange& range) const;
+  net::HttpReply summary_from_memory(const protocol::FeedRange& range) const;
 
   Loop& loop_;
   const Options options_;

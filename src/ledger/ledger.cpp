@@ -405,7 +405,7 @@ std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bo
   SealFiles files = next_seal.close(header, head().outlines, changes, running_sums, state_before);
   state_->advance(header, next_seal.frontier(), changes, next_seal.aborts());
   next_seal = NextSeal(format(), state_->next_start(), files);
-  return Sealed{header, std::move(files)};
+  return Sealed{header, std::move(files), state_->frontier};
 }
 
 void Ledger::raise_format(Format format) { state_->raise_format(format); }
@@ -496,6 +496,8 @@ const SealHeader& Ledger::head() const { return state_->head; }
 SealHash Ledger::head_hash() const {
   return head().number == 0 ? SealHash{state_->id.bytes} : hash_of(head());
 }
+
+const Frontier& Ledger::sealed_frontier() const { return state_->frontier; }
 
 Position Ledger::end() const { return state_->next_seal.end(); }
 

@@ -40,6 +40,7 @@ bool vouches_for(const Seal& seal, const Snapshot& snapshot);
 struct Sealed {
   SealHeader header;
   SealFiles files;
+  Frontier frontier{};  // After it.
 };
 
 // What can be said of an act before its signatures are looked at.
@@ -110,6 +111,7 @@ class Ledger {
   Format format() const;           // Of the records that it takes now.
   const SealHeader& head() const;  // Number 0 before the genesis.
   SealHash head_hash() const;
+  const Frontier& sealed_frontier() const;
   Position end() const;  // Unsealed records included.
   const Fields& sealed_fields() const;
   Checkpoint checkpoint() const;  // As of head().

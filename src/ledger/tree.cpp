@@ -39,12 +39,18 @@ std::optional<Root> root_from_path(const TreeHash& leaf, Position position, cons
 }
 
 void Frontier::append(const TreeHash& leaf) {
+  append(leaf, [](const TreeHash&) {});
+}
+
+void Frontier::append(const TreeHash& leaf, absl::FunctionRef<void(const TreeHash&)> on_node) {
   PLEDGER_CHECK((size + 1) >> kTreeDepth == 0);
   TreeHash node = leaf;
   size_t level = 0;
   for (; is_right_child(size, level); ++level) {
+    on_node(node);
     node = parent_of(std::exchange(left[level], {}), node);
   }
+  on_node(node);
   left[level] = node;
   ++size;
 }

@@ -1,6 +1,8 @@
 // The append-only Merkle tree over all committed records.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "ledger/types.h"
 
 namespace pledger::ledger {
@@ -23,6 +25,8 @@ struct Frontier {
   TreePath left;
 
   void append(const TreeHash& leaf);
+  // `on_node` gets the leaf, and then each node above it that it completes.
+  void append(const TreeHash& leaf, absl::FunctionRef<void(const TreeHash&)> on_node);
   // Leaves the leaves up to there empty for good, which does not change the root.
   void skip_to(uint64_t new_size);
   // For each level, the node that holds the first free position, padded with empty subtrees.

@@ -44,8 +44,8 @@ struct Fetched {
   bool proves_row(ledger::Position position, const ledger::Cover& cover) const;
 };
 
-// All replies of a kind have one size.
-Bytes encode_fetched(Fetch::Kind kind, const Fetched& fetched);
+// All replies of a kind have one size, which depends only on the height of the tree.
+Bytes encode_fetched(Fetch::Kind kind, Fetched fetched);
 Result<Fetched> decode_fetched(ByteView plain);
 
 }  // namespace pledger::protocol

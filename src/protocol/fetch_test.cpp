@@ -22,7 +22,7 @@ TEST(Fetch, RepliesOfAKindHaveOneSize) {
   const crypto::Key key = crypto::random_key();
   const Bytes found = encrypt_fetched(key, Fetch::Kind::row, sample_fetched());
   EXPECT_EQ(encode(open_fetched(key, found).value()), encode(sample_fetched()));
-  EXPECT_EQ(encrypt_fetched(key, Fetch::Kind::row, {}).size(), found.size());
+  EXPECT_EQ(encrypt_fetched(key, Fetch::Kind::row, {.end = 2}).size(), found.size());
   const Fetched path{.siblings = std::vector<ledger::TreeHash>(levels_of(Fetch::Kind::path))};
   EXPECT_EQ(encrypt_fetched(key, Fetch::Kind::path, {}).size(),
             encrypt_fetched(key, Fetch::Kind::path, path).size());

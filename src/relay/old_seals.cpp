@@ -5,6 +5,7 @@
 #include "fanout/seal_replies.h"
 #include "ledger/seal_file.h"
 #include "protocol/feed_signature.h"
+#include "protocol/summary_base.h"
 
 namespace pledger::relay {
 namespace {
@@ -21,18 +22,38 @@ constexpr Duration kLongestPauseInReply = 1500ms;
 constexpr Duration kPatienceForTrickle = 30s;
 constexpr Duration kLongestWithoutProgress = 5s;
 constexpr Duration kWatchGap = 250ms;
+constexpr size_t kMostKeptSummaryBytes = 256 << 20;  // Nearly two weekends.
 
 bool is_genesis(const protocol::FeedRange& range) {
   return range.first == 1 && range.count == 1 && range.part != Part::evidence;
 }
 
+// None unless its header vouches for all of it.
+std::optional<ledger::Summary> checked_summary(const protocol::FeedRange& range, ByteView file,
+                                               const net::Headers& headers) {
+  auto summary = ledger::read_summary(file);
+  const auto base = net::find_header(headers, protocol::kSummaryBaseHeader);
+  if (!summary || summary->first() != range.first || !base ||
+      !protocol::follows_base(*summary, *base)) {
+    return std::nullopt;
+  }
+  return std::move(*summary);
+}
+
+// Only a wallet can tell a recovery's gap from a cover that begins too early.
+bool has_gap(const ledger::Summary& summary) {
+  ledger::Position end = summary.cover.begin;
+  for (const ledger::Outline& outline : summary.outlines) end += outline.hints.size();
+  return end != summary.cover.end;
+}
+
 }  // namespace
 
 void OldSeals::get(const protocol::FeedRange& range, fanout::Reader reader) {
-  const bool is_new = !fetches_.contains(range) && !genesis_.contains(range);
+  const bool is_new = !fetches_.contains(range) && !kept_.contains(range);
   if (!pacer_.has_room_for(kOlder) || (is_new && fetches_.size() >= kMostFetches))
     return reader.respond(pacer_.busy_reply());
-  if (const auto kept = genesis_.find(range); kept != genesis_.end())
+  if (const auto kept = kept_.find(range); kept != kept_.end())
     return pacer_.send(kOlder, kept->second, std::move(reader));
   Fetch& fetch = fetches_[range];
   fetch.readers.push_back(std::move(reader));
@@ -69,6 +90,16 @@ bool OldSeals::on_reply(Fetch& fetch, net::HttpResponse& reply) {
   }
   auto files = scans ? scans->files : protocol::split_feed_files(reply.body);
   if (!files || files->empty() || files->size() > range.count) return false;
+  fetch.seals = scans ? scans->last.number + 1 - range.first : files->size();
+  fetch.is_worth_keeping = is_genesis(range);
+  if (range.is_summary) {
+    const auto summary = checked_summary(range, files->front(), reply.headers);
+    if (!summary) return false;
+    // One that is cut far short would make every later reader ask again for the rest.
+    fetch.is_worth_keeping =
+        !has_gap(*summary) &&
+        (2 * fetch.seals >= range.count || reply.body.size() > protocol::kMaxFeedBytes / 4);
+  }
   fetch.canvass->stop();
   fetch.reply = std::move(reply);
   fetch.files = std::move(*files);
@@ -76,7 +107,7 @@ bool OldSeals::on_reply(Fetch& fetch, net::HttpResponse& reply) {
   if (!scans && !is_genesis(range)) {
     ports_.loop.post(fetch.lifetime.guard([this, &fetch] { finish(fetch); }));
   } else if (!scans || !count(fetch, *scans)) {
-    ask_second_word(fetch, range.first + fetch.files.size() - 1);
+    ask_second_word(fetch, range.first + fetch.seals - 1);
   }
   return true;
 }
@@ -129,13 +160,28 @@ void OldSeals::give_up(Fetch& fetch) {
 
 void OldSeals::finish(Fetch& fetch) {
   const protocol::FeedRange range = fetch.range;
-  const bool is_complete = fetch.files.size() == range.count;
+  const bool is_complete = fetch.seals == range.count;
   const auto signature = net::find_header(fetch.reply.headers, protocol::kFeedSignatureHeader);
   const net::HttpReply reply = fanout::seals_reply(
       {net::share(std::move(fetch.reply.body))}, is_complete, std::string(signature.value_or("")));
-  if (is_genesis(range)) genesis_[range] = reply;
+  if (fetch.is_worth_keeping) keep(range, reply);
   for (fanout::Reader& reader : fetch.readers) pacer_.send(kOlder, reply, std::move(reader));
   fetches_.erase(range);
+}
+
+void OldSeals::keep(const protocol::FeedRange& range, const net::HttpReply& reply) {
+  kept_[range] = reply;
+  if (!range.is_summary) return;
+  kept_summaries_.push_back(range);
+  kept_summary_bytes_ += net::body_size(reply);
+  for (; kept_summary_bytes_ > kMostKeptSummaryBytes; kept_summaries_.pop_front())
+    kept_summary_bytes_ -= net::body_size(kept_.extract(kept_summaries_.front()).mapped());
+}
+
+void OldSeals::forget_kept() {
+  kept_.clear();
+  kept_summaries_.clear();
+  kept_summary_bytes_ = 0;
 }
 
 }  // namespace pledger::relay

@@ -7,7 +7,8 @@
 namespace pledger::relay {
 
 // Fetches the ranges that the relay does not hold, a bounded number at once, and each once for all
-// who are waiting for it. It keeps the genesis, which every new store reads.
+// who are waiting for it. It keeps the genesis, which every new store reads, and the summaries that
+// it has passed on lately, which every light wallet reads that was off for as long.
 //
 // Validators keep few old certificates, so most ranges end without one, and a wallet holds such
 // seals until a later one covers them. A second validator's word keeps one from wasting its time.
@@ -16,8 +17,8 @@ class OldSeals {
   OldSeals(const FeedPorts& ports, fanout::ReplyPacer& pacer) : ports_(ports), pacer_(pacer) {}
 
   void get(const protocol::FeedRange& range, fanout::Reader reader);
-  // Call it when the validator that signed the kept genesis may have been removed.
-  void forget_genesis() { genesis_.clear(); }
+  // Call it when a validator that signed a kept reply may have been removed.
+  void forget_kept();
   // Call it after a recovery, which may have left out the seals that are coming.
   void give_up_all();
 
@@ -31,6 +32,8 @@ class OldSeals {
     std::map<ValidatorId, ledger::SealHeader> words;  // On the reply's last seal.
     net::HttpResponse reply;
     std::vector<ByteView> files;  // In `reply`.
+    uint64_t seals = 0;
+    bool is_worth_keeping = false;
     Lifetime lifetime;
   };
 
@@ -41,11 +44,14 @@ class OldSeals {
   void keep_watch(Fetch& fetch);
   void give_up(Fetch& fetch);
   void finish(Fetch& fetch);
+  void keep(const protocol::FeedRange& range, const net::HttpReply& reply);
 
   const FeedPorts ports_;
   fanout::ReplyPacer& pacer_;
   std::map<protocol::FeedRange, Fetch> fetches_;
-  std::map<protocol::FeedRange, net::HttpReply> genesis_;
+  std::map<protocol::FeedRange, net::HttpReply> kept_;
+  std::deque<protocol::FeedRange> kept_summaries_;  // In the order of their coming.
+  size_t kept_summary_bytes_ = 0;
 };
 
 }  // namespace pledger::relay

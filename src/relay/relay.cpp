@@ -9,7 +9,8 @@ constexpr unsigned kTooMany = 429;
 // So that a member that asks again at once still costs little.
 constexpr Duration kPauseBeforeRefusal = std::chrono::milliseconds(250);
 // At the peak this is over a minute, which covers a wallet's restart.
-constexpr fanout::RecentSeals::Options kInMemory{.most_seals = 1024, .most_bytes = 256 << 20};
+constexpr fanout::RecentSeals::Options kInMemory{
+    .most_seals = 1024, .most_bytes = 256 << 20, .makes_summaries = true};
 
 // A seal then reaches the last wallet in two thirds of the time until the next, and a third of the
 // rate is left for wallets that are catching up.
@@ -156,7 +157,7 @@ void Relay::handle_operator(const net::HttpRequest& request, Callback<net::HttpR
 // the change late, its seals may be from founders on disks from before it.
 void Relay::on_new_validators(const ledger::SharedSet& validators) {
   const ledger::SharedSet before = std::exchange(signers_, validators);
-  old_seals_.forget_genesis();
+  old_seals_.forget_kept();
   if (validators->epoch() > before->epoch()) old_seals_.give_up_all();
   if (mirror_.has_started()) mirror_.start_again();
   ports_.on_new_validators(validators);

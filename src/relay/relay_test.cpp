@@ -117,6 +117,22 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
     EXPECT_EQ(fetch(range).body, expected) << protocol::feed_path(range);
   }
 
+  void expect_true_summary(ledger::SealNumber first, uint32_t count, ledger::SealNumber last) {
+    const protocol::FeedRange range{
+        .first = first, .count = count, .with_certificate = true, .is_summary = true};
+    const net::HttpResponse response = fetch(range);
+    const auto reply = protocol::read_scan_reply(range, response.body).value();
+    EXPECT_EQ(ledger::read_summary(reply.files.front()).value(), feed.summary_of(first, last));
+    EXPECT_TRUE(reply.certificate);
+  }
+
+  size_t summaries_asked() const {
+    size_t count = 0;
+    for (const auto& [path, times] : asked)
+      count += path.find("summary") != std::string::npos ? times : 0;
+    return count;
+  }
+
   static void redate(ledger::SealFiles& files) {
     ledger::SealHeader header = ledger::read_header(files.front()).value();
     ++header.unix_time_ms;
@@ -136,6 +152,42 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
   size_t members = 0;
   std::optional<Relay> relay;
 };
+
+TEST_F(RelayCoreTest, ItMakesTheNewestSummariesItselfAndEndsThemAtACertificate) {
+  feed.certifies_every = 4;
+  start();
+  for (size_t rows = 0; rows < 11; ++rows) feed.close_seal(rows % 4);
+  loop.run_for(2s);
+  expect_true_summary(4, 1, 4);
+  expect_true_summary(2, 9, 8);
+  expect_true_summary(3, 64, 12);
+  EXPECT_EQ(summaries_asked(), 0);
+
+  const protocol::FeedRange uncertified{
+      .first = 5, .count = 2, .with_certificate = true, .is_summary = true};
+  EXPECT_TRUE(signed_scans_in(*ledger::ValidatorSet::of_founders(feed.charter), uncertified,
+                              fetch(uncertified)));
+}
+
+TEST_F(RelayCoreTest, ItFetchesAnOldSummaryOnceAndNeverKeepsAnAlteredOne) {
+  for (size_t rows = 0; rows < 60; ++rows) feed.close_seal(1 + rows % 3);
+  start();
+  const std::array<std::function<void(ledger::Summary&)>, 4> lies{
+      [](auto& summary) { summary.outlines[1].hints[0].bytes[0] ^= 1; },
+      [](auto& summary) { summary.outlines[1].hints.pop_back(); },
+      [](auto& summary) { summary.outlines.erase(summary.outlines.begin()); },
+      [](auto& summary) { summary.cover.nodes[0].bytes[0] ^= 1; }};
+  for (ledger::SealNumber first = 1; const auto& lie : lies) {
+    feed.alter_summary = [&](uint32_t id, ledger::Summary& summary) {
+      if (id > 0) lie(summary);
+    };
+    first += 8;
+    expect_true_summary(first, 8, first + 7);
+    const size_t before = summaries_asked();
+    expect_true_summary(first, 8, first + 7);
+    EXPECT_EQ(summaries_asked(), before);
+  }
+}
 
 TEST_F(RelayCoreTest, ItNamesAValidatorWhoseListItCannotReadOnceAndGoesOn) {
   const testing::CapturedLog log;

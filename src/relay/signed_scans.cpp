@@ -19,7 +19,8 @@ std::optional<SignedScans> signed_scans_in(const ledger::ValidatorSet& validator
         .has_value();
   };
   const auto& certificate = scans->certificate;
-  if (!signer || !(range.is_header_only || std::ranges::all_of(scans->files, is_whole)) ||
+  if (!signer ||
+      !(range.is_header_only || range.is_summary || std::ranges::all_of(scans->files, is_whole)) ||
       (certificate && !check_past_certificate(validators, *certificate))) {
     return std::nullopt;
   }

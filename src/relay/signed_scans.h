@@ -13,6 +13,7 @@ struct SignedScans : protocol::ScanReply {
 };
 
 // None unless the files are whole, a present validator has signed them, and any certificate holds.
+// Of a summary it checks only the header.
 std::optional<SignedScans> signed_scans_in(const ledger::ValidatorSet& validators,
                                            const protocol::FeedRange& range,
                                            const net::HttpResponse& reply);

@@ -8,6 +8,7 @@
 #include "ledger/sample_recovery.h"
 #include "net/address.h"
 #include "protocol/feed_signature.h"
+#include "protocol/summary_base.h"
 
 namespace pledger::relay {
 
@@ -24,8 +25,10 @@ class TestValidators {
   }
 
   // Returns its number.
-  ledger::SealNumber close_seal() {
+  ledger::SealNumber close_seal(size_t rows = 0) {
     const std::scoped_lock lock(mutex_);
+    for (; rows > 0; --rows)
+      chain_->submit(ledger::sample::transaction(chain_->ledger.end(), chain_->anchor()));
     chain_->seals.push_back(chain_->ledger.seal({chain_->seals.size(), term_}, 1, true).value());
     return chain_->seals.size();
   }
@@ -41,6 +44,18 @@ class TestValidators {
   ledger::SealFiles files_of(ledger::SealNumber seal) const {
     const std::scoped_lock lock(mutex_);
     return chain_->seals.at(seal - 1).files;
+  }
+
+  // Not while another thread closes a seal.
+  ledger::Summary summary_of(ledger::SealNumber first, ledger::SealNumber last) const {
+    const auto single = [&](ledger::SealNumber number) {
+      const auto& [header, files, frontier] = chain_->seals.at(number - 1);
+      return ledger::summary_of(header, read_packed_scan(header, files.front(), nullptr).value(),
+                                chain_->seals.at(number - 2).header.end);
+    };
+    ledger::Summary summary = single(first);
+    while (summary.header.number < last) summary.append(single(summary.header.number + 1));
+    return summary;
   }
 
   // The founders' set, after an update that takes the vote from the last of them.
@@ -80,6 +95,7 @@ class TestValidators {
     const auto range = protocol::parse_feed_path(path);
     if (!range) return std::nullopt;
     if (range->first > last) return net::HttpReply{204};
+    if (range->is_summary) return summary_reply(id, *range);
     Bytes body;
     ledger::SealHeader header;
     Bytes certificate;
@@ -98,8 +114,26 @@ class TestValidators {
   ledger::Charter charter{.name = "test", .verifiers = 1};
   ledger::SealNumber certifies_every = 1;  // And the newest.
   ledger::SharedSet certifiers;            // Null for the founders.
+  std::function<void(uint32_t id, ledger::Summary&)> alter_summary;
 
  private:
+  net::HttpReply summary_reply(uint32_t id, const protocol::FeedRange& range) const {
+    const ledger::SealNumber last = std::min(range.first + range.count - 1, chain_->seals.size());
+    ledger::Summary summary = summary_of(range.first, last);
+    if (alter_summary) alter_summary(id, summary);
+    Bytes body;
+    protocol::append_feed_file(body, encode_summary(summary));
+    if (range.with_certificate) protocol::append_feed_file(body, certify(last, summary.header));
+    net::HttpReply reply =
+        fanout::seals_reply({net::share(std::move(body))}, false,
+                            protocol::sign_feed(id, signers_[id], summary.header));
+    const ledger::Sealed& before = chain_->seals.at(range.first - 2);
+    reply.headers.emplace_back(
+        protocol::kSummaryBaseHeader,
+        protocol::write_summary_base(before.header.outlines, cover_of(before.frontier)));
+    return reply;
+  }
+
   // It names `claimed`, but the signatures are of the true seal.
   Bytes certify(ledger::SealNumber seal, const ledger::SealHeader& claimed) const {
     const ledger::SharedSet set =

@@ -137,15 +137,25 @@ Result<ledger::SealHeader> Archive::header(SealNumber number) const {
 }
 
 // A mended copy comes first, since the bytes in place are then wrong.
-Result<ledger::SealHeader> Archive::unchecked_header(SealNumber number) const {
+Result<Bytes> Archive::read_unchecked(SealNumber number, ledger::Part part, uint64_t offset,
+                                      size_t size) const {
   if (number == 0 || number > last_written() ||
       disk_.open(numbered_name(kRepairPrefix, number), Open::read)) {
-    return header(number);
+    return read(number, part).map([&](const Bytes& file) { return slice_of(file, offset, size); });
   }
   const auto place = locate(number);
   PLEDGER_TRY(place);
-  const uint32_t size = std::min(place->slot.sizes[index_of(ledger::Part::scan)], kMostHeaderBytes);
-  return read_range(disk_, numbered_name(kSealsPrefix, place->segment), place->slot.offset, size)
+  const SealSlot& slot = place->slot;
+  const uint64_t whole = slot.sizes[index_of(part)];
+  offset = std::min(offset, whole);
+  return read_range(
+      disk_, numbered_name(kSealsPrefix, place->segment),
+      std::accumulate(&slot.sizes[0], &slot.sizes[index_of(part)], slot.offset + offset),
+      std::min(size, whole - offset));
+}
+
+Result<ledger::SealHeader> Archive::unchecked_header(SealNumber number) const {
+  return read_unchecked(number, ledger::Part::scan, 0, kMostHeaderBytes)
       .and_then(ledger::read_header);
 }
 

@@ -26,6 +26,9 @@ class Archive {
   // peer's copy.
   Result<Bytes> read(ledger::SealNumber number, ledger::Part part) const;
   Result<ledger::SealFiles> read(ledger::SealNumber number) const;
+  // Some bytes of a file, or fewer where it ends, with no checksum compared.
+  Result<Bytes> read_unchecked(ledger::SealNumber number, ledger::Part part, uint64_t offset,
+                               size_t size) const;
   Result<ledger::SealHeader> header(ledger::SealNumber number) const;
   Result<uint64_t> bytes_of(ledger::SealNumber number) const;  // Of its three files.
   // The headers that end at `last`, as far back as they can be read and link up. It reads nothing

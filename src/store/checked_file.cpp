@@ -65,6 +65,11 @@ tl::unexpected<Error> damaged(const std::string& what) {
 
 bool is_lost(const Error& error) { return error.code == kDamaged || error.code == kNotFound; }
 
+Bytes slice_of(ByteView whole, uint64_t offset, size_t size) {
+  const ByteView rest = whole.subspan(std::min(offset, whole.size()));
+  return to_bytes(rest.first(std::min(size, rest.size())));
+}
+
 Result<Bytes> read_whole(FileSystem& disk, const std::string& name) {
   const auto file = disk.open(name, Open::read);
   PLEDGER_TRY(file);

@@ -26,6 +26,9 @@ tl::unexpected<Error> damaged(const std::string& what);
 // Whether the error is that stored bytes are missing or wrong, not that they are out of reach.
 bool is_lost(const Error& error);
 
+// Fewer bytes where `whole` ends.
+Bytes slice_of(ByteView whole, uint64_t offset, size_t size);
+
 Result<Bytes> read_whole(FileSystem& disk, const std::string& name);
 Result<Bytes> read_range(FileSystem& disk, const std::string& name, uint64_t offset, size_t size);
 // Atomic and durable.

@@ -32,6 +32,10 @@ inline constexpr const char* kShardPrefix = "shard-";
 inline constexpr const char* kShardDraftPrefix = "draft-shard-";
 inline constexpr const char* kCertificatesPrefix = "certificates-";
 inline constexpr const char* kAttestersPrefix = "attesters-";
+inline constexpr const char* kCacheStartPrefix = "cache-start-";
+inline constexpr const char* kCacheSealsPrefix = "cache-seals-";
+inline constexpr const char* kCacheSummariesPrefix = "cache-summaries-";
+inline constexpr const char* kCacheRowsPrefix = "cache-rows-";
 
 // No count comes near the first digit, so a zero there tells a number from a date and time.
 inline constexpr size_t kNumberDigits = 12;
@@ -41,10 +45,24 @@ inline bool is_stores_name(std::string_view name) {
   constexpr std::array kNames{kIdentityName, kCheckpointName, kSuspectRunsName,
                               kSnapshotName, kAddressName,    kCertificateName,
                               kRivalsName,   kEpochName,      kBadProofName};
-  constexpr std::array kPrefixes{
-      kLogPrefix,   kNewestLogPrefix,  kSetAsidePrefix,     kSparePrefix,          kSealsPrefix,
-      kIndexPrefix, kRepairPrefix,     kRunPrefix,          kKeptCheckpointPrefix, kSegmentPrefix,
-      kShardPrefix, kShardDraftPrefix, kCertificatesPrefix, kAttestersPrefix};
+  constexpr std::array kPrefixes{kLogPrefix,
+                                 kNewestLogPrefix,
+                                 kSetAsidePrefix,
+                                 kSparePrefix,
+                                 kSealsPrefix,
+                                 kIndexPrefix,
+                                 kRepairPrefix,
+                                 kRunPrefix,
+                                 kKeptCheckpointPrefix,
+                                 kSegmentPrefix,
+                                 kShardPrefix,
+                                 kShardDraftPrefix,
+                                 kCertificatesPrefix,
+                                 kAttestersPrefix,
+                                 kCacheStartPrefix,
+                                 kCacheSealsPrefix,
+                                 kCacheSummariesPrefix,
+                                 kCacheRowsPrefix};
   if (std::ranges::find(kNames, name) != kNames.end()) return true;
   return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) {
     if (!name.starts_with(prefix)) return false;

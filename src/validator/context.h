@@ -47,7 +47,8 @@ struct Context {
   const crypto::Signer signer;
   PairKeys pair_keys;
   Metrics metrics;
-  std::optional<ledger::GovernorsHash> governors;  // Of its newest certificate.
+  std::atomic<ledger::SealNumber> uncached_through = 0;  // The cache of rows needs none of these.
+  std::optional<ledger::GovernorsHash> governors;        // Of its newest certificate.
 
  private:
   void take_keys();

@@ -55,6 +55,10 @@ class Metrics {
   prometheus::Counter& snapshots_fetched;
   prometheus::Counter& bad_messages;
   prometheus::Counter& restarts;
+  prometheus::Counter& fetches;
+  prometheus::Counter& fetches_missed;
+  prometheus::Gauge& cache_first_position;
+  prometheus::Gauge& cache_end_position;
   prometheus::Gauge& pace_seconds;
   prometheus::Gauge& pending_records;
   prometheus::Gauge& body_bytes;

@@ -121,7 +121,7 @@ struct Node::Parts {
   FeedServer feed;
   SetGossip gossip{context};
   EpochWatch epoch_watch{context, supervisor};
-  Calls calls{context, supervisor};
+  Calls calls{context, supervisor, feed};
   Supervisor supervisor;  // Last, since it starts at once.
   bool has_met_later_release = false;
 };

@@ -51,7 +51,10 @@ Replica::Replica(Context& context, Voter& voter, Storage storage, FeedServer& fe
            .awaits_handover = std::bind_front(&Certifier::awaits_handover, &commits_.certifier)},
           std::bind_front(&Sealing::record_is_due, &commits_.sealing)),
       ticker_(context.threads.loop, [this] { tick(); }) {
-  feed_.reset(storage.archive(), storage.certificates);
+  const ledger::Ledger& ledger = storage.ledger->ledger();  // Replay has not begun to use it.
+  feed_.reset(
+      storage.archive(), storage.certificates,
+      {head().seal.number, head().seal_hash, head().seal.outlines, ledger.sealed_frontier()});
   voter.set_listener(Voter::Listener{
       .body_held =
           [this](const BodyId& id) { commits_.body_held(id, batches_.bodies.records_of(id)); },
@@ -149,6 +152,7 @@ void Replica::progressed(Result<Progress> progress) {
   if (!progress) return fault(progress.error());
   if (has_ended_) return;
   context_.adopt(head().validators->set);
+  if (!progress->seals.empty()) feed_.cache(progress->seals, head().coded.through);
   old_seals_.progressed();
   repairs_.progressed(*progress);
   // Before any answer is released, since a fetched seal voids some of those that wait.

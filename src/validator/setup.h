@@ -17,6 +17,7 @@ struct Secrets {
 // How much stays whole, and the pace of the work on the rest.
 struct HistoryPolicy {
   store::HistorySizes sizes = store::HistorySizes::keeping_whole(store::kWholeHistoryMib);
+  uint64_t cached_rows = 0;  // Their seals stay whole for light wallets, even once they are coded.
   double share_of_core = 0.25;              // For coding and rebuilding.
   uint64_t rebuild_bytes_per_s = 64 << 20;  // Of peers' shards.
   uint64_t scrub_bytes_per_s = 8 << 20;     // Of shards, and as much again of whole seals.

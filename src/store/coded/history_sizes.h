@@ -7,6 +7,8 @@
 namespace pledger::store {
 
 inline constexpr uint64_t kWholeHistoryMib = 1024;
+// Light wallets draw no decoy that is older, so the fetch of an older row would stand out.
+inline constexpr uint64_t kMostCachedRows = 1 << 26;
 
 // How much history stays whole, and how the rest is cut. Each segment records what was used for
 // it, so validators may differ in these: the leader's count.

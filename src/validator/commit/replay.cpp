@@ -168,7 +168,7 @@ class Replay::Runner {
     progress_.absorbed = progress_.closed_seal = true;
     progress_.certificate = std::move(fetched.certificate);
     progress_.marks.push_back({{fetched.seal.header.closed_at.index}});
-    return keep({fetched.seal.header, std::move(fetched.files)});
+    return keep({fetched.seal.header, std::move(fetched.files), ledger_.sealed_frontier()});
   }
 
   void judge(CommittedBody& committed, uint64_t unix_time_ms) {

@@ -2,6 +2,7 @@
 
 #include "fanout/seal_replies.h"
 #include "protocol/feed_signature.h"
+#include "protocol/summary_base.h"
 
 namespace pledger::validator {
 namespace {
@@ -61,6 +62,7 @@ FeedServer::FeedServer(Context& context, ReadSeals read_elsewhere)
     : context_(context),
       loop_(context.threads.feed_loop),
       read_elsewhere_(std::move(read_elsewhere)),
+      cache_(context, [this] { fetches_.read_held(); }),
       pacer_(loop_, {}),
       recent_(loop_, kInMemory, pacer_,
               [this](const protocol::FeedRange& range, fanout::Reader reader) {
@@ -68,8 +70,10 @@ FeedServer::FeedServer(Context& context, ReadSeals read_elsewhere)
               }) {}
 
 void FeedServer::reset(std::shared_ptr<const store::Archive> archive,
-                       std::shared_ptr<const store::CertificateStore> certificates) {
-  loop_.post([this, archive = std::move(archive), certificates = std::move(certificates)] {
+                       std::shared_ptr<const store::CertificateStore> certificates,
+                       const store::SealedTree& head) {
+  loop_.post([this, archive = std::move(archive), certificates = std::move(certificates), head] {
+    cache_.reset(archive, head);
     archive_ = archive;
     certificates_ = certificates;
     recent_.set_state(Serving::closed);
@@ -103,6 +107,16 @@ void FeedServer::publish(const ledger::Certificate& certificate, std::vector<Sha
   });
 }
 
+void FeedServer::cache(std::vector<SharedSealed> seals, ledger::SealNumber coded_through) {
+  loop_.post(std::bind_front(&CacheKeeper::add, &cache_, std::move(seals), coded_through));
+}
+
+void FeedServer::fetch(const protocol::Fetch& call, Instant arrived, Fetches::Done done) {
+  loop_.post([=, this, done = std::move(done)]() mutable {
+    fetches_.fetch(call, arrived, std::move(done));
+  });
+}
+
 bool FeedServer::has_readers() const { return context_.now() < read_until_.load(); }
 
 void FeedServer::get(const protocol::FeedRange& range, HttpRespond respond) {
@@ -128,16 +142,46 @@ std::string FeedServer::sign(const ledger::SealHeader& header) const {
 void FeedServer::serve_from_archive(Request request) {
   if (*busy_bytes_ > kMaxBusyBytes) return request.respond(too_many_readers());
   *busy_bytes_ += kBytesOfWaitingRead;
-  context_.threads.readers.run(
-      [this, archive = archive_, last = recent_.last(), request = std::move(request)]() mutable {
-        *busy_bytes_ -= kBytesOfWaitingRead;
-        if (*busy_bytes_ > kMaxBusyBytes) return request.respond(too_many_readers());
-        const size_t count = std::min<size_t>(request.range.count, last - request.range.first + 1);
-        Read read;
-        read.add_whole(*archive, request.range, count)
-            ? respond(std::move(request), std::move(read))
-            : serve_rest(std::move(request), std::move(read), count);
-      });
+  context_.threads.readers.run([this, archive = archive_, cache = cache_.view(),
+                                last = recent_.last(), request = std::move(request)]() mutable {
+    *busy_bytes_ -= kBytesOfWaitingRead;
+    if (*busy_bytes_ > kMaxBusyBytes) return request.respond(too_many_readers());
+    const size_t count = std::min<size_t>(request.range.count, last - request.range.first + 1);
+    if (request.range.is_summary) {
+      return request.respond(summary_reply(request, *cache, request.range.first + count - 1)
+                                 .value_or(fanout::ask_another("that summary is not here")));
+    }
+    Read read;
+    read.add_whole(*archive, request.range, count)
+        ? respond(std::move(request), std::move(read))
+        : serve_rest(std::move(request), std::move(read), count);
+  });
+}
+
+Result<net::HttpReply> FeedServer::summary_reply(const Request& request,
+                                                 const store::CacheView& cache,
+                                                 ledger::SealNumber last) const {
+  const protocol::FeedRange& range = request.range;
+  auto singles = cache.summaries(range.first, last, protocol::kMaxFeedBytes);
+  PLEDGER_TRY(singles);
+  const auto base = cache.base_of(range.first);
+  PLEDGER_TRY(base);
+  std::optional<ledger::Certificate> certificate;
+  if (range.with_certificate)
+    certificate = request.certificates->newest_within(range.first, singles->back().header.number);
+  if (certificate) singles->resize(certificate->seal.number + 1 - range.first);
+
+  ledger::Summary summary = std::move(singles->front());
+  for (ledger::Summary& next : std::span(*singles).subspan(1)) summary.append(std::move(next));
+  Bytes body;
+  protocol::append_feed_file(body, encode_summary(summary));
+  if (range.with_certificate)
+    protocol::append_feed_file(body, certificate ? encode_certificate(*certificate) : Bytes{});
+  net::HttpReply reply = fanout::seals_reply({share_counted(std::move(body), busy_bytes_)},
+                                             singles->size() == range.count, sign(summary.header));
+  reply.headers.emplace_back(protocol::kSummaryBaseHeader,
+                             protocol::write_summary_base(base->first, base->second));
+  return reply;
 }
 
 void FeedServer::serve_rest(Request request, Read read, size_t count) {

@@ -5,6 +5,7 @@
 #include "fanout/recent_seals.h"
 #include "store/certificate_store.h"
 #include "validator/commit/replay.h"
+#include "validator/feed/fetches.h"
 #include "validator/history/seal_reader.h"
 
 namespace pledger::validator {
@@ -12,7 +13,7 @@ namespace pledger::validator {
 using HttpRespond = Callback<net::HttpReply>;
 
 // Serves certified seals from a loop of its own: recent ones from memory, the rest from the
-// archive. Every method may be called from any thread.
+// archive, and summaries and single rows by the cache. Every method may be called from any thread.
 class FeedServer {
  public:
   enum class State {
@@ -27,7 +28,8 @@ class FeedServer {
 
   // Starts afresh, closed and with no seals.
   void reset(std::shared_ptr<const store::Archive> archive,
-             std::shared_ptr<const store::CertificateStore> certificates);
+             std::shared_ptr<const store::CertificateStore> certificates,
+             const store::SealedTree& head);
   void cut_off();  // Unless it is closed.
   void set_state(State state);
   // How many updates of the validators' set the ledger has.
@@ -35,9 +37,13 @@ class FeedServer {
   uint64_t updates() const { return updates_; }
   // Serves up to that certificate's seal. `seals` end there, and spare a read of the archive.
   void publish(const ledger::Certificate& certificate, std::vector<SharedSealed> seals);
+  // Takes each seal as soon as it is made, since a row proves itself to whoever has the
+  // certificate.
+  void cache(std::vector<SharedSealed> seals, ledger::SealNumber coded_through);
   bool has_readers() const;  // Of the newest seals, lately. For the node's loop.
 
   void get(const protocol::FeedRange& range, HttpRespond respond);
+  void fetch(const protocol::Fetch& call, Instant arrived, Fetches::Done done);
   // The reply at protocol::kNewestSealPath.
   void get_newest(HttpRespond respond);
 
@@ -52,6 +58,8 @@ class FeedServer {
 
   std::string sign(const ledger::SealHeader& header) const;
   void serve_from_archive(Request request);
+  Result<net::HttpReply> summary_reply(const Request& request, const store::CacheView& cache,
+                                       ledger::SealNumber last) const;
   void serve_rest(Request request, Read read, size_t count);
   void respond(Request request, Read read);
 
@@ -62,6 +70,8 @@ class FeedServer {
   std::shared_ptr<const store::CertificateStore> certificates_;
   std::atomic<Instant> read_until_ = Instant::min();
   std::atomic<uint64_t> updates_ = 0;
+  CacheKeeper cache_;
+  Fetches fetches_{context_, cache_};
   fanout::ReplyPacer pacer_;
   fanout::RecentSeals recent_;
   // The bytes of replies from the archive that are being read or sent.

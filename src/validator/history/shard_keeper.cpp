@@ -253,8 +253,8 @@ void ShardKeeper::rebuild(std::vector<store::Chunk> chunks) {
 // Only what a seal records may go, and not what this validator has yet to code.
 ledger::SealNumber ShardKeeper::droppable_through() const {
   const auto codable = inventory_.oldest_codable();
-  return std::min(codable ? codable->first - 1 : inventory_.checked().through,
-                  stored_->unneeded_through());
+  return std::min({codable ? codable->first - 1 : inventory_.checked().through,
+                   stored_->unneeded_through(), context_.uncached_through.load()});
 }
 
 void ShardKeeper::drop_whole_seals() {

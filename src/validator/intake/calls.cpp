@@ -99,7 +99,11 @@ void Calls::serve(const net::HttpRequest& request, HttpRespond respond) {
         marked_as_fault(net::error_reply(400, opened.error().code, opened.error().message)));
   }
   if (const auto* fetch = opened->call ? std::get_if<protocol::Fetch>(&*opened->call) : nullptr) {
-    return respond({200, {}, {net::share(encrypt_fetched(opened->reply_key, fetch->kind, {}))}});
+    return feed_.fetch(*fetch, context_.now(),
+                       [key = opened->reply_key, kind = fetch->kind,
+                        respond = std::move(respond)](const protocol::Fetched& fetched) mutable {
+                         respond({200, {}, {net::share(encrypt_fetched(key, kind, fetched))}});
+                       });
   }
   context_.threads.loop.post(
       [this, call = check_shape(ledger, std::move(opened->call)), key = opened->reply_key,

@@ -8,8 +8,8 @@ namespace pledger::validator {
 // A validator's end of wallets' calls.
 class Calls {
  public:
-  Calls(Context& context, const Supervisor& supervisor)
-      : context_(context), supervisor_(supervisor) {}
+  Calls(Context& context, const Supervisor& supervisor, FeedServer& feed)
+      : context_(context), supervisor_(supervisor), feed_(feed) {}
 
   // Opens the envelope and checks its shape on the caller's thread, so that the thread that votes
   // spends nothing on them, and encrypts the reply.
@@ -24,6 +24,7 @@ class Calls {
 
   Context& context_;
   const Supervisor& supervisor_;
+  FeedServer& feed_;
   Duration usual_wait_{};
   Instant last_judged_;
   protocol::ValidatorPace pace_;

@@ -27,6 +27,9 @@ config::Settings settings_of(Config& config) {
       {"whole_history_mib", &config.whole_history_mib,
        "Among 7 or more validators, seals older than so many MiB are coded. Keep it the same on "
        "all."},
+      {"cached_rows", &config.cached_rows,
+       "How many of the newest rows stay on the disk for light wallets after they are coded. Each "
+       "takes 3.4 kB, and more than the default is of no use."},
   };
 }
 

@@ -71,6 +71,7 @@ void plan_cores(const Config& config, Member& member) {
 void plan_storage(const Config& config, Member& member) {
   Policy& policy = member.setup.policy;
   policy.history.sizes = store::HistorySizes::keeping_whole(config.whole_history_mib);
+  policy.history.cached_rows = config.cached_rows;
   // The archive drops whole files, so they are no larger than a segment.
   policy.sizes.segment_bytes = policy.history.sizes.segment_bytes;
   policy.sizes.nullifiers.filter_budget_bytes = config.filter_memory_mib << 20;

@@ -36,14 +36,14 @@ struct RealThreads {
         archive("archive", 1, verifiers_priority(member)) {}
 
   Threads ports() {
-    return {loop, feed_loop, helpers, verifiers, log, replay, seals, archive, readers};
+    return {loop, feed_loop, helpers, verifiers, log, replay, seals, archive, readers, rows};
   }
 
   void stop() {
     loop.stop();
     feed_loop.stop();
     for (net::WorkerPool* pool :
-         {&helpers, &verifiers, &readers, &log, &seals, &archive, &replay}) {
+         {&helpers, &verifiers, &readers, &rows, &log, &seals, &archive, &replay}) {
       pool->stop();
     }
   }
@@ -53,7 +53,8 @@ struct RealThreads {
   net::WorkerPool helpers;
   net::WorkerPool verifiers;
   net::WorkerPool readers;
-  net::WorkerPool archive;  // No commit waits for it, and a merge is long.
+  net::WorkerPool archive;          // No commit waits for it, and a merge is long.
+  net::WorkerPool rows{"rows", 4};  // They mostly wait for the disk.
   net::WorkerPool log{"log", 1};
   net::WorkerPool replay{"replay", 1};
   net::WorkerPool seals{"seals", 1};

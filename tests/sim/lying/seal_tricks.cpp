@@ -59,7 +59,7 @@ void ForgeSeals::offer(ValidatorId to, ledger::SealNumber number) {
     const ledger::SealFiles files = encode_seal(*seal);
     forged_[number] = {seal->header, files};
   }
-  const auto& [header, files] = forged_[number];
+  const auto& [header, files, frontier] = forged_[number];
   const ledger::Certificate certificate = certificate_of(header);
   liar().say(to, validator::SealCopies{number, {files}, number + dice().any_of({0, 1000}), true});
   liar().say(to, validator::ChainCopy{{certificate, {header}}});
