@@ -1124,6 +1124,17 @@ paths:
                 required: [folder]
                 properties: {folder: {type: string}}
         default: *error
+  /v1/backups/file:
+    get:
+      operationId: downloadBackup
+      x-role: administer
+      summary: A fresh backup of the store, which only the seed opens.
+      responses:
+        "200":
+          description: The file `wallet.db`.
+          content:
+            application/octet-stream: {schema: {}}
+        default: *error
   /v1/governance:
     get:
       operationId: showGovernance
@@ -1872,6 +1883,7 @@ components:
                 properties: {name: {type: string}, test: {type: boolean}}
               release: {type: string, description: "The wallet's, such as 0.5.0."}
               restored: {type: boolean, description: A restore awaits confirmation.}
+              hosted: {type: boolean, description: A host runs this wallet.}
               recovered: {type: boolean, description: The losses of a recovery await confirmation.}
               feed: {enum: [full, light], description: What the wallet is reading just now.}
               behind:

@@ -2,7 +2,7 @@ install(TARGETS pledger-lab DESTINATION bin COMPONENT lab)
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME production)
 install(TARGETS pledger DESTINATION bin)
-install(FILES pledger-relay.service pledger-validator.service pledger-wallet.service
+install(FILES pledger-host.service pledger-relay.service pledger-validator.service pledger-wallet.service
         DESTINATION lib/systemd/system)
 install(FILES pledger-prover.service DESTINATION lib/systemd/system)
 install(FILES alerts.yml prometheus.yml DESTINATION share/pledger)
@@ -45,7 +45,7 @@ set(CPACK_DEB_COMPONENT_INSTALL ON)
 
 set(CPACK_DEBIAN_PRODUCTION_PACKAGE_NAME pledger)
 set(CPACK_DEBIAN_PRODUCTION_DESCRIPTION
-    "The validator, the relay and the wallet. Proofs are mocks, and not fit for real money.")
+    "The validator, relay, wallet and host. Proofs are mocks, and not fit for real money.")
 set(CPACK_DEBIAN_PRODUCTION_PACKAGE_DEPENDS adduser)
 set(CPACK_DEBIAN_PRODUCTION_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst
                                                   ${CMAKE_CURRENT_SOURCE_DIR}/prerm)

@@ -16,19 +16,19 @@ groups:
       # No job has the right name, or one has a wrong name, or one has gone within the last day.
       - alert: PledgerUnwatched
         expr: >-
-          absent(up{job=~"pledger-(validator|relay|wallet)"})
-          or (group by (job) (up{job!~"pledger-(validator|relay|wallet)"}) and on (job)
-              last_over_time({__name__=~"pledger_(validator|relay|wallet)_release_info"}[1d]))
-          or (group by (job) (last_over_time(up{job=~"pledger-(validator|relay|wallet)"}[1d]))
+          absent(up{job=~"pledger-(validator|relay|wallet|host)"})
+          or (group by (job) (up{job!~"pledger-(validator|relay|wallet|host)"}) and on (job)
+              last_over_time({__name__=~"pledger_(validator|relay|wallet|host)_release_info"}[1d]))
+          or (group by (job) (last_over_time(up{job=~"pledger-(validator|relay|wallet|host)"}[1d]))
               unless on (job) up)
         for: 1m
         labels: {severity: ticket}
         annotations:
           summary: "A job is missing or has a wrong name, so its alerts cannot fire. {{ $labels.job }}"
-          remedy: Name the jobs pledger-validator, pledger-relay and pledger-wallet.
+          remedy: Name the jobs pledger-validator, pledger-relay, pledger-wallet and pledger-host.
       - alert: PledgerCertificateExpiring
         expr: >-
-          {__name__=~"pledger_(validator|relay|wallet)_certificate_expiry_seconds"}
+          {__name__=~"pledger_(validator|relay|wallet|host)_certificate_expiry_seconds"}
           - time() < 30 * 86400
         labels: {severity: ticket}
         annotations:
@@ -132,7 +132,7 @@ groups:
             If `longest_call_seconds` is high, the ledger is slow or out of reach. Otherwise the
             wallet needs more cores, or shares them, which lowers `proof_slots`.
       - alert: PledgerWalletNotReady
-        expr: pledger_wallet_ready == 0
+        expr: pledger_wallet_ready == 0 or pledger_host_ready == 0
         for: 1m
         labels: {severity: page}
         annotations:
@@ -147,11 +147,13 @@ groups:
           remedy: Start or replace the member that is down.
       # Every member of a group shows its leader's age.
       - alert: PledgerBackupOld
-        expr: pledger_wallet_backup_age_seconds > 1800 unless pledger_wallet_group_leads == 0
+        expr: >-
+          (pledger_wallet_backup_age_seconds > 1800 unless pledger_wallet_group_leads == 0)
+          or pledger_host_backup_lag_seconds > 1800 or pledger_host_backup_failing == 1
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has no backup from the last half hour."
+          summary: "{{ $labels.instance }} has no recent backup."
           remedy: Set `backup_folder`, or read in the log why backups fail.
       - alert: PledgerAccessUnrecorded
         expr: pledger_wallet_access_recorded == 0
@@ -168,3 +170,22 @@ groups:
         annotations:
           summary: "A payment at {{ $labels.instance }} has awaited its bank for over a day."
           remedy: Have the bank's clerks accept or return it.
+
+  - name: pledger-hosts
+    rules:
+      - alert: PledgerHostedWalletFailing
+        expr: pledger_host_members_failing > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A wallet at {{ $labels.instance }} does not open, or has a fault."
+          remedy: "`pledger host members` names it, and the log says why."
+      - alert: PledgerHostTooSmall
+        expr: >-
+          pledger_host_wallets_awaiting_prover > 5 * pledger_host_provers
+          or pledger_host_disk_free_bytes < 2 ^ 30 + 2 * pledger_host_mail_bytes
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is short of provers or of disk."
+          remedy: Give it more. Its disk needs room for a second copy of mail.db.

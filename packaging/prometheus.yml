@@ -28,3 +28,7 @@ scrape_configs:
       credentials_file: wallet-token # The token of a clerk that has no roles.
     static_configs:
       - targets: [wallet.example:8443]
+
+  - job_name: pledger-host
+    static_configs:
+      - targets: [127.0.0.1:8444]

@@ -1,33 +1,19 @@
 // Signing in, and a clerk's own password.
 import { call, get } from "./api.js";
-import { card, field, form, h, hint, input, submitButton } from "./dom.js";
+import { button, card, field, form, h, hint, input, show, submitButton } from "./dom.js";
 import { count } from "./format.js";
 import { otherMembers } from "./group.js";
-
-function passwordInput(name, isNew, attributes = {}) {
-  return input(name, {
-    type: "password",
-    required: true,
-    autocomplete: isNew ? "new-password" : "current-password",
-    minlength: isNew && 12,
-    ...attributes,
-  });
-}
-
-// A password cannot be seen as it is typed, so a new one is typed twice.
-export function newPasswordFields(label, name, attributes) {
-  const [first, again] = [name, "again"].map((each) => passwordInput(each, true, attributes));
-  const compare = () =>
-    again.setCustomValidity(again.value === first.value ? "" : "The two passwords differ.");
-  for (const each of [first, again]) each.addEventListener("input", compare);
-  return [field(label, first), field("The same again", again)];
-}
+import { isHosted, recoveryScreen } from "./joining.js";
+import { newPasswordFields, passwordInput } from "./passwords.js";
 
 // `why` says what ended the last session, and `unsaved` counts what its clerk had not got saved.
 // Anyone may see this screen, so it shows nothing of those entries.
 export function signInScreen(onSignedIn, why, unsaved) {
   const signIn = async ({ name, password }) =>
     onSignedIn(await call("POST", "/v1/session", { name: name.trim(), password }));
+  const lost = h("div");
+  const recover = () => show(document.body, recoveryScreen(onSignedIn));
+  isHosted.then((is) => is && show(lost, h("p", {}, button("I have lost my password", recover))));
   return h(
     "main",
     { class: "sign-in" },
@@ -51,6 +37,7 @@ export function signInScreen(onSignedIn, why, unsaved) {
           `The last clerk has ${count(unsaved, "request")} that the wallet has not saved. ` +
             "That clerk must sign in again on this page to go on.",
         ),
+      lost,
       hint(otherMembers()),
     ),
   );

@@ -98,9 +98,13 @@ export async function download(target, name) {
     disposition: response.headers.get("Content-Disposition"),
     content: await response.blob(),
   }));
-  const link = document.createElement("a");
   const [, given] = disposition.match(/.*filename\*?=(?:UTF-8'')?"?([^";]+)/);
-  link.download = name ?? decodeURIComponent(given);
+  saveAs(content, name ?? decodeURIComponent(given));
+}
+
+export function saveAs(content, name) {
+  const link = document.createElement("a");
+  link.download = name;
   link.href = URL.createObjectURL(content);
   link.click();
   setTimeout(() => URL.revokeObjectURL(link.href), 60000);

@@ -10,6 +10,7 @@ import { count, sentence } from "./format.js";
 import { governanceScreen, signaturesDue } from "./governance.js";
 import { otherMembers } from "./group.js";
 import { historyScreen } from "./history.js";
+import { invitationScreen, joiningScreen } from "./joining.js";
 import { linesScreen } from "./lines.js";
 import { overviewScreen } from "./overview.js";
 import { paymentsScreen } from "./payments.js";
@@ -183,14 +184,18 @@ async function followSession(signal) {
     ?.focus();
 }
 
+function screensOf({ roles, party, hosted }) {
+  if (hosted && !party) return [{ id: "joining", title: "Joining", draw: joiningScreen }];
+  return screens.filter(
+    ({ role, ofBanks }) => (!role || roles.includes(role)) && (!ofBanks || party?.role === "bank"),
+  );
+}
+
 function showScreen() {
   dropOthersFilters();
   if (!session) return;
   const signal = beginVisit();
-  const allowed = screens.filter(
-    ({ role, ofBanks }) =>
-      (!role || session.roles.includes(role)) && (!ofBanks || session.party?.role === "bank"),
-  );
+  const allowed = screensOf(session);
   const screen = allowed.find(({ id }) => location.hash.split("?")[0] === `#${id}`) ?? allowed[0];
   const title = h("h1", { tabindex: "-1" }, screen.title);
   document.title = `${screen.title} · pledger`;
@@ -239,9 +244,14 @@ retryHooks.enter = (order) => {
   if (!entered.element.isConnected) location.hash = "#overview";
 };
 hooks.onTrouble = (message) => trouble.update(session && message);
-addEventListener("hashchange", showScreen);
-// A browser that never had a session needs no reason.
-get("/v1/session").then(resume, ({ code, message }) => {
-  const isNewcomer = code === "not_signed_in" && !message.startsWith("your session ended");
-  leave(!isNewcomer && sentence(message));
-});
+const invitation = () => location.hash.match(/^#join=(.*)/)?.[1];
+addEventListener("hashchange", () => (invitation() ? location.reload() : showScreen()));
+if (invitation()) {
+  invitationScreen(invitation(), enter).then((screen) => show(document.body, screen));
+} else {
+  // A browser that never had a session needs no reason.
+  get("/v1/session").then(resume, ({ code, message }) => {
+    const isNewcomer = code === "not_signed_in" && !message.startsWith("your session ended");
+    leave(!isNewcomer && sentence(message));
+  });
+}

@@ -1,6 +1,6 @@
 // Tells an administrator how much a lost disk would cost just now.
-import { get, keepFresh } from "./api.js";
-import { card, h, hint, live } from "./dom.js";
+import { download, get, keepFresh } from "./api.js";
+import { button, card, h, hint, live, problemBox } from "./dom.js";
 import { count, sentence, when } from "./format.js";
 
 function describe({ folder, newest, minutes, problem, shares_disk }) {
@@ -23,5 +23,7 @@ export function backupsCard(signal) {
     const { age_seconds, ...rest } = await get("/v1/backups");
     status.update({ ...rest, minutes: Math.floor(age_seconds / 60) });
   });
-  return card("Backups", status.element);
+  const problem = problemBox();
+  const save = () => problem.attempt(() => download("/v1/backups/file"));
+  return card("Backups", status.element, button("Download a backup", save), problem.element);
 }

@@ -1,5 +1,4 @@
 // An administrator's screen: clerks, their roles, and the rule on approvals.
-import { newPasswordFields } from "./account.js";
 import { call, get, keepFresh } from "./api.js";
 import { policyText } from "./approvals.js";
 import { backupsCard } from "./backups.js";
@@ -21,6 +20,7 @@ import {
 import { importPolicyCard } from "./expected.js";
 import { capitalise, money, requireAmount, when } from "./format.js";
 import { pagedList } from "./pages.js";
+import { newPasswordFields } from "./passwords.js";
 import { recoveryCard } from "./recovery.js";
 import { restoreCard } from "./restore.js";
 

@@ -6,6 +6,7 @@ pledger_part(cli DEPS
   pledger_config
   pledger_contract_verbs
   pledger_group_server
+  pledger_host
   pledger_net
   pledger_plugins
   pledger_process

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/verbs.h"
+#include "host/config.h"
 #include "provers/worker.h"
 #include "relay/config.h"
 #include "service/folder/config.h"
@@ -42,11 +43,12 @@ void add_config_verb(CLI::App& app) {
                          .charter = shared / "charter",
                          .scratch = own / "relay"});
   add_part(*verb, "status", status::Config{.charter = shared / "charter"});
-  add_part(*verb, "wallet",
-           service::Config{.passphrase_file = shared / "passphrase",
-                           .charter = shared / "charter",
-                           .relay_authority = shared / "office.crt",
-                           .relay_certificate = own / "member.pem"});
+  const service::Config wallet{.passphrase_file = shared / "passphrase",
+                               .charter = shared / "charter",
+                               .relay_authority = shared / "office.crt",
+                               .relay_certificate = own / "member.pem"};
+  add_part(*verb, "wallet", wallet);
+  add_part(*verb, "host", host::Config{wallet});
 }
 
 }  // namespace pledger::cli

@@ -5,6 +5,7 @@
 
 #include "cli/verbs.h"
 #include "net/address.h"
+#include "service/folder/config.h"
 
 namespace pledger::cli {
 
@@ -21,6 +22,24 @@ inline CLI::Option* add_addresses(CLI::App& verb, const std::string& name,
   return verb.add_option_function<std::vector<std::string>>(name, parse, help)
       ->delimiter(',')
       ->type_name("HOST:PORT");
+}
+
+inline CLI::Option* add_path(CLI::App& verb, const char* name, std::filesystem::path& path,
+                             const char* help) {
+  return verb.add_option_function<std::string>(
+      name, [&path](const std::string& given) { path = std::filesystem::absolute(given); }, help);
+}
+
+// What a new wallet and a new host both need.
+inline void add_ways_to_ledger(CLI::App& verb, service::Config& config) {
+  add_path(verb, "--passphrase-file", config.passphrase_file,
+           "Holds the passphrase that encrypts the seed; a random one is written if it is absent")
+      ->required();
+  add_path(verb, "--charter", config.charter, "The ledger's charter")->required();
+  add_addresses(verb, "--relay", config.relays, "Each relay");
+  add_path(verb, "--relay-authority", config.relay_authority, "Vouches for the relays");
+  add_path(verb, "--relay-certificate", config.relay_certificate, "Its own, with its key");
+  add_addresses(verb, "--validator", config.validators, "Without relays: each, in order");
 }
 
 // A verb that takes --config, and runs `action` on that file.

@@ -20,6 +20,7 @@ void add_config_verb(CLI::App& app);
 void add_disclose_verb(CLI::App& app);
 void add_genesis_verb(CLI::App& app);
 void add_govern_verb(CLI::App& app);
+void add_host_verb(CLI::App& app);
 void add_member_verb(CLI::App& app);
 void add_prover_verb(CLI::App& app);
 void add_recovery_verb(CLI::App& app);

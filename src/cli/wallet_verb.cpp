@@ -63,11 +63,6 @@ Result<> init(InitOptions options) {
   return {};
 }
 
-CLI::Option* add_path(CLI::App& verb, const char* name, fs::path& path, const char* help) {
-  return verb.add_option_function<std::string>(
-      name, [&path](const std::string& given) { path = fs::absolute(given); }, help);
-}
-
 void add_init(CLI::App& wallet, const char* name, const char* help, bool is_restore) {
   auto options = std::make_shared<InitOptions>();
   options->restore = {.is_restore = is_restore, .is_beside = is_restore};
@@ -76,14 +71,7 @@ void add_init(CLI::App& wallet, const char* name, const char* help, bool is_rest
   verb.add_option("folder", options->folder, "Where to put it")->required();
   verb.add_option("--seed-file", options->seed_file, "Holds the party's seed")
       ->required(is_restore);
-  add_path(verb, "--passphrase-file", config.passphrase_file,
-           "Holds the passphrase that encrypts the seed; a random one is written if it is absent")
-      ->required();
-  add_path(verb, "--charter", config.charter, "The ledger's charter")->required();
-  add_addresses(verb, "--relay", config.relays, "Each relay");
-  add_path(verb, "--relay-authority", config.relay_authority, "Vouches for the relays");
-  add_path(verb, "--relay-certificate", config.relay_certificate, "This member's, with its key");
-  add_addresses(verb, "--validator", config.validators, "Without relays: each, in order");
+  add_ways_to_ledger(verb, config);
   verb.add_option("--listen", options->listen, "Where to serve clerks")->capture_default_str();
   verb.add_option("--host", options->wallet.hosts, "Each name by which clerks reach it");
   if (is_restore) {

@@ -61,11 +61,15 @@ Result<ParsedIdentity> parse_authority(const Identity& authority) {
   return parsed;
 }
 
+std::string without_wildcard(const std::string& host) {
+  return host.starts_with("*.") ? host.substr(2) : host;
+}
+
 Result<std::string> alternative_names(const std::vector<std::string>& hosts) {
   std::vector<std::string> names;
   for (const std::string& host : hosts) {
     const Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> numeric(a2i_IPADDRESS(host.c_str()));
-    if (!numeric && !parse_address(host + ":0")) {
+    if (!numeric && !parse_address(without_wildcard(host) + ":0")) {
       return fail("bad_host", fmt::format("'{}' is not a host name or an IP address", host));
     }
     names.push_back((numeric ? "IP:" : "DNS:") + host);
@@ -81,7 +85,8 @@ std::string name_constraints(const std::vector<std::string>& hosts) {
     const char* mask = host.find(':') == std::string::npos
                            ? "255.255.255.255"
                            : "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff";
-    text += numeric ? fmt::format(",permitted;IP:{}/{}", host, mask) : ",permitted;DNS:" + host;
+    text += numeric ? fmt::format(",permitted;IP:{}/{}", host, mask)
+                    : ",permitted;DNS:" + without_wildcard(host);
   }
   return text;
 }

@@ -6,6 +6,7 @@
 namespace pledger::net {
 
 std::optional<std::string> look_up(const std::string& host) {
+  if (host.ends_with(".localhost")) return look_up("localhost");  // RFC 6761, as browsers do.
   using boost::asio::ip::tcp;
   boost::asio::io_context context;
   for (const tcp& family : {tcp::v4(), tcp::v6()}) {

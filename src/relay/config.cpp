@@ -28,6 +28,9 @@ config::Settings settings_of(Config& config) {
        "one for each of its cores."},
       {"feed_mib_per_second", &config.feed_mib_per_second,
        "The most that one member may read of the feed, as it does in a restore."},
+      {"hosts", &config.hosts, "Names of the certificates of hosts, which call for many members."},
+      {"members_in_a_host", &config.members_in_a_host,
+       "Each of those may send and read as much as this many members."},
       {"feed_mbit", &config.feed_mbit,
        "The most megabits of feed that it sends in a second. Set it a little below the link's "
        "rate, so that calls never wait behind the feed. With 0 it follows the demand."},

@@ -16,6 +16,8 @@ struct Config {
   std::filesystem::path scratch = "scratch";
   uint32_t calls_per_second = 200;
   uint32_t feed_mib_per_second = 192;
+  std::vector<std::string> hosts;
+  uint32_t members_in_a_host = 50;
   uint32_t feed_mbit = 0;
   bool feed_only = false;
   std::vector<std::string> barred;

@@ -31,18 +31,22 @@ std::string printable(const std::string& name) {
 
 }  // namespace
 
-MemberLimits::Member::Member(const Options& options)
-    : handshakes(kUsualHandshakes, kPeriod),
-      requests(2.0 * (options.calls_per_second + kReadsPerSecond) * (kPeriod / 1s), kPeriod),
-      calls(options.calls_per_second, 1s),
+MemberLimits::Member::Member(const Options& options, double weight)
+    : weight(weight),
+      handshakes(kUsualHandshakes, kPeriod),
+      requests(2 * weight * (options.calls_per_second + kReadsPerSecond) * (kPeriod / 1s), kPeriod),
+      calls(weight * options.calls_per_second, 1s),
       large_calls(1 + std::floor(1.0 * options.calls_per_second / kCallsForEachLargeCall), 1s),
-      reads(kReadsPerSecond, 1s),
-      bytes_read(0x1p20 * options.feed_mib_per_second * kSecondsOfFeedAtOnce,
+      reads(weight * kReadsPerSecond, 1s),
+      bytes_read(0x1p20 * weight * options.feed_mib_per_second * kSecondsOfFeedAtOnce,
                  kSecondsOfFeedAtOnce * 1s),
       log_lines(1, kPeriod) {}
 
 MemberLimits::Member& MemberLimits::find(const std::string& name) {
-  return members_.try_emplace(name, options_).first->second;
+  const bool is_host = std::ranges::count(options_.hosts, name) > 0;
+  return members_
+      .try_emplace(name, options_, is_host ? std::max(options_.members_in_a_host, 1U) : 1)
+      .first->second;
 }
 
 bool MemberLimits::report(const std::string& name, Member& member, std::string_view offence) {
@@ -126,7 +130,7 @@ std::shared_ptr<void> MemberLimits::admit_read(const std::string& name) {
   Member& member = find(name);
   if (!member.bytes_read.has_room(now)) {
     report(name, member, "is limited: too many bytes of the feed");
-  } else if (member.open_reads.use_count() > kReadsAtOnce) {
+  } else if (member.open_reads.use_count() > std::lround(member.weight * kReadsAtOnce)) {
     report(name, member, "is limited: too many feed requests at once");
   } else if (!member.reads.has_room(now)) {
     report(name, member, "is limited: too many feed requests");

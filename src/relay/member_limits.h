@@ -18,6 +18,8 @@ class MemberLimits final : public net::Doorman {
   struct Options {
     uint32_t calls_per_second = 0;
     uint32_t feed_mib_per_second = 0;
+    std::vector<std::string> hosts{};
+    uint32_t members_in_a_host = 1;
   };
 
   MemberLimits(const Loop& clock, const Options& options) : clock_(clock), options_(options) {}
@@ -35,7 +37,9 @@ class MemberLimits final : public net::Doorman {
 
  private:
   struct Member {
-    explicit Member(const Options& options);
+    Member(const Options& options, double weight);
+
+    double weight;  // How many members it counts as.
 
     // Each open connection, or open request for the feed, holds a copy, so `use_count` counts them.
     std::shared_ptr<bool> connections = std::make_shared<bool>();

@@ -4,7 +4,9 @@
 #include <future>
 
 #include "protocol/routes.h"
+#include "relay/member_limits.h"
 #include "relay/test_rig.h"
+#include "testing/virtual_loop.h"
 
 namespace pledger::relay {
 namespace {
@@ -87,6 +89,17 @@ class MemberLimitsTest : public ::testing::Test, public TestRig {
   std::unique_ptr<net::HttpClient> mill;
   std::unique_ptr<net::HttpClient> loom;
 };
+
+TEST(HostAtARelay, HasTheLimitsOfManyMembers) {
+  const testing::VirtualLoop clock;
+  MemberLimits limits(clock, {10, 1, {"host"}, 5});
+  std::map<std::string, int> admitted;
+  for (int call = 0; call < 100; ++call) {
+    for (const char* name : {"host", "mill"})
+      admitted[name] += limits.admits_call(name, 0, 1) ? 1 : 0;
+  }
+  EXPECT_EQ(admitted, (std::map<std::string, int>{{"host", 50}, {"mill", 10}}));
+}
 
 TEST_F(MemberLimitsTest, AMemberThatHoldsFeedRepliesOpenGetsOnlyAFew) {
   begin();

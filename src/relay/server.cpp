@@ -41,7 +41,8 @@ Result<MembersTls> members_tls(const Config& config) {
 }
 
 Policy policy_of(const Config& config, const net::Expiries& certificates) {
-  return {.limits = {config.calls_per_second, config.feed_mib_per_second},
+  return {.limits = {config.calls_per_second, config.feed_mib_per_second, config.hosts,
+                     config.members_in_a_host},
           .barred = {config.barred.begin(), config.barred.end()},
           .feed_mbit = config.feed_mbit,
           .is_feed_only = config.feed_only,

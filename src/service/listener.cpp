@@ -36,16 +36,27 @@ class SocketChannel final : public Channel {
 Result<std::unique_ptr<net::HttpServer>> listen(const net::Address& address, const net::Tls& tls,
                                                 const Router& router, Screen screen,
                                                 Handler handler) {
+  return listen(options_for_clerks(address, tls, router, std::move(screen)), std::move(handler));
+}
+
+net::HttpServerOptions options_for_clerks(const net::Address& address, const net::Tls& tls,
+                                          const Router& router, Screen screen) {
+  return {
+      .listen = address,
+      .tls = tls,
+      .threads = 2,
+      .max_body_bytes =
+          std::ranges::max(router.routes(), {}, &Route::max_long_body_bytes).max_long_body_bytes,
+      .body_limit = [&router](const net::HttpRequest& head) { return router.body_limit_of(head); },
+      .screen = std::move(screen),
+      .max_connections = kMaxConnections,
+      .idle_limit = std::chrono::seconds(90)};
+}
+
+Result<std::unique_ptr<net::HttpServer>> listen(net::HttpServerOptions options, Handler handler) {
+  const net::Address address = options.listen;
   auto http = net::HttpServer::open(
-      {.listen = address,
-       .tls = tls,
-       .threads = 2,
-       .max_body_bytes =
-           std::ranges::max(router.routes(), {}, &Route::max_long_body_bytes).max_long_body_bytes,
-       .body_limit = [&router](const net::HttpRequest& head) { return router.body_limit_of(head); },
-       .screen = std::move(screen),
-       .max_connections = kMaxConnections,
-       .idle_limit = std::chrono::seconds(90)},
+      std::move(options),
       [handler = std::move(handler)](net::HttpRequest request, net::Responder responder) {
         handler(std::move(request), std::make_unique<SocketChannel>(std::move(responder)));
       });

@@ -15,4 +15,9 @@ Result<std::unique_ptr<net::HttpServer>> listen(const net::Address& address, con
                                                 const Router& router, Screen screen,
                                                 Handler handler);
 
+// The same in two steps, for a host, which changes some options.
+net::HttpServerOptions options_for_clerks(const net::Address& address, const net::Tls& tls,
+                                          const Router& router, Screen screen);
+Result<std::unique_ptr<net::HttpServer>> listen(net::HttpServerOptions options, Handler handler);
+
 }  // namespace pledger::service

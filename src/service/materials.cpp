@@ -71,6 +71,12 @@ Result<wallet::Endpoints> read_endpoints(const Config& config, const ledger::Cha
 }
 
 Result<Materials> read_materials(const Config& config) {
+  auto materials = read_materials_but_store(config);
+  if (materials) PLEDGER_TRY(check_store_is_there(config.data));
+  return materials;
+}
+
+Result<Materials> read_materials_but_store(const Config& config) {
   const auto charter = read_file(config.charter).and_then(ledger::decode_charter);
   PLEDGER_TRY(charter);
   const auto endpoints = read_endpoints(config, *charter);
@@ -87,7 +93,6 @@ Result<Materials> read_materials(const Config& config) {
   PLEDGER_TRY(provers_tls);
   const auto seed = load_seed(config);
   PLEDGER_TRY(seed);
-  PLEDGER_TRY(check_store_is_there(config.data));
   return Materials{*seed, *charter, *server_tls, *endpoints, *expiries, *provers_tls, *feed};
 }
 

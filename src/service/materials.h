@@ -21,6 +21,8 @@ struct Materials {
 };
 
 Result<Materials> read_materials(const Config& config);
+// The same for a host, which has a seed and no wallet of its own.
+Result<Materials> read_materials_but_store(const Config& config);
 Result<wallet::Endpoints> read_endpoints(const Config& config, const ledger::Charter& charter);
 
 }  // namespace pledger::service

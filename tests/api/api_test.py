@@ -34,7 +34,8 @@ class ApiTest(unittest.TestCase):
                      self.read_reports, self.manage_clerks):
             part(admin)
         for operation_id in ("showLive", "showReady", "showMetrics", "backUp", "showBackups",
-                             "listAuditTrail", "listPaybacks", "listUnconfirmed", "showLastKnown"):
+                             "listAuditTrail", "listPaybacks", "listUnconfirmed", "showLastKnown",
+                             "downloadBackup"):
             admin(operation_id)
         admin("confirmRecovery", {"last": admin("showRecovery")["last"]})
         # tests/consortium and wallet_group_test.py call the operations that have these tags.

@@ -74,7 +74,8 @@ class Client:
         finally:
             connection.close()
 
-        answer = json.loads(raw) if kind == "application/json" else raw.decode()
+        answer = json.loads(raw) if kind == "application/json" else (
+            raw if kind == "application/octet-stream" else raw.decode())
         responses = operation["responses"]
         described = responses.get(str(response.status)) or responses["default"]
         validate(answer, resolve(described)["content"][kind]["schema"])

@@ -45,6 +45,16 @@ def restart_with_clock(watched: Watched, name: str, offset_s: int) -> None:
     run(*wrong_clock(offset_s), PLEDGER, "cluster", "start", watched.folder, "--only", name)
 
 
+def trouble_a_host(watched: Watched) -> None:
+    watched.host.await_all_asleep()
+    (watched.host.folder / "data/members/m2/data/wallet.db").write_bytes(b"damaged")
+    damaged, *others = watched.hosted
+    damaged.refusal("showBalances")
+    rows = "".join(f"INV-{number},draw,1\n" for number in range(4000))
+    for member in others:
+        member("beginImport", f"Reference,Operation,Amount\n{rows}".encode())
+
+
 def leave_a_payment(watched: Watched) -> None:
     watched.admin(MILL)("drawAndPay", {"ref": "a", "amount": "1", "counterparty": BANK}, wait=60)
     restart_with_clock(watched, f"wallets/{BANK}", 2 * DAY_S)
@@ -136,6 +146,8 @@ def set_wallets(**settings: object) -> Callable[[Path], object]:
 VALIDATORS = [f"validators/0{number}" for number in range(3)]
 NO_LEDGER = {"Down", "CannotCommit", "RelayCutOff", "WalletNotReady"}
 STORIES = {
+    "a troubled host": Story({"HostedWalletFailing", "HostTooSmall"}, trouble_a_host,
+                             {"hosted": 10, "proving_ms": 1000}),
     "healthy": Story(set(), work_hard, {"group": True, "validators": 5, "proving_ms": 1000,
                                         "prepare": set_wallets(provers=3)}),
     "dead-cluster": Story(NO_LEDGER, stop(*VALIDATORS)),

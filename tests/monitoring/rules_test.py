@@ -30,6 +30,9 @@ HEALTHY: dict[tuple[str, str], Metrics] = {
     ("wallet", "wallet"): WALLET,
     ("wallet", "member"): WALLET | {"backup_age_seconds": "+Inf", "group_leads": 0,
                                     "group_may_fail": 1},
+    ("host", "host"): {"ready": 1, "members_failing": 0, "backup_lag_seconds": 900,
+                       "backup_failing": 0, "provers": 8, "wallets_awaiting_prover": 20,
+                       "disk_free_bytes": 10**11, "mail_bytes": 10**10},
 }
 DOWN = None
 
@@ -88,6 +91,11 @@ def cases() -> dict[str, Case]:
         "no backups": Case({"BackupOld"}, {"wallet": {"backup_age_seconds": "+Inf"}}),
         "a group with no backups": Case({"BackupOld"}, {"member": {"group_leads": 1}}),
         "an old payment": Case({"PaymentUndecided"}, {"wallet": {"oldest_payment_seconds": 1e5}}),
+        "a host that is cut off": Case({"WalletNotReady"}, {"host": {"ready": 0}}),
+        "a damaged member": Case({"HostedWalletFailing"}, {"host": {"members_failing": 1}}),
+        "a host with no backups": Case({"BackupOld"}, {"host": {"backup_lag_seconds": "+Inf"}}),
+        "a long queue": Case({"HostTooSmall"}, {"host": {"wallets_awaiting_prover": 90}}),
+        "no room to back up": Case({"HostTooSmall"}, {"host": {"disk_free_bytes": 10**10}}),
         "a month to renew": Case(set(), {"relay": {expiry: 31 * DAY}}),
         "days to renew": Case({"CertificateExpiring"}, {
             instance: {expiry: 29 * DAY} for instance in ("leader", "relay", "wallet")}),
@@ -140,7 +148,7 @@ class RulesTest(unittest.TestCase):
         beside_a_relay(set(), {'up{job="pledger_wallet"}': "1x4 stale", info: "1x4 stale"})
 
     def test_the_example_scrapes_every_metric_that_a_rule_names(self) -> None:
-        with Watched(group=True, scrape_interval="1s") as watched:
+        with Watched(group=True, hosted=1, scrape_interval="1s") as watched:
             for metric in set(re.findall(r"pledger_[a-z]\w+", RULES.read_text())):
                 eventually(lambda: watched.query(metric), metric)
             watched.await_all_up()
@@ -148,7 +156,8 @@ class RulesTest(unittest.TestCase):
             self.assertEqual({(one["job"], one["certificate"]) for one in certificates}, {
                 ("pledger-validator", "server"), ("pledger-relay", "server"),
                 ("pledger-relay", "office"), ("pledger-wallet", "server"),
-                ("pledger-wallet", "member"), ("pledger-wallet", "office")})
+                ("pledger-wallet", "member"), ("pledger-wallet", "office"),
+                *(("pledger-host", use) for use in ("server", "member", "office"))})
             releases = [one["release"] for one in watched.query('{__name__=~".+_release_info"}')]
             release = pledger("--version").stdout.split()[1]
             self.assertEqual(releases, [release] * len(watched.query("up")))

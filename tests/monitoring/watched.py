@@ -14,6 +14,7 @@ import yaml
 
 from described import Client
 from local_cluster import SOURCE, LocalCluster, eventually, reserve_address
+from local_host import LocalHost
 from promises.program import configure
 
 RULES = SOURCE / "packaging/alerts.yml"
@@ -27,22 +28,32 @@ def setting(folder: Path, name: str) -> str:
 
 
 class Watched(ExitStack):
-    """It has a bank, an exporter and, if asked, a group. `prepare` runs before they start."""
+    """It has a bank, an exporter and, if asked, a group and a host. `prepare` runs first."""
 
     def __init__(self, group: bool = False, validators: int = 3, proving_ms: int = 20,
                  prepare: Callable[[Path], object] = lambda _: None,
-                 scrape_interval: str | None = None, job_prefix: str = "") -> None:
+                 scrape_interval: str | None = None, job_prefix: str = "",
+                 hosted: int = 0) -> None:
         super().__init__()
         with ExitStack() as cleanup:
-            options = ["--relays=1", *([f"--group={GROUP}"] if group else [])]
+            options = ["--relays=1", f"--wallets={2 + group}",
+                       *([f"--group={GROUP}"] if group else [])]
             self.cluster = cleanup.enter_context(closing(
-                LocalCluster(1 + group, proving_ms, validators=validators, options=options)))
+                LocalCluster(1 + group + hosted, proving_ms, validators=validators,
+                             options=options)))
             self.folder = self.cluster.folder
             for party in (BANK, MILL):
                 (self.folder / "wallets" / party / "backups").mkdir()
                 configure(self.folder / "wallets" / party / "wallet.toml", backup_folder="backups")
+            if hosted:
+                self.host = cleanup.enter_context(closing(
+                    LocalHost(self.cluster, provers=1, proving_ms=proving_ms)))
             prepare(self.folder)
             self.cluster.run("start")
+            if hosted:
+                self.host.start()
+            self.hosted = [self.host.add(f"m{member}", self.host.seed_of_founder(member))
+                           for member in range(2 + group, 2 + group + hosted)]
             self.address = reserve_address(cleanup)
             config = self.write_config(scrape_interval, job_prefix)
             prometheus = cleanup.enter_context(subprocess.Popen(
@@ -61,7 +72,7 @@ class Watched(ExitStack):
         config["rule_files"] = [str(RULES.with_name(name)) for name in config["rule_files"]]
         if scrape_interval:
             config["global"]["scrape_interval"] = scrape_interval
-        validators, relays, wallets = config["scrape_configs"]
+        validators, relays, wallets, hosts = config["scrape_configs"]
 
         def aim(job: Any, pattern: str, address: str, **more: object) -> Any:
             targets = [setting(folder, address) for folder in self.folder.glob(pattern)]
@@ -73,6 +84,8 @@ class Watched(ExitStack):
             for file in self.folder.glob("validators/*/keys/validator.json")))
         jobs = [aim(validators, "validators/*", "client_listen"),
                 aim(relays, "relays/*", "metrics_listen")]
+        if self.hosted:
+            jobs.append(hosts | {"static_configs": [{"targets": [self.host.metrics_listen]}]})
         for party in {folder.name.partition("@")[0] for folder in self.folder.glob("wallets/*")}:
             folder = self.folder / "wallets" / party
             monitor = self.admin(party).hire("monitor")

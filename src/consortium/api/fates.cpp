@@ -1,6 +1,8 @@
 #include "consortium/api/fates.h"
 
+#include "consortium/api/chronicle.h"
 #include "contracts/pool/wallet/state_of.h"
+#include "ledger/period_end.h"
 
 namespace pledger::consortium {
 namespace {
@@ -27,13 +29,19 @@ Fates::Entry expired(const Proposal& proposal) {
 
 }  // namespace
 
+bool Chronicle::heeds(const wallet::SealView* before, const wallet::SealView& seal) {
+  return before == nullptr || changes_the_agenda(seal) ||
+         ledger::next_period_end(before->fields, before->header.unix_time_ms)
+                 .value_or(UINT64_MAX) <= seal.header.unix_time_ms;
+}
+
 std::string_view to_string(Fate fate) {
   constexpr std::array kNames{"open", "enacted", "voided", "expired", "lapsed"};
   return kNames.at(static_cast<size_t>(fate));
 }
 
-Result<> Fates::attach(wallet::Store& store, const wallet::Follower& follower) {
-  follower_ = &follower;
+Result<> Fates::attach(wallet::Store& store, const wallet::Follower* follower) {
+  follower_ = follower;
   store_ = &store;
   const auto rows = store.list_as<Saved>(kTable);
   PLEDGER_TRY(rows);
@@ -92,7 +100,7 @@ void Fates::on_seal(const wallet::SealView& seal, std::span<const wallet::Findin
 void Fates::put(const Entry& entry) {
   constexpr size_t kManyFirms = 20;
   const Admit* admit = std::get_if<Admit>(&entry.proposal.measure);
-  const notes::Member* self = follower_->self();
+  const notes::Member* self = follower_ != nullptr ? follower_->self() : nullptr;
   const bool is_bank = self != nullptr && self->role == notes::Role::bank;
   if (!is_bank && admit != nullptr && admit->members.size() > kManyFirms) return;
   const ProposalHash hash = hash_of(entry.proposal);

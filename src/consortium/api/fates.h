@@ -28,8 +28,9 @@ class Fates final : public wallet::Listener {
     uint64_t unix_time_ms = 0;  // When it met that fate.
   };
 
-  // Call it in the task that opens the wallet. Both must outlive the following.
-  Result<> attach(wallet::Store& store, const wallet::Follower& follower);
+  // Call it in the task that opens the wallet. Both must outlive the following. A host has no
+  // follower.
+  Result<> attach(wallet::Store& store, const wallet::Follower* follower);
 
   // Those that are not open at `now_ms`, the latest first. It has every act, and of the other
   // proposals those that were posted. Only a bank keeps those that admit many members.

@@ -4,6 +4,10 @@
 
 namespace pledger::consortium {
 
-std::unique_ptr<service::Plugin> make_plugin();
+struct Chronicle;
+// Gives a host's newest. Without one, the wallet keeps its own.
+using SharedChronicle = std::function<std::shared_ptr<const Chronicle>()>;
+
+std::unique_ptr<service::Plugin> make_plugin(SharedChronicle shared = nullptr);
 
 }  // namespace pledger::consortium

@@ -2,6 +2,7 @@
 #include "consortium/api/routes.h"
 
 #include "consortium/act_check.h"
+#include "consortium/api/chronicle.h"
 #include "consortium/api/lock.h"
 #include "consortium/api/plugin.h"
 #include "consortium/api/validator_checks.h"
@@ -225,17 +226,22 @@ void learn_looks_of_names(const Context& context) {
 
 class Governance final : public Plugin {
  public:
+  explicit Governance(SharedChronicle shared) : shared_(std::move(shared)) {}
+
+  // It is good until the next call.
+  const Chronicle& chronicle() const { return shared_ ? *(borrowed_ = shared_()) : own_; }
+
   void add_to(wallet::Ports& ports) override {
     ports.check_acts = check_acts;
-    ports.listeners.push_back(&period_ends);
-    ports.listeners.push_back(&fates);
+    if (shared_) return;
+    ports.listeners.push_back(&own_.period_ends);
+    ports.listeners.push_back(&own_.fates);
   }
   Result<> open(Context& context) override {
-    PLEDGER_TRY(fates.attach(context.wallet.store(), context.wallet.follower()));
     PLEDGER_TRY(standing_votes.open(context, posting));
     context.wallet.when_ready(
         context.lifetime.guard([&context] { learn_looks_of_names(context); }));
-    return period_ends.attach(context.wallet.store());
+    return shared_ ? Result<>() : own_.attach(context.wallet.store(), &context.wallet.follower());
   }
   Routes routes() const override {
     Routes routes{
@@ -255,12 +261,15 @@ class Governance final : public Plugin {
     return routes;
   }
 
-  wallet::PeriodEnds period_ends;
-  Fates fates;
   mutable StandingVotes standing_votes;
   const Slots posting{1};
   const Slots waiting_to_post{64};
   mutable std::optional<net::WorkerPool> agenda_thread;
+
+ private:
+  const SharedChronicle shared_;
+  Chronicle own_;
+  mutable std::shared_ptr<const Chronicle> borrowed_;
 };
 
 }  // namespace
@@ -280,7 +289,7 @@ Json summary_of(const Proposal& proposal) {
 Reviewer::Reviewer(const Context& context)
     : key_(notes::viewing_key(notes::spending_key(context.setup.seed))),
       charter_(context.setup.charter),
-      period_ends_(period_ends_of(context).all().begin(), period_ends_of(context).all().end()) {}
+      period_ends_(period_ends_of(context).all()) {}
 
 Result<Json> Reviewer::review(const PublicView& view, const Proposal& proposal) const {
   const auto reviewed = consortium::review(view, proposal, key_);
@@ -348,7 +357,9 @@ Result<> with_turn_to_post(Context& context, const Call::Ptr& call,
   return {};
 }
 
-const Fates& fates_of(const Context& context) { return context.plugins.get<Governance>().fates; }
+const Fates& fates_of(const Context& context) {
+  return context.plugins.get<Governance>().chronicle().fates;
+}
 
 StandingVotes& standing_votes_of(const Context& context) {
   return context.plugins.get<Governance>().standing_votes;
@@ -360,11 +371,11 @@ Workers& agenda_thread(const Context& context) {
 }
 
 const wallet::PeriodEnds& period_ends_of(const Context& context) {
-  return context.plugins.get<Governance>().period_ends;
+  return context.plugins.get<Governance>().chronicle().period_ends;
 }
 
 }  // namespace pledger::service
 
-std::unique_ptr<pledger::service::Plugin> pledger::consortium::make_plugin() {
-  return std::make_unique<service::Governance>();
+std::unique_ptr<pledger::service::Plugin> pledger::consortium::make_plugin(SharedChronicle shared) {
+  return std::make_unique<service::Governance>(std::move(shared));
 }

@@ -125,11 +125,14 @@ void Mailroom::on_rest(Seat seat, ledger::SealNumber read) {
 }
 
 Mailroom::Status Mailroom::status() const {
+  const ledger::SealNumber read = head_ ? head_->header.number : 0;
   return {.head = is_recovering_ ? nullptr : head_,
           .is_level = head_ && has_met_keys_ && confirmed_ && head_->header.end >= *confirmed_,
           .awaiting_past = lacking_past_.size(),
           .past_reached = backfill_ ? backfill_->reached() : 0,
-          .failure = failure_ ? failure_ : store_.failure()};
+          .failure = failure_ ? failure_ : store_.failure(),
+          .obstacle = client_.obstacle(),
+          .seals_behind = std::max(client_.newest_seal(), read) - read};
 }
 
 // The search is made anew, since seals that turned out false may have given it false members.
@@ -137,6 +140,7 @@ void Mailroom::read_on() {
   sorter_.reset();
   search_.reset();
   unpublished_.clear();
+  unobserved_.clear();
   const auto loaded = bookmark_.emplace(store_).load(ports_.validators->ledger);
   if (!loaded) return stop(loaded.error());
   filing_.emplace(head_, saved_.last_stop);
@@ -175,6 +179,7 @@ void Mailroom::on_seal(const SharedSeal& seal, Parcels parcels) {
   client_.follow_validators();
   if (is_recovering_) return;
   bookmark_->advance(*seal);
+  if (observer_ && observer_->heeds(filing_->last().get(), *seal)) unobserved_.push_back(seal);
   filing_->add_seal(seal);
   std::erase_if(parcels, [&](const auto& entry) { return !members_.contains(entry.first); });
   for (const auto& [seat, parcel] : parcels) {
@@ -192,6 +197,7 @@ void Mailroom::publish(Parcels newest) {
   const SharedSeal before = std::exchange(head_, seal);
   Bridge bridge = filing_->write_to(shelves_);
   save_head();
+  for (const SharedSeal& heeded : std::exchange(unobserved_, {})) observer_->on_seal(*heeded);
   for (const auto& [seat, last] : std::exchange(unpublished_, {})) {
     members_.at(seat).last_mail = last;
     const bool is_alone = before->header.number + 1 == seal->header.number;

@@ -20,6 +20,14 @@ class Mailroom {
     size_t awaiting_past = 0;  // Members whose past is being read.
     ledger::Position past_reached = 0;
     std::optional<Error> failure;
+    std::optional<Error> obstacle;  // Why the ledger does not answer.
+    uint64_t seals_behind = 0;
+  };
+
+  // Keeps public facts for all the wallets, in `store()`.
+  struct Observer {
+    std::function<bool(const SealView* before, const SealView&)> heeds;
+    std::function<void(const SealView&)> on_seal;  // For those, once they are certified.
   };
 
   Mailroom(ReadingPorts ports, Workers& disk, std::shared_ptr<wallet::Storage> storage,
@@ -32,6 +40,7 @@ class Mailroom {
   // A member of an earlier run must be added before `start`, or its mail is no longer kept.
   void add(Seat seat, const notes::ViewingKey& key);
   void remove(Seat seat);
+  void observe(Observer observer) { observer_ = std::move(observer); }
   Result<> start();
 
   // Gives the member's mail after `cursor`. The answer may come in the call, or wait until that
@@ -102,6 +111,7 @@ class Mailroom {
   wallet::SavedUpdates updates_{store_};
   Shelves shelves_{store_};
   Saved saved_;
+  std::optional<Observer> observer_;
   std::map<Seat, Member> members_;
 
   // These go beyond `head_` while seals lack a certificate.
@@ -109,6 +119,7 @@ class Mailroom {
   std::optional<Search> search_;
   std::optional<Shelves::Filing> filing_;
   std::optional<Sorter> sorter_;
+  std::vector<SharedSeal> unobserved_;
   std::map<Seat, ledger::SealNumber> unpublished_;  // Each member's last seal with mail.
 
   SharedSeal head_;

@@ -1,6 +1,7 @@
 #include "host/core/search.h"
 
-#include "notes/scanner.h"
+#include "notes/channel.h"
+#include "notes/row_search.h"
 
 namespace pledger::host {
 
@@ -8,15 +9,18 @@ namespace pledger::host {
 class Search::Share {
  public:
   std::vector<Hit> find(const Keys& new_keys, const SealView& seal) {
+    const bool has_new_members = std::exchange(met_, seal.members) != seal.members;
+    if (has_new_members) meet_banks();
+    const size_t first_to_meet = has_new_members ? 0 : readers_.size();
     for (const auto& [seat, key] : new_keys) readers_.push_back({seat, key, address_of(key)});
-    if (std::exchange(met_, seal.members) != seal.members || !new_keys.empty()) meet(*met_);
+    for (Reader& reader : std::span(readers_).subspan(first_to_meet)) meet(reader);
     // A key has rows only while it is the member's, which includes the seal that replaces it.
     const bool may_replace = notes::Registry::is_outdated_by(seal.changes);
     std::vector<Hit> hits;
     for (const Reader& reader : readers_) {
       if (!reader.id || !(reader.is_present || may_replace)) continue;
-      for (const auto& [row, sender] : reader.scanner->find(seal.tags))
-        hits.push_back({row, reader.seat, sender, reader.number, sender == reader.id});
+      for (const auto& [row, ends] : reader.search.find(seal.tags))
+        hits.push_back({row, reader.seat, ends.sender, reader.number, ends.sender == reader.id});
     }
     return hits;
   }
@@ -29,24 +33,34 @@ class Search::Share {
     std::optional<notes::MemberId> id;
     notes::KeyNumber number = 0;
     bool is_present = false;
-    std::optional<notes::Scanner> scanner;
+    notes::RowSearch search;
+    size_t bank_keys_met = 0;
   };
 
-  void meet(const notes::Registry& registry) {
-    for (Reader& reader : readers_) {
-      const notes::Member* member = registry.find(reader.address);
-      if (member == nullptr || member->role == notes::Role::bank) {
-        reader.id.reset();
-        continue;
-      }
-      if (std::exchange(reader.id, member->id) != member->id)
-        reader.scanner.emplace(reader.key, member->id);
-      reader.number = member->number_of(reader.address).value();
-      reader.is_present = reader.number == member->key_number();
-      reader.scanner->meet(registry);
+  // An exporter deals only with banks.
+  void meet_banks() {
+    for (const notes::Member& bank : met_->banks()) {
+      for (notes::KeyNumber& met = keys_met_[bank.id]; met <= bank.key_number(); ++met)
+        bank_keys_.emplace_back(bank.id, bank.keys_at(met));
     }
   }
 
+  void meet(Reader& reader) const {
+    const notes::Member* member = met_->find(reader.address);
+    if (member == nullptr || member->role == notes::Role::bank) return;
+    if (!std::exchange(reader.id, member->id))
+      reader.search.add({member->id, member->id}, notes::Channel::own(reader.key).tag_key());
+    reader.number = member->number_of(reader.address).value();
+    reader.is_present = reader.number == member->key_number();
+    for (; reader.bank_keys_met < bank_keys_.size(); ++reader.bank_keys_met) {
+      const auto& [bank, keys] = bank_keys_[reader.bank_keys_met];
+      if (const auto channel = notes::Channel::from(bank, keys, reader.key, member->id))
+        reader.search.add({bank, member->id}, channel->tag_key());
+    }
+  }
+
+  std::map<notes::MemberId, notes::KeyNumber> keys_met_;
+  std::vector<std::pair<notes::MemberId, notes::PublicKeys>> bank_keys_;
   std::vector<Reader> readers_;
   notes::Registry::Ptr met_;
 };

@@ -24,7 +24,8 @@ class Search {
 
   // It counts from the next call of `find`. The key may be admitted later. A bank's finds nothing.
   void add(Seat seat, const notes::ViewingKey& key);
-  // The hits are in row order, and the answers in the order of the calls.
+  // The hits are in row order, and the answers in the order of the calls. The seals must be of one
+  // chain.
   void find(SharedSeal seal, Callback<std::vector<Hit>> done);
 
  private:

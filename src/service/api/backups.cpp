@@ -50,8 +50,9 @@ Backups::Backups(Loop& loop, wallet::Wallet& wallet, const Restore& restore, Wor
       workers_(workers),
       seed_(seed),
       data_(std::move(data)),
-      setup_(std::move(setup)) {
-  if (schedule().folder.empty()) return;
+      setup_(std::move(setup)),
+      status_(setup_.kept_by_host.value_or(Status())) {
+  if (schedule().folder.empty() || setup_.kept_by_host) return;
   PLEDGER_CHECK(setup_.worker != nullptr);
   update_after([](const BackupFolder&) { return Result<>{}; });
   watch();
@@ -105,7 +106,8 @@ bool Backups::is_due() const {
   return !age() || *age() >= schedule().interval || was_clock_set_back;
 }
 
-void Backups::make_scheduled() {
+void Backups::make_scheduled(Callback<const Status&> done) {
+  done_ = std::move(done);
   working_since_ = loop_.now();
   const fs::path staging = data_ / kStagingFolder;
   make(staging, [this, staging, time_ms = loop_.unix_time_ms()](const Result<>& made) {
@@ -139,12 +141,13 @@ void Backups::update_after(Work work) {
     return status.value_or(Status());
   };
   offload(*setup_.worker, loop_, std::move(finish), lifetime_.guard([this](Status status) {
-    if (status.shares_disk && !status_.shares_disk) {
+    if (status.shares_disk && !status_.shares_disk && !setup_.kept_by_host) {
       spdlog::warn("backup_folder is on the wallet's own disk, and would be lost with it");
     }
     status_ = std::move(status);
     working_since_.reset();
     if (status_.problem) on_failure(*status_.problem);
+    if (done_) std::exchange(done_, nullptr)(status_);
   }));
 }
 
@@ -153,6 +156,7 @@ void Backups::on_failure(Error error) {
   status_.problem = std::move(error);
   working_since_.reset();
   retry_at_ = loop_.now() + std::min<Duration>(schedule().interval, kBeforeRetry);
+  if (done_) std::exchange(done_, nullptr)(status_);
 }
 
 }  // namespace pledger::service

@@ -12,16 +12,17 @@ namespace pledger::service {
 // that is slow or hangs holds nothing that clerks need. Used from one loop.
 class Backups {
  public:
-  struct Setup {
-    BackupSchedule schedule;
-    Workers* worker = nullptr;  // One thread, which waits on the second place until `stop`.
-    std::stop_token stop;       // Cuts a copy short, so that the wallet can end.
-  };
-
   struct Status {
     std::optional<uint64_t> newest_ms;  // It holds all that was confirmed before this time.
     std::optional<Error> problem;       // Of the last try.
     bool shares_disk = false;
+  };
+  struct Setup {
+    BackupSchedule schedule;
+    Workers* worker = nullptr;  // One thread, which waits on the second place until `stop`.
+    std::stop_token stop;       // Cuts a copy short, so that the wallet can end.
+    // A host keeps the status while the wallet is closed, and says when a backup is due.
+    std::optional<Status> kept_by_host{};
   };
 
   Backups(Loop& loop, wallet::Wallet& wallet, const Restore& restore, Workers& workers,
@@ -29,6 +30,9 @@ class Backups {
 
   // Makes one in `folder`, on the wallet's disk, or leaves nothing there.
   void make(const std::filesystem::path& folder, Callback<Result<>> done);
+
+  // Makes one in the second place, and tells `done` the new status. One at a time.
+  void make_scheduled(Callback<const Status&> done = nullptr);
 
   const BackupSchedule& schedule() const { return setup_.schedule; }
   const Status& status() const { return status_; }
@@ -38,7 +42,6 @@ class Backups {
  private:
   void watch();
   bool is_due() const;
-  void make_scheduled();
   template <class Work>
   void update_after(Work work);
   void on_failure(Error error);
@@ -51,6 +54,7 @@ class Backups {
   const std::filesystem::path data_;
   const Setup setup_;
   Status status_;
+  Callback<const Status&> done_;
   std::optional<Instant> working_since_;
   Instant retry_at_ = Instant::min();
   Lifetime lifetime_;

@@ -71,10 +71,12 @@ Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Provin
       consents(loop, staff),
       sessions(loop),
       throttle(loop),
-      handover(loop, wallet.store(), sessions, throttle, consents),
+      handover(loop, wallet.store(), sessions, throttle, consents,
+               wallet.store().is_replicated() || this->setup.hosting),
       authenticator(staff, sessions, this->setup.seed),
-      restore(wallet.store(), marks, staff, sessions, this->setup.data),
-      health(loop, wallet, restore),
+      restore(wallet.store(), marks, staff, sessions, this->setup.data,
+              this->setup.hosting.value_or(Hosting()).in_order),
+      health(loop, wallet, restore, this->setup.hosting.has_value()),
       disk_watch(loop, wallet.store()),
       backups(loop, wallet, restore, this->setup.workers, this->setup.seed, this->setup.data,
               this->setup.backups),
@@ -130,7 +132,7 @@ void Context::reply_when_durable(Call::Ptr call, nlohmann::json body, unsigned s
 }
 
 void Context::reply_when_handed_over(Call::Ptr call, nlohmann::json body, net::Headers headers) {
-  if (!wallet.store().is_replicated()) return call->reply(body, 200, headers);
+  if (!wallet.store().is_replicated() && !setup.hosting) return call->reply(body, 200, headers);
   reply_when_durable(std::move(call), std::move(body), 200, std::move(headers));
 }
 

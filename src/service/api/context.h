@@ -17,6 +17,12 @@
 
 namespace pledger::service {
 
+// What a host lends to each wallet. Such a wallet is closed whenever it is at rest.
+struct Hosting {
+  Workers* in_order = nullptr;  // One thread, for small files that the loop must not wait for.
+  Slots slow_calls{1};          // Shared by all its wallets.
+};
+
 // What a service is given. The references must outlive it.
 struct Setup {
   notes::Seed seed;
@@ -32,6 +38,7 @@ struct Setup {
   std::vector<Repair> restores{};
   size_t max_pending = wallet::Options{}.max_pending;
   wallet::FeedMode feed = wallet::FeedMode::full;
+  std::optional<Hosting> hosting{};
 };
 
 // All that routes work with. Used from `loop`.
@@ -104,7 +111,7 @@ struct Context {
   const Slots download_slots{16};
   const Slots backup_slots{1};
   const Slots ledger_slots{64};  // For calls that wait on the validators, apart from requests.
-  SlowCalls slow_calls{loop};
+  SlowCalls slow_calls{loop, setup.hosting.value_or(Hosting()).slow_calls};
   Lifetime lifetime;
 };
 

@@ -19,9 +19,13 @@ constexpr Duration kBetweenReminders = 1min;
 
 }  // namespace
 
-Health::Health(Loop& loop, wallet::Wallet& wallet, const Restore& restore)
-    : loop_(loop), wallet_(wallet), restore_(restore), probed_at_(loop.now()) {
-  wallet_.when_ready([] { spdlog::info("caught up with the ledger"); });
+Health::Health(Loop& loop, wallet::Wallet& wallet, const Restore& restore, bool is_hosted)
+    : loop_(loop),
+      wallet_(wallet),
+      restore_(restore),
+      is_hosted_(is_hosted),
+      probed_at_(loop.now()) {
+  if (!is_hosted) wallet_.when_ready([] { spdlog::info("caught up with the ledger"); });
   loop_.after(kBetweenLooks, lifetime_.guard([this] { watch(); }));
 }
 
@@ -89,9 +93,10 @@ void Health::when_probed(Task task) {
 
 void Health::watch() {
   const bool is_waiting = wallet_.client().longest_wait() > kBetweenLooks;
-  probe_if_older_than(is_waiting ? kBetweenProbes : kBetweenIdleProbes);
   if (!wallet_.ready()) forecast_.note(loop_.now(), wallet_.follower().progress());
-  log_changes();
+  if (is_waiting || !is_hosted_)
+    probe_if_older_than(is_waiting ? kBetweenProbes : kBetweenIdleProbes);
+  if (!is_hosted_) log_changes();
   loop_.after(kBetweenLooks, lifetime_.guard([this] { watch(); }));
 }
 

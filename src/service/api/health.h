@@ -12,7 +12,8 @@ namespace pledger::service {
 // Used from the wallet's loop.
 class Health {
  public:
-  Health(Loop& loop, wallet::Wallet& wallet, const Restore& restore);
+  // A host watches the ledger for all its wallets, so those probe only in use, and log nothing.
+  Health(Loop& loop, wallet::Wallet& wallet, const Restore& restore, bool is_hosted);
 
   // What keeps requests from their answers. Its code is one word that anyone may see.
   std::optional<Error> problem() const;
@@ -34,6 +35,7 @@ class Health {
   Loop& loop_;
   wallet::Wallet& wallet_;
   const Restore& restore_;
+  const bool is_hosted_;
   Instant probed_at_;  // When the last probe was sent or, once it has an answer, answered.
   bool is_probing_ = false;
   uint64_t busy_before_probe_ = 0;  // The client's count of such answers.

@@ -1,4 +1,7 @@
 // Health, metrics and backups.
+#include <fstream>
+
+#include "service/api/download.h"
 #include "service/api/metrics.h"
 #include "service/api/routes.h"
 
@@ -30,12 +33,52 @@ Result<> show_metrics(Context& context, const Call::Ptr& call) {
 }
 
 Result<> back_up(Context& context, const Call::Ptr& call) {
+  // A hosted member cannot remove old ones, so each takes the place of the last.
   const std::filesystem::path folder =
-      context.setup.data / "backups" / backup_name(context.loop.unix_time_ms());
+      context.setup.data / "backups" /
+      (context.setup.hosting ? "newest" : backup_name(context.loop.unix_time_ms()));
   const auto slot = context.backup_slots.take();
   PLEDGER_TRY(slot);
   context.backups.make(folder, [call, folder, slot](const Result<>& made) {
     made ? call->reply({{"folder", folder.string()}}, 201) : call->send_error(made.error());
+  });
+  return {};
+}
+
+void send_rest_of_file(Context& context, const Call::Ptr& call, std::ifstream file,
+                       Download download) {
+  context.in_next_slice(call,
+                        [&context, call, file = std::move(file),
+                         download = std::move(download)]() mutable -> Result<> {
+                          std::string part(kMostUnsentBytes, '\0');
+                          part.resize(file.read(part.data(), std::ssize(part)).gcount());
+                          if (!file && !file.eof())
+                            return fail("storage", "the backup could not be read");
+                          download.add(part);
+                          file.eof() ? download.finish()
+                                     : send_rest_of_file(context, call, std::move(file),
+                                                         std::move(download));
+                          return {};
+                        });
+}
+
+Result<> download_backup(Context& context, const Call::Ptr& call) {
+  PLEDGER_TRY(context.restore.check_confirmed());
+  const auto slot = context.backup_slots.take();
+  PLEDGER_TRY(slot);
+  const std::filesystem::path folder = context.setup.data / "backup-for-download";
+  context.audit_trail.add(call->clerk.name, "downloaded a backup");
+  context.backups.make(folder, [&context, call, folder, slot = *slot](const Result<>& made) {
+    if (!made) return call->send_error(made.error());
+    std::ifstream file(folder / kStoreFile, std::ios::binary);
+    std::error_code left_to_the_next;
+    remove_all(folder, left_to_the_next);
+    // The slot lasts as long as the copy takes room.
+    const Call::Ptr holding(call.get(), [call, slot](Call*) {});
+    send_rest_of_file(context, holding, std::move(file),
+                      {call,
+                       {{"Content-Type", "application/octet-stream"},
+                        {"Content-Disposition", "attachment; filename=\"wallet.db\""}}});
   });
   return {};
 }
@@ -61,6 +104,7 @@ Routes operator_routes() {
           {"GET", "/readyz", Anyone{}, show_ready},
           {"GET", "/metrics", AnyClerk{}, show_metrics},
           {"GET", "/v1/backups", Role::administer, show_backups},
+          {"GET", "/v1/backups/file", Role::administer, download_backup},
           without_body({"POST", "/v1/backups", Role::administer, back_up})};
 }
 

@@ -21,6 +21,8 @@ class Plugin {
   // The wallet is open, and has read nothing yet.
   virtual Result<> open(Context& /*context*/) { return {}; }
   virtual Routes routes() const { return {}; }
+  // Whether it has work under way that no call waits for, and that is not yet a request.
+  virtual bool has_work() const { return false; }
   // Reads whichever of its own rules for clerks the confirmation of a restore restates.
   virtual Result<bool> agrees_with_policy(Context& /*context*/, Input& /*stated*/) const {
     return true;

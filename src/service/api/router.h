@@ -11,6 +11,8 @@ class Router {
   explicit Router(const Plugins& plugins);
 
   const Routes& routes() const { return routes_; }
+  const Route* route_of(const net::HttpRequest& request) const;  // Or null. Thread-safe.
+  net::HttpReply reply_to_unknown(const net::HttpRequest& request) const;
 
   // These two judge a request of which only the header has come, so that nobody without the right
   // to make a call can make the wallet wait for its body. Thread-safe.
@@ -24,8 +26,6 @@ class Router {
   void dispatch(Context& context, net::HttpRequest request, std::unique_ptr<Channel> channel) const;
 
  private:
-  const Route* route_of(const net::HttpRequest& request) const;
-  net::HttpReply reply_to_unknown(const net::HttpRequest& request) const;
   std::optional<net::HttpReply> screen_probe(const net::HttpRequest& head) const;
 
   Routes routes_;

@@ -20,6 +20,7 @@ class Service {
 
   const Router& router() const { return router_; }
   wallet::Wallet& wallet() { return *wallet_; }
+  Context& context() { return *context_; }
   bool awaits_confirmation() const;  // Of a restore.
 
  private:

@@ -1,12 +1,13 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "base/result.h"
 
 namespace pledger::service {
 
-// Bounds how many calls of one costly kind are under way. Taken on one thread, given back on any.
+// Bounds how many calls of one costly kind are under way. Copies share the bound. Thread-safe.
 class Slots {
  public:
   using Slot = std::shared_ptr<const void>;  // Given back when its last copy dies.
@@ -14,13 +15,14 @@ class Slots {
   explicit Slots(long count) : count_(count) {}
 
   Result<Slot> take() const {
-    if (token_.use_count() <= count_) return token_;
+    Slot slot(taken_.get(), [taken = taken_](const void*) { --*taken; });
+    if (++*taken_ <= count_) return slot;
     return fail("busy", "the wallet is busy with other calls of this kind: try again in a moment");
   }
 
  private:
   long count_;
-  Slot token_ = std::make_shared<char>();
+  std::shared_ptr<std::atomic<long>> taken_ = std::make_shared<std::atomic<long>>();
 };
 
 }  // namespace pledger::service

@@ -6,6 +6,7 @@
 #include "base/alarm.h"
 #include "net/worker_pool.h"
 #include "service/api/call.h"
+#include "service/api/slots.h"
 
 namespace pledger::service {
 
@@ -16,19 +17,24 @@ class SlowCalls {
   // It returns the reply or, if it has begun a stream, the rest of that.
   using Work = absl::AnyInvocable<Result<net::HttpReply>(std::stop_token)>;
 
-  explicit SlowCalls(Loop& loop) : loop_(loop), alarm_(loop, [this] { watch_caller(); }) {}
+  // Each call takes one of `slots`, which other wallets may share.
+  SlowCalls(Loop& loop, Slots slots)
+      : loop_(loop), slots_(std::move(slots)), alarm_(loop, [this] { watch_caller(); }) {}
   ~SlowCalls() { stop_.request_stop(); }
 
   Result<> run(const Call::Ptr& call, Work work) {
-    if (running_.exchange(true)) {
+    Result<Slots::Slot> slot = slots_.take();
+    if (!slot || running_.exchange(true)) {
       return fail("busy",
                   "the wallet is reading the whole ledger or opening a total: try again later");
     }
     if (!thread_) thread_.emplace("slow-call", 1, net::Priority::low);
     stop_ = {};
     call_ = call;
-    thread_->run([this, call, work = std::move(work), stop = stop_.get_token()]() mutable {
+    thread_->run([this, call, slot = std::move(*slot), work = std::move(work),
+                  stop = stop_.get_token()]() mutable {
       Result<net::HttpReply> answer = work(stop);
+      slot.reset();
       running_ = false;
       answer ? call->send(std::move(*answer)) : call->send_error(answer.error());
     });
@@ -45,6 +51,7 @@ class SlowCalls {
   }
 
   Loop& loop_;
+  const Slots slots_;
   std::atomic<bool> running_ = false;
   std::stop_source stop_;
   std::weak_ptr<Call> call_;

@@ -3,11 +3,11 @@
 namespace pledger::service {
 
 Handover::Handover(const Loop& loop, wallet::Store& store, Sessions& sessions, Throttle& throttle,
-                   Consents& consents)
+                   Consents& consents, bool keeps_all)
     : store_(store),
       calendar_(loop),
-      tables_{{{"sessions.1", sessions, store.is_replicated()},
-               {"throttle.1", throttle, store.is_replicated()},
+      tables_{{{"sessions.1", sessions, keeps_all},
+               {"throttle.1", throttle, keeps_all},
                {"consents.1", consents, true}}} {}
 
 Result<> Handover::load(bool is_trusted) {

@@ -1,5 +1,6 @@
 // Sessions, password throttles and consents live in memory. In a group they are also kept in the
-// store, so that the next leader carries on with them. Consents are kept on one machine too.
+// store, so that the next leader carries on with them, and likewise at a host, which closes idle
+// wallets. Consents are always kept.
 #pragma once
 
 #include "service/clerks/consents.h"
@@ -13,7 +14,7 @@ namespace pledger::service {
 class Handover {
  public:
   Handover(const Loop& loop, wallet::Store& store, Sessions& sessions, Throttle& throttle,
-           Consents& consents);
+           Consents& consents, bool keeps_all);
 
   // Unless `is_trusted`, as after a restore, what was saved is erased.
   Result<> load(bool is_trusted);

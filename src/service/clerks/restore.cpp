@@ -154,12 +154,13 @@ Result<> Restore::reset_administrator(wallet::Storage& storage, const Repair& re
 void Restore::advance_generation() {
   ++provenance_.generation;
   provenance_.save(store_);
-  store_.when_durable([data = data_, generation = provenance_.generation] {
+  const auto write = [data = data_, generation = provenance_.generation] {
     if (const Result<> written = write_generation(data, generation); !written) {
       spdlog::warn("{}; without that file, an old copy of the data folder may pass unnoticed",
                    written.error().message);
     }
-  });
+  };
+  store_.when_durable([write, workers = in_order_] { workers ? workers->run(write) : write(); });
 }
 
 Result<> Restore::check_confirmed() const {

@@ -17,9 +17,15 @@ namespace pledger::service {
 // Used from the wallet's loop.
 class Restore {
  public:
+  // With `in_order`, the file of the generation is written there.
   Restore(wallet::Store& store, wallet::Marks& marks, Staff& staff, Sessions& sessions,
-          std::filesystem::path data)
-      : store_(store), marks_(marks), staff_(staff), sessions_(sessions), data_(std::move(data)) {}
+          std::filesystem::path data, Workers* in_order = nullptr)
+      : store_(store),
+        marks_(marks),
+        staff_(staff),
+        sessions_(sessions),
+        data_(std::move(data)),
+        in_order_(in_order) {}
 
   // The staff must be loaded. If the store was put back, this ends their credentials.
   Result<> load();
@@ -64,6 +70,7 @@ class Restore {
   Staff& staff_;
   Sessions& sessions_;
   std::filesystem::path data_;
+  Workers* in_order_;
   Provenance provenance_;
 };
 

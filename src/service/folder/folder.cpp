@@ -45,15 +45,15 @@ std::optional<std::string> company_certificate(const fs::path& folder, const Con
 
 }  // namespace
 
-NewAdministrator NewAdministrator::of(const Config& config) {
+NewAdministrator NewAdministrator::of(const Config& config, bool has_password) {
   const Login login{.wallet = local_address(config.listen),
                     .authority = kAuthorityFile,
                     .token = random_token(),
                     .name = kFirstAdministrator,
-                    .password = random_token().substr(0, kFirstPasswordLength)};
+                    .password = random_token().substr(0, has_password ? kFirstPasswordLength : 0)};
   return {{.name = login.name,
            .roles = {kAllRoles.begin(), kAllRoles.end()},
-           .password_hash = hash_password(login.password),
+           .password_hash = has_password ? hash_password(login.password) : "",
            .token = hash_token(login.token)},
           login};
 }
@@ -133,13 +133,17 @@ Result<> reset_administrator(const fs::path& config_file, Repair occasion) {
 Result<> renew_certificate(const fs::path& config_file) {
   const auto config = config::load<Config>(config_file);
   PLEDGER_TRY(config);
-  const auto authority = net::read_identity(config_file.parent_path() / kAuthorityKeyFile);
+  return renew_certificate(config_file.parent_path(), *config);
+}
+
+Result<> renew_certificate(const fs::path& folder, const Config& config) {
+  const auto authority = net::read_identity(folder / kAuthorityKeyFile);
   PLEDGER_TRY(authority);
-  const auto old = net::read_identity(config->certificate);
+  const auto old = net::read_identity(config.certificate);
   PLEDGER_TRY(old);
   const auto renewed = net::renew(*authority, *old);
   PLEDGER_TRY(renewed);
-  return net::write_identity(config->certificate, *renewed);
+  return net::write_identity(config.certificate, *renewed);
 }
 
 }  // namespace pledger::service

@@ -29,7 +29,7 @@ struct NewAdministrator {
   Clerk clerk;
   Login login;
 
-  static NewAdministrator of(const Config& config);
+  static NewAdministrator of(const Config& config, bool has_password = true);
   // It keeps what the file there needs in order to reach a wallet with the company's certificate.
   Result<> write_login(const std::filesystem::path& folder, const Config& config) const;
 };
@@ -58,5 +58,6 @@ Result<> reset_administrator(const std::filesystem::path& config_file, Repair oc
 
 // Renews the certificate that `create_folder` issued. It takes effect at the next start.
 Result<> renew_certificate(const std::filesystem::path& config_file);
+Result<> renew_certificate(const std::filesystem::path& folder, const Config& config);
 
 }  // namespace pledger::service

@@ -1,0 +1,56 @@
+// What the host keeps of a member whether or not its wallet is open.
+#pragma once
+
+#include "host/core/mail.h"
+#include "host/folder.h"
+#include "relay/allowance.h"
+#include "service/api/service.h"
+
+namespace pledger::host {
+
+// Any thread may use it.
+struct Account {
+  using Ptr = std::shared_ptr<Account>;
+
+  // Since the host started.
+  struct Meter {
+    uint64_t calls = 0;
+    uint64_t calls_limited = 0;
+    uint64_t requests = 0;
+    uint64_t proofs = 0;
+  };
+
+  Account(const Config& config, std::string label, MemberFolder folder, const notes::Seed& seed)
+      : label(std::move(label)),
+        folder(std::move(folder)),
+        seed(seed),
+        key(notes::viewing_key(notes::spending_key(seed))),
+        open_calls(config.member_open_calls),
+        calls(config.member_calls_per_second, std::chrono::seconds(1)) {}
+
+  // A clerk may have changed something that only a backup would bring back.
+  void note_change() {
+    const std::scoped_lock lock(mutex);
+    if (changes++ == 0) folder.set(MemberFolder::Flag::changed);
+  }
+
+  const std::string label;
+  const MemberFolder folder;
+  const notes::Seed seed;
+  const notes::ViewingKey key;
+  Seat seat;
+  // Calls that prove no clerk have limits of their own, so that strangers cannot use up the rest.
+  const service::Slots open_calls;
+  const service::Slots open_strangers_calls{64};
+
+  std::mutex mutex;  // For all that follows.
+  relay::Allowance calls;
+  relay::Allowance strangers_calls{20, std::chrono::seconds(1)};
+  service::Authenticator* authenticator = nullptr;  // While the wallet is open.
+  Meter meter;
+  std::optional<Error> problem;
+  service::Backups::Status backup;
+  uint64_t changes = 0;  // That no backup has.
+};
+
+}  // namespace pledger::host

@@ -1,0 +1,198 @@
+#include "host/back_office.h"
+
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
+#include "host/watched_channel.h"
+#include "service/api/error_statuses.h"
+#include "service/folder/folder.h"
+
+namespace pledger::host {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::string_view kInvitationPath = "/v1/invitation";
+constexpr std::string_view kAcceptancePath = "/v1/invitation/acceptance";
+
+service::Input input_in(const net::HttpRequest& request) {
+  return service::Input(request.body.empty() ? json::object()
+                                             : document::parse_untrusted(as_text(request.body)));
+}
+
+Result<json> with_no_news(const Result<>& done) {
+  return done.map([] { return json::object(); });
+}
+
+json login_json(const Config& config, const std::string& label, const service::Login& login) {
+  return {{"wallet", to_string(address_of(config, label))},
+          {"name", login.name},
+          {"password", login.password},
+          {"token", login.token}};
+}
+
+json account_json(Account& account) {
+  const uint64_t bytes = account.folder.store_bytes();
+  const std::scoped_lock lock(account.mutex);
+  const auto& problem = account.problem ? account.problem : account.backup.problem;
+  const auto& newest_ms = account.backup.newest_ms;
+  return {{"open", account.authenticator != nullptr},
+          {"calls", account.meter.calls},
+          {"calls_limited", account.meter.calls_limited},
+          {"requests", account.meter.requests},
+          {"proofs", account.meter.proofs},
+          {"store_bytes", bytes},
+          {"backup", newest_ms ? json(service::time_text(*newest_ms)) : json()},
+          {"changed_since_backup", account.changes > 0},
+          {"problem", problem ? json(problem->code) : json()}};
+}
+
+}  // namespace
+
+bool BackOffice::is_about_a_link(const net::HttpRequest& head) {
+  return head.method == "POST" &&
+         (head.target == kInvitationPath || head.target == kAcceptancePath);
+}
+
+Result<> BackOffice::check_is_operator(const net::HttpRequest& head) const {
+  constexpr std::string_view kBearer = "Bearer ";
+  const std::string_view given = net::find_header(head.headers, "Authorization").value_or("");
+  if (given.starts_with(kBearer) &&
+      is_operators_token(premises_.config, given.substr(kBearer.size())))
+    return {};
+  return fail("not_signed_in",
+              "this address is for the host's operator, whose token is in operator.toml");
+}
+
+void BackOffice::handle(std::string label, net::HttpRequest request, Channel channel) {
+  const auto refuse = [](Channel to, Error error) {
+    if (!service::error_statuses().contains(error.code)) error.code = "storage";
+    service::Call({}, std::move(to)).send_error(error);
+  };
+  // Only the holder of a link gets into the queue.
+  if (!label.empty()) {
+    const auto shown = joining_.show_invitation(label, input_in(request).text("link"));
+    if (!shown) return refuse(std::move(channel), shown.error());
+  }
+  auto slot = (label.empty() ? operators_calls_ : firms_calls_).take();
+  if (!slot) return refuse(std::move(channel), slot.error());
+  thread_.run([this, refuse, slot, label = std::move(label), request = std::move(request),
+               channel = std::move(channel)]() mutable {
+    const auto answer =
+        label.empty() ? answer_operator(request, channel) : answer_firm(label, request);
+    if (!channel) return;
+    answer ? service::Call({}, std::move(channel)).reply(*answer)
+           : refuse(std::move(channel), answer.error());
+  });
+}
+
+Result<json> BackOffice::answer_firm(const std::string& label, const net::HttpRequest& request) {
+  service::Input body = input_in(request);
+  const std::string link = body.text("link");
+  const std::string password = request.target == kAcceptancePath ? body.text("password") : "";
+  PLEDGER_TRY(body.check());
+  return request.target == kAcceptancePath ? joining_.accept(label, link, password)
+                                           : joining_.show_invitation(label, link);
+}
+
+Result<json> BackOffice::answer_operator(const net::HttpRequest& request, Channel& channel) {
+  const std::string call = request.method + " " + request.target;
+  if (call == "GET /v1/members") return list();
+  if (call == "GET /v1/admission") return joining_.draft_admission();
+  if (request.method == "POST" && request.path() == "/v1/invitations") {
+    constexpr std::chrono::seconds kUsual = std::chrono::weeks(2);
+    constexpr std::chrono::seconds kLongest = std::chrono::days(90);
+    service::Input query{json(request.query())};
+    const auto valid_s = query.number("valid_s", 1, kLongest.count());
+    PLEDGER_TRY(query.check());
+    return joining_.invite(request.body, std::chrono::seconds(valid_s.value_or(kUsual.count())));
+  }
+  const std::vector<std::string> parts = absl::StrSplit(request.target, '/');
+  if (!call.starts_with("POST /v1/members/") || parts.size() != 5)
+    return fail("not_found", "the host's API has no such call");
+  PLEDGER_TRY(check_label(parts[3]));
+  auto answer = act_on(parts[3], parts[4], input_in(request), channel);
+  if (answer) spdlog::info("member {}: the operator asked for `{}`", parts[3], parts[4]);
+  return answer;
+}
+
+Result<json> BackOffice::act_on(const std::string& label, std::string_view action,
+                                service::Input body, Channel& channel) {
+  if (action == "add") return add(label, std::move(body));
+  const std::string fingerprint = action == "confirm" ? body.text("fingerprint") : "";
+  PLEDGER_TRY(body.check());
+  if (action == "confirm") return with_no_news(joining_.confirm(label, fingerprint));
+  if (action == "revoke") return with_no_news(joining_.revoke(label));
+  if (action == "remove") return with_no_news(remove(label));
+  if (action == "restart") return with_no_news(roster_.restart(label));
+  if (action == "restore")
+    return roster_.restore(label).map([](bool had_one) { return json{{"from_backup", had_one}}; });
+  if (action == "end-approvals")
+    return repair(label, {.ends_approvals = true}, json::object(), channel);
+  if (action != "reset-admin") return fail("not_found", "the host's API has no such call");
+  const auto administrator = service::NewAdministrator::of(premises_.config.common);
+  return repair(label, {.administrator = administrator.clerk},
+                login_json(premises_.config, label, administrator.login), channel);
+}
+
+Result<json> BackOffice::add(const std::string& label, service::Input body) {
+  const auto seed = notes::import_seed(body.text("seed"));
+  const std::string backup = body.optional_text("backup").value_or("");
+  const bool has_password = !body.flag("only_token");  // Its hash is most of the work.
+  PLEDGER_TRY(body.check());
+  PLEDGER_TRY(seed);
+  if (invitations_.find(label)) return fail("name_taken", "an invited firm has this label");
+  const auto administrator = service::NewAdministrator::of(premises_.config.common, has_password);
+  PLEDGER_TRY(roster_.add(label, *seed, administrator.clerk, backup));
+  return login_json(premises_.config, label, administrator.login);
+}
+
+Result<json> BackOffice::repair(const std::string& label, const service::Repair& repair,
+                                const json& answer, Channel& channel) {
+  roster_.repair(label, repair,
+                 std::make_unique<WatchedChannel>(std::move(channel), [answer](auto& reply) {
+                   if (reply.status == 200) reply = service::guarded(service::json_reply(answer));
+                 }));
+  return answer;
+}
+
+// The invitation goes first, or a crash could leave its link good again.
+Result<> BackOffice::remove(const std::string& label) {
+  if (!invitations_.find(label)) return roster_.remove(label);
+  if (!MemberFolder(premises_.config, premises_.materials.seed, label).exists())
+    return joining_.revoke(label);
+  return invitations_
+      .change([&](Invitations::ByLabel& all) {
+        all.erase(label);
+        return Result<>();
+      })
+      .and_then([&] { return roster_.remove(label); });
+}
+
+json BackOffice::list() {
+  const SharedSeal head = premises_.status().head;
+  std::map<std::string, json> members;
+  const auto invitations = invitations_.all();
+  for (const auto& [label, invitation] : *invitations) {
+    const bool has_expired = invitation.expires_ms <= premises_.reading.unix_time_ms();
+    members[label] = {{"name", invitation.name}, {"stage", has_expired ? "expired" : "invited"}};
+  }
+  for (const auto& [label, error] : roster_.unreadable())
+    members[label].update({{"stage", nullptr}, {"problem", "storage"}});
+  for (const Account::Ptr& account : roster_.all()) {
+    json& shown = members[account->label];
+    shown.update(account_json(*account));
+    const notes::Address address = notes::address_of(account->key);
+    const notes::Member* record = head ? head->registry().find(address) : nullptr;
+    shown["stage"] =
+        head ? json(stage_of(invitations_.find(account->label), record != nullptr)) : json();
+    if (record == nullptr) continue;
+    shown["name"] = record->name;
+    if (record->keys.address != address) shown["stage"] = "left";
+  }
+  json all = json::array();
+  for (auto& [label, shown] : members) all.emplace_back(std::move(shown))["label"] = label;
+  return {{"members", std::move(all)}};
+}
+
+}  // namespace pledger::host

@@ -1,0 +1,66 @@
+#include "host/config.h"
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+namespace pledger::host {
+
+config::Settings settings_of(Config& config) {
+  config::Settings settings{
+      {"domain", &config.domain,
+       "Each member is served at LABEL.DOMAIN, and the operator at the domain itself.",
+       config::kRequired},
+      {"metrics_listen", &config.metrics_listen,
+       "Serves /livez, /readyz and /metrics over plain HTTP. They name no member."},
+      {"threads", &config.threads, "The cores to use apart from proving. 0 is all, up to 16."},
+      {"open_wallets", &config.open_wallets,
+       "The most wallets that are open at once, if the limit on open files allows."},
+      {"linger_ms", &config.linger, "How long a wallet stays open after a call."},
+      {"mail_backup_interval_ms", &config.mail_backup_interval,
+       "A lost host reads the ledger again from its last backup of mail.db."},
+      {"member_calls_per_second", &config.member_calls_per_second,
+       "The most that one member may make. More get `busy`."},
+      {"member_open_calls", &config.member_open_calls,
+       "The most calls and event streams that one member may have under way."},
+      {"member_pending", &config.member_pending,
+       "The most requests that one member may have pending. Its files may have twice as many."},
+      {"member_provers", &config.member_provers, "The most proofs to make at once for one member."},
+      {"member_store_mib", &config.member_store_mib,
+       "A member whose store is larger can enter no more requests."}};
+  const auto applies = [](const config::Setting& setting) {
+    constexpr std::array kOnlyAlone{"feed", "remote_provers", "prover_key", "prover_certificates"};
+    return std::ranges::count(kOnlyAlone, setting.key) == 0;
+  };
+  std::ranges::copy_if(settings_of(config.common), std::inserter(settings, settings.begin() + 1),
+                       applies);
+  return settings;
+}
+
+Result<> check_settings(const Config& config) {
+  for (const auto part : absl::StrSplit(config.domain, '.')) {
+    if (!check_label(std::string(part)) || part.size() == config.domain.size())
+      return fail("bad_config", "`domain` must be a name in lower case, such as wallets.example");
+  }
+  if (std::min({config.open_wallets, config.member_calls_per_second, config.member_open_calls,
+                config.member_pending, config.member_provers, config.member_store_mib}) == 0) {
+    return fail("bad_config", "`open_wallets` and the limits on a member must be above 0");
+  }
+  return {};
+}
+
+Result<> check_label(std::string_view label) {
+  constexpr size_t kLongestInDns = 63;
+  if (label.empty() || label.size() > kLongestInDns || label.front() == '-' ||
+      label.back() == '-' ||
+      label.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") != std::string_view::npos) {
+    return fail("bad_name", "a label has 1 to 63 small letters, digits and inner hyphens");
+  }
+  return {};
+}
+
+net::Address address_of(const Config& config, const std::string& label) {
+  return {label + "." + config.domain, config.common.listen.port};
+}
+
+}  // namespace pledger::host

@@ -1,0 +1,44 @@
+#include "host/invitations.h"
+
+namespace pledger::host {
+namespace {
+
+struct SavedInvitation {
+  std::string label;
+  Invitation invitation;
+};
+
+}  // namespace
+
+Result<> Invitations::load() {
+  if (std::error_code unknown; !exists(file_, unknown) && !unknown) return {};
+  const auto saved = read_sealed(file_, host_seed_).and_then([](const Bytes& bytes) {
+    return decode<std::vector<SavedInvitation>>(bytes);
+  });
+  PLEDGER_TRY(saved);
+  ByLabel all;
+  for (const auto& [label, invitation] : *saved) all[label] = invitation;
+  all_ = std::make_shared<const ByLabel>(std::move(all));
+  return {};
+}
+
+std::optional<Invitation> Invitations::find(const std::string& label) const {
+  const auto invitations = all();
+  const auto found = invitations->find(label);
+  return found == invitations->end() ? std::nullopt : std::optional(found->second);
+}
+
+Result<> Invitations::change(const std::function<Result<>(ByLabel&)>& change) {
+  const std::scoped_lock lock(changing_);
+  ByLabel changed = *all();
+  PLEDGER_TRY(change(changed));
+  std::vector<SavedInvitation> saved;
+  for (const auto& [label, invitation] : changed) saved.push_back({label, invitation});
+  PLEDGER_TRY(write_sealed(file_, host_seed_, encode(saved)).map_error([](const Error& error) {
+    return Error{"storage", error.message};
+  }));
+  all_ = std::make_shared<const ByLabel>(std::move(changed));
+  return {};
+}
+
+}  // namespace pledger::host

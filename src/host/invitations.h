@@ -1,0 +1,40 @@
+// The firms that the operator has invited, and how far each has got.
+#pragma once
+
+#include <mutex>
+
+#include "host/folder.h"
+
+namespace pledger::host {
+
+struct Invitation {
+  std::string name;  // Under which the banks will admit the firm.
+  std::string link_secret;
+  uint64_t expires_ms = 0;
+  // A link has been used once the firm has a wallet.
+  bool has_proved_sheet = false;
+  bool is_confirmed = false;
+};
+
+// Thread-safe.
+class Invitations {
+ public:
+  using ByLabel = std::map<std::string, Invitation>;
+
+  Invitations(const Config& config, const notes::Seed& host_seed)
+      : file_(config.common.data / kInvitationsFile), host_seed_(host_seed) {}
+
+  Result<> load();
+  std::shared_ptr<const ByLabel> all() const { return all_.load(); }
+  std::optional<Invitation> find(const std::string& label) const;
+  // Blocks until the change is durable. After an error nothing has changed.
+  Result<> change(const std::function<Result<>(ByLabel&)>& change);
+
+ private:
+  const std::filesystem::path file_;
+  const notes::Seed host_seed_;
+  std::mutex changing_;
+  std::atomic<std::shared_ptr<const ByLabel>> all_{std::make_shared<const ByLabel>()};
+};
+
+}  // namespace pledger::host

@@ -1,0 +1,207 @@
+#include "host/joining.h"
+
+#include <absl/strings/ascii.h>
+
+#include "consortium/agenda.h"
+#include "consortium/documents.h"
+#include "contracts/pool/wallet/state_of.h"
+#include "host/firm_list.h"
+#include "service/clerks/password.h"
+
+namespace pledger::host {
+namespace {
+
+using nlohmann::json;
+
+std::string digits_of(std::string_view fingerprint) {
+  std::string digits = absl::AsciiStrToLower(std::string(fingerprint));
+  std::erase_if(digits, [](char letter) { return letter == '-' || letter == ' '; });
+  return digits;
+}
+
+consortium::Enrolment enrolment_for(const Invitation& invitation, const Account& account) {
+  return consortium::enrolment_of(invitation.name, notes::Role::exporter,
+                                  notes::spending_key(account.seed));
+}
+
+std::vector<std::string> names_on(const SealView& head) {
+  std::vector<std::string> names;
+  for (const notes::Member& member : head.registry().members()) names.push_back(member.name);
+  return names;
+}
+
+std::set<notes::Address> on_the_agenda(const consortium::PublicView& view) {
+  std::set<notes::Address> firms;
+  for (const consortium::OpenProposal& open : agenda_of(view)) {
+    const auto* admit = std::get_if<consortium::Admit>(&open.proposal.measure);
+    if (admit == nullptr) continue;
+    for (const consortium::Enrolment& firm : admit->members) firms.insert(firm.keys.address);
+  }
+  return firms;
+}
+
+bool can_be_posted(const consortium::PublicView& view, const consortium::Admit& admit) {
+  const notes::Member& any_bank = view.pool->registry().members()[0];
+  return consortium::posts_of(view, {.measure = admit}, any_bank).has_value();
+}
+
+// Halving finds the few that the ledger would refuse, with no check of each against every member.
+void sort_out(std::span<const std::string> names, std::span<const std::string> taken,
+              std::map<std::string, std::string>& refused) {
+  const Result<> fit = notes::check_new_names(names, taken);
+  if (fit) return;
+  if (names.size() == 1) return void(refused[names.front()] = fit.error().message);
+  sort_out(names.first(names.size() / 2), taken, refused);
+  sort_out(names.subspan(names.size() / 2), taken, refused);
+}
+
+}  // namespace
+
+std::string_view stage_of(const std::optional<Invitation>& invitation, bool is_admitted) {
+  if (is_admitted) return "admitted";
+  if (!invitation || invitation->is_confirmed) return "confirmed";
+  return invitation->has_proved_sheet ? "proved" : "opened";
+}
+
+Result<json> Joining::invite(ByteView list, std::chrono::seconds validity) {
+  const auto firms = read_firms(list);
+  PLEDGER_TRY(firms);
+  const auto head = premises_.head();
+  PLEDGER_TRY(head);
+  const auto has_wallet = [this](const std::string& label) {
+    return MemberFolder(premises_.config, premises_.materials.seed, label).exists();
+  };
+  PLEDGER_TRY(invitations_.change([&](Invitations::ByLabel& all) -> Result<> {
+    std::vector<std::string> taken = names_on(**head);
+    for (const auto& [label, invitation] : all) taken.push_back(invitation.name);
+    std::vector<std::string> names;
+    for (const Firm& firm : *firms) {
+      const auto earlier = all.find(firm.label);
+      if (earlier == all.end() ? has_wallet(firm.label) : earlier->second.name != firm.name)
+        return fail("name_taken", "another firm has the label " + firm.label + "; give a Label");
+      if (earlier == all.end()) {
+        names.push_back(firm.name);
+      } else if (has_wallet(firm.label) || earlier->second.expires_ms > now_ms()) {
+        continue;
+      }
+      all[firm.label] = {firm.name, service::random_token(), now_ms() + 1000 * validity.count()};
+    }
+    return notes::check_new_names(names, taken);
+  }));
+  json links = json::array();
+  for (const auto& [name, label, email] : *firms) {
+    json& shown = links.emplace_back(json{{"name", name}, {"label", label}, {"email", email}});
+    if (has_wallet(label)) continue;
+    // A browser sends nobody what follows the #.
+    const Invitation invitation = invitations_.find(label).value();
+    shown["link"] =
+        fmt::format("https://{}/#join={}", to_string(address_of(premises_.config, label)),
+                    invitation.link_secret);
+    shown["expires"] = service::time_text(invitation.expires_ms);
+  }
+  return json{{"invitations", std::move(links)}};
+}
+
+Result<> Joining::revoke(const std::string& label) {
+  const auto invitation = invitations_.find(label);
+  if (!invitation) return fail("not_found", "no invitation has this label");
+  if (invitation->is_confirmed && roster_.find(label)) {
+    return fail("not_allowed",
+                "this firm is confirmed, so the banks may have admitted it; `remove` it instead");
+  }
+  PLEDGER_TRY(invitations_.change([&](Invitations::ByLabel& all) {
+    all.erase(label);
+    return Result<>();
+  }));
+  return roster_.find(label) ? roster_.remove(label) : Result<>();
+}
+
+Result<> Joining::confirm(const std::string& label, std::string_view fingerprint) {
+  const auto invitation = invitations_.find(label);
+  if (!invitation) return fail("not_found", "no invitation has this label");
+  const Account::Ptr account = roster_.find(label);
+  if (!account || !invitation->has_proved_sheet)
+    return fail("too_soon", "this firm has not yet opened its link and saved its recovery sheet");
+  if (digits_of(fingerprint) != digits_of(fingerprint_of(enrolment_for(*invitation, *account)))) {
+    return fail("bad_key",
+                "that is not this wallet's fingerprint. If the firm cannot sign in, someone else "
+                "opened its link: revoke it, and invite the firm again");
+  }
+  return invitations_.change([&](Invitations::ByLabel& all) {
+    all.at(label).is_confirmed = true;
+    return Result<>();
+  });
+}
+
+Result<json> Joining::draft_admission() {
+  constexpr std::chrono::milliseconds kTimeToVote = std::chrono::weeks(2);
+  const auto head = premises_.head();
+  PLEDGER_TRY(head);
+  const consortium::PublicView view{(*head)->fields, pool::state_of(**head), now_ms()};
+  const std::set<notes::Address> put_to_vote = on_the_agenda(view);
+  consortium::Admit admit;
+  std::vector<std::string> names;
+  const auto invitations = invitations_.all();
+  for (const auto& [label, invitation] : *invitations) {
+    const Account::Ptr account = roster_.find(label);
+    if (!account || !invitation.is_confirmed) continue;
+    const notes::Address address = notes::address_of(account->key);
+    if ((*head)->registry().find(address) != nullptr || put_to_vote.contains(address)) continue;
+    admit.members.push_back(enrolment_for(invitation, *account));
+    names.push_back(invitation.name);
+  }
+  std::map<std::string, std::string> left_out;
+  sort_out(names, names_on(**head), left_out);
+  std::erase_if(admit.members, [&](const auto& firm) { return left_out.contains(firm.name); });
+  while (admit.members.size() > consortium::kMaxAdmissions || !can_be_posted(view, admit)) {
+    left_out[admit.members.back().name] = "it must wait for the next proposal, as this one is full";
+    admit.members.pop_back();
+  }
+  if (admit.members.empty()) {
+    return fail("no_change", left_out.empty() ? "no confirmed firm waits to be put to the vote"
+                                              : left_out.begin()->second);
+  }
+  return propose(view, admit, now_ms() + kTimeToVote.count()).map([&](const auto& proposal) {
+    return json{{"proposal", to_document(proposal)},
+                {"firms", admit.members.size()},
+                {"left_out", left_out}};
+  });
+}
+
+Result<Invitation> Joining::open_link(const std::string& label, std::string_view link) const {
+  // Hashes are compared, so that the time taken tells nothing about the secret.
+  const auto invitation = invitations_.find(label);
+  if (!invitation || service::hash_token(link) != service::hash_token(invitation->link_secret))
+    return fail("not_found",
+                "this link is incomplete, or was withdrawn; ask its sender for another");
+  if (roster_.find(label)) {
+    return fail("not_allowed",
+                "this link has been used. If you used it, sign in as admin. If nobody at your firm "
+                "did, tell its sender at once");
+  }
+  if (invitation->expires_ms <= now_ms())
+    return fail("not_allowed", "this link has expired; ask its sender for another");
+  return *invitation;
+}
+
+Result<json> Joining::show_invitation(const std::string& label, std::string_view link) const {
+  return open_link(label, link).map([&](const Invitation& invitation) {
+    return json{{"name", invitation.name},
+                {"host", premises_.config.domain},
+                {"ledger", premises_.materials.charter.name}};
+  });
+}
+
+Result<json> Joining::accept(const std::string& label, std::string_view link,
+                             std::string_view password) {
+  PLEDGER_TRY(open_link(label, link));
+  PLEDGER_TRY(service::check_new_password(password));
+  const service::Clerk administrator{
+      .name = service::kFirstAdministrator,
+      .roles = {service::kAllRoles.begin(), service::kAllRoles.end()},
+      .password_hash = service::hash_password(password)};
+  PLEDGER_TRY(roster_.add(label, notes::random_seed(), administrator));
+  return json{{"clerk", administrator.name}};
+}
+
+}  // namespace pledger::host

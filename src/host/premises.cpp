@@ -1,0 +1,101 @@
+#include "host/premises.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "base/cores.h"
+#include "consortium/act_check.h"
+#include "host/folder.h"
+#include "wallet/store/database.h"
+
+namespace pledger::host {
+namespace {
+
+unsigned cores_for(uint32_t asked, unsigned most) {
+  return std::min(asked > 0 ? asked : most, usable_cores());
+}
+
+}  // namespace
+
+Premises::Premises(Config config, service::Materials materials)
+    : config(std::move(config)),
+      materials(std::move(materials)),
+      threads(cores_for(this->config.threads, 16)),
+      prover_count(cores_for(this->config.common.provers, UINT_MAX)),
+      validators(wallet::KnownValidators::of(this->materials.charter)),
+      endpoints(std::make_shared<const wallet::Endpoints>(this->materials.endpoints)),
+      prover_(this->config.common.proving_time) {
+  while (lanes.size() < threads) lanes.emplace_back("wallets");
+}
+
+Result<> Premises::open() {
+  const auto file = config.common.data / kMailFile;
+  const auto mail = wallet::open_database(file, key_for("mail", materials.seed));
+  if (!mail && mail.error().code == "in_use")
+    return fail("in_use", "another host is running on " + config.common.data.string());
+  if (!mail) {
+    return fail("storage", file.string() +
+                               " does not open. If the disk is sound, remove mail.db* "
+                               "and put its backup there, if there is one");
+  }
+  const auto transport_on = [this](net::EventLoop& loop) -> wallet::Transport& {
+    return *transports_.emplace_back(wallet::open_https_transport(loop, endpoints));
+  };
+  Ports ports{
+      {reading, searching, threads, transport_on(reading), validators, consortium::check_acts},
+      *mail,
+      {},
+      disk,
+      building,
+      {provers, prover_, prover_count, config.member_provers, config.common.proving_time}};
+  for (net::EventLoop& lane : lanes) ports.lanes.push_back({lane, transport_on(lane)});
+  // A wallet takes three files, and its clerk's connection a fourth.
+  const size_t most_open = std::min<size_t>(config.open_wallets, ::sysconf(_SC_OPEN_MAX) / 5);
+  spdlog::info("making up to {} proofs at once, with up to {} wallets open", prover_count,
+               most_open);
+  host.emplace(ports, Options{most_open, config.linger});
+  return {};
+}
+
+Result<> Premises::start() {
+  const auto publish = [this] {
+    chronicle_ = std::make_shared<const consortium::Chronicle>(own_chronicle_);
+  };
+  const auto note = [this, publish](const SealView& seal) {
+    own_chronicle_.period_ends.on_seal(seal, {});
+    own_chronicle_.fates.on_seal(seal, {});
+    publish();
+  };
+  Result<> started;
+  reading.call([&] {
+    host->mailroom().observe({consortium::Chronicle::heeds, note});
+    started = own_chronicle_.attach(host->mailroom().store()).map(publish).and_then([this] {
+      return host->start();
+    });
+  });
+  return started;
+}
+
+void Premises::stop() {
+  stopping.request_stop();
+  reading.stop();
+  for (net::EventLoop& lane : lanes) lane.stop();
+  for (net::WorkerPool* pool :
+       {&searching, &building, &disk, &provers, &hashing, &sheets, &backing_up, &in_order}) {
+    pool->stop();
+  }
+}
+
+Mailroom::Status Premises::status() {
+  Mailroom::Status status;
+  reading.call([&] { status = host->mailroom().status(); });
+  return status;
+}
+
+Result<SharedSeal> Premises::head() {
+  const Mailroom::Status now = status();
+  if (now.is_level) return now.head;
+  return fail("catching_up", "the host is catching up with the ledger; try again in a moment");
+}
+
+}  // namespace pledger::host

@@ -1,0 +1,60 @@
+// The threads, connections and public state that all of a host's wallets share.
+#pragma once
+
+#include "consortium/api/chronicle.h"
+#include "host/config.h"
+#include "host/core/host.h"
+#include "net/worker_pool.h"
+#include "proof/mock.h"
+#include "service/api/context.h"
+#include "service/materials.h"
+
+namespace pledger::host {
+
+struct Premises {
+  Premises(Config config, service::Materials materials);
+  ~Premises() { stop(); }
+
+  // The members are added between these two.
+  Result<> open();
+  Result<> start();
+  // No task runs afterwards.
+  void stop();
+
+  // These three are thread-safe, and the first two wait for the reading loop.
+  Mailroom::Status status();
+  // The newest seal, once the host has caught up.
+  Result<SharedSeal> head();
+  std::shared_ptr<const consortium::Chronicle> chronicle() const { return chronicle_.load(); }
+
+  const Config config;
+  const service::Materials materials;
+  const unsigned threads;
+  const unsigned prover_count;
+  const std::shared_ptr<const wallet::KnownValidators> validators;
+  const std::shared_ptr<const wallet::Endpoints> endpoints;
+
+  net::EventLoop reading{"reading"};
+  std::deque<net::EventLoop> lanes;
+  net::WorkerPool searching{"search", threads};
+  net::WorkerPool building{"build", threads};
+  net::WorkerPool disk{"disk", 8 * threads};  // They mostly wait for syncs.
+  net::WorkerPool provers{"prover", prover_count, net::Priority::low};
+  net::WorkerPool hashing{"password", 1 + threads / 4};
+  net::WorkerPool sheets{"sheets", 2 + threads / 4};
+  net::WorkerPool backing_up{"backup", 4};
+  net::WorkerPool in_order{"small-files", 1};
+  const service::Hosting hosting{&in_order, service::Slots(2)};
+  std::stop_source stopping;
+
+ private:
+  const proof::MockProver prover_;
+  std::vector<std::unique_ptr<wallet::Transport>> transports_;
+  consortium::Chronicle own_chronicle_;
+  std::atomic<std::shared_ptr<const consortium::Chronicle>> chronicle_;
+
+ public:
+  std::optional<Host> host;
+};
+
+}  // namespace pledger::host

@@ -1,0 +1,110 @@
+#include "host/reception.h"
+
+#include <absl/strings/numbers.h>
+
+#include "host/watched_channel.h"
+
+namespace pledger::host {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr double kVainWakes = 100;
+constexpr Duration kVainWakesPeriod = 10s;
+
+tl::unexpected<Error> too_many_calls() {
+  return fail("busy", "too many calls to this wallet: try again in a moment");
+}
+
+bool needs_clerk(const service::Route& route) {
+  return !std::holds_alternative<service::Anyone>(route.need);
+}
+
+bool enters_requests(const service::Route& route) {
+  const auto* role = std::get_if<service::Role>(&route.need);
+  return route.method != "GET" && role != nullptr && *role == service::Role::enter;
+}
+
+}  // namespace
+
+Result<> Reception::screen(Account& account, const net::HttpRequest& head) {
+  const service::Route& route = *router_.route_of(head);
+  std::unique_lock lock(account.mutex);
+  if (account.authenticator != nullptr) {
+    if (needs_clerk(route)) PLEDGER_TRY(account.authenticator->identify(head));
+  } else if (needs_clerk(route) && !net::find_header(head.headers, "Authorization") &&
+             !net::find_header(head.headers, "Cookie")) {
+    return fail("not_signed_in", "sign in, or send a valid token as `Authorization: Bearer TOKEN`");
+  } else {
+    PLEDGER_TRY(check_may_wake(account, head));
+  }
+  relay::Allowance& allowance = needs_clerk(route) ? account.calls : account.strangers_calls;
+  if (!allowance.has_room(now())) {
+    ++account.meter.calls_limited;
+    return too_many_calls();
+  }
+  allowance.use(now());
+  ++account.meter.calls;
+  lock.unlock();
+  if (enters_requests(route) &&
+      account.folder.store_bytes() >> 20 >= premises_.config.member_store_mib) {
+    return fail("not_allowed", "this wallet has used up its room at the host; ask for more");
+  }
+  return {};
+}
+
+Result<> Reception::check_may_wake(const Account& account, const net::HttpRequest& head) {
+  const std::scoped_lock lock(mutex_);
+  const auto vain = vain_wakes_.find(head.client_host);
+  if (vain != vain_wakes_.end() && !vain->second.has_room(now())) return too_many_calls();
+  const size_t limit = router_.body_limit_of(head);
+  size_t bytes = 0;
+  const std::string length(net::find_header(head.headers, "Content-Length").value_or(""));
+  if (!absl::SimpleAtoi(length, &bytes) || bytes > limit) bytes = limit;
+  if (bytes <= service::kMaxJsonBytes) return {};
+  premises_.host->visit(account.seat, [](const auto&) {});
+  if (!unscreened_mib_.has_room(now()))
+    return fail("catching_up", "the wallet is opening; try again in a moment");
+  unscreened_mib_.use(now(), static_cast<double>(bytes) / 0x1p20);
+  return {};
+}
+
+void Reception::on_woken_in_vain(const std::string& client) {
+  const std::scoped_lock lock(mutex_);
+  if (now() >= next_sweep_) {
+    next_sweep_ = now() + kVainWakesPeriod;
+    std::erase_if(vain_wakes_, [&](const auto& entry) { return entry.second.is_unused(now()); });
+  }
+  vain_wakes_.try_emplace(client, kVainWakes, kVainWakesPeriod).first->second.use(now());
+}
+
+void Reception::handle(const Account::Ptr& account, net::HttpRequest request,
+                       std::unique_ptr<service::Channel> channel) {
+  const service::Route& route = *router_.route_of(request);
+  auto slot = (needs_clerk(route) ? account->open_calls : account->open_strangers_calls).take();
+  if (!slot) return service::Call({}, std::move(channel)).send_error(slot.error());
+  Tenant::visit(
+      premises_, *account,
+      [this, account, &route, slot = std::move(*slot), request = std::move(request),
+       channel = std::move(channel)](const Result<Tenant*>& tenant) mutable {
+        if (!tenant) return service::Call({}, std::move(channel)).send_error(tenant.error());
+        service::Service& service = (*tenant)->service();
+        const bool is_clerk =
+            needs_clerk(route) && service.context().authenticator.identify(request);
+        const bool woke_by_stranger = (*tenant)->take_first_call() && !is_clerk;
+        // The change is counted at the call's end, so that a backup which began sooner misses it.
+        const std::shared_ptr<void> until_answered(
+            nullptr, [slot, hold = (*tenant)->hold(),
+                      changed = is_clerk && route.method != "GET" ? account : nullptr](void*) {
+              if (changed) changed->note_change();
+            });
+        auto look = [this, until_answered, woke_by_stranger, client = request.client_host,
+                     has_secret = route.method == "POST"](const net::HttpReply& reply) {
+          if (woke_by_stranger && !(has_secret && reply.status == 200)) on_woken_in_vain(client);
+        };
+        service.handle(std::move(request),
+                       std::make_unique<WatchedChannel>(std::move(channel), std::move(look)));
+      });
+}
+
+}  // namespace pledger::host

@@ -1,0 +1,149 @@
+#include "host/roster.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "crypto/random.h"
+
+namespace pledger::host {
+namespace {
+
+using Flag = MemberFolder::Flag;
+
+const Error kNoSuchMember{"not_found", "no member of this host has this label"};
+const Error kSeedTaken{"name_taken", "another member of this host has this seed"};
+
+}  // namespace
+
+Result<> Roster::load() {
+  const auto labels = labels_in(premises_.config.common.data);
+  PLEDGER_TRY(labels);
+  for (const std::string& label : *labels) {
+    const auto account = seat(label);
+    if (account) continue;
+    spdlog::error("member {}: {}", label, account.error().message);
+    unreadable_[label] = account.error();
+  }
+  return {};
+}
+
+MemberFolder Roster::folder_of(const std::string& label) const {
+  return {premises_.config, premises_.materials.seed, label};
+}
+
+Result<Account::Ptr> Roster::seat(const std::string& label) {
+  const MemberFolder folder = folder_of(label);
+  const auto seed = folder.read_seed();
+  PLEDGER_TRY(seed);
+  const auto account = std::make_shared<Account>(premises_.config, label, folder, *seed);
+  if (!addresses_.insert(notes::address_of(account->key)).second) return fail(kSeedTaken);
+  const bool was_awake = folder.set_at_ms(Flag::awake).has_value();
+  account->backup.newest_ms = folder.set_at_ms(Flag::backed_up);
+  if (was_awake || folder.set_at_ms(Flag::changed) || !account->backup.newest_ms)
+    account->note_change();
+  Host& host = *premises_.host;
+  account->seat =
+      host.add(Tenant::member_for(premises_, account, make_plugins_), seated_++ % host.lanes());
+  if (was_awake) host.wake(account->seat);
+  const std::scoped_lock lock(mutex_);
+  unreadable_.erase(label);
+  return accounts_[label] = account;
+}
+
+Account::Ptr Roster::find(std::string_view label) const {
+  const std::shared_lock lock(mutex_);
+  const auto found = accounts_.find(label);
+  return found == accounts_.end() ? nullptr : found->second;
+}
+
+std::vector<Account::Ptr> Roster::all() const {
+  const std::shared_lock lock(mutex_);
+  const auto accounts = std::views::values(accounts_);
+  return {accounts.begin(), accounts.end()};
+}
+
+std::map<std::string, Error> Roster::unreadable() const {
+  const std::shared_lock lock(mutex_);
+  return unreadable_;
+}
+
+Result<Account::Ptr> Roster::add(const std::string& label, const notes::Seed& seed,
+                                 const service::Clerk& administrator,
+                                 const std::filesystem::path& store) {
+  PLEDGER_TRY(check_label(label));
+  const notes::Address address = notes::address_of(notes::viewing_key(notes::spending_key(seed)));
+  if (addresses_.contains(address)) return fail(kSeedTaken);
+  const auto head = premises_.head();
+  PLEDGER_TRY(head);
+  const notes::Member* member = (*head)->registry().find(address);
+  if (member != nullptr && member->role == notes::Role::bank)
+    return fail("not_allowed", "this is a bank's seed, and a host holds no bank's wallet");
+  PLEDGER_TRY(folder_of(label).create(seed,
+                                      {.administrator = administrator,
+                                       .is_restore = !store.empty(),
+                                       .issued_at = (*head)->header.end},
+                                      store));
+  return seat(label);
+}
+
+void Roster::shut(const Account& account, Error why) {
+  // Its last small files are then written too.
+  const auto closed = std::make_shared<std::promise<void>>();
+  premises_.host->shut(account.seat, std::move(why), [this, closed] {
+    premises_.in_order.run([closed] { closed->set_value(); });
+  });
+  closed->get_future().wait();
+}
+
+Result<bool> Roster::restore(const std::string& label) {
+  PLEDGER_TRY(check_label(label));
+  const Account::Ptr account = find(label);
+  if (account) shut(*account, {"catching_up", "the host is restoring this wallet"});
+  Result<bool> had_backup = folder_of(label).restore();
+  if (account) premises_.host->let_in(account->seat);
+  if (!account && had_backup) PLEDGER_TRY(seat(label));
+  return had_backup;
+}
+
+Result<> Roster::remove(const std::string& label) {
+  const Account::Ptr account = find(label);
+  if (!account && !unreadable().contains(label)) return fail(kNoSuchMember);
+  if (account) shut(*account, kNoSuchMember);
+  const Result<> removed = folder_of(label).remove();
+  if (!removed && account) premises_.host->let_in(account->seat);
+  PLEDGER_TRY(removed);
+  if (account) {
+    premises_.host->forget(account->seat);
+    addresses_.erase(notes::address_of(account->key));
+  }
+  const std::scoped_lock lock(mutex_);
+  accounts_.erase(label);
+  unreadable_.erase(label);
+  return {};
+}
+
+Result<> Roster::restart(const std::string& label) {
+  const Account::Ptr account = find(label);
+  if (!account) return fail(kNoSuchMember);
+  shut(*account, {"catching_up", "the host is restarting this wallet"});
+  premises_.host->let_in(account->seat);
+  return {};
+}
+
+void Roster::repair(const std::string& label, service::Repair repair,
+                    std::unique_ptr<service::Channel> channel) {
+  const Account::Ptr account = find(label);
+  const auto head = account ? premises_.head() : fail(kNoSuchMember);
+  if (!head) return channel->send(service::error_reply(head.error()));
+  repair.id = crypto::random<decltype(repair.id)>();
+  repair.issued_at = (*head)->header.end;
+  Tenant::visit(premises_, *account,
+                [=, channel = std::move(channel)](const Result<Tenant*>& tenant) mutable {
+                  if (!tenant) return channel->send(service::error_reply(tenant.error()));
+                  (*tenant)->service().repair(repair, std::move(channel));
+                  account->note_change();
+                });
+}
+
+}  // namespace pledger::host

@@ -1,0 +1,51 @@
+// The host's members.
+#pragma once
+
+#include <shared_mutex>
+
+#include "host/tenant.h"
+
+namespace pledger::host {
+
+class Roster {
+ public:
+  Roster(Premises& premises, MakePlugins make_plugins)
+      : premises_(premises), make_plugins_(std::move(make_plugins)) {}
+
+  // Adds each member in the data folder to the host, which must not have started.
+  Result<> load();
+
+  // These are thread-safe.
+  Account::Ptr find(std::string_view label) const;  // Or null.
+  std::vector<Account::Ptr> all() const;
+  // The members whose seeds cannot be read, which therefore have no account.
+  std::map<std::string, Error> unreadable() const;
+  bool is_unreadable(const std::string& label) const { return unreadable().contains(label); }
+
+  // The rest block, and are for one thread at a time, which is no loop's.
+  // See MemberFolder for the first three.
+  Result<Account::Ptr> add(const std::string& label, const notes::Seed& seed,
+                           const service::Clerk& administrator,
+                           const std::filesystem::path& store = {});
+  Result<bool> restore(const std::string& label);
+  Result<> remove(const std::string& label);
+  Result<> restart(const std::string& label);
+  // Dates the repair, and answers as service::Service::repair does.
+  void repair(const std::string& label, service::Repair repair,
+              std::unique_ptr<service::Channel> channel);
+
+ private:
+  MemberFolder folder_of(const std::string& label) const;
+  Result<Account::Ptr> seat(const std::string& label);
+  void shut(const Account& account, Error why);
+
+  Premises& premises_;
+  const MakePlugins make_plugins_;
+  mutable std::shared_mutex mutex_;
+  std::map<std::string, Account::Ptr, std::less<>> accounts_;
+  std::map<std::string, Error> unreadable_;
+  std::set<notes::Address> addresses_;
+  size_t seated_ = 0;
+};
+
+}  // namespace pledger::host

@@ -1,0 +1,134 @@
+#include "host/server.h"
+
+#include <absl/strings/ascii.h>
+
+#include "base/allocator.h"
+#include "host/back_office.h"
+#include "host/firm_list.h"
+#include "host/monitor.h"
+#include "host/reception.h"
+#include "plugins/plugins.h"
+#include "service/api/page_files.h"
+#include "service/check.h"
+#include "service/listener.h"
+
+namespace pledger::host {
+namespace {
+
+const Error kNoWalletHere{"not_found", "no wallet has this address"};
+
+class RunningHost final : public Server {
+ public:
+  RunningHost(const Config& config, service::Materials materials)
+      : premises_(config, std::move(materials)) {}
+
+  ~RunningHost() override {
+    monitor_.reset();
+    clerks_.reset();
+    back_office_.reset();
+    premises_.stop();
+    premises_.host.reset();
+  }
+
+  Result<> start() {
+    PLEDGER_TRY(premises_.open());
+    PLEDGER_TRY(invitations_.load());
+    PLEDGER_TRY(roster_.load());
+    PLEDGER_TRY(premises_.start());
+    backups_.start();
+    net::HttpServerOptions options =
+        service::options_for_clerks(premises_.config.common.listen, premises_.materials.server_tls,
+                                    router_, std::bind_front(&RunningHost::screen, this));
+    options.threads = 1 + premises_.threads / 2;
+    options.max_connections = ::sysconf(_SC_OPEN_MAX) / 3;
+    options.max_incoming_bytes *= 4;
+    options.body_limit = [this](const net::HttpRequest& head) {
+      return label_in(head) == "" ? kMaxListBytes : router_.body_limit_of(head);
+    };
+    auto clerks = service::listen(std::move(options), std::bind_front(&RunningHost::handle, this));
+    PLEDGER_TRY(clerks);
+    clerks_ = std::move(*clerks);
+    return net::HttpServer::open(
+               {.thread_name = "metrics",
+                .listen = premises_.config.metrics_listen,
+                .tls = net::Tls::none(),
+                .max_connections = 256},
+               [this](const net::HttpRequest& request, const net::Responder& responder) {
+                 responder.send(answer_monitor(premises_, roster_, backups_, request.target));
+               })
+        .map([this](std::unique_ptr<net::HttpServer> server) { monitor_ = std::move(server); });
+  }
+
+ private:
+  service::Plugins plugins_for(const Account::Ptr& account) {
+    service::Plugins plugins = make_plugins_with([this] { return premises_.chronicle(); });
+    plugins.add(make_joining_plugin(invitations_, account));
+    return plugins;
+  }
+
+  // Empty for the domain itself, and none for a name outside it.
+  std::optional<std::string> label_in(const net::HttpRequest& head) const {
+    const std::string_view given = net::find_header(head.headers, "Host").value_or("");
+    const std::string name = absl::AsciiStrToLower(std::string(given.substr(0, given.find(':'))));
+    if (name == premises_.config.domain) return "";
+    std::string label = name.substr(0, name.find('.'));
+    if (!check_label(label) || name != label + "." + premises_.config.domain) return std::nullopt;
+    return label;
+  }
+
+  static std::optional<net::HttpReply> page_for(const net::HttpRequest& head) {
+    if (head.method != "GET") return std::nullopt;
+    if (head.target == "/hostz") return service::json_reply({{"hosted", true}});
+    return service::page_at(head.path());
+  }
+
+  std::optional<net::HttpReply> screen(const net::HttpRequest& head) {
+    const auto refusal = [](const Result<>& admitted) -> std::optional<net::HttpReply> {
+      if (admitted) return std::nullopt;
+      return service::guarded(service::error_reply(admitted.error()));
+    };
+    const std::optional<std::string> label = label_in(head);
+    if (!label) return refusal(fail(kNoWalletHere));
+    if (label->empty()) return refusal(back_office_->check_is_operator(head));
+    if (page_for(head) || BackOffice::is_about_a_link(head)) return std::nullopt;
+    if (router_.route_of(head) == nullptr) return service::guarded(router_.reply_to_unknown(head));
+    const Account::Ptr account = roster_.find(*label);
+    if (!account && roster_.is_unreadable(*label)) return refusal(fail(kStoreDoesNotOpen));
+    return refusal(account ? reception_.screen(*account, head) : fail(kNoWalletHere));
+  }
+
+  void handle(net::HttpRequest request, std::unique_ptr<service::Channel> channel) {
+    const std::string label = label_in(request).value();
+    if (label.empty() || BackOffice::is_about_a_link(request))
+      return back_office_->handle(label, std::move(request), std::move(channel));
+    if (auto page = page_for(request)) return channel->send(service::guarded(std::move(*page)));
+    const Account::Ptr account = roster_.find(label);
+    if (!account) return service::Call({}, std::move(channel)).send_error(kNoWalletHere);
+    reception_.handle(account, std::move(request), std::move(channel));
+  }
+
+  Premises premises_;
+  Invitations invitations_{premises_.config, premises_.materials.seed};
+  Roster roster_{premises_, std::bind_front(&RunningHost::plugins_for, this)};
+  const service::Router router_{plugins_for(nullptr)};
+  Reception reception_{premises_, router_};
+  BackupRound backups_{premises_, roster_};
+  std::optional<BackOffice> back_office_{std::in_place, premises_, roster_, invitations_};
+  std::unique_ptr<net::HttpServer> clerks_;
+  std::unique_ptr<net::HttpServer> monitor_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Server>> Server::start(const Config& config) {
+  PLEDGER_TRY(check_settings(config));
+  auto materials = service::read_materials_but_store(config.common);
+  PLEDGER_TRY(materials);
+  service::log_warnings(config.common, *materials);
+  return_freed_memory_at_once();
+  auto host = std::make_unique<RunningHost>(config, std::move(*materials));
+  PLEDGER_TRY(host->start());
+  return host;
+}
+
+}  // namespace pledger::host

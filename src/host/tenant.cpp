@@ -1,0 +1,108 @@
+#include "host/tenant.h"
+
+#include <spdlog/spdlog.h>
+
+namespace pledger::host {
+namespace {
+
+void note_problem(Account& account, const std::optional<Error>& problem, bool is_for_operator) {
+  const std::scoped_lock lock(account.mutex);
+  const std::optional<Error> before = std::exchange(account.problem, problem);
+  if (problem && is_for_operator && (!before || before->message != problem->message))
+    spdlog::error("member {}: {}", account.label, problem->message);
+}
+
+}  // namespace
+
+Member Tenant::member_for(Premises& premises, const Account::Ptr& account,
+                          const MakePlugins& make_plugins) {
+  const auto hide = [account](const Error& cause) {
+    note_problem(*account, Error{"storage", cause.message}, true);
+    return kStoreDoesNotOpen;
+  };
+  return {account->key, [=] { return account->folder.open_store(account->seed).map_error(hide); },
+          [=, &premises](wallet::Ports ports) -> Result<std::unique_ptr<Guest>> {
+            auto tenant = std::make_unique<Tenant>(premises, account);
+            PLEDGER_TRY(tenant->open(make_plugins(account), std::move(ports)).map_error(hide));
+            return tenant;
+          },
+          [account] { account->folder.clear(MemberFolder::Flag::awake); }};
+}
+
+void Tenant::visit(Premises& premises, const Account& account, Callback<Result<Tenant*>> visit) {
+  premises.host->visit(account.seat, [visit = std::move(visit)](Result<Guest*> guest) mutable {
+    visit(std::move(guest).map([](Guest* each) { return static_cast<Tenant*>(each); }));
+  });
+}
+
+Tenant::Tenant(Premises& premises, Account::Ptr account)
+    : premises_(premises), account_(std::move(account)) {}
+
+// Work on other threads may refer to the service.
+Tenant::~Tenant() {
+  hashing_.stop();
+  sheets_.stop();
+  if (service_) report();
+  const std::scoped_lock lock(account_->mutex);
+  account_->authenticator = nullptr;
+}
+
+Result<> Tenant::open(service::Plugins plugins, wallet::Ports ports) {
+  service::Backups::Setup backups{premises_.config.common.backups, &premises_.backing_up,
+                                  premises_.stopping.get_token()};
+  backups.schedule.folder = account_->folder.backups();
+  std::unique_lock lock(account_->mutex);
+  backups.kept_by_host = account_->backup;
+  lock.unlock();
+  auto service = service::Service::open({.seed = account_->seed,
+                                         .charter = premises_.materials.charter,
+                                         .validators = premises_.validators,
+                                         .data = account_->folder.data(),
+                                         .hashing = hashing_,
+                                         .workers = sheets_,
+                                         .endpoints = premises_.endpoints,
+                                         .backups = std::move(backups),
+                                         .max_pending = premises_.config.member_pending,
+                                         .hosting = premises_.hosting},
+                                        std::move(plugins), std::move(ports));
+  PLEDGER_TRY(service);
+  service_ = std::move(*service);
+  report_now_and_then();
+  lock.lock();
+  account_->authenticator = &service_->context().authenticator;
+  account_->problem.reset();
+  return {};
+}
+
+bool Tenant::is_in_use() const {
+  const service::Context& context = service_->context();
+  // A file goes on only once a restore is confirmed, and that call opens the wallet.
+  return holders_.use_count() > 1 || !hashing_.is_idle() || !sheets_.is_idle() ||
+         (!service_->awaits_confirmation() &&
+          std::ranges::any_of(context.plugins.all(), &service::Plugin::has_work));
+}
+
+void Tenant::report_now_and_then() {
+  report_ = service_->context().loop.start_timer(std::chrono::seconds(2), [this] {
+    report();
+    report_now_and_then();
+  });
+}
+
+void Tenant::report() {
+  std::optional<Error> problem = wallet().fault();
+  const bool is_for_operator = problem && problem->code != "locked";
+  for (const Result<>& confirmed :
+       {service_->context().restore.check_confirmed(), wallet().losses().check_confirmed()}) {
+    if (!problem && !confirmed) problem = confirmed.error();
+  }
+  note_problem(*account_, problem, is_for_operator);
+
+  const wallet::Counters& counters = wallet().counters();
+  const uint64_t requests = counters.committed + counters.refused;
+  const std::scoped_lock lock(account_->mutex);
+  account_->meter.proofs += counters.proofs - std::exchange(reported_.proofs, counters.proofs);
+  account_->meter.requests += requests - std::exchange(reported_.requests, requests);
+}
+
+}  // namespace pledger::host

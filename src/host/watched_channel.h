@@ -1,0 +1,28 @@
+#pragma once
+
+#include "service/api/call.h"
+
+namespace pledger::host {
+
+// Shows a reply that is not a stream to `look`, which may change it, and keeps `look` alive for as
+// long as the call is.
+class WatchedChannel final : public service::Channel {
+ public:
+  WatchedChannel(std::unique_ptr<Channel> channel, Callback<net::HttpReply&> look)
+      : channel_(std::move(channel)), look_(std::move(look)) {}
+
+  void send(net::HttpReply reply) override {
+    std::exchange(look_, nullptr)(reply);
+    channel_->send(std::move(reply));
+  }
+  void begin_stream(net::Headers headers) override { channel_->begin_stream(std::move(headers)); }
+  void write(net::SharedBytes chunk) override { channel_->write(std::move(chunk)); }
+  void end_stream(bool is_whole) override { channel_->end_stream(is_whole); }
+  bool is_open() const override { return channel_->is_open(); }
+
+ private:
+  std::unique_ptr<Channel> channel_;
+  Callback<net::HttpReply&> look_;
+};
+
+}  // namespace pledger::host

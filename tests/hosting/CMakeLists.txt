@@ -1,0 +1,5 @@
+if(PLEDGER_TESTS)
+  pledger_python_test(host_faults_test)
+  pledger_python_test(host_isolation_test)
+  pledger_python_test(host_joining_test)
+endif()

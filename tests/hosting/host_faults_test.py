@@ -1,0 +1,193 @@
+"""A host that is killed, lost or left."""
+
+import itertools
+import random
+import re
+import shutil
+import sys
+import unittest
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from http.client import HTTPException
+from typing import Any
+
+from described import Client, Refusal
+from host_case import BANK, LONE, PASSWORD, HostCase
+from local_cluster import SOURCE, eventually, pledger
+from local_host import DOMAIN, call, order, stranger_at
+
+sys.path.append(str(SOURCE / "tests/runbook"))
+from machine import Machine  # noqa: E402
+
+
+def statement_of(client: Client) -> list[dict[str, Any]]:
+    """Without what says where in the ledger each line is."""
+    entries = client("showStatement", format="json", **{"from": "2020-01-01"})["entries"]
+    return [entry | dict.fromkeys(("sequence", "time", "receipt"))
+            | {"payment": entry.get("payment", {}).get("status")} for entry in entries]
+
+
+class KilledTest(HostCase):
+    def test_one_workload_gives_the_same_statement_hosted_and_alone(self) -> None:
+        def play(client: Client) -> Any:
+            dice = random.Random(47)
+            party = client("showSession")["party"]["name"]
+            outcomes = []
+            for step in range(40):
+                ref, amount = f"INV-{dice.randrange(25)}", str(dice.choice([5, 700, 400_000]))
+                kind = dice.choice(["draw", "draw", "repay", "pay", "grant"])
+                if kind == "grant":
+                    before = client("showBalances")["limit"]
+                    if party != LONE:
+                        eventually(lambda: not self.host.members()["twin"]["open"], "it to close")
+                    self.commit(self.bank, f"{party}-{step}", amount, operation="grant",
+                                counterparty=party)
+                    eventually(lambda: client("showBalances")["limit"] != before, "the grant")
+                    continue
+                more = {"counterparty": BANK} if kind == "pay" else {}
+                _, answer = call(client, "POST", "/v1/requests?wait=60",
+                                 order(ref, amount, kind, **more))
+                outcomes.append(answer.get("status") or answer["error"]["code"])
+            self.assertEqual(set(outcomes), {"committed", "refused", "conflict"})
+            return outcomes, str(statement_of(client)).lower().replace(party, "party")
+        self.assertEqual(play(self.new_member("twin")), play(Client(self.cluster.login_file(LONE))))
+
+    def test_killing_it_under_load_loses_nothing_that_it_acknowledged(self) -> None:
+        members = [self.new_member(f"busy-{index}") for index in range(6)]
+        acknowledged: list[tuple[Client, str]] = []
+        numbers = itertools.count()
+        goes_on = [True]
+
+        def work(seed: int) -> None:
+            dice = random.Random(seed)
+            while goes_on:
+                (member,), ref = dice.choices(members, [400, 50, 9, 1, 1, 1]), f"R{next(numbers)}"
+                with suppress(OSError, HTTPException, Refusal):
+                    member("enterRequest", order(ref), wait=dice.choice([0, 0, 5]))
+                    acknowledged.append((member, ref))
+        with ThreadPoolExecutor() as threads, ExitStack() as stack:
+            stack.callback(goes_on.clear)
+            clerks = [threads.submit(work, seed) for seed in range(4)]
+            for _ in range(4):
+                wanted = len(acknowledged) + 80
+                eventually(lambda: len(acknowledged) > wanted, "more requests")
+                self.host.kill()
+                self.host.start()
+        for clerk in clerks:
+            clerk.result()
+
+        # These are saved while the ledger is out of reach, and no clerk ever comes back for them.
+        self.cluster.run("stop", "--only", "relays/00", "relays/01")
+        for member in members:
+            member("drawAndPay", {"ref": "LAST", "amount": "3", "counterparty": BANK}, wait=0)
+        self.host.kill()
+        self.cluster.run("start", "--only", "relays/00", "relays/01")
+        self.host.start()
+        eventually(lambda: str(self.bank("listPayments")).count("LAST") == 6, "the last payments")
+
+        for member in members:
+            drawn = Counter(each["ref"] for each in statement_of(member)
+                            if each["operation"] == "draw")
+            self.assertEqual(set(drawn.values()), {1})
+            self.assertLessEqual({ref for who, ref in acknowledged if who is member}, set(drawn))
+
+    def test_a_session_outlasts_the_closing_of_its_wallet(self) -> None:
+        self.new_member("dozy")("addClerk", {"name": "ana", "password": PASSWORD, "roles": []})
+        browser = stranger_at(self.host, "dozy")
+        call(browser, "POST", "/v1/session", {"name": "ana", "password": PASSWORD})
+        for status, method in ((200, "GET"), (200, "DELETE"), (401, "GET")):
+            self.host.await_all_asleep()
+            self.assertEqual(call(browser, method, "/v1/session")[0], status)
+
+
+class LostTest(HostCase):
+    settings = {"backup_interval_ms": 1000, "mail_backup_interval_ms": 1000}
+
+    def test_a_member_leaves_with_no_help_from_its_host(self) -> None:
+        old = self.new_member("leaver")
+        name = old("showSession")["party"]["name"]
+        self.commit(old, "INV-1", "5")
+        self.assertEqual(old("showBalances")["drawn"], "5.00")
+        home = self.other_host.home
+        (home / "wallet.db").write_bytes(old("downloadBackup"))
+        (home / "viewing-key").write_text(old("giveViewingKey")["viewing_key"])
+        self.commit(old, "INV-2", "6")
+        self.host.close()
+
+        self.other_host.start()
+        moved = self.other_host.add("moved", self.seed, "--backup", home / "wallet.db")
+        self.assertEqual([each["entered_by"] for each in statement_of(moved)[-2:]],
+                         ["admin", None])
+        pledger("member", "lock", "--login", moved.login_file)
+        pledger("member", "keys", "--dir", home / "new", "--name", name, "--role", "exporter",
+                "--replaces", home / "viewing-key")
+        proposal = home / "proposal.json"
+        pledger("govern", "propose", "new-key", home / "new/new-key.json", "--out", proposal,
+                "--login", moved.login_file)
+        pledger("govern", "consent", proposal, "--login", moved.login_file)
+        self.govern("sign", proposal, "--out", home / "signature")
+        self.govern("enact", proposal, home / "signature")
+        renewed = self.other_host.add("renewed", home / "new/seed")
+        eventually(lambda: renewed("showSession")["restored"], "its history")
+        self.confirm_restore(renewed)
+        self.commit(renewed, "INV-3", "7")
+        self.assertEqual(renewed("showBalances")["drawn"], "18.00")
+
+        self.host.start()
+        self.assertEqual(old.refusal("enterRequest", order("THEFT"))["code"], "locked")
+        self.assertNotIn("INV-3", str(old("showHistory")))
+        self.assertEqual(self.host.members()["leaver"]["stage"], "left")
+        self.host.operate("remove", "leaver")
+        self.assertEqual(old.refusal("showHistory")["code"], "not_found")
+
+    def test_the_manual_brings_a_lost_host_back_from_its_backups(self) -> None:
+        page = (SOURCE / "docs/hosting.md").read_text()
+        root = self.cluster.folder / "machine"
+
+        def follow(heading: str) -> Machine:
+            machine = Machine(root, self.cluster.folder / "safe", DOMAIN=DOMAIN,
+                              LISTEN=self.host.listen, METRICS=self.host.metrics_listen)
+            self.addCleanup(machine.switch_off)
+            machine.receive(self.cluster.folder / "charter", self.host.home / "member.pem")
+            shutil.copy(self.cluster.folder / "relays/00/office-certificate.pem",
+                        machine.home / "office.crt")
+            (machine.home / "relays.txt").write_text("\n".join(self.host.relays))
+            machine.run(re.findall(r"(?s)```sh\n(.*?)```", page.split(f"## {heading}\n")[1])[0])
+            eventually(lambda: self.host.watch("/readyz") == "ready\n", "the host")
+            return machine
+        self.host.close()
+        self.addCleanup(self.host.start)
+        self.addCleanup(setattr, self.host, "folder", self.host.folder)
+        self.host.folder = root / "var/lib/pledger/host"
+        machine = follow("Setting up a host")
+        by_operator, by_sheet = self.new_member("by-operator"), self.new_member("by-sheet")
+        for member in (by_operator, by_sheet):
+            self.commit(member.hire("ana", "enter"), "BACKED-UP", "5")
+        eventually(lambda: all(each["backup"] for each in self.host.members().values()), "backups")
+        self.commit(by_operator, "AFTERWARDS", "6")
+        machine.switch_off()
+        shutil.rmtree(root)
+
+        follow("A lost host")
+        self.host.operate("reset-admin", "by-operator", "--out", root / "admin.toml")
+        restored = Client(root / "admin.toml")
+        self.confirm_restore(restored)
+        self.assertTrue(restored("enterRequest", order("AFTERWARDS", "6"))["repeat"])
+        self.commit(restored, "NEW", "7")
+        self.assertEqual(restored("showBalances")["drawn"], "18.00")
+
+        browser = stranger_at(self.host, "by-sheet")
+        recovery = {"sheet": self.seed.read_text(), "new_password": PASSWORD}
+        eventually(lambda: call(browser, "POST", "/v1/session/recovery", recovery)[0] == 200, "it")
+        call(browser, "POST", "/v1/session", {"name": "admin", "password": PASSWORD})
+        (root / "sheet.toml").write_text(re.sub(
+            r'(?m)^token = .*', f'token = "{browser("issueToken", name="admin")["token"]}"',
+            (root / "admin.toml").read_text().replace("by-operator.", "by-sheet.")))
+        self.confirm_restore(Client(root / "sheet.toml"))
+        self.commit(browser, "NEW", "7")
+        self.assertEqual(browser("showBalances")["drawn"], "12.00")
+
+
+if __name__ == "__main__":
+    unittest.main()

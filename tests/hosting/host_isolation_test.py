@@ -1,0 +1,167 @@
+"""A hosted member gets nothing of another's, and cannot harm another."""
+
+import re
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+
+from described import OPERATIONS, Client
+from host_case import BANK, PASSWORD, HostCase
+from local_cluster import eventually
+from local_host import DOMAIN, call, order, stranger_at
+
+SECRETS = re.compile(r"(?i)secret-ref|secret-clerk|secret-file|4321\.09")
+ROUTES = [(each["method"], each["path"], each.get("x-role", "anyone"))
+          for each in OPERATIONS.values()] + [
+    ("GET", "/v1/joining", "any-clerk"), ("GET", "/v1/joining/sheet", "administer"),
+    ("POST", "/v1/joining/sheet", "administer"), ("POST", "/v1/session/recovery", "anyone"),
+    ("POST", "/v1/invitation", "anyone"), ("POST", "/v1/invitation/acceptance", "anyone")]
+
+
+class IsolationTest(HostCase):
+    settings = {"member_calls_per_second": 10_000}
+
+    def plant_secrets(self, owner: Client) -> list[str]:
+        """Returns all that may stand in a path."""
+        owner("addClerk", {"name": "secret-clerk", "password": PASSWORD,
+                           "roles": ["view", "enter", "approve", "administer"]})
+        owner("drawAndPay", {"ref": "SECRET-REF", "amount": "4321.09", "counterparty": BANK},
+              wait=60)
+        file = owner("beginImport", b"Reference,Operation,Amount\nSECRET-REF-2,draw,4321.09\n",
+                     name="secret-file.csv")
+        eventually(lambda: owner("listPayments")["payments"], "the payment")
+        return [file["id"], owner("listPayments")["payments"][0]["id"], "secret-clerk"]
+
+    def test_no_route_gives_one_member_anything_of_anothers(self) -> None:
+        owner, other = self.new_member("owner"), self.new_member("other")
+        others_seed = self.seed.read_text()
+        stream = self.enterContext(closing(other.connect()))
+        stream.request("GET", "/v1/events?after=0", headers=other.headers)
+        events = stream.getresponse()
+        ids = self.plant_secrets(owner)
+        other("addClerk", {"name": "namesake", "password": PASSWORD, "roles": ["administer"]})
+        browser = stranger_at(self.host, "other")
+        call(browser, "POST", "/v1/session", {"name": "namesake", "password": PASSWORD})
+        operator = Client(self.host.folder / "operator.toml")
+        calls = sorted({(method, re.sub(r"\{\w+}", each, path), role)
+                        for method, path, role in ROUTES for each in ids})
+        calls.append(("GET", "/v1/requests?operation=draw&ref=SECRET-REF", "view"))
+
+        shown = [str(call(owner, "GET", path)[1]) for method, path, _ in calls if method == "GET"]
+        self.assertGreater(sum(bool(SECRETS.search(text)) for text in shown), 8)
+        for method, path, role in calls:
+            with self.subTest(f"{method} {path}"):
+                body: object = None if method == "GET" else {}
+                own = str(call(other, method, path, body)[1])
+                self.assertFalse(set(SECRETS.findall(own)) - set(SECRETS.findall(path)), own)
+                for thief in (other, browser, operator):
+                    intruder = stranger_at(self.host, "owner")
+                    status, answer = call(intruder, method, path, body, **thief.headers)
+                    self.assertNotRegex(str(answer), SECRETS)
+                    refused = 401 if path.startswith(("/v1/", "/metrics")) else 404
+                    self.assertTrue(role == "anyone" or status == refused, answer)
+        self.assertEqual(call(other, "GET", "/v1/members", Host=DOMAIN)[0], 401)
+        for name in (f"../owner.{DOMAIN}", f"other.owner.{DOMAIN}", "owner.example", f".{DOMAIN}"):
+            self.assertEqual(call(owner, "GET", "/v1/balances", Host=name)[0], 404)
+        recovery = {"sheet": others_seed, "new_password": PASSWORD}
+        self.assertEqual(call(owner, "POST", "/v1/session/recovery", recovery)[0], 401)
+
+        self.commit(self.bank, "THE-END", operation="grant",
+                    counterparty=other("showSession")["party"]["name"])
+        while "THE-END" not in (line := events.readline().decode()):
+            self.assertTrue(line)
+            self.assertNotRegex(line, SECRETS)
+        self.assertRegex(other("showMetrics"), r"(?m)^pledger_wallet_answers_total 0$")
+        self.assertNotRegex(other("showMetrics"), "pledger_host|resident")
+        self.assertNotRegex(self.host.watch("/metrics"), "owner|exporter-")
+        self.assertNotRegex(self.host.operate("members", "--json"), SECRETS)
+        self.host.close()
+        for file in filter(lambda path: path.is_file(), self.host.home.rglob("*")):
+            self.assertIsNone(SECRETS.search(file.read_text("latin-1")), file)
+        for folder in (self.host.folder, self.host.backups):
+            for file in filter(lambda path: path.is_file(), folder.rglob("*")):
+                self.assertFalse(others_seed in file.read_text("latin-1"), file)
+
+
+class NeighbourTest(HostCase):
+    settings = {"member_calls_per_second": 30, "member_open_calls": 8, "member_store_mib": 2,
+                "backup_interval_ms": 1000}
+
+    def test_a_flood_is_refused_and_others_are_served(self) -> None:
+        flooder, victim = self.new_member("flooder"), self.new_member("victim")
+        guesser = Client(victim.login_file, "a wrong token")
+        statuses: set[int] = set()
+        goes_on = [True]
+
+        def flood(client: Client) -> None:
+            with closing(client.connect()) as connection:
+                while goes_on:
+                    connection.request("GET", "/v1/session", headers=client.headers)
+                    response = connection.getresponse()
+                    response.read()
+                    statuses.add(response.status)
+        stream = self.enterContext(closing(victim.connect()))
+        stream.request("GET", "/v1/events", headers=victim.headers)
+        self.assertEqual(stream.getresponse().status, 200)
+        with ThreadPoolExecutor() as threads, ExitStack() as stack:
+            stack.callback(goes_on.clear)
+            floods = [threads.submit(flood, each) for each in (flooder, flooder, guesser, guesser)]
+            eventually(lambda: statuses == {200, 401, 503}, "the flood to be limited")
+            for number in range(5):
+                self.commit(victim, f"INV-{number}")
+        for each in floods:
+            each.result()
+        self.assertGreater(self.host.members()["flooder"]["calls_limited"], 0)
+        self.assertEqual(self.host.members()["victim"]["calls_limited"], 0)
+
+    def test_a_member_has_only_its_own_room_for_open_calls(self) -> None:
+        hoarder, neighbour = self.new_member("hoarder"), self.new_member("next-door")
+        for _ in range(8):
+            stream = self.enterContext(closing(hoarder.connect()))
+            stream.request("GET", "/v1/events", headers=hoarder.headers)
+            self.assertEqual(self.enterContext(stream.getresponse()).status, 200)
+        self.assertEqual(hoarder.refusal("showBalances")["code"], "busy")
+        self.commit(neighbour, "INV-1")
+
+    def test_a_full_quota_stops_only_that_members_entries(self) -> None:
+        full, neighbour = self.new_member("full"), self.new_member("roomy")
+        rows = "".join(f"{number:060},draw,1\n" for number in range(10**59, 10**59 + 8000))
+        full("beginImport", f"Reference,Operation,Amount\n{rows}".replace("\n1", "\nR").encode())
+        eventually(lambda: self.host.members()["full"]["store_bytes"] > 2 << 20, "a full store")
+        self.assertEqual(full.refusal("enterRequest", order("ONE-MORE"))["code"], "not_allowed")
+        self.assertGreater(len(full("downloadBackup")), 1 << 20)
+        self.commit(neighbour, "INV-1")
+
+    def test_a_damaged_store_stops_only_its_member_until_it_is_restored(self) -> None:
+        damaged, neighbour = self.new_member("damaged"), self.new_member("sound")
+        damaged.hire("ana", "enter")
+        self.commit(damaged, "BEFORE", "5")
+        eventually(lambda: not self.host.members()["damaged"]["changed_since_backup"], "a backup")
+        for name in ("wallet.db", "seed.sealed"):
+            self.host.close()
+            file = self.host.folder / "data/members/damaged/data" / name
+            file.write_bytes(b"\1" + bytes(file.stat().st_size - 1))
+            self.host.start()
+            self.assertEqual(damaged.refusal("showBalances")["code"], "storage")
+            self.assertEqual(self.host.metric("members_failing"), 1)
+            self.assertEqual(self.host.members()["damaged"]["problem"], "storage")
+            self.commit(neighbour, name)
+
+            self.assertIn("newest whole backup", self.host.operate("restore", "damaged"))
+            self.host.operate("reset-admin", "damaged", "--out", self.host.home / f"{name}.toml")
+            damaged = Client(self.host.home / f"{name}.toml")
+            self.confirm_restore(damaged)
+            self.assertEqual(len(damaged("listClerks")["clerks"]), 2)
+            self.commit(damaged, name, "1")
+        self.assertEqual(damaged("showBalances")["drawn"], "7.00")
+        eventually(lambda: self.host.metric("members_failing") == 0, "the alert to end")
+
+    def test_it_takes_no_banks_seed_and_no_seed_twice(self) -> None:
+        self.new_member("first")
+        for seed, why in ((self.host.seed_of_founder(0), "no bank"), (self.seed, "has this seed")):
+            self.assertIn(why, self.host.operate("add", "second", "--seed-file", seed,
+                                                 "--out", self.host.home / "second.toml", exits=1))
+
+
+if __name__ == "__main__":
+    unittest.main()

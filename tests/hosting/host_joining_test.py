@@ -1,0 +1,106 @@
+"""Firms join by their links. tests/browser has the same on the page."""
+
+import csv
+import json
+import os
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from described import Client
+from host_case import LONE, PASSWORD, HostCase
+from local_cluster import eventually
+from local_host import call, stranger_at
+
+FIRMS = int(os.environ.get("FIRMS", "200"))  # Each takes two hashes of a password.
+
+
+class JoiningTest(HostCase):
+    def invite(self, *names: str) -> list[dict[str, str]]:
+        firms, links = self.host.home / "firms.csv", self.host.home / "links.csv"
+        firms.write_text("".join(f'"{line}"\n' for line in ("Name", *names)))
+        self.host.operate("invite", firms, "--out", links)
+        return list(csv.DictReader(links.read_text("utf-8-sig").splitlines()))
+
+    def accept(self, label: str, link: str) -> tuple[int, Any]:
+        return call(stranger_at(self.host, label), "POST", "/v1/invitation/acceptance",
+                    {"link": link.partition("#join=")[2], "password": PASSWORD})
+
+    def open_link(self, firm: dict[str, str]) -> Client:
+        self.assertEqual(self.accept(firm["Label"], firm["Link"])[0], 200)
+        browser = stranger_at(self.host, firm["Label"])
+        call(browser, "POST", "/v1/session", {"name": "admin", "password": PASSWORD})
+        return browser
+
+    def prove(self, browser: Client) -> str:
+        code = call(browser, "GET", "/v1/joining/sheet")[1]["seed"]
+        self.assertEqual(call(browser, "POST", "/v1/joining/sheet", {"sheet": code})[0], 200)
+        return str(call(browser, "GET", "/v1/joining")[1]["fingerprint"])
+
+    def test_hundreds_of_firms_take_one_upload_and_one_vote(self) -> None:
+        operator = Client(self.host.folder / "operator.toml")
+
+        def join(firm: dict[str, str]) -> Client:
+            browser = self.open_link(firm)
+            self.assertEqual(call(operator, "POST", f"/v1/members/{firm['Label']}/confirm",
+                                  {"fingerprint": self.prove(browser)})[0], 200)
+            return browser
+        firms = self.invite(*(f"Müller & Söhne Export {200 + each}" for each in range(FIRMS)))
+        self.assertEqual(firms[0]["Label"], "muller-sohne-export-200")
+        with ThreadPoolExecutor(4) as threads:
+            last = list(threads.map(join, firms))[-1]
+        proposal = self.host.home / "proposal.json"
+        self.assertIn(f"admits {FIRMS} firms", self.host.operate("propose", "--out", proposal))
+        posted = json.loads(self.govern("post", proposal, "--json"))
+        eventually(lambda: call(last, "GET", "/v1/joining")[1]["stage"] == "voting", "the post")
+        self.govern("approve", posted["hash"])
+        self.commit(self.bank, "G-1", "100", operation="grant", counterparty=firms[-1]["Name"])
+        self.commit(last, "INV-1", "100")
+        stages = [member["stage"] for member in self.host.members().values()]
+        self.assertEqual(stages.count("admitted"), FIRMS)
+        self.host.await_all_asleep()
+        self.govern("propose", "end-period", "--out", self.host.home / "end.json")
+        posted = json.loads(self.govern("post", self.host.home / "end.json", "--json"))
+        self.govern("approve", posted["hash"])
+        self.commit(self.bank, "LATER")
+        for listing in ("listClosedProposals", "listPeriods"):
+            self.assertEqual(last(listing), Client(self.cluster.login_file(LONE))(listing))
+        self.assertEqual(len(last("listPeriods")["periods"]), 1)
+        self.assertNotIn("ledger's past", self.host.log())
+
+    def test_a_link_works_once_for_its_own_firm_until_it_expires_or_is_revoked(self) -> None:
+        loom, mill = self.invite("Loom", "Mill")
+        self.assertEqual(self.invite("Loom"), [loom])
+        self.assertEqual(self.accept("mill", loom["Link"])[0], 404)
+        thief = self.open_link(loom)
+        self.assertIn("has been used", str(self.accept("loom", loom["Link"])))
+        for firm in (loom, mill):
+            self.host.operate("revoke", firm["Label"])
+            self.assertEqual(self.accept(firm["Label"], firm["Link"])[0], 404)
+        self.open_link(self.invite("Loom")[0])
+        self.assertEqual(call(thief, "GET", "/v1/joining/sheet")[0], 401)
+
+        operator = Client(self.host.folder / "operator.toml")
+        _, brief = call(operator, "POST", "/v1/invitations?valid_s=1", b"Name\nMill")
+        eventually(lambda: self.host.members()["mill"]["stage"] == "expired", "it to expire")
+        self.assertIn("expired", str(self.accept("mill", brief["invitations"][0]["link"])))
+        self.open_link(self.invite("Mill")[0])
+
+    def test_no_firm_is_put_to_the_vote_until_it_has_its_sheet_and_is_confirmed(self) -> None:
+        browser = self.open_link(self.invite("Press")[0])
+        self.assertIn("recovery sheet", self.host.operate("confirm", "press", "1234", exits=1))
+        self.assertEqual(call(browser, "POST", "/v1/joining/sheet", {"sheet": "saved"})[0], 401)
+        self.prove(browser)
+        self.assertEqual(call(browser, "GET", "/v1/joining/sheet")[0], 403)
+        self.assertIn("not this wallet's", self.host.operate("confirm", "press", "1234", exits=1))
+        self.assertIn("no confirmed firm",
+                      self.host.operate("propose", "--out", self.host.home / "none.json", exits=1))
+
+    def test_a_list_with_a_name_that_the_ledger_would_refuse_invites_nobody(self) -> None:
+        with self.assertRaisesRegex(RuntimeError, "bank-01"):
+            self.invite("Spindle", "bank-O1")
+        self.assertNotIn("spindle", self.host.members())
+
+
+if __name__ == "__main__":
+    unittest.main()
