@@ -106,6 +106,7 @@ paths:
       operationId: listMembers
       x-role: view
       summary: The consortium's members.
+      description: Above 4,096 members, an exporter's own wallet knows only the banks and itself.
       parameters:
         - {name: limit, in: query, description: "Without it, the list is whole.", schema: {type: integer, minimum: 1, maximum: 1000}}
         - *after

@@ -61,7 +61,13 @@ Result<> check_acts(const ledger::LedgerId& ledger, const ledger::Fields& before
   if (!capacity || !in_range(*capacity))
     return bad_act("an act has left the pool with no capacity");
   if (acts.empty()) return {};
-  const Result<pool::State::Ptr> state = pool::State::read(ledger, before);
+  Result<notes::Registry::Ptr> registry = notes::Registry::read(before);
+  PLEDGER_TRY(registry);
+  if ((*registry)->is_abridged()) {
+    registry = std::make_shared<const notes::Registry>(
+        (*registry)->recalling(after.entries(pool::contract(), notes::kFormerRecordsField)));
+  }
+  const Result<pool::State::Ptr> state = pool::State::read(ledger, before, *registry);
   PLEDGER_TRY(state);
   for (const ledger::ActNotice& act : acts) {
     if (const Result<> rebuilt = rebuild({before, *state}, after, act); !rebuilt) {

@@ -14,8 +14,11 @@ ledger::Query deploy(const ledger::ContractId& contract, const std::string& rela
 
 Result<notes::Member> member_named(const PublicView& view, const std::string& name) {
   const notes::Member* member = view.pool->registry().find(name);
-  if (member == nullptr) return fail("unknown_member", "no member is named " + name);
-  return *member;
+  if (member != nullptr) return *member;
+  return fail("unknown_member", view.pool->registry().is_abridged()
+                                    ? "no bank is named " + name +
+                                          ", and this wallet knows no other exporters; use a bank's"
+                                    : "no member is named " + name);
 }
 
 ledger::Query require_newest_registry(const pool::State& pool) {
@@ -28,6 +31,10 @@ Result<ledger::Script> replace_member(const PublicView& view, const notes::Membe
   ledger::Transcript transcript{require_newest_registry(*view.pool), record_member(member),
                                 ledger::Clear{notes::kRegistriesField}};
   notes::add_registry_root(transcript, registry->root());
+  if (ledger::format_of(view.fields) >= ledger::Format::v3) {
+    transcript.emplace_back(ledger::Clear{notes::kFormerRecordsField});
+    note_former_record(transcript, view.pool->registry().membership(member.id), registry->root());
+  }
   return ledger::Script{pool::contract(), std::move(transcript)};
 }
 

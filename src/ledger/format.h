@@ -20,7 +20,12 @@ constexpr bool is_known(Format format) { return format >= Format::v1 && format <
 // In every format.
 inline constexpr size_t kNullifiersPerTx = 6;
 inline constexpr size_t kNotesPerTx = 3;
-inline constexpr size_t kMaxTranscriptBytes = 1024;
+// Calls are padded to this, so a longer transcript shows its length to a relay.
+inline constexpr size_t kPaddedTranscriptBytes = 1024;
+// A member that locks itself, which is public anyway, needs the rest.
+constexpr size_t max_transcript_bytes(Format format) {
+  return format < Format::v3 ? kPaddedTranscriptBytes : 2560;
+}
 inline constexpr size_t kPeerBoxBytes = 176;  // Every wallet reads this of every transaction.
 
 // From format 2.

@@ -105,7 +105,8 @@ TEST(Shape, BadTransactionsAreNotPrepared) {
   Transaction repeated = transaction(1, {});
   repeated.statement.nullifiers[5] = repeated.statement.nullifiers[2];
   EXPECT_FALSE(prepare({}, repeated));
-  EXPECT_FALSE(prepare({}, transaction(1, {}, {Assign{"big", Bytes(kMaxTranscriptBytes)}})));
+  EXPECT_FALSE(prepare(
+      {}, transaction(1, {}, {Assign{"big", Bytes(max_transcript_bytes(kCurrentFormat))}})));
   crypto::CiphertextBytes off_curve;
   off_curve.masked.bytes.fill(0xff);
   EXPECT_FALSE(prepare({}, transaction(1, {}, {AddToSum{"sum", off_curve}})));

@@ -26,7 +26,7 @@ Result<> add_step(const Script& script, Prepared& prepared) {
 }
 
 Result<> add_effects(const Statement& statement, Prepared& prepared) {
-  if (encoded_size(statement.transcript) > kMaxTranscriptBytes) {
+  if (encoded_size(statement.transcript) > max_transcript_bytes(statement.format)) {
     return fail("invalid", "the transcript is longer than 1,024 bytes");
   }
   if (statement.format != format_of(prepared.record)) {

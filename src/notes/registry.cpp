@@ -25,19 +25,24 @@ RegistryRoot parent_of(size_t level, uint32_t index, const RegistryRoot& node,
                         : crypto::hash<RegistryRoot>("member node", sibling, node);
 }
 
-Result<> check_is_newest(const Registry& registry, const ledger::Fields& fields) {
+Result<Registry::Ptr> if_newest(const ledger::Fields& fields, Registry::Ptr registry) {
   const ByteView newest = fields.value(registry_contract(), kRegistriesField);
-  if (decode<RegistryRoot>(newest) == registry.root()) return {};
+  if (decode<RegistryRoot>(newest) == registry->root()) return registry;
   return fail("bad_registry", "the members on the ledger do not match its newest registry root");
+}
+
+Result<Registry::Ptr> shared_if_newest(const ledger::Fields& fields, Result<Registry> registry) {
+  PLEDGER_TRY(registry);
+  return if_newest(fields, std::make_shared<const Registry>(std::move(*registry)));
 }
 
 bool is_of_a_member(const ledger::FieldChange& change) {
   return change.key.contract == registry_contract() && change.key.field == kMembersField;
 }
 
-// `changes` lead from the fields of `before` to `fields`.
-Result<Registry::Ptr> read_changes(const ledger::Fields& fields, const Registry& before,
-                                   std::span<const ledger::FieldChange> changes) {
+}  // namespace
+
+Result<std::vector<Member>> Registry::records_in(std::span<const ledger::FieldChange> changes) {
   std::vector<Member> members;
   for (const ledger::FieldChange& change : changes) {
     if (!is_of_a_member(change)) continue;
@@ -50,13 +55,8 @@ Result<Registry::Ptr> read_changes(const ledger::Fields& fields, const Registry&
     members.push_back(std::move(*member));
   }
   std::ranges::sort(members, {}, &Member::id);
-  Result<Registry> registry = before.with(std::move(members));
-  PLEDGER_TRY(registry);
-  PLEDGER_TRY(check_is_newest(*registry, fields));
-  return std::make_shared<const Registry>(std::move(*registry));
+  return members;
 }
-
-}  // namespace
 
 const ledger::ContractId& registry_contract() {
   static const ledger::ContractId id = proof::contract_id("pool/1");
@@ -136,14 +136,15 @@ Result<Registry> Registry::with(std::vector<Member> changed) const {
   Nodes leaves;
   for (Member& member : changed) {
     const MemberId id = member.id;
-    if (id > next.members_.size() || (!leaves.empty() && id <= leaves.back().first)) {
+    if (id > next.size_ || (!leaves.empty() && id <= leaves.back().first)) {
       return fail("bad_registry", "members' ids must count from 0");
     }
     PLEDGER_TRY(next.add_to_indexes(member));
+    next.size_ = std::max(next.size_, id + 1);
     leaves.emplace_back(id, leaf_of_member(member));
     next.members_.by_id_.put(id, std::move(member));
   }
-  if (next.members_.size() == 0 || next.members_.size() > kMaxMembers) {
+  if (next.size_ == 0 || next.size_ > kMaxMembers) {
     return fail("bad_registry", fmt::format("a registry has 1 to {} members", kMaxMembers));
   }
   if (!leaves.empty()) next.set_leaves(std::move(leaves));
@@ -157,6 +158,7 @@ void Registry::drop_from_indexes(const Member& member) {
     by_exchange_key_.erase(member.keys_at(number).exchange);
   }
   banks_.by_id_.erase(member.id);
+  key_count_ -= member.key_number() + 1;
   locked_count_ -= member.locked;
 }
 
@@ -177,6 +179,7 @@ Result<> Registry::add_to_indexes(const Member& member) {
     }
   }
   if (member.role == Role::bank) banks_.by_id_.put(member.id, member);
+  key_count_ += member.key_number() + 1;
   locked_count_ += member.locked;
   return {};
 }
@@ -204,15 +207,27 @@ void Registry::set_leaves(Nodes changed) {
 Result<Registry::Ptr> Registry::read(const ledger::Fields& fields) {
   auto kept =
       std::static_pointer_cast<const Registry>(fields.reading(registry_contract(), kMembersField));
-  if (!kept) return read_changes(fields, {}, fields.entries(registry_contract(), kMembersField));
-  return check_is_newest(*kept, fields).map([&] { return kept; });
+  if (kept) return if_newest(fields, std::move(kept));
+  if (is_abridged_in(fields)) return shared_if_newest(fields, read_abridged(fields));
+  return shared_if_newest(
+      fields, records_in(fields.entries(registry_contract(), kMembersField)).and_then(of));
 }
 
 Result<Registry::Ptr> Registry::keep_in(ledger::Fields& fields, const ledger::Fields& before,
                                         std::span<const ledger::FieldChange> changes) {
   const Result<Ptr> earlier = read(before);
-  Result<Ptr> registry = earlier ? read_changes(fields, **earlier, changes) : read(fields);
-  if (registry) fields.keep_reading(registry_contract(), kMembersField, *registry);
+  const auto abridgement_in = [](const ledger::Fields& some) {
+    return as_text(some.value(registry_contract(), kMembersField));
+  };
+  const auto changed = [&](std::vector<Member> records) {
+    return (*earlier)->recalling(changes).with(std::move(records));
+  };
+  const bool follows = earlier && abridgement_in(before) == abridgement_in(fields);
+  Result<Ptr> registry =
+      follows ? shared_if_newest(fields, records_in(changes).and_then(changed)) : read(fields);
+  PLEDGER_TRY(registry);
+  if (follows && (*registry)->reader_) return (*registry)->abridge(fields, *(*registry)->reader_);
+  fields.keep_reading(registry_contract(), kMembersField, *registry);
   return registry;
 }
 

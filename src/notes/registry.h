@@ -30,6 +30,9 @@ const ledger::ContractId& registry_contract();
 inline constexpr const char* kMembersField = "members";  // Item: encoded id. Value: encode_record.
 // Items: every root that a proof may name. Value: the newest.
 inline constexpr const char* kRegistriesField = "registries";
+// From format 3, for those who keep an abridged registry. Item: the root after a record changed.
+// Value: its Membership before. Each act that writes one drops the others.
+inline constexpr const char* kFormerRecordsField = "former_records";
 
 enum class Role : uint8_t { bank, exporter };
 constexpr Role last_value(Role) { return Role::exporter; }
@@ -73,6 +76,8 @@ struct Membership {
 };
 
 RegistryRoot root_of(const Membership& membership);
+void note_former_record(ledger::Transcript& transcript, const Membership& former,
+                        const RegistryRoot& new_root);
 
 // Members' records, in the order of their ids. Copies share them.
 class Members {
@@ -123,12 +128,21 @@ class Registry {
   // Whether a seal with these changes calls for a new Registry.
   static bool is_outdated_by(std::span<const ledger::FieldChange> changes);
 
+  // Drops from these fields, which must be its own, all records but the banks' and one exporter's.
+  // The result proves those under the same root, and `keep_in` keeps it so.
+  Ptr abridge(ledger::Fields& fields, MemberId reader) const;
+  bool is_abridged() const { return reader_.has_value(); }
+  static bool is_abridged_in(const ledger::Fields& fields);
+  // With the records that the next seal's changes replace, if they had been dropped.
+  Registry recalling(std::span<const ledger::FieldChange> changes) const;
+
   const RegistryRoot& root() const { return root_; }
-  size_t size() const { return members_.size(); }
   const Members& members() const { return members_; }
   const Members& banks() const { return banks_; }
+  // These three also count what has been dropped.
+  size_t size() const { return size_; }
   size_t locked_count() const { return locked_count_; }
-  size_t key_count() const { return by_address_.size(); }  // Earlier keys too. It only rises.
+  size_t key_count() const { return key_count_; }  // Earlier keys too. It only rises.
   // Each returns null for a stranger. An address may be one that the member had before.
   const Member* find(MemberId id) const;
   const Member* find(std::string_view name) const;
@@ -140,6 +154,10 @@ class Registry {
  private:
   using Nodes = std::vector<std::pair<uint32_t, RegistryRoot>>;  // Of one level, by rising index.
 
+  struct Abridgement;
+
+  static Result<std::vector<Member>> records_in(std::span<const ledger::FieldChange> changes);
+  static Result<Registry> read_abridged(const ledger::Fields& fields);
   void drop_from_indexes(const Member& member);
   Result<> add_to_indexes(const Member& member);
   RegistryRoot node_at(size_t level, uint32_t index) const;
@@ -147,7 +165,10 @@ class Registry {
 
   Members members_;
   Members banks_;
-  size_t locked_count_ = 0;
+  std::optional<MemberId> reader_;
+  uint32_t size_ = 0;
+  uint32_t key_count_ = 0;
+  uint32_t locked_count_ = 0;
   std::array<SharedMap<uint32_t, RegistryRoot>, kRegistryDepth> levels_;
   RegistryRoot root_;
   SharedMap<std::string, MemberId> by_name_;

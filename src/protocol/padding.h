@@ -8,10 +8,10 @@
 
 namespace pledger::protocol {
 
-// The size of the longest transaction. Transcripts differ in length, so without padding a relay
-// could tell a bid from a drawdown.
+// The size of the longest private transaction. Transcripts differ in length, so without padding a
+// relay could tell a bid from a drawdown.
 inline const size_t kLeastRecordBytes =
-    encoded_size(Call{ledger::Record{}}) + ledger::kMaxTranscriptBytes;
+    encoded_size(Call{ledger::Record{}}) + ledger::kPaddedTranscriptBytes;
 
 template <class T>
 Result<T> decode_before_zeros(ByteView plain) {

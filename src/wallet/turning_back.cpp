@@ -59,7 +59,10 @@ bool TurningBack::heed(const ledger::ValidatorSet& validators) {
   if (recovery == nullptr) return false;
   if (const SharedSeal& head = parts_.host.follower().head(); head && !is_rereading()) {
     members_.clear();
-    for (const notes::Member& member : head->registry().members()) members_.push_back(member.name);
+    for (const notes::Member& member : head->registry().members()) {
+      members_.resize(member.id);  // An exporter may know only some.
+      members_.push_back(member.name);
+    }
   }
 
   bool has_quick_answers = false;  // They are not saved, so reopening takes them back.

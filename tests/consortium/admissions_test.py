@@ -3,6 +3,7 @@
 import json
 import secrets
 import unittest
+from pathlib import Path
 
 from local_cluster import eventually
 from real_consortium import Consortium
@@ -14,18 +15,22 @@ class AdmissionsTest(unittest.TestCase):
         self.addCleanup(self.world.close)
         self.world.found()
 
-    def post_list(self, bank: str, trade: str, count: int) -> str:
+    def propose_list(self, trade: str, count: int) -> Path:
         files = [self.world.folder / f"{trade}-{number}.json" for number in range(count)]
         for number, file in enumerate(files):
             file.write_text(json.dumps({
                 "format": "pledger-member/1", "name": f"Yamato {trade} Works no. {number}",
                 "role": "exporter", "address": secrets.token_hex(32),
                 "exchange": secrets.token_hex(32)}))
-        proposal = self.world.propose("admit", *files)
+        return self.world.propose("admit", *files)
+
+    def post_list(self, bank: str, trade: str, count: int) -> str:
+        proposal = self.propose_list(trade, count)
         return str(self.world.ask(bank, "govern", "post", proposal)["hash"])
 
     def test_a_vote_for_one_list_stands_when_another_is_admitted_first(self) -> None:
         world = self.world
+        world.carry(self.propose_list("Lathe", 2000))
         before = world.ask("mill", "govern", "show")["members"]
         looms, kilns = self.post_list("alder", "Loom", 2000), self.post_list("birch", "Kiln", 500)
         unwanted = self.post_list("birch", "Forge", 2)
@@ -44,6 +49,8 @@ class AdmissionsTest(unittest.TestCase):
         world.ask("birch", "wallet", "grant", "MILL", "10", "--to", "mill")
         world.ask("mill", "govern", "show")  # It catches up first.
         world.ask("mill", "wallet", "release", "BACK", "10", "--to", "birch")
+        known = world.ask("mill", "wallet", "members", "--role=exporter")["members"]
+        self.assertEqual([one["name"] for one in known], ["mill"])
 
 
 if __name__ == "__main__":

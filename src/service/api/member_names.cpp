@@ -20,7 +20,9 @@ Result<notes::MemberId> MemberNames::find(std::string_view typed) {
     }
   }
   const auto found = by_folded_name_.find(folded(typed));
-  if (found == by_folded_name_.end()) return fail("bad_counterparty", "no member has this name");
+  if (found == by_folded_name_.end())
+    return fail("bad_counterparty",
+                registry_->is_abridged() ? "no bank has this name" : "no member has this name");
   if (found->second) return *found->second;
   return fail("bad_counterparty", "two members' names differ only in case: write it exactly");
 }

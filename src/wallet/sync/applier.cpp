@@ -84,6 +84,11 @@ bool Applier::may_take(ledger::SealNumber seal) const {
   return !bookmark_.is_certified() || seal <= certified_;
 }
 
+SharedSeal Applier::as_kept(const SharedSeal& seal) const {
+  return ports_.needs_every_row || ports_.hides_member ? seal
+                                                       : as_kept_by(keyring_.first_address(), seal);
+}
+
 void Applier::rewind() {
   taken_ = waypoint_;
   certified_ = 0;
@@ -97,7 +102,8 @@ void Applier::look_ahead(const SharedSeal& seal) {
   tree_.look_ahead(seal->tree);
 }
 
-void Applier::take(const SharedSeal& seal, std::span<const FoundRow> found, bool is_waypoint) {
+void Applier::take(const SharedSeal& given, std::span<const FoundRow> found, bool is_waypoint) {
+  const SharedSeal seal = as_kept(given);
   const bool is_new = !is_applied(*seal);
   const SharedSeal& skipped = seal->skipped_through;
   // Nothing of the member's can be in the seals that were skipped.

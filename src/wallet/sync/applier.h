@@ -71,6 +71,7 @@ class Applier {
   bool is_at_cursor() const { return head_ && head_number() == bookmark_.cursor().number; }
   void apply(const SharedSeal& seal, std::span<const FoundRow> found);
   void tell(const SharedSeal& seal, std::span<const FoundRow> found);
+  SharedSeal as_kept(const SharedSeal& seal) const;
   void save_at_once();
 
   const FollowerPorts& ports_;

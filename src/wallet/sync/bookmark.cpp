@@ -114,7 +114,9 @@ Result<> Bookmark::drop_fields() {
 }
 
 bool Bookmark::is_due(const SealView& seal) const {
-  return !saved_.has_fields || is_due_after(saved_.waypoint, seal);
+  const bool is_newly_abridged =
+      seal.registry().is_abridged() && !notes::Registry::is_abridged_in(saved_fields_);
+  return !saved_.has_fields || is_newly_abridged || is_due_after(saved_.waypoint, seal);
 }
 
 bool Bookmark::is_due_after(const ledger::SealHeader& waypoint, const SealView& seal) {

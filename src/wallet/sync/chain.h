@@ -18,6 +18,9 @@ class Chain {
   Chain(const ledger::LedgerId& ledger, const SharedSeal& from, ledger::ActCheck check_acts,
         std::shared_ptr<Commons> commons = {});
 
+  // From here on it keeps only what this reader needs.
+  void abridge_for(const notes::Address& reader) { last_ = as_kept_by(reader, last_); }
+
   const SharedSeal& last() const { return last_; }
   const ledger::SealHash& last_hash() const { return last_hash_; }
   ledger::SealNumber next() const { return number() + 1; }

@@ -218,6 +218,7 @@ void Feed::search_again() {
 }
 
 void Feed::learn_from(const SealView& seal) {
+  if (newcomer_) chain_->abridge_for(*newcomer_);
   const Result<> learnt = learn_from_seal(client_, seal);
   if (!learnt) stop_at(seal.header.number, learnt.error());
 }

@@ -61,6 +61,20 @@ Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& be
   return view;
 }
 
+SharedSeal as_kept_by(const notes::Address& reader, SharedSeal seal) {
+  const notes::Registry& registry = seal->registry();
+  if (registry.size() <= kMostMembersKeptByAll || registry.is_abridged() || seal->commons)
+    return seal;
+  const notes::Member* self = registry.find(reader);
+  if (self == nullptr || self->role == notes::Role::bank ||
+      ledger::format_of(seal->fields) < ledger::Format::v3)
+    return seal;
+  SealView kept = *seal;
+  kept.members = registry.abridge(kept.fields, self->id);
+  kept.cache = std::make_shared<ActCache>();
+  return std::make_shared<const SealView>(std::move(kept));
+}
+
 ledger::Fields fields_of(std::span<const ledger::FieldChange> entries) {
   ledger::Fields fields;
   for (const ledger::FieldChange& entry : entries) fields.apply(entry);

@@ -84,6 +84,11 @@ Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& be
                             FetchedSeal seal, TreeStep tree,
                             const std::shared_ptr<Commons>& commons_for_genesis = {});
 
+// In a larger consortium an exporter keeps only the banks' records and its own.
+inline constexpr size_t kMostMembersKeptByAll = 4096;
+// The view as the wallet with this address keeps it. Those that follow it are kept likewise.
+SharedSeal as_kept_by(const notes::Address& reader, SharedSeal seal);
+
 ledger::Fields fields_of(std::span<const ledger::FieldChange> entries);
 
 // A view without rows, from what a store keeps of a seal in order to go on after it. It has

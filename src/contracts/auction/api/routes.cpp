@@ -23,16 +23,18 @@ const auction::Book& book_of(const Context& context) {
 // The public listing, with the bids and the award that this member can read.
 Json listing_json(const Context& context, const Listing& listing) {
   const notes::Members& members = context.wallet.follower().head()->registry().members();
+  const notes::Member* seller = members.find(listing.lot.seller);
   const auction::LotId id = id_of(listing.lot);
-  Json answer{{"id", to_hex(id)},
-              {"seller", members.at(listing.lot.seller).name},
-              {"invoice", listing.lot.invoice},
-              {"face_value", to_string(listing.lot.face_value)},
-              {"max_bids", listing.lot.max_bids},
-              {"bid_count", listing.closed ? Json() : Json(listing.bids)},
-              {"closed", listing.closed},
-              {"bids", Json::array()},
-              {"award", nullptr}};
+  Json answer{
+      {"id", to_hex(id)},
+      {"seller", seller != nullptr ? seller->name : "member " + std::to_string(listing.lot.seller)},
+      {"invoice", listing.lot.invoice},
+      {"face_value", to_string(listing.lot.face_value)},
+      {"max_bids", listing.lot.max_bids},
+      {"bid_count", listing.closed ? Json() : Json(listing.bids)},
+      {"closed", listing.closed},
+      {"bids", Json::array()},
+      {"award", nullptr}};
   for (const auto& [event, position] : book_of(context).entries(id)) {
     const Json offer{{"bank", members.at(event.offer.bidder).name},
                      {"rate", to_string(event.offer.rate)},

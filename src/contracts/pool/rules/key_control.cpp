@@ -6,7 +6,7 @@
 namespace pledger::pool {
 namespace {
 
-ledger::Transcript lock_transcript(const notes::Membership& sender) {
+ledger::Transcript lock_transcript(const notes::Membership& sender, ledger::Format format) {
   notes::Membership locked = sender;
   locked.member.locked = true;
   // The new root is made from the sender's path, so that path must be of the newest tree.
@@ -14,6 +14,7 @@ ledger::Transcript lock_transcript(const notes::Membership& sender) {
                                 record_member(locked.member),
                                 ledger::Clear{notes::kRegistriesField}};
   notes::add_registry_root(transcript, root_of(locked));
+  if (format >= ledger::Format::v3) note_former_record(transcript, sender, root_of(locked));
   return transcript;
 }
 
@@ -25,22 +26,23 @@ ledger::Transcript consent_transcript(const Succession& succession) {
 class KeyWitness final : public proof::Witness {
  public:
   KeyWitness(const notes::SpendingKey& key, const notes::Membership& sender)
-      : frame_(frame_of(key, sender)), transcript_(lock_transcript(sender)) {}
+      : frame_(frame_of(key, sender)) {}
   KeyWitness(const notes::SpendingKey& key, const Succession& succession,
              std::vector<notes::PublicKeys> earlier_keys)
       : frame_(frame_of(key, {{.id = succession.member,
                                .keys = succession.from,
                                .earlier_keys = std::move(earlier_keys)}})),
-        transcript_(consent_transcript(succession)) {}
+        consent_(consent_transcript(succession)) {}
 
   ledger::ContractId contract() const override { return pool::contract(); }
   Result<> satisfies(const ledger::LedgerId& ledger,
                      const ledger::Statement& statement) const override {
-    return notes::check_frame({ledger, contract()}, frame_, transcript_, statement);
+    return notes::check_frame({ledger, contract()}, frame_, transcript_in(statement.format),
+                              statement);
   }
 
   Result<Unproved> build(const State& state, const ledger::Footing& anchor) const {
-    return notes::assemble(state.scope(), frame_, anchor, transcript_)
+    return notes::assemble(state.scope(), frame_, anchor, transcript_in(anchor.format))
         .map([&](notes::Framed&& framed) {
           return Unproved{std::move(framed.statement), std::make_shared<KeyWitness>(*this)};
         });
@@ -55,8 +57,12 @@ class KeyWitness final : public proof::Witness {
             .names_sender = true};
   }
 
+  ledger::Transcript transcript_in(ledger::Format format) const {
+    return consent_ ? *consent_ : lock_transcript(frame_.sender, format);
+  }
+
   notes::Frame frame_;
-  ledger::Transcript transcript_;
+  std::optional<ledger::Transcript> consent_;
 };
 
 }  // namespace

@@ -24,6 +24,7 @@ struct PostWitness final : proof::Witness {
         notes::require(sender.role == notes::Role::bank && !sender.retired, "only a bank posts"));
     PLEDGER_TRY(notes::require(slot < post_slots(statement.format),
                                "a post is in one of its bank's slots"));
+    PLEDGER_TRY(notes::require(content.size() <= kMaxPostBytes, "a post fits its slot"));
     return notes::check_frame({ledger, contract()}, frame, transcript(), statement);
   }
 };
