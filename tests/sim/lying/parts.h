@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "ledger/fields.h"
 #include "ledger/layout.h"
 
 namespace pledger::sim {
@@ -33,6 +34,10 @@ void for_each_part(T& value, Visit visit) {
     auto copy = std::make_shared<std::remove_const_t<typename T::element_type>>(*value);
     visit(*copy);
     value = copy;
+  } else if constexpr (std::is_same_v<T, ledger::Fields>) {
+    std::vector<ledger::FieldChange> entries = std::exchange(value, {}).entries();
+    visit(entries);
+    for (const ledger::FieldChange& entry : entries) value.apply(entry);
   } else {
     boost::pfr::for_each_field(value, [&](auto& field) { visit(field); });
   }
