@@ -21,7 +21,10 @@ Result<> Applier::load(const ledger::LedgerId& ledger) {
   waypoint_ = *waypoint;
   const auto head = bookmark_.is_certified() ? bookmark_.view_of_cursor(waypoint_) : waypoint_;
   PLEDGER_TRY(head);
-  head_ = *head;
+  if (!waypoint_) return {};
+  const bool is_at_waypoint = *head == waypoint_;
+  waypoint_ = as_kept(waypoint_);
+  head_ = is_at_waypoint ? waypoint_ : as_kept(*head);
   return {};
 }
 

@@ -14,6 +14,17 @@ bool has_an_act(std::span<const ledger::FieldChange> changes) {
       changes, [](const auto& change) { return change.key.contract == ledger::kSystem; });
 }
 
+void abridge_if_large(SealView& view) {
+  const notes::Registry::Ptr whole = view.members;
+  if (!view.reader || whole->size() <= kMostMembersKeptByAll || whole->is_abridged()) return;
+  const notes::Member* self = whole->find(*view.reader);
+  if (self == nullptr || self->role == notes::Role::bank ||
+      ledger::format_of(view.fields) < ledger::Format::v3)
+    return;
+  view.members = whole->abridge(view.fields, self->id);
+  view.cache = std::make_shared<ActCache>();
+}
+
 }  // namespace
 
 TreeStep step_after(const SharedSeal& before, std::vector<ledger::TreeHash> leaves) {
@@ -36,7 +47,8 @@ Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& be
                 .changes = std::move(seal.scan.changes),
                 .acts = std::move(seal.scan.acts),
                 .tree = std::move(tree),
-                .commons = before ? before->commons : commons_for_genesis};
+                .commons = before ? before->commons : commons_for_genesis,
+                .reader = before ? before->reader : std::nullopt};
   view.is_certified = seal.backing && seal.backing->certifies(seal.header.number);
   view.tags = notes::tags_of(view.header.number, view.rows);
   const bool has_new_members = !before || notes::Registry::is_outdated_by(view.changes);
@@ -54,6 +66,7 @@ Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& be
   PLEDGER_TRY(members);
   view.members = *members;
   view.cache = is_after_an_act ? std::make_shared<ActCache>() : before->cache;
+  if (is_after_an_act) abridge_if_large(view);
   if (commons != nullptr) {
     commons->offer(view);
     commons->lend_to(view);  // Another thread may have been first.
@@ -62,16 +75,10 @@ Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& be
 }
 
 SharedSeal as_kept_by(const notes::Address& reader, SharedSeal seal) {
-  const notes::Registry& registry = seal->registry();
-  if (registry.size() <= kMostMembersKeptByAll || registry.is_abridged() || seal->commons)
-    return seal;
-  const notes::Member* self = registry.find(reader);
-  if (self == nullptr || self->role == notes::Role::bank ||
-      ledger::format_of(seal->fields) < ledger::Format::v3)
-    return seal;
+  if (seal->reader == reader || seal->commons) return seal;
   SealView kept = *seal;
-  kept.members = registry.abridge(kept.fields, self->id);
-  kept.cache = std::make_shared<ActCache>();
+  kept.reader = reader;
+  abridge_if_large(kept);
   return std::make_shared<const SealView>(std::move(kept));
 }
 

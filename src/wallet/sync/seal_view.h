@@ -59,7 +59,8 @@ struct SealView {
   ledger::Fields fields;
   notes::Registry::Ptr members;
   std::shared_ptr<ActCache> cache;
-  std::shared_ptr<Commons> commons;  // Or null. The views that follow this one have it too.
+  std::shared_ptr<Commons> commons;      // Or null. The views that follow this one have it too.
+  std::optional<notes::Address> reader;  // Likewise. See as_kept_by.
 
   // Whether it came under a certificate. One that did not may be covered by a later seal's.
   bool is_certified = false;
