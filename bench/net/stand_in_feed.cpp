@@ -55,7 +55,7 @@ void StandInFeed::close_seal() {
   const ledger::SealNumber number = last_ + 1;
   store::Filler filler = store::make_filler(ledger::id_of(charter_), number, rows_);
   for (const ledger::ScanRow& row : filler.seal.scan.rows) tree_.append(row.leaf);
-  store::link_filler(filler.seal.header, head_, tree_);
+  store::link_filler(filler.seal, head_, tree_);
   head_ = filler.seal.header;
   ledger::write_header(head_, filler.files);
   const Bytes& scan = filler.files[index_of(ledger::Part::scan)];

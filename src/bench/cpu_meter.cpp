@@ -1,6 +1,9 @@
 #include "bench/cpu_meter.h"
 
+#include <unistd.h>
+
 #include <ctime>
+#include <fstream>
 
 namespace pledger::bench {
 namespace {
@@ -15,6 +18,13 @@ std::chrono::nanoseconds cpu_time_of(int id) {
   return used.tv_sec * 1s + used.tv_nsec * 1ns;
 }
 
+uint64_t resident_bytes_of(int id) {
+  uint64_t mapped_pages = 0;
+  uint64_t resident_pages = 0;
+  std::ifstream("/proc/" + std::to_string(id) + "/statm") >> mapped_pages >> resident_pages;
+  return resident_pages * sysconf(_SC_PAGESIZE);
+}
+
 }  // namespace
 
 CpuMeter::CpuMeter(const std::vector<int>& ids) {
@@ -26,13 +36,16 @@ CpuMeter::CpuMeter(const std::vector<int>& ids) {
 
 CpuUse CpuMeter::read() {
   std::chrono::nanoseconds total{};
+  uint64_t resident_bytes = 0;
   for (auto& [id, readings] : processes_) {
+    resident_bytes += resident_bytes_of(id);
     readings.last = std::max(readings.last, cpu_time_of(id));
     total += readings.last - readings.first;
   }
   return {.cpu_ms = uint64_t(total / 1ms),
           .span_ms = uint64_t((std::chrono::steady_clock::now() - began_) / 1ms),
-          .processes = processes_.size()};
+          .processes = processes_.size(),
+          .resident_bytes = resident_bytes};
 }
 
 }  // namespace pledger::bench

@@ -7,7 +7,7 @@
 
 namespace pledger::bench {
 
-// The CPU time that some processes on this machine have used since it was made.
+// The CPU time that some processes on this machine have used since it was made, and their memory.
 class CpuMeter {
  public:
   explicit CpuMeter(const std::vector<int>& ids);

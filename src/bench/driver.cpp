@@ -8,9 +8,8 @@
 #include <ranges>
 #include <set>
 
-#include "base/cores.h"
 #include "bench/cpu_meter.h"
-#include "bench/lane.h"
+#include "bench/hosting.h"
 #include "bench/meeting.h"
 #include "bench/overture.h"
 #include "bench/prepared_stores.h"
@@ -36,50 +35,21 @@ std::filesystem::path measures_beside(const std::filesystem::path& results) {
   return results.string() + ".measures";
 }
 
-bool is_served(const cluster::Layout& layout, const std::string& party) {
-  return std::ranges::count(layout.addresses().wallet_names, party) > 0;
-}
-
-// Wallets that are processes of their own listen on one machine, so the last driver plays those.
-// If there are other drivers, it plays nobody else, and leaves that machine's cores to them.
-// Wallets that will restart get a third of the drivers, so that the others feel only the relays.
-std::vector<MemberId> share_of(const cluster::Layout& layout, const Workload& workload,
-                               const PlayOptions& options) {
-  const auto restarted =
-      restarted_parties(workload, options.drivers < 3 ? 0 : options.restarted_wallets);
-  std::vector<MemberId> served;
-  std::vector<MemberId> banks;
-  std::vector<MemberId> others;
-  for (MemberId party = 0; party < workload.opening.members.size(); ++party) {
-    if (std::ranges::count(restarted, party) > 0) continue;
-    if (options.drivers > 1 && is_served(layout, workload.name_of(party))) {
-      served.push_back(party);
-    } else {
-      (options.bank_drivers > 0 && workload.is_bank(party) ? banks : others).push_back(party);
-    }
-  }
-  const size_t for_restarted = restarted.empty() ? 0 : options.drivers / 3;
-  const size_t for_served = served.empty() ? 0 : 1;
-  std::vector<std::vector<MemberId>> shares;
-  const auto share_out = [&](const std::vector<MemberId>& parties, size_t drivers) {
-    if (drivers == 0) return;
-    std::ranges::move(split(parties, traffic_of(workload), drivers), std::back_inserter(shares));
-  };
-  share_out(others, options.drivers - options.bank_drivers - for_restarted - for_served);
-  share_out(banks, options.bank_drivers);
-  share_out(restarted, for_restarted);
-  share_out(served, for_served);
-  return shares.at(options.driver);
-}
-
 class Driver {
  public:
-  Driver(const cluster::Layout& layout, const Workload& workload, const PlayOptions& options)
-      : layout_(layout), workload_(workload), options_(options) {}
+  Driver(const cluster::Layout& layout, const Workload& workload, const PlayOptions& options,
+         const PlayObservers& observers, const Roster& roster, std::vector<MemberId> parties)
+      : layout_(layout),
+        workload_(workload),
+        options_(options),
+        observers_(observers),
+        roster_(roster),
+        parties_(std::move(parties)) {}
 
   ~Driver() { stop(); }
 
   Result<> open() {
+    const Instant began = now();
     // The steps after the last request need every wallet open.
     if (options_.restarted_wallets > 0 && options_.restart_at_s + 1 > span_s())
       return fail("bad_option", "--restart-at must be a second before the last request, or sooner");
@@ -89,30 +59,38 @@ class Driver {
     if (seeds->size() < traffic_.size()) {
       return fail("bad_workload", "the cluster was laid out for a workload with other members");
     }
-    PLEDGER_TRY(prepare(*seeds));
-    stage_ = std::make_unique<Stage>(layout_, workload_, options_, *seeds, disk_, scanning_,
-                                     cpu_provers_, delay_provers_, results_, last_quiet_seal_);
-    stage_->steps_left = parties_.size();
+    const auto commons = prepare(*seeds);
+    PLEDGER_TRY(commons);
+    stage_ = std::make_unique<Stage>(
+        layout_, workload_, options_, roster_, *seeds, *commons, disk_, scanning_,
+        Provers{metered_cpu_provers_, proof::MockProver()},
+        Provers{metered_delay_provers_, proof::MockProver(proof::CpuCost::zero())}, results_,
+        last_quiet_seal_);
     spdlog::info("waiting for {} wallets to catch up with the cluster", parties_.size());
     PLEDGER_TRY(open_wallets());
+    if (hosting_) PLEDGER_TRY(hosting_->start(kPatienceForReady));
     if (!finish_steps(kPatienceForReady)) return fail("not_ready", "the wallets did not catch up");
+    ready_ms_ = (now() - began) / 1ms;
     return {};
   }
 
-  void play(Instant start, const PlayObservers& observers) {
+  void play(Instant start) {
     const Duration patience = std::chrono::seconds(options_.patience_s);
     std::this_thread::sleep_until(start - kNoticeToLanes);
     stage_->steps_left = std::transform_reduce(parties_.begin(), parties_.end(), size_t{0},
                                                std::plus{}, [&](auto id) { return traffic_[id]; });
     for (auto& lane : lanes_) lane->loop().post([&lane, start] { lane->play(start); });
+    if (hosting_) hosting_->begin_counting();
     std::this_thread::sleep_until(start);
     CpuMeter meter({getpid()});
-    if (observers.on_start)
-      observers.on_start(start, [this] { return gather(&Lane::feed_sources); });
+    if (observers_.on_start)
+      observers_.on_start(start, [this] { return gather(&Lane::feed_sources); });
     std::this_thread::sleep_until(start + std::chrono::duration<double>(span_s()));
     const bool is_answered = finish_steps(patience);
     cpu_use_ = meter.read();
-    if (observers.on_answered) observers.on_answered();
+    proving_ms_ = metered_cpu_provers_.used_ms() + metered_delay_provers_.used_ms();
+    if (hosting_) openings_ = hosting_->host().tally().openings;
+    if (observers_.on_answered) observers_.on_answered();
 
     // Other drivers' parties may still be sending grants, as a bank with a long file is.
     await_others();
@@ -125,13 +103,18 @@ class Driver {
       for (auto& lane : lanes_) lane->loop().post([&lane] { lane->read_closings(); });
       finish_steps(patience);
     }
-    if (observers.on_finished) observers.on_finished();
+    if (observers_.on_finished) observers_.on_finished();
   }
 
   Played finish() {
     stop();
-    Played played{std::move(results_), {.drivers = cpu_use_}};
+    Played played{std::move(results_), {.ready_ms = ready_ms_, .drivers = cpu_use_}};
     for (const auto& lane : lanes_) played.measures.add(lane->measures());
+    if (!hosting_) return played;
+    played.measures.add(hosting_->measures());
+    HostUse& use = played.measures.hosts.back();
+    std::tie(use.openings, use.process, use.proving_ms) =
+        std::tie(openings_, cpu_use_, proving_ms_);
     return played;
   }
 
@@ -142,32 +125,41 @@ class Driver {
     PLEDGER_TRY(place);
     const auto office = layout_.read_office();
     PLEDGER_TRY(office);
-    const auto start = meet({*place, *office, options_.drivers}, options_.driver);
+    const auto start = meet({.place = *place,
+                             .authority = *office,
+                             .drivers = options_.drivers,
+                             .check_others = observers_.check_others},
+                            options_.driver);
     PLEDGER_TRY(start);
     return now() + std::chrono::duration_cast<Duration>(*start - std::chrono::system_clock::now());
   }
 
  private:
-  double span_s() const { return workload_.requests.empty() ? 0 : workload_.requests.back().at_s; }
+  double span_s() const { return workload_.last_at_s(); }
+  bool is_host() const {
+    return !parties_.empty() && roster_.modes[parties_.front()] == Mode::hosted &&
+           !is_served(layout_, workload_.name_of(parties_.front()));
+  }
 
   bool has_payments() const {
     return std::ranges::count(workload_.requests, Operation::pay, &Request::operation) > 0;
   }
 
   // The ledger closes its quiet seals while the stores are being prepared.
-  Result<> prepare(std::span<const notes::Seed> seeds) {
+  Result<std::shared_ptr<wallet::Commons>> prepare(std::span<const notes::Seed> seeds) {
     std::vector<MemberId> own = parties_;
     std::erase_if(own,
                   [&](MemberId party) { return is_served(layout_, workload_.name_of(party)); });
-    if (own.empty()) return {};
+    if (own.empty()) return nullptr;
     auto endpoints = cluster::endpoints_of(layout_, workload_.name_of(own.front()));
     PLEDGER_TRY(endpoints);
     Overture overture(layout_.charter(), std::move(*endpoints), last_old_seal_, last_quiet_seal_);
     spdlog::info("preparing the stores of {} wallets", own.size());
-    const auto reached = prepare_stores(layout_, workload_, seeds, options_.history, own);
-    PLEDGER_TRY(reached);
+    const auto old = prepare_stores(layout_, workload_, roster_, seeds, options_.history, own);
+    PLEDGER_TRY(old);
+    if (is_host()) PLEDGER_TRY(prepare_mail(layout_, options_.driver, *old->last));
     spdlog::info("the stores are prepared; waiting for the ledger");
-    return overture.await(*reached, kPatienceForReady);
+    return overture.await(old->last->header, kPatienceForReady).map([&] { return old->commons; });
   }
 
   void await_others() const {
@@ -214,11 +206,19 @@ class Driver {
       }
       return {};
     };
+    const auto groups = split(parties_, traffic_, std::min<size_t>(threads_, parties_.size()));
+    while (lanes_.size() < groups.size()) lanes_.push_back(std::make_unique<Lane>(*stage_));
+    if (is_host()) {
+      auto hosting = Hosting::open(*stage_, lanes_);
+      PLEDGER_TRY(hosting);
+      hosting_ = std::move(*hosting);
+      stage_->host = &hosting_->host();
+    }
     std::vector<std::future<Result<>>> openings;
-    for (auto& group :
-         split(parties_, traffic_, std::min<size_t>(usable_cores(), parties_.size()))) {
-      Lane& lane = *lanes_.emplace_back(std::make_unique<Lane>(*stage_));
-      openings.push_back(std::async(std::launch::async, open_group, std::ref(lane), group));
+    openings.reserve(groups.size());
+    for (size_t lane = 0; lane < groups.size(); ++lane) {
+      openings.push_back(
+          std::async(std::launch::async, open_group, std::ref(*lanes_[lane]), groups[lane]));
     }
     for (auto& opening : openings) PLEDGER_TRY(opening.get());
     return {};
@@ -242,27 +242,36 @@ class Driver {
 
   void stop() {
     for (auto& lane : lanes_) lane->loop().stop();
+    if (hosting_) hosting_->stop();
     for (auto* pool : {&disk_, &scanning_, &cpu_provers_, &delay_provers_}) pool->stop();
   }
 
   const cluster::Layout& layout_;
   const Workload& workload_;
   const PlayOptions& options_;
-  const std::vector<size_t> traffic_ = traffic_of(workload_);
-  const std::vector<MemberId> parties_ = share_of(layout_, workload_, options_);
+  const PlayObservers& observers_;
+  const Roster& roster_;
+  const std::vector<size_t>& traffic_ = roster_.traffic;
+  const std::vector<MemberId> parties_;
   const ledger::SealNumber last_old_seal_ = 1 + store::filler_seals(options_.history.notes);
   const ledger::SealNumber last_quiet_seal_ =
       last_old_seal_ + (traffic_.size() > kMostWithoutQuietSeals ? kQuietSeals : 0);
-  const unsigned prover_cores_ =
-      options_.prover_cores == 0 ? usable_cores() : options_.prover_cores;
+  const unsigned threads_ = options_.lanes == 0 ? usable_cores() : options_.lanes;
   Results results_{workload_};
+  uint64_t ready_ms_ = 0;
+  // These three are as of the last answer.
   CpuUse cpu_use_;
+  uint64_t proving_ms_ = 0;
+  uint64_t openings_ = 0;
   net::WorkerPool disk_{"disk", kDiskThreads};
   net::WorkerPool scanning_{"scan", usable_cores()};
-  net::WorkerPool cpu_provers_{"prove", prover_cores_, net::Priority::low};
+  net::WorkerPool cpu_provers_{"prove", options_.cores_for_proofs(), net::Priority::low};
   net::WorkerPool delay_provers_{"prove-delay", usable_cores(), net::Priority::low};
+  MeteredWorkers metered_cpu_provers_{cpu_provers_};
+  MeteredWorkers metered_delay_provers_{delay_provers_};
   std::unique_ptr<Stage> stage_;
   std::vector<std::unique_ptr<Lane>> lanes_;
+  std::unique_ptr<Hosting> hosting_;
 };
 
 }  // namespace
@@ -272,9 +281,11 @@ Result<Played> play(const cluster::Layout& layout, const Workload& workload,
   if (options.driver >= options.drivers || options.drivers > workload.opening.members.size()) {
     return fail("bad_option", "drivers count from 0, and each needs a party to play");
   }
-  if (4 * options.bank_drivers > options.drivers)
-    return fail("bad_option", "--bank-drivers may be at most a quarter of --drivers");
-  Driver driver(layout, workload, options);
+  const auto roster = make_roster(workload, options.roster);
+  PLEDGER_TRY(roster);
+  const auto parties = share_of(layout, workload, *roster, options);
+  PLEDGER_TRY(parties);
+  Driver driver(layout, workload, options, observers, *roster, *parties);
   PLEDGER_TRY(driver.open());
   const auto start = driver.meet_others();
   PLEDGER_TRY(start);
@@ -286,7 +297,7 @@ Result<Played> play(const cluster::Layout& layout, const Workload& workload,
   spdlog::info(
       "the wallets are ready; the clock starts at Unix time {:.3f}",
       std::chrono::duration<double>(unix_time_at_zero + chosen.time_since_epoch()).count());
-  driver.play(chosen, observers);
+  driver.play(chosen);
   return driver.finish();
 }
 

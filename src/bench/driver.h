@@ -1,9 +1,10 @@
 // Plays a workload through real wallets, each with its own store, keys, connections and feed.
 #pragma once
 
+#include "base/cores.h"
 #include "base/loop.h"
-#include "bench/measures.h"
 #include "bench/results.h"
+#include "bench/roster.h"
 #include "cluster/layout.h"
 
 namespace pledger::bench {
@@ -13,9 +14,8 @@ struct PlayOptions {
   // With the delay prover, this many wallets of up to a request a second still use the real one.
   uint32_t cpu_prover_wallets = 0;
   uint32_t prover_cores = 0;  // Of this machine, for all real proofs together. 0 means all.
-  // The most proofs that one exporter, or one bank, has under way at once, with either prover.
-  uint32_t wallet_cores = 8;
-  uint32_t bank_cores = 32;
+  RosterOptions roster;
+  double wallet_mbit = 0;  // What each exporter's own wallet may receive. 0 is no limit.
   bool share_transactions = true;
   bool direct_feed = false;  // The feed, which is public, does not pass the relays. Calls do.
   cluster::History history;  // As the ledger was aged.
@@ -27,11 +27,18 @@ struct PlayOptions {
   // This driver plays one of `drivers` shares of the parties, of about equal traffic.
   uint32_t driver = 0;
   uint32_t drivers = 1;
-  uint32_t bank_drivers = 0;     // So many of them play the banks and nobody else.
+  uint32_t bank_drivers = 0;  // So many of them play the banks and nobody else.
+  uint32_t host_drivers = 1;  // So many are hosts, if any party is hosted.
+  uint32_t lanes = 0;         // This driver's threads for wallets. 0 is one for each core.
+  // HOST:PORT of a relay on this driver's machine, from which all its wallets read the feed. The
+  // machine's link then carries one copy. Use it only where that link is too slow for them all.
+  std::string shared_feed;
   std::string meet_at;           // HOST:PORT of driver 0, for drivers that must start together.
   uint64_t start_at_unix_s = 0;  // The clock starts no sooner.
 
   uint32_t patience_s = 120;  // It gives up after this long with no answer at all.
+
+  uint32_t cores_for_proofs() const { return prover_cores == 0 ? usable_cores() : prover_cores; }
 };
 
 struct Played {
@@ -48,6 +55,8 @@ struct PlayObservers {
   std::function<void(Instant start, const FeedSources&)> on_start;
   std::function<void()> on_answered;  // This driver's last request has its answer.
   std::function<void()> on_finished;  // The wallets are about to stop. It may block.
+  // Asked while this driver waits for the others. An error ends that wait.
+  std::function<Result<>()> check_others;
 };
 
 Result<Played> play(const cluster::Layout& layout, const Workload& workload,

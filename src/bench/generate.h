@@ -10,13 +10,14 @@ struct Events {
   uint32_t files = 0;  // Rows at once from an exporter, and a colleague's requests beside them.
   uint32_t bank_files = 0;  // Grants at once from a bank.
   uint32_t file_rows = 2000;
-  bool file_repays = true;  // Whether a fifth of an exporter's rows are repayments.
-  uint32_t races = 0;       // Clerks race for a limit; every second one fills it to the cent.
-  uint32_t wholes = 0;      // The whole balance after 500 draws; every second one after grants.
-  uint32_t swings = 0;      // Clerks draw and repay at once, at a limit that is nearly used up.
-  uint32_t bursts = 0;      // A dormant party's clerks enter hundreds of small requests at once.
-  uint32_t paybacks = 0;    // Repayments that need cash which a bank has only just paid back.
-  uint32_t echoes = 0;      // Thirty repeats of one ref.
+  bool file_repays = true;   // Whether a fifth of an exporter's rows are repayments.
+  uint32_t races = 0;        // Clerks race for a limit; every second one fills it to the cent.
+  uint32_t wholes = 0;       // The whole balance after 500 draws; every second one after grants.
+  uint32_t swings = 0;       // Clerks draw and repay at once, at a limit that is nearly used up.
+  uint32_t bursts = 0;       // A dormant party's clerks enter hundreds of small requests at once.
+  uint32_t paybacks = 0;     // Repayments that need cash which a bank has only just paid back.
+  uint32_t fresh_draws = 0;  // A draw that needs a grant which was final a second before.
+  uint32_t echoes = 0;       // Thirty repeats of one ref.
 };
 
 struct Traffic {

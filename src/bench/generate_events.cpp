@@ -19,6 +19,7 @@ constexpr int kPaybacks = 200;
 constexpr double kPaybackSeconds = 10;
 constexpr double kAcceptanceSeconds = 6;  // Until a bank has accepted a payment, at worst.
 constexpr double kArrivalSeconds = 1.7;   // Until a payment is in its receiver's wallet.
+constexpr double kFreshSeconds = 2.1;     // A second after a grant is usually final.
 constexpr int kEchoes = 30;
 
 class EventMaker {
@@ -136,6 +137,15 @@ class EventMaker {
     open(party, with_headroom({}), sum);
   }
 
+  void fresh_draw() {
+    const MemberId party = add_member(notes::Role::exporter);
+    const MemberId bank = party % traffic_.banks;
+    const double at_s = any_time(kFreshSeconds);
+    const Amount grant = add(at_s, Operation::grant, bank, 1, "GRANT", amount(), party);
+    workload_.opening.members[bank].share += with_headroom(grant);
+    add(at_s + kFreshSeconds, Operation::draw, party, 1, "FRESH", grant);
+  }
+
   // One ref from several clerks: at once, while it is proved, and until the run ends.
   void echo() {
     const MemberId party = add_member(notes::Role::exporter);
@@ -198,6 +208,7 @@ void add_events(const Traffic& traffic, std::mt19937_64& random, Workload& workl
   for (uint32_t count = 0; count < events.echoes; ++count) maker.echo();
   for (uint32_t count = 0; count < events.bursts; ++count) maker.burst();
   for (uint32_t count = 0; count < events.paybacks; ++count) maker.payback();
+  for (uint32_t count = 0; count < events.fresh_draws; ++count) maker.fresh_draw();
   std::ranges::stable_sort(workload.requests, {}, &Request::at_s);
 }
 

@@ -8,7 +8,6 @@
 #include "consortium/act_check.h"
 #include "contracts/pool/wallet/engine.h"
 #include "contracts/pool/wallet/line_rules.h"
-#include "proof/mock.h"
 #include "service/folder/folder.h"
 
 namespace pledger::bench {
@@ -17,8 +16,8 @@ namespace {
 constexpr Duration kPauseWhenFull = std::chrono::seconds(1);
 constexpr Duration kLookGap = std::chrono::milliseconds(100);
 
-const proof::MockProver kCpuProver;
-const proof::MockProver kInstantProver(proof::CpuCost::zero());
+// So a host does not open all its wallets together.
+constexpr size_t kClosingsAtOnce = 64;
 
 Outcome outcome_of(const wallet::Answer& answer) {
   if (answer.is_conflict()) return Outcome::conflict;
@@ -27,75 +26,164 @@ Outcome outcome_of(const wallet::Answer& answer) {
 
 }  // namespace
 
-std::unique_ptr<wallet::Proving> Lane::open_proving(MemberId party, bool cpu_prover) {
-  const PlayOptions& options = stage_.options;
-  const size_t cores = stage_.workload.is_bank(party) ? options.bank_cores : options.wallet_cores;
-  if (cpu_prover) {
-    return std::make_unique<wallet::PooledProving>(loop_, stage_.cpu_provers, kCpuProver, cores,
-                                                   proof::kProvingCost);
-  }
-  return std::make_unique<wallet::PooledProving>(loop_, stage_.delay_provers, kInstantProver, cores,
-                                                 proof::kProvingCost);
+Result<MeteredTransport::Ways> Stage::endpoints_of(const std::string& name) const {
+  const auto usual = cluster::endpoints_of(layout, name);
+  PLEDGER_TRY(usual);
+  if (options.direct_feed) return MeteredTransport::Ways{*usual, cluster::direct_endpoints(layout)};
+  if (options.shared_feed.empty()) return MeteredTransport::Ways{*usual};
+  return net::parse_address(options.shared_feed).map([&](const net::Address& relay) {
+    const auto endpoints = std::make_shared<wallet::Endpoints>(**usual);
+    endpoints->feed_relays = {relay};
+    return MeteredTransport::Ways{endpoints};
+  });
 }
 
+// A hosted party's wallet, for as long as the host keeps it open.
+class Lane::Guest final : public host::Guest {
+ public:
+  Guest(Party& party, Measures& measures) : party_(party), measures_(measures) {}
+  ~Guest() override {
+    measures_.add(measures_of(party_));
+    party_.wallet.reset();
+    party_.counters_before_start = {};
+    party_.calls_before_start = {};
+  }
+
+  wallet::Wallet& wallet() override { return *party_.wallet; }
+  bool is_in_use() const override { return !party_.unanswered.empty() || party_.is_being_read; }
+
+ private:
+  Party& party_;
+  Measures& measures_;
+};
+
 Result<> Lane::open(MemberId party, bool cpu_prover) {
-  parties_[party].proving = open_proving(party, cpu_prover);
-  parties_[party].lag = std::make_unique<LagMeter>(loop_);
-  PLEDGER_TRY(open_wallet(party));
-  wallet::Wallet& wallet = *parties_[party].wallet;
-  wallet.when_ready([this, &wallet] { await_quiet_seals(wallet); });
+  Party& opened = parties_[party];
+  const Mode mode = stage_.roster.modes[party];
+  if (mode == Mode::hosted) cpu_prover = !stage_.options.delay_prover;
   ++(cpu_prover ? measures_.cpu_prover_wallets : measures_.delay_prover_wallets);
+  if (mode == Mode::hosted) {
+    size_t lane = 0;
+    while (&stage_.host->loop_of({lane}) != &loop_) ++lane;
+    opened.seat = stage_.host->add(hosted(party), lane);
+    return {};
+  }
+  const Provers& provers = cpu_prover ? stage_.cpu_provers : stage_.delay_provers;
+  opened.proving = std::make_unique<wallet::PooledProving>(
+      loop_, provers.workers, provers.prover, stage_.roster.cores[party], proof::kProvingCost);
+  if (mode == Mode::asleep) {
+    // It catches up on a small machine: the lane's thread and one more.
+    opened.scanning = std::make_unique<OneWorker>(stage_.scanning);
+    return {};
+  }
+  opened.lag = std::make_unique<LagMeter>(loop_);
+  PLEDGER_TRY(open_alone(party));
+  ++stage_.steps_left;
+  opened.wallet->when_ready([this, party] { await_quiet_seals(party); });
   return {};
 }
 
-Result<> Lane::open_wallet(MemberId party) {
-  Party& opened = parties_.at(party);
-  const std::string& name = stage_.workload.name_of(party);
-  const auto endpoints = cluster::endpoints_of(stage_.layout, name);
-  PLEDGER_TRY(endpoints);
-  auto transport = std::make_unique<MeteredTransport>(
-      loop_, *endpoints,
-      stage_.options.direct_feed ? cluster::direct_endpoints(stage_.layout) : nullptr);
-  auto storage = open_store(stage_.layout, name, stage_.seeds[party]);
-  PLEDGER_TRY(storage);
+bool Lane::is_light(MemberId party) const {
+  return stage_.roster.modes[party] == Mode::light || stage_.roster.modes[party] == Mode::asleep;
+}
+
+host::Member Lane::hosted(MemberId party) {
+  const notes::Seed& seed = stage_.seeds[party];
+  const auto open_storage = [this, party, &seed] {
+    return open_store(stage_.layout, stage_.workload.name_of(party), seed);
+  };
+  const auto open_guest = [this, party](wallet::Ports ports) {
+    return open_wallet(party, stage_.hosts_validators, std::move(ports))
+        .map([&]() -> std::unique_ptr<host::Guest> {
+          return std::make_unique<Guest>(parties_.at(party), measures_);
+        });
+  };
+  return {notes::viewing_key(notes::spending_key(seed)), open_storage, open_guest};
+}
+
+Result<> Lane::open_wallet(MemberId party,
+                           std::shared_ptr<const wallet::KnownValidators> validators,
+                           wallet::Ports ports) {
   const auto on_commit = [this](Duration wait) {
     measures_.commits.push_back({uint32_t(elapsed_s() * 1000), uint32_t(wait.count())});
   };
   auto wallet = wallet::Wallet::open(
-      stage_.seeds[party], wallet::Client::Validators::of(stage_.layout.charter()),
-      pool::pool_alone(stage_.options.share_transactions),
-      {.loop = loop_,
-       .disk = stage_.disk,
-       .scanning = stage_.scanning,
-       .proving = *opened.proving,
-       .transport = *transport,
-       .storage = *storage,
-       .listeners = std::vector<wallet::Listener*>(opened.lag ? 1 : 0, opened.lag.get()),
-       .check_acts = consortium::check_acts},
-      {}, {.on_history = std::bind_front(&Lane::on_history, this, party), .on_commit = on_commit});
+      stage_.seeds[party], std::move(validators),
+      pool::pool_alone(stage_.options.share_transactions), std::move(ports),
+      {.feed = is_light(party) ? wallet::FeedMode::light : wallet::FeedMode::full},
+      {.on_history = std::bind_front(&Lane::on_history, this, party), .on_commit = on_commit});
   PLEDGER_TRY(wallet);
-  opened.transport = std::move(transport);
-  opened.wallet = std::move(*wallet);
-  opened.storage = *storage;
+  parties_.at(party).wallet = std::move(*wallet);
   return {};
 }
 
+Result<> Lane::open_alone(MemberId party) {
+  Party& opened = parties_.at(party);
+  const std::string& name = stage_.workload.name_of(party);
+  const auto endpoints = stage_.endpoints_of(name);
+  PLEDGER_TRY(endpoints);
+  opened.transport = std::make_unique<MeteredTransport>(
+      loop_, *endpoints, stage_.workload.is_bank(party) ? 0 : stage_.options.wallet_mbit);
+  const auto storage = open_store(stage_.layout, name, stage_.seeds[party]);
+  PLEDGER_TRY(storage);
+  opened.storage = *storage;
+  return open_wallet(
+      party, wallet::KnownValidators::of(stage_.layout.charter()),
+      {.loop = loop_,
+       .disk = stage_.disk,
+       .scanning = opened.scanning ? *opened.scanning : stage_.scanning,
+       .proving = *opened.proving,
+       .transport = *opened.transport,
+       .storage = *storage,
+       .listeners = std::vector<wallet::Listener*>(opened.lag ? 1 : 0, opened.lag.get()),
+       .check_acts = consortium::check_acts,
+       .commons = stage_.commons});
+}
+
+void Lane::with_wallet(MemberId party, Use use) {
+  std::vector<Use>& waiting = parties_.at(party).waiting;
+  waiting.push_back(std::move(use));
+  if (waiting.size() == 1) summon(party);
+}
+
+void Lane::summon(MemberId party) {
+  const Party& wanted = parties_.at(party);
+  if (wanted.seat) {
+    return stage_.host->visit(*wanted.seat, [this, party](const Result<host::Guest*>& guest) {
+      if (guest) return serve_waiting(party);
+      if (guest.error().code != "busy") spdlog::warn("the host says: {}", guest.error().message);
+      loop_.after(kLookGap, [this, party] { summon(party); });
+    });
+  }
+  if (wanted.scanning && !wanted.wallet) PLEDGER_CHECK(open_alone(party).has_value());
+  if (wanted.wallet) serve_waiting(party);  // Otherwise it is restarting.
+}
+
+void Lane::serve_waiting(MemberId party) {
+  wallet::Wallet& wallet = *parties_.at(party).wallet;
+  if (!wallet.ready()) return wallet.when_ready([this, party] { serve_waiting(party); });
+  for (const Use& use : std::exchange(parties_.at(party).waiting, {})) use(wallet);
+}
+
+void Lane::at_second(double at_s, Task task) {
+  const std::chrono::duration<double> wait(std::max(0.0, at_s - elapsed_s()));
+  loop_.after(std::chrono::ceil<Duration>(wait), std::move(task));
+}
+
 void Lane::schedule_restarts() {
-  const auto at =
-      std::chrono::round<Duration>(std::chrono::duration<double>(stage_.options.restart_at_s));
   const std::vector<MemberId> parties =
       restarted_parties(stage_.workload, stage_.options.restarted_wallets);
   for (const MemberId party : parties) {
     if (!parties_.contains(party)) continue;
-    loop_.after(start_ + at - loop_.now(),
-                std::bind_front(&Lane::crash, this, party, party == parties.front()));
+    at_second(stage_.options.restart_at_s,
+              std::bind_front(&Lane::crash, this, party, party == parties.front()));
   }
 }
 
 void Lane::crash(MemberId party, bool loses_store) {
   Party& crashed = parties_.at(party);
   Measures so_far = measures_of(crashed);
-  so_far.feed_readers = 0;
+  so_far.feed.readers = 0;
   so_far.restarted_parties = {party};
   measures_.add(so_far);
   crashed.wallet.reset();
@@ -103,6 +191,7 @@ void Lane::crash(MemberId party, bool loses_store) {
              .storage = crashed.storage,
              .unanswered = std::move(crashed.unanswered),
              .returned = loses_store ? pool::Balances{} : crashed.returned};
+  for (const size_t index : std::exchange(crashed.unanswered, {})) enter(index);
   reopen(party, loses_store);
 }
 
@@ -111,31 +200,32 @@ void Lane::reopen(MemberId party, bool loses_store) {
     return loop_.after(kLookGap, [=, this] { reopen(party, loses_store); });
   }
   if (loses_store) remove_all(stage_.layout.wallet_folder(stage_.workload.name_of(party)));
-  const Result<> opened = open_wallet(party);
-  PLEDGER_CHECK(opened.has_value());
-  parties_.at(party).wallet->when_ready([this, party] {
-    for (const size_t index : std::exchange(parties_.at(party).unanswered, {})) enter(index);
-  });
+  PLEDGER_CHECK(open_alone(party).has_value());
+  serve_waiting(party);
 }
 
 // A wallet is ready once it has every record, and so before it has read these empty seals.
-void Lane::await_quiet_seals(wallet::Wallet& wallet) {
-  if (wallet.follower().head()->header.number >= stage_.last_quiet_seal) {
+void Lane::await_quiet_seals(MemberId party) {
+  const wallet::Follower& follower = parties_.at(party).wallet->follower();
+  if (follower.head()->header.number >= stage_.last_quiet_seal &&
+      follower.progress().is_light == is_light(party)) {
     --stage_.steps_left;
     return;
   }
-  loop_.after(kLookGap, [this, &wallet] { await_quiet_seals(wallet); });
+  loop_.after(kLookGap, [this, party] { await_quiet_seals(party); });
 }
 
 Result<> Lane::open_served(MemberId party) {
   const auto folder = stage_.layout.wallet_folder(stage_.workload.name_of(party));
   auto wallet = ServedWallet::open(loop_, folder / service::kAdminLoginFile);
   PLEDGER_TRY(wallet);
+  ++stage_.steps_left;
   (*wallet)->read_closing([this](const Result<Closing>& closing) {
     if (!closing) return spdlog::error("a wallet did not open: {}", closing.error().message);
     --stage_.steps_left;
   });
   served_[party] = std::move(*wallet);
+  measures_.parties.push_back({party, Mode::full, stage_.roster.cores[party]});
   ++measures_.cpu_prover_wallets;
   return {};
 }
@@ -144,26 +234,41 @@ void Lane::play(Instant start) {
   start_ = start;
   measures_.commits.clear();
   for (auto& [id, party] : parties_) {
+    if (!party.wallet) continue;
     party.counters_before_start = party.wallet->counters();
     party.calls_before_start = party.wallet->client().counts();
-    party.feed_before_start = party.transport->received();
-    party.lag->start();
+    if (party.transport) party.feed_before_start = party.transport->received();
+    if (party.lag) party.lag->start();
   }
   for (size_t index = 0; index < stage_.workload.requests.size(); ++index) {
     const MemberId party = stage_.workload.requests[index].party;
     if (parties_.contains(party) || served_.contains(party)) requests_.push_back(index);
   }
   // Proofs count from the first request, so merges in the idle time before it are left out.
-  if (!stage_.workload.requests.empty()) {
-    const std::chrono::duration<double> idle(stage_.workload.requests.front().at_s - elapsed_s());
-    loop_.after(
-        std::max(Duration{}, std::chrono::floor<Duration>(idle) - std::chrono::milliseconds(10)),
-        [this] {
-          for (auto& [id, party] : parties_) party.counters_before_start = party.wallet->counters();
-        });
-  }
+  at_second(stage_.workload.first_at_s() - 0.01, [this] {
+    for (auto& [id, party] : parties_) {
+      if (party.wallet) party.counters_before_start = party.wallet->counters();
+      if (party.transport) party.carried_before_requests = party.transport->line().carried();
+    }
+  });
+  ++stage_.steps_left;
+  at_second(stage_.workload.first_at_s() + stage_.workload.busy_s(), [this] { note_parties(); });
   schedule_restarts();
   enter_due();
+}
+
+void Lane::note_parties() {
+  for (const auto& [id, party] : parties_) {
+    const auto carried = party.transport ? party.transport->line().carried() : net::Line::Carried{};
+    measures_.parties.push_back(
+        {.party = id,
+         .mode = stage_.roster.modes[id],
+         .cores = stage_.roster.cores[id],
+         .shares_feed = !stage_.options.shared_feed.empty(),
+         .received_bytes = carried.received_bytes - party.carried_before_requests.received_bytes,
+         .sent_bytes = carried.sent_bytes - party.carried_before_requests.sent_bytes});
+  }
+  --stage_.steps_left;
 }
 
 double Lane::elapsed_s() const {
@@ -174,25 +279,26 @@ void Lane::enter_due() {
   const double now_s = elapsed_s();
   for (; entered_ < requests_.size(); ++entered_) {
     const double at_s = stage_.workload.requests[requests_[entered_]].at_s;
-    if (at_s > now_s) {
-      const auto wait = std::chrono::duration<double>(at_s - elapsed_s());
-      return loop_.after(std::chrono::ceil<Duration>(wait), [this] { enter_due(); });
-    }
+    if (at_s > now_s) return at_second(at_s, [this] { enter_due(); });
     enter(requests_[entered_]);
   }
 }
 
 void Lane::enter(size_t index) {
   const Request& request = stage_.workload.requests[index];
-  const auto done = std::bind_front(&Lane::on_answer, this, index, elapsed_s());
   if (const auto served = served_.find(request.party); served != served_.end()) {
     const std::string counterparty = request.to ? stage_.workload.name_of(*request.to) : "";
-    return served->second->enter(request, counterparty, done);
+    return served->second->enter(request, counterparty,
+                                 std::bind_front(&Lane::on_answer, this, index, elapsed_s()));
   }
+  PLEDGER_CHECK(parties_.at(request.party).unanswered.insert(index).second);
+  with_wallet(request.party, std::bind_front(&Lane::submit, this, index));
+}
+
+void Lane::submit(size_t index, wallet::Wallet& wallet) {
+  const Request& request = stage_.workload.requests[index];
+  const auto done = std::bind_front(&Lane::on_answer, this, index, elapsed_s());
   const auto final = [done](const wallet::Answer& answer) { done(outcome_of(answer)); };
-  Party& party = parties_.at(request.party);
-  if (!party.unanswered.insert(index).second || !party.wallet || !party.wallet->ready()) return;
-  wallet::Wallet& wallet = *party.wallet;
   const wallet::Order order{to_wallet(request.operation), request.ref, request.amount, request.to,
                             request.clerk};
   const auto final_of_row = [final](size_t, const wallet::Answer& answer) { final(answer); };
@@ -200,7 +306,7 @@ void Lane::enter(size_t index) {
                                         : wallet.enter(order, {.final = final});
   if (entered) return;
   if (entered.error().code == "too_many_pending") {  // As a clerk would, it asks again.
-    party.unanswered.erase(index);
+    parties_.at(request.party).unanswered.erase(index);
     return loop_.after(kPauseWhenFull, [this, index] { enter(index); });
   }
   done(fail(entered.error()));
@@ -252,8 +358,9 @@ void Lane::on_decision(MemberId party, const wallet::Decision& decision) {
 }
 
 void Lane::catch_up() {
-  stage_.steps_left += parties_.size();
   for (const auto& [id, party] : parties_) {
+    if (!stage_.workload.is_bank(id)) continue;
+    ++stage_.steps_left;
     // `on_history` hears of the last seal in a later task.
     party.wallet->catch_up([this] { loop_.post([this] { --stage_.steps_left; }); });
   }
@@ -267,6 +374,7 @@ void Lane::await_decisions() {
 std::vector<std::string> Lane::describe_stuck() const {
   std::vector<std::string> lines;
   for (const auto& [id, party] : parties_) {
+    if (!party.wallet) continue;
     wallet::Wallet& wallet = *party.wallet;
     const std::optional<Error> fault = wallet.fault();
     if (wallet.ready() && wallet.pending().empty() && !fault) continue;
@@ -307,35 +415,47 @@ void Lane::read_closings() {
       --stage_.steps_left;
     });
   }
-  for (const auto& [id, party] : parties_) {
-    party.wallet->catch_up([this, id, &wallet = *party.wallet] {
-      const auto standing = pool::standing_of(wallet);
-      if (standing && !stage_.workload.is_bank(id)) {
-        // `on_history` hears of this seal's returns in a later task.
-        return loop_.post([this, id, held = standing->balances] {
-          stage_.results.closings[id] = Closing{held.limit(), held.drawn, parties_.at(id).returned};
-          --stage_.steps_left;
-        });
-      }
-      --stage_.steps_left;
-    });
-  }
+  for (const auto& [id, party] : parties_) unread_.push_back(id);
+  for (size_t begun = 0; begun < (stage_.host ? kClosingsAtOnce : parties_.size()); ++begun)
+    read_next_closing();
+}
+
+void Lane::read_next_closing() {
+  if (unread_.empty()) return;
+  const MemberId id = unread_.back();
+  unread_.pop_back();
+  Party& party = parties_.at(id);
+  party.is_being_read = true;
+  const auto note = [this, id, &party](const Result<pool::Standing>& standing) {
+    if (standing && !stage_.workload.is_bank(id)) {
+      const pool::Balances& held = standing->balances;
+      stage_.results.closings[id] = Closing{held.limit(), held.drawn, party.returned};
+    }
+    party.is_being_read = false;
+    --stage_.steps_left;
+    read_next_closing();
+  };
+  with_wallet(id, [this, note](wallet::Wallet& wallet) {
+    // `on_history` hears of this seal's returns in a later task.
+    wallet.catch_up(
+        [this, note, &wallet] { loop_.post(std::bind_front(note, pool::standing_of(wallet))); });
+  });
 }
 
 Measures Lane::measures_of(const Party& party) {
+  if (!party.wallet) return {};
   const wallet::Counters& counters = party.wallet->counters();
   const wallet::Counters& before = party.counters_before_start;
   const wallet::Client::Counts& calls = party.wallet->client().counts();
-  const MeteredTransport::Received& feed = party.transport->received();
+  const auto feed = party.transport ? party.transport->received() : MeteredTransport::Received{};
   return {.proofs = counters.proofs - before.proofs,
           .proofs_again = counters.proofs_again - before.proofs_again,
           .housekeeping_proofs = counters.housekeeping_proofs - before.housekeeping_proofs,
           .calls = calls.calls - party.calls_before_start.calls,
           .envelopes = calls.envelopes - party.calls_before_start.envelopes,
           .busy_answers = calls.busy - party.calls_before_start.busy,
-          .scan_bytes = feed.scan_bytes - party.feed_before_start.scan_bytes,
-          .detail_bytes = feed.detail_bytes - party.feed_before_start.detail_bytes,
-          .feed_readers = 1,
+          .feed = {feed.scan_bytes - party.feed_before_start.scan_bytes,
+                   feed.detail_bytes - party.feed_before_start.detail_bytes, party.seat ? 0U : 1U},
           .most_proofs_at_once = counters.most_proofs_at_once};
 }
 

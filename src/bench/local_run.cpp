@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "base/parallel.h"
 #include "base/temp_dir.h"
 #include "bench/cpu_meter.h"
 #include "bench/local_drivers.h"
@@ -15,7 +16,7 @@ using cluster::Cluster;
 using cluster::Kind;
 using cluster::Part;
 
-// The faults of a run, and the meter of its relays.
+// The faults of a run, and the meters of its relays and validators.
 class Faults {
  public:
   Faults(Cluster& cluster, const cluster::Plan& plan, const LocalOptions& options)
@@ -23,7 +24,7 @@ class Faults {
 
   PlayObservers observers() {
     return {.on_start = std::bind_front(&Faults::on_start, this),
-            .on_answered = [this] { relays_ = read_meter(); },
+            .on_answered = [this] { used_ = read_meters(); },
             .on_finished =
                 [this] {
                   for (const auto& fault : faults_) fault.wait();
@@ -32,29 +33,33 @@ class Faults {
 
   Result<> add_to(Measures& measures) {
     for (auto& fault : faults_) PLEDGER_TRY(fault.get());
-    measures.relays = relays_;
+    measures.relays = used_.at(Kind::relay);
+    measures.validators = used_.at(Kind::validator);
     return {};
   }
 
  private:
   using Fault = void (Cluster::*)(Part);
-  using Find = std::function<Result<Part>()>;
+  using Find = std::function<Result<std::vector<Part>>()>;
 
   void on_start(Instant start, const PlayObservers::FeedSources& feed_sources) {
-    std::vector<int> relays;
-    for (const Part relay : cluster_.layout().parts(Kind::relay)) {
-      if (const auto id = cluster_.pid_of(relay)) relays.push_back(*id);
+    for (const Kind kind : {Kind::relay, Kind::validator}) {
+      std::vector<int> ids;
+      for (const Part part : cluster_.layout().parts(kind)) {
+        if (const auto id = cluster_.pid_of(part)) ids.push_back(*id);
+      }
+      meters_.emplace(kind, ids);
     }
-    meter_.emplace(relays);
 
     const auto schedule = [&](std::optional<double> at_s, const Find& find, Fault fault) {
       if (!at_s) return;
       const auto due = start + std::chrono::ceil<Duration>(std::chrono::duration<double>(*at_s));
       faults_.push_back(std::async(std::launch::async, &Faults::strike, this, find, fault, due));
     };
-    const auto validator = [this] { return cluster_.leader(); };
-    const auto wallet = [this] { return cluster_.wallet_leader(plan_.groups.at(0)); };
-    const auto relay = [this, feed_sources] { return busiest_relay(feed_sources()); };
+    const auto alone = [](Part part) { return std::vector{part}; };
+    const auto validator = [=, this] { return cluster_.leader().map(alone); };
+    const auto wallet = [=, this] { return cluster_.wallet_leader(plan_.groups.at(0)).map(alone); };
+    const auto relay = [this, feed_sources] { return busiest_relays(feed_sources()); };
     schedule(options_.kill_leader_at_s, validator, &Cluster::kill);
     schedule(options_.pause_leader_at_s, validator, &Cluster::pause);
     schedule(options_.kill_wallet_at_s, wallet, &Cluster::kill);
@@ -62,36 +67,43 @@ class Faults {
     schedule(options_.kill_relay_at_s, relay, &Cluster::kill);
   }
 
-  Part busiest_relay(const std::vector<uint32_t>& sources) const {
-    return std::ranges::max(cluster_.layout().parts(Kind::relay), {},
-                            [&](Part relay) { return std::ranges::count(sources, relay.index); });
+  std::vector<Part> busiest_relays(const std::vector<uint32_t>& sources) const {
+    std::vector<Part> relays = cluster_.layout().parts(Kind::relay);
+    std::ranges::stable_sort(relays, std::greater{},
+                             [&](Part relay) { return std::ranges::count(sources, relay.index); });
+    relays.resize(options_.killed_relays);
+    return relays;
   }
 
   Result<> strike(const Find& find, Fault fault, Instant due) {
     // Finding the victim takes a moment, which must not make the fault late.
     std::this_thread::sleep_until(due - std::chrono::milliseconds(500));
-    const auto victim = find();
-    PLEDGER_TRY(victim);
+    const auto victims = find();
+    PLEDGER_TRY(victims);
     std::this_thread::sleep_until(due);
-    read_meter();
-    (cluster_.*fault)(*victim);
-    spdlog::info("{}, {}, is down",
-                 victim->kind == Kind::relay ? "the busiest relay" : "the leader",
-                 cluster_.layout().name_of(*victim));
+    read_meters();
+    for_each_index(victims->size(), victims->size(), [&](size_t index) {
+      const Part victim = (*victims)[index];
+      (cluster_.*fault)(victim);
+      spdlog::info("{}, {}, is down", victim.kind == Kind::relay ? "a busy relay" : "the leader",
+                   cluster_.layout().name_of(victim));
+    });
     return {};
   }
 
-  CpuUse read_meter() {
+  std::map<Kind, CpuUse> read_meters() {
     const std::scoped_lock lock(meter_mutex_);
-    return meter_->read();
+    std::map<Kind, CpuUse> used;
+    for (auto& [kind, meter] : meters_) used[kind] = meter.read();
+    return used;
   }
 
   Cluster& cluster_;
   const cluster::Plan& plan_;
   const LocalOptions& options_;
   std::mutex meter_mutex_;
-  std::optional<CpuMeter> meter_;
-  CpuUse relays_;
+  std::map<Kind, CpuMeter> meters_;
+  std::map<Kind, CpuUse> used_;
   std::vector<std::future<Result<>>> faults_;
 };
 
@@ -100,6 +112,7 @@ class Faults {
 Result<Played> run_locally(const cluster::Plan& plan, const Workload& workload,
                            const PlayOptions& play_options, const LocalOptions& options) {
   const TempDir temporary;
+  spdlog::info("founding a ledger of {} members", plan.consortium.members.size());
   auto layout =
       cluster::Layout::create(options.folder.empty() ? temporary.path() : options.folder, plan);
   PLEDGER_TRY(layout);

@@ -12,7 +12,8 @@ struct LocalOptions {
   // These two strike the leader of the plan's first group.
   std::optional<double> kill_wallet_at_s;
   std::optional<double> pause_wallet_at_s;
-  std::optional<double> kill_relay_at_s;      // The one that feeds the most wallets.
+  std::optional<double> kill_relay_at_s;
+  uint32_t killed_relays = 1;                 // Those that feed the most wallets.
   std::optional<uint64_t> whole_history_mib;  // If set, the run ends only once the rest is coded.
 };
 

@@ -45,8 +45,10 @@ Result<Clock::time_point> host(const Meeting& meeting, const net::Tls& tls) {
   {
     std::unique_lock lock(mutex);
     const auto all_came = [&] { return guests.size() + 1 >= meeting.drivers; };
-    if (!arrival.wait_for(lock, meeting.patience, all_came)) {
-      return fail("not_ready", "some drivers did not get ready");
+    const auto deadline = Clock::now() + meeting.patience;
+    while (!arrival.wait_for(lock, kAskingGap, all_came)) {
+      if (meeting.check_others) PLEDGER_TRY(meeting.check_others());
+      if (Clock::now() > deadline) return fail("not_ready", "some drivers did not get ready");
     }
     start = std::chrono::floor<Duration>(Clock::now() + kNotice);
   }
@@ -64,6 +66,7 @@ Result<Clock::time_point> visit(const Meeting& meeting, const net::Tls& tls, uin
       PLEDGER_TRY(since_epoch);
       return Clock::time_point(Duration(*since_epoch));
     }
+    if (meeting.check_others) PLEDGER_TRY(meeting.check_others());
     std::this_thread::sleep_for(kAskingGap);
   }
   return fail("not_ready", "driver 0 gave no time to start");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 
 #include "base/loop.h"
 #include "net/address.h"
@@ -14,6 +15,7 @@ struct Meeting {
   net::Identity authority;
   uint32_t drivers = 1;
   Duration patience = std::chrono::minutes(15);
+  std::function<Result<>()> check_others = {};  // If set, it is asked during the wait.
 };
 
 // Blocks until every driver has called it, and gives all of them the same time, a little ahead.

@@ -2,10 +2,14 @@
 
 namespace pledger::bench {
 
-MeteredTransport::MeteredTransport(net::EventLoop& loop, cluster::SharedEndpoints endpoints,
-                                   cluster::SharedEndpoints feed_endpoints)
-    : calls_(wallet::open_https_transport(loop, std::move(endpoints))), feed_(calls_) {
-  if (feed_endpoints) feed_ = wallet::open_https_transport(loop, std::move(feed_endpoints));
+MeteredTransport::MeteredTransport(net::EventLoop& loop, const Ways& ways, double line_mbit)
+    : line_(std::make_shared<net::Line>(line_mbit)) {
+  const auto open = [&](wallet::Endpoints endpoints) {
+    endpoints.line = line_;
+    return open_https_transport(loop, std::make_shared<wallet::Endpoints>(std::move(endpoints)));
+  };
+  calls_ = open(*ways.all);
+  feed_ = ways.feed ? open(*ways.feed) : calls_;
 }
 
 void MeteredTransport::get(uint32_t source, const protocol::FeedRange& range, Duration timeout,

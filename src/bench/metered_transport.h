@@ -13,17 +13,22 @@ class MeteredTransport final : public wallet::Transport {
     uint32_t last_source = 0;  // Of a scan file.
   };
 
-  // With `feed_endpoints`, only calls go to `endpoints`.
-  MeteredTransport(net::EventLoop& loop, cluster::SharedEndpoints endpoints,
-                   cluster::SharedEndpoints feed_endpoints);
+  struct Ways {
+    cluster::SharedEndpoints all;
+    cluster::SharedEndpoints feed;  // If set, only calls go to the others.
+  };
+
+  MeteredTransport(net::EventLoop& loop, const Ways& ways, double line_mbit = 0);
 
   const Received& received() const { return received_; }
+  const net::Line& line() const { return *line_; }
 
   uint32_t routes() const override { return calls_->routes(); }
   void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
             Callback<wallet::Response> done) override {
     calls_->post(route, validator, std::move(envelope), timeout, std::move(done));
   }
+  std::string operator_of(uint32_t route) const override { return calls_->operator_of(route); }
   void ping(uint32_t route, Duration timeout, Callback<wallet::Response> done) override {
     calls_->ping(route, timeout, std::move(done));
   }
@@ -38,6 +43,7 @@ class MeteredTransport final : public wallet::Transport {
   void follow(const ledger::SharedSet& validators) override;
 
  private:
+  std::shared_ptr<net::Line> line_;
   std::shared_ptr<wallet::Transport> calls_;
   std::shared_ptr<wallet::Transport> feed_;  // Usually the same.
   Received received_;

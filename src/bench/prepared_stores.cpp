@@ -9,11 +9,10 @@
 #include "contracts/pool/wallet/holdings.h"
 #include "crypto/hash.h"
 #include "crypto/random.h"
+#include "host/core/mailroom.h"
 #include "proof/mock.h"
-#include "protocol/feed_signature.h"
 #include "wallet/store/database.h"
-#include "wallet/sync/bookmark.h"
-#include "wallet/sync/sparse_tree.h"
+#include "wallet/sync/source.h"
 #include "wallet/wallet.h"
 
 namespace pledger::bench {
@@ -25,19 +24,18 @@ constexpr const char* kStoreFile = "wallet.db";
 // A step that takes this long has failed to write, or the wallet does not accept the genesis.
 constexpr auto kPatience = std::chrono::minutes(5);
 
-// Serves the genesis, and leaves everything else unanswered. So a wallet never gets ready on it,
-// and starts no transaction.
-class GenesisOnly final : public wallet::Transport {
- public:
-  GenesisOnly(Loop& loop, const ledger::SealFiles& files) : loop_(loop), files_(files) {}
+// Syncs mostly wait.
+constexpr size_t kPreparersForEachCore = 2;
 
-  // Whom the wallet must trust meanwhile. It stores nothing of this.
-  std::shared_ptr<const wallet::KnownValidators> as_validator_of(const ledger::LedgerId& id) const {
-    const ledger::Charter charter{
-        .validators = {
-            {.signer = signer_.key(), .envelope = crypto::exchange_key(crypto::random_key())}}};
-    return std::make_shared<wallet::KnownValidators>(id,
-                                                     ledger::ValidatorSet::of_founders(charter));
+// It answers nothing, so a wallet never gets ready on it, and starts no transaction.
+class Silence final : public wallet::Transport {
+ public:
+  // Whom the wallet calls meanwhile. It stores nothing of this.
+  static std::shared_ptr<const wallet::KnownValidators> validators_of(const ledger::LedgerId& id) {
+    static const ledger::SharedSet set = ledger::ValidatorSet::of_founders(
+        {.validators = {{.signer = crypto::Signer(crypto::random_key()).key(),
+                         .envelope = crypto::exchange_key(crypto::random_key())}}});
+    return std::make_shared<wallet::KnownValidators>(id, set);
   }
 
   uint32_t routes() const override { return 1; }
@@ -45,25 +43,30 @@ class GenesisOnly final : public wallet::Transport {
   void post(uint32_t, uint32_t, Bytes, Duration, Callback<Response>) override {}
   void ping(uint32_t, Duration, Callback<Response>) override {}
   void get_updates(uint32_t, uint64_t, Duration, Callback<Response>) override {}
-  void get(uint32_t, const protocol::FeedRange& range, Duration, const net::SharedControl&,
-           Callback<Response> done) override {
-    if (range.first != 1) return;
-    const Bytes& file = files_[index_of(range.part)];
-    Response response{.status = Response::kOk};
-    protocol::append_feed_file(response.body, file);
-    if (range.with_certificate) protocol::append_feed_file(response.body, {});
-    if (range.part == ledger::Part::scan) {
-      response.feed_signature = protocol::sign_feed(0, signer_, ledger::read_header(file).value());
-    }
-    loop_.post([done = std::move(done), response = std::move(response)]() mutable {
-      done(std::move(response));
+  void get(uint32_t, const protocol::FeedRange&, Duration, const net::SharedControl&,
+           Callback<Response>) override {}
+};
+
+// Gives a wallet the genesis with its member's rows, which were found for all members at once.
+class GenesisSource final : public wallet::SealSource {
+ public:
+  GenesisSource(const wallet::SourceParts& parts, const OldSeals& old, MemberId member,
+                std::promise<void>& written)
+      : parts_(parts), old_(old), member_(member), written_(written) {}
+
+  void start() override {
+    parts_.ports.loop.post([this] {
+      parts_.applier.take(old_.genesis, old_.opening_rows.at(member_), /*is_waypoint=*/true);
+      parts_.ports.store.when_durable([this] { written_.set_value(); });
     });
   }
+  void stop() override {}
 
  private:
-  Loop& loop_;
-  const ledger::SealFiles& files_;
-  const crypto::Signer signer_{crypto::random_key()};
+  const wallet::SourceParts parts_;
+  const OldSeals& old_;
+  const MemberId member_;
+  std::promise<void>& written_;
 };
 
 // Stands in for the follower, of which Holdings need only the paths.
@@ -72,7 +75,10 @@ class PathKeeper final : public wallet::Follower {
   explicit PathKeeper(wallet::Store& store) : tree_(store) {}
 
   Result<> load() { return tree_.load(); }
-  void advance(const wallet::TreeStep& step) { tree_.advance(*(step_ = &step)); }
+  void advance(const OldSeals::Step& step) {
+    step_ = &step.tree;
+    tree_.add(step.late_nodes);
+  }
   void save() { tree_.save(); }
   void keep(ledger::Position position) override { tree_.keep(position, *step_); }
   void forget(ledger::Position position) override { tree_.forget(position); }
@@ -105,42 +111,41 @@ Result<> await(std::promise<void>& written) {
 
 // A real wallet reads the genesis, since that opens its lines and its history too.
 Result<> read_genesis(const std::shared_ptr<wallet::Storage>& storage, const OldSeals& old,
-                      const notes::Seed& seed) {
-  struct Watcher final : wallet::Listener {
-    bool made(const ledger::ScanRow&) const override { return false; }
-    void on_seal(const wallet::SealView&, std::span<const wallet::Finding>) override {
-      store->when_durable([this] { written.set_value(); });
-    }
-    wallet::Store* store = nullptr;
-    std::promise<void> written;
-  } watcher;
+                      const notes::Seed& seed, MemberId member) {
+  std::promise<void> saved;
+  const auto open_follower = [&](wallet::FollowerPorts ports, const auto& ledger, const auto& key,
+                                 auto listeners) {
+    ports.source = [&](const wallet::SourceParts& parts) {
+      return std::make_unique<GenesisSource>(parts, old, member, saved);
+    };
+    return wallet::Follower::open(ports, ledger, key, std::move(listeners));
+  };
   OneThread thread("prepare");
-  GenesisOnly transport(thread.loop, old.genesis_files);
+  Silence transport;
   const proof::MockProver prover;
   wallet::PooledProving proving(thread.loop, thread, prover, 1);
   Result<std::unique_ptr<wallet::Wallet>> wallet;
   thread.loop.call([&] {
     wallet =
-        wallet::Wallet::open(seed, transport.as_validator_of(old.last->ledger), pool::pool_alone(),
+        wallet::Wallet::open(seed, Silence::validators_of(old.last->ledger), pool::pool_alone(),
                              {.loop = thread.loop,
                               .disk = thread,
                               .scanning = thread,
                               .proving = proving,
                               .transport = transport,
                               .storage = storage,
-                              .listeners = {&watcher},
-                              .check_acts = consortium::check_acts});
-    if (wallet) watcher.store = &(*wallet)->store();
+                              .check_acts = consortium::check_acts,
+                              .open_follower = open_follower,
+                              .commons = old.commons});
   });
-  const Result<> written = wallet ? await(watcher.written) : fail(wallet.error());
+  const Result<> written = wallet ? await(saved) : fail(wallet.error());
   thread.loop.stop();
   return written;
 }
 
 // Filler rows only move notes, so they need no more of the wallet than its notes and their paths.
-Result<> take_in_filler(wallet::Store& store, const OldSeals& old, notes::MemberId member) {
-  wallet::Bookmark bookmark(store);
-  PLEDGER_TRY(bookmark.load(old.last->ledger));
+Result<> take_in_filler(wallet::Store& store, const OldSeals& old, notes::MemberId member,
+                        wallet::Bookmark& bookmark) {
   PathKeeper paths(store);
   PLEDGER_TRY(paths.load());
   pool::Holdings holdings(store);
@@ -148,9 +153,9 @@ Result<> take_in_filler(wallet::Store& store, const OldSeals& old, notes::Member
 
   const std::vector<OldSeals::OwnRow>& rows = old.own_rows.at(member);
   auto row = rows.begin();
-  for (const wallet::TreeStep& step : old.filler_steps) {
+  for (const OldSeals::Step& step : old.filler_steps) {
     paths.advance(step);
-    for (; row != rows.end() && row->position < step.frontier().size; ++row) {
+    for (; row != rows.end() && row->position < step.end; ++row) {
       for (const notes::PieceId& id : row->effects.spent) holdings.spend(id, paths);
       holdings.add(row->position, row->effects.notes, paths);
     }
@@ -158,22 +163,18 @@ Result<> take_in_filler(wallet::Store& store, const OldSeals& old, notes::Member
   paths.save();
   bookmark.advance(*old.last);
   bookmark.set_waypoint(*old.last);
-  bookmark.set_details_for_others(0);  // No other store has ever made a transaction.
-  bookmark.save();
   return {};
 }
 
-}  // namespace
-
-Result<> prepare_store(const std::shared_ptr<wallet::Storage>& storage, const OldSeals& old,
-                       const notes::Seed& seed, notes::MemberId member) {
-  PLEDGER_TRY(read_genesis(storage, old, seed));
+// Blocks until what `write` has written is synced.
+Result<> write_through(const std::shared_ptr<wallet::Storage>& storage,
+                       const std::function<Result<>(wallet::Store&)>& write) {
   OneThread thread("prepare");
   wallet::Store store(thread.loop, thread, storage);
   std::promise<void> written;
   Result<> taken;
   thread.loop.call([&] {
-    taken = take_in_filler(store, old, member);
+    taken = write(store);
     store.when_durable([&] { written.set_value(); });
   });
   taken = taken.and_then([&] { return await(written); });
@@ -181,20 +182,53 @@ Result<> prepare_store(const std::shared_ptr<wallet::Storage>& storage, const Ol
   return taken;
 }
 
+Result<std::shared_ptr<wallet::Storage>> open_in(const std::filesystem::path& folder,
+                                                 const char* name, const auto& secret) {
+  std::error_code reported_by_open;
+  std::filesystem::create_directories(folder, reported_by_open);
+  const crypto::Key key(crypto::hash<crypto::KeyBytes>("pledger.bench-store", secret));
+  return wallet::open_database(folder / name, key);
+}
+
+}  // namespace
+
+Result<> prepare_store(const std::shared_ptr<wallet::Storage>& storage, const OldSeals& old,
+                       const notes::Seed& seed, notes::MemberId member, Mode mode) {
+  PLEDGER_TRY(read_genesis(storage, old, seed, member));
+  return write_through(storage, [&](wallet::Store& store) -> Result<> {
+    wallet::Bookmark bookmark(store, old.commons);
+    PLEDGER_TRY(bookmark.load(old.last->ledger));
+    if (mode != Mode::asleep) PLEDGER_TRY(take_in_filler(store, old, member, bookmark));
+    bookmark.set_certified(mode == Mode::asleep);  // It was level when it was turned off.
+    bookmark.set_details_for_others(0);            // No other store has ever made a transaction.
+    bookmark.save();
+    return {};
+  });
+}
+
 Result<std::shared_ptr<wallet::Storage>> open_store(const cluster::Layout& layout,
                                                     const std::string& party,
                                                     const notes::Seed& seed) {
-  const std::filesystem::path folder = layout.wallet_folder(party);
-  std::error_code reported_by_open;
-  std::filesystem::create_directories(folder, reported_by_open);
-  const crypto::Key key(crypto::hash<crypto::KeyBytes>("pledger.bench-store", seed.reveal()));
-  return wallet::open_database(folder / kStoreFile, key);
+  return open_in(layout.wallet_folder(party), kStoreFile, seed.reveal());
 }
 
-Result<ledger::SealHeader> prepare_stores(const cluster::Layout& layout, const Workload& workload,
-                                          std::span<const notes::Seed> seeds,
-                                          const cluster::History& history,
-                                          std::span<const MemberId> parties) {
+Result<std::shared_ptr<wallet::Storage>> open_mail(const cluster::Layout& layout, uint32_t driver) {
+  return open_in(layout.folder() / "hosts" / cluster::host_name(driver), "mail.db",
+                 layout.charter().nonce);
+}
+
+Result<> prepare_mail(const cluster::Layout& layout, uint32_t driver,
+                      const wallet::SealView& last) {
+  return open_mail(layout, driver).and_then([&](const auto& storage) {
+    return write_through(
+        storage, [&](wallet::Store& store) { return host::Mailroom::prepare(store, last); });
+  });
+}
+
+Result<Prepared> prepare_stores(const cluster::Layout& layout, const Workload& workload,
+                                const Roster& roster, std::span<const notes::Seed> seeds,
+                                const cluster::History& history,
+                                std::span<const MemberId> parties) {
   for (const MemberId party : parties) {
     if (const auto file = layout.wallet_folder(workload.name_of(party)) / kStoreFile;
         exists(file)) {
@@ -203,20 +237,20 @@ Result<ledger::SealHeader> prepare_stores(const cluster::Layout& layout, const W
                                     "fresh ledger, and no stores of its wallets");
     }
   }
-  const auto old = layout.read_genesis().and_then([&](const ledger::Genesis& genesis) {
-    return make_old_seals(genesis, seeds, history, parties);
+  const auto old = layout.read_genesis().and_then([&](ledger::Genesis&& genesis) {
+    return make_old_seals(std::move(genesis), seeds, history, parties);
   });
   PLEDGER_TRY(old);
   std::vector<Result<>> prepared(parties.size());
-  for_each_index(parties.size(), 0, [&](size_t i) {
+  for_each_index(parties.size(), kPreparersForEachCore * usable_cores(), [&](size_t i) {
     const notes::Seed& seed = seeds[parties[i]];
     prepared[i] =
         open_store(layout, workload.name_of(parties[i]), seed).and_then([&](const auto& storage) {
-          return prepare_store(storage, *old, seed, parties[i]);
+          return prepare_store(storage, *old, seed, parties[i], roster.modes[parties[i]]);
         });
   });
   for (const Result<>& one : prepared) PLEDGER_TRY(one);
-  return old->last->header;
+  return Prepared{old->last, old->commons};
 }
 
 }  // namespace pledger::bench

@@ -36,20 +36,22 @@ class OwnedHistory : public ::testing::Test {
     return cluster::make_owned_filler(genesis_.genesis, genesis_.seeds, kNotes).value().write;
   }
 
-  void age(bool is_owned = true) {
-    ASSERT_TRUE(store::age(disk_, genesis_.genesis, kNotes, is_owned ? owned_filler() : nullptr));
+  void age(bool is_owned = true, ledger::Format format = store::kFillerFormat) {
+    ASSERT_TRUE(store::age(disk_, genesis_.genesis, kNotes, is_owned ? owned_filler() : nullptr, {},
+                           {}, format));
     const auto archive = store::Archive::open(disk_).value();
     for (ledger::SealNumber seal = 2; seal <= archive->last(); ++seal) {
       world_.ledger.absorb(archive->read(seal).value());
     }
   }
 
-  std::shared_ptr<wallet::MemoryStorage> prepared(MemberId member,
-                                                  const cluster::History& history) {
+  std::shared_ptr<wallet::MemoryStorage> prepared(MemberId member, const cluster::History& history,
+                                                  Mode mode = Mode::full) {
     const OldSeals old =
         make_old_seals(genesis_.genesis, genesis_.seeds, history, {&member, 1}).value();
     auto storage = std::make_shared<wallet::MemoryStorage>();
-    EXPECT_TRUE(prepare_store(storage, old, genesis_.seeds[member], member));
+    EXPECT_TRUE(prepare_store(storage, old, genesis_.seeds[member], member, mode));
+    commons_ = old.commons;
     return storage;
   }
 
@@ -63,7 +65,8 @@ class OwnedHistory : public ::testing::Test {
                               .proving = *world_.proving,
                               .transport = world_.network,
                               .storage = std::move(storage),
-                              .check_acts = consortium::check_acts})
+                              .check_acts = consortium::check_acts,
+                              .commons = std::exchange(commons_, nullptr)})
             .value();
     const auto is_at_head = [&] {
       return wallet->ready() && wallet->follower().head()->anchor() == world_.ledger.anchor();
@@ -72,12 +75,12 @@ class OwnedHistory : public ::testing::Test {
     return wallet;
   }
 
-  // What a wallet has stored of its notes, their paths and the public state, once it is ready.
+  // What a wallet has stored of its notes and their paths, once it is ready.
   std::vector<std::vector<wallet::Row>> tables_of(MemberId member,
                                                   std::shared_ptr<wallet::Storage> storage) {
     const auto wallet = open(member, std::move(storage));
     std::vector<std::vector<wallet::Row>> tables;
-    for (const char* name : {"notes", "tree.leaves", "tree.nodes", "sync.fields"}) {
+    for (const char* name : {"notes", "tree.leaves", "tree.nodes"}) {
       EXPECT_FALSE(tables.emplace_back(wallet->store().list(name).value()).empty()) << name;
     }
     return tables;
@@ -91,14 +94,15 @@ class OwnedHistory : public ::testing::Test {
     age(is_owned);
     close_quiet_seals();  // A restore saves its paths at a waypoint among these.
     for (const MemberId member : {kAlder, kMill}) {
-      EXPECT_EQ(tables_of(member, prepared(member, {kNotes, is_owned})),
-                tables_of(member, std::make_shared<wallet::MemoryStorage>()));
+      const auto tables = tables_of(member, prepared(member, {kNotes, is_owned}));
+      EXPECT_EQ(tables, tables_of(member, std::make_shared<wallet::MemoryStorage>()));
     }
   }
 
   pool::TestWorld world_{many_members()};
   const consortium::TestGenesis& genesis_ = world_.ledger.genesis();
   store::MemoryFileSystem disk_;
+  std::shared_ptr<wallet::Commons> commons_;  // For the store that was just prepared.
 };
 
 TEST_F(OwnedHistory, ScanningFindsEveryNoteAndTheyAddUpToTheOpeningBalances) {
@@ -128,6 +132,19 @@ TEST_F(OwnedHistory, APreparedStoreHoldsWhatARestoreFromTheSeedFinds) {
 }
 
 TEST_F(OwnedHistory, SoDoesOneOverFillerThatNobodyOwns) { expect_prepared_as_restored(false); }
+
+TEST_F(OwnedHistory, AWalletThatWasAsleepHasAllTheFillerStillToRead) {
+  const cluster::History history{.notes = kNotes, .format = ledger::kCurrentFormat};
+  age(false, history.format);
+  close_quiet_seals();
+  const auto has_read_filler = [&] {
+    return std::ranges::count(world_.network.fetched, 2, &protocol::FeedRange::first) > 0;
+  };
+  const auto awake = tables_of(kMill, prepared(kMill, history));
+  EXPECT_FALSE(has_read_filler());
+  EXPECT_EQ(tables_of(kMill, prepared(kMill, history, Mode::asleep)), awake);
+  EXPECT_TRUE(has_read_filler());
+}
 
 TEST_F(OwnedHistory, AfterTheQuietSealsOnlyABankReadsDetailFiles) {
   close_quiet_seals();

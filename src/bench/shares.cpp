@@ -1,14 +1,63 @@
 #include "bench/shares.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <numeric>
 
+#include "base/cores.h"
+
 namespace pledger::bench {
 
-std::vector<size_t> traffic_of(const Workload& workload) {
-  std::vector<size_t> traffic(workload.opening.members.size());
-  for (const Request& request : workload.requests) ++traffic[request.party];
-  return traffic;
+size_t files_for_wallets() {
+  const size_t own_files = 100 + 4 * size_t{usable_cores()};
+  return std::max<size_t>(sysconf(_SC_OPEN_MAX), 2 * own_files) - own_files;
+}
+
+bool is_served(const cluster::Layout& layout, const std::string& party) {
+  return std::ranges::count(layout.addresses().wallet_names, party) > 0;
+}
+
+// Each of the first drivers is a host and plays nobody else, so that it can be measured.
+// Wallets that are processes of their own listen on one machine, so the last driver plays those.
+// If there are other drivers, it plays nobody else, and leaves that machine's cores to them.
+// Wallets that will restart get a third of the drivers, so that the others feel only the relays.
+Result<std::vector<MemberId>> share_of(const cluster::Layout& layout, const Workload& workload,
+                                       const Roster& roster, const PlayOptions& options) {
+  const auto restarted =
+      restarted_parties(workload, options.drivers < 3 ? 0 : options.restarted_wallets);
+  std::vector<MemberId> hosted;
+  std::vector<MemberId> served;
+  std::vector<MemberId> banks;
+  std::vector<MemberId> others;
+  for (MemberId party = 0; party < workload.opening.members.size(); ++party) {
+    if (std::ranges::count(restarted, party) > 0) continue;
+    if (is_served(layout, workload.name_of(party))) {
+      (options.drivers > 1 ? served : others).push_back(party);
+    } else if (roster.modes[party] == Mode::hosted) {
+      hosted.push_back(party);
+    } else {
+      (options.bank_drivers > 0 && workload.is_bank(party) ? banks : others).push_back(party);
+    }
+  }
+  const size_t for_hosted = hosted.empty() ? 0 : options.host_drivers;
+  const size_t for_restarted = restarted.empty() ? 0 : options.drivers / 3;
+  const size_t for_served = served.empty() ? 0 : 1;
+  const size_t taken = for_hosted + options.bank_drivers + for_restarted + for_served;
+  if (taken >= options.drivers) {
+    return fail("bad_option", "give more --drivers, since hosts and banks take all of these");
+  }
+  std::vector<std::vector<MemberId>> shares;
+  const auto share_out = [&](const std::vector<MemberId>& parties, size_t drivers) {
+    if (drivers == 0) return;
+    std::ranges::move(split(parties, roster.traffic, drivers), std::back_inserter(shares));
+  };
+  share_out(hosted, for_hosted);
+  share_out(others, options.drivers - taken);
+  share_out(banks, options.bank_drivers);
+  share_out(restarted, for_restarted);
+  share_out(served, for_served);
+  return shares.at(options.driver);
 }
 
 std::vector<std::vector<MemberId>> split(std::vector<MemberId> parties,

@@ -1,11 +1,18 @@
 #pragma once
 
-#include "bench/workload.h"
+#include "bench/driver.h"
 
 namespace pledger::bench {
 
-// Requests of each party, by member id.
-std::vector<size_t> traffic_of(const Workload& workload);
+inline constexpr size_t kFilesOfStore = 5;  // The store and its log, twice each, and the mark.
+// How many files and connections the wallets of one process may have open.
+size_t files_for_wallets();
+
+bool is_served(const cluster::Layout& layout, const std::string& party);
+
+// The parties that driver `options.driver` plays, the busiest first.
+Result<std::vector<MemberId>> share_of(const cluster::Layout& layout, const Workload& workload,
+                                       const Roster& roster, const PlayOptions& options);
 
 // Splits parties into `count` groups of about equal work, each with its busiest party first.
 std::vector<std::vector<MemberId>> split(std::vector<MemberId> parties,

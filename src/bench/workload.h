@@ -31,6 +31,9 @@ struct Workload {
   std::vector<Request> requests;  // In time order.
 
   const std::string& name_of(MemberId party) const { return opening.members[party].name; }
+  double first_at_s() const { return requests.empty() ? 0 : requests.front().at_s; }
+  double last_at_s() const { return requests.empty() ? 0 : requests.back().at_s; }
+  double busy_s() const { return std::max(1.0, last_at_s() - first_at_s()); }
   bool is_bank(MemberId party) const { return opening.members[party].role == notes::Role::bank; }
 };
 

@@ -233,7 +233,8 @@ class Builder {
       disks.push_back(std::move(*disk));
     }
     return store::age(*disks.front(), made_.genesis, plan_.history.notes, owners->write, {},
-                      ledger::is_coded_among(disks.size()) ? std::optional(shards) : std::nullopt);
+                      ledger::is_coded_among(disks.size()) ? std::optional(shards) : std::nullopt,
+                      plan_.history.format);
   }
 
   // The first validator checks the genesis and makes the history. The others share its files,

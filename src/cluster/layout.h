@@ -16,6 +16,7 @@
 #include "net/ports.h"
 #include "net/tls.h"
 #include "store/coded/history_sizes.h"
+#include "store/filler.h"
 
 namespace pledger::cluster {
 
@@ -30,12 +31,14 @@ struct History {
   bool owned = false;            // Whether the notes are the members' own: see owned_filler.h.
   double spread = kUsualSpread;  // Of their values, if so.
   uint64_t whole_mib = store::kWholeHistoryMib;  // Each validator's budget for whole seals.
+  ledger::Format format = store::kFillerFormat;
 };
 
 struct Plan {
   consortium::TestConsortium consortium;
   uint32_t validators = 5;
   uint32_t relays = 2;
+  uint32_t hosts = 0;       // Relays give a host's limits to the first so many of `host_name`.
   uint32_t relay_mbit = 0;  // Each one's `feed_mbit`.
   // If given, these replace the counts: each part's host and first port, at which it listens on
   // every interface. Otherwise parts listen on free ports of the loopback interface.
@@ -58,6 +61,9 @@ struct Plan {
 enum class Kind : uint8_t { validator, relay, wallet };
 inline constexpr std::array kKinds{Kind::validator, Kind::relay, Kind::wallet};
 std::string_view to_string(Kind kind);
+
+// The name on the certificate of a host that the benchmark runs.
+inline std::string host_name(uint32_t index) { return "host-" + std::to_string(index); }
 
 struct Addresses {
   std::vector<net::Address> validators;  // For HTTPS.

@@ -122,14 +122,16 @@ Result<std::vector<Owner>> read_owners(const ledger::Genesis& genesis,
   const auto state = pool::State::read(id, ledger.sealed_fields());
   PLEDGER_TRY(state);
   const notes::TagColumns tags = notes::tags_of(1, seal->scan.rows);
+  std::vector<std::optional<Owner>> members(seeds.size());
+  for_each_index(seeds.size(), 0, [&](size_t index) {
+    const notes::ViewingKey key = notes::viewing_key(notes::spending_key(seeds[index]));
+    if (const notes::Member* member = (*state)->registry().find(notes::address_of(key)))
+      members[index].emplace(*member, key).read_genesis(**state, key, *seal, tags);
+  });
   std::vector<Owner> owners;
-  for (const notes::Seed& seed : seeds) {
-    const notes::ViewingKey key = notes::viewing_key(notes::spending_key(seed));
-    const notes::Member* member = (*state)->registry().find(notes::address_of(key));
-    if (member == nullptr) return fail("bad_seeds", "these seeds are not those of this genesis");
-    Owner owner(*member, key);
-    owner.read_genesis(**state, key, *seal, tags);
-    if (!owner.has_nothing()) owners.push_back(std::move(owner));
+  for (std::optional<Owner>& member : members) {
+    if (!member) return fail("bad_seeds", "these seeds are not those of this genesis");
+    if (!member->has_nothing()) owners.push_back(std::move(*member));
   }
   if (owners.empty()) return fail("bad_seeds", "the genesis gives these members nothing to own");
   return owners;

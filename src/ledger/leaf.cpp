@@ -60,6 +60,8 @@ Result<std::vector<WholeRow>> whole_rows_of(const Seal& seal) {
   const Result<std::vector<Record>> records = records_of(seal);
   PLEDGER_TRY(records);
   std::vector<WholeRow> rows;
+  for (size_t at = 0; records->empty() && at < seal.scan.rows.size(); ++at)
+    rows.push_back({seal.scan.rows[at], seal.detail.rows[at]});
   for (const Record& record : *records) {
     for (const Transaction* transaction : transactions_of(record)) {
       const size_t at = rows.size();

@@ -38,7 +38,7 @@ struct WholeRow {
 
 // Whether every byte of it is covered by `scan.leaf`, which never holds before format 3.
 bool is_sound(const WholeRow& row);
-// One for each of the seal's positions. Empty for filler.
+// One for each of the seal's positions. Filler's commitments are zero.
 Result<std::vector<WholeRow>> whole_rows_of(const Seal& seal);
 
 }  // namespace pledger::ledger

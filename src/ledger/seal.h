@@ -35,7 +35,7 @@ struct SealHeader {
   Root root;
   std::array<PartHash, kParts.size()> parts;
   SpentHash spent;                 // Of every nullifier since the genesis. Zero in format 1.
-  Format format = kCurrentFormat;  // Of its rows and files. Filler is always in format 1.
+  Format format = kCurrentFormat;  // Of its rows and files. Filler may be in format 1.
   OutlineHash outlines;            // See outline.h. Zero before format 3.
   bool operator==(const SealHeader&) const = default;
 

@@ -3,6 +3,7 @@
 #include "net/address.h"
 #include "net/event_loop.h"
 #include "net/http.h"
+#include "net/line.h"
 #include "net/tls.h"
 
 namespace pledger::net {
@@ -22,7 +23,8 @@ struct HttpClientOptions {
   // Then one connection carries all requests, `max_waiting` at most, and a stall costs no new
   // handshakes. The server must speak HTTP/2, as an HttpServer and a relay do.
   bool http2 = false;
-  bool is_urgent = false;  // With `http2`. See HttpServerOptions::urgent_loop.
+  bool is_urgent = false;           // With `http2`. See HttpServerOptions::urgent_loop.
+  std::shared_ptr<Line> line = {};  // With `http2`.
 };
 
 // Errors: `unreachable` and `busy` mean that the request was never sent. After `timeout`,

@@ -15,7 +15,6 @@ namespace {
 using ledger::SealNumber;
 
 constexpr size_t kFillersAhead = 8;
-constexpr double kSealBytesPerRow = 965;
 constexpr double kSpentBytesPerRow = 200;  // Of six nullifiers.
 constexpr size_t kAgedSegments = 32;
 constexpr uint64_t kBytesAwaitingCoding = uint64_t{4} << 30;
@@ -23,15 +22,22 @@ constexpr Sizes kBulkSizes{.checkpoint_nullifiers = NullifierStore::kBulkEntries
 constexpr std::array kHistoryPrefixes{kSealsPrefix, kRepairPrefix,   kIndexPrefix,
                                       kRunPrefix,   kCheckpointName, kSnapshotName};
 
+double seal_bytes_of(uint64_t rows, ledger::Format format) {
+  constexpr double kOverheadBytes = 5;
+  return rows * (ledger::row_size<ledger::ScanRow>(format) +
+                 ledger::row_size<ledger::DetailRow>(format) + kOverheadBytes);
+}
+
 class Ager {
  public:
   Ager(StoredLedger& stored, const ledger::LedgerId& id, uint64_t founding_rows, uint64_t notes,
-       const FillerOwners& owners, std::optional<AgedCoding> coding)
+       const FillerOwners& owners, ledger::Format format, std::optional<AgedCoding> coding)
       : stored_(stored),
         id_(id),
         founding_rows_(founding_rows),
         notes_(notes),
         owners_(owners),
+        format_(format),
         coding_(std::move(coding)),
         frontier_(stored.ledger().checkpoint().frontier) {}
 
@@ -62,7 +68,7 @@ class Ager {
 
  private:
   Filler make(SealNumber number) const {
-    return make_filler(id_, number, filler_rows_in(notes_, number), owners_);
+    return make_filler(id_, number, filler_rows_in(notes_, number), owners_, format_);
   }
 
   SealNumber coded_through() const {
@@ -82,7 +88,7 @@ class Ager {
   Result<> append(Filler filler) {
     ledger::Ledger& ledger = stored_.ledger();
     for (const ledger::ScanRow& row : filler.seal.scan.rows) frontier_.append(row.leaf);
-    link_filler(filler.seal.header, ledger.head(), frontier_);
+    link_filler(filler.seal, ledger.head(), frontier_);
     ledger::write_header(filler.seal.header, filler.files);
     PLEDGER_TRY(ledger.absorb(filler.seal, ledger::FillerRule::allowed));
     if (writing_.valid()) PLEDGER_TRY(writing_.get());
@@ -114,6 +120,7 @@ class Ager {
   const uint64_t founding_rows_;
   const uint64_t notes_;
   const FillerOwners& owners_;
+  const ledger::Format format_;
   std::optional<AgedCoding> coding_;
   ledger::Frontier frontier_;
   std::future<Result<>> maintenance_;
@@ -134,8 +141,9 @@ uint64_t founding_rows_of(const ledger::Genesis& genesis) {
          });
 }
 
-double bytes_for(uint64_t rows, size_t validators, const std::optional<AgedShards>& shards) {
-  double seal_bytes = kSealBytesPerRow * rows;
+double bytes_for(uint64_t rows, ledger::Format format, size_t validators,
+                 const std::optional<AgedShards>& shards) {
+  double seal_bytes = seal_bytes_of(rows, format);
   if (shards) {
     const double coded_share = 1.0 * shards->disks.size() / ledger::shards_needed(validators);
     seal_bytes = seal_bytes * coded_share +
@@ -146,9 +154,8 @@ double bytes_for(uint64_t rows, size_t validators, const std::optional<AgedShard
 
 // Each segment costs every disk several syncs, so a small budget must not make thousands. The
 // running cluster codes whatever that leaves over the budget.
-AgedShards with_few_segments(AgedShards shards, uint64_t rows) {
-  const double bytes =
-      std::min<double>(kSealBytesPerRow * rows / kAgedSegments, Archive::kSegmentBytes);
+AgedShards with_few_segments(AgedShards shards, double seal_bytes) {
+  const double bytes = std::min<double>(seal_bytes / kAgedSegments, Archive::kSegmentBytes);
   shards.sizes.segment_bytes = std::max<uint64_t>(shards.sizes.segment_bytes, bytes);
   return shards;
 }
@@ -172,7 +179,7 @@ Result<> link_all(FileSystem& source, std::string_view prefix, const std::filesy
 
 Result<> age(FileSystem& disk, const ledger::Genesis& genesis, uint64_t notes,
              const FillerOwners& owners, const AgeingProgress& progress,
-             const std::optional<AgedShards>& shards) {
+             const std::optional<AgedShards>& shards, ledger::Format format) {
   if (!genesis.charter.test) return fail("not_a_test", "only a test ledger can be aged");
   const ledger::LedgerId id = id_of(genesis.charter);
   Sizes sizes = kBulkSizes;
@@ -185,7 +192,7 @@ Result<> age(FileSystem& disk, const ledger::Genesis& genesis, uint64_t notes,
   const uint64_t founding_rows = founding_rows_of(genesis);
   const uint64_t rows = filler_rows(notes);
   const double bytes = bytes_for(rows - std::min(rows, (*stored)->ledger().end() - founding_rows),
-                                 validators, shards);
+                                 format, validators, shards);
   const auto free_bytes = disk.free_bytes();
   PLEDGER_TRY(free_bytes);
   if (bytes > *free_bytes) {
@@ -194,11 +201,12 @@ Result<> age(FileSystem& disk, const ledger::Genesis& genesis, uint64_t notes,
   }
   std::optional<AgedCoding> coding;
   if (shards) {
-    auto resumed = AgedCoding::resume(**stored, validators, with_few_segments(*shards, rows));
+    auto resumed = AgedCoding::resume(**stored, validators,
+                                      with_few_segments(*shards, seal_bytes_of(rows, format)));
     PLEDGER_TRY(resumed);
     coding = std::move(*resumed);
   }
-  return Ager(**stored, id, founding_rows, notes, owners, std::move(coding)).run(progress);
+  return Ager(**stored, id, founding_rows, notes, owners, format, std::move(coding)).run(progress);
 }
 
 Result<> share_history(const std::filesystem::path& from, const std::filesystem::path& to) {

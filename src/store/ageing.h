@@ -19,7 +19,7 @@ using AgeingProgress = std::function<void(uint64_t notes_done)>;
 // It leaves the disk's identity alone: call `init_disk` before or after.
 Result<> age(FileSystem& disk, const ledger::Genesis& genesis, uint64_t notes,
              const FillerOwners& owners = {}, const AgeingProgress& progress = {},
-             const std::optional<AgedShards>& shards = {});
+             const std::optional<AgedShards>& shards = {}, ledger::Format format = kFillerFormat);
 
 // Gives `to`, which has no seal beyond the genesis, the seals and nullifiers of `from` as hard
 // links, which take no space and are never written again. Neither folder may be in use.

@@ -3,6 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "base/temp_dir.h"
+#include "ledger/hint.h"
+#include "ledger/leaf.h"
+#include "ledger/outline.h"
 #include "ledger/sample.h"
 #include "store/coded/catalogue.h"
 #include "store/filler.h"
@@ -89,6 +92,24 @@ TEST_F(AgeingTest, FillersNullifiersAreReallySpent) {
   const auto nullifiers = make_filler(id_, 2, 10).seal.detail.rows.back().nullifiers;
   const auto store = NullifierStore::open(disk).value();
   for (const auto& nullifier : nullifiers) EXPECT_EQ(store->find(nullifier).value().position, 10);
+}
+
+TEST_F(AgeingTest, FillerOfThePresentFormatHasSoundRowsRecentAnchorsAndOutlines) {
+  MemoryFileSystem disk;
+  ASSERT_TRUE(age(disk, genesis_, 30, {}, {}, {}, ledger::kCurrentFormat));
+  commit_one(disk, 1);
+  const auto archive = Archive::open(disk).value();
+  const ledger::Seal first = ledger::read_seal(archive->read(1).value()).value();
+  const ledger::Seal filler = ledger::read_seal(archive->read(2).value()).value();
+  EXPECT_EQ(filler.header.outlines,
+            hash_after(first.header.outlines, outline_of(filler.header, filler.scan)));
+  EXPECT_EQ(std::ranges::count_if(whole_rows_of(filler).value(), ledger::is_sound), 10);
+
+  std::set<ledger::SealNumber> anchors;
+  const Filler later = make_filler(id_, 100, 10, {}, ledger::kCurrentFormat);
+  for (const ledger::ScanRow& row : later.seal.scan.rows)
+    anchors.insert(ledger::Hint(row.delivery.peer_tag).anchor_in(100));
+  EXPECT_EQ(anchors, (std::set<ledger::SealNumber>{92, 93, 94, 95, 96}));
 }
 
 TEST_F(AgeingTest, RefusesARealLedgerAUsedOneAndTooSmallADisk) {

@@ -9,7 +9,9 @@
 
 namespace pledger::store {
 
-// Whatever the ledger's own format, since these rows are the smallest.
+// The default, whatever the ledger's own format, since these rows are the smallest. Light wallets
+// can read only the present format. Its filler has hints, and sound rows whose commitments are
+// zero.
 inline constexpr ledger::Format kFillerFormat = ledger::Format::v1;
 inline constexpr size_t kFillerRows = 5000;  // As a seal has at 20,000 transactions a second.
 
@@ -29,11 +31,6 @@ constexpr size_t filler_rows_in(uint64_t notes, ledger::SealNumber number) {
   return filler_rows_to(notes, number) - filler_rows_to(notes, number - 1);
 }
 
-// These depend on no other seal, and are thread-safe.
-ledger::Scan filler_scan(const ledger::LedgerId& ledger, ledger::SealNumber number, size_t rows);
-ledger::Detail filler_detail(const ledger::LedgerId& ledger, ledger::SealNumber number,
-                             size_t rows);
-
 // Writes members' notes over a seal's pseudo-random rows. It must be thread-safe and deterministic.
 using FillerOwners = std::function<void(ledger::SealNumber, ledger::Scan&, ledger::Detail&)>;
 
@@ -42,12 +39,13 @@ struct Filler {
   ledger::SealFiles files;
 };
 
-// Of the header, only `number`, `format` and `parts` are set.
+// Of the header, only `number`, `format` and `parts` are set. It depends on no other seal, and is
+// thread-safe. Only the default format may have owners.
 Filler make_filler(const ledger::LedgerId& ledger, ledger::SealNumber number, size_t rows,
-                   const FillerOwners& owners = {});
+                   const FillerOwners& owners = {}, ledger::Format format = kFillerFormat);
 
 // Fills in the rest of a filler's header. `tree` has its leaves appended.
-void link_filler(ledger::SealHeader& header, const ledger::SealHeader& before,
+void link_filler(ledger::Seal& filler, const ledger::SealHeader& before,
                  const ledger::Frontier& tree);
 
 }  // namespace pledger::store

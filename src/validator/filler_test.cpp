@@ -39,7 +39,7 @@ class FillerOnALedger : public ::testing::TestWithParam<bool> {
     ledger::Frontier frontier = ledger.checkpoint().frontier;
     ledger::Seal seal = store::make_filler(cluster.ledger(), 2, 1).seal;
     frontier.append(seal.scan.rows[0].leaf);
-    store::link_filler(seal.header, ledger.head(), frontier);
+    store::link_filler(seal, ledger.head(), frontier);
     return ledger::encode_seal(seal);
   }
 

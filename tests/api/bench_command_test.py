@@ -95,6 +95,20 @@ class BenchTest(unittest.TestCase):
         self.assertIn("every answer is right", report)
         self.assertGreater(number(r"^  restarted wallets .*\((\d+)\)", report), 0)
 
+    def test_the_quietest_exporters_share_a_host_and_its_one_feed(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            workload = Path(folder, "workload")
+            bench("generate", "--workload", workload, "--banks=2", "--exporters=20", "--rate=40",
+                  "--seconds=2", "--payments=0.1", "--repeats=0.1", "--refusals=0.1")
+            report = bench("--workload", workload, "--results", Path(folder, "results"),
+                           "--validators=1", "--prover=delay", "--hosted=18", "--dormant=100",
+                           "--history-notes=3000", "--owned-history", "--opening-notes=1",
+                           "--relays=3", "--kill-relay-at=1", "--killed-relays=2")
+        self.assertIn("every answer is right", report)
+        self.assertIn("by 4 wallets and by 1 hosts of 18 more", report)
+        self.assertGreater(number(r"^  hosted wallets .*\((\d+)\)", report), 0)
+        self.assertGreater(number(r"^  to full exporters +p50 ([\d.]+)", report), 0)
+
     def test_a_driver_refuses_a_ledger_that_was_aged_otherwise(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
             workload, layout = Path(folder, "workload"), Path(folder, "layout")

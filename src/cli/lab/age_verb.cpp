@@ -17,6 +17,7 @@ struct AgeOptions {
   std::optional<uint32_t> validator;
   uint64_t whole_mib = store::kWholeHistoryMib;
   double spread = cluster::kUsualSpread;
+  bool has_hints = false;
 };
 
 Result<cluster::OwnedFiller> owners_of(const ledger::Genesis& genesis, const AgeOptions& options) {
@@ -52,7 +53,8 @@ Result<> run_age(const AgeOptions& options) {
     const uint64_t tenths = done * 10 / options.notes;
     if (std::exchange(shown, tenths) != tenths) fmt::print(stderr, "{} notes\n", done);
   };
-  PLEDGER_TRY(store::age(**disk, *genesis, options.notes, owners->write, show_tenths, *shards));
+  PLEDGER_TRY(store::age(**disk, *genesis, options.notes, owners->write, show_tenths, *shards,
+                         options.has_hints ? ledger::kCurrentFormat : store::kFillerFormat));
   fmt::print("Aged {} with {} notes of filler.\n", options.folder.string(), options.notes);
   return {};
 }
@@ -77,6 +79,9 @@ void add_age_verb(CLI::App& app) {
                    "A cluster's seeds file. The notes then hold its members' opening balances");
   verb->add_option("--history-spread", options->spread,
                    "Of owned notes' values, 0 to 3; default 1.5");
+  verb->add_flag("--with-hints", options->has_hints,
+                 "In the present format, which light wallets can read. It takes twice the disk")
+      ->excludes("--owned-by");
   on_run(*verb, [options] { return run_age(*options); });
 }
 

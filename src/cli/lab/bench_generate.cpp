@@ -35,6 +35,7 @@ void add_events(CLI::App& verb, bench::Events& events) {
   verb.add_option("--swings", events.swings, "Parties whose clerks draw and repay at a limit");
   verb.add_option("--bursts", events.bursts, "Dormant parties that enter 300 requests at once");
   verb.add_option("--paybacks", events.paybacks, "Parties that repay with cash just paid back");
+  verb.add_option("--fresh-draws", events.fresh_draws, "Parties that draw a grant just made");
   verb.add_option("--echoes", events.echoes, "Parties whose clerks repeat one ref 30 times");
 }
 

@@ -2,7 +2,6 @@
 
 #include "bench/local_run.h"
 #include "bench/report.h"
-#include "bench/shares.h"
 #include "bench/subscribers.h"
 #include "cli/lab/bench_generate.h"
 #include "cli/lab/verbs.h"
@@ -24,6 +23,7 @@ struct Options {
   bool serves_busiest = false;
   bool is_group = false;
   double step_s = 0;
+  uint32_t dormant = 0;
   uint32_t subscribers = 1;
   uint32_t seconds = 60;
 };
@@ -39,17 +39,32 @@ Result<bench::Workload> prepare(Options& options) {
     }
     options.play.history.whole_mib = *mib;
   }
+  const bench::RosterOptions& wanted = options.play.roster;
+  if (options.play.restarted_wallets > 0 && wanted.hosted + wanted.asleep > 0)
+    return fail("bad_option", "--restart-wallets does not go with --hosted or --asleep");
+  if (wanted.asleep > 0) {
+    if (options.play.history.owned)
+      return fail("bad_option", "--asleep does not go with --owned-history");
+    options.play.history.format = ledger::kCurrentFormat;
+  }
   auto workload = bench::read_workload(options.workload);
   PLEDGER_TRY(workload);
-  options.plan.consortium = workload->opening;
+  const auto roster = bench::make_roster(*workload, wanted);
+  PLEDGER_TRY(roster);
+  options.plan.consortium.members = workload->opening.members;
+  options.plan.consortium.limits = workload->opening.limits;
+  for (uint32_t index = 0; index < options.dormant; ++index) {
+    options.plan.consortium.members.push_back(
+        {fmt::format("dormant-member-{}", index), notes::Role::exporter});
+  }
   options.is_group |= options.local.kill_wallet_at_s || options.local.pause_wallet_at_s;
-  if (const auto traffic = bench::traffic_of(*workload);
+  if (const auto& traffic = roster->traffic;
       (options.serves_busiest || options.is_group) && !traffic.empty()) {
     const size_t busiest = std::ranges::max_element(traffic) - traffic.begin();
-    const bool is_bank = workload->opening.members[busiest].role == notes::Role::bank;
     options.plan.wallets = {workload->name_of(busiest)};
-    options.plan.provers = is_bank ? options.play.bank_cores : options.play.wallet_cores;
+    options.plan.provers = roster->cores[busiest];
   }
+  if (wanted.hosted > 0) options.plan.hosts = options.play.host_drivers;
   if (options.is_group) {
     if (options.plan.wallets.empty())
       return fail("bad_option", "the workload has no busiest party");
@@ -59,8 +74,8 @@ Result<bench::Workload> prepare(Options& options) {
   // A relay's default limit on calls suits wallets of up to about this many cores.
   constexpr uint32_t kMostUsualCores = 150;
   options.plan.has_fast_senders |=
-      !options.play.share_transactions ||
-      std::max(options.play.wallet_cores, options.play.bank_cores) > kMostUsualCores;
+      !options.play.share_transactions || options.plan.hosts > 0 ||
+      std::ranges::any_of(roster->cores, [](uint32_t cores) { return cores > kMostUsualCores; });
   options.play.delay_prover = options.prover == "delay";
   return workload;
 }
@@ -69,8 +84,9 @@ Result<> run_all(Options& options) {
   if (options.workload.empty() || options.results.empty()) {
     return fail("bad_option", "give --workload and --results; see pledger bench --help");
   }
-  if (options.local.kill_relay_at_s && (options.plan.relays < 2 || options.play.direct_feed)) {
-    return fail("bad_option", "--kill-relay-at needs at least 2 relays, and no --direct-feed");
+  if (options.local.kill_relay_at_s &&
+      (options.plan.relays <= options.local.killed_relays || options.play.direct_feed)) {
+    return fail("bad_option", "--kill-relay-at needs a relay to spare, and no --direct-feed");
   }
   const auto workload = prepare(options);
   PLEDGER_TRY(workload);
@@ -123,11 +139,23 @@ void add_play_options(CLI::App& verb, Options& options) {
                   "With --prover delay, wallets that still use the real prover");
   verb.add_option("--prover-cores", options.play.prover_cores,
                   "Of this machine, for all real proofs together; default all");
-  verb.add_option("--wallet-cores", options.play.wallet_cores,
+  verb.add_option("--wallet-cores", options.play.roster.wallet_cores,
                   "The most proofs that one exporter has under way at once; default 8")
       ->check(CLI::PositiveNumber);
-  verb.add_option("--bank-cores", options.play.bank_cores, "The same for one bank; default 32")
+  verb.add_option("--bank-cores", options.play.roster.bank_cores,
+                  "The same for one bank; default 32")
       ->check(CLI::PositiveNumber);
+  verb.add_flag("--cores-by-traffic", options.play.roster.cores_by_traffic,
+                "A party gets twice the cores that its mean rate needs, if that is more");
+  verb.add_option("--hosted", options.play.roster.hosted,
+                  "So many exporters, those with the fewest requests, share a host");
+  verb.add_option("--light", options.play.roster.light,
+                  "Of the others, so many with the fewest requests have light wallets");
+  verb.add_option("--asleep", options.play.roster.asleep,
+                  "So many of those missed --history-notes, and start at their first request");
+  verb.add_option("--wallet-mbit", options.play.wallet_mbit,
+                  "Each exporter's own wallet receives at most this many megabits a second")
+      ->check(CLI::NonNegativeNumber);
   verb.add_flag("!--no-sharing", options.play.share_transactions,
                 "One transaction for each request, to measure the ledger's rate");
   verb.add_flag("--direct-feed", options.play.direct_feed, "Read the feed from validators");
@@ -156,6 +184,11 @@ void add_plan_options(CLI::App& verb, Options& options) {
   verb.add_flag("--wallet-group", options.is_group, "The same, as a group of three processes");
   verb.add_flag("--fast-senders", options.plan.has_fast_senders,
                 "Raise the relays' limit on calls");
+  verb.add_option("--dormant", options.dormant, "More members, which have no wallet and no notes")
+      ->check(CLI::Range(0, 1'000'000));
+  verb.add_option("--opening-notes", options.plan.consortium.pieces,
+                  "How many notes a member's room is cut into, and likewise its debt; default 8")
+      ->check(CLI::Range(1, 1000));
   verb.add_option("--verifiers", options.plan.verifiers, "Of each proof; 0 means every validator");
 }
 
@@ -171,6 +204,8 @@ void add_bench_verb(CLI::App& app) {
   verb->add_option("--pause-leader-at", options->local.pause_leader_at_s, "Seconds from the start");
   verb->add_option("--kill-relay-at", options->local.kill_relay_at_s,
                    "The relay that has the most wallets is killed at this second");
+  verb->add_option("--killed-relays", options->local.killed_relays, "So many are; default 1")
+      ->check(CLI::PositiveNumber);
   verb->add_option("--kill-wallet-at", options->local.kill_wallet_at_s,
                    "The busiest party runs as a group, whose leader is killed at this second");
   verb->add_option("--pause-wallet-at", options->local.pause_wallet_at_s, "The same, with a pause");
@@ -191,6 +226,7 @@ void add_bench_verb(CLI::App& app) {
   };
   CLI::App* step = add_step("lay-out", "Make the folders of a cluster on other machines", lay_out);
   add_plan_options(*step, *options);
+  step->add_option("--host-drivers", options->plan.hosts, "How many drivers will be hosts");
   add_addresses(*step, "--validator-hosts", options->plan.validator_hosts,
                 "The first of each one's two ports");
   add_addresses(*step, "--relay-hosts", options->plan.relay_hosts,
@@ -202,6 +238,13 @@ void add_bench_verb(CLI::App& app) {
   step->add_option("--drivers", options->play.drivers, "How many share the workload");
   step->add_option("--driver", options->play.driver, "Which this is, from 0");
   step->add_option("--bank-drivers", options->play.bank_drivers, "How many play only banks");
+  step->add_option("--host-drivers", options->play.host_drivers,
+                   "How many are hosts, and share those of --hosted; default 1")
+      ->check(CLI::PositiveNumber);
+  step->add_option("--lanes", options->play.lanes,
+                   "Threads for wallets; default one for each core");
+  step->add_option("--shared-feed", options->play.shared_feed,
+                   "HOST:PORT of a relay on this machine, which feeds all this driver's wallets");
   step->add_option("--meet-at", options->play.meet_at, "HOST:PORT of driver 0; all start together");
   step->add_option("--start-at", options->play.start_at_unix_s,
                    "Start no sooner than this Unix time, to line up with faults");

@@ -39,6 +39,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void flush();
   // Tells the other end that no more will come, and goes on receiving.
   void end_sending() { socket_.end_sending(); }
+  void put_on(std::shared_ptr<Line> line) { socket_.put_on(std::move(line)); }
   void limit_rate(uint32_t bytes_per_s) { socket_.limit_rate(bytes_per_s); }
   // Offers the unused bytes again now. Not from inside `on_data`.
   void offer_unused();

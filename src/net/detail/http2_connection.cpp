@@ -11,6 +11,7 @@ constexpr size_t kMostReservedBytes = 8 << 20;
 void Http2Connection::dial() {
   await_sign_of_life();
   offer_http2(options_.is_urgent);
+  put_on(options_.line);
   connect(options_.server, expected_host(options_));
 }
 

@@ -35,7 +35,12 @@ void tune(TcpSocket& socket) {
 }  // namespace
 
 struct Socket::State {
-  explicit State(asio::io_context& context) : socket(context) {}
+  explicit State(EventLoop& loop) : loop(loop), socket(loop.reactor().context) {}
+  ~State() { leave_line(); }
+
+  void leave_line() {
+    if (line) line->remove(socket.native_handle());
+  }
 
   template <class Endpoints>
   void connect(const Endpoints& endpoints, Callback<Result<>> done) {
@@ -43,6 +48,7 @@ struct Socket::State {
                         [this, done = std::move(done)](ErrorCode error, const auto&) mutable {
                           if (error) return done(fail(describe(error)));
                           tune(socket);
+                          if (line && !closed) line->add(socket.native_handle());
                           done({});
                         });
   }
@@ -66,13 +72,17 @@ struct Socket::State {
     });
   }
 
+  bool is_slowed() const { return line && line->is_limited(); }
+
+  EventLoop& loop;
   TcpSocket socket;
+  std::shared_ptr<Line> line;
   std::optional<AsioTimer> lookup_timer;
   uint32_t bytes_per_s = 0;
   bool closed = false;
 };
 
-Socket::Socket(EventLoop& loop) : state_(std::make_unique<State>(loop.reactor().context)) {}
+Socket::Socket(EventLoop& loop) : state_(std::make_unique<State>(loop)) {}
 
 Socket& Socket::operator=(Socket&&) noexcept = default;
 
@@ -86,6 +96,8 @@ void Socket::adopt(Descriptor descriptor) {
   tune(state_->socket);
 }
 
+void Socket::put_on(std::shared_ptr<Line> line) { state_->line = std::move(line); }
+
 void Socket::connect(const Address& address, Callback<Result<>> done) {
   ErrorCode not_numeric;
   const auto numeric = asio::ip::make_address(address.host, not_numeric);
@@ -97,6 +109,13 @@ void Socket::connect(const Address& address, Callback<Result<>> done) {
 }
 
 void Socket::read_some(std::span<uint8_t> into, Callback<Result<size_t>> done) {
+  if (state_->is_slowed()) {
+    done = [&state = *state_, done = std::move(done)](Result<size_t> size) mutable {
+      const Instant now = state.loop.now();
+      state.loop.after(state.line->arrival_of(size.value_or(0), now) - now,
+                       std::bind_front(std::move(done), size));
+    };
+  }
   state_->socket.async_read_some(asio::buffer(into.data(), into.size()),
                                  reporting_to(std::move(done)));
 }
@@ -107,6 +126,7 @@ void Socket::write_some(ByteView bytes, Callback<Result<size_t>> done) {
 }
 
 size_t Socket::read_now(std::span<uint8_t> into) {
+  if (state_->is_slowed()) return 0;
   return std::max<ssize_t>(
       0, ::recv(state_->socket.native_handle(), into.data(), into.size(), MSG_DONTWAIT));
 }
@@ -131,6 +151,7 @@ void Socket::close() {
   ErrorCode ignored;
   state_->closed = true;
   if (state_->lookup_timer) state_->lookup_timer->cancel();
+  state_->leave_line();
   state_->socket.close(ignored);
 }
 

@@ -5,6 +5,7 @@
 #include "base/descriptor.h"
 #include "net/address.h"
 #include "net/event_loop.h"
+#include "net/line.h"
 
 namespace pledger::net {
 
@@ -16,6 +17,7 @@ class Socket {
   ~Socket();
 
   void adopt(Descriptor descriptor);
+  void put_on(std::shared_ptr<Line> line);  // Before `connect`. It may be null.
   void connect(const Address& address, Callback<Result<>> done);
   void read_some(std::span<uint8_t> into, Callback<Result<size_t>> done);
   void write_some(ByteView bytes, Callback<Result<size_t>> done);

@@ -132,7 +132,8 @@ class HttpsTransport final : public Transport {
                                              .posts_are_idempotent = true,
                                              .idle_limit = kIdleLimit,
                                              .http2 = true,
-                                             .is_urgent = use == Use::calls && !is_direct()});
+                                             .is_urgent = use == Use::calls && !is_direct(),
+                                             .line = endpoints_->line});
     }
     return *client;
   }

@@ -12,6 +12,7 @@ struct Endpoints {
   std::vector<net::Address> validators;
   net::Tls tls;
   std::vector<net::Address> feed_relays = {};  // With `relays`: more, that serve only the feed.
+  std::shared_ptr<net::Line> line = {};
 };
 
 // Connects to a server when it is first needed. Make it on any thread, and use it on `loop`.
