@@ -144,7 +144,16 @@ class ALiarAmongProcesses : public ::testing::Test {
     };
     loop_.call([&] {
       mesh_ = net::Mesh::open(loop_, options, {.on_frame = hear, .on_connected = lie}).value();
+      keep_lying(lie);
     });
+  }
+
+  // A validator that is still opening its disk answers nothing, which would end the exchange.
+  void keep_lying(const std::function<void(net::PeerId)>& lie) {
+    for (ValidatorId id = 0; id < kLiar; ++id) {
+      if (!has_heard_all(id)) lie(id);
+    }
+    loop_.after(std::chrono::seconds(1), [=, this] { keep_lying(lie); });
   }
 
   bool has_heard_all(ValidatorId id) const { return rounds_[id] >= kRounds; }
