@@ -15,3 +15,5 @@ add_test(NAME Simulator.FixedSeedsKeepEveryPromiseWithCodedHistory
          COMMAND pledger_sim --validators 7-9 --seeds 1-12 --threads 4)
 add_test(NAME Simulator.FixedSeedsKeepEveryPromiseWithALiar
          COMMAND pledger_sim --liar --validators 3-8 --seeds 1-240 --threads 4)
+add_test(NAME Simulator.FixedSeedsKeepEveryPromiseWithLightWallets
+         COMMAND pledger_sim --light --validators 3-6 --seeds 61-100 --threads 4)

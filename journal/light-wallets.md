@@ -1,0 +1,62 @@
+# A light wallet is a queue in front of the same applier
+
+## The problem
+
+Every wallet read 240 bytes for every transaction: 3 Mbit/s at 1,500 a second, and 28 at 14,000. A weekend of 17 million rows took 57 minutes on 10 Mbit/s.
+[An earlier entry](no-private-retrieval.md) refused to read less, because of three leaks. A design study then answered them with hints, anonymous fetches in steady slots, and two cursors.
+It had been modelled, and never built. This entry has what changed when it was. [The hints](hints-and-whole-leaves.md) have an entry of their own.
+
+| The old leak | Its answer |
+| --- | --- |
+| A wallet that waits for a row names an older root | Proofs name the newest certified summary, whatever is waiting |
+| A relay drops fetches, and watches who tries again | Slots have a clock of their own, and decoys are tried again as hits are |
+| A relay and a validator collude | It remains, statistically. So light is a choice, and relays for calls have operators without a validator |
+
+## What is simpler than the study
+
+| The study | Built | Why |
+| --- | --- | --- |
+| A second follower, with a tree and contracts that know both cursors | One applier with one cursor. Summaries queue in front of it, and only paths and the anchor look ahead | A light wallet's books are a full one's by construction, and changing mode needs no conversion |
+| Summaries, and aligned stretches of 1,024 seals | One summary of any number of seals | One route, one check, and the same `FileStream` with its hedging. A fixed stretch is 29 MB at 14,000 rows a second, or 23 s of one request on a slow line |
+| A path under the validator's newest root | Only complete siblings, checked against the wallet's own frontier | A wallet that is catching up knows no recent root. This lets it fetch while it reads, where 70 hits would otherwise add 52 s to a weekend |
+| A receipt explains an own hit | Only the row's path does | A receipt is one validator's word, and exactly once rested on it. The path comes before the summary, so waiting for it costs nothing |
+| The fetch after a verdict gets both rows, and is hedged | It gets 16 siblings, and is sent once | Every wallet sends it, so it is on the ledger's critical path. A slot makes up for one that is lost |
+| A request that waited for a fetch pauses at random | Every fetched row is used after a pause of up to 0.4 s | It also covers a clerk's program that reacts to the event, and needs nothing in the outbox |
+| Change is spendable once its path is known | Change arrives in the ledger's order | See below |
+| A transaction's validator is drawn evenly too | Only a slot's is | Transactions keep to quick validators, which failover needs. A relay that steers them to a partner learns only whose they are, as it did before |
+| An old backup reads in full until its next start | Until it has caught up | The line may be too slow to stay level in full. A second copy does keep a wallet full, since each change would show when that copy sent |
+
+## Change behind mail
+
+Spending change early would put notes into the planner that the judge's books lack, and they would have to be taken back at a recovery or a change of source.
+Before building that, we measured what it could gain. One exporter with four notes ran on virtual time, with proofs of 1 s, and got grants as often as it drew. Each figure is over 1,551 draws.
+
+| Draws a second | Full wallet's p99 | Light wallet's |
+| --- | --- | --- |
+| 0.05 | 1,024 ms | 1,024 |
+| 0.2 | 1,126 | 1,129 |
+| 0.5 | 1,163 | 1,163 |
+
+So it gains nothing in ordinary use. It would matter in a flood, where a wallet can now spend each note once and then waits for its change.
+A lender with a relay could see that pause, as it could already see that of a request which lacks funds.
+
+On the same rig, 1,000 draws that each came 1 s after their grant was final had a median of 1,024 ms, a p99 of 1,371 and a worst of 1,452. None was refused.
+
+## What was wrong at first
+
+- **A slot drew among all waiting hits**, as the study says. Rows apply in order, so in a flood the oldest was passed over and the books hardly moved. Hits now go in shuffled batches.
+- **Any change to a field of the ledger's own stopped proofs** while mail was waiting. The first running sum makes such a change. Only acts and changes of members do now.
+- **A merge counted as committed on its receipt.** If a recovery then lost it, its notes stayed taken until the next start. A full wallet had the same fault for a quarter of a second, and a flooded one for minutes.
+- **A later certificate does not vouch for all of an earlier summary's header**, since the headers between them are left out. One validator could have planted a cursor that a full feed would later contradict. So the cursor stops only at summaries with a certificate of their own.
+
+## What was left as it is
+
+A certificate is most of a summary's overhead: 2 kB among 60 validators. Asking for one with every other seal would save 0.03 Mbit/s.
+But light wallets would then name roots that are half a seal older than others', in public.
+
+## What stays proportional to the ledger
+
+| Cost | What would remove it |
+| --- | --- |
+| Waking reads 8 bytes for each row that was missed | A provider that holds the member's hint keys and lists its hits. It would learn the member's transactions and lenders, and could hide mail. A host does this already, with all the keys |
+| A restore from the seed reads everything since the member's admission | Private retrieval from independent servers, so that a run of old fetches shows nothing. Or each bank could serve its own mail, which needs a server at every bank. Until then, a backup carries a restore home from a faster line |
