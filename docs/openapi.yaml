@@ -249,17 +249,25 @@ paths:
     get:
       operationId: showBalances
       x-role: view
-      summary: The balances now.
+      summary: The balances now, or just before `until`.
+      parameters:
+        - $ref: "#/components/parameters/until"
       responses:
         "200":
-          description: They include every answer given so far.
+          description: They include every answer given so far. Past ones have only the limit, drawn and cash.
           content:
             application/json:
               schema:
                 allOf: [{$ref: "#/components/schemas/Balances"}]
-                required: [available, in_flight, reserved_room, reserved_cash, pending,
-                           awaiting_approval, frozen, ledger_reachable]
+                oneOf:
+                  - required: [available, in_flight, reserved_room, reserved_cash, pending,
+                               awaiting_approval, frozen, ledger_reachable]
+                  - required: [until, complete]
                 properties:
+                  until: &closed-until {type: string, description: Only if it was asked for. What is shown of the time before it never changes.}
+                  complete: &complete
+                    type: boolean
+                    description: If false, the time that was asked for has not come, and `until` is where this stops.
                   available:
                     $ref: "#/components/schemas/Amount"
                     description: The largest draw that would be covered now. Zero while the party is suspended, retired or locked, or the pool is frozen.
@@ -392,9 +400,7 @@ paths:
                 properties:
                   from: *time
                   until: *time
-                  complete:
-                    type: boolean
-                    description: If false, the period has not ended, and `until` is where this stops.
+                  complete: *complete
                   opening: {$ref: "#/components/schemas/Balances"}
                   entries: *entries
                   closing: {$ref: "#/components/schemas/Balances"}
@@ -409,19 +415,237 @@ paths:
       summary: The lines that the party gives as a bank, with their totals, and those that it has.
       parameters:
         - &format {name: format, in: query, schema: {enum: [json, csv], default: json}}
+        - $ref: "#/components/parameters/until"
+        - {name: search, in: query, description: "This and the rest choose among `lines`. Text in the member's name, in any case.", schema: {type: string}}
+        - name: only
+          in: query
+          description: Those where this is above zero, or true.
+          schema: &line-measure {enum: [limit, exposure, awaiting, cut, written_off, reversing, stopped]}
+        - {name: order, in: query, description: The largest first., schema: *line-measure}
+        - {name: limit, in: query, description: "By default, all.", schema: *count}
+        - {name: offset, in: query, schema: *count}
       responses:
         "200":
-          description: All of them, in the order of the members' admission.
+          description: With `limit` or `order` they go by name, and otherwise by the members' admission.
           content:
             application/json:
               schema:
                 required: [lines, totals, borrowed]
                 properties:
                   lines: {type: array, items: {$ref: "#/components/schemas/Line"}}
-                  totals: {$ref: "#/components/schemas/LineAmounts", description: Of `lines`.}
+                  totals: {$ref: "#/components/schemas/LineAmounts", description: "Of all that it lends, chosen or not."}
                   borrowed: {type: array, items: {$ref: "#/components/schemas/Line"}}
+                  count: {type: integer, description: "With `limit`, how many were chosen."}
+                  until: *closed-until
+                  complete: *complete
             text/csv:
               schema: {type: string}
+        default: *error
+  /v1/lines/statement:
+    get:
+      operationId: showLineStatement
+      x-role: view
+      summary: What happened on one line in a period, and what it cost. Periods add up exactly.
+      parameters:
+        - {name: member, in: query, required: true, schema: {type: string}}
+        - &side {name: side, in: query, description: "By default, `lent` for a bank.", schema: {enum: [lent, borrowed]}}
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/until"
+        - *format
+      responses:
+        "200":
+          description: The entries are oldest first. The borrower has the same, but for write-offs.
+          content:
+            application/json:
+              schema:
+                required: [member, from, until, complete, opening, entries, charged, paid, closing]
+                properties:
+                  member: {type: string}
+                  from: *time
+                  until: *time
+                  complete: *complete
+                  opening: {$ref: "#/components/schemas/LineAmounts"}
+                  entries:
+                    type: array
+                    items:
+                      required: [time, entry, ref, id, amount, details, change, line, receipt]
+                      properties:
+                        time: *time
+                        entry: {enum: [grant, release, payment, payout, return, payback, stop, resume, cut, write-off,
+                                       terms, extension, reversal, cancellation, write-back, refund]}
+                        ref: &text-or-null {type: [string, "null"]}
+                        id: {type: [string, "null"], description: Of the payment or the payback.}
+                        amount: {$ref: "#/components/schemas/Amount"}
+                        details: {$ref: "#/components/schemas/LoanDetails"}
+                        change: {$ref: "#/components/schemas/Amount", description: "To `paid_out` less `set_off`."}
+                        line: {$ref: "#/components/schemas/LineAmounts", description: After it.}
+                        receipt: {$ref: "#/components/schemas/Receipt"}
+                  charged: &charges
+                    required: [interest, fees]
+                    properties:
+                      interest: {$ref: "#/components/schemas/Amount"}
+                      fees: {$ref: "#/components/schemas/Amount"}
+                  paid: *charges
+                  closing: {$ref: "#/components/schemas/LineAmounts"}
+            text/csv:
+              schema: {type: string}
+        default: *error
+  /v1/loans:
+    get:
+      operationId: listLoans
+      x-role: view
+      summary: The accepted payments, with what is owed on each.
+      parameters:
+        - *side
+        - &line-member {name: member, in: query, description: The other side of the line., schema: {type: string}}
+        - &on
+          name: "on"
+          in: query
+          description: As they would stand on this day if nothing more were paid. What has a later value date is left out.
+          schema: {$ref: "#/components/schemas/Date"}
+        - $ref: "#/components/parameters/until"
+        - {name: status, in: query, description: "`open` includes `overdue`.", schema: &loan-status {enum: [open, overdue, repaid, cancelled]}}
+        - {name: age, in: query, description: Open ones that are so many days overdue., schema: &age {enum: [current, 1-30, 31-60, 61-90, over-90]}}
+        - {name: due_from, in: query, schema: {$ref: "#/components/schemas/Date"}}
+        - {name: due_until, in: query, description: Not included., schema: {$ref: "#/components/schemas/Date"}}
+        - {name: ref, in: query, description: The whole reference of the payment., schema: {type: string}}
+        - {name: limit, in: query, description: "By default, all.", schema: {type: integer, minimum: 1, maximum: 1000}}
+        - {name: after, in: query, description: The last page's `next_after`., schema: {type: string}}
+        - *format
+      responses:
+        "200":
+          description: >
+            They go line by line, the newest first. But with `limit`, for the present or a coming day,
+            `open` and `overdue` ones go by their due dates.
+          content:
+            application/json:
+              schema:
+                required: [loans]
+                properties:
+                  loans: {type: array, items: {$ref: "#/components/schemas/Loan"}}
+                  next_after: *text-or-null
+                  until: *closed-until
+                  complete: *complete
+            text/csv:
+              schema: {type: string}
+        default: *error
+  /v1/loans/{id}:
+    get:
+      operationId: showLoan
+      x-role: view
+      summary: One loan, with all that was booked on it.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The loan as it stands.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Loan"}]
+                required: [instalments, extensions]
+                properties:
+                  instalments:
+                    type: array
+                    items:
+                      required: [ref, value_date, principal, interest, fees, time, undone_at]
+                      properties:
+                        ref: {type: [string, "null"], description: "The payback's, or null for the line's `set_off`."}
+                        value_date: {$ref: "#/components/schemas/Date"}
+                        principal: {$ref: "#/components/schemas/Amount"}
+                        interest: {$ref: "#/components/schemas/Amount"}
+                        fees: {$ref: "#/components/schemas/Amount"}
+                        time: *time
+                        undone_at: {type: [string, "null"], description: When a correction took it off this loan.}
+                  extensions:
+                    type: array
+                    items: {required: [due, time], properties: {due: {$ref: "#/components/schemas/Date"}, time: *time}}
+        default: *error
+  /v1/ageing:
+    get:
+      operationId: showAgeing
+      x-role: view
+      summary: Outstanding principal by the days that it is overdue, and by the week in which it falls due.
+      parameters:
+        - *side
+        - *line-member
+        - *on
+        - $ref: "#/components/parameters/until"
+        - {name: limit, in: query, description: "The most `lines`. By default, all.", schema: *count}
+        - *format
+      responses:
+        "200":
+          description: The lines with the most overdue come first.
+          content:
+            application/json:
+              schema:
+                required: ["on", totals, count, lines, maturities]
+                properties:
+                  "on": {$ref: "#/components/schemas/Date"}
+                  totals: &aged
+                    required: [outstanding, overdue, ages]
+                    properties:
+                      member: {type: string}
+                      outstanding: {$ref: "#/components/schemas/Amount"}
+                      overdue: {$ref: "#/components/schemas/Amount"}
+                      ages:
+                        propertyNames: *age
+                        additionalProperties: &tally
+                          required: [outstanding, count]
+                          properties: {outstanding: {$ref: "#/components/schemas/Amount"}, count: *count}
+                  count: {type: integer, description: Of the lines that have open loans.}
+                  lines: {type: array, items: *aged}
+                  maturities:
+                    description: Thirteen weeks.
+                    type: array
+                    items:
+                      allOf: [*tally]
+                      required: [due_from, due_until]
+                  until: *closed-until
+                  complete: *complete
+            text/csv:
+              schema: {type: string}
+        default: *error
+  /v1/journal:
+    get:
+      operationId: showJournal
+      x-role: view
+      summary: A period's loans in double entry, with each line's accrued interest and fees at its end.
+      parameters:
+        - *side
+        - *line-member
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/until"
+      responses:
+        "200":
+          description: The rows of each `entry` balance.
+          content:
+            text/csv:
+              schema: {type: string}
+        default: *error
+  /v1/loan-policy:
+    get:
+      operationId: showLoanPolicy
+      x-role: any-clerk
+      summary: Whether the wallet repays each later payback unasked.
+      responses:
+        "200":
+          description: The policy.
+          content: &loan-policy
+            application/json:
+              schema:
+                required: [repay_unasked]
+                properties:
+                  repay_unasked: {type: boolean}
+        default: *error
+    put:
+      operationId: setLoanPolicy
+      x-role: administer
+      summary: Set it. Turning it on needs a second clerk's consent, if there is an approver.
+      requestBody: {required: true, content: *loan-policy}
+      responses:
+        "200": {description: The new policy., content: *loan-policy}
+        "202": {$ref: "#/components/responses/NotRecorded"}
         default: *error
   /v1/draw-and-pay:
     post:
@@ -445,6 +669,7 @@ paths:
                 ref: {type: string}
                 amount: {$ref: "#/components/schemas/Amount"}
                 counterparty: {type: string}
+                details: {properties: {due: {$ref: "#/components/schemas/Date"}}}
                 different: *different
                 try_again: {type: boolean, description: "After a return it pays afresh, to any bank. It draws afresh only if the returned cash is gone."}
                 after_receipt: *after-receipt
@@ -565,6 +790,7 @@ paths:
               required: [ids]
               properties:
                 ids: {type: array, minItems: 1, maxItems: 1000, uniqueItems: true, items: {type: string}}
+                value_date: {$ref: "#/components/schemas/Date", description: Only for acceptances.}
                 try_again: {type: boolean, description: Asks afresh where the same answer was rejected.}
                 after_receipt: *after-receipt
       responses: &answered
@@ -1890,7 +2116,7 @@ components:
               behind:
                 type: [string, "null"]
                 description: While it is far behind the ledger, its progress and the time left, in words.
-              csrf_token: &text-or-null {type: [string, "null"]}
+              csrf_token: *text-or-null
             additionalProperties: false
     Error:
       description: Below status 500 the call changed nothing. Otherwise make it again.
@@ -1942,13 +2168,17 @@ components:
       type: string
       pattern: '^-?\d+(\.\d\d?)?$'
     Operation: {enum: [draw, repay, grant, release, pay, accept, return, return-release, stop, resume,
-                       cut, write-off, list, bid, close, pledge]}
+                       cut, write-off, terms, extend, reverse, cancel, write-back, refund,
+                       list, bid, close, pledge]}
+    Date: {description: From 1970 to 2148., type: string, pattern: '^\d{4}-\d\d-\d\d$'}
+    Percent: {description: Up to 100., type: string, pattern: '^\d+(\.\d{1,4})?$'}
     Roles: {type: array, items: {enum: [view, enter, approve, administer]}}
     Content:
       description: >
         A request is known by its operation and `ref`, in any case and width. All need an amount but
-        `stop` and `resume`, which have none, and `accept` and `return`. The `ref` of those two is a
-        payment's id, and their amount and counterparty are the payment's.
+        `stop`, `resume`, `terms` and `extend`, which have none, and those that take their amount and
+        counterparty from what their `ref` names. That is a payment's id for `accept`, `return` and
+        `cancel`, a payback's `ref` for `reverse`, and a write-off's for `write-back`.
       required: [operation, ref]
       properties:
         operation:
@@ -1959,7 +2189,28 @@ components:
         counterparty: {type: [string, "null"], description: "The member's name. A draw or repayment has none."}
         details: &details
           type: object
-          description: What else a request of another contract says. An approver restates it too.
+          description: What else it says, which for the pool is LoanDetails. An approver restates it as it is shown.
+    Terms:
+      properties:
+        rate: {$ref: "#/components/schemas/Percent", description: For a year. Only this must be given.}
+        basis: {enum: [act/360, act/365f], default: act/360}
+        late_margin: {$ref: "#/components/schemas/Percent", description: Added to the rate from the due date on.}
+        fee: {$ref: "#/components/schemas/Percent", description: Of each loan's principal.}
+        tenor: {type: integer, description: The most days from a payment to its due date.}
+        expiry: {$ref: "#/components/schemas/Date", description: The last day on which the line takes a payment.}
+        utc_offset: {type: string, default: "+00:00", description: Where the line's days begin.}
+    LoanDetails:
+      description: The operation `terms` has those of Terms.
+      allOf: [{$ref: "#/components/schemas/Terms"}]
+      properties:
+        due: {$ref: "#/components/schemas/Date", description: "For a `pay` to a bank, or `extend`."}
+        value_date: {$ref: "#/components/schemas/Date", description: "For `accept` or a payback, the day of the wire."}
+        loan: {type: string, description: "For a payback or `extend`, the loan's id."}
+        invoice: {type: string, description: "Or else its payment's `ref`. The answer has `loan`."}
+        interest: {$ref: "#/components/schemas/Amount", description: What a payback's wire paid beside its amount.}
+        fees: {$ref: "#/components/schemas/Amount", description: Likewise.}
+        wired: {$ref: "#/components/schemas/Amount", description: "In place of a payback's amount, interest and fees, which the answer has."}
+        payback: {type: string, description: "For `reverse`, the payback's id. The wallet fills it in."}
     Row:
       allOf: [{$ref: "#/components/schemas/Content"}]
       required: [row, amount, status, reason, receipt]
@@ -1991,6 +2242,10 @@ components:
         undone: {$ref: "#/components/schemas/Undone"}
         wire: {$ref: "#/components/schemas/Wire"}
         pair: {$ref: "#/components/schemas/Pair"}
+        reversal:
+          description: A committed `reverse` is `pending` until the borrower's wallet has given the cash back.
+          required: [status, message]
+          properties: {status: {enum: [pending, done]}, message: {type: string}}
         declined_by:
           description: Only while it is pending. This clerk has rejected or withdrawn it, which the ledger has yet to record.
           type: string
@@ -2018,16 +2273,17 @@ components:
         id: {type: [string, "null"], description: Null until the wallet has read the payment's seal.}
         ref: {type: string}
         status: {$ref: "#/components/schemas/PaymentStatus"}
-        reason: {enum: [over_line, stopped, null]}
+        reason: {enum: &objections [over_line, stopped, over_tenor, expired, cancelled, null]}
       additionalProperties: false
     Undone:
       description: >
         Present if the request committed but has failed its purpose: a payment is `returning` or
         `returned`, a release was `not_kept` in full, or the line was `resumed` after a stop or
-        `stopped` after a resumption. Entries of history have only the first three.
+        `stopped` after a resumption, or a correction undid it.
+        Entries of history have only the first three.
       required: [code, message, may_try_again]
       properties:
-        code: {enum: [returning, returned, not_kept, resumed, stopped]}
+        code: {enum: [returning, returned, not_kept, resumed, stopped, reversed, cancelled, written_back]}
         message: {type: string}
         may_try_again: {type: boolean}
     Receipt:
@@ -2041,7 +2297,7 @@ components:
       properties:
         code:
           enum: [no_room, no_debt, no_cash, frozen, suspended, rejected, withdrawn, conflict,
-                 auction_closed, auction_full, not_allowed, no_change, accepted_by_another]
+                 auction_closed, auction_full, not_allowed, no_change, accepted_by_another, cancelled]
         message: {type: string}
     Balances:
       required: [limit, drawn, cash]
@@ -2055,8 +2311,8 @@ components:
       properties:
         sequence: {type: integer, description: "Rises, with gaps."}
         time: *time
-        operation: {enum: [draw, repay, grant, release, pay, accept, return, return-release, stop, resume,
-                       cut, write-off, list, bid, close, pledge, opening]}
+        reversal: {enum: [pending, done], description: Only if it was reversed.}
+        operation: {anyOf: [{$ref: "#/components/schemas/Operation"}, {const: opening}]}
         received: {type: boolean, description: The counterparty sent it.}
         ref: *text-or-null
         amount: {$ref: "#/components/schemas/Amount"}
@@ -2092,12 +2348,15 @@ components:
         opening_limit: {$ref: "#/components/schemas/Amount", description: The part of `limit` that a test genesis gave.}
         written_off: {$ref: "#/components/schemas/Amount", description: A part of `paid_out`. Only the lender has it.}
         exposure: {$ref: "#/components/schemas/Amount", description: "`paid_out` less `written_off`, if above zero. Only the lender has it."}
+        reversing: {$ref: "#/components/schemas/Amount", description: "If there is any, the cash of reversed paybacks that the borrower has yet to give back."}
     Line:
       allOf: [{$ref: "#/components/schemas/LineAmounts"}]
       required: [member, stopped]
       properties:
         member: {type: string, description: The other side.}
         stopped: {type: boolean}
+        terms: {$ref: "#/components/schemas/Terms", description: If it has any.}
+        expired: {type: boolean, description: Only with `terms`.}
       unevaluatedProperties: false
     Payment:
       required: [id, from, from_role, to, ref, amount, time, status, reason, decided_at, decided_by, clerk_in_doubt, answer]
@@ -2110,7 +2369,8 @@ components:
         amount: {$ref: "#/components/schemas/Amount"}
         time: *time
         status: {$ref: "#/components/schemas/PaymentStatus"}
-        reason: {enum: [over_line, stopped, null], description: Why the bank's wallet returns it unasked.}
+        due: {$ref: "#/components/schemas/Date", description: If it has one. Accepting the payment agrees to it.}
+        reason: {enum: *objections, description: "Why it goes back, unless a clerk simply returned it."}
         decided_at: *text-or-null
         decided_by: {type: [string, "null"], description: "At the bank, the clerk who accepted or returned it, if known."}
         clerk_in_doubt: {type: boolean, description: "The clerk of its acceptance was removed or is unknown, so nobody is told to wire it."}
@@ -2118,6 +2378,29 @@ components:
           description: The bank's own acceptance or return, while that is pending or awaits approval.
           anyOf: [{$ref: "#/components/schemas/Request"}, {type: "null"}]
       additionalProperties: false
+    Loan:
+      required: [id, ref, member, "on", status, principal, repaid, outstanding, value_date, due, days_overdue,
+                 rate, basis, late_margin, interest, interest_paid, fee, fee_paid, owed]
+      properties:
+        id: {type: string, description: Its payment's.}
+        ref: *text-or-null
+        member: {type: string, description: The other side.}
+        "on": {$ref: "#/components/schemas/Date", description: The day of these figures.}
+        status: *loan-status
+        principal: {$ref: "#/components/schemas/Amount"}
+        repaid: {$ref: "#/components/schemas/Amount"}
+        outstanding: {$ref: "#/components/schemas/Amount"}
+        value_date: {$ref: "#/components/schemas/Date", description: The first day of interest.}
+        due: *text-or-null
+        days_overdue: *count
+        rate: *text-or-null
+        basis: *text-or-null
+        late_margin: *text-or-null
+        interest: {$ref: "#/components/schemas/Amount", description: "All that accrued before `on`, paid or not."}
+        interest_paid: {$ref: "#/components/schemas/Amount"}
+        fee: {$ref: "#/components/schemas/Amount"}
+        fee_paid: {$ref: "#/components/schemas/Amount"}
+        owed: {$ref: "#/components/schemas/Amount", description: The wire that would settle it on that day.}
     PaymentStatus:
       description: Only one that is `awaiting` can be accepted. One that is `returning` goes back unasked.
       enum: [awaiting, returning, accepted, returned]
@@ -2287,6 +2570,7 @@ components:
         - no_change # 409
         - not_awaiting_approval # 409
         - not_deployed # 409
+        - old_format # 409
         - out_of_turn # 409
         - over_line # 409
         - rejected # 409

@@ -12,6 +12,7 @@ import { otherMembers } from "./group.js";
 import { historyScreen } from "./history.js";
 import { invitationScreen, joiningScreen } from "./joining.js";
 import { linesScreen } from "./lines.js";
+import { loansScreen } from "./loans.js";
 import { overviewScreen } from "./overview.js";
 import { paymentsScreen } from "./payments.js";
 import { restoreHooks } from "./restore.js";
@@ -33,6 +34,7 @@ const screens = [
   { id: "overview", title: "Overview", role: "view", draw: overviewScreen },
   { id: "lines", title: "Lines", role: "view", draw: linesScreen },
   { id: "payments", title: "Payments", role: "view", draw: paymentsScreen, due: paymentsDue },
+  { id: "loans", title: "Loans", role: "view", draw: loansScreen },
   { id: "approvals", title: "Approvals", role: "view", draw: approvalsScreen, due: approvalsDue },
   { id: "upload", title: "Upload", role: "enter", draw: uploadScreen },
   { id: "history", title: "History", role: "view", draw: historyScreen },

@@ -12,10 +12,15 @@ const phrases = {
   resume: ["Resume the line of", "Line resumed by"],
   cut: ["Cut the line of", "Line cut by"],
   "write-off": ["Write off debt of", "Debt written off by"],
+  terms: ["Set terms for", "Terms set by"],
+  extend: ["Extend a loan of", "Loan extended by"],
+  reverse: ["Reverse payback to", "Payback reversed by"],
+  cancel: ["Cancel acceptance for", "Acceptance cancelled by"],
+  "write-back": ["Write back debt of", "Debt written back by"],
 };
 
 export function hasAmount({ operation }) {
-  return !["stop", "resume"].includes(operation);
+  return !["stop", "resume", "terms", "extend"].includes(operation);
 }
 
 export function answersPayment({ operation }) {
@@ -29,8 +34,7 @@ export function describe(request) {
   return `${request.received ? received : own} ${request.counterparty}`;
 }
 
-// What another contract than the pool adds to a request.
-function particulars({ details }) {
+export function particulars({ details }) {
   const each = ([name, value]) => `${capitalise(name)}: ${value}`;
   return details && h("div", { class: "detail" }, Object.entries(details).map(each).join(", "));
 }
@@ -81,6 +85,13 @@ export function tile(id, label, amount, remark) {
     h("dd", {}, amount ? money(amount) : "…"),
     h("dd", { class: "hint" }, remark),
   );
+}
+
+// Those of the named amounts that `holder` has.
+export function figures(holder, names) {
+  const figure = (name) =>
+    holder[name] && [h("dt", {}, capitalise(name)), h("dd", {}, money(holder[name]))];
+  return h("dl", { class: "figures" }, names.map(figure));
 }
 
 // What identifies a request's content to the API.

@@ -3,6 +3,24 @@
 // clicked in a list that may have shifted.
 import { button, h, problemBox } from "./dom.js";
 
+function open(title, ...content) {
+  const dialog = h(
+    "dialog",
+    { class: "card stack", "aria-labelledby": "question", onclose: () => dialog.remove() },
+    h("h2", { id: "question" }, title),
+    content,
+  );
+  document.querySelector("dialog")?.remove();
+  document.body.append(dialog);
+  dialog.showModal();
+  return dialog;
+}
+
+export function tell(title, ...content) {
+  const close = button("Close", () => dialog.close(), { autofocus: true });
+  const dialog = open(title, content, h("div", { class: "buttons" }, close));
+}
+
 // `act` runs when the clerk agrees. If it throws at once, the dialog stays and shows why.
 export function ask(title, label, act, ...content) {
   const problem = problemBox();
@@ -11,10 +29,8 @@ export function ask(title, label, act, ...content) {
       act();
       dialog.close();
     });
-  const dialog = h(
-    "dialog",
-    { class: "card stack", "aria-labelledby": "question", onclose: () => dialog.remove() },
-    h("h2", { id: "question" }, title),
+  const dialog = open(
+    title,
     content,
     problem.element,
     h(
@@ -24,6 +40,4 @@ export function ask(title, label, act, ...content) {
       button("Cancel", () => dialog.close(), { autofocus: true }),
     ),
   );
-  document.body.append(dialog);
-  dialog.showModal();
 }

@@ -65,6 +65,18 @@ export function input(name, attributes = {}) {
   return h("input", { name, autocomplete: "off", spellcheck: "false", ...attributes });
 }
 
+export function dayField(label, name, value) {
+  return field(label, input(name, { type: "date", value }));
+}
+
+// Those of the fields' values that are not empty. A day that is half typed would read as empty.
+export function valuesIn(fields) {
+  const controls = [...fields.querySelectorAll("[name]")];
+  if (controls.some(({ validity }) => validity.badInput)) throw new Error("Give the whole day.");
+  const pairs = controls.map(({ name, value }) => [name, value.trim()]);
+  return Object.fromEntries(pairs.filter(([, value]) => value));
+}
+
 // `choices` are pairs of a value and its label.
 export function select(name, choices, attributes = {}) {
   const options = choices.map(([value, label]) => h("option", { value }, label));

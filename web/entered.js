@@ -1,7 +1,7 @@
 // What a clerk entered on this page, each followed to its final answer. A list outlasts changes
 // of screen, and rests while its clerk is signed out.
 import { isSignedInAs, pause, withQuery } from "./api.js";
-import { column, describe, hasAmount, status } from "./columns.js";
+import { column, describe, hasAmount, particulars, status } from "./columns.js";
 import { deliver, readAgain } from "./delivery.js";
 import { ask } from "./dialog.js";
 import { button, h, show } from "./dom.js";
@@ -38,13 +38,14 @@ function explainConflict(holder) {
 }
 
 function draw(line, request, remark, action) {
-  const amount = parseAmount(request.amount);
+  const amount = parseAmount(request.details?.wired ?? request.amount);
+  const ref = column.ref.cell({ ref: request.ref });
   const needsALook = hasFailed(request) || request.repeat;
   line.classList.toggle("failed", hasFailed(request));
   line.dataset.key = `${request.operation} ${request.ref}`;
   show(
     line,
-    h("div", {}, h("strong", {}, describe(request)), " ", column.ref.cell({ ref: request.ref })),
+    h("div", {}, h("strong", {}, describe(request)), " ", ref, particulars(request)),
     h("div", { class: "number" }, hasAmount(request) && (amount ? money(amount) : request.amount)),
     h(
       "div",
@@ -67,7 +68,8 @@ async function follow(line, list, request) {
     }
     shown = text;
     // A colleague may try a failure again.
-    const mayChange = isOpen(request) || awaitsBank(request) || canBeRetried(request);
+    const waits = isOpen(request) || awaitsBank(request) || request.reversal?.status === "pending";
+    const mayChange = waits || canBeRetried(request);
     if (!line.parentNode || !mayChange) return;
     await pauseFor(request, list);
     if (document.hidden || !isSignedInAs(list.clerk)) continue;
@@ -102,10 +104,14 @@ function differentButton(line, list, typed, error) {
   return button("It is different", confirm, { class: "link" });
 }
 
-// `typed` is an order with its amount as the clerk wrote it.
+// What was typed is an order with its amount and due date as the clerk wrote them.
+function orderOf({ due, amount, ...rest }) {
+  return { ...rest, amount: requireAmount(amount), ...(due && { details: { due } }) };
+}
+
 async function enter(line, list, typed, isFromForm) {
   try {
-    const order = { ...typed, amount: requireAmount(typed.amount) };
+    const order = orderOf(typed);
     const drawUnsaved = (why = "") =>
       draw(line, { ...order, status: "not_saved_yet" }, `Keep this page open. ${why}`);
     drawUnsaved();
@@ -120,7 +126,7 @@ async function enter(line, list, typed, isFromForm) {
       { ...typed, ref: holder?.ref ?? typed.ref, status: "not_entered" },
       isConflict ? explainConflict(holder) : sentence(error.message) + doubt,
       holder && canBeRetried(holder)
-        ? retryButton({ ...holder, ...typed, ref: holder.ref, amount: parseAmount(typed.amount) })
+        ? retryButton({ ...holder, details: null, ...orderOf(typed), ref: holder.ref })
         : [
             error.code === "lookalike" && differentButton(line, list, typed, error),
             isFromForm && editButton("Correct", line, list, typed),

@@ -1,5 +1,5 @@
 // The form for one request.
-import { card, field, form, h, input, show, submitButton } from "./dom.js";
+import { card, dayField, field, form, h, input, show, submitButton } from "./dom.js";
 import { enteredBy } from "./entered.js";
 import { memberField } from "./filters.js";
 import { capitalise, money, parseAmount } from "./format.js";
@@ -21,11 +21,14 @@ export function entryCard(session, notice, onAnswer) {
   const entered = enteredBy(session.name);
   entered.onAnswer = onAnswer;
   const counterparty = memberField("To", "counterparty", session.party);
+  const due = dayField("Due, if it has a date", "due");
   const submit = submitButton("Draw");
 
   const adjust = () => {
     const { operation, amount, counterparty: to } = entry.elements;
     counterparty.hidden = to.disabled = ["draw", "repay"].includes(operation.value);
+    const borrows = operation.value === "draw-and-pay" || (operation.value === "pay" && !isBank);
+    due.hidden = entry.elements.due.disabled = !borrows;
     const parsed = parseAmount(amount.value);
     show(submit, capitalise(operation.value), parsed && ` ${money(parsed)}`);
     entered.draft = Object.fromEntries(new FormData(entry));
@@ -42,7 +45,7 @@ export function entryCard(session, notice, onAnswer) {
     if (!values.ref && !values.amount) return elements.ref.focus();
     if (!values.amount && document.activeElement === elements.ref) return elements.amount.focus();
     entered.add(values, { isFromForm: true });
-    load({ ref: "", amount: "" });
+    load({ ref: "", amount: "", due: "" });
     elements.ref.focus();
   };
   entered.onCorrect = (typed) => {
@@ -60,6 +63,7 @@ export function entryCard(session, notice, onAnswer) {
       { class: "fields" },
       field("Reference", input("ref", { "data-first": true })),
       field("Amount", input("amount", { inputmode: "decimal", placeholder: "0.00" })),
+      due,
     ),
     submit,
   );

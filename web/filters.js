@@ -1,7 +1,7 @@
 // A screen's filters. They are kept in the address, so that they outlast a reload.
 import { get, withQuery } from "./api.js";
 import { field, h, input, select, show } from "./dom.js";
-import { capitalise } from "./format.js";
+import { capitalise, sentence } from "./format.js";
 
 const MOST_SUGGESTED = 50;
 let memberLists = 0;
@@ -34,6 +34,31 @@ export function filterForm(onChange, ...fields) {
     if (element.elements[name]) element.elements[name].value = value;
   }
   return { element, values };
+}
+
+// A name that is half typed is no trouble with the wallet.
+export function getUnlessMistyped(path, query, empty) {
+  return get(path, query).catch((error) => {
+    if (error.passes) throw error;
+    return { ...empty, error: sentence(error.message) };
+  });
+}
+
+// Gives a function that reads a report for `query()`. One of a closed time never changes, and may
+// take a large bank seconds, so it is read once.
+export function reportReader(path) {
+  let closed = {};
+  return async (query) => {
+    let target;
+    try {
+      target = withQuery(path, query());
+    } catch ({ message }) {
+      return { error: message };
+    }
+    const report = closed.target === target ? closed.report : await getUnlessMistyped(target);
+    if (report.complete) closed = { target, report };
+    return report;
+  };
 }
 
 export function anyOf(name, values) {

@@ -65,6 +65,10 @@ export function capitalise(word) {
   return word.charAt(0).toUpperCase() + word.slice(1).replace(/[_-]/g, " ");
 }
 
+export function ifPast(time) {
+  return new Date(time) <= new Date() ? time : undefined;
+}
+
 // The API's period for two days of the clerk's own calendar, both included. Either may be empty.
 export function periodOf(firstDay, lastDay) {
   const isFarOff = (day) => day && !(parseInt(day, 10) > 1970 && parseInt(day, 10) < 3000);

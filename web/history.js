@@ -4,6 +4,7 @@ import { column, moneyColumn } from "./columns.js";
 import { button, field, h, hint, input, live, problemBox, show, table } from "./dom.js";
 import { anyOf, filterForm, memberField } from "./filters.js";
 import { periodOf, sentence } from "./format.js";
+import { undoButton } from "./loan_dialogs.js";
 import { withPairsJoined } from "./pairs.js";
 import { statusColumn, withRetriesMarked } from "./retry.js";
 import { awaitsBank } from "./standing.js";
@@ -14,13 +15,16 @@ const openLists = { awaiting_approval: "/v1/approvals", pending: "/v1/requests/p
 const operations = [
   ...["draw", "repay", "grant", "release", "pay", "accept", "return", "return-release"],
   ...["stop", "resume", "cut", "write-off"],
+  ...["terms", "extend", "reverse", "cancel", "write-back", "refund"],
 ];
+const writeBack = (entry) =>
+  entry.operation === "write-off" && entry.status === "committed" && undoButton("write-back", entry);
 const columns = [
   column.time,
   column.operation,
   column.ref,
   column.amount,
-  statusColumn,
+  { ...statusColumn, cell: (entry) => [statusColumn.cell(entry), writeBack(entry)] },
   column.clerk,
   moneyColumn("Drawn after", (entry) => entry.balances?.drawn),
 ];

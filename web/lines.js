@@ -1,14 +1,27 @@
 // A party's lines: those that a bank lends, and those that the party has at banks.
-import { download, get, keepFresh, withQuery } from "./api.js";
-import { describe, hasAmount, moneyColumn, tile } from "./columns.js";
+import { download, keepFresh, withQuery } from "./api.js";
+import { describe, figures, hasAmount, moneyColumn, tile } from "./columns.js";
 import { ask } from "./dialog.js";
-import { button, card, field, h, hint, input, live, problemBox, select, table } from "./dom.js";
+import {
+  button,
+  card,
+  dayField,
+  field,
+  h,
+  hint,
+  input,
+  live,
+  problemBox,
+  select,
+  table,
+  valuesIn,
+} from "./dom.js";
 import { enteredBy } from "./entered.js";
-import { filterForm } from "./filters.js";
-import { capitalise, cents, count, money, requireAmount } from "./format.js";
+import { filterForm, reportReader } from "./filters.js";
+import { capitalise, count, ifPast, money, periodOf, requireAmount } from "./format.js";
+import { askForTerms } from "./loan_dialogs.js";
 
 const pageSize = 50;
-const refreshMs = 10000; // A large bank's lines are a long answer.
 const lentAmounts = [
   "limit",
   "paid_out",
@@ -20,6 +33,7 @@ const lentAmounts = [
 ];
 const borrowedAmounts = lentAmounts.slice(0, 5);
 const actions = {
+  terms: { label: "Terms" },
   stop: { label: "Stop", effect: "The payments that await, and all later ones, are returned." },
   resume: { label: "Resume", effect: "Later payments are taken again." },
   cut: {
@@ -37,32 +51,41 @@ const actions = {
 };
 
 function askFor(operation, line, enter) {
+  if (operation === "terms") return askForTerms(line);
   const order = { operation, counterparty: line.member };
   const ref = input("ref");
   const amount = input("amount", { inputmode: "decimal", placeholder: "0.00" });
+  const due = operation === "draw-and-pay" && dayField("Due, if it has a date", "due");
   const send = () => {
     if (!ref.value.trim()) throw new Error("Give it a reference of your own.");
     enter({
       ...order,
+      ...(due && valuesIn(due)),
       ref: ref.value,
       amount: hasAmount(order) ? requireAmount(amount.value) : "0",
     });
   };
-  const figure = (name) =>
-    line[name] && [h("dt", {}, capitalise(name)), h("dd", {}, money(line[name]))];
   ask(
     describe(order),
     actions[operation].label,
     send,
-    h(
-      "dl",
-      { class: "figures" },
-      ["limit", "paid_out", "awaiting", "available", "exposure"].map(figure),
-    ),
+    figures(line, ["limit", "paid_out", "awaiting", "available", "exposure"]),
     hint(actions[operation].effect),
     field("Reference", ref),
     hasAmount(order) && field("Amount", amount),
+    due,
   );
+}
+
+function describeTerms({ rate, basis, late_margin: margin, fee, tenor, expiry }) {
+  const parts = [
+    `${rate}% ${basis.toUpperCase()}`,
+    margin !== "0" && `${margin}% more if late`,
+    fee !== "0" && `fee ${fee}%`,
+    tenor !== undefined && `up to ${count(tenor, "day")}`,
+    expiry && `until ${expiry}`,
+  ];
+  return h("div", { class: "detail" }, parts.filter((part) => part).join(", "));
 }
 
 function memberColumn(title, direction) {
@@ -70,13 +93,15 @@ function memberColumn(title, direction) {
   const cell = (line) => [
     h("a", { href: payments(line), title: "Its payments" }, line.member),
     line.stopped && [" ", h("span", { class: "badge" }, "Stopped")],
+    line.expired && [" ", h("span", { class: "badge" }, "Expired")],
+    line.terms && describeTerms(line.terms),
   ];
   return { title, class: "words", cell };
 }
 
-// Only a line between two banks can have a set-off.
 function amountColumns(names, lines) {
-  const shown = lines.some((line) => line.set_off !== "0.00") ? [...names, "set_off"] : names;
+  const isUsed = (name) => lines.some((line) => (line[name] ?? "0.00") !== "0.00");
+  const shown = [...names, ...["set_off", "reversing"].filter(isUsed)];
   return shown.map((name) => moneyColumn(capitalise(name), (line) => line[name]));
 }
 
@@ -91,25 +116,14 @@ function drawTotals(totals) {
   );
 }
 
-function choose(lines, { search = "", only = "", order = "" }) {
-  const isWanted = (line) =>
-    line.member.toLowerCase().includes(search.trim().toLowerCase()) &&
-    (!only || ![false, "0.00"].includes(line[only]));
-  const byName = (one, other) => one.member.localeCompare(other.member);
-  const byAmount = (one, other) => Number(cents(other[order]) - cents(one[order]));
-  return lines.filter(isWanted).sort(order ? byAmount : byName);
-}
-
-function lentCard(actionColumn, saveButton) {
-  let lines = [];
-  let wanted = pageSize;
-  const draw = (most = wanted) => {
-    wanted = most;
-    const chosen = choose(lines, filters.values());
-    list.update({ shown: chosen.slice(0, wanted), all: chosen.length });
+function lentCard(actionColumn, saveButton, onChange) {
+  let limit = pageSize;
+  const showUpTo = (most) => {
+    limit = most;
+    onChange();
   };
   const filters = filterForm(
-    () => draw(pageSize),
+    () => showUpTo(pageSize),
     field("Borrower", input("search", { type: "search", "data-first": true })),
     field(
       "Show",
@@ -119,6 +133,7 @@ function lentCard(actionColumn, saveButton) {
         ["stopped", "Stopped"],
         ["cut", "Cut"],
         ["written_off", "Written off"],
+        ["reversing", "With a reversal pending"],
       ]),
     ),
     field(
@@ -129,29 +144,34 @@ function lentCard(actionColumn, saveButton) {
         ["limit", "Largest limit"],
       ]),
     ),
+    dayField("At the end of", "day"),
     saveButton,
   );
-  const operationsOn = (line) => [line.stopped ? "resume" : "stop", "cut", "write-off"];
+  const operationsOn = (line) => [line.stopped ? "resume" : "stop", "cut", "write-off", "terms"];
   const columns = (shown) => [
     memberColumn("Borrower", "received"),
     ...amountColumns(lentAmounts, shown),
     ...actionColumn(operationsOn),
   ];
   const list = live(
-    ({ shown, all }) => [
-      table(columns(shown), shown, lines.length ? "No line matches." : "A grant opens a line."),
-      all > shown.length && [
-        hint(`These are the first ${count(shown.length)} of ${count(all, "line")}.`),
-        button("Show more", () => draw(wanted * 2)),
+    ({ lines = [], all, whenEmpty }) => [
+      table(columns(lines), lines, whenEmpty),
+      all > lines.length && [
+        hint(`These are the first ${count(lines.length)} of ${count(all, "line")}.`),
+        button("Show more", () => showUpTo(limit * 2)),
       ],
     ],
     { id: "lines" },
   );
-  const update = (newer) => {
-    lines = newer;
-    draw();
+  const query = () => {
+    const { day, ...rest } = filters.values();
+    return { ...rest, until: ifPast(periodOf("", day).until), limit };
   };
-  return { element: card("Lent", filters.element, list.element), update };
+  const update = ({ lines, count: all, totals, error }) => {
+    const whenEmpty = error ?? (totals.limit === "0.00" ? "A grant opens a line." : "No line matches.");
+    list.update({ lines, all, whenEmpty });
+  };
+  return { element: card("Lent", filters.element, list.element), update, query };
 }
 
 export function linesScreen(session, signal) {
@@ -184,15 +204,20 @@ export function linesScreen(session, signal) {
     { id: "borrowed" },
   );
   const totals = live(drawTotals);
-  const save = () => problem.attempt(() => download("/v1/lines?format=csv"));
-  const lent = lentCard(actionColumn, button("Download CSV", save));
-  const refresh = async () => {
-    const book = await get("/v1/lines");
+  const save = () =>
+    problem.attempt(() =>
+      download(withQuery("/v1/lines", { until: lent.query().until, format: "csv" })),
+    );
+  const lent = lentCard(actionColumn, button("Download CSV", save), () => refresh());
+  const readLines = reportReader("/v1/lines");
+  const refresh = keepFresh(signal, async () => {
+    const book = await readLines(lent.query);
+    lent.update(book);
+    if (book.error) return;
     totals.update(book.totals);
-    lent.update(book.lines);
     borrowed.update(book.borrowed);
-  };
-  entered.onAnswer = keepFresh(signal, refresh, isBank ? refreshMs : undefined);
+  });
+  entered.onAnswer = refresh;
   return [
     isBank && totals.element,
     h("section", { class: "card answers" }, entered.element),

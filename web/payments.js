@@ -1,11 +1,12 @@
 // Payments to banks: where each stands, and the bank's decision on those that await it.
 import { acceptedCard } from "./accepted.js";
-import { download, get, keepFresh, sendDecision, withQuery } from "./api.js";
+import { download, keepFresh, sendDecision, withQuery } from "./api.js";
 import { column } from "./columns.js";
 import { ask } from "./dialog.js";
 import {
   button,
   card,
+  dayField,
   field,
   h,
   hint,
@@ -15,16 +16,24 @@ import {
   select,
   show,
   table,
+  valuesIn,
 } from "./dom.js";
-import { anyOf, filterForm, memberField } from "./filters.js";
-import { capitalise, count, money, sentence, totalOf, when } from "./format.js";
+import { anyOf, filterForm, getUnlessMistyped, memberField } from "./filters.js";
+import { capitalise, count, money, totalOf, when } from "./format.js";
+import { undoButton } from "./loan_dialogs.js";
 import { outcomesCard } from "./outcomes.js";
 import { pagedList } from "./pages.js";
 import { selection } from "./selection.js";
 
 const pageSize = 50;
 const maxShown = 1000;
-const reasons = { over_line: "Over the line", stopped: "The line was stopped" };
+const reasons = {
+  over_line: "Over the line",
+  stopped: "The line was stopped",
+  over_tenor: "Beyond the line's tenor",
+  expired: "The line had expired",
+  cancelled: "Its acceptance was cancelled",
+};
 const effects = {
   accept: "The bank then owes the money. Wire it only once it shows under Accepted by you.",
   return: "The borrower gets its cash back, and no money is wired.",
@@ -46,7 +55,8 @@ function standing(payment) {
     answer &&
     `${answer.operation === "accept" ? "Acceptance" : "Return"} ${answer.status.replace("_", " ")}`;
   const by = answer?.entered_by ?? clerk;
-  const remarks = [reasons[reason], underWay, by && `by ${by}`, decided && when(decided)];
+  const due = payment.due && `Due ${payment.due}`;
+  const remarks = [due, reasons[reason], underWay, by && `by ${by}`, decided && when(decided)];
   return [
     h("span", { class: `badge ${status}` }, capitalise(status)),
     h("span", { class: "detail" }, remarks.filter((remark) => remark).join(" · ")),
@@ -66,28 +76,27 @@ function columnsOf(isReceived) {
 }
 
 function summarise(payments) {
-  const [{ ref, id, from, amount }] = payments;
-  if (payments.length === 1) return `${ref ?? id} from ${from} for ${money(amount)}`;
+  const [{ ref, id, from, amount, due }] = payments;
+  if (payments.length === 1) {
+    return `${ref ?? id} from ${from} for ${money(amount)}${due ? `, due ${due}` : ""}`;
+  }
   const borrowers = new Set(payments.map((payment) => payment.from)).size;
   const payers = borrowers === 1 ? from : count(borrowers, "borrower");
   return `${count(payments.length, "payment")} from ${payers} for ${totalOf(payments)}`;
 }
 
-// A name that is half typed is no trouble with the wallet.
-function getUnlessMistyped(path, query, empty) {
-  return get(path, query).catch((error) => {
-    if (error.passes) throw error;
-    return { ...empty, error: sentence(error.message) };
-  });
-}
-
-function paybacksList(signal, filters) {
+function paybacksList({ party }, signal, filters) {
+  const reversalOf = ({ from, to, ref, amount, reversal }) =>
+    reversal
+      ? h("span", { class: "badge" }, reversal === "done" ? "Reversed" : "Reversal pending")
+      : from === party.name && undoButton("reverse", { ref, amount, counterparty: to });
   const columns = [
     column.time,
     { title: "From", class: "words", cell: (payback) => payback.from },
     { title: "To", class: "words", cell: (payback) => payback.to },
     { title: "Reference", class: "words", cell: (payback) => payback.ref },
     column.amount,
+    { title: "Reversal", class: "actions", cell: reversalOf },
   ];
   const read = (before) => {
     const { direction, member, search } = filters.values();
@@ -106,12 +115,13 @@ export function paymentsScreen(session, signal) {
   const outcomes = outcomesCard("Decided by you");
   let wanted = pageSize;
 
-  const send = async (decision, payments) => {
+  const send = async (decision, payments, dates) => {
     show(done);
     await problem.attempt(async () => {
       const decided = await outcomes.watch(async (position) => {
         // An earlier decision that an approver rejected must not stand in for this one.
-        const body = { ids: payments.map(({ id }) => id), try_again: true, after_receipt: position };
+        const ids = payments.map(({ id }) => id);
+        const body = { ids, ...dates, try_again: true, after_receipt: position };
         const { requests } = await sendDecision(`/v1/payments/${decision}`, body).catch((error) => {
           if (payments.length === 1 || error.passes !== false) throw error;
           throw new Error(`None of the ${payments.length} was ${decision}ed: ${error.message}`);
@@ -135,7 +145,9 @@ export function paymentsScreen(session, signal) {
       const question = `${verb} ${summarise(payments)}?`;
       const onclick = () => {
         const warning = decision === "accept" && payments.some(isFromBank) && hint(betweenBanks);
-        ask(question, verb, () => send(decision, payments), hint(effects[decision]), warning);
+        const day = decision === "accept" && dayField("Day of the wire, if not today", "value_date");
+        const act = () => send(decision, payments, day && valuesIn(day));
+        ask(question, verb, act, hint(effects[decision]), warning, day);
       };
       return button(`${verb} ${which}`.trim(), onclick, { "aria-label": `${verb} ${name}` });
     });
@@ -193,7 +205,7 @@ export function paymentsScreen(session, signal) {
       ),
     button("Download CSV", save),
   );
-  const paybacks = paybacksList(signal, filters);
+  const paybacks = paybacksList(session, signal, filters);
   const refresh = keepFresh(signal, async () => {
     const query = filters.values();
     const none = { payments: [] };
@@ -216,7 +228,7 @@ export function paymentsScreen(session, signal) {
     outcomes.element,
     card(
       "Paid back",
-      hint("What a line has paid out is its accepted payments less these."),
+      hint("What a line has paid out is its accepted payments less these, unless reversed."),
       paybacks.element,
     ),
   ];

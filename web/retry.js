@@ -2,7 +2,7 @@
 import { currentSession } from "./api.js";
 import { answersPayment, contentOf, describe, hasAmount, refOf, status } from "./columns.js";
 import { ask } from "./dialog.js";
-import { button, field, h, hint, input } from "./dom.js";
+import { button, dayField, field, h, hint, input, valuesIn } from "./dom.js";
 import { memberField } from "./filters.js";
 import { money, requireAmount } from "./format.js";
 import { canBeRetried } from "./standing.js";
@@ -20,11 +20,13 @@ function openDialog(request) {
   const to = memberField("To", "counterparty", currentSession().party);
   const counterparty = to.querySelector("input");
   counterparty.value = request.counterparty;
+  const due = request.details?.due && dayField("Due", "due", request.details.due);
   // It names the failure that the clerk saw, so sending it twice asks afresh only once.
   const send = () =>
     retryHooks.enter({
       ...contentOf(request),
       ...(isPayment && { counterparty: counterparty.value }),
+      ...(due && { details: { ...request.details, due: valuesIn(due).due } }),
       amount: requireAmount(amount.value),
       try_again: true,
       after_receipt: request.receipt?.position,
@@ -36,6 +38,7 @@ function openDialog(request) {
     send,
     isPayment && to,
     hasAmount(request) && field("Amount", amount),
+    due,
     hint(
       request.pair?.drawn
         ? "Nothing more is drawn. The payment is sent afresh under the same reference."

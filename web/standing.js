@@ -64,6 +64,9 @@ export function standingOf(request) {
     const label = `Being ${request.declined_by === request.entered_by ? "withdrawn" : "rejected"}`;
     return { kind: status, label, detail: `By ${request.declined_by}. It awaits the ledger.` };
   }
+  if (request.reversal?.status === "pending") {
+    return { kind: "pending", label: "Reversal pending", detail: request.reversal.message };
+  }
   const paid = paymentStatusOf(request);
   const detail = detailOf(request);
   const label =

@@ -3,6 +3,7 @@ import { download, get, withQuery } from "./api.js";
 import { column, moneyColumn } from "./columns.js";
 import {
   button,
+  card,
   field,
   form,
   h,
@@ -12,7 +13,9 @@ import {
   show,
   submitButton,
   table,
+  valuesIn,
 } from "./dom.js";
+import { memberField } from "./filters.js";
 import { periodOf } from "./format.js";
 
 const maxShown = 100;
@@ -82,6 +85,27 @@ function drawStatement({ opening, entries, closing, isWhole, complete }) {
   ];
 }
 
+// The files about loans, for the same period.
+function loanFiles({ party }, period) {
+  const problem = problemBox();
+  const member = memberField("Line with", "member", party);
+  const save = (label, path, rest) =>
+    button(label, () =>
+      problem.attempt(() => download(withQuery(path, { ...period(), ...valuesIn(member), ...rest }))),
+    );
+  return card(
+    "Loans in this period",
+    h(
+      "div",
+      { class: "fields", id: "loan-files" },
+      member,
+      save("Line statement", "/v1/lines/statement", { format: "csv" }),
+      save("Journal for an ERP", "/v1/journal"),
+    ),
+    problem.element,
+  );
+}
+
 export function statementsScreen(session) {
   const result = h("div", { id: "statement" });
   const [first, last] = ["first", "last"].map((name) => input(name, { type: "date" }));
@@ -108,7 +132,7 @@ export function statementsScreen(session) {
     button(label, () => choose(months, back), { class: "link" });
   const display = async () => show(result, drawStatement(await readExcerpt(period())));
   choose(3, 0);
-  return h(
+  const statement = h(
     "section",
     { class: "card" },
     form(
@@ -134,4 +158,5 @@ export function statementsScreen(session) {
     problem.element,
     result,
   );
+  return [statement, loanFiles(session, period)];
 }

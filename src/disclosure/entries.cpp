@@ -1,6 +1,6 @@
 #include "disclosure/entries.h"
 
-#include "contracts/pool/rules/place.h"
+#include "contracts/pool/rules/details_json.h"
 #include "contracts/pool/wallet/state_of.h"
 
 namespace pledger::disclosure {
@@ -35,6 +35,7 @@ Json decision_json(const pool::Decision& decision, const notes::Registry& regist
               {"amount", to_string(request.amount)},
               {"outcome", to_string(decision.outcome)}};
   if (request.to) fields["to"] = registry.members().at(*request.to).name;
+  add_details(fields, request.details);
   return fields;
 }
 
@@ -42,9 +43,24 @@ pool::Decision decision_in(Reader& in, const notes::Registry& registry) {
   pool::LedgerRequest request{.operation = in.parsed("operation", pool::parse_operation),
                               .ref = in.text("ref"),
                               .amount = in.parsed("amount", notes::parse_amount),
-                              .round = static_cast<uint16_t>(in.integer("round", UINT16_MAX))};
+                              .round = static_cast<uint16_t>(in.integer("round", UINT16_MAX)),
+                              .details = details_of_entry(in)};
   if (in.has("to")) request.to = member_in(in, "to", registry);
   return {std::move(request), in.parsed("outcome", parse_outcome)};
+}
+
+void add_details(Json& entry, ByteView details) {
+  if (!details.empty()) entry["details"] = details_json(pool::unpack_details(details).value());
+}
+
+Bytes details_of_entry(Reader& in) {
+  Reader stated(in.object("details"), "bad_document");
+  const Bytes details = pack(pool::details_in(stated));
+  const Result<> is_sound = stated.check().and_then([&]() -> Result<> {
+    if (pool::unpack_details(details)) return {};
+    return fail("bad_document", "one is out of range");
+  });
+  return in.value_of("details", is_sound.map([&] { return Bytes(details); }));
 }
 
 void add_payment_id(Json& entry, ledger::Position position, std::optional<uint8_t> index) {

@@ -14,6 +14,9 @@ std::optional<pool::Effects> read_effects(const wallet::SealView& seal,
 document::Json decision_json(const pool::Decision& decision, const notes::Registry& registry);
 
 pool::Decision decision_in(document::Reader& in, const notes::Registry& registry);
+// An entry has `details` only if its request has any.
+void add_details(document::Json& entry, ByteView details);
+Bytes details_of_entry(document::Reader& in);
 // A payment to a bank has its id as `payment`, which its acceptance has as `ref`.
 void add_payment_id(document::Json& entry, ledger::Position position, std::optional<uint8_t> index);
 // The index in an entry's `payment`, if it has one.

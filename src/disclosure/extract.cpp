@@ -39,6 +39,7 @@ Json part_json(const Part& part) {
                                 {"operation", to_string(received.operation)},
                                 {"amount", to_string(received.amount)},
                                 {"ref", received.ref}});
+    add_details(view["received"].back(), received.details);
   }
   auto index = part.excerpt.indices.begin();
   for (const char* side : {"requests", "received"}) {
@@ -109,9 +110,9 @@ Result<Part> read_part(const Json& stated, Located found, notes::MemberId member
   const auto read_received = [&](const Json& item) {
     indices.push_back(index_in(item));
     return read_object(item, [&](Reader& in) {
-      return pool::Transfer{member_in(in, "from", registry),
-                            in.parsed("operation", pool::parse_operation),
-                            in.parsed("amount", notes::parse_amount), in.text("ref")};
+      return pool::Transfer{
+          member_in(in, "from", registry), in.parsed("operation", pool::parse_operation),
+          in.parsed("amount", notes::parse_amount), in.text("ref"), details_of_entry(in)};
     });
   };
   return read_object(stated, [&](Reader& in) {

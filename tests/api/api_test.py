@@ -35,8 +35,9 @@ class ApiTest(unittest.TestCase):
             part(admin)
         for operation_id in ("showLive", "showReady", "showMetrics", "backUp", "showBackups",
                              "listAuditTrail", "listPaybacks", "listUnconfirmed", "showLastKnown",
-                             "downloadBackup"):
+                             "downloadBackup", "showAgeing", "showJournal"):
             admin(operation_id)
+        admin("setLoanPolicy", admin("showLoanPolicy"))
         admin("confirmRecovery", {"last": admin("showRecovery")["last"]})
         # tests/consortium and wallet_group_test.py call the operations that have these tags.
         self.assertEqual(admin("showSession")["release"], pledger("--version").stdout.split()[1])
@@ -75,6 +76,8 @@ class ApiTest(unittest.TestCase):
             bank(answer, {"ids": [payment]}, wait=60)
         self.assertEqual(bank("showPayment", id=payment)["status"], "returned")
         self.assertEqual(bank("listLines")["totals"]["paid_out"], "5.00")
+        loan = bank("showLoan", id=bank("listLoans")["loans"][0]["id"])
+        bank("showLineStatement", member=loan["member"])
 
     def import_and_approve(self, admin: Client) -> None:
         early = admin("beginImport", b"ref,type,amount\nE,repay,9999\n")["id"]

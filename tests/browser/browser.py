@@ -74,7 +74,7 @@ class Browser:
             self.driver.execute_script("""
                 arguments[0].value = arguments[1];
                 arguments[0].dispatchEvent(new Event("input", { bubbles: true }))
-                """, self.find(f"main [name={name}]"), value)
+                """, self.find(f":is(main, dialog) [name={name}]"), value)
 
     def type(self, keys: str) -> None:
         """Types without looking, wherever the focus is."""

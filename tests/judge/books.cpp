@@ -95,6 +95,9 @@ void change_lines(Books& books, const Deed& deed, Amount taken) {
     case Operation::write_off:
       senders.written_off =
           std::min(at_least_zero(senders.paid_out), senders.written_off + deed.amount);
+      return;
+    default:
+      PLEDGER_CHECK(deed.operation < Operation::terms);
   }
 }
 

@@ -37,6 +37,7 @@ const std::map<std::string, unsigned, std::less<>>& error_statuses() {
       {"no_change", 409},
       {"not_awaiting_approval", 409},
       {"not_deployed", 409},
+      {"old_format", 409},
       {"out_of_turn", 409},
       {"over_line", 409},
       {"rejected", 409},

@@ -62,7 +62,8 @@ Result<RequestName> read_name(const Context& context, Input& input, bool may_be_
   return RequestName(*operation, *ref);
 }
 
-Result<wallet::Request> read_request(const Context& context, Input& input, bool may_be_pair) {
+Result<wallet::Request> read_request(const Context& context, Input& input, bool may_be_pair,
+                                     const Retry& retry) {
   const std::optional<std::string> stated = input.optional_text("amount");
   const auto amount = notes::parse_amount(stated.value_or("0"));
   const std::optional<std::string> counterparty = input.optional_text("counterparty");
@@ -79,10 +80,10 @@ Result<wallet::Request> read_request(const Context& context, Input& input, bool 
     request.to = *member;
   }
   const Plugin& owner = context.plugins.owner_of(request.operation, context.wallet.catalogue());
-  if (!stated && owner.needs_amount(request.operation)) {
+  if (!stated && owner.needs_amount(request.operation, details)) {
     return fail("bad_request", "`amount` is missing");
   }
-  PLEDGER_TRY(owner.complete(context, details, request));
+  PLEDGER_TRY(owner.complete(context, details, retry, request));
   PLEDGER_TRY(details.check());
   return request;
 }
@@ -181,7 +182,8 @@ void reply_with_answer(const Context& context, Call& call, const wallet::Answer&
   nlohmann::json view = view_for(context, call, answer.state);
   if (answer.is_conflict()) {
     return call.send_error(
-        {"conflict", "this reference was already used for another amount or counterparty"},
+        {"conflict",
+         "this reference was already used for another amount or counterparty, or other details"},
         {{"request", std::move(view)}});
   }
   view["repeat"] = answer.novelty == wallet::Novelty::repeat;

@@ -36,8 +36,8 @@ Result<> retrying(Context& context, const Call::Ptr& call) {
 Result<RequestName> read_name(const Context& context, Input& input, bool may_be_pair = false);
 // The same, with `amount`, `counterparty` and `details`. If it `may_be_pair`, the name of a pair
 // stands for its second half.
-Result<wallet::Request> read_request(const Context& context, Input& input,
-                                     bool may_be_pair = false);
+Result<wallet::Request> read_request(const Context& context, Input& input, bool may_be_pair = false,
+                                     const Retry& retry = {});
 
 // The request that answers for this name. Where two operations share their references, that is the
 // last round of the one named, and only if it has had none, whatever holds the reference.

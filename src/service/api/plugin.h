@@ -8,6 +8,8 @@
 
 namespace pledger::service {
 
+struct Retry;
+
 // Every function is optional. Used from the wallet's loop, but `show_details` and `add_to_view` may
 // run on any thread.
 class Plugin {
@@ -37,9 +39,11 @@ class Plugin {
   }
 
   // Whether a call must state the amount. If it need not and does not, `complete` gets zero.
-  virtual bool needs_amount(wallet::Operation /*operation*/) const { return true; }
+  virtual bool needs_amount(wallet::Operation /*operation*/, const Input& /*details*/) const {
+    return true;
+  }
   // A call has named a request of this contract. This reads the call's `details` into it.
-  virtual Result<> complete(const Context& /*context*/, Input& /*details*/,
+  virtual Result<> complete(const Context& /*context*/, Input& /*details*/, const Retry& /*retry*/,
                             wallet::Request& /*request*/) const {
     return {};
   }

@@ -25,7 +25,7 @@ Result<> enter(Context& context, const Call::Ptr& call) {
   Input body = body_of(*call);
   const Retry retry = read_retry(body);
   const bool is_different = body.flag("different");
-  const auto request = read_request(context, body);
+  const auto request = read_request(context, body, /*may_be_pair=*/false, retry);
   PLEDGER_TRY(request);
   if (!is_different) PLEDGER_TRY(check_unlike_others(context, *request));
   const auto earlier = retry.is_asked ? find_answer(context, name_of(*request)) : std::nullopt;

@@ -59,6 +59,7 @@ json Order::content() const {
 json Order::entry() const {
   json body = content();
   body["try_again"] = try_again;
+  if (!details.empty()) body["details"] = details;
   if (is_different) body["different"] = true;
   return body;
 }
@@ -88,6 +89,13 @@ void add_content(CLI::App& verb, Order& order) {
   verb.add_option("amount", order.amount, "Such as 1250.50")->required();
 }
 
+CLI::Option* add_detail(CLI::App& verb, Order& order, const std::string& name, const char* help) {
+  std::string option = "--" + name;
+  std::ranges::replace(option, '_', '-');
+  return verb.add_option_function<std::string>(
+      option, [&order, name](const std::string& value) { order.details[name] = value; }, help);
+}
+
 void add_try_again(CLI::App& verb, bool& try_again) {
   verb.add_flag("--try-again", try_again,
                 "Ask afresh for a request that was refused, rejected or undone");
@@ -102,14 +110,15 @@ void add_entry_flags(CLI::App& verb, Order& order) {
                 "It is new, though another's reference differs only in spacing or punctuation");
 }
 
-void add_entry(CLI::App& parent, const char* operation, const char* help, bool has_counterparty,
-               bool has_amount) {
+EntryVerb add_entry(CLI::App& parent, const char* operation, const char* help,
+                    bool has_counterparty, bool has_amount) {
   auto order = std::make_shared<Order>(Order{.operation = operation});
   CLI::App* verb = parent.add_subcommand(operation, help);
   has_amount ? add_content(*verb, *order) : add_ref(*verb, *order);
   if (has_counterparty) verb->add_option("--to", order->counterparty, "The member")->required();
   add_entry_flags(*verb, *order);
   on_call(*verb, [order](const Caller& caller) { return enter(caller, *order); });
+  return {*verb, *order};
 }
 
 }  // namespace pledger::cli

@@ -13,6 +13,7 @@ struct Order {
   std::string counterparty;
   bool try_again = false;
   bool is_different = false;
+  nlohmann::json details = nlohmann::json::object();
 
   nlohmann::json content() const;
   nlohmann::json entry() const;  // The body of the call that enters it.
@@ -20,6 +21,9 @@ struct Order {
 
 // Gives `verb` the arguments REF and AMOUNT.
 void add_content(CLI::App& verb, Order& order);
+
+// Gives `verb` an option for one of the details. Its name has a hyphen for each underscore.
+CLI::Option* add_detail(CLI::App& verb, Order& order, const std::string& name, const char* help);
 
 void add_try_again(CLI::App& verb, bool& try_again);
 // That, and the other flag of a verb that enters `order`.
@@ -36,8 +40,13 @@ Result<> report(const Caller& caller, const Result<nlohmann::json>& request);
 Result<> report_all(const Caller& caller, const nlohmann::json& reply,
                     const std::vector<nlohmann::json>& requests);
 
+// Both live as long as the verb's parent.
+struct EntryVerb {
+  CLI::App& verb;
+  Order& order;
+};
 // Adds the verb `operation` to `parent`. It enters a request, and waits for its answer.
-void add_entry(CLI::App& parent, const char* operation, const char* help, bool has_counterparty,
-               bool has_amount = true);
+EntryVerb add_entry(CLI::App& parent, const char* operation, const char* help,
+                    bool has_counterparty, bool has_amount = true);
 
 }  // namespace pledger::cli

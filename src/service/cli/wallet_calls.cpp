@@ -60,6 +60,7 @@ std::string describe(const json& request) {
   if (request.value("repeat", false)) line += " (entered before)";
   if (has("reason")) line += ". " + text_of(request["reason"], "message");
   if (has("wire") && !has("reason")) return line + ". " + text_of(request["wire"], "message");
+  if (has("reversal")) return line + ". " + text_of(request["reversal"], "message");
   if (has("undone")) return line + ". UNDONE: " + text_of(request["undone"], "message");
   if (has("payment") && request["operation"] == "pay") {
     const std::string status = text_of(request["payment"], "status");

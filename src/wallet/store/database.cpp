@@ -223,6 +223,23 @@ class Database final : public Storage {
     return keys;
   }
 
+  Result<std::vector<Row>> range(std::string_view table, const KeyRange& keys,
+                                 size_t most) override {
+    constexpr const char* kForward =
+        "SELECT key, value FROM rows WHERE name = ? AND key >= ? AND key < ? ORDER BY key";
+    constexpr const char* kBackward =
+        "SELECT key, value FROM rows WHERE name = ? AND key >= ? AND key < ? ORDER BY key DESC";
+    std::vector<Row> rows;
+    const auto take = [&](sql::Columns row) {
+      rows.push_back({to_bytes(row.bytes(0)), to_bytes(row.bytes(1))});
+      return rows.size() < most;
+    };
+    const auto lock = take_turn();
+    PLEDGER_TRY(noting_damage(connection_.query(keys.is_backward ? kBackward : kForward, take,
+                                                as_bytes(table), keys.first, keys.end)));
+    return rows;
+  }
+
   Result<std::vector<HistoryRow>> history(const HistoryQuery& query) override {
     auto left = in_turn([&] { return history_table::bounds_of(connection_, query); });
     PLEDGER_TRY(noting_damage(left));

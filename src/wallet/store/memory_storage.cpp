@@ -107,6 +107,20 @@ Result<std::vector<Bytes>> MemoryStorage::keys(std::string_view table, ByteView 
   return found;
 }
 
+Result<std::vector<Row>> MemoryStorage::range(std::string_view table, const KeyRange& keys,
+                                              size_t most) {
+  const std::scoped_lock lock(mutex_);
+  const auto& rows = contents_.tables[std::string(table)];
+  std::vector<Row> found;
+  auto first = rows.lower_bound(keys.first);
+  auto end = rows.lower_bound(std::max(keys.first, keys.end));
+  while (first != end && found.size() < most) {
+    const auto row = keys.is_backward ? --end : first++;
+    found.push_back({row->first, row->second});
+  }
+  return found;
+}
+
 Result<std::vector<HistoryRow>> MemoryStorage::history(const HistoryQuery& query) {
   const std::scoped_lock lock(mutex_);
   const auto& rows = contents_.history;

@@ -15,6 +15,8 @@ class MemoryStorage final : public Storage {
   Result<std::optional<Bytes>> get(std::string_view table, ByteView key) override;
   Result<std::vector<Row>> list(std::string_view table, ByteView prefix) override;
   Result<std::vector<Bytes>> keys(std::string_view table, ByteView first, size_t most) override;
+  Result<std::vector<Row>> range(std::string_view table, const KeyRange& keys,
+                                 size_t most) override;
   Result<std::vector<HistoryRow>> history(const HistoryQuery& query) override;
   Result<> back_up(const std::filesystem::path& file) override;
   std::optional<Error> damage() const override;

@@ -21,6 +21,19 @@ inline bool has_prefix(ByteView key, ByteView prefix) {
   return as_text(key).starts_with(as_text(prefix));
 }
 
+// The keys from `first` on and below `end`, in byte order, or else from the last one down.
+struct KeyRange {
+  Bytes first;
+  Bytes end;
+  bool is_backward = false;
+
+  // Leaves what comes after this key.
+  void pass(const Bytes& key) {
+    (is_backward ? end : first) = key;
+    if (!is_backward) first.push_back(0);
+  }
+};
+
 // One line of history. Sequence numbers rise, and times never fall as they do.
 struct HistoryRow {
   static constexpr uint64_t kErasing = std::numeric_limits<uint64_t>::max();
@@ -95,6 +108,9 @@ class Storage {
   virtual Result<std::vector<Row>> list(std::string_view table, ByteView prefix) = 0;
   // Up to `most` keys from `first` on, in byte order, for a table too large to list.
   virtual Result<std::vector<Bytes>> keys(std::string_view table, ByteView first, size_t most) = 0;
+  // The first `most` rows of a range.
+  virtual Result<std::vector<Row>> range(std::string_view table, const KeyRange& keys,
+                                         size_t most) = 0;
   virtual Result<std::vector<HistoryRow>> history(const HistoryQuery& query) = 0;
 
   // Writes a consistent copy under the same key, while reads and writes go on. It reads every page

@@ -84,6 +84,8 @@ TEST_F(DatabaseTest, AgreesWithTheFakeOnRandomWritesAndQueries) {
     const Bytes prefix = bytes(word());
     EXPECT_EQ(database->get(table, prefix).value(), fake.get(table, prefix).value());
     EXPECT_EQ(database->list(table, prefix).value(), fake.list(table, prefix).value());
+    const KeyRange keys{prefix, bytes(word()), round % 2 == 0};
+    EXPECT_EQ(database->range(table, keys, 4).value(), fake.range(table, keys, 4).value());
     HistoryQuery query{.with_labels = below(8),
                        .containing = {{word()}},
                        .newest_first = below(2) == 0,

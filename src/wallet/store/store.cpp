@@ -84,6 +84,30 @@ Result<std::vector<Row>> Store::list(std::string_view table, const Bytes& prefix
   return rows;
 }
 
+Result<std::vector<Row>> Store::range(std::string_view table, const KeyRange& keys,
+                                      size_t most) const {
+  WriteBatch::Table merged;
+  size_t erased = 0;
+  for (const WriteBatch* batch : {&open_, writing_.get()}) {
+    const WriteBatch::Table* changes = table_in(batch, table);
+    if (changes == nullptr) continue;
+    for (auto change = changes->lower_bound(keys.first);
+         change != changes->end() && change->first < keys.end; ++change) {
+      if (merged.insert(*change).second && !change->second) ++erased;
+    }
+  }
+  auto rows = storage_->range(table, keys, most + std::min(erased, SIZE_MAX - most));
+  if (!rows || merged.empty()) return rows;
+  for (Row& row : std::exchange(*rows, {}))
+    merged.emplace(std::move(row.key), std::move(row.value));
+  for (auto& [key, value] : merged) {
+    if (value) rows->push_back({key, std::move(*value)});
+  }
+  if (keys.is_backward) std::ranges::reverse(*rows);
+  rows->resize(std::min(most, rows->size()));
+  return rows;
+}
+
 template <class Read, class Done>
 void Store::read_when_durable(Read read, Done done) {
   // Whichever comes first takes the callback: the sync, or a failure to write.

@@ -15,6 +15,17 @@ Bytes ordered_key(uint64_t number, const Rest&... rest) {
   return encode(__builtin_bswap64(number), rest...);
 }
 
+template <class T>
+Result<std::vector<T>> values_in(const std::vector<Row>& rows) {
+  std::vector<T> values;
+  for (const Row& row : rows) {
+    auto value = decode<T>(row.value);
+    if (!value) return fail(value.error());
+    values.push_back(std::move(*value));
+  }
+  return values;
+}
+
 // Where the batches of a wallet go when it runs as a group. Used from the store's loop.
 class Replication {
  public:
@@ -63,6 +74,7 @@ class Store {
   // These see every write so far, and do not wait for a sync.
   Result<std::optional<Bytes>> get(std::string_view table, const Bytes& key) const;
   Result<std::vector<Row>> list(std::string_view table, const Bytes& prefix = {}) const;
+  Result<std::vector<Row>> range(std::string_view table, const KeyRange& keys, size_t most) const;
   template <class T>
   Result<std::optional<T>> get_as(std::string_view table, const Bytes& key) const {
     const auto value = get(table, key);
@@ -72,15 +84,7 @@ class Store {
   }
   template <class T>
   Result<std::vector<T>> list_as(std::string_view table, const Bytes& prefix = {}) const {
-    const auto rows = list(table, prefix);
-    if (!rows) return fail(rows.error());
-    std::vector<T> values;
-    for (const Row& row : *rows) {
-      auto value = decode<T>(row.value);
-      if (!value) return fail(value.error());
-      values.push_back(std::move(*value));
-    }
-    return values;
+    return list(table, prefix).and_then(values_in<T>);
   }
 
   // As in Storage. They see only what has been written out: at the start, or from `when_durable`.
@@ -99,8 +103,8 @@ class Store {
   // restart; a write may also hang. Take no new work meanwhile: unsaved writes stay in memory.
   // Damage counts too, since nothing is saved once a read has failed.
   std::optional<Error> failure() const;
-  // For those who ask after its damage from another thread.
-  std::shared_ptr<const Storage> storage() const { return storage_; }
+  // For another thread, which may read what has been written out, or ask after its damage.
+  std::shared_ptr<Storage> storage() const { return storage_; }
 
  private:
   static constexpr size_t kFullBytes = 128 << 10;

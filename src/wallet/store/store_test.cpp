@@ -41,6 +41,21 @@ TEST_F(StoreTest, AWriteThatHangsIsAFailureUntilItEnds) {
   EXPECT_FALSE(store.failure());
 }
 
+TEST_F(StoreTest, ARangeIsFullThoughItsFirstSavedRowsHaveBeenErased) {
+  for (uint8_t key = 0; key < 9; ++key) store.put("t", {key}, {0});
+  loop.run_for(2s);
+  for (const uint8_t key : {1, 2, 7}) store.erase("t", {key});
+  loop.run_for(Store::kLinger + 1ms);
+  store.erase("t", {3});
+  store.put("t", {2}, {1});
+  for (int pass = 0; pass < 2; ++pass) {
+    using Rows = std::vector<Row>;
+    EXPECT_EQ(store.range("t", {{1}, {8}}, 2).value(), (Rows{{{2}, {1}}, {{4}, {0}}}));
+    EXPECT_EQ(store.range("t", {{1}, {8}, true}, 2).value(), (Rows{{{6}, {0}}, {{5}, {0}}}));
+    loop.run_for(2s);
+  }
+}
+
 TEST_F(StoreTest, ReadsSeeSavedAndUnsavedWrites) {
   for (const uint8_t key : {1, 2, 3}) store.put("t", {key}, {0});
   loop.run_for(2s);

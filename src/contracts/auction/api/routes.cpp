@@ -203,7 +203,8 @@ class AuctionPlugin final : public Plugin {
             repeatable(with_query({"POST", "/v1/auctions/{id}/close", Role::enter, close}))};
   }
 
-  Result<> complete(const Context&, Input& details, wallet::Request& request) const override {
+  Result<> complete(const Context&, Input& details, const Retry&,
+                    wallet::Request& request) const override {
     if (request.operation == auction::kList) request.details = encode(read_max_bids(details));
     if (request.operation != auction::kBid) return {};
     return read_rate(details).map([&](auction::Rate rate) { request.details = encode(rate); });

@@ -1,5 +1,6 @@
 #include "contracts/pool/api/aftermath.h"
 
+#include "contracts/pool/api/loan_requests.h"
 #include "contracts/pool/api/plugin.h"
 #include "contracts/pool/wallet/undoing.h"
 
@@ -45,6 +46,10 @@ void add_aftermath(const pool::Engine& engine, const RequestState& state, json& 
     view["reason"]["message"].get_ref<std::string&>() +=
         " That is now " + to_string(engine.left_to_pay_back(state.request.to.value())) + ".";
   }
+  if (state.request.operation == to_wallet(Operation::reverse) &&
+      state.outcome == wallet::Outcome::committed) {
+    add_reversal(engine, state.request.details, view);
+  }
   if (!engine.is_payment_to_a_bank(state)) return;
   if (const auto payment = engine.payment_of(state)) return add_payment(*payment, view);
   // Its seal has not been read, so the wallet knows of no answer to it.
@@ -71,7 +76,8 @@ void add_aftermath(const pool::Engine& engine, const wallet::HistoryEntry& entry
 void when_aftermath_is_known(Context& context, const RequestState& state, bool is_repeat,
                              Callback<Result<>> done) {
   const Operation operation = pool::from_wallet(state.request.operation);
-  if (operation == Operation::release || engine_of(context).is_payment_to_a_bank(state)) {
+  if (operation == Operation::release || is_correction(operation) ||
+      engine_of(context).is_payment_to_a_bank(state)) {
     // The request is final whether or not its seal comes in time, and the caller must hear so.
     return context.wallet.when_current(
         [done = std::move(done)](const Result<>&) mutable { done(Result<>()); });
@@ -97,7 +103,7 @@ Result<std::optional<PaymentStatus>> payment_status_at(const pool::Engine& engin
   const auto payment = engine.book().payments().find(*place);
   PLEDGER_TRY(payment);
   const bool was_decided = *payment && (*payment)->decided_ms.value_or(time_ms) < time_ms;
-  return was_decided ? (*payment)->status : PaymentStatus::awaiting;
+  return was_decided ? (*payment)->before(time_ms).status : PaymentStatus::awaiting;
 }
 
 }  // namespace pledger::service

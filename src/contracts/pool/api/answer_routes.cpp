@@ -2,6 +2,7 @@
 #include <absl/strings/ascii.h>
 
 #include "contracts/pool/api/plugin.h"
+#include "contracts/pool/rules/details_json.h"
 #include "contracts/pool/wallet/line_rules.h"
 #include "service/api/orders.h"
 
@@ -18,6 +19,7 @@ struct Answers {
   std::vector<std::string> ids;
   Retry retry;
   Duration wait{};
+  Bytes details;
 };
 
 // What a call would do about one payment.
@@ -32,10 +34,7 @@ std::optional<Error> refusal_of(const pool::Payment& payment, const wallet::Requ
                                 const std::optional<RequestState>& holder) {
   const bool is_accepting = request.operation == to_wallet(Operation::accept);
   if (is_accepting && payment.objection) {
-    return Error{"over_line",
-                 request.ref + " cannot be accepted: " +
-                     (payment.objection == pool::Objection::stopped ? "its line was stopped"
-                                                                    : "it is over its line")};
+    return Error{"over_line", request.ref + " cannot be accepted: " + in_words(*payment.objection)};
   }
   if (!holder || status_of(*holder) > Status::committed) return std::nullopt;
   const std::string by = holder->clerk.empty() ? "" : " by " + holder->clerk;
@@ -80,6 +79,7 @@ Result<> enter_answers(Context& context, const Call::Ptr& call, const Answers& a
       return fail("bad_request", "`ids` has " + to_string(payment->place) + " twice");
     }
     requests.push_back(answer_to(*payment, answers.operation));
+    requests.back().details = answers.details;
     const auto step = step_for(context, *payment, requests.back(), answers.retry);
     PLEDGER_TRY(step);
     steps.push_back(*step);
@@ -95,7 +95,8 @@ Result<> answer(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   Input body = body_of(*call);
   const Answers answers{kOperation, body.optional_texts("ids").value_or(std::vector<std::string>()),
-                        read_retry(body), read_wait(query)};
+                        read_retry(body), read_wait(query),
+                        pool::pack({.value_date = pool::date_in(body, "value_date")})};
   PLEDGER_TRY(query.check());
   PLEDGER_TRY(body.check());
   if (answers.ids.empty() || answers.ids.size() > kMaxAtOnce) {

@@ -1,4 +1,5 @@
 // Balances, now and over time.
+#include "contracts/pool/api/book_reading.h"
 #include "contracts/pool/api/plugin.h"
 #include "contracts/pool/api/statement.h"
 #include "contracts/pool/wallet/engine.h"
@@ -31,9 +32,25 @@ Result<> reply_with_balances(Context& context, const Call::Ptr& call) {
   return {};
 }
 
+Result<> reply_with_past_balances(Context& context, const Call::Ptr& call,
+                                  const BookMoment& moment) {
+  read_balances_at(context.wallet, moment.until_ms, [call, moment](const auto& balances) {
+    if (!balances) return call->send_error(balances.error());
+    json view = balances_json(*balances);
+    view.update(moment.heading);
+    call->reply(view);
+  });
+  return {};
+}
+
 Result<> show_balances(Context& context, const Call::Ptr& call) {
-  return with_book(context, call, [&context, call](const pool::LineBook&) {
-    return reply_with_balances(context, call);
+  Input query = query_of(*call);
+  const std::optional<uint64_t> until = query.time_ms("until");
+  PLEDGER_TRY(query.check());
+  return with_book(context, call, [&context, call, until](const pool::LineBook&) {
+    if (!until) return reply_with_balances(context, call);
+    return at_moment(context, call, until,
+                     std::bind_front(reply_with_past_balances, std::ref(context), call));
   });
 }
 
@@ -95,7 +112,7 @@ Result<> show_series(Context& context, const Call::Ptr& call) {
 }  // namespace
 
 Routes balance_routes() {
-  return {{"GET", "/v1/balances", Role::view, show_balances},
+  return {with_query({"GET", "/v1/balances", Role::view, show_balances}),
           with_query({"GET", "/v1/balances/series", Role::view, show_series})};
 }
 

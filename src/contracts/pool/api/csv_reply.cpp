@@ -20,11 +20,15 @@ std::string text_at(const json& row, const json::json_pointer& pointer) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
+Download csv_download(Call::Ptr call, std::string_view file_name) {
+  Download download(std::move(call), {{"Content-Type", "text/csv; charset=utf-8"},
+                                      {"Content-Disposition", as_attachment(file_name)}});
+  download.add("\uFEFF");  // Without it, Excel reads the file in a local code page.
+  return download;
+}
+
 CsvReply::CsvReply(Call::Ptr call, std::string_view file_name, std::vector<Column> columns)
-    : columns_(std::move(columns)),
-      download_(std::move(call), {{"Content-Type", "text/csv; charset=utf-8"},
-                                  {"Content-Disposition", as_attachment(file_name)}}) {
-  download_.add("\uFEFF");  // Without it, Excel reads the file in a local code page.
+    : columns_(std::move(columns)), download_(csv_download(std::move(call), file_name)) {
   std::vector<std::string> headings;
   for (const Column& column : columns_) {
     headings.push_back(column.heading);

@@ -17,6 +17,9 @@ std::string as_attachment(std::string_view file_name);
 // The value as a cell shows it.
 std::string text_at(const nlohmann::json& row, const nlohmann::json::json_pointer& pointer);
 
+// One whose records are yet to be added.
+Download csv_download(Call::Ptr call, std::string_view file_name);
+
 // As a Download.
 class CsvReply {
  public:

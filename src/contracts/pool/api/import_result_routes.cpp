@@ -79,14 +79,17 @@ Result<> show_import(Context& context, const Call::Ptr& call) {
 bool is_anothers_acceptance(const Context& context, const Call& call, const WholeRow& row) {
   return row.row.request.operation == pool::Operation::accept &&
          row.ending() == Ending::committed &&
-         who_wires(context, call, row.state->clerk, row.state->entered_ms) != Wirer::you;
+         (who_wires(context, call, row.state->clerk, row.state->entered_ms) != Wirer::you ||
+          is_called_off(context, row.row.request.ref));
 }
 
 json result_of(const Context& context, const Call& call, const WholeRow& row) {
   json view = row_json(context, row, "pending");
   if (!is_anothers_acceptance(context, call, row)) return view;
   add_wiring(context, call, *row.state, view);
-  view["reason"] = {{"code", "accepted_by_another"}, {"message", view["wire"]["message"]}};
+  view["reason"] = {
+      {"code", is_called_off(context, row.row.request.ref) ? "cancelled" : "accepted_by_another"},
+      {"message", view["wire"]["message"]}};
   return view;
 }
 

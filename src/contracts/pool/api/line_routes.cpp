@@ -1,5 +1,4 @@
-// A party's lines, as lender and as borrower, and drawing on one in a single step.
-#include "contracts/pool/api/csv_reply.h"
+// Drawing on a line in a single step.
 #include "contracts/pool/api/plugin.h"
 #include "service/api/lookalikes.h"
 #include "service/api/orders.h"
@@ -11,86 +10,6 @@ using nlohmann::json;
 using pool::CreditLine;
 using pool::Operation;
 
-// What the API shows of a line, and adds up over a bank's lines. A line is below zero by what its
-// lender has borrowed on the other line, or has paid back too much. That is shown apart, as
-// `set_off`, so that it does not lower the total of what others owe.
-std::map<std::string, notes::Amount> amounts_of(const CreditLine& line, bool is_lent) {
-  const notes::Amount set_off = std::max(notes::Amount{}, -line.paid_out);
-  std::map<std::string, notes::Amount> amounts{{"limit", line.limit},
-                                               {"opening_limit", line.opening},
-                                               {"paid_out", line.paid_out + set_off},
-                                               {"set_off", set_off},
-                                               {"awaiting", line.awaiting},
-                                               {"cut", line.cut},
-                                               {"available", line.available()}};
-  if (is_lent) amounts.insert({{"written_off", line.written_off}, {"exposure", line.exposure()}});
-  return amounts;
-}
-
-json as_text(const std::map<std::string, notes::Amount>& amounts) {
-  json view;
-  for (const auto& [name, amount] : amounts) view[name] = to_string(amount);
-  return view;
-}
-
-using ListedLines = std::vector<std::pair<pool::LineId, CreditLine>>;
-
-json lines_json(const ListedLines& lines, const notes::Registry& registry, notes::MemberId self) {
-  json view{{"lines", json::array()}, {"borrowed", json::array()}};
-  auto totals = amounts_of({}, true);
-  for (const auto& [id, line] : lines) {
-    const bool is_lent = id.lender == self;
-    const auto amounts = amounts_of(line, is_lent);
-    json& shown = view[is_lent ? "lines" : "borrowed"].emplace_back(as_text(amounts));
-    shown["member"] = registry.members().at(is_lent ? id.borrower : id.lender).name;
-    shown["stopped"] = line.is_stopped;
-    if (!is_lent) continue;
-    for (const auto& [name, amount] : amounts) totals[name] += amount;
-  }
-  view["totals"] = as_text(totals);
-  return view;
-}
-
-void send_csv(const Call::Ptr& call, json view) {
-  CsvReply csv(call, "lines.csv",
-               {{"side", "/side"},
-                {"member", "/member", true},
-                {"limit", "/limit"},
-                {"paid out", "/paid_out"},
-                {"awaiting", "/awaiting"},
-                {"cut", "/cut"},
-                {"available", "/available"},
-                {"written off", "/written_off"},
-                {"exposure", "/exposure"},
-                {"stopped", "/stopped"},
-                {"opening limit", "/opening_limit"},
-                {"set off", "/set_off"}});
-  const auto add = [&](const char* side, json& row) {
-    row["side"] = side;
-    csv.add(row);
-  };
-  for (json& line : view["lines"]) add("lent", line);
-  if (!view["lines"].empty()) add("total lent", view["totals"]);
-  for (json& line : view["borrowed"]) add("borrowed", line);
-  csv.finish();
-}
-
-Result<> show_lines(Context& context, const Call::Ptr& call) {
-  Input query = query_of(*call);
-  const auto is_csv = wants_csv(query);
-  PLEDGER_TRY(query.check());
-  PLEDGER_TRY(is_csv);
-  return with_book(context, call, [&context, call, is_csv = *is_csv](const pool::LineBook& book) {
-    wallet::Follower& follower = context.wallet.follower();
-    context.setup.workers.run([call, is_csv, head = follower.head(), self = follower.self()->id,
-                               lines = ListedLines(book.lines().begin(), book.lines().end())] {
-      json view = lines_json(lines, head->registry(), self);
-      is_csv ? send_csv(call, std::move(view)) : call->reply(view);
-    });
-    return Result<>();
-  });
-}
-
 struct DrawAndPay {
   wallet::Request draw;
   wallet::Request pay;
@@ -98,9 +17,18 @@ struct DrawAndPay {
   Duration wait{};
 };
 
-std::string why_not_taken(const pool::Engine& engine, notes::MemberId bank) {
+std::optional<std::string> why_not_taken(const pool::Engine& engine, const wallet::Request& pay) {
+  const notes::MemberId bank = pay.to.value();
   const CreditLine line = engine.book().borrowed_from(bank);
   if (line.is_stopped) return "the bank has stopped this line";
+  const uint64_t now_ms = engine.lending().now_ms();
+  const auto due = pool::unpack_details(pay.details).value_or(pool::Details()).due;
+  if (const auto objection = objection_of_terms(line, due, now_ms)) {
+    return objection == pool::Objection::expired
+               ? "this line expired on " + to_string(*line.terms->expiry)
+               : "this line takes no due date after " + to_string(*line.terms->latest_due(now_ms));
+  }
+  if (pay.amount <= engine.most_on_line(bank)) return std::nullopt;
   return "the line at this bank has only " + to_string(engine.most_on_line(bank)) + " available";
 }
 
@@ -168,7 +96,7 @@ Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& a
     return Result<>();
   };
   constexpr const char* kOtherContent =
-      "this reference was already used for another amount or counterparty";
+      "this reference was already used for another amount or counterparty, or other details";
   if (!is_new_draw && !same_content((*draw)->request, asked.draw))
     return refuse(**draw, kOtherContent);
   if (is_new_draw && *draw && *pay && !(*pay)->outcome &&
@@ -183,8 +111,8 @@ Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& a
     send_pair(context, *call, {wallet::Novelty::repeat, **draw}, std::nullopt);
     return {};
   }
-  if (is_new_pay && asked.pay.amount > engine.most_on_line(*asked.pay.to)) {
-    if (has_caught_up) return fail("over_line", why_not_taken(engine, *asked.pay.to));
+  if (const auto why = is_new_pay ? why_not_taken(engine, asked.pay) : std::nullopt) {
+    if (has_caught_up) return fail("over_line", *why);
     // The bank may have granted more a moment ago.
     return with_fresh_seal(context, call, [&context, call, asked](const wallet::SealView&) {
       return enter_pair(context, call, asked, true);
@@ -223,7 +151,6 @@ Result<> draw_and_pay(Context& context, const Call::Ptr& call) {
 
 Routes line_routes() {
   return {
-      with_query({"GET", "/v1/lines", Role::view, show_lines}),
       repeatable(with_query({"POST", "/v1/draw-and-pay", Role::enter, retrying<draw_and_pay>}))};
 }
 

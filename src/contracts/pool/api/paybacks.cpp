@@ -28,15 +28,22 @@ Result<std::optional<json>> payback_in(const Context& context, const PaybackQuer
     if (query.undecided && query.undecided->contains(*place)) return std::nullopt;
     const auto payment = engine_of(context).book().payments().find(*place);
     PLEDGER_TRY(payment);
-    if (!*payment || (*payment)->status != pool::PaymentStatus::accepted) return std::nullopt;
+    if (!*payment || (*payment)->before(query.until_ms).status != pool::PaymentStatus::accepted)
+      return std::nullopt;
   }
   const std::string& ref = own != nullptr ? own->request.ref : got->ref;
-  return std::optional(
-      json{{"from", payer.name},
-           {"to", members.at(own != nullptr ? other : self).name},
-           {"ref", ref.empty() ? json() : json(ref)},
-           {"amount", to_string(own != nullptr ? own->request.amount : got->amount)},
-           {"time", time_text(entry.unix_time_ms)}});
+  json view{{"from", payer.name},
+            {"to", members.at(own != nullptr ? other : self).name},
+            {"ref", ref.empty() ? json() : json(ref)},
+            {"amount", to_string(own != nullptr ? own->request.amount : got->amount)},
+            {"time", time_text(entry.unix_time_ms)}};
+  const auto& reversals = engine_of(context).book().reversals();
+  for (const auto& [id, reversal] : std::ranges::subrange(
+           reversals.lower_bound({entry.position}), reversals.lower_bound({entry.position + 1}))) {
+    if (reversal.ref != ref || reversal.unix_time_ms >= query.until_ms) continue;
+    view["reversal"] = reversal.is_refunded ? "done" : "pending";
+  }
+  return std::optional(std::move(view));
 }
 
 Result<PaybackPage> page_of(const Context& context, const PaybackQuery& query,

@@ -1,5 +1,5 @@
 // The cash that a bank has paid back to a borrower, which lowers the line's `paid_out`. Nobody
-// decides on it, so the book does not keep it, and it is read from the history.
+// decides on it, and it is read from the history.
 #pragma once
 
 #include "contracts/pool/wallet/payments.h"
@@ -15,6 +15,7 @@ struct PaybackQuery {
   size_t limit = 0;
   // Payments between banks that are to count as undecided, whatever they are now.
   std::shared_ptr<const std::map<pool::Place, pool::Payment>> undecided{};
+  uint64_t until_ms = UINT64_MAX;  // Corrections from then on do not count.
 };
 
 struct PaybackPage {

@@ -41,6 +41,8 @@ json payment_json(const Context& context, const Payment& payment) {
             {"decided_by", nullptr},
             {"clerk_in_doubt", false},
             {"answer", nullptr}};
+  if (const auto due = pool::unpack_details(payment.details).value().due)
+    view["due"] = to_string(*due);
   if (!payment.is_received) return view;
   const auto answer = context.wallet.find(to_wallet(pool::Operation::accept), id);
   if (!answer || !*answer) return view;
@@ -49,7 +51,7 @@ json payment_json(const Context& context, const Payment& payment) {
   if (!payment.is_open() && status_of(state) == Status::committed && !state.clerk.empty()) {
     view["decided_by"] = state.clerk;
   }
-  view["clerk_in_doubt"] = has_no_clerk_to_wire(context, state);
+  view["clerk_in_doubt"] = !payment.cancelled_ms && has_no_clerk_to_wire(context, state);
   return view;
 }
 
@@ -197,10 +199,11 @@ Result<> search(Context& context, const Call::Ptr& call, Query query) {
   return {};
 }
 
-// The books as they stood when an export began. A decided payment never changes, so only the others
-// are copied.
+// The books as they stood when an export began. A decided payment changes only by a cancellation,
+// which is dated, so only the others are copied.
 struct Moment {
   ledger::Position end = 0;
+  uint64_t until_ms = 0;
   std::shared_ptr<const std::map<Place, Payment>> open;
   std::vector<json> set_offs;
 };
@@ -209,7 +212,7 @@ Moment moment_of(const Context& context, const pool::PaymentFilter& filter) {
   const pool::LineBook& book = engine_of(context).book();
   const wallet::Follower& follower = context.wallet.follower();
   const auto members = follower.head()->registry().members();
-  Moment moment{follower.head()->header.end,
+  Moment moment{follower.head()->header.end, follower.head()->header.unix_time_ms + 1,
                 std::make_shared<std::map<Place, Payment>>(book.payments().open())};
   for (const auto& [id, line] : book.lines()) {
     const notes::MemberId other = filter.is_received ? id.borrower : id.lender;
@@ -238,6 +241,7 @@ Result<> export_paybacks(const std::shared_ptr<Export>& out, PaybackQuery query)
     if (!page) return out->call->send_error(page.error());
     for (json& view : page->views) {
       view.update({{"status", "paid back"}, {"change", "-" + view["amount"].get<std::string>()}});
+      if (view.contains("reversal")) view.update({{"status", "reversed"}, {"change", nullptr}});
       out->csv.add(view);
     }
     if (!page->next_before) {
@@ -261,11 +265,13 @@ Result<std::vector<Payment>> page_of_export(const Export& out, const Query& quer
     }
     return page;
   }
-  auto page =
-      engine_of(out.context).book().payments().list(query.filter, query.before, Slicer::kRows);
+  pool::PaymentFilter filter = query.filter;
+  if (filter.status == PaymentStatus::accepted) filter.status.reset();
+  auto page = engine_of(out.context).book().payments().list(filter, query.before, Slicer::kRows);
   PLEDGER_TRY(page);
   for (Payment& payment : *page) {
-    if (const auto then = open.find(payment.place); then != open.end()) payment = then->second;
+    const auto then = open.find(payment.place);
+    payment = then != open.end() ? then->second : payment.before(out.moment.until_ms);
   }
   return page;
 }
@@ -291,6 +297,7 @@ Result<> export_payments(const std::shared_ptr<Export>& out, Query query) {
   PaybackQuery paybacks = paybacks_beside(query);
   paybacks.before = out->moment.end == 0 ? 0 : wallet::sequence_after(out->moment.end - 1);
   paybacks.undecided = out->moment.open;
+  paybacks.until_ms = out->moment.until_ms;
   return export_paybacks(out, paybacks);
 }
 

@@ -2,8 +2,10 @@
 
 #include "contracts/list.h"
 #include "contracts/pool/api/aftermath.h"
+#include "contracts/pool/api/loan_requests.h"
 #include "contracts/pool/api/pair_views.h"
 #include "contracts/pool/api/wiring.h"
+#include "contracts/pool/rules/details_json.h"
 #include "contracts/pool/wallet/line_rules.h"
 
 namespace pledger::service {
@@ -40,8 +42,10 @@ void PoolPlugin::on_outcome(const wallet::RequestState& state) {
 
 Routes PoolPlugin::routes() const {
   Routes all;
-  for (const auto group : {answer_routes, balance_routes, import_policy_routes, import_routes,
-                           import_result_routes, line_routes, payment_routes, statement_routes}) {
+  for (const auto group :
+       {ageing_routes, answer_routes, balance_routes, import_policy_routes, import_routes,
+        import_result_routes, journal_routes, line_list_routes, line_routes, line_statement_routes,
+        loan_routes, payment_routes, statement_routes}) {
     std::ranges::move(group(), std::back_inserter(all));
   }
   return all;
@@ -57,19 +61,27 @@ void PoolPlugin::add_metrics(const Context& context, const AddMetric& add) const
       "The age of the oldest payment, sent or received, that its bank has not decided.");
 }
 
-bool PoolPlugin::needs_amount(wallet::Operation operation) const {
-  return has_amount(pool::from_wallet(operation)) &&
-         !answers_a_payment(pool::from_wallet(operation));
+bool PoolPlugin::needs_amount(wallet::Operation operation, const Input& details) const {
+  const pool::Operation asked = pool::from_wallet(operation);
+  return has_amount(asked) && !answers_a_payment(asked) && !is_correction(asked) &&
+         !details.has("wired");
 }
 
 // A payment's id is enough to answer it.
-Result<> PoolPlugin::complete(const Context& context, Input& /*details*/,
+Result<> PoolPlugin::complete(const Context& context, Input& details, const Retry& retry,
                               wallet::Request& request) const {
-  if (!answers_a_payment(pool::from_wallet(request.operation))) return {};
+  const pool::Operation operation = pool::from_wallet(request.operation);
+  if (!has_counterparty(operation)) return {};
+  PLEDGER_TRY(complete_about_loans(context, details, retry, request));
+  if (!answers_a_payment(operation) && operation != pool::Operation::cancel) return {};
   return received_payment(engine_of(context).book(), request.ref).map([&](const auto& payment) {
     if (request.amount == notes::Amount{}) request.amount = payment.amount;
     if (!request.to) request.to = payment.line.borrower;
   });
+}
+
+nlohmann::json PoolPlugin::show_details(wallet::Operation /*operation*/, ByteView details) const {
+  return details_json(pool::unpack_details(details).value());
 }
 
 void PoolPlugin::add_to_view(const wallet::HistoryEntry& entry, nlohmann::json& view) const {

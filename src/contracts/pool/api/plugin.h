@@ -18,9 +18,10 @@ class PoolPlugin final : public Plugin {
   Result<bool> agrees_with_policy(Context& context, Input& stated) const override;
   void add_metrics(const Context& context, const AddMetric& add) const override;
   Instant waits_since(const Context& context, const wallet::RequestRecord& record) const override;
-  bool needs_amount(wallet::Operation operation) const override;
-  Result<> complete(const Context& context, Input& details,
+  bool needs_amount(wallet::Operation operation, const Input& details) const override;
+  Result<> complete(const Context& context, Input& details, const Retry& retry,
                     wallet::Request& request) const override;
+  nlohmann::json show_details(wallet::Operation operation, ByteView details) const override;
   void add_to_view(const wallet::HistoryEntry& entry, nlohmann::json& view) const override;
   void when_presentable(Context& context, const RequestState& state, bool is_repeat,
                         Callback<Result<>> done) const override;
@@ -55,12 +56,17 @@ Result<> with_book(Context& context, const Call::Ptr& call,
 // Reads the query's `format`.
 Result<bool> wants_csv(Input& query);
 
+Routes ageing_routes();
 Routes answer_routes();
 Routes balance_routes();
 Routes import_policy_routes();
 Routes import_routes();
 Routes import_result_routes();
+Routes journal_routes();
+Routes line_list_routes();
 Routes line_routes();
+Routes line_statement_routes();
+Routes loan_routes();
 Routes payment_routes();
 Routes statement_routes();
 

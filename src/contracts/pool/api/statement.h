@@ -32,6 +32,11 @@ class StatementWriter {
 void send_statement(Context& context, const Call::Ptr& call, Period period,
                     std::shared_ptr<StatementWriter> writer, Slots::Slot slot);
 
+// A key reads nothing after the act that replaces it, so its statement would lack later entries.
+Result<> check_key_is_present(const Context& context);
+// Fails with `too_soon`. The period ends where Context::close_period says.
+Result<> check_has_begun(Period closed);
+
 // The balances just before a time.
 void read_balances_at(wallet::Wallet& wallet, uint64_t time_ms,
                       Callback<Result<pool::Balances>> done);

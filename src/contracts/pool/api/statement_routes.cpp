@@ -112,15 +112,6 @@ class CsvWriter final : public StatementWriter {
   CsvReply csv_;
 };
 
-// A key reads nothing after the act that replaces it, so its statement would lack later entries.
-Result<> check_key_is_present(const Context& context) {
-  const wallet::Follower& follower = context.wallet.follower();
-  const notes::Address own =
-      address_of(notes::viewing_key(notes::spending_key(context.setup.seed)));
-  if (follower.self() == nullptr || follower.self()->keys.address == own) return {};
-  return follower.check_key();
-}
-
 void send(Context& context, const Call::Ptr& call, Period closed, bool is_complete, bool is_csv,
           const Slots::Slot& slot) {
   const notes::Member* self = context.wallet.follower().self();
@@ -148,16 +139,28 @@ Result<> show_statement(Context& context, const Call::Ptr& call) {
     if (!until_ms) return call->send_error(until_ms.error());
     if (const Result<> key = check_key_is_present(context); !key)
       return call->send_error(key.error());
-    if (period.from_ms > *until_ms) {
-      return call->send_error(
-          {"too_soon", "the period has not begun: the ledger's time is " + time_text(*until_ms)});
-    }
+    if (const Result<> begun = check_has_begun({period.from_ms, *until_ms}); !begun)
+      return call->send_error(begun.error());
     send(context, call, {period.from_ms, *until_ms}, *until_ms == period.until_ms, *is_csv, *slot);
   });
   return {};
 }
 
 }  // namespace
+
+Result<> check_key_is_present(const Context& context) {
+  const wallet::Follower& follower = context.wallet.follower();
+  const notes::Address own =
+      address_of(notes::viewing_key(notes::spending_key(context.setup.seed)));
+  if (follower.self() == nullptr || follower.self()->keys.address == own) return {};
+  return follower.check_key();
+}
+
+Result<> check_has_begun(Period closed) {
+  if (closed.from_ms <= closed.until_ms) return {};
+  return fail("too_soon",
+              "the period has not begun: the ledger's time is " + time_text(closed.until_ms));
+}
 
 Routes statement_routes() {
   return {with_query({"GET", "/v1/statement", Role::view, show_statement})};

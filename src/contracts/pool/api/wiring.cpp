@@ -63,7 +63,27 @@ Result<RequestState> with_time_of_entry(const Context& context, RequestState sta
   return saved->value_or(state);
 }
 
+// An acceptance that is being cancelled goes to an administrator, since that may yet be rejected.
+std::optional<nlohmann::json> wiring_if_cancelled(const Context& context, const std::string& id) {
+  const auto cancellation = context.wallet.find(to_wallet(pool::Operation::cancel), id);
+  if (cancellation && (!*cancellation || status_of(**cancellation) > Status::committed)) {
+    return std::nullopt;
+  }
+  if (cancellation && (*cancellation)->outcome) {
+    return nlohmann::json{{"by", "nobody"},
+                          {"message", "Do not wire it. Its acceptance was cancelled."}};
+  }
+  return nlohmann::json{{"by", "unknown"},
+                        {"message",
+                         "Do not wire it yet. A clerk has asked to cancel its acceptance, so ask "
+                         "again once that is decided."}};
+}
+
 }  // namespace
+
+bool is_called_off(const Context& context, const std::string& payment_id) {
+  return wiring_if_cancelled(context, payment_id).has_value();
+}
 
 Wirer who_wires(const Context& context, const Call& call, std::string_view clerk,
                 uint64_t entered_ms) {
@@ -84,6 +104,10 @@ bool may_have_changed_hands(const Context& context, std::string_view clerk, uint
 void add_wiring(const Context& context, const Call& call, const RequestState& shown,
                 nlohmann::json& view) {
   if (shown.request.operation != to_wallet(pool::Operation::accept)) return;
+  if (auto instead = wiring_if_cancelled(context, shown.request.ref)) {
+    view["wire"] = std::move(*instead);
+    return;
+  }
   constexpr std::array kNames{"you", "another", "unknown", "nobody"};
   RequestState unreadable = shown;
   unreadable.clerk = wallet::kUnknownClerk;

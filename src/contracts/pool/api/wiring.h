@@ -12,6 +12,9 @@ enum class Wirer : uint8_t { you, another, unknown, nobody };
 Wirer who_wires(const Context& context, const Call& call, std::string_view clerk,
                 uint64_t entered_ms);
 
+// Whether its acceptance has been cancelled, or is about to be. Nobody is then told to wire it.
+bool is_called_off(const Context& context, const std::string& payment_id);
+
 // Whether another person may now have the name that a clerk had at that time.
 bool may_have_changed_hands(const Context& context, std::string_view clerk, uint64_t since_ms);
 

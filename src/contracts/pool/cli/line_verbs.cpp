@@ -11,18 +11,13 @@ using nlohmann::json;
 
 constexpr size_t kIdsAtOnce = 1'000;
 
-Result<> print_csv(const Caller& caller, const char* path, Query query) {
-  query["format"] = "csv";
-  return caller.api.call_for_text("GET", target(path, query), {}).map([](const Bytes& text) {
-    fmt::print("{}", as_text(text));
-  });
-}
-
 void print_lines(const char* title, json lines, const json& totals) {
   if (lines.empty()) return;
   std::vector<const char*> columns{"limit", "paid_out", "awaiting", "cut", "available"};
-  const auto has_set_off = [](const json& line) { return line.value("set_off", "0.00") != "0.00"; };
-  if (std::ranges::any_of(lines, has_set_off)) columns.push_back("set_off");
+  for (const char* rare : {"set_off", "reversing"}) {
+    const auto has_any = [rare](const json& line) { return line.value(rare, "0.00") != "0.00"; };
+    if (std::ranges::any_of(lines, has_any)) columns.push_back(rare);
+  }
   if (!totals.is_null()) {
     columns.push_back("written_off");
     lines.emplace_back(totals)["member"] = "in all";
@@ -33,22 +28,21 @@ void print_lines(const char* title, json lines, const json& totals) {
     fmt::print("\n{:<24}", text_of(line, "member"));
     for (const char* column : columns) fmt::print(" {:>15}", text_of(line, column));
     if (line.value("stopped", false)) fmt::print("  stopped");
+    if (line.value("expired", false)) fmt::print("  expired");
+    if (line.contains("terms")) fmt::print("  at {}%", text_of(line["terms"], "rate"));
   }
   fmt::print("\n");
 }
 
 void add_lines(CLI::App& wallet) {
-  auto is_csv = std::make_shared<bool>();
   CLI::App* verb = wallet.add_subcommand("lines", "Show the lines that the party gives and has");
-  verb->add_flag("--csv", *is_csv, "Print CSV");
-  on_call(*verb, [is_csv](const Caller& caller) {
-    if (*is_csv) return print_csv(caller, "/v1/lines", {});
-    return caller.print(caller.api.get("/v1/lines"), [](const json& book) {
-      print_lines("lent to", book["lines"], book["totals"]);
-      print_lines("borrowed from", book["borrowed"], json());
-      if (book["lines"].empty() && book["borrowed"].empty()) fmt::print("no lines\n");
-    });
+  Query& query = add_list(*verb, "/v1/lines", [](const json& book) {
+    print_lines("lent to", book["lines"], book["totals"]);
+    print_lines("borrowed from", book["borrowed"], json());
+    if (book["lines"].empty() && book["borrowed"].empty()) fmt::print("no lines\n");
   });
+  add_parameter(*verb, query, "search", "Of those lent, only to members whose name has this text");
+  add_until(*verb, query);
 }
 
 Result<json> read_payments(const Caller& caller, Query query, size_t most) {
@@ -68,9 +62,10 @@ Result<json> read_payments(const Caller& caller, Query query, size_t most) {
 void print_payments(const json& list) {
   for (const json& one : list["payments"]) {
     const std::string reason = text_of(one, "reason");
-    fmt::print("{} {} {} from {} to {}: {}{}\n", text_of(one, "id"), text_of(one, "ref"),
+    fmt::print("{} {} {} from {} to {}{}: {}{}\n", text_of(one, "id"), text_of(one, "ref"),
                text_of(one, "amount"), text_of(one, "from"), text_of(one, "to"),
-               text_of(one, "status"), reason.empty() ? "" : " (" + reason + ")");
+               one.contains("due") ? ", due " + text_of(one, "due") : "", text_of(one, "status"),
+               reason.empty() ? "" : " (" + reason + ")");
   }
   fmt::print("{} awaiting in all\n", text_of(list, "awaiting"));
 }
@@ -90,24 +85,31 @@ void add_payments(CLI::App& wallet) {
   CLI::Option* csv = verb->add_flag("--csv", options->is_csv, "Print CSV");
   verb->add_option("--limit", options->most, "The most to list; by default, all")->excludes(csv);
   on_call(*verb, [options](const Caller& caller) {
-    if (options->is_csv) return print_csv(caller, "/v1/payments", options->query);
+    if (options->is_csv) {
+      options->query["format"] = "csv";
+      return print_reply(caller, "/v1/payments", options->query);
+    }
     return caller.print(read_payments(caller, options->query, options->most), print_payments);
   });
 }
 
 void add_answer(CLI::App& wallet, const std::string& name, const char* help) {
-  auto body = std::make_shared<std::pair<std::vector<std::string>, bool>>();
+  auto body = std::make_shared<std::pair<std::vector<std::string>, Order>>();
   CLI::App* verb = wallet.add_subcommand(name, help);
   verb->add_option("id", body->first, "As `payments` lists it")
       ->required()
       ->expected(1, kIdsAtOnce);
-  add_try_again(*verb, body->second);
+  add_try_again(*verb, body->second.try_again);
+  if (name == "accept")
+    add_detail(*verb, body->second, "value_date", "The day of the wire, if it is not today");
   on_call(*verb, [body, name](const Caller& caller) -> Result<> {
     // An earlier release would commit an acceptance, and name nobody to wire it.
     if (name == "accept") PLEDGER_TRY(caller.api.check_release());
-    return post_and_wait(caller, "/v1/payments/" + name,
-                         {{"ids", body->first}, {"try_again", body->second}})
-        .and_then([&](const json& reply) { return report_all(caller, reply, reply["requests"]); });
+    json stated = body->second.details;
+    stated.update({{"ids", body->first}, {"try_again", body->second.try_again}});
+    return post_and_wait(caller, "/v1/payments/" + name, stated).and_then([&](const json& reply) {
+      return report_all(caller, reply, reply["requests"]);
+    });
   });
 }
 
@@ -116,6 +118,7 @@ void add_draw_and_pay(CLI::App& wallet) {
   CLI::App* verb = wallet.add_subcommand("draw-and-pay", "Draw, and ask a bank for the money");
   add_content(*verb, *order);
   verb->add_option("--to", order->counterparty, "The bank")->required();
+  add_detail(*verb, *order, "due", "When the loan falls due, such as 2027-04-08");
   add_entry_flags(*verb, *order);
   on_call(*verb, [order](const Caller& caller) {
     json body = order->entry();

@@ -12,32 +12,73 @@ namespace {
 using nlohmann::json;
 
 void add_balances(CLI::App& wallet) {
-  on_call(
-      *wallet.add_subcommand("balances", "Show the party's balances"), [](const Caller& caller) {
-        return caller.print(caller.api.get("/v1/balances"), [](const json& balances) {
-          for (const char* name : {"limit", "drawn", "available", "in_flight", "cash"}) {
-            fmt::print("{:<10}{:>20}\n", name, text_of(balances, name));
-          }
-          for (const char* part : {"room", "cash"}) {
-            const std::string kept = text_of(balances, fmt::format("reserved_{}", part).c_str());
-            if (kept != "0.00") fmt::print("{:<10}{:>20} of {}\n", "reserved", kept, part);
-          }
-        });
-      });
+  auto query = std::make_shared<Query>();
+  CLI::App* verb = wallet.add_subcommand("balances", "Show the party's balances");
+  add_until(*verb, *query);
+  on_call(*verb, [query](const Caller& caller) {
+    return caller.print(caller.api.get(target("/v1/balances", *query)), [](const json& balances) {
+      for (const char* name : {"limit", "drawn", "available", "in_flight", "cash"}) {
+        if (balances.contains(name)) fmt::print("{:<10}{:>20}\n", name, text_of(balances, name));
+      }
+      for (const char* part : {"room", "cash"}) {
+        const std::string kept = text_of(balances, fmt::format("reserved_{}", part).c_str());
+        if (!kept.empty() && kept != "0.00")
+          fmt::print("{:<10}{:>20} of {}\n", "reserved", kept, part);
+      }
+    });
+  });
 }
 
 void add_statement(CLI::App& wallet) {
   auto query = std::make_shared<Query>();
   CLI::App* verb = wallet.add_subcommand("statement", "Print a period's statement, as CSV or JSON");
   add_period(*verb, *query);
-  on_call(*verb, [query](const Caller& caller) -> Result<> {
+  add_parameter(*verb, *query, "member", "That of the line with this member");
+  add_parameter(*verb, *query, "side", "Of a line between banks: lent, or borrowed");
+  on_call(*verb, [query](const Caller& caller) {
     (*query)["format"] = caller.wants_json ? "json" : "csv";
-    return caller.api.call_for_text("GET", target("/v1/statement", *query), {})
-        .map([](const Bytes& text) { fmt::print("{}", as_text(text)); });
+    const bool is_of_line = !(*query)["member"].empty();
+    return print_reply(caller, is_of_line ? "/v1/lines/statement" : "/v1/statement", *query);
   });
 }
 
+void add_pay(CLI::App& wallet) {
+  const auto [verb, order] = add_entry(wallet, "pay", "Move cash to or from a bank", true);
+  verb.get_option("amount")->required(false)->description(
+      "Such as 1250.50. Of a payback, the principal");
+  add_detail(verb, order, "due", "To a bank: when the loan falls due, such as 2027-04-08");
+  add_detail(
+      verb, order, "wired",
+      "In place of a payback's amount: the sum, which pays fees, interest and then principal");
+  add_detail(verb, order, "interest", "What a payback's wire paid beside its amount");
+  add_detail(verb, order, "fees", "Likewise");
+  add_detail(verb, order, "value_date", "The day on which a payback's wire came");
+  add_loan_names(verb, order);
+}
+
 }  // namespace
+
+Result<> print_reply(const Caller& caller, const char* path, const Query& query) {
+  return caller.api.call_for_text("GET", target(path, query), {}).map([](const Bytes& text) {
+    fmt::print("{}", as_text(text));
+  });
+}
+
+Query& add_list(CLI::App& verb, const char* path, void (*for_people)(const json&)) {
+  auto query = std::make_shared<Query>();
+  verb.add_flag_callback("--csv", [query] { (*query)["format"] = "csv"; }, "Print CSV");
+  on_call(verb, [=](const Caller& caller) {
+    if (query->contains("format")) return print_reply(caller, path, *query);
+    return caller.print(caller.api.get(target(path, *query)), for_people);
+  });
+  return *query;
+}
+
+void add_until(CLI::App& verb, Query& query) {
+  add_parameter(verb, query, "until",
+                "As it stood just before 2027-02-01 (in UTC), or 2027-02-01T00:00:00+01:00");
+}
+
 }  // namespace pledger::cli
 
 void pledger::pool::add_verbs(CLI::App& app) {
@@ -47,8 +88,9 @@ void pledger::pool::add_verbs(CLI::App& app) {
   add_entry(wallet, "repay", "Repay what was drawn", false);
   add_entry(wallet, "grant", "As a bank, grant a member more limit", true);
   add_entry(wallet, "release", "Give unused limit back to a bank", true);
-  add_entry(wallet, "pay", "Move cash to or from a bank", true);
+  add_pay(wallet);
   add_line_verbs(wallet);
+  add_loan_verbs(wallet);
   add_balances(wallet);
   add_statement(wallet);
   add_import_verb(app);

@@ -9,8 +9,9 @@ namespace {
 
 std::string plural_of(pool::Operation operation) {
   constexpr std::array<const char*, size_t(last_value(pool::Operation{})) + 1> kPlurals{
-      "draws",   "repayments",        "grants", "releases",    "payments", "acceptances",
-      "returns", "returned_releases", "stops",  "resumptions", "cuts",     "write_offs"};
+      "draws",   "repayments",        "grants",    "releases",      "payments",    "acceptances",
+      "returns", "returned_releases", "stops",     "resumptions",   "cuts",        "write_offs",
+      "terms",   "extensions",        "reversals", "cancellations", "write_backs", "refunds"};
   return kPlurals.at(size_t(operation));
 }
 

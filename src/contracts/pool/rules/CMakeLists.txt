@@ -1,1 +1,1 @@
-pledger_part(pool DEPS pledger_notes TEST_DEPS pledger_consortium_testing)
+pledger_part(pool DEPS pledger_notes pledger_document TEST_DEPS pledger_consortium_testing)

@@ -11,8 +11,13 @@ constexpr size_t kMaxSentContentBytes = 19;
 constexpr size_t kMaxReleaseMarkBytes = 3;
 
 constexpr size_t kOwnRoom = notes::kOwnBoxRoom - kMaxMemoOverhead - kMaxReleaseMarkBytes;
-constexpr size_t kScanRowRoom =
-    notes::peer_box_room(ledger::kOldestWrittenFormat) - kMaxSentContentBytes;
+
+constexpr size_t scan_row_room(ledger::Format format) {
+  return notes::peer_box_room(format) - kMaxSentContentBytes;
+}
+// The longest payback: its operation, reference, amount and details.
+static_assert(2 + (1 + notes::kMaxRefBytes) + 9 + kMaxDetailsBytes <=
+              scan_row_room(ledger::Format::v3));
 
 }  // namespace
 
@@ -25,7 +30,8 @@ bool Batch::add(const Decision& decision) {
   const size_t addressed = addressed_bytes_ + more.addressed;
   const bool is_to_bank =
       counterparty && registry_->members().at(*counterparty).role == notes::Role::bank;
-  if (is_to_bank ? own + addressed > kOwnRoom : own > kOwnRoom || addressed > kScanRowRoom) {
+  if (is_to_bank ? own + addressed > kOwnRoom
+                 : own > kOwnRoom || addressed > scan_row_room(format_)) {
     return false;
   }
   counterparty_ = counterparty;

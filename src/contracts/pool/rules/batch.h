@@ -12,7 +12,8 @@ inline constexpr size_t kMaxRequestsPerTx = ledger::kRequestKeysPerTx;
 class Batch {
  public:
   // The registry must outlive it.
-  explicit Batch(const notes::Registry& registry) : registry_(&registry) {}
+  explicit Batch(const notes::Registry& registry, ledger::Format format = ledger::kCurrentFormat)
+      : registry_(&registry), format_(format) {}
 
   // False if no request key is left, a box would overflow, or the decision names a second
   // counterparty. Its request must pass check_request, and then always fits an empty batch.
@@ -26,6 +27,7 @@ class Batch {
 
  private:
   const notes::Registry* registry_;
+  ledger::Format format_;
   std::optional<MemberId> counterparty_;
   size_t size_ = 0;
   size_t own_bytes_ = 0;

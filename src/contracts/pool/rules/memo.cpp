@@ -14,18 +14,29 @@ using notes::Unpacker;
 // A request starts with one byte: its operation, its outcome, and whether a round follows.
 constexpr uint8_t kOutcomeShift = 4;
 constexpr uint8_t kHasRound = 0x80;
-static_assert(static_cast<int>(last_value(Operation{})) < 1 << kOutcomeShift);
+// In place of the operation: that is in the next byte, and details come after the amount.
+constexpr uint8_t kWide = 15;
+static_assert(static_cast<int>(Operation::terms) <= kWide);
 static_assert(static_cast<int>(last_value(Outcome{})) << kOutcomeShift < kHasRound);
 
+void pack_operation(Packer& out, const LedgerRequest& request, uint8_t other_flags = 0) {
+  const auto operation = static_cast<uint8_t>(request.operation);
+  out.byte((request.is_about_loans() ? kWide : operation) | other_flags);
+  if (request.is_about_loans()) out.byte(operation);
+}
+
+bool is_wide(uint8_t flags) { return flags % (1 << kOutcomeShift) == kWide; }
+
 Operation operation_in(uint8_t flags, Unpacker& in) {
-  const auto operation = static_cast<Operation>(flags % (1 << kOutcomeShift));
-  if (operation > last_value(operation)) in.reject();
+  const auto operation = Operation(is_wide(flags) ? in.byte() : flags % (1 << kOutcomeShift));
+  if (operation > (is_wide(flags) ? last_value(operation) : Operation::write_off)) in.reject();
   return operation;
 }
 
-void pack_ref_and_amount(Packer& out, const LedgerRequest& request) {
+void pack_content(Packer& out, const LedgerRequest& request) {
   out.text(request.ref);
   if (has_amount(request.operation)) out.number(static_cast<uint64_t>(request.amount.cents));
+  if (request.is_about_loans()) request.details.empty() ? out.byte(0) : out.raw(request.details);
 }
 
 MemberId unpack_member(Unpacker& in) {
@@ -36,9 +47,10 @@ Amount unpack_amount(Unpacker& in) {
   return {static_cast<int64_t>(in.number(notes::kMaxAmount.cents))};
 }
 
-void unpack_ref_and_amount(Unpacker& in, LedgerRequest& request) {
+void unpack_content(uint8_t flags, Unpacker& in, LedgerRequest& request) {
   request.ref = in.text();
   if (has_amount(request.operation)) request.amount = unpack_amount(in);
+  if (is_wide(flags)) request.details = pack(read_details(in));
 }
 
 // In the order of the operations. Those that move nothing are left out.
@@ -103,7 +115,9 @@ std::optional<std::vector<Sum>> sums_in(const notes::ReceivedNote& note) {
 PackedSize packed_size(const Decision& decision) {
   const LedgerRequest& request = decision.request;
   const size_t head = 1 + (request.round != 0 ? notes::packed_size(request.round) : 0);
-  const size_t body = notes::packed_size(request.ref) +
+  const size_t wide =
+      request.is_about_loans() ? 1 + std::max<size_t>(1, request.details.size()) : 0;
+  const size_t body = wide + notes::packed_size(request.ref) +
                       (has_amount(request.operation)
                            ? notes::packed_size(static_cast<uint64_t>(request.amount.cents))
                            : 0);
@@ -125,11 +139,11 @@ Bytes pack_own_memo(const OwnMemo& memo) {
   }
   for (const Decision& decision : memo.decisions) {
     const LedgerRequest& request = decision.request;
-    out.byte(static_cast<uint8_t>(request.operation) |
-             static_cast<uint8_t>(decision.outcome) << kOutcomeShift |
-             (request.round != 0 ? kHasRound : 0));
+    pack_operation(out, request,
+                   static_cast<uint8_t>(decision.outcome) << kOutcomeShift |
+                       (request.round != 0 ? kHasRound : 0));
     if (request.round != 0) out.number(request.round);
-    if (!is_addressed(decision)) pack_ref_and_amount(out, request);
+    if (!is_addressed(decision)) pack_content(out, request);
   }
   return out.take();
 }
@@ -140,13 +154,13 @@ notes::Message pack_message(std::span<const Decision> decisions, notes::Role rec
   for (const Decision& decision : decisions) {
     if (!is_addressed(decision)) continue;
     requests.push_back(decision.request);
-    list.byte(static_cast<uint8_t>(decision.request.operation));
-    pack_ref_and_amount(list, decision.request);
+    pack_operation(list, decision.request);
+    pack_content(list, decision.request);
   }
   if (receiver != notes::Role::bank) return {.memo = list.take()};
   Packer sums;
   for (const auto& [operation, amount] : sums_of(requests)) {
-    sums.byte(static_cast<uint8_t>(operation));
+    pack_operation(sums, {operation});
     sums.number(static_cast<uint64_t>(amount.cents));
   }
   return {.memo = sums.take(), .attachment = list.take()};
@@ -173,11 +187,12 @@ std::optional<OwnMemo> unpack_own_memo(ledger::Format format, const notes::OwnTr
     if (has_counterparty(request.operation)) request.to = counterparty;
     if ((flags & kHasRound) != 0) request.round = static_cast<uint16_t>(in.number(UINT16_MAX));
     if (!is_addressed(decision)) {
-      unpack_ref_and_amount(in, request);
+      unpack_content(flags, in, request);
     } else if (next_addressed == addressed->end()) {
       in.reject();
     } else {
       request.ref = std::move(next_addressed->ref);
+      request.details = std::move(next_addressed->details);
       request.amount = next_addressed++->amount;
     }
   }
@@ -202,8 +217,9 @@ std::optional<std::vector<LedgerRequest>> unpack_requests(const notes::Message& 
   std::vector<LedgerRequest> requests;
   while (in.has_more()) {
     LedgerRequest& request = requests.emplace_back();
-    request.operation = operation_in(in.byte(), in);
-    unpack_ref_and_amount(in, request);
+    const uint8_t flags = in.byte();
+    request.operation = operation_in(flags, in);
+    unpack_content(flags, in, request);
   }
   return in.ok() ? std::optional(std::move(requests)) : std::nullopt;
 }

@@ -56,8 +56,8 @@ std::optional<Effects> read_itemised(const State& state, const notes::ViewingKey
   if (!requests) return std::nullopt;
   effects->received.clear();
   for (LedgerRequest& request : *requests) {
-    effects->received.push_back(
-        {sender, request.operation, request.amount, std::move(request.ref)});
+    effects->received.push_back({sender, request.operation, request.amount, std::move(request.ref),
+                                 std::move(request.details)});
   }
   return effects;
 }

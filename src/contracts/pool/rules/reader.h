@@ -13,8 +13,16 @@ struct Transfer {
   Operation operation{};
   Amount amount;
   std::string ref{};  // Only from `read_itemised`, where it stands for one request.
+  Bytes details{};    // Likewise.
   bool operator==(const Transfer&) const = default;
 };
+
+void encode_custom(auto& sink, const Transfer& transfer) {
+  const auto add = [&](const auto&... fields) { (encode_to(sink, fields), ...); };
+  add(transfer.from);
+  encode_any_details(sink, transfer.details);
+  add(transfer.operation, transfer.amount, transfer.ref);
+}
 
 // All that one transaction does to one member.
 struct Effects {

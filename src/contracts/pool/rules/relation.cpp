@@ -141,6 +141,9 @@ Result<> RequestWitness::satisfies(const ledger::LedgerId& ledger,
                                    const ledger::Statement& statement) const {
   // Each step bounds the amounts that the next one adds up.
   PLEDGER_TRY(check_decisions(*this));
+  for (const Decision& decision : plan.decisions) {
+    if (decision.request.is_about_loans()) PLEDGER_TRY(check_has_loans(statement.format));
+  }
   const Result<Totals> totals = totals_of(plan);
   PLEDGER_TRY(totals);
   const notes::Frame frame = frame_of(*this, *totals);

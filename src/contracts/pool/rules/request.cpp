@@ -7,9 +7,10 @@
 namespace pledger::pool {
 namespace {
 
-constexpr std::array<std::string_view, 12> kOperationNames{
-    "draw",   "repay",          "grant", "release", "pay", "accept",
-    "return", "return-release", "stop",  "resume",  "cut", "write-off"};
+constexpr std::array<std::string_view, 18> kOperationNames{
+    "draw",   "repay",          "grant",   "release", "pay",        "accept",
+    "return", "return-release", "stop",    "resume",  "cut",        "write-off",
+    "terms",  "extend",         "reverse", "cancel",  "write-back", "refund"};
 constexpr std::array<std::string_view, 8> kOutcomeNames{
     "committed", "no_room", "no_debt", "no_cash", "frozen", "suspended", "rejected", "withdrawn"};
 
@@ -17,6 +18,10 @@ Result<> check_roles(const notes::Member& sender, const notes::Member& receiver,
                      Operation operation) {
   if (operation == Operation::grant && sender.role != notes::Role::bank) {
     return fail("not_allowed", "only a bank can grant a limit");
+  }
+  if (operation == Operation::refund) {
+    if (sender.role != notes::Role::bank && receiver.role == notes::Role::bank) return {};
+    return fail("not_allowed", "a refund goes from an exporter to its bank");
   }
   if (operation > Operation::pay && sender.role != notes::Role::bank) {
     return fail("not_allowed", "only a bank can answer a payment or change a line");
@@ -30,7 +35,73 @@ Result<> check_roles(const notes::Member& sender, const notes::Member& receiver,
   return {};
 }
 
+struct Fields {
+  unsigned needed = 0;
+  unsigned optional = 0;
+  const char* rule = "this operation has no details";
+};
+
+Fields fields_of(Operation operation, bool is_to_bank) {
+  using enum Details::Field;
+  switch (operation) {
+    case Operation::pay:
+      if (is_to_bank) {
+        return {0, has_due | has_loan,
+                "a payment to a bank takes only a due date, or the loan that it pays back"};
+      }
+      return {0, has_value_date | has_loan | has_interest | has_fees,
+              "a payback takes only its loan, a value date, interest and fees"};
+    case Operation::accept:
+      return {0, has_value_date, "an acceptance takes only a value date"};
+    case Operation::terms:
+      return {has_terms, 0, "terms need a rate, and are about no single loan"};
+    case Operation::extend:
+      return {has_loan | has_due, 0, "an extension takes a loan and its new due date"};
+    case Operation::reverse:
+      return {has_payback, 0, "a reversal takes only the id of its payback"};
+    default:
+      return {};
+  }
+}
+
+Result<> check_amount_and_details(const LedgerRequest& request, bool is_to_bank) {
+  const std::optional<Details> details = unpack_details(request.details);
+  if (!details) return fail("bad_request", "one of the details is out of range");
+  const unsigned fields = details->fields();
+  const auto [needed, optional, rule] = fields_of(request.operation, is_to_bank);
+  if ((fields & ~optional) != needed) return fail("bad_request", rule);
+
+  const bool may_be_zero = request.operation == Operation::reverse ||
+                           (fields & (Details::has_interest | Details::has_fees)) != 0;
+  if (!has_amount(request.operation)) {
+    if (request.amount != Amount{}) return fail("bad_amount", "this operation has no amount");
+  } else if ((request.amount == Amount{} && !may_be_zero) || !notes::in_range(request.amount)) {
+    return fail("bad_amount", "an amount is from 0.01 to " + to_string(notes::kMaxAmount));
+  }
+  return {};
+}
+
 }  // namespace
+
+bool read_any_details(Decoder& in, Bytes& details) {
+  details.clear();
+  if (in.rest().empty() || in.rest()[0] != kDetailsFollow) return true;
+  uint8_t mark = 0;
+  return in.read(mark) && in.read(details) && !details.empty();
+}
+
+bool read_custom(Decoder& in, LedgerRequest& request) {
+  return read_any_details(in, request.details) && in.read(request.operation) &&
+         in.read(request.ref) && in.read(request.amount) && in.read(request.to) &&
+         in.read(request.round);
+}
+
+Result<> check_has_loans(ledger::Format format) {
+  if (format >= ledger::Format::v3) return {};
+  return fail("old_format",
+              "dates, interest, terms and corrections need format 3, and the banks have not "
+              "yet passed the act `new-format` on this ledger");
+}
 
 std::string_view to_string(Operation operation) {
   return kOperationNames.at(static_cast<size_t>(operation));
@@ -59,15 +130,15 @@ Result<> check_request(const notes::Member& sender, const notes::Member* receive
                        const LedgerRequest& request) {
   if (request.operation > last_value(Operation{}))
     return fail("bad_operation", "no such operation");
-  if (!has_amount(request.operation)) {
-    if (request.amount != Amount{}) return fail("bad_amount", "this operation has no amount");
-  } else if (request.amount == Amount{} || !notes::in_range(request.amount)) {
-    return fail("bad_amount", "an amount is from 0.01 to " + to_string(notes::kMaxAmount));
-  }
+  const bool is_to_bank = receiver != nullptr && receiver->role == notes::Role::bank;
+  PLEDGER_TRY(check_amount_and_details(request, is_to_bank));
   const Result<std::string> ref = notes::normalise_ref(request.ref);
   PLEDGER_TRY(ref);
   if (*ref != request.ref) return fail("bad_ref", "the reference is not in its normal form");
-  if (is_answer(request.operation) && !parse_place(request.ref)) {
+  const bool names_a_place = is_answer(request.operation) ||
+                             request.operation == Operation::cancel ||
+                             request.operation == Operation::refund;
+  if (names_a_place && !parse_place(request.ref)) {
     return fail("bad_ref", "name the payment by its id, such as P1042-0");
   }
 
@@ -89,7 +160,10 @@ Balances change_for_sender(Operation operation, Amount amount) {
 
 Balances change_for_receiver(Operation operation, Amount amount) {
   using enum Operation;
-  if (operation == pay || operation == return_payment) return {.cash = amount};
+  if (operation == pay || operation == return_payment || operation == cancel ||
+      operation == refund) {
+    return {.cash = amount};
+  }
   if (operation == grant || operation == release || operation == return_release) {
     return {.room = amount};
   }

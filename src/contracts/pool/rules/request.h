@@ -3,6 +3,7 @@
 
 #include <tuple>
 
+#include "contracts/pool/rules/details.h"
 #include "notes/note.h"
 #include "notes/ref.h"
 
@@ -52,8 +53,15 @@ enum class Operation : uint8_t {
   resume,
   cut,
   write_off,
+  // The rest need format 3.
+  terms,
+  extend,      // A loan's due date.
+  reverse,     // A payback, whose ref it has. It moves nothing, and calls for a refund.
+  cancel,      // An acceptance, whose ref it has. It sends the payment back.
+  write_back,  // Undoes the write-off whose ref it has.
+  refund,      // The borrower gives back a reversed payback's cash. The ref is the payback's Place.
 };
-constexpr Operation last_value(Operation) { return Operation::write_off; }
+constexpr Operation last_value(Operation) { return Operation::refund; }
 std::string_view to_string(Operation operation);
 // Fails with `bad_operation`.
 Result<Operation> parse_operation(std::string_view text);
@@ -63,7 +71,11 @@ constexpr bool has_counterparty(Operation operation) {
 }
 constexpr bool has_amount(Operation operation) {
   using enum Operation;
-  return operation != accept && operation != stop && operation != resume;
+  return operation != accept && operation != stop && operation != resume && operation != terms &&
+         operation != extend;
+}
+constexpr bool is_correction(Operation operation) {
+  return operation >= Operation::extend && operation <= Operation::write_back;
 }
 constexpr bool is_answer(Operation operation) {
   return operation >= Operation::accept && operation <= Operation::return_release;
@@ -79,7 +91,11 @@ struct LedgerRequest {
   Amount amount;               // Zero unless has_amount.
   std::optional<MemberId> to;  // If has_counterparty.
   uint16_t round = 0;          // Raised only to try again after one that did not commit.
+  Bytes details{};             // Packed Details.
   bool operator==(const LedgerRequest&) const = default;
+
+  // Whether only a ledger of format 3 can hold it.
+  bool is_about_loans() const { return operation >= Operation::terms || !details.empty(); }
 
   // What its key comes from. Of all requests with one identity, only one ever gets an outcome.
   // Accepting and returning one payment are the same request in this sense.
@@ -88,6 +104,23 @@ struct LedgerRequest {
     return {is_answer(operation) ? Operation::accept : operation, ref, round};
   }
 };
+
+// Receipts and uploaded files hold encoded requests, which had no details at first. So details are
+// encoded only if there are any, behind a byte that no operation has.
+inline constexpr uint8_t kDetailsFollow = 0xFF;
+void encode_any_details(auto& sink, const Bytes& details) {
+  if (details.empty()) return;
+  encode_to(sink, kDetailsFollow);
+  encode_to(sink, details);
+}
+bool read_any_details(Decoder& in, Bytes& details);
+
+void encode_custom(auto& sink, const LedgerRequest& request) {
+  encode_any_details(sink, request.details);
+  const auto add = [&](const auto&... fields) { (encode_to(sink, fields), ...); };
+  add(request.operation, request.ref, request.amount, request.to, request.round);
+}
+bool read_custom(Decoder& in, LedgerRequest& request);
 
 enum class Outcome : uint8_t {
   committed,
@@ -122,16 +155,20 @@ struct OpeningLine {
 inline bool is_addressed(const Decision& decision) {
   const Operation operation = decision.request.operation;
   return decision.outcome == Outcome::committed && has_counterparty(operation) &&
-         operation != Operation::write_off;
+         operation != Operation::write_off && operation != Operation::write_back;
 }
 
 // Whether `sender` could ever make this request. Fails with `bad_amount`, `bad_ref`,
-// `bad_counterparty` or `not_allowed`; such a request cannot be proved, not even as a refusal.
+// `bad_counterparty`, `bad_request` or `not_allowed`; such a request cannot be proved, not even as
+// a refusal.
 Result<> check_request(const notes::Registry& registry, MemberId sender,
                        const LedgerRequest& request);
 // The same, with the record of `request.to`, or null.
 Result<> check_request(const notes::Member& sender, const notes::Member* receiver,
                        const LedgerRequest& request);
+
+// Fails with `old_format` unless a ledger of this format can hold requests about loans.
+Result<> check_has_loans(ledger::Format format);
 
 // What a committed request adds to its sender's balances, and to its receiver's.
 Balances change_for_sender(Operation operation, Amount amount);

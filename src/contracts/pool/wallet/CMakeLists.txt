@@ -1,1 +1,2 @@
-pledger_part(pool_wallet DEPS pledger_wallet pledger_wallet_plan TEST_DEPS pledger_wallet_testing)
+pledger_part(pool_wallet FOLDERS loans DEPS pledger_wallet pledger_wallet_plan
+             TEST_DEPS pledger_wallet_testing)

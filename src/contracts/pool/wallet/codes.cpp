@@ -34,6 +34,8 @@ wallet::Vocabulary make_vocabulary() {
              "The amount is more than the unused limit, or than the bank's line would take.");
   refusal_of(Operation::write_off, Outcome::no_debt,
              "The amount is more than is paid out on the line and not yet written off.");
+  refusal_of(Operation::cancel, Outcome::no_debt,
+             "The line has less paid out than this payment, so a payback must be reversed first.");
   const auto refusal = [&](Outcome outcome, std::string_view message) {
     words.refusals.push_back({to_wallet(outcome), to_string(outcome), message});
   };
@@ -71,8 +73,8 @@ std::vector<wallet::HistoryLine> lines_of(const Effects& effects) {
     const Amount moved = decision.outcome == Outcome::committed ? request.amount : Amount{};
     lines.push_back({to_wallet(decision), change_for_sender(request.operation, moved).values()});
   }
-  for (const auto& [from, operation, amount, ref] : effects.received) {
-    lines.push_back({wallet::Transfer{from, to_wallet(operation), amount, ref},
+  for (const auto& [from, operation, amount, ref, details] : effects.received) {
+    lines.push_back({wallet::Transfer{from, to_wallet(operation), amount, ref, details},
                      change_for_receiver(operation, amount).values()});
   }
   return lines;

@@ -18,7 +18,12 @@ constexpr wallet::Outcome to_wallet(Outcome outcome) {
   return static_cast<wallet::Outcome>(outcome);
 }
 inline wallet::Request to_wallet(const LedgerRequest& request) {
-  return {to_wallet(request.operation), request.ref, request.amount, request.to, request.round};
+  return {to_wallet(request.operation),
+          request.ref,
+          request.amount,
+          request.to,
+          request.round,
+          request.details};
 }
 inline wallet::Decision to_wallet(const Decision& decision) {
   return {to_wallet(decision.request), to_wallet(decision.outcome)};
@@ -38,7 +43,7 @@ inline LedgerRequest from_wallet(const wallet::Request& request) {
   // The wallet gives an acceptance the amount of its payment, for approvers and for history.
   const Operation operation = from_wallet(request.operation);
   const Amount amount = operation == Operation::accept ? Amount{} : request.amount;
-  return {operation, request.ref, amount, request.to, request.round};
+  return {operation, request.ref, amount, request.to, request.round, request.details};
 }
 inline Decision from_wallet(const wallet::Decision& decision) {
   return {from_wallet(decision.request), from_wallet(decision.outcome)};

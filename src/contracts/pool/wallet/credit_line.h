@@ -20,8 +20,16 @@ struct LineId {
   auto operator<=>(const LineId&) const = default;
 };
 
-// Since the ledger's switch of formats, nothing raises `paid_out + awaiting` above `limit`, or
-// lowers `limit` below it.
+// Reads a stored row that may end before the fields which its type has gained since.
+bool read_as_far_as_stored(Decoder& in, auto& row) {
+  bool ok = !in.rest().empty();
+  boost::pfr::for_each_field(
+      row, [&](auto& field) { ok = ok && (in.rest().empty() || in.read(field)); });
+  return ok;
+}
+
+// Since format 2, nothing lowers `limit` below `paid_out + awaiting`, and only a correction raises
+// that sum above it.
 struct CreditLine {
   Amount limit;     // What the bank granted, less the releases that it kept.
   Amount paid_out;  // The payments that it accepted, less what it paid back. May be below zero.
@@ -32,12 +40,26 @@ struct CreditLine {
   Amount written_off;  // A part of `paid_out`. Only the bank knows it.
   Amount opening;      // The part of the limit that a test genesis gave.
   bool is_stopped = false;
-  Place cut_since;  // Names the release that is due, so that no copy of a wallet makes it twice.
+  Place cut_since;   // Names the release that is due, so that no copy of a wallet makes it twice.
+  Amount reversing;  // The cash of reversed paybacks that the borrower has yet to give back.
+  std::optional<LineTerms> terms;
   bool operator==(const CreditLine&) const = default;
+
+  // What comes in beyond the exposure recovers a write-off.
+  void pay_back(Amount amount) {
+    paid_out -= amount;
+    written_off = std::min(written_off, std::max(Amount{}, paid_out));
+  }
+  void write_off(Amount amount) { written_off += std::min(amount, exposure()); }
 
   // The largest payment that would be within the line.
   Amount available() const {
     return is_stopped ? Amount{} : std::max(Amount{}, limit - cut - paid_out - awaiting);
+  }
+  // The latest due date of a payment that it would take at that time, if it takes any.
+  std::optional<Date> latest_due(uint64_t unix_time_ms) const {
+    if (is_stopped || (terms && terms->has_expired(unix_time_ms))) return std::nullopt;
+    return terms ? terms->latest_due(unix_time_ms).value_or(kLastDate) : kLastDate;
   }
   // The largest release that the bank would keep.
   Amount releasable() const {
@@ -50,5 +72,7 @@ struct CreditLine {
   Amount cuttable() const { return std::max(Amount{}, limit - cut); }
   Amount exposure() const { return std::max(Amount{}, paid_out - written_off); }
 };
+
+inline bool read_custom(Decoder& in, CreditLine& line) { return read_as_far_as_stored(in, line); }
 
 }  // namespace pledger::pool

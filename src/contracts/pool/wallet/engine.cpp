@@ -53,7 +53,7 @@ LineBook& Engine::current_book() const {
   const wallet::Follower& follower = host_->follower();
   if (!book_->has_begun() && follower.self() != nullptr) {
     book_->begin(follower.self()->id);
-    apply_old_dealings(*book_, follower.head()->registry(), std::exchange(old_dealings_, {}));
+    apply_old_dealings(*lending_, follower.head()->registry(), std::exchange(old_dealings_, {}));
   }
   return *book_;
 }
@@ -78,6 +78,10 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
       const notes::Member* member = follower.head()->registry().find(MemberId(counter.of));
       return member != nullptr && member->role == notes::Role::bank ? 1 : 0;
     }
+    case Counter::is_open: {
+      const auto due = book().borrowed_from(MemberId(counter.of)).latest_due(lending_->now_ms());
+      return due ? judging::open_through(*due) : 0;
+    }
     case Counter::other_cash:
       return in_range(sealed({Counter::cash}) - returned_cash_->total().cents).cents;
     case Counter::returned_cash:
@@ -94,6 +98,7 @@ Result<> Engine::open(wallet::Host& host) {
   viewing_key_ = notes::viewing_key(host.key());
   tidy_later();
   PLEDGER_TRY(book_.emplace(host.store()).load());
+  PLEDGER_TRY(lending_.emplace(host, *book_).load());
   if (!book_->has_begun()) {
     PLEDGER_TRY(
         read_old_dealings(host.store()).map([&](auto read) { old_dealings_ = std::move(read); }));
@@ -106,9 +111,20 @@ Result<> Engine::open(wallet::Host& host) {
 
 Result<> Engine::check(const wallet::SealView& head, const notes::Member& self,
                        const wallet::Request& request) const {
-  if (!request.details.empty()) return fail("bad_request", "the pool's requests have no details");
-  PLEDGER_TRY(check_request(head.registry(), self.id, from_wallet(request)));
+  const LedgerRequest asked = from_wallet(request);
+  PLEDGER_TRY(check_request(head.registry(), self.id, asked));
+  if (asked.is_about_loans()) PLEDGER_TRY(lending_->check(head, asked));
   return is_answer(from_wallet(request.operation)) ? check_answer(book(), request) : Result<>();
+}
+
+void Engine::on_entered(const wallet::RecordView& record) {
+  lending_->on_entered(record);
+  open_->on_entered(record);
+}
+
+void Engine::on_settled(const wallet::RequestRecord& record) {
+  lending_->on_settled(record);
+  open_->on_settled(record);
 }
 
 std::string Engine::about(const wallet::Request& request) const {
@@ -120,11 +136,16 @@ std::string Engine::about(const wallet::Request& request) const {
 Result<> Engine::forget_feed() {
   PLEDGER_TRY(current_book().erase_saved());
   PLEDGER_TRY(returned_cash_->erase_saved());
+  PLEDGER_TRY(lending_->erase_saved());
   return holdings_->erase_saved();
 }
 
 Amount Engine::stake(const wallet::Request& request) const {
-  if (!is_switch(from_wallet(request.operation)) || !request.to) return request.amount;
+  const Operation operation = from_wallet(request.operation);
+  // Terms hold for limits that are yet to be granted, so like a correction they are above any sum.
+  if (is_correction(operation) || operation == Operation::terms)
+    return notes::kMaxAmount + Amount{1};
+  if (!is_switch(operation) || !request.to) return request.amount;
   const CreditLine line = book().lent_to(*request.to);
   return std::max(line.limit, line.paid_out);
 }
@@ -181,6 +202,7 @@ std::optional<wallet::Undoing> Engine::undoing_of(const wallet::RequestState& st
   }
   if (const auto payment = payment_of(state)) return pool::undoing_of(*payment);
   const LedgerRequest request = from_wallet(state.request);
+  if (auto corrected = lending_->undoing_of(request)) return corrected;
   if (request.operation == Operation::release) {
     return undoing_of_release(book(), state.position, request.ref);
   }
@@ -208,6 +230,7 @@ bool Engine::is_used_up(const wallet::RequestState& draw, const wallet::RequestS
 std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& head,
                                                      std::span<const wallet::Draft::Id> young) {
   if (std::exchange(judged_under_, state_of(head)) != state_of(head)) judge_.on_books_changed();
+  planner_.set_format(state_of(head)->format());
   planner_.set_reserve(book().reserve().cash);
   planner_.hold_refusals(host_->awaits_mail());
   std::vector<plan::JobId> young_jobs;
@@ -290,8 +313,9 @@ void Engine::tidy_later() {
 void Engine::enter_unasked(size_t slices_left) {
   if (!host_->ready() || slices_left == 0) return;
   size_t entered = 0;
-  for (const wallet::Request& request :
-       unasked_requests(book(), holdings_->total(), kMostUnaskedAtOnce)) {
+  std::vector due = unasked_requests(book(), holdings_->total(), kMostUnaskedAtOnce);
+  lending_->add_unasked(due, holdings_->total() - book().reserve(), kMostUnaskedAtOnce);
+  for (const wallet::Request& request : due) {
     if (const wallet::RecordView rival = host_->find_unsealed(request.operation, request.ref)) {
       // An answer that awaits approval would keep the wallet from returning the payment.
       if (is_answer(from_wallet(request.operation)) && rival->state().is_held) {
@@ -332,10 +356,12 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   std::vector<wallet::HistoryLine> lines = lines_of(*effects);
   LineBook& book = current_book();
   for (const OpeningLine& opening : effects->opened_lines) book.open(opening);
-  book.apply({seal.registry(), finding.scan->format, finding.position, seal.header.unix_time_ms},
-             lines);
+  lending_->apply(
+      {seal.registry(), finding.scan->format, finding.position, seal.header.unix_time_ms}, lines);
   move_notes(finding.position, *effects);
-  returned_cash_->apply(lines, holdings_->total().cash - book.reserve().cash);
+  const Amount free_cash = holdings_->total().cash - book.reserve().cash;
+  returned_cash_->apply(lines, free_cash);
+  lending_->follow_cash(lines, free_cash - returned_cash_->total());
   judge_.on_books_changed();
   return lines;
 }

@@ -7,7 +7,7 @@
 #include <map>
 
 #include "contracts/pool/wallet/holdings.h"
-#include "contracts/pool/wallet/line_book.h"
+#include "contracts/pool/wallet/loans/lending.h"
 #include "contracts/pool/wallet/open_requests.h"
 #include "contracts/pool/wallet/pairs.h"
 #include "contracts/pool/wallet/plan/planner.h"
@@ -41,6 +41,8 @@ class Engine final : public wallet::Contract {
   Standing standing() const;
   // As of the newest seal.
   const LineBook& book() const { return current_book(); }
+  Lending& lending() { return *lending_; }
+  const Lending& lending() const { return *lending_; }
   // The largest payment that the bank's line could take, whatever becomes of open requests.
   Amount most_on_line(MemberId bank) const;
   // The largest payback that an exporter's line would take, after the transactions in flight.
@@ -65,9 +67,9 @@ class Engine final : public wallet::Contract {
   Amount stake(const wallet::Request& request) const override;
   std::optional<wallet::Undoing> undoing_of(const wallet::RequestState& state) const override;
   bool is_used_up(const wallet::RequestState& draw, const wallet::RequestState& pay) const override;
-  void on_entered(const wallet::RecordView& record) override { open_->on_entered(record); }
+  void on_entered(const wallet::RecordView& record) override;
   void on_seated(const wallet::RecordView& record) override { open_->on_seated(record); }
-  void on_settled(const wallet::RequestRecord& record) override { open_->on_settled(record); }
+  void on_settled(const wallet::RequestRecord& record) override;
   std::string about(const wallet::Request& request) const override;
   Result<> forget_feed() override;
   bool has_duties() const override;
@@ -100,6 +102,7 @@ class Engine final : public wallet::Contract {
   mutable std::optional<LineBook> book_;  // It begins at the first look that knows the member.
   mutable std::vector<wallet::HistoryEntry> old_dealings_;  // Until then.
   std::optional<ReturnedCash> returned_cash_;
+  mutable std::optional<Lending> lending_;
 
   // A look at the judge may move its cursors.
   mutable judging::Judge judge_{std::bind_front(&Engine::sealed, this)};

@@ -16,16 +16,14 @@ struct SavedLine {
   CreditLine line;
 };
 
-bool is_bank(const notes::Registry& registry, MemberId member) {
-  return registry.members().at(member).role == notes::Role::bank;
-}
-
 }  // namespace
 
 Result<> LineBook::load() {
   const auto lines = store_.list_as<SavedLine>(kLinesTable);
   const auto excesses = store_.list_as<Excess>(kExcessesTable);
   const auto begun = store_.get_as<MemberId>(kBegunTable, kOnlyRow);
+  const auto reversals = store_.list_as<Reversal>(kReversalsTable);
+  PLEDGER_TRY(reversals);
   PLEDGER_TRY(lines);
   PLEDGER_TRY(excesses);
   PLEDGER_TRY(begun);
@@ -36,6 +34,7 @@ Result<> LineBook::load() {
     if (id.borrower == self_ && line.cut > Amount{}) cut_lines_.insert(id);
   }
   for (const Excess& excess : *excesses) excesses_.emplace(excess.place.position, excess);
+  for (const Reversal& reversal : *reversals) reversals_.emplace(reversal.payback, reversal);
   for (const auto& [place, payment] : payments_.open()) track(payment, true);
   return {};
 }
@@ -69,7 +68,7 @@ Amount LineBook::excess_room() const {
 }
 
 // A line exists from its first change, so a stranger's payment that is returned leaves none.
-void LineBook::change(const LineId& id, auto edit) {
+void LineBook::change(const LineId& id, absl::FunctionRef<void(CreditLine&)> edit) {
   const CreditLine before = line(id);
   CreditLine after = before;
   edit(after);
@@ -80,6 +79,25 @@ void LineBook::change(const LineId& id, auto edit) {
   if (id.borrower == self_ && after.cut > Amount{}) cut_lines_.insert(id);
 }
 
+void LineBook::post(const Dealing& dealing, const LineId& id, Posting posting) {
+  posting.account = account_of(id);
+  posting.step = dealing.step;
+  posting.unix_time_ms = dealing.occasion.unix_time_ms;
+  posting.is_between_banks = dealing.occasion.is_bank(id.borrower);
+  posting.after = line(id);
+  postings_.put(posted_.emplace_back(std::move(posting)));
+}
+
+void LineBook::post(const Dealing& dealing, Posting::Kind kind, const Payment& payment,
+                    Bytes details) {
+  post(dealing, payment.line,
+       {.kind = kind,
+        .ref = payment.ref,
+        .amount = payment.amount,
+        .id = payment.place,
+        .details = std::move(details)});
+}
+
 void LineBook::open(const OpeningLine& opening) {
   change({opening.lender, opening.borrower}, [&](CreditLine& line) {
     line.limit += opening.limit;
@@ -87,35 +105,50 @@ void LineBook::open(const OpeningLine& opening) {
   });
 }
 
-void LineBook::apply(const Occasion& occasion, std::span<wallet::HistoryLine> lines) {
+std::vector<Posting> LineBook::apply(const Occasion& occasion,
+                                     std::span<wallet::HistoryLine> lines) {
   const MemberId self = self_.value();
   Place place{occasion.position};
+  Place step = place;
   for (wallet::HistoryLine& line : lines) {
     if (const auto* got = std::get_if<wallet::Transfer>(&line.what)) {
-      const Dealing dealing{occasion, place,      got->from, self, from_wallet(got->operation),
-                            got->ref, got->amount};
+      const Dealing dealing{occasion, place,       got->from,    self, from_wallet(got->operation),
+                            got->ref, got->amount, got->details, step};
       describe(dealing, line);
       apply(dealing);
       ++place.index;
+      ++step.index;
     } else if (const auto* own = std::get_if<wallet::Decision>(&line.what);
                own && own->request.to) {
       const wallet::Request& request = own->request;
-      const Dealing dealing{
-          occasion,    place,         self, *request.to, from_wallet(request.operation),
-          request.ref, request.amount};
+      const Dealing dealing{occasion,
+                            place,
+                            self,
+                            *request.to,
+                            from_wallet(request.operation),
+                            request.ref,
+                            request.amount,
+                            request.details,
+                            step};
       const bool has_committed = own->outcome == wallet::Outcome::committed;
       if (has_committed || is_answer(dealing.operation)) describe(dealing, line);
-      if (has_committed) apply(dealing);
+      if (!has_committed) continue;
+      apply(dealing);
       if (is_addressed(from_wallet(*own))) ++place.index;
+      ++step.index;
     }
   }
+  return std::exchange(posted_, {});
 }
 
 void LineBook::describe(const Dealing& dealing, wallet::HistoryLine& line) const {
   // A restored wallet must have the same history as an upgraded one, whose old entries stay.
   if (dealing.occasion.format == ledger::Format::v1) return;
-  if (dealing.operation == Operation::pay && is_bank(dealing.occasion.registry, dealing.to)) {
+  if (dealing.operation == Operation::pay && dealing.occasion.is_bank(dealing.to)) {
     line.about = to_string(dealing.place);
+  }
+  if (dealing.operation == Operation::cancel) {
+    line.about = cancelled_by(dealing).value_or(Payment()).ref;
   }
   if (!answers_a_payment(dealing.operation)) return;
   const auto found = payments_.open().find(parse_place(dealing.ref).value());
@@ -128,9 +161,18 @@ void LineBook::describe(const Dealing& dealing, wallet::HistoryLine& line) const
 
 void LineBook::apply(const Dealing& dealing) {
   const LineId id = dealing.senders_line();
+  const auto post_as = [&](Posting::Kind kind) {
+    post(dealing, id,
+         {.kind = kind,
+          .ref = dealing.ref,
+          .amount = dealing.amount,
+          .id = dealing.unpacked().loan,
+          .details = dealing.details});
+  };
   switch (dealing.operation) {
     case Operation::grant:
-      return change(id, [&](CreditLine& line) { line.limit += dealing.amount; });
+      change(id, [&](CreditLine& line) { line.limit += dealing.amount; });
+      return post_as(Posting::grant);
     case Operation::release:
       return release(dealing);
     case Operation::pay:
@@ -145,15 +187,30 @@ void LineBook::apply(const Dealing& dealing) {
     }
     case Operation::stop:
       change(id, [](CreditLine& line) { line.is_stopped = true; });
-      return object_beyond(id, {}, Objection::stopped);
+      object_beyond(id, {}, Objection::stopped);
+      return post_as(Posting::stop);
     case Operation::resume:
-      return change(id, [](CreditLine& line) { line.is_stopped = false; });
+      change(id, [](CreditLine& line) { line.is_stopped = false; });
+      return post_as(Posting::resume);
     case Operation::cut:
-      return cut(dealing);
+      cut(dealing);
+      return post_as(Posting::cut);
     case Operation::write_off:
-      return change(id, [&](CreditLine& line) {
-        line.written_off += std::min(dealing.amount, line.exposure());
-      });
+      change(id, [&](CreditLine& line) { line.write_off(dealing.amount); });
+      return post_as(Posting::write_off);
+    case Operation::terms:
+      change(id, [&](CreditLine& line) { line.terms = dealing.unpacked().terms; });
+      return post_as(Posting::terms);
+    case Operation::extend:
+      return post_as(Posting::extension);
+    case Operation::reverse:
+      return reverse(dealing);
+    case Operation::cancel:
+      return cancel(dealing);
+    case Operation::write_back:
+      return post_correction(dealing, id, {.kind = Posting::write_back, .ref = dealing.ref});
+    case Operation::refund:
+      return refund(dealing);
     case Operation::draw:
     case Operation::repay:
       PLEDGER_CHECK(has_counterparty(dealing.operation));
@@ -169,6 +226,8 @@ void LineBook::release(const Dealing& dealing) {
     if (dealing.ref == line.ref_of_due_release()) line.cut_since = dealing.place;
     line.cut -= std::min(line.cut, kept);
   });
+  post(dealing, dealing.receivers_line(),
+       {.kind = Posting::release, .ref = dealing.ref, .amount = kept});
   if (kept == dealing.amount) return;
   const ledger::Position position = dealing.place.position;
   if (dealing.to != self_) {
@@ -182,8 +241,11 @@ void LineBook::release(const Dealing& dealing) {
 
 void LineBook::pay(const Dealing& dealing) {
   const Occasion& occasion = dealing.occasion;
-  if (!is_bank(occasion.registry, dealing.to))
-    return pay_back(dealing.senders_line(), dealing.amount);
+  if (!occasion.is_bank(dealing.to)) {
+    Posting payback{.ref = dealing.ref, .amount = dealing.amount, .details = dealing.details};
+    if (occasion.format != ledger::Format::v1) payback.id = dealing.place;
+    return pay_back(dealing, dealing.senders_line(), std::move(payback));
+  }
   Payment payment{.place = dealing.place,
                   .line = dealing.receivers_line(),
                   .is_received = dealing.to == self_,
@@ -193,15 +255,25 @@ void LineBook::pay(const Dealing& dealing) {
   const CreditLine before = line(payment.line);
   if (occasion.format == ledger::Format::v1) {
     payment.status = PaymentStatus::accepted;
-    pay_out(occasion, payment);
-  } else if (payment.amount <= before.available()) {
-    payment.was_within_line = true;
-    change(payment.line, [&](CreditLine& line) { line.awaiting += payment.amount; });
-  } else {
-    payment.status = PaymentStatus::returning;
+    pay_out(dealing, payment);
+    return put(payment);
+  }
+  Details details = dealing.unpacked();
+  details.terms = before.terms;
+  if (!details.due && before.terms) details.due = before.terms->latest_due(occasion.unix_time_ms);
+  payment.details = pack(details);
+  payment.objection = objection_of_terms(before, details.due, occasion.unix_time_ms);
+  if (payment.amount > before.available()) {
     payment.objection = before.is_stopped ? Objection::stopped : Objection::over_line;
   }
+  if (payment.objection) {
+    payment.status = PaymentStatus::returning;
+  } else {
+    payment.was_within_line = true;
+    change(payment.line, [&](CreditLine& line) { line.awaiting += payment.amount; });
+  }
   put(payment);
+  post(dealing, Posting::payment, payment, pack({.due = details.due}));
 }
 
 // The relation does not hold a bank to a real payment, so an answer that fits none changes nothing.
@@ -215,8 +287,10 @@ void LineBook::answer(const Dealing& dealing) {
     change(payment.line, [&](CreditLine& line) { line.awaiting -= payment.amount; });
   }
   if (is_accepted) {
-    pay_out(dealing.occasion, payment);
+    pay_out(dealing, payment);
     payment.objection.reset();
+  } else {
+    post(dealing, Posting::returned, payment);
   }
   payment.status = is_accepted ? PaymentStatus::accepted : PaymentStatus::returned;
   payment.decided_ms = dealing.occasion.unix_time_ms;
@@ -236,18 +310,25 @@ void LineBook::cut(const Dealing& dealing) {
 }
 
 // Between two banks, what one pays out is what the other pays back.
-void LineBook::pay_out(const Occasion& occasion, const Payment& payment) {
+void LineBook::pay_out(const Dealing& dealing, const Payment& payment) {
   const auto [lender, borrower] = payment.line;
+  const Details asked = unpack_details(payment.details).value();
+  const std::optional<Date> value_date = dealing.unpacked().value_date;
   change(payment.line, [&](CreditLine& line) { line.paid_out += payment.amount; });
-  if (is_bank(occasion.registry, borrower)) pay_back({borrower, lender}, payment.amount);
+  post(dealing, Posting::payout, payment,
+       pack({.due = asked.due, .value_date = value_date, .terms = asked.terms}));
+  if (!dealing.occasion.is_bank(borrower)) return;
+  pay_back(dealing, {borrower, lender},
+           {.ref = payment.ref,
+            .amount = payment.amount,
+            .id = payment.place,
+            .details = pack({.value_date = value_date, .loan = asked.loan})});
 }
 
-// What comes in beyond the exposure recovers a write-off.
-void LineBook::pay_back(const LineId& id, Amount amount) {
-  change(id, [&](CreditLine& line) {
-    line.paid_out -= amount;
-    line.written_off = std::min(line.written_off, std::max(Amount{}, line.paid_out));
-  });
+void LineBook::pay_back(const Dealing& dealing, const LineId& id, Posting payback) {
+  payback.kind = Posting::payback;
+  change(id, [&](CreditLine& line) { line.pay_back(payback.amount); });
+  post(dealing, id, std::move(payback));
 }
 
 // Marks for return the payments that no longer fit, serving the oldest first.
@@ -292,7 +373,8 @@ void LineBook::track(const Payment& payment, bool is_added) {
 
 Result<> LineBook::erase_saved() {
   PLEDGER_TRY(payments_.erase_saved());
-  return store_.clear({kLinesTable, kExcessesTable, kNotKeptTable});
+  PLEDGER_TRY(postings_.erase_saved());
+  return store_.clear({kLinesTable, kExcessesTable, kNotKeptTable, kReversalsTable});
 }
 
 }  // namespace pledger::pool

@@ -4,11 +4,13 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <set>
 
 #include "contracts/pool/wallet/codes.h"
 #include "contracts/pool/wallet/payments.h"
+#include "contracts/pool/wallet/postings.h"
 
 namespace pledger::pool {
 
@@ -20,6 +22,8 @@ class LineBook {
     ledger::Format format{};
     ledger::Position position = 0;
     uint64_t unix_time_ms = 0;
+
+    bool is_bank(MemberId member) const { return registry.find(member)->role == notes::Role::bank; }
   };
   // What one transaction released to this bank beyond the line. One request returns all of it.
   struct Excess {
@@ -28,7 +32,18 @@ class LineBook {
     Amount amount;
   };
 
-  explicit LineBook(wallet::Store& store) : store_(store), payments_(store) {}
+  struct Reversal {
+    Place payback;
+    LineId line;
+    std::string ref;
+    Amount amount;
+    uint64_t unix_time_ms = 0;
+    bool is_refunded = false;
+  };
+
+  explicit LineBook(wallet::Store& store) : LineBook(store, Postings(store)) {}
+  LineBook(wallet::Store& store, Postings postings)
+      : store_(store), payments_(store), postings_(postings) {}
 
   Result<> load();
   Result<> erase_saved();
@@ -38,8 +53,9 @@ class LineBook {
 
   void open(const OpeningLine& opening);
   // Applies a transaction's lines of history. It adds to each what only the book knows: the id of a
-  // payment, and the amount and reference of the payment that an answer is to.
-  void apply(const Occasion& occasion, std::span<wallet::HistoryLine> lines);
+  // payment, and the amount and reference of the payment that an answer is to. It returns the
+  // postings that it has saved.
+  std::vector<Posting> apply(const Occasion& occasion, std::span<wallet::HistoryLine> lines);
 
   const std::map<LineId, CreditLine>& lines() const { return lines_; }
   CreditLine line(const LineId& id) const;
@@ -50,6 +66,11 @@ class LineBook {
     return self_ ? line({bank, *self_}) : CreditLine{};
   }
   const Payments& payments() const { return payments_; }
+  const Postings& postings() const { return postings_; }
+  const std::map<Place, Reversal>& reversals() const { return reversals_; }
+  Account account_of(const LineId& id) const {
+    return id.lender == self_ ? Account{true, id.borrower} : Account{false, id.lender};
+  }
   // The part of one of the member's own releases that its bank does not keep.
   Result<Amount> not_kept(ledger::Position position, const std::string& ref) const;
   size_t count_awaiting(bool is_received) const { return counts_awaiting_.at(is_received); }
@@ -64,6 +85,8 @@ class LineBook {
   Amount excess_room() const;  // The part of it that is in `room_to_return`.
 
  private:
+  static constexpr std::string_view kReversalsTable = "reversals.1";  // By payback.
+
   // A committed request from one member to another.
   struct Dealing {
     const Occasion& occasion;
@@ -73,7 +96,10 @@ class LineBook {
     Operation operation{};
     const std::string& ref;
     Amount amount;
+    const Bytes& details;
+    Place step;
 
+    Details unpacked() const { return unpack_details(details).value(); }
     LineId senders_line() const { return {from, to}; }  // On which the sender is the lender.
     LineId receivers_line() const { return {to, from}; }
   };
@@ -83,12 +109,24 @@ class LineBook {
   void pay(const Dealing& dealing);
   void answer(const Dealing& dealing);
   void cut(const Dealing& dealing);
-  void pay_out(const Occasion& occasion, const Payment& payment);
-  void pay_back(const LineId& id, Amount amount);
+  void pay_out(const Dealing& dealing, const Payment& payment);
+  void pay_back(const Dealing& dealing, const LineId& id, Posting payback);
   void object_beyond(const LineId& id, Amount allowed, Objection objection);
   void describe(const Dealing& dealing, wallet::HistoryLine& line) const;
 
-  void change(const LineId& id, auto edit);
+  // These are in line_corrections.cpp.
+  void reverse(const Dealing& dealing);
+  void undo_payback(const Dealing& dealing, const LineId& id, Posting reversal);
+  void refund(const Dealing& dealing);
+  std::optional<Payment> cancelled_by(const Dealing& dealing) const;
+  void cancel(const Dealing& dealing);
+  void post_correction(const Dealing& dealing, const LineId& id, Posting correction);
+  void put(const Reversal& reversal);
+
+  void change(const LineId& id, absl::FunctionRef<void(CreditLine&)> edit);
+  // Call it once the line has changed. It fills in what follows from the dealing and the line.
+  void post(const Dealing& dealing, const LineId& id, Posting posting);
+  void post(const Dealing& dealing, Posting::Kind kind, const Payment& payment, Bytes details = {});
   void put(const Payment& payment);
   void track(const Payment& payment, bool is_added);
 
@@ -96,7 +134,10 @@ class LineBook {
   std::optional<MemberId> self_;
   std::map<LineId, CreditLine> lines_;
   Payments payments_;
+  Postings postings_;
   std::map<ledger::Position, Excess> excesses_;
+  std::map<Place, Reversal> reversals_;
+  std::vector<Posting> posted_;  // By the transaction at hand.
 
   // These follow from the above.
   std::map<LineId, absl::btree_map<Place, Amount>> awaiting_;

@@ -53,8 +53,6 @@ Amount value_in(const LineBook& book, judging::Counter counter) {
   const CreditLine line =
       counter.kind <= Counter::available ? book.borrowed_from(other) : book.lent_to(other);
   switch (counter.kind) {
-    case Counter::is_open:
-      return {line.is_stopped ? 0 : 1};
     case Counter::limit:
       return line.limit;
     case Counter::called_back:
@@ -69,7 +67,7 @@ Amount value_in(const LineBook& book, judging::Counter counter) {
     case Counter::exposure:
       return line.paid_out - line.written_off;
     default:
-      PLEDGER_CHECK(counter.kind == Counter::unstopped || counter.kind == Counter::uncut);
+      PLEDGER_CHECK(counter.kind >= Counter::unstopped && counter.kind <= Counter::unmended);
       return {1};
   }
 }

@@ -24,13 +24,13 @@ Result<std::vector<wallet::HistoryEntry>> read_old_dealings(const wallet::Store&
 }
 
 // A transaction's entries go in together, since a payment's place is its index among them.
-void apply_old_dealings(LineBook& book, const notes::Registry& registry,
+void apply_old_dealings(Lending& lending, const notes::Registry& registry,
                         const std::vector<wallet::HistoryEntry>& dealings) {
   std::vector<wallet::HistoryLine> lines;
   for (auto entry = dealings.begin(); entry != dealings.end(); ++entry) {
     lines.push_back({entry->what});
     if (entry + 1 != dealings.end() && entry[1].position == entry->position) continue;
-    book.apply({registry, ledger::Format::v1, entry->position, entry->unix_time_ms}, lines);
+    lending.apply({registry, ledger::Format::v1, entry->position, entry->unix_time_ms}, lines);
     lines.clear();
   }
 }

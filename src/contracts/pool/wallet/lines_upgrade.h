@@ -2,7 +2,7 @@
 // a wallet that has just opened may not know the members yet.
 #pragma once
 
-#include "contracts/pool/wallet/line_book.h"
+#include "contracts/pool/wallet/loans/lending.h"
 
 namespace pledger::pool {
 
@@ -10,7 +10,7 @@ namespace pledger::pool {
 Result<std::vector<wallet::HistoryEntry>> read_old_dealings(const wallet::Store& store);
 
 // Call it in the task in which the book begins, so that a crash keeps both or neither.
-void apply_old_dealings(LineBook& book, const notes::Registry& registry,
+void apply_old_dealings(Lending& lending, const notes::Registry& registry,
                         const std::vector<wallet::HistoryEntry>& dealings);
 
 }  // namespace pledger::pool

@@ -42,7 +42,33 @@ std::string_view to_string(PaymentStatus status) {
 }
 
 std::string_view to_string(Objection objection) {
-  return objection == Objection::stopped ? "stopped" : "over_line";
+  constexpr std::array kNames{"over_line", "stopped", "over_tenor", "expired", "cancelled"};
+  return kNames.at(static_cast<size_t>(objection));
+}
+
+std::string in_words(Objection objection) {
+  constexpr std::array kWords{"it was over the line", "the line was stopped",
+                              "it was due later than the line's tenor allows",
+                              "the line had expired", "its acceptance was cancelled"};
+  return kWords.at(static_cast<size_t>(objection));
+}
+
+std::optional<Objection> objection_of_terms(const CreditLine& line, std::optional<Date> due,
+                                            uint64_t unix_time_ms) {
+  if (!line.terms) return std::nullopt;
+  if (line.terms->has_expired(unix_time_ms)) return Objection::expired;
+  if (due > line.terms->latest_due(unix_time_ms).value_or(kLastDate)) return Objection::over_tenor;
+  return std::nullopt;
+}
+
+Payment Payment::before(uint64_t unix_ms) const {
+  Payment then = *this;
+  if (cancelled_ms >= unix_ms) {
+    then.status = PaymentStatus::accepted;
+    then.objection.reset();
+    then.cancelled_ms.reset();
+  }
+  return then;
 }
 
 bool PaymentFilter::accepts(const Payment& payment) const {
@@ -77,6 +103,8 @@ void Payments::put(const Payment& payment) {
       for (Bytes& key : index_keys(payment, status)) store_.erase(kIndexTable, key);
     }
     store_.erase(kOpenTable, key_of(payment.place));
+  } else if (payment.cancelled_ms) {
+    for (Bytes& key : index_keys(payment, PaymentStatus::accepted)) store_.erase(kIndexTable, key);
   } else {
     for (Bytes& key : index_keys(payment, std::nullopt)) store_.put(kIndexTable, key, {});
   }

@@ -13,10 +13,15 @@ enum class PaymentStatus : uint8_t { awaiting, returning, accepted, returned };
 constexpr PaymentStatus last_value(PaymentStatus) { return PaymentStatus::returned; }
 std::string_view to_string(PaymentStatus status);
 
-// Why the bank's wallet returns a payment without being asked.
-enum class Objection : uint8_t { over_line, stopped };
-constexpr Objection last_value(Objection) { return Objection::stopped; }
+// Why a payment goes back, unless a clerk simply returned it.
+enum class Objection : uint8_t { over_line, stopped, over_tenor, expired, cancelled };
+constexpr Objection last_value(Objection) { return Objection::cancelled; }
 std::string_view to_string(Objection objection);
+// Such as "the line was stopped".
+std::string in_words(Objection objection);
+// What the line's terms have against a payment at that time.
+std::optional<Objection> objection_of_terms(const CreditLine& line, std::optional<Date> due,
+                                            uint64_t unix_time_ms);
 
 struct Payment {
   Place place;
@@ -30,12 +35,20 @@ struct Payment {
   bool was_within_line = false;  // When it came.
   // None while it is open, and for one from before the switch, which nobody decided.
   std::optional<uint64_t> decided_ms;
+  Bytes details;  // Its own, with the terms that the line had, and the due date that they imply.
+  std::optional<uint64_t> cancelled_ms;  // It counted as accepted until then.
   bool operator==(const Payment&) const = default;
 
   bool is_open() const { return status <= PaymentStatus::returning; }
   bool predates_lines() const { return !is_open() && !decided_ms; }
   MemberId counterparty() const { return is_received ? line.borrower : line.lender; }
+  // The same, but for a cancellation at that time or later.
+  Payment before(uint64_t unix_ms) const;
 };
+
+inline bool read_custom(Decoder& in, Payment& payment) {
+  return read_as_far_as_stored(in, payment);
+}
 
 struct PaymentFilter {
   bool is_received = false;

@@ -10,7 +10,9 @@ constexpr std::string_view kReturnsReadTable = "returned_cash_begun.1";  // It h
 
 const wallet::Transfer* return_in(const wallet::HistoryLine& line) {
   const auto* got = std::get_if<wallet::Transfer>(&line.what);
-  const bool is_return = got != nullptr && got->operation == to_wallet(Operation::return_payment);
+  const bool is_return =
+      got != nullptr && (got->operation == to_wallet(Operation::return_payment) ||
+                         got->operation == to_wallet(Operation::cancel));
   return is_return && !line.about.empty() ? got : nullptr;
 }
 

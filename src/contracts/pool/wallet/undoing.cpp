@@ -3,11 +3,8 @@
 namespace pledger::pool {
 
 std::optional<wallet::Undoing> undoing_of(const Payment& payment) {
-  std::string why = ".";
-  if (payment.objection) {
-    why = payment.objection == Objection::stopped ? ", because the line was stopped."
-                                                  : ", because it was over the line.";
-  }
+  const std::string why =
+      payment.objection ? ", because " + in_words(*payment.objection) + "." : ".";
   if (payment.status == PaymentStatus::returned) {
     return wallet::Undoing{"returned", "The bank returned this payment" + why, true};
   }

@@ -90,18 +90,18 @@ void start_business(Transcript& books, Cents amount) {
   books.take({room}, amount, Outcome::no_room);
 }
 
-void draw_and_pay(Transcript& books, Cents amount, MemberId bank) {
+void draw_and_pay(Transcript& books, Cents amount, MemberId bank, Date due) {
   books.confirm();
   start_business(books, amount);
-  books.need({is_open, bank}, 1, Outcome::no_room);
+  books.need({is_open, bank}, open_through(due), Outcome::no_room);
   books.take({available, bank}, amount, Outcome::no_room);
   books.move({debt}, amount);
 }
 
 // One that is beyond the line commits, takes none of the line, and is returned.
-void pay_bank(Transcript& books, Cents amount, MemberId bank) {
+void pay_bank(Transcript& books, Cents amount, MemberId bank, Date due) {
   books.take({cash}, amount, Outcome::no_cash);
-  const bool is_taken = books.has({is_open, bank}, 1);
+  const bool is_taken = books.has({is_open, bank}, open_through(due));
   const bool fits = books.has({available, bank}, amount);
   const Cents kept = is_taken && fits ? amount : 0;
   books.move({available, bank}, -kept, -amount);
@@ -163,18 +163,49 @@ void return_payment(Transcript& books, Cents amount, MemberId borrower) {
 
 // Which payments a cut turns back depends on all that await when it commits. More may come while it
 // is on its way, so it keeps its order however much of the line is unused.
-void cut(Transcript& books, Cents amount, MemberId borrower) {
-  books.confirm();
-  books.take({cuttable, borrower}, amount, Outcome::no_room);
+void narrow_line(Transcript& books, Cents amount, MemberId borrower) {
   books.keep_order_on({unused, borrower});
   books.move({unused, borrower}, -amount);
   books.move({uncut, borrower}, -1);
 }
 
+void cut(Transcript& books, Cents amount, MemberId borrower) {
+  books.confirm();
+  books.take({cuttable, borrower}, amount, Outcome::no_room);
+  narrow_line(books, amount, borrower);
+}
+
+// Only a seal tells what a correction leaves written off.
+void mend_exposure(Transcript& books, Cents at_most, MemberId borrower) {
+  books.move({exposure, borrower}, at_most);
+  books.move({unmended, borrower}, -1);
+}
+
+void reverse_payback(Transcript& books, Cents amount, MemberId borrower) {
+  books.move({paid_out, borrower}, amount);
+  mend_exposure(books, amount, borrower);
+  narrow_line(books, amount, borrower);
+}
+
+// Between banks, the payment may have been set off against the other line.
+void cancel_acceptance(Transcript& books, Cents amount, MemberId borrower) {
+  books.confirm();
+  if (books.glance({is_bank, borrower}) == 0) {
+    books.need({paid_out, borrower}, amount, Outcome::no_debt);
+  }
+  books.take({cash}, amount, Outcome::no_cash);
+  books.move({other_cash}, -amount);
+  books.move({paid_out, borrower}, -amount);
+  books.move({unused, borrower}, amount);
+  books.move({available, borrower}, -amount);
+  mend_exposure(books, -amount, borrower);
+}
+
 void pay(Transcript& books, const LedgerRequest& request, PayKind kind) {
   const Cents amount = request.amount.cents;
   const MemberId to = request.to.value();
-  if (kind == PayKind::with_draw) return draw_and_pay(books, amount, to);
+  const Date due = unpack_details(request.details).value().due.value_or(Date{});
+  if (kind == PayKind::with_draw) return draw_and_pay(books, amount, to, due);
   if (books.glance({is_bank, to}) == 0) return pay_back(books, amount, to);
   if (kind == PayKind::again) {
     books.confirm();
@@ -183,7 +214,7 @@ void pay(Transcript& books, const LedgerRequest& request, PayKind kind) {
   } else {
     books.move({other_cash}, -amount);
   }
-  pay_bank(books, amount, to);
+  pay_bank(books, amount, to, due);
 }
 
 void repay(Transcript& books, Cents amount, const std::string& ref) {
@@ -225,12 +256,24 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
       books.move({unstopped, other}, -1);
       [[fallthrough]];
     case Operation::resume:
+    case Operation::terms:
+    case Operation::extend:
       return books.keep_order_on({unstopped, other});
     case Operation::cut:
       return cut(books, amount, other);
     case Operation::write_off:
       books.confirm();
+      books.need({unmended, other}, 1, std::nullopt);
       return books.take({exposure, other}, amount, Outcome::no_debt);
+    case Operation::reverse:
+      return reverse_payback(books, amount, other);
+    case Operation::cancel:
+      return cancel_acceptance(books, amount, other);
+    case Operation::write_back:
+      return mend_exposure(books, amount, other);
+    case Operation::refund:
+      books.take({cash}, amount, Outcome::no_cash);
+      return books.move({other_cash}, -amount);
   }
 }
 

@@ -38,6 +38,9 @@ Verdict verdict_on(const LedgerRequest& request, PayKind kind, Values values);
 // The value of Counter::standing, for what bars a draw.
 Cents standing_under(std::optional<Outcome> bar);
 
+// The value of Counter::is_open, for a line that takes no later due date.
+inline Cents open_through(Date due) { return 1 + due.days; }
+
 // Counter::of for a payment, and back.
 inline uint64_t number_of(const Place& place) { return place.position << 8U | place.index; }
 inline Place place_numbered(uint64_t number) { return {number >> 8U, uint8_t(number)}; }

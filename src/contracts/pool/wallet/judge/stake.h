@@ -22,7 +22,7 @@ struct Counter {
     is_bank,    // 1 or 0, for the member `of`.
 
     // Of the line on which the member borrows from the bank `of`.
-    is_open,  // 1 or 0.
+    is_open,  // 0, or else as `open_through` gives it.
     limit,
     called_back,
     available,
@@ -32,9 +32,10 @@ struct Counter {
     unused,  // No rule reads it. A cut keeps its order with whatever moves it.
     paid_out,
     exposure,
-    // These two are 1 in every seal, and each stop or cut takes 1 until then.
+    // These are 1 in every seal, and each stop, cut or correction takes 1 until then.
     unstopped,
     uncut,
+    unmended,
 
     acceptable,     // The amount of the payment `of`, or 0 unless it awaits an answer.
     returned_cash,  // What is left of a returned payment, for the reference `of`.

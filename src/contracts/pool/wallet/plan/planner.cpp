@@ -86,7 +86,7 @@ std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores,
   if (judge_.docket().waiting() == 0) return std::nullopt;
   judge_.prepare();
   till_.reserve(reserved_cash_);
-  const Capacity capacity{registry, most_requests_};
+  const Capacity capacity{registry, most_requests_, format_};
 
   // Other members decide how much has to go back, so that gets at most every other start.
   const bool is_turn_of_returns = !std::exchange(has_just_given_back_, false);

@@ -42,6 +42,7 @@ class Planner {
   void settle(Rank rank);
   // The cash that only the returns of payments may spend.
   void set_reserve(Amount cash) { reserved_cash_ = cash; }
+  void set_format(ledger::Format format) { format_ = format; }
   // Meanwhile no refusal goes into a job. What may cover the request is about to be read.
   void hold_refusals(bool holds) { holds_refusals_ = holds; }
   // Keeps a released note that was just added for its return, which in a freeze must spend it.
@@ -82,6 +83,7 @@ class Planner {
 
   judging::Judge& judge_;
   size_t most_requests_;
+  ledger::Format format_ = ledger::kCurrentFormat;
   Till till_;
   Amount reserved_cash_;
   std::map<ledger::Position, Piece> set_aside_;  // These are never free.

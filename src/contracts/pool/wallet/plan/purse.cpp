@@ -23,14 +23,16 @@ bool look_like_halves(const Want& one, const Want& other) {
 }  // namespace
 
 Purse::Purse(const Capacity& capacity, const Stock& free)
-    : space_(capacity.registry), most_requests_(capacity.most_requests), free_(&free) {
+    : space_(capacity.registry, capacity.format),
+      most_requests_(capacity.most_requests),
+      free_(&free) {
   const Sums& total = free.total();
   const bool is_room_scarcer = total[0] <= std::min(total[1], total[2]);
   if (!is_room_scarcer) std::ranges::reverse(needs_);
 }
 
 Purse::Purse(const Capacity& capacity, Pieces inputs)
-    : space_(capacity.registry),
+    : space_(capacity.registry, capacity.format),
       most_requests_(capacity.most_requests),
       inputs_(std::move(inputs)) {}
 

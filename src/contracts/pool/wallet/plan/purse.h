@@ -12,6 +12,7 @@ using judging::Run;
 struct Capacity {
   const notes::Registry& registry;
   size_t most_requests = kMaxRequestsPerTx;
+  ledger::Format format = ledger::kCurrentFormat;
 };
 
 // A transaction commits whole, so it may run its requests in another order than they were judged

@@ -1,0 +1,65 @@
+// What reports on lines and loans share. They read the store off the wallet's loop, a page at a
+// time, and show one moment of the books however long they take.
+#pragma once
+
+#include "contracts/pool/wallet/postings.h"
+#include "service/api/context.h"
+
+namespace pledger::service {
+
+// The query's `side` and `member`.
+struct Accounts {
+  bool is_lent = false;
+  std::optional<notes::MemberId> other;
+
+  wallet::KeyRange keys() const { return pool::keys_of(is_lent, other); }
+};
+// It checks `query`: read its other values first.
+Result<Accounts> read_accounts(const Context& context, Input& query);
+
+struct BookMoment {
+  wallet::SharedSeal head;
+  uint64_t until_ms = 0;      // All that is booked before this is on disk, and will never change.
+  ledger::Position end = 0;   // Likewise.
+  uint64_t unix_time_ms = 0;  // The time to which interest runs.
+  // Empty for the present. Otherwise it has `until`, and whether that is the time that was asked
+  // for.
+  nlohmann::json heading = nlohmann::json::object();
+
+  // Whether the loans that are open now are those of this moment, and of that day if one is given.
+  bool has_present_loans(std::optional<pool::Date> on) const {
+    return heading.empty() &&
+           (!on || on >= pool::date_at(unix_time_ms, {pool::UtcOffset::kMostMinutes}));
+  }
+  const std::string& name_of(notes::MemberId member) const {
+    return head->registry().find(member)->name;
+  }
+};
+
+// Runs `answer` for the moment just before `until_ms`, or else for the present. It answers the
+// call, or returns the error that refuses it. Call it from `with_book`.
+Result<> at_moment(Context& context, const Call::Ptr& call, std::optional<uint64_t> until_ms,
+                   std::function<Result<>(const BookMoment&)> answer);
+
+// Runs `step` on a worker for as long as it returns true, and no faster than the caller reads.
+using ReadingStep = absl::AnyInvocable<Result<bool>(wallet::Storage&)>;
+Result<> keep_reading(Context& context, const Call::Ptr& call, ReadingStep step);
+
+// Passes the next page of a table's rows to `visit`, for as long as that returns true, and takes
+// those off `rest`. It says whether to go on.
+template <class T>
+Result<bool> read_page(wallet::Storage& storage, std::string_view table, wallet::KeyRange& rest,
+                       auto visit) {
+  constexpr size_t kRows = 1'024;
+  const auto rows = storage.range(table, rest, kRows);
+  PLEDGER_TRY(rows);
+  for (const wallet::Row& row : *rows) {
+    const Result<T> value = decode<T>(row.value);
+    PLEDGER_TRY(value);
+    if (!visit(*value)) return false;
+    rest.pass(row.key);
+  }
+  return rows->size() == kRows;
+}
+
+}  // namespace pledger::service

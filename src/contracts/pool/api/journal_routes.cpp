@@ -1,0 +1,131 @@
+// A period's loans in double entry, for an ERP. The rows of each entry balance.
+#include <fmt/format.h>
+
+#include "contracts/pool/api/csv_reply.h"
+#include "contracts/pool/api/period_report.h"
+#include "contracts/pool/api/plugin.h"
+#include "sheets/csv.h"
+#include "sheets/damage.h"
+
+namespace pledger::service {
+namespace {
+
+using pool::Charge;
+using pool::Posting;
+
+// What a lender and a borrower call one account. The one's debit is the other's credit.
+struct LedgerAccount {
+  const char* lenders;
+  const char* borrowers;
+};
+constexpr LedgerAccount kBankAccount{"bank", "bank"};
+constexpr LedgerAccount kLoansAccount{"loans receivable", "loans payable"};
+constexpr LedgerAccount kInterestOwed{"interest receivable", "interest payable"};
+constexpr LedgerAccount kFeesOwed{"fees receivable", "fees payable"};
+constexpr LedgerAccount kInterestEarned{"interest income", "interest expense"};
+constexpr LedgerAccount kFeesEarned{"fee income", "fee expense"};
+constexpr LedgerAccount kLoanLosses{"loan losses", ""};
+constexpr LedgerAccount kWrittenOff{"loans written off", ""};
+
+class Journal final : public PeriodReport {
+ public:
+  Journal(const Call::Ptr& call, bool is_lent, BookMoment end)
+      : download_(csv_download(call, "journal.csv")), is_lent_(is_lent), end_(std::move(end)) {
+    row_ = {"entry",     "time",    "value date", "kind",  "member",
+            "reference", "account", "debit",      "credit"};
+    write_row();
+  }
+
+  void pass(const Posting& posting) override {
+    before_ = {posting.account.other, posting.after.written_off};
+  }
+
+  void add(const Posting& posting) override {
+    const pool::Details details = pool::unpack_details(posting.details).value();
+    const pool::UtcOffset offset = posting.after.terms.value_or(pool::LineTerms{}).offset;
+    begin(fmt::format("E{}-{}", posting.step.position, posting.step.index), posting.unix_time_ms,
+          to_string(details.value_date.value_or(date_at(posting.unix_time_ms, offset))),
+          to_string(posting.kind), posting.account.other, posting.ref);
+
+    const auto owed_more = [&](notes::Amount paid) {
+      return Charge::of(posting.kind == Posting::reversal ? paid : -paid);
+    };
+    const Charge principal = Charge::of(posting.change_of_paid_out());
+    debit(kLoansAccount, principal);
+    debit(kInterestOwed, owed_more(details.interest));
+    debit(kFeesOwed, owed_more(details.fees));
+    debit(kBankAccount, Charge{} - principal - owed_more(details.interest + details.fees));
+    const notes::Amount written_off =
+        before_.first == posting.account.other ? before_.second : notes::Amount{};
+    transfer(kLoanLosses, kWrittenOff, Charge::of(posting.after.written_off - written_off));
+    pass(posting);
+  }
+
+  void finish(const std::map<notes::MemberId, Charges>& charges) override {
+    for (const auto& [member, line] : charges) {
+      begin(fmt::format("A{}-{}", end_.until_ms, member), end_.until_ms - 1, "", "accrual", member,
+            "");
+      transfer(kInterestOwed, kInterestEarned, line.interest);
+      transfer(kFeesOwed, kFeesEarned, line.fees);
+    }
+    download_.finish();
+  }
+
+ private:
+  void begin(std::string entry, uint64_t time_ms, std::string value_date, std::string_view kind,
+             notes::MemberId member, const std::string& ref) {
+    row_ = {std::move(entry),
+            time_text(time_ms),
+            std::move(value_date),
+            std::string(kind),
+            sheets::as_text_cell(end_.name_of(member)),
+            sheets::as_text_cell(ref)};
+  }
+
+  // As the lender books it.
+  void debit(const LedgerAccount& account, Charge amount) {
+    if (amount == Charge{}) return;
+    const bool is_debit = (amount.cents > 0) == is_lent_;
+    const std::string size = to_string(amount.cents > 0 ? amount : Charge{} - amount);
+    const auto [name, debit, credit] = std::tie(row_[6], row_[7], row_[8]);
+    name = is_lent_ ? account.lenders : account.borrowers;
+    debit = is_debit ? size : "";
+    credit = is_debit ? "" : size;
+    write_row();
+  }
+
+  void transfer(const LedgerAccount& debited, const LedgerAccount& credited, Charge amount) {
+    debit(debited, amount);
+    debit(credited, Charge{} - amount);
+  }
+
+  void write_row() {
+    std::string text;
+    sheets::append_record(text, row_);
+    download_.add(text);
+  }
+
+  Download download_;
+  bool is_lent_;
+  BookMoment end_;
+  std::array<std::string, 9> row_;
+  std::pair<notes::MemberId, notes::Amount>
+      before_;  // The last posting's line, and its write-offs.
+};
+
+Result<> show_journal(Context& context, const Call::Ptr& call) {
+  return with_book(context, call, [&context, call](const pool::LineBook&) {
+    Input in = query_of(*call);
+    return read_period_query(context, in).and_then([&](const PeriodQuery& query) {
+      return send_report(context, call, query, [call, query](const BookMoment& end) {
+        return std::make_unique<Journal>(call, query.accounts.is_lent, end);
+      });
+    });
+  });
+}
+
+}  // namespace
+
+Routes journal_routes() { return {with_query({"GET", "/v1/journal", Role::view, show_journal})}; }
+
+}  // namespace pledger::service

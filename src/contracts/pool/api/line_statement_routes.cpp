@@ -1,0 +1,127 @@
+// The statement of one line. Its bank's and its borrower's are the same, but for write-offs.
+#include "contracts/pool/api/csv_reply.h"
+#include "contracts/pool/api/line_views.h"
+#include "contracts/pool/api/period_report.h"
+#include "contracts/pool/api/plugin.h"
+#include "contracts/pool/rules/details_json.h"
+
+namespace pledger::service {
+namespace {
+
+using nlohmann::json;
+using pool::Posting;
+
+std::vector<Column> line_statement_columns() {
+  return {{"time", "/time"},
+          {"entry", "/entry"},
+          {"reference", "/ref", true},
+          {"id", "/id"},
+          {"amount", "/amount"},
+          {"interest", "/details/interest"},
+          {"fees", "/details/fees"},
+          {"value date", "/details/value_date"},
+          {"due", "/details/due"},
+          {"paid out change", "/change"},
+          {"limit", "/line/limit"},
+          {"paid out", "/line/paid_out"},
+          {"set off", "/line/set_off"},
+          {"awaiting", "/line/awaiting"},
+          {"written off", "/line/written_off"},
+          {"receipt", "/receipt/position"}};
+}
+
+class LineStatement final : public PeriodReport {
+ public:
+  LineStatement(const Call::Ptr& call, bool is_csv, const PeriodQuery& query, const BookMoment& end,
+                const pool::CreditLine& opened)
+      : is_lent_(query.accounts.is_lent),
+        from_ms_(query.from_ms),
+        until_ms_(end.until_ms),
+        line_(opened) {
+    json heading = end.heading;
+    heading.update({{"member", end.name_of(*query.accounts.other)}, {"from", time_text(from_ms_)}});
+    if (is_csv) {
+      csv_.emplace(call, "line-" + end.name_of(*query.accounts.other) + ".csv",
+                   line_statement_columns());
+    } else {
+      json_.emplace(call, "entries", heading);
+    }
+  }
+
+  void pass(const Posting& posting) override { line_ = posting.after; }
+
+  void add(const Posting& posting) override {
+    open();
+    line_ = posting.after;
+    const json view{{"time", time_text(posting.unix_time_ms)},
+                    {"entry", to_string(posting.kind)},
+                    {"ref", posting.ref.empty() ? json() : json(posting.ref)},
+                    {"id", posting.id ? json(to_string(*posting.id)) : json()},
+                    {"amount", to_string(posting.amount)},
+                    {"details", details_json(pool::unpack_details(posting.details).value())},
+                    {"change", to_string(posting.change_of_paid_out())},
+                    {"line", LineAmounts(line_, posting.unix_time_ms).view(is_lent_)},
+                    {"receipt", {{"position", posting.step.position}}}};
+    csv_ ? csv_->add(view) : json_->add(view);
+  }
+
+  void finish(const std::map<notes::MemberId, Charges>& charges) override {
+    open();
+    const Charges sums = charges.empty() ? Charges() : charges.begin()->second;
+    add_charges("charged", sums.interest, sums.fees);
+    add_charges("paid", sums.interest_paid, sums.fees_paid);
+    add_line("closing", until_ms_);
+    csv_ ? csv_->finish() : json_->finish(summary_);
+  }
+
+ private:
+  void open() {
+    if (summary_.empty()) add_line("opening", from_ms_);
+  }
+
+  void add_line(const std::string& name, uint64_t time_ms) {
+    const json& line = summary_[name] = line_json(line_, is_lent_, time_ms);
+    if (csv_)
+      csv_->add({{"time", time_text(time_ms)}, {"entry", name + " balance"}, {"line", line}});
+  }
+
+  void add_charges(const std::string& name, pool::Charge interest, pool::Charge fees) {
+    const json& both =
+        summary_[name] = {{"interest", to_string(interest)}, {"fees", to_string(fees)}};
+    if (!csv_) return;
+    csv_->add(
+        {{"time", time_text(until_ms_)}, {"entry", name + " in the period"}, {"details", both}});
+  }
+
+  bool is_lent_;
+  uint64_t from_ms_;
+  uint64_t until_ms_;
+  pool::CreditLine line_;
+  json summary_;
+  std::optional<CsvReply> csv_;
+  std::optional<JsonDownload> json_;
+};
+
+Result<> show_line_statement(Context& context, const Call::Ptr& call) {
+  return with_book(context, call, [&context, call](const pool::LineBook& book) -> Result<> {
+    Input in = query_of(*call);
+    const Result<bool> is_csv = wants_csv(in);
+    const Result<PeriodQuery> query = read_period_query(context, in);
+    PLEDGER_TRY(is_csv);
+    PLEDGER_TRY(query);
+    const auto [is_lent, other] = query->accounts;
+    if (!other) return fail("bad_request", "`member` is missing");
+    const auto opened = as_opened(is_lent ? book.lent_to(*other) : book.borrowed_from(*other));
+    return send_report(context, call, *query, [=](const BookMoment& end) {
+      return std::make_unique<LineStatement>(call, *is_csv, *query, end, opened);
+    });
+  });
+}
+
+}  // namespace
+
+Routes line_statement_routes() {
+  return {with_query({"GET", "/v1/lines/statement", Role::view, show_line_statement})};
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,142 @@
+#include "contracts/pool/api/loan_requests.h"
+
+#include "contracts/pool/api/plugin.h"
+#include "contracts/pool/rules/details_json.h"
+#include "contracts/pool/wallet/state_of.h"
+#include "service/api/orders.h"
+
+namespace pledger::service {
+namespace {
+
+using notes::Amount;
+using pool::Details;
+using pool::Operation;
+
+// A correction has the reference of the bank's own request.
+Result<RequestState> mistake_named(const Context& context, Operation operation, const char* noun,
+                                   wallet::Request& correction) {
+  const auto found = context.wallet.find(to_wallet(operation), correction.ref);
+  PLEDGER_TRY(found);
+  if (!*found || (*found)->outcome != wallet::Outcome::committed) {
+    return fail("not_found", std::string("no ") + noun + " with this reference has committed");
+  }
+  const wallet::Request& mistake = (*found)->request;
+  correction.ref = mistake.ref;
+  if (correction.amount == Amount{}) correction.amount = mistake.amount;
+  if (!correction.to) correction.to = mistake.to;
+  return **found;
+}
+
+Result<> name_payback(const Context& context, wallet::Request& reversal, Details& details) {
+  const auto state = mistake_named(context, Operation::pay, "payback", reversal);
+  PLEDGER_TRY(state);
+  const pool::Engine& engine = engine_of(context);
+  PLEDGER_TRY(engine.lending().loans());
+  if (engine.record_of(state->request)) {
+    return fail("catching_up", "the payback is in no seal yet; try again in a moment");
+  }
+  const auto payback = engine.book().postings().find_payback({true, *state->request.to},
+                                                             state->position, reversal.ref);
+  PLEDGER_TRY(payback);
+  if (!*payback) {
+    return fail("conflict", "only a payback to an exporter, in format 2 or later, can be reversed");
+  }
+  if (!details.payback) details.payback = (*payback)->id;
+  return {};
+}
+
+// A call that is sent again must name the loan that it named at first, though that is repaid now.
+Result<pool::Place> loan_of_invoice(const Context& context, notes::MemberId borrower,
+                                    const std::string& invoice, std::optional<pool::Place> before) {
+  const auto ref = notes::normalise_ref(invoice).map(notes::plain_ref);
+  const auto book = engine_of(context).lending().loans();
+  PLEDGER_TRY(ref);
+  PLEDGER_TRY(book);
+  auto loan = before ? (*book)->find({true, borrower}, *before) : std::nullopt;
+  if (loan && (!*loan || (*loan)->ref != *ref))
+    loan = (*book)->find_unsettled({true, borrower}, *ref);
+  PLEDGER_TRY(loan);
+  if (*loan) return (*loan)->id;
+  return fail("not_found", "this member owes nothing on an invoice with this reference");
+}
+
+// Likewise it must come to the same parts, though they have been paid.
+Result<> split_wire(const Context& context, Amount wired, const wallet::Request& earlier,
+                    wallet::Request& request, Details& details) {
+  if (request.operation != to_wallet(Operation::pay) ||
+      context.wallet.follower().head()->registry().find(*request.to)->role == notes::Role::bank) {
+    return fail("bad_request", "only a payback to an exporter takes `wired`");
+  }
+  if (request.amount + details.interest + details.fees != Amount{}) {
+    return fail("bad_request", "give `wired`, or else the amount, interest and fees");
+  }
+  const Details then = pool::unpack_details(earlier.details).value();
+  if (earlier.to == request.to && earlier.amount + then.interest + then.fees == wired &&
+      then.loan == details.loan && (!details.value_date || details.value_date == then.value_date)) {
+    request.amount = earlier.amount;
+    details = then;
+    return {};
+  }
+  const pool::Engine& engine = engine_of(context);
+  const auto terms = engine.book().lent_to(*request.to).terms.value_or(pool::LineTerms{});
+  if (!details.value_date) details.value_date = date_at(engine.lending().now_ms(), terms.offset);
+  return engine.lending().split(*request.to, wired, details).map([&](const pool::Parts& parts) {
+    request.amount = parts.principal;
+    details.interest = parts.interest;
+    details.fees = parts.fees;
+  });
+}
+
+// An empty one if the call makes a new request.
+Result<wallet::Request> repeated_by(const Context& context, const wallet::Request& request,
+                                    const Retry& retry) {
+  return context.wallet.find(request.operation, request.ref).map([&](const auto& state) {
+    return retry.starts_afresh(context, state) ? wallet::Request() : state->request;
+  });
+}
+
+}  // namespace
+
+Result<> complete_about_loans(const Context& context, Input& stated, const Retry& retry,
+                              wallet::Request& request) {
+  Details details = pool::details_in(stated);
+  const std::optional<std::string> invoice = stated.optional_text("invoice");
+  const std::optional<Amount> wired = pool::amount_in(stated, "wired");
+  PLEDGER_TRY(stated.check());
+  if (invoice || wired || is_correction(pool::from_wallet(request.operation))) {
+    PLEDGER_TRY(pool::check_has_loans(pool::state_of(*context.wallet.follower().head())->format()));
+  }
+  if (request.operation == to_wallet(Operation::reverse)) {
+    PLEDGER_TRY(name_payback(context, request, details));
+  } else if (request.operation == to_wallet(Operation::write_back)) {
+    PLEDGER_TRY(mistake_named(context, Operation::write_off, "write-off", request));
+  }
+  if (invoice || wired) {
+    if (!request.to) return fail("bad_counterparty", "name the borrower as the counterparty");
+    if (invoice && details.loan) return fail("bad_request", "give `loan` or `invoice`, not both");
+    const auto earlier = repeated_by(context, request, retry);
+    PLEDGER_TRY(earlier);
+    if (invoice) {
+      const auto before = pool::unpack_details(earlier->details).value().loan;
+      PLEDGER_TRY(loan_of_invoice(context, *request.to, *invoice, before).map([&](auto id) {
+        details.loan = id;
+      }));
+    }
+    if (wired) PLEDGER_TRY(split_wire(context, *wired, *earlier, request, details));
+  }
+  request.details = pack(details);
+  return {};
+}
+
+void add_reversal(const pool::Engine& engine, ByteView details, nlohmann::json& view) {
+  const auto& reversals = engine.book().reversals();
+  const auto found = reversals.find(pool::unpack_details(details).value().payback.value());
+  const bool is_done = found != reversals.end() && found->second.is_refunded;
+  view["reversal"] = {
+      {"status", is_done ? "done" : "pending"},
+      {"message", is_done ? "The loans are owed again, and the cash is back. Nobody wires anything."
+                          : "The loans are owed again. The cash is pending until the borrower's "
+                            "wallet can give it back. Nobody wires anything."}};
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,233 @@
+// Listing loans, showing one, and whether paybacks repay unasked.
+#include "contracts/pool/api/book_reading.h"
+#include "contracts/pool/api/loan_list.h"
+#include "contracts/pool/api/plugin.h"
+#include "contracts/pool/rules/details_json.h"
+#include "contracts/pool/wallet/loans/ageing.h"
+
+namespace pledger::service {
+namespace {
+
+using nlohmann::json;
+using pool::Date;
+using pool::Loan;
+using pool::LoanBook;
+using pool::LoanStatus;
+
+struct LoanQuery {
+  Accounts accounts;
+  std::optional<LoanStatus> status;  // Overdue loans count as open too.
+  std::optional<size_t> age;
+  std::optional<Date> due_from;
+  std::optional<Date> due_until;
+  std::optional<std::string> ref;
+  std::optional<Date> on;
+  std::optional<uint64_t> until_ms;
+  std::optional<size_t> limit;
+  std::optional<Loan> after;
+  bool is_csv = false;
+
+  bool accepts(LoanStatus its_status, std::optional<Date> due, int days_overdue) const {
+    const bool is_open = its_status <= LoanStatus::overdue;
+    return (status == LoanStatus::open ? is_open : status.value_or(its_status) == its_status) &&
+           (!age || (is_open && age == pool::age_of(days_overdue))) && due >= due_from &&
+           (!due_until || (due && due < due_until));
+  }
+  bool is_page_of_open_loans() const { return limit && status && status <= LoanStatus::overdue; }
+};
+
+Result<Loan> loan_named(const Context& context, std::string_view id) {
+  const pool::Engine& engine = engine_of(context);
+  const auto book = engine.lending().loans();
+  PLEDGER_TRY(book);
+  const std::optional<pool::Place> place = pool::parse_place(id);
+  const auto payment = place ? engine.book().payments().find(*place) : std::nullopt;
+  PLEDGER_TRY(payment);
+  const auto loan =
+      *payment ? (*book)->find(engine.book().account_of((*payment)->line), *place) : std::nullopt;
+  PLEDGER_TRY(loan);
+  if (*loan && standing_of(**loan, {})) return **loan;
+  return fail("not_found", "no loan has this id");
+}
+
+Result<LoanStatus> loan_status_named(const std::string& name) {
+  using enum LoanStatus;
+  for (const LoanStatus status : {open, overdue, repaid, cancelled}) {
+    if (name == to_string(status)) return status;
+  }
+  return fail("bad_request", "it is open, overdue, repaid or cancelled");
+}
+
+Result<size_t> age_named(const std::string& name) {
+  const auto* found = std::ranges::find(pool::kAges, name);
+  if (found != pool::kAges.end()) return found - pool::kAges.begin();
+  return fail("bad_request", "it is current, 1-30, 31-60, 61-90 or over-90");
+}
+
+Result<LoanQuery> read_loan_query(const Context& context, Input in) {
+  constexpr size_t kMostInAPage = 1'000;
+  LoanQuery query{.due_from = pool::date_in(in, "due_from"),
+                  .due_until = pool::date_in(in, "due_until"),
+                  .on = pool::date_in(in, "on"),
+                  .until_ms = in.time_ms("until"),
+                  .limit = in.number("limit", 1, kMostInAPage)};
+  if (in.has("status")) query.status = in.parsed("status", loan_status_named);
+  if (in.has("age")) query.age = in.parsed("age", age_named);
+  if (in.has("ref")) query.ref = notes::plain_ref(in.parsed("ref", notes::normalise_ref));
+  const auto after = in.optional_text("after");
+  PLEDGER_TRY(wants_csv(in).map([&](bool is_csv) { query.is_csv = is_csv; }));
+  PLEDGER_TRY(read_accounts(context, in).map([&](Accounts read) { query.accounts = read; }));
+  if (after)
+    PLEDGER_TRY(loan_named(context, *after).map([&](Loan loan) { query.after = std::move(loan); }));
+  return query;
+}
+
+json with_next(json rest, const LoanQuery& query, std::optional<pool::Place> next_after) {
+  if (query.limit) rest["next_after"] = next_after ? json(to_string(*next_after)) : json();
+  return rest;
+}
+
+// The first loans in their turn, and one more if there is a next page.
+auto open_loans_for(const LoanBook& book, const LoanQuery& query, uint64_t now_ms) {
+  const uint32_t ref_hash = pool::OpenLoans::hash_of(query.ref.value_or(""));
+  std::optional<pool::LoanTurn> after;
+  if (query.after) after = pool::LoanTurn::of(standing_of(*query.after, {})->due, query.after->id);
+  const auto is_wanted = [&](const pool::LoanTurn& turn, const pool::OpenLoans::Brief& brief) {
+    if ((after && !(*after < turn)) || (query.ref && brief.ref_hash != ref_hash)) return false;
+    const int days =
+        pool::days_overdue(turn.due(), query.on.value_or(date_at(now_ms, brief.offset)));
+    return query.accepts(days > 0 ? LoanStatus::overdue : LoanStatus::open, turn.due(), days);
+  };
+  return book.open().first(query.accounts.is_lent, query.accounts.other, *query.limit + 1,
+                           is_wanted);
+}
+
+ReadingStep list_open_loans(const Call::Ptr& call, const LoanQuery& query, const BookMoment& moment,
+                            const LoanBook& book) {
+  return [=, found = open_loans_for(book, query, moment.unix_time_ms)](
+             wallet::Storage& storage) mutable -> Result<bool> {
+    std::optional<pool::Place> next_after;
+    if (found.size() > query.limit) {
+      found.erase(std::prev(found.end()));
+      next_after = found.rbegin()->first.id();
+    }
+    LoanList list(call, query.is_csv);
+    for (const auto& [turn, account] : found) {
+      const auto row = storage.get(LoanBook::kTable, LoanBook::key(account, turn.id()));
+      PLEDGER_TRY(row);
+      if (!*row) continue;  // It is from after the moment.
+      const Result<Loan> loan = decode<Loan>(**row);
+      PLEDGER_TRY(loan);
+      const auto standing = standing_of(*loan, {moment.until_ms, moment.unix_time_ms, query.on});
+      if (standing && query.ref.value_or(loan->ref) == loan->ref) {
+        list.add(*loan, *standing, moment.name_of(account.other));
+      }
+    }
+    list.finish(with_next(moment.heading, query, next_after));
+    return false;
+  };
+}
+
+ReadingStep list_any_loans(const Call::Ptr& call, const LoanQuery& query,
+                           const BookMoment& moment) {
+  wallet::KeyRange rest = query.accounts.keys();
+  if (query.after) {
+    rest.pass(std::max(rest.first, LoanBook::key(query.after->account, query.after->id)));
+  }
+  return [=, list = LoanList(call, query.is_csv),
+          last = pool::Place()](wallet::Storage& storage) mutable {
+    std::optional<pool::Place> next_after;
+    const auto visit = [&](const Loan& loan) {
+      if (query.ref && query.ref != loan.ref) return true;
+      const auto now = standing_of(loan, {moment.until_ms, moment.unix_time_ms, query.on});
+      if (!now || !query.accepts(now->status, now->due, now->days_overdue)) return true;
+      if (list.size() == query.limit) {
+        next_after = last;
+        return false;
+      }
+      list.add(loan, *now, moment.name_of(loan.account.other));
+      last = loan.id;
+      return true;
+    };
+    const Result<bool> goes_on = read_page<Loan>(storage, LoanBook::kTable, rest, visit);
+    if (goes_on && !*goes_on) list.finish(with_next(moment.heading, query, next_after));
+    return goes_on;
+  };
+}
+
+Result<> list_loans(Context& context, const Call::Ptr& call) {
+  return with_book(context, call, [&context, call](const pool::LineBook&) -> Result<> {
+    const auto query = read_loan_query(context, query_of(*call));
+    const auto book = engine_of(context).lending().loans();
+    PLEDGER_TRY(query);
+    PLEDGER_TRY(book);
+    return at_moment(context, call, query->until_ms, [=, &context](const BookMoment& moment) {
+      return keep_reading(context, call,
+                          query->is_page_of_open_loans() && moment.has_present_loans(query->on)
+                              ? list_open_loans(call, *query, moment, **book)
+                              : list_any_loans(call, *query, moment));
+    });
+  });
+}
+
+json instalment_json(const pool::Instalment& one) {
+  return {{"ref", one.ref.empty() ? json() : json(one.ref)},
+          {"value_date", to_string(one.value_date)},
+          {"principal", to_string(one.paid.principal)},
+          {"interest", to_string(one.paid.interest)},
+          {"fees", to_string(one.paid.fees)},
+          {"time", time_text(one.booked_ms)},
+          {"undone_at", one.undone_ms ? json(time_text(*one.undone_ms)) : json()}};
+}
+
+Result<> show_loan(Context& context, const Call::Ptr& call) {
+  return with_book(context, call, [&context, call](const pool::LineBook&) {
+    return loan_named(context, call->parameter).map([&](const Loan& loan) {
+      const pool::Engine& engine = engine_of(context);
+      json view = loan_json(loan, *standing_of(loan, {.unix_time_ms = engine.lending().now_ms()}),
+                            engine.name_of(loan.account.other));
+      json& instalments = view["instalments"] = json::array();
+      std::ranges::transform(loan.instalments, std::back_inserter(instalments), instalment_json);
+      json& extensions = view["extensions"] = json::array();
+      for (const pool::Extension& one : loan.extensions) {
+        extensions.push_back({{"due", to_string(one.due)}, {"time", time_text(one.booked_ms)}});
+      }
+      call->reply(view);
+    });
+  });
+}
+
+Result<> show_loan_policy(Context& context, const Call::Ptr& call) {
+  context.reply_when_durable(call,
+                             {{"repay_unasked", engine_of(context).lending().repays_unasked()}});
+  return {};
+}
+
+// Such repayments need no approval, so where changes need two administrators, this one does.
+Result<> set_loan_policy(Context& context, const Call::Ptr& call) {
+  Input body = body_of(*call);
+  if (!body.has("repay_unasked")) return fail("bad_request", "`repay_unasked` is needed");
+  const bool does = body.flag("repay_unasked");
+  PLEDGER_TRY(body.check());
+  PLEDGER_TRY(check_caught_up(context));
+  pool::Lending& lending = context.wallet.contract<pool::Engine>().lending();
+  if (does && !lending.repays_unasked()) {
+    PLEDGER_TRY(context.consents.require(call->clerk.name, "have paybacks repay unasked"));
+  }
+  lending.set_repays_unasked(does);
+  context.reply_to_change_of_access(
+      call, does ? "had paybacks repay unasked" : "stopped paybacks repaying unasked",
+      {{"repay_unasked", does}});
+  return {};
+}
+
+}  // namespace
+
+Routes loan_routes() {
+  return {with_query({"GET", "/v1/loans", Role::view, list_loans}),
+          {"GET", "/v1/loans/{id}", Role::view, show_loan},
+          {"GET", "/v1/loan-policy", AnyClerk{}, show_loan_policy},
+          {"PUT", "/v1/loan-policy", Role::administer, set_loan_policy}};
+}
+
+}  // namespace pledger::service

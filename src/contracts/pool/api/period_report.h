@@ -1,0 +1,40 @@
+// What happened on some lines in a closed period, and what it cost.
+#pragma once
+
+#include "contracts/pool/api/book_reading.h"
+#include "contracts/pool/wallet/loans/loan.h"
+
+namespace pledger::service {
+
+struct Charges {
+  pool::Charge interest;
+  pool::Charge fees;
+  pool::Charge interest_paid;
+  pool::Charge fees_paid;
+};
+
+// Used on any one thread at a time.
+class PeriodReport {
+ public:
+  virtual ~PeriodReport() = default;
+  // These get each line's postings in order: those before the period, and then those within it.
+  virtual void pass(const pool::Posting& posting) = 0;
+  virtual void add(const pool::Posting& posting) = 0;
+  // Each line's charges are its totals at the period's end, less those at its start, each as it was
+  // known then. So periods add up exactly, and a correction counts in the one in which it is made.
+  virtual void finish(const std::map<notes::MemberId, Charges>& charges) = 0;
+};
+
+struct PeriodQuery {
+  Accounts accounts;
+  uint64_t from_ms = 0;
+  uint64_t until_ms = 0;
+};
+// It checks `query`: read its other values first.
+Result<PeriodQuery> read_period_query(const Context& context, Input& query);
+
+using MakeReport = std::function<std::unique_ptr<PeriodReport>(const BookMoment& end)>;
+Result<> send_report(Context& context, const Call::Ptr& call, const PeriodQuery& query,
+                     MakeReport make);
+
+}  // namespace pledger::service

@@ -1,0 +1,98 @@
+#include "contracts/pool/rules/details.h"
+
+#include <algorithm>
+
+namespace pledger::pool {
+namespace {
+
+// Seven bytes, which is more than the tree has leaves.
+constexpr ledger::Position kLastPackedPosition = (uint64_t{1} << 49U) - 1;
+
+void pack_date(notes::Packer& out, Date date) {
+  out.byte(uint8_t(date.days));
+  out.byte(uint8_t(date.days >> 8U));
+}
+
+Date unpack_date(notes::Unpacker& in) {
+  const uint8_t low = in.byte();
+  const Date date{uint16_t(low | in.byte() << 8U)};
+  if (date > kLastDate) in.reject();
+  return date;
+}
+
+void pack_place(notes::Packer& out, const Place& place) {
+  out.number(place.position);
+  out.byte(place.index);
+}
+
+Place unpack_place(notes::Unpacker& in) { return {in.number(kLastPackedPosition), in.byte()}; }
+
+void pack_line_terms(notes::Packer& out, const LineTerms& terms) {
+  out.number(terms.rate.millionths);
+  out.byte(uint8_t(terms.basis));
+  out.number(terms.late_margin.millionths);
+  out.number(terms.fee.millionths);
+  out.number(terms.tenor_days ? *terms.tenor_days + 1 : 0);
+  out.number(terms.expiry ? terms.expiry->days + 1 : 0);
+  out.number(terms.offset.minutes + UtcOffset::kMostMinutes);
+}
+
+LineTerms unpack_line_terms(notes::Unpacker& in) {
+  const auto rate = [&] { return Rate{uint32_t(in.number(Rate::kWhole))}; };
+  LineTerms terms{rate(), DayCount(in.number(uint8_t(last_value(DayCount{})))), rate(), rate()};
+  if (const uint64_t tenor = in.number(kLastDate.days + 1)) terms.tenor_days = tenor - 1;
+  if (const uint64_t day = in.number(kLastDate.days + 1)) terms.expiry = Date{uint16_t(day - 1)};
+  constexpr int64_t kMost = UtcOffset::kMostMinutes;
+  terms.offset = {int16_t(int64_t(in.number(2 * kMost)) - kMost)};
+  return terms;
+}
+
+}  // namespace
+
+uint8_t Details::fields() const {
+  const auto flag = [](bool is_set, Field field) { return is_set ? unsigned{field} : 0U; };
+  return uint8_t(flag(due.has_value(), has_due) | flag(value_date.has_value(), has_value_date) |
+                 flag(loan.has_value(), has_loan) | flag(payback.has_value(), has_payback) |
+                 flag(interest.cents != 0, has_interest) | flag(fees.cents != 0, has_fees) |
+                 flag(terms.has_value(), has_terms));
+}
+
+Bytes pack(const Details& details) {
+  if (details.fields() == 0) return {};
+  notes::Packer out;
+  out.byte(details.fields());
+  if (details.due) pack_date(out, *details.due);
+  if (details.value_date) pack_date(out, *details.value_date);
+  if (details.loan) pack_place(out, *details.loan);
+  if (details.payback) pack_place(out, *details.payback);
+  if (details.interest.cents != 0) out.number(uint64_t(details.interest.cents));
+  if (details.fees.cents != 0) out.number(uint64_t(details.fees.cents));
+  if (details.terms) pack_line_terms(out, *details.terms);
+  return out.take();
+}
+
+Details read_details(notes::Unpacker& in) {
+  const uint8_t fields = in.byte();
+  const auto has = [&](Details::Field field) { return (fields & field) != 0; };
+  const auto charge = [&] { return notes::Amount{int64_t(in.number(kMaxCharge.cents))}; };
+  Details details;
+  if (has(Details::has_due)) details.due = unpack_date(in);
+  if (has(Details::has_value_date)) details.value_date = unpack_date(in);
+  if (has(Details::has_loan)) details.loan = unpack_place(in);
+  if (has(Details::has_payback)) details.payback = unpack_place(in);
+  if (has(Details::has_interest)) details.interest = charge();
+  if (has(Details::has_fees)) details.fees = charge();
+  if (has(Details::has_terms)) details.terms = unpack_line_terms(in);
+  if (details.fields() != fields) in.reject();
+  return details;
+}
+
+std::optional<Details> unpack_details(ByteView bytes) {
+  if (bytes.empty()) return Details{};
+  notes::Unpacker in(bytes);
+  const Details details = read_details(in);
+  if (!in.ok() || !std::ranges::equal(pack(details), bytes)) return std::nullopt;
+  return details;
+}
+
+}  // namespace pledger::pool

@@ -1,0 +1,46 @@
+// What a request says about loans, beside its reference and amount. All of it is content, and no
+// part of the request's key.
+#pragma once
+
+#include "contracts/pool/rules/line_terms.h"
+#include "contracts/pool/rules/place.h"
+#include "notes/amount.h"
+#include "notes/packing.h"
+
+namespace pledger::pool {
+
+// So that the longest payback fits the peer box.
+inline constexpr notes::Amount kMaxCharge{9'999'999'999'999'999};
+inline constexpr size_t kMaxDetailsBytes = 27;
+
+struct Details {
+  std::optional<Date> due;
+  std::optional<Date> value_date;  // When the real money moved.
+  std::optional<Place> loan;       // The id of its payment.
+  std::optional<Place> payback;    // The one that is reversed.
+  // What a payback's wire paid beside the principal. They move no cash in the pool.
+  notes::Amount interest;
+  notes::Amount fees;
+  std::optional<LineTerms> terms;
+  bool operator==(const Details&) const = default;
+
+  enum Field : uint8_t {
+    has_due = 1,
+    has_value_date = 2,
+    has_loan = 4,
+    has_payback = 8,
+    has_interest = 16,
+    has_fees = 32,
+    has_terms = 64,
+  };
+  uint8_t fields() const;
+};
+
+// Requests hold their details packed, as the boxes do. Details with no field take no bytes.
+Bytes pack(const Details& details);
+// Gives nothing unless the bytes are exactly what `pack` makes of some details that are in range.
+std::optional<Details> unpack_details(ByteView bytes);
+// From a box, in which details with no field are one zero.
+Details read_details(notes::Unpacker& in);
+
+}  // namespace pledger::pool

@@ -1,0 +1,147 @@
+#include "contracts/pool/wallet/loans/lending.h"
+
+#include "contracts/pool/wallet/state_of.h"
+
+namespace pledger::pool {
+namespace {
+
+constexpr std::string_view kRepaysFromTable = "repays_unasked.1";  // A position, with no key.
+
+bool holds_correction(const wallet::HistoryLine& line) {
+  if (const auto* own = std::get_if<wallet::Decision>(&line.what)) {
+    return is_correction(from_wallet(own->request.operation));
+  }
+  const auto* got = std::get_if<wallet::Transfer>(&line.what);
+  return got != nullptr && is_correction(from_wallet(got->operation));
+}
+
+}  // namespace
+
+Result<> Lending::load() {
+  PLEDGER_TRY(loans_.load());
+  PLEDGER_TRY(payback_cash_.load());
+  PLEDGER_TRY(upgrade_.load(lines_));
+  return host_.store().get_as<ledger::Position>(kRepaysFromTable, {}).map([this](auto position) {
+    repays_from_ = position;
+  });
+}
+
+Result<> Lending::erase_saved() {
+  upgrade_.call_off();
+  PLEDGER_TRY(payback_cash_.erase_saved());
+  return loans_.erase_saved();
+}
+
+void Lending::apply(const LineBook::Occasion& occasion, std::span<wallet::HistoryLine> lines) {
+  if (!upgrade_.is_done() && std::ranges::any_of(lines, holds_correction)) {
+    upgrade_.finish_postings();
+  }
+  for (Posting& posting : lines_.apply(occasion, lines)) {
+    if (posting.kind == Posting::payback && !posting.account.is_lent && posting.id) {
+      payback_cash_.set(*posting.id, posting.amount);
+    }
+    if (upgrade_.has_reached(posting)) loans_.apply(std::move(posting));
+  }
+}
+
+void Lending::on_entered(const wallet::RecordView& record) {
+  if (record->request().operation == to_wallet(Operation::pay)) {
+    pays_under_way_[record->ticket()] = record;
+  }
+}
+
+Result<const LoanBook*> Lending::loans() const {
+  if (upgrade_.is_done()) return &loans_;
+  return fail("catching_up",
+              "the wallet is working out its loans after the upgrade; try again in a moment");
+}
+
+uint64_t Lending::now_ms() const {
+  const wallet::SharedSeal& head = host_.follower().head();
+  return std::max(host_.loop().unix_time_ms(), head ? head->header.unix_time_ms : 0);
+}
+
+Result<Parts> Lending::split(MemberId borrower, Amount wired, const Details& details) const {
+  const auto posting_of = [&](Amount amount, Bytes packed) {
+    return Posting{.account = {true, borrower},
+                   .step = {UINT64_MAX},
+                   .unix_time_ms = now_ms(),
+                   .amount = amount,
+                   .details = std::move(packed)};
+  };
+  std::vector<Posting> ahead;
+  for (const auto& [ticket, record] : pays_under_way_) {
+    const auto outcome = record->state().outcome ? record->state().outcome : record->saved.ruling;
+    if (record->request().to == borrower && outcome <= wallet::Outcome::committed) {
+      ahead.push_back(posting_of(record->request().amount, record->request().details));
+    }
+  }
+  return loans().map(
+      [&](const LoanBook* book) { return book->split(posting_of(wired, pack(details)), ahead); });
+}
+
+void Lending::set_repays_unasked(bool does) {
+  if (does == repays_unasked()) return;
+  if (does) {
+    repays_from_ = host_.follower().head()->header.end;
+    host_.store().put(kRepaysFromTable, {}, encode(*repays_from_));
+  } else {
+    repays_from_.reset();
+    host_.store().erase(kRepaysFromTable, {});
+  }
+}
+
+void Lending::add_unasked(std::vector<wallet::Request>& requests, Balances free,
+                          size_t most) const {
+  for (const auto& [payback, reversal] : lines_.reversals()) {
+    if (!reversal.is_refunded && !lines_.account_of(reversal.line).is_lent) {
+      add_refund(reversal, requests, free);
+    }
+  }
+  if (!repays_from_) return;
+  const auto& unspent = payback_cash_.unspent();
+  for (const auto& [payback, left] :
+       std::ranges::subrange(unspent.lower_bound({*repays_from_}), unspent.end())) {
+    const Amount amount = std::min(left, free.drawn);
+    if (requests.size() >= most || amount == Amount{}) return;
+    std::string ref = ref_of_repayment(payback);
+    if (amount > free.cash || lines_.reversals().contains(payback) ||
+        is_sealed_as_committed(Operation::repay, ref)) {
+      continue;
+    }
+    free += change_for_sender(Operation::repay, amount);
+    requests.push_back({to_wallet(Operation::repay), std::move(ref), amount});
+  }
+}
+
+// It draws only within that bank's own limit, or a bank could take the room that others granted.
+void Lending::add_refund(const LineBook::Reversal& reversal, std::vector<wallet::Request>& requests,
+                         Balances& free) const {
+  const auto& [payback, id, ref, amount, unix_time_ms, is_refunded] = reversal;
+  if (host_.find_unsealed(to_wallet(Operation::repay), ref_of_repayment(payback))) return;
+  const bool is_untraced = payback.position < upgrade_.first_new_position();
+  const Amount unspent = is_untraced ? free.cash : payback_cash_.left_of(payback);
+  const Amount lacking = amount - std::clamp(std::min(unspent, free.cash), Amount{}, amount);
+  if (lacking > Amount{}) {
+    const CreditLine line = lines_.line(id);
+    const wallet::Follower& follower = host_.follower();
+    if (line.paid_out + line.awaiting > line.limit || lacking > free.room ||
+        bar(state_of(*follower.head())->terms().frozen, *follower.self(), Operation::draw)) {
+      return;
+    }
+    unsigned attempt = 1;  // A clerk may have spent what an earlier one drew.
+    while (is_sealed_as_committed(Operation::draw, ref_of_redraw(payback, attempt))) ++attempt;
+    requests.push_back({to_wallet(Operation::draw), ref_of_redraw(payback, attempt), lacking});
+    free += change_for_sender(Operation::draw, lacking);
+  }
+  requests.push_back({to_wallet(Operation::refund), to_string(payback), amount, id.lender});
+  free += change_for_sender(Operation::refund, amount);
+}
+
+bool Lending::is_sealed_as_committed(Operation operation, const std::string& ref) const {
+  if (host_.find_unsealed(to_wallet(operation), ref)) return false;
+  const wallet::RecordView record = host_.find_record(to_wallet(operation), ref).value_or(nullptr);
+  return record && record->state().outcome == wallet::Outcome::committed;
+}
+
+}  // namespace pledger::pool

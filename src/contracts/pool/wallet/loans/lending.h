@@ -1,0 +1,59 @@
+// The engine's one door to loans. It keeps the lines and the loan book in step, says which requests
+// about loans may be entered, and which a borrower's wallet makes without a clerk.
+#pragma once
+
+#include "contracts/pool/wallet/loans/loans_upgrade.h"
+#include "contracts/pool/wallet/loans/payback_cash.h"
+
+namespace pledger::pool {
+
+class Lending {
+ public:
+  Lending(wallet::Host& host, LineBook& lines) : host_(host), lines_(lines) {}
+
+  // The lines must have been loaded.
+  Result<> load();
+  Result<> erase_saved();
+  // As LineBook::apply.
+  void apply(const LineBook::Occasion& occasion, std::span<wallet::HistoryLine> lines);
+  // Call it after that, as PaybackCash::apply.
+  void follow_cash(std::span<const wallet::HistoryLine> lines, Amount cash) {
+    payback_cash_.apply(lines, cash);
+  }
+  // These two are as in wallet::Contract.
+  void on_entered(const wallet::RecordView& record);
+  void on_settled(const wallet::RequestRecord& record) { pays_under_way_.erase(record.ticket()); }
+
+  // Fails with `catching_up` while an older store's loans are being worked out.
+  Result<const LoanBook*> loans() const;
+  // The present by this machine's clock, since an idle ledger makes no seals.
+  uint64_t now_ms() const;
+  // What a borrower's wire would pay, after the paybacks that are under way.
+  Result<Parts> split(MemberId borrower, Amount wired, const Details& details) const;
+
+  // These two are in loan_rules.cpp. The request has passed check_request, or has committed.
+  Result<> check(const wallet::SealView& head, const LedgerRequest& request) const;
+  std::optional<wallet::Undoing> undoing_of(const LedgerRequest& request) const;
+
+  // Whether each payback from now on repays as much of what is drawn.
+  bool repays_unasked() const { return repays_from_.has_value(); }
+  void set_repays_unasked(bool does);
+  // Adds refunds, the draws that they need, and repayments, up to `most` in all. `free` covers
+  // them.
+  void add_unasked(std::vector<wallet::Request>& requests, Balances free, size_t most) const;
+
+ private:
+  void add_refund(const LineBook::Reversal& reversal, std::vector<wallet::Request>& requests,
+                  Balances& free) const;
+  bool is_sealed_as_committed(Operation operation, const std::string& ref) const;
+
+  wallet::Host& host_;
+  LineBook& lines_;
+  LoanBook loans_{host_.store()};
+  PaybackCash payback_cash_{host_.store()};
+  LoansUpgrade upgrade_{host_, loans_};
+  std::optional<ledger::Position> repays_from_;
+  absl::btree_map<wallet::Ticket, wallet::RecordView> pays_under_way_;
+};
+
+}  // namespace pledger::pool

@@ -1,0 +1,90 @@
+// A loan is an accepted payment. It keeps all that was ever booked on it, and when, so that a
+// report of a past time comes out the same after any correction.
+#pragma once
+
+#include "contracts/pool/wallet/loans/interest.h"
+#include "contracts/pool/wallet/postings.h"
+
+namespace pledger::pool {
+
+// What a wire pays, in the order in which it does.
+struct Parts {
+  Amount fees;
+  Amount interest;
+  Amount principal;
+  bool operator==(const Parts&) const = default;
+};
+
+// One loan's share of a payback.
+struct Instalment {
+  Place step;  // The loan's own, for what was set off against it as it was paid out.
+  std::string ref;
+  Date value_date;
+  Parts paid;
+  uint64_t booked_ms = 0;
+  std::optional<uint64_t> undone_ms;  // A correction took it off this loan.
+  bool operator==(const Instalment&) const = default;
+};
+
+struct Extension {
+  Place step;
+  Date due;
+  uint64_t booked_ms = 0;
+  bool operator==(const Extension&) const = default;
+};
+
+struct Loan {
+  Account account;
+  Place id;    // Its payment's.
+  Place step;  // Its acceptance's.
+  std::string ref;
+  Amount amount;
+  bool is_between_banks = false;  // What is set off against it then pays the other bank back.
+  Date value_date;
+  std::optional<Date> first_due;
+  std::optional<LineTerms> terms;
+  uint64_t booked_ms = 0;
+  std::optional<uint64_t> cancelled_ms;
+  std::vector<Instalment> instalments;
+  std::vector<Extension> extensions;
+  bool operator==(const Loan&) const = default;
+
+  UtcOffset offset() const { return terms ? terms->offset : UtcOffset{}; }
+};
+
+struct Viewpoint {
+  uint64_t known_until_ms = UINT64_MAX;  // Only what was booked before this counts.
+  uint64_t unix_time_ms = 0;             // It gives the day, in each loan's own calendar.
+  std::optional<Date> on;                // Another day. What has a later value date is left out.
+};
+
+enum class LoanStatus : uint8_t { open, overdue, repaid, cancelled };
+std::string_view to_string(LoanStatus status);
+
+struct LoanStanding {
+  Date day;
+  LoanStatus status{};
+  Amount principal;
+  Amount repaid;
+  Amount outstanding;
+  std::optional<Date> due;
+  int days_overdue = 0;
+  Charge interest;  // All that has accrued before that day, paid or not.
+  Charge interest_paid;
+  Charge fee;
+  Charge fee_paid;
+  bool operator==(const LoanStanding&) const = default;
+
+  Charge owed() const {
+    return Charge::of(outstanding) + interest.less(interest_paid) + fee.less(fee_paid);
+  }
+};
+
+// Nothing if there was no such loan yet.
+std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewpoint);
+
+inline int days_overdue(std::optional<Date> due, Date day) {
+  return due ? std::max(0, day - *due) : 0;
+}
+
+}  // namespace pledger::pool

@@ -1,0 +1,271 @@
+#include "contracts/pool/wallet/loans/loan_book.h"
+
+#include <set>
+
+#include "base/check.h"
+
+namespace pledger::pool {
+namespace {
+
+// The loans that owe only interest or a fee. A bank that never books those has ever more of them,
+// so they are not in memory. The first table has a LoanTurn by account and turn, and the second an
+// id by account and reference.
+constexpr std::string_view kChargedTable = "charged_loans.1";
+constexpr std::string_view kChargedRefsTable = "charged_refs.1";
+
+Bytes charged_key(const Account& account, const LoanTurn& turn) {
+  Bytes key = prefix_of(account);
+  append_encoded(key, __builtin_bswap16(turn.sorted_by.days), __builtin_bswap64(turn.position),
+                 turn.index);
+  return key;
+}
+
+LoanStanding final_standing(const Loan& loan) {
+  return standing_of(loan, {.on = kLastDate}).value_or(LoanStanding{});
+}
+
+bool owes_only_charges(const LoanStanding& standing) {
+  return standing.outstanding == Amount{} && standing.owed() != Charge{};
+}
+
+// A correction takes instalments off and books them afresh. One that comes out the same stays.
+void add_instalment(Loan& loan, Instalment added) {
+  const auto same = std::ranges::find_if(loan.instalments, [&](const Instalment& one) {
+    return one.step == added.step && one.paid == added.paid && one.undone_ms == added.booked_ms;
+  });
+  if (same != loan.instalments.end()) return same->undone_ms.reset();
+  loan.instalments.push_back(std::move(added));
+}
+
+Amount take_from(Amount& left, Charge owed) {
+  const Amount taken = owed.up_to(left);
+  left -= taken;
+  return taken;
+}
+
+}  // namespace
+
+Bytes LoanBook::key(const Account& account, const Place& id) {
+  return Postings::key(account, {~id.position, uint8_t(~id.index)});
+}
+
+Result<> LoanBook::erase_saved() {
+  PLEDGER_TRY(open_.erase_saved());
+  return store_.clear({kTable, kChargedTable, kChargedRefsTable});
+}
+
+Result<std::optional<Loan>> LoanBook::find(const Account& account, const Place& id) const {
+  return store_.get_as<Loan>(kTable, key(account, id));
+}
+
+// After a read that fails the store saves nothing more.
+std::optional<Loan> LoanBook::stored(const Account& account, const Place& id) const {
+  return find(account, id).value_or(std::nullopt);
+}
+
+Result<std::optional<Loan>> LoanBook::find_unsettled(const Account& account,
+                                                     const std::string& ref) const {
+  const uint32_t hash = OpenLoans::hash_of(ref);
+  const auto may_be_it = [hash](const LoanTurn&, const auto& brief) {
+    return brief.ref_hash == hash;
+  };
+  for (const auto& found : open_.first(account.is_lent, account.other, SIZE_MAX, may_be_it)) {
+    auto loan = find(account, found.first.id());
+    if (!loan || loan->value().ref == ref) return loan;
+  }
+  const auto id = store_.get_as<Place>(kChargedRefsTable, encode(account, ref));
+  PLEDGER_TRY(id);
+  return *id ? find(account, **id) : std::nullopt;
+}
+
+void LoanBook::apply(Posting posting) {
+  if (posting.kind == Posting::reversal || posting.kind == Posting::cancellation) {
+    return mend(posting);
+  }
+  const Amount paid_out_before = posting.after.paid_out - posting.change_of_paid_out();
+  const uint64_t now_ms = posting.unix_time_ms;
+  book(std::move(posting), paid_out_before, now_ms);
+}
+
+void LoanBook::book(Posting posting, Amount paid_out_before, uint64_t now_ms) {
+  if (posting.kind == Posting::payout) return pay_out(posting, paid_out_before, now_ms);
+  if (posting.kind == Posting::extension) return extend(posting);
+  if (posting.kind != Posting::payback) return;
+  Draft draft;
+  allot(posting, now_ms, draft);
+  posting.loans.clear();
+  for (const auto& [id, change] : draft) {
+    unlist(change.before);
+    save(change.after);
+    posting.loans.push_back(id);
+  }
+  postings_.put(posting);
+}
+
+// What a line is below zero is set off against its next loans.
+void LoanBook::pay_out(const Posting& payout, Amount paid_out_before, uint64_t now_ms) {
+  const Details details = unpack_details(payout.details).value();
+  Loan loan{.account = payout.account,
+            .id = payout.id.value(),
+            .step = payout.step,
+            .ref = payout.ref,
+            .amount = payout.amount,
+            .is_between_banks = payout.is_between_banks,
+            .first_due = details.due,
+            .terms = details.terms,
+            .booked_ms = payout.unix_time_ms};
+  loan.value_date = details.value_date.value_or(date_at(payout.unix_time_ms, loan.offset()));
+  if (now_ms != payout.unix_time_ms) loan = stored(loan.account, loan.id).value_or(loan);
+  if (paid_out_before < Amount{}) {
+    const Parts set_off{.principal = std::min(-paid_out_before, payout.amount)};
+    add_instalment(loan, {loan.step, "", loan.value_date, set_off, now_ms});
+  }
+  save(loan);
+}
+
+// The borrower agreed to the first due date, so the bank cannot name an earlier one.
+void LoanBook::extend(const Posting& extension) {
+  const Date due = unpack_details(extension.details).value().due.value();
+  std::optional<Loan> loan = stored(extension.account, extension.id.value());
+  if (!loan || extension.step < loan->step || !loan->first_due || due < *loan->first_due) return;
+  unlist(*loan);
+  loan->extensions.push_back({extension.step, due, extension.unix_time_ms});
+  save(*loan);
+}
+
+// Later paybacks might have gone to other loans but for the mistake. So the line is turned back to
+// it, and all that still stands is booked again.
+void LoanBook::mend(const Posting& correction) {
+  const Place from{correction.id.value().position};
+  const uint64_t now_ms = correction.unix_time_ms;
+  auto [paid_out, in_force, mistakes] = postings_.mended(from.position, correction);
+  std::set<Place> touched;
+  for (const auto* postings : {&in_force, &mistakes}) {
+    for (const Posting& posting : *postings) {
+      touched.insert(posting.loans.begin(), posting.loans.end());
+      if (posting.kind == Posting::payout || posting.kind == Posting::extension) {
+        touched.insert(posting.id.value());
+      }
+    }
+  }
+  for (const Place& id : touched) {
+    std::optional<Loan> loan = stored(correction.account, id);
+    if (!loan) continue;
+    unlist(*loan);
+    for (Instalment& one : loan->instalments) {
+      if (one.step >= from && !one.undone_ms) one.undone_ms = now_ms;
+    }
+    std::erase_if(loan->extensions, [&](const Extension& one) { return one.step >= from; });
+    if (id == correction.id) loan->cancelled_ms = now_ms;
+    save(*loan, /*is_listed=*/loan->step < from);
+  }
+  for (Posting& posting : in_force) {
+    const Amount before = std::exchange(paid_out, paid_out + posting.change_of_paid_out());
+    book(std::move(posting), before, now_ms);
+  }
+}
+
+// Each part goes through the loans by itself. Charges follow the principal as far as a wire's
+// would, and any that no loan owes stay with the first, since a bank may reckon interest in its own
+// way.
+void LoanBook::allot(const Posting& payback, uint64_t now_ms, Draft& draft) const {
+  const Details details = unpack_details(payback.details).value();
+  Parts left{details.fees, details.interest, payback.amount};
+  std::vector<std::pair<Loan, Instalment>> shares;
+  const auto pay = [&](Loan loan, const LoanStanding& owed) {
+    const bool is_past_principal =
+        payback.amount > Amount{} && left.principal == Amount{} && owed.outstanding > Amount{};
+    const Parts paid{take_from(left.fees, owed.fee.less(owed.fee_paid)),
+                     take_from(left.interest, owed.interest.less(owed.interest_paid)),
+                     take_from(left.principal, Charge::of(owed.outstanding))};
+    if (shares.empty() || paid != Parts{}) {
+      shares.emplace_back(std::move(loan),
+                          Instalment{payback.step, payback.ref, owed.day, paid, now_ms});
+    }
+    return left != Parts{} && !is_past_principal;
+  };
+  in_turn(payback, left.fees + left.interest > Amount{}, draft, pay);
+  for (auto& [loan, instalment] : shares) {
+    instalment.paid.fees += std::exchange(left.fees, {});
+    instalment.paid.interest += std::exchange(left.interest, {});
+    if (instalment.paid == Parts{}) continue;
+    add_instalment(draft.try_emplace(loan.id, Change{loan, loan}).first->second.after,
+                   std::move(instalment));
+  }
+}
+
+Parts LoanBook::split(const Posting& wire, std::span<const Posting> ahead) const {
+  Draft draft;
+  for (const Posting& payback : ahead) allot(payback, wire.unix_time_ms, draft);
+  Amount left = wire.amount;
+  Parts parts;
+  in_turn(wire, /*pays_charges=*/true, draft, [&](const Loan&, const LoanStanding& owed) {
+    parts.fees += take_from(left, owed.fee.less(owed.fee_paid));
+    parts.interest += take_from(left, owed.interest.less(owed.interest_paid));
+    parts.principal += take_from(left, Charge::of(owed.outstanding));
+    return left > Amount{};
+  });
+  parts.principal += left;  // The payback is then refused as beyond its line.
+  return parts;
+}
+
+void LoanBook::in_turn(const Posting& payback, bool pays_charges, const Draft& draft,
+                       absl::FunctionRef<bool(Loan, const LoanStanding&)> visit) const {
+  const Details details = unpack_details(payback.details).value();
+  const auto goes_on_after = [&](const Place& id) {
+    const auto changed = draft.find(id);
+    auto loan = changed != draft.end() ? changed->second.after : stored(payback.account, id);
+    if (!loan || loan->cancelled_ms || payback.step < loan->step) return true;
+    // Instalments with a later value date count too, so that nothing is paid twice.
+    const uint64_t time_ms =
+        details.value_date ? late_on(*details.value_date, loan->offset()) : payback.unix_time_ms;
+    const auto owed = standing_of(*loan, {.unix_time_ms = time_ms});
+    return !owed || visit(std::move(*loan), *owed);
+  };
+  const auto goes_on_in_turn = [&](const LoanTurn& turn) {
+    return turn.id() == details.loan || goes_on_after(turn.id());
+  };
+  if (details.loan && !goes_on_after(*details.loan)) return;
+
+  const auto [is_lent, other] = payback.account;
+  wallet::KeyRange rest = keys_of(is_lent, other);
+  const auto next_charged = [&]() -> std::optional<LoanTurn> {
+    const auto turns = store_.range(kChargedTable, rest, 1).and_then(wallet::values_in<LoanTurn>);
+    if (!turns || turns->empty()) return std::nullopt;
+    rest.pass(charged_key(payback.account, turns->front()));
+    return turns->front();
+  };
+  std::optional<LoanTurn> charged = pays_charges ? next_charged() : std::nullopt;
+  for (const auto& line : open_.of_lines(is_lent, other)) {
+    for (const auto& [turn, brief] : line.second) {
+      for (; charged && *charged < turn; charged = next_charged()) {
+        if (!goes_on_in_turn(*charged)) return;
+      }
+      if (!goes_on_in_turn(turn)) return;
+    }
+  }
+  while (charged && goes_on_in_turn(*charged)) charged = next_charged();
+}
+
+void LoanBook::unlist(const Loan& loan) {
+  const LoanStanding standing = final_standing(loan);
+  const LoanTurn turn = LoanTurn::of(standing.due, loan.id);
+  open_.erase(loan.account, turn);
+  if (!owes_only_charges(standing)) return;
+  store_.erase(kChargedTable, charged_key(loan.account, turn));
+  store_.erase(kChargedRefsTable, encode(loan.account, loan.ref));
+}
+
+void LoanBook::save(const Loan& loan, bool is_listed) {
+  store_.put(kTable, key(loan.account, loan.id), encode(loan));
+  if (!is_listed) return;
+  const LoanStanding standing = final_standing(loan);
+  PLEDGER_CHECK(standing.outstanding >= Amount{});
+  if (standing.outstanding > Amount{}) open_.add(loan, standing);
+  if (!owes_only_charges(standing)) return;
+  const LoanTurn turn = LoanTurn::of(standing.due, loan.id);
+  store_.put(kChargedTable, charged_key(loan.account, turn), encode(turn));
+  store_.put(kChargedRefsTable, encode(loan.account, loan.ref), encode(loan.id));
+}
+
+}  // namespace pledger::pool

@@ -1,0 +1,90 @@
+// All that has happened on each line, in the ledger's order. The loans follow from it, and so do a
+// line's statement and its figures at any past time.
+#pragma once
+
+#include "contracts/pool/wallet/credit_line.h"
+#include "wallet/store/store.h"
+
+namespace pledger::pool {
+
+// One of the member's own lines.
+struct Account {
+  bool is_lent = false;
+  MemberId other = 0;
+  auto operator<=>(const Account&) const = default;
+};
+
+// The start of the keys of an account's rows. They sort as accounts do.
+Bytes prefix_of(const Account& account);
+// The keys of one account, or of all on one side.
+wallet::KeyRange keys_of(bool is_lent, std::optional<MemberId> other);
+
+struct Posting {
+  enum Kind : uint8_t {
+    grant,
+    release,
+    payment,
+    payout,
+    returned,
+    payback,
+    stop,
+    resume,
+    cut,
+    write_off,
+    terms,
+    extension,
+    reversal,
+    cancellation,
+    write_back,
+    refund,
+  };
+  friend constexpr Kind last_value(Kind) { return refund; }
+
+  Account account;
+  Place step;  // Unlike an id, its index also counts what the other side is not told.
+  uint64_t unix_time_ms = 0;
+  bool is_between_banks = false;
+  Kind kind{};
+  std::string ref;  // For anything about a payment, the payment's.
+  Amount amount;
+  // The payment or the payback. A payback of format 1 has none, since its receiver saw only sums.
+  std::optional<Place> id;
+  Bytes details;
+  CreditLine after;
+  std::vector<Place> loans;  // Those that a payback now counts for. The loan book fills it in.
+
+  Amount change_of_paid_out() const;
+};
+std::string_view to_string(Posting::Kind kind);
+
+class Postings {
+ public:
+  static constexpr std::string_view kTable = "postings.1";  // By account and step.
+  static Bytes key(const Account& account, const Place& step);
+
+  // The end of an account's history, as if the mistakes that have been corrected were never made.
+  struct Mended {
+    Amount paid_out_before;
+    std::vector<Posting> in_force;
+    std::vector<Posting> mistakes;
+  };
+
+  explicit Postings(wallet::Store& store) : store_(&store) {}
+
+  Result<> erase_saved();
+  void put(const Posting& posting);
+  Result<std::vector<Posting>> read(const wallet::KeyRange& keys, size_t most) const;
+  // The one with this reference, among those that the transaction at `position` made.
+  Result<std::optional<Posting>> find_payback(const Account& account, ledger::Position position,
+                                              const std::string& ref) const;
+
+  // From a position through `last`. After a read that fails the store saves nothing more, so these
+  // two need not report one.
+  Mended mended(ledger::Position from, const Posting& last) const;
+  Amount written_off_after(const Posting& last) const;
+
+ private:
+  wallet::Store* store_;
+};
+
+}  // namespace pledger::pool

@@ -1,0 +1,235 @@
+"""Loans, terms and corrections, by the command line and the API, on a running cluster."""
+
+import json
+import unittest
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from datetime import UTC, date, datetime, timedelta
+from decimal import Decimal
+from functools import partial
+from typing import Any
+
+from described import Client
+from lines_test import listed, rows_in, wallet
+from local_cluster import LocalCluster, eventually, running_cluster
+
+BANK = "bank-01"
+# The lines have a calendar in which it is about noon, so that no test runs past midnight.
+HOURS_AHEAD = 12 - datetime.now(UTC).hour
+OFFSET = f"{HOURS_AHEAD:+03}:00"
+TODAY: date = (datetime.now(UTC) + timedelta(hours=HOURS_AHEAD)).date()
+
+
+def day(later: int) -> str:
+    return str(TODAY + timedelta(days=later))
+
+
+def pick(view: Any, *names: str) -> list[Any]:
+    return [view[name] for name in names]
+
+
+class Line:
+    """A new borrower's line at the bank, at 6.5% a year."""
+
+    def __init__(self, cluster: LocalCluster, number: int, *terms: str) -> None:
+        self.name = f"exporter-{number:04}"
+        self.bank, self.mill = (Client(cluster.login_file(party)) for party in (BANK, self.name))
+        self.by_bank("terms", f"T-{number}", "--rate", "6.5", "--basis", "act/360",
+                     f"--utc-offset={OFFSET}", *terms)
+        eventually(lambda: "terms" in self.mill("listLines")["borrowed"][0], "the terms")
+
+    def by_bank(self, *words: str, exits: int = 0) -> str:
+        return wallet(self.bank, *words, "--to", self.name, exits=exits)
+
+    def payback(self, ref: str, **details: str) -> dict[str, object]:
+        return {"operation": "pay", "ref": ref, "counterparty": self.name, "details": details}
+
+    def lend(self, ref: str, amount: str, due: int, paid_out: int = 0) -> str:
+        asked = wallet(self.mill, "draw-and-pay", ref, amount, "--to", BANK, "--due", day(due),
+                       "--json")
+        payment = str(json.loads(asked)["pay"]["payment"]["id"])
+        wallet(self.bank, "accept", payment, "--value-date", day(paid_out))
+        return payment
+
+    def loans(self, *options: str) -> dict[str, Any]:
+        """By reference, once both sides have the same."""
+        def seen(side: Client, other: str) -> dict[str, Any]:
+            return {loan["ref"]: {**loan, "member": None}
+                    for loan in listed(side, "loans", "--member", other, *options)}
+        eventually(lambda: seen(self.bank, self.name) == seen(self.mill, BANK), "agreement")
+        return seen(self.mill, BANK)
+
+    def close_period(self) -> str:
+        return str(self.bank("showBalances", until="2148-01-01")["until"])
+
+    def reports(self, until: str) -> list[Any]:
+        sides = ((self.bank, self.name), (self.mill, BANK))
+        return [answer for side, other in sides for answer in (
+            side("showLineStatement", member=other, until=until),
+            *(side(report, until=until) for report in (
+                "listLoans", "listLines", "showAgeing", "showBalances", "showStatement",
+                "showJournal")))]
+
+
+class LoansTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.cluster = self.enterContext(running_cluster(exporters=2))
+
+    def test_a_loan_from_its_terms_to_its_last_instalment(self) -> None:
+        line = Line(self.cluster, 1, "--late-margin", "2.5", "--fee", "0.1")
+        wallet(line.mill, "repay-unasked", "on")
+        loan = line.lend("INV-1", "10000", due=60, paid_out=-30)
+        figures = ("principal", "outstanding", "due", "days_overdue", "interest")
+        self.assertEqual(pick(line.loans("--on", day(60))["INV-1"], *figures),
+                         ["10000.00", "10000.00", day(60), 0, "162.50"])
+        self.assertEqual(pick(line.loans("--on", day(70))["INV-1"], *figures)[3:], [10, "187.50"])
+
+        first = line.payback("W-1", wired="30", invoice="inv-1")
+        answer = line.bank("enterRequest", first, wait=60)
+        self.assertEqual(pick(answer, "amount", "details"), ["0.00", {
+            "loan": loan, "value_date": day(0), "fees": "10.00", "interest": "20.00"}])
+        with ThreadPoolExecutor() as clerks:
+            both = list(clerks.map(partial(line.bank, "enterRequest", wait=60),
+                                   [line.payback(ref, wired="2017.09") for ref in ("W-2", "W-3")]))
+        self.assertCountEqual([one["amount"] for one in both], ["1982.92", "2017.09"])
+        self.assertEqual(line.loans("--on", day(60))["INV-1"]["interest"], "119.17")
+        self.assertEqual(line.loans("--on", day(-1))["INV-1"]["outstanding"], "10000.00")
+
+        self.assertIn("cannot exceed", line.by_bank("pay", "W-4", "--wired", "6000", exits=2))
+        line.by_bank("pay", "W-4", "--wired", "5999.99", "--loan", loan, "--try-again")
+        self.assertEqual(pick(line.loans()["INV-1"], "status", "owed"), ["repaid", "0.00"])
+        self.assertEqual(line.bank("enterRequest", first), {**answer, "repeat": True})
+        self.assertEqual(line.bank.refusal("enterRequest", first | {"ref": "W-5"})["code"],
+                         "not_found")
+        self.assertEqual(len(line.mill("showLoan", id=loan)["instalments"]), 4)
+        eventually(lambda: line.mill("showBalances")["drawn"] == "0.00", "the repayments")
+
+    def test_what_the_terms_and_the_calendar_do_not_allow(self) -> None:
+        line = Line(self.cluster, 2, "--tenor", "90")
+        asked = {"ref": "LONG", "amount": "5", "counterparty": BANK, "details": {"due": day(91)}}
+        self.assertIn(day(90), line.mill.refusal("drawAndPay", asked)["message"])
+        wallet(line.mill, "draw", "CASH", "10")
+        self.assertIn("tenor", wallet(line.mill, "pay", "LONG", "5", "--to", BANK, "--due", day(91),
+                                      exits=2))
+        loan = line.lend("FITS", "5", due=90)
+        self.assertEqual(line.mill.refusal("drawAndPay", asked | {"ref": "FITS"})["code"],
+                         "conflict")
+        for details in ({"value_date": day(3)}, {"value_date": day(-400)}, {"due": day(1)},
+                        {"value_date": "2027-02-30"}, {"wired": "1"}, {"rate": "1"}, {"x": "1"},
+                        {"interest": "100000000000000"}, {"loan": loan, "invoice": "FITS"}):
+            order = line.payback("X", **details) | {"amount": "1"}
+            refusal = line.bank.refusal("enterRequest", order)
+            self.assertEqual(refusal["code"], "bad_request", details)
+        line.by_bank("extend", "SOONER", "--loan", loan, "--due", day(89), exits=1)
+
+        line.by_bank("terms", "END", "--rate", "7", "--expiry", day(-2))
+        self.assertIn("expired", wallet(line.mill, "pay", "LATE", "5", "--to", BANK, exits=2))
+        eventually(lambda: len(listed(line.mill, "payments", "--status=returned")) == 2, "returns")
+        self.assertEqual(pick(line.mill("listLines")["borrowed"][0], "expired", "available"),
+                         [True, "0.00"])
+        self.assertEqual(line.loans()["FITS"]["rate"], "6.5")
+
+    def test_corrections_need_a_second_clerk_and_change_no_closed_report(self) -> None:
+        line = Line(self.cluster, 1, "--late-margin", "2.5")
+        line.lend("KEPT", "3600", due=-10, paid_out=-40)
+        unwired = line.lend("UNWIRED", "50", due=5)
+        line.by_bank("pay", "ASTRAY", "--wired", "1028.50")
+        line.by_bank("write-off", "LOSS", "70")
+        line.loans()
+        wallet(line.mill, "repay", "KEPT", "1000")
+        closed = line.close_period()
+        reports = line.reports(closed)
+
+        second = line.bank.hire("second", "view", "approve")
+        line.bank("setPolicy", {"approval_above": "9999999999999999.99"})
+        for words in (("reverse", "astray"), ("cancel", unwired), ("write-back", "LOSS"),
+                      ("extend", "E-1", "--invoice", "KEPT", "--due", day(9), "--to", line.name)):
+            wallet(line.bank, *words, exits=3)
+        self.assertEqual(line.bank("showRequest", operation="accept", ref=unwired)["wire"]["by"],
+                         "unknown")
+        for held in second("listApprovals")["requests"]:
+            content = {name: held[name] for name in (
+                "operation", "ref", "amount", "counterparty", "details") if name in held}
+            second("approve", {"requests": [content]})
+            answer = line.bank("enterRequest", content, wait=60)
+            self.assertEqual((answer["status"], "wire" in answer), ("committed", False))
+        eventually(lambda: line.bank("showRequest", operation="reverse", ref="ASTRAY")[
+            "reversal"]["status"] == "done", "the refund")
+
+        self.assertEqual(line.bank("showRequest", operation="accept", ref=unwired)["wire"]["by"],
+                         "nobody")
+        wallet(line.bank, "accept", unwired, exits=1)
+        loans = line.loans()
+        self.assertEqual(loans["UNWIRED"]["status"], "cancelled")
+        self.assertEqual(pick(loans["KEPT"], "status", "owed"), ["open", "3626.00"])
+        self.assertEqual(pick(line.mill("showBalances"), "drawn", "cash"), ["3650.00", "50.00"])
+        self.assertEqual(line.reports(closed), reports)
+
+        periods = [reports[0], line.bank("showLineStatement", member=line.name, **{"from": closed})]
+        self.assertEqual([one["charged"]["interest"] for one in periods], ["28.50", "-2.50"])
+        self.assertEqual(periods[0]["closing"], periods[1]["opening"])
+        self.assertEqual(pick(periods[1]["closing"], "paid_out", "exposure"), ["3600.00"] * 2)
+        payments = rows_in(line.bank("listPayments", member=line.name, format="csv"))
+        self.assertEqual(sum(Decimal(row["paid out change"] or 0) for row in payments), 3600)
+        accounts: Counter[str] = Counter()
+        for period in ({"until": closed}, {"from": closed}):
+            for row in rows_in(line.bank("showJournal", member=line.name, **period)):
+                for total in (row["account"], row["entry"]):
+                    accounts[total] += int(100 * Decimal(row["debit"] or "-" + row["credit"]))
+        self.assertEqual({name: cents for name, cents in accounts.items() if cents}, {
+            "loans receivable": 360000, "bank": -360000,
+            "interest receivable": 2600, "interest income": -2600})
+
+    def test_pages_and_searches(self) -> None:
+        lines = [Line(self.cluster, number) for number in (1, 2)]
+        with ThreadPoolExecutor() as clerks:
+            list(clerks.map(lambda days: lines[days % 2].lend(f'=L"{days}', "1", due=-days),
+                            (200, 201, 202, 203, 204)))
+        bank = lines[0].bank
+
+        def pages(**query: str) -> list[str]:
+            page = bank("listLoans", limit=2, due_until=day(-199), **query)
+            return [loan["ref"][3:] for loan in page["loans"]] + (
+                pages(**{**query, "after": page["next_after"]}) if page["next_after"] else [])
+        self.assertEqual(pages(status="overdue"), ["204", "203", "202", "201", "200"])
+        self.assertCountEqual(pages(), pages(status="open", age="over-90"))
+        self.assertEqual(pages(status="open", ref='=l"203'), ["203"])
+        self.assertCountEqual(pages(member=lines[1].name), ["201", "203"])
+        self.assertNotIn('"=L""', wallet(bank, "loans", "--csv"))
+        ageing = bank("showAgeing", limit=1)
+        self.assertEqual(pick(ageing["lines"][0], "member", "overdue"), [lines[0].name, "3.00"])
+        closed = lines[0].close_period()
+        self.assertEqual(bank("showAgeing", until=closed)["totals"], ageing["totals"])
+        self.assertRegex(wallet(bank, "ageing"), r"in all .* 5\.00\n")
+
+        page = bank("listLines", search="PORTER-000", limit=1, offset=1)
+        self.assertEqual([page["count"], *(one["member"] for one in page["lines"])],
+                         [2, lines[1].name])
+        self.assertEqual(page["totals"], bank("listLines")["totals"])
+        self.assertEqual(bank("listLines", until=closed)["lines"], bank("listLines")["lines"])
+
+
+class BeforeTheBanksActTest(unittest.TestCase):
+    def test_loans_are_kept_and_what_is_new_is_refused(self) -> None:
+        cluster = self.enterContext(closing(LocalCluster(exporters=1, options=["--format=2"])))
+        cluster.run("start")
+        bank, mill = (Client(cluster.login_file(party)) for party in (BANK, "exporter-0001"))
+        asked = {"ref": "INV", "amount": "50", "counterparty": BANK}
+        refusal = mill.refusal("drawAndPay", asked | {"details": {"due": day(9)}})
+        self.assertRegex("{code}: {message}".format(**refusal), "^old_format: .*`new-format`")
+        wallet(bank, "accept", mill("drawAndPay", asked, wait=60)["pay"]["payment"]["id"])
+        wallet(bank, "pay", "W", "20", "--to", "exporter-0001")
+        for operation, details in (("reverse", None), ("terms", {"rate": "1"}),
+                                   ("pay", {"wired": "1"})):
+            refusal = bank.refusal("enterRequest", {
+                "operation": operation, "ref": "W", "counterparty": "exporter-0001",
+                "details": details})
+            self.assertEqual(refusal["code"], "old_format")
+        [loan] = listed(bank, "loans", "--on", day(999))
+        self.assertEqual(pick(loan, "outstanding", "due", "days_overdue", "interest"),
+                         ["30.00", None, 0, "0.00"])
+
+
+if __name__ == "__main__":
+    unittest.main()

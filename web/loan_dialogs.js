@@ -1,0 +1,99 @@
+// What a bank enters about loans: terms, paybacks and corrections.
+import { currentSession } from "./api.js";
+import { describe, figures } from "./columns.js";
+import { ask } from "./dialog.js";
+import { button, dayField, field, h, hint, input, select, valuesIn } from "./dom.js";
+import { money, requireAmount } from "./format.js";
+import { retryHooks } from "./retry.js";
+
+const undoings = {
+  reverse: {
+    label: "Reverse",
+    effect: "The loans are owed again, and the borrower's wallet gives the cash back.",
+  },
+  cancel: {
+    label: "Undo acceptance",
+    effect: "Do this only if the money was not wired. The payment goes back to the borrower.",
+  },
+  "write-back": { label: "Write back", effect: "The amount counts as exposure again." },
+};
+
+// `toDetails` turns the values of the fields into the request's details.
+function askForDetails(order, label, toDetails, words, ...fields) {
+  const all = h("div", { class: "fields" }, field("Reference", input("ref")), fields);
+  const send = () => {
+    const { ref, ...values } = valuesIn(all);
+    if (!ref) throw new Error("Give it a reference of your own.");
+    retryHooks.enter({ ...order, ref, amount: "0", details: toDetails(values) });
+  };
+  ask(describe(order), label, send, words, all);
+}
+
+export function askForTerms({ member, terms }) {
+  const number = (label, name) =>
+    field(label, input(name, { inputmode: "decimal", value: terms?.[name] }));
+  const basis = select("basis", [
+    ["act/360", "ACT/360"],
+    ["act/365f", "ACT/365F"],
+  ]);
+  basis.value = terms?.basis ?? basis.value;
+  const toDetails = ({ tenor, ...rest }) => {
+    if (!rest.rate) throw new Error("Give the rate, such as 6.5.");
+    if (!/^\d*$/.test(tenor ?? "")) throw new Error("Give the tenor as a number of days.");
+    return { ...rest, tenor: tenor && Number(tenor) };
+  };
+  askForDetails(
+    { operation: "terms", counterparty: member },
+    "Set terms",
+    toDetails,
+    hint("They hold for later payments. Those beyond the tenor or the expiry are returned."),
+    number("Rate, % a year", "rate"),
+    field("Day count", basis),
+    number("Late margin, % a year", "late_margin"),
+    number("Fee, % of principal", "fee"),
+    number("Longest tenor, days", "tenor"),
+    dayField("Expiry", "expiry", terms?.expiry),
+    field("Offset from UTC", input("utc_offset", { value: terms?.utc_offset ?? "+00:00" })),
+  );
+}
+
+export function askForPayback(loan) {
+  askForDetails(
+    { operation: "pay", counterparty: loan.member },
+    "Pay back",
+    ({ wired = "", ...rest }) => ({ ...rest, wired: requireAmount(wired), loan: loan.id }),
+    [
+      figures(loan, ["outstanding", "owed"]),
+      hint(`The wire pays the fee of ${loan.ref ?? loan.id}, then its interest, then principal.`),
+    ],
+    field("Wired", input("wired", { inputmode: "decimal", placeholder: "0.00" })),
+    dayField("Value date, if not today", "value_date"),
+  );
+}
+
+export function askForExtension(loan) {
+  const toDetails = ({ due }) => {
+    if (!due) throw new Error("Give the new due date.");
+    return { due, loan: loan.id };
+  };
+  askForDetails(
+    { operation: "extend", counterparty: loan.member },
+    "Extend",
+    toDetails,
+    hint(`${loan.ref} is due on ${loan.due}. No late margin is owed before the new day.`),
+    dayField("New due date", "due"),
+  );
+}
+
+// `ref` names the mistake to the wallet, and `name` to the clerk.
+export function undoButton(operation, { ref, name = ref, amount, counterparty }) {
+  const order = { operation, ref, amount, counterparty };
+  const { label, effect } = undoings[operation];
+  const title = [`${describe(order)}: `, h("bdi", {}, name), ` for ${money(amount)}?`];
+  const words = hint(`${effect} Nobody wires anything.`);
+  const confirm = () => ask(title, label, () => retryHooks.enter(order), words);
+  return (
+    currentSession()?.roles.includes("enter") &&
+    button(label, confirm, { class: "link", "aria-label": `${label} ${name}` })
+  );
+}

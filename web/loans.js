@@ -1,0 +1,172 @@
+// The loan book: what is open, when it is due and what it costs.
+import { ages, drawCharts, drawLines } from "./ageing.js";
+import { call, download, get, keepFresh, withQuery } from "./api.js";
+import { column, figures, moneyColumn } from "./columns.js";
+import { ask, tell } from "./dialog.js";
+import {
+  button,
+  card,
+  dayField,
+  field,
+  h,
+  hint,
+  input,
+  live,
+  problemBox,
+  select,
+  table,
+} from "./dom.js";
+import { enteredBy } from "./entered.js";
+import { filterForm, memberField, reportReader } from "./filters.js";
+import { capitalise, count, ifPast, periodOf, when } from "./format.js";
+import { askForExtension, askForPayback, undoButton } from "./loan_dialogs.js";
+
+const pageSize = 50;
+const shownLines = 10;
+const amountColumn = (name) => moneyColumn(capitalise(name), (row) => row[name]);
+
+function standing({ status, days_overdue: days }) {
+  const kind = { open: "awaiting", repaid: "accepted" }[status] ?? status;
+  return [
+    h("span", { class: `badge ${kind}` }, capitalise(status)),
+    days > 0 && h("span", { class: "detail" }, `by ${count(days, "day")}`),
+  ];
+}
+
+function showLoan(loan, mayCorrect) {
+  const { id, ref, member: counterparty, instalments } = loan;
+  const columns = [
+    { title: "Value date", class: "time", cell: (one) => one.value_date },
+    {
+      title: "Payback",
+      class: "ref",
+      cell: (one) => [
+        h("bdi", {}, one.ref ?? "Set off"),
+        one.undone_at && h("div", { class: "detail" }, `Undone ${when(one.undone_at)}`),
+      ],
+    },
+    ...["principal", "interest", "fees"].map(amountColumn),
+  ];
+  const isUntouched = loan.status !== "cancelled" && loan.repaid === "0.00";
+  const mistake = { ref: id, name: ref, amount: loan.principal, counterparty };
+  tell(
+    [h("bdi", {}, ref ?? id), ` with ${counterparty}`],
+    hint([
+      `From ${loan.value_date}`,
+      loan.rate && ` at ${loan.rate}% ${loan.basis.toUpperCase()}`,
+      loan.late_margin > 0 && `, and ${loan.late_margin}% more if late`,
+      ".",
+      loan.extensions.map(({ due, time }) => ` Extended to ${due} on ${when(time)}.`),
+    ]),
+    figures(loan, ["principal", "repaid", "interest", "interest_paid", "fee", "fee_paid", "owed"]),
+    table(columns, instalments, "Nothing has been paid back."),
+    mayCorrect && isUntouched && undoButton("cancel", mistake),
+  );
+}
+
+function loanColumns(mayCorrect, problem) {
+  const action = (label, act, loan) =>
+    button(label, () => act(loan), { "aria-label": `${label} ${loan.ref ?? loan.id}` });
+  const open = ({ id }) =>
+    problem.attempt(async () => showLoan(await get(`/v1/loans/${id}`), mayCorrect));
+  const actions = (loan) => [
+    action("Details", open, loan),
+    mayCorrect && loan.owed !== "0.00" && action("Pay back", askForPayback, loan),
+    mayCorrect && loan.due && loan.outstanding !== "0.00" && action("Extend", askForExtension, loan),
+  ];
+  return [
+    { ...column.ref, cell: (loan) => column.ref.cell({ payment: loan }) },
+    { title: "Member", class: "words", cell: (loan) => loan.member },
+    { title: "Due", class: "time", cell: (loan) => loan.due },
+    ...["principal", "outstanding", "interest"].map(amountColumn),
+    { title: "Status", cell: standing },
+    { title: "Action", class: "actions", cell: actions },
+  ];
+}
+
+function policyCard(session, signal) {
+  const problem = problemBox();
+  const set = (does) =>
+    problem.attempt(() => call("PUT", "/v1/loan-policy", { repay_unasked: does }).then(refresh));
+  const words = (does) =>
+    does
+      ? "The wallet repays each new payback by itself, with no approval."
+      : "A payback stays as cash until a clerk repays with it.";
+  const draw = ({ repay_unasked: does }) => {
+    const label = does ? "Stop repaying unasked" : "Repay unasked";
+    const confirm = () => ask(`${label}?`, label, () => set(!does), hint(words(!does)));
+    return [hint(words(does)), session.roles.includes("administer") && button(label, confirm)];
+  };
+  const policy = live(draw, { id: "loan-policy" });
+  const refresh = keepFresh(signal, async () => policy.update(await get("/v1/loan-policy")));
+  return card("Paybacks", policy.element, problem.element);
+}
+
+function filterFields({ party }) {
+  const choices = (...names) => names.map((name) => [name, capitalise(name)]);
+  const isBank = party?.role === "bank";
+  return [
+    field("Whole reference", input("ref", { type: "search" })),
+    memberField(isBank ? "Member" : "Bank", "member", party),
+    field("Status", select("status", choices("open", "overdue", "repaid", "cancelled", "any"))),
+    field("Overdue by", select("age", [["", "Any"], ...ages])),
+    dayField("Due from", "due_from"),
+    dayField("Due before", "due_until"),
+    dayField("At the end of", "day"),
+    isBank && field("Side", select("side", choices("lent", "borrowed"))),
+  ];
+}
+
+export function loansScreen(session, signal) {
+  const entered = enteredBy(session.name);
+  const problem = problemBox();
+  let after;
+  const turnTo = (place) => {
+    after = place;
+    refresh();
+  };
+  // A coming day shows the loans as they will stand if nothing more is paid.
+  const queries = () => {
+    const { day, status, side, member, ...rest } = filters.values();
+    const { from, until } = periodOf(day, day);
+    const whole = { side, member, until: ifPast(until), on: from && !ifPast(from) ? day : "" };
+    return { whole, listed: { ...whole, ...rest, status: status === "any" ? "" : status } };
+  };
+  const saveButton = (path, part) =>
+    button("Download CSV", () =>
+      problem.attempt(() => download(withQuery(path, { ...queries()[part], format: "csv" }))),
+    );
+  const filters = filterForm(turnTo, filterFields(session), saveButton("/v1/loans", "listed"));
+  const charts = live((ageing) => ageing.totals && drawCharts(ageing), { class: "stack", id: "charts" });
+  const lines = live((ageing) => ageing.totals && drawLines(ageing), { id: "ageing" });
+  const list = live(
+    ({ loans = [], next_after: next, mayCorrect, error, isFirst }) => [
+      table(loanColumns(mayCorrect, problem), loans, error ?? "No loan matches."),
+      !isFirst && button("First", () => turnTo()),
+      next && button("Next", () => turnTo(next)),
+    ],
+    { id: "loans" },
+  );
+  const [readAgeing, readLoans] = ["/v1/ageing", "/v1/loans"].map(reportReader);
+  let mustShowList = location.hash.includes("?");
+  const refresh = keepFresh(signal, async () => {
+    const { side, member, day } = filters.values();
+    const [ageing, page] = await Promise.all([
+      readAgeing(() => ({ ...queries().whole, limit: shownLines })),
+      readLoans(() => ({ ...queries().listed, limit: pageSize, after })),
+    ]);
+    for (const part of [charts, lines]) part.update({ ...ageing, kept: { side, member, day } });
+    const mayCorrect = side === "lent" && !day && session.roles.includes("enter");
+    list.update({ ...page, mayCorrect, isFirst: !after });
+    if (mustShowList) filters.element.scrollIntoView({ block: "center" });
+    mustShowList = false;
+  });
+  entered.onAnswer = refresh;
+  return [
+    charts.element,
+    h("section", { class: "card answers" }, entered.element),
+    h("section", { class: "card" }, filters.element, list.element, problem.element),
+    card("Ageing by line", lines.element, saveButton("/v1/ageing", "whole")),
+    session.party?.role !== "bank" && policyCard(session, signal),
+  ];
+}
