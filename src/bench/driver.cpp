@@ -70,7 +70,7 @@ class Driver {
     PLEDGER_TRY(open_wallets());
     if (hosting_) PLEDGER_TRY(hosting_->start(kPatienceForReady));
     if (!finish_steps(kPatienceForReady)) return fail("not_ready", "the wallets did not catch up");
-    ready_ms_ = (now() - began) / 1ms;
+    measures_.ready_ms = (now() - began) / 1ms;
     return {};
   }
 
@@ -87,9 +87,12 @@ class Driver {
       observers_.on_start(start, [this] { return gather(&Lane::feed_sources); });
     std::this_thread::sleep_until(start + std::chrono::duration<double>(span_s()));
     const bool is_answered = finish_steps(patience);
-    cpu_use_ = meter.read();
-    proving_ms_ = metered_cpu_provers_.used_ms() + metered_delay_provers_.used_ms();
-    if (hosting_) openings_ = hosting_->host().tally().openings;
+    measures_.drivers = meter.read();
+    if (hosting_) {
+      HostUse& use = measures_.hosts.emplace_back(hosting_->use());
+      use.process = measures_.drivers;
+      use.proving_ms = metered_cpu_provers_.used_ms() + metered_delay_provers_.used_ms();
+    }
     if (observers_.on_answered) observers_.on_answered();
 
     // Other drivers' parties may still be sending grants, as a bank with a long file is.
@@ -98,6 +101,7 @@ class Driver {
       if (is_answered) await_decisions(patience);
       await_others();
     }
+    count();  // Reading the balances opens every wallet, which is no part of the workload.
     if (is_answered) {
       stage_->steps_left = parties_.size();
       for (auto& lane : lanes_) lane->loop().post([&lane] { lane->read_closings(); });
@@ -108,14 +112,7 @@ class Driver {
 
   Played finish() {
     stop();
-    Played played{std::move(results_), {.ready_ms = ready_ms_, .drivers = cpu_use_}};
-    for (const auto& lane : lanes_) played.measures.add(lane->measures());
-    if (!hosting_) return played;
-    played.measures.add(hosting_->measures());
-    HostUse& use = played.measures.hosts.back();
-    std::tie(use.openings, use.process, use.proving_ms) =
-        std::tie(openings_, cpu_use_, proving_ms_);
-    return played;
+    return {std::move(results_), std::move(measures_)};
   }
 
   // Returns a moment soon after all drivers have come this far.
@@ -160,6 +157,11 @@ class Driver {
     if (is_host()) PLEDGER_TRY(prepare_mail(layout_, options_.driver, *old->last));
     spdlog::info("the stores are prepared; waiting for the ledger");
     return overture.await(old->last->header, kPatienceForReady).map([&] { return old->commons; });
+  }
+
+  void count() {
+    for (auto& lane : lanes_) lane->loop().call([&] { measures_.add(lane->measures()); });
+    if (hosting_) measures_.add({.feed = hosting_->feed()});
   }
 
   void await_others() const {
@@ -258,11 +260,7 @@ class Driver {
       last_old_seal_ + (traffic_.size() > kMostWithoutQuietSeals ? kQuietSeals : 0);
   const unsigned threads_ = options_.lanes == 0 ? usable_cores() : options_.lanes;
   Results results_{workload_};
-  uint64_t ready_ms_ = 0;
-  // These three are as of the last answer.
-  CpuUse cpu_use_;
-  uint64_t proving_ms_ = 0;
-  uint64_t openings_ = 0;
+  Measures measures_;
   net::WorkerPool disk_{"disk", kDiskThreads};
   net::WorkerPool scanning_{"scan", usable_cores()};
   net::WorkerPool cpu_provers_{"prove", options_.cores_for_proofs(), net::Priority::low};

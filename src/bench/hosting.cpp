@@ -72,12 +72,17 @@ void Hosting::stop() {
   searching_.stop();
 }
 
-Measures Hosting::measures() const {
-  return {
-      .feed = {.scan_bytes = feed_->received().scan_bytes - feed_before_start_.scan_bytes,
-               .detail_bytes = feed_->received().detail_bytes - feed_before_start_.detail_bytes},
-      .hosts = {{.start_ms = uint64_t(starting_ / std::chrono::milliseconds(1)),
-                 .most_proofs_at_once = host_->provers().most_busy}}};
+FeedUse Hosting::feed() {
+  MeteredTransport::Received now;
+  reading_.call([&] { now = feed_->received(); });
+  return {now.scan_bytes - feed_before_start_.scan_bytes,
+          now.detail_bytes - feed_before_start_.detail_bytes};
+}
+
+HostUse Hosting::use() const {
+  return {.start_ms = uint64_t(starting_ / std::chrono::milliseconds(1)),
+          .most_proofs_at_once = host_->provers().most_busy,
+          .openings = host_->tally().openings};
 }
 
 }  // namespace pledger::bench

@@ -17,8 +17,9 @@ class Hosting {
   // Call it once every member has been added. It waits until the host has caught up.
   Result<> start(Duration patience);
   void begin_counting();
+  FeedUse feed();       // Since then.
+  HostUse use() const;  // Without its CPU time and memory.
   void stop();
-  Measures measures() const;  // Once it has stopped.
 
  private:
   explicit Hosting(unsigned threads) : searching_("host-search", threads) {}

@@ -33,7 +33,7 @@ Result<MeteredTransport::Ways> Stage::endpoints_of(const std::string& name) cons
   if (options.shared_feed.empty()) return MeteredTransport::Ways{*usual};
   return net::parse_address(options.shared_feed).map([&](const net::Address& relay) {
     const auto endpoints = std::make_shared<wallet::Endpoints>(**usual);
-    endpoints->feed_relays = {relay};
+    endpoints->feed_relays.assign(wallet::FeedSources::kLanes, relay);
     return MeteredTransport::Ways{endpoints};
   });
 }

@@ -118,6 +118,7 @@ Result<Played> run_locally(const cluster::Plan& plan, const Workload& workload,
   PLEDGER_TRY(layout);
   Cluster cluster(std::move(*layout));
   PLEDGER_TRY(cluster.start());
+  if (play_options.roster.asleep > 0) PLEDGER_TRY(cluster.await_light_feed());
   spdlog::info("{} validators are ready", cluster.layout().charter().validators.size());
 
   Faults faults(cluster, plan, options);

@@ -164,6 +164,8 @@ class Builder {
                          .charter = kCharterFile,
                          .validators = layout_.addresses().validators,
                          .feed_mbit = plan_.relay_mbit};
+    while (config.hosts.size() < plan_.hosts)
+      config.hosts.push_back(host_name(config.hosts.size()));
     // A wallet's rate follows its prover's.
     if (plan_.has_fast_senders || plan_.proving_time < Plan{}.proving_time) {
       config.calls_per_second = kCallsOfFastSenders;

@@ -173,6 +173,25 @@ Result<Part> Cluster::wallet_leader(const std::string& party, std::chrono::secon
   }
 }
 
+Result<> Cluster::await_light_feed(std::chrono::seconds limit) const {
+  constexpr std::string_view kGauge = "\npledger_validator_cache_end_position ";
+  const auto deadline = Clock::now() + limit;
+  const status::Survey found = survey();
+  for (const Result<status::Standing>& validator : found.validators) {
+    PLEDGER_TRY(validator);
+    for (double cached = 0; cached < validator->position;) {
+      if (Clock::now() > deadline) return fail("not_ready", "the cache of rows is still not full");
+      std::this_thread::sleep_for(kPollInterval);
+      const auto response = net::fetch(layout_.addresses().validators.at(validator->id),
+                                       layout_.validator_tls(), {.target = "/metrics"});
+      PLEDGER_TRY(response);
+      const std::string_view text = as_text(response->body);
+      cached = std::stod(std::string(text.substr(text.find(kGauge)).substr(kGauge.size())));
+    }
+  }
+  return {};
+}
+
 Result<> Cluster::await_coding(std::chrono::seconds patience) const {
   std::pair<uint64_t, uint64_t> reached;
   for (auto deadline = Clock::now() + patience;; std::this_thread::sleep_for(5 * kPollInterval)) {

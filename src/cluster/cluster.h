@@ -47,6 +47,8 @@ class Cluster {
   // Waits until the validators that answer have coded all history beyond their budget, hold their
   // shards and have dropped what they may. Fails if none of that advances for `patience`.
   Result<> await_coding(std::chrono::seconds patience = std::chrono::minutes(2)) const;
+  // Waits until every validator serves light wallets all that has committed so far.
+  Result<> await_light_feed(std::chrono::seconds limit = std::chrono::minutes(10)) const;
 
  private:
   Layout layout_;

@@ -109,6 +109,21 @@ class BenchTest(unittest.TestCase):
         self.assertGreater(number(r"^  hosted wallets .*\((\d+)\)", report), 0)
         self.assertGreater(number(r"^  to full exporters +p50 ([\d.]+)", report), 0)
 
+    def test_a_light_wallet_that_slept_catches_up_at_the_pace_of_its_line(self) -> None:
+        """It has missed 50,000 rows. Their hints take 1.6 s, and their scan rows would take 48."""
+        with tempfile.TemporaryDirectory() as folder:
+            workload = Path(folder, "workload")
+            bench("generate", "--workload", workload, "--banks=2", "--exporters=5", "--rate=10",
+                  "--seconds=3", "--fresh-draws=2")
+            report = bench("--workload", workload, "--results", Path(folder, "results"),
+                           "--validators=1", "--prover=delay", "--light=7", "--asleep=1",
+                           "--history-notes=150000", "--wallet-mbit=2")
+        self.assertIn("every answer is right", report)
+        self.assertGreater(number(r"^asleep +p50 ([\d.]+) s .*\(1\)", report), 2.6)
+        feed_bytes = number(r"^feed +(\d+) bytes", report)
+        self.assertGreater(feed_bytes, 50_000 * 8)
+        self.assertLess(feed_bytes, 50_000 * SCAN_ROW_BYTES / 4)
+
     def test_a_driver_refuses_a_ledger_that_was_aged_otherwise(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
             workload, layout = Path(folder, "workload"), Path(folder, "layout")

@@ -74,7 +74,7 @@ Result<bench::Workload> prepare(Options& options) {
   // A relay's default limit on calls suits wallets of up to about this many cores.
   constexpr uint32_t kMostUsualCores = 150;
   options.plan.has_fast_senders |=
-      !options.play.share_transactions || options.plan.hosts > 0 ||
+      !options.play.share_transactions ||
       std::ranges::any_of(roster->cores, [](uint32_t cores) { return cores > kMostUsualCores; });
   options.play.delay_prover = options.prover == "delay";
   return workload;
