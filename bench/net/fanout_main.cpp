@@ -3,16 +3,13 @@
 #include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
-#include <fstream>
 
 #include "../meters.h"
-#include "base/files.h"
 #include "base/percentile.h"
 #include "base/temp_dir.h"
 #include "net/http_client.h"
-#include "net/ports.h"
-#include "process/process.h"
-#include "stand_in_feed.h"
+#include "ledger/packed_scan.h"
+#include "relay_process.h"
 #include "testing/eventually.h"
 
 namespace pledger::net_bench {
@@ -20,7 +17,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kSealGap = 250ms;
 constexpr uint32_t kSealsPerSecond = 1s / kSealGap;
 
 struct Options {
@@ -32,6 +28,8 @@ struct Options {
   uint32_t warm_up_seconds = 6;
   uint32_t relay_threads = 4;
   uint32_t loops = 8;
+  uint32_t validators = 3;
+  bool summaries = false;
 };
 
 // The seals whose delivery is measured.
@@ -50,8 +48,8 @@ struct Tally {
 // Some of the readers, on one loop.
 class Crowd {
  public:
-  Crowd(const StandInFeed& feed, uint32_t polls, Window window, Tally& tally)
-      : feed_(feed), polls_(polls), window_(window), tally_(tally) {}
+  Crowd(const StandInFeed& feed, const Options& options, Window window, Tally& tally)
+      : feed_(feed), polls_(options.polls), reads_summaries_(options.summaries), window_(window), tally_(tally) {}
   ~Crowd() { loop_.stop(); }
 
   void join(const net::Address& relay, const net::Tls& tls, Duration delay) {
@@ -71,7 +69,7 @@ class Crowd {
  private:
   void poll(net::HttpClient& client, ledger::SealNumber seal) {
     if (seal > window_.last) return;
-    client.request({.target = protocol::feed_path({seal})}, 30s,
+    client.request({.target = protocol::feed_path({.first = seal, .with_certificate = reads_summaries_, .is_summary = reads_summaries_})}, 30s,
                    std::bind_front(&Crowd::on_response, this, std::ref(client), seal));
   }
 
@@ -83,7 +81,7 @@ class Crowd {
       if (is_counted) ++tally_.repeated;
       return loop_.after(kSealGap, [this, &client, seal] { poll(client, seal); });
     }
-    if (seal > feed_.last() || response->body != feed_.published(seal).body) {
+    if (seal > feed_.last() || response->body != feed_.published(seal).*(reads_summaries_ ? &Published::summary : &Published::scan)) {
       ++tally_.wrong;
       return;
     }
@@ -97,6 +95,7 @@ class Crowd {
 
   const StandInFeed& feed_;
   const uint32_t polls_;
+  const bool reads_summaries_;
   const Window window_;
   Tally& tally_;
   std::vector<Duration> lags_;
@@ -104,64 +103,25 @@ class Crowd {
   std::vector<std::unique_ptr<net::HttpClient>> clients_;
 };
 
-// With its children's.
-double cpu_seconds_of(int process) {
-  clockid_t clock{};
-  PLEDGER_CHECK(clock_getcpuclockid(process, &clock) == 0);
-  double seconds = seconds_of(clock);
-  for (const auto& thread :
-       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process))) {
-    std::ifstream children(thread.path() / "children");
-    for (int child = 0; children >> child;) seconds += cpu_seconds_of(child);
-  }
-  return seconds;
-}
-
-// It sets only what every release knows.
-Result<process::Process> start_relay(const Options& options, const StandInFeed& feed,
-                                     const net::Identity& office, const net::Address& listen,
-                                     const std::filesystem::path& folder) {
-  std::vector<std::string> validators;
-  for (const net::Address& address : feed.addresses()) validators.push_back(to_string(address));
-  const std::string settings = fmt::format(
-      "listen = '{}'\nmetrics_listen = '{}'\ncertificate = 'relay.pem'\n"
-      "member_authority = 'members.pem'\ncharter = 'charter'\nvalidators = {}\nthreads = {}\n",
-      to_string(listen), to_string(listen.plus(1)), validators, options.relay_threads);
-  PLEDGER_TRY(write_file(folder / "relay.toml", as_bytes(settings)));
-  PLEDGER_TRY(write_file(folder / "charter", ledger::encode_charter(feed.charter())));
-  PLEDGER_TRY(write_file(folder / "members.pem", as_bytes(office.certificate_pem)));
-  PLEDGER_TRY(net::write_identity(folder / "relay.pem", net::issue(office, {"relay"}).value()));
-  return process::Process::spawn(
-      {absolute(options.program), "relay", "run", "--config", folder / "relay.toml"},
-      folder / "log", process::Tie::dies_with_us);
-}
-
 Result<> run(const Options& options) {
   const TempDir folder;
-  StandInFeed feed(3, options.scan_bytes);
+  StandInFeed feed(options.validators, options.scan_bytes / ledger::PackedRows::kRowBytes, options.summaries ? ledger::kCurrentFormat : ledger::Format::v2);
   feed.close_seal();
   const net::Identity office = net::make_authority("office");
   const auto members = net::ClientIssuer::make(office).value();
-  const auto ports = net::ReservedPorts::reserve(2).value();
-  const net::Address listen{"127.0.0.1", ports.first()};
-  const auto relay = start_relay(options, feed, office, listen, folder.path());
+  const auto relay =
+      RelayProcess::start(options.program, options.relay_threads, feed, office, folder.path());
   PLEDGER_TRY(relay);
-  const bool is_ready = testing::eventually([&, tls = members->issue("office").value()] {
-    const auto response = net::fetch(listen, tls, {.target = "/readyz"});
-    return !relay->is_alive() || (response && response->status == 200);
-  });
-  if (!is_ready || !relay->is_alive())
-    return fail("not_ready", process::end_of_log(folder.path() / "log"));
 
   const ledger::SealNumber first = 2 + options.warm_up_seconds * kSealsPerSecond;
   const Window window{first, first + options.seconds * kSealsPerSecond - 1};
   Tally tally;
   std::deque<Crowd> crowds;
-  while (crowds.size() < options.loops) crowds.emplace_back(feed, options.polls, window, tally);
+  while (crowds.size() < options.loops) crowds.emplace_back(feed, options, window, tally);
   // They join in the first two thirds of the warm-up.
   const Duration joining = Duration(options.warm_up_seconds * 2s) / 3;
   for (uint32_t reader = 0; reader < options.readers; ++reader) {
-    crowds[reader % crowds.size()].join(listen, members->issue(std::to_string(reader)).value(),
+    crowds[reader % crowds.size()].join(relay->address, members->issue(std::to_string(reader)).value(),
                                         joining * reader / options.readers);
   }
 
@@ -170,12 +130,12 @@ Result<> run(const Options& options) {
     for (; feed.last() < last; std::this_thread::sleep_until(due += kSealGap)) feed.close_seal();
   };
   seal_through(window.first - 1);
-  fmt::print(stderr, "measuring process {}\n", relay->id());
-  const double cpu_before = cpu_seconds_of(relay->id());
+  fmt::print(stderr, "measuring process {}\n", relay->process.id());
+  const double cpu_before = relay->cpu_seconds();
   const size_t replies_before = tally.replies;
   const Stopwatch watch;
   seal_through(window.last);
-  const double cpu_s = cpu_seconds_of(relay->id()) - cpu_before;
+  const double cpu_s = relay->cpu_seconds() - cpu_before;
   const double own_cores = watch.cpu_seconds() / watch.seconds();
   const size_t replies = tally.replies - replies_before;
 
@@ -184,7 +144,7 @@ Result<> run(const Options& options) {
   std::vector<Duration> lags;
   for (Crowd& crowd : crowds)
     std::ranges::copy(crowd.stop_and_give_lags(), std::back_inserter(lags));
-  relay->kill();
+  relay->process.kill();
   if (lags.size() != wanted || tally.wrong > 0) {
     return fail("incomplete", fmt::format("{} of {} files came, and {} were wrong", lags.size(),
                                           wanted, tally.wrong.load()));
@@ -212,6 +172,8 @@ int main(int argc, char** argv) {
   app.add_option("--polls", options.polls, "That each has out. A wallet of 0.2 has 1")
       ->check(CLI::Range(1, 8));
   app.add_option("--scan-bytes", options.scan_bytes);
+  app.add_flag("--summaries", options.summaries, "They read the summaries of such seals");
+  app.add_option("--validators", options.validators, "All sign")->check(CLI::Range(1, 255));
   app.add_option("--seconds", options.seconds)->check(CLI::Range(1, 600));
   app.add_option("--warm-up-seconds", options.warm_up_seconds)->check(CLI::Range(1, 60));
   app.add_option("--relay-threads", options.relay_threads);

@@ -1,25 +1,30 @@
 #include "stand_in_feed.h"
 
+#include <ranges>
+
 #include "crypto/random.h"
 #include "fanout/seal_replies.h"
 #include "protocol/feed_signature.h"
-#include "store/filler.h"
+#include "ledger/sample_recovery.h"
+#include "ledger/summary.h"
+#include "protocol/envelope.h"
 
 namespace pledger::net_bench {
 namespace {
 
 // A relay without a cache draws every reader's bytes from here, and must not be held back.
 constexpr double kLinkBytesPerS = 4e9;
-constexpr unsigned kThreadsOfEach = 3;
+constexpr Duration kCommitTime = std::chrono::milliseconds(20);
+constexpr ledger::Position kLedgersEnd = 1 << 25;
 
 }  // namespace
 
-StandInFeed::StandInFeed(uint32_t validators, size_t scan_bytes)
-    : rows_(scan_bytes / ledger::row_size<ledger::ScanRow>(store::kFillerFormat)),
+StandInFeed::StandInFeed(uint32_t validators, size_t rows_in_seal, ledger::Format format)
+    : rows_(rows_in_seal), format_(format),
       pacer_(loop_, {.link_bytes_per_s = kLinkBytesPerS}) {
   for (uint32_t id = 0; id < validators; ++id) {
     Validator& validator = validators_.emplace_back();
-    validator.recent.emplace(loop_, fanout::RecentSeals::Options{kMostSeals, 64 << 20}, pacer_,
+    validator.recent.emplace(loop_, fanout::RecentSeals::Options{kMostSeals, (512 << 20) / validators}, pacer_,
                              [](const protocol::FeedRange&, fanout::Reader reader) {
                                reader.respond(fanout::ask_another("no archive is kept"));
                              });
@@ -29,14 +34,15 @@ StandInFeed::StandInFeed(uint32_t validators, size_t scan_bytes)
     ledger::ValidatorInfo& info = charter_.validators.emplace_back();
     info.name = info.operator_name = std::to_string(id);
     info.signer = validator.signer.key();
-    info.envelope.bytes[0] = static_cast<uint8_t>(id);
+    info.envelope = crypto::exchange_key(validator.envelope);
     info.authority_pem = authority.certificate_pem;
     const net::Tls tls = net::Tls::make({net::issue(authority, {.name = "v"}).value()}).value();
     validator.server =
-        net::HttpServer::open({.listen = {"127.0.0.1", 0}, .tls = tls, .threads = kThreadsOfEach},
+        net::HttpServer::open({.listen = {"127.0.0.1", 0}, .tls = tls},
                               std::bind_front(&StandInFeed::handle, this, std::ref(validator)))
             .value();
   }
+  ledger_ = ledger::id_of(charter_);
 }
 
 StandInFeed::~StandInFeed() {
@@ -53,25 +59,66 @@ std::vector<net::Address> StandInFeed::addresses() const {
 
 void StandInFeed::close_seal() {
   const ledger::SealNumber number = last_ + 1;
-  store::Filler filler = store::make_filler(ledger::id_of(charter_), number, rows_);
-  for (const ledger::ScanRow& row : filler.seal.scan.rows) tree_.append(row.leaf);
-  store::link_filler(filler.seal, head_, tree_);
-  head_ = filler.seal.header;
-  ledger::write_header(head_, filler.files);
-  const Bytes& scan = filler.files[index_of(ledger::Part::scan)];
-  protocol::append_feed_file(published_.at(number).body, scan);
-  loop_.call([&] {
-    published_[number].at = loop_.now();
-    last_ = number;
-    for (uint32_t id = 0; id < validators_.size(); ++id) {
-      validators_[id].recent->add(number, scan, filler.files[index_of(ledger::Part::detail)],
-                                  protocol::sign_feed(id, validators_[id].signer, head_));
-    }
+  ledger::Seal seal{{.number = number, .previous = hash_of(head_), .format = format_}};
+  while (seal.scan.rows.size() < rows_) {
+    seal.scan.rows.push_back({.leaf = sibling_of(tree_.size), .format = format_});
+    tree_.append(seal.scan.rows.back().leaf);
+  }
+  seal.detail.rows.resize(rows_);
+  seal.header.end = tree_.size;
+  seal.header.root = tree_.root();
+  const ledger::SealFiles files = ledger::encode_seal(seal);
+  const ledger::Position end_before = std::exchange(head_, seal.header).end;
+  const Bytes certificate = encode_certificate(
+      ledger::sample::certificate(*ledger::ValidatorSet::of_founders(charter_),
+                                  std::views::transform(validators_, &Validator::signer), head_));
+
+  const Bytes& scan = files[index_of(ledger::Part::scan)];
+  Published& published = published_.at(number);
+  protocol::append_feed_file(published.scan, scan);
+  if (format_ >= ledger::Format::v3) {
+    const auto rows = read_packed_scan(head_, scan, nullptr);
+    published.summary =
+        encode(encode_summary(summary_of(head_, rows.value(), end_before)), certificate);
+  }
+  published.at = loop_.now();
+  last_ = number;
+  for (uint32_t id = 0; id < validators_.size(); ++id) {
+    loop_.call([&, signature = protocol::sign_feed(id, validators_[id].signer, head_)] {
+      validators_[id].recent->add(number, scan, files[index_of(ledger::Part::detail)], signature,
+                                  certificate);
+    });
+  }
+}
+
+ledger::TreeHash StandInFeed::sibling_of(ledger::Position position) {
+  return crypto::hash<ledger::TreeHash>("bench.sibling", position);
+}
+
+void StandInFeed::answer_call(const Validator& validator, ByteView envelope,
+                              const net::Responder& responder) {
+  const auto [call, key] = protocol::open_call(ledger_, validator.envelope, envelope).value();
+  Duration hold = kCommitTime;
+  Bytes reply;
+  if (const auto* fetch = std::get_if<protocol::Fetch>(&call.value())) {
+    reply = encrypt_fetched(key, fetch->kind, {0, kLedgersEnd, {sibling_of(fetch->position)}});
+    hold = fetch->kind == protocol::Fetch::Kind::row
+               ? protocol::kRowReplyDelay
+               : kSealGap - loop_.now().time_since_epoch() % kSealGap;
+  } else if (const auto* record = std::get_if<ledger::Record>(&*call)) {
+    const ledger::Position position = std::get<ledger::Transaction>(*record).statement.anchor.seal;
+    reply = protocol::encrypt_reply(key, {protocol::Answer::judged, {ledger::Verdict::committed, position}});
+  } else {
+    reply = protocol::encrypt_reply(key, {.answer = protocol::Answer::confirmed, .seal = last_});
+  }
+  loop_.post([this, hold, responder, body = net::share(std::move(reply))] {
+    loop_.after(hold, [responder, body] { responder.send({200, {}, {body}}); });
   });
 }
 
 void StandInFeed::handle(Validator& validator, const net::HttpRequest& request,
                          const net::Responder& responder) {
+  if (request.method == "POST") return answer_call(validator, request.body, responder);
   if (request.path() == protocol::kNewestSealPath)
     return responder.send(net::make_reply(200, "text/plain", std::to_string(last_)));
   const auto range = protocol::parse_feed_path(request.path());

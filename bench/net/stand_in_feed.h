@@ -1,18 +1,22 @@
-// Validators that serve nothing but a signed feed, with the code that real ones use.
+// Validators that serve a certified feed with the code that real ones use, and answer each call
+// after its usual time with what the call itself names.
 #pragma once
 
 #include <deque>
 
 #include "crypto/signature.h"
 #include "fanout/recent_seals.h"
-#include "ledger/genesis.h"
+#include "ledger/validator_set.h"
 #include "net/http_server.h"
 
 namespace pledger::net_bench {
 
-// What a reader should get for one seal's scan file, and since when it could have.
+inline constexpr Duration kSealGap = std::chrono::milliseconds(250);
+
+// What a reader should get for one seal, and since when it could have.
 struct Published {
-  Bytes body;
+  Bytes scan;
+  Bytes summary;  // With its certificate.
   Instant at;
 };
 
@@ -20,8 +24,10 @@ class StandInFeed {
  public:
   static constexpr size_t kMostSeals = 4096;
 
-  StandInFeed(uint32_t validators, size_t scan_bytes);
+  StandInFeed(uint32_t validators, size_t rows_in_seal, ledger::Format format);
   ~StandInFeed();
+
+  static ledger::TreeHash sibling_of(ledger::Position position);
 
   const ledger::Charter& charter() const { return charter_; }
   std::vector<net::Address> addresses() const;
@@ -35,15 +41,19 @@ class StandInFeed {
  private:
   struct Validator {
     crypto::Signer signer{crypto::random_key()};
+    crypto::Key envelope = crypto::random_key();
     std::optional<fanout::RecentSeals> recent;
     std::unique_ptr<net::HttpServer> server;
   };
 
   void handle(Validator& validator, const net::HttpRequest& request,
               const net::Responder& responder);
+  void answer_call(const Validator& validator, ByteView envelope, const net::Responder& responder);
 
   const size_t rows_;
+  const ledger::Format format_;
   ledger::Charter charter_{.name = "bench", .verifiers = 1};
+  ledger::LedgerId ledger_;
   ledger::SealHeader head_;
   ledger::Frontier tree_;
   std::vector<Published> published_{kMostSeals};  // By number. It never grows, so needs no lock.
