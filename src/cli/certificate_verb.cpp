@@ -14,6 +14,7 @@ struct CertificateOptions {
   fs::path authority;
   fs::path public_file;
   std::string name;
+  std::string operator_name;
   std::vector<std::string> hosts;
   uint32_t days = 0;
 };
@@ -37,7 +38,7 @@ Result<> issue(const CertificateOptions& options) {
       options.hosts.empty() ? net::Purpose::client_only : net::Purpose::server_and_client;
   const auto authority = net::read_identity(options.authority);
   PLEDGER_TRY(authority);
-  const auto issued = net::issue(*authority, {options.name, options.hosts, purpose});
+  const auto issued = net::issue(*authority, {.name = options.name, .hosts = options.hosts, .purpose = purpose, .operator_name = options.operator_name});
   PLEDGER_TRY(issued);
   return write_new(options.file, *issued);
 }
@@ -83,6 +84,8 @@ void add_certificate_verb(CLI::App& app) {
   CLI::App* issuing = add("issue", "Issue a relay's or a member's certificate", issue);
   issuing->add_option("--host", options->hosts, "A server's names; a member has none")
       ->delimiter(',');
+  issuing->add_option("--operator", options->operator_name,
+                      "Who runs that relay, spelt as for its validators if it has any");
   CLI::App* renewing = add("renew", "Replace a certificate and its key", renew);
   add("expiry", "Show when a certificate expires", show_expiry)
       ->add_option("--days", options->days, "Exit 1 if fewer are left")

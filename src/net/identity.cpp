@@ -17,6 +17,16 @@ using std::chrono::days;
 constexpr days kAuthorityLifetime{30 * 365};
 constexpr int kClockSkewDays = 1;
 
+Result<> add_name(X509* certificate, int kind, const std::string& name) {
+  if (X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), kind, MBSTRING_UTF8,
+                                 as_bytes(name).data(), static_cast<int>(name.size()), -1,
+                                 0) == 1) {
+    return {};
+  }
+  return fail("bad_name", fmt::format("a certificate's name is 1 to 64 characters of UTF-8: {}",
+                                      take_openssl_error()));
+}
+
 // A new key, and a certificate for it that still lacks its extensions and signature.
 Result<ParsedIdentity> draft(const std::string& name, days lifetime) {
   ParsedIdentity drafted{{}, PrivateKey(EVP_EC_gen("P-256"))};
@@ -28,12 +38,7 @@ Result<ParsedIdentity> draft(const std::string& name, days lifetime) {
   X509_time_adj_ex(X509_getm_notBefore(certificate), -kClockSkewDays, 0, nullptr);
   X509_time_adj_ex(X509_getm_notAfter(certificate), static_cast<int>(lifetime.count()), 0, nullptr);
   X509_set_pubkey(certificate, drafted.key.get());
-  if (X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
-                                 as_bytes(name).data(), static_cast<int>(name.size()), -1,
-                                 0) != 1) {
-    return fail("bad_name", fmt::format("a certificate's name is 1 to 64 characters of UTF-8: {}",
-                                        take_openssl_error()));
-  }
+  PLEDGER_TRY(add_name(certificate, NID_commonName, name));
   return drafted;
 }
 
@@ -91,9 +96,11 @@ std::string name_constraints(const std::vector<std::string>& hosts) {
   return text;
 }
 
-Result<ParsedIdentity> draft_leaf(const std::string& name, days lifetime) {
-  auto leaf = draft(name, lifetime);
+Result<ParsedIdentity> draft_leaf(const Leaf& wanted) {
+  auto leaf = draft(wanted.name, wanted.lifetime);
   PLEDGER_TRY(leaf);
+  if (!wanted.operator_name.empty())
+    PLEDGER_TRY(add_name(leaf->certificate(), NID_organizationName, wanted.operator_name));
   extend(leaf->certificate(), nullptr, NID_basic_constraints, "critical,CA:FALSE");
   extend(leaf->certificate(), nullptr, NID_key_usage, "critical,digitalSignature");
   return leaf;
@@ -128,7 +135,7 @@ Result<Identity> make_authority_for(const std::string& name,
 Result<ParsedIdentity> issue_parsed(const ParsedIdentity& issuer, const Leaf& leaf) {
   const auto hosts = alternative_names(leaf.hosts);
   PLEDGER_TRY(hosts);
-  auto issued = draft_leaf(leaf.name, leaf.lifetime);
+  auto issued = draft_leaf(leaf);
   PLEDGER_TRY(issued);
   extend(issued->certificate(), nullptr, NID_ext_key_usage,
          leaf.purpose == Purpose::client_only ? "clientAuth" : "serverAuth,clientAuth");
@@ -156,7 +163,7 @@ Result<Identity> renew(const Identity& authority, const Identity& old) {
   if (X509_check_ca(before) != 0 || X509_check_issued(issuer->certificate(), before) != X509_V_OK) {
     return fail("wrong_authority", "this authority did not issue the certificate");
   }
-  const auto renewed = draft_leaf(common_name_of(before), Leaf{}.lifetime);
+  const auto renewed = draft_leaf({.name = common_name_of(before), .operator_name = name_in(before, NID_organizationName)});
   PLEDGER_TRY(renewed);
   for (const int kind : {NID_ext_key_usage, NID_subject_alt_name}) {
     const int index = X509_get_ext_by_NID(before, kind, -1);

@@ -28,13 +28,14 @@ struct Leaf {
   Purpose purpose = Purpose::server_and_client;
   std::chrono::days lifetime{397};    // The longest that every browser accepts.
   bool has_authoritys_dates = false;  // Then no clock has a say in it.
+  std::string operator_name{};        // Who runs that server. It is the subject's organisation.
 };
 
 inline Leaf client_leaf(std::string name) { return {std::move(name), {}, Purpose::client_only}; }
 
 Result<Identity> issue(const Identity& authority, const Leaf& leaf);
 
-// A new key and lifetime, with the name, hosts and purpose of `old`.
+// A new key and lifetime, with the names, hosts and purpose of `old`.
 Result<Identity> renew(const Identity& authority, const Identity& old);
 
 // Whether a client that calls `host` would accept the name in this certificate.

@@ -48,6 +48,12 @@ Result<Bytes> plain_reply(const crypto::Key& reply_key, ByteView envelope) {
 
 }  // namespace
 
+size_t size_of_fetch_envelope() {
+  static const size_t kSize = encoded_size(
+      kEnvelopeVersion, CallEnvelope{{}, crypto::encrypt(crypto::Key(crypto::KeyBytes{}), 0, encode_padded(Fetch{}))});
+  return kSize;
+}
+
 EncryptedCall encrypt_call(const ledger::LedgerId& ledger, const crypto::ExchangeKey& validator,
                            const Call& call) {
   const crypto::Key secret = crypto::random_key();

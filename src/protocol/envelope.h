@@ -9,6 +9,9 @@ namespace pledger::protocol {
 
 inline constexpr size_t kMaxEnvelopeBytes = ledger::kMaxActBytes + 1024;
 
+// No honest call of another kind has this size.
+size_t size_of_fetch_envelope();
+
 struct EncryptedCall {
   Bytes envelope;
   crypto::Key reply_key;

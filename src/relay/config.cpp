@@ -25,7 +25,7 @@ config::Settings settings_of(Config& config) {
       {"scratch", &config.scratch, "A folder in which the relay notes who the validators are."},
       {"calls_per_second", &config.calls_per_second,
        "The most that one member may send to validators. More get status 429. A wallet sends about "
-       "one for each of its cores."},
+       "one for each of its cores, and may fetch as many rows besides."},
       {"feed_mib_per_second", &config.feed_mib_per_second,
        "The most that one member may read of the feed, as it does in a restore."},
       {"hosts", &config.hosts, "Names of the certificates of hosts, which call for many members."},

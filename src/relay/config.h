@@ -14,7 +14,7 @@ struct Config {
   std::filesystem::path charter = "charter";
   std::vector<net::Address> validators;
   std::filesystem::path scratch = "scratch";
-  uint32_t calls_per_second = 200;
+  uint32_t calls_per_second = 400;
   uint32_t feed_mib_per_second = 192;
   std::vector<std::string> hosts;
   uint32_t members_in_a_host = 50;

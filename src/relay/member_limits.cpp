@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "protocol/envelope.h"
+
 namespace pledger::relay {
 namespace {
 
@@ -20,6 +22,8 @@ constexpr int kReadsAtOnce = 24;
 // Only an act is larger. The relay cannot see what one will cost, so it counts them apart.
 constexpr size_t kLargeCallBytes = 16 << 10;
 constexpr uint32_t kCallsForEachLargeCall = 100;
+// A Fetch follows each verdict. This leaves room for the slots of a few copies of a light wallet.
+constexpr uint32_t kSlotsPerSecond = 8;
 constexpr uint32_t kSecondsOfFeedAtOnce = 4;
 
 // A certificate's name may hold anything, and must not break the log's lines.
@@ -34,8 +38,9 @@ std::string printable(const std::string& name) {
 MemberLimits::Member::Member(const Options& options, double weight)
     : weight(weight),
       handshakes(kUsualHandshakes, kPeriod),
-      requests(2 * weight * (options.calls_per_second + kReadsPerSecond) * (kPeriod / 1s), kPeriod),
+      requests(2 * weight * (2.0 * options.calls_per_second + kReadsPerSecond) * (kPeriod / 1s), kPeriod),
       calls(weight * options.calls_per_second, 1s),
+      fetches(weight * options.calls_per_second + kSlotsPerSecond, 1s),
       large_calls(1 + std::floor(1.0 * options.calls_per_second / kCallsForEachLargeCall), 1s),
       reads(weight * kReadsPerSecond, 1s),
       bytes_read(0x1p20 * weight * options.feed_mib_per_second * kSecondsOfFeedAtOnce,
@@ -110,8 +115,9 @@ bool MemberLimits::admits_call(const std::string& name, uint32_t validator, size
     return report(name, member, "is limited: too many invalid calls");
   if (is_large && !member.large_calls.has_room(now))
     return report(name, member, "is limited: too many large calls");
-  if (!member.calls.has_room(now)) return report(name, member, "is limited: too many calls");
-  member.calls.use(now);
+  Allowance& calls = bytes == protocol::size_of_fetch_envelope() ? member.fetches : member.calls;
+  if (!calls.has_room(now)) return report(name, member, "is limited: too many calls");
+  calls.use(now);
   if (is_large) member.large_calls.use(now);
   return true;
 }

@@ -47,6 +47,7 @@ class MemberLimits final : public net::Doorman {
     Allowance handshakes;
     Allowance requests;
     Allowance calls;
+    Allowance fetches;
     Allowance large_calls;
     Allowance reads;
     Allowance bytes_read;

@@ -3,6 +3,7 @@
 
 #include <future>
 
+#include "protocol/envelope.h"
 #include "protocol/routes.h"
 #include "relay/member_limits.h"
 #include "relay/test_rig.h"
@@ -99,6 +100,25 @@ TEST(HostAtARelay, HasTheLimitsOfManyMembers) {
       admitted[name] += limits.admits_call(name, 0, 1) ? 1 : 0;
   }
   EXPECT_EQ(admitted, (std::map<std::string, int>{{"host", 50}, {"mill", 10}}));
+}
+
+TEST(BankAtARelay, MayKeep320CoresBusyButNotFetchWithoutEnd) {
+  testing::VirtualLoop clock;
+  MemberLimits limits(clock, {Config{}.calls_per_second, 1});
+  const size_t fetch_bytes =
+      protocol::encrypt_call({}, crypto::exchange_key(crypto::random_key()), protocol::Fetch{})
+          .envelope.size();
+  const auto count_admitted = [&](int calls, size_t bytes) {
+    int admitted = 0;
+    for (; calls > 0; --calls)
+      admitted += limits.admits_request("bank") && limits.admits_call("bank", 0, bytes) ? 1 : 0;
+    return admitted;
+  };
+  for (int second = 0; second < 30; ++second) {
+    ASSERT_EQ(count_admitted(350, 4000) + count_admitted(350, fetch_bytes), 700);
+    clock.run_for(std::chrono::seconds(1));
+  }
+  EXPECT_LT(count_admitted(1000, fetch_bytes), 500);
 }
 
 TEST_F(MemberLimitsTest, AMemberThatHoldsFeedRepliesOpenGetsOnlyAFew) {

@@ -39,7 +39,8 @@ class Deployment:
         self.public = self.folder / "public"
         self.public.mkdir()
         self.validators = [self.add_validator(index) for index in range(validators)]
-        self.relays = [self.add_machine(f"relay-{index}", LISTEN=self.reserve_address(),
+        self.relays = [self.add_machine(f"relay-{index}", OPERATOR=f"carrier-{index}",
+                                        LISTEN=self.reserve_address(),
                                         METRICS_LISTEN=self.reserve_address())
                        for index in range(2)]
         self.office = self.add_machine("office")
@@ -101,7 +102,8 @@ class Deployment:
         validator.follow("Configure a validator")
 
     def issue(self, kind: str, to: Machine) -> None:
-        self.office.follow(f"Issue a {kind}'s certificate", HOLDER=to.variables["HOLDER"])
+        self.office.follow(f"Issue a {kind}'s certificate", HOLDER=to.variables["HOLDER"],
+                           OPERATOR=to.variables.get("OPERATOR", ""))
         to.receive(self.office.home / f"{kind}.pem", *self.public.iterdir())
         (self.office.home / f"{kind}.pem").unlink()
 

@@ -53,6 +53,10 @@ void Http2Connection::await_sign_of_life() {
 
 void Http2Connection::on_established() {
   if (!tls().speaks_http2()) return abort({"bad_http", "it does not speak HTTP/2"});
+  if (options_.check_operator) {
+    const Result<> fit = options_.check_operator(tls().peer_name(NID_organizationName));
+    if (!fit) return abort({"untrusted_certificate", fit.error().message});
+  }
   may_have_sent_ = true;
   wire_.pump();
 }

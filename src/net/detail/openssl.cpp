@@ -72,9 +72,11 @@ Fingerprint fingerprint_of(const X509* certificate) {
   return fingerprint;
 }
 
-std::string common_name_of(const X509* certificate) {
+std::string common_name_of(const X509* certificate) { return name_in(certificate, NID_commonName); }
+
+std::string name_in(const X509* certificate, int kind) {
   const X509_NAME* subject = X509_get_subject_name(certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
+  const int index = X509_NAME_get_index_by_NID(subject, kind, -1);
   if (index < 0) return {};
   const ASN1_STRING* name = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
   return std::string(

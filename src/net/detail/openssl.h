@@ -37,6 +37,7 @@ Result<ParsedIdentity> issue_parsed(const ParsedIdentity& issuer, const Leaf& le
 
 using Fingerprint = Digest<struct FingerprintTag>;
 Fingerprint fingerprint_of(const X509* certificate);
+std::string name_in(const X509* certificate, int kind);  // Of its subject. Empty if it has none.
 std::string common_name_of(const X509* certificate);
 
 // The oldest error that OpenSSL has queued on this thread. It clears the queue.

@@ -158,9 +158,9 @@ std::optional<Fingerprint> TlsSession::peer_root() const {
   return fingerprint_of(sk_X509_value(chain, sk_X509_num(chain) - 1));
 }
 
-std::string TlsSession::peer_name() const {
+std::string TlsSession::peer_name(int kind) const {
   const X509* certificate = ssl_ ? SSL_get0_peer_certificate(ssl_.get()) : nullptr;
-  return certificate != nullptr ? common_name_of(certificate) : std::string();
+  return certificate != nullptr ? name_in(certificate, kind) : std::string();
 }
 
 }  // namespace pledger::net

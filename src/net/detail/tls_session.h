@@ -36,7 +36,7 @@ class TlsSession {
   bool has_outgoing() const { return !outgoing_.empty(); }
 
   std::optional<Fingerprint> peer_root() const;  // None for a stranger.
-  std::string peer_name() const;
+  std::string peer_name(int kind = NID_commonName) const;
 
  private:
   static const BIO_METHOD* memory_method();

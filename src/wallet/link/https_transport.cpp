@@ -1,6 +1,9 @@
 #include "wallet/link/https_transport.h"
 
+#include <absl/strings/match.h>
+
 #include <numeric>
+#include <set>
 
 #include "crypto/random.h"
 #include "discovery/discovery.h"
@@ -30,6 +33,13 @@ class HttpsTransport final : public Transport {
     return is_direct() ? endpoints_->validators.size() : routes() + endpoints_->feed_relays.size();
   }
   bool has_feed_relays() const override { return !is_direct() && sources() > routes(); }
+
+  std::string operator_of(uint32_t route) const override {
+    const auto known = operators_.find(route);
+    return known == operators_.end() ? "" : known->second;
+  }
+
+  bool is_beside_validator(uint32_t route) const override { return beside_validator_.contains(route); }
 
   void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
             Callback<Response> done) override {
@@ -62,6 +72,12 @@ class HttpsTransport final : public Transport {
 
   void follow(const ledger::SharedSet& validators) override {
     if (is_direct() && validators->version() > 0) validators_ = validators;
+    newest_set_ = validators;
+    for (const auto& [key, client] : clients_) {
+      const auto& [use, route, epoch] = key;
+      if (use == Use::calls && operators_.contains(route) && !check_operator(route, operators_[route]))
+        client->hang_up();
+    }
   }
 
  private:
@@ -71,6 +87,21 @@ class HttpsTransport final : public Transport {
   enum class Use : uint8_t { calls, feed, unproven };
 
   bool is_direct() const { return endpoints_->relays.empty(); }
+
+  Result<> check_operator(uint32_t route, const std::string& name) {
+    operators_[route] = name;
+    const auto is_theirs = [&](ledger::ValidatorId id) {
+      return absl::EqualsIgnoreCase(newest_set_->ever()[id].info.operator_name, name);
+    };
+    beside_validator_.erase(route);
+    if (newest_set_ && std::ranges::any_of(newest_set_->members(), is_theirs))
+      beside_validator_.insert(route);
+    if (!endpoints_->needs_independent_relays || (!name.empty() && !is_beside_validator(route)))
+      return {};
+    return fail("unfit_operator",
+                "a light wallet calls only through an operator that has no validator, and " +
+                    (name.empty() ? "this certificate names none" : name + " has one"));
+  }
 
   // A relay does this for the wallets behind it.
   net::HttpRequest with_updates(net::HttpRequest request) const {
@@ -126,14 +157,17 @@ class HttpsTransport final : public Transport {
     auto& client =
         clients_[{use, server, is_joiner ? std::optional(validators_->epoch()) : std::nullopt}];
     if (!client) {
-      client = net::HttpClient::open(loop_, {.server = address_of(server),
+      net::HttpClientOptions options{.server = address_of(server),
                                              .tls = tls_for(use, server),
                                              .max_body_bytes = kMaxBodyBytes,
                                              .posts_are_idempotent = true,
                                              .idle_limit = kIdleLimit,
                                              .http2 = true,
                                              .is_urgent = use == Use::calls && !is_direct(),
-                                             .line = endpoints_->line});
+                                             .line = endpoints_->line};
+      if (options.is_urgent)
+        options.check_operator = std::bind_front(&HttpsTransport::check_operator, this, server);
+      client = net::HttpClient::open(loop_, std::move(options));
     }
     return *client;
   }
@@ -141,6 +175,9 @@ class HttpsTransport final : public Transport {
   net::EventLoop& loop_;
   std::shared_ptr<const Endpoints> endpoints_;
   ledger::SharedSet validators_;  // Null with relays, and until the validators first change.
+  ledger::SharedSet newest_set_;
+  std::map<uint32_t, std::string> operators_;  // Of the routes that it has connected to.
+  std::set<uint32_t> beside_validator_;
   // How often each source has moved on to another voter.
   std::shared_ptr<std::vector<uint64_t>> moves_ =
       std::make_shared<std::vector<uint64_t>>(sources());

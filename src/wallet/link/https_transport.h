@@ -12,6 +12,9 @@ struct Endpoints {
   std::vector<net::Address> validators;
   net::Tls tls;
   std::vector<net::Address> feed_relays = {};  // With `relays`: more, that serve only the feed.
+  // For a light wallet: a relay gets calls only if its certificate names an operator that has no
+  // validator.
+  bool needs_independent_relays = false;
   std::shared_ptr<net::Line> line = {};
 };
 

@@ -66,7 +66,7 @@ std::vector<uint32_t> Routes::ranked() const {
     const Route& route = routes_[id];
     const bool is_shunned = now < route.shunned_until;
     const bool is_far = route.round_trip.value_or(kTimeout) > nearest + kAsNear;
-    return std::tuple(is_down(id), is_shunned, is_far, route.copies_out / kCopiesBeforeSpilling,
+    return std::tuple(is_down(id), is_shunned, transport_.is_beside_validator(id), is_far, route.copies_out / kCopiesBeforeSpilling,
                       (id + routes_.size() - favourite_) % routes_.size());
   };
   std::vector<uint32_t> ids(routes_.size());

@@ -37,6 +37,8 @@ class Transport {
                     Callback<Response> done) = 0;
   // Who runs that relay. Unless a transport knows better, each has an operator of its own.
   virtual std::string operator_of(uint32_t route) const { return std::to_string(route); }
+  // Whether that operator is known to have a validator too, and so could tell whose a call is.
+  virtual bool is_beside_validator(uint32_t /*route*/) const { return false; }
   // The relay itself answers, with kOk if it can reach any validator that is ready.
   virtual void ping(uint32_t route, Duration timeout, Callback<Response> done) = 0;
 
@@ -50,7 +52,6 @@ class Transport {
   virtual void get_updates(uint32_t source, uint64_t first, Duration timeout,
                            Callback<Response> done) = 0;
 
-  // Only a transport that reaches validators with no relay needs to know who they are.
   virtual void follow(const ledger::SharedSet&) {}
 };
 
