@@ -30,7 +30,7 @@ void Callers::add(wallet::Endpoints endpoints) {
 void Callers::join(Duration within, bool reads_feed) {
   const size_t lanes = reads_feed ? wallet::FeedSources::kLanes : 0;
   loop_.call([&] {
-    for (size_t index = 0; Member& member : members_) {
+    for (size_t index = 0; Member & member : members_) {
       loop_.after(within * index++ / members_.size(), [this, &member, lanes] {
         member.steps_to_join = 1 + lanes;
         member.client.emplace(loop_, *member.transport, validators_);

@@ -7,8 +7,8 @@
 #include "../meters.h"
 #include "base/percentile.h"
 #include "base/temp_dir.h"
-#include "net/http_client.h"
 #include "ledger/packed_scan.h"
+#include "net/http_client.h"
 #include "relay_process.h"
 #include "testing/eventually.h"
 
@@ -49,7 +49,11 @@ struct Tally {
 class Crowd {
  public:
   Crowd(const StandInFeed& feed, const Options& options, Window window, Tally& tally)
-      : feed_(feed), polls_(options.polls), reads_summaries_(options.summaries), window_(window), tally_(tally) {}
+      : feed_(feed),
+        polls_(options.polls),
+        reads_summaries_(options.summaries),
+        window_(window),
+        tally_(tally) {}
   ~Crowd() { loop_.stop(); }
 
   void join(const net::Address& relay, const net::Tls& tls, Duration delay) {
@@ -69,8 +73,10 @@ class Crowd {
  private:
   void poll(net::HttpClient& client, ledger::SealNumber seal) {
     if (seal > window_.last) return;
-    client.request({.target = protocol::feed_path({.first = seal, .with_certificate = reads_summaries_, .is_summary = reads_summaries_})}, 30s,
-                   std::bind_front(&Crowd::on_response, this, std::ref(client), seal));
+    client.request({.target = protocol::feed_path({.first = seal,
+                                                   .with_certificate = reads_summaries_,
+                                                   .is_summary = reads_summaries_})},
+                   30s, std::bind_front(&Crowd::on_response, this, std::ref(client), seal));
   }
 
   void on_response(net::HttpClient& client, ledger::SealNumber seal,
@@ -81,7 +87,9 @@ class Crowd {
       if (is_counted) ++tally_.repeated;
       return loop_.after(kSealGap, [this, &client, seal] { poll(client, seal); });
     }
-    if (seal > feed_.last() || response->body != feed_.published(seal).*(reads_summaries_ ? &Published::summary : &Published::scan)) {
+    if (seal > feed_.last() ||
+        response->body !=
+            feed_.published(seal).*(reads_summaries_ ? &Published::summary : &Published::scan)) {
       ++tally_.wrong;
       return;
     }
@@ -105,7 +113,8 @@ class Crowd {
 
 Result<> run(const Options& options) {
   const TempDir folder;
-  StandInFeed feed(options.validators, options.scan_bytes / ledger::PackedRows::kRowBytes, options.summaries ? ledger::kCurrentFormat : ledger::Format::v2);
+  StandInFeed feed(options.validators, options.scan_bytes / ledger::PackedRows::kRowBytes,
+                   options.summaries ? ledger::kCurrentFormat : ledger::Format::v2);
   feed.close_seal();
   const net::Identity office = net::make_authority("office");
   const auto members = net::ClientIssuer::make(office).value();
@@ -121,7 +130,8 @@ Result<> run(const Options& options) {
   // They join in the first two thirds of the warm-up.
   const Duration joining = Duration(options.warm_up_seconds * 2s) / 3;
   for (uint32_t reader = 0; reader < options.readers; ++reader) {
-    crowds[reader % crowds.size()].join(relay->address, members->issue(std::to_string(reader)).value(),
+    crowds[reader % crowds.size()].join(relay->address,
+                                        members->issue(std::to_string(reader)).value(),
                                         joining * reader / options.readers);
   }
 

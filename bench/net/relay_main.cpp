@@ -81,8 +81,9 @@ class Members {
     Callers::Tally sum;
     testing::eventually([&] { return (sum = tally()).waits.size() == sum.begun; }, 20s);
     if (sum.waits.size() == sum.begun && sum.wrong == 0) return sum;
-    return fail("wrong", fmt::format("{} of {} transactions were answered, and {} answers were wrong",
-                                     sum.waits.size(), sum.begun, sum.wrong));
+    return fail("wrong",
+                fmt::format("{} of {} transactions were answered, and {} answers were wrong",
+                            sum.waits.size(), sum.begun, sum.wrong));
   }
 
  private:
@@ -119,12 +120,14 @@ class Crowd {
   explicit Crowd(const Options& options) : folder_(options.folder) {
     const uint32_t most = kSocketsInProcess / (options.relays + 4);
     for (uint32_t first = 0; first < options.crowd; first += most) {
-      parts_.push_back(process::Process::spawn(
-          {fs::read_symlink("/proc/self/exe"), "--program", options.program, "--folder", folder_,
-           fmt::format("--ports={}", fmt::join(options.ports, ",")),
-           fmt::format("--relays={}", options.relays), fmt::format("--loops={}", options.loops),
-           fmt::format("--members={}", std::min(most, options.crowd - first))},
-          folder_ / "crowd.log", process::Tie::dies_with_us).value());
+      parts_.push_back(
+          process::Process::spawn(
+              {fs::read_symlink("/proc/self/exe"), "--program", options.program, "--folder",
+               folder_, fmt::format("--ports={}", fmt::join(options.ports, ",")),
+               fmt::format("--relays={}", options.relays), fmt::format("--loops={}", options.loops),
+               fmt::format("--members={}", std::min(most, options.crowd - first))},
+              folder_ / "crowd.log", process::Tie::dies_with_us)
+              .value());
     }
   }
   ~Crowd() {
@@ -155,9 +158,10 @@ void report(const Options& options, Callers::Tally tally, double relays_cpu_s) {
     fmt::print(", {:.0f} us a slot", 1e6 * relays_cpu_s / tally.slots);
   if (!tally.waits.empty()) {
     std::ranges::sort(tally.waits);
-    fmt::print("; {} transactions, {:.0f} us a transaction; wait p50 {:.3f}, p99 {:.3f}, max {:.3f} s",
-               tally.begun, 1e6 * relays_cpu_s / tally.begun, percentile(tally.waits, 0.5) / 1.0s,
-               percentile(tally.waits, 0.99) / 1.0s, tally.waits.back() / 1.0s);
+    fmt::print(
+        "; {} transactions, {:.0f} us a transaction; wait p50 {:.3f}, p99 {:.3f}, max {:.3f} s",
+        tally.begun, 1e6 * relays_cpu_s / tally.begun, percentile(tally.waits, 0.5) / 1.0s,
+        percentile(tally.waits, 0.99) / 1.0s, tally.waits.back() / 1.0s);
   }
   fmt::print("\n");
 }
@@ -196,7 +200,8 @@ Result<> run(Options options) {
   const std::jthread trouble([&] {
     std::this_thread::sleep_for(2s);
     PLEDGER_CHECK(write_file(options.folder / "go", {}));
-    for (const RelayProcess& relay : std::span(relays).first(std::min(options.silent, options.relays)))
+    for (const RelayProcess& relay :
+         std::span(relays).first(std::min(options.silent, options.relays)))
       relay.process.signal(SIGSTOP);
   });
   const double cpu_before = relays_cpu_s();

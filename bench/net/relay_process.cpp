@@ -25,9 +25,9 @@ Result<RelayProcess> RelayProcess::start(const std::filesystem::path& program, u
   PLEDGER_TRY(write_file(folder / "charter", ledger::encode_charter(feed.charter())));
   PLEDGER_TRY(write_file(folder / "members.pem", as_bytes(office.certificate_pem)));
   PLEDGER_TRY(net::write_identity(folder / "relay.pem", net::issue(office, {"relay"}).value()));
-  const auto relay =
-      process::Process::spawn({absolute(program), "relay", "run", "--config", folder / "relay.toml"},
-                              folder / "log", process::Tie::dies_with_us);
+  const auto relay = process::Process::spawn(
+      {absolute(program), "relay", "run", "--config", folder / "relay.toml"}, folder / "log",
+      process::Tie::dies_with_us);
   PLEDGER_TRY(relay);
   const net::Tls tls = net::ClientIssuer::make(office).value()->issue("office").value();
   const bool is_ready = testing::eventually([&] {

@@ -4,10 +4,10 @@
 
 #include "crypto/random.h"
 #include "fanout/seal_replies.h"
-#include "protocol/feed_signature.h"
 #include "ledger/sample_recovery.h"
 #include "ledger/summary.h"
 #include "protocol/envelope.h"
+#include "protocol/feed_signature.h"
 
 namespace pledger::net_bench {
 namespace {
@@ -20,12 +20,12 @@ constexpr ledger::Position kLedgersEnd = 1 << 25;
 }  // namespace
 
 StandInFeed::StandInFeed(uint32_t validators, size_t rows_in_seal, ledger::Format format)
-    : rows_(rows_in_seal), format_(format),
-      pacer_(loop_, {.link_bytes_per_s = kLinkBytesPerS}) {
+    : rows_(rows_in_seal), format_(format), pacer_(loop_, {.link_bytes_per_s = kLinkBytesPerS}) {
   for (uint32_t id = 0; id < validators; ++id) {
     Validator& validator = validators_.emplace_back();
-    validator.recent.emplace(loop_, fanout::RecentSeals::Options{kMostSeals, (512 << 20) / validators}, pacer_,
-                             [](const protocol::FeedRange&, fanout::Reader reader) {
+    validator.recent.emplace(loop_,
+                             fanout::RecentSeals::Options{kMostSeals, (512 << 20) / validators},
+                             pacer_, [](const protocol::FeedRange&, fanout::Reader reader) {
                                reader.respond(fanout::ask_another("no archive is kept"));
                              });
     validator.recent->set_state(fanout::RecentSeals::State::live);
@@ -107,7 +107,8 @@ void StandInFeed::answer_call(const Validator& validator, ByteView envelope,
                : kSealGap - loop_.now().time_since_epoch() % kSealGap;
   } else if (const auto* record = std::get_if<ledger::Record>(&*call)) {
     const ledger::Position position = std::get<ledger::Transaction>(*record).statement.anchor.seal;
-    reply = protocol::encrypt_reply(key, {protocol::Answer::judged, {ledger::Verdict::committed, position}});
+    reply = protocol::encrypt_reply(
+        key, {protocol::Answer::judged, {ledger::Verdict::committed, position}});
   } else {
     reply = protocol::encrypt_reply(key, {.answer = protocol::Answer::confirmed, .seal = last_});
   }

@@ -32,7 +32,9 @@ class MeteredTransport final : public wallet::Transport {
   void ping(uint32_t route, Duration timeout, Callback<wallet::Response> done) override {
     calls_->ping(route, timeout, std::move(done));
   }
-  bool is_beside_validator(uint32_t route) const override { return calls_->is_beside_validator(route); }
+  bool is_beside_validator(uint32_t route) const override {
+    return calls_->is_beside_validator(route);
+  }
   uint32_t sources() const override { return feed_->sources(); }
   bool has_feed_relays() const override { return feed_->has_feed_relays(); }
   void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,

@@ -38,7 +38,10 @@ Result<> issue(const CertificateOptions& options) {
       options.hosts.empty() ? net::Purpose::client_only : net::Purpose::server_and_client;
   const auto authority = net::read_identity(options.authority);
   PLEDGER_TRY(authority);
-  const auto issued = net::issue(*authority, {.name = options.name, .hosts = options.hosts, .purpose = purpose, .operator_name = options.operator_name});
+  const auto issued = net::issue(*authority, {.name = options.name,
+                                              .hosts = options.hosts,
+                                              .purpose = purpose,
+                                              .operator_name = options.operator_name});
   PLEDGER_TRY(issued);
   return write_new(options.file, *issued);
 }

@@ -172,7 +172,10 @@ class Builder {
     }
     if (!remote) config.threads = std::min(kMostLocalThreads, usable_cores());
 
-    const auto identity = net::issue(office_, {.name = "relay", .hosts = {address.host}, .operator_name = fmt::format("carrier-{}", part.index)});
+    const auto identity =
+        net::issue(office_, {.name = "relay",
+                             .hosts = {address.host},
+                             .operator_name = fmt::format("carrier-{}", part.index)});
     PLEDGER_TRY(identity);
     PLEDGER_TRY(net::write_identity(layout_.folder_of(part) / config.certificate, *identity));
     return write_text(layout_.config_of(part), config::to_toml(config));

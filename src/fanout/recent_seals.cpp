@@ -106,6 +106,7 @@ bool RecentSeals::must_wait(const protocol::FeedRange& range) const {
 }
 
 void RecentSeals::get(const protocol::FeedRange& range, Reader reader) {
+  read_at_ = loop_.now();
   // Polls that are held take nothing of the link yet, so they keep out only other polls.
   const size_t waiting = pacer_.waiting() + (range.first > last_ ? held_.size() : 0);
   if (state_ != State::closed && waiting >= most_waiting_)

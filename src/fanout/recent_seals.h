@@ -39,6 +39,7 @@ class RecentSeals {
 
   State state() const { return state_; }
   ledger::SealNumber last() const { return last_; }
+  Instant read_at() const { return read_at_; }  // Of the last request, or else of its own start.
   size_t polls() const { return held_.size(); }
 
  private:
@@ -77,6 +78,7 @@ class RecentSeals {
   ReplyPacer& pacer_;
   ServeOld serve_old_;
   State state_ = State::closed;
+  Instant read_at_ = loop_.now();
   size_t most_waiting_ = 0;
   ledger::SealNumber last_ = 0;
   std::deque<Seal> seals_;

@@ -23,7 +23,7 @@ struct HttpClientOptions {
   // Then one connection carries all requests, `max_waiting` at most, and a stall costs no new
   // handshakes. The server must speak HTTP/2, as an HttpServer and a relay do.
   bool http2 = false;
-  bool is_urgent = false;           // With `http2`. See HttpServerOptions::urgent_loop.
+  bool is_urgent = false;  // With `http2`. See HttpServerOptions::urgent_loops.
   // With `http2`. If set, it gets the operator that the server's certificate names, before anything
   // is sent. An error then fails the connection with `untrusted_certificate`.
   std::function<Result<>(const std::string&)> check_operator = nullptr;

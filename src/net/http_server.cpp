@@ -18,9 +18,16 @@ struct Load {
 // One thread and the connections that it serves.
 class Shard final : public ServerSession::Owner {
  public:
+  // Where a connection goes once its handshake has ended. Null if it stays.
+  using NextOwner = std::function<Shard*(bool is_urgent)>;
+
   Shard(const HttpServerOptions& options, const HttpHandler& handler, Load& load,
-        std::shared_ptr<EventLoop> loop, Shard* urgent)
-      : options_(options), handler_(handler), load_(load), loop_(std::move(loop)), urgent_(urgent) {
+        std::shared_ptr<EventLoop> loop, NextOwner next_owner)
+      : options_(options),
+        handler_(handler),
+        load_(load),
+        loop_(std::move(loop)),
+        next_owner_(std::move(next_owner)) {
     loop_->post([this] { sweep(); });
   }
 
@@ -81,8 +88,9 @@ class Shard final : public ServerSession::Owner {
   }
 
   Owner* hand_over(ServerSession& session) override {
-    if (urgent_ != nullptr) sessions_.erase(&session);
-    return urgent_;
+    Shard* next = next_owner_(session.tls().has_urgent_client());
+    if (next != nullptr) sessions_.erase(&session);
+    return next;
   }
 
   void take_over(ServerSession& session) override {
@@ -93,8 +101,16 @@ class Shard final : public ServerSession::Owner {
   const HttpHandler& handler_;
   Load& load_;
   const std::shared_ptr<EventLoop> loop_;  // Responders may outlive the server.
-  Shard* const urgent_;
+  const NextOwner next_owner_;
   absl::flat_hash_set<Session> sessions_;
+};
+
+// Shards that take connections in turn.
+struct Crew {
+  std::vector<std::unique_ptr<Shard>> shards;
+  std::atomic<size_t> taken = 0;
+
+  Shard* next() { return shards.empty() ? nullptr : shards[taken++ % shards.size()].get(); }
 };
 
 class ShardedServer final : public HttpServer {
@@ -103,26 +119,23 @@ class ShardedServer final : public HttpServer {
       : options_(std::move(options)),
         handler_(std::move(handler)),
         load_{std::make_shared<Occupancy>(options_.max_connections, options_.max_incoming_bytes)} {
-    if (options_.urgent_loop) {
-      urgent_ = std::make_unique<Shard>(options_, handler_, load_, options_.urgent_loop, nullptr);
-    }
-    while (shards_.size() < std::max(options_.threads, 1U)) {
-      auto loop = std::make_shared<EventLoop>(options_.thread_name);
-      loop->post([priority = options_.priority] { lower_this_thread_to(priority); });
-      shards_.push_back(
-          std::make_unique<Shard>(options_, handler_, load_, std::move(loop), urgent_.get()));
-    }
+    for (const auto& loop : options_.urgent_loops) add_shard(urgent_, loop);
+    add_threads(usual_, options_.thread_name, std::max(options_.threads, 1U));
+    add_threads(greeters_, "handshakes", options_.handshake_threads);
   }
 
-  ~ShardedServer() override { shards_.front()->loop().stop(); }
+  // The listener stops first, and then each shard before those to which it hands connections.
+  ~ShardedServer() override {
+    for (const auto& shard : first_crew().shards) shard->loop().stop();
+  }
 
   Result<> listen() {
     Result<> outcome;
-    EventLoop& loop = shards_.front()->loop();
+    EventLoop& loop = first_crew().shards.front()->loop();
     loop.call([&] {
       outcome =
           Listener::open(loop, options_.listen, [this](Descriptor socket) {
-            shards_[accepted_++ % shards_.size()]->serve(std::move(socket));
+            first_crew().next()->serve(std::move(socket));
           }).map([&](Listener opened) { port_ = listener_.emplace(std::move(opened)).port(); });
     });
     return outcome;
@@ -131,14 +144,35 @@ class ShardedServer final : public HttpServer {
   uint16_t port() const override { return port_; }
 
  private:
+  Crew& first_crew() { return greeters_.shards.empty() ? usual_ : greeters_; }
+
+  Shard* next_owner(bool is_urgent) {
+    if (is_urgent && !urgent_.shards.empty()) return urgent_.next();
+    return greeters_.shards.empty() ? nullptr : usual_.next();
+  }
+
+  void add_shard(Crew& crew, std::shared_ptr<EventLoop> loop) {
+    crew.shards.push_back(
+        std::make_unique<Shard>(options_, handler_, load_, std::move(loop),
+                                std::bind_front(&ShardedServer::next_owner, this)));
+  }
+
+  void add_threads(Crew& crew, const std::string& name, unsigned count) {
+    while (crew.shards.size() < count) {
+      auto loop = std::make_shared<EventLoop>(name);
+      loop->post([priority = options_.priority] { lower_this_thread_to(priority); });
+      add_shard(crew, std::move(loop));
+    }
+  }
+
   const HttpServerOptions options_;
   const HttpHandler handler_;
   Load load_;
-  std::unique_ptr<Shard> urgent_;
-  std::vector<std::unique_ptr<Shard>> shards_;
+  Crew urgent_;
+  Crew usual_;
+  Crew greeters_;
   std::optional<Listener> listener_;
   uint16_t port_ = 0;
-  size_t accepted_ = 0;
 };
 
 }  // namespace

@@ -30,8 +30,8 @@ class Responder {
   void cut_off() const;
 
   bool is_open() const;  // False once nobody waits for the answer.
-  // Equal for answers that one thread sends.
-  const void* sender() const;
+  // The loop that took the request, and will send the answer.
+  const Loop* sender() const;
 
  private:
   std::shared_ptr<Exchange> exchange_;
@@ -59,9 +59,11 @@ struct HttpServerOptions {
   Tls tls;
   unsigned threads = 1;
   Priority priority = Priority::normal;  // Of those threads.
-  // If set, it takes over the connections of `urgent` clients once their handshakes have ended. The
-  // server stops it as it ends.
-  std::shared_ptr<EventLoop> urgent_loop;
+  // With any, handshakes have threads of their own, and a crowd of them delays no request.
+  unsigned handshake_threads = 0;
+  // These take over the connections of `urgent` clients in turn, once their handshakes have ended.
+  // The server stops them as it ends.
+  std::vector<std::shared_ptr<EventLoop>> urgent_loops{};
   Doorman* doorman = nullptr;  // It must outlive the server.
   size_t max_header_bytes = 16 << 10;
   size_t max_body_bytes = 1 << 20;

@@ -100,9 +100,10 @@ class HttpTest : public ::testing::Test {
 };
 
 TEST_F(HttpTest, AnUrgentClientIsServedOnItsOwnLoop) {
-  options.urgent_loop = std::make_shared<EventLoop>("urgent");
+  options.urgent_loops = {std::make_shared<EventLoop>("urgent")};
+  options.handshake_threads = 1;
   std::thread::id urgent_thread;
-  options.urgent_loop->call([&] { urgent_thread = std::this_thread::get_id(); });
+  options.urgent_loops.front()->call([&] { urgent_thread = std::this_thread::get_id(); });
   server = HttpServer::open(options, [&](const HttpRequest& request, const Responder& responder) {
              const bool is_apart = std::this_thread::get_id() == urgent_thread;
              responder.send({is_apart ? 201U : 200U, {}, {share(request.body)}});

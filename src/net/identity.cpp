@@ -163,7 +163,8 @@ Result<Identity> renew(const Identity& authority, const Identity& old) {
   if (X509_check_ca(before) != 0 || X509_check_issued(issuer->certificate(), before) != X509_V_OK) {
     return fail("wrong_authority", "this authority did not issue the certificate");
   }
-  const auto renewed = draft_leaf({.name = common_name_of(before), .operator_name = name_in(before, NID_organizationName)});
+  const auto renewed = draft_leaf(
+      {.name = common_name_of(before), .operator_name = name_in(before, NID_organizationName)});
   PLEDGER_TRY(renewed);
   for (const int kind : {NID_ext_key_usage, NID_subject_alt_name}) {
     const int index = X509_get_ext_by_NID(before, kind, -1);

@@ -50,7 +50,9 @@ Result<Bytes> plain_reply(const crypto::Key& reply_key, ByteView envelope) {
 
 size_t size_of_fetch_envelope() {
   static const size_t kSize = encoded_size(
-      kEnvelopeVersion, CallEnvelope{{}, crypto::encrypt(crypto::Key(crypto::KeyBytes{}), 0, encode_padded(Fetch{}))});
+      kEnvelopeVersion,
+      CallEnvelope{{},
+                   crypto::encrypt(crypto::Key(crypto::KeyBytes{}), 0, encode_padded(Fetch{}))});
   return kSize;
 }
 

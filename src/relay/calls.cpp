@@ -38,8 +38,8 @@ std::optional<ledger::SealNumber> seal_named_in(const net::HttpResponse& respons
 
 }  // namespace
 
-Calls::Calls(Loop& loop, Upstream& upstream, Roster& roster)
-    : loop_(loop), upstream_(upstream), roster_(roster) {
+Calls::Calls(Loop& loop, Upstream& upstream, Roster& roster, bool reports)
+    : loop_(loop), upstream_(upstream), roster_(roster), reports_(reports) {
   loop_.post(lifetime_.guard([this] { keep_probing(); }));
 }
 
@@ -49,7 +49,7 @@ void Calls::pass_on(uint32_t validator, Bytes envelope, Callback<net::HttpReply>
     return respond(net::error_reply(404, "not_found", "this relay knows no such validator"));
   }
   const auto id = static_cast<ValidatorId>(validator);
-  if (roster_.standing_of(id).is_lost) return respond(unreachable());
+  if (watches_[id].standing.is_lost) return respond(unreachable());
   const net::HttpRequest request = fanout::with_known_updates(
       {"POST", protocol::call_path(id), {}, std::move(envelope)}, *validators);
   upstream_.request(validators, id, request, kCallTimeout,
@@ -85,15 +85,14 @@ void Calls::on_probed(ValidatorId id, const Result<net::HttpResponse>& response)
     return;
   }
   watch.heard_at = now;
-  const Roster::Standing before = roster_.standing_of(id);
-  if (before.is_lost) spdlog::info("validator {} is back", id);
+  if (reports_ && watch.standing.is_lost) spdlog::info("validator {} is back", id);
   // A quick probe proves that a validator is near. A slow one may have met a busy moment.
   const Duration took = now - probed_at;
-  roster_.set_standing(id,
-                       {.is_ready = response->status == 200,
-                        .round_trip = std::min(took, 2 * before.round_trip.value_or(took) + 1ms),
-                        .newest_seal = seal_named_in(*response)},
-                       now);
+  watch.standing = {
+      .is_ready = response->status == 200,
+      .round_trip = std::min(took, 2 * watch.standing.round_trip.value_or(took) + 1ms),
+      .newest_seal = seal_named_in(*response)};
+  if (reports_) roster_.set_standing(id, watch.standing, now);
   if (probed_at > newest_answered_probe_at_) lose_those_overtaken(probed_at);
 }
 
@@ -102,7 +101,7 @@ void Calls::lose_those_overtaken(Instant answered_probe_at) {
   newest_answered_probe_at_ = answered_probe_at;
   for (const auto& [id, watch] : watches_) {
     if (!watch.probed_at || watch.heard_at > *watch.probed_at) continue;
-    const Roster::Standing standing = roster_.standing_of(id);
+    const Roster::Standing& standing = watch.standing;
     if (!standing.is_lost && standing.round_trip &&
         answered_probe_at > *watch.probed_at + *standing.round_trip + kProbeSlack) {
       lose(id, "it is silent while others answer");
@@ -113,9 +112,10 @@ void Calls::lose_those_overtaken(Instant answered_probe_at) {
 // A connection that outlived an outage would stall until its next retransmission, which can come as
 // long after the outage as that lasted. So each failed probe starts a new one.
 void Calls::lose(ValidatorId id, std::string_view reason) {
-  const Roster::Standing before = roster_.standing_of(id);
-  if (!before.is_lost) spdlog::warn("validator {} is lost: {}", id, reason);
-  roster_.set_standing(id, {.is_lost = true, .round_trip = before.round_trip}, loop_.now());
+  Roster::Standing& standing = watches_[id].standing;
+  if (reports_ && !standing.is_lost) spdlog::warn("validator {} is lost: {}", id, reason);
+  standing = {.is_lost = true, .round_trip = standing.round_trip};
+  if (reports_) roster_.set_standing(id, standing, loop_.now());
   upstream_.hang_up(id);
 }
 

@@ -11,7 +11,10 @@ namespace pledger::relay {
 // For one loop.
 class Calls {
  public:
-  Calls(Loop& loop, Upstream& upstream, Roster& roster);
+  // Each loop judges its own connections. The one that `reports` tells the roster and the log.
+  Calls(Loop& loop, Upstream& upstream, Roster& roster, bool reports);
+
+  Loop& loop() const { return loop_; }
 
   // Only the envelope goes on, and only once: the answer to a second copy could deny that the first
   // was taken.
@@ -21,6 +24,7 @@ class Calls {
   struct Watch {
     std::optional<Instant> probed_at;  // While a probe is out.
     Instant heard_at = Instant::min();
+    Roster::Standing standing;
   };
 
   void keep_probing();
@@ -31,6 +35,7 @@ class Calls {
   Loop& loop_;
   Upstream& upstream_;
   Roster& roster_;
+  const bool reports_;
   std::map<ValidatorId, Watch> watches_;
   Instant newest_answered_probe_at_ = Instant::min();
   Lifetime lifetime_;

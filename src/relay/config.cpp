@@ -39,7 +39,8 @@ config::Settings settings_of(Config& config) {
       {"barred", &config.barred,
        "Names of certificates to refuse, such as a stolen one's. Issue its successor under a new "
        "name."},
-      {"threads", &config.threads, "How many threads send the feed. 0 is one for each core."}};
+      {"threads", &config.threads,
+       "How many threads send the feed. Half as many carry calls. 0 is one for each core."}};
 }
 
 Result<ledger::SharedSet> load_validators(const Config& config) {

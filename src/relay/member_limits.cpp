@@ -38,7 +38,8 @@ std::string printable(const std::string& name) {
 MemberLimits::Member::Member(const Options& options, double weight)
     : weight(weight),
       handshakes(kUsualHandshakes, kPeriod),
-      requests(2 * weight * (2.0 * options.calls_per_second + kReadsPerSecond) * (kPeriod / 1s), kPeriod),
+      requests(2 * weight * (2.0 * options.calls_per_second + kReadsPerSecond) * (kPeriod / 1s),
+               kPeriod),
       calls(weight * options.calls_per_second, 1s),
       fetches(weight * options.calls_per_second + kSlotsPerSecond, 1s),
       large_calls(1 + std::floor(1.0 * options.calls_per_second / kCallsForEachLargeCall), 1s),

@@ -23,6 +23,7 @@ constexpr size_t kPolled = 2;
 constexpr Duration kMirrorWatchGap = 100ms;
 constexpr Duration kLeastPatience = 100ms;
 constexpr Duration kMostPatience = 1s;
+constexpr Duration kReadersStayFor = 10s;
 
 bool has_later_format(const net::HttpResponse& reply) {
   const auto files = protocol::split_feed_files(reply.body);
@@ -129,6 +130,8 @@ void Mirror::take(Incoming& seal, Offer offer) {
   seal.offers.clear();
   seal.certified = std::move(offer);
   seal.certified_at = ports_.loop.now();
+  seal.is_passed_over = seal.certified_at > recent_.read_at() + kReadersStayFor;
+  if (seal.is_passed_over) return publishing_.ring_soon();
   download(seal, Part::scan, seal.scan);
   download(seal, Part::detail, seal.detail);
 }
@@ -158,7 +161,8 @@ void Mirror::download(Incoming& seal, Part part, Download& into) {
 }
 
 void Mirror::publish() {
-  while (incoming_.front().scan.reply && incoming_.front().detail.reply) {
+  while (incoming_.front().is_passed_over ||
+         (incoming_.front().scan.reply && incoming_.front().detail.reply)) {
     Incoming& seal = incoming_.front();
     const ledger::SealHeader& header = seal.certified->header;
     if (last_hash_ && header.previous != *last_hash_) {
@@ -169,8 +173,12 @@ void Mirror::publish() {
       return start_after(header.number - std::min(header.number, kSealsBeforeStart));
     }
     last_hash_ = ledger::hash_of(header);
-    recent_.add(header.number, seal.scan.file, seal.detail.file,
-                std::move(seal.certified->signature), seal.certified->certificate);
+    if (seal.is_passed_over) {
+      recent_.reset(header.number);
+    } else {
+      recent_.add(header.number, seal.scan.file, seal.detail.file,
+                  std::move(seal.certified->signature), seal.certified->certificate);
+    }
     incoming_.pop_front();
     look_ahead();
   }

@@ -10,7 +10,7 @@
 namespace pledger::relay {
 
 // Reads each new seal from the validators once, and hands it to `recent` when a certificate of the
-// present voters covers it.
+// present voters covers it. While nobody reads the feed here, it follows only the headers.
 class Mirror {
  public:
   Mirror(const FeedPorts& ports, fanout::RecentSeals& recent);
@@ -42,6 +42,7 @@ class Mirror {
     std::optional<Offer> certified;
     Instant certified_at;
     bool is_unreadable = false;
+    bool is_passed_over = false;
     Download scan;
     Download detail;
   };

@@ -189,6 +189,21 @@ TEST_F(RelayCoreTest, ItFetchesAnOldSummaryOnceAndNeverKeepsAnAlteredOne) {
   }
 }
 
+TEST_F(RelayCoreTest, ItMirrorsTheFeedOnlyWhileThatHasReaders) {
+  start();
+  const auto downloads_a_new_seal = [&] {
+    const ledger::SealNumber seal = feed.close_seal(1);
+    loop.run_for(2s);
+    return asked.contains(protocol::feed_path({.first = seal, .part = Part::detail}));
+  };
+  loop.run_for(1min);
+  EXPECT_FALSE(downloads_a_new_seal());
+  EXPECT_EQ(as_text(fetch({.target = protocol::kNewestSealPath}).body), "2");
+  expect_true_files({2});
+  EXPECT_TRUE(downloads_a_new_seal());
+  expect_true_summary(2, 2, 3);
+}
+
 TEST_F(RelayCoreTest, ItNamesAValidatorWhoseListItCannotReadOnceAndGoesOn) {
   const testing::CapturedLog log;
   validators[3].has_later_release = true;

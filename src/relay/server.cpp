@@ -19,6 +19,10 @@ using namespace std::chrono_literals;
 
 // Thousands of polls arrive between two seals, and none is in a hurry.
 constexpr Duration kRestOfFeedLoop = 500us;
+// Calls that come meanwhile share one waking, and those of one connection share a write.
+constexpr Duration kRestOfCallLoop = 500us;
+// More would mostly wait for OpenSSL's locks.
+constexpr uint32_t kMostHandshakeThreads = 4;
 
 struct MembersTls {
   net::Tls tls;
@@ -54,29 +58,44 @@ Callback<net::HttpReply> sending_to(const net::Responder& responder) {
   return [responder](net::HttpReply reply) { responder.send(std::move(reply)); };
 }
 
+uint32_t threads_of(const Config& config) {
+  return config.threads > 0 ? config.threads : usable_cores();
+}
+
+// Each probes every validator, so there are no more of them than a full link could use.
+std::vector<std::shared_ptr<net::EventLoop>> start_call_loops(const Config& config) {
+  std::vector<std::shared_ptr<net::EventLoop>> loops(std::clamp(threads_of(config) / 2, 1U, 8U));
+  for (auto& loop : loops) loop = std::make_shared<net::EventLoop>("calls", kRestOfCallLoop);
+  return loops;
+}
+
 class RunningServer final : public Server {
  public:
   RunningServer(const Config& config, const Policy& policy, const ledger::SharedSet& validators)
-      : calls_(open_https_upstream(*call_loop_, config.validators, Trust::charter)),
+      : call_loops_(start_call_loops(config)),
         feed_(open_https_upstream(feed_loop_, config.validators, Trust::charter)),
         anyone_(open_https_upstream(feed_loop_, config.validators, Trust::anyone)) {
     // If the file is not written, the validators say the same at the next start.
     const auto save = [file = config.scratch / kSetFile](const ledger::SharedSet& set) {
       std::ignore = discovery::save_set(*set, file);
     };
-    // Both loops are held, so that neither runs a part before the others exist.
-    call_loop_->call([&] {
-      feed_loop_.call([&] {
-        relay_.emplace(policy, Ports{*call_loop_, *calls_, feed_loop_, *feed_, *anyone_, save},
-                       validators);
-      });
-    });
+    for (const auto& loop : call_loops_)
+      calls_.push_back(open_https_upstream(*loop, config.validators, Trust::charter));
+    Ports ports{*call_loops_.front(), *calls_.front(), feed_loop_, *feed_, *anyone_, save};
+    for (size_t at = 1; at < calls_.size(); ++at)
+      ports.more_call_loops.emplace_back(call_loops_[at].get(), calls_[at].get());
+    // Every loop is held, so that none runs a part before the others exist.
+    std::promise<void> made;
+    for (const auto future = made.get_future().share(); const auto& loop : call_loops_)
+      loop->post([future] { future.wait(); });
+    feed_loop_.call([&] { relay_.emplace(policy, ports, validators); });
+    made.set_value();
   }
 
   ~RunningServer() override {
     operators_.reset();
     members_.reset();
-    call_loop_->stop();
+    for (const auto& loop : call_loops_) loop->stop();
     feed_loop_.stop();
   }
 
@@ -85,9 +104,10 @@ class RunningServer final : public Server {
                {.thread_name = "readers",
                 .listen = config.listen,
                 .tls = tls,
-                .threads = config.threads > 0 ? config.threads : usable_cores(),
+                .threads = threads_of(config),
                 .priority = net::Priority::lower,
-                .urgent_loop = call_loop_,
+                .handshake_threads = std::min(threads_of(config), kMostHandshakeThreads),
+                .urgent_loops = call_loops_,
                 .doorman = &relay_->doorman(),
                 .max_body_bytes = protocol::kMaxEnvelopeBytes,
                 .screen = std::bind_front(&Relay::screen, &*relay_),
@@ -114,9 +134,9 @@ class RunningServer final : public Server {
   }
 
  private:
-  const std::shared_ptr<net::EventLoop> call_loop_ = std::make_shared<net::EventLoop>("calls");
+  const std::vector<std::shared_ptr<net::EventLoop>> call_loops_;
   net::EventLoop feed_loop_{"feed", kRestOfFeedLoop};
-  const std::unique_ptr<Upstream> calls_;
+  std::vector<std::unique_ptr<Upstream>> calls_;
   const std::unique_ptr<Upstream> feed_;
   const std::unique_ptr<Upstream> anyone_;
   std::optional<Relay> relay_;

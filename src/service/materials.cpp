@@ -66,7 +66,8 @@ Result<wallet::FeedMode> read_feed_mode(const Config& config) {
 
 Result<wallet::Endpoints> read_endpoints(const Config& config, const ledger::Charter& charter) {
   return read_client_tls(config, charter).map([&](const net::Tls& tls) {
-    return wallet::Endpoints{config.relays, config.validators, tls, config.feed_relays, config.feed == "light"};
+    return wallet::Endpoints{config.relays, config.validators, tls, config.feed_relays,
+                             config.feed == "light"};
   });
 }
 

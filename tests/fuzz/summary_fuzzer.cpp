@@ -15,6 +15,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (const auto fetched = protocol::decode_fetched(input)) {
     PLEDGER_CHECK(!fetched->proves_row(5, {0, 8, {{{1}}}}));
   }
-  PLEDGER_CHECK(!protocol::follows_base({{.number = 9, .end = 8}, {4, 8, {{{1}}}}, {{}}}, to_hex(input)));
+  PLEDGER_CHECK(
+      !protocol::follows_base({{.number = 9, .end = 8}, {4, 8, {{{1}}}}, {{}}}, to_hex(input)));
   return 0;
 }

@@ -18,6 +18,8 @@ int main(int argc, char** argv) {
   const std::filesystem::path folder = argv[1];
   std::filesystem::create_directories(folder);
   PLEDGER_CHECK(write_file(folder / "summary", encode_summary(summary)).has_value());
-  PLEDGER_CHECK(write_file(folder / "base", encode(ledger::OutlineHash{}, ledger::Cover{0, 4, {{{2}}}})).has_value());
+  PLEDGER_CHECK(
+      write_file(folder / "base", encode(ledger::OutlineHash{}, ledger::Cover{0, 4, {{{2}}}}))
+          .has_value());
   PLEDGER_CHECK(write_file(folder / "fetched", encode(fetched)).has_value());
 }

@@ -79,7 +79,7 @@ void Responder::cut_off() const {
   exchange_->gauge_->open = false;
 }
 
-const void* Responder::sender() const { return exchange_->loop_.get(); }
+const Loop* Responder::sender() const { return exchange_->loop_.get(); }
 
 bool Responder::is_open() const {
   return exchange_->gauge_->open && exchange_->state_ != Exchange::State::answered;

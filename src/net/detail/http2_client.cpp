@@ -57,14 +57,22 @@ class Http2Client final : public HttpClient, Http2Connection::Owner {
   // One that the server is closing stays until its calls have ended.
   Http2Connection& connection() {
     if (!connections_.empty() && connections_.back()->takes_requests()) return *connections_.back();
-    std::erase_if(connections_, [](const auto& old) {
-      if (!old->has_calls()) old->drop();
-      return old->is_closed();
-    });
+    drop_spent();
     connections_.push_back(
         std::make_shared<Http2Connection>(loop_, options_, static_cast<Owner&>(*this)));
     connections_.back()->dial();
     return *connections_.back();
+  }
+
+  void drop_spent() {
+    std::erase_if(connections_, [](const auto& old) {
+      if (!old->has_calls() && !old->takes_requests()) old->drop();
+      return old->is_closed();
+    });
+  }
+
+  void on_idle() override {
+    loop_.post(lifetime_->guard([this] { drop_spent(); }));
   }
 
   // In a task of its own, since a callback may make requests or destroy this client.

@@ -44,6 +44,12 @@ void Http2Connection::drop() {
   close();
   calls_.clear();
   patience_.reset();
+  idleness_.call_off();
+}
+
+void Http2Connection::drop_if_idle() {
+  if (!calls_.empty()) return;
+  takes_requests() ? idleness_.ring_by(used_at_ + options_.idle_limit) : owner_.on_idle();
 }
 
 void Http2Connection::await_sign_of_life() {
@@ -124,6 +130,7 @@ void Http2Connection::cancel(StreamId id, std::string code, const std::string& w
 
 void Http2Connection::finish(StreamId id, Result<HttpResponse> outcome, bool may_resend) {
   used_at_ = loop().now();
+  idleness_.ring_by(used_at_ + options_.idle_limit);
   owner_.on_finished(std::move(calls_.extract(id).mapped()), std::move(outcome), may_resend);
 }
 

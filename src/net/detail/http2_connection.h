@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/alarm.h"
 #include "net/detail/clients.h"
 #include "net/detail/http2_wire.h"
 
@@ -38,6 +39,8 @@ class Http2Connection final : public Channel, Http2Wire::Observer {
     virtual ~Owner() = default;
     // It must not call back into the connection.
     virtual void on_finished(OwnedCall call, Result<HttpResponse> outcome, bool may_resend) = 0;
+    // One has no calls, and will take no more. The same holds.
+    virtual void on_idle() = 0;
   };
 
   Http2Connection(EventLoop& loop, const HttpClientOptions& options, Owner& owner)
@@ -57,6 +60,7 @@ class Http2Connection final : public Channel, Http2Wire::Observer {
  private:
   using StreamId = Http2Wire::StreamId;
 
+  void drop_if_idle();
   void await_sign_of_life();
   void on_established() override;
   size_t on_data(ByteView bytes) override;
@@ -76,6 +80,7 @@ class Http2Connection final : public Channel, Http2Wire::Observer {
   Http2Wire wire_;
   std::map<StreamId, OwnedCall> calls_;
   Timer patience_;
+  Alarm idleness_{loop(), [this] { drop_if_idle(); }};
   Instant used_at_;
   bool may_have_sent_ = false;
   bool has_answered_ = false;

@@ -25,7 +25,7 @@ ServerSession::ServerSession(const HttpServerOptions& options, Owner& owner,
       network_(std::move(network)) {}
 
 EventLoop* ServerSession::leave_for() {
-  Owner* next = seat_ && tls().has_urgent_client() ? owner_->hand_over(*this) : nullptr;
+  Owner* next = seat_ ? owner_->hand_over(*this) : nullptr;
   if (next == nullptr) return nullptr;
   seat_->keep();  // Only the first owner could evict it.
   owner_ = next;

@@ -43,7 +43,7 @@ class ServerSession final : public Channel {
     virtual void on_request(ServerSession& session, RequestId id,
                             std::shared_ptr<RequestGauge> gauge, HttpRequest request) = 0;
     virtual void on_ended(ServerSession& session) = 0;
-    // Lets go of the session, and returns the owner of urgent ones. Null if there is none.
+    // Lets go of the session, and returns its next owner. Null if it is to stay.
     virtual Owner* hand_over(ServerSession& session) = 0;
     virtual void take_over(ServerSession& session) = 0;
     virtual EventLoop& loop() = 0;

@@ -63,7 +63,9 @@ bool FeedSources::has_run_out(const Lane& lane, const Lane& other) const {
 }
 
 int FeedSources::distance_of(uint32_t source) const {
-  return (is_for_calls(source) ? 1 : 0) + (is_pinged(source) && routes_->is_far(source) ? 1 : 0);
+  const bool may_be_far =
+      is_pinged(source) && (routes_->is_far(source) || !routes_->is_kept(source));
+  return (is_for_calls(source) ? 1 : 0) + (may_be_far ? 1 : 0);
 }
 
 std::pair<int, Instant> FeedSources::trouble_of(uint32_t source) const {

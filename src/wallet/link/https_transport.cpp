@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kMaxBodyBytes = 1 << 30;
 // Just under a relay's. A handshake costs the relay as much as twenty calls.
 constexpr Duration kIdleLimit = std::chrono::minutes(4);
+// A lane that has moved on leaves no socket behind for long.
+constexpr Duration kFeedIdleLimit = std::chrono::seconds(30);
 
 net::HttpDone responding_to(Callback<Response> done) {
   return [done = std::move(done)](Result<net::HttpResponse> response) mutable {
@@ -39,7 +41,9 @@ class HttpsTransport final : public Transport {
     return known == operators_.end() ? "" : known->second;
   }
 
-  bool is_beside_validator(uint32_t route) const override { return beside_validator_.contains(route); }
+  bool is_beside_validator(uint32_t route) const override {
+    return beside_validator_.contains(route);
+  }
 
   void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
             Callback<Response> done) override {
@@ -75,7 +79,8 @@ class HttpsTransport final : public Transport {
     newest_set_ = validators;
     for (const auto& [key, client] : clients_) {
       const auto& [use, route, epoch] = key;
-      if (use == Use::calls && operators_.contains(route) && !check_operator(route, operators_[route]))
+      if (use == Use::calls && operators_.contains(route) &&
+          !check_operator(route, operators_[route]))
         client->hang_up();
     }
   }
@@ -158,13 +163,13 @@ class HttpsTransport final : public Transport {
         clients_[{use, server, is_joiner ? std::optional(validators_->epoch()) : std::nullopt}];
     if (!client) {
       net::HttpClientOptions options{.server = address_of(server),
-                                             .tls = tls_for(use, server),
-                                             .max_body_bytes = kMaxBodyBytes,
-                                             .posts_are_idempotent = true,
-                                             .idle_limit = kIdleLimit,
-                                             .http2 = true,
-                                             .is_urgent = use == Use::calls && !is_direct(),
-                                             .line = endpoints_->line};
+                                     .tls = tls_for(use, server),
+                                     .max_body_bytes = kMaxBodyBytes,
+                                     .posts_are_idempotent = true,
+                                     .idle_limit = use == Use::feed ? kFeedIdleLimit : kIdleLimit,
+                                     .http2 = true,
+                                     .is_urgent = use == Use::calls && !is_direct(),
+                                     .line = endpoints_->line};
       if (options.is_urgent)
         options.check_operator = std::bind_front(&HttpsTransport::check_operator, this, server);
       client = net::HttpClient::open(loop_, std::move(options));

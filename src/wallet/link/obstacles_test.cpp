@@ -73,10 +73,12 @@ class OperatorsTest : public ObstacleTest {
       const auto identity = net::issue(office, {.name = "relay", .operator_name = name});
       const auto tls = net::Tls::make({net::renew(office, identity.value()).value()});
       relays.push_back(net::HttpServer::open({.listen = {"127.0.0.1", 0}, .tls = tls.value()},
-                                             [this](const net::HttpRequest& request, const net::Responder& responder) {
+                                             [this](const net::HttpRequest& request,
+                                                    const net::Responder& responder) {
                                                if (request.method == "POST") ++calls_seen;
                                                responder.send({});
-                                             }).value());
+                                             })
+                           .value());
       endpoints.relays.push_back({"127.0.0.1", relays.back()->port()});
     }
     transport = open_https_transport(loop, std::make_shared<Endpoints>(endpoints));
@@ -91,7 +93,8 @@ class OperatorsTest : public ObstacleTest {
   Response call_by(uint32_t route) {
     std::promise<Response> response;
     loop.call([&] {
-      transport->post(route, 0, {1}, std::chrono::minutes(1), [&](Response got) { response.set_value(std::move(got)); });
+      transport->post(route, 0, {1}, std::chrono::minutes(1),
+                      [&](Response got) { response.set_value(std::move(got)); });
     });
     return response.get_future().get();
   }

@@ -18,6 +18,8 @@ constexpr Duration kLongestSurveyGap = 2min;
 constexpr Duration kQuietAfter = 150ms;
 // Less than the way to another site, and more than a busy moment adds.
 constexpr Duration kAsNear = 25ms;
+// With a quarter of all relays lost, one wallet in 64 then has to make new connections.
+constexpr size_t kKeptRoutes = 3;
 // A relay may answer pings and still lose calls.
 constexpr uint32_t kLossesToShun = 4;
 // One connection is served by one of a relay's threads, so a busy wallet uses several relays.
@@ -33,7 +35,11 @@ Routes::Routes(Loop& loop, Transport& transport, std::function<void(uint32_t)> o
       on_silent_(std::move(on_silent)),
       routes_(transport.routes()),
       favourite_(crypto::random_below(routes_.size())),
-      survey_gap_(kFirstSurveyGap) {}
+      survey_gap_(kFirstSurveyGap) {
+  for (Route& route : routes_) route.lot = crypto::random<uint32_t>();
+  choose_kept();
+  if (kept_.size() < routes_.size()) explore_after(kFirstSurveyGap / 2);
+}
 
 Duration Routes::nearest() const {
   Duration nearest = kTimeout;
@@ -46,7 +52,8 @@ Duration Routes::nearest() const {
 Duration Routes::least_delay() const {
   const Instant now = loop_.now();
   std::optional<Duration> least;
-  for (const Route& route : routes_) {
+  for (const uint32_t id : kept_) {
+    const Route& route = routes_[id];
     if (route.has_failed) continue;
     const bool is_fresh = route.pings_answered > 1 && route.ping_answered_at > now - kFresh;
     const Duration delay = std::max(is_fresh ? route.last_ping_time : Duration{},
@@ -61,13 +68,17 @@ Duration Routes::nearer_than_any() const {
   return round_trip < kTimeout ? round_trip - kAsNear : Duration{};
 }
 
+// The least is the best. One that is known to work comes before one that has never answered.
+auto Routes::worth_of(uint32_t id, Duration nearest) const {
+  const Route& route = routes_[id];
+  return std::tuple(!route.round_trip, transport_.is_beside_validator(id),
+                    route.round_trip > nearest + kAsNear, route.copies_out / kCopiesBeforeSpilling,
+                    id != favourite_, route.lot);
+}
+
 std::vector<uint32_t> Routes::ranked() const {
   const auto rank_of = [&, now = loop_.now(), nearest = nearest()](uint32_t id) {
-    const Route& route = routes_[id];
-    const bool is_shunned = now < route.shunned_until;
-    const bool is_far = route.round_trip.value_or(kTimeout) > nearest + kAsNear;
-    return std::tuple(is_down(id), is_shunned, transport_.is_beside_validator(id), is_far, route.copies_out / kCopiesBeforeSpilling,
-                      (id + routes_.size() - favourite_) % routes_.size());
+    return std::tuple(is_down(id), now < routes_[id].shunned_until, worth_of(id, nearest));
   };
   std::vector<uint32_t> ids(routes_.size());
   std::iota(ids.begin(), ids.end(), 0);
@@ -106,11 +117,63 @@ void Routes::survey_if_due() {
   if (loop_.now() < next_survey_) return;
   next_survey_ = loop_.now() + survey_gap_;
   survey_gap_ = std::min(3 * survey_gap_, kLongestSurveyGap);
-  ping_all();
+  choose_kept();
+  ping_kept();
+  // A relay that is back must get its share again. The best goes first, and the rest take turns.
+  std::vector<uint32_t> failed = ranked();
+  std::erase_if(failed, [&](uint32_t id) { return !routes_[id].has_failed; });
+  if (failed.empty()) return;
+  ping(failed.front());
+  ping(std::ranges::min(failed, {}, [&](uint32_t id) { return routes_[id].last_pinged_at; }));
+}
+
+void Routes::choose_kept() {
+  kept_ = ranked();
+  if (kept_.size() <= kKeptRoutes) return;
+  // Those that are down take turns.
+  const auto first_down = std::ranges::find_if(kept_, std::bind_front(&Routes::is_down, this));
+  std::ranges::stable_sort(first_down, kept_.end(), {},
+                           [&](uint32_t id) { return routes_[id].last_pinged_at; });
+  // The near ones may be lost together.
+  const auto far = std::find_if(kept_.begin(), first_down, std::bind_front(&Routes::is_far, this));
+  const auto last = kept_.begin() + kKeptRoutes - 1;
+  if (far != first_down && far > last) *last = *far;
+  kept_.resize(kKeptRoutes);
+}
+
+void Routes::replace_kept_if_all_down() {
+  if (kept_.size() == routes_.size() || replaced_at_ > loop_.now() - kFirstSurveyGap ||
+      !std::ranges::all_of(kept_, std::bind_front(&Routes::is_down, this))) {
+    return;
+  }
+  replaced_at_ = loop_.now();
+  choose_kept();
+  ping_kept();
+}
+
+// Ever more slowly, since a wallet that is far from all relays goes on until it has tried each.
+void Routes::explore_after(Duration gap) {
+  loop_.after(gap, lifetime_.guard([this, gap] {
+    const bool is_measured =
+        std::ranges::any_of(routes_, [](const Route& route) { return route.pings_answered > 1; });
+    size_t good = 0;
+    std::optional<uint32_t> untried;
+    for (const uint32_t id : ranked()) {
+      const Route& route = routes_[id];
+      if (!untried && route.last_pinged_at == Instant::min()) untried = id;
+      const bool may_be_near = route.round_trip.value_or(kTimeout) <= kAsNear ||
+                               (route.pinged_at && route.pings_answered < 2);
+      if (may_be_near && !transport_.is_beside_validator(id)) ++good;
+    }
+    if (!untried) return;
+    if (is_measured && good < 2) ping(*untried);
+    explore_after(std::min(gap * 3 / 2, kLongestSurveyGap));
+  }));
 }
 
 void Routes::check(uint32_t route) {
-  if (all_pinged_at_ < loop_.now() - kFirstSurveyGap) ping_all();
+  replace_kept_if_all_down();
+  if (all_pinged_at_ < loop_.now() - kFirstSurveyGap) ping_kept();
   ping(route);
 }
 
@@ -118,7 +181,14 @@ void Routes::on_sent(uint32_t id) {
   Route& route = routes_[id];
   ++route.copies_out;
   const Instant heard_at = std::max(route.replied_at, route.ping_answered_at);
-  if (route.round_trip && heard_at < loop_.now() - kQuietAfter) ping(id);
+  const Instant now = loop_.now();
+  if (!route.round_trip || heard_at >= now - kQuietAfter) return;
+  // A ping costs the relay half as much as a call, and a quick reply shows the same.
+  if (!route.was_quick) ping(id);
+  loop_.after(kMoment, lifetime_.guard([this, id, now] {
+    const bool is_quick = has_replied_since(id, now);
+    if (std::exchange(routes_[id].was_quick, is_quick) && !is_quick) ping(id);
+  }));
 }
 
 void Routes::on_reply(uint32_t id) {
@@ -138,15 +208,15 @@ void Routes::report_silent() {
   }
 }
 
-void Routes::ping_all() {
+void Routes::ping_kept() {
   all_pinged_at_ = loop_.now();
-  for (uint32_t id = 0; id < routes_.size(); ++id) ping(id);
+  for (const uint32_t id : kept_) ping(id);
 }
 
 void Routes::ping(uint32_t id) {
   Route& route = routes_[id];
   if (routes_.size() == 1 || route.pinged_at) return;
-  route.pinged_at = loop_.now();
+  route.pinged_at = route.last_pinged_at = loop_.now();
   route.was_reported = false;
   transport_.ping(id, kTimeout,
                   lifetime_.guard([this, id](const Response& response) { on_ping(id, response); }));
@@ -154,7 +224,8 @@ void Routes::ping(uint32_t id) {
   loop_.after(ping_is_late_after(*route.round_trip) + 1ms,
               lifetime_.guard([this, id, sent = loop_.now()] {
                 if (routes_[id].pinged_at != sent || !is_down(id)) return;
-                if (all_pinged_at_ < sent) ping_all();
+                if (all_pinged_at_ < sent) ping_kept();
+                replace_kept_if_all_down();
                 report_silent();
               }));
 }
@@ -166,7 +237,7 @@ void Routes::on_ping(uint32_t id, const Response& response) {
   route.has_failed = response.status != Response::kOk;
   if (route.has_failed) {
     next_survey_ = std::min(next_survey_, loop_.now() + kShortMemory);
-    return;
+    return replace_kept_if_all_down();
   }
   const bool was_first = route.pings_answered++ == 0;
   // A quick ping proves that a relay is near. A slow one may have met a busy moment.
@@ -177,6 +248,7 @@ void Routes::on_ping(uint32_t id, const Response& response) {
   route.last_ping_time = took;
   route.ping_answered_at = loop_.now();
   route.first_heard_at = std::min(route.first_heard_at, loop_.now());
+  if (!was_first && !is_kept(id)) choose_kept();
   report_silent();
 }
 

@@ -10,9 +10,11 @@
 
 namespace pledger::wallet {
 
-// A wallet keeps to one near relay while that works. It pings them all now and then, which measures
-// their distance and keeps a connection to each ready. A relay that has been quiet also gets a ping
-// with each call, since a ping shows its loss much sooner than the call's silence would.
+// A wallet keeps to one near relay while that works. It pings that and two spares now and then,
+// which measures their distance and keeps a connection to each ready. It tries others only while it
+// lacks two near ones, or when all three fail. A relay that has been quiet also gets a ping for
+// each call that it does not answer at once, since a ping shows its loss much sooner than the
+// call's silence would.
 class Routes {
  public:
   // `on_silent` runs when a relay has left a ping unanswered and another has not.
@@ -28,13 +30,14 @@ class Routes {
   bool is_down(uint32_t route) const;
   // Whether its pings have shown it to be in another site than the nearest.
   bool is_far(uint32_t route) const;
+  bool is_kept(uint32_t route) const { return std::ranges::count(kept_, route) > 0; }
   // How long the quickest working relay is taking over a ping just now. Zero if that is not known.
   Duration least_delay() const;
   // Whatever answers sooner than this is in a site that has no working relay.
   Duration nearer_than_any() const;
 
   void survey_if_due();
-  // Pings it, and the others too, since they may have been lost together.
+  // Pings it, and the spares too, since they may have been lost together.
   void check(uint32_t route);
 
   void on_sent(uint32_t route);
@@ -46,6 +49,8 @@ class Routes {
 
  private:
   struct Route {
+    uint32_t lot = 0;  // Orders equals, so that a lost relay's wallets spread over all the rest.
+    Instant last_pinged_at = Instant::min();
     std::optional<Duration> round_trip;
     std::optional<Instant> pinged_at;  // While a ping is out.
     Instant first_heard_at = Instant::max();
@@ -53,6 +58,7 @@ class Routes {
     Duration last_ping_time{};
     bool was_reported = false;  // As silent, since that ping left.
     bool has_failed = false;
+    bool was_quick = false;  // It carried the reply to the last such call within a moment.
     uint32_t pings_answered = 0;
     Instant replied_at = Instant::min();
     Instant shunned_until = Instant::min();
@@ -63,7 +69,11 @@ class Routes {
   Duration nearest() const;
   std::vector<uint32_t> ranked() const;
   void report_silent();
-  void ping_all();
+  auto worth_of(uint32_t id, Duration nearest) const;
+  void choose_kept();
+  void ping_kept();
+  void replace_kept_if_all_down();
+  void explore_after(Duration gap);
   void ping(uint32_t id);
   void on_ping(uint32_t id, const Response& response);
 
@@ -72,6 +82,8 @@ class Routes {
   std::function<void(uint32_t)> on_silent_;
   std::vector<Route> routes_;
   uint32_t favourite_;  // Among equals.
+  std::vector<uint32_t> kept_;
+  Instant replaced_at_ = Instant::min();
   Instant next_survey_ = Instant::min();
   Instant all_pinged_at_ = Instant::min();
   Duration survey_gap_;

@@ -45,6 +45,67 @@ TEST(Routes, APingThatBecomesLateWhileTheRelaysAreRankedLeavesThemAllInTheRankin
   }
 }
 
+// 21 relays in three sites, of which the first is the wallet's own.
+class ManyRelays final : public Transport {
+ public:
+  explicit ManyRelays(Loop& loop) : loop_(loop) {}
+
+  static bool is_near(uint32_t route) { return route < 7; }
+  uint32_t routes() const override { return 21; }
+  uint32_t sources() const override { return routes(); }
+  void ping(uint32_t route, Duration timeout, Callback<Response> done) override {
+    joined.insert(route);
+    if (silent.contains(route))
+      return loop_.after(timeout, std::bind_front(std::move(done), Response{}));
+    loop_.after(is_near(route) ? 2ms : 80ms,
+                std::bind_front(std::move(done), Response{Response::kOk}));
+  }
+  void post(uint32_t, uint32_t, Bytes, Duration, Callback<Response>) override {}
+  void get(uint32_t, const protocol::FeedRange&, Duration, const net::SharedControl&,
+           Callback<Response>) override {}
+  void get_updates(uint32_t, uint64_t, Duration, Callback<Response>) override {}
+
+  std::set<uint32_t> joined;
+  std::set<uint32_t> silent;
+
+ private:
+  Loop& loop_;
+};
+
+TEST(Routes, AWalletJoinsFewOfManyRelaysYetFindsANearOneAndOutlivesItsSite) {
+  constexpr size_t kWallets = 200;
+  size_t joins = 0;
+  std::map<uint32_t, size_t> wallets_by_relay;
+  for (uint32_t trial = 0; trial < kWallets; ++trial) {
+    SCOPED_TRACE(trial);
+    const testing::SeededRandom random(trial);
+    testing::VirtualLoop loop;
+    ManyRelays relays(loop);
+    Routes routes(loop, relays, [](uint32_t) {});
+    const auto call_for = [&](Duration span) {
+      for (; span > 0s; span -= 100ms) {
+        routes.survey_if_due();
+        routes.on_sent(routes.best());
+        routes.on_returned(routes.best());
+        loop.run_for(100ms);
+      }
+    };
+    call_for(5min);
+    ASSERT_TRUE(relays.is_near(routes.best()));
+    joins += relays.joined.size();
+    ++wallets_by_relay[routes.best()];
+
+    relays.silent = {0, 1, 2, 3, 4, 5, 6};
+    call_for(1200ms);
+    ASSERT_FALSE(relays.is_near(routes.best()));
+    relays.silent.clear();
+    call_for(20s);
+    ASSERT_TRUE(relays.is_near(routes.best()));
+  }
+  EXPECT_LT(joins, 7 * kWallets);
+  for (const auto& [relay, wallets] : wallets_by_relay) EXPECT_LT(wallets, kWallets / 4);
+}
+
 TEST(Routes, RelaysThatAreAllSlowGetFewSecondCopies) {
   const testing::SeededRandom random(1);
   testing::VirtualLoop loop;
