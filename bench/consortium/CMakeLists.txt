@@ -4,5 +4,6 @@ if(PLEDGER_TESTS)
   target_link_libraries(under_load PRIVATE CLI11::CLI11 pledger_auction pledger_cluster
                         pledger_wallet_sync)
   add_executable(many_members many_members_main.cpp)
-  target_link_libraries(many_members PRIVATE CLI11::CLI11 pledger_consortium pledger_wallet_sync)
+  target_link_libraries(many_members PRIVATE CLI11::CLI11 pledger_consortium pledger_testing
+                        pledger_wallet_sync)
 endif()

@@ -9,7 +9,11 @@
 #include "consortium/test_genesis.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "ledger/ledger.h"
+#include "testing/virtual_loop.h"
+#include "wallet/store/memory_storage.h"
+#include "wallet/sync/bookmark.h"
 #include "wallet/sync/chain.h"
+#include "wallet/sync/commons.h"
 
 namespace pledger {
 namespace {
@@ -47,14 +51,20 @@ class Consortium {
   Consortium(size_t banks, size_t members) : banks_(banks), founded_(genesis_of(banks, members)) {
     const ledger::Sealed genesis = ledger_.found(founded_.genesis.founding).value();
     fmt::print("a wallet reads the genesis in {:.0f} ms\n",
-               milliseconds_of([&] { read(genesis); }));
+               milliseconds_of([&] { read(chain_, genesis); }));
     const Stopwatch watch;
     bank_.meet(chain_.last()->registry());
     fmt::print("a bank meets every member in {:.2f} s, with {:.2f} s of CPU\n", watch.seconds(),
                watch.cpu_seconds());
-    exporter_.meet(chain_.last()->registry());
+    exporters_chain_ = chain_;
+    exporters_chain_.abridge_for(address_of(viewing_key(key(banks_))));
+    exporter_.meet(exporters_chain_.last()->registry());
+    save_and_load("a bank", *chain_.last());
+    save_and_load("an exporter", *exporters_chain_.last());
+    save_and_load("a wallet that shares", *chain_.last(),
+                  std::make_shared<wallet::Commons>(*chain_.last()));
     fmt::print("{:<14}{:>12}{:>14}{:>13}{:>13}{:>11}\n", "act", "seal bytes", "validator ms",
-               "exporter ms", "bank ms more", "review ms");
+               "exporter ms", "bank ms", "review ms");
   }
 
   void enact(const char* label, const Measure& measure) {
@@ -73,10 +83,13 @@ class Consortium {
       sealed = ledger_.seal({}, 0).value();
     });
     const double exporter_ms = milliseconds_of([&] {
-      read(sealed);
-      exporter_.meet(chain_.last()->registry());
+      read(exporters_chain_, sealed);
+      exporter_.meet(exporters_chain_.last()->registry());
     });
-    const double bank_ms = milliseconds_of([&] { bank_.meet(chain_.last()->registry()); });
+    const double bank_ms = milliseconds_of([&] {
+      read(chain_, sealed);
+      bank_.meet(chain_.last()->registry());
+    });
     fmt::print("{:<14}{:>12}{:>14.2f}{:>13.2f}{:>13.2f}{:>11.1f}\n", label,
                ledger::size_of(sealed.files), validator_ms, exporter_ms, bank_ms, review_ms);
   }
@@ -89,9 +102,24 @@ class Consortium {
  private:
   notes::SpendingKey key(notes::MemberId id) const { return spending_key(founded_.seeds[id]); }
 
-  void read(const ledger::Sealed& sealed) {
+  void save_and_load(const char* who, const wallet::SealView& seal,
+                     const std::shared_ptr<wallet::Commons>& commons = {}) const {
+    testing::VirtualLoop loop;
+    wallet::Store store(loop, loop, std::make_shared<wallet::MemoryStorage>());
+    wallet::Bookmark bookmark(store, commons);
+    PLEDGER_CHECK(bookmark.load(id_).has_value());
+    bookmark.advance(seal);
+    bookmark.set_waypoint(seal);
+    bookmark.save();
+    const double load_ms = milliseconds_of(
+        [&] { PLEDGER_CHECK(wallet::Bookmark(store, commons).load(id_).value() != nullptr); });
+    fmt::print("{} stores {} bytes of fields, and loads them in {:.2f} ms\n", who,
+               encoded_size(store.list("sync.fields").value()), load_ms);
+  }
+
+  static void read(wallet::Chain& chain, const ledger::Sealed& sealed) {
     auto scan = ledger::read_packed_scan(sealed.header, sealed.files.front(), nullptr);
-    PLEDGER_CHECK(chain_.extend({sealed.header, std::move(scan.value())}).has_value());
+    PLEDGER_CHECK(chain.extend({sealed.header, std::move(scan.value())}).has_value());
   }
 
   const notes::MemberId banks_;
@@ -100,6 +128,7 @@ class Consortium {
   ledger::MemorySpentSet spent_;
   ledger::Ledger ledger_{id_, spent_};
   wallet::Chain chain_{id_, nullptr, check_acts};
+  wallet::Chain exporters_chain_ = chain_;
   notes::Scanner bank_{viewing_key(key(0)), 0};
   notes::Scanner exporter_{viewing_key(key(banks_)), banks_};
 };

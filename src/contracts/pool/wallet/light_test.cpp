@@ -1,4 +1,5 @@
 #include "contracts/pool/wallet/test_light.h"
+#include "crypto/random.h"
 
 namespace pledger::pool {
 namespace {
@@ -19,6 +20,29 @@ TEST_F(LightWallet, SpendsItsGrantsAndItsChangeWithoutAScanFile) {
   expect_can_spend_everything(mill);
   EXPECT_EQ(scan_files_asked(), 0U);
   expect_books_of_a_full_wallet(mill);
+}
+
+TEST_F(LightWallet, DropsOtherExportersOfALargeConsortiumAndStillSpends) {
+  for (size_t number = 0; number <= wallet::kMostMembersKeptByAll;) {
+    consortium::Admit admit;
+    while (admit.members.size() < 1400) {
+      admit.members.push_back(
+          {"dormant " + std::to_string(number++),
+           {crypto::random<notes::Address>(), crypto::random<crypto::ExchangeKey>()}});
+    }
+    ledger.enact(admit);
+  }
+  for (const char* name : {"dormant 7", "dormant 3000"}) {
+    ledger.enact(consortium::SetSuspended{name});
+    grant(kMill, 1000);
+    EXPECT_TRUE(mill.ask(draw(name, 100)).final->is_committed());
+    EXPECT_EQ(mill->follower().head()->registry().members().size(), 4U);
+    mill.restart_with(wallet::FeedMode::light);
+    mill.wait_until_ready();
+  }
+  catch_up(mill);
+  expect_can_spend_everything(mill);
+  EXPECT_TRUE(is_light());
 }
 
 TEST_F(LightWallet, ItsChangeNeedsNoSlot) {
