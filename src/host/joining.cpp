@@ -7,6 +7,7 @@
 #include "contracts/pool/wallet/state_of.h"
 #include "host/firm_list.h"
 #include "service/clerks/password.h"
+#include "notes/similar_names.h"
 
 namespace pledger::host {
 namespace {
@@ -22,12 +23,6 @@ std::string digits_of(std::string_view fingerprint) {
 consortium::Enrolment enrolment_for(const Invitation& invitation, const Account& account) {
   return consortium::enrolment_of(invitation.name, notes::Role::exporter,
                                   notes::spending_key(account.seed));
-}
-
-std::vector<std::string> names_on(const SealView& head) {
-  std::vector<std::string> names;
-  for (const notes::Member& member : head.registry().members()) names.push_back(member.name);
-  return names;
 }
 
 std::set<notes::Address> on_the_agenda(const consortium::PublicView& view) {
@@ -72,7 +67,7 @@ Result<json> Joining::invite(ByteView list, std::chrono::seconds validity) {
     return MemberFolder(premises_.config, premises_.materials.seed, label).exists();
   };
   PLEDGER_TRY(invitations_.change([&](Invitations::ByLabel& all) -> Result<> {
-    std::vector<std::string> taken = names_on(**head);
+    std::vector<std::string> taken;
     for (const auto& [label, invitation] : all) taken.push_back(invitation.name);
     std::vector<std::string> names;
     for (const Firm& firm : *firms) {
@@ -86,6 +81,7 @@ Result<json> Joining::invite(ByteView list, std::chrono::seconds validity) {
       }
       all[firm.label] = {firm.name, service::random_token(), now_ms() + 1000 * validity.count()};
     }
+    std::ranges::move(names_like(names, (*head)->registry().members()), std::back_inserter(taken));
     return notes::check_new_names(names, taken);
   }));
   json links = json::array();
@@ -151,7 +147,7 @@ Result<json> Joining::draft_admission() {
     names.push_back(invitation.name);
   }
   std::map<std::string, std::string> left_out;
-  sort_out(names, names_on(**head), left_out);
+  sort_out(names, names_like(names, (*head)->registry().members()), left_out);
   std::erase_if(admit.members, [&](const auto& firm) { return left_out.contains(firm.name); });
   while (admit.members.size() > consortium::kMaxAdmissions || !can_be_posted(view, admit)) {
     left_out[admit.members.back().name] = "it must wait for the next proposal, as this one is full";
