@@ -1,13 +1,15 @@
 #include "host/joining.h"
 
+#include <fmt/format.h>
+
 #include <absl/strings/ascii.h>
 
 #include "consortium/agenda.h"
 #include "consortium/documents.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "host/firm_list.h"
-#include "service/clerks/password.h"
 #include "notes/similar_names.h"
+#include "service/clerks/password.h"
 
 namespace pledger::host {
 namespace {

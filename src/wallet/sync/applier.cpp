@@ -88,8 +88,9 @@ bool Applier::may_take(ledger::SealNumber seal) const {
 }
 
 SharedSeal Applier::as_kept(const SharedSeal& seal) const {
-  return ports_.needs_every_row || ports_.hides_member ? seal
-                                                       : as_kept_by(keyring_.first_address(), seal);
+  return ports_.needs_every_row || ports_.hides_member || ports_.commons
+             ? seal
+             : as_kept_by(keyring_.first_address(), seal);
 }
 
 void Applier::rewind() {
