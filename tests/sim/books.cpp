@@ -59,14 +59,15 @@ bool may_be_unasked(const FinalLedger& final, const Decided& decided) {
 // After a commit there is another round only for a payment that came back, or for a stop or a
 // resumption that was reversed.
 bool may_follow(const FinalLedger& final, MemberId member, const Decided& earlier,
-                ledger::Position position) {
+                const Decided& later) {
+  const ledger::Position position = later.place.position;
   const auto& [request, outcome] = earlier.decision;
   if (outcome != Outcome::committed) return true;
   if (request.operation == Operation::pay) {
     const auto& of_receiver = final.decided[*request.to];
     const auto answers = of_receiver.find({Operation::accept, to_string(earlier.place)});
     if (answers == of_receiver.end()) return false;
-    const auto& [answer, place, beside, fitted] = answers->second.back();
+    const auto& [answer, place, beside, fitted, before] = answers->second.back();
     return answer.request.operation == Operation::return_payment &&
            answer.outcome == Outcome::committed && place.position < position;
   }
@@ -74,8 +75,23 @@ bool may_follow(const FinalLedger& final, MemberId member, const Decided& earlie
   const auto is_reversed = [&, to = request.to](const Moment& moment) {
     return moment.lines.of(member, *to).is_stopped != stops;
   };
+  const bool was_just_reversed =
+      std::ranges::count(later.earlier_on_its_line, stops ? Operation::resume : Operation::stop,
+                         &pool::LedgerRequest::operation) > 0;
   return (stops || request.operation == Operation::resume) &&
-         final.at_some_moment(earlier.place.position + 1, position, is_reversed);
+         (was_just_reversed ||
+          final.at_some_moment(earlier.place.position + 1, position, is_reversed));
+}
+
+// What a cut needs of its line as that stood before its own transaction.
+pool::LedgerRequest net_of_its_transaction(const Decided& decided) {
+  pool::LedgerRequest request = decided.decision.request;
+  if (request.operation != Operation::cut) return request;
+  for (const pool::LedgerRequest& earlier : decided.earlier_on_its_line) {
+    if (earlier.operation == Operation::grant) request.amount -= earlier.amount;
+    if (earlier.operation == Operation::cut) request.amount += earlier.amount;
+  }
+  return request;
 }
 
 bool asks_for(const wallet::Order& order, const pool::LedgerRequest& request) {
@@ -153,7 +169,7 @@ void Books::check_rounds(const FinalLedger& final, MemberId member, const Key& k
     report_.require(
         request.round == round &&
             (std::ranges::any_of(entered.orders, is_its_order) || may_be_unasked(final, decided)) &&
-            (round == 0 || may_follow(final, member, rounds[round - 1], decided.place.position)),
+            (round == 0 || may_follow(final, member, rounds[round - 1], decided)),
         Promise::exactly_once, fmt::format("{} was decided twice, or not as entered", request.ref));
     check_outcome(final, member, decided, entered);
   }
@@ -170,7 +186,7 @@ void Books::check_outcome(const FinalLedger& final, MemberId member, const Decid
       is_answer(request.operation) ? pool::parse_place(request.ref).value().position + 1 : 0;
   if (outcome == Outcome::committed && must_fit_line(request)) {
     const auto fits = [&](const Moment& moment) {
-      return !moment.lines.is_beyond(member, request);
+      return !moment.lines.is_beyond(member, net_of_its_transaction(decided));
     };
     report_.require(
         entered.cleared_at && (decided.fitted_in_its_turn ||

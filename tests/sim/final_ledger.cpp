@@ -206,6 +206,11 @@ void FinalLedger::decide(MemberId member, const pool::Decision& decision, const 
   const auto& [request, outcome] = decision;
   decided[member][name_of(request)].push_back(
       {decision, place, {}, must_fit_line(request) && !now.lines.is_beyond(member, request)});
+  if (request.to && outcome == Outcome::committed) {
+    auto& earlier = addressed_[{place.position, *request.to}];
+    decided[member][name_of(request)].back().earlier_on_its_line = earlier;
+    earlier.push_back(request);
+  }
   report_[Count::refusals] += outcome != Outcome::committed;
 
   const bool takes_credit =

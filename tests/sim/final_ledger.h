@@ -21,6 +21,7 @@ struct Decided {
   // Of a refusal: the requests that its own transaction commits. They take effect at one moment.
   std::vector<pool::LedgerRequest> beside{};
   bool fitted_in_its_turn = false;  // Its line, after the requests before it in its transaction.
+  std::vector<pool::LedgerRequest> earlier_on_its_line{};  // Those of them that committed.
 };
 
 // The whole pool between two transactions.
@@ -67,6 +68,8 @@ class FinalLedger {
 
   const Founding& founding_;
   Report& report_;
+  // Committed, by position and receiver.
+  std::map<std::pair<ledger::Position, MemberId>, std::vector<pool::LedgerRequest>> addressed_;
   std::vector<ledger::Position> seal_ends_;
   std::vector<ledger::Position> acts_;  // A member's own lock counts as one.
   Bars bars_;
