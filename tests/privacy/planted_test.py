@@ -11,7 +11,14 @@ from story import INVOICE, Story
 from tapped_cluster import PACKETS, TappedCluster
 
 TRANSACTION = b"\1\0"  # How a call starts that is a record, and no act.
-FETCH = b"\2"  # The next byte is its kind.
+FETCH_OF_ROW, FETCH_OF_PATH = b"\2\0", b"\2\1"
+
+
+def kind_of(call: bytes, reply: bytes) -> str:
+    if call.startswith(FETCH_OF_ROW):
+        end_of_ledger = int.from_bytes(reply[8:16], "little")
+        return f"row in a tree of height {end_of_ledger.bit_length()}"
+    return "path" if call.startswith(FETCH_OF_PATH) else "answer"
 
 
 def files_in(*folders: Path) -> list[Path]:
@@ -119,10 +126,9 @@ class PlantedTest(unittest.TestCase):
         sizes = [len(call) for call, _ in exchanges if call.startswith(TRANSACTION)]
         self.assertGreaterEqual(len(sizes), 11)
         self.assertEqual(len(set(sizes)), 1)
-        replies = {(call[:2] if call.startswith(FETCH) else b"", len(reply))
-                   for call, reply in exchanges if reply}
+        replies = {(kind_of(call, reply), len(reply)) for call, reply in exchanges if reply}
         self.assertEqual(len(replies), len(dict(replies)))
-        self.assertLessEqual({b"", FETCH + b"\1"}, dict(replies).keys())
+        self.assertLessEqual({"answer", "path"}, dict(replies).keys())
 
     def test_packets(self) -> None:
         packets = self.cluster.taps.bytes_of(PACKETS)

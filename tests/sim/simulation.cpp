@@ -33,8 +33,7 @@ class Simulation {
  public:
   Simulation(const Founding& founding, uint64_t seed, bool has_group, bool has_light_wallets,
              bool is_traced)
-      : world_(seed, founding, is_traced) {
-    world_.has_light_wallets = has_light_wallets;
+      : world_(seed, founding, is_traced, has_light_wallets) {
     for (MemberId member = 0; member < kMembers; ++member) open_office(member);
     // A second copy of a wallet competes for the same notes and references.
     if (world_.dice.one_in(2)) open_office(world_.dice.below(kMembers));

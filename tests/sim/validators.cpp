@@ -8,8 +8,10 @@ namespace {
 constexpr Duration kLongestQueue = 2s;  // Of a slow link, which then drops messages.
 
 // Mostly tiny, so that a few dozen seals reach compaction, checkpoints and merges.
-validator::Policy draw_policy(Dice& dice, size_t validators) {
+validator::Policy draw_policy(World& world, size_t validators) {
+  Dice& dice = world.dice;
   validator::Policy policy;
+  if (world.has_light_wallets) policy.history.cached_rows = store::kMostCachedRows;
   if (ledger::is_coded_among(validators)) {
     policy.history.sizes = {.whole_bytes = dice.any_of({0U, 10'000U, 60'000U}),
                             .segment_bytes = dice.any_of({5'000U, 30'000U}),
@@ -41,7 +43,7 @@ Validators::Validators(World& world)
     : Machines(world.founding.genesis,
                {world.founding.validators.begin(),
                 world.founding.validators.begin() + world.founding.founders()},
-               draw_policy(world.dice, world.founding.founders())),
+               draw_policy(world, world.founding.founders())),
       world_(world),
       cuts_are_seen_(world.dice.one_in(2)),
       machines_(world.founding.validators.size()) {

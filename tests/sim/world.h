@@ -21,7 +21,7 @@ struct Weather {
 
 class World {
  public:
-  World(uint64_t seed, const Founding& given, bool is_traced);
+  World(uint64_t seed, const Founding& given, bool is_traced, bool with_light_wallets = false);
   ~World();
 
   Duration now() const { return scheduler.elapsed(); }
@@ -41,6 +41,7 @@ class World {
   }
 
   const Founding& founding;
+  const bool has_light_wallets;
   Dice dice;
   // Whose wallet ran in two copies or was restored, so that it may not have known all in flight.
   std::array<bool, kMembers> was_copied{};
@@ -50,7 +51,6 @@ class World {
   Weather between_validators;
   Weather to_wallets;
   bool is_calm = false;
-  bool has_light_wallets = false;
 
  private:
   void carry_once(const Weather& weather, Task deliver);

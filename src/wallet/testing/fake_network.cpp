@@ -109,7 +109,7 @@ void FakeNetwork::recover(ledger::SealNumber kept) {
   ledger_.recover(*set_, link);
   set_ = advanced(set_, std::array{link});
   files_.clear();
-  light_server_.emplace(ledger_);
+  light_server_.emplace(ledger_.seals());
   certificates_.clear();
   wanted_seal_ = 0;
 }

@@ -148,7 +148,7 @@ class FakeNetwork final : public Transport {
   std::map<ledger::SealNumber, ledger::Certificate> certificates_;
   std::shared_ptr<const Client::Validators> directory_;
   std::vector<ledger::SealFiles> files_;
-  std::optional<LightServer> light_server_{ledger_};
+  std::optional<LightServer> light_server_{ledger_.seals()};
   std::map<protocol::FeedRange, size_t> open_requests_;
   ledger::SealNumber wanted_seal_ = 0;
   ledger::Position committed_ = 0;

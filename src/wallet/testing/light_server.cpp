@@ -11,7 +11,7 @@ ledger::Summary LightServer::summary(ledger::SealNumber first, ledger::SealNumbe
 
 protocol::Fetched LightServer::fetch(const protocol::Fetch& call, ledger::Position served_from) {
   take_new_seals();
-  protocol::Fetched fetched{served_from, ledger_.seals().back().header.end};
+  protocol::Fetched fetched{served_from, seals_.back().header.end};
   if (!summaries_.empty())
     fetched.first = std::max(served_from, summaries_.begin()->second.cover.begin);
   if (call.position < fetched.first || !rows_.contains(call.position)) return fetched;
@@ -24,8 +24,8 @@ protocol::Fetched LightServer::fetch(const protocol::Fetch& call, ledger::Positi
 }
 
 void LightServer::take_new_seals() {
-  for (; seals_taken_ < ledger_.seals().size(); ++seals_taken_) {
-    ledger::Seal seal = ledger_.seals()[seals_taken_];
+  for (; seals_taken_ < seals_.size(); ++seals_taken_) {
+    ledger::Seal seal = seals_[seals_taken_];
     std::vector<ledger::WholeRow> rows =
         whole_rows_of(seal).value_or(std::vector<ledger::WholeRow>());
     while (rows.size() < seal.scan.rows.size()) rows.push_back({seal.scan.rows[rows.size()]});
@@ -35,7 +35,7 @@ void LightServer::take_new_seals() {
     const Bytes file = std::move(ledger::encode_seal(seal).front());
     summaries_[seal.header.number] =
         summary_of(seal.header, read_packed_scan(seal.header, file, nullptr).value(),
-                   seals_taken_ > 0 ? ledger_.seals()[seals_taken_ - 1].header.end : 0);
+                   seals_taken_ > 0 ? seals_[seals_taken_ - 1].header.end : 0);
   }
 }
 

@@ -1,7 +1,8 @@
 // What FakeNetwork serves to light wallets, worked out from whole seals in the plainest way.
 #pragma once
 
-#include "consortium/testing/test_ledger.h"
+#include <map>
+
 #include "ledger/summary.h"
 #include "protocol/fetch.h"
 
@@ -10,7 +11,7 @@ namespace pledger::wallet {
 // Make a new one after a recovery.
 class LightServer {
  public:
-  explicit LightServer(const consortium::TestLedger& ledger) : ledger_(ledger) {}
+  explicit LightServer(const std::vector<ledger::Seal>& seals) : seals_(seals) {}
 
   ledger::Summary summary(ledger::SealNumber first, ledger::SealNumber last);
   protocol::Fetched fetch(const protocol::Fetch& call, ledger::Position served_from);
@@ -19,7 +20,7 @@ class LightServer {
   void take_new_seals();
   ledger::TreeHash node(const ledger::NodeId& id);
 
-  const consortium::TestLedger& ledger_;
+  const std::vector<ledger::Seal>& seals_;
   size_t seals_taken_ = 0;
   std::map<ledger::SealNumber, ledger::Summary> summaries_;
   std::map<ledger::Position, ledger::WholeRow> rows_;

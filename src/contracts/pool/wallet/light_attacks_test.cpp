@@ -144,9 +144,10 @@ TEST_F(LightAttack, AnotherCopysRequestTakesNoSecondEffectHoweverLongItsRowIsWit
   ledger.commit(kMill, {Operation::draw, "TWICE", {100}});
   add_seals(*this, 3 * ledger::kWindowSeals);
   loop.run_for(5s);
+  const uint64_t merges = mill->counters().proofs;
   const SharedTold told = mill.enter(draw("TWICE", 100));
   loop.run_for(10s);
-  EXPECT_EQ(mill->counters().proofs, 0U);
+  EXPECT_EQ(mill->counters().proofs, merges);
   lie_in_fetches(nullptr);
   mill.settle();
   EXPECT_EQ(told->outcome(), Outcome::committed);
