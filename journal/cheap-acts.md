@@ -65,3 +65,14 @@ So each such change also publishes the old record with its path. The wallet chec
 - A newcomer holds the whole state until it is admitted, since only then does it know that it is no bank.
 
 `pledger audit` still builds the registry afresh for each act, which takes over a second at 300,000.
+
+## Dormant members under load
+
+A tenth of the first target (4 banks, 300 exporters, 200 requests a second for 20 s, with `--prover delay`) ran once each way, on 6 cores of a busy machine. Every answer was right.
+
+| Members | p99 | CPU seconds of 5 validators | Of relays | Of all wallets | Validators' memory |
+| --- | --- | --- | --- | --- | --- |
+| 304 | 1.208 s | 33.6 | 5.0 | 16.1 | 384 MB |
+| 300,000 | 1.204 s | 32.6 | 5.2 | 18.1 | 1,238 MB |
+
+The wallets' rise is probably the banks' search, which works out hints for dormant members too. That would be 0.024 of a core for each bank. The run was too short to meet a checkpoint or a copy.
