@@ -24,6 +24,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [partial-disclosure](partial-disclosure.md) | An extract proves some lines of each transaction, without the viewing key | Yes |
 | [format-3](format-3.md) | The first plan for the bytes of format 3 | In part |
 | [hints-and-whole-leaves](hints-and-whole-leaves.md) | One hint with hidden counters serves banks, hosts and light wallets, and a leaf covers both rows | Yes |
+| [privacy-of-light-wallets](privacy-of-light-wallets.md) | An independent review: the format holds, and five ways of routing calls did not | Yes |
 | [remote-provers](remote-provers.md) | Stateless workers with pinned keys, whose proofs the wallet verifies | Yes |
 | [spending-unsealed-change](spending-unsealed-change.md) | Not built: no design is both private and honest on a mock prover | Yes |
 

@@ -57,9 +57,10 @@ void FakeNetwork::post(uint32_t route, uint32_t validator, Bytes envelope, Durat
   const auto opened = protocol::open_call(ledger_.id(), keys_.at(validator), envelope).value();
   const auto* fetch = std::get_if<protocol::Fetch>(&opened.call.value());
   const size_t bytes = envelope.size();
-  fetch != nullptr ? fetches.push_back({loop_.now(), bytes, validator, *fetch})
+  fetch != nullptr ? fetches.push_back({loop_.now(), bytes, validator, *fetch, route})
                    : called.push_back(validator);
   const Pending pending = expect(timeout, std::move(done));
+  ++relays.at(route).calls;
   const Validator& to = validators.at(validator);
   const Relay& relay = relays.at(route);
   if (relay.refuses) return respond(pending, 2 * one_way, {});

@@ -54,6 +54,8 @@ class FakeNetwork final : public Transport {
     std::function<void(ledger::Summary&)> tamper_with_summary = nullptr;
     std::optional<uint32_t> passes_only_to{};  // It says that it cannot reach other validators.
     std::optional<std::string> operator_name{};
+    bool is_beside_validator = false;
+    size_t calls = 0;  // That it has been sent.
   };
 
   // It seals every 250 ms. The ledger may also be used directly.
@@ -67,6 +69,9 @@ class FakeNetwork final : public Transport {
   bool has_feed_relays() const override { return feed_relays > 0; }
   std::string operator_of(uint32_t route) const override {
     return relays.at(route).operator_name.value_or(Transport::operator_of(route));
+  }
+  bool is_beside_validator(uint32_t route) const override {
+    return relays.at(route).is_beside_validator;
   }
   void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
             Callback<Response> done) override;
@@ -105,6 +110,7 @@ class FakeNetwork final : public Transport {
     size_t bytes = 0;
     uint32_t validator = 0;
     protocol::Fetch call;
+    uint32_t route = 0;
   };
 
   std::vector<FetchSeen> fetches;            // These are left out of the next two.
