@@ -30,8 +30,8 @@ Result<> RowCache::step() {
   const bool gives_up = (stuck_at_ && newest_.seal > *stuck_at_ + kMostSealsStuck) ||
                         (has_opened_ && tree_.seal + 1 < view_.archive->first());
   const Result<> done = gives_up ? begin_after(newest_) : has_opened_ ? add_next() : open();
-  stuck_at_ = done ? std::nullopt : std::optional(stuck_at_.value_or(newest_.seal));
   const Result<> trimmed = trim();
+  stuck_at_ = done && trimmed ? std::nullopt : std::optional(stuck_at_.value_or(newest_.seal));
   return done ? trimmed : done;
 }
 
@@ -178,6 +178,7 @@ Result<> RowCache::trim() {
   const ledger::SealNumber first = std::max(chapters.front()->first(), whole_from);
   if (first > tree_.seal) return {};
   const auto entries = chapters.front()->entries(disk_, first, first);
+  if (!entries && is_lost(entries.error()) && chapters.size() > 1) return shrink();
   PLEDGER_TRY(entries);
   view_.first_seal = first;
   view_.first = std::clamp(entries->front().begin, chapters.front()->begin(), view_.end);

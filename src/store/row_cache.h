@@ -13,9 +13,7 @@ class RowCache {
   struct Limits {
     uint64_t most_rows = kMostCachedRows;
     uint64_t kept_rows = 0;  // Their seals are to stay whole, even once they are coded.
-    // A start makes the last two chapters again, since a power cut may have left holes in them. So
-    // at any rate a chapter outlasts the half minute for which the kernel puts off a write.
-    uint64_t chapter_rows = 1 << 19;
+    uint64_t chapter_rows = kChapterRows;
     uint64_t chapter_seals = 1 << 13;
   };
 

@@ -116,6 +116,15 @@ TEST_F(RowCacheTest, AStartKeepsTheOlderChapters) {
   expect_all_from(archive->first());
 }
 
+TEST_F(RowCacheTest, AnOldChapterThatHasLostAFileCostsOnlyItsOwnRows) {
+  add_seals(40);
+  ASSERT_TRUE(catch_up());
+  const ledger::SealNumber second = cache->view().chapters.at(1)->first();
+  ASSERT_TRUE(disk.remove(numbered_name(kCacheSealsPrefix, 2)));
+  add_seals(1);
+  expect_all_from(second);
+}
+
 TEST_F(RowCacheTest, ALostCacheIsMadeAgainIfTheGenesisIsWhole) {
   add_seals(20);
   restart();

@@ -18,6 +18,7 @@ struct Secrets {
 struct HistoryPolicy {
   store::HistorySizes sizes = store::HistorySizes::keeping_whole(store::kWholeHistoryMib);
   uint64_t cached_rows = 0;  // Their seals stay whole for light wallets, even once they are coded.
+  uint64_t chapter_rows = store::kChapterRows;
   double share_of_core = 0.25;              // For coding and rebuilding.
   uint64_t rebuild_bytes_per_s = 64 << 20;  // Of peers' shards.
   uint64_t scrub_bytes_per_s = 8 << 20;     // Of shards, and as much again of whole seals.

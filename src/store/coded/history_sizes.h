@@ -9,6 +9,9 @@ namespace pledger::store {
 inline constexpr uint64_t kWholeHistoryMib = 1024;
 // Light wallets draw no decoy that is older, so the fetch of an older row would stand out.
 inline constexpr uint64_t kMostCachedRows = 1 << 26;
+// A start makes the cache's last two chapters again, since a power cut may have left holes in them.
+// So at any rate a chapter outlasts the half minute for which the kernel puts off a write.
+inline constexpr uint64_t kChapterRows = 1 << 19;
 
 // How much history stays whole, and how the rest is cut. Each segment records what was used for
 // it, so validators may differ in these: the leader's count.

@@ -28,9 +28,11 @@ CacheKeeper::CacheKeeper(Context& context, Task on_new_view)
 
 void CacheKeeper::reset(std::shared_ptr<const store::Archive> archive,
                         const store::SealedTree& head) {
+  const HistoryPolicy& policy = context_.setup.policy.history;
   cache_ = std::make_shared<store::RowCache>(
       context_.disk, std::move(archive), head,
-      store::RowCache::Limits{.kept_rows = context_.setup.policy.history.cached_rows});
+      store::RowCache::Limits{.kept_rows = policy.cached_rows,
+                              .chapter_rows = policy.chapter_rows});
   view_ = std::make_shared<store::CacheView>(cache_->view());
   unnoted_.clear();
   work();

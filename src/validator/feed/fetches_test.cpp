@@ -91,5 +91,23 @@ TEST(Fetches, CodedRowsAndTheirSummariesAreStillServedAfterEveryValidatorRestart
   EXPECT_TRUE(fetch_from(story, 1, FetchKind::row, 5).fetched.proves_row(5, summary.cover));
 }
 
+TEST(Fetches, TheCacheGivesWayToALedgerWhoseDiskIsFilling) {
+  Policy policy = coding_policy();
+  policy.history.cached_rows = 1000;
+  policy.history.chapter_rows = 10;
+  policy.disk_reserve_bytes = 100'000;
+  CodedStory story(7, policy);
+  ASSERT_TRUE(story.fill_seals(story.leader(), 130) && story.settle_coding());
+  store::MemoryFileSystem& disk = story.cluster.disk(1);
+  const uint64_t used = disk.used_bytes();
+  disk.set_capacity(used + 2 * policy.disk_reserve_bytes);
+  story.loop.run_for(60s);
+
+  EXPECT_LT(disk.used_bytes(), used - 50'000);
+  EXPECT_GT(fetch_from(story, 1, FetchKind::row, 5).fetched.first, 20);
+  EXPECT_TRUE(fetch_from(story, 1, FetchKind::row, 125).fetched.row);
+  EXPECT_TRUE(fetch_from(story, 2, FetchKind::row, 5).fetched.row);
+}
+
 }  // namespace
 }  // namespace pledger::validator::testing
