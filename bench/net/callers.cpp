@@ -9,6 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kProofTime = 1s;
+constexpr Duration kPauseBetweenConfirms = 500ms;  // As in a wallet.
 constexpr Duration kLongestRead = 6s;
 constexpr Duration kPauseAfterFailedRead = 250ms;
 
@@ -19,9 +20,10 @@ Callers::Callers(const ledger::Charter& charter, ledger::Format format, uint32_t
 
 Callers::~Callers() { loop_.stop(); }
 
-void Callers::add(wallet::Endpoints endpoints) {
+void Callers::add(wallet::Endpoints endpoints, double transactions_per_s) {
   loop_.call([&] {
     Member& member = members_.emplace_back();
+    member.transactions_per_s = transactions_per_s;
     member.transport = wallet::open_https_transport(
         loop_, std::make_shared<wallet::Endpoints>(std::move(endpoints)));
   });
@@ -61,20 +63,25 @@ void Callers::on_step_to_join(Member& member) {
   if (--member.steps_to_join == 0) ++tally_.joined;
 }
 
-void Callers::play(double transactions_per_s, double slots_per_s, Duration span) {
+void Callers::play(double slots_per_s, Duration span) {
   loop_.call([&] {
-    repeat(&Callers::transact, transactions_per_s, loop_.now(), loop_.now() + span);
-    repeat(&Callers::use_slot, slots_per_s, loop_.now(), loop_.now() + span);
+    const Instant now = loop_.now();
+    for (Member& member : members_) {
+      repeat(std::bind_front(&Callers::transact, this, std::ref(member)), member.transactions_per_s,
+             now, now + span);
+    }
+    repeat([this](Instant) { use_slot(members_[random_() % members_.size()]); }, slots_per_s, now,
+           now + span);
   });
 }
 
-void Callers::repeat(void (Callers::*act)(Member&, Instant), double per_s, Instant due,
+void Callers::repeat(const std::function<void(Instant)>& act, double per_s, Instant due,
                      Instant end) {
   if (per_s == 0) return;
   due += Duration(std::llround(1e6 * std::exponential_distribution<>(per_s)(random_)));
   if (due >= end) return;
   loop_.after(due - loop_.now(), [=, this] {
-    (this->*act)(members_[random_() % members_.size()], due);
+    act(due);
     repeat(act, per_s, due, end);
   });
 }
@@ -82,7 +89,10 @@ void Callers::repeat(void (Callers::*act)(Member&, Instant), double per_s, Insta
 // The stand-ins give a transaction the position that its anchor names.
 void Callers::transact(Member& member, Instant due) {
   ++tally_.begun;
-  member.client->confirm([](const protocol::Reply&) {});
+  if (due > member.confirmed_at + kPauseBetweenConfirms) {
+    member.confirmed_at = due;
+    member.client->confirm([](const protocol::Reply&) {});
+  }
   loop_.after(due + kProofTime - loop_.now(), [this, &member, due] {
     const ledger::Position position = random_();
     member.client->submit(
@@ -99,7 +109,7 @@ void Callers::transact(Member& member, Instant due) {
   });
 }
 
-void Callers::use_slot(Member& member, Instant) {
+void Callers::use_slot(Member& member) {
   const ledger::Position position = random_();
   member.client->fetch(member.client->routes().best(),
                        random_() % validators_->set()->voters().size(),

@@ -23,11 +23,11 @@ class Callers {
   Callers(const ledger::Charter& charter, ledger::Format format, uint32_t seed);
   ~Callers();
 
-  void add(wallet::Endpoints endpoints);
+  void add(wallet::Endpoints endpoints, double transactions_per_s);
   // A member has joined once it has a Confirm's answer, and with `reads_feed` a seal by each lane.
   void join(Duration within, bool reads_feed);
-  // Rates are for all of these members together.
-  void play(double transactions_per_s, double slots_per_s, Duration span);
+  // The slots are spread evenly over these members.
+  void play(double slots_per_s, Duration span);
   Tally tally();
   void clear_tally();
 
@@ -35,14 +35,16 @@ class Callers {
   struct Member {
     std::unique_ptr<wallet::Transport> transport;
     std::optional<wallet::Client> client{};
+    double transactions_per_s = 0;
     size_t steps_to_join = 0;
+    Instant confirmed_at{};
   };
 
   void read_seal(Member& member, size_t lane, ledger::SealNumber seal);
   void on_step_to_join(Member& member);
-  void repeat(void (Callers::*act)(Member&, Instant), double per_s, Instant due, Instant end);
+  void repeat(const std::function<void(Instant)>& act, double per_s, Instant due, Instant end);
   void transact(Member& member, Instant due);
-  void use_slot(Member& member, Instant due);
+  void use_slot(Member& member);
 
   net::EventLoop loop_{"members"};
   const std::shared_ptr<const wallet::KnownValidators> validators_;

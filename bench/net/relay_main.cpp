@@ -5,7 +5,6 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
-#include "base/clocks.h"
 #include "base/files.h"
 #include "base/percentile.h"
 #include "base/temp_dir.h"
@@ -30,6 +29,7 @@ struct Options {
   uint32_t relay_threads = 2;
   uint32_t members = 1000;
   uint32_t rate = 2000;
+  double zipf = 0.7;
   uint32_t slots = 0;
   uint32_t rows = 2000;
   uint32_t seconds = 10;
@@ -59,9 +59,12 @@ class Members {
       (endpoints.relays.size() < options.relays ? endpoints.relays : endpoints.feed_relays)
           .push_back({"127.0.0.1", port});
     }
+    const auto share_of = [&](uint32_t member) { return std::pow(1 + member, -options.zipf); };
+    double shares = 0;
+    for (uint32_t member = 0; member < options.members; ++member) shares += share_of(member);
     for (uint32_t member = 0; member < options.members; ++member) {
       endpoints.tls = office.value()->issue(fmt::format("{}-{}", getpid(), member)).value();
-      all_[member % all_.size()].add(endpoints);
+      all_[member % all_.size()].add(endpoints, options.rate * share_of(member) / shares);
     }
   }
 
@@ -75,7 +78,7 @@ class Members {
   Result<Callers::Tally> play(Duration span) {
     for (Callers& some : all_) {
       some.clear_tally();
-      some.play(1.0 * options_.rate / options_.loops, 1.0 * options_.slots / options_.loops, span);
+      some.play(1.0 * options_.slots / options_.loops, span);
     }
     std::this_thread::sleep_for(span + 1s);
     Callers::Tally sum;
@@ -234,6 +237,7 @@ int main(int argc, char** argv) {
   app.add_option("--relay-threads", options.relay_threads);
   app.add_option("--members", options.members)->check(CLI::PositiveNumber);
   app.add_option("--rate", options.rate, "Their transactions a second");
+  app.add_option("--zipf", options.zipf, "How unevenly the members share those");
   app.add_option("--slots", options.slots, "Their fetches of rows a second");
   app.add_option("--rows", options.rows, "The feed's, in a second");
   app.add_option("--seconds", options.seconds)->check(CLI::Range(3, 600));

@@ -155,7 +155,7 @@ void Routes::replace_kept_if_all_down() {
 void Routes::explore_after(Duration gap) {
   loop_.after(gap, lifetime_.guard([this, gap] {
     const bool is_measured =
-        std::ranges::any_of(routes_, [](const Route& route) { return route.pings_answered > 1; });
+        std::ranges::any_of(routes_, [](const Route& route) { return route.pings_answered > 2; });
     size_t good = 0;
     std::optional<uint32_t> untried;
     for (const uint32_t id : ranked()) {
@@ -166,8 +166,10 @@ void Routes::explore_after(Duration gap) {
       if (may_be_near && !transport_.is_beside_validator(id)) ++good;
     }
     if (!untried) return;
-    if (is_measured && good < 2) ping(*untried);
-    explore_after(std::min(gap * 3 / 2, kLongestSurveyGap));
+    // A busy moment makes near ones look far, so they are measured again first.
+    if (good < 2 && all_pinged_at_ > Instant::min()) ping_kept();
+    if (good < 2 && is_measured) ping(*untried);
+    explore_after(std::min(2 * gap, kLongestSurveyGap));
   }));
 }
 
