@@ -76,7 +76,10 @@ void BackOffice::handle(std::string label, net::HttpRequest request, Channel cha
   }
   auto slot = (label.empty() ? operators_calls_ : firms_calls_).take();
   if (!slot) return refuse(std::move(channel), slot.error());
-  thread_.run([this, refuse, slot, label = std::move(label), request = std::move(request),
+  const std::vector<std::string> parts = absl::StrSplit(request.target, '/');
+  const std::string& about = parts.size() == 5 ? parts[3] : label;
+  Ration& queue = queues_[std::hash<std::string>()(about) % queues_.size()];
+  queue.run([this, refuse, slot, label = std::move(label), request = std::move(request),
                channel = std::move(channel)]() mutable {
     const auto answer =
         label.empty() ? answer_operator(request, channel) : answer_firm(label, request);

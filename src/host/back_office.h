@@ -5,12 +5,14 @@
 
 namespace pledger::host {
 
-// Thread-safe. Calls are answered one at a time, on a thread of its own. Destroy it before the
+// Thread-safe. Calls about one member are answered one at a time. Destroy it before the
 // premises stop, since a call may be waiting for a lane.
 class BackOffice {
  public:
   BackOffice(Premises& premises, Roster& roster, Invitations& invitations)
-      : premises_(premises), roster_(roster), invitations_(invitations) {}
+      : premises_(premises), roster_(roster), invitations_(invitations) {
+    while (queues_.size() < 256) queues_.emplace_back(threads_, 1);
+  }
 
   static bool is_about_a_link(const net::HttpRequest& head);
   Result<> check_is_operator(const net::HttpRequest& head) const;
@@ -39,7 +41,8 @@ class BackOffice {
   Joining joining_{premises_, roster_, invitations_};
   const service::Slots operators_calls_{256};
   const service::Slots firms_calls_{1024};
-  net::WorkerPool thread_{"back-office", 1};
+  net::WorkerPool threads_{"back-office", 2 * premises_.threads};
+  std::deque<Ration> queues_;  // By a hash of the label.
 };
 
 }  // namespace pledger::host

@@ -9,7 +9,7 @@
 
 namespace pledger::host {
 
-// Every call blocks. They are for the one thread that changes the roster.
+// Every call blocks. Those about one label must come one at a time.
 class Joining {
  public:
   Joining(Premises& premises, Roster& roster, Invitations& invitations)

@@ -12,7 +12,10 @@ namespace {
 using Flag = MemberFolder::Flag;
 
 const Error kNoSuchMember{"not_found", "no member of this host has this label"};
-const Error kSeedTaken{"name_taken", "another member of this host has this seed"};
+
+notes::Address address_from(const notes::Seed& seed) {
+  return notes::address_of(notes::viewing_key(notes::spending_key(seed)));
+}
 
 }  // namespace
 
@@ -32,12 +35,26 @@ MemberFolder Roster::folder_of(const std::string& label) const {
   return {premises_.config, premises_.materials.seed, label};
 }
 
+Result<> Roster::claim(const notes::Seed& seed) {
+  const std::scoped_lock lock(mutex_);
+  if (addresses_.insert(address_from(seed)).second) return {};
+  return fail("name_taken", "another member of this host has this seed");
+}
+
+void Roster::release(const notes::Seed& seed) {
+  const std::scoped_lock lock(mutex_);
+  addresses_.erase(address_from(seed));
+}
+
 Result<Account::Ptr> Roster::seat(const std::string& label) {
+  return folder_of(label).read_seed().and_then([&](const notes::Seed& seed) {
+    return claim(seed).map([&] { return seat_claimed(label, seed); });
+  });
+}
+
+Account::Ptr Roster::seat_claimed(const std::string& label, const notes::Seed& seed) {
   const MemberFolder folder = folder_of(label);
-  const auto seed = folder.read_seed();
-  PLEDGER_TRY(seed);
-  const auto account = std::make_shared<Account>(premises_.config, label, folder, *seed);
-  if (!addresses_.insert(notes::address_of(account->key)).second) return fail(kSeedTaken);
+  const auto account = std::make_shared<Account>(premises_.config, label, folder, seed);
   const bool was_awake = folder.set_at_ms(Flag::awake).has_value();
   account->backup.newest_ms = folder.set_at_ms(Flag::backed_up);
   if (was_awake || folder.set_at_ms(Flag::changed) || !account->backup.newest_ms)
@@ -72,19 +89,16 @@ Result<Account::Ptr> Roster::add(const std::string& label, const notes::Seed& se
                                  const service::Clerk& administrator,
                                  const std::filesystem::path& store) {
   PLEDGER_TRY(check_label(label));
-  const notes::Address address = notes::address_of(notes::viewing_key(notes::spending_key(seed)));
-  if (addresses_.contains(address)) return fail(kSeedTaken);
   const auto head = premises_.head();
   PLEDGER_TRY(head);
-  const notes::Member* member = (*head)->registry().find(address);
+  const notes::Member* member = (*head)->registry().find(address_from(seed));
   if (member != nullptr && member->role == notes::Role::bank)
     return fail("not_allowed", "this is a bank's seed, and a host holds no bank's wallet");
-  PLEDGER_TRY(folder_of(label).create(seed,
-                                      {.administrator = administrator,
-                                       .is_restore = !store.empty(),
-                                       .issued_at = (*head)->header.end},
-                                      store));
-  return seat(label);
+  PLEDGER_TRY(claim(seed));
+  const service::Repair first{.administrator = administrator, .is_restore = !store.empty(), .issued_at = (*head)->header.end};
+  const Result<> made = folder_of(label).create(seed, first, store);
+  if (!made) release(seed);
+  return made.map([&] { return seat_claimed(label, seed); });
 }
 
 void Roster::shut(const Account& account, Error why) {
@@ -115,7 +129,7 @@ Result<> Roster::remove(const std::string& label) {
   PLEDGER_TRY(removed);
   if (account) {
     premises_.host->forget(account->seat);
-    addresses_.erase(notes::address_of(account->key));
+    release(account->seed);
   }
   const std::scoped_lock lock(mutex_);
   accounts_.erase(label);

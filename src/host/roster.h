@@ -22,7 +22,7 @@ class Roster {
   std::map<std::string, Error> unreadable() const;
   bool is_unreadable(const std::string& label) const { return unreadable().contains(label); }
 
-  // The rest block, and are for one thread at a time, which is no loop's.
+  // The rest block, and those about one label must come one at a time.
   // See MemberFolder for the first three.
   Result<Account::Ptr> add(const std::string& label, const notes::Seed& seed,
                            const service::Clerk& administrator,
@@ -37,6 +37,9 @@ class Roster {
  private:
   MemberFolder folder_of(const std::string& label) const;
   Result<Account::Ptr> seat(const std::string& label);
+  Result<> claim(const notes::Seed& seed);
+  void release(const notes::Seed& seed);
+  Account::Ptr seat_claimed(const std::string& label, const notes::Seed& seed);
   void shut(const Account& account, Error why);
 
   Premises& premises_;
@@ -45,7 +48,7 @@ class Roster {
   std::map<std::string, Account::Ptr, std::less<>> accounts_;
   std::map<std::string, Error> unreadable_;
   std::set<notes::Address> addresses_;
-  size_t seated_ = 0;
+  std::atomic<size_t> seated_ = 0;
 };
 
 }  // namespace pledger::host
