@@ -34,7 +34,7 @@ groups:
         annotations:
           summary: >-
             The {{ $labels.certificate }} certificate of {{ $labels.instance }} has under 30 days left.
-          remedy: Renew it as the runbook says, and restart the process.
+          remedy: Renew it as the runbook says.
 
   - name: pledger-validators
     rules:

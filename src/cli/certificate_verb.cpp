@@ -2,7 +2,9 @@
 
 #include "base/files.h"
 #include "cli/verbs.h"
-#include "net/identity.h"
+#include "cli/stop_signal.h"
+#include "net/certifying.h"
+#include "net/renewal_server.h"
 
 namespace pledger::cli {
 namespace {
@@ -13,6 +15,9 @@ struct CertificateOptions {
   fs::path file;
   fs::path authority;
   fs::path public_file;
+  fs::path request;
+  fs::path barred;
+  std::string office;
   std::string name;
   std::string operator_name;
   std::vector<std::string> hosts;
@@ -33,15 +38,60 @@ Result<> make_authority(const CertificateOptions& options) {
   return write_file(options.public_file, as_bytes(authority.certificate_pem));
 }
 
+Result<> make_request(const CertificateOptions& options) {
+  if (options.request == options.file) return fail("exists", "--out must be another file");
+  const net::SigningRequest made = net::make_request();
+  PLEDGER_TRY(write_new(options.file, {"", made.key_pem}));
+  PLEDGER_TRY(write_file(options.request, as_bytes(made.request_pem)));
+  fmt::print("Send the office {}, and never {}. Tell it the fingerprint by another channel: {}\n",
+             options.request.string(), options.file.string(),
+             net::fingerprint_of_request(made.request_pem).value());
+  return {};
+}
+
+Result<> sign_request(const CertificateOptions& options, const net::Identity& authority, const net::Leaf& leaf) {
+  if (exists(options.file)) return fail("exists", options.file.string() + " exists; choose another name");
+  std::optional<net::Address> office;
+  if (!options.office.empty())
+    PLEDGER_TRY(net::parse_address(options.office).map([&](auto at) { office = at; }));
+  const auto request = read_text_file(options.request);
+  PLEDGER_TRY(request);
+  const auto certificate = net::sign_request(authority, leaf, *request, office);
+  PLEDGER_TRY(certificate);
+  PLEDGER_TRY(write_file(options.file, as_bytes(*certificate)));
+  fmt::print("Send {} only if its holder has told you the fingerprint {}\n", options.file.string(),
+             net::fingerprint_of_request(*request).value());
+  return {};
+}
+
+Result<> accept_certificate(const CertificateOptions& options) {
+  const auto key = read_text_file(options.file);
+  PLEDGER_TRY(key);
+  return read_text_file(options.public_file)
+      .and_then([&](const std::string& certificate) { return net::join_key(certificate, *key); })
+      .and_then(std::bind_front(net::write_identity, options.file));
+}
+
+Result<> serve_renewals(const CertificateOptions& options) {
+  const auto authority = net::read_identity(options.file);
+  PLEDGER_TRY(authority);
+  const auto listen = net::parse_address(options.office);
+  PLEDGER_TRY(listen);
+  const StopSignal stop;
+  const auto server = net::serve_renewals({*authority, *listen, options.hosts, options.barred});
+  PLEDGER_TRY(server);
+  stop.wait();
+  return {};
+}
+
 Result<> issue(const CertificateOptions& options) {
   const auto purpose =
       options.hosts.empty() ? net::Purpose::client_only : net::Purpose::server_and_client;
   const auto authority = net::read_identity(options.authority);
   PLEDGER_TRY(authority);
-  const auto issued = net::issue(*authority, {.name = options.name,
-                                              .hosts = options.hosts,
-                                              .purpose = purpose,
-                                              .operator_name = options.operator_name});
+  const net::Leaf leaf{.name = options.name, .hosts = options.hosts, .purpose = purpose, .operator_name = options.operator_name};
+  if (!options.request.empty()) return sign_request(options, *authority, leaf);
+  const auto issued = net::issue(*authority, leaf);
   PLEDGER_TRY(issued);
   return write_new(options.file, *issued);
 }
@@ -89,6 +139,16 @@ void add_certificate_verb(CLI::App& app) {
       ->delimiter(',');
   issuing->add_option("--operator", options->operator_name,
                       "Who runs that relay, spelt as for its validators if it has any");
+  CLI::Option* request = issuing->add_option("--request", options->request, "Certify the key of this signing request, and make none");
+  issuing->add_option("--renew-at", options->office, "The HOST:PORT of `certificate serve`")->needs(request);
+  add("request", "Make a key, and a request for the office to sign", make_request)
+      ->add_option("--out", options->request, "The request, which is no secret")->required();
+  add("accept", "Put the office's certificate with its key", accept_certificate)
+      ->add_option("certificate", options->public_file, "What the office sent")->required();
+  CLI::App* serving = add("serve", "Renew what this authority has issued, for whoever asks", serve_renewals);
+  serving->add_option("--listen", options->office, "HOST:PORT")->required();
+  serving->add_option("--host", options->hosts, "The names in --renew-at")->required();
+  serving->add_option("--barred", options->barred, "A file of names to refuse, which may be empty")->required();
   CLI::App* renewing = add("renew", "Replace a certificate and its key", renew);
   add("expiry", "Show when a certificate expires", show_expiry)
       ->add_option("--days", options->days, "Exit 1 if fewer are left")

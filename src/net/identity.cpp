@@ -42,14 +42,6 @@ Result<ParsedIdentity> draft(const std::string& name, days lifetime) {
   return drafted;
 }
 
-void extend(X509* certificate, X509* issuer, int kind, const std::string& value) {
-  X509V3_CTX context{};
-  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
-  const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
-      X509V3_EXT_conf_nid(nullptr, &context, kind, value.c_str()));
-  PLEDGER_CHECK(extension && X509_add_ext(certificate, extension.get(), -1) == 1);
-}
-
 void sign(const ParsedIdentity& subject, const ParsedIdentity& issuer) {
   X509* certificate = subject.certificate();
   X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate()));
@@ -116,6 +108,14 @@ ParsedIdentity draft_authority(const std::string& name) {
 }
 
 }  // namespace
+
+void extend(X509* certificate, X509* issuer, int kind, const std::string& value) {
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+      X509V3_EXT_conf_nid(nullptr, &context, kind, value.c_str()));
+  PLEDGER_CHECK(extension && X509_add_ext(certificate, extension.get(), -1) == 1);
+}
 
 Identity make_authority(const std::string& name) {
   const ParsedIdentity root = draft_authority(name);

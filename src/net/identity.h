@@ -15,6 +15,14 @@ struct Identity {
   std::string key_pem;
 };
 
+class IdentityFile;
+
+// What one end of a connection shows. With a `file`, that is always its newest.
+struct ShownIdentity : Identity {
+  ShownIdentity(Identity first = {}) : Identity(std::move(first)) {}
+  std::shared_ptr<IdentityFile> file;
+};
+
 // A self-signed root, good for 30 years. Others pin its `certificate_pem`.
 Identity make_authority(const std::string& name);
 // One that can vouch only for these hosts and for localhost, so that a browser may trust it.

@@ -22,7 +22,7 @@ struct MeshOptions {
   PeerId self = 0;
   std::vector<MeshPeer> peers;  // By id, this one included.
   Address listen;
-  Identity identity;
+  ShownIdentity identity;
   // The newest and the oldest version of the frames that this peer speaks. Two peers use the newest
   // that both do, and refuse each other if there is none or if they differ in `digest`.
   uint32_t version = 1;

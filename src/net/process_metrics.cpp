@@ -18,7 +18,7 @@ std::string process_metrics(const std::string& part, const Expiries& certificate
                                     MetricType::Gauge};
   for (const auto& [use, expiry] : certificates) {
     expiries.metric.push_back({.label = {{"certificate", use}},
-                               .gauge = {static_cast<double>(expiry.time_since_epoch().count())}});
+                               .gauge = {static_cast<double>(expiry.unix_s())}});
   }
   return prometheus::TextSerializer().Serialize({info, expiries});
 }

@@ -5,11 +5,22 @@
 #include <map>
 #include <string>
 
+#include "net/identity_file.h"
+
 namespace pledger::net {
 
-// By each certificate's use. Give those that the process has loaded, since a renewed file does
-// nothing until a restart.
-using Expiries = std::map<std::string, std::chrono::sys_seconds>;
+// When the certificate that is in use expires.
+class Expiry {
+ public:
+  Expiry(std::chrono::sys_seconds fixed = {}) : fixed_(fixed) {}
+  explicit Expiry(std::shared_ptr<const IdentityFile> file) : file_(std::move(file)) {}
+  int64_t unix_s() const { return (file_ ? file_->expiry() : fixed_).time_since_epoch().count(); }
+
+ private:
+  std::chrono::sys_seconds fixed_;
+  std::shared_ptr<const IdentityFile> file_;
+};
+using Expiries = std::map<std::string, Expiry>;  // By each certificate's use.
 
 // Prometheus text, with names that start with pledger_`part`_.
 std::string process_metrics(const std::string& part, const Expiries& certificates);

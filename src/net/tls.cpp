@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "net/detail/tls_session.h"
+#include "net/identity_file.h"
 
 namespace pledger::net {
 namespace {
@@ -46,6 +47,10 @@ int admit_expired(int is_verified, X509_STORE_CTX* check) {
 
 }  // namespace
 
+std::shared_ptr<const ParsedIdentity> Tls::own_identity() const {
+  return file_ ? file_->newest() : own_identity_;
+}
+
 Tls Tls::none() {
   Tls tls;
   tls.is_none_ = true;
@@ -55,6 +60,7 @@ Tls Tls::none() {
 Result<Tls> Tls::make(const TlsOptions& options) {
   Tls tls;
   tls.any_host_ = options.any_host;
+  if (options.identity) tls.file_ = options.identity->file;
   tls.context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = tls.context();
   PLEDGER_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);

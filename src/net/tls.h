@@ -13,7 +13,7 @@ namespace pledger::net {
 struct ParsedIdentity;
 
 struct TlsOptions {
-  std::optional<Identity> identity;  // A server needs one. A client shows it when asked.
+  std::optional<ShownIdentity> identity;  // A server needs one. A client shows it when asked.
   // The only authorities trusted; each entry may hold several. A server that has any admits only
   // clients with a certificate from one of them.
   std::vector<std::string> roots_pem;
@@ -39,15 +39,18 @@ class Tls {
 
   ssl_ctx_st* context() const { return context_.get(); }
   bool accepts_any_host() const { return any_host_; }
+  const std::shared_ptr<IdentityFile>& file() const { return file_; }  // Or null.
   bool is_none() const { return is_none_; }
 
-  const ParsedIdentity* own_identity() const { return own_identity_.get(); }
+  // To be shown in place of the context's, or null.
+  std::shared_ptr<const ParsedIdentity> own_identity() const;
 
  private:
   friend class ClientIssuer;
 
   std::shared_ptr<ssl_ctx_st> context_;
-  std::shared_ptr<const ParsedIdentity> own_identity_;  // In place of the context's.
+  std::shared_ptr<const ParsedIdentity> own_identity_;
+  std::shared_ptr<IdentityFile> file_;
   bool any_host_ = false;
   bool is_none_ = false;
 };

@@ -27,10 +27,11 @@ constexpr uint32_t kMostHandshakeThreads = 4;
 struct MembersTls {
   net::Tls tls;
   net::Expiries certificates;
+  std::function<void()> begin_renewing;
 };
 
 Result<MembersTls> members_tls(const Config& config) {
-  const auto identity = net::read_identity(config.certificate);
+  const auto identity = net::IdentityFile::follow(config.certificate);
   PLEDGER_TRY(identity);
   PLEDGER_TRY(net::check_current(identity->certificate_pem, config.certificate.string()));
   PLEDGER_TRY(net::check_can_serve(identity->certificate_pem, config.certificate.string()));
@@ -40,8 +41,9 @@ Result<MembersTls> members_tls(const Config& config) {
   const auto tls = net::Tls::make({.identity = *identity, .roots_pem = {*authority}});
   PLEDGER_TRY(tls);
   return MembersTls{*tls,
-                    {{"server", net::expiry_of(identity->certificate_pem).value()},
-                     {"office", net::expiry_of(*authority).value()}}};
+                    {{"server", net::Expiry(identity->file)},
+                     {"office", net::expiry_of(*authority).value()}},
+ [=] { identity->file->renew_by(net::at_the_office(*authority)); }};
 }
 
 Policy policy_of(const Config& config, const net::Expiries& certificates) {
@@ -168,6 +170,7 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config) {
       std::make_unique<RunningServer>(config, policy_of(config, tls->certificates), *validators);
   PLEDGER_TRY(server->listen_to_members(config, tls->tls));
   PLEDGER_TRY(server->listen_to_operators(config));
+  tls->begin_renewing();
   spdlog::info("the relay listens on {}", net::to_string(config.listen));
   return server;
 }

@@ -5,6 +5,8 @@
 #include "base/files.h"
 #include "discovery/discovery.h"
 #include "provers/pinning.h"
+#include "net/certifying.h"
+#include "service/folder/folder.h"
 #include "service/folder/seed_file.h"
 #include "service/folder/store_file.h"
 
@@ -24,23 +26,20 @@ Result<net::Tls> read_client_tls(const Config& config, const ledger::Charter& ch
   PLEDGER_TRY(authority);
   net::TlsOptions options{.roots_pem = {*authority}};
   if (!config.relay_certificate.empty()) {
-    const auto identity = net::read_identity(config.relay_certificate);
+    const auto identity = net::IdentityFile::follow(config.relay_certificate);
     PLEDGER_TRY(identity);
     options.identity = *identity;
   }
   return net::Tls::make(options);
 }
 
-Result<net::Expiries> read_expiries(const Config& config) {
-  net::Expiries expiries;
-  for (const auto& [use, file] : {std::pair{"server", config.certificate},
-                                  {"member", config.relay_certificate},
-                                  {"office", config.relay_authority}}) {
-    if (file.empty() || (config.relays.empty() && file != config.certificate)) continue;
-    const auto expiry = read_text_file(file).and_then(net::expiry_of);
-    PLEDGER_TRY(expiry);
-    expiries.emplace(use, *expiry);
-  }
+Result<net::Expiries> read_expiries(const Config& config, const net::Tls& server, const net::Tls& client) {
+  net::Expiries expiries{{"server", net::Expiry(server.file())}};
+  if (client.file()) expiries.emplace("member", client.file());
+  if (config.relays.empty()) return expiries;
+  const auto office = read_text_file(config.relay_authority).and_then(net::expiry_of);
+  PLEDGER_TRY(office);
+  expiries.emplace("office", *office);
   return expiries;
 }
 
@@ -71,6 +70,15 @@ Result<wallet::Endpoints> read_endpoints(const Config& config, const ledger::Cha
   });
 }
 
+void begin_renewing(const Config& config, const Materials& materials) {
+  if (const auto& member = materials.endpoints.tls.file())
+    member->renew_by(net::at_the_office(read_text_file(config.relay_authority).value_or("")));
+  // The company's own certificate is not the wallet's to renew.
+  const auto own = net::read_identity(config.certificate.parent_path() / kAuthorityKeyFile);
+  if (own && net::check_issuer(read_text_file(config.certificate).value_or(""), own->certificate_pem, ""))
+    materials.server_tls.file()->renew_by(std::bind_front(net::prolong, *own));
+}
+
 Result<Materials> read_materials(const Config& config) {
   auto materials = read_materials_but_store(config);
   if (materials) PLEDGER_TRY(check_store_is_there(config.data));
@@ -84,11 +92,11 @@ Result<Materials> read_materials_but_store(const Config& config) {
   PLEDGER_TRY(endpoints);
   const auto feed = read_feed_mode(config);
   PLEDGER_TRY(feed);
-  const auto server_tls = net::read_identity(config.certificate).and_then([](const auto& identity) {
+  const auto server_tls = net::IdentityFile::follow(config.certificate).and_then([](const auto& identity) {
     return net::Tls::make({.identity = identity});
   });
   PLEDGER_TRY(server_tls);
-  const auto expiries = read_expiries(config);
+  const auto expiries = read_expiries(config, *server_tls, endpoints->tls);
   PLEDGER_TRY(expiries);
   const auto provers_tls = read_provers_tls(config);
   PLEDGER_TRY(provers_tls);

@@ -23,6 +23,8 @@ struct Materials {
 Result<Materials> read_materials(const Config& config);
 // The same for a host, which has a seed and no wallet of its own.
 Result<Materials> read_materials_but_store(const Config& config);
+// Has its certificates renewed when they are due, for as long as they are in use.
+void begin_renewing(const Config& config, const Materials& materials);
 Result<wallet::Endpoints> read_endpoints(const Config& config, const ledger::Charter& charter);
 
 }  // namespace pledger::service

@@ -81,6 +81,7 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config,
   const auto materials = read_materials(config);
   PLEDGER_TRY(materials);
   log_warnings(config, *materials);
+  begin_renewing(config, *materials);
   auto process = std::make_unique<Process>(config, *materials, std::move(make_plugins));
   PLEDGER_TRY(process->open());
   return process;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "discovery/joiner_addresses.h"
+#include "net/process_metrics.h"
 #include "ledger/genesis.h"
 #include "ledger/validator_set.h"
 #include "order/config.h"
@@ -57,7 +58,7 @@ struct Setup {
   order::NodeId self = 0;
   Secrets secrets;
   Policy policy;
-  std::chrono::sys_seconds certificate_expiry;  // Zero if it has no certificate, as in tests.
+  net::Expiry certificate_expiry;  // Zero if it has no certificate, as in tests.
   // The newest that this machine knows of. Null stands for the founders, so a joiner needs one.
   ledger::SharedSet validators;
   discovery::ConfiguredAddresses addresses;  // Only for judging those of joiners.

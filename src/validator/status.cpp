@@ -52,7 +52,7 @@ std::string to_json(const Status& status, const Setup& setup, const ledger::Ledg
       {"disk_free_bytes", status.disk_free_bytes},
       {"checks_syncs", status.checks_syncs},
       {"clock_error_ms", status.clock_error_ms},
-      {"certificate_expiry", setup.certificate_expiry.time_since_epoch().count()},
+      {"certificate_expiry", setup.certificate_expiry.unix_s()},
       {"problem", or_null(problem_of(status))},
       {"seal", status.seal},
       {"seal_hash", to_hex(status.seal_hash)},

@@ -102,10 +102,15 @@ class Deployment:
         validator.follow("Configure a validator")
 
     def issue(self, kind: str, to: Machine) -> None:
+        (to.home / f"{kind}.pem").unlink(missing_ok=True)
+        to.follow("Request a certificate", KIND=kind)
+        self.office.receive(to.home / f"{kind}.csr")
         self.office.follow(f"Issue a {kind}'s certificate", HOLDER=to.variables["HOLDER"],
+                           OFFICE=self.reserve_address(),
                            OPERATOR=to.variables.get("OPERATOR", ""))
-        to.receive(self.office.home / f"{kind}.pem", *self.public.iterdir())
-        (self.office.home / f"{kind}.pem").unlink()
+        to.receive(self.office.home / f"{kind}.crt", *self.public.iterdir())
+        to.follow("Request a certificate", 1, KIND=kind)
+        (self.office.home / f"{kind}.crt").unlink()
 
     def send_nonsense(self, relay: Machine, certificate: Path) -> int:
         """Gives the relay's HTTP status, or 0 if it has none."""

@@ -259,6 +259,7 @@ Result<std::unique_ptr<service::Server>> start_member(const service::Config& con
   auto materials = service::read_materials(config);
   PLEDGER_TRY(materials);
   service::log_warnings(config, *materials);
+  service::begin_renewing(config, *materials);
   auto process = std::make_unique<Process>(config, std::move(*materials), std::move(make_plugins));
   PLEDGER_TRY(process->open());
   return process;

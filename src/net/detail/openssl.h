@@ -35,6 +35,8 @@ Result<ParsedIdentity> parse_identity(const Identity& identity);
 Identity to_identity(const ParsedIdentity& parsed);
 Result<ParsedIdentity> issue_parsed(const ParsedIdentity& issuer, const Leaf& leaf);
 
+void extend(X509* certificate, X509* issuer, int kind, const std::string& value);
+
 using Fingerprint = Digest<struct FingerprintTag>;
 Fingerprint fingerprint_of(const X509* certificate);
 std::string name_in(const X509* certificate, int kind);  // Of its subject. Empty if it has none.

@@ -23,9 +23,12 @@ TlsSession::TlsSession(const Tls& tls) {
   BIO_set_init(memory, 1);
   SSL_set_bio(ssl_.get(), memory, memory);
   SSL_set_app_data(ssl_.get(), this);
-  if (const ParsedIdentity* own = tls.own_identity()) {
+  if (const auto own = tls.own_identity()) {
+    SSL_certs_clear(ssl_.get());
     PLEDGER_CHECK(
         SSL_use_cert_and_key(ssl_.get(), own->certificate(), own->key.get(), nullptr, 1) == 1);
+    for (size_t index = 1; index < own->chain.size(); ++index)
+      PLEDGER_CHECK(SSL_add1_chain_cert(ssl_.get(), own->chain[index].get()) == 1);
   }
 }
 

@@ -56,7 +56,7 @@ Result<> create_folder(const std::filesystem::path& folder, const NewWallet& wal
 // `occasion` has all of that repair but the credentials.
 Result<> reset_administrator(const std::filesystem::path& config_file, Repair occasion);
 
-// Renews the certificate that `create_folder` issued. It takes effect at the next start.
+// Renews the certificate that `create_folder` issued.
 Result<> renew_certificate(const std::filesystem::path& config_file);
 Result<> renew_certificate(const std::filesystem::path& folder, const Config& config);
 

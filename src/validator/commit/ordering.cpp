@@ -128,7 +128,7 @@ void Ordering::describe_host() {
   core_.set_unix_time(unix_time_ms);
   gate_.date_limit().reached(unix_time_ms);
   // Its old connections last, but a peer that restarts could not reach it, and so could not rejoin.
-  const int64_t expiry_s = context_.setup.certificate_expiry.time_since_epoch().count();
+  const int64_t expiry_s = context_.setup.certificate_expiry.unix_s();
   core_.set_shuns_lead(expiry_s != 0 && std::cmp_greater(unix_time_ms / 1000, expiry_s));
 }
 

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "net/identity_file.h"
 #include "base/codec.h"
 #include "base/files.h"
 
@@ -76,7 +77,7 @@ Result<Keys> read_keys(const std::filesystem::path& folder) {
     return fail(saved.error().code,
                 (folder / kSecretsFile).string() + ": " + saved.error().message);
   }
-  const auto certificate = net::read_identity(folder / kCertificateFile);
+  const auto certificate = net::IdentityFile::follow(folder / kCertificateFile);
   PLEDGER_TRY(certificate);
   return Keys{{crypto::Key(saved->signer), crypto::Key(saved->envelope)}, *certificate};
 }

@@ -22,7 +22,7 @@ Result<ledger::ValidatorInfo> read_public_file(const std::filesystem::path& file
 
 struct Keys {
   Secrets secrets;
-  net::Identity certificate;
+  net::ShownIdentity certificate;
 };
 
 Result<Keys> read_keys(const std::filesystem::path& folder);

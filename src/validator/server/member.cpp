@@ -103,12 +103,10 @@ Result<Member> load_member(const Config& config, ledger::SharedSet validators) {
                 fmt::format("`peers` has {} addresses, but the genesis has {} validators",
                             config.peers.size(), count));
   }
-  const auto expiry = net::expiry_of(keys->certificate.certificate_pem);
-  PLEDGER_TRY(expiry);
   PLEDGER_TRY(net::check_current(keys->certificate.certificate_pem,
                                  (config.keys / kCertificateFile).string()));
   Member member{{std::make_shared<const ledger::Genesis>(std::move(*genesis)), *self, keys->secrets,
-                 Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20}, *expiry, validators},
+                 Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20}, net::Expiry(keys->certificate.file), validators},
                 keys->certificate};
   member.setup.addresses.peers = config.peers;
   if (config.join.size() == config.peers.size()) member.setup.addresses.clients = config.join;

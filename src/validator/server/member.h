@@ -10,7 +10,7 @@ namespace pledger::validator {
 // What a configuration's files say about this validator.
 struct Member {
   Setup setup;
-  net::Identity certificate;
+  net::ShownIdentity certificate;
   unsigned cores = 1;  // Its share of the machine.
   bool shares_machine = false;
   Duration rest{};  // Of the thread that votes, between spells of work.

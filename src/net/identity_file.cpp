@@ -1,0 +1,95 @@
+#include "net/identity_file.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+
+#include "base/files.h"
+#include "net/certifying.h"
+#include "net/detail/openssl.h"
+#include "net/http_client.h"
+
+namespace pledger::net {
+
+Result<ShownIdentity> IdentityFile::follow(const std::filesystem::path& path) {
+  Result<ShownIdentity> identity = read_identity(path);
+  PLEDGER_TRY(identity);
+  const auto expiry = expiry_of(identity->certificate_pem);
+  PLEDGER_TRY(expiry);
+  const auto file = identity->file = std::make_shared<IdentityFile>(path);
+  file->newest_ = std::make_shared<ParsedIdentity>(parse_identity(*identity).value());
+  file->expiry_ = *expiry;
+  // A pipe can be read only once.
+  if (std::error_code unknown; !is_regular_file(path, unknown)) return identity;
+  file->thread_ = std::jthread([self = file.get()](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::condition_variable_any stopped;
+    std::unique_lock lock(mutex);
+    while (!stopped.wait_for(lock, stop, std::chrono::seconds(1), [&] { return stop.stop_requested(); }))
+      self->look();
+  });
+  return identity;
+}
+
+void IdentityFile::look() {
+  const auto pem = read_text_file(path_);
+  if (pem && std::exchange(last_read_, *pem) != *pem) {
+    const Result<> taken = take(*pem);
+    is_file_in_use_ = taken.has_value();
+    if (!taken) spdlog::warn("{} has changed, and is not used: {}", path_.string(), taken.error().message);
+  }
+  // Somebody may be halfway through replacing a file that is not in use.
+  const std::shared_ptr<Prolong> prolong = prolong_;
+  const auto now = std::chrono::steady_clock::now();
+  if (!prolong || !pem || !is_file_in_use_ || now < next_renewal_) return;
+  next_renewal_ = now + std::chrono::hours(1);
+  if (const Result<> renewed = renew(*prolong); !renewed)
+    spdlog::warn("{} is due, and was not renewed: {}", path_.string(), renewed.error().message);
+}
+
+Result<> IdentityFile::take(const std::string& pem) {
+  auto parsed = parse_identity({pem, pem});
+  PLEDGER_TRY(parsed);
+  const Identity identity = to_identity(*parsed);
+  if (identity.certificate_pem == to_identity(*newest()).certificate_pem) return {};
+  PLEDGER_TRY(check_current(pem, "it"));
+  PLEDGER_TRY(Tls::make({.identity = identity}));
+  newest_ = std::make_shared<ParsedIdentity>(std::move(*parsed));
+  expiry_ = expiry_of(pem).value();
+  next_renewal_ = {};
+  spdlog::info("new connections now use the certificate in {}", path_.string());
+  return {};
+}
+
+Result<> IdentityFile::renew(const Prolong& prolong) {
+  const Identity old = to_identity(*newest());
+  if (!facts_of(old.certificate_pem).value().is_due) return {};
+  const auto renewed = prolong(old.certificate_pem).and_then([&](const std::string& certificate) {
+    return join_key(certificate, old.key_pem);
+  });
+  PLEDGER_TRY(renewed);
+  const auto facts = facts_of(renewed->certificate_pem);
+  if (!facts || facts->is_due || expiry_of(renewed->certificate_pem).value() <= expiry())
+    return fail("bad_certificate", "the new one would be due too; check both clocks");
+  if (read_text_file(path_) != last_read_) return {};
+  return write_identity(path_, *renewed);
+}
+
+IdentityFile::Prolong at_the_office(std::string authority_pem) {
+  return [authority = std::move(authority_pem)](const std::string& pem) -> Result<std::string> {
+    const std::optional<Address> office = facts_of(pem).value().office;
+    if (!office) return fail("bad_certificate", "it names no office, so request another");
+    const auto response = Tls::make({.roots_pem = {authority}}).and_then([&](const Tls& tls) {
+      return fetch(*office, tls, {.method = "POST", .target = kRenewalPath, .body = to_bytes(as_bytes(pem))},
+                   std::chrono::seconds(5));
+    });
+    PLEDGER_TRY(response);
+    if (response->status != 200)
+      return fail("refused", "the office answered " + std::to_string(response->status));
+    std::string renewed(as_text(response->body));
+    PLEDGER_TRY(check_issuer(renewed, authority, "the office's answer"));
+    return renewed;
+  };
+}
+
+}  // namespace pledger::net
