@@ -54,7 +54,7 @@ class MemberFolder {
   Result<std::shared_ptr<wallet::Storage>> open_store(const notes::Seed& seed) const;
   uint64_t store_bytes() const;
 
-  // Empty files. They are not synced, but opening the store makes `awake` durable.
+  // Empty files. They are not synced, but the store's first sync makes `awake` durable.
   enum class Flag : uint8_t { awake, changed, backed_up };
   void set(Flag flag) const;
   void clear(Flag flag) const;

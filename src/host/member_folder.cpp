@@ -129,9 +129,11 @@ Result<notes::Seed> MemberFolder::read_seed() const {
 
 Result<std::shared_ptr<wallet::Storage>> MemberFolder::open_store(const notes::Seed& seed) const {
   PLEDGER_TRY(service::check_store_is_there(data()));
+  using wallet::LastClose;
+  const LastClose last_close = set_at_ms(Flag::awake) ? LastClose::unknown : LastClose::clean;
   set(Flag::awake);
   if (!set_at_ms(Flag::awake)) return fail("storage", "cannot write in " + data().string());
-  auto storage = service::open_storage(data(), seed);
+  auto storage = service::open_storage(data(), seed, last_close);
   const auto has_clerks =
       storage.and_then([](auto& opened) { return service::Staff::has_any(*opened); });
   PLEDGER_TRY(has_clerks);

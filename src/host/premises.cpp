@@ -47,7 +47,7 @@ Result<> Premises::open() {
       {},
       disk,
       building,
-      {provers, prover_, prover_count, config.member_provers, config.common.proving_time}};
+      {provers, prover_, prover_count, config.member_provers, config.common.proving_time}, &opening};
   for (net::EventLoop& lane : lanes) ports.lanes.push_back({lane, transport_on(lane)});
   // A wallet takes three files, and its clerk's connection a fourth.
   const size_t most_open = std::min<size_t>(config.open_wallets, ::sysconf(_SC_OPEN_MAX) / 5);
@@ -81,7 +81,7 @@ void Premises::stop() {
   reading.stop();
   for (net::EventLoop& lane : lanes) lane.stop();
   for (net::WorkerPool* pool :
-       {&searching, &building, &disk, &provers, &hashing, &sheets, &backing_up, &in_order}) {
+       {&searching, &building, &disk, &opening, &provers, &hashing, &sheets, &backing_up, &in_order}) {
     pool->stop();
   }
 }

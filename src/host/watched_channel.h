@@ -4,12 +4,11 @@
 
 namespace pledger::host {
 
-// Shows a reply that is not a stream to `look`, which may change it, and keeps `look` alive for as
-// long as the call is.
+// Shows a reply that is not a stream to `look`, which may change it and is then dropped.
 class WatchedChannel final : public service::Channel {
  public:
-  WatchedChannel(std::unique_ptr<Channel> channel, Callback<net::HttpReply&> look)
-      : channel_(std::move(channel)), look_(std::move(look)) {}
+  WatchedChannel(std::unique_ptr<Channel> channel, Callback<net::HttpReply&> look, std::shared_ptr<void> kept = nullptr)
+      : channel_(std::move(channel)), look_(std::move(look)), kept_(std::move(kept)) {}
 
   void send(net::HttpReply reply) override {
     std::exchange(look_, nullptr)(reply);
@@ -23,6 +22,7 @@ class WatchedChannel final : public service::Channel {
  private:
   std::unique_ptr<Channel> channel_;
   Callback<net::HttpReply&> look_;
+  std::shared_ptr<void> kept_;
 };
 
 }  // namespace pledger::host

@@ -11,54 +11,36 @@
 namespace pledger::service {
 namespace {
 
-class Run {
- public:
-  Run(const Config& config, std::function<void()> reopen) : runtime_(config, std::move(reopen)) {}
-
-  Result<> open(const Config& config, const Materials& materials, Plugins plugins) {
-    const auto storage = open_storage(config.data, materials.seed);
-    const auto has_clerks =
-        storage.and_then([](const auto& opened) { return Staff::has_any(*opened); });
-    PLEDGER_TRY(has_clerks);
-    if (!*has_clerks) return fail(lost_store(config.data));
-    PLEDGER_TRY(runtime_.open(materials, std::move(plugins), *storage));
-    certificates_ = materials.certificates;
-    Service& service = runtime_.service();
-    return listen(config.listen, materials.server_tls, service.router(),
-                  std::bind_front(&Service::screen, &service), std::bind_front(&Run::handle, this))
-        .map([this](std::unique_ptr<net::HttpServer> http) { http_ = std::move(http); });
-  }
-
- private:
-  void handle(net::HttpRequest request, std::unique_ptr<Channel> channel) {
-    if (request.path() == "/metrics")
-      channel = with_process_metrics(std::move(channel), certificates_);
-    runtime_.loop().post(
-        [this, request = std::move(request), channel = std::move(channel)]() mutable {
-          runtime_.service().handle(std::move(request), std::move(channel));
-        });
-  }
-
-  Runtime runtime_;
-  net::Expiries certificates_;
-  std::unique_ptr<net::HttpServer> http_;
-};
-
+// The listener outlasts a reopening of the wallet.
 class Process final : public Server {
  public:
   Process(Config config, Materials materials, std::function<Plugins()> make_plugins)
       : config_(std::move(config)),
         materials_(std::move(materials)),
         make_plugins_(std::move(make_plugins)) {}
+
   ~Process() override { reopening_.stop(); }
 
-  Result<> open() {
-    const std::scoped_lock lock(mutex_);
-    run_.emplace(config_, [this] { reopening_.run([this] { reopen(); }); });
-    return run_->open(config_, materials_, make_plugins_());
+  Result<> start() {
+    PLEDGER_TRY(open());
+    return listen(config_.listen, materials_.server_tls, router_,
+                  std::bind_front(&Process::screen, this), std::bind_front(&Process::handle, this))
+        .map([this](std::unique_ptr<net::HttpServer> http) { http_ = std::move(http); });
   }
 
  private:
+  Result<> open() {
+    const std::scoped_lock lock(opening_);
+    set_serving(false);
+    runtime_.emplace(config_, [this] { reopening_.run([this] { reopen(); }); });
+    const auto storage = open_storage(config_.data, materials_.seed);
+    const auto has_clerks =
+        storage.and_then([](const auto& opened) { return Staff::has_any(*opened); });
+    PLEDGER_TRY(has_clerks);
+    if (!*has_clerks) return fail(lost_store(config_.data));
+    return runtime_->open(materials_, make_plugins_(), *storage).map([this] { set_serving(true); });
+  }
+
   void reopen() {
     const Result<> opened = open();
     if (opened) return;
@@ -66,12 +48,41 @@ class Process final : public Server {
     std::quick_exit(EXIT_FAILURE);
   }
 
+  void set_serving(bool is_serving) {
+    const std::scoped_lock lock(serving_);
+    is_serving_ = is_serving;
+  }
+
+  static net::HttpReply not_serving() {
+    return guarded(error_reply({"catching_up", "the wallet is reopening; try again in a moment"}));
+  }
+
+  std::optional<net::HttpReply> screen(const net::HttpRequest& head) {
+    const std::scoped_lock lock(serving_);
+    return is_serving_ ? runtime_->service().screen(head) : not_serving();
+  }
+
+  void handle(net::HttpRequest request, std::unique_ptr<Channel> channel) {
+    if (request.path() == "/metrics")
+      channel = with_process_metrics(std::move(channel), materials_.certificates);
+    const std::scoped_lock lock(serving_);
+    if (!is_serving_) return channel->send(not_serving());
+    runtime_->loop().post(
+        [&service = runtime_->service(), request = std::move(request), channel = std::move(channel)]() mutable {
+          service.handle(std::move(request), std::move(channel));
+        });
+  }
+
   const Config config_;
   const Materials materials_;
   const std::function<Plugins()> make_plugins_;
-  std::mutex mutex_;
+  const Router router_{make_plugins_()};
+  std::mutex opening_;
+  std::mutex serving_;
+  bool is_serving_ = false;
   net::WorkerPool reopening_{"reopen", 1};
-  std::optional<Run> run_;
+  std::optional<Runtime> runtime_;
+  std::unique_ptr<net::HttpServer> http_;
 };
 
 }  // namespace

@@ -16,7 +16,7 @@ class Guest {
 
 struct Member {
   notes::ViewingKey key;
-  // Runs on a disk worker, and only once the last storage that it gave has been destroyed.
+  // Runs on a worker, and only once the last storage that it gave has been destroyed.
   std::function<Result<std::shared_ptr<wallet::Storage>>()> open_storage;
   // Opens the wallet on these ports, and on the host's known validators.
   std::function<Result<std::unique_ptr<Guest>>(wallet::Ports)> open;

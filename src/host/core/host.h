@@ -20,6 +20,7 @@ struct Ports {
   Workers& disk;
   Workers& building;  // For statements. Not `reading`'s, or they would wait behind its searches.
   FairCores::Options provers;
+  Workers* opening = nullptr;  // In place of `disk`, so that a clerk waits behind no one's sync.
 };
 
 struct Options {

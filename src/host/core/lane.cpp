@@ -93,7 +93,7 @@ void Lane::open(Seat seat) {
   ++opening_;
   ++parts_.tally.open;
   ++parts_.tally.openings;
-  offload(parts_.disk, parts_.loop, room.member.open_storage,
+  offload(parts_.opening, parts_.loop, room.member.open_storage,
           lifetime_.guard(std::bind_front(&Lane::on_storage, this, seat)));
   if (!std::exchange(will_sweep_, true))
     parts_.loop.after(kBetweenSweeps, lifetime_.guard([this] { sweep(); }));

@@ -29,6 +29,7 @@ class Lane {
     Loop& loop;
     wallet::Transport& transport;
     Workers& disk;
+    Workers& opening;
     Workers& building;
     const FairCores& cores;
     ledger::ActCheck check_acts;

@@ -25,8 +25,10 @@ Result<> Restore::load() {
     provenance_.note_put_back();
     provenance_.generation = seen + kLeap;
   }
+  // A hosted wallet starts many times a day, and mostly needs to write nothing then.
+  const bool only_wakes = in_order_ != nullptr && provenance_.stage != put_back;
   provenance_.stage == put_back ? begin_restore() : set_step(provenance_.succession.step);
-  advance_generation();
+  if (!only_wakes) advance_generation();
   marks_.observe(std::bind_front(&Restore::on_mark, this));
   return {};
 }

@@ -17,7 +17,7 @@ namespace pledger::service {
 // Used from the wallet's loop.
 class Restore {
  public:
-  // With `in_order`, the file of the generation is written there.
+  // A host gives `in_order`, on which the file of the generation is written.
   Restore(wallet::Store& store, wallet::Marks& marks, Staff& staff, Sessions& sessions,
           std::filesystem::path data, Workers* in_order = nullptr)
       : store_(store),

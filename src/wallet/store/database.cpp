@@ -1,11 +1,13 @@
 #include "wallet/store/database.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <deque>
 #include <mutex>
 
+#include "base/descriptor.h"
 #include "base/file_errors.h"
 #include "base/files.h"
 #include "base/settle.h"
@@ -90,6 +92,17 @@ Result<> set_up(sql::Connection& connection, const crypto::Key& key) {
   return connection.script(history_table::kSchema);
 }
 
+bool is_one_file(const std::filesystem::path& file) {
+  std::error_code error;
+  return check_has_content(file) && !exists(log_of(file), error) && !error && !exists(mark_of(file), error) && !error;
+}
+
+// So that the wallet's loop does not wait for each page of a small store. It ends any lock.
+void read_ahead(const std::filesystem::path& file) {
+  const Descriptor opened(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  ::posix_fadvise(opened.get(), 0, 256 << 10, POSIX_FADV_WILLNEED);
+}
+
 class Database final : public Storage {
  public:
   explicit Database(const crypto::Key& key) : key_(key.reveal()), guard_(key) {
@@ -102,7 +115,7 @@ class Database final : public Storage {
   }
 
   Result<> open(const std::filesystem::path& file,
-                const std::function<Result<>()>& on_lost_writes) {
+                const std::function<Result<>()>& on_lost_writes, LastClose last_close = LastClose::unknown) {
     // Before any refusal, since the `fsck` that it asks for may clear this sign.
     const bool lacks_mark = has_lost_its_mark(file);
     if (lacks_mark) {
@@ -113,12 +126,14 @@ class Database final : public Storage {
     PLEDGER_TRY(check_inode(file));
     PLEDGER_TRY(check_inode(log_of(file)));
     PLEDGER_TRY(check_inode(mark_of(file)));
+    const bool is_settled = last_close == LastClose::clean && !lacks_mark && is_one_file(file);
+    if (is_settled) read_ahead(file);
     auto connection = sql::Connection::open(file, guard_.name());
     PLEDGER_TRY(connection);
     connection_ = std::move(*connection);
     connection_.count_log_pages(log_pages_);
     guard_.take_salt_from(connection_.main_file());
-    PLEDGER_TRY(holding_file_lock([&] { return settle_files(file); }));
+    if (!is_settled) PLEDGER_TRY(holding_file_lock([&] { return settle_files(file); }));
     const auto verdict = holding_file_lock([&] { return judge_leftover_log(file); });
     PLEDGER_TRY(verdict);
     if (verdict->is_half_copied) {
@@ -142,8 +157,10 @@ class Database final : public Storage {
     log_ = connection_.log_file();
     if (verdict->has_lost_writes || lacks_mark) PLEDGER_TRY(check_pages());
     if (log_pages_ > 0) (void)mark_.make_room();  // On a full disk the first write tries again.
+    if (!is_settled || log_pages_ > 0) {
     PLEDGER_TRY(sync());
     PLEDGER_TRY(sync_folder_of(file));
+}
     return begin_new_log();
   }
 
@@ -446,9 +463,9 @@ class Database final : public Storage {
 
 Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file,
                                                const crypto::Key& key,
-                                               const std::function<Result<>()>& on_lost_writes) {
+                                               const std::function<Result<>()>& on_lost_writes, LastClose last_close) {
   auto database = std::make_shared<Database>(key);
-  const Result<> opened = database->open(file, on_lost_writes);
+  const Result<> opened = database->open(file, on_lost_writes, last_close);
   if (!opened) return fail(database->has_failed_read() ? unreadable_store() : opened.error());
   return database;
 }

@@ -7,6 +7,10 @@
 
 namespace pledger::wallet {
 
+// `clean` if the caller has seen to it that nothing but a finished close has written the store. If
+// that left no log, opening then needs no sync. The first write's also makes the folder durable.
+enum class LastClose : uint8_t { unknown, clean };
+
 // Storage in one SQLCipher file and its write-ahead log, made if absent, with every page encrypted.
 // All that it shows is durable. If the log is damaged, cut short, missing or another file's, the
 // store opens as of an earlier moment, and `on_lost_writes` runs first, while the signs are there.
@@ -15,7 +19,7 @@ namespace pledger::wallet {
 // Errors: `wrong_key`, `in_use` by another wallet, `unknown_version`, `storage`.
 Result<std::shared_ptr<Storage>> open_database(
     const std::filesystem::path& file, const crypto::Key& key,
-    const std::function<Result<>()>& on_lost_writes = {});
+    const std::function<Result<>()>& on_lost_writes = {}, LastClose last_close = LastClose::unknown);
 
 // Reads every page in use of a store that is not open. Fails if it is missing, empty or damaged.
 Result<> check_database(const std::filesystem::path& file, const crypto::Key& key);
