@@ -94,7 +94,7 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config,
   log_warnings(config, *materials);
   begin_renewing(config, *materials);
   auto process = std::make_unique<Process>(config, *materials, std::move(make_plugins));
-  PLEDGER_TRY(process->open());
+  PLEDGER_TRY(process->start());
   return process;
 }
 

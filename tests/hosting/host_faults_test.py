@@ -92,6 +92,22 @@ class KilledTest(HostCase):
             self.assertEqual(set(drawn.values()), {1})
             self.assertLessEqual({ref for who, ref in acknowledged if who is member}, set(drawn))
 
+    def test_a_sleeping_wallet_stays_awake_until_it_has_repaid_a_payback(self) -> None:
+        names = []
+        for index in range(6):
+            member = self.new_member(f"borrower-{index}")
+            names.append(member("showSession")["party"]["name"])
+            pledger("wallet", "repay-unasked", "on", "--login", member.login_file)
+            paid = member("drawAndPay", {"ref": "INV", "amount": "9", "counterparty": BANK},
+                          wait=60)
+            pledger("wallet", "accept", paid["pay"]["payment"]["id"],
+                    "--login", self.bank.login_file)
+        self.host.await_all_asleep()
+        for name in names:
+            self.commit(self.bank, f"BACK-{name}", "9", operation="pay", counterparty=name)
+        eventually(lambda: {each["requests"] for each in self.host.members().values()
+                            if each["name"] in names} == {3}, "a repayment by each")
+
     def test_a_session_outlasts_the_closing_of_its_wallet(self) -> None:
         self.new_member("dozy")("addClerk", {"name": "ana", "password": PASSWORD, "roles": []})
         browser = stranger_at(self.host, "dozy")

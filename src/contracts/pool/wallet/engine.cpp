@@ -293,8 +293,14 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
   return draft;
 }
 
+std::vector<wallet::Request> Engine::due_unasked(size_t most) const {
+  std::vector due = unasked_requests(book(), holdings_->total(), most);
+  lending_->add_unasked(due, holdings_->total() - book().reserve(), most);
+  return due;
+}
+
 bool Engine::has_duties() const {
-  return !unasked_requests(book(), holdings_->total(), 1).empty() ||
+  return !due_unasked(1).empty() || lending_->awaits_an_act() ||
          !holdings_->under_keys_before(host_->follower().self()->key_number()).empty();
 }
 
@@ -313,9 +319,7 @@ void Engine::tidy_later() {
 void Engine::enter_unasked(size_t slices_left) {
   if (!host_->ready() || slices_left == 0) return;
   size_t entered = 0;
-  std::vector due = unasked_requests(book(), holdings_->total(), kMostUnaskedAtOnce);
-  lending_->add_unasked(due, holdings_->total() - book().reserve(), kMostUnaskedAtOnce);
-  for (const wallet::Request& request : due) {
+  for (const wallet::Request& request : due_unasked(kMostUnaskedAtOnce)) {
     if (const wallet::RecordView rival = host_->find_unsealed(request.operation, request.ref)) {
       // An answer that awaits approval would keep the wallet from returning the payment.
       if (is_answer(from_wallet(request.operation)) && rival->state().is_held) {

@@ -93,6 +93,7 @@ class Engine final : public wallet::Contract {
   void remember_pairs(std::span<const Decision> decisions);
   void move_notes(ledger::Position position, const Effects& effects);
   void add_note(const plan::Piece& piece);
+  std::vector<wallet::Request> due_unasked(size_t most) const;
   void tidy_later();
   void enter_unasked(size_t slices_left);
 

@@ -114,6 +114,17 @@ void Lending::add_unasked(std::vector<wallet::Request>& requests, Balances free,
   }
 }
 
+bool Lending::may_draw() const {
+  const wallet::Follower& follower = host_.follower();
+  return !bar(state_of(*follower.head())->terms().frozen, *follower.self(), Operation::draw);
+}
+
+bool Lending::awaits_an_act() const {
+  return !may_draw() && std::ranges::any_of(lines_.reversals(), [this](const auto& entry) {
+    return !entry.second.is_refunded && !lines_.account_of(entry.second.line).is_lent;
+  });
+}
+
 // It draws only within that bank's own limit, or a bank could take the room that others granted.
 void Lending::add_refund(const LineBook::Reversal& reversal, std::vector<wallet::Request>& requests,
                          Balances& free) const {
@@ -124,9 +135,8 @@ void Lending::add_refund(const LineBook::Reversal& reversal, std::vector<wallet:
   const Amount lacking = amount - std::clamp(std::min(unspent, free.cash), Amount{}, amount);
   if (lacking > Amount{}) {
     const CreditLine line = lines_.line(id);
-    const wallet::Follower& follower = host_.follower();
     if (line.paid_out + line.awaiting > line.limit || lacking > free.room ||
-        bar(state_of(*follower.head())->terms().frozen, *follower.self(), Operation::draw)) {
+        !may_draw()) {
       return;
     }
     unsigned attempt = 1;  // A clerk may have spent what an earlier one drew.

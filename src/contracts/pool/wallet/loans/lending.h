@@ -41,8 +41,11 @@ class Lending {
   // Adds refunds, the draws that they need, and repayments, up to `most` in all. `free` covers
   // them.
   void add_unasked(std::vector<wallet::Request>& requests, Balances free, size_t most) const;
+  // Whether a refund may be waiting for the end of a freeze or a suspension.
+  bool awaits_an_act() const;
 
  private:
+  bool may_draw() const;
   void add_refund(const LineBook::Reversal& reversal, std::vector<wallet::Request>& requests,
                   Balances& free) const;
   bool is_sealed_as_committed(Operation operation, const std::string& ref) const;
