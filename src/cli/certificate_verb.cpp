@@ -1,8 +1,8 @@
 #include <fmt/chrono.h>
 
 #include "base/files.h"
-#include "cli/verbs.h"
 #include "cli/stop_signal.h"
+#include "cli/verbs.h"
 #include "net/certifying.h"
 #include "net/renewal_server.h"
 
@@ -49,8 +49,10 @@ Result<> make_request(const CertificateOptions& options) {
   return {};
 }
 
-Result<> sign_request(const CertificateOptions& options, const net::Identity& authority, const net::Leaf& leaf) {
-  if (exists(options.file)) return fail("exists", options.file.string() + " exists; choose another name");
+Result<> sign_request(const CertificateOptions& options, const net::Identity& authority,
+                      const net::Leaf& leaf) {
+  if (exists(options.file))
+    return fail("exists", options.file.string() + " exists; choose another name");
   std::optional<net::Address> office;
   if (!options.office.empty())
     PLEDGER_TRY(net::parse_address(options.office).map([&](auto at) { office = at; }));
@@ -89,7 +91,10 @@ Result<> issue(const CertificateOptions& options) {
       options.hosts.empty() ? net::Purpose::client_only : net::Purpose::server_and_client;
   const auto authority = net::read_identity(options.authority);
   PLEDGER_TRY(authority);
-  const net::Leaf leaf{.name = options.name, .hosts = options.hosts, .purpose = purpose, .operator_name = options.operator_name};
+  const net::Leaf leaf{.name = options.name,
+                       .hosts = options.hosts,
+                       .purpose = purpose,
+                       .operator_name = options.operator_name};
   if (!options.request.empty()) return sign_request(options, *authority, leaf);
   const auto issued = net::issue(*authority, leaf);
   PLEDGER_TRY(issued);
@@ -139,16 +144,22 @@ void add_certificate_verb(CLI::App& app) {
       ->delimiter(',');
   issuing->add_option("--operator", options->operator_name,
                       "Who runs that relay, spelt as for its validators if it has any");
-  CLI::Option* request = issuing->add_option("--request", options->request, "Certify the key of this signing request, and make none");
-  issuing->add_option("--renew-at", options->office, "The HOST:PORT of `certificate serve`")->needs(request);
+  CLI::Option* request = issuing->add_option(
+      "--request", options->request, "Certify the key of this signing request, and make none");
+  issuing->add_option("--renew-at", options->office, "The HOST:PORT of `certificate serve`")
+      ->needs(request);
   add("request", "Make a key, and a request for the office to sign", make_request)
-      ->add_option("--out", options->request, "The request, which is no secret")->required();
+      ->add_option("--out", options->request, "The request, which is no secret")
+      ->required();
   add("accept", "Put the office's certificate with its key", accept_certificate)
-      ->add_option("certificate", options->public_file, "What the office sent")->required();
-  CLI::App* serving = add("serve", "Renew what this authority has issued, for whoever asks", serve_renewals);
+      ->add_option("certificate", options->public_file, "What the office sent")
+      ->required();
+  CLI::App* serving =
+      add("serve", "Renew what this authority has issued, for whoever asks", serve_renewals);
   serving->add_option("--listen", options->office, "HOST:PORT")->required();
   serving->add_option("--host", options->hosts, "The names in --renew-at")->required();
-  serving->add_option("--barred", options->barred, "A file of names to refuse, which may be empty")->required();
+  serving->add_option("--barred", options->barred, "A file of names to refuse, which may be empty")
+      ->required();
   CLI::App* renewing = add("renew", "Replace a certificate and its key", renew);
   add("expiry", "Show when a certificate expires", show_expiry)
       ->add_option("--days", options->days, "Exit 1 if fewer are left")

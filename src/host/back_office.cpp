@@ -80,7 +80,7 @@ void BackOffice::handle(std::string label, net::HttpRequest request, Channel cha
   const std::string& about = parts.size() == 5 ? parts[3] : label;
   Ration& queue = queues_[std::hash<std::string>()(about) % queues_.size()];
   queue.run([this, refuse, slot, label = std::move(label), request = std::move(request),
-               channel = std::move(channel)]() mutable {
+             channel = std::move(channel)]() mutable {
     const auto answer =
         label.empty() ? answer_operator(request, channel) : answer_firm(label, request);
     if (!channel) return;

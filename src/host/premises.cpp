@@ -47,7 +47,8 @@ Result<> Premises::open() {
       {},
       disk,
       building,
-      {provers, prover_, prover_count, config.member_provers, config.common.proving_time}, &opening};
+      {provers, prover_, prover_count, config.member_provers, config.common.proving_time},
+      &opening};
   for (net::EventLoop& lane : lanes) ports.lanes.push_back({lane, transport_on(lane)});
   // A wallet takes three files, and its clerk's connection a fourth.
   const size_t most_open = std::min<size_t>(config.open_wallets, ::sysconf(_SC_OPEN_MAX) / 5);
@@ -80,8 +81,8 @@ void Premises::stop() {
   stopping.request_stop();
   reading.stop();
   for (net::EventLoop& lane : lanes) lane.stop();
-  for (net::WorkerPool* pool :
-       {&searching, &building, &disk, &opening, &provers, &hashing, &sheets, &backing_up, &in_order}) {
+  for (net::WorkerPool* pool : {&searching, &building, &disk, &opening, &provers, &hashing, &sheets,
+                                &backing_up, &in_order}) {
     pool->stop();
   }
 }

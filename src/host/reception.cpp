@@ -94,8 +94,8 @@ void Reception::handle(const Account::Ptr& account, net::HttpRequest request,
         const bool woke_by_stranger = (*tenant)->take_first_call() && !is_clerk;
         // The change is counted at the call's end, so that a backup which began sooner misses it.
         const std::shared_ptr<void> until_answered(
-            nullptr, [slot,
-                      changed = is_clerk && route.method != "GET" ? account : nullptr](void*) {
+            nullptr,
+            [slot, changed = is_clerk && route.method != "GET" ? account : nullptr](void*) {
               if (changed) changed->note_change();
             });
         auto look = [this, until_answered, woke_by_stranger, client = request.client_host,
@@ -103,7 +103,8 @@ void Reception::handle(const Account::Ptr& account, net::HttpRequest request,
           if (woke_by_stranger && !(has_secret && reply.status == 200)) on_woken_in_vain(client);
         };
         service.handle(std::move(request),
-                       std::make_unique<WatchedChannel>(std::move(channel), std::move(look), (*tenant)->hold()));
+                       std::make_unique<WatchedChannel>(std::move(channel), std::move(look),
+                                                        (*tenant)->hold()));
       });
 }
 

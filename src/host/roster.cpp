@@ -95,7 +95,9 @@ Result<Account::Ptr> Roster::add(const std::string& label, const notes::Seed& se
   if (member != nullptr && member->role == notes::Role::bank)
     return fail("not_allowed", "this is a bank's seed, and a host holds no bank's wallet");
   PLEDGER_TRY(claim(seed));
-  const service::Repair first{.administrator = administrator, .is_restore = !store.empty(), .issued_at = (*head)->header.end};
+  const service::Repair first{.administrator = administrator,
+                              .is_restore = !store.empty(),
+                              .issued_at = (*head)->header.end};
   const Result<> made = folder_of(label).create(seed, first, store);
   if (!made) release(seed);
   return made.map([&] { return seat_claimed(label, seed); });

@@ -125,6 +125,7 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config) {
   auto materials = service::read_materials_but_store(config.common);
   PLEDGER_TRY(materials);
   service::log_warnings(config.common, *materials);
+  service::begin_renewing(config.common, *materials);
   return_freed_memory_at_once();
   auto host = std::make_unique<RunningHost>(config, std::move(*materials));
   PLEDGER_TRY(host->start());

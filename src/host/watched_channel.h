@@ -7,7 +7,8 @@ namespace pledger::host {
 // Shows a reply that is not a stream to `look`, which may change it and is then dropped.
 class WatchedChannel final : public service::Channel {
  public:
-  WatchedChannel(std::unique_ptr<Channel> channel, Callback<net::HttpReply&> look, std::shared_ptr<void> kept = nullptr)
+  WatchedChannel(std::unique_ptr<Channel> channel, Callback<net::HttpReply&> look,
+                 std::shared_ptr<void> kept = nullptr)
       : channel_(std::move(channel)), look_(std::move(look)), kept_(std::move(kept)) {}
 
   void send(net::HttpReply reply) override {

@@ -52,8 +52,8 @@ std::optional<Address> office_in(const X509* certificate) {
       X509_get_ext_d2i(certificate, NID_issuer_alt_name, nullptr, nullptr)));
   const GENERAL_NAME* name = names ? sk_GENERAL_NAME_value(names.get(), 0) : nullptr;
   if (name == nullptr || name->type != GEN_URI) return std::nullopt;
-  const std::string_view uri = as_text(ByteView(ASN1_STRING_get0_data(name->d.ia5),
-                                                static_cast<size_t>(ASN1_STRING_length(name->d.ia5))));
+  const std::string_view uri = as_text(ByteView(
+      ASN1_STRING_get0_data(name->d.ia5), static_cast<size_t>(ASN1_STRING_length(name->d.ia5))));
   if (!uri.starts_with(kOfficeScheme)) return std::nullopt;
   const auto address = parse_address(std::string(uri.substr(kOfficeScheme.size())));
   return address ? std::optional(*address) : std::nullopt;
@@ -107,7 +107,8 @@ Result<CertificateFacts> facts_of(const std::string& certificate_pem) {
   const auto chain = parse_certificates(certificate_pem);
   const auto expiry = expiry_of(certificate_pem);
   PLEDGER_TRY(expiry);
-  const auto left = *expiry - std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  const auto left =
+      *expiry - std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
   return CertificateFacts{common_name_of(chain->front().get()), office_in(chain->front().get()),
                           left.count() > 0 && left < Leaf().lifetime / 3};
 }

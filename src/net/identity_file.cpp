@@ -25,7 +25,8 @@ Result<ShownIdentity> IdentityFile::follow(const std::filesystem::path& path) {
     std::mutex mutex;
     std::condition_variable_any stopped;
     std::unique_lock lock(mutex);
-    while (!stopped.wait_for(lock, stop, std::chrono::seconds(1), [&] { return stop.stop_requested(); }))
+    while (!stopped.wait_for(lock, stop, std::chrono::seconds(1),
+                             [&] { return stop.stop_requested(); }))
       self->look();
   });
   return identity;
@@ -36,7 +37,8 @@ void IdentityFile::look() {
   if (pem && std::exchange(last_read_, *pem) != *pem) {
     const Result<> taken = take(*pem);
     is_file_in_use_ = taken.has_value();
-    if (!taken) spdlog::warn("{} has changed, and is not used: {}", path_.string(), taken.error().message);
+    if (!taken)
+      spdlog::warn("{} has changed, and is not used: {}", path_.string(), taken.error().message);
   }
   // Somebody may be halfway through replacing a file that is not in use.
   const std::shared_ptr<Prolong> prolong = prolong_;
@@ -80,7 +82,8 @@ IdentityFile::Prolong at_the_office(std::string authority_pem) {
     const std::optional<Address> office = facts_of(pem).value().office;
     if (!office) return fail("bad_certificate", "it names no office, so request another");
     const auto response = Tls::make({.roots_pem = {authority}}).and_then([&](const Tls& tls) {
-      return fetch(*office, tls, {.method = "POST", .target = kRenewalPath, .body = to_bytes(as_bytes(pem))},
+      return fetch(*office, tls,
+                   {.method = "POST", .target = kRenewalPath, .body = to_bytes(as_bytes(pem))},
                    std::chrono::seconds(5));
     });
     PLEDGER_TRY(response);

@@ -17,8 +17,8 @@ std::string process_metrics(const std::string& part, const Expiries& certificate
                                     "When a certificate that it uses expires, in Unix time.",
                                     MetricType::Gauge};
   for (const auto& [use, expiry] : certificates) {
-    expiries.metric.push_back({.label = {{"certificate", use}},
-                               .gauge = {static_cast<double>(expiry.unix_s())}});
+    expiries.metric.push_back(
+        {.label = {{"certificate", use}}, .gauge = {static_cast<double>(expiry.unix_s())}});
   }
   return prometheus::TextSerializer().Serialize({info, expiries});
 }

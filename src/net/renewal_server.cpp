@@ -42,9 +42,9 @@ HttpReply answer_renewal(const RenewalOptions& options, const HttpRequest& reque
 
 Result<std::unique_ptr<HttpServer>> serve_renewals(const RenewalOptions& options) {
   PLEDGER_TRY(read_text_file(options.barred));
-  const auto tls =
-      issue(options.authority, {.name = "office", .hosts = options.hosts, .has_authoritys_dates = true})
-          .and_then([](const Identity& own) { return Tls::make({.identity = own}); });
+  const auto tls = issue(options.authority,
+                         {.name = "office", .hosts = options.hosts, .has_authoritys_dates = true})
+                       .and_then([](const Identity& own) { return Tls::make({.identity = own}); });
   PLEDGER_TRY(tls);
   return HttpServer::open({.listen = options.listen, .tls = *tls, .max_body_bytes = 16 << 10},
                           [options](const HttpRequest& request, const Responder& responder) {

@@ -40,10 +40,10 @@ Result<MembersTls> members_tls(const Config& config) {
   PLEDGER_TRY(net::check_current(*authority, config.member_authority.string()));
   const auto tls = net::Tls::make({.identity = *identity, .roots_pem = {*authority}});
   PLEDGER_TRY(tls);
-  return MembersTls{*tls,
-                    {{"server", net::Expiry(identity->file)},
-                     {"office", net::expiry_of(*authority).value()}},
- [=] { identity->file->renew_by(net::at_the_office(*authority)); }};
+  return MembersTls{
+      *tls,
+      {{"server", net::Expiry(identity->file)}, {"office", net::expiry_of(*authority).value()}},
+      [=] { identity->file->renew_by(net::at_the_office(*authority)); }};
 }
 
 Policy policy_of(const Config& config, const net::Expiries& certificates) {

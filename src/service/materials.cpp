@@ -4,8 +4,8 @@
 
 #include "base/files.h"
 #include "discovery/discovery.h"
-#include "provers/pinning.h"
 #include "net/certifying.h"
+#include "provers/pinning.h"
 #include "service/folder/folder.h"
 #include "service/folder/seed_file.h"
 #include "service/folder/store_file.h"
@@ -33,7 +33,8 @@ Result<net::Tls> read_client_tls(const Config& config, const ledger::Charter& ch
   return net::Tls::make(options);
 }
 
-Result<net::Expiries> read_expiries(const Config& config, const net::Tls& server, const net::Tls& client) {
+Result<net::Expiries> read_expiries(const Config& config, const net::Tls& server,
+                                    const net::Tls& client) {
   net::Expiries expiries{{"server", net::Expiry(server.file())}};
   if (client.file()) expiries.emplace("member", client.file());
   if (config.relays.empty()) return expiries;
@@ -75,7 +76,8 @@ void begin_renewing(const Config& config, const Materials& materials) {
     member->renew_by(net::at_the_office(read_text_file(config.relay_authority).value_or("")));
   // The company's own certificate is not the wallet's to renew.
   const auto own = net::read_identity(config.certificate.parent_path() / kAuthorityKeyFile);
-  if (own && net::check_issuer(read_text_file(config.certificate).value_or(""), own->certificate_pem, ""))
+  if (own &&
+      net::check_issuer(read_text_file(config.certificate).value_or(""), own->certificate_pem, ""))
     materials.server_tls.file()->renew_by(std::bind_front(net::prolong, *own));
 }
 
@@ -92,9 +94,10 @@ Result<Materials> read_materials_but_store(const Config& config) {
   PLEDGER_TRY(endpoints);
   const auto feed = read_feed_mode(config);
   PLEDGER_TRY(feed);
-  const auto server_tls = net::IdentityFile::follow(config.certificate).and_then([](const auto& identity) {
-    return net::Tls::make({.identity = identity});
-  });
+  const auto server_tls =
+      net::IdentityFile::follow(config.certificate).and_then([](const auto& identity) {
+        return net::Tls::make({.identity = identity});
+      });
   PLEDGER_TRY(server_tls);
   const auto expiries = read_expiries(config, *server_tls, endpoints->tls);
   PLEDGER_TRY(expiries);

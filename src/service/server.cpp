@@ -67,10 +67,10 @@ class Process final : public Server {
       channel = with_process_metrics(std::move(channel), materials_.certificates);
     const std::scoped_lock lock(serving_);
     if (!is_serving_) return channel->send(not_serving());
-    runtime_->loop().post(
-        [&service = runtime_->service(), request = std::move(request), channel = std::move(channel)]() mutable {
-          service.handle(std::move(request), std::move(channel));
-        });
+    runtime_->loop().post([&service = runtime_->service(), request = std::move(request),
+                           channel = std::move(channel)]() mutable {
+      service.handle(std::move(request), std::move(channel));
+    });
   }
 
   const Config config_;

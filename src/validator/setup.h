@@ -1,9 +1,9 @@
 #pragma once
 
 #include "discovery/joiner_addresses.h"
-#include "net/process_metrics.h"
 #include "ledger/genesis.h"
 #include "ledger/validator_set.h"
+#include "net/process_metrics.h"
 #include "order/config.h"
 #include "store/coded/history_sizes.h"
 #include "store/stored_ledger.h"

@@ -86,15 +86,18 @@ Result<> check_backups_store(const fs::path& folder, const notes::Seed& seed) {
   return wallet::check_checksum(file, store_key(seed));
 }
 
-Result<std::shared_ptr<wallet::Storage>> open_storage(const fs::path& data,
-                                                      const notes::Seed& seed, wallet::LastClose last_close) {
+Result<std::shared_ptr<wallet::Storage>> open_storage(const fs::path& data, const notes::Seed& seed,
+                                                      wallet::LastClose last_close) {
   PLEDGER_TRY(check_is_alone(data));
   const bool was_written_once = looks_like_a_backup(data);  // Opening it would hide that.
   bool has_lost_writes = false;
-  auto storage = open_store_file(data, seed, [&] {
-    has_lost_writes = true;
-    return record_lost_writes(data);
-  }, last_close);
+  auto storage = open_store_file(
+      data, seed,
+      [&] {
+        has_lost_writes = true;
+        return record_lost_writes(data);
+      },
+      last_close);
   PLEDGER_TRY(storage);
   auto provenance = Provenance::load(**storage);
   PLEDGER_TRY(provenance);

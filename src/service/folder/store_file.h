@@ -20,7 +20,8 @@ Result<> check_is_alone(const std::filesystem::path& data);
 // back or has lost writes, and rewrites the rows of release 0.1. Fails with `in_use` while the
 // wallet runs, and with `in_group` for a member of a group.
 Result<std::shared_ptr<wallet::Storage>> open_storage(const std::filesystem::path& data,
-                                                      const notes::Seed& seed, wallet::LastClose last_close = {});
+                                                      const notes::Seed& seed,
+                                                      wallet::LastClose last_close = {});
 
 // The same with no change to its rows, for a member of a group. `open_database` says when it calls
 // `on_lost_writes`. A backup that was put in the store's place must match its checksum.

@@ -2,9 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "net/identity_file.h"
 #include "base/codec.h"
 #include "base/files.h"
+#include "net/identity_file.h"
 
 namespace pledger::validator {
 namespace {

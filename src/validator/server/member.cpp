@@ -106,7 +106,8 @@ Result<Member> load_member(const Config& config, ledger::SharedSet validators) {
   PLEDGER_TRY(net::check_current(keys->certificate.certificate_pem,
                                  (config.keys / kCertificateFile).string()));
   Member member{{std::make_shared<const ledger::Genesis>(std::move(*genesis)), *self, keys->secrets,
-                 Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20}, net::Expiry(keys->certificate.file), validators},
+                 Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20},
+                 net::Expiry(keys->certificate.file), validators},
                 keys->certificate};
   member.setup.addresses.peers = config.peers;
   if (config.join.size() == config.peers.size()) member.setup.addresses.clients = config.join;

@@ -94,7 +94,8 @@ Result<> set_up(sql::Connection& connection, const crypto::Key& key) {
 
 bool is_one_file(const std::filesystem::path& file) {
   std::error_code error;
-  return check_has_content(file) && !exists(log_of(file), error) && !error && !exists(mark_of(file), error) && !error;
+  return check_has_content(file) && !exists(log_of(file), error) && !error &&
+         !exists(mark_of(file), error) && !error;
 }
 
 // So that the wallet's loop does not wait for each page of a small store. It ends any lock.
@@ -114,8 +115,8 @@ class Database final : public Storage {
     if (log_ != nullptr && checkpoint()) (void)mark_.remove();
   }
 
-  Result<> open(const std::filesystem::path& file,
-                const std::function<Result<>()>& on_lost_writes, LastClose last_close = LastClose::unknown) {
+  Result<> open(const std::filesystem::path& file, const std::function<Result<>()>& on_lost_writes,
+                LastClose last_close = LastClose::unknown) {
     // Before any refusal, since the `fsck` that it asks for may clear this sign.
     const bool lacks_mark = has_lost_its_mark(file);
     if (lacks_mark) {
@@ -158,9 +159,9 @@ class Database final : public Storage {
     if (verdict->has_lost_writes || lacks_mark) PLEDGER_TRY(check_pages());
     if (log_pages_ > 0) (void)mark_.make_room();  // On a full disk the first write tries again.
     if (!is_settled || log_pages_ > 0) {
-    PLEDGER_TRY(sync());
-    PLEDGER_TRY(sync_folder_of(file));
-}
+      PLEDGER_TRY(sync());
+      PLEDGER_TRY(sync_folder_of(file));
+    }
     return begin_new_log();
   }
 
@@ -463,7 +464,8 @@ class Database final : public Storage {
 
 Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file,
                                                const crypto::Key& key,
-                                               const std::function<Result<>()>& on_lost_writes, LastClose last_close) {
+                                               const std::function<Result<>()>& on_lost_writes,
+                                               LastClose last_close) {
   auto database = std::make_shared<Database>(key);
   const Result<> opened = database->open(file, on_lost_writes, last_close);
   if (!opened) return fail(database->has_failed_read() ? unreadable_store() : opened.error());

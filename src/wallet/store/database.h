@@ -17,9 +17,10 @@ enum class LastClose : uint8_t { unknown, clean };
 // If that fails, so does the opening, and they stay. A store that needs its log to finish a
 // checkpoint is damaged without it.
 // Errors: `wrong_key`, `in_use` by another wallet, `unknown_version`, `storage`.
-Result<std::shared_ptr<Storage>> open_database(
-    const std::filesystem::path& file, const crypto::Key& key,
-    const std::function<Result<>()>& on_lost_writes = {}, LastClose last_close = LastClose::unknown);
+Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file,
+                                               const crypto::Key& key,
+                                               const std::function<Result<>()>& on_lost_writes = {},
+                                               LastClose last_close = LastClose::unknown);
 
 // Reads every page in use of a store that is not open. Fails if it is missing, empty or damaged.
 Result<> check_database(const std::filesystem::path& file, const crypto::Key& key);

@@ -135,8 +135,7 @@ void Lending::add_refund(const LineBook::Reversal& reversal, std::vector<wallet:
   const Amount lacking = amount - std::clamp(std::min(unspent, free.cash), Amount{}, amount);
   if (lacking > Amount{}) {
     const CreditLine line = lines_.line(id);
-    if (line.paid_out + line.awaiting > line.limit || lacking > free.room ||
-        !may_draw()) {
+    if (line.paid_out + line.awaiting > line.limit || lacking > free.room || !may_draw()) {
       return;
     }
     unsigned attempt = 1;  // A clerk may have spent what an earlier one drew.
