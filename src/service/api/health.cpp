@@ -48,7 +48,7 @@ std::optional<Error> Health::problem() const {
     if (progress.waiting_rows > 0 && progress.fetched >= awaited_) {
       return Error{
           "catching_up",
-          "rows for this party come faster than a light wallet fetches them; the page says whose"};
+          "rows for this party wait to be fetched: many came at once, or no validator serves them"};
     }
     return Error{"catching_up", "validators answer, but the relays' feed of seals is far behind"};
   }

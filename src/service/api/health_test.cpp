@@ -63,6 +63,26 @@ TEST_F(Readiness, AWalletWhoseFeedHasStoppedIsNotReady) {
   expect_said(200, "ready");
 }
 
+TEST_F(Readiness, AFloodedLightWalletNamesTheBankOnlyToItsClerks) {
+  feed = wallet::FeedMode::light;
+  cut_power_and_restart();
+  loop.run_for(3s);
+  EXPECT_EQ(get("/v1/session")["feed"], "light");
+  for (int count = 0; count < 90; ++count) {
+    ledger.commit(consortium::kBirch,
+                  {pool::Operation::grant, std::to_string(count), {1}, consortium::kMill});
+  }
+  const std::string bank = ledger.state()->registry().find(consortium::kBirch)->name;
+  loop.run_for(45s);
+  EXPECT_THAT(get("/v1/session")["behind"].dump(), HasSubstr("are from " + bank));
+  expect_said(503, "catching_up");
+  EXPECT_THAT(call("nobody", "GET /metrics").text, Not(HasSubstr(bank)));
+  EXPECT_EQ(enter(draw("a", "1")).status, 200);
+  loop.run_for(45s);
+  EXPECT_TRUE(get("/v1/session")["behind"].is_null());
+  expect_said(200, "ready");
+}
+
 TEST_F(Readiness, ValidatorsWithNoRoomAreCalledBusyThoughTheyAnswerOtherCalls) {
   set_validators(Validator::short_of_room);
   for (int asked = 0; asked < 20; ++asked) {

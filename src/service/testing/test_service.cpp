@@ -140,7 +140,8 @@ void TestService::open() {
                      .hashing = loop,
                      .workers = loop,
                      .restores = restores,
-                     .max_pending = max_pending},
+                     .max_pending = max_pending,
+                     .feed = feed},
                     make_plugins(),
                     {loop, loop, loop, proving_, network, storage, {}, {}, nullptr, {}, reopen})
           .value();

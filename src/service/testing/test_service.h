@@ -58,6 +58,7 @@ class TestService {
   // As in Setup, from the next start on.
   std::vector<Repair> restores;
   size_t max_pending = wallet::Options{}.max_pending;
+  wallet::FeedMode feed = wallet::FeedMode::full;
 
  private:
   void open();
