@@ -7,6 +7,20 @@
 #include "wallet/link/times.h"
 
 namespace pledger::wallet {
+namespace {
+
+using Signatures = std::vector<ledger::VoterSignature>;
+
+Signatures sample_of(const ledger::ValidatorSet& set, const Signatures& all) {
+  const ledger::VoterSignature first = all[crypto::random_below(all.size())];
+  Signatures others = all;
+  std::erase_if(others, [&](const ledger::VoterSignature& one) {
+    return set.ever()[one.signer].info.operator_name == set.ever()[first.signer].info.operator_name;
+  });
+  return others.empty() ? all : Signatures{first, others[crypto::random_below(others.size())]};
+}
+
+}  // namespace
 
 std::optional<Backing> SealCheck::check(uint32_t source, const protocol::ScanReply& reply,
                                         std::string_view signature) {
@@ -41,12 +55,9 @@ bool SealCheck::holds(const ledger::ValidatorSet& set, const ledger::Certificate
   const auto is_true = [&](const ledger::VoterSignature& signature) {
     return ledger::holds(set, certificate.seal, signature);
   };
-  std::vector<ledger::VoterSignature> checked = certificate.signatures;
-  if (const size_t count = checked.size(); may_sample_ && !has_met_forgery_ && count > 2) {
-    const size_t first = crypto::random_below(count);
-    checked = {checked[first], checked[(first + 1 + crypto::random_below(count - 1)) % count]};
-  }
-  if (std::ranges::all_of(checked, is_true)) return true;
+  const Signatures& all = certificate.signatures;
+  if (std::ranges::all_of(may_sample_ && !has_met_forgery_ ? sample_of(set, all) : all, is_true))
+    return true;
   if (!std::exchange(has_met_forgery_, true)) {
     spdlog::error("a relay gave a forged certificate of seal {}; tell the consortium's office",
                   certificate.seal.number);

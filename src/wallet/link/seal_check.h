@@ -30,9 +30,9 @@ class SealCheck {
 
   const std::optional<ledger::Certificate>& newest() const { return newest_; }
 
-  // From now on it checks two of each certificate's signatures, drawn at random, until it meets a
-  // false one. One validator can never pass that, and a few almost never. It is for a wallet that
-  // tells nobody to part with real money.
+  // From now on it checks two operators' signatures in each certificate, drawn at random, until it
+  // meets a false one. One operator can never pass that, and a few almost never. It is for a wallet
+  // that tells nobody to part with real money.
   void allow_sampling() { may_sample_ = true; }
   // It signed seals that no certificate came to cover. Each time after the first, its word is
   // refused for longer.

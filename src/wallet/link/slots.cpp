@@ -15,6 +15,8 @@ constexpr size_t kLargestBatch = 512;
 constexpr uint32_t kMostTriesOfDecoy = 16;
 // So that no operator can steer slots to a partner, by failing the calls to all other validators.
 constexpr int kOperatorsToAvoid = 2;
+// Of slots in a row by one relay, each to a validator that is drawn afresh.
+constexpr uint32_t kSilencesToAvoid = 8;
 constexpr Duration kFailureCountsFor = std::chrono::minutes(2);
 
 template <class T>
@@ -25,7 +27,10 @@ T any_of(const std::vector<T>& choices) {
 }  // namespace
 
 Slots::Slots(Loop& loop, Client& client, OnRow on_row)
-    : loop_(loop), client_(client), on_row_(std::move(on_row)) {
+    : loop_(loop),
+      client_(client),
+      on_row_(std::move(on_row)),
+      silences_(client.transport().routes()) {
   await_slot();
 }
 
@@ -58,7 +63,7 @@ void Slots::await_slot() {
 void Slots::use_slot() {
   const ledger::Position end = trees_.back().end;
   const ledger::Position decoy = draw_decoy(std::exchange(end_at_last_slot_, end).value_or(end));
-  const Sent sent{due_errand().value_or(decoy), next_route(), draw_validator()};
+  const Sent sent{due_errand().value_or(decoy), draw_route(), draw_validator()};
   Errand& errand = errands_.try_emplace(sent.position, Errand{.is_decoy = true}).first->second;
   ++errand.tries;
   errand.due_at = loop_.now() + kLongestGap;
@@ -110,22 +115,37 @@ uint32_t Slots::draw_validator() const {
   return any_of(sound.empty() ? set->voters() : sound);
 }
 
-uint32_t Slots::next_route() {
+// A lender knows its borrower's slots by its own mail. So their relays must not follow a
+// transaction's, nor change for anything that a few validators can do.
+uint32_t Slots::draw_route() const {
   const Routes& routes = client_.routes();
-  const std::optional<uint32_t> next = routes.best_besides(failed_routes_);
-  if (next && !routes.is_down(*next) && loop_.now() - failed_at_ < kShortMemory) return *next;
-  failed_routes_.clear();
-  return routes.best();
+  std::vector<uint32_t> sound;
+  std::vector<uint32_t> avoided;
+  for (uint32_t route = 0; route < silences_.size(); ++route) {
+    const Silences& silences = silences_[route];
+    if (silences.in_a_row >= kSilencesToAvoid && loop_.now() - silences.last < kFailureCountsFor) {
+      avoided.push_back(route);
+    } else if (routes.is_kept(route) && !routes.is_down(route)) {
+      sound.push_back(route);
+    }
+  }
+  if (!sound.empty()) return any_of(sound);
+  const std::optional<uint32_t> other = routes.best_besides(avoided);
+  return other ? *other : any_of(avoided);
 }
 
-void Slots::on_silence(const Sent& sent) {
-  failures_[sent.validator][client_.transport().operator_of(sent.route)] = failed_at_ = loop_.now();
-  failed_routes_.push_back(sent.route);
+void Slots::note_silence(const Sent& sent) {
+  failures_[sent.validator][client_.transport().operator_of(sent.route)] = loop_.now();
+  silences_[sent.route] = {silences_[sent.route].in_a_row + 1, loop_.now()};
 }
 
-// What a validator says never changes the relay, which would then learn of it.
+void Slots::note_answer(const Sent& sent) {
+  failures_.erase(sent.validator);
+  silences_[sent.route] = {};
+}
+
 void Slots::on_reply(const Sent& sent, const std::optional<protocol::Fetched>& fetched) {
-  fetched ? void(failures_.erase(sent.validator)) : on_silence(sent);
+  fetched ? note_answer(sent) : note_silence(sent);
   if (fetched && fetched->end > 0) served_from_.add(sent.validator, loop_.now(), fetched->first);
   const auto found = errands_.find(sent.position);
   if (found == errands_.end()) return;

@@ -38,6 +38,10 @@ class Slots {
     uint32_t route = 0;
     uint32_t validator = 0;
   };
+  struct Silences {
+    uint32_t in_a_row = 0;
+    Instant last;
+  };
   // The operators through whose relays a validator has failed since it last answered, and when.
   using Failures = std::map<std::string, Instant>;
 
@@ -46,8 +50,9 @@ class Slots {
   std::optional<ledger::Position> due_errand();
   ledger::Position draw_decoy(ledger::Position first_new) const;
   uint32_t draw_validator() const;
-  uint32_t next_route();
-  void on_silence(const Sent& sent);
+  uint32_t draw_route() const;
+  void note_silence(const Sent& sent);
+  void note_answer(const Sent& sent);
   void on_reply(const Sent& sent, const std::optional<protocol::Fetched>& fetched);
   bool is_proved(ledger::Position position, const protocol::Fetched& fetched) const;
 
@@ -59,8 +64,7 @@ class Slots {
   std::map<ledger::Position, Errand> errands_;
   ledger::Position last_of_batch_ = 0;
   std::map<uint32_t, Failures> failures_;  // By validator.
-  std::vector<uint32_t> failed_routes_;
-  Instant failed_at_;
+  std::vector<Silences> silences_;         // By route.
   Hearsay<ledger::Position> served_from_;
   Lifetime lifetime_;
 };

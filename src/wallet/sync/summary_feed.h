@@ -26,7 +26,8 @@ class SummaryFeed {
               const HintSearch& search, ledger::SealNumber last_single, Receiver receiver);
 
   const SealView& last() const { return *last_.seal; }
-  const HintSearch& search() const { return last_.search; }
+  const SealView& certified() const { return *certified_.seal; }
+  const HintSearch& search() const { return certified_.search; }
 
  private:
   struct Place {

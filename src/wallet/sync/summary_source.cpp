@@ -29,15 +29,14 @@ void SummarySource::start() {
     return fail_with(learnt.error());
   }
   ports.client.seal_check().allow_sampling();
-  slots_.follow((*from)->tree.frontier());
-  for (const auto& [position, hit] : unsettled_.waiting()) slots_.want(position, hit.is_own);
+  fetch_hits_up_to(**from);
   HintSearch search(parts_.keyring.keys().back(), parts_.applier.self()->id, ports.check_acts);
   search.meet((*from)->registry());
   // The cursor is before the next waypoint, and where it is must not show.
   feed_.emplace(ports.loop, ports.workers, ports.client, *from, search,
                 (*from)->header.number + Bookmark::kMostSealsBetweenWaypoints,
                 SummaryFeed::Receiver{std::bind_front(&SummarySource::on_summary, this),
-                                      [this] { on_doubt(); },
+                                      [this] { unsettled_.drop_uncertified(); },
                                       std::bind_front(&SummarySource::fail_with, this)});
   ports.loop.post(lifetime_.guard([this] { settle(); }));
 }
@@ -45,33 +44,33 @@ void SummarySource::start() {
 void SummarySource::on_summary(HintSearch::Searched searched, bool is_certified) {
   parts_.ports.client.follow_validators();  // So an update is saved no later than its seal.
   if (is_stopped_) return;
-  slots_.follow(searched.view->tree.frontier());
-  if (!parts_.applier.is_applied(*searched.view)) {
-    for (const Hit& hit : searched.hits) slots_.want(hit.position, hit.is_own);
-  }
   if (const Result<> added = unsettled_.add(std::move(searched), is_certified); !added) {
     return fail_with(added.error());
   }
+  if (!is_certified) return;
+  fetch_hits_up_to(feed_->certified());
   use_placed();
 }
 
-void SummarySource::on_doubt() {
-  const SealView& last = feed_->last();
-  unsettled_.drop_uncertified();
-  slots_.follow(last.tree.frontier());
-  slots_.forget(last.header.end, UINT64_MAX);
-  pauses_.erase(pauses_.lower_bound(last.header.end), pauses_.end());
+// The seal must be certified. One bank's relay and validator could otherwise show this wallet a
+// copy of any row's hint at a position that nobody else knows, and see whether it is asked for.
+void SummarySource::fetch_hits_up_to(const SealView& seal) {
+  slots_.follow(seal.tree.frontier());
+  const auto& hits = unsettled_.waiting();
+  const auto first = hits.lower_bound(std::exchange(wanted_end_, seal.header.end));
+  for (const auto& [position, hit] : std::ranges::subrange(first, hits.end()))
+    slots_.want(position, hit.is_own);
 }
 
 void SummarySource::on_placed(const FoundRow& row) {
   (placed_[row.position] = row).key_number = parts_.keyring.own_number();
   if (placed_.size() > kMostPlaced) placed_.erase(std::prev(placed_.end()));
-  if (feed_ && row.position < feed_->last().header.end) use_placed();
+  if (row.position < wanted_end_) use_placed();
 }
 
 // One whose path does not hold is left to the slots.
 void SummarySource::use_placed() {
-  while (!placed_.empty() && placed_.begin()->first < feed_->last().header.end) {
+  while (!placed_.empty() && placed_.begin()->first < wanted_end_) {
     FoundRow row = std::move(placed_.extract(placed_.begin()).mapped());
     const ledger::Position position = row.position;
     const ledger::Cover* cover = unsettled_.cover_of_hit(position);
@@ -87,7 +86,7 @@ void SummarySource::on_row(ledger::Position position, const protocol::Fetched& f
   for (const notes::MemberId sender : feed_->search().senders_of(fetched.row->scan)) {
     rows.push_back({position, sender, parts_.keyring.own_number(), fetched.row->scan,
                     fetched.row->detail, fetched.siblings});
-    if (parts_.applier.is_from_elsewhere(feed_->last(), rows.back())) ++rows_from_elsewhere_;
+    if (parts_.applier.is_from_elsewhere(feed_->certified(), rows.back())) ++rows_from_elsewhere_;
   }
   pauses_[position] =
       parts_.ports.loop.start_timer(Duration(crypto::random_below(kLongestPauseAfterFetch.count())),

@@ -28,7 +28,7 @@ class SummarySource final : public SealSource {
 
  private:
   void on_summary(HintSearch::Searched searched, bool is_certified);
-  void on_doubt();
+  void fetch_hits_up_to(const SealView& seal);
   void on_row(ledger::Position position, const protocol::Fetched& fetched);
   void use_placed();
   void settle();
@@ -40,6 +40,7 @@ class SummarySource final : public SealSource {
   std::optional<SummaryFeed> feed_;
   std::map<ledger::Position, FoundRow> placed_;  // Until their summaries come.
   std::map<ledger::Position, Timer> pauses_;     // Of the rows that have just been fetched.
+  ledger::Position wanted_end_ = 0;              // The slots know of every hit before it.
   size_t rows_from_elsewhere_ = 0;
   bool waits_for_disk_ = false;
   bool is_stopped_ = false;

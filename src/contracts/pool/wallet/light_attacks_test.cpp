@@ -52,7 +52,7 @@ struct LightAttack : ::testing::Test, LightWorld {
 };
 
 TEST_F(LightAttack, AFloodAndWithheldFetchesChangeNoRootsAgeNoSlotAndNoRequest) {
-  const ledger::SealNumber first = ledger.seals().size() + 2;
+  const ledger::SealNumber first = ledger.seals().size() + 3;  // Two polls may be out.
   for (const bool withholds : {false, true}) {
     if (withholds) withhold_fetches();
     keep_granting(kMill, 15s);
@@ -108,6 +108,14 @@ TEST_F(LightAttack, AValidatorThatTwoOperatorsCannotReachIsLeftAlone) {
   loop.run_for(10min);
   const std::vector<FetchSeen> slots = fetches_of(FetchKind::row);
   EXPECT_LT(std::ranges::count(slots, 0, &FetchSeen::validator), std::ssize(slots) / 20);
+}
+
+TEST_F(LightAttack, ARelayThatAnswersPingsAndLosesFetchesIsLeftAlone) {
+  network.relays[0].drops_calls = true;
+  network.fetches.clear();
+  loop.run_for(10min);
+  const std::vector<FetchSeen> slots = fetches_of(FetchKind::row);
+  EXPECT_GT(std::ranges::count(slots, 1, &FetchSeen::route), 750);  // Of about 800.
 }
 
 TEST_F(LightAttack, AChangedReplyLosesNoGrantAndIsAskedForAgainEvenForADecoy) {

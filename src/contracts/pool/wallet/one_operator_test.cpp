@@ -36,7 +36,7 @@ struct OneOperator : ::testing::Test, LightWorld {
 
 // The relay repeats a suspect row's hint at a position that the ledger does not have, and its
 // validator signs that. A Fetch for the position would show that the row is this member's.
-TEST_F(OneOperator, DISABLED_AFalseSummaryMovesNoFetch) {
+TEST_F(OneOperator, AFalseSummaryMovesNoFetch) {
   constexpr size_t kFalseRows = 2000;
   ASSERT_TRUE(mill.ask(draw("SUSPECT", 1)).final->is_committed());
   mill.settle();
@@ -79,9 +79,31 @@ TEST_F(OneOperator, DISABLED_AFalseSummaryMovesNoFetch) {
   EXPECT_EQ(of_false_rows, 0U);
 }
 
+TEST_F(OneOperator, ItsTwoValidatorsNeverPassForACertificate) {
+  ledger::Charter charter;
+  std::deque<crypto::Signer> signers;
+  for (const char* name : {"one", "one", "two", "three", "four"}) {
+    charter.validators.push_back(
+        {.operator_name = name, .signer = signers.emplace_back(crypto::random_key()).key()});
+  }
+  const auto known = wallet::KnownValidators::of(charter);
+  protocol::ScanReply reply{.certificate = ledger::Certificate{}};
+  const ledger::SealVoteHash vote = hash_of(known->set()->ledger(), reply.certificate->seal);
+  for (const size_t last_signer : {0, 2}) {
+    reply.certificate->signatures = {{0, signers[0].sign(vote)},
+                                     {1, signers[1].sign(vote)},
+                                     {2, signers[last_signer].sign(vote)}};
+    for (int trial = 0; trial < 30; ++trial) {
+      wallet::SealCheck check(loop, network, *known);
+      check.allow_sampling();
+      ASSERT_EQ(check.check(0, reply, "").has_value(), last_signer == 2);
+    }
+  }
+}
+
 // A lender knows its borrower's slots by its own mail. So if they followed a transaction to another
 // relay, it would know whose transaction that was.
-TEST_F(OneOperator, DISABLED_AnUnansweredTransactionMovesNoSlotToAnotherRelay) {
+TEST_F(OneOperator, AnUnansweredTransactionMovesNoSlotToAnotherRelay) {
   double before = share_of_slots_by_first_relay();
   for (int trial = 0; trial < 10; ++trial) {
     leave_first_copy_unanswered(mill, std::to_string(trial));
