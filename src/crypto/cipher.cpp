@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "crypto/hash.h"
+#include "crypto/exchange_table.h"
 #include "crypto/random.h"
 #include "crypto/sodium.h"
 
@@ -67,9 +67,7 @@ std::optional<Key> shared_key(const Key& mine, const ExchangeKey& theirs) {
   if (crypto_scalarmult(point.bytes.data(), mine.reveal().bytes.data(), theirs.bytes.data()) != 0) {
     return std::nullopt;
   }
-  Key key(hash<KeyBytes>("pledger.shared", point));
-  sodium_memzero(&point, sizeof point);
-  return key;
+  return key_of_shared_point(point);
 }
 
 }  // namespace pledger::crypto

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "crypto/fresh_exchange.h"
 #include "crypto/hash.h"
+#include "crypto/signature.h"
 
 namespace {
 
@@ -55,3 +57,18 @@ int crypto_sign_verify_detached(const unsigned char* sig, const unsigned char* m
   };
   return holds(sig) && holds(sig + kSize) ? 0 : -1;
 }
+
+// These keys are no points, so they can have none of the tables of crypto/familiar_keys.cpp.
+namespace pledger::crypto {
+
+bool is_signed_by(const SignerKey& key, ByteView message, const Signature& signature) {
+  return crypto_sign_verify_detached(signature.bytes.data(), message.data(), message.size(),
+                                     key.bytes.data()) == 0;
+}
+
+FreshExchange fresh_exchange(const ExchangeKey& theirs) {
+  const Key secret = random_key();
+  return {exchange_key(secret), shared_key(secret, theirs).value()};
+}
+
+}  // namespace pledger::crypto
