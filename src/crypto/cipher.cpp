@@ -1,8 +1,10 @@
 #include "crypto/cipher.h"
 
+#include <decaf/point_255.h>
+
 #include <algorithm>
 
-#include "crypto/exchange_table.h"
+#include "crypto/hash.h"
 #include "crypto/random.h"
 #include "crypto/sodium.h"
 
@@ -42,7 +44,8 @@ std::optional<Bytes> decrypt(const Key& key, uint64_t nonce, ByteView ciphertext
 
 ExchangeKey exchange_key(const Key& secret) {
   ExchangeKey key;
-  PLEDGER_CHECK(crypto_scalarmult_base(key.bytes.data(), secret.reveal().bytes.data()) == 0);
+  // libsodium has no table for this, and takes nearly twice as long.
+  decaf_x25519_derive_public_key(key.bytes.data(), secret.reveal().bytes.data());
   return key;
 }
 
@@ -67,7 +70,9 @@ std::optional<Key> shared_key(const Key& mine, const ExchangeKey& theirs) {
   if (crypto_scalarmult(point.bytes.data(), mine.reveal().bytes.data(), theirs.bytes.data()) != 0) {
     return std::nullopt;
   }
-  return key_of_shared_point(point);
+  Key key(hash<KeyBytes>("pledger.shared", point));
+  sodium_memzero(&point, sizeof point);
+  return key;
 }
 
 }  // namespace pledger::crypto

@@ -18,4 +18,9 @@ Signature Signer::sign(ByteView message) const {
   return signature;
 }
 
+bool is_signed_by(const SignerKey& key, ByteView message, const Signature& signature) {
+  return crypto_sign_verify_detached(signature.bytes.data(), message.data(), message.size(),
+                                     key.bytes.data()) == 0;
+}
+
 }  // namespace pledger::crypto

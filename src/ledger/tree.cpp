@@ -1,13 +1,10 @@
 #include "ledger/tree.h"
 
 #include "base/check.h"
-#include "crypto/wide_hash.h"
-#include "ledger/tree_level.h"
+#include "crypto/hash.h"
 
 namespace pledger::ledger {
 namespace {
-
-constexpr std::string_view kNodeDomain = "pledger.node";
 
 bool is_right_child(Position position, size_t level) { return ((position >> level) & 1) != 0; }
 
@@ -19,14 +16,7 @@ TreeHash grow(const Frontier& frontier, size_t level, const TreeHash& node) {
 }  // namespace
 
 TreeHash parent_of(const TreeHash& left, const TreeHash& right) {
-  return crypto::hash<TreeHash>(kNodeDomain, left, right);
-}
-
-void parents_of(std::span<const TreeHash> children, std::span<TreeHash> parents) {
-  PLEDGER_CHECK(children.size() == 2 * parents.size());
-  crypto::hash_each(kNodeDomain,
-                    {reinterpret_cast<const uint8_t*>(children.data()), children.size_bytes()},
-                    parents.size(), reinterpret_cast<uint8_t*>(parents.data()));
+  return crypto::hash<TreeHash>("pledger.node", left, right);
 }
 
 const TreeHash& empty_subtree(size_t level) {

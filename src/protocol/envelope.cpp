@@ -1,6 +1,5 @@
 #include "protocol/envelope.h"
 
-#include "crypto/fresh_exchange.h"
 #include "crypto/hash.h"
 #include "crypto/random.h"
 #include "protocol/padding.h"
@@ -59,7 +58,10 @@ size_t size_of_fetch_envelope() {
 
 EncryptedCall encrypt_call(const ledger::LedgerId& ledger, const crypto::ExchangeKey& validator,
                            const Call& call) {
-  const auto [ephemeral, shared] = crypto::fresh_exchange(validator);
+  const crypto::Key secret = crypto::random_key();
+  const crypto::ExchangeKey ephemeral = crypto::exchange_key(secret);
+  // A validator that published a weak key gets an envelope that nobody can open.
+  const crypto::Key shared = crypto::shared_key(secret, validator).value_or(secret);
   const Keys keys = derive_keys(ledger, shared, ephemeral);
   const CallEnvelope envelope{ephemeral, crypto::encrypt(keys.call, 0, encode_padded(call))};
   return {encode_versioned(kEnvelopeVersion, envelope), keys.reply};

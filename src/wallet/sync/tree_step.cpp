@@ -1,26 +1,20 @@
 #include "wallet/sync/tree_step.h"
 
 #include "base/check.h"
-#include "ledger/tree_level.h"
 
 namespace pledger::wallet {
 
-// Level by level, no hash needs the one just before it, so many are made at once.
+// Level by level, no hash needs the one just before it, so the processor overlaps them.
 TreeStep::TreeStep(const ledger::Frontier& before, std::vector<ledger::TreeHash> leaves)
     : before_(before), after_{before.size + leaves.size()}, completed_(std::move(leaves)) {
   PLEDGER_CHECK(after_.size >> ledger::kTreeDepth == 0);
-  completed_.reserve(2 * completed_.size() + ledger::kTreeDepth);  // So no node moves.
+  completed_.reserve(2 * completed_.size() + ledger::kTreeDepth);
   for (size_t level = 1; level < ledger::kTreeDepth; ++level) {
     level_starts_[level] = completed_.size();
-    auto children = std::span(completed_).subspan(level_starts_[level - 1]);
-    if (children.empty()) continue;
-    if (NodeId::above(first(), level - 1).is_right()) {
-      completed_.push_back(ledger::parent_of(before.left[level - 1], children.front()));
-      children = children.subspan(1);
+    for (NodeId node = NodeId::above(first(), level); is_complete(node); ++node.index) {
+      const NodeId left = NodeId::above(node.begin(), level - 1);
+      completed_.push_back(ledger::parent_of(complete_node(left), complete_node(left.sibling())));
     }
-    const size_t pairs = children.size() / 2;
-    completed_.resize(completed_.size() + pairs);
-    ledger::parents_of(children.first(2 * pairs), std::span(completed_).last(pairs));
   }
   find_frontier();
 }

@@ -1,12 +1,11 @@
-// Linked into pledger_sim alone, where these take the place of libsodium's X25519 and Ed25519,
+// Linked into pledger_sim alone, where these take the place of the libraries' X25519 and Ed25519,
 // which were half of a seed's time. They keep the algebra and none of the secrecy.
+#include <decaf/point_255.h>
 #include <sodium.h>
 
 #include <algorithm>
 
-#include "crypto/fresh_exchange.h"
 #include "crypto/hash.h"
-#include "crypto/signature.h"
 
 namespace {
 
@@ -25,9 +24,8 @@ Word tag(const unsigned char* key, const unsigned char* message, size_t size) {
 
 }  // namespace
 
-int crypto_scalarmult_base(unsigned char* q, const unsigned char* n) {
-  std::ranges::copy(public_half(n).bytes, q);
-  return 0;
+void decaf_x25519_derive_public_key(uint8_t out[kSize], const uint8_t scalar[kSize]) {
+  std::ranges::copy(public_half(scalar).bytes, out);
 }
 
 int crypto_scalarmult(unsigned char* q, const unsigned char* n, const unsigned char* p) {
@@ -57,18 +55,3 @@ int crypto_sign_verify_detached(const unsigned char* sig, const unsigned char* m
   };
   return holds(sig) && holds(sig + kSize) ? 0 : -1;
 }
-
-// These keys are no points, so they can have none of the tables of crypto/familiar_keys.cpp.
-namespace pledger::crypto {
-
-bool is_signed_by(const SignerKey& key, ByteView message, const Signature& signature) {
-  return crypto_sign_verify_detached(signature.bytes.data(), message.data(), message.size(),
-                                     key.bytes.data()) == 0;
-}
-
-FreshExchange fresh_exchange(const ExchangeKey& theirs) {
-  const Key secret = random_key();
-  return {exchange_key(secret), shared_key(secret, theirs).value()};
-}
-
-}  // namespace pledger::crypto

@@ -1,5 +1,0 @@
-if(PLEDGER_TESTS)
-  find_package(benchmark REQUIRED)
-  add_executable(crypto_bench crypto_bench.cpp)
-  target_link_libraries(crypto_bench PRIVATE pledger_crypto benchmark::benchmark_main)
-endif()
