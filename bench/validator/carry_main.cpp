@@ -112,6 +112,7 @@ class StandIn {
     std::ranges::sort(statement.keys);
     for (ledger::Nullifier& nullifier : statement.nullifiers) fill(nullifier.bytes);
     for (ledger::Commitment& note : statement.notes) fill(note.bytes);
+    fill(statement.delivery.peer_tag.bytes);
     return {std::move(statement)};
   }
 
