@@ -1,7 +1,7 @@
 #include "store/read_back.h"
 
-#include <absl/hash/hash.h>
 #include <fcntl.h>
+#include <isa-l/crc64.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -10,6 +10,13 @@
 #include <utility>
 
 namespace pledger::store {
+namespace {
+
+// Not the store's CRC-32C: all records of one length that end in that checksum have the same one,
+// so the record that a dropped write left in place would pass for the new one.
+uint64_t print_of(ByteView bytes) { return crc64_ecma_refl(0, bytes.data(), bytes.size()); }
+
+}  // namespace
 
 bool reads_from_the_disk(int direct) {
   struct statx status{};
@@ -28,8 +35,7 @@ void ReadBack::remember(uint64_t offset, ByteView written) {
   const std::scoped_lock lock(mutex_);
   while (!written.empty()) {
     const size_t size = std::min(written.size(), kDiskBlockBytes - offset % kDiskBlockBytes);
-    unsynced_[offset / kDiskBlockBytes] = {offset, size,
-                                           absl::HashOf(as_text(written.first(size)))};
+    unsynced_[offset / kDiskBlockBytes] = {offset, size, print_of(written.first(size))};
     offset += size;
     written = written.subspan(size);
   }
@@ -55,7 +61,7 @@ ReadBack::Found ReadBack::look_for(const Pieces& pieces) const {
     for (; first != end; ++first) {
       const Piece& piece = first->second;
       if (piece.offset - start + piece.size > found.size() ||
-          absl::HashOf(as_text(found.subspan(piece.offset - start, piece.size))) != piece.hash) {
+          print_of(found.subspan(piece.offset - start, piece.size)) != piece.print) {
         return Found::not_all;
       }
     }

@@ -26,7 +26,7 @@ class ReadBack {
   struct Piece {
     uint64_t offset = 0;
     size_t size = 0;
-    size_t hash = 0;
+    uint64_t print = 0;
   };
   using Pieces = std::map<uint64_t, Piece>;  // By block.
 

@@ -4,6 +4,7 @@
 
 #include "base/descriptor.h"
 #include "base/temp_dir.h"
+#include "store/checked_file.h"
 #include "store/file_system.h"
 #include "store/read_back.h"
 
@@ -39,6 +40,14 @@ TEST_F(DroppedBlocks, AnyOneFailsTheSyncAndEveryLaterOne) {
       EXPECT_FALSE(file->sync());
     }
   }
+}
+
+TEST_F(DroppedBlocks, SoDoesAnEarlierRecordWithAChecksumOfItsOwn) {
+  const Bytes earlier = with_checksum(Bytes(17, 1));
+  ASSERT_TRUE(file->write(0, with_checksum(Bytes(17, 2))));
+  const Descriptor behind(::open((temp.path() / "file").c_str(), O_WRONLY | O_CLOEXEC));
+  ASSERT_EQ(::pwrite(behind.get(), earlier.data(), earlier.size(), 0), std::ssize(earlier));
+  EXPECT_FALSE(file->sync());
 }
 
 TEST_F(DroppedBlocks, SoDoesAFileThatEndsEarly) {
