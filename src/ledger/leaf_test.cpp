@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/sample.h"
+#include "ledger/seal_file.h"
 
 namespace pledger::ledger {
 namespace {
@@ -22,6 +23,22 @@ TEST(Leaves, CoverEveryByteOfATransactionsRowsAndOfAnActs) {
       const auto altered = decode<WholeRow>(bytes);
       EXPECT_FALSE(altered && is_sound(*altered)) << &byte - bytes.data();
       byte ^= 1;
+    }
+  }
+}
+
+TEST(DetailFiles, HaveEveryByteCoveredByTheirHash) {
+  sample::Chain chain;
+  for (const uint64_t serial : {1, 2}) chain.submit(sample::transaction(serial, chain.anchor()));
+  chain.seal();
+  for (const Sealed& sealed : chain.seals) {
+    Bytes file = sealed.files[index_of(Part::detail)];
+    EXPECT_TRUE(checked_content(sealed.header, Part::detail, file));
+    for (size_t at = 0; at < file.size(); ++at) {
+      EXPECT_FALSE(checked_content(sealed.header, Part::detail, ByteView(file).first(at))) << at;
+      file[at] ^= 1;
+      EXPECT_FALSE(checked_content(sealed.header, Part::detail, file)) << at;
+      file[at] ^= 1;
     }
   }
 }

@@ -28,7 +28,7 @@ void NextSeal::add(const Prepared& prepared) {
   PLEDGER_CHECK(format_of(prepared.record) == format_);
   if (const auto* transaction = std::get_if<Transaction>(&prepared.record)) {
     const Statement& statement = transaction->statement;
-    add_rows(statement, prepared.transactions.front().leaf);
+    add_rows(statement, prepared.transactions.front());
     evidence_.add(
         kRemainderIndex,
         Remainder{statement.contract, statement.anchor, statement.transcript, statement.notes,
@@ -37,7 +37,7 @@ void NextSeal::add(const Prepared& prepared) {
   }
   auto effects = prepared.transactions.begin();
   for (const Transaction* transaction : transactions_of(prepared.record)) {
-    add_rows(transaction->statement, effects++->leaf);
+    add_rows(transaction->statement, *effects++);
   }
   const Act& act = std::get<Act>(prepared.record);
   acts_.push_back({end(), prepared.id, act.motion.proposal});
@@ -45,15 +45,16 @@ void NextSeal::add(const Prepared& prepared) {
   evidence_.add(kActIndex, act);
 }
 
-void NextSeal::add_rows(const Statement& statement, const TreeHash& leaf) {
-  add_rows({leaf, statement.delivery}, detail_row_of(statement));
+void NextSeal::add_rows(const Statement& statement, const Prepared::Effects& effects) {
+  add_rows({effects.leaf, statement.delivery}, detail_row_of(statement), effects.detail);
 }
 
-void NextSeal::add_rows(const ScanRow& scan, const DetailRow& detail) {
+void NextSeal::add_rows(const ScanRow& scan, const DetailRow& detail,
+                        const std::optional<RowHash>& detail_hash) {
   frontier_.append(scan.leaf);
   hints_.push_back(scan.delivery.peer_tag);
   scan_.add_row(scan);
-  detail_.add_row(detail);
+  detail_.add_row(detail, detail_hash);
 }
 
 SealFiles NextSeal::close(SealHeader& header, const OutlineHash& earlier_outlines,

@@ -27,8 +27,9 @@ class NextSeal {
                   const std::optional<PublicState>& state_before);
 
  private:
-  void add_rows(const ScanRow& scan, const DetailRow& detail);
-  void add_rows(const Statement& statement, const TreeHash& leaf);
+  void add_rows(const ScanRow& scan, const DetailRow& detail,
+                const std::optional<RowHash>& detail_hash = {});
+  void add_rows(const Statement& statement, const Prepared::Effects& effects);
 
   Format format_;
   Frontier frontier_;

@@ -5,7 +5,6 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "base/sorted_set.h"
-#include "ledger/leaf.h"
 
 namespace pledger::ledger {
 namespace {
@@ -111,7 +110,8 @@ std::vector<const Transaction*> transactions_of(const Motion& motion) {
 }
 
 Prepared::Effects effects_of(const Statement& statement) {
-  Prepared::Effects effects{id_of(statement), leaf_of(statement)};
+  const StatementHashes hashes = hashes_of(statement);
+  Prepared::Effects effects{.id = hashes.id, .leaf = hashes.leaf, .detail = hashes.detail};
   std::ranges::transform(statement.nullifiers, effects.spends.begin(),
                          [&](const Nullifier& one) { return scoped(statement.contract, one); });
   return effects;

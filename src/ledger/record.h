@@ -24,6 +24,7 @@ struct Prepared {
     RecordId id;
     TreeHash leaf;
     Nullifiers spends;  // Scoped to the contract, and distinct.
+    std::optional<RowHash> detail;
   };
 
   Record record;

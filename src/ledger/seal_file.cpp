@@ -1,5 +1,7 @@
 #include "ledger/seal_file.h"
 
+#include "ledger/leaf.h"
+
 namespace pledger::ledger {
 namespace {
 
@@ -9,6 +11,17 @@ crypto::Hasher hasher_of(Part part) {
   crypto::Hasher hasher("pledger.part");
   encode_to(hasher, part);
   return hasher;
+}
+
+// Fails if there are fewer rows.
+[[nodiscard]] bool hash_detail_rows(crypto::Hasher& hasher, Format format, Decoder& rows,
+                                    uint32_t count) {
+  for (DetailRow row; count > 0; --count) {
+    if (!read_unmarked(rows, format, row)) return false;
+    encode_to(hasher, hash_of(row));
+    encode_to(hasher, row.contract);
+  }
+  return true;
 }
 
 }  // namespace
@@ -22,8 +35,15 @@ std::optional<ByteView> checked_content(const SealHeader& header, Part part, Byt
   if (file.size() < preamble + kCountBytes || Format{file[0]} != header.format) return {};
   const ByteView content = file.subspan(preamble);
   crypto::Hasher hasher = hasher_of(part);
-  hasher(content.data() + kCountBytes, content.size() - kCountBytes);
-  hasher(content.data(), kCountBytes);
+  Decoder decoder(content);
+  uint32_t count = 0;
+  const bool is_by_row = part == Part::detail && header.format >= Format::v3;
+  if (!decoder.read(count) ||
+      (is_by_row && !hash_detail_rows(hasher, header.format, decoder, count))) {
+    return {};
+  }
+  hasher(decoder.rest().data(), decoder.rest().size());
+  encode_to(hasher, count);
   if (PartHash{hasher.finish()} != header.parts[index_of(part)]) return {};
   return content;
 }
@@ -34,6 +54,35 @@ SealFileWriter::SealFileWriter(Format format, Part part, size_t expected_bytes)
   file_.reserve(start + expected_bytes + 2 * kCountBytes);  // Empty lists may follow.
   file_.resize(start);
   file_.front() = static_cast<uint8_t>(format);
+}
+
+template <class Row>
+ByteView SealFileWriter::append_row(const Row& row) {
+  const size_t start = file_.size();
+  auto copy = [&](const void* data, size_t size) {
+    const auto* bytes = static_cast<const uint8_t*>(data);
+    file_.insert(file_.end(), bytes, bytes + size);
+  };
+  encode_unmarked(copy, format_, row);
+  ++count_;
+  return ByteView(file_).subspan(start);
+}
+
+void SealFileWriter::add_row(const ScanRow& row) {
+  const ByteView bytes = append_row(row);
+  hasher_(bytes.data(), bytes.size());
+}
+
+void SealFileWriter::add_row(const DetailRow& row, const std::optional<RowHash>& known_hash) {
+  Decoder written(append_row(row));
+  if (format_ < Format::v3) {
+    hasher_(written.rest().data(), written.rest().size());
+  } else if (known_hash) {
+    encode_to(hasher_, *known_hash);
+    encode_to(hasher_, row.contract);
+  } else {
+    PLEDGER_CHECK(hash_detail_rows(hasher_, format_, written, 1));
+  }
 }
 
 Bytes SealFileWriter::close(SealHeader& header) {

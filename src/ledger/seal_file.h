@@ -1,6 +1,7 @@
 // The layout of one file of a seal: its format, the header if it is the scan file, a list behind
 // its count, and whatever follows the list. The hash takes the count last, so that a file can be
-// hashed while its list still grows.
+// hashed while its list still grows. From format 3 it takes a detail row as the row's own hash and
+// its contract, since a validator has that hash already.
 #pragma once
 
 #include "crypto/hash.h"
@@ -34,18 +35,8 @@ class SealFileWriter {
   // It makes room for `expected_bytes` of content.
   SealFileWriter(Format format, Part part, size_t expected_bytes = 0);
 
-  // One row of a scan or detail file.
-  template <class Row>
-  void add_row(const Row& row) {
-    const size_t start = file_.size();
-    auto copy = [&](const void* data, size_t size) {
-      const auto* bytes = static_cast<const uint8_t*>(data);
-      file_.insert(file_.end(), bytes, bytes + size);
-    };
-    encode_unmarked(copy, format_, row);
-    hasher_(file_.data() + start, file_.size() - start);
-    ++count_;
-  }
+  void add_row(const ScanRow& row);
+  void add_row(const DetailRow& row, const std::optional<RowHash>& known_hash = {});
 
   // One item of the list, whole or field by field.
   template <class... Fields>
@@ -69,6 +60,8 @@ class SealFileWriter {
     append_encoded(file_, values...);
     hasher_(file_.data() + start, file_.size() - start);
   }
+  template <class Row>
+  ByteView append_row(const Row& row);
   Bytes close(SealHeader& header);
 
   Format format_;

@@ -17,6 +17,7 @@ using OwnBox = Bytes;  // Of exactly the size that shape_of gives.
 // Every wallet decodes one for every transaction, so it must not need an allocation.
 using PeerBox = std::array<uint8_t, kPeerBoxBytes>;
 using Proof = Blob<192, struct ProofTag>;
+using RowHash = Digest<struct RowHashTag>;
 
 // The sealed root that a transaction's inputs are proved against.
 struct Anchor {
@@ -65,6 +66,14 @@ struct Transaction {
   Proof proof;
   bool operator==(const Transaction&) const = default;
 };
+
+// From format 3 each of these is made from the one before, so no byte is hashed twice.
+struct StatementHashes {
+  std::optional<RowHash> detail;  // Of its detail row, from format 3.
+  TreeHash leaf;
+  RecordId id;
+};
+StatementHashes hashes_of(const Statement& statement);
 
 // The id leaves the proof out, so a second proof of one statement is the same transaction.
 RecordId id_of(const Statement& statement);

@@ -124,16 +124,26 @@ def read_rows(scan: bytes, detail: bytes, evidence: bytes, end: int) -> Iterator
             keys = records.take(wire.REQUEST_KEYS * wire.KEY_BYTES)
             records.take(wire.HINT_BYTES)
             yield Row(position, contract, nullifiers,
-                      digest("pledger.transaction", *statement, keys).hex(), anchor, root.hex(),
+                      wire.transaction_id(b"".join(statement) + keys).hex(), anchor, root.hex(),
                       sum(map(len, statement)) + len(keys), samples_of(*statement[2:]), keys,
                       b"posts" in fields, statement[0] * (b"members" in fields))
         position += 1
 
 
+def by_row_hashes(detail: bytes) -> bytes:
+    """A detail file's content as it is hashed: each row by its own hash and its contract."""
+    if detail[0] != wire.FORMAT:
+        return detail[1:]
+    reader = Reader(detail[1:])
+    rows = [wire.detail_hash(reader.take(32 * wire.NULLIFIERS), reader.take(wire.OWN_BOX_BYTES))
+            + reader.take(32) for _ in reader.each()]
+    return b"".join([number(len(rows), 4), *rows, reader.data[reader.at:]])
+
+
 def read_seal(files: list[bytes]) -> Seal:
     scan, detail, evidence = files
     header = Header.read(scan)
-    contents = [scan[1 + HEADER_BYTES[scan[0]]:], detail[1:], evidence[1:]]
+    contents = [scan[1 + HEADER_BYTES[scan[0]]:], by_row_hashes(detail), evidence[1:]]
     rows = list(read_rows(scan, detail, evidence, header.end))
     return Seal(header,
                 [digest("pledger.part", number(part, 1), content[4:], content[:4]).hex()

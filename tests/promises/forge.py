@@ -39,7 +39,7 @@ def forge(genesis: Genesis, draft: Made) -> Forged:
         transcript_of(draft), *map(bytes.fromhex, draft.nullifiers),
         os.urandom(wire.NOTES_BYTES + wire.DELIVERY_BYTES + wire.OWN_BOX_BYTES),
         *sorted(map(bytes.fromhex, keys))])
-    identity = digest("pledger.transaction", statement)
+    identity = wire.transaction_id(statement)
     proof = b"".join(digest("pledger.mock-proving-key", genesis.ledger, identity, number(at))
                      for at in range(0, wire.PROOF_BYTES, 32))
     if draft.flaw == "proof":

@@ -32,6 +32,25 @@ def digest(domain: str, *parts: bytes) -> bytes:
     return hashlib.sha256(counted(domain.encode()) + b"".join(parts)).digest()
 
 
+def detail_hash(nullifiers: bytes, own_box: bytes) -> bytes:
+    return digest("pledger.detail-row", nullifiers, counted(own_box))
+
+
+def transaction_id(statement: bytes) -> bytes:
+    reader = Reader(statement)
+    reader.mark()
+    contract, start = reader.take(32), reader.at
+    reader.take(40)
+    reader.transcript()
+    anchor_and_transcript = reader.since(start)
+    nullifiers, notes = reader.take(32 * NULLIFIERS), reader.take(NOTES_BYTES)
+    delivery = digest("pledger.delivery", reader.take(DELIVERY_BYTES))
+    side = digest("pledger.side", notes[:64], detail_hash(nullifiers, reader.take(OWN_BOX_BYTES)))
+    leaf = digest("pledger.whole-leaf", contract, side, notes[64:], delivery)
+    return digest("pledger.id", number(FORMAT, 1), leaf, anchor_and_transcript,
+                  number(REQUEST_KEYS, 4), reader.take(REQUEST_KEYS * KEY_BYTES))
+
+
 class Reader:
     def __init__(self, data: bytes) -> None:
         self.data = data

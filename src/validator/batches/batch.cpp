@@ -16,6 +16,37 @@ Digest<struct TaggedTag> tagged_of(const BatchHash& batch, const Attestation& at
   return crypto::hash<Digest<TaggedTag>>("pledger.tagged", batch, attestation);
 }
 
+// All the bytes of a batch, with each statement's id in its place.
+struct AbridgedBatch {
+  struct Transaction {
+    ledger::RecordId id;
+    ledger::Proof proof;
+  };
+  uint64_t salt = 0;
+  std::vector<Transaction> transactions;
+  Bytes sums;
+};
+
+std::optional<AbridgedBatch> abridged(ByteView bytes, std::span<const ledger::Prepared> prepared) {
+  AbridgedBatch batch;
+  Decoder decoder(bytes);
+  uint32_t count = 0;
+  if (!decoder.read(batch.salt) || !decoder.read(count) || count == 0) return {};
+  const bool is_prepared = prepared.size() == count;
+  ledger::Record decoded;
+  for (uint32_t at = 0; at < count; ++at) {
+    if (!is_prepared && !decoder.read(decoded)) return {};
+    const ledger::Record& record = is_prepared ? prepared[at].record : decoded;
+    const auto* one = std::get_if<ledger::Transaction>(&record);
+    if (one == nullptr || one->statement.format < ledger::Format::v3) return {};
+    batch.transactions.push_back(
+        {is_prepared ? prepared[at].id : id_of(one->statement), one->proof});
+    if (is_prepared) decoder = Decoder(decoder.rest().subspan(encoded_size(record)));
+  }
+  batch.sums = to_bytes(decoder.rest());
+  return batch;
+}
+
 }  // namespace
 
 BodyCopy SignedBody::copy_for(ValidatorId receiver) const {
@@ -58,8 +89,10 @@ Bytes BodyRules::encode_batch(const Batch& batch) const {
   return has_sums ? encode(batch, sums) : encode(batch);
 }
 
-BatchHash BodyRules::hash_of(ByteView batch) const {
-  return crypto::hash<BatchHash>("pledger.batch", ledger_, batch);
+BatchHash BodyRules::hash_of(ByteView batch, std::span<const ledger::Prepared> prepared) const {
+  const std::optional<AbridgedBatch> by_ids = abridged(batch, prepared);
+  return by_ids ? crypto::hash<BatchHash>("pledger.batch-of-ids", ledger_, *by_ids)
+                : crypto::hash<BatchHash>("pledger.batch", ledger_, batch);
 }
 
 Attestation BodyRules::attest(const BatchHash& batch, Places bad, ValidatorId self,
@@ -79,10 +112,11 @@ bool BodyRules::holds(const BatchHash& batch, const Attestation& attestation) co
 // tag counts only if another operator, which had to check the signature, brought it.
 // The leader can pass a body on itself, and others may have committed it. Refusing its copy would
 // let an origin stop each co-signer's operator in turn, just by spoiling its own signature.
-Result<> BodyRules::check(const BodyCopy& copy, Bringer sender, const PairKeys& receiver) const {
+Result<> BodyRules::check(const BodyCopy& copy, Bringer sender, const PairKeys& receiver,
+                          std::span<const ledger::Prepared> prepared) const {
   const std::vector<Attestation>& all = copy.body->attestations;
   PLEDGER_TRY(check_signers(all));
-  const BatchHash batch = hash_of(copy.body->batch);
+  const BatchHash batch = hash_of(copy.body->batch, prepared);
   if (id_of(batch, all) != copy.id) return fail("bad_body", "its contents do not match its id");
   bool needs_origin = false;
   for (size_t place = 1; place < all.size(); ++place) {

@@ -86,13 +86,16 @@ class BodyRules {
 
   // The origin and each co-signer do this for themselves, so the sums are as sure as the proofs.
   Bytes encode_batch(const Batch& batch) const;
-  BatchHash hash_of(ByteView batch) const;
+  // A batch of format 3's transactions is hashed by their ids and proofs. `prepared` may have those
+  // of its records that were prepared from these very bytes, which spares making their ids again.
+  BatchHash hash_of(ByteView batch, std::span<const ledger::Prepared> prepared = {}) const;
   Attestation attest(const BatchHash& batch, Places bad, ValidatorId self,
                      const crypto::Signer& signer) const;
   bool holds(const BatchHash& batch, const Attestation& attestation) const;
   // Fails unless the body has its id, and enough different operators vouch for it. The peer that
   // sent it may be one, since a validator sends only bodies that it has checked.
-  Result<> check(const BodyCopy& copy, Bringer sender, const PairKeys& receiver) const;
+  Result<> check(const BodyCopy& copy, Bringer sender, const PairKeys& receiver,
+                 std::span<const ledger::Prepared> prepared = {}) const;
 
   Result<Admitted> admitted_of(const Body& body) const;
   bool has_true_sums(const Admitted& admitted) const;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "ledger/sample.h"
 #include "validator/testing/cluster.h"
 
 namespace pledger::validator::testing {
@@ -53,6 +54,23 @@ class BodyRulesTest : public ::testing::Test {
   const Bytes batch_ = encode(Batch{1});
   const BatchHash hash_ = rules_.hash_of(batch_);
 };
+
+TEST_F(BodyRulesTest, ABatchsHashCoversEveryByteAndIsTheSameFromPreparedRecords) {
+  const ledger::Transcript adds{ledger::AddToSum{"sum", crypto::Ciphertext{}.encode()}};
+  Bytes batch = rules_.encode_batch(
+      {1, {ledger::sample::transaction(1, {}, adds), ledger::sample::transaction(2, {}, adds)}});
+  ASSERT_FALSE(rules_.admitted_of({batch})->sums.empty());
+  std::set<BatchHash> hashes{rules_.hash_of(batch)};
+  for (uint8_t& byte : batch) {
+    byte ^= 1;
+    const BatchHash hash = rules_.hash_of(batch);
+    ASSERT_TRUE(hashes.insert(hash).second) << &byte - batch.data();
+    if (const auto admitted = rules_.admitted_of({batch})) {
+      ASSERT_EQ(rules_.hash_of(batch, rules_.prepare(*admitted).records), hash);
+    }
+    byte ^= 1;
+  }
+}
 
 TEST_F(BodyRulesTest, ABodyNeedsTheSignaturesOfDifferentOperatorsOverItsOwnBytes) {
   const BodyCopy good = copy_of({by(kOrigin), by(kCosigner)});

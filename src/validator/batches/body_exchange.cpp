@@ -21,10 +21,22 @@ Result<Admitted> checked_records(const Context& context, Bringer from, const Bod
   return context.rules.admitted_of(*copy.body);
 }
 
+// The records are prepared first, since the check needs their ids. An act's signatures may take
+// long, so a body with an act is checked first.
 Result<PreparedBatch> unpacked(const Context& context, Bringer from, const BodyCopy& copy) {
-  return checked_records(context, from, copy).map([&](Admitted&& admitted) {
-    return context.rules.prepare(std::move(admitted));
+  const auto check = [&](std::span<const ledger::Prepared> prepared) {
+    return from.id == context.self() ? Result<>{}
+                                     : context.rules.check(copy, from, context.pair_keys, prepared);
+  };
+  Result<Admitted> admitted = context.rules.admitted_of(*copy.body);
+  PLEDGER_TRY(admitted);
+  const bool has_act = std::ranges::any_of(admitted->records, [](const ledger::Record& record) {
+    return std::holds_alternative<ledger::Act>(record);
   });
+  if (has_act) PLEDGER_TRY(check({}));
+  PreparedBatch batch = context.rules.prepare(std::move(*admitted));
+  if (!has_act) PLEDGER_TRY(check(batch.records));
+  return batch;
 }
 
 }  // namespace
