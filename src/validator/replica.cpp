@@ -26,7 +26,7 @@ Replica::Replica(Context& context, Voter& voter, Storage storage, FeedServer& fe
       commits_(context, storage, voter.ordering(), batches_, commit_events()),
       intake_(context, batches_, commits_, std::bind_front(&Replica::is_ready, this),
               std::bind_front(&Replica::confirm, this, protocol::Confirm{})),
-      old_seals_(context, batches_.cadence, storage.ledger, commits_.ordering, head(), shard_server,
+      old_seals_(context, storage.ledger, commits_.ordering, head(), shard_server,
                  {.is_ready = std::bind_front(&Replica::is_current, this),
                   .record_due = std::bind_front(&Sealing::record_is_due, &commits_.sealing),
                   .seal_damaged = std::bind_front(&RepairJobs::seal_damaged, &repairs_)}),

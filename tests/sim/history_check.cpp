@@ -1,5 +1,7 @@
 #include "sim/history_check.h"
 
+#include <numeric>
+
 #include "store/coded/catalogue.h"
 #include "validator/messages.h"
 
@@ -52,15 +54,35 @@ void HistoryCheck::note_segments(ValidatorId id, ledger::SealNumber through) {
   }
 }
 
+// From the first shards that can be read, if the content that they give has the agreed hashes.
+std::optional<Bytes> HistoryCheck::true_shard(const store::Segment& segment,
+                                              store::ShardNumber number) const {
+  const store::SegmentPlan& plan = segment.plan;
+  store::Chunk given{{0, segment.stripes()}};
+  for (const ValidatorId id : validators_.all()) {
+    if (given.blocks.size() == plan.needed) break;
+    auto blocks = read_shard(validators_.disk(id), label_of(segment, id), given.stripes);
+    if (!blocks) continue;
+    given.numbers.push_back(plan.shard_of(id).value());
+    given.blocks.push_back(std::move(*blocks));
+  }
+  if (given.blocks.size() < plan.needed) return std::nullopt;
+  std::vector<store::ShardNumber> wanted(plan.needed);
+  std::iota(wanted.begin(), wanted.end(), 0);
+  wanted.push_back(number);
+  const std::vector<Bytes> shards = recode(plan, given, wanted);
+  for (size_t at = 0; at < plan.needed; ++at) {
+    store::ShardHasher hasher;
+    hasher.add(shards[at]);
+    if (hasher.finish() != segment.shards[at]) return std::nullopt;
+  }
+  return shards.back();
+}
+
 bool HistoryCheck::has_sound_shard(ValidatorId id, const store::Segment& segment) const {
   const auto blocks =
       read_shard(validators_.disk(id), label_of(segment, id), {0, segment.stripes()});
-  if (!blocks) return false;
-  store::ShardHasher hasher;
-  hasher.add(*blocks);
-  // A joiner's shard has no agreed hash. Reading the ledger at the end tests those.
-  const store::ShardNumber number = segment.plan.shard_of(id).value();
-  return number >= segment.shards.size() || hasher.finish() == segment.shards[number];
+  return blocks && *blocks == true_shard(segment, segment.plan.shard_of(id).value());
 }
 
 bool HistoryCheck::are_shards_sound() const {

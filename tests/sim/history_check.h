@@ -22,6 +22,7 @@ class HistoryCheck {
 
  private:
   void note_segments(ValidatorId id, ledger::SealNumber through);
+  std::optional<Bytes> true_shard(const store::Segment& segment, store::ShardNumber number) const;
   bool has_sound_shard(ValidatorId id, const store::Segment& segment) const;
   ledger::SealNumber coded_through() const {
     return segments_.empty() ? 0 : segments_.back().plan.last;

@@ -35,7 +35,7 @@ struct SegmentPlan {
   size_t seals() const { return last - first + 1; }
   size_t stripe_bytes() const { return size_t{block_bytes} * needed; }
   // A validator that joined later gets a number beyond those of the holders, which no other has.
-  // The code has such a shard too, though the segment's description has no hash of it.
+  // The code has such a shard too.
   std::optional<ShardNumber> shard_of(ledger::HolderId holder) const;
 };
 
@@ -63,7 +63,9 @@ struct Segment {
   SegmentPlan plan;
   uint64_t content_bytes = 0;
   Checksum table_checksum = 0;
-  std::vector<ShardHash> shards;  // By ShardNumber.
+  // By ShardNumber: those of the first k, which hold the content itself and so decide all others. A
+  // description that an earlier release made has one for every holder.
+  std::vector<ShardHash> shards;
   bool operator==(const Segment&) const = default;
 
   Stripes stripes_of(const Extent& extent) const;

@@ -1,5 +1,7 @@
 #include "store/coded/segment_coder.h"
 
+#include <fmt/format.h>
+
 #include <numeric>
 
 #include "base/check.h"
@@ -8,18 +10,12 @@
 namespace pledger::store {
 namespace {
 
-Recoder parity_of(const SegmentPlan& plan) {
-  std::vector<ShardNumber> all(plan.holders.size());
-  std::iota(all.begin(), all.end(), 0);
-  return {all.size(), std::span(all).first(plan.needed), std::span(all).subspan(plan.needed)};
-}
-
-Bytes joiners_blocks(const SegmentPlan& plan, const std::vector<Bytes>& shards,
-                     ShardNumber number) {
-  Chunk data{.numbers = std::vector<ShardNumber>(plan.needed),
-             .blocks = {shards.begin(), shards.begin() + plan.needed}};
-  std::iota(data.numbers.begin(), data.numbers.end(), 0);
-  return rebuild_blocks(plan, data, number);
+// Makes shard `to` from the content's shards, of which `first` stands in for shard 0.
+Recoder recoder_of(const SegmentPlan& plan, ShardNumber first, ShardNumber to) {
+  std::vector<ShardNumber> from(plan.needed);
+  std::iota(from.begin(), from.end(), 0);
+  if (first >= plan.needed) from.front() = first;
+  return {ledger::kMostHolders, from, std::array{to}};
 }
 
 }  // namespace
@@ -32,7 +28,9 @@ Result<std::unique_ptr<SegmentCoder>> SegmentCoder::start(const Archive& archive
     auto writer = ShardWriter::create(*target.disk, coder->segment_.plan);
     PLEDGER_TRY(writer);
     const ShardNumber number = coder->segment_.plan.shard_of(target.holder).value();
-    coder->outputs_.push_back({target, number, std::move(*writer)});
+    coder->outputs_.push_back({target, number, std::move(*writer),
+                               recoder_of(coder->segment_.plan, 0, number),
+                               recoder_of(coder->segment_.plan, number, 0)});
   }
   return coder;
 }
@@ -40,9 +38,8 @@ Result<std::unique_ptr<SegmentCoder>> SegmentCoder::start(const Archive& archive
 SegmentCoder::SegmentCoder(const Archive& archive, SegmentPlan plan)
     : archive_(archive),
       segment_{std::move(plan)},
-      parity_(parity_of(segment_.plan)),
       table_(segment_.plan.seals()),
-      hashers_(segment_.plan.holders.size()) {}
+      hashers_(segment_.plan.needed) {}
 
 ledger::SealNumber SegmentCoder::next_seal() const {
   return segment_.plan.first + files_read_ % table_.size();
@@ -85,22 +82,42 @@ Result<> SegmentCoder::read_next_file() {
 
 Result<> SegmentCoder::code(ByteView stripes) {
   const SegmentPlan& plan = segment_.plan;
-  std::vector<Bytes> shards(plan.needed);
-  for (Bytes& shard : shards) shard.reserve(stripes.size() / plan.needed);
-  for (size_t at = 0; at < stripes.size() / plan.block_bytes; ++at) {
-    const ByteView block = stripes.subspan(at * plan.block_bytes, plan.block_bytes);
-    Bytes& shard = shards[at % plan.needed];
-    shard.insert(shard.end(), block.begin(), block.end());
+  std::vector<Bytes> shards(outputs_.size());
+  std::vector<ByteView> stripe(plan.needed);
+  while (!stripes.empty()) {
+    for (size_t number = 0; number < stripe.size(); ++number) {
+      stripe[number] = stripes.first(plan.block_bytes);
+      hashers_[number].add(stripe[number]);
+      stripes = stripes.subspan(plan.block_bytes);
+    }
+    for (size_t at = 0; at < outputs_.size(); ++at) {
+      const Result<Bytes> block = block_of(outputs_[at], stripe);
+      PLEDGER_TRY(block);
+      shards[at].insert(shards[at].end(), block->begin(), block->end());
+    }
   }
-  std::ranges::move(parity_.run(std::vector<ByteView>(shards.begin(), shards.end())),
-                    std::back_inserter(shards));
-  for (size_t number = 0; number < shards.size(); ++number) hashers_[number].add(shards[number]);
-  for (Output& output : outputs_) {
-    const ShardNumber number = output.number;
-    PLEDGER_TRY(number < shards.size()
-                    ? output.writer.append(shards[number])
-                    : output.writer.append(joiners_blocks(plan, shards, number)));
+  for (size_t at = 0; at < outputs_.size(); ++at)
+    PLEDGER_TRY(outputs_[at].writer.append(shards[at]));
+  return {};
+}
+
+// No other validator computes this block, so it is decoded again, as a check on this machine.
+Result<Bytes> SegmentCoder::block_of(const Output& output, std::vector<ByteView> stripe) {
+  if (output.number < stripe.size()) return to_bytes(stripe[output.number]);
+  Bytes block = std::move(output.from_content.run(stripe).front());
+  const ByteView first = std::exchange(stripe.front(), block);
+  if (as_text(output.to_content.run(stripe).front()) == as_text(first)) return block;
+  return fail(kIoError, "a block of its shard came out wrong, so its memory may be faulty");
+}
+
+Result<> SegmentCoder::conform_to(const Segment& agreed) {
+  Segment of_content = agreed;
+  of_content.shards.resize(segment_.shards.size());
+  if (of_content != segment_) {
+    return fail(kDamaged, fmt::format("the seals here do not give segment {} as it was agreed",
+                                      agreed.plan.index));
   }
+  segment_ = agreed;
   return {};
 }
 

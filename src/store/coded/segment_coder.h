@@ -13,8 +13,9 @@ struct HolderDisk {
   FileSystem* disk = nullptr;
 };
 
-// It computes and hashes every shard, and writes only some. So each validator arrives at the
-// segment's hash by itself, and the holders check one another. For one thread at a time.
+// It hashes the content, and computes only the shards that it writes. Each validator thus arrives
+// at the segment's hash by itself, at a cost that does not grow with their number. For one thread
+// at a time.
 class SegmentCoder {
  public:
   // `archive` and the disks must outlive it. After any failure, start another.
@@ -25,6 +26,9 @@ class SegmentCoder {
   Result<bool> step();
   ledger::SealNumber next_seal() const;
 
+  // Once all is coded, takes a description that was agreed. It fails unless that is of this
+  // content.
+  Result<> conform_to(const Segment& agreed);
   // Once all is coded. The plan's `previous` may still be set, so that several can run at once.
   Segment& segment() { return segment_; }
   // Puts the shards and the description in place of any others of that index, durably.
@@ -35,16 +39,18 @@ class SegmentCoder {
     HolderDisk target;
     ShardNumber number = 0;
     ShardWriter writer;
+    Recoder from_content;
+    Recoder to_content;  // The first block of a stripe, from the rest and this shard's block.
   };
 
   SegmentCoder(const Archive& archive, SegmentPlan plan);
   bool has_read_all() const { return files_read_ > ledger::kParts.size() * table_.size(); }
   Result<> read_next_file();
   Result<> code(ByteView stripes);
+  static Result<Bytes> block_of(const Output& output, std::vector<ByteView> stripe);
 
   const Archive& archive_;
   Segment segment_;
-  Recoder parity_;
   std::vector<TableRow> table_;
   std::vector<ShardHasher> hashers_;
   std::vector<Output> outputs_;

@@ -89,6 +89,26 @@ TEST_F(SegmentTest, OneSealsScanFileTakesOnlyItsOwnStripes) {
   EXPECT_LE(segment.stripes_of(extent).count, extent.size / segment.plan.stripe_bytes() + 2);
 }
 
+TEST_F(SegmentTest, OneThatWasAgreedWithAHashOfEveryShardCanBeCodedAgain) {
+  std::vector<MemoryFileSystem> disks(7);
+  Segment agreed = code(plan_after({}, kSeals, 7, kTinyBlock), disks).value();
+  ASSERT_EQ(agreed.shards.size(), agreed.plan.needed);
+  const Bytes shard = read_shard(disks[6], label_of(agreed, 6), {0, agreed.stripes()}).value();
+  agreed.shards.resize(7);
+
+  MemoryFileSystem disk;
+  const auto coder =
+      SegmentCoder::start(*archive_, agreed.plan, std::array{HolderDisk{6, &disk}}).value();
+  while (!coder->step().value()) {
+  }
+  Segment other = agreed;
+  other.shards[1].bytes[0] ^= 1;
+  EXPECT_EQ(coder->conform_to(other).error().code, kDamaged);
+  ASSERT_TRUE(coder->conform_to(agreed) && coder->commit());
+  EXPECT_EQ(load_segment(disk, 0), agreed);
+  EXPECT_EQ(read_shard(disk, label_of(agreed, 6), {0, agreed.stripes()}), shard);
+}
+
 TEST_F(SegmentTest, ARottedShardIsPassedOver) {
   std::vector<MemoryFileSystem> disks(7);
   ASSERT_TRUE(code(plan_after({}, kSeals, 7, kTinyBlock), disks));

@@ -104,10 +104,6 @@ Duration Cadence::broadcast_gap_per_voter() const {
   return std::max(gap / context_.size(), policy.order.pace_per_voter);
 }
 
-double Cadence::spare_share() const {
-  return cores_for_overhead() / context_.setup.policy.cores_for_overhead;
-}
-
 double Cadence::cores_for_overhead() const {
   const Policy& policy = context_.setup.policy;
   const double for_records = records_per_s_ * seconds_of(cost_of_record());

@@ -37,8 +37,6 @@ class Cadence {
   size_t couriers() const;
   Duration courier_wait() const;    // For more bodies, after the first.
   Duration longest_detour() const;  // The round trip beyond which a courier saves no time.
-  // Of the CPU time for work other than records, the part that the present rate leaves.
-  double spare_share() const;
 
  private:
   Duration gap_without_couriers() const;

@@ -12,9 +12,8 @@ bool is_sound(const store::SegmentPlan& plan, const ledger::ValidatorSet& set) {
 
 }  // namespace
 
-OldSeals::OldSeals(Context& context, const Cadence& cadence,
-                   const std::shared_ptr<store::StoredLedger>& stored, const Ordering& ordering,
-                   const Head& head, ShardServer& server, Events events)
+OldSeals::OldSeals(Context& context, const std::shared_ptr<store::StoredLedger>& stored,
+                   const Ordering& ordering, const Head& head, ShardServer& server, Events events)
     : context_(context),
       stored_(stored),
       archive_(stored, &stored->archive()),
@@ -22,7 +21,7 @@ OldSeals::OldSeals(Context& context, const Cadence& cadence,
       head_(head),
       events_(std::move(events)),
       fetch_(context, server, [this] { return ordering_.core().leader(); }),
-      keeper_(context, cadence, stored, head.coded, fetch_, {[this] { report(); }, on_damage()}),
+      keeper_(context, stored, head.coded, fetch_, {[this] { report(); }, on_damage()}),
       reader_(context, archive_, keeper_, fetch_, on_damage()),
       rounds_(
           context, ordering, head, archive_,

@@ -16,9 +16,8 @@ class OldSeals {
     Callback<ledger::SealNumber> seal_damaged;  // A whole one, which a peer's copy would mend.
   };
 
-  OldSeals(Context& context, const Cadence& cadence,
-           const std::shared_ptr<store::StoredLedger>& stored, const Ordering& ordering,
-           const Head& head, ShardServer& server, Events events);
+  OldSeals(Context& context, const std::shared_ptr<store::StoredLedger>& stored,
+           const Ordering& ordering, const Head& head, ShardServer& server, Events events);
 
   ReadSeals reader() { return std::bind_front(&SealReader::read, &reader_); }
   std::optional<RecordSegment> due_record() const { return rounds_.due_record(); }

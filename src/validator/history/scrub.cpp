@@ -57,7 +57,7 @@ class ShardScrub::Reading {
     hasher_.add(*blocks);
     done_ += stripes.count;
     if (done_ < segment_->stripes()) return Finding::unfinished;
-    // A joiner's shard was checked when it was made, and since then has only its blocks' checksums.
+    // A shard with no hash was checked when it was made, and since then has its blocks' checksums.
     if (*number >= segment_->shards.size()) return Finding::sound;
     return hasher_.finish() == segment_->shards[*number] ? Finding::sound : Finding::bad_shard;
   }

@@ -34,9 +34,10 @@ Result<std::optional<ledger::SegmentHash>> CodingJob::step(bool is_recorded) {
   if (!is_done && is_done.error().code == store::kDamaged) damaged_seal_ = coder_->next_seal();
   PLEDGER_TRY(is_done);
   if (!*is_done) return std::nullopt;
-  if (is_recorded && store::load_segment(*own_.disk, index_) != coder_->segment()) {
-    return fail(store::kDamaged,
-                fmt::format("the seals here do not give segment {} as it was agreed", index_));
+  if (is_recorded) {
+    const Result<store::Segment> agreed = store::load_segment(*own_.disk, index_);
+    PLEDGER_TRY(agreed);
+    PLEDGER_TRY(coder_->conform_to(*agreed));
   }
   PLEDGER_TRY(coder_->commit());
   return hash_of(coder_->segment());

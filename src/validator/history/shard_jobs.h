@@ -51,7 +51,7 @@ class RebuildJob {
   const store::HolderDisk own_;
   const store::Segment segment_;
   store::ShardWriter writer_;
-  // Its own shard comes first. The description has no hash of a joiner's, so that is followed by
+  // Its own shard comes first. If the description has no hash of that, it is followed by
   // the shards that hold the data itself, which are made from the same blocks and do have hashes.
   std::vector<store::ShardNumber> numbers_;
   std::deque<store::ShardHasher> hashers_;  // One for each of those.

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "validator/commit/holders.h"
-
 #include "store/coded/catalogue.h"
+#include "validator/commit/holders.h"
+#include "validator/timing.h"
 
 namespace pledger::validator {
 namespace {
@@ -18,11 +18,9 @@ constexpr Duration kLongestStep = 25ms;
 
 }  // namespace
 
-ShardKeeper::ShardKeeper(Context& context, const Cadence& cadence,
-                         std::shared_ptr<store::StoredLedger> stored,
+ShardKeeper::ShardKeeper(Context& context, std::shared_ptr<store::StoredLedger> stored,
                          const ledger::CodedHistory& recorded, ShardFetch& fetch, Events events)
     : context_(context),
-      cadence_(cadence),
       stored_(std::move(stored)),
       recorded_(recorded),
       fetch_(fetch),
@@ -94,10 +92,8 @@ void ShardKeeper::run(Job job, Done done) {
           }));
 }
 
-// Coding gives way to a flood of records, since whole seals are as safe. A rebuild does not.
 Duration ShardKeeper::rest_after(Duration step) const {
-  const double share =
-      context_.setup.policy.history.share_of_core * (coding_ ? cadence_.spare_share() : 1);
+  const double share = context_.setup.policy.history.share_of_core;
   return std::chrono::duration_cast<Duration>(std::min(step, kLongestStep) * (1 / share - 1));
 }
 

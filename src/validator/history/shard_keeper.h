@@ -1,6 +1,5 @@
 #pragma once
 
-#include "validator/batches/cadence.h"
 #include "validator/history/inventory.h"
 #include "validator/history/shard_fetch.h"
 #include "validator/history/shard_jobs.h"
@@ -21,7 +20,7 @@ class ShardKeeper {
   };
 
   // `recorded` follows the ledger's last seal.
-  ShardKeeper(Context& context, const Cadence& cadence, std::shared_ptr<store::StoredLedger> stored,
+  ShardKeeper(Context& context, std::shared_ptr<store::StoredLedger> stored,
               const ledger::CodedHistory& recorded, ShardFetch& fetch, Events events);
 
   const Inventory& inventory() const { return inventory_; }
@@ -63,7 +62,6 @@ class ShardKeeper {
   void drop_whole_seals();
 
   Context& context_;
-  const Cadence& cadence_;
   std::shared_ptr<store::StoredLedger> stored_;
   const ledger::CodedHistory& recorded_;
   ShardFetch& fetch_;

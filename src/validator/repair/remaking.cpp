@@ -22,9 +22,8 @@ Remaking::Remaking(Context& context, Start start, ShardServer& shard_server,
       remake_(std::make_shared<store::LedgerRemake>(
           context.disk, context.rules.ledger(), context.setup.policy.sizes,
           ledger::filler_rule_of(context.setup.genesis->charter), start_.record)),
-      cadence_(context),
       fetch_(context, shard_server, [] { return std::nullopt; }),
-      keeper_(context, cadence_, start_.stored, start_.record.coded, fetch_,
+      keeper_(context, start_.stored, start_.record.coded, fetch_,
               {[] {}, [](ledger::SealNumber) {}}),
       reader_(context, {start_.stored, &start_.stored->archive()}, keeper_, fetch_,
               [this](ledger::SealNumber number) {

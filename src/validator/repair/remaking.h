@@ -43,7 +43,6 @@ class Remaking {
   Instant ask_at_;
   Instant look_at_;
   Instant report_at_;
-  Cadence cadence_;
   ShardFetch fetch_;
   ShardKeeper keeper_;
   SealReader reader_;
