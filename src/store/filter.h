@@ -4,6 +4,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 namespace pledger::store {
 
@@ -26,18 +27,30 @@ struct alignas(64) FilterBlock {
     return key;
   }
 
-  void add(const FilterBlock& key) {
-    for (size_t lane = 0; lane < lanes.size(); ++lane) lanes[lane] |= key.lanes[lane];
-  }
-
-  bool may_hold(const FilterBlock& key) const {
-    uint32_t missing = 0;
-    for (size_t lane = 0; lane < lanes.size(); ++lane) missing |= key.lanes[lane] & ~lanes[lane];
-    return missing == 0;
+  void add_to(std::span<uint32_t> block) const {
+    for (size_t lane = 0; lane < lanes.size(); ++lane) block[lane] |= lanes[lane];
   }
 };
 
-// At three bytes an entry, about one absent key in 20,000 passes.
+// A lane halves the absent keys that pass, for 1.5 bits an entry. So the first lanes of each block
+// are by themselves as good a Bloom filter as any of their size. About one key in 20,000 passes all
+// sixteen, one in 200 passes eight, and one in 16 passes four.
+inline constexpr size_t kAllLanes = std::tuple_size_v<FilterBlock::Lanes>;
+inline constexpr size_t kFewestLanes = 4;
+
+// `lanes` are the first of a block, and a multiple of kFewestLanes.
+inline bool may_hold(std::span<const uint32_t> lanes, const FilterBlock& key) {
+  uint32_t missing = 0;
+  for (size_t first = 0; first < lanes.size() && missing == 0; first += kFewestLanes) {
+    for (size_t at = 0; at < kFewestLanes; ++at)
+      missing |= key.lanes[first + at] & ~lanes[first + at];
+  }
+  return missing == 0;
+}
+
 constexpr size_t filter_blocks_for(size_t entries) { return entries * 3 / sizeof(FilterBlock) + 1; }
+constexpr size_t filter_bytes(size_t entries, size_t lanes) {
+  return filter_blocks_for(entries) * lanes * sizeof(uint32_t);
+}
 
 }  // namespace pledger::store

@@ -9,7 +9,7 @@ namespace pledger::store {
 // Tests and the simulator lower these, to reach every path with a few nullifiers.
 struct NullifierSizes {
   size_t run_entries = 640'000;  // Their filter just fits one huge page.
-  size_t filter_budget_bytes = size_t{768} << 20;
+  size_t filter_budget_bytes = size_t{3072} << 20;
 
   size_t most_run_entries() const { return 2 * run_entries; }
 };

@@ -92,7 +92,7 @@ Result<> NullifierStore::check_up_to(uint64_t most_entries) {
 
 void NullifierStore::adopt(RunTree tree) {
   has_merge_ = !tree.next_merge().runs.empty();
-  reads_disk_ = !tree.is_all_filtered();
+  reads_disk_ = !tree.has_whole_filters();
   auto shared = std::make_shared<const RunTree>(std::move(tree));
   const std::lock_guard lock(mutex_);
   std::swap(tree_, shared);  // The old one is freed after the lock.

@@ -51,7 +51,7 @@ class NullifierStore final : public ledger::SpentSet {
   void forget_from(ledger::Position first) override;  // Never back past a `freeze`.
 
   // These four may be called from any thread.
-  // Whether some runs have no filter, so that lookups go to the disk.
+  // Whether some runs have no whole filter, so that lookups go to the disk.
   bool reads_disk() const { return reads_disk_; }
   // Starts the reads that `find` will need for these, and does not wait for them.
   void read_ahead(std::span<const ledger::Nullifier> nullifiers) const;

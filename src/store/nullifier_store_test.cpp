@@ -142,29 +142,45 @@ TEST(NullifierStore, ANewNullifierAlmostNeverCostsARead) {
   EXPECT_LT(reads, 10);
 }
 
-TEST(NullifierStore, BeyondTheBudgetForFiltersALookupIsOneReadThatStartsEarly) {
-  constexpr NullifierSizes kTight{.run_entries = 2000, .filter_budget_bytes = 60'000};
-  constexpr uint64_t kHeld = 200'000;
-  constexpr uint64_t kLookups = 5000;
-  CountingDisk disk;
-  const auto store = NullifierStore::open(disk, kTight).value();
-  fill(*store, 0, kHeld, kTight.run_entries);
-  size_t filters = 0;
-  const auto checkpoint = NullifierCheckpoint::load(disk).value();
-  for (const RunLabel& label : checkpoint.runs) filters += filter_bytes(label);
-  EXPECT_LE(filters, kTight.filter_budget_bytes);
-  EXPECT_GT(filters, 0);
+constexpr uint64_t kManyHeld = 200'000;
 
+// For each lookup of a new nullifier. Only a page that overflows needs a read that starts late.
+double reads_of(NullifierStore& store, CountingDisk& disk) {
+  constexpr uint64_t kLookups = 5000;
   disk.reads = disk.unforeseen_reads = 0;
-  for (const auto& fresh : entries(kHeld, kHeld + kLookups)) {
+  for (const auto& fresh : entries(kManyHeld, kManyHeld + kLookups)) {
     disk.foreseen.clear();
-    store->read_ahead({&fresh.nullifier, 1});
-    EXPECT_EQ(store->find(fresh.nullifier), std::nullopt);
+    store.read_ahead({&fresh.nullifier, 1});
+    EXPECT_EQ(store.find(fresh.nullifier), std::nullopt);
   }
-  EXPECT_GE(disk.reads, kLookups);
-  EXPECT_LT(disk.reads, kLookups * 106 / 100);
-  EXPECT_LT(disk.unforeseen_reads, kLookups * 6 / 100);
-  expect_holds(*store, kHeld, 0, kHeld);
+  EXPECT_LT(disk.unforeseen_reads, disk.reads * 6 / 100 + 20);
+  return 1.0 * disk.reads / kLookups;
+}
+
+TEST(NullifierStore, AThirdOfTheMemoryForFiltersStillSparesMostReadsAndMoreMemoryTheRest) {
+  CountingDisk disk;
+  auto store = NullifierStore::open(disk, {2000, kManyHeld}).value();
+  fill(*store, 0, kManyHeld, 2000);
+  EXPECT_TRUE(store->reads_disk());
+  EXPECT_LT(reads_of(*store, disk), 0.2);
+  expect_holds(*store, kManyHeld, 0, kManyHeld);
+
+  const auto tree = RunTree::load(disk, NullifierCheckpoint::load(disk)->runs, kManyHeld).value();
+  size_t bytes = 0;
+  for (const auto& run : tree.runs()) bytes += run->filter().size_bytes();
+  EXPECT_LE(bytes, kManyHeld);
+
+  store = NullifierStore::open(disk, {2000, 4 * kManyHeld}).value();
+  EXPECT_FALSE(store->reads_disk());
+  EXPECT_LT(reads_of(*store, disk), 0.003);
+}
+
+TEST(NullifierStore, FarBeyondTheBudgetForFiltersALookupIsLittleMoreThanOneRead) {
+  CountingDisk disk;
+  const auto store = NullifierStore::open(disk, {2000, 15'000}).value();
+  fill(*store, 0, kManyHeld, 2000);
+  EXPECT_NEAR(reads_of(*store, disk), 1.15, 0.15);
+  expect_holds(*store, kManyHeld, 0, kManyHeld);
 }
 
 TEST(NullifierStore, OpensUnderALowerBudgetThanItWasWrittenWith) {

@@ -97,12 +97,12 @@ Result<> NullifierImport::add(ByteView bytes) {
 
 Result<> NullifierImport::write_run() {
   if (!entries_.empty()) {
-    const bool with_filter =
-        filter_blocks_for(entries_.size()) * sizeof(FilterBlock) <= filter_room_bytes_;
+    const size_t least_bytes = filter_bytes(entries_.size(), kFewestLanes);
+    const bool with_filter = least_bytes <= filter_room_bytes_;
     const auto run = Run::write(*disk_, next_run_++, range_, entries_, with_filter);
     PLEDGER_TRY(run);
     checkpoint_.runs.push_back(run->label());
-    filter_room_bytes_ -= filter_bytes(run->label());
+    if (with_filter) filter_room_bytes_ -= least_bytes;
   }
   entries_.clear();
   packed_.clear();

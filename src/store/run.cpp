@@ -1,5 +1,6 @@
 #include "store/run.h"
 
+#include "base/check.h"
 #include "store/names.h"
 
 namespace pledger::store {
@@ -30,8 +31,8 @@ std::span<Page> pages_in(Bytes& bytes) {
   return {reinterpret_cast<Page*>(bytes.data()), bytes.size() / sizeof(Page)};
 }
 
-std::span<uint8_t> memory_of(std::span<FilterBlock> blocks) {
-  return {reinterpret_cast<uint8_t*>(blocks.data()), blocks.size_bytes()};
+ByteView memory_of(std::span<const uint32_t> filter) {
+  return {reinterpret_cast<const uint8_t*>(filter.data()), filter.size_bytes()};
 }
 
 Result<> write_gently(File& file, std::initializer_list<ByteView> portions) {
@@ -51,17 +52,25 @@ Result<> write_gently(File& file, std::initializer_list<ByteView> portions) {
 
 }  // namespace
 
-size_t filter_bytes(const RunLabel& label) {
-  return label.filter_checksum ? filter_blocks_for(label.entries) * sizeof(FilterBlock) : 0;
+Run::Run(const RunLabel& label, size_t lanes)
+    : label_(label), lanes_(lanes), filter_(filter_blocks_for(label.entries) * lanes) {
+  if (lanes == 0) label_.filter_checksum.reset();
 }
 
-Run::Run(const RunLabel& label)
-    : label_(label), filter_(filter_bytes(label) / sizeof(FilterBlock)) {}
+void Run::take_lanes_of(ByteView filter) {
+  const size_t blocks = filter_blocks_for(label_.entries);
+  const size_t stride = filter.size() / blocks;
+  const size_t kept = lanes_ * sizeof(uint32_t);
+  PLEDGER_CHECK(kept <= stride);
+  for (size_t block = 0; kept > 0 && block < blocks; ++block) {
+    std::memcpy(&filter_.items()[block * lanes_], &filter[block * stride], kept);
+  }
+}
 
-Run Run::without_filter() const {
-  RunLabel label = label_;
-  label.filter_checksum.reset();
-  return Run(label);
+Run Run::thinned_to(size_t lanes) const {
+  Run run(label_, lanes);
+  run.take_lanes_of(memory_of(filter()));
+  return run;
 }
 
 std::string Run::name() const { return numbered_name(kRunPrefix, label_.number); }
@@ -71,7 +80,7 @@ Bytes Run::lay_out(std::span<const PackedEntry> entries) {
   for (const PackedEntry& entry : entries) total += entry.bytes().size();
   label_.home_pages = total * 100 / kFillPercent / sizeof Page::content + 1;
   Bytes file(label_.home_pages * sizeof(Page));
-  const std::span<FilterBlock> blocks = filter_.items();
+  const size_t blocks = filter_blocks_for(label_.entries);
   // Apart from the pages, since lines that lie 4 KiB apart crowd each other out of the cache.
   std::vector<uint16_t> used(label_.home_pages);
   for (const PackedEntry& entry : entries) {
@@ -86,7 +95,8 @@ Bytes Run::lay_out(std::span<const PackedEntry> entries) {
     std::ranges::copy(bytes, pages_in(file)[at].content.begin() + used[at]);
     used[at] += bytes.size();
     if (has_filter()) {
-      blocks[label_.range.part_of(entry.hash, blocks.size())].add(FilterBlock::of(entry.hash));
+      const size_t block = label_.range.part_of(entry.hash, blocks);
+      FilterBlock::of(entry.hash).add_to(filter_.items().subspan(block * kAllLanes));
     }
   }
   for (Page& page : pages_in(file)) {
@@ -102,9 +112,9 @@ Result<Run> Run::write(FileSystem& disk, uint64_t number, HashRange range,
   RunLabel label{
       .number = number, .range = range, .entries = static_cast<uint32_t>(entries.size())};
   if (with_filter) label.filter_checksum.emplace();
-  Run run(label);
+  Run run(label, with_filter ? kAllLanes : 0);
   const Bytes pages = run.lay_out(entries);
-  const ByteView filter = memory_of(run.filter_.items());
+  const ByteView filter = memory_of(run.filter());
   if (with_filter) run.label_.filter_checksum = checksum_of(filter);
   const auto file = disk.open(run.name(), Open::create);
   PLEDGER_TRY(file);
@@ -112,14 +122,14 @@ Result<Run> Run::write(FileSystem& disk, uint64_t number, HashRange range,
   return run;
 }
 
-Result<Run> Run::load(FileSystem& disk, const RunLabel& label) {
-  Run run(label);
-  const auto filter = memory_of(run.filter_.items());
+Result<Run> Run::load(FileSystem& disk, const RunLabel& label, size_t lanes) {
+  Run run(label, lanes);
   // Without a filter this reads nothing, and only shows that the file is there.
-  const auto bytes = read_range(disk, run.name(), label.pages * sizeof(Page), filter.size());
+  const auto bytes = read_range(disk, run.name(), label.pages * sizeof(Page),
+                                run.has_filter() ? filter_bytes(label.entries, kAllLanes) : 0);
   PLEDGER_TRY(bytes);
   if (run.has_filter() && checksum_of(*bytes) != label.filter_checksum) return damaged(run.name());
-  std::ranges::copy(*bytes, filter.begin());
+  run.take_lanes_of(*bytes);
   return run;
 }
 

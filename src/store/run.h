@@ -26,12 +26,14 @@ class Run {
   // Syncs the file, but not its name. Every entry must be in `range`.
   static Result<Run> write(FileSystem& disk, uint64_t number, HashRange range,
                            std::span<const PackedEntry> entries, bool with_filter);
-  static Result<Run> load(FileSystem& disk, const RunLabel& label);
+  // It keeps so many lanes of its filter. With none, it has lost the filter for good.
+  static Result<Run> load(FileSystem& disk, const RunLabel& label, size_t lanes);
 
   const RunLabel& label() const { return label_; }
   bool has_filter() const { return label_.filter_checksum.has_value(); }
-  std::span<const FilterBlock> filter() const { return filter_.items(); }
-  Run without_filter() const;
+  size_t lanes() const { return lanes_; }
+  std::span<const uint32_t> filter() const { return filter_.items(); }  // Those of each block.
+  Run thinned_to(size_t lanes) const;
 
   // Reads one page, or about one time in fifty two.
   Result<std::optional<ledger::Spend>> find(FileSystem& disk, const PackedEntry& wanted) const;
@@ -41,17 +43,16 @@ class Run {
   Result<Bytes> read_entries(FileSystem& disk, HashRange range = {}) const;
 
  private:
-  explicit Run(const RunLabel& label);
+  Run(const RunLabel& label, size_t lanes);
+  void take_lanes_of(ByteView filter);
   std::string name() const;
   size_t home_of(uint64_t hash) const { return label_.range.part_of(hash, label_.home_pages); }
   Bytes lay_out(std::span<const PackedEntry> entries);
   Result<Bytes> read_pages(FileSystem& disk, size_t first, size_t last) const;
 
   RunLabel label_;
-  LargeArray<FilterBlock> filter_;
+  size_t lanes_;
+  LargeArray<uint32_t> filter_;
 };
-
-// The memory that a run's filter takes, or 0 if it has none.
-size_t filter_bytes(const RunLabel& label);
 
 }  // namespace pledger::store

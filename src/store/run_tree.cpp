@@ -3,30 +3,10 @@
 #include <algorithm>
 #include <future>
 
+#include "store/filter_budget.h"
+
 namespace pledger::store {
 namespace {
-
-// A range without filters must be merged with all the older entries in it. So filters go first
-// where that merge takes in the most entries for each hash.
-void drop_filters_over(size_t budget_bytes, std::vector<RunLabel>& labels) {
-  std::map<HashRange, uint64_t> density;
-  size_t bytes = 0;
-  for (const RunLabel& label : labels) {
-    if (!label.filter_checksum) continue;
-    bytes += filter_bytes(label);
-    density[label.range] += uint64_t{label.entries} << (2 * label.range.depth);
-  }
-  while (bytes > budget_bytes) {
-    const auto fullest =
-        std::ranges::max_element(density, {}, [](auto& one) { return one.second; });
-    for (RunLabel& label : labels) {
-      if (label.range != fullest->first) continue;
-      bytes -= filter_bytes(label);
-      label.filter_checksum.reset();
-    }
-    density.erase(fullest);
-  }
-}
 
 RunTree::Runs oldest_of(const RunTree::Runs& runs) {
   return {runs.begin(), runs.begin() + std::min(runs.size(), RunTree::kRunsPerMerge)};
@@ -35,14 +15,14 @@ RunTree::Runs oldest_of(const RunTree::Runs& runs) {
 }  // namespace
 
 RunTree::RunTree(Runs oldest_first, size_t filter_budget_bytes) : runs_(std::move(oldest_first)) {
-  std::vector<RunLabel> kept = labels();
-  drop_filters_over(filter_budget_bytes, kept);
+  std::vector<size_t> lanes;
+  lanes.reserve(runs_.size());
+  for (const auto& run : runs_) lanes.push_back(run->lanes());
+  fit_filters(filter_budget_bytes, labels(), lanes);
   RunsByRange filtered;
   for (size_t at = 0; at < runs_.size(); ++at) {
     auto& run = runs_[at];
-    if (run->has_filter() && !kept[at].filter_checksum) {
-      run = std::make_shared<const Run>(run->without_filter());
-    }
+    if (lanes[at] < run->lanes()) run = std::make_shared<const Run>(run->thinned_to(lanes[at]));
     (run->has_filter() ? filtered : unfiltered_)[run->label().range].push_back(run);
   }
   lay_paths(filtered);
@@ -55,7 +35,10 @@ void RunTree::lay_paths(const RunsByRange& filtered) {
   for (const auto& [range, runs] : filtered) {
     const size_t covered = paths_.size() >> (2 * range.depth);
     for (auto& path : std::span(paths_).subspan(range.prefix * covered, covered)) {
-      for (const auto& run : runs) path.push_back({run->filter(), range, run.get()});
+      for (const auto& run : runs) {
+        path.push_back({run->filter().data(), filter_blocks_for(run->label().entries), run->lanes(),
+                        range, run.get()});
+      }
     }
     crowding_ = std::max(crowding_, runs.size());
   }
@@ -89,25 +72,33 @@ bool RunTree::has_unfiltered_below(HashRange range) const {
 }
 
 // Most of a restart is reading filters into fresh memory, so large ones load side by side.
-Result<RunTree> RunTree::load(FileSystem& disk, std::vector<RunLabel> labels,
+Result<RunTree> RunTree::load(FileSystem& disk, const std::vector<RunLabel>& labels,
                               size_t filter_budget_bytes) {
   constexpr size_t kLoadsAtOnce = 8;
   constexpr size_t kBytesWorthAThread = 300'000;
-  drop_filters_over(filter_budget_bytes, labels);
+  std::vector<size_t> lanes;
+  lanes.reserve(labels.size());
+  for (const RunLabel& label : labels) lanes.push_back(label.filter_checksum ? kAllLanes : 0);
+  fit_filters(filter_budget_bytes, labels, lanes);
   Runs runs;
   std::vector<std::future<Result<Run>>> loads;
   for (size_t at = 0; at < labels.size(); ++at) {
     while (loads.size() < std::min(at + kLoadsAtOnce, labels.size())) {
       const RunLabel& label = labels[loads.size()];
-      const bool is_large = filter_bytes(label) >= kBytesWorthAThread;
+      const size_t kept = lanes[loads.size()];
+      const bool is_large = filter_bytes(label.entries, kept) >= kBytesWorthAThread;
       loads.push_back(std::async(is_large ? std::launch::async : std::launch::deferred, Run::load,
-                                 std::ref(disk), label));
+                                 std::ref(disk), label, kept));
     }
     auto run = loads[at].get();
     PLEDGER_TRY(run);
     runs.push_back(std::make_shared<const Run>(std::move(*run)));
   }
   return RunTree(std::move(runs), filter_budget_bytes);
+}
+
+bool RunTree::has_whole_filters() const {
+  return std::ranges::all_of(runs_, [](const auto& run) { return run->lanes() == kAllLanes; });
 }
 
 std::vector<RunLabel> RunTree::labels() const {
@@ -119,7 +110,7 @@ std::vector<RunLabel> RunTree::labels() const {
 
 std::vector<const Run*> RunTree::unfiltered_over(uint64_t hash) const {
   std::vector<const Run*> over;
-  for (uint8_t depth = 0; !is_all_filtered() && depth <= unfiltered_depth(); ++depth) {
+  for (uint8_t depth = 0; !unfiltered_.empty() && depth <= unfiltered_depth(); ++depth) {
     const auto found = unfiltered_.find(HashRange::holding(hash, depth));
     if (found == unfiltered_.end()) continue;
     for (const auto& run : found->second) over.push_back(run.get());
@@ -128,10 +119,15 @@ std::vector<const Run*> RunTree::unfiltered_over(uint64_t hash) const {
 }
 
 void RunTree::prefetch(uint64_t hash) const {
-  for (const Probe& probe : path_of(hash)) __builtin_prefetch(&probe.block(hash));
+  for (const Probe& probe : path_of(hash)) __builtin_prefetch(probe.block(hash).data());
 }
 
 void RunTree::read_ahead(FileSystem& disk, uint64_t hash) const {
+  const FilterBlock key = FilterBlock::of(hash);
+  for (const Probe& probe : path_of(hash)) {
+    if (probe.lanes < kAllLanes && may_hold(probe.block(hash), key))
+      probe.run->read_ahead(disk, hash);
+  }
   for (const Run* run : unfiltered_over(hash)) run->read_ahead(disk, hash);
 }
 
@@ -139,7 +135,7 @@ Result<std::optional<ledger::Spend>> RunTree::find(FileSystem& disk,
                                                    const PackedEntry& wanted) const {
   const FilterBlock key = FilterBlock::of(wanted.hash);
   for (const Probe& probe : path_of(wanted.hash)) {
-    if (!probe.block(wanted.hash).may_hold(key)) continue;
+    if (!may_hold(probe.block(wanted.hash), key)) continue;
     auto found = probe.run->find(disk, wanted);
     if (!found || found->has_value()) return found;
   }

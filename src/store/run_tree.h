@@ -2,8 +2,9 @@
 // filters, they are merged and split among its four children. So every merge has the same small
 // size however large the set grows, and a lookup meets only the runs on one path from the root.
 //
-// Filters have a budget of memory. Beyond it the fullest ranges lose theirs, and runs without
-// filters are merged until none overlaps another. So a lookup costs one read at any size.
+// Filters have a budget of memory. Beyond it they are thinned, and let more lookups through to the
+// disk. Once all are as thin as can be, the fullest ranges lose theirs, and runs without filters
+// are merged until none overlaps another. So those cost a lookup one read at any size.
 #pragma once
 
 #include <map>
@@ -25,7 +26,7 @@ class RunTree {
   };
 
   RunTree(Runs oldest_first, size_t filter_budget_bytes);
-  static Result<RunTree> load(FileSystem& disk, std::vector<RunLabel> labels,
+  static Result<RunTree> load(FileSystem& disk, const std::vector<RunLabel>& labels,
                               size_t filter_budget_bytes);
 
   const Runs& runs() const { return runs_; }
@@ -34,11 +35,11 @@ class RunTree {
   const Merge& next_merge() const { return next_merge_; }
   // The most runs with filters that one range has.
   size_t crowding() const { return crowding_; }
-  bool is_all_filtered() const { return unfiltered_.empty(); }
+  bool has_whole_filters() const;
 
   // Nearly every probe of a filter misses the cache, unless this was called a while before.
   void prefetch(uint64_t hash) const;
-  // Starts the reads that `find` will need from runs without filters.
+  // Starts the reads that `find` will need from runs without whole filters.
   void read_ahead(FileSystem& disk, uint64_t hash) const;
   Result<std::optional<ledger::Spend>> find(FileSystem& disk, const PackedEntry& wanted) const;
 
@@ -47,12 +48,14 @@ class RunTree {
 
   // All that is needed to find a filter's block, without a look at the run itself.
   struct Probe {
-    std::span<const FilterBlock> blocks;
+    const uint32_t* filter = nullptr;
+    size_t blocks = 0;
+    size_t lanes = 0;
     HashRange range;
     const Run* run = nullptr;
 
-    const FilterBlock& block(uint64_t hash) const {
-      return blocks[range.part_of(hash, blocks.size())];
+    std::span<const uint32_t> block(uint64_t hash) const {
+      return {filter + range.part_of(hash, blocks) * lanes, lanes};
     }
   };
 
