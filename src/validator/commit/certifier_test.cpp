@@ -39,6 +39,19 @@ TEST(Certifier, NobodySignsASealBeforeItIsSynced) {
   story.cluster.set_hanging(slow[1], Cluster::Thread::archive, false);
 }
 
+TEST(Certifier, ASealWaitsForNoBroadcastOnceItHasCommitted) {
+  Policy slow = tiny_policy();
+  slow.order.pace_per_voter = 10ms;
+  Story story(5, 2, slow);
+  const ValidatorId leader = story.leader();
+  for (ledger::SealNumber seal = story.status(leader).seal + 1; seal < 6; ++seal) {
+    ASSERT_TRUE(is_committed(story.call(leader, story.transaction())));
+    ASSERT_TRUE(story.loop.run_until([&] { return story.status(leader).seal == seal; }, 1s));
+    story.loop.run_for(5ms);
+    EXPECT_EQ(story.status(story.follower()).certified, seal);
+  }
+}
+
 TEST(Certifier, WithNoCertificatesTheLogIsKeptAndStopsGrowing) {
   Story story(3);
   const ValidatorId leader = story.leader();

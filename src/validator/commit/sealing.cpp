@@ -102,6 +102,10 @@ void Sealing::propose() {
                                           : CloseSeal{end_ms, true};
   if (const auto point = ordering_.tell().propose(encode_command(command))) {
     last_seal_bound_ = point->index;
+    // Wallets wait for a majority's signatures, so this commit is not left for the next broadcast.
+    for (const ValidatorId voter : context_.validators()->voters()) {
+      ordering_.tell().hurry(voter, point->index);
+    }
     if (end_ms != 0) closed_period_ms_ = end_ms;
   } else {
     alarm_.ring_by(context_.now() + kSealRetryDelay);
