@@ -18,6 +18,8 @@ namespace {
 // With so many validators on fewer cores, each message would wake a process whose caches are cold.
 constexpr double kCrowd = 16;
 constexpr Duration kRestInCrowd = std::chrono::milliseconds(8);
+// An entry takes two syncs of each validator, and on one machine they all share a disk.
+constexpr Duration kPaceOnOneDisk = std::chrono::milliseconds(8);
 
 constexpr int kTriesToJoin = 10;
 constexpr Duration kBetweenTries = std::chrono::milliseconds(500);
@@ -65,6 +67,8 @@ void plan_cores(const Config& config, Member& member) {
   policy.history.share_of_core = std::clamp(cores / 8, 0.125, 0.5);
   // Sending a wallet to another validator on the same cores gains nothing.
   if (member.shares_machine) policy.longest_backlog = std::chrono::milliseconds(500);
+  if (member.shares_machine)
+    policy.order.pace_per_voter = kPaceOnOneDisk / config.validators_on_machine;
   if (member.shares_machine && sharing >= kCrowd && cores < 1) member.rest = kRestInCrowd;
 }
 
