@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/allocator.h"
 #include "cli/options.h"
 #include "cli/stop_signal.h"
 #include "consortium/enrolment.h"
@@ -20,6 +21,7 @@ CLI::App& add_with_config(CLI::App& parent, const std::string& name, const std::
 }
 
 Result<> run(const validator::Config& config) {
+  keep_freed_memory_a_while();
   const StopSignal stop;
   auto server = validator::Server::start(config);
   while (!server && server.error().code == discovery::kNobodyAnswers) {

@@ -14,6 +14,14 @@ std::optional<Bytes> entry_in(const Fields& fields, const FieldKey& key) {
   return value == nullptr ? std::nullopt : std::optional(*value);
 }
 
+// As each addend of a batch with sums is. Comparing points would cost nearly as much as adding
+// them.
+bool is_blank(const crypto::Ciphertext& addend) {
+  using Memory = std::array<uint8_t, sizeof addend>;
+  static const auto blank = std::bit_cast<Memory>(crypto::Ciphertext{});
+  return std::bit_cast<Memory>(addend) == blank;
+}
+
 }  // namespace
 
 bool TranscriptRunner::run(const ContractId& contract, const Transcript& transcript,
@@ -115,6 +123,7 @@ bool TranscriptRunner::add_bounded(const FieldKey& key, const BoundedAdd& query)
 bool TranscriptRunner::add_to_sum(const FieldKey& key, const crypto::Ciphertext& addend) {
   std::optional<crypto::Ciphertext> before = crypto::Ciphertext{};
   if (const auto sum = sums_.find(key); sum != sums_.end()) {
+    if (is_blank(addend)) return true;
     before = sum->second;
   } else if (const Bytes* stored = current_.find(key)) {
     const auto bytes = decode<crypto::CiphertextBytes>(*stored);
