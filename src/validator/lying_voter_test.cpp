@@ -145,6 +145,22 @@ TEST_F(ALyingVoter, CannotLeaveThemDifferingInWhatNoSealHolds) {
   EXPECT_TRUE(story.fill_seals(sound[0], 1));
 }
 
+TEST(AFollowerWhoseReplayNobodyConfirms, SaysWhyItIsNotReady) {
+  Story story(3);
+  const ValidatorId follower = story.follower();
+  story.cluster.set_network([&](ValidatorId, ValidatorId to, ByteView bytes) {
+    return to == follower && is_a<Mark>(bytes) ? std::nullopt : std::optional(1ms);
+  });
+  story.cluster.call(follower, story.transaction(), [](const protocol::Reply&) {});
+  story.loop.run_for(2s);
+  EXPECT_FALSE(story.status(follower).ready);
+  EXPECT_THAT(story.status(follower).problem.value_or(""),
+              ::testing::HasSubstr("no peer's replay"));
+  story.cluster.heal();
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.status(follower).problem, std::nullopt);
+}
+
 TEST_F(ALyingVoter, CannotStrandAFollowerByGivingItAnotherRejoin) {
   take_over(story.leader());
   const ValidatorId misled = sound[0];
@@ -215,6 +231,16 @@ class ACrookedLeader : public ::testing::Test {
     entry.payload = order::Command{encode_command(command)};
   }
 
+  ledger::Act removal_of(ValidatorId id) const {
+    const ledger::ValidatorChange change{.remove = {cluster.genesis().charter.validators[id].name}};
+    ledger::Act act{{.sequence = 1, .steps = {script_of(change, {})}}};
+    for (const uint32_t bank : {0, 1}) {
+      act.endorsements.push_back(
+          endorse(cluster.ledger(), act.motion, ledger::sample::governor(bank)));
+    }
+    return act;
+  }
+
   int64_t ledger_is_ahead_ms() {
     const ledger::SealNumber number = story.status(origin).seal;
     const Bytes body = story.get(origin, protocol::feed_path({number})).body;
@@ -274,16 +300,33 @@ TEST_F(ACrookedLeader, IsLeftIfItDoesNotCarryOutItsOwnRemoval) {
   cluster.set_network([&](ValidatorId, ValidatorId to, ByteView bytes) {
     return to == leader && is_a<ChangeReport>(bytes) ? std::nullopt : std::optional(1ms);
   });
-  const ledger::ValidatorChange change{
-      .remove = {cluster.genesis().charter.validators[leader].name}};
-  ledger::Act act{{.sequence = 1, .steps = {script_of(change, {})}}};
-  for (const uint32_t bank : {0, 1}) {
-    act.endorsements.push_back(
-        endorse(cluster.ledger(), act.motion, ledger::sample::governor(bank)));
-  }
-  ASSERT_TRUE(is_committed(story.call(origin, act)));
+  ASSERT_TRUE(is_committed(story.call(origin, removal_of(leader))));
   story.loop.run_for(15s);
   EXPECT_FALSE(story.status(origin).validators->is_member(leader));
+}
+
+TEST_F(ACrookedLeader, CannotStopElectionsByPassingOnAnUpdateThatItNeverLogs) {
+  const ValidatorId leaver = story.follower();
+  ledger::SignedUpdate link{{0, {}, cluster.all(), cluster.all()}};
+  std::erase(link.update.voters, leaver);
+  std::map<ValidatorId, crypto::Signature> signatures;
+  cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {
+    const Message message = decode_message(bytes).value();
+    const auto* report = std::get_if<ChangeReport>(&message);
+    if (report != nullptr && report->signature) signatures.emplace(from, *report->signature);
+    return report != nullptr && to == leader ? std::nullopt : std::optional(1ms);
+  });
+  ASSERT_TRUE(is_committed(story.call(origin, removal_of(leaver))));
+  story.loop.run_for(2s);
+  for (const auto& [signer, signature] : signatures) link.signatures.push_back({signer, signature});
+  cluster.node(origin).receive(leader, *encode_message(SetNews{1, {link}}));
+  story.loop.run_for(2s);
+  for (const ValidatorId id : cluster.all()) ASSERT_EQ(story.status(id).validators->version(), 1);
+
+  cluster.kill(leader);
+  story.loop.run_for(5s);
+  EXPECT_TRUE(is_committed(story.call(origin, story.transaction())));
+  EXPECT_FALSE(story.status(origin).validators->is_member(leaver));
 }
 
 TEST_F(ACrookedLeader, IsNotSuspectedInOneThatAnOriginKeepsABodyFrom) {
@@ -296,6 +339,30 @@ TEST_F(ACrookedLeader, IsNotSuspectedInOneThatAnOriginKeepsABodyFrom) {
   story.loop.run_for(8s);
   EXPECT_EQ(story.status(origin).order.term, before.order.term);
   EXPECT_EQ(story.status(origin).position, before.position + 1);
+}
+
+TEST(AnOldBody, ThatIsSentToFollowersAgainEndsNoTerm) {
+  Story story(5);
+  Cluster& cluster = story.cluster;
+  const ValidatorId leader = story.leader();
+  const ValidatorId liar = story.follower();
+  Bytes old_body;
+  // With no certificate the leader drops nothing of its log, while the others do.
+  cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {
+    if (from == liar && old_body.empty() && is_a<BodyCopy>(bytes)) old_body = to_bytes(bytes);
+    const bool certifies = is_a<SealSigned>(bytes) || is_a<ledger::Certificate>(bytes);
+    return to == leader && certifies ? std::nullopt : std::optional(1ms);
+  });
+  ASSERT_TRUE(story.fill_seals(liar, 12));
+  story.loop.run_for(3s);
+  const Status before = story.status(liar);
+  for (const ValidatorId id : cluster.all()) {
+    if (id != liar) cluster.node(id).receive(liar, old_body);
+  }
+  story.loop.run_for(6s);
+  EXPECT_EQ(story.status(liar).order.term, before.order.term);
+  EXPECT_GT(story.status(liar).order.commit, before.order.commit);
+  EXPECT_EQ(story.status(liar).position, before.position);
 }
 
 TEST(ASlowClock, KeepsNoFollowerFromEntriesThatAMajorityHasDated) {

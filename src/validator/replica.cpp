@@ -125,8 +125,7 @@ Status Replica::status() const {
           .position = head().end,
           .change = reconfiguration_.obstacle(),
           .format_awaits = commits_.format_switch.awaited(),
-          .problem = commits_.bad_proofs.problem() ? commits_.bad_proofs.problem()
-                                                   : commits_.ordering.problem(),
+          .problem = commits_.problem(context_.now()),
           .old_disks = head().validators->old_disks};
 }
 

@@ -30,6 +30,11 @@ bool BodyStore::is_loose(const BodyId& id) const {
   return found != held_.end() && found->second.entries == 0;
 }
 
+bool BodyStore::is_named_only_through(const BodyId& id, order::Index index) const {
+  const auto found = held_.find(id);
+  return found != held_.end() && found->second.entries > 0 && found->second.last_entry <= index;
+}
+
 std::vector<BodyId> BodyStore::loose() const {
   std::vector<BodyId> ids;
   for (const auto& [since, id] : loosened_) {
@@ -42,6 +47,7 @@ void BodyStore::name(order::Index index, std::vector<BodyId> ids) {
   PLEDGER_CHECK(named_.empty() || named_.rbegin()->first < index);
   for (const BodyId& id : ids) {
     Held& held = held_.at(id);
+    held.last_entry = index;
     if (held.entries++ == 0) loose_bytes_ -= held.body->batch.size();
   }
   if (!ids.empty()) named_[index] = std::move(ids);

@@ -29,6 +29,8 @@ class BodyStore {
   std::span<const ledger::Prepared> records_of(const BodyId& id) const;  // Empty if not at hand.
   bool holds(const BodyId& id) const { return held_.contains(id); }
   bool is_loose(const BodyId& id) const;
+  // Whether entries name it, and none of them is after this one.
+  bool is_named_only_through(const BodyId& id, order::Index index) const;
   std::vector<BodyId> loose() const;  // Oldest first.
   size_t bytes() const { return bytes_; }
   size_t loose_bytes() const { return loose_bytes_; }
@@ -48,6 +50,7 @@ class BodyStore {
     SharedBody body;
     std::optional<PreparedBatch> records;
     uint32_t entries = 0;  // That name it.
+    order::Index last_entry = 0;
     Instant loose_since;
   };
 

@@ -70,6 +70,13 @@ void CommitJobs::progressed(Progress progress) {
   held_results.hold(std::move(progress));
 }
 
+std::optional<std::string> CommitJobs::problem(Instant now) const {
+  if (auto bad_proof = bad_proofs.problem()) return bad_proof;
+  if (auto in_order = ordering.problem()) return in_order;
+  if (!cross_check.is_stuck() || !ordering.core().available(now)) return std::nullopt;
+  return "no peer's replay has agreed with its own, so a leader may have misled it";
+}
+
 void CommitJobs::tick(Instant now) {
   clock_check.tick(ordering.core().majority_time_ms(now));
   leader_watch.tick();

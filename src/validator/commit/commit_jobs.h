@@ -37,6 +37,7 @@ struct CommitJobs {
   void body_held(const BodyId& id, std::span<const ledger::Prepared> records);
   void progressed(Progress progress);
   void tick(Instant now);
+  std::optional<std::string> problem(Instant now) const;
 
   Callback<Error> fault;
   Replay replay;

@@ -29,7 +29,7 @@ Ordering::Attachment::Attachment(Ordering& ordering, Replay& replay, const Caden
   ordering.gate_.date_limit().reached(head.seal.unix_time_ms);
   ordering.tell().restore(point_of(head.seal), *head.roll);
   ordering.note_sealed_version();
-  if (ordering.lacks_known_update()) {
+  if (!ordering.may_lead()) {
     spdlog::info(
         "the log lacks a change of the validators, so this one will not lead before it has caught "
         "up");
@@ -84,7 +84,7 @@ order::Core& Ordering::tell() {
 void Ordering::receive(ValidatorId from, order::Message message) {
   if (is_silent_) return;
   // The candidate may lack that update too, and must hear of it before it counts this vote.
-  if (std::holds_alternative<order::RequestVote>(message.body) && lacks_known_update()) {
+  if (std::holds_alternative<order::RequestVote>(message.body) && updates_lacked() > 0) {
     context_.send(from, context_.news_since(0));
   }
   tell().receive(from, std::move(message), context_.now());
@@ -101,11 +101,19 @@ void Ordering::note_sealed_version() {
   if (head.seal.closed_at.index >= log_.base()) sealed_version_ = head.validators->set->version();
 }
 
-// An update is passed on only once it has committed. A log without it is behind, or is an image
-// from before the change, whose quorums are those of an earlier set.
-bool Ordering::lacks_known_update() const {
-  return sealed_version_ &&
-         std::max(*sealed_version_, log_.updates().version()) < context_.validators()->version();
+uint64_t Ordering::updates_lacked() const {
+  const uint64_t known = context_.validators()->version();
+  const uint64_t own = std::max(sealed_version_.value_or(known), log_.updates().version());
+  return known - std::min(known, own);
+}
+
+// A log that lacks an update may be an image from before the change, whose quorums are those of an
+// earlier set. But signatures prove only that the update before has committed: a leader may pass
+// the last one on and never log it. A trusted validator has no image, so it may lack that one.
+bool Ordering::may_lead() const {
+  const uint64_t lacked = updates_lacked();
+  return lacked == 0 ||
+         (lacked == 1 && core_.status(context_.now()).standing == order::Standing::trusted);
 }
 
 std::optional<std::string> Ordering::problem() const {
@@ -113,7 +121,7 @@ std::optional<std::string> Ordering::problem() const {
     return "the leader's log lacks what has committed here, so this validator keeps its own and "
            "takes no more";
   }
-  if (halt() || core_.leader() || !lacks_known_update()) return halt();
+  if (halt() || core_.leader() || may_lead()) return halt();
   return "its log lacks a change of the validators, so it will not lead";
 }
 
@@ -123,7 +131,7 @@ void Ordering::describe_host() {
     core_.set_pace(ledger_->cadence_.broadcast_gap_per_voter());
     core_.set_host_busy_since(ledger_->replay_.busy_since());
   }
-  core_.set_may_lead(!lacks_known_update());
+  core_.set_may_lead(may_lead());
   const uint64_t unix_time_ms = context_.threads.loop.unix_time_ms();
   core_.set_unix_time(unix_time_ms);
   gate_.date_limit().reached(unix_time_ms);

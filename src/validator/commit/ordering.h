@@ -62,7 +62,8 @@ class Ordering {
 
  private:
   bool replays() const { return ledger_ != nullptr && ledger_->replays_; }
-  bool lacks_known_update() const;
+  uint64_t updates_lacked() const;  // By its log, of those that it knows.
+  bool may_lead() const;
   void note_sealed_version();
   void describe_host();
   void drain();

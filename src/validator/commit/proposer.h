@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "validator/batches/cadence.h"
@@ -26,6 +27,7 @@ class Proposer {
  private:
   bool propose(const std::vector<BodyId>& ids, Instant now);
   Instant due() const;
+  bool is_wanted(const BodyId& id) const;
 
   Context& context_;
   Cadence& cadence_;
@@ -34,6 +36,8 @@ class Proposer {
   Ordering& ordering_;
   const Sealing& sealing_;
   std::set<BodyId> offered_;
+  std::map<BodyId, std::set<ValidatorId>> still_awaited_;  // Bodies that have committed, by whom.
+  order::Index committed_ = 0;
   std::deque<std::pair<order::Index, Instant>> uncommitted_;
   Instant retry_at_;
   Alarm alarm_;
