@@ -1,6 +1,6 @@
 // Stands in for all the origins and co-signers of a large cluster. It takes the place of the last
 // validator of a test cluster, and sends the others signed bodies at a steady rate. They carry
-// those as they would any peer's, and like 58 validators of 60 they verify none of the proofs.
+// those as they would any peer's, and like 58 validators of 60 they only sample the proofs.
 // bench/validator/carry runs it, and measures them.
 
 #include <CLI/CLI.hpp>
@@ -11,6 +11,7 @@
 #include "ledger/system_fields.h"
 #include "net/http_client.h"
 #include "net/mesh.h"
+#include "proof/mock.h"
 #include "protocol/routes.h"
 #include "validator/messages.h"
 #include "validator/server/member.h"
@@ -37,6 +38,18 @@ ledger::ContractId first_contract(const ledger::Genesis& genesis) {
   }
   throw std::runtime_error("the genesis deploys no contract");
 }
+
+class NoRules final : public proof::Witness {
+ public:
+  explicit NoRules(const ledger::ContractId& contract) : contract_(contract) {}
+  ledger::ContractId contract() const override { return contract_; }
+  Result<> satisfies(const ledger::LedgerId&, const ledger::Statement&) const override {
+    return {};
+  }
+
+ private:
+  ledger::ContractId contract_;
+};
 
 class StandIn {
  public:
@@ -113,7 +126,9 @@ class StandIn {
     for (ledger::Nullifier& nullifier : statement.nullifiers) fill(nullifier.bytes);
     for (ledger::Commitment& note : statement.notes) fill(note.bytes);
     fill(statement.delivery.peer_tag.bytes);
-    return {std::move(statement)};
+    const ledger::Proof proof =
+        prover_.prove(rules_.ledger(), statement, NoRules(contract_)).value();
+    return {std::move(statement), proof};
   }
 
   static crypto::Point any_point() {
@@ -124,6 +139,7 @@ class StandIn {
   const Member member_;
   const BodyRules rules_{charter()};
   const crypto::Signer signer_{member_.setup.secrets.signer};
+  const proof::MockProver prover_{proof::CpuCost{}};
   const ValidatorId cosigner_;
   const crypto::Signer cosigners_signer_;
   const PairKeys cosigners_keys_;
