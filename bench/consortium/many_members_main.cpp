@@ -9,6 +9,7 @@
 #include "consortium/test_genesis.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "ledger/ledger.h"
+#include "ledger/next_seal.h"
 #include "testing/virtual_loop.h"
 #include "wallet/store/memory_storage.h"
 #include "wallet/sync/bookmark.h"
@@ -99,6 +100,15 @@ class Consortium {
                milliseconds_of([&] { hash_of(ledger_.checkpoint()); }), when);
   }
 
+  void copy_state() const {
+    ledger::SealHeader header = ledger_.head();
+    ledger::NextSeal seal(header.format, ledger_.sealed_frontier());
+    fmt::print("a seal's copy of the state holds it up for {:.0f} ms\n", milliseconds_of([&] {
+                 seal.close(header, {}, {}, {},
+                            ledger::SharedState{.fields = ledger_.sealed_fields()});
+               }));
+  }
+
  private:
   notes::SpendingKey key(notes::MemberId id) const { return spending_key(founded_.seeds[id]); }
 
@@ -152,4 +162,5 @@ int main(int argc, char** argv) {
   consortium.enact("freeze", SetFrozen{});
   consortium.cut_checkpoint("after a change of members");
   consortium.cut_checkpoint("otherwise");
+  consortium.copy_state();
 }

@@ -390,11 +390,11 @@ std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bo
   NextSeal& next_seal = state_->next_seal;
   if (next_seal.format() != Format::v1) header.spent = state_->unsealed_spent;
   PLEDGER_CHECK(next_seal.end() >= head().end);
-  std::optional<PublicState> state_before;
+  std::optional<SharedState> state_before;
   if (head().number > 0 &&
       holds_state(next_seal.format(), next_seal.has_acts(), sealed_fields().bytes(),
                   start_of_next_seal(sealed_fields(), head().end), end())) {
-    state_before = {head(), state_->frontier, sealed_fields().entries()};
+    state_before = {head(), state_->frontier, sealed_fields()};
     state_->write_system(Assign{kStateSealField, encode(header.number)});
   }
   if (next_seal.has_acts() && next_seal.format() != Format::v1 && head().number > 0) {

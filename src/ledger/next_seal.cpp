@@ -59,7 +59,7 @@ void NextSeal::add_rows(const ScanRow& scan, const DetailRow& detail,
 
 SealFiles NextSeal::close(SealHeader& header, const OutlineHash& earlier_outlines,
                           const std::vector<FieldChange>& changes, const RunningSums& running_sums,
-                          const std::optional<PublicState>& state_before) {
+                          const std::optional<SharedState>& state_before) {
   header.format = format_;
   header.end = frontier_.size;
   header.root = frontier_.root();
@@ -68,7 +68,8 @@ SealFiles NextSeal::close(SealHeader& header, const OutlineHash& earlier_outline
         earlier_outlines, outline_of(header, std::move(hints_), changes, running_sums, acts_));
   }
   SealFiles files{finish_scan(std::move(scan_), header, changes, acts_, running_sums),
-                  finish_detail(std::move(detail_), header, state_before),
+                  state_before ? std::move(detail_).finish(header, *state_before)
+                               : std::move(detail_).finish(header),
                   std::move(evidence_).finish(header, aborts_)};
   write_header(header, files);
   return files;

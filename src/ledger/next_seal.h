@@ -5,6 +5,13 @@
 
 namespace pledger::ledger {
 
+// It has the encoding of a PublicState, and takes no time to make however large the state is.
+struct SharedState {
+  SealHeader header;
+  Frontier frontier;
+  Fields fields;
+};
+
 // The seal in the making: what has committed since the last one. Each record is encoded, hashed
 // and added to the tree as it comes, so that closing the seal holds up no receipt.
 class NextSeal {
@@ -24,7 +31,7 @@ class NextSeal {
   // Fills in the header's format, end, root and hashes. Nothing may be added afterwards.
   SealFiles close(SealHeader& header, const OutlineHash& earlier_outlines,
                   const std::vector<FieldChange>& changes, const RunningSums& running_sums,
-                  const std::optional<PublicState>& state_before);
+                  const std::optional<SharedState>& state_before);
 
  private:
   void add_rows(const ScanRow& scan, const DetailRow& detail,

@@ -86,7 +86,7 @@ Result<> replace_whole(FileSystem& disk, const std::string& name, ByteView conte
   const std::string draft = "draft-" + name;
   const auto file = disk.open(draft, Open::create);
   PLEDGER_TRY(file);
-  if (auto written = (*file)->write(0, content); !written) {
+  if (auto written = (*file)->write_bulk(0, {&content, 1}); !written) {
     PLEDGER_TRY(disk.remove(draft));
     return written;
   }
