@@ -20,6 +20,9 @@ constexpr size_t kLeastCrowd = 16;
 // Replies that are due within this time leave together, since waking threads costs more than one.
 constexpr Duration kTick = 1ms;
 constexpr Duration kMostLateness = 2 * kTick;
+// A validator takes in and sends out several times each seal's bytes in the time of a seal. So a
+// link that keeps up with the ledger can send one of its files in this time.
+constexpr Duration kLongestReply = 50ms;
 // A reader that would wait longer is better off at another server.
 constexpr Duration kLongestQueue = 500ms;
 
@@ -64,8 +67,9 @@ void ReplyPacer::send(Age age, net::HttpReply reply, Reader reader) {
 
 void ReplyPacer::note_demand(size_t bytes) {
   const Duration gap = loop_.now() - std::exchange(wanted_at_, loop_.now());
-  wanted_bytes_per_s_ =
-      wanted_bytes_per_s_ * fading(gap, kMemory) + bytes / Seconds(kMemory).count();
+  const double kept = fading(gap, kMemory);
+  wanted_bytes_per_s_ = wanted_bytes_per_s_ * kept + bytes / Seconds(kMemory).count();
+  largest_bytes_ = std::max<double>(largest_bytes_ * kept, bytes);
   const Waiting newest = waiting_through(Age::newest_details);
   if (newest.replies == 0) crowd_ = crowd_bytes_ = 0;
   crowd_ = std::max(crowd_, newest.replies + 1);
@@ -75,7 +79,8 @@ void ReplyPacer::note_demand(size_t bytes) {
 double ReplyPacer::bytes_per_s() const {
   return options_.link_bytes_per_s.value_or(
       std::max({options_.least_bytes_per_s, options_.headroom * wanted_bytes_per_s_,
-                crowd_bytes_ / Seconds(kLongestWait).count()}));
+                crowd_bytes_ / Seconds(kLongestWait).count(),
+                largest_bytes_ / Seconds(kLongestReply).count()}));
 }
 
 void ReplyPacer::send_due() {

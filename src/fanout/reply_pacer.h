@@ -75,6 +75,7 @@ class ReplyPacer {
   size_t crowd_ = 0;
   size_t crowd_bytes_ = 0;
   double wanted_bytes_per_s_ = 0;
+  double largest_bytes_ = 0;  // Of one reply, lately.
   Instant wanted_at_;
   Instant next_;
   uint64_t bytes_sent_ = 0;

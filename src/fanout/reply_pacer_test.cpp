@@ -85,6 +85,10 @@ TEST_F(ReplyPacerTest, HardlyDelaysAFew) {
   EXPECT_EQ(sent.at(1).bytes_per_s, 0);
 }
 
+TEST_F(ReplyPacerTest, TwoRelaysThatAskOneValidatorForALargeSealBothGetItWellBeforeTheNext) {
+  EXPECT_LE(publish(2, 50 * kSealBytes, 1s).at(1).wait, 50ms);
+}
+
 class SlowLinkTest : public ::testing::Test {
  protected:
   void ask(Age age, bool stays = true) {
