@@ -61,20 +61,36 @@ void RecentSeals::set_state(State state, size_t most_waiting) {
     held_.back().reader.respond(pacer_.busy_reply());
 }
 
-void RecentSeals::add(ledger::SealNumber number, ByteView scan, ByteView detail,
+void RecentSeals::add(ledger::SealNumber number, ByteView scan, std::optional<ByteView> detail,
                       std::string signature, ByteView certificate) {
   PLEDGER_CHECK(number == ++last_);  // `seals_` is indexed by number.
   const Seal& added = seals_.emplace_back(
-      Seal{framed({.is_header_only = true}, scan), framed({}, scan), framed({}, detail),
-           std::move(signature), certificate.empty() ? nullptr : framed({}, certificate)});
-  bytes_ += added.scan->size() + added.detail->size();
+      Seal{framed({.is_header_only = true}, scan), framed({}, scan), nullptr, std::move(signature),
+           certificate.empty() ? nullptr : framed({}, certificate)});
+  bytes_ += added.scan->size();
   if (options_.makes_summaries) summarise_newest(scan);
+  if (detail) return add_detail(number, *detail);
+  drop_oldest();
+  answer_held();
+}
+
+void RecentSeals::add_detail(ledger::SealNumber number, ByteView detail) {
+  if (number + seals_.size() <= last_) return;
+  Seal& seal = seals_.at(seals_.size() - 1 - (last_ - number));
+  PLEDGER_CHECK(!seal.detail);
+  seal.detail = framed({}, detail);
+  bytes_ += seal.detail->size();
+  drop_oldest();
+  answer_held();
+}
+
+void RecentSeals::drop_oldest() {
   while (seals_.size() > options_.most_seals ||
          (bytes_ > options_.most_bytes && seals_.size() > 1)) {
-    bytes_ -= seals_.front().scan->size() + seals_.front().detail->size();
+    const Seal& oldest = seals_.front();
+    bytes_ -= oldest.scan->size() + (oldest.detail ? oldest.detail->size() : 0);
     seals_.pop_front();
   }
-  answer_held();
 }
 
 void RecentSeals::summarise_newest(ByteView scan_file) {
@@ -102,7 +118,9 @@ bool RecentSeals::is_in_memory(const protocol::FeedRange& range) const {
 }
 
 bool RecentSeals::must_wait(const protocol::FeedRange& range) const {
-  return state_ == State::live && range.first > last_;
+  if (range.first > last_) return state_ == State::live;
+  return state_ != State::closed && range.part == Part::detail && is_in_memory(range) &&
+         !seal_at(range.first).detail;
 }
 
 void RecentSeals::get(const protocol::FeedRange& range, Reader reader) {
@@ -173,7 +191,7 @@ net::HttpReply RecentSeals::from_memory(const protocol::FeedRange& range) const 
   size_t bytes = 0;
   auto seal = seals_.end() - (last_ - range.first + 1);
   for (; seal != seals_.end(); ++seal) {
-    if (body.size() == range.count || bytes > protocol::kMaxFeedBytes) break;
+    if (body.size() == range.count || bytes > protocol::kMaxFeedBytes || !((*seal).*file)) break;
     bytes += body.emplace_back((*seal).*file)->size();
     if (seal->certificate) certificate = seal->certificate;
   }

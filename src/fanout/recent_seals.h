@@ -32,8 +32,10 @@ class RecentSeals {
   // Readers past `most_waiting` are told that the server is busy.
   void set_state(State state, size_t most_waiting = SIZE_MAX);
   // `certificate` is encoded. It is empty for a seal that only a later one's covers.
-  void add(ledger::SealNumber number, ByteView scan, ByteView detail, std::string signature,
-           ByteView certificate = {});
+  // Without `detail`, requests for that file wait for `add_detail`.
+  void add(ledger::SealNumber number, ByteView scan, std::optional<ByteView> detail,
+           std::string signature, ByteView certificate = {});
+  void add_detail(ledger::SealNumber number, ByteView detail);
 
   void get(const protocol::FeedRange& range, Reader reader);
 
@@ -53,7 +55,7 @@ class RecentSeals {
   struct Seal {
     net::SharedBytes header;
     net::SharedBytes scan;
-    net::SharedBytes detail;
+    net::SharedBytes detail;  // Null until it has come.
     std::string signature;
     net::SharedBytes certificate;  // Or null.
     ledger::Position end = 0;
@@ -67,6 +69,7 @@ class RecentSeals {
   void answer_held();
   static void shuffle_in_runs(std::vector<Poll>& polls);
   void expire_held();
+  void drop_oldest();
   void summarise_newest(ByteView scan);
   const Seal& seal_at(ledger::SealNumber number) const;
   bool is_in_memory(const protocol::FeedRange& range) const;

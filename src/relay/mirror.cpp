@@ -73,6 +73,7 @@ void Mirror::start_again() {
 
 void Mirror::start_after(ledger::SealNumber seal) {
   incoming_.clear();
+  lacking_details_.clear();
   last_hash_.reset();
   recent_.reset(seal);
   look_ahead();
@@ -161,8 +162,9 @@ void Mirror::download(Incoming& seal, Part part, Download& into) {
 }
 
 void Mirror::publish() {
-  while (incoming_.front().is_passed_over ||
-         (incoming_.front().scan.reply && incoming_.front().detail.reply)) {
+  publish_details();
+  while (lacking_details_.size() < kSealsUnderWay &&
+         (incoming_.front().is_passed_over || incoming_.front().scan.reply)) {
     Incoming& seal = incoming_.front();
     const ledger::SealHeader& header = seal.certified->header;
     if (last_hash_ && header.previous != *last_hash_) {
@@ -175,13 +177,22 @@ void Mirror::publish() {
     last_hash_ = ledger::hash_of(header);
     if (seal.is_passed_over) {
       recent_.reset(header.number);
+      incoming_.pop_front();
     } else {
-      recent_.add(header.number, seal.scan.file, seal.detail.file,
-                  std::move(seal.certified->signature), seal.certified->certificate);
+      recent_.add(header.number, seal.scan.file, std::nullopt, std::move(seal.certified->signature),
+                  seal.certified->certificate);
+      lacking_details_.splice(lacking_details_.end(), incoming_, incoming_.begin());
+      publish_details();
     }
-    incoming_.pop_front();
     look_ahead();
   }
+}
+
+void Mirror::publish_details() {
+  lacking_details_.remove_if([this](const Incoming& seal) {
+    if (seal.detail.reply) recent_.add_detail(seal.number, seal.detail.file);
+    return seal.detail.reply.has_value();
+  });
 }
 
 }  // namespace pledger::relay

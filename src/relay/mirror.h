@@ -10,7 +10,9 @@
 namespace pledger::relay {
 
 // Reads each new seal from the validators once, and hands it to `recent` when a certificate of the
-// present voters covers it. While nobody reads the feed here, it follows only the headers.
+// present voters covers it. Most wallets need only its scan file, so that does not wait for the
+// detail file, which is seven times as large. While nobody reads the feed here, it follows only the
+// headers.
 class Mirror {
  public:
   Mirror(const FeedPorts& ports, fanout::RecentSeals& recent);
@@ -55,11 +57,13 @@ class Mirror {
   void take(Incoming& seal, Offer offer);
   void download(Incoming& seal, ledger::Part part, Download& into);
   void publish();
+  void publish_details();
 
   const FeedPorts ports_;
   fanout::RecentSeals& recent_;
   std::atomic<bool> has_started_ = false;
-  std::list<Incoming> incoming_;  // The seals after the last that was published.
+  std::list<Incoming> incoming_;         // The seals after the last that was published.
+  std::list<Incoming> lacking_details_;  // Of those that are published.
   std::optional<ledger::SealHash> last_hash_;
   std::optional<ledger::GovernorsHash> governors_;
   ledger::Epoch epoch_ = ports_.roster.validators()->epoch();  // Of the seals that are held.
