@@ -10,7 +10,7 @@ namespace pledger::fanout {
 struct Reader {
   Callback<net::HttpReply> respond;
   std::function<bool()> is_waiting = nullptr;  // Null if the server cannot tell.
-  const Loop* sender = nullptr;  // The loop that took the request, and will send the reply.
+  const void* sender = nullptr;                // Equal for readers that one thread serves.
 
   bool has_left() const { return is_waiting && !is_waiting(); }
 };

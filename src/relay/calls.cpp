@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fanout/known_updates.h"
+#include "protocol/envelope.h"
 #include "protocol/pace.h"
 #include "protocol/routes.h"
 
@@ -13,6 +14,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kCallTimeout = 10s;
+// Half of all calls are Fetches, and no clerk waits for one. So each waits for another call to its
+// validator, and they share a write.
+constexpr Duration kLongestHold = 20ms;
 constexpr Duration kProbeGap = 250ms;
 constexpr Duration kProbeSlack = 200ms;  // Beyond the usual round trip.
 constexpr Duration kLongSilence = 2s;
@@ -38,8 +42,10 @@ std::optional<ledger::SealNumber> seal_named_in(const net::HttpResponse& respons
 
 }  // namespace
 
-Calls::Calls(Loop& loop, Upstream& upstream, Roster& roster, bool reports)
-    : loop_(loop), upstream_(upstream), roster_(roster), reports_(reports) {
+Calls::Calls(Loop& loop, Upstream& upstream, Roster& roster)
+    : loop_(loop), upstream_(upstream), roster_(roster), sending_(loop, [this] {
+        for (auto& [id, watch] : watches_) send_held(id, watch);
+      }) {
   loop_.post(lifetime_.guard([this] { keep_probing(); }));
 }
 
@@ -49,16 +55,32 @@ void Calls::pass_on(uint32_t validator, Bytes envelope, Callback<net::HttpReply>
     return respond(net::error_reply(404, "not_found", "this relay knows no such validator"));
   }
   const auto id = static_cast<ValidatorId>(validator);
-  if (watches_[id].standing.is_lost) return respond(unreachable());
-  const net::HttpRequest request = fanout::with_known_updates(
-      {"POST", protocol::call_path(id), {}, std::move(envelope)}, *validators);
-  upstream_.request(validators, id, request, kCallTimeout,
-                    lifetime_.guard([this, id, respond = std::move(respond)](
-                                        Result<net::HttpResponse> response) mutable {
-                      if (response) watches_[id].heard_at = loop_.now();
-                      respond(response ? reply_of(std::move(*response)) : unreachable());
-                    }),
-                    nullptr);
+  if (roster_.standing_of(id).is_lost) return respond(unreachable());
+  const bool may_wait = envelope.size() == protocol::size_of_fetch_envelope();
+  Watch& watch = watches_[id];
+  watch.held.push_back({std::move(envelope), std::move(respond)});
+  may_wait ? sending_.ring_by(loop_.now() + kLongestHold) : send_held(id, watch);
+}
+
+void Calls::send_held(ValidatorId id, Watch& watch) {
+  const ledger::SharedSet validators = roster_.validators();
+  for (Held& call : watch.held) {
+    if (!validators->is_member(id)) {
+      call.respond(unreachable());
+      continue;
+    }
+    auto on_response = [this, &watch, respond = std::move(call.respond)](
+                           Result<net::HttpResponse> response) mutable {
+      if (response) watch.heard_at = loop_.now();
+      respond(response ? reply_of(std::move(*response)) : unreachable());
+    };
+    upstream_.request(
+        validators, id,
+        fanout::with_known_updates({"POST", protocol::call_path(id), {}, std::move(call.envelope)},
+                                   *validators),
+        kCallTimeout, lifetime_.guard(std::move(on_response)), nullptr);
+  }
+  watch.held.clear();
 }
 
 void Calls::keep_probing() {
@@ -85,14 +107,15 @@ void Calls::on_probed(ValidatorId id, const Result<net::HttpResponse>& response)
     return;
   }
   watch.heard_at = now;
-  if (reports_ && watch.standing.is_lost) spdlog::info("validator {} is back", id);
+  const Roster::Standing before = roster_.standing_of(id);
+  if (before.is_lost) spdlog::info("validator {} is back", id);
   // A quick probe proves that a validator is near. A slow one may have met a busy moment.
   const Duration took = now - probed_at;
-  watch.standing = {
-      .is_ready = response->status == 200,
-      .round_trip = std::min(took, 2 * watch.standing.round_trip.value_or(took) + 1ms),
-      .newest_seal = seal_named_in(*response)};
-  if (reports_) roster_.set_standing(id, watch.standing, now);
+  roster_.set_standing(id,
+                       {.is_ready = response->status == 200,
+                        .round_trip = std::min(took, 2 * before.round_trip.value_or(took) + 1ms),
+                        .newest_seal = seal_named_in(*response)},
+                       now);
   if (probed_at > newest_answered_probe_at_) lose_those_overtaken(probed_at);
 }
 
@@ -101,7 +124,7 @@ void Calls::lose_those_overtaken(Instant answered_probe_at) {
   newest_answered_probe_at_ = answered_probe_at;
   for (const auto& [id, watch] : watches_) {
     if (!watch.probed_at || watch.heard_at > *watch.probed_at) continue;
-    const Roster::Standing& standing = watch.standing;
+    const Roster::Standing standing = roster_.standing_of(id);
     if (!standing.is_lost && standing.round_trip &&
         answered_probe_at > *watch.probed_at + *standing.round_trip + kProbeSlack) {
       lose(id, "it is silent while others answer");
@@ -112,10 +135,9 @@ void Calls::lose_those_overtaken(Instant answered_probe_at) {
 // A connection that outlived an outage would stall until its next retransmission, which can come as
 // long after the outage as that lasted. So each failed probe starts a new one.
 void Calls::lose(ValidatorId id, std::string_view reason) {
-  Roster::Standing& standing = watches_[id].standing;
-  if (reports_ && !standing.is_lost) spdlog::warn("validator {} is lost: {}", id, reason);
-  standing = {.is_lost = true, .round_trip = standing.round_trip};
-  if (reports_) roster_.set_standing(id, standing, loop_.now());
+  const Roster::Standing before = roster_.standing_of(id);
+  if (!before.is_lost) spdlog::warn("validator {} is lost: {}", id, reason);
+  roster_.set_standing(id, {.is_lost = true, .round_trip = before.round_trip}, loop_.now());
   upstream_.hang_up(id);
 }
 

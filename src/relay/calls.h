@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/alarm.h"
 #include "relay/roster.h"
 
 namespace pledger::relay {
@@ -11,22 +12,24 @@ namespace pledger::relay {
 // For one loop.
 class Calls {
  public:
-  // Each loop judges its own connections. The one that `reports` tells the roster and the log.
-  Calls(Loop& loop, Upstream& upstream, Roster& roster, bool reports);
-
-  Loop& loop() const { return loop_; }
+  Calls(Loop& loop, Upstream& upstream, Roster& roster);
 
   // Only the envelope goes on, and only once: the answer to a second copy could deny that the first
   // was taken.
   void pass_on(uint32_t validator, Bytes envelope, Callback<net::HttpReply> respond);
 
  private:
+  struct Held {
+    Bytes envelope;
+    Callback<net::HttpReply> respond;
+  };
   struct Watch {
     std::optional<Instant> probed_at;  // While a probe is out.
     Instant heard_at = Instant::min();
-    Roster::Standing standing;
+    std::vector<Held> held;
   };
 
+  void send_held(ValidatorId id, Watch& watch);
   void keep_probing();
   void on_probed(ValidatorId id, const Result<net::HttpResponse>& response);
   void lose_those_overtaken(Instant answered_probe_at);
@@ -35,9 +38,9 @@ class Calls {
   Loop& loop_;
   Upstream& upstream_;
   Roster& roster_;
-  const bool reports_;
   std::map<ValidatorId, Watch> watches_;
   Instant newest_answered_probe_at_ = Instant::min();
+  Alarm sending_;
   Lifetime lifetime_;
 };
 

@@ -44,17 +44,14 @@ Relay::Relay(Policy policy, const Ports& ports, ledger::SharedSet validators)
       limits_(ports.call_loop, policy_.limits),
       roster_(validators),
       signers_(std::move(validators)),
+      calls_(ports.call_loop, ports.calls, roster_),
       pacer_(ports.feed_loop, spacing_of(policy_)),
       pace_(pacer_, spacing_of(policy_).link_bytes_per_s),
       old_seals_({ports.feed_loop, ports.feed, roster_}, pacer_),
       recent_(ports.feed_loop, kInMemory, pacer_, std::bind_front(&OldSeals::get, &old_seals_)),
       mirror_({ports.feed_loop, ports.feed, roster_}, recent_),
       set_follower_(ports.feed_loop, ports.anyone, policy_.configured_validators, roster_,
-                    mirror_.governors(), std::bind_front(&Relay::on_new_validators, this)) {
-  calls_.emplace_back(ports.call_loop, ports.calls, roster_, true);
-  for (const auto& [loop, upstream] : ports.more_call_loops)
-    calls_.emplace_back(*loop, *upstream, roster_, false);
-}
+                    mirror_.governors(), std::bind_front(&Relay::on_new_validators, this)) {}
 
 std::optional<net::HttpReply> Relay::screen(const net::HttpRequest& request) const {
   if (policy_.barred.contains(request.client_name))
@@ -70,7 +67,7 @@ std::optional<net::HttpReply> Relay::screen(const net::HttpRequest& request) con
 
 void Relay::handle(net::HttpRequest request, fanout::Reader reader) {
   if (const auto validator = protocol::parse_call_path(request.path()))
-    return pass_on(*validator, std::move(request), std::move(reader));
+    return pass_on(*validator, std::move(request), std::move(reader.respond));
   if (auto reply = health(request.path())) return reader.respond(std::move(*reply));
   read_feed(request, std::move(reader));
 }
@@ -82,23 +79,20 @@ std::optional<net::HttpReply> Relay::health(std::string_view path) const {
   return net::error_reply(503, "unavailable", "this relay reaches no quorum of validators");
 }
 
-void Relay::pass_on(uint32_t validator, net::HttpRequest request, fanout::Reader reader) {
+void Relay::pass_on(uint32_t validator, net::HttpRequest request,
+                    Callback<net::HttpReply> respond) {
   if (!limits_.admits_call(request.client_name, validator, request.body.size()))
-    return refuse_as_limited(std::move(reader.respond));
+    return refuse_as_limited(std::move(respond));
   metrics_.calls.Increment();
   auto on_reply = [this, validator, member = std::move(request.client_name),
-                   respond = std::move(reader.respond)](net::HttpReply reply) mutable {
+                   respond = std::move(respond)](net::HttpReply reply) mutable {
     if (net::find_header(reply.headers, protocol::kFaultHeader))
       limits_.on_invalid_call(member, validator);
     respond(std::move(reply));
   };
-  for (Calls& calls : calls_) {
-    if (&calls.loop() == reader.sender)
-      return calls.pass_on(validator, std::move(request.body), std::move(on_reply));
-  }
   ports_.call_loop.post([this, validator, envelope = std::move(request.body),
                          on_reply = std::move(on_reply)]() mutable {
-    calls_.front().pass_on(validator, std::move(envelope), std::move(on_reply));
+    calls_.pass_on(validator, std::move(envelope), std::move(on_reply));
   });
 }
 

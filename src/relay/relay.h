@@ -21,7 +21,7 @@ struct Policy {
   net::Expiries certificates;  // Only shown.
 };
 
-// Calls and the feed have loops and connections of their own, so that no call waits behind a seal.
+// Calls and the feed have a loop and connections each, so that no call waits behind a seal.
 struct Ports {
   Loop& call_loop;
   Upstream& calls;
@@ -29,8 +29,6 @@ struct Ports {
   Upstream& feed;
   Upstream& anyone;  // On the feed's loop. See SetFollower.
   SetFollower::OnChange on_new_validators;
-  // A call that comes on one of these loops goes on by that loop's connections.
-  std::vector<std::pair<Loop*, Upstream*>> more_call_loops{};
 };
 
 // Any thread may call it. Destroy it only when neither loop is running a task.
@@ -48,7 +46,7 @@ class Relay {
 
  private:
   std::optional<net::HttpReply> health(std::string_view path) const;
-  void pass_on(uint32_t validator, net::HttpRequest request, fanout::Reader reader);
+  void pass_on(uint32_t validator, net::HttpRequest request, Callback<net::HttpReply> respond);
   void read_feed(const net::HttpRequest& request, fanout::Reader reader);
   fanout::Reader told_the_pace(fanout::Reader reader);
   void refuse_as_limited(Callback<net::HttpReply> respond);
@@ -60,7 +58,7 @@ class Relay {
   MemberLimits limits_;
   Roster roster_;
   ledger::SharedSet signers_;  // Of the seals that are held.
-  std::deque<Calls> calls_;
+  Calls calls_;
   fanout::ReplyPacer pacer_;
   FeedPace pace_;
   OldSeals old_seals_;

@@ -29,6 +29,7 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
   struct Validator {
     Duration delay = 1ms;
     Duration feed_delay{};
+    Duration detail_delay{};
     bool sends_meanwhile = false;  // The delay is a slow link's.
     std::function<void(ledger::SealFiles&)> alter;
     bool is_cut_off = false;  // From the others, so it has no new seal.
@@ -66,7 +67,8 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
       if (is_feed) protocol::append_feed_file(body = {}, Bytes(100, 99));
       reply.body = {net::share(std::move(body))};
     }
-    process.after(validator.delay + (is_feed ? validator.feed_delay : 0s),
+    process.after(validator.delay + (is_feed ? validator.feed_delay : 0s) +
+                      (request.path().ends_with("detail") ? validator.detail_delay : 0s),
                   [finish, reply] { finish(response_of(reply)); });
     for (Duration time = 100ms; control && validator.sends_meanwhile && time < validator.feed_delay;
          time += 100ms) {
@@ -202,6 +204,32 @@ TEST_F(RelayCoreTest, ItMirrorsTheFeedOnlyWhileThatHasReaders) {
   expect_true_files({2});
   EXPECT_TRUE(downloads_a_new_seal());
   expect_true_summary(2, 2, 3);
+}
+
+TEST_F(RelayCoreTest, AScanFileDoesNotWaitForItsDetailFile) {
+  start();
+  for (Validator& validator : validators) validator.detail_delay = 900ms;
+  const ledger::SealNumber seal = feed.close_seal(2);
+  const Instant closed_at = loop.now();
+  expect_true_files({seal});
+  expect_true_summary(seal, 1, seal);
+  EXPECT_LT(loop.now() - closed_at, 100ms);
+  loop.run_for(700ms);
+  expect_true_files({.first = seal, .part = Part::detail});
+  EXPECT_LT(loop.now() - closed_at, 1s);  // So it was not asked for afresh.
+}
+
+TEST_F(RelayCoreTest, AFetchLeavesWithTheNextCallToItsValidatorOrAfterAMoment) {
+  start();
+  for (const uint32_t to : {1, 2}) {
+    send({"POST", protocol::call_path(to), {}, Bytes(protocol::size_of_fetch_envelope())},
+         [](const auto&) {});
+  }
+  EXPECT_EQ(call(1), 200);
+  EXPECT_EQ(calls_out[1].size(), 2);
+  EXPECT_EQ(calls_out[2].size(), 0);
+  loop.run_for(50ms);
+  EXPECT_EQ(calls_out[2].size(), 1);
 }
 
 TEST_F(RelayCoreTest, ItNamesAValidatorWhoseListItCannotReadOnceAndGoesOn) {

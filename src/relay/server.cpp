@@ -64,40 +64,33 @@ uint32_t threads_of(const Config& config) {
   return config.threads > 0 ? config.threads : usable_cores();
 }
 
-// Each probes every validator, so there are no more of them than a full link could use.
-std::vector<std::shared_ptr<net::EventLoop>> start_call_loops(const Config& config) {
-  std::vector<std::shared_ptr<net::EventLoop>> loops(std::clamp(threads_of(config) / 2, 1U, 8U));
-  for (auto& loop : loops) loop = std::make_shared<net::EventLoop>("calls", kRestOfCallLoop);
+// These hold the members' connections. One more loop holds those to the validators, which must not
+// be able to sort members by the connection that their calls come on.
+std::vector<std::shared_ptr<net::EventLoop>> start_callers_loops(const Config& config) {
+  std::vector<std::shared_ptr<net::EventLoop>> loops(std::clamp(threads_of(config) / 2, 1U, 4U));
+  for (auto& loop : loops) loop = std::make_shared<net::EventLoop>("callers", kRestOfCallLoop);
   return loops;
 }
 
 class RunningServer final : public Server {
  public:
   RunningServer(const Config& config, const Policy& policy, const ledger::SharedSet& validators)
-      : call_loops_(start_call_loops(config)),
+      : calls_(open_https_upstream(call_loop_, config.validators, Trust::charter)),
         feed_(open_https_upstream(feed_loop_, config.validators, Trust::charter)),
         anyone_(open_https_upstream(feed_loop_, config.validators, Trust::anyone)) {
     // If the file is not written, the validators say the same at the next start.
     const auto save = [file = config.scratch / kSetFile](const ledger::SharedSet& set) {
       std::ignore = discovery::save_set(*set, file);
     };
-    for (const auto& loop : call_loops_)
-      calls_.push_back(open_https_upstream(*loop, config.validators, Trust::charter));
-    Ports ports{*call_loops_.front(), *calls_.front(), feed_loop_, *feed_, *anyone_, save};
-    for (size_t at = 1; at < calls_.size(); ++at)
-      ports.more_call_loops.emplace_back(call_loops_[at].get(), calls_[at].get());
-    // Every loop is held, so that none runs a part before the others exist.
-    std::promise<void> made;
-    for (const auto future = made.get_future().share(); const auto& loop : call_loops_)
-      loop->post([future] { future.wait(); });
-    feed_loop_.call([&] { relay_.emplace(policy, ports, validators); });
-    made.set_value();
+    const Ports ports{call_loop_, *calls_, feed_loop_, *feed_, *anyone_, save};
+    // Both loops are held, so that neither runs a part before the others exist.
+    call_loop_.call([&] { feed_loop_.call([&] { relay_.emplace(policy, ports, validators); }); });
   }
 
   ~RunningServer() override {
     operators_.reset();
     members_.reset();
-    for (const auto& loop : call_loops_) loop->stop();
+    call_loop_.stop();
     feed_loop_.stop();
   }
 
@@ -109,7 +102,7 @@ class RunningServer final : public Server {
                 .threads = threads_of(config),
                 .priority = net::Priority::lower,
                 .handshake_threads = std::min(threads_of(config), kMostHandshakeThreads),
-                .urgent_loops = call_loops_,
+                .urgent_loops = start_callers_loops(config),
                 .doorman = &relay_->doorman(),
                 .max_body_bytes = protocol::kMaxEnvelopeBytes,
                 .screen = std::bind_front(&Relay::screen, &*relay_),
@@ -136,9 +129,9 @@ class RunningServer final : public Server {
   }
 
  private:
-  const std::vector<std::shared_ptr<net::EventLoop>> call_loops_;
+  net::EventLoop call_loop_{"calls", kRestOfCallLoop};
   net::EventLoop feed_loop_{"feed", kRestOfFeedLoop};
-  std::vector<std::unique_ptr<Upstream>> calls_;
+  const std::unique_ptr<Upstream> calls_;
   const std::unique_ptr<Upstream> feed_;
   const std::unique_ptr<Upstream> anyone_;
   std::optional<Relay> relay_;
