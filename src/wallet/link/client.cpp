@@ -29,10 +29,18 @@ Client::Client(Loop& loop, Transport& transport, std::shared_ptr<const Validator
       workers_(workers),
       validators_(std::move(validators)),
       picker_(validators_->set()->ever().size()),
-      routes_(loop, transport, [this](uint32_t route) { leave_route(route); }),
-      feed_sources_(loop, transport, &routes_),
+      routes_(Routes::of(loop, transport)),
+      among_observers_(routes_->observe([this](uint32_t route) { leave_route(route); })),
+      copies_by_route_(transport.routes()),
+      feed_sources_(loop, transport, routes_.get()),
       budget_(loop.now()) {
   follow_validators();
+}
+
+Client::~Client() {
+  routes_->forget(among_observers_);
+  for (uint32_t route = 0; const uint32_t copies : copies_by_route_)
+    routes_->on_returned(route++, copies);
 }
 
 Client::CallId Client::submit(ledger::Record record, Done done, OnPath on_path) {
@@ -54,7 +62,7 @@ Client::CallId Client::submit(ledger::Record record, Done done, OnPath on_path) 
 Client::CallId Client::confirm(Done done, protocol::Confirm call) {
   const CallId id = begin(call, std::move(done));
   send_copy(id, calls_.at(id));
-  routes_.survey_if_due();
+  routes_->survey_if_due();
   return id;
 }
 
@@ -103,14 +111,14 @@ std::optional<Client::OpenCall> Client::end(CallId id) {
 void Client::send_again(CallId id, OpenCall& open) {
   const Instant now = loop_.now();
   const bool is_out = !open.waiting_on.empty();
-  if (!routes_.has_replied_since(open.last_route, open.last_sent)) routes_.check(open.last_route);
+  if (!routes_->has_replied_since(open.last_route, open.last_sent)) routes_->check(open.last_route);
   const Duration waited = now - open.last_sent;
   // If every relay is slow, the copy is in one's queue, and another would only lengthen that.
   if (is_out &&
-      waited < std::min(kQueuesOfACall * routes_.least_delay(), retry_times_.lost_after(now))) {
+      waited < std::min(kQueuesOfACall * routes_->least_delay(), retry_times_.lost_after(now))) {
     return send_after(id, open, std::max(kMoment, waited / 4));
   }
-  const bool is_cut_off = routes_.is_down(open.last_route);
+  const bool is_cut_off = routes_->is_down(open.last_route);
   const Duration until_lost = retry_times_.lost_after(now) - waited;
   if (is_out && kind_of(*open.call) == CallKind::record && until_lost > 0s && !is_cut_off) {
     if (may_hedge(id, open)) return send_copy(id, open);
@@ -139,7 +147,7 @@ bool Client::may_hedge(CallId id, const OpenCall& open) {
 
 // What a silent relay holds is sent again now, without waiting until each call is overdue.
 void Client::leave_route(uint32_t route) {
-  picker_.on_site_lost(routes_.nearer_than_any(), loop_.now());
+  picker_.on_site_lost(routes_->nearer_than_any(), loop_.now());
   for (auto& [id, open] : calls_) {
     if (!open.waiting_on.empty() && open.last_route == route) send_after(id, open, {});
   }
@@ -211,7 +219,8 @@ void Client::send_copy(CallId id, OpenCall& open) {
   if (!open.waiting_on.empty()) ++counts_.hedges;
   open.waiting_on.push_back(validator);
   picker_.on_sent(validator);
-  routes_.on_sent(route);
+  routes_->on_sent(route);
+  ++copies_by_route_[route];
   encrypt_and_post(
       route, validator, open.call,
       std::bind_front(&Client::on_response, this,
@@ -223,13 +232,23 @@ void Client::send_copy(CallId id, OpenCall& open) {
 // meanwhile. A relay might pass on all calls but one, so that excuses it only for a few copies.
 uint32_t Client::next_route(OpenCall& open) const {
   const bool is_excused = open.copies % kCopiesByOneRoute != 0 &&
-                          routes_.has_replied_since(open.last_route, open.last_sent);
-  if (open.copies == 0 || is_excused) return routes_.best();
-  open.tried_routes.push_back(open.last_route);
-  if (!routes_.best_besides(open.tried_routes)) open.tried_routes = {open.last_route};
-  const uint32_t next = routes_.best_besides(open.tried_routes).value_or(open.last_route);
+                          routes_->has_replied_since(open.last_route, open.last_sent);
+  if (open.copies == 0 || is_excused) return routes_->best();
+  if (std::ranges::count(open.tried_routes, open.last_route) == 0)
+    open.tried_routes.push_back(open.last_route);
+  // No validator can hold a call up for this long. Otherwise it could drive the call to its own
+  // relay, which would name the sender. And an election would make every wallet join every relay.
+  const std::vector<uint32_t> fit = routes_->fit();
+  if (!fit.empty() && loop_.now() - open.began < kTimeout) {
+    const auto untried = std::ranges::find_if(
+        fit, [&](uint32_t route) { return std::ranges::count(open.tried_routes, route) == 0; });
+    if (untried != fit.end()) return *untried;
+    return fit[open.copies % fit.size()];
+  }
+  if (!routes_->best_besides(open.tried_routes)) open.tried_routes = {open.last_route};
+  const uint32_t next = routes_->best_besides(open.tried_routes).value_or(open.last_route);
   // A relay that fails its pings may still carry calls, so in the end it is tried too.
-  return routes_.is_down(next) && open.copies < 2 * kCopiesByOneRoute ? routes_.best() : next;
+  return routes_->is_down(next) && open.copies < 2 * kCopiesByOneRoute ? routes_->best() : next;
 }
 
 Duration Client::hedge_delay(const OpenCall& open) const {
@@ -260,10 +279,8 @@ void Client::encrypt_and_post(uint32_t route, uint32_t validator,
 
 void Client::send_after(CallId id, OpenCall& open, Duration delay) {
   open.due_at = loop_.now() + delay;
-  loop_.after(delay, lifetime_.guard([this, id, timer = ++open.timer] {
-    const auto call = calls_.find(id);
-    if (call != calls_.end() && call->second.timer == timer) send_again(id, call->second);
-  }));
+  ++open.timer;
+  open.waking = loop_.start_timer(delay, [this, id] { send_again(id, calls_.at(id)); });
 }
 
 }  // namespace pledger::wallet

@@ -41,6 +41,7 @@ class Client {
   // With `workers`, a busy wallet encrypts its envelopes there, so that its loop keeps up.
   Client(Loop& loop, Transport& transport, std::shared_ptr<const Validators> validators,
          Workers* workers = nullptr);
+  ~Client();
 
   // The answer is `judged` or `invalid`. Each verdict on a transaction of format 3 is followed by a
   // Fetch of its path. For a commit, `on_path` gets whatever comes back, unchecked.
@@ -86,7 +87,7 @@ class Client {
   std::optional<Error> obstacle() const;
   const Validators& validators() const { return *validators_; }
   const Transport& transport() const { return transport_; }
-  const Routes& routes() const { return routes_; }
+  const Routes& routes() const { return *routes_; }
   FeedSources& feed_sources() { return feed_sources_; }
   SealCheck& seal_check() { return seal_check_; }
   const Counts& counts() const { return counts_; }
@@ -109,6 +110,7 @@ class Client {
     uint32_t busy_answers = 0;
     uint32_t searches = 0;  // Confirms before this one that found only slow validators.
     uint64_t timer = 0;     // Only the newest timer counts.
+    Timer waking;
   };
   struct Copy {
     CallId call;
@@ -148,7 +150,9 @@ class Client {
   std::shared_ptr<const Validators> validators_;
   ledger::SharedSet set_;  // As the picker and the transport know it.
   ValidatorPicker picker_;
-  Routes routes_;
+  const std::shared_ptr<Routes> routes_;
+  const Routes::Observers::iterator among_observers_;
+  std::vector<uint32_t> copies_by_route_;
   FeedSources feed_sources_;
   SealCheck seal_check_{loop_, transport_, *validators_};
   Obstacles obstacles_;

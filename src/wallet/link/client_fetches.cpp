@@ -1,5 +1,5 @@
 // Fetches are sent once, and teach the client nothing. So no answer to one can affect where a
-// transaction goes.
+// transaction goes. Silence earns a ping, whose fate is the relay's alone.
 #include "protocol/envelope.h"
 #include "wallet/link/client.h"
 
@@ -11,12 +11,13 @@ void Client::fetch(uint32_t route, uint32_t validator, const protocol::Fetch& ca
   // A recovery may have left it out.
   if (validator >= set_->ever().size())
     return loop_.post(lifetime_.guard(std::bind_front(std::move(done), std::nullopt)));
-  encrypt_and_post(
-      route, validator, std::make_shared<protocol::Call>(call),
-      [done = std::move(done)](const crypto::Key& key, const Response& response) mutable {
-        auto fetched = protocol::open_fetched(key, response.body);
-        done(fetched ? std::optional(std::move(*fetched)) : std::nullopt);
-      });
+  encrypt_and_post(route, validator, std::make_shared<protocol::Call>(call),
+                   [this, route, done = std::move(done)](const crypto::Key& key,
+                                                         const Response& response) mutable {
+                     if (response.status == Response::kNone) routes_->ping(route);
+                     auto fetched = protocol::open_fetched(key, response.body);
+                     done(fetched ? std::optional(std::move(*fetched)) : std::nullopt);
+                   });
 }
 
 // Only a light wallet needs the path. But every wallet asks after every verdict, even one that

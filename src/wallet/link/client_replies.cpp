@@ -28,18 +28,20 @@ std::optional<protocol::Reply> reply_in(const Response& response, const crypto::
 
 void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const Response& response) {
   picker_.on_returned(copy.validator);
-  routes_.on_returned(copy.route);
+  routes_->on_returned(copy.route);
+  --copies_by_route_[copy.route];
   // What the validators said before a recovery may have been lost with them.
   if (copy.epoch < validators_->set()->epoch()) return on_copy_failed(copy, /*is_busy=*/false);
   const auto reply = reply_in(response, reply_key);
   if (!reply) {
     obstacles_.on_failure(response, loop_.now());
-    if (response.status == Response::kUnreachable) routes_.on_reply(copy.route);
+    if (response.status == Response::kUnreachable) routes_->on_reply(copy.route);
     const bool is_limited = response.status == Response::kTooManyCalls;
-    if (!is_limited && !routes_.is_down(copy.route)) picker_.on_failed(copy.validator, loop_.now());
+    if (!is_limited && !routes_->is_down(copy.route))
+      picker_.on_failed(copy.validator, loop_.now());
     return on_copy_failed(copy, is_limited);
   }
-  routes_.on_reply(copy.route);
+  routes_->on_reply(copy.route);
   validators_pace_.add(copy.validator, loop_.now(), protocol::open_pace(reply_key, response.pace));
   newest_seal_.add(copy.validator, loop_.now(), reply->seal);
   if (observer_) observer_(copy.validator, *reply);
@@ -54,7 +56,7 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
 void Client::learn_from(const Copy& copy, const protocol::Reply& reply) {
   const Instant now = loop_.now();
   // A quiet wallet that counted its handshake would take slow validators for normal ever after.
-  const Instant left_at = std::max(copy.sent, routes_.first_heard_at(copy.route));
+  const Instant left_at = std::max(copy.sent, routes_->first_heard_at(copy.route));
   const Duration held = std::min<Duration>(now - copy.sent, Duration(reply.held_us));
   const Duration latency = std::max(now - left_at, held);
   const Duration way = latency - held;
@@ -78,7 +80,7 @@ void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
     if (earlier == copy.validator) break;
     picker_.on_overdue(earlier);
   }
-  routes_.on_answer(call->first_route, copy.route);
+  routes_->on_answer(call->first_route, copy.route);
   budget_.on_answer();
   if (copy.kind == CallKind::record) record_answered_at_ = loop_.now();
   if (copy.kind == CallKind::confirm && call->searches < kMostSearches &&

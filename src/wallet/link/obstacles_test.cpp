@@ -119,8 +119,7 @@ TEST_F(OperatorsTest, AFullWalletPrefersOneThatHasNoValidator) {
   connect({"Alder Bank", "Alder Bank", "Carrier"}, false);
   for (const uint32_t route : {0, 1, 2}) EXPECT_EQ(call_by(route).status, Response::kOk);
   loop.call([&] {
-    for (int wallet = 0; wallet < 20; ++wallet)
-      EXPECT_EQ(Routes(loop, *transport, nullptr).best(), 2);
+    for (int wallet = 0; wallet < 20; ++wallet) EXPECT_EQ(Routes(loop, *transport).best(), 2);
   });
 }
 

@@ -16,6 +16,8 @@ constexpr Duration kFirstSurveyGap = 500ms;
 constexpr Duration kLongestSurveyGap = 2min;
 // A relay that has not been heard for this long may be gone.
 constexpr Duration kQuietAfter = 150ms;
+// A Confirm is usually quick even when the transactions between are not.
+constexpr uint32_t kCallsOnTrust = 3;
 // Less than the way to another site, and more than a busy moment adds.
 constexpr Duration kAsNear = 25ms;
 // With a quarter of all relays lost, one wallet in 64 then has to make new connections.
@@ -29,16 +31,27 @@ Duration ping_is_late_after(Duration round_trip) { return 2 * round_trip + kMome
 
 }  // namespace
 
-Routes::Routes(Loop& loop, Transport& transport, std::function<void(uint32_t)> on_silent)
+Routes::Routes(Loop& loop, Transport& transport)
     : loop_(loop),
       transport_(transport),
-      on_silent_(std::move(on_silent)),
       routes_(transport.routes()),
       favourite_(crypto::random_below(routes_.size())),
       survey_gap_(kFirstSurveyGap) {
   for (Route& route : routes_) route.lot = crypto::random<uint32_t>();
   choose_kept();
   if (kept_.size() < routes_.size()) explore_after(kFirstSurveyGap / 2);
+}
+
+std::shared_ptr<Routes> Routes::of(Loop& loop, Transport& transport) {
+  auto& shared = transport.shared_routes_;
+  std::shared_ptr<Routes> routes = shared ? shared->lock() : nullptr;
+  if (!routes) routes = std::make_shared<Routes>(loop, transport);
+  if (shared) shared = routes;
+  return routes;
+}
+
+Routes::Observers::iterator Routes::observe(Observers::value_type on_silent) {
+  return observers_.insert(observers_.end(), std::move(on_silent));
 }
 
 Duration Routes::nearest() const {
@@ -69,23 +82,30 @@ Duration Routes::nearer_than_any() const {
 }
 
 // The least is the best. One that is known to work comes before one that has never answered.
-auto Routes::worth_of(uint32_t id, Duration nearest) const {
+auto Routes::rank_of(uint32_t id, Duration nearest) const {
   const Route& route = routes_[id];
-  return std::tuple(!route.round_trip, transport_.is_beside_validator(id),
-                    route.round_trip > nearest + kAsNear, route.copies_out / kCopiesBeforeSpilling,
-                    id != favourite_, route.lot);
+  return std::tuple(is_down(id), loop_.now() < route.shunned_until, !route.round_trip,
+                    transport_.is_beside_validator(id), route.round_trip > nearest + kAsNear,
+                    route.copies_out / kCopiesBeforeSpilling, id != favourite_, route.lot);
+}
+
+std::vector<uint32_t> Routes::fit() const {
+  std::vector<uint32_t> ids = ranked();
+  std::erase_if(ids, [this](uint32_t id) {
+    return !is_kept(id) || is_down(id) || !routes_[id].round_trip ||
+           transport_.is_beside_validator(id);
+  });
+  return ids;
 }
 
 std::vector<uint32_t> Routes::ranked() const {
-  const auto rank_of = [&, now = loop_.now(), nearest = nearest()](uint32_t id) {
-    return std::tuple(is_down(id), now < routes_[id].shunned_until, worth_of(id, nearest));
-  };
+  const Duration least = nearest();
   std::vector<uint32_t> ids(routes_.size());
   std::iota(ids.begin(), ids.end(), 0);
   // A ping may become late at any moment, and a sort must see each rank stay the same.
-  std::vector<decltype(rank_of(0))> ranks;
+  std::vector<decltype(rank_of(0, least))> ranks;
   ranks.reserve(ids.size());
-  for (const uint32_t id : ids) ranks.push_back(rank_of(id));
+  for (const uint32_t id : ids) ranks.push_back(rank_of(id, least));
   std::ranges::sort(ids, {}, [&](uint32_t id) { return ranks[id]; });
   return ids;
 }
@@ -186,10 +206,15 @@ void Routes::on_sent(uint32_t id) {
   const Instant now = loop_.now();
   if (!route.round_trip || heard_at >= now - kQuietAfter) return;
   // A ping costs the relay half as much as a call, and a quick reply shows the same.
-  if (!route.was_quick) ping(id);
+  if (route.calls_on_trust == 0) ping(id);
   loop_.after(kMoment, lifetime_.guard([this, id, now] {
-    const bool is_quick = has_replied_since(id, now);
-    if (std::exchange(routes_[id].was_quick, is_quick) && !is_quick) ping(id);
+    uint32_t& on_trust = routes_[id].calls_on_trust;
+    if (has_replied_since(id, now)) {
+      on_trust = kCallsOnTrust;
+    } else if (on_trust > 0) {
+      --on_trust;
+      ping(id);
+    }
   }));
 }
 
@@ -206,7 +231,8 @@ void Routes::report_silent() {
   for (uint32_t id = 0; id < routes_.size(); ++id) {
     Route& route = routes_[id];
     const bool is_silent = route.pinged_at && *route.pinged_at < answered_at && is_down(id);
-    if (is_silent && !std::exchange(route.was_reported, true)) on_silent_(id);
+    if (!is_silent || std::exchange(route.was_reported, true)) continue;
+    for (const auto& on_silent : observers_) on_silent(id);
   }
 }
 
@@ -258,10 +284,10 @@ void Routes::on_answer(uint32_t first, uint32_t last) {
   routes_[last].has_failed = false;
   routes_[last].losses = 0;
   if (first == last) return;
-  favourite_ = last;
-  if (++routes_[first].losses >= kLossesToShun) {
-    routes_[first].shunned_until = loop_.now() + kShortMemory;
-  }
+  const bool is_shunned = ++routes_[first].losses >= kLossesToShun;
+  if (is_shunned) routes_[first].shunned_until = loop_.now() + kShortMemory;
+  // One loss may be a validator's doing, which could then mark a sender by moving it.
+  if (is_shunned || is_down(first)) favourite_ = last;
 }
 
 }  // namespace pledger::wallet

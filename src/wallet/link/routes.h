@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <optional>
 #include <span>
 #include <vector>
@@ -17,8 +18,15 @@ namespace pledger::wallet {
 // call's silence would.
 class Routes {
  public:
+  using Observers = std::list<std::function<void(uint32_t route)>>;
+
+  Routes(Loop& loop, Transport& transport);
+  // New ones, unless the transport shares them.
+  static std::shared_ptr<Routes> of(Loop& loop, Transport& transport);
+
   // `on_silent` runs when a relay has left a ping unanswered and another has not.
-  Routes(Loop& loop, Transport& transport, std::function<void(uint32_t route)> on_silent);
+  Observers::iterator observe(Observers::value_type on_silent);
+  void forget(Observers::iterator observer) { observers_.erase(observer); }
 
   uint32_t best() const { return ranked().front(); }
   // The best that is not in `tried`, so that a call's copies take all in turn. None if all are.
@@ -31,17 +39,20 @@ class Routes {
   // Whether its pings have shown it to be in another site than the nearest.
   bool is_far(uint32_t route) const;
   bool is_kept(uint32_t route) const { return std::ranges::count(kept_, route) > 0; }
+  // Those that are kept, answer their pings, and are run by an operator that has no validator.
+  std::vector<uint32_t> fit() const;
   // How long the quickest working relay is taking over a ping just now. Zero if that is not known.
   Duration least_delay() const;
   // Whatever answers sooner than this is in a site that has no working relay.
   Duration nearer_than_any() const;
 
   void survey_if_due();
+  void ping(uint32_t id);
   // Pings it, and the spares too, since they may have been lost together.
   void check(uint32_t route);
 
   void on_sent(uint32_t route);
-  void on_returned(uint32_t route) { --routes_[route].copies_out; }
+  void on_returned(uint32_t route, uint32_t copies = 1) { routes_[route].copies_out -= copies; }
   // It carried a validator's reply, or said that it cannot reach that validator.
   void on_reply(uint32_t route);
   // A call that first went by `first` was answered by way of `last`.
@@ -58,7 +69,7 @@ class Routes {
     Duration last_ping_time{};
     bool was_reported = false;  // As silent, since that ping left.
     bool has_failed = false;
-    bool was_quick = false;  // It carried the reply to the last such call within a moment.
+    uint32_t calls_on_trust = 0;  // So many more may be slow before each is sent with a ping.
     uint32_t pings_answered = 0;
     Instant replied_at = Instant::min();
     Instant shunned_until = Instant::min();
@@ -69,17 +80,16 @@ class Routes {
   Duration nearest() const;
   std::vector<uint32_t> ranked() const;
   void report_silent();
-  auto worth_of(uint32_t id, Duration nearest) const;
+  auto rank_of(uint32_t id, Duration nearest) const;
   void choose_kept();
   void ping_kept();
   void replace_kept_if_all_down();
   void explore_after(Duration gap);
-  void ping(uint32_t id);
   void on_ping(uint32_t id, const Response& response);
 
   Loop& loop_;
   Transport& transport_;
-  std::function<void(uint32_t)> on_silent_;
+  Observers observers_;
   std::vector<Route> routes_;
   uint32_t favourite_;  // Among equals.
   std::vector<uint32_t> kept_;

@@ -31,7 +31,7 @@ TEST(Routes, APingThatBecomesLateWhileTheRelaysAreRankedLeavesThemAllInTheRankin
   consortium::TestLedger ledger;
   FakeNetwork network(loop, ledger, 5, 2);
   JumpingClock clock(loop);
-  Routes routes(clock, network, [](uint32_t) {});
+  Routes routes(clock, network);
   routes.survey_if_due();
   loop.run_for(1s);
   routes.on_answer(1, 0);  // So that the first is the favourite.
@@ -55,18 +55,23 @@ class ManyRelays final : public Transport {
   uint32_t sources() const override { return routes(); }
   void ping(uint32_t route, Duration timeout, Callback<Response> done) override {
     joined.insert(route);
+    ++pings;
     if (silent.contains(route))
       return loop_.after(timeout, std::bind_front(std::move(done), Response{}));
     loop_.after(is_near(route) ? 2ms : 80ms,
                 std::bind_front(std::move(done), Response{Response::kOk}));
   }
-  void post(uint32_t, uint32_t, Bytes, Duration, Callback<Response>) override {}
+  void post(uint32_t route, uint32_t, Bytes, Duration, Callback<Response>) override {
+    joined.insert(last_posted_to = route);
+  }
   void get(uint32_t, const protocol::FeedRange&, Duration, const net::SharedControl&,
            Callback<Response>) override {}
   void get_updates(uint32_t, uint64_t, Duration, Callback<Response>) override {}
 
   std::set<uint32_t> joined;
   std::set<uint32_t> silent;
+  size_t pings = 0;
+  uint32_t last_posted_to = 0;
 
  private:
   Loop& loop_;
@@ -81,7 +86,7 @@ TEST(Routes, AWalletJoinsFewOfManyRelaysYetFindsANearOneAndOutlivesItsSite) {
     const testing::SeededRandom random(trial);
     testing::VirtualLoop loop;
     ManyRelays relays(loop);
-    Routes routes(loop, relays, [](uint32_t) {});
+    Routes routes(loop, relays);
     const auto call_for = [&](Duration span) {
       for (; span > 0s; span -= 100ms) {
         routes.survey_if_due();
@@ -104,6 +109,51 @@ TEST(Routes, AWalletJoinsFewOfManyRelaysYetFindsANearOneAndOutlivesItsSite) {
   }
   EXPECT_LT(joins, 7 * kWallets);
   for (const auto& [relay, wallets] : wallets_by_relay) EXPECT_LT(wallets, kWallets / 4);
+}
+
+struct RoutesOfClients : ::testing::Test {
+  // It has called for long enough to know the relays.
+  std::unique_ptr<Client> settled_client() {
+    auto client = new_client();
+    for (int count = 0; count < 300; ++count, loop.run_for(1s)) client->cancel(call(*client));
+    return client;
+  }
+  std::unique_ptr<Client> new_client() {
+    return std::make_unique<Client>(loop, relays, network.directory());
+  }
+  static Client::CallId call(Client& client) {
+    return client.confirm([](const protocol::Reply&) {});
+  }
+
+  testing::SeededRandom random{1};
+  testing::VirtualLoop loop;
+  consortium::TestLedger ledger;
+  FakeNetwork network{loop, ledger, 20, 1};
+  ManyRelays relays{loop};
+};
+
+TEST_F(RoutesOfClients, AnElectionMakesAWalletJoinNoMoreRelays) {
+  const auto client = settled_client();
+  relays.joined.clear();
+  call(*client);
+  loop.run_for(2s);
+  EXPECT_EQ(relays.joined.size(), 3);
+}
+
+TEST_F(RoutesOfClients, AHostsWalletsShareTheirPingsAndTheNewsOfALostRelay) {
+  relays.share_routes();
+  const auto first = settled_client();
+  call(*first);
+  const uint32_t lost = relays.last_posted_to;
+  relays.silent = {lost};
+  loop.run_for(500ms);
+
+  relays.pings = 0;
+  for (int wallet = 0; wallet < 100; ++wallet) {
+    call(*new_client());
+    ASSERT_NE(relays.last_posted_to, lost);
+  }
+  EXPECT_LE(relays.pings, 3);
 }
 
 TEST(Routes, RelaysThatAreAllSlowGetFewSecondCopies) {

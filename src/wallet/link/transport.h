@@ -8,6 +8,8 @@
 
 namespace pledger::wallet {
 
+class Routes;
+
 struct Response {
   static constexpr int kNone = 0;  // The connection failed, or the time ran out.
   static constexpr int kOk = 200;
@@ -53,6 +55,15 @@ class Transport {
                            Callback<Response> done) = 0;
 
   virtual void follow(const ledger::SharedSet&) {}
+
+  // From now on its clients pool what they learn of the relays. So a host's wallets, which open by
+  // the hundred in a second, do not each ping them, and need not each find out that one is lost.
+  void share_routes() { shared_routes_.emplace(); }
+
+ private:
+  friend class Routes;
+
+  std::optional<std::weak_ptr<Routes>> shared_routes_;
 };
 
 }  // namespace pledger::wallet

@@ -113,7 +113,7 @@ TEST_F(OneOperator, AnUnansweredTransactionMovesNoSlotToAnotherRelay) {
 }
 
 // The relay would see a member send a transaction just after its own validator had failed one.
-TEST_F(OneOperator, DISABLED_AnUnansweredTransactionIsNotSentAgainThroughAValidatorsRelay) {
+TEST_F(OneOperator, AnUnansweredTransactionIsNotSentAgainThroughAValidatorsRelay) {
   mill.cut_power();
   network.relays[1].is_beside_validator = true;
   TestParty press(*this, consortium::kPress);
