@@ -40,7 +40,9 @@ class Lane {
     Duration linger{};
   };
 
-  explicit Lane(Parts parts) : parts_(std::move(parts)), window_(parts_.collect) {}
+  explicit Lane(Parts parts) : parts_(std::move(parts)), window_(parts_.collect) {
+    parts_.transport.share_routes();
+  }
 
   void add(Seat seat, Member member);
   void take(Post post);
