@@ -55,10 +55,10 @@ class GenesisSource final : public wallet::SealSource {
       : parts_(parts), old_(old), member_(member), written_(written) {}
 
   void start() override {
-    parts_.ports.loop.post([this] {
+    parts_.ports.loop.post(lifetime_.guard([this] {
       parts_.applier.take(old_.genesis, old_.opening_rows.at(member_), /*is_waypoint=*/true);
       parts_.ports.store.when_durable([this] { written_.set_value(); });
-    });
+    }));
   }
   void stop() override {}
 
@@ -67,6 +67,7 @@ class GenesisSource final : public wallet::SealSource {
   const OldSeals& old_;
   const MemberId member_;
   std::promise<void>& written_;
+  Lifetime lifetime_;
 };
 
 // Stands in for the follower, of which Holdings need only the paths.
@@ -104,6 +105,12 @@ class PathKeeper final : public wallet::Follower {
   const wallet::TreeStep* step_ = nullptr;
 };
 
+// A thread for each store would map and unmap memory, for which all a process's threads queue.
+OneThread& callers_helper() {
+  thread_local OneThread thread("prepare");
+  return thread;
+}
+
 Result<> await(std::promise<void>& written) {
   if (written.get_future().wait_for(kPatience) == std::future_status::ready) return {};
   return fail("not_ready", "a wallet's store could not be prepared; check the disk's free space");
@@ -120,7 +127,7 @@ Result<> read_genesis(const std::shared_ptr<wallet::Storage>& storage, const Old
     };
     return wallet::Follower::open(ports, ledger, key, std::move(listeners));
   };
-  OneThread thread("prepare");
+  OneThread& thread = callers_helper();
   Silence transport;
   const proof::MockProver prover;
   wallet::PooledProving proving(thread.loop, thread, prover, 1);
@@ -139,7 +146,7 @@ Result<> read_genesis(const std::shared_ptr<wallet::Storage>& storage, const Old
                               .commons = old.commons});
   });
   const Result<> written = wallet ? await(saved) : fail(wallet.error());
-  thread.loop.stop();
+  thread.loop.call([&] { wallet = nullptr; });
   return written;
 }
 
@@ -169,16 +176,16 @@ Result<> take_in_filler(wallet::Store& store, const OldSeals& old, notes::Member
 // Blocks until what `write` has written is synced.
 Result<> write_through(const std::shared_ptr<wallet::Storage>& storage,
                        const std::function<Result<>(wallet::Store&)>& write) {
-  OneThread thread("prepare");
-  wallet::Store store(thread.loop, thread, storage);
+  OneThread& thread = callers_helper();
+  std::optional<wallet::Store> store;
   std::promise<void> written;
   Result<> taken;
   thread.loop.call([&] {
-    taken = write(store);
-    store.when_durable([&] { written.set_value(); });
+    taken = write(store.emplace(thread.loop, thread, storage));
+    store->when_durable([&] { written.set_value(); });
   });
   taken = taken.and_then([&] { return await(written); });
-  thread.loop.stop();
+  thread.loop.call([&] { store.reset(); });
   return taken;
 }
 

@@ -132,6 +132,7 @@ class Database final : public Storage {
     auto connection = sql::Connection::open(file, guard_.name());
     PLEDGER_TRY(connection);
     connection_ = std::move(*connection);
+    guard_.unlist();
     connection_.count_log_pages(log_pages_);
     guard_.take_salt_from(connection_.main_file());
     if (!is_settled) PLEDGER_TRY(holding_file_lock([&] { return settle_files(file); }));

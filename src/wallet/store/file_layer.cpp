@@ -72,7 +72,7 @@ FileLayer::FileLayer()
   sqlite3_vfs_register(&vfs_, /*makeDflt=*/0);
 }
 
-FileLayer::~FileLayer() { sqlite3_vfs_unregister(&vfs_); }
+FileLayer::~FileLayer() { unlist(); }
 
 FileLayer::File FileLayer::beneath(sqlite3_file* file) { return layered(file).file; }
 

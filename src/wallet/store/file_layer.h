@@ -29,6 +29,10 @@ class FileLayer {
   virtual ~FileLayer();
 
   const char* name() const { return name_.c_str(); }
+  sqlite3_vfs* vfs() { return &vfs_; }
+  // No more connections can be opened by its name. SQLite walks its list of names under one lock,
+  // so thousands of open stores would slow every opening.
+  void unlist() { sqlite3_vfs_unregister(&vfs_); }
   // What lies beneath a file that was opened through a layer.
   static File beneath(sqlite3_file* file);
 

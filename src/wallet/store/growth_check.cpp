@@ -21,8 +21,8 @@ bool is_zeros(ByteView bytes) {
 }  // namespace
 
 Result<> GrowthCheck::watch(const std::filesystem::path& file) {
-  file_.reset(std::fopen(file.c_str(), "rbe"));
-  if (!file_) return fail("storage", "cannot read " + file.string());
+  file_.emplace(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file_->get() < 0) return fail("storage", "cannot read " + file.string());
   const std::scoped_lock lock(mutex_);
   checked_bytes_ = 0;
   return {};
@@ -52,7 +52,7 @@ std::vector<int64_t> GrowthCheck::take_new_pages() {
 bool GrowthCheck::are_on_disk(const std::vector<int64_t>& pages, const ReadPage& read) {
   if (pages.empty()) return true;
   const int64_t from = std::ranges::min(pages) / kLargestFolioBytes * kLargestFolioBytes;
-  if (::posix_fadvise(::fileno(file_.get()), from, 0, POSIX_FADV_DONTNEED) != 0) return false;
+  if (::posix_fadvise(file_->get(), from, 0, POSIX_FADV_DONTNEED) != 0) return false;
   Bytes page(kPageBytes);
   // A page of the log lies across two blocks.
   return std::ranges::all_of(pages, [&](int64_t offset) {

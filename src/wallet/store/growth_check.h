@@ -1,14 +1,14 @@
 // Reads back from the disk the pages by which one of a store's files has grown.
 #pragma once
 
-#include <cstdio>
 #include <filesystem>
 #include <functional>
-#include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/descriptor.h"
 #include "base/result.h"
 
 namespace pledger::wallet {
@@ -34,11 +34,7 @@ class GrowthCheck {
   bool are_on_disk(const std::vector<int64_t>& pages, const ReadPage& read);
 
  private:
-  struct Close {
-    void operator()(std::FILE* file) const { std::fclose(file); }
-  };
-
-  std::unique_ptr<std::FILE, Close> file_;
+  std::optional<Descriptor> file_;
   std::mutex mutex_;
   int64_t checked_bytes_ = INT64_MAX;
   std::vector<int64_t> new_pages_;

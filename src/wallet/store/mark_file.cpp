@@ -65,7 +65,7 @@ Result<> MarkFile::open(const std::filesystem::path& store, FileGuard& guard,
 // As a journal, so that SQLite gives it the store's owner and permissions, and syncs its folder.
 Result<> MarkFile::open_file() {
   constexpr int kFlags = SQLITE_OPEN_MAIN_JOURNAL | SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE;
-  sqlite3_vfs* layer = sqlite3_vfs_find(guard_->name());
+  sqlite3_vfs* layer = guard_->vfs();
   auto* memory = static_cast<sqlite3_file*>(sqlite3_malloc(layer->szOsFile));
   if (memory == nullptr) return sql::result_of(SQLITE_NOMEM);
   const int status = layer->xOpen(layer, path_.c_str(), memory, kFlags, nullptr);
