@@ -123,7 +123,8 @@ Result<> Lane::open_alone(MemberId party) {
   const auto endpoints = stage_.endpoints_of(name);
   PLEDGER_TRY(endpoints);
   opened.transport = std::make_unique<MeteredTransport>(
-      loop_, *endpoints, stage_.workload.is_bank(party) ? 0 : stage_.options.wallet_mbit);
+      loop_, *endpoints, stage_.workload.is_bank(party) ? 0 : stage_.options.wallet_mbit,
+      is_light(party));
   const auto storage = open_store(stage_.layout, name, stage_.seeds[party]);
   PLEDGER_TRY(storage);
   opened.storage = *storage;

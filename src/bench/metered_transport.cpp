@@ -2,10 +2,12 @@
 
 namespace pledger::bench {
 
-MeteredTransport::MeteredTransport(net::EventLoop& loop, const Ways& ways, double line_mbit)
+MeteredTransport::MeteredTransport(net::EventLoop& loop, const Ways& ways, double line_mbit,
+                                   bool is_light)
     : line_(std::make_shared<net::Line>(line_mbit)) {
   const auto open = [&](wallet::Endpoints endpoints) {
     endpoints.line = line_;
+    endpoints.needs_independent_relays = is_light;
     return open_https_transport(loop, std::make_shared<wallet::Endpoints>(std::move(endpoints)));
   };
   calls_ = open(*ways.all);

@@ -18,7 +18,8 @@ class MeteredTransport final : public wallet::Transport {
     cluster::SharedEndpoints feed;  // If set, only calls go to the others.
   };
 
-  MeteredTransport(net::EventLoop& loop, const Ways& ways, double line_mbit = 0);
+  MeteredTransport(net::EventLoop& loop, const Ways& ways, double line_mbit = 0,
+                   bool is_light = false);
 
   const Received& received() const { return received_; }
   const net::Line& line() const { return *line_; }
