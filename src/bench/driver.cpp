@@ -256,8 +256,10 @@ class Driver {
   const std::vector<size_t>& traffic_ = roster_.traffic;
   const std::vector<MemberId> parties_;
   const ledger::SealNumber last_old_seal_ = 1 + store::filler_seals(options_.history.notes);
+  // A light wallet turns to summaries only once it has read a seal.
   const ledger::SealNumber last_quiet_seal_ =
-      last_old_seal_ + (traffic_.size() > kMostWithoutQuietSeals ? kQuietSeals : 0);
+      last_old_seal_ +
+      (traffic_.size() > kMostWithoutQuietSeals ? kQuietSeals : options_.roster.light > 0);
   const unsigned threads_ = options_.lanes == 0 ? usable_cores() : options_.lanes;
   Results results_{workload_};
   Measures measures_;
