@@ -142,6 +142,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [owned-history](owned-history.md) | Age the benchmark's ledger with notes that its wallets really own | Yes, but own-feeds changed how wallets get them |
 | [own-feeds](own-feeds.md) | Each of the benchmark's wallets reads its own feed, from a prepared store | Yes |
 | [own-feeds-on-sixty-machines](own-feeds-on-sixty-machines.md) | Measure 60 machines with every wallet on its own feed | Yes |
+| [ten-times-on-many-machines](ten-times-on-many-machines.md) | The runs with 30,200 parties, and what they showed | Yes |
 | [one-machine](one-machine.md) | Run the whole benchmark with own feeds on 32 cores, with no priorities | Yes |
 | [baseline](baseline.md) | The first commit that ran the main job is the baseline | A record |
 | [sixty-machines](sixty-machines.md) | Follow the bottleneck on 60 real machines | A record of release 0.1 |
