@@ -7,6 +7,7 @@
 
 #include "bench/check.h"
 #include "bench/report.h"
+#include "bench/roster.h"
 #include "cluster/note_values.h"
 #include "contracts/pool/rules/cut.h"
 #include "contracts/pool/wallet/plan/testing/rehearsal.h"
@@ -26,9 +27,9 @@ struct Options {
   std::string traced;
   size_t notes = 0;  // Notes for each party, or 0 for the cut of a test genesis.
   double spread = cluster::kUsualSpread;
-  double idle_s = 0;      // Before the first request.
-  bool floods = false;    // A file's rows are entered singly.
-  size_t bank_cores = 0;  // Four times an exporter's, unless it is given.
+  double idle_s = 0;    // Before the first request.
+  bool floods = false;  // A file's rows are entered singly.
+  RosterOptions roster;
   Rehearsal::Settings settings;
 };
 
@@ -62,7 +63,7 @@ std::string describe(const pool::Balances& note) {
 
 class Play {
  public:
-  Play(const Workload& workload, const Options& options)
+  Play(const Workload& workload, const Options& options, const Roster& roster)
       : workload_(workload), options_(options), results_(workload) {
     std::vector<notes::Role> roles;
     roles.reserve(workload.opening.members.size());
@@ -72,9 +73,7 @@ class Play {
       Rehearsal::Settings settings = options.settings;
       settings.registry = registry;
       settings.seed = parties_.size() + 1;
-      if (workload.is_bank(parties_.size())) {
-        settings.cores = options.bank_cores != 0 ? options.bank_cores : 4 * settings.cores;
-      }
+      settings.cores = roster.cores.at(parties_.size());
       Rehearsal& party = parties_.emplace_back(loop_, settings);
       const size_t notes = options.notes / (opening.drawn > Amount{} ? 2 : 1);
       for (const auto& [total, side] :
@@ -94,7 +93,9 @@ class Play {
       }
       for (const auto& input : job.inputs) line += describe(input.balances);
       line += " ->";
-      for (const auto& output : job.outputs) line += describe(output.balances);
+      for (const auto& [balances, pieces] : job.outputs) {
+        line += describe(balances) + (pieces > 1 ? fmt::format(" in {}", pieces) : "");
+      }
       fmt::print("{}\n", line);
     };
   }
@@ -164,6 +165,7 @@ class Play {
       const std::string kind = request.ref.substr(0, request.ref.find('-'));
       waits_[committed ? kind : kind + " refused"].push_back(now_s() - at_s);
       if (!request.is_row()) waits_["all but rows"].push_back(now_s() - at_s);
+      if (is_small_[request.party]) waits_["small firms"].push_back(now_s() - at_s);
       refused_ += committed ? 0 : 1;
       if (!committed || !request.to) return;
       parties_[*request.to].receive(pool::change_for_receiver(request.operation, request.amount));
@@ -177,6 +179,7 @@ class Play {
   Results results_;
   std::map<std::string, std::vector<double>> waits_;  // By the first word of the ref.
   Rehearsal::Counts while_idle_;
+  std::vector<bool> is_small_ = small_firms_of(workload_);
   size_t answered_ = 0;
   size_t refused_ = 0;
 };
@@ -185,7 +188,9 @@ Result<> play(const Options& options) {
   auto workload = read_workload(options.workload);
   PLEDGER_TRY(workload);
   drop_repeats(*workload);
-  Play play(*workload, options);
+  const auto roster = make_roster(*workload, options.roster);
+  PLEDGER_TRY(roster);
+  Play play(*workload, options, *roster);
   if (!options.traced.empty()) {
     const auto party = Directory(*workload).find(options.traced);
     PLEDGER_TRY(party);
@@ -216,9 +221,11 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(0.0, cluster::kMaxSpread));
   app.add_option("--idle", options.idle_s, "Seconds before the first request");
   app.add_flag("--floods", options.floods, "Enters a file's rows singly, as one clerk's flood");
-  app.add_option("--wallet-cores", settings.cores, "Of an exporter; default 8")
+  app.add_option("--wallet-cores", options.roster.wallet_cores, "Of an exporter; default 8")
       ->check(CLI::PositiveNumber);
-  app.add_option("--bank-cores", options.bank_cores, "Default: four times an exporter's");
+  app.add_option("--bank-cores", options.roster.bank_cores, "Of a bank; default 32")
+      ->check(CLI::PositiveNumber);
+  app.add_flag("--cores-by-traffic", options.roster.cores_by_traffic, "As in `pledger bench`");
   app.add_option("--requests", settings.most_requests, "The most in one transaction")
       ->check(CLI::Range(size_t{1}, pool::kMaxRequestsPerTx));
   app.add_option("--commit-us", settings.commit, "From a proof to its receipt");

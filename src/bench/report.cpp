@@ -19,15 +19,6 @@ constexpr size_t kMostProblemsShown = 20;
 // No transaction can commit before the first proofs are made.
 constexpr double kFirstCommitS = 1;
 
-// By member id. They are all the exporters but the busiest hundredth.
-std::vector<bool> small_firms_of(const Workload& workload) {
-  std::vector<MemberId> exporters = exporters_quietest_first(workload);
-  exporters.resize(exporters.size() * 99 / 100);
-  std::vector<bool> is_small(workload.opening.members.size());
-  for (const MemberId party : exporters) is_small[party] = true;
-  return is_small;
-}
-
 std::string kind_of(const Workload& workload, const PartyUse& use) {
   if (workload.is_bank(use.party)) return "banks";
   return std::array{"full exporters", "light wallets", "woken wallets", "hosted wallets"}.at(

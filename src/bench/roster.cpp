@@ -41,6 +41,14 @@ std::vector<MemberId> exporters_quietest_first(const Workload& workload) {
   return exporters;
 }
 
+std::vector<bool> small_firms_of(const Workload& workload) {
+  std::vector<MemberId> exporters = exporters_quietest_first(workload);
+  exporters.resize(exporters.size() * 99 / 100);
+  std::vector<bool> is_small(workload.opening.members.size());
+  for (const MemberId party : exporters) is_small[party] = true;
+  return is_small;
+}
+
 Result<Roster> make_roster(const Workload& workload, const RosterOptions& options) {
   Roster roster{traffic_of(workload), std::vector(workload.opening.members.size(), Mode::full),
                 cores_of(workload, options)};

@@ -29,5 +29,7 @@ Result<Roster> make_roster(const Workload& workload, const RosterOptions& option
 std::vector<size_t> traffic_of(const Workload& workload);
 // Among equals, the later member comes first.
 std::vector<MemberId> exporters_quietest_first(const Workload& workload);
+// By member id. They are all the exporters but the busiest hundredth.
+std::vector<bool> small_firms_of(const Workload& workload);
 
 }  // namespace pledger::bench

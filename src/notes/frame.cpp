@@ -1,6 +1,7 @@
 #include "notes/frame.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "crypto/hash.h"
 
@@ -120,6 +121,13 @@ Result<> check_parcel(const Frame& frame, const ViewingKey& key) {
   return check_content(parcel.content);
 }
 
+Result<> check_kept(const Frame& frame, ledger::Format format, const Content& content) {
+  if (!frame.may_keep_pieces || format < ledger::Format::v3) return check_content(content);
+  PLEDGER_TRY(require(std::has_single_bit(content.count) && content.count <= kMaxPieces,
+                      "a note's pieces are a power of two, and not too many"));
+  return check_values(content);
+}
+
 bool are_distinct(auto values) {
   std::ranges::sort(values);
   return std::ranges::adjacent_find(values) == values.end();
@@ -191,7 +199,7 @@ Result<> check_frame(const Scope& scope, const Frame& frame, const ledger::Trans
   for (const Input& input : frame.inputs) {
     PLEDGER_TRY(check_input(scope, frame.sender.member.id, input, statement.anchor.root));
   }
-  for (const Content& content : frame.kept) PLEDGER_TRY(check_content(content));
+  for (const Content& kept : frame.kept) PLEDGER_TRY(check_kept(frame, statement.format, kept));
   if (frame.parcel) PLEDGER_TRY(check_parcel(frame, key));
 
   const Result<Framed> derived =

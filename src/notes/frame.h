@@ -48,6 +48,9 @@ struct Frame {
   // Whether the transcript shows everyone who the sender is. No wallet needs a hint of such a row,
   // so a thief of the key cannot hold it up by using all of the sender's counters.
   bool names_sender = false;
+  // Whether a kept note may have several pieces. Only a contract that reads every input through
+  // piece_values can allow that.
+  bool may_keep_pieces = false;
 };
 
 ledger::Salt dummy_seed_from(ByteView unique);
@@ -68,7 +71,7 @@ Result<Framed> assemble(const Scope& scope, const Frame& frame, const ledger::Fo
 Result<> check_frame(const Scope& scope, const Frame& frame, const ledger::Transcript& transcript,
                      const ledger::Statement& statement);
 
-// Checks that the values are in range and the count is 1, as check_frame does for every new note.
+// Checks that the values are in range and the count is 1.
 Result<> check_content(const Content& content);
 
 // The error of a relation that does not hold. `rule` must be free of private values.

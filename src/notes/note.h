@@ -1,5 +1,4 @@
-// A note is hidden state with one owner. One that was made in the ledger's format 1 stands for
-// `count` pieces, each spent on its own. Later notes are one piece.
+// A note is hidden state with one owner. It stands for `count` equal pieces, each spent on its own.
 #pragma once
 
 #include "ledger/leaf.h"
@@ -24,7 +23,9 @@ using Blinding = Digest<struct BlindingTag>;
 // The part of a note that its contract chooses.
 struct Content {
   Values values{};
-  uint16_t count = 1;  // More only in format 1, and 0 in a dummy.
+  // It is 0 in a dummy. Format 1 allowed any count, and format 3 allows a power of two in a note
+  // that its maker keeps.
+  uint16_t count = 1;
   std::optional<Spare> spare;
   bool operator==(const Content&) const = default;
 };

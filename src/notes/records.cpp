@@ -1,12 +1,16 @@
 #include "notes/records.h"
 
+#include <bit>
+
 #include "notes/packing.h"
 
 namespace pledger::notes {
 namespace {
 
-// A content starts with a byte of flags. Its lowest three say which values are not zero.
+// A content starts with a byte of flags. Its lowest three say which values are not zero, and its
+// highest four are the logarithm of its count.
 constexpr uint8_t kHasSpare = 1 << 3;
+constexpr int kCountShift = 4;
 
 // An own record starts with a byte that counts its parts.
 constexpr size_t kKeptShift = 3;
@@ -16,6 +20,7 @@ constexpr uint64_t kLastPosition = (uint64_t{1} << ledger::kTreeDepth) - 1;
 
 void pack_content(Packer& out, const Content& content) {
   uint8_t flags = content.spare ? kHasSpare : 0;
+  flags |= static_cast<uint8_t>(std::countr_zero(content.count) << kCountShift);
   for (size_t i = 0; i < content.values.size(); ++i) {
     if (content.values[i] != Amount{}) flags |= 1 << i;
   }
@@ -32,6 +37,8 @@ void pack_content(Packer& out, const Content& content) {
 Content unpack_content(Unpacker& in) {
   Content content;
   const uint8_t flags = in.byte();
+  content.count = static_cast<uint16_t>(1U << (flags >> kCountShift));
+  if (content.count > kMaxPieces) in.reject();
   for (size_t i = 0; i < content.values.size(); ++i) {
     if ((flags >> i & 1) != 0) {
       content.values[i].cents = static_cast<int64_t>(in.number(kMaxAmount.cents));

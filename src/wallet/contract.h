@@ -130,6 +130,8 @@ class Contract {
                                                std::span<const Draft::Id> /*young*/) {
     return next(head);
   }
+  // About how many full drafts it could give now, or how full the next would be. Zero if unknown.
+  virtual double backlog() const { return 0; }
   // Whether it owes a transaction that no request asks for yet, so that the wallet must stay open.
   virtual bool has_duties() const { return false; }
   // Whether a draft that has been proved may be sent.

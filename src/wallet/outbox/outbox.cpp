@@ -48,10 +48,13 @@ void Outbox::wake() {
 
 Pacer::Conditions Outbox::conditions() const {
   const ledger::SealNumber read = parts_.follower.tip()->header.number;
+  double backlog = 0;
+  for (const auto& contract : parts_.contracts) backlog += contract->backlog();
   return {.validators_pace = parts_.client.pace_of_validators(),
           .relays_pace = parts_.client.feed_sources().pace(),
           .records_out = parts_.client.records_out(),
-          .seals_behind = std::max(parts_.client.newest_seal(), read) - read};
+          .seals_behind = std::max(parts_.client.newest_seal(), read) - read,
+          .backlog = backlog};
 }
 
 HintTurn Outbox::take_turn(std::optional<MemberId> counterparty) {
@@ -98,7 +101,8 @@ void Outbox::dispatch() {
   std::optional<Duration> wait;
   const bool is_resuming = std::exchange(is_resuming_, false);
   while ((wait = pacer_.wait(loop.now(), conditions(), is_resuming)) == Duration{}) {
-    if (!start_next()) return;
+    if (const Instant asked = loop.now(); !start_next())
+      return pacer_.on_no_draft(asked, loop.now());
   }
   if (wait) alarm_.ring_by(loop.now() + *wait);
 }

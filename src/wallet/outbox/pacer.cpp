@@ -14,12 +14,15 @@ namespace {
 constexpr double kLeastThinGap = 0.05;
 constexpr double kSilence = 0.45;
 constexpr double kMostLostByAbandoning = 0.6;
+// With hundreds of cores the gap is shorter than a timer's error, or than applying a seal.
+constexpr double kMostLatenessMadeUp = 0.1;
 // In flight is from the start of a proof to its verdict. Under overload a record then waits about
 // as long as its proof took, which is enough to keep the ledger busy until the next proofs end.
 constexpr double kProofTimesInFlight = 2;
 // Transactions that are not full start this slowly until some have committed. Thousands of wallets
 // may wake together, and no pace can reach them until their first proofs have ended.
-constexpr double kFirstThinStarts = 2.5;
+constexpr double kFirstThinStarts = 3.5;
+constexpr double kMoreThinStarts = 2.5;
 // A feed is further behind than this only if it cannot keep up, and not when a relay fails.
 constexpr uint64_t kSealsOnTheWay = 8;
 constexpr Duration kPaceForFurtherSeal = std::chrono::milliseconds(500);
@@ -32,13 +35,24 @@ Duration share_of(Duration time, double share) {
 
 std::optional<Duration> Pacer::wait(Instant now, const Conditions& conditions,
                                     bool is_resuming) const {
-  const size_t most = most_in_flight(now, conditions.validators_pace);
+  const double backlog = is_busy(conditions) ? 0 : conditions.backlog;
+  const bool is_full = was_full_ || backlog >= 1;
+  const size_t most = most_in_flight(now, conditions.validators_pace, is_full);
   if (running_ >= proving_.slots() || running_ + conditions.records_out >= most)
     return std::nullopt;
-  if (!last_start_ || (is_resuming && was_full_)) return Duration{};
-  Duration gap = proving_.proof_time() / static_cast<int64_t>(std::min(proving_.slots(), most));
-  if (!was_full_) gap = std::max({gap, least_thin_gap(), pace_of(conditions)});
-  return std::max(*last_start_ + gap - now, Duration{});
+  if (now < rests_until_) return rests_until_ - now;
+  const size_t places = std::min(proving_.slots(), most);
+  const Duration gap = proving_.proof_time() / static_cast<int64_t>(places);
+  // A gap that outlasts a commit hides from a relay whether a transaction waited for the last.
+  const bool clears_backlog =
+      gap < least_thin_gap() && backlog >= 1 && running_ + static_cast<size_t>(backlog) < places;
+  if (!last_start_ || (is_resuming && was_full_) || clears_backlog) return Duration{};
+
+  const bool is_filling = !is_full || (backlog > 0 && backlog < 1);
+  const Instant due = is_filling
+                          ? *last_start_ + std::max({gap, least_thin_gap(), pace_of(conditions)})
+                          : (places == proving_.slots() ? last_turn_ : *last_start_) + gap;
+  return std::max(due - now, Duration{});
 }
 
 // A relay that does not know its link's rate cannot tell that its replies queue in the network. Its
@@ -55,10 +69,15 @@ Duration Pacer::pace_of(const Conditions& conditions) {
 // full transactions from a ledger that takes them. Beyond those, it allows for `starts` more in
 // each proof's time. By the cube, that is plenty while the validators' pace only asks for fuller
 // transactions, and almost none once the pace is longer than a proof.
-size_t Pacer::most_in_flight(Instant now, Duration pace) const {
-  double starts = was_full_ ? static_cast<double>(proving_.slots()) : kFirstThinStarts;
-  if (pace > Duration{}) starts = std::min(starts, std::pow(1.0 * proving_.proof_time() / pace, 3));
-  return 1 + static_cast<size_t>(kProofTimesInFlight * starts + recent_commits(now));
+size_t Pacer::most_in_flight(Instant now, Duration pace, bool is_full) const {
+  const auto allowing = [&](double starts) {
+    if (pace > Duration{})
+      starts = std::min(starts, std::pow(1.0 * proving_.proof_time() / pace, 3));
+    return kProofTimesInFlight * starts;
+  };
+  const double starts = is_full ? static_cast<double>(proving_.slots()) : kMoreThinStarts;
+  return 1 + static_cast<size_t>(std::max(allowing(starts) + recent_commits(now),
+                                          is_full ? 0 : allowing(kFirstThinStarts)));
 }
 
 Duration Pacer::least_thin_gap() const { return share_of(proving_.proof_time(), kLeastThinGap); }
@@ -73,7 +92,17 @@ bool Pacer::is_young(Instant now, Instant start, Instant oldest) const {
 size_t Pacer::on_start(Instant now, bool is_full) {
   was_full_ = is_full;
   last_start_ = now;
+  const Duration gap =
+      proving_.proof_time() / static_cast<int64_t>(std::max<size_t>(proving_.slots(), 1));
+  const Instant due = last_turn_ + gap;
+  last_turn_ =
+      due < now && now - due < share_of(proving_.proof_time(), kMostLatenessMadeUp) ? due : now;
   return ++running_;
+}
+
+void Pacer::on_no_draft(Instant asked, Instant now) {
+  constexpr int kRestForWork = 4;
+  rests_until_ = now + std::min(kRestForWork * (now - asked), least_thin_gap() / 2);
 }
 
 void Pacer::on_commit(Instant now) {

@@ -13,7 +13,8 @@ namespace pledger::wallet {
 // - Transactions in flight are capped. What waits is then not yet proved, and cannot go stale.
 // - Proofs start evenly spaced, so that there is room for each start, and each takes the requests
 //   that have gathered since the last. After a transaction that was not full, the gap is at least
-//   the pace, so transactions get fewer and fuller.
+//   the pace, so transactions get fewer and fuller. With many cores, full ones start together if
+//   the free cores are enough for all that wait.
 class Pacer {
  public:
   // What the link says just now.
@@ -22,6 +23,7 @@ class Pacer {
     Duration relays_pace{};
     size_t records_out = 0;     // Submitted, and without a verdict.
     uint64_t seals_behind = 0;  // That exist, and that this wallet has not read.
+    double backlog = 0;         // Of all contracts. See Contract::backlog.
   };
 
   explicit Pacer(const Proving& proving) : proving_(proving) {}
@@ -44,6 +46,8 @@ class Pacer {
 
   // Returns how many are now running.
   size_t on_start(Instant now, bool is_full);
+  // Nothing could go. With a long queue that is slow to find out, and every entry would ask again.
+  void on_no_draft(Instant asked, Instant now);
   void on_end() { --running_; }
   void on_commit(Instant now);
 
@@ -51,10 +55,12 @@ class Pacer {
   static Duration pace_of(const Conditions& conditions);
   Duration least_thin_gap() const;
   double recent_commits(Instant now) const;
-  size_t most_in_flight(Instant now, Duration pace) const;
+  size_t most_in_flight(Instant now, Duration pace, bool is_full) const;
 
   const Proving& proving_;
   std::optional<Instant> last_start_;
+  Instant last_turn_;  // When that start was due, if it was a little late.
+  Instant rests_until_;
   size_t running_ = 0;
   bool was_full_ = false;
   double recent_commits_ = 0;  // In about the last two proofs' time, as of `committed_at_`.

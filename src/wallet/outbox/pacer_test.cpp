@@ -65,11 +65,44 @@ TEST_F(PacerTest, ThinTransactionsStartSlowlyUntilSomeHaveCommitted) {
     for (size_t ended = 0; ended < starts; ++ended) pacer.on_end();
     return starts;
   };
-  EXPECT_LE(starts_in_a_proofs_time(), 6U);
+  EXPECT_LE(starts_in_a_proofs_time(), 8U);
   for (int commits = 0; commits < 25; ++commits) pacer.on_commit(loop.now());
   EXPECT_EQ(starts_in_a_proofs_time(), 20U);
   loop.run_for(20s);
-  EXPECT_LE(starts_in_a_proofs_time(), 6U);
+  EXPECT_LE(starts_in_a_proofs_time(), 8U);
+}
+
+TEST_F(PacerTest, ABacklogStartsAtOnceOnlyIfTheFreeCoresClearItAndTheLedgerHasRoom) {
+  const PooledProving proving(loop, loop, ledger.prover(), 40, 1s);
+  Pacer pacer(proving);
+  pacer.on_start(loop.now(), false);
+  EXPECT_EQ(pacer.wait(loop.now(), {.backlog = 38}, false), 0ms);
+  EXPECT_EQ(pacer.wait(loop.now(), {.backlog = 39}, false), 25ms);
+  EXPECT_EQ(pacer.wait(loop.now(), {.relays_pace = 1s, .backlog = 38}, false), 1s);
+  pacer.on_start(loop.now(), true);
+  EXPECT_EQ(pacer.wait(loop.now(), {.backlog = 0.5}, false), 50ms);
+}
+
+TEST_F(PacerTest, LateTimersCostAFileNoStarts) {
+  const PooledProving proving(loop, loop, ledger.prover(), 320, 1s);
+  Pacer pacer(proving);
+  size_t starts = 0;
+  for (int tick = 0; tick < 100; ++tick) {
+    while (pacer.wait(loop.now(), {.backlog = 4000}, false) == 0ms) {
+      starts = pacer.on_start(loop.now(), true);
+    }
+    loop.run_for(10ms);
+  }
+  EXPECT_GE(starts, 315U);
+}
+
+TEST_F(PacerTest, ASlowSearchThatFoundNothingIsFollowedByAShortRest) {
+  const PooledProving proving(loop, loop, ledger.prover(), 8, 1s);
+  Pacer pacer(proving);
+  pacer.on_no_draft(loop.now() - 2ms, loop.now());
+  EXPECT_EQ(pacer.wait(loop.now(), {}, false), 8ms);
+  pacer.on_no_draft(loop.now() - 1s, loop.now());
+  EXPECT_EQ(pacer.wait(loop.now(), {}, false), 25ms);
 }
 
 TEST_F(PacerTest, NoPaceKeepsFullTransactionsFromALedgerThatTakesThem) {

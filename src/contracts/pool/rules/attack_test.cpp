@@ -117,6 +117,22 @@ TEST_F(Attack, SendingDustAsManyPieces) {
               HasSubstr("a new note is one piece"));
 }
 
+TEST_F(Attack, KeepingPiecesThatAReaderWouldMiscount) {
+  const notes::Scope& scope = ledger.state()->scope();
+  const auto may_keep = [&](uint16_t count, ledger::Format format, bool is_allowed = true) {
+    const notes::Frame frame{.key = witness.key,
+                             .sender = witness.sender,
+                             .kept = {{.count = count}},
+                             .may_keep_pieces = is_allowed};
+    const auto framed = notes::assemble(scope, frame, {ledger.anchor(), format}, {}).value();
+    return check_frame(scope, frame, {}, framed.statement).has_value();
+  };
+  EXPECT_TRUE(may_keep(notes::kMaxPieces, ledger::Format::v3));
+  for (const uint16_t count : {0, 3, 8192}) EXPECT_FALSE(may_keep(count, ledger::Format::v3));
+  EXPECT_FALSE(may_keep(2, ledger::Format::v2));
+  EXPECT_FALSE(may_keep(2, ledger::Format::v3, /*is_allowed=*/false));
+}
+
 TEST_F(Attack, SpendingWithAnotherKey) {
   witness.key = ledger.key(kBirch);
   EXPECT_THAT(broken_rule(), HasSubstr("spending key is the sender's"));

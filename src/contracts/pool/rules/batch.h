@@ -22,6 +22,7 @@ class Batch {
   bool add(const Decision& decision);
 
   size_t size() const { return size_; }
+  std::optional<MemberId> counterparty() const { return counterparty_; }
   // Whether a note goes to the counterparty, which leaves room for one output fewer.
   bool sends() const { return addressed_bytes_ > 0; }
 

@@ -11,10 +11,13 @@ namespace pledger::pool {
 // A note that the sender keeps.
 struct Output {
   Balances balances;
+  uint16_t pieces = 1;  // See notes::Content::count.
   bool operator==(const Output&) const = default;
 };
 
-inline notes::Content content_of(const Output& output) { return {output.balances.values()}; }
+inline notes::Content content_of(const Output& output) {
+  return {output.balances.values(), output.pieces};
+}
 
 // The relation holds when:
 // - there are at most 6 inputs, and a Batch accepts the decisions. Either may be empty;

@@ -56,7 +56,8 @@ notes::Frame frame_of(const RequestWitness& witness, const Totals& totals) {
                      .memo = pack_own_memo({.decisions = plan.decisions}),
                      .earlier_keys = plan.earlier_keys,
                      .dummy_seed = witness.dummy_seed,
-                     .counters = plan.counters};
+                     .counters = plan.counters,
+                     .may_keep_pieces = true};
   for (const Decision& decision : plan.decisions) {
     frame.requests.push_back(key_label(decision.request));
   }

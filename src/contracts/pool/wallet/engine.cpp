@@ -230,7 +230,7 @@ bool Engine::is_used_up(const wallet::RequestState& draw, const wallet::RequestS
 std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& head,
                                                      std::span<const wallet::Draft::Id> young) {
   if (std::exchange(judged_under_, state_of(head)) != state_of(head)) judge_.on_books_changed();
-  planner_.set_format(state_of(head)->format());
+  planner_.set_anchor(head.anchor());
   planner_.set_reserve(book().reserve().cash);
   planner_.hold_refusals(host_->awaits_mail());
   std::vector<plan::JobId> young_jobs;

@@ -79,6 +79,7 @@ class Engine final : public wallet::Contract {
   }
   std::optional<wallet::Draft> next_or_replace(const wallet::SealView& head,
                                                std::span<const wallet::Draft::Id> young) override;
+  double backlog() const override { return planner_.backlog(); }
   wallet::Review review(wallet::Draft::Id draft) override;
   void on_committed(wallet::Draft::Id draft) override { judge_.on_committed({draft}); }
   void on_dropped(wallet::Draft::Id draft) override;

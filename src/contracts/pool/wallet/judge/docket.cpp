@@ -114,6 +114,20 @@ std::vector<Lane*> Docket::lanes_in_turn() {
   return lanes;
 }
 
+size_t Docket::waiting_near(MemberId counterparty) const {
+  constexpr uint64_t kReach = 1024;
+  const size_t unaddressed = waiting_ - waiting_with_counterparty_;
+  const auto found = by_counterparty_.find(counterparty);
+  if (found == by_counterparty_.end()) return unaddressed;
+  if (found->second.size() >= kMaxRequestsPerTx) return unaddressed + found->second.size();
+  return unaddressed + std::ranges::count_if(found->second, [this](Rank rank) {
+           const Entry& entry = entries_.at(rank);
+           if (!entry.is_row || entry.want.admission) return true;
+           const Rank first = std::max(entry.lane->cursor.at, entry.lane->rows.begin()->first);
+           return rank.value < first.value + kReach;
+         });
+}
+
 void Docket::count(const Entry& entry, int sign) {
   const Want& want = entry.want;
   if (!entry.is_row) entry.lane->waiting_singles += sign;
@@ -121,6 +135,12 @@ void Docket::count(const Entry& entry, int sign) {
   waiting_ += sign;
   if (entry.is_row) waiting_rows_ += sign;
   waiting_by_operation_.at(size_t(want.request.operation)) += sign;
+  if (const std::optional<MemberId> to = want.request.to) {
+    waiting_with_counterparty_ += sign;
+    auto& ranks = by_counterparty_[*to];
+    sign > 0 ? void(ranks.insert(want.rank)) : void(ranks.erase(want.rank));
+    if (ranks.empty()) by_counterparty_.erase(*to);
+  }
   if (want.ruling) return;
   sign > 0 ? totals_.change += want.change() : totals_.change -= want.change();
   totals_.amounts += sign * Cents(want.request.amount.cents);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
@@ -115,6 +116,10 @@ class Docket {
   size_t waiting() const { return waiting_; }
   size_t waiting_rows() const { return waiting_rows_; }
   size_t waiting(Operation operation) const { return waiting_by_operation_.at(size_t(operation)); }
+  size_t counterparties() const { return by_counterparty_.size(); }
+  // How many could share a transaction with this counterparty, or a few more. It leaves out the
+  // rows that are far down their files.
+  size_t waiting_near(MemberId counterparty) const;
   const Totals& totals() const { return totals_; }  // If all without a ruling were to commit.
 
  private:
@@ -131,6 +136,8 @@ class Docket {
   size_t waiting_ = 0;
   size_t waiting_rows_ = 0;
   std::array<size_t, size_t(last_value(Operation{})) + 1> waiting_by_operation_{};
+  size_t waiting_with_counterparty_ = 0;
+  absl::flat_hash_map<MemberId, absl::btree_set<Rank>> by_counterparty_;
   Totals totals_;
 };
 

@@ -6,6 +6,8 @@
 namespace pledger::pool::plan {
 namespace {
 
+constexpr size_t kCoresOfARush = 64;
+
 using Reply = Run::Reply;
 using Filter = absl::FunctionRef<bool(const Run::Offer&)>;
 
@@ -98,8 +100,15 @@ class Packing {
       if (!filter(offer)) return Reply::skip;
       if (purse.has_space_for(offer)) return planner(offer);
       lacked_space_ = true;
-      return purse.is_full() ? Reply::stop : Reply::skip;
+      return could_take_more(purse) ? Reply::skip : Reply::stop;
     });
+  }
+
+  // A bank's file has few rows for each counterparty, and judging all the others would be wasted.
+  bool could_take_more(const Purse& purse) const {
+    if (purse.is_full()) return false;
+    const std::optional<MemberId> to = purse.counterparty();
+    return !to || scope_.replaces_jobs || purse.offers().size() < scope_.docket.waiting_near(*to);
   }
 
   Reply on_taken(const Run::Offer& offer) {
@@ -142,10 +151,21 @@ Choice merge_for(Rank claimant, Pieces notes, const Run& run, const Scope& scope
   return {std::move(packing.run()), std::move(job)};
 }
 
+// Whether the job's change must serve many cores, since much more may be waiting by its seal.
+bool is_in_a_rush(const Job& job, const Supply& supply) {
+  const Sums spent = sum_of(job.inputs);
+  for (size_t part = 0; part < Sums::kParts; ++part) {
+    if (spent[part] > 0 && supply.free.count(part) <= supply.busy_cores) return true;
+  }
+  return job.items.size() > kMaxRequestsPerTx / 2;
+}
+
 }  // namespace
 
 Choice choose(const Run& run, const Scope& scope, Supply supply) {
-  Packing packing(run, {scope.capacity, supply.free}, scope, supply);
+  supply.cores = scope.cores;
+  const bool is_thrifty = supply.free.size() < scope.cores;
+  Packing packing(run, {scope.capacity, supply.free, is_thrifty}, scope, supply);
   packing.pack_all(scope.includes);
   const Purse& purse = packing.purse();
   Sums awaited;
@@ -169,7 +189,9 @@ Choice choose(const Run& run, const Scope& scope, Supply supply) {
   job.is_full =
       packing.lacked_space() || purse.is_full() || (!stuck.empty() && job.inputs.size() == kInputs);
   const size_t later_jobs = scope.docket.waiting() / (purse.offers().size() + stuck.size());
+  if (is_in_a_rush(job, supply)) supply.busy_cores = std::max(supply.busy_cores, kCoresOfARush);
   supply.busy_cores = std::min(scope.cores, supply.busy_cores + (job.is_full ? later_jobs : 0));
+  supply.taken = purse.most_taken();
   // While requests wait for notes, no job takes more than it needs.
   if (stuck.empty()) sweep(job, purse.change(), purse.outputs(), supply);
   cut(job, purse.change(), purse.outputs(), supply, awaited);

@@ -20,6 +20,7 @@ struct Scope {
   size_t cores = 0;
   // If requests could go, and others need a merge. So the two can take turns.
   bool may_merge_first = false;
+  bool replaces_jobs = false;  // Their requests are offered too, though they are off the docket.
 };
 
 // A job for the requests that can go now, or one that merges notes for those that cannot. Single

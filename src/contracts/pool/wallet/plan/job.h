@@ -11,7 +11,7 @@ using judging::JobId;
 using judging::Rank;
 using judging::Want;
 
-// What a transaction can spend: a note, or one piece of a counted note from format 1.
+// What a transaction can spend: a note, or one of its equal pieces. The planner calls both notes.
 struct Piece {
   notes::PieceId id;
   Balances balances;
@@ -25,6 +25,16 @@ inline Sums sum_of(const Pieces& pieces) {
   Sums sum;
   for (const Piece& piece : pieces) sum += Sums::of(piece.balances);
   return sum;
+}
+
+// Those that are worth something.
+inline std::vector<Balances> pieces_of(const Output& output) {
+  std::vector<Balances> pieces;
+  for (uint16_t index = 0; index < output.pieces; ++index) {
+    const auto piece = Balances::of(notes::piece_values(content_of(output), index));
+    if (piece != Balances{}) pieces.push_back(piece);
+  }
+  return pieces;
 }
 
 // One transaction. With no requests it only merges notes.
@@ -41,7 +51,9 @@ struct Job {
   std::vector<Output> outputs;
   bool is_full = false;   // It had no space for another request, or a note that one needs.
   bool is_merge = false;  // Its inputs were chosen for a request that needs more than six notes.
-  std::vector<JobId> replaces;  // Their proofs are abandoned, and must never be sent.
+  std::vector<JobId> replaces;         // Their proofs are abandoned, and must never be sent.
+  std::optional<MemberId> receiver{};  // Of its note for another member.
+  ledger::SealNumber anchor = 0;
 };
 
 }  // namespace pledger::pool::plan

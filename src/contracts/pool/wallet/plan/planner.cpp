@@ -79,14 +79,18 @@ std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores,
   while (!failed_.empty()) {
     const JobId id = failed_.front();
     failed_.pop_front();
-    if (judge_.review(id) != Review::drop) return jobs_.at(id);
+    if (judge_.review(id) != Review::drop) {
+      jobs_.at(id).anchor = anchor_.seal;
+      return jobs_.at(id);
+    }
     forget(id);
   }
   has_stuck_ = is_unfinished_ = false;
+  full_jobs_left_ = 0;
   if (judge_.docket().waiting() == 0) return std::nullopt;
   judge_.prepare();
   till_.reserve(reserved_cash_);
-  const Capacity capacity{registry, most_requests_, format_};
+  const Capacity capacity{registry, most_requests_, anchor_.format};
 
   // Other members decide how much has to go back, so that gets at most every other start.
   const bool is_turn_of_returns = !std::exchange(has_just_given_back_, false);
@@ -97,7 +101,41 @@ std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores,
     has_just_given_back_ = choice.has_value();
   }
   if (!choice && is_turn_of_returns) choice = choose_job(capacity, cores, young);
-  return choice ? std::optional(start(std::move(*choice))) : std::nullopt;
+  // Jobs that start together and are sent in turn would show a relay that they depend on each
+  // other.
+  const bool may_hurry = choice && choice->job->is_full && !judge_.must_wait(choice->run);
+  std::optional<Job> job = choice ? std::optional(start(std::move(*choice))) : std::nullopt;
+  if (job && !job->is_merge) {
+    most_busy_cores_ = std::max(most_busy_cores_, std::min(jobs_.size(), cores));
+  }
+  full_jobs_left_ = may_hurry ? 0 : full_jobs_waiting();
+  return job;
+}
+
+// A job is also full if another counterparty is waiting.
+size_t Planner::full_jobs_waiting() const {
+  const judging::Docket& docket = judge_.docket();
+  return std::max(docket.waiting() / most_requests_,
+                  std::max<size_t>(docket.counterparties(), 1) - 1);
+}
+
+double Planner::backlog() const {
+  if (has_just_merged_) return 0;
+  if (full_jobs_waiting() == 0) return double(judge_.docket().waiting()) / double(most_requests_);
+  return double(std::max(full_jobs_waiting(), full_jobs_left_) - full_jobs_left_);
+}
+
+// The jobs that have used up a counterparty's hints bring the next anchor, or else free them.
+std::vector<MemberId> Planner::out_of_hints(std::span<const JobId> without) const {
+  std::vector<MemberId> members;
+  if (anchor_.format < ledger::Format::v3) return members;
+  absl::flat_hash_map<MemberId, uint32_t> used;
+  for (const auto& [id, job] : jobs_) {
+    if (!job.receiver || job.anchor != anchor_.seal || std::ranges::count(without, id) > 0)
+      continue;
+    if (++used[*job.receiver] == notes::kPeerCounters) members.push_back(*job.receiver);
+  }
+  return members;
 }
 
 std::optional<Choice> Planner::choose_job(const Capacity& capacity, size_t cores,
@@ -156,10 +194,14 @@ std::optional<Job> Planner::merge_reserve() const {
 }
 
 Supply Planner::supply_of(const Stock& stock, std::span<const JobId> without) const {
-  Supply supply{.free = stock, .busy_cores = jobs_.size() - without.size()};
+  Supply supply{.free = stock,
+                .busy_cores = jobs_.size() - without.size(),
+                .may_cut_pieces = anchor_.format >= ledger::Format::v3};
   for (const auto& [id, job] : jobs_) {
     if (std::ranges::count(without, id) > 0) continue;
-    for (const Output& output : job.outputs) supply.coming.push_back(output.balances);
+    for (const Output& output : job.outputs) {
+      std::ranges::copy(pieces_of(output), std::back_inserter(supply.coming));
+    }
   }
   return supply;
 }
@@ -169,16 +211,33 @@ Choice Planner::compose(const Capacity& capacity, size_t cores, std::span<const 
   Pieces inputs;
   for (const JobId id : without) std::ranges::copy(jobs_.at(id).inputs, std::back_inserter(inputs));
   for (const Piece& input : inputs) till_.put_back(input);
-  const auto is_ordinary = [this](const Run::Offer& offer) {
+  const std::vector<MemberId> out_of_reach = out_of_hints(without);
+  const auto is_ordinary = [&](const Run::Offer& offer) {
+    if (std::ranges::count(out_of_reach, offer.want->request.to) > 0) return false;
     if (holds_refusals_ && offer.outcome != Outcome::committed) return false;
     return !commits(offer, Operation::return_payment) && note_for(offer) == nullptr;
   };
-  Choice choice = choose(judge_.begin(without),
-                         {capacity, judge_.docket(), is_ordinary, cores, !has_just_merged_},
-                         supply_of(till_.spendable(), without));
+  Choice choice =
+      choose(judge_.begin(without),
+             {capacity, judge_.docket(), is_ordinary, cores, !has_just_merged_, !without.empty()},
+             supply_of(till_.spendable(), without));
   if (choice.job) till_.make_whole(*choice.job);
   for (const Piece& input : inputs) till_.take(input);
   return choice;
+}
+
+bool Planner::could_share_with_more(std::span<const JobId> ids) const {
+  size_t requests = 0;
+  std::set<MemberId> receivers;
+  for (const JobId id : ids) {
+    const auto job = jobs_.find(id);
+    if (job == jobs_.end()) return false;
+    requests += job->second.items.size();
+    if (job->second.receiver) receivers.insert(*job->second.receiver);
+  }
+  // A few more requests are not worth a wasted core.
+  return 4 * requests < 3 * most_requests_ && receivers.size() <= 1 &&
+         (receivers.empty() || judge_.docket().waiting_near(*receivers.begin()) > 0);
 }
 
 // If `choice` leaves a request waiting that could go with the notes of young jobs, this gives one
@@ -200,6 +259,7 @@ std::optional<Choice> Planner::supersede(const Choice& choice, std::span<const J
       return std::ranges::any_of(jobs_.at(id).inputs,
                                  std::bind_front(&Planner::is_set_aside, this));
     };
+    if (!could_share_with_more(ids)) continue;
     if (!judge_.may_replace(ids) || std::ranges::any_of(ids, spends_note_set_aside)) continue;
     Choice both = compose(capacity, cores, ids);
     const auto is_carried = [&](Rank rank) { return carries(both.job, rank); };
@@ -234,7 +294,7 @@ std::optional<Job> Planner::tidy(uint64_t dice) {
     job = merge_for_gain(till_.free(), is_dormant && is_chosen ? 0 : kWorthwhileGain);
   } else if (is_chosen || is_merging_) {
     if (is_dormant || till_.free().size() >= kNotesKept + kInputs)
-      job = merge_surplus(till_.free());
+      job = merge_surplus(till_.free(), notes_for_a_rush(most_busy_cores_));
     // The notes that are on their way may yet fill it.
     if (job && job->inputs.size() < kInputs && !jobs_.empty()) job.reset();
     if (job || jobs_.empty()) is_merging_ = job.has_value();
@@ -259,6 +319,7 @@ Job Planner::start(Choice choice) {
   std::ranges::sort(job.replaces, std::greater());  // So that none is left with a follower.
   for (const JobId id : job.replaces) forget(id);
   job.id = next_job_.take();
+  job.anchor = anchor_.seal;
   if (!has_just_given_back_ || job.is_merge) has_just_merged_ = job.is_merge;
   if (!job.items.empty()) calls_until_dormant_ = kCallsUntilDormant;
   for (const Piece& input : job.inputs) {

@@ -8,7 +8,7 @@
 //   Netting                 Purse                  Supersede           Planner::supersede
 //   Claim in turn           Packing::claim_for     Shape               sweep and cut
 //   Returns                 Planner::give_back     Idle merges         Planner::tidy
-//   Reserved cash           Till
+//   Reserved cash           Till                   Hints               Planner::out_of_hints
 #pragma once
 
 #include <deque>
@@ -42,9 +42,10 @@ class Planner {
   void settle(Rank rank);
   // The cash that only the returns of payments may spend.
   void set_reserve(Amount cash) { reserved_cash_ = cash; }
-  void set_format(ledger::Format format) { format_ = format; }
   // Meanwhile no refusal goes into a job. What may cover the request is about to be read.
   void hold_refusals(bool holds) { holds_refusals_ = holds; }
+  // What the next jobs are proved against.
+  void set_anchor(const ledger::Footing& anchor) { anchor_ = anchor; }
   // Keeps a released note that was just added for its return, which in a freeze must spend it.
   void set_aside(const Piece& piece);
 
@@ -52,6 +53,8 @@ class Planner {
   // of the `young` jobs, whose proofs have only just begun. List the newest first.
   std::optional<Job> next(const notes::Registry& registry, size_t cores,
                           std::span<const JobId> young = {});
+  // As Contract::backlog.
+  double backlog() const;
   // Whether another call of `next` would get further through a long file's blocked rows.
   bool is_unfinished() const { return is_unfinished_; }
   // A job that only merges notes, if no request is waiting for any and there are too many. Most
@@ -67,6 +70,8 @@ class Planner {
   void fail(JobId id);
 
  private:
+  size_t full_jobs_waiting() const;
+  std::vector<MemberId> out_of_hints(std::span<const JobId> without) const;
   bool is_set_aside(const Piece& piece) const;
   const Piece* note_for(const Run::Offer& offer) const;
   std::optional<Choice> choose_job(const Capacity& capacity, size_t cores,
@@ -76,6 +81,7 @@ class Planner {
   std::optional<Job> merge_reserve() const;
   Supply supply_of(const Stock& stock, std::span<const JobId> without = {}) const;
   Choice compose(const Capacity& capacity, size_t cores, std::span<const JobId> without = {});
+  bool could_share_with_more(std::span<const JobId> ids) const;
   std::optional<Choice> supersede(const Choice& choice, std::span<const JobId> young,
                                   const Capacity& capacity, size_t cores);
   Job start(Choice choice);
@@ -83,7 +89,7 @@ class Planner {
 
   judging::Judge& judge_;
   size_t most_requests_;
-  ledger::Format format_ = ledger::kCurrentFormat;
+  ledger::Footing anchor_;
   Till till_;
   Amount reserved_cash_;
   std::map<ledger::Position, Piece> set_aside_;  // These are never free.
@@ -91,7 +97,9 @@ class Planner {
   std::deque<JobId> failed_;
   std::set<JobId> held_back_;  // Proved, and waiting to be sent.
   JobId next_job_{1};
-  size_t calls_until_dormant_ = 0;              // Of `tidy`. Each request puts that off.
+  size_t most_busy_cores_ = 0;      // Idle merges leave notes for as many again.
+  size_t full_jobs_left_ = 0;       // That were waiting when `next` last found no full one.
+  size_t calls_until_dormant_ = 0;  // Of `tidy`. Each request puts that off.
   std::optional<uint64_t> calls_until_chosen_;  // Of `tidy`.
   bool has_stuck_ = false;                      // The last call of `next` lacked notes.
   bool is_unfinished_ = false;

@@ -22,10 +22,11 @@ bool look_like_halves(const Want& one, const Want& other) {
 
 }  // namespace
 
-Purse::Purse(const Capacity& capacity, const Stock& free)
+Purse::Purse(const Capacity& capacity, const Stock& free, bool is_thrifty)
     : space_(capacity.registry, capacity.format),
       most_requests_(capacity.most_requests),
-      free_(&free) {
+      free_(&free),
+      is_thrifty_(is_thrifty) {
   const Sums& total = free.total();
   const bool is_room_scarcer = total[0] <= std::min(total[1], total[2]);
   if (!is_room_scarcer) std::ranges::reverse(needs_);
@@ -55,7 +56,9 @@ void Purse::add(const Run::Offer& offer) {
   PLEDGER_CHECK(add_to(space_, offer));
   offers_.push_back(offer);
   for (Need& need : needs_) need.add(offer);
-  if (offer.outcome == Outcome::committed) change_ += offer.want->change();
+  if (offer.outcome != Outcome::committed) return;
+  change_ += offer.want->change();
+  largest_ = largest_.max(offer.want->change().losses());
 }
 
 bool Purse::add_if_covered(const Run::Offer& offer, const Pieces& claimed) {
@@ -68,16 +71,19 @@ bool Purse::add_if_covered(const Run::Offer& offer, const Pieces& claimed) {
 
 bool Purse::cover(const Needs& needs, Pieces claimed) {
   std::erase_if(claimed, [&](const Piece& note) { return std::ranges::count(inputs_, note) > 0; });
+  std::optional<Pieces> best;
   for (const Need& need : needs) {
+    std::optional<Pieces> inputs = inputs_;
     if ((sum_of(inputs_) - need.all()).is_short()) {
-      auto inputs = free_ != nullptr ? free_->cover(need.all(), claimed) : std::nullopt;
-      if (!inputs) continue;
-      inputs_ = std::move(*inputs);
+      inputs = free_ != nullptr ? free_->cover(need.all(), claimed) : std::nullopt;
     }
+    if (!inputs || (best && inputs->size() >= best->size())) continue;
+    best = std::move(inputs);
     first_operation_ = need.first_operation;
-    return true;
+    if (!is_thrifty_) break;
   }
-  return false;
+  if (best) inputs_ = std::move(*best);
+  return best.has_value();
 }
 
 Job Purse::job() const {
@@ -85,7 +91,7 @@ Job Purse::job() const {
   std::ranges::stable_partition(in_order, [this](const Run::Offer& offer) {
     return offer.want->request.operation == first_operation_;
   });
-  Job job{.inputs = inputs_};
+  Job job{.inputs = inputs_, .receiver = space_.sends() ? counterparty() : std::nullopt};
   for (const Run::Offer& offer : in_order) job.items.push_back({offer.want->rank, offer.outcome});
   return job;
 }

@@ -20,7 +20,8 @@ struct Capacity {
 // Only plain draws and repayments are moved, since the order of the others decides their lines.
 class Purse {
  public:
-  Purse(const Capacity& capacity, const Stock& free);
+  // A thrifty one takes the order that needs the fewest notes.
+  Purse(const Capacity& capacity, const Stock& free, bool is_thrifty);
   // It has these notes, and takes no others.
   Purse(const Capacity& capacity, Pieces inputs);
 
@@ -34,6 +35,9 @@ class Purse {
 
   const std::vector<Run::Offer>& offers() const { return offers_; }
   const Sums& change() const { return change_; }
+  // The most that the requests take of each part, one by one or all together.
+  Sums most_taken() const { return largest_.max(change_.losses()); }
+  std::optional<MemberId> counterparty() const { return space_.counterparty(); }
   // How many notes the transaction can make for the member.
   size_t outputs() const { return ledger::kNotesPerTx - (space_.sends() ? 1 : 0); }
   Job job() const;  // With no outputs yet.
@@ -60,8 +64,10 @@ class Purse {
   Batch space_;
   size_t most_requests_;
   const Stock* free_ = nullptr;
+  bool is_thrifty_ = false;
   std::vector<Run::Offer> offers_;
   Sums change_;
+  Sums largest_;
   Needs needs_{{{Operation::repay}, {}, {Operation::draw}}};
   Pieces inputs_;
   std::optional<Operation> first_operation_;  // Of the order that they cover.

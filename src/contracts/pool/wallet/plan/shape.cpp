@@ -1,5 +1,7 @@
 #include "contracts/pool/wallet/plan/shape.h"
 
+#include <bit>
+
 namespace pledger::pool::plan {
 namespace {
 
@@ -10,11 +12,13 @@ using Sides = std::array<Sums, 2>;
 // For each part of the balance. Six can be spent at once, and each busy core needs its own besides.
 int64_t notes_to_keep(const Supply& supply) { return int64_t(kInputs + 2 * supply.busy_cores); }
 
-// How many notes with this part the member has beyond those, once `inputs` are spent.
+// How many notes with this part the member has beyond those, once `inputs` are spent. Any request
+// may be the first of a rush, which needs a note for each core.
 int64_t surplus(const Supply& supply, const Pieces& inputs, size_t part) {
   const auto has_part = [part](const Balances& note) { return note.values()[part] > Amount{}; };
   return int64_t(supply.free.count(part)) + std::ranges::count_if(supply.coming, has_part) -
-         std::ranges::count_if(inputs, has_part, &Piece::balances) - notes_to_keep(supply);
+         std::ranges::count_if(inputs, has_part, &Piece::balances) -
+         std::max(notes_to_keep(supply), int64_t(notes_for_a_rush(supply.cores)));
 }
 
 // Into how many notes one side of a job's change is best cut. Notes that are tiny beside it do not
@@ -40,13 +44,38 @@ Sides sides_of(const Job& job, const Sums& change) {
   return {left.room(), left.money()};
 }
 
+// A piece is at least an even share of the whole balance, and ample for a job like this one.
+int64_t most_pieces(const Supply& supply, const Sums& side) {
+  constexpr int64_t kAmple = 4;
+  Sums all = supply.free.total();
+  for (const Balances& note : supply.coming) all += Sums::of(note);
+  const int64_t kept = notes_to_keep(supply);
+  Sums::Cents most = kept;
+  for (const size_t part : kEachPart) {
+    if (side[part] <= 0) continue;
+    most = std::min(most, side[part] / std::max<Sums::Cents>(
+                                           {all[part] / kept, kAmple * supply.taken[part], 1}));
+  }
+  return int64_t(most);
+}
+
+// Into how many pieces each of a side's outputs is best cut. Where a few notes are enough, plain
+// ones of unequal size serve a member near its limit better.
+uint16_t pieces_in_each(const Supply& supply, const Sums& side, int64_t wanted, int64_t outputs) {
+  constexpr int64_t kFewest = 4;
+  if (!supply.may_cut_pieces || outputs == 0 || wanted < kFewest * outputs) return 1;
+  const int64_t pieces = std::min(wanted, most_pieces(supply, side)) / outputs;
+  if (pieces < kFewest) return 1;
+  return std::bit_floor(uint16_t(std::min<int64_t>(pieces, notes::kMaxPieces)));
+}
+
 // Room that is cut in two gives a small and a large note, so that a draw ties up less of it.
-void add_outputs(Job& job, Sums side, int64_t notes) {
+void add_outputs(Job& job, Sums side, int64_t notes, uint16_t pieces = 1) {
   const bool is_uneven = notes == 2 && side.money() == Sums{};
   for (; notes > 0; --notes) {
     Sums share = side;
     for (Sums::Cents& cents : share.parts) cents /= is_uneven && notes == 2 ? 3 : notes;
-    if (share != Sums{}) job.outputs.push_back({share.balances()});
+    if (share != Sums{}) job.outputs.push_back({share.balances(), pieces});
     side -= share;
   }
 }
@@ -64,6 +93,10 @@ Job merge_of(Pieces inputs) {
 
 }  // namespace
 
+size_t notes_for_a_rush(size_t cores) {
+  return cores <= 2 * kInputs ? kInputs : std::min(cores, kInputs * kInputs);
+}
+
 void sweep(Job& job, const Sums& change, size_t slots, const Supply& supply) {
   // With more spare notes than two rounds of merges can gather, the small ones do not matter yet.
   constexpr int64_t kScattered = kInputs * kInputs;
@@ -79,6 +112,8 @@ void sweep(Job& job, const Sums& change, size_t slots, const Supply& supply) {
     const size_t part = std::ranges::max(parts, {}, spare);
     const std::optional<Piece> smallest = supply.free.smallest_of_kind(part, job.inputs);
     if (spare(part) < 0 || !smallest) return;
+    // The notes that are on their way are no use to the next jobs.
+    if (supply.free.count(part) < job.inputs.size() + supply.busy_cores) return;
     const Pieces large = next_largest(supply.free, part, 1, job.inputs);
     job.inputs.push_back(spare(part) > kScattered && !large.empty() ? large.front() : *smallest);
   }
@@ -87,25 +122,34 @@ void sweep(Job& job, const Sums& change, size_t slots, const Supply& supply) {
 void cut(Job& job, const Sums& change, size_t slots, const Supply& supply, const Sums& awaited) {
   const Sides sides = sides_of(job, change);
   std::array<int64_t, 2> notes{};
-  std::array<int64_t, 2> lacking{};
+  std::array<int64_t, 2> wanted{};
   for (size_t side = 0; side < sides.size(); ++side) {
     notes[side] = sides[side] != Sums{} ? 1 : 0;
-    lacking[side] = notes_wanted(supply, job.inputs, sides[side] - awaited) - notes[side];
+    wanted[side] = notes_wanted(supply, job.inputs, sides[side] - awaited);
   }
-  // A member that turns busy with hardly any notes does best to triple them in each round. What its
-  // requests yield then shares a note.
+  const auto lacking = [&](size_t side) { return wanted[side] - notes[side]; };
+  const auto is_only_yielded = [&](size_t side) { return sides_of(job, {})[side] == Sums{}; };
+  const auto pieces = [&](size_t side, int64_t outputs) -> uint16_t {
+    return is_only_yielded(side) ? 1 : pieces_in_each(supply, sides[side], wanted[side], outputs);
+  };
+  // Without pieces, a member that turns busy with hardly any notes does best to triple them in each
+  // round. What its requests yield then shares a note.
   for (size_t side = 0; side < sides.size(); ++side) {
-    const bool only_yields_other = sides_of(job, {})[1 - side] == Sums{};
-    if (!job.is_full || !only_yields_other || lacking[side] <= notes_to_keep(supply) / 2) continue;
+    if (!job.is_full || !is_only_yielded(1 - side) || lacking(side) <= notes_to_keep(supply) / 2 ||
+        pieces(side, 2) > 1) {
+      continue;
+    }
     add_outputs(job, sides[side], int64_t(slots));
     job.outputs.back().balances += sides[1 - side].balances();
     return;
   }
   for (size_t used = notes[0] + notes[1]; used < slots; ++used) {
-    const size_t side = lacking[1] > lacking[0] ? 1 : 0;
-    if (lacking[side]-- > 0) ++notes[side];
+    const size_t side = lacking(1) > lacking(0) ? 1 : 0;
+    if (lacking(side) > 0) ++notes[side];
   }
-  for (size_t side = 0; side < sides.size(); ++side) add_outputs(job, sides[side], notes[side]);
+  for (size_t side = 0; side < sides.size(); ++side) {
+    add_outputs(job, sides[side], notes[side], pieces(side, notes[side]));
+  }
 }
 
 void cut(Job& job, const Sums& change) {
@@ -123,12 +167,12 @@ std::optional<Job> merge_for_gain(const Stock& free, double least_gain) {
   return merge_of(next_largest(free, part, kInputs));
 }
 
-std::optional<Job> merge_surplus(const Stock& free) {
+std::optional<Job> merge_surplus(const Stock& free, size_t kept) {
   const size_t part =
       std::ranges::max(kEachPart, {}, [&](size_t each) { return free.count(each); });
   const size_t count = free.count(part);
-  if (count <= kInputs) return std::nullopt;
-  const size_t inputs = std::min(kInputs, count + 1 - kInputs);
+  if (count <= kept) return std::nullopt;
+  const size_t inputs = std::min(kInputs, count + 1 - kept);
   return merge_of(free.largest(part, inputs, {}, count - inputs));
 }
 

@@ -1,5 +1,6 @@
 #include "contracts/pool/wallet/plan/testing/rehearsal.h"
 
+#include <bit>
 #include <ranges>
 
 namespace pledger::pool::plan {
@@ -123,7 +124,9 @@ void Rehearsal::wake() {
 void Rehearsal::dispatch() {
   for (const Job& job : std::exchange(in_review_, {})) review(job);
   std::optional<Duration> wait;
-  while ((wait = pacer_->wait(loop_.now(), {.records_out = records_out_}, false)) == Duration{}) {
+  while ((wait = pacer_->wait(
+              loop_.now(), {.records_out = records_out_, .backlog = planner_->backlog()}, false)) ==
+         Duration{}) {
     if (!start_next()) return;
   }
   if (!wait || std::exchange(has_alarm_, true)) return;
@@ -138,6 +141,9 @@ bool Rehearsal::start_next() {
   for (const auto& [id, proof] : std::views::reverse(proofs_)) {
     if (pacer_->is_young(loop_.now(), proof.start, proof.oldest)) young.push_back(id);
   }
+  const Duration read_until = std::max(loop_.now().time_since_epoch() - settings_.feed, Duration{});
+  planner_->set_anchor(
+      {{ledger::SealNumber(read_until / settings_.seal_interval)}, settings_.format});
   std::optional<Job> job = planner_->next(*settings_.registry, settings_.cores, young);
   if (!job && std::exchange(may_tidy_, false)) job = planner_->tidy(random_());
   for (const auto& [rank, admission] : judge_->take_admissions()) {
@@ -281,6 +287,8 @@ Balances Rehearsal::check(const Job& job) const {
   PLEDGER_CHECK(job.outputs.size() + (batch.sends() ? 1 : 0) <= ledger::kNotesPerTx);
   for (const Output& output : job.outputs) {
     PLEDGER_CHECK(!Sums::of(output.balances).is_short());
+    PLEDGER_CHECK(std::has_single_bit(output.pieces) &&
+                  output.pieces <= (settings_.format < ledger::Format::v3 ? 1 : notes::kMaxPieces));
     held -= output.balances;
   }
   PLEDGER_CHECK(held + change == Balances{});
@@ -299,7 +307,9 @@ void Rehearsal::seal(const Job& job, uint32_t life) {
     planner_->settle(item.rank);
     pending_.erase(item.rank);
   }
-  for (const Output& output : job.outputs) add_note(output.balances);
+  for (const Output& output : job.outputs) {
+    for (const Balances& piece : pieces_of(output)) add_note(piece);
+  }
   wake();
 }
 

@@ -33,6 +33,7 @@ class Rehearsal {
     Duration feed = std::chrono::milliseconds(20);
     Balances reserve;  // No request may take it. The member must be opened with at least this.
     uint32_t seed = 1;
+    ledger::Format format = ledger::kCurrentFormat;
   };
   struct Counts {
     size_t proofs = 0;

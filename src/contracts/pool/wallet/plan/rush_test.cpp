@@ -1,0 +1,77 @@
+// A member with few notes and many cores, on which much work falls at once.
+#include <gmock/gmock.h>
+
+#include "contracts/pool/wallet/plan/testing/by_hand.h"
+
+namespace pledger::pool::plan {
+namespace {
+
+class BanksFile : public ::testing::Test {
+ protected:
+  static constexpr MemberId kRows = 600;
+  static constexpr size_t kCores = 100;
+
+  Duration time_under(ledger::Format format) {
+    std::vector roles(kRows + 1, notes::Role::exporter);
+    roles[0] = notes::Role::bank;
+    testing::VirtualLoop loop;
+    Rehearsal bank(loop, {.registry = registry_of(roles), .cores = kCores, .format = format});
+    bank.open({.room = {1'000'000'000}});
+    size_t granted = 0;
+    for (MemberId to = 1; to <= kRows; ++to) {
+      bank.enter(
+          {.request = {Operation::grant, std::to_string(to), {1000 + to}, to}, .lane = kFile},
+          [&](Outcome outcome) { granted += outcome == Outcome::committed ? 1 : 0; });
+    }
+    loop.run_for(10ms);
+    bank.enter({.request = {Operation::grant, "SINGLE", {5}, kRows}, .lane = {2}},
+               [&](Outcome) { colleagues_wait = loop.now() - Instant(10ms); });
+    EXPECT_TRUE(loop.run_until([&] { return granted == kRows; }, 60s));
+    return loop.now() - Instant{};
+  }
+
+  Duration colleagues_wait = Duration::max();
+};
+
+TEST_F(BanksFile, HasEveryCoreAfterOneTurnaround) {
+  EXPECT_LT(time_under(ledger::Format::v3), 2500ms + kRows * 1s / kCores);
+  EXPECT_LT(colleagues_wait, 2500ms);
+}
+
+TEST_F(BanksFile, DoublesItsNotesInEachTurnaroundOnAnOlderLedger) {
+  EXPECT_LT(time_under(ledger::Format::v2), 8 * 1300ms + kRows * 1s / kCores);
+}
+
+TEST(Rush, FindsItsNotesReadyIfThereHasBeenOneBefore) {
+  Party party({.cores = 32});
+  party.open_room(1'000'000'000, 1);
+  const auto longest_wait_of_a_rush = [&] {
+    std::vector<Rank> ranks;
+    for (uint64_t count = 0; count < 6000; ++count) {
+      ranks.push_back(party.enter(Operation::draw, 100, {.lane = {count % 200}}));
+      party.loop.run_for(1ms);
+    }
+    EXPECT_TRUE(party.settle());
+    return party.wait_of(std::ranges::max(ranks, {}, std::bind_front(&Party::wait_of, &party)));
+  };
+  EXPECT_LT(longest_wait_of_a_rush(), 2500ms);
+  party.loop.run_for(1h);
+  EXPECT_LE(party.rehearsal.notes(), 2 * notes_for_a_rush(32));
+  EXPECT_LT(longest_wait_of_a_rush(), 1400ms);
+}
+
+TEST(Rush, ACounterpartyWhoseHintsAreUsedUpWaitsForTheNextAnchorAndHoldsUpNobody) {
+  ByHand wallet(1);
+  for (int note = 0; note < 60; ++note) wallet.open({.room = {1000}});
+  for (uint32_t count = 0; count <= notes::kPeerCounters; ++count) {
+    wallet.enter(Operation::release, 1);
+    EXPECT_EQ(wallet.next().has_value(), count < notes::kPeerCounters);
+  }
+  const Rank draw = wallet.enter(Operation::draw, 1);
+  EXPECT_EQ(wallet.next().value().items, Items{{draw}});
+  wallet.planner.set_anchor({{.seal = 1}});
+  EXPECT_TRUE(wallet.next());
+}
+
+}  // namespace
+}  // namespace pledger::pool::plan
