@@ -23,7 +23,7 @@ paths:
         required: true
         content:
           application/json:
-            schema:
+            schema: &entry-of-a-request
               allOf: [{$ref: "#/components/schemas/Content"}]
               properties:
                 different: &different
@@ -47,7 +47,7 @@ paths:
           description: The request is final.
           content: &entered
             application/json:
-              schema:
+              schema: &entered-request
                 allOf: [{$ref: "#/components/schemas/Request"}]
                 required: [repeat]
                 properties:
@@ -74,6 +74,40 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Request"}
+        default: *error
+  /v1/requests/many:
+    post:
+      operationId: enterRequests
+      x-role: enter
+      summary: Enter many requests in order, and get each answer as it comes.
+      description: >
+        Each is entered and answered as by a call of its own, so an error in one stops no other.
+        If the reply breaks off, send those again that have no final answer.
+      parameters:
+        - $ref: "#/components/parameters/wait"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [requests]
+              properties:
+                requests: {type: array, minItems: 1, maxItems: 1000, items: *entry-of-a-request}
+      responses:
+        "200":
+          description: One line of JSON for each request. The schema is that of a line.
+          content:
+            application/x-ndjson:
+              schema:
+                required: [index, status, body]
+                properties:
+                  index: {type: integer, description: "Its place in `requests`, from 0."}
+                  status: {type: integer, description: The HTTP status that it would have had alone.}
+                  body:
+                    anyOf:
+                      - *entered-request
+                      - $ref: "#/components/responses/Error/content/application~1json/schema"
+                additionalProperties: false
         default: *error
   /v1/requests/pending:
     get:

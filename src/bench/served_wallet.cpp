@@ -10,7 +10,14 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTimeout = 40s;  // Longer than the wait that a call asks for.
 constexpr Duration kPause = 100ms;
-constexpr int kStillPending = 202;
+constexpr Duration kBetweenCalls = 5ms;
+// The wallet enters so many in one step, so calls keep their order.
+constexpr size_t kMostInACall = 100;
+constexpr unsigned kAnswered = 200;
+
+bool is_final(unsigned status, const Result<json>& answer) {
+  return answer ? status == kAnswered : !service::is_passing(answer.error());
+}
 
 Result<Outcome> outcome_of(const Result<json>& answer) {
   if (answer) return answer->at("status") == "committed" ? Outcome::committed : Outcome::refused;
@@ -43,11 +50,60 @@ void ServedWallet::enter(const Request& request, const std::string& counterparty
              {"ref", request.ref},
              {"amount", to_string(request.amount)}};
   if (!counterparty.empty()) order["counterparty"] = counterparty;
-  call({.method = "POST",
-        .target = "/v1/requests?wait=30",
-        .headers = {{"Content-Type", "application/json"}},
-        .body = to_bytes(as_bytes(order.dump()))},
-       [done = std::move(done)](const Result<json>& answer) mutable { done(outcome_of(answer)); });
+  queue({std::move(order), std::move(done)});
+}
+
+void ServedWallet::queue(Entry entry) {
+  gathered_.push_back(std::move(entry));
+  if (!std::exchange(will_send_, true)) loop_.post([this] { send_gathered(); });
+}
+
+void ServedWallet::send_gathered() {
+  will_send_ = !gathered_.empty();
+  if (!will_send_) return;
+  loop_.after(kBetweenCalls, [this] { send_gathered(); });
+  const auto bundle = std::make_shared<Bundle>();
+  json body;
+  for (; !gathered_.empty() && bundle->entries.size() < kMostInACall; gathered_.pop_front()) {
+    body["requests"].push_back(bundle->entries.emplace_back(std::move(gathered_.front())).order);
+  }
+  const auto control = std::make_shared<net::RequestControl>();
+  control->on_growth = [bundle](unsigned status, ByteView so_far) {
+    if (status == kAnswered) read_answers(*bundle, as_text(so_far));
+  };
+  const auto on_end = [this, bundle](const Result<net::HttpResponse>& response) {
+    const Result<json> whole = response && response->status == kAnswered
+                                   ? Result<json>()
+                                   : response.and_then(service::read_response);
+    loop_.after(kPause, [this, bundle, whole] {
+      for (Entry& entry : bundle->entries) {
+        auto done = std::exchange(entry.done, nullptr);
+        if (!done) continue;
+        whole || service::is_passing(whole.error()) ? queue({entry.order, std::move(done)})
+                                                    : done(fail(whole.error()));
+      }
+    });
+  };
+  client_.request(
+      {.method = "POST",
+       .target = "/v1/requests/many?wait=30",
+       .headers = {{"Content-Type", "application/json"}, {"Authorization", "Bearer " + token_}},
+       .body = to_bytes(as_bytes(body.dump()))},
+      kTimeout, on_end, control);
+}
+
+void ServedWallet::read_answers(Bundle& bundle, std::string_view text) {
+  size_t& start = bundle.read_bytes;
+  for (size_t end = 0; (end = text.find('\n', start)) != std::string_view::npos; start = end + 1) {
+    const json line = json::parse(text.substr(start, end - start));
+    const unsigned status = line.at("status");
+    const json& body = line.at("body");
+    Result<json> answer = body;
+    if (body.contains("error"))
+      answer = fail(Error{body["error"].at("code"), body["error"].at("message")});
+    auto& done = bundle.entries.at(line.at("index")).done;
+    if (done && is_final(status, answer)) std::exchange(done, nullptr)(outcome_of(answer));
+  }
 }
 
 void ServedWallet::read_closing(Callback<Result<Closing>> done) {
@@ -83,7 +139,7 @@ void ServedWallet::call(net::HttpRequest request, Callback<Result<json>> done) {
   auto on_response = [this, request = std::move(request),
                       done = std::move(done)](const Result<net::HttpResponse>& response) mutable {
     Result<json> answer = response.and_then(service::read_response);
-    if (answer ? response->status != kStillPending : !service::is_passing(answer.error())) {
+    if (is_final(response ? response->status : 0, answer)) {
       return done(std::move(answer));
     }
     loop_.after(kPause, [this, request = std::move(request), done = std::move(done)]() mutable {

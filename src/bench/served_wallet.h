@@ -23,6 +23,19 @@ class ServedWallet {
   void read_closing(Callback<Result<Closing>> done);
 
  private:
+  struct Entry {
+    nlohmann::json order;
+    Callback<Result<Outcome>> done;  // Empty once it has run.
+  };
+  // One call that enters many requests.
+  struct Bundle {
+    std::vector<Entry> entries;
+    size_t read_bytes = 0;
+  };
+
+  void queue(Entry entry);
+  void send_gathered();
+  static void read_answers(Bundle& bundle, std::string_view text);
   void add_returns(Result<Closing> closing, Operation operation, const std::string& before,
                    Callback<Result<Closing>> done);
   void call(net::HttpRequest request, Callback<Result<nlohmann::json>> done);
@@ -30,6 +43,8 @@ class ServedWallet {
   net::EventLoop& loop_;
   service::FailoverClient client_;
   std::string token_;
+  std::deque<Entry> gathered_;
+  bool will_send_ = false;
 };
 
 }  // namespace pledger::bench

@@ -42,6 +42,8 @@ struct HttpResponse {
 struct RequestControl {
   size_t received_bytes = 0;  // Of the response, so far.
   Task on_cancel;             // Set while the request can be stopped.
+  // If set, it gets the status and the body so far whenever that grows. It must not use the client.
+  Callback<unsigned, ByteView> on_growth;
 
   // The request's callback still runs, with an error unless the response was already there.
   void cancel() {

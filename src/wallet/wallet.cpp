@@ -170,6 +170,10 @@ class RunningWallet final : public Wallet, Host {
     return notes::normalise_ref(ref).and_then(
         [&](const std::string& normal) { return book_.find_last_of(operation, normal); });
   }
+  Result<std::vector<std::string>> refs_like(Operation operation,
+                                             const std::string& ref) const override {
+    return book_.spellings().like(operation, ref);
+  }
   Result<> when_final(const Request& request, Duration patience,
                       Callback<const Answer&> done) override {
     PLEDGER_TRY(check_can_show(request.operation, request.ref));

@@ -142,6 +142,9 @@ class Wallet {
   // gives that of `operation` itself.
   virtual Result<std::optional<RequestState>> find_last_of(Operation operation,
                                                            std::string_view ref) const = 0;
+  // References that differ from this one only in spacing or punctuation, and that `find` may know.
+  virtual Result<std::vector<std::string>> refs_like(Operation operation,
+                                                     const std::string& ref) const = 0;
   // Waits for the outcome of a request that an answer or `find` gave. When patience runs out,
   // `done` gets the request as it stands.
   virtual Result<> when_final(const Request& request, Duration patience,

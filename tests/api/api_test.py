@@ -31,7 +31,7 @@ class ApiTest(unittest.TestCase):
         Client.succeeded.clear()
         admin = self.admin("exporter-0001")
         for part in (self.enter_requests, self.deal_with_a_bank, self.import_and_approve,
-                     self.read_reports, self.manage_clerks):
+                     self.read_reports, self.manage_clerks, self.enter_many):
             part(admin)
         for operation_id in ("showLive", "showReady", "showMetrics", "backUp", "showBackups",
                              "listAuditTrail", "listPaybacks", "listUnconfirmed", "showLastKnown",
@@ -44,6 +44,11 @@ class ApiTest(unittest.TestCase):
         self.assertEqual(Client.succeeded, {
             name for name, operation in OPERATIONS.items()
             if not {"consortium", "group"} & {*operation.get("tags", [])}})
+
+    def enter_many(self, admin: Client) -> None:
+        orders = [{"operation": "draw", "ref": "MANY", "amount": amount} for amount in "12"]
+        answers = admin("enterRequests", {"requests": orders}, wait=60)
+        self.assertEqual([(one["index"], one["status"]) for one in answers], [(1, 409), (0, 200)])
 
     def enter_requests(self, admin: Client) -> None:
         first = admin("enterRequest", draw("inv-1", "400.5"), wait=60)

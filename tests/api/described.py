@@ -78,11 +78,16 @@ class Client:
             raw if kind == "application/octet-stream" else raw.decode())
         responses = operation["responses"]
         described = responses.get(str(response.status)) or responses["default"]
-        validate(answer, resolve(described)["content"][kind]["schema"])
+        has_lines = kind == "application/x-ndjson"
+        if has_lines:
+            answer = [json.loads(line) for line in raw.splitlines()]
+        for part in answer if has_lines else [answer]:
+            validate(part, resolve(described)["content"][kind]["schema"])
         if response.status >= 400:
             raise Refusal(answer["error"])
         if isinstance(body, dict):
-            validate(body, resolve(operation["requestBody"])["content"][kind]["schema"])
+            kinds = resolve(operation["requestBody"])["content"]
+            validate(body, kinds["application/json"]["schema"])
         Client.succeeded.add(operation_id)
         return answer
 

@@ -134,7 +134,8 @@ void Tenure::take(NodeId from, Parcel parcel) {
   calls_[id] = {from, std::make_shared<std::atomic<bool>>(true)};
   net::HttpRequest request = to_http(std::move(*head), parcel.body);
   // Nothing comes of a request until the group has saved it, which a deposed leader cannot do.
-  const bool is_harmless = request.method == "GET" || request.path() == "/v1/requests";
+  const bool is_harmless = request.method == "GET" || request.path() == "/v1/requests" ||
+                           request.path() == "/v1/requests/many";
   if (is_harmless) return serve(id, std::move(request));
   parts_.replica.confirm(
       [this, id, request = std::move(request)]() mutable { serve(id, std::move(request)); });

@@ -105,7 +105,10 @@ void Http2Connection::on_body(StreamId id, ByteView piece) {
   Bytes& body = call->response.body;
   if (body.empty()) body.reserve(std::min(stated_length(call->response), kMostReservedBytes));
   body.insert(body.end(), piece.begin(), piece.end());
-  if (call->control) call->control->received_bytes = body.size();
+  if (const SharedControl& control = call->control) {
+    control->received_bytes = body.size();
+    if (control->on_growth) control->on_growth(call->response.status, body);
+  }
   if (body.size() <= options_.max_body_bytes) return;
   cancel(id, "bad_response", body_too_large(options_.max_body_bytes).message);
 }

@@ -2,13 +2,11 @@
 
 #include <fmt/format.h>
 
-#include "wallet/requests/spellings.h"
-
 namespace pledger::service {
 
 Result<> check_unlike_others(const Context& context, const wallet::Request& request) {
-  wallet::Wallet& wallet = context.wallet;
-  const auto refs = wallet::spellings::like(wallet.store(), request.operation, request.ref);
+  const wallet::Wallet& wallet = context.wallet;
+  const auto refs = wallet.refs_like(request.operation, request.ref);
   PLEDGER_TRY(refs);
   for (const std::string& ref : *refs) {
     const auto other = wallet.find(request.operation, ref);

@@ -36,16 +36,17 @@ Retry read_retry(Input& body) {
   return retry;
 }
 
+bool names_unread_receipt(const Context& context, const Input& body) {
+  if (!body.has("after_receipt")) return false;
+  Input copy = body;
+  const Retry retry = read_retry(copy);
+  const auto head = current_seal(context);
+  return head && retry.is_asked && retry.after_receipt >= (*head)->tree.frontier().size;
+}
+
 Result<> after_reading_receipt(Context& context, const Call::Ptr& call,
                                Result<> (*handler)(Context&, const Call::Ptr&)) {
-  Input body = body_of(*call);
-  const bool names_receipt = body.has("after_receipt");
-  const Retry retry = read_retry(body);
-  const auto head = current_seal(context);
-  if (!head || !retry.is_asked || !names_receipt ||
-      retry.after_receipt < (*head)->tree.frontier().size) {
-    return handler(context, call);
-  }
+  if (!names_unread_receipt(context, body_of(*call))) return handler(context, call);
   return with_fresh_seal(context, call, [&context, call, handler](const wallet::SealView&) {
     return handler(context, call);
   });

@@ -23,6 +23,7 @@ struct Retry {
 };
 // Reads `try_again` and `after_receipt`.
 Retry read_retry(Input& body);
+bool names_unread_receipt(const Context& context, const Input& body);
 // Runs `handler` once the wallet has read as far as the body's `after_receipt`. That may be another
 // copy's receipt, and a wallet that lags would start a round that is over.
 Result<> after_reading_receipt(Context& context, const Call::Ptr& call,

@@ -1,4 +1,5 @@
 // Entering requests, and asking after them.
+#include "service/api/call_parts.h"
 #include "service/api/lookalikes.h"
 #include "service/api/open_requests.h"
 #include "service/api/orders.h"
@@ -18,11 +19,13 @@ void reply_once_presentable(Context& context, const Call::Ptr& call, const walle
                    });
 }
 
-Result<> enter(Context& context, const Call::Ptr& call) {
-  Input query = query_of(*call);
+Result<Duration> wait_of(const Call& call) {
+  Input query = query_of(call);
   const Duration wait = read_wait(query);
-  PLEDGER_TRY(query.check());
-  Input body = body_of(*call);
+  return query.check().map([&] { return wait; });
+}
+
+Result<> enter_from(Context& context, const Call::Ptr& call, Input body, Duration wait) {
   const Retry retry = read_retry(body);
   const bool is_different = body.flag("different");
   const auto request = read_request(context, body, /*may_be_pair=*/false, retry);
@@ -33,6 +36,49 @@ Result<> enter(Context& context, const Call::Ptr& call) {
   return enter_and_wait(context, *call, *request,
                         retry.is_asked && retry.starts_afresh(context, *earlier), wait,
                         std::bind_front(reply_once_presentable, std::ref(context), call));
+}
+
+Result<> enter(Context& context, const Call::Ptr& call) {
+  const Result<Duration> wait = wait_of(*call);
+  PLEDGER_TRY(wait);
+  return enter_from(context, call, body_of(*call), *wait);
+}
+
+struct Entries {
+  Call::Ptr call;
+  CallParts parts;
+  std::vector<Input> bodies;
+  Duration wait;
+  size_t next = 0;
+};
+
+Result<> enter_a_slice(Context& context, const std::shared_ptr<Entries>& entries) {
+  auto& [call, parts, bodies, wait, next] = *entries;
+  for (const size_t end = std::min(bodies.size(), next + Slicer::kRows); next < end; ++next) {
+    const Call::Ptr part = parts.part(next);
+    const Result<> entered = enter_from(context, part, std::move(bodies[next]), wait);
+    entered ? context.disk_watch.watch(part, wait) : part->send_error(entered.error());
+  }
+  if (next < bodies.size()) {
+    context.in_next_slice(call, std::bind_front(enter_a_slice, std::ref(context), entries));
+  }
+  return {};
+}
+
+Result<> enter_many(Context& context, const Call::Ptr& call) {
+  constexpr size_t kMostRequests = 1000;
+  const Result<Duration> wait = wait_of(*call);
+  PLEDGER_TRY(wait);
+  Input body = body_of(*call);
+  std::vector<Input> bodies = body.objects("requests", kMostRequests);
+  PLEDGER_TRY(body.check());
+  const auto entries = std::make_shared<Entries>(
+      Entries{call, CallParts(context.loop, call, bodies.size()), std::move(bodies), *wait});
+  const auto is_ahead = std::bind_front(names_unread_receipt, std::cref(context));
+  if (std::ranges::none_of(entries->bodies, is_ahead)) return enter_a_slice(context, entries);
+  return with_fresh_seal(context, call, [&context, entries](const wallet::SealView&) {
+    return enter_a_slice(context, entries);
+  });
 }
 
 // Another copy of the wallet may give the reference to the other operation while the call waits.
@@ -75,6 +121,7 @@ Result<> list_pending(Context& context, const Call::Ptr& call) {
 Routes request_routes() {
   return {repeatable(with_query(
               {"POST", "/v1/requests", Role::enter, retrying<enter>, kMaxJsonBytes, true})),
+          repeatable(with_query({"POST", "/v1/requests/many", Role::enter, enter_many})),
           with_query({"GET", "/v1/requests", Role::view, show}),
           with_query({"GET", "/v1/requests/pending", Role::view, list_pending})};
 }

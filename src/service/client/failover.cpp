@@ -35,9 +35,12 @@ FailoverClient::FailoverClient(net::EventLoop& loop, const Login& login,
   }
 }
 
-void FailoverClient::request(net::HttpRequest request, Duration timeout, net::HttpDone done) {
-  if (members_.size() == 1) return members_[0].calls->request(request, timeout, std::move(done));
-  calls_[waiting_.emplace_back(next_id_++)] = {std::move(request), timeout, std::move(done)};
+void FailoverClient::request(net::HttpRequest request, Duration timeout, net::HttpDone done,
+                             net::SharedControl control) {
+  if (members_.size() == 1)
+    return members_[0].calls->request(request, timeout, std::move(done), control);
+  calls_[waiting_.emplace_back(next_id_++)] = {std::move(request), timeout, std::move(done),
+                                               std::move(control)};
   send_waiting();
 }
 
@@ -48,7 +51,8 @@ void FailoverClient::send_waiting() {
     Call& call = calls_.at(id);
     call.sent_to = current_;
     members_[current_].calls->request(call.request, call.timeout,
-                                      std::bind_front(&FailoverClient::on_response, this, id));
+                                      std::bind_front(&FailoverClient::on_response, this, id),
+                                      call.control);
   }
 }
 

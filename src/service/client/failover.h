@@ -21,7 +21,8 @@ class FailoverClient {
 
   // A call goes on to the next member if it only reads, or surely had no effect. Otherwise it fails
   // as an HttpClient's does, and the caller's next call goes to the next member.
-  void request(net::HttpRequest request, Duration timeout, net::HttpDone done);
+  void request(net::HttpRequest request, Duration timeout, net::HttpDone done,
+               net::SharedControl control = nullptr);
 
  private:
   struct Member {
@@ -32,6 +33,7 @@ class FailoverClient {
     net::HttpRequest request;
     Duration timeout;
     net::HttpDone done;
+    net::SharedControl control;
     size_t tries = 0;
     std::optional<size_t> sent_to;
   };

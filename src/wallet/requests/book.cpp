@@ -6,7 +6,6 @@
 #include "base/check.h"
 #include "notes/ref.h"
 #include "wallet/requests/book_tables.h"
-#include "wallet/requests/spellings.h"
 
 namespace pledger::wallet {
 namespace {
@@ -71,7 +70,7 @@ Result<SharedRecord> Book::find(Operation operation, const std::string& ref) con
   if (!record || *record) return record;
   const std::string plain = notes::plain_ref(ref);
   if (plain != ref) return find(operation, plain);
-  const auto others = spellings::like(store_, operation, plain);
+  const auto others = spellings_.like(operation, plain);
   PLEDGER_TRY(others);
   for (const std::string& other : *others) {
     if (notes::plain_ref(other) == plain) record = find_exactly(operation, other);
@@ -180,7 +179,7 @@ RequestState Book::archive(const Decision& decision, const Source& source) {
     unsealed_.erase(record);
     if (other_half && !other_half->state().outcome) go_on_alone(other_half, has_committed);
   } else {
-    spellings::remember(store_, request.operation, request.ref);
+    spellings_.remember(request.operation, request.ref);
     record = std::make_shared<RequestRecord>();
     record->was_beaten = true;
     record->saved.state = others_entry(decision, source);
@@ -292,7 +291,7 @@ void Book::unlist(Ticket ticket) {
 SharedRecord Book::remember(RequestRecord::Saved saved) {
   auto record = std::make_shared<RequestRecord>(
       RequestRecord{.saved = std::move(saved), .pending_since = loop_.now()});
-  spellings::remember(store_, record->request().operation, record->request().ref);
+  spellings_.remember(record->request().operation, record->request().ref);
   PLEDGER_CHECK(unsealed_.insert(record).second);
   return record;
 }

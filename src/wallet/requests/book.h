@@ -6,7 +6,7 @@
 #include "wallet/requests/authorship.h"
 #include "wallet/requests/catalogue.h"
 #include "wallet/requests/record.h"
-#include "wallet/store/store.h"
+#include "wallet/requests/spellings.h"
 
 namespace pledger::wallet {
 
@@ -36,6 +36,7 @@ class Book {
   SharedRecord find_unsealed(Operation operation, const std::string& ref) const;
   // The one with this request's identity, unless its outcome is sealed.
   SharedRecord find_unsealed(const Request& request) const;
+  const Spellings& spellings() const { return spellings_; }
   // Requests with no outcome: those that await approval, and all the others.
   const ByTicket& held() const { return held_; }
   const ByTicket& pending() const { return pending_; }
@@ -116,6 +117,7 @@ class Book {
   Callback<SharedRecord> on_outcome_;
   std::function<void(const RequestState&)> on_hold_ended_;
   absl::btree_set<SharedRecord, ByIdentity> unsealed_{ByIdentity(catalogue_)};
+  Spellings spellings_{store_};
   ByTicket held_;
   ByTicket pending_;
   std::array<size_t, 2> rows_{};

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "testing/virtual_loop.h"
-#include "wallet/requests/spellings.h"
 #include "wallet/store/memory_storage.h"
 #include "wallet/testing/old_draws.h"
 #include "wallet/upgrade/old_rows.h"
@@ -12,7 +11,7 @@
 namespace pledger::wallet {
 namespace {
 
-class Spellings : public ::testing::Test {
+class References : public ::testing::Test {
  protected:
   std::string holder_of(const std::string& ref) {
     const SharedRecord record = book.find({}, ref).value();
@@ -26,7 +25,7 @@ class Spellings : public ::testing::Test {
   Book book{loop, store, catalogue, [](const SharedRecord&) {}, {}};
 };
 
-TEST_F(Spellings, ThoseInAReleasedStoreAreFoundByAnyOther) {
+TEST_F(References, ThoseInAReleasedStoreAreFoundByAnyOther) {
   for (const std::string ref : {"'007", "A-1\u20132", "B-1", "B\u20101"}) {
     store.put("answers", encode(Operation{}, ref),
               encode(version1::RequestState{.request = {.ref = ref}}));
@@ -43,15 +42,15 @@ TEST_F(Spellings, ThoseInAReleasedStoreAreFoundByAnyOther) {
   EXPECT_EQ(holder_of("7"), "none");
 }
 
-TEST_F(Spellings, AStoreThatKeptNoPatternsGetsThemFromItsAnswers) {
+TEST_F(References, AStoreThatKeptNoPatternsGetsThemFromItsAnswers) {
   store.put("answers", encode(Operation{}, std::string("INV 17")), {});
   store.put("wallet_format", {0}, {3});
   loop.run_for(2 * Store::kLinger);
   ASSERT_TRUE(upgrade_tables(store));
-  EXPECT_EQ(spellings::like(store, {}, "INV-17").value(), std::vector<std::string>{"INV 17"});
+  EXPECT_EQ(book.spellings().like({}, "INV-17").value(), std::vector<std::string>{"INV 17"});
 }
 
-TEST_F(Spellings, ThoseReadFromTheLedgerAfterARestoreAreFoundToo) {
+TEST_F(References, ThoseReadFromTheLedgerAfterARestoreAreFoundToo) {
   book.archive({.request = {.ref = "'007"}}, {.position = 1, .unix_time_ms = 1});
   EXPECT_EQ(holder_of("007"), "'007");
 }

@@ -6,7 +6,7 @@
 
 #include "notes/ref.h"
 
-namespace pledger::wallet::spellings {
+namespace pledger::wallet {
 namespace {
 
 // By operation, the pattern's letters and digits, and the pattern, which is also the value.
@@ -54,24 +54,37 @@ bool are_grouped_alike(std::string_view one, std::string_view other) {
 
 }  // namespace
 
-void remember(Store& store, Operation operation, const std::string& ref) {
-  Bytes pattern = encode(pattern_of(ref));
-  Bytes key = family_of(operation, ref);
-  key.insert(key.end(), pattern.begin(), pattern.end());
-  if (store.get(kTable, key).value_or(std::nullopt)) return;
-  store.put(kTable, std::move(key), std::move(pattern));
+Result<const Spellings::Patterns*> Spellings::patterns_in(const Bytes& family) const {
+  constexpr size_t kMostFamilies = 1024;  // References with random letters have one each.
+  const auto known = patterns_by_family_.find(family);
+  if (known != patterns_by_family_.end()) return &known->second;
+  auto saved = store_.list_as<std::string>(kTable, family);
+  PLEDGER_TRY(saved);
+  if (patterns_by_family_.size() == kMostFamilies) patterns_by_family_.clear();
+  return &(patterns_by_family_[family] = std::move(*saved));
 }
 
-Result<std::vector<std::string>> like(const Store& store, Operation operation,
-                                      const std::string& ref) {
-  auto patterns = store.list_as<std::string>(kTable, family_of(operation, ref));
+void Spellings::remember(Operation operation, const std::string& ref) {
+  const std::string pattern = pattern_of(ref);
+  Bytes key = family_of(operation, ref);
+  const Result<const Patterns*> known = patterns_in(key);
+  if (known && std::ranges::count(**known, pattern) > 0) return;
+  patterns_by_family_.erase(key);
+  Bytes value = encode(pattern);
+  key.insert(key.end(), value.begin(), value.end());
+  store_.put(kTable, std::move(key), std::move(value));
+}
+
+Result<std::vector<std::string>> Spellings::like(Operation operation,
+                                                 const std::string& ref) const {
+  const Result<const Patterns*> patterns = patterns_in(family_of(operation, ref));
   PLEDGER_TRY(patterns);
   std::vector<std::string> found;
-  for (std::string& pattern : *patterns) {
-    std::string other = with_digits_of(ref, std::move(pattern));
+  for (const std::string& pattern : **patterns) {
+    std::string other = with_digits_of(ref, pattern);
     if (other != ref && are_grouped_alike(ref, other)) found.push_back(std::move(other));
   }
   return found;
 }
 
-}  // namespace pledger::wallet::spellings
+}  // namespace pledger::wallet

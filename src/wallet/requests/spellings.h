@@ -5,17 +5,32 @@
 // digits gives the only spellings that the store can have, and the caller looks those up.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "wallet/requests/request.h"
 #include "wallet/store/store.h"
 
-namespace pledger::wallet::spellings {
+namespace pledger::wallet {
 
-// Call it for each request that enters the store.
-void remember(Store& store, Operation operation, const std::string& ref);
+// It keeps the patterns that it has read in memory, so use only one at a time for a store.
+class Spellings {
+ public:
+  explicit Spellings(Store& store) : store_(store) {}
 
-// The other references that may be in the store, and are like this one. Those whose digits are
-// grouped in two different ways, as 1-11 and 11-1 are, are not alike.
-Result<std::vector<std::string>> like(const Store& store, Operation operation,
-                                      const std::string& ref);
+  // Call it for each request that enters the store.
+  void remember(Operation operation, const std::string& ref);
 
-}  // namespace pledger::wallet::spellings
+  // The other references that may be in the store, and are like this one. Those whose digits are
+  // grouped in two different ways, as 1-11 and 11-1 are, are not alike.
+  Result<std::vector<std::string>> like(Operation operation, const std::string& ref) const;
+
+ private:
+  using Patterns = std::vector<std::string>;
+
+  Result<const Patterns*> patterns_in(const Bytes& family) const;
+
+  Store& store_;
+  mutable absl::flat_hash_map<Bytes, Patterns> patterns_by_family_;
+};
+
+}  // namespace pledger::wallet

@@ -21,6 +21,7 @@ Result<> remember_spellings_of_answers(Store& store) {
     Operation operation{};
     std::string ref;
   };
+  Spellings spellings(store);
   for (Bytes first;;) {
     const auto keys = store.saved_keys(kAnswersTable, first, kKeysAtOnce);
     PLEDGER_TRY(keys);
@@ -28,7 +29,7 @@ Result<> remember_spellings_of_answers(Store& store) {
     for (const Bytes& bytes : *keys) {
       const auto key = decode<Key>(bytes);
       PLEDGER_TRY(key);
-      spellings::remember(store, key->operation, key->ref);
+      spellings.remember(key->operation, key->ref);
     }
     first = keys->back();
     first.push_back(0);
