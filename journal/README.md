@@ -154,6 +154,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [a-liar-in-the-simulator](a-liar-in-the-simulator.md) | A simulated validator alters what its true program sends, and an oracle counts signatures for itself | Yes |
 | [the-page-on-a-busy-day](the-page-on-a-busy-day.md) | Where the list to wire from stands, and what the wallet tells the page | Yes |
 | [reference-model](reference-model.md) | Hold the wallet to any allowed order of requests, not to a second scheduler | Yes |
+| [second-reading-for-0.5](second-reading-for-0.5.md) | Five changed fault tests had become weaker, and four planted bugs were out of use | Yes |
 
 ## Bugs
 

@@ -52,6 +52,7 @@ class LeakedSeedTest(unittest.TestCase):
         world.ask("alder", "wallet", "grant", "LIMIT", "5000", "--to", "mill")
         eventually(lambda: self.balances("mill")[0] == "5000.00", "the grant")
         world.ask("mill", "wallet", "draw", "INV-1", "1000")
+        before_the_theft = self.history("mill")
         world.make_wallet("mill", "thief")
         world.confirm_restore("thief")
         world.ask("thief", "wallet", "draw", "THEFT", "30")
@@ -65,6 +66,8 @@ class LeakedSeedTest(unittest.TestCase):
         self.assertEqual(world.ask("thief", "govern", "show")["locked"], ["mill"])
         self.assertIn("is locked", world.refusal("thief", "wallet", "draw", "THEFT-2", "30"))
         history = self.history("thief")
+        self.assertEqual([entry for entry in history if entry[:2] != ("draw", "30.00")],
+                         before_the_theft)
 
         self.replace_key("mill", "mill-2", "mill", "exporter", start_first=False, by_seed=by_seed)
         self.assertEqual(self.balances("mill-2"), ("5000.00", "1030.00", "1030.00"))

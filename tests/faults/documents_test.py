@@ -1,6 +1,7 @@
 """The lists of promises and known faults name what exists, and so does every link of a page."""
 
 import re
+import subprocess
 import unittest
 from collections import Counter
 from pathlib import Path
@@ -51,6 +52,12 @@ class Documents(unittest.TestCase):
         named = set(re.findall(r"`([A-Z]\w+)\.([A-Z]\w+)`", PROMISES + TESTING))
         self.assertTrue(named)
         self.assertEqual(named - set(re.findall(r"\((\w+),\s+(\w+)[,)]", code)), set())
+
+    def test_every_planted_bug_still_applies(self) -> None:
+        patches = [*SOURCE.glob("tests/*/planted/*.patch")]
+        self.assertTrue(patches)
+        self.assertEqual([patch.name for patch in patches if subprocess.run(
+            ["git", "apply", "--check", "--unidiff-zero", patch], cwd=SOURCE).returncode], [])
 
     def test_every_link_leads_to_a_file_and_a_heading(self) -> None:
         broken = [f"{page.relative_to(SOURCE)}: {link}" for page in PAGES

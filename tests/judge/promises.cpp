@@ -121,7 +121,13 @@ void check_cash_of_retried_pair(const Record& record, const Step& step) {
     return std::min(std::to_address(next), step.first)->before.cash;
   };
   // The ledger's order says nothing of these two. `check_one_by_one` must put the payment first.
+  // Its books know no references, so it would let a retry pass its own clerk's or file's repayment.
   const auto is_simultaneous = [&, unknown = surprises(record, step)](const Event& repayment) {
+    for (const size_t earlier : step.entry->follows) {
+      for (const Attempt& attempt : record.entries[earlier].attempts) {
+        if (record.ending(attempt) == &repayment) return false;
+      }
+    }
     return repayment.position == step.first->position ||
            (std::ranges::count(unknown, &repayment) > 0 && repayment.at >= step.began);
   };

@@ -146,6 +146,14 @@ TEST_F(ReturnedPair, IsNotPaidByACopyThatHasYetToReadItsRepayment) {
   EXPECT_EQ(last(pay, invoice.ref).outcome, no_cash);
 }
 
+TEST_F(ReturnedPair, IsNotPaidBehindItsClerksRepaymentInOneTransaction) {
+  add(Verb::enter, {{draw, "TAKES THE CORE", {1}}}, 1s);
+  add(Verb::enter, {repayment}, 700ms);
+  add(Verb::try_again, {invoice});
+  play_it();
+  EXPECT_EQ(last(pay, invoice.ref).outcome, no_cash);
+}
+
 TEST_F(ReturnedPair, IsNotOvertakenByItsClerksLaterRepayment) {
   add(Verb::try_again, {invoice}, 1s);
   add(Verb::enter, {repayment}, 500ms);

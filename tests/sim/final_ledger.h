@@ -37,10 +37,10 @@ class FinalLedger {
 
   // As of the newest seal that can have closed before `position` was filled.
   bool is_recent(const ledger::Statement& statement, ledger::Position position) const;
-  // Whether one of its keys was used before `position`, in a seal that may still have counted.
   ledger::Format format() const { return format_after_.back(); }
   // Whether a commit before `position` had one of the same parts under the same anchor.
   bool repeats_a_hint(const ledger::Statement& statement, ledger::Position position) const;
+  // Whether one of its keys was used before `position`, in a seal that may still have counted.
   bool has_recent_key(const ledger::Statement& statement, ledger::Position position) const;
   bool has_act_between(const ledger::Anchor& anchor, ledger::Position position) const;
   bool is_suspended(MemberId member, ledger::Position position) const;

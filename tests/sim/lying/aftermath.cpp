@@ -130,6 +130,8 @@ class Aftermath {
     for (const ValidatorId id : stage_.sound()) {
       const validator::Status status = validators_.status(id);
       if (!status.has_diverged && !status.order.differs_from_leader) continue;
+      stage_.require(replaced_.insert(id).second, Promise::rest_go_on,
+                     fmt::format("v{} is misled again on a new disk, with the liar gone", id));
       validators_.stop(id, false);
       oracle_.excuse(id);
       validators_.disk(id) = {};
@@ -257,6 +259,7 @@ class Aftermath {
   Validators& validators_ = stage_.validators;
   Oracle& oracle_ = stage_.oracle;
   Report& report_ = stage_.world.report;
+  std::set<ValidatorId> replaced_;
   Duration drafted_at_{};
   Duration kept_until_ = Duration::max();  // No seal that was served by then may be lost.
   bool has_split_ = false;

@@ -45,7 +45,9 @@ TEST(Hints, MoreTransactionsForOneMemberThanAnAnchorHasCountersWasteNoProof) {
   }
   alder.settle();
   for (const SharedTold& one : told) EXPECT_EQ(one->outcome(), Outcome::committed);
+  // An idle merge may be proved beside the grants, and takes none of the pair's counters.
   EXPECT_GE(alder->counters().most_proofs_at_once, notes::kPeerCounters);
+  EXPECT_EQ(alder->counters().proofs - alder->counters().housekeeping_proofs, told.size());
   EXPECT_EQ(alder->counters().proofs_again, 0U);
 }
 
