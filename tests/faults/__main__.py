@@ -13,7 +13,7 @@ from faults.crowd import Crowd
 from faults.network import Network
 from faults.rig import Rig
 from promises.evidence import Evidence
-from promises.parties import PARTIES, workload_lines
+from promises.parties import BORROWERS, HOSTED, LENDER, PARTIES, workload_lines
 from promises.plan import state_plan
 from promises.report import report
 
@@ -43,11 +43,16 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--groups", nargs="+", default=[],
                         choices=[one.name for one in PARTIES if not one.changes_keys],
                         help="parties whose wallet is a group of three, which adds their faults")
+    parser.add_argument("--mixed", action="store_true",
+                        help="add loans, light wallets, and a host with its faults")
     parser.add_argument("--replace-validators", action="store_true",
                         help="also replace validators by acts")
     parser.add_argument("--storms", type=int, default=20, help="in a soak")
     parser.add_argument("--keep", type=Path, help="work in this new folder, and keep it")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.mixed and set(options.groups) & set(HOSTED):
+        parser.error(f"with --mixed, these are hosted and cannot be groups: {', '.join(HOSTED)}")
+    return options
 
 
 def soak(options: argparse.Namespace) -> bool:
@@ -59,7 +64,7 @@ def soak(options: argparse.Namespace) -> bool:
                  f"--verifiers={2 if seed % 3 else 0}"]
         storm += ["--groups", *options.groups] if options.groups else []
         storm += ["--whole-history-mib=1"] if 3 + seed % 5 == 7 else []
-        storm += ["--replace-validators"] * options.replace_validators
+        storm += ["--replace-validators"] * options.replace_validators + ["--mixed"] * options.mixed
         print("== scripts/faults", *storm, flush=True)
         if subprocess.run([sys.executable, "-B", "-m", "faults", *storm]).returncode != 0:
             failed.append(seed)
@@ -70,7 +75,8 @@ def soak(options: argparse.Namespace) -> bool:
 def occasions(options: argparse.Namespace, rig: Rig) -> set[str]:
     """Those that the run is sure to have. A storm draws its faults at random."""
     toured = schedules.faults_for(rig, options.only) if options.schedule == "tour" else []
-    has = {"audits": True, "acts": True, "no-other-load": not options.rate,
+    has = {"audits": True, "acts": True, "no-other-load": not (options.rate or options.mixed),
+           "loans": options.mixed,
            "splits": options.schedule == "edge", "ended-tokens": options.groups,
            "coded-history": options.whole_history_mib is not None and options.validators >= 7}
     return {name for name in has if has[name]} | {fault.brings for fault in toured}
@@ -78,13 +84,16 @@ def occasions(options: argparse.Namespace, rig: Rig) -> set[str]:
 
 def try_schedule(options: argparse.Namespace, folder: Path) -> bool:
     crowd = Crowd(folder, options.rate, options.seconds, options.seed) if options.rate else None
-    members = (crowd.members() if crowd else "") + workload_lines()
+    members = (crowd.members() if crowd else "") + workload_lines(
+        [LENDER, *BORROWERS] * options.mixed + PARTIES)
     history = f"--history-notes={options.history_notes}"
     mib = options.whole_history_mib
     coding = [] if mib is None else [f"--whole-history-mib={mib}"]
     rig = Rig(Network(), folder, options.validators, options.seed, members,
               [history, f"--verifiers={options.verifiers}", *coding])
     rig.replaces_validators = options.replace_validators
+    if options.mixed:
+        rig.recorder.mix()
     rig.start_servers()
     rig.start_clients(options.groups)
     state_plan(rig.tape, occasions(options, rig))

@@ -106,7 +106,7 @@ def kill_a_majority(chance: Chance) -> Lasting:
 
 @fault("validators", keeps_quorum=False)
 def kill_everything(chance: Chance) -> Lasting:
-    parts = [*chance.rig.validators, *chance.rig.relays, *chance.rig.wallets]
+    parts = [*chance.rig.validators, *chance.rig.relays, *chance.rig.wallets, *chance.rig.hosts()]
     with killed(chance.some(parts, len(parts))):
         yield
 

@@ -1,4 +1,7 @@
-"""Each check finds its fault, once that is written into the record of a sound run."""
+"""Each check finds its fault, once that is written into the record of a sound run.
+
+With `--mixed` that run has a host and loans, and serves the checks that need those.
+"""
 
 import copy
 import io
@@ -18,10 +21,12 @@ from promises.clerks import FINAL, REF_MARK
 from promises.evidence import Evidence, entries_in, key_of
 from promises.ledger_checks import wallets_rows
 from promises.parties import to_cents, to_text
+from promises.plan import NEEDING
 from promises.record import (AgendaRead, Audit, BalanceRead, Call, Calm, Decision, Enacted,
                              EventsRead, FeedRead, GovernanceRead, HistoryRead, Knock, LinesRead,
-                             Minority, Mishap, Proposed, Request, Search, Start, StatementRead,
-                             StatusRead, Theft, TotalRead, Upload, Wait)
+                             LoanBooks, LoanCall, LoanReport, Minority, Mishap, Proposed, Request,
+                             Search, Start, StatementRead, StatusRead, Theft, TotalRead, Upload,
+                             Wait)
 from promises.recorder import RESTORED, SOON_S, search
 from promises.report import CHECKS, examine, report
 from promises.time_checks import statements_given
@@ -30,6 +35,7 @@ Event = TypeVar("Event")
 Doctor = Callable[[Evidence], None]
 DOCTORS: list[tuple[str, Doctor]] = []
 SCRATCH = tempfile.TemporaryDirectory(prefix="pledger-doctored-")
+IS_MIXED = "--mixed" in sys.argv
 
 
 def breaks(check: str) -> Callable[[Doctor], None]:
@@ -78,6 +84,14 @@ def act(seen: Evidence, title: str) -> Act:
 def filed(seen: Evidence) -> StatementRead:
     return next(read for read in statements_given(seen)
                 if read.is_filed and entries_in(read.statement["entries"]))
+
+
+def loan_books(seen: Evidence, party: str = "loan-bank") -> LoanBooks:
+    return last(seen, LoanBooks, wallet=f"wallet {party}-{RESTORED}")
+
+
+def loan_entry(seen: Evidence, operation: str) -> dict[str, Any]:
+    return next(entry for entry in loan_books(seen).history if entry["operation"] == operation)
 
 
 @breaks("commits_last")
@@ -608,6 +622,70 @@ def pay_though_the_draw_failed(seen: Evidence) -> None:
     append(seen, "check-exporter-3", "pay", "another")
 
 
+@breaks("payments_wait_for_their_draws")
+def pay_in_a_later_transaction(seen: Evidence) -> None:
+    ref = draw(seen)["ref"]
+    seen.record.of(Request).append(replace(last(seen, Request, verb="draw_and_pay"), ref=ref,
+                                           party="check-exporter-3", operation="pay"))
+    append(seen, "check-exporter-3", "pay", ref)
+
+
+@breaks("loan_requests_commit_once")
+def reverse_twice(seen: Evidence) -> None:
+    loan_books(seen).history.append(loan_entry(seen, "reverse"))
+
+
+@breaks("loan_requests_commit_once")
+def commit_another_rate(seen: Evidence) -> None:
+    loan_entry(seen, "terms")["details"]["rate"] = "13"
+
+
+@breaks("loan_requests_commit_once")
+def refuse_a_covered_loan_request(seen: Evidence) -> None:
+    call = last(seen, LoanCall, status="committed")
+    call.status = call.view["status"] = "refused"
+
+
+@breaks("one_copy_says_to_wire")
+def tell_another_copy_to_wire(seen: Evidence) -> None:
+    told = next(one for one in seen.record.of(LoanCall) if "'by': 'you'" in str(one.view))
+    seen.record.of(LoanCall).append(replace(told, wallet="another"))
+
+
+@breaks("loans_follow_the_manual")
+def charge_a_cent_more(seen: Evidence) -> None:
+    books = last(seen, LoanBooks, wallet="wallet loan-exporter-3-0")
+    for loan in books.loans[max(books.loans)]:
+        loan["interest"] = to_text(to_cents(loan["interest"]) + 1)
+
+
+@breaks("loans_follow_the_manual")
+def overlook_a_reversal(seen: Evidence) -> None:
+    loan_books(seen).history.remove(loan_entry(seen, "reverse"))
+
+
+@breaks("both_sides_have_one_story")
+def hide_a_row_from_a_light_wallet(seen: Evidence) -> None:
+    last(seen, LoanBooks, wallet="wallet loan-exporter-2-0").history.pop(1)
+
+
+@breaks("reversals_are_refunded_once")
+def refund_twice(seen: Evidence) -> None:
+    loan_books(seen).history.append(loan_entry(seen, "refund"))
+
+
+@breaks("paybacks_are_repaid_once")
+def repay_more_than_came_back(seen: Evidence) -> None:
+    loan_books(seen, "loan-exporter-1").history.append(
+        draw(seen) | {"operation": "repay", "ref": "PAYBACK P1-0", "amount": "9999999.00"})
+
+
+@breaks("closed_reports_never_change")
+def change_a_closed_report(seen: Evidence) -> None:
+    read = next(one for one in seen.record.of(LoanReport) if one.view["complete"])
+    seen.record.of(LoanReport).append(replace(read, view=read.view | {"loans": None}))
+
+
 @breaks("acts_pass_once")
 def pass_an_act_again(seen: Evidence) -> None:
     seen.ledger.seals[-1].acts.append(act(seen, "Freeze"))
@@ -678,6 +756,8 @@ class Doctored(unittest.TestCase):
         self.assertEqual({name for name, _ in DOCTORS}, set(checks))
         sound = pickle.dumps(Evidence.load(Path(SCRATCH.name) / "record"))
         for name, doctor in DOCTORS:
+            if (name in NEEDING["loans"]) != IS_MIXED:
+                continue
             with self.subTest(doctor.__name__):
                 doctored = pickle.loads(sound)  # Several times as fast as deepcopy.
                 doctor(doctored)
@@ -701,11 +781,12 @@ class Doctored(unittest.TestCase):
 
 
 if __name__ == "__main__":
+    faults = (["host", "--mixed"] if IS_MIXED
+              else ["kill_validators", "kill_wallets", "roll_back_wallets"])
     with SCRATCH:
         status = subprocess.run(
             [sys.executable, "-B", "-m", "faults", "tour", "--validators=3", "--keep", SCRATCH.name,
-             "--only", "cut_off_a_minority", "kill_validators", "kill_wallets",
-             "roll_back_wallets"]).returncode
+             "--only", "cut_off_a_minority", *faults]).returncode
         if status != 0:
             sys.exit(status)
-        unittest.main()
+        unittest.main(argv=sys.argv[:1] + ["-k", "each_check"] * IS_MIXED)

@@ -14,6 +14,7 @@ from faults.wiretap import Wiretap
 from promises.chain import PARTS
 from promises.forge import Forged
 from promises.groups import Group
+from promises.host import Host
 from promises.processes import Part, Place
 from promises.program import PATIENCE_S, PLEDGER, configure, run
 from promises.record import Audit, Call
@@ -80,16 +81,24 @@ class Rig:
 
     def start_clients(self, grouped: Sequence[str] = ()) -> None:
         """The first wallet of each party in `grouped` becomes a group."""
+        for host in self.hosts():
+            self.mount(host)
+            self.recorder.expect(partial(self.says_ready, host), "the host to be ready")
         self.recorder.open_offices()
         self.groups = [self.recorder.form_group(party) for party in grouped]
         self.wallets = [wallet for wallet in self.recorder.wallets
-                        if wallet not in self.groups and not wallet.party.changes_keys]
+                        if type(wallet) is Wallet and not wallet.party.changes_keys]
         for part in [*self.wallets, *self.members()]:
             self.mount(part)
         self.await_calm()
+        for host in self.hosts():  # The seed would not bring back the rule of approval.
+            self.recorder.expect(host.has_backed_all_up, "the host's backups")
         self.wiretap = Wiretap([self.network.device_of(one.place) for one in self.members()],
                                self.tape)
         self.recorder.start(MOVES_A_SECOND)
+
+    def hosts(self) -> list[Host]:
+        return [self.recorder.host] if self.recorder.host else []
 
     def members(self) -> list[Part]:
         return [member for group in self.groups for member in group.members]
@@ -140,7 +149,8 @@ class Rig:
                 wallet.stop()
                 wallet.declare_restored()
                 wallet.start()
-        for wallet in [*self.wallets, *self.groups]:
+        hosted = [wallet for host in self.hosts() for wallet in host.wallets]
+        for wallet in [*self.wallets, *self.groups, *hosted]:
             self.recorder.expect(wallet.is_ready, f"{wallet.name} to be ready")
 
     def await_progress(self, during: str) -> None:
@@ -162,13 +172,15 @@ class Rig:
         self.stop_servers()
         self.recorder.together(partial(self.audit, one) for one in audited)
         stored = [file for one in audited for file in self.disks[one].files()]
-        stored += [file for member in self.members() for file in self.disks[member].files()]
+        stored += [file for part in [*self.members(), *self.hosts()]
+                   for file in self.disks[part].files()]
         for file in stored + [part.log for part in self.validators + self.leavers + self.relays]:
             self.tape.add(search(file))
         self.unmount()
 
     def stop_servers(self) -> None:
-        self.recorder.together(part.stop for part in self.validators + self.relays)
+        servers = [*self.validators, *self.relays, *self.hosts()]
+        self.recorder.together(part.stop for part in servers)
 
     def unmount(self) -> None:
         for disk in self.disks.values():

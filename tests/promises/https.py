@@ -2,23 +2,35 @@
 
 import http.client
 import ssl
+import threading
 from collections import deque
 from collections.abc import Iterator
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 
 LOST = 0  # In place of a status: the server may or may not have acted.
 
 
 class Server:
-    def __init__(self, address: str, authority_pem: str) -> None:
+    def __init__(self, address: str, authority_pem: str, name: str = "") -> None:
         self.address = address
+        self.headers = {"Host": name} if name else {}  # Which of a host's members is meant.
         self.tls = ssl.create_default_context(cadata=authority_pem)
         self.tls.check_hostname = False  # Each authority vouches for one server alone.
         self.idle: deque[http.client.HTTPSConnection] = deque()
+        self.may_call = threading.Event()
+        self.may_call.set()
+
+    @contextmanager
+    def left_alone(self) -> Iterator[None]:
+        """Calls wait meanwhile, unsent."""
+        self.may_call.clear()
+        yield
+        self.may_call.set()
 
     def ask(self, method: str, path: str, body: bytes | None = None, timeout_s: float = 3,
             headers: dict[str, str] | None = None) -> tuple[int, bytes]:
         """Sends it once at most, so that the record holds every copy that was sent."""
+        self.may_call.wait()
         try:
             connection = self.idle.pop()
             connection.sock.settimeout(timeout_s)
@@ -26,7 +38,7 @@ class Server:
             connection = http.client.HTTPSConnection(self.address, timeout=timeout_s,
                                                      context=self.tls)
         try:
-            connection.request(method, path, body, headers or {})
+            connection.request(method, path, body, self.headers | (headers or {}))
             response = connection.getresponse()
             answer = response.status, response.read()
         except (OSError, http.client.HTTPException):
@@ -39,7 +51,8 @@ class Server:
 
     def lines(self, path: str, headers: dict[str, str], quiet_s: float) -> Iterator[bytes]:
         """The whole lines of a stream, until it breaks or falls quiet."""
+        self.may_call.wait()
         connection = http.client.HTTPSConnection(self.address, timeout=quiet_s, context=self.tls)
         with closing(connection), suppress(OSError, http.client.HTTPException):
-            connection.request("GET", path, headers=headers)
+            connection.request("GET", path, headers=self.headers | headers)
             yield from (line for line in connection.getresponse() if line.endswith(b"\n"))

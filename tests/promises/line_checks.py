@@ -148,12 +148,8 @@ def cuts_are_released_once(seen: Evidence) -> Cases:
 def payments_wait_for_their_draws(seen: Evidence) -> Cases:
     for (party, operation, ref), entries in seen.entries_of.items():
         if operation == "pay" and seen.requests_of[party, operation, ref][0].verb == "draw_and_pay":
-            is_drawn = any(one.status == "committed" and one.position <= entries[0].position
-                           for one in seen.entries_of.get((party, "draw", ref), []))
-            if own := draw_beside(seen.books[party], entries[0]):
-                yield (own.status, own.reason) == (entries[0].status, entries[0].reason), entries
-            else:
-                yield (entries[0].status != "rejected") == is_drawn, (party, entries)
+            draw, pay = draw_beside(seen.books[party], entries[0]), entries[0]
+            yield draw is not None and (draw.status, draw.reason) == (pay.status, pay.reason), pay
 
 
 CHECKS = [payments_are_decided_once, lines_agree, lines_are_not_exceeded, the_excess_goes_back,

@@ -1,6 +1,7 @@
 """The check's own members, and the pool's arithmetic. Amounts are cents."""
 
 import json
+from collections.abc import Sequence
 from dataclasses import dataclass
 from decimal import Decimal
 
@@ -8,7 +9,9 @@ Balances = tuple[int, ...]  # Room, drawn and cash.
 
 SENDER = {"draw": (-1, 1, 1), "repay": (1, -1, -1), "grant": (-1, 0, 0), "release": (-1, 0, 0),
           "pay": (0, 0, -1), "return": (0, 0, -1), "return-release": (-1, 0, 0),
-          **dict.fromkeys(["accept", "stop", "resume", "cut", "write-off"], (0, 0, 0))}
+          "cancel": (0, 0, -1), "refund": (0, 0, -1),
+          **dict.fromkeys(["accept", "stop", "resume", "cut", "write-off", "terms", "extend",
+                           "reverse", "write-back"], (0, 0, 0))}
 # A bank's answers, and what each answers.
 ANSWERS = {"accept": "pay", "return": "pay", "return-release": "release"}
 SWITCHES = ["stop", "resume"]
@@ -50,6 +53,13 @@ PARTIES = [
     Party("check-bank-3", 200_000, clerks=1, retires=True),
     Party("check-exporter-6", 100_000, 20_000, "check-bank-3", clerks=2, changes_keys=True),
 ]
+# Only a mixed run has these. They do nothing but lend and borrow, and come near no limit.
+LENDER = Party("loan-bank", 10**9, wallets=2)
+BORROWERS = [Party(f"loan-exporter-{number}", 10**10, 0, LENDER.name, wallets=wallets)
+             for number, wallets in enumerate([2, 1, 1], 1)]
+# In a mixed run. Two copies of a light wallet would soon read in full, and a host keeps no copy.
+LIGHT = ["check-exporter-4", "check-exporter-6", "loan-exporter-2"]
+HOSTED = ["check-exporter-2", "check-exporter-5", "loan-exporter-3"]
 
 
 def to_text(cents: int) -> str:
@@ -70,17 +80,17 @@ def after(balances: Balances, operation: str, amount: int) -> Balances:
     return tuple(held + sign * amount for held, sign in zip(balances, SENDER[operation]))
 
 
-def workload_lines() -> str:
+def workload_lines(parties: Sequence[Party] = PARTIES) -> str:
     """For the end of a benchmark's workload, so that these are the ledger's last members."""
     members, limits = [], []
-    for party in PARTIES:
+    for party in parties:
         member = {"op": "member", "party": party.name, "role": "exporter"}
         if party.bank:
             limits.append({"op": "open", "party": party.name, "bank": party.bank,
                            "limit": to_text(party.room + party.drawn),
                            "drawn": to_text(party.drawn)})
         else:
-            opened = sum(one.room + one.drawn for one in PARTIES if one.bank == party.name)
+            opened = sum(one.room + one.drawn for one in parties if one.bank == party.name)
             member |= {"role": "bank", "share": to_text(party.room + opened)}
         members.append(member)
     return "".join(json.dumps(line) + "\n" for line in members + limits)

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 
+from promises import loan_checks
 from promises.record import Plan, Tape
 from promises.report import CHECKS
 
@@ -13,6 +14,7 @@ NEEDING = {
     "coded-history": ["coded_history_is_served"],
     "acts": ["acts_pass_once", "acts_need_a_majority", "overtaken_proposals_stay_void",
              "posts_are_shown", "old_keys_read_nothing_new", "totals_open_to_the_cent"],
+    "loans": [check.__name__ for check in loan_checks.CHECKS],
     "no-other-load": ["totals_open_to_the_cent"],
 }
 

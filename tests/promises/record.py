@@ -158,6 +158,36 @@ class LinesRead:
 
 
 @dataclass
+class LoanCall:
+    """A clerk of the lender or of one of its borrowers entered a request."""
+    party: str
+    wallet: str
+    order: dict[str, Any]  # As the API takes it.
+    status: str  # As in a Request.
+    view: dict[str, Any]
+
+
+@dataclass
+class LoanReport:
+    """A report on a period that has closed."""
+    party: str
+    wallet: str
+    path: str
+    view: dict[str, Any]
+
+
+@dataclass
+class LoanBooks:
+    """What the lender or a borrower showed after every answer."""
+    party: str
+    wallet: str
+    history: list[dict[str, Any]]
+    loans: dict[str, list[dict[str, Any]]]  # By the day that was asked for.
+    lines: list[dict[str, Any]]
+    repays_unasked: bool  # It did so throughout.
+
+
+@dataclass
 class Proposed:
     act: int
     action: str
@@ -289,7 +319,7 @@ KINDS = {kind.__name__: kind for kind in [
     Made, Call, FeedRead, StatusRead, Start, Request, BalanceRead, HistoryRead, Upload, EventsRead,
     StatementRead, Decision, LinesRead, Proposed, Enacted, AgendaRead, GovernanceRead, TotalRead,
     Theft, Knock, Calendar, WrongClock, Minority, Calm, Wait, Locked, Plan, Audit, Search, Note,
-    Mishap]}
+    Mishap, LoanCall, LoanReport, LoanBooks]}
 Event = TypeVar("Event")
 
 

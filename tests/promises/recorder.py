@@ -14,10 +14,14 @@ from promises.clerks import REF_MARK, Office
 from promises.council import Council
 from promises.crew import Crew, wait_until
 from promises.groups import Group
+from promises.host import Host, HostedWallet
+from promises.lending import Lending
 from promises.new_keys import KeyChanges
-from promises.parties import PARTIES, PLANTED_AMOUNT, Party, to_text
+from promises.parties import (BORROWERS, HOSTED, LENDER, LIGHT, PARTIES, PLANTED_AMOUNT, Party,
+                              to_text)
 from promises.payments import decide_a_payment
 from promises.processes import Place
+from promises.program import configure
 from promises.raw_client import RawClient
 from promises.record import Calendar, Calm, Mishap, Note, Search, Tape
 from promises.validators import Validators
@@ -54,6 +58,8 @@ class Recorder:
         self.wallets: list[Wallet] = []
         self.new_seeds: list[str] = []  # Of the party that changes its keys.
         self.clerks = Crew(self.tape)
+        self.host: Host | None = None  # Only a mixed run has these two.
+        self.lending: Lending | None = None
         self.began = time.monotonic()
         self.tape.add(Calendar(time.time() - time.monotonic()))
 
@@ -72,11 +78,20 @@ class Recorder:
             crew.start(job)
         crew.finish()
 
+    def mix(self) -> None:
+        """Gives the run loans, and light and hosted wallets. Call it before the relays start."""
+        folder = self.folder / "host"
+        self.host = Host(self.layout, folder, self.place_wallet(folder), self.tape, self.proving_ms)
+
     def make_wallet(self, party: Party, copy: str) -> Wallet:
-        folder = self.folder / f"{party.name}-{copy}"
-        wallet = Wallet(party, folder, self.place_wallet(folder), self.tape,
-                        is_a_copy=party.wallets > 1 or copy == RESTORED)
+        """The one that is restored at the end, by which the others are judged, is never mixed."""
+        folder, host = self.folder / f"{party.name}-{copy}", copy != RESTORED and self.host
+        wallet = (HostedWallet(party, folder, host) if host and party.name in HOSTED
+                  else Wallet(party, folder, self.place_wallet(folder), self.tape,
+                              is_a_copy=party.wallets > 1 or copy == RESTORED))
         wallet.make(self.layout, self.proving_ms, *self.new_seeds[-1:] * party.changes_keys)
+        if host and party.name in LIGHT:
+            configure(wallet.config, feed="light")
         self.wallets.append(wallet)
         return wallet
 
@@ -99,11 +114,13 @@ class Recorder:
     def open_offices(self) -> None:
         self.expect(self.survey, "a validator to be ready")
         self.first_seal = max(self.survey())
-        wallets = self.open_wallets([(party, str(copy)) for party in PARTIES
+        parties = PARTIES + ([LENDER, *BORROWERS] if self.host else [])
+        wallets = self.open_wallets([(party, str(copy)) for party in parties
                                      for copy in range(party.wallets)])
-        self.offices = [Office(party, [one for one in wallets if one.party == party], self.seed)
-                        for party in PARTIES]
-        self.together(partial(wallet.hire, clerk) for office in self.offices
+        offices = [Office(party, [one for one in wallets if one.party == party], self.seed,
+                          LIGHT if self.host else []) for party in parties]
+        self.offices, self.loan_offices = offices[:len(PARTIES)], offices[len(PARTIES):]
+        self.together(partial(wallet.hire, clerk) for office in offices
                       for wallet in office.wallets for clerk in office.clerks)
         self.together(wallet.set_policy for wallet in wallets)
         self.together(partial(self.expect, office.meet, f"{office.party.name}'s copies to meet")
@@ -140,7 +157,10 @@ class Recorder:
             for server in wallet.servers:
                 self.clerks.repeat(partial(wallet.try_ended_tokens, server),
                                    0.05 if is_group else 0.3)
-        self.council = Council(self.offices, self.tape, self.seed)
+        if self.loan_offices:
+            self.lending = Lending(self.loan_offices, self.tape, self.seed)
+        # The lender has a vote. Its borrowers are left out, so that no act bars their draws.
+        self.council = Council(self.offices + self.loan_offices[:1], self.tape, self.seed)
         changes = KeyChanges(self.council, self.folder, self.new_seeds, self.make_wallet)
         self.council.crew.start(partial(self.council.sit, changes.change))
         self.clerks.repeat(changes.steal, 0.3)
@@ -166,6 +186,8 @@ class Recorder:
         for office in self.offices:
             office.give_up_at = time.monotonic() + self.patience_s
         self.clerks.finish()
+        if self.lending:
+            self.finish_lending(self.lending)
         logs = [wallet.log for wallet in self.wallets]
         self.close_replaced_wallets()
         with self.tape.waiting("", "the raw client's transactions"):
@@ -187,6 +209,13 @@ class Recorder:
         self.copy_ledger()
         for file in [self.folder / LEDGER_FILE, *logs, *(wallet.log for wallet in restored)]:
             self.tape.add(search(file))
+
+    def finish_lending(self, lending: Lending) -> None:
+        lending.finish(self.patience_s)
+        with self.tape.waiting("", "the borrowers' refunds and repayments"):
+            self.expect(lending.is_at_rest, "the borrowers to refund and repay")
+        restored = self.open_wallets([(office.party, RESTORED) for office in self.loan_offices])
+        self.together(partial(lending.read_books, wallet) for wallet in lending.wallets + restored)
 
     def close_replaced_wallets(self) -> None:
         in_use = [wallet for office in self.offices for wallet in office.wallets]

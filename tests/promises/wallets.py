@@ -11,7 +11,7 @@ from typing import Any
 from urllib.parse import urlencode
 
 from promises.https import LOST, Server
-from promises.parties import PARTIES, Party, balances_in, to_cents, to_text
+from promises.parties import BORROWERS, LENDER, PARTIES, Party, balances_in, to_cents, to_text
 from promises.processes import Part, Place
 from promises.program import IS_LIGHT, PLEDGER, configure, run, run_exiting
 from promises.record import BalanceRead, HistoryRead, Knock, LinesRead, Start, StatementRead, Tape
@@ -29,6 +29,17 @@ def issue_certificate(office: Path, name: str, file: Path) -> None:
     file.write_text(file.read_text() + file.with_suffix(".key").read_text())
 
 
+def settings_for(part: Part, name: str, layout: Path) -> list[str | Path]:
+    """The options that a new wallet and a new host share. It makes the files that they name."""
+    member, office = part.folder / "member.pem", part.folder / "office.pem"
+    issue_certificate(layout / "office.pem", name, member)
+    run("openssl", "x509", "-in", layout / "office.pem", "-out", office)
+    relays = tomllib.loads((layout / "cluster.toml").read_text())["relays"]
+    return ["--passphrase-file", part.folder / "passphrase", "--charter", layout / "charter",
+            "--relay", *relays, "--relay-authority", office, "--relay-certificate", member,
+            "--listen", str(part.place)]
+
+
 class Wallet(Part):
     def __init__(self, party: Party, folder: Path, place: Place, tape: Tape,
                  is_a_copy: bool) -> None:
@@ -44,17 +55,17 @@ class Wallet(Part):
         self.must_refuse = False  # Restored, and no confirmation has been sent.
         self.confirming = threading.Lock()
 
-    def make(self, layout: Path, proving_ms: int, new_seed: str = "") -> None:
+    def write_seed(self, layout: Path, new_seed: str = "") -> Path:
         self.folder.mkdir(parents=True, exist_ok=True)
-        seed, member, office = (self.folder / name for name in ["seed", "member.pem", "office.pem"])
-        seeds = (layout / "seeds").read_text().split()[-len(PARTIES):]
-        seed.write_text(new_seed or seeds[PARTIES.index(self.party)])
-        issue_certificate(layout / "office.pem", self.party.name, member)
-        run("openssl", "x509", "-in", layout / "office.pem", "-out", office)
-        relays = tomllib.loads((layout / "cluster.toml").read_text())["relays"]
-        run(PLEDGER, "wallet", "restore", self.folder, "--seed-file", seed, "--passphrase-file",
-            self.folder / "passphrase", "--charter", layout / "charter", "--relay", *relays,
-            "--relay-authority", office, "--relay-certificate", member, "--listen", str(self.place),
+        last_members = [LENDER, *BORROWERS, *PARTIES]
+        seeds = (layout / "seeds").read_text().split()
+        file = self.folder / "seed"
+        file.write_text(new_seed or seeds[last_members.index(self.party) - len(last_members)])
+        return file
+
+    def make(self, layout: Path, proving_ms: int, new_seed: str = "") -> None:
+        run(PLEDGER, "wallet", "restore", self.folder, "--seed-file",
+            self.write_seed(layout, new_seed), *settings_for(self, self.party.name, layout),
             *(self.beside or ["--replace"]))
         configure(self.config, provers=2, proving_ms=proving_ms)
         if IS_LIGHT:
@@ -64,7 +75,9 @@ class Wallet(Part):
         self.take_new_token()
 
     def take_new_token(self) -> None:
-        token = tomllib.loads((self.folder / "admin.toml").read_text())["token"]
+        self.take_token(tomllib.loads((self.folder / "admin.toml").read_text())["token"])
+
+    def take_token(self, token: str) -> None:
         self.ended_tokens += dict.fromkeys(self.tokens.values())
         self.tokens = dict.fromkeys(["admin", *self.tokens], token)
         self.is_restored = self.must_refuse = True

@@ -1,0 +1,92 @@
+"""A `pledger host`, and the wallets that it runs. The checks take each for an ordinary wallet."""
+
+import json
+import time
+import tomllib
+from pathlib import Path
+from typing import Any
+
+from promises.https import Server
+from promises.parties import Party
+from promises.processes import Part, Place
+from promises.program import PLEDGER, configure, run
+from promises.record import Start, Tape
+from promises.wallets import Wallet, settings_for
+
+DOMAIN = "host.test"
+NAME = "check-host"
+# So short that wallets close between calls, and that a fault finds a backup under way.
+LINGER_MS = 100
+BACKUP_INTERVAL_MS = 2000
+
+
+class Host(Part):
+    def __init__(self, layout: Path, folder: Path, place: Place, tape: Tape,
+                 proving_ms: int) -> None:
+        super().__init__("host", folder, place, tape)
+        self.name = "the host"
+        self.wallets: list[HostedWallet] = []
+        (folder / "backups").mkdir(parents=True)
+        for relay in layout.glob("relays/*/relay.toml"):
+            configure(relay, hosts=[NAME])
+        settings = {"metrics_listen": f"{place.host}:{place.port + 1}", "threads": 2, "provers": 4,
+                    "proving_ms": proving_ms, "linger_ms": LINGER_MS,
+                    "backup_interval_ms": BACKUP_INTERVAL_MS,
+                    "mail_backup_interval_ms": 3 * BACKUP_INTERVAL_MS}
+        self.options = [*settings_for(self, NAME, layout), "--domain", DOMAIN, "--backup-folder",
+                        folder / "backups", *(f"--set={key}={to}" for key, to in settings.items())]
+        self.make("init")
+
+    def make(self, verb: str) -> None:
+        """With `rebuild`, its data comes from the backups. Either makes new certificates."""
+        self.config.unlink(missing_ok=True)
+        run(PLEDGER, "host", verb, self.folder, *self.options)
+        self.authority = (self.folder / "authority.pem").read_text()
+        for wallet in self.wallets:
+            wallet.server.tls.load_verify_locations(cadata=self.authority)
+
+    def server_of(self, name: str) -> Server:
+        return Server(str(self.place), self.authority, f"{name}:{self.place.port}")
+
+    def operate(self, method: str, path: str, body: object = None) -> Any:
+        """What the `pledger host` commands send. It gives None unless that was done."""
+        token = tomllib.loads((self.folder / "operator.toml").read_text())["token"]
+        status, text = self.server_of(DOMAIN).ask(
+            method, f"/v1/members{path}", None if body is None else json.dumps(body).encode(), 60,
+            {"Authorization": f"Bearer {token}"})
+        return json.loads(text) if status == 200 else None
+
+    def members(self) -> list[dict[str, Any]]:
+        return list((self.operate("GET", "") or {}).get("members", []))
+
+    def has_backed_all_up(self) -> bool:
+        return not any(self.data.glob("members/*/**/changed"))
+
+    def start(self) -> None:
+        for wallet in self.wallets if self.process is None else []:
+            self.tape.add(Start(wallet.name, time.monotonic()))
+        super().start()
+
+
+class HostedWallet(Wallet):
+    """It has no process, so stopping it does nothing."""
+
+    def __init__(self, party: Party, folder: Path, host: Host) -> None:
+        super().__init__(party, folder, host.place, host.tape, is_a_copy=False)
+        self.host, self.log = host, host.log
+        self.server = host.server_of(f"{party.name}.{DOMAIN}")
+        self.servers = [self.server]
+        host.wallets.append(self)
+
+    def operate(self, action: str, **body: str) -> bool:
+        answer = self.host.operate("POST", f"/{self.party.name}/{action}", body)
+        if answer and "token" in answer:
+            self.take_token(answer["token"])
+        return answer is not None
+
+    def make(self, layout: Path, proving_ms: int, new_seed: str = "") -> None:
+        assert self.operate("add", seed=self.write_seed(layout, new_seed).read_text())
+        self.is_restored = self.must_refuse = False  # It has no past.
+
+    def start(self) -> None:
+        pass

@@ -1,0 +1,140 @@
+"""What loans promise. README.md has each by its name."""
+
+from collections import Counter
+from decimal import Decimal
+
+from promises.clerks import REF_MARK
+from promises.evidence import Cases, Evidence, group
+from promises.lending import ASK_AGAIN
+from promises.loans import View, day_of, loans_of, without_mistakes
+from promises.parties import BORROWERS, LENDER, after, balances_in, to_cents
+from promises.record import LoanBooks, LoanCall, LoanReport
+from promises.recorder import RESTORED
+from promises.service_checks import lasting_part
+
+UNTOLD = ["write-off", "write-back"]  # The borrower does not hear of these.
+NUMBERS = ["rate", "late_margin", "fee", "interest", "fees"]
+
+
+def committed(seen: Evidence, party: str) -> list[View]:
+    """As a wallet with nothing but the seed read them."""
+    return [entry for books in seen.record.of(LoanBooks)
+            if books.party == party and books.wallet.endswith(RESTORED)
+            for entry in books.history if entry["status"] == "committed"
+            and entry["operation"] != "opening"]
+
+
+def on_line(seen: Evidence, borrower: str) -> list[View]:
+    return [one for one in committed(seen, LENDER.name) if one["counterparty"] == borrower]
+
+
+def is_as_entered(entry: View, order: View) -> bool:
+    details = entry.get("details") or {}
+
+    def has(name: str, value: str) -> bool:
+        if name == "wired":
+            parts = [entry["amount"], details.get("interest", "0"), details.get("fees", "0")]
+            return sum(map(to_cents, parts)) == to_cents(value)
+        return bool(Decimal(details.get(name) or 0) == Decimal(value) if name in NUMBERS
+                    else details.get(name) == value)
+    return (all(entry[name] == order[name] for name in order.keys() & {"amount", "counterparty"})
+            and all(has(*detail) for detail in order.get("details", {}).items()))
+
+
+def loan_requests_commit_once(seen: Evidence) -> Cases:
+    for party, calls in group(seen.record.of(LoanCall), lambda call: call.party).items():
+        own = group([one for one in committed(seen, party) if not one["received"]],
+                    lambda one: (one["operation"], one["ref"].lower()))
+        for call in calls:
+            entries = own[call.order["operation"], call.order["ref"].lower()]
+            yield (len(entries) == 1 and is_as_entered(entries[0], call.order)
+                   and (call.status in ASK_AGAIN or all(
+                       call.view.get(name) == entries[0].get(name)
+                       for name in ["status", "receipt", "amount", "details"]))), (call, entries)
+
+
+def one_copy_says_to_wire(seen: Evidence) -> Cases:
+    told = [call for call in seen.record.of(LoanCall)
+            if call.view.get("wire", {}).get("by") == "you"]
+    for calls in group(told, lambda call: str(call.order["ref"])).values():
+        yield {(one.wallet, one.order["operation"], one.status) for one in calls} == {
+            (calls[0].wallet, "accept", "committed")}, calls
+
+
+def loans_follow_the_manual(seen: Evidence) -> Cases:
+    """Both sides, and every copy, show the loans that follow from the bank's history."""
+    for borrower in BORROWERS:
+        entries = on_line(seen, borrower.name)
+        loans = loans_of(entries)
+        totals = {"paid_out": sum(loan.outstanding() for loan in loans.values()),
+                  "written_off": sum(to_cents(one["amount"]) for one in without_mistakes(entries)
+                                     if one["operation"] == "write-off")}
+        for books in seen.record.of(LoanBooks):
+            other = {LENDER.name: borrower.name, borrower.name: LENDER.name}.get(books.party)
+            for day, listed in books.loans.items() if other else []:
+                shown = {one["id"]: one for one in listed
+                         if one["member"] == other and one["status"] != "cancelled"}
+                yield shown.keys() == loans.keys(), (books.wallet, shown.keys() ^ loans.keys())
+                for name in shown.keys() & loans.keys():
+                    right, given = loans[name].figures(day_of(day)), shown[name]
+                    yield right.items() <= given.items(), (books.wallet, given, right)
+            for line in (line for line in books.lines if line["member"] == other):
+                yield all(to_cents(line[name]) == totals[name]
+                          for name in totals.keys() & line.keys()), (books.wallet, line, totals)
+
+
+def both_sides_have_one_story(seen: Evidence) -> Cases:
+    """And each wallet has the restored one's history, whose balances add up."""
+    def story(entries: list[View], way: bool) -> list[object]:
+        return [(one["receipt"], one["operation"], one["amount"], one["received"] == way)
+                for one in entries if one["counterparty"] and one["operation"] not in UNTOLD]
+    parties = {party.name: party for party in [LENDER, *BORROWERS]}
+    for books in seen.record.of(LoanBooks):
+        party, entries = parties[books.party], committed(seen, books.party)
+        own = [one for one in books.history
+               if one["status"] == "committed" and one["operation"] != "opening"]
+        yield [*map(lasting_part, own)] == [*map(lasting_part, entries)], books.wallet
+        state = party.opening()
+        for entry in own:
+            amount = to_cents(entry["amount"])
+            state = after(state, entry["operation"], -amount if entry["received"] else amount)
+            yield balances_in(entry["balances"]) == state, (books.wallet, entry, state)
+        if party.bank:
+            yield story(own, True) == story(on_line(seen, party.name), False), books.wallet
+
+
+def reversals_are_refunded_once(seen: Evidence) -> Cases:
+    for borrower in BORROWERS:
+        entries = group(on_line(seen, borrower.name), lambda entry: str(entry["operation"]))
+        reversed_, refunded = (Counter(one["amount"] for one in entries[operation])
+                               for operation in ["reverse", "refund"])
+        for amount in (reversed_ | refunded).keys() - {"0.00"}:
+            yield reversed_[amount] == refunded[amount], (borrower.name, amount)
+
+
+def paybacks_are_repaid_once(seen: Evidence) -> Cases:
+    """A wallet that was asked to repay them keeps no cash of theirs, and none repays too much."""
+    for books in (books for books in seen.record.of(LoanBooks) if books.party != LENDER.name):
+        own = [one for one in committed(seen, books.party) if not one["received"]]
+        repayments = [one for one in own if one["operation"] == "repay"]
+        drawn_again = [one for one in own if one["operation"] == "draw"
+                       and not one["ref"].lower().startswith(REF_MARK)]
+        paybacks = [one for one in without_mistakes(on_line(seen, books.party))
+                    if one["operation"] == "pay" and not one["received"]]
+        repaid, drawn, due = (sum(to_cents(one["amount"]) for one in entries)
+                              for entries in [repayments, drawn_again, paybacks])
+        yield (len({one["ref"] for one in repayments}) == len(repayments)
+               and (due if books.repays_unasked else 0) <= repaid - drawn <= due
+               ), (books.wallet, repaid, drawn, due)
+
+
+def closed_reports_never_change(seen: Evidence) -> Cases:
+    whole = [read for read in seen.record.of(LoanReport) if read.view["complete"]]
+    for first, *later in group(whole, lambda read: (read.party, read.path)).values():
+        for read in later:
+            yield read.view == first.view, (read, first)
+
+
+CHECKS = [loan_requests_commit_once, one_copy_says_to_wire, loans_follow_the_manual,
+          both_sides_have_one_story, reversals_are_refunded_once, paybacks_are_repaid_once,
+          closed_reports_never_change]
