@@ -17,7 +17,7 @@ No replacement was hiding a fault of the product. Five had become weaker, and we
 
 | Patch | Was | Now |
 | --- | --- | --- |
-| `lead-from-before-a-change` | Deleted in 3c559071, though one of its two guards remains. The unit tests of that guard went too | It takes out that guard. Seed 21 finds two histories |
+| `lead-from-before-a-change` | Deleted in 3c559071, though one of its two guards remains. The unit test that was named for it went too | It takes out that guard. Seed 21 finds two histories |
 | `skip-the-nullifier-check`, `forget-a-move-at-a-restart`, `drop-a-whole-copy-early` | They no longer applied, and each stopped `scripts/planted-bugs` | They apply, and seeds 19, 4 and 96 catch them |
 
 This [had happened before](bugs/TEST-3-second-reading.md), so `testing_documents` now fails if a patch does not apply.
@@ -42,6 +42,5 @@ This [had happened before](bugs/TEST-3-second-reading.md), so `testing_documents
 
 ## Still open
 
-- [Seven of the liar's seeds](a-liar-in-the-simulator.md#two-runs-of-20000-fresh-seeds) were left failing, and no check was loosened to hide them. None is a wrong answer.
 - 38 tests of validators were removed or renamed with the mechanisms that they tested, such as the operator's override and erasing a diverged disk. They were not read one by one.
   The simulator still puts two old disks back across a change, and still catches `trust-a-restarted-disk` and `change-voters-in-one-entry`.
