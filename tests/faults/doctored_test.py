@@ -781,12 +781,12 @@ class Doctored(unittest.TestCase):
 
 
 if __name__ == "__main__":
-    faults = (["host", "--mixed"] if IS_MIXED
-              else ["kill_validators", "kill_wallets", "roll_back_wallets"])
+    faults = (["kill_the_host", "rebuild_the_host", "--mixed"] if IS_MIXED
+              else ["cut_off_a_minority", "kill_validators", "kill_wallets", "roll_back_wallets"])
     with SCRATCH:
         status = subprocess.run(
             [sys.executable, "-B", "-m", "faults", "tour", "--validators=3", "--keep", SCRATCH.name,
-             "--only", "cut_off_a_minority", *faults]).returncode
+             "--only", *faults]).returncode
         if status != 0:
             sys.exit(status)
         unittest.main(argv=sys.argv[:1] + ["-k", "each_check"] * IS_MIXED)
