@@ -1,7 +1,6 @@
 #include "bench/hosting.h"
 
 #include "bench/prepared_stores.h"
-#include "bench/shares.h"
 #include "consortium/act_check.h"
 
 namespace pledger::bench {
@@ -37,15 +36,14 @@ Result<std::unique_ptr<Hosting>> Hosting::open(Stage& stage,
                                 stage.hosts_validators, consortium::check_acts},
                     .mail = std::move(*mail),
                     .disk = stage.disk,
+                    .opening = hosting->opening_,
                     .building = stage.scanning,
                     .provers = provers_of(stage)};
   for (const auto& lane : lanes) {
     hosting->calls_.push_back(std::make_unique<MeteredTransport>(lane->loop(), *endpoints));
     ports.lanes.push_back({lane->loop(), *hosting->calls_.back()});
   }
-  hosting->host_.emplace(ports,
-                         host::Options{.most_open = std::min(host::Options{}.most_open,
-                                                             files_for_wallets() / kFilesOfStore)});
+  hosting->host_.emplace(ports);
   return hosting;
 }
 
@@ -70,6 +68,7 @@ void Hosting::begin_counting() {
 void Hosting::stop() {
   reading_.stop();
   searching_.stop();
+  opening_.stop();
 }
 
 FeedUse Hosting::feed() {

@@ -22,10 +22,12 @@ class Hosting {
   void stop();
 
  private:
-  explicit Hosting(unsigned threads) : searching_("host-search", threads) {}
+  explicit Hosting(unsigned threads)
+      : searching_("host-search", threads), opening_("host-open", 2 * threads) {}
 
   net::EventLoop reading_{"host-feed"};
   net::WorkerPool searching_;
+  net::WorkerPool opening_;
   std::optional<MeteredTransport> feed_;
   std::vector<std::unique_ptr<wallet::Transport>> calls_;  // By lane.
   std::optional<host::Host> host_;

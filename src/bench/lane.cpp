@@ -90,7 +90,7 @@ bool Lane::is_light(MemberId party) const {
 host::Member Lane::hosted(MemberId party) {
   const notes::Seed& seed = stage_.seeds[party];
   const auto open_storage = [this, party, &seed] {
-    return open_store(stage_.layout, stage_.workload.name_of(party), seed);
+    return open_store(stage_.layout, stage_.workload.name_of(party), seed, /*is_hosted=*/true);
   };
   const auto open_guest = [this, party](wallet::Ports ports) {
     return open_wallet(party, stage_.hosts_validators, std::move(ports))

@@ -190,11 +190,12 @@ Result<> write_through(const std::shared_ptr<wallet::Storage>& storage,
 }
 
 Result<std::shared_ptr<wallet::Storage>> open_in(const std::filesystem::path& folder,
-                                                 const char* name, const auto& secret) {
+                                                 const char* name, const auto& secret,
+                                                 wallet::Keeping keeping = {}) {
   std::error_code reported_by_open;
   std::filesystem::create_directories(folder, reported_by_open);
   const crypto::Key key(crypto::hash<crypto::KeyBytes>("pledger.bench-store", secret));
-  return wallet::open_database(folder / name, key);
+  return wallet::open_database(folder / name, key, {}, keeping);
 }
 
 }  // namespace
@@ -215,8 +216,9 @@ Result<> prepare_store(const std::shared_ptr<wallet::Storage>& storage, const Ol
 
 Result<std::shared_ptr<wallet::Storage>> open_store(const cluster::Layout& layout,
                                                     const std::string& party,
-                                                    const notes::Seed& seed) {
-  return open_in(layout.wallet_folder(party), kStoreFile, seed.reveal());
+                                                    const notes::Seed& seed, bool is_hosted) {
+  return open_in(layout.wallet_folder(party), kStoreFile, seed.reveal(),
+                 {.is_one_of_many = is_hosted, .was_closed_cleanly = is_hosted});
 }
 
 Result<std::shared_ptr<wallet::Storage>> open_mail(const cluster::Layout& layout, uint32_t driver) {

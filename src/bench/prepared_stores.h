@@ -29,6 +29,7 @@ Result<std::shared_ptr<wallet::Storage>> open_mail(const cluster::Layout& layout
 // Where a driver keeps a party's store.
 Result<std::shared_ptr<wallet::Storage>> open_store(const cluster::Layout& layout,
                                                     const std::string& party,
-                                                    const notes::Seed& seed);
+                                                    const notes::Seed& seed,
+                                                    bool is_hosted = false);
 
 }  // namespace pledger::bench

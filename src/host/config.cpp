@@ -15,7 +15,7 @@ config::Settings settings_of(Config& config) {
        "Serves /livez, /readyz and /metrics over plain HTTP. They name no member."},
       {"threads", &config.threads, "The cores to use apart from proving. 0 is all, up to 16."},
       {"open_wallets", &config.open_wallets,
-       "The most wallets that are open at once, if the limit on open files allows."},
+       "The most wallets that are open at once. Each takes about half a megabyte."},
       {"linger_ms", &config.linger, "How long a wallet stays open after a call."},
       {"mail_backup_interval_ms", &config.mail_backup_interval,
        "A lost host reads the ledger again from its last backup of mail.db."},

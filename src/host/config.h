@@ -10,7 +10,7 @@ struct Config {
   std::string domain;
   net::Address metrics_listen{"127.0.0.1", 8444};
   uint32_t threads = 0;
-  uint32_t open_wallets = 10'000;
+  uint32_t open_wallets = 12'500;
   std::chrono::milliseconds linger = std::chrono::minutes(2);
   std::chrono::milliseconds mail_backup_interval = std::chrono::days(1);
 

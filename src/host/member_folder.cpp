@@ -129,11 +129,11 @@ Result<notes::Seed> MemberFolder::read_seed() const {
 
 Result<std::shared_ptr<wallet::Storage>> MemberFolder::open_store(const notes::Seed& seed) const {
   PLEDGER_TRY(service::check_store_is_there(data()));
-  using wallet::LastClose;
-  const LastClose last_close = set_at_ms(Flag::awake) ? LastClose::unknown : LastClose::clean;
+  const wallet::Keeping keeping{.is_one_of_many = true,
+                                .was_closed_cleanly = !set_at_ms(Flag::awake)};
   set(Flag::awake);
   if (!set_at_ms(Flag::awake)) return fail("storage", "cannot write in " + data().string());
-  auto storage = service::open_storage(data(), seed, last_close);
+  auto storage = service::open_storage(data(), seed, keeping);
   const auto has_clerks =
       storage.and_then([](auto& opened) { return service::Staff::has_any(*opened); });
   PLEDGER_TRY(has_clerks);

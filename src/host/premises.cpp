@@ -1,7 +1,6 @@
 #include "host/premises.h"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include "base/cores.h"
 #include "consortium/act_check.h"
@@ -46,15 +45,13 @@ Result<> Premises::open() {
       *mail,
       {},
       disk,
+      opening,
       building,
-      {provers, prover_, prover_count, config.member_provers, config.common.proving_time},
-      &opening};
+      {provers, prover_, prover_count, config.member_provers, config.common.proving_time}};
   for (net::EventLoop& lane : lanes) ports.lanes.push_back({lane, transport_on(lane)});
-  // A wallet takes three files, and its clerk's connection a fourth.
-  const size_t most_open = std::min<size_t>(config.open_wallets, ::sysconf(_SC_OPEN_MAX) / 5);
   spdlog::info("making up to {} proofs at once, with up to {} wallets open", prover_count,
-               most_open);
-  host.emplace(ports, Options{most_open, config.linger});
+               config.open_wallets);
+  host.emplace(ports, Options{config.open_wallets, config.linger});
   return {};
 }
 

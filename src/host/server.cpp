@@ -1,6 +1,7 @@
 #include "host/server.h"
 
 #include <absl/strings/ascii.h>
+#include <unistd.h>
 
 #include "base/allocator.h"
 #include "host/back_office.h"
@@ -40,7 +41,7 @@ class RunningHost final : public Server {
         service::options_for_clerks(premises_.config.common.listen, premises_.materials.server_tls,
                                     router_, std::bind_front(&RunningHost::screen, this));
     options.threads = 1 + premises_.threads / 2;
-    options.max_connections = ::sysconf(_SC_OPEN_MAX) / 3;
+    options.max_connections = ::sysconf(_SC_OPEN_MAX) * 3 / 4;
     options.max_incoming_bytes *= 4;
     options.body_limit = [this](const net::HttpRequest& head) {
       return label_in(head) == "" ? kMaxListBytes : router_.body_limit_of(head);

@@ -24,10 +24,9 @@ Host::Host(const Ports& ports, const Options& options)
   };
   const size_t most_open = (options.most_open + loops_.size() - 1) / loops_.size();
   for (const auto& [loop, transport] : loops_) {
-    lanes_.emplace_back(Lane::Parts{loop, transport, ports.disk,
-                                    ports.opening != nullptr ? *ports.opening : ports.disk,
-                                    ports.building, cores_, ports.reading.check_acts, collect,
-                                    on_rest, tally_, most_open, options.linger});
+    lanes_.emplace_back(Lane::Parts{loop, transport, ports.disk, ports.opening, ports.building,
+                                    cores_, ports.reading.check_acts, collect, on_rest, tally_,
+                                    most_open, options.linger});
   }
 }
 

@@ -18,13 +18,13 @@ struct Ports {
   std::shared_ptr<wallet::Storage> mail;  // See Shelves. It may be empty.
   std::vector<Loop> lanes;
   Workers& disk;
+  Workers& opening;   // Not `disk`, so that a clerk waits behind no one's sync.
   Workers& building;  // For statements. Not `reading`'s, or they would wait behind its searches.
   FairCores::Options provers;
-  Workers* opening = nullptr;  // In place of `disk`, so that a clerk waits behind no one's sync.
 };
 
 struct Options {
-  size_t most_open = 4000;                    // Each takes three files.
+  uint32_t most_open = 12'500;                // Four fifths of them may linger.
   Duration linger = std::chrono::minutes(2);  // After a visit, if there is room.
 };
 

@@ -40,6 +40,7 @@ class TestHost {
                               {{loop, world_.network}, {loop, world_.network}},
                               loop,
                               loop,
+                              loop,
                               {loop, world_.ledger.prover(), 2, 8, 1s}},
                   host::Options{.linger = 5s});
     for (auto& [member, store] : stores) add(member, store->after_power_cut());

@@ -14,6 +14,8 @@ constexpr Duration kPauseAfterFailure = 10s;
 constexpr Duration kBetweenTriesUnasked = 5min;
 // Clerks then find the disk's workers free, however many wallets have mail.
 constexpr size_t kMostOpeningUnasked = 2;
+// Closing takes several syncs, and wallets that opened together would all close together.
+constexpr size_t kMostClosedAtLeisure = 16;
 
 }  // namespace
 
@@ -73,10 +75,10 @@ void Lane::let_in(Seat seat) {
   wake(seat);
 }
 
-// The last quarter of the room is for clerks.
+// The last tenth of the room is for clerks.
 void Lane::open_wanted() {
   while (window_.head() && !wanted_.empty() && opening_ < kMostOpeningUnasked &&
-         occupied_.size() * 4 < parts_.most_open * 3) {
+         occupied_.size() * 10 < parts_.most_open * 9) {
     const Seat seat = wanted_.front();
     wanted_.pop_front();
     --parts_.tally.awaiting_room;
@@ -158,7 +160,7 @@ void Lane::set_failing(Room& room, bool is_failing) {
   is_failing ? ++parts_.tally.failing : --parts_.tally.failing;
 }
 
-// Over half full, it also closes those whose clerks have been away longest.
+// Over four fifths full, it also closes those whose clerks have been away longest.
 void Lane::sweep() {
   std::vector<std::pair<Instant, Seat>> open;
   for (const Seat seat : occupied_) {
@@ -171,7 +173,9 @@ void Lane::sweep() {
   std::ranges::sort(open);
   size_t left = open.size();
   for (const auto& [stays_until, seat] : open) {
-    if (stays_until > parts_.loop.now() && left * 2 <= parts_.most_open) break;
+    const bool is_due =
+        stays_until <= parts_.loop.now() && open.size() - left < kMostClosedAtLeisure;
+    if (!is_due && left * 5 <= parts_.most_open * 4) break;
     Room& room = rooms_.at(seat);
     if (!room.receives || room.guest->is_in_use() || !room.guest->wallet().is_at_rest()) continue;
     if (!room.is_failing) parts_.on_rest(seat, room.guest->wallet().follower().progress().seal);

@@ -69,10 +69,10 @@ Result<> check_is_alone(const fs::path& data) {
 
 Result<std::shared_ptr<wallet::Storage>> open_store_file(
     const fs::path& folder, const notes::Seed& seed,
-    const std::function<Result<>()>& on_lost_writes, wallet::LastClose last_close) {
+    const std::function<Result<>()>& on_lost_writes, wallet::Keeping keeping) {
   PLEDGER_TRY(check_generation_is_readable(folder));
   PLEDGER_TRY(wallet::check_and_remove_checksum(folder / kStoreFile));
-  return wallet::open_database(folder / kStoreFile, store_key(seed), on_lost_writes, last_close);
+  return wallet::open_database(folder / kStoreFile, store_key(seed), on_lost_writes, keeping);
 }
 
 Result<> check_store_copy(const fs::path& file, const notes::Seed& seed) {
@@ -87,7 +87,7 @@ Result<> check_backups_store(const fs::path& folder, const notes::Seed& seed) {
 }
 
 Result<std::shared_ptr<wallet::Storage>> open_storage(const fs::path& data, const notes::Seed& seed,
-                                                      wallet::LastClose last_close) {
+                                                      wallet::Keeping keeping) {
   PLEDGER_TRY(check_is_alone(data));
   const bool was_written_once = looks_like_a_backup(data);  // Opening it would hide that.
   bool has_lost_writes = false;
@@ -97,7 +97,7 @@ Result<std::shared_ptr<wallet::Storage>> open_storage(const fs::path& data, cons
         has_lost_writes = true;
         return record_lost_writes(data);
       },
-      last_close);
+      keeping);
   PLEDGER_TRY(storage);
   auto provenance = Provenance::load(**storage);
   PLEDGER_TRY(provenance);

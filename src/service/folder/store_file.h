@@ -21,13 +21,13 @@ Result<> check_is_alone(const std::filesystem::path& data);
 // wallet runs, and with `in_group` for a member of a group.
 Result<std::shared_ptr<wallet::Storage>> open_storage(const std::filesystem::path& data,
                                                       const notes::Seed& seed,
-                                                      wallet::LastClose last_close = {});
+                                                      wallet::Keeping keeping = {});
 
 // The same with no change to its rows, for a member of a group. `open_database` says when it calls
 // `on_lost_writes`. A backup that was put in the store's place must match its checksum.
 Result<std::shared_ptr<wallet::Storage>> open_store_file(
     const std::filesystem::path& data, const notes::Seed& seed,
-    const std::function<Result<>()>& on_lost_writes = {}, wallet::LastClose last_close = {});
+    const std::function<Result<>()>& on_lost_writes = {}, wallet::Keeping keeping = {});
 
 // Reads every page of a copy of the store, and fails if it is missing, empty or damaged.
 Result<> check_store_copy(const std::filesystem::path& file, const notes::Seed& seed);

@@ -11,6 +11,7 @@
 #include "base/file_errors.h"
 #include "base/files.h"
 #include "base/settle.h"
+#include "wallet/store/brief_files.h"
 #include "wallet/store/file_guard.h"
 #include "wallet/store/history_table.h"
 #include "wallet/store/mark_file.h"
@@ -106,7 +107,10 @@ void read_ahead(const std::filesystem::path& file) {
 
 class Database final : public Storage {
  public:
-  explicit Database(const crypto::Key& key) : key_(key.reveal()), guard_(key) {
+  explicit Database(const crypto::Key& key, Keeping keeping = {})
+      : key_(key.reveal()),
+        keeping_(keeping),
+        guard_(key, keeping.is_one_of_many ? sql::brief_files() : sql::default_layer()) {
     guard_.watch_checkpoints([this] { return mark_as_copying(); },
                              [this] { return mark_as_copied(); });
   }
@@ -115,8 +119,8 @@ class Database final : public Storage {
     if (log_ != nullptr && checkpoint()) (void)mark_.remove();
   }
 
-  Result<> open(const std::filesystem::path& file, const std::function<Result<>()>& on_lost_writes,
-                LastClose last_close = LastClose::unknown) {
+  Result<> open(const std::filesystem::path& file,
+                const std::function<Result<>()>& on_lost_writes) {
     // Before any refusal, since the `fsck` that it asks for may clear this sign.
     const bool lacks_mark = has_lost_its_mark(file);
     if (lacks_mark) {
@@ -127,7 +131,7 @@ class Database final : public Storage {
     PLEDGER_TRY(check_inode(file));
     PLEDGER_TRY(check_inode(log_of(file)));
     PLEDGER_TRY(check_inode(mark_of(file)));
-    const bool is_settled = last_close == LastClose::clean && !lacks_mark && is_one_file(file);
+    const bool is_settled = keeping_.was_closed_cleanly && !lacks_mark && is_one_file(file);
     if (is_settled) read_ahead(file);
     auto connection = sql::Connection::open(file, guard_.name());
     PLEDGER_TRY(connection);
@@ -155,7 +159,8 @@ class Database final : public Storage {
     PLEDGER_TRY(mark_.open(file, guard_, connection_.main_file(), verdict->mark));
     log_pages_ = static_cast<int>(verdict->frames);
     PLEDGER_TRY(set_up(connection_, key_));
-    PLEDGER_TRY(guard_.watch_writes(file));
+    if (keeping_.is_one_of_many) PLEDGER_TRY(connection_.script("PRAGMA cache_size = 64"));
+    PLEDGER_TRY(guard_.watch_writes(file, /*is_locked=*/!keeping_.is_one_of_many));
     log_ = connection_.log_file();
     if (verdict->has_lost_writes || lacks_mark) PLEDGER_TRY(check_pages());
     if (log_pages_ > 0) (void)mark_.make_room();  // On a full disk the first write tries again.
@@ -448,6 +453,7 @@ class Database final : public Storage {
   }
 
   const crypto::Key key_;
+  const Keeping keeping_;
   std::mutex turnstile_;
   std::mutex mutex_;
   std::mutex backup_mutex_;
@@ -466,9 +472,9 @@ class Database final : public Storage {
 Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file,
                                                const crypto::Key& key,
                                                const std::function<Result<>()>& on_lost_writes,
-                                               LastClose last_close) {
-  auto database = std::make_shared<Database>(key);
-  const Result<> opened = database->open(file, on_lost_writes, last_close);
+                                               Keeping keeping) {
+  auto database = std::make_shared<Database>(key, keeping);
+  const Result<> opened = database->open(file, on_lost_writes);
   if (!opened) return fail(database->has_failed_read() ? unreadable_store() : opened.error());
   return database;
 }

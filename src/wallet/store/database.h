@@ -7,9 +7,14 @@
 
 namespace pledger::wallet {
 
-// `clean` if the caller has seen to it that nothing but a finished close has written the store. If
-// that left no log, opening then needs no sync. The first write's also makes the folder durable.
-enum class LastClose : uint8_t { unknown, clean };
+struct Keeping {
+  // For a host, which must itself keep a second wallet out. The store then takes no lock, caches
+  // little, and holds no descriptor while it is idle.
+  bool is_one_of_many = false;
+  // The caller has seen to it that nothing but a finished close has written the store. If that left
+  // no log, opening needs no sync. The first write's also makes the folder durable.
+  bool was_closed_cleanly = false;
+};
 
 // Storage in one SQLCipher file and its write-ahead log, made if absent, with every page encrypted.
 // All that it shows is durable. If the log is damaged, cut short, missing or another file's, the
@@ -20,7 +25,7 @@ enum class LastClose : uint8_t { unknown, clean };
 Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file,
                                                const crypto::Key& key,
                                                const std::function<Result<>()>& on_lost_writes = {},
-                                               LastClose last_close = LastClose::unknown);
+                                               Keeping keeping = {});
 
 // Reads every page in use of a store that is not open. Fails if it is missing, empty or damaged.
 Result<> check_database(const std::filesystem::path& file, const crypto::Key& key);

@@ -305,7 +305,7 @@ TEST(GrowthCheck, SeesADroppedBlockThatHoldsOnlyTheLastBytesOfAPage) {
   const TempDir folder;
   ASSERT_TRUE(write_file(folder.path() / "log", {}));
   GrowthCheck growth;
-  ASSERT_TRUE(growth.watch(folder.path() / "log"));
+  ASSERT_TRUE(growth.watch(folder.path() / "log", /*keeps_open=*/true));
   for (const size_t dropped : {size_t{0}, kOffset % kPageBytes}) {
     const auto read = [&](std::span<uint8_t> out, int64_t) {
       std::ranges::fill(out, 7);

@@ -19,10 +19,10 @@ void FileGuard::watch_checkpoints(std::function<Result<>()> on_copying,
   on_copied_ = std::move(on_copied);
 }
 
-Result<> FileGuard::watch_writes(const std::filesystem::path& store) {
+Result<> FileGuard::watch_writes(const std::filesystem::path& store, bool is_locked) {
   holds_first_page_back_ = true;
-  PLEDGER_TRY(growth_of({.kind = Kind::main}).watch(store));
-  return growth_of({.kind = Kind::log}).watch(log_of(store));
+  PLEDGER_TRY(growth_of({.kind = Kind::main}).watch(store, is_locked));
+  return growth_of({.kind = Kind::log}).watch(log_of(store), is_locked);
 }
 
 std::optional<Error> FileGuard::damage() const {

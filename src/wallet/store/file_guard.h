@@ -17,7 +17,8 @@ namespace pledger::wallet {
 // every sync and checks every page, and after either fault lets nothing more be written.
 class FileGuard final : public sql::FileLayer {
  public:
-  explicit FileGuard(const crypto::Key& key) : key_(key.reveal()) {}
+  explicit FileGuard(const crypto::Key& key, sqlite3_vfs* below = sql::default_layer())
+      : FileLayer(below), key_(key.reveal()) {}
 
   // Pages are checked under the salt of this file, which must be given before any is read.
   void take_salt_from(sqlite3_file* main_file) { main_ = beneath(main_file); }
@@ -27,8 +28,8 @@ class FileGuard final : public sql::FileLayer {
   void watch_checkpoints(std::function<Result<>()> on_copying, std::function<Result<>()> on_copied);
 
   // From now on a sync also fails if the disk lacks new pages, and a checkpoint writes the first
-  // page only once all its others are durable. The store's lock must be held.
-  Result<> watch_writes(const std::filesystem::path& store);
+  // page only once all its others are durable. The store's lock, if any, must be held.
+  Result<> watch_writes(const std::filesystem::path& store, bool is_locked);
 
   // Any thread may use these five.
   void note_failed_sync() { has_failed_sync_ = true; }

@@ -49,22 +49,26 @@ constexpr sqlite3_io_methods kLayeredMethods{
     .xSectorSize = pass_down<&sqlite3_io_methods::xSectorSize>,
     .xDeviceCharacteristics = pass_down<&sqlite3_io_methods::xDeviceCharacteristics>};
 
+}  // namespace
+
 sqlite3_vfs* default_layer() {
   configure_library();
   return sqlite3_vfs_find(nullptr);
 }
 
-}  // namespace
-
-// Counting memory takes one lock for the whole process on every allocation.
+// Counting memory takes one lock for the whole process on every allocation. And each store would
+// begin by taking room for 100 pages.
 void configure_library() {
   static std::once_flag configured;
-  std::call_once(configured, [] { sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0); });
+  std::call_once(configured, [] {
+    sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
+    sqlite3_config(SQLITE_CONFIG_PAGECACHE, nullptr, 0, 0);
+  });
 }
 
 // Of the system's own layer, only the opening of a file looks at the layer that it is called for.
-FileLayer::FileLayer()
-    : below_(default_layer()), name_(fmt::format("layer-{}", fmt::ptr(this))), vfs_(*below_) {
+FileLayer::FileLayer(sqlite3_vfs* below)
+    : below_(below), name_(fmt::format("layer-{}", fmt::ptr(this))), vfs_(*below_) {
   vfs_.szOsFile += sizeof(LayeredFile);
   vfs_.zName = name();
   vfs_.pAppData = this;

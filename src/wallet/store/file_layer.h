@@ -11,8 +11,9 @@ namespace pledger::wallet::sql {
 
 // Call this before any other use of SQLite.
 void configure_library();
+sqlite3_vfs* default_layer();
 
-// Passes every call on to the layer that was the default when it was made, unless a subclass steps
+// Passes every call on to the layer below, unless a subclass steps
 // in. Results are SQLite's codes. It offers no shared memory, so a write-ahead log needs the
 // exclusive locking mode. It must outlive the connections that use it.
 class FileLayer {
@@ -23,7 +24,7 @@ class FileLayer {
     Kind kind;
   };
 
-  FileLayer();
+  explicit FileLayer(sqlite3_vfs* below = default_layer());
   FileLayer(const FileLayer&) = delete;
   FileLayer& operator=(const FileLayer&) = delete;
   virtual ~FileLayer();

@@ -20,9 +20,10 @@ bool is_zeros(ByteView bytes) {
 
 }  // namespace
 
-Result<> GrowthCheck::watch(const std::filesystem::path& file) {
-  file_.emplace(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file_->get() < 0) return fail("storage", "cannot read " + file.string());
+Result<> GrowthCheck::watch(const std::filesystem::path& file, bool keeps_open) {
+  path_ = file;
+  if (keeps_open && file_.emplace(::open(file.c_str(), O_RDONLY | O_CLOEXEC)).get() < 0)
+    return fail("storage", "cannot read " + file.string());
   const std::scoped_lock lock(mutex_);
   checked_bytes_ = 0;
   return {};
@@ -37,7 +38,7 @@ void GrowthCheck::note_write(size_t bytes, int64_t offset) {
 
 void GrowthCheck::note_truncation(int64_t size) {
   const std::scoped_lock lock(mutex_);
-  if (file_) checked_bytes_ = std::min(checked_bytes_, size);
+  if (!path_.empty()) checked_bytes_ = std::min(checked_bytes_, size);
   std::erase_if(new_pages_, [&](int64_t page) { return page + int64_t{kPageBytes} > size; });
 }
 
@@ -52,7 +53,9 @@ std::vector<int64_t> GrowthCheck::take_new_pages() {
 bool GrowthCheck::are_on_disk(const std::vector<int64_t>& pages, const ReadPage& read) {
   if (pages.empty()) return true;
   const int64_t from = std::ranges::min(pages) / kLargestFolioBytes * kLargestFolioBytes;
-  if (::posix_fadvise(file_->get(), from, 0, POSIX_FADV_DONTNEED) != 0) return false;
+  const Descriptor brief(file_ ? -1 : ::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+  if (::posix_fadvise((file_ ? *file_ : brief).get(), from, 0, POSIX_FADV_DONTNEED) != 0)
+    return false;
   Bytes page(kPageBytes);
   // A page of the log lies across two blocks.
   return std::ranges::all_of(pages, [&](int64_t offset) {

@@ -20,9 +20,8 @@ class GrowthCheck {
   using ReadPage = std::function<bool(std::span<uint8_t> out, int64_t offset)>;
 
   // At first every page counts as new, since the file's size may include pages that were dropped
-  // before a restart. It keeps the file open, since closing it would end this process's POSIX
-  // locks.
-  Result<> watch(const std::filesystem::path& file);
+  // before a restart. It must keep a locked file open, since closing that would end the lock.
+  Result<> watch(const std::filesystem::path& file, bool keeps_open);
 
   // Any thread may use these three.
   void note_write(size_t bytes, int64_t offset);
@@ -34,6 +33,7 @@ class GrowthCheck {
   bool are_on_disk(const std::vector<int64_t>& pages, const ReadPage& read);
 
  private:
+  std::string path_;
   std::optional<Descriptor> file_;
   std::mutex mutex_;
   int64_t checked_bytes_ = INT64_MAX;

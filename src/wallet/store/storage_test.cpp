@@ -51,6 +51,40 @@ TEST_F(DatabaseTest, HistoryCanBeErasedFromASequenceOnAndGrowAgain) {
   }
 }
 
+TEST_F(DatabaseTest, OneOfManyHoldsADescriptorOnlyUntilItsWritesAreSynced) {
+  const auto descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  const auto idle = descriptors();
+  auto store =
+      open_database(folder.path() / "wallet.db", key, {}, {.is_one_of_many = true}).value();
+  // These are enough for a checkpoint.
+  const std::string value(30'000, 'x');
+  for (int row = 0; row < 100; ++row) {
+    ASSERT_TRUE(store->apply(one_row(std::to_string(row), value)));
+    ASSERT_GT(descriptors(), idle);
+    ASSERT_TRUE(store->sync());
+    ASSERT_EQ(get(*store, std::to_string(row / 2)), bytes(value));
+    ASSERT_EQ(descriptors(), idle);
+  }
+  store.reset();
+  store = open_database(folder.path() / "wallet.db", key, {}, {true, true}).value();
+  EXPECT_EQ(get(*store, "99"), bytes(value));
+  EXPECT_EQ(descriptors(), idle);
+}
+
+TEST_F(DatabaseTest, OneOfManySavesNothingInALogThatWasReplaced) {
+  const auto log = folder.path() / "wallet.db-wal";
+  const auto store =
+      open_database(folder.path() / "wallet.db", key, {}, {.is_one_of_many = true}).value();
+  ASSERT_TRUE(store->apply_and_sync(one_row("first", "value")));
+  const Bytes older = read_file(log).value();
+  ASSERT_TRUE(store->apply_and_sync(one_row("second", "value")));
+  std::filesystem::remove(log);
+  ASSERT_TRUE(write_file(log, older));
+  EXPECT_FALSE(store->apply_and_sync(one_row("third", "value")));
+}
+
 TEST_F(DatabaseTest, OpensAfterTheLibrarysDefaultsHaveChanged) {
   ASSERT_TRUE(open()->apply(one_row("key", "value")));
   sql::Connection library = sql::Connection::open(":memory:").value();
