@@ -8,6 +8,47 @@
 #include "net/detail/thread_name.h"
 
 namespace pledger::net {
+namespace {
+
+// The pending wait owns it.
+class Countdown {
+ public:
+  Countdown(Reactor& reactor, Duration delay) : reactor_(reactor), timer_(reactor.context, delay) {
+    const std::scoped_lock lock(reactor_.deadlines_mutex);
+    deadline_ = reactor_.deadlines.insert(timer_.expiry());
+  }
+
+  // Asio runs the handler of a cancelled wait too.
+  static void wait(const std::shared_ptr<Countdown>& self, auto handler) {
+    self->timer_.async_wait([self, handler = std::move(handler)](ErrorCode cancelled) mutable {
+      self->end(cancelled.failed());
+      handler();
+    });
+  }
+
+  void cancel() { timer_.cancel(); }
+
+ private:
+  // Asio leaves the kernel's timer set for a cancelled wait, and sets it only for a new wait that
+  // is the earliest. A needless waking costs as much as fifty settings.
+  void end(bool is_cancelled) {
+    const std::scoped_lock lock(reactor_.deadlines_mutex);
+    auto& deadlines = reactor_.deadlines;
+    AsioTimer& next = reactor_.next_deadline;
+    constexpr AsioTimer::duration kLead(1);
+    const bool is_set = deadline_ == deadlines.begin() || next.expiry() == *deadline_ - kLead;
+    deadlines.erase(deadline_);
+    if (!is_cancelled || !is_set) return;
+    next.expires_at(deadlines.empty() ? AsioTimer::time_point::max() : *deadlines.begin() - kLead);
+    next.async_wait([](ErrorCode) {});
+  }
+
+  Reactor& reactor_;
+  AsioTimer timer_;
+  std::multiset<AsioTimer::time_point>::iterator deadline_;
+};
+
+}  // namespace
 
 EventLoop::EventLoop(const std::string& thread_name, Duration rest)
     : reactor_(std::make_unique<Reactor>()), thread_([this, thread_name, rest] {
@@ -41,22 +82,19 @@ void EventLoop::post(Task task) {
 
 void EventLoop::after(Duration delay, Task task) {
   if (reactor_->stopped) return;
-  auto timer = std::make_shared<AsioTimer>(reactor_->context, delay);
-  timer->async_wait([timer, task = std::move(task)](ErrorCode) mutable { task(); });
+  Countdown::wait(std::make_shared<Countdown>(*reactor_, delay), std::move(task));
 }
 
-// The pending wait owns the timer, so the result may outlive this loop. Asio runs the handler of a
-// cancelled wait too.
+// The pending wait owns the timer, so the result may outlive this loop.
 Timer EventLoop::start_timer(Duration delay, Task task) {
   if (reactor_->stopped) return nullptr;
-  auto timer = std::make_shared<AsioTimer>(reactor_->context, delay);
+  auto timer = std::make_shared<Countdown>(*reactor_, delay);
   Timer handle(this, [weak = std::weak_ptr(timer)](void*) {
     if (const auto pending = weak.lock()) pending->cancel();
   });
-  timer->async_wait(
-      [timer, kept = std::weak_ptr(handle), task = std::move(task)](ErrorCode) mutable {
-        if (!kept.expired()) task();
-      });
+  Countdown::wait(timer, [kept = std::weak_ptr(handle), task = std::move(task)]() mutable {
+    if (!kept.expired()) task();
+  });
   return handle;
 }
 

@@ -42,6 +42,25 @@ TEST(EventLoop, ADroppedTimerFreesItsTaskWithoutWaitingForItsTime) {
   EXPECT_EQ(freed.get_future().wait_for(1min), std::future_status::ready);
 }
 
+TEST(EventLoop, DoesNotWakeForADroppedTimer) {
+  const auto sleeps = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_nvcsw;
+  };
+  EventLoop loop("test");
+  long fewest = LONG_MAX;  // A lock or a page may put it to sleep too.
+  for (int round = 0; round < 5; ++round) {
+    std::promise<long> slept;
+    loop.post([&] {
+      std::ignore = loop.start_timer(20ms, [] {});
+      loop.after(40ms, [&, before = sleeps()] { slept.set_value(sleeps() - before); });
+    });
+    fewest = std::min(fewest, slept.get_future().get());
+  }
+  EXPECT_LE(fewest, 1);
+}
+
 TEST(EventLoop, RunsPostedTasksInOrderAndTimersByDeadline) {
   std::vector<int> order;
   std::promise<void> finished;

@@ -5,6 +5,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <mutex>
+#include <set>
 
 namespace pledger::net {
 
@@ -16,15 +17,17 @@ using AsioTimer =
                                asio::wait_traits<std::chrono::steady_clock>, Executor>;
 
 struct Reactor {
-  // Asio opens its descriptors for the first timer, and throws then if the process has none left.
-  Reactor() { const AsioTimer first(context); }
-
   // These two outlive the context, whose unfinished tasks may use the loop as they are destroyed.
   std::atomic<bool> stopped = false;
   std::mutex stop_mutex;  // Keeps `stop` from stranding a `call`.
 
   asio::io_context context{1};
   asio::executor_work_guard<Executor> keep_running = asio::make_work_guard(context);
+
+  std::mutex deadlines_mutex;
+  std::multiset<AsioTimer::time_point> deadlines;  // Of the loop's tasks that wait for a time.
+  // Making it also has Asio open its descriptors, so no later timer can throw for want of them.
+  AsioTimer next_deadline{context};
 };
 
 }  // namespace pledger::net

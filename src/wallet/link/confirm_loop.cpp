@@ -15,7 +15,9 @@ void ConfirmLoop::ask() {
   is_awake_ = call.has_value();
   if (!call) return;
   const auto on_reply = [this](const protocol::Reply& reply) {
-    loop_.after(on_answer_(reply), lifetime_.guard([this] { ask(); }));
+    const auto again = lifetime_.guard([this] { ask(); });
+    const Duration pause = on_answer_(reply);
+    pause > Duration{} ? loop_.after(pause, again) : loop_.post(again);
   };
   cancel_ = client_.canceller(client_.confirm(on_reply, *call));
 }

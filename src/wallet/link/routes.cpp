@@ -207,19 +207,18 @@ void Routes::on_sent(uint32_t id) {
   if (!route.round_trip || heard_at >= now - kQuietAfter) return;
   // A ping costs the relay half as much as a call, and a quick reply shows the same.
   if (route.calls_on_trust == 0) ping(id);
-  loop_.after(kMoment, lifetime_.guard([this, id, now] {
-    uint32_t& on_trust = routes_[id].calls_on_trust;
-    if (has_replied_since(id, now)) {
-      on_trust = kCallsOnTrust;
-    } else if (on_trust > 0) {
-      --on_trust;
-      ping(id);
-    }
-  }));
+  if (route.awaits_reply) return;
+  route.awaits_reply = loop_.start_timer(kMoment, [this, id] {
+    routes_[id].awaits_reply.reset();
+    if (routes_[id].calls_on_trust == 0) return;
+    --routes_[id].calls_on_trust;
+    ping(id);
+  });
 }
 
 void Routes::on_reply(uint32_t id) {
   Route& route = routes_[id];
+  if (std::exchange(route.awaits_reply, nullptr)) route.calls_on_trust = kCallsOnTrust;
   route.replied_at = loop_.now();
   route.first_heard_at = std::min(route.first_heard_at, loop_.now());
 }

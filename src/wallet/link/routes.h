@@ -64,6 +64,7 @@ class Routes {
     Instant last_pinged_at = Instant::min();
     std::optional<Duration> round_trip;
     std::optional<Instant> pinged_at;  // While a ping is out.
+    Timer awaits_reply;                // For a moment, after a call to a relay that has been quiet.
     Instant first_heard_at = Instant::max();
     Instant ping_answered_at = Instant::min();
     Duration last_ping_time{};

@@ -3,18 +3,24 @@
 namespace pledger::wallet {
 
 Confirmer::Confirmer(Loop& loop, Client& client, Follower& follower)
-    : follower_(follower),
+    : loop_(loop),
+      follower_(follower),
       calls_(loop, client, std::bind_front(&Confirmer::next, this),
              std::bind_front(&Confirmer::on_answer, this)) {}
 
 void Confirmer::ask_for(Call wanted) {
   if (wanted <= made_) return;
   is_wanted_ = true;
-  calls_.wake();
+  wake();
+}
+
+void Confirmer::wake() {
+  if (!is_wanted_) return;
+  loop_.now() < resumes_at_ ? pause_.ring_by(resumes_at_) : calls_.wake();
 }
 
 std::optional<protocol::Confirm> Confirmer::next() {
-  if (!std::exchange(is_wanted_, false)) return std::nullopt;
+  if (loop_.now() < resumes_at_ || !std::exchange(is_wanted_, false)) return std::nullopt;
   ++made_;
   asked_for_ = std::exchange(waiting_, {});
   return protocol::Confirm{};
@@ -23,7 +29,10 @@ std::optional<protocol::Confirm> Confirmer::next() {
 Duration Confirmer::on_answer(const protocol::Reply& reply) {
   for (Task& task : std::exchange(asked_for_, {}))
     follower_.when_reached(reply.receipt.position, std::move(task));
-  return kPauseBetweenCalls;
+  // Most pauses end with no call wanted, so only a wanted one sets a timer.
+  resumes_at_ = loop_.now() + kPauseBetweenCalls;
+  wake();
+  return {};
 }
 
 }  // namespace pledger::wallet

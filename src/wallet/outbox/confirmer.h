@@ -1,6 +1,7 @@
 // Asks a quorum how far the ledger has committed, for attempts whose proving starts.
 #pragma once
 
+#include "base/alarm.h"
 #include "wallet/link/confirm_loop.h"
 #include "wallet/sync/follower.h"
 
@@ -23,14 +24,18 @@ class Confirmer {
   void ask_for(Call wanted);
 
  private:
+  void wake();
   std::optional<protocol::Confirm> next();
   Duration on_answer(const protocol::Reply& reply);
 
+  Loop& loop_;
   Follower& follower_;
   std::vector<Task> waiting_;    // For the next call.
   std::vector<Task> asked_for_;  // By the call that is out.
   Call made_ = 0;
   bool is_wanted_ = false;
+  Instant resumes_at_ = Instant::min();
+  Alarm pause_{loop_, [this] { wake(); }};
   ConfirmLoop calls_;
 };
 

@@ -167,9 +167,7 @@ void Store::write_within(Duration patience) {
 // A batch is only ever closed at the start of a loop task, so no task's writes are split.
 void Store::set_alarm() {
   if (!due_ || writing_) return;
-  loop_.after(*due_ - loop_.now(), lifetime_.guard([this, due = *due_] {
-    if (due_ == due && !writing_) write_next();
-  }));
+  alarm_ = loop_.start_timer(*due_ - loop_.now(), [this] { write_next(); });
 }
 
 void Store::write_next() {

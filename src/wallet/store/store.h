@@ -136,6 +136,7 @@ class Store {
   std::vector<Task> writing_waiters_;
   Instant writing_since_;
   std::optional<Instant> due_;  // When the open batch should be written.
+  Timer alarm_;
   std::map<uint64_t, Callback<const Error&>> waiting_reads_;
   uint64_t next_read_ = 0;
   std::optional<Error> failure_;
