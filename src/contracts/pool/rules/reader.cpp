@@ -6,6 +6,11 @@
 
 namespace pledger::pool {
 
+bool read_custom(Decoder& in, Transfer& transfer) {
+  return in.read(transfer.from) && read_any_details(in, transfer.details) &&
+         in.read(transfer.operation) && in.read(transfer.amount) && in.read(transfer.ref);
+}
+
 std::optional<Effects> read_own(const State& state, const notes::ViewingKey& key, MemberId self,
                                 const ledger::ScanRow& row, const ledger::DetailRow& detail) {
   auto own = notes::open_own(state.scope(), state.registry(), key, self, row, detail);

@@ -23,6 +23,7 @@ void encode_custom(auto& sink, const Transfer& transfer) {
   encode_any_details(sink, transfer.details);
   add(transfer.operation, transfer.amount, transfer.ref);
 }
+bool read_custom(Decoder& in, Transfer& transfer);
 
 // All that one transaction does to one member.
 struct Effects {
