@@ -141,6 +141,14 @@ std::optional<ledger::Spend> NullifierStore::find(const ledger::Nullifier& nulli
   return *found;
 }
 
+bool NullifierStore::surely_lacks(const ledger::Nullifier& nullifier) const {
+  const uint8_t* bytes = nullifier.bytes.data();
+  const PackedEntry wanted{keyed_hash(hashes_.key(), bytes), bytes};
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  return lock && !active_.find(wanted) && !(frozen_ && frozen_->unsaved.find(wanted)) &&
+         !tree_->would_read_for(wanted.hash);
+}
+
 void NullifierStore::read_ahead(std::span<const ledger::Nullifier> nullifiers) const {
   const std::shared_ptr<const RunTree> tree = shared_tree();
   for (const ledger::Nullifier& nullifier : nullifiers) {
@@ -170,6 +178,7 @@ size_t NullifierStore::scrub(uint64_t turn) {
 }
 
 void NullifierStore::add(std::span<const ledger::SpentEntry> entries) {
+  const std::lock_guard lock(mutex_);
   for (size_t at = 0; at < entries.size(); ++at) {
     if (at + kPrefetchAhead < entries.size()) {
       active_.prefetch(hashes_.of(entries[at + kPrefetchAhead].nullifier));
@@ -181,6 +190,7 @@ void NullifierStore::add(std::span<const ledger::SpentEntry> entries) {
 }
 
 void NullifierStore::forget_from(ledger::Position first) {
+  const std::lock_guard lock(mutex_);
   active_.forget_from(first);
   added_ = active_.entries().size();
 }
@@ -192,11 +202,10 @@ void NullifierStore::freeze(Bytes state) {
 void NullifierStore::freeze_unencoded(std::function<Bytes()> state) {
   PLEDGER_CHECK(!has_frozen_);
   UnsavedEntries next(room_for(std::max<size_t>(added_, sizes_.run_entries)));
-  auto frozen =
+  const std::lock_guard lock(mutex_);
+  frozen_ =
       std::make_unique<Frozen>(Frozen{std::exchange(active_, std::move(next)), std::move(state)});
   added_ = 0;
-  const std::lock_guard lock(mutex_);
-  frozen_ = std::move(frozen);
   has_frozen_ = true;
 }
 

@@ -50,7 +50,9 @@ class NullifierStore final : public ledger::SpentSet {
   void add(std::span<const ledger::SpentEntry> entries) override;
   void forget_from(ledger::Position first) override;  // Never back past a `freeze`.
 
-  // These four may be called from any thread.
+  // These five may be called from any thread.
+  // It waits for no disk and no other thread, and says false if it would have to.
+  bool surely_lacks(const ledger::Nullifier& nullifier) const;
   // Whether some runs have no whole filter, so that lookups go to the disk.
   bool reads_disk() const { return reads_disk_; }
   // Starts the reads that `find` will need for these, and does not wait for them.
@@ -104,14 +106,13 @@ class NullifierStore final : public ledger::SpentSet {
   FileSystem& disk_;
   const NullifierSizes sizes_;
   RecentHashes hashes_{HashKey{}};
-  UnsavedEntries active_;
 
   Bytes saved_state_;
   uint64_t next_run_ = 1;
   std::optional<std::vector<RunLabel>> beside_;  // Only for a draft: the runs that were there.
 
-  mutable std::mutex
-      mutex_;  // Held to change these two, and to read them while `maintain` may run.
+  mutable std::mutex mutex_;  // Held to change these three, and to read them on another thread.
+  UnsavedEntries active_;
   std::unique_ptr<Frozen> frozen_;
   std::shared_ptr<const RunTree> tree_;
 

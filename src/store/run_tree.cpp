@@ -122,6 +122,12 @@ void RunTree::prefetch(uint64_t hash) const {
   for (const Probe& probe : path_of(hash)) __builtin_prefetch(probe.block(hash).data());
 }
 
+bool RunTree::would_read_for(uint64_t hash) const {
+  const FilterBlock key = FilterBlock::of(hash);
+  const auto passes = [&](const Probe& probe) { return may_hold(probe.block(hash), key); };
+  return std::ranges::any_of(path_of(hash), passes) || !unfiltered_over(hash).empty();
+}
+
 void RunTree::read_ahead(FileSystem& disk, uint64_t hash) const {
   const FilterBlock key = FilterBlock::of(hash);
   for (const Probe& probe : path_of(hash)) {

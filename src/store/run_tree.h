@@ -39,6 +39,7 @@ class RunTree {
 
   // Nearly every probe of a filter misses the cache, unless this was called a while before.
   void prefetch(uint64_t hash) const;
+  bool would_read_for(uint64_t hash) const;
   // Starts the reads that `find` will need from runs without whole filters.
   void read_ahead(FileSystem& disk, uint64_t hash) const;
   Result<std::optional<ledger::Spend>> find(FileSystem& disk, const PackedEntry& wanted) const;

@@ -29,6 +29,7 @@ inline void expect_holds(NullifierStore& store, uint64_t held, uint64_t from, ui
     if (serial % 2 == 0) store.foresee({&nullifier, 1});
     ASSERT_TRUE(store.find(nullifier) == (serial < held ? std::optional(spend) : std::nullopt))
         << serial << " of " << held << " held";
+    ASSERT_FALSE(serial < held && store.surely_lacks(nullifier)) << serial;
   }
 }
 

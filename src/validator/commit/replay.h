@@ -99,6 +99,10 @@ class Replay {
 
   // Starts the disk reads that judging these will need, so that they overlap with ordering.
   void read_ahead(std::span<const ledger::Prepared> records);
+  // Answers at once, and says false if only `inspect` could tell.
+  bool is_surely_unspent(const ledger::Nullifier& nullifier) const {
+    return stored_->nullifiers().surely_lacks(nullifier);
+  }
   void apply(std::vector<CommittedEntry> entries);
   // It must be certified. One that the ledger has already is skipped.
   void absorb(FetchedSeal fetched);

@@ -73,6 +73,10 @@ void Precheck::check_transaction(Submission submission, Respond respond) {
   if (const auto refused = refusals_.find(submission.key); refused != refusals_.end()) {
     return respond({Answer::judged, refused->second, Outcome::Source::precheck});
   }
+  // Nearly every transaction is new, and should not queue behind the replay of others to learn so.
+  if (replay_.is_surely_unspent(submission.effects.value().spends.front())) {
+    return pass_on(std::move(submission), std::move(respond));
+  }
   auto waiting = take(submission.bytes, std::move(respond));
   if (!waiting) return;
   auto find = [effects = submission.effects.value()](const ledger::Ledger& ledger) {
@@ -84,16 +88,19 @@ void Precheck::check_transaction(Submission submission, Respond respond) {
       return waiting->respond(
           {Answer::judged, {ledger::Verdict::committed, *position}, Outcome::Source::precheck});
     }
-    const SubmissionKey key = submission.key;
-    events_.passed(std::move(submission),
-                   lifetime_.guard(
-                       [this, key, respond = std::move(waiting->respond)](Outcome outcome) mutable {
-                         if (outcome.answer == Answer::judged)
-                           remember_refusal(key, outcome.receipt);
-                         respond(outcome);
-                       }));
+    pass_on(std::move(submission), std::move(waiting->respond));
   };
   replay_.inspect(std::move(find), lifetime_.guard(std::move(go_on)));
+}
+
+void Precheck::pass_on(Submission submission, Respond respond) {
+  const SubmissionKey key = submission.key;
+  events_.passed(
+      std::move(submission),
+      lifetime_.guard([this, key, respond = std::move(respond)](Outcome outcome) mutable {
+        if (outcome.answer == Answer::judged) remember_refusal(key, outcome.receipt);
+        respond(outcome);
+      }));
 }
 
 // A transaction that was refused never commits. An act may, when its turn comes.

@@ -34,6 +34,7 @@ class Precheck {
 
   // Null, after answering `busy`, if too much is being checked.
   std::unique_ptr<Waiting> take(size_t bytes, Respond respond);
+  void pass_on(Submission submission, Respond respond);
   void check_turn(ledger::Act act, std::unique_ptr<Waiting> waiting);
   void refuse_act(const ledger::Receipt& receipt, std::unique_ptr<Waiting> waiting);
   void remember_refusal(const SubmissionKey& key, const ledger::Receipt& receipt);

@@ -93,6 +93,16 @@ TEST_F(PrecheckTest, ACommittedTransactionSentAgainCostsNoProofCheckAnywhere) {
   EXPECT_EQ(batches(), 1);
 }
 
+TEST_F(PrecheckTest, ANewTransactionIsOrderedWhileItsOriginsReplayIsBusy) {
+  const ValidatorId origin = story.follower();
+  const ledger::Position before = story.status(story.leader()).position;
+  story.cluster.set_hanging(origin, Cluster::Thread::replay, true);
+  story.cluster.call(origin, story.transaction(), [](const protocol::Reply&) {});
+  story.loop.run_for(100ms);
+  EXPECT_EQ(story.status(story.leader()).position, before + 1);
+  story.cluster.set_hanging(origin, Cluster::Thread::replay, false);
+}
+
 TEST_F(PrecheckTest, ARefusedTransactionCostsAValidatorOnlyOnce) {
   const ledger::Transaction stale = story.transaction(ledger::Anchor{1});
   for (int copy = 0; copy < 3; ++copy) {
