@@ -16,7 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr size_t kTransactionBytes = 1500;
+constexpr size_t kTransactionBytes = 3200;
 constexpr uint64_t kSegmentBytes = 16 << 20;
 constexpr auto kGroupInterval = 5ms;
 constexpr auto kSealInterval = 250ms;
@@ -42,23 +42,30 @@ void maintain_until(const std::stop_token& stop, store::StoredLedger& stored) {
   }
 }
 
+void print_waits(const char* label, std::vector<double> waits_ms) {
+  if (waits_ms.empty()) return;
+  std::ranges::sort(waits_ms);
+  const auto at = [&](double share) { return percentile(waits_ms, share); };
+  fmt::print("{}, ms: p50 {:.2f}, p99 {:.2f}, p99.9 {:.2f}, max {:.2f}\n", label, at(0.5), at(0.99),
+             at(0.999), at(1));
+}
+
 void write_log(store::FileSystem& disk, uint64_t rate, std::chrono::seconds length) {
   store::Log log = store::Log::open(disk, [](auto, auto) {}).value();
   const Bytes record(kGroupInterval * rate / 1s * kTransactionBytes, 1);
   const std::array group{ByteView(record)};
-  std::vector<double> waits_ms;
+  std::vector<double> usual_ms;
+  std::vector<double> new_segment_ms;
   for (auto due = Clock::now(), end = due + length; due < end; due += kGroupInterval) {
     std::this_thread::sleep_until(due);
     const auto start = Clock::now();
     const bool is_full = log.segment_bytes() >= kSegmentBytes;
     PLEDGER_CHECK((is_full ? log.write_in_new_segment(group) : log.write(group)).has_value());
     PLEDGER_CHECK(log.drop_before(log.segment() - 1).has_value());
-    waits_ms.push_back((Clock::now() - start) / 1.0ms);
+    (is_full ? new_segment_ms : usual_ms).push_back((Clock::now() - start) / 1.0ms);
   }
-  std::ranges::sort(waits_ms);
-  const auto at = [&](double share) { return percentile(waits_ms, share); };
-  fmt::print("log sync, ms: p50 {:.2f}, p99 {:.2f}, p99.9 {:.2f}, max {:.2f}\n", at(0.5), at(0.99),
-             at(0.999), at(1));
+  print_waits("log sync", usual_ms);
+  print_waits("with a new segment", new_segment_ms);
 }
 
 }  // namespace

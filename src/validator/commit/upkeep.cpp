@@ -105,10 +105,14 @@ void Upkeep::save_certificates() {
       });
 }
 
-// They go several at a time, since each dropping is a write of the log.
+// They go several at a time, since each dropping holds up the log. Validators take turns, so that
+// a majority is always free to commit.
 size_t Upkeep::seals_to_drop() const {
   const size_t kept = context_.setup.policy.seals_in_log;
-  return durable_ > kept + kept / 2 ? durable_ - kept : 0;
+  if (durable_ <= kept) return 0;
+  const size_t turns = kept / 2 + 1;
+  const size_t since_own_turn = (seals_in_log_[durable_ - 1].number + context_.self()) % turns;
+  return durable_ - std::min(durable_, kept + since_own_turn);
 }
 
 // Whoever signed a seal thus has its certificate, or the entries from which others can make it.

@@ -78,6 +78,10 @@ void plan_storage(const Config& config, Member& member) {
   policy.history.cached_rows = config.cached_rows;
   // The archive drops whole files, so they are no larger than a segment.
   policy.sizes.segment_bytes = policy.history.sizes.segment_bytes;
+  // A new segment holds up the log, and all logs grow alike. With sizes of their own, only a few
+  // validators begin one at any entry, and no commit waits for those.
+  policy.log_segment_bytes +=
+      policy.log_segment_bytes * member.setup.self / member.setup.validators->ever().size();
   policy.sizes.nullifiers.filter_budget_bytes = config.filter_memory_mib << 20;
 }
 
