@@ -12,6 +12,6 @@ But the follower of the test below then counted itself out of the quorum before 
 So the choice is between `unknown` for a few seconds after a split, and `unavailable` for as long as a link is congested. The echo also changes the two commonest messages, which a rolling upgrade would have to carry in both forms.
 
 **Test.** `Election.AFollowerBehindALongQueueKnowsOfItsMinorityWithinTwoSeconds` is expected to fail at 2 s, and demands that the follower knows by 3.1 s.
-The simulator may report this as "a minority did not answer `unavailable`". One of 8,000 fresh seeds did at 1fef465, `--validators 6 --seeds 9107655`.
-There the queue was a pause: the follower slept for five seconds, was cut off meanwhile, and on waking took its leader's waiting messages for new ones for a second.
-The trace of `--validators 5 --seeds 12006302` at 29f4184 has the same pause and cut.
+
+**After a pause, it is fixed.** All three seeds of the simulator that met this (9107655 at 1fef465, 12006302 at 29f4184, and 310117 just before 3f7b3d6b) had a follower that slept, was cut off meanwhile, and on waking took its leader's waiting messages for new ones.
+A node knows of its own pause, so it now dates what it reads in the next heartbeat from the pause's beginning. `Election.AFollowerThatWakesDoesNotTakeWaitingHeartbeatsAsFresh` tests that.

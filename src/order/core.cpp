@@ -132,7 +132,17 @@ struct Core::Parts {
     leader_is_live = true;
     election.leader_heard(from.id, now);
     follower->on_append(std::get<Append>(std::move(message.body)),
-                        message.to_nonce == local.recovery.nonce(), now);
+                        message.to_nonce == local.recovery.nonce(), earliest_arrival(now));
+  }
+
+  void note_awake(Instant now) {
+    if (now - awake_at >= local.config.quorum_timeout) pause = {awake_at, now};
+    awake_at = now;
+  }
+
+  // What is read just after this node was paused may have waited for all of the pause.
+  Instant earliest_arrival(Instant now) const {
+    return pause && now - pause->ended < local.config.heartbeat ? pause->began : now;
   }
 
   void on_request_vote(const Sender& from, const RequestVote& request, Instant now) {
@@ -205,6 +215,11 @@ struct Core::Parts {
     Standing standing;
   };
 
+  struct Pause {
+    Instant began;
+    Instant ended;
+  };
+
   Local local;
   HoldsBodies holds_bodies;
   Election election;
@@ -220,19 +235,22 @@ struct Core::Parts {
   NodeId left_leader = 0;
   Instant left_until = Instant::min();
   Instant drained_at;
+  Instant awake_at;
+  std::optional<Pause> pause;  // The last long one.
 };
 
 Core::Core(const Config& config, Saved saved, Nonce nonce, const Notary& notary,
            HoldsBodies holds_bodies, Instant now) {
   parts_ = std::make_unique<Parts>(config, std::move(saved), nonce, notary, std::move(holds_bodies),
                                    now);
-  parts_->drained_at = now;
+  parts_->drained_at = parts_->awake_at = now;
 }
 
 Core::~Core() = default;
 
 Output Core::drain(Instant now) {
   parts_->drained_at = now;
+  parts_->note_awake(now);
   Output output{.wake_at = now + parts_->local.config.election_timeout};
   if (!parts_->write_failed && now >= parts_->halted_until) parts_->advance(now, output);
   // Even after a failed write: the host holds an entry's bodies only until it is given the entry.
@@ -244,6 +262,7 @@ Output Core::drain(Instant now) {
 void Core::receive(NodeId from, Message message, Instant now) {
   Parts& parts = *parts_;
   Local& local = parts.local;
+  parts.note_awake(now);
   const bool is_known =
       local.log.has_named(from) || std::ranges::binary_search(local.learners, from);
   if (!is_known || from == local.config.self || parts.write_failed) return;

@@ -129,6 +129,16 @@ TEST(Election, AFollowerBehindALongQueueKnowsOfItsMinorityWithinTwoSeconds) {
   EXPECT_FALSE(cluster.status(minority[1]).in_quorum);
 }
 
+TEST(Election, AFollowerThatWakesDoesNotTakeWaitingHeartbeatsAsFresh) {
+  Running cluster(5);
+  const Nodes minority = cluster.leader_and_next(1);
+  cluster.pause(minority[1], 3s);
+  cluster.run_for(200ms);
+  cluster.isolate(minority);
+  cluster.run_for(2900ms);
+  EXPECT_FALSE(cluster.status(minority[1]).in_quorum);
+}
+
 TEST(Election, ALeaderThatWakesDoesNotTakeWaitingAcknowledgementsAsFresh) {
   Solo leader(3);
   leader.win({{1}, {2}});
