@@ -34,6 +34,81 @@ std::vector<ledger::SpentEntry> random_entries(size_t count) {
   return entries;
 }
 
+// The store's secret hash scatters these as it does any others.
+ledger::SpentEntry old_entry(uint64_t serial) {
+  ledger::SpentEntry entry{.spend = {.position = serial / ledger::kNullifiersPerTx}};
+  std::memcpy(entry.nullifier.bytes.data(), &serial, sizeof serial);
+  if (serial % ledger::kNullifiersPerTx == 0) entry.spend.id.emplace();
+  return entry;
+}
+
+// Writes the tree that a validator would have after so many nullifiers, without its merges. A layer
+// has one run for each range of its depth, and four layers make one of the next depth.
+class OldSet {
+ public:
+  explicit OldSet(const std::filesystem::path& folder)
+      : disk_(store::open_folder(folder).value()) {}
+
+  void write(uint64_t count) {
+    uint64_t written = 0;
+    uint64_t lots = (count - 1) / NullifierStore::kRunEntries + 1;
+    for (uint8_t depth = 0; lots > 0; ++depth, lots /= 4) {
+      for (uint64_t layer = 0; layer < lots % 4; ++layer) written = write_layer(depth, written);
+    }
+    checkpoint_.state = encode(written);
+    PLEDGER_CHECK(checkpoint_.save(*disk_).has_value());
+  }
+
+ private:
+  using Labels = std::vector<store::RunLabel>;
+
+  uint64_t write_layer(uint8_t depth, uint64_t first) {
+    const uint64_t end = first + (NullifierStore::kRunEntries << (2 * depth));
+    const uint32_t shares = depth < 3 ? 1 : 16;
+    std::vector<std::future<Labels>> written(shares);
+    for (uint32_t share = 0; share < shares; ++share) {
+      written[share] = std::async(std::launch::async, [=, this] {
+        std::map<store::HashRange, Bytes> packed;
+        for (uint64_t serial = first; serial < end; ++serial) {
+          const ledger::SpentEntry entry = old_entry(serial);
+          const auto range = store::HashRange::holding(
+              store::keyed_hash(checkpoint_.key, entry.nullifier.bytes.data()), depth);
+          if (range.prefix % shares == share) store::append_packed(packed[range], entry);
+        }
+        return write_runs(packed);
+      });
+    }
+    for (auto& labels : written)
+      std::ranges::copy(labels.get(), std::back_inserter(checkpoint_.runs));
+    return end;
+  }
+
+  Labels write_runs(const std::map<store::HashRange, Bytes>& packed) {
+    Labels labels;
+    for (const auto& [range, bytes] : packed) {
+      std::vector<store::PackedEntry> entries;
+      store::unpack_into(entries, checkpoint_.key, bytes);
+      labels.push_back(
+          store::Run::write(*disk_, next_run_++, range, entries, true).value().label());
+    }
+    return labels;
+  }
+
+  std::unique_ptr<store::FileSystem> disk_;
+  store::NullifierCheckpoint checkpoint_{crypto::random<store::HashKey>()};
+  std::atomic<uint64_t> next_run_ = 1;
+};
+
+// It checks nothing unless an OldSet wrote the folder.
+void check_old_entries(NullifierStore& spent) {
+  constexpr int kChecks = 2000;
+  const uint64_t count = decode<uint64_t>(spent.saved_state()).value_or(0);
+  for (int check = 0; count > 0 && check < kChecks; ++check) {
+    const auto [nullifier, spend] = old_entry(crypto::random<uint64_t>() % count);
+    PLEDGER_CHECK(spent.find(nullifier) == spend);
+  }
+}
+
 template <class Work>
 double timed(clockid_t clock, Work work) {
   const double start = seconds_of(clock);
@@ -55,11 +130,11 @@ class KeptStore {
 
   NullifierStore& spent() { return *store_; }
 
-  void fill(uint64_t count, size_t lot) {
+  void fill(uint64_t count) {
     constexpr size_t kStep = kSealRows * ledger::kNullifiersPerTx;
     for (uint64_t done = 0; done < count; done += kStep) {
       store_->add(random_entries(kStep));
-      save_if_it_has(lot);
+      save_if_due();
     }
     settle();
   }
@@ -69,8 +144,8 @@ class KeptStore {
     maintenance_.get();
   }
 
-  void save_if_it_has(size_t lot) {
-    if (store_->added_since_freeze() >= lot) save_in_background();
+  void save_if_due() {
+    if (store_->added_since_freeze() >= NullifierStore::kRunEntries) save_in_background();
   }
 
  private:
@@ -136,7 +211,7 @@ void replay(KeptStore& store, uint64_t transactions, const ledger::Transcript& t
     if (done % kSealRows != 0) continue;
     const double closing = timed(CLOCK_THREAD_CPUTIME_ID, [&] {
       ledger.seal({done, 1}, 0);
-      store.save_if_it_has(NullifierStore::kRunEntries);
+      store.save_if_due();
     });
     replaying += closing;
     longest_close = std::max(longest_close, closing);
@@ -159,15 +234,16 @@ int main(int argc, char** argv) {
   using namespace pledger::bench;
   CLI::App app("Replays transactions on a store of nullifiers");
   std::filesystem::path folder;
+  uint64_t old_millions = 0;
   uint64_t fill_millions = 0;
   uint64_t thousands = 2000;
   size_t filter_mib = pledger::store::NullifierSizes{}.filter_budget_bytes >> 20;
   size_t batches_ahead = 32;
-  bool bulk = false;
   bool bare = false;
   app.add_option("folder", folder)->required();
+  app.add_option("--old", old_millions,
+                 "Begin afresh with these millions. It takes 30 MB of memory for each");
   app.add_option("--fill", fill_millions, "Millions of nullifiers to add first");
-  app.add_flag("--bulk", bulk, "Fill as ageing does, not in the lots of a running validator");
   app.add_option("--replay", thousands, "Thousands of transactions")->capture_default_str();
   app.add_flag("--bare", bare, "Leave transcripts empty");
   app.add_option("--filter-mib", filter_mib, "The memory for filters")->capture_default_str();
@@ -176,19 +252,19 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
 
+  if (old_millions > 0) OldSet(folder).write(old_millions * 1'000'000);
   std::optional<KeptStore> spent;
-  const size_t fill_lot = bulk ? NullifierStore::kBulkEntries : NullifierStore::kRunEntries;
   fmt::print("opened in {:.2f} s\n",
              timed(CLOCK_MONOTONIC, [&] { spent.emplace(folder, filter_mib); }));
   if (fill_millions > 0) {
-    const double seconds =
-        timed(CLOCK_MONOTONIC, [&] { spent->fill(fill_millions * 1'000'000, fill_lot); });
+    const double seconds = timed(CLOCK_MONOTONIC, [&] { spent->fill(fill_millions * 1'000'000); });
     fmt::print("filled in {:.1f} s; background CPU {:.2f} us/tx\n", seconds,
                background_seconds() * pledger::ledger::kNullifiersPerTx / fill_millions);
   }
   if (thousands > 0)
     replay(*spent, thousands * 1000, bare ? pledger::ledger::Transcript{} : pool_like_transcript(),
            batches_ahead);
+  check_old_entries(spent->spent());
   fmt::print("peak memory {:.0f} MB\n", pledger::peak_megabytes());
   return 0;
 }
