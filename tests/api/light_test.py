@@ -84,6 +84,22 @@ class LightTest(unittest.TestCase):
         self.assertEqual(ask(self.cluster, MILL, "draw", "REST", rest)["status"], "committed")
         self.assert_history_is_a_full_wallets()
 
+    def test_it_refuses_a_relay_whose_operator_has_a_validator_or_no_name(self) -> None:
+        self.start("--relays=1")
+        certificate = self.cluster.folder / "relays/00/relay.pem"
+        for operator, complaint in ("Operator-00", "Operator-00 has one"), ("", "names none"):
+            options = [f"--operator={operator}"] if operator else []
+            self.cluster.run("stop")
+            certificate.unlink()
+            pledger("certificate", "issue", certificate, "--name=relay", "--host=127.0.0.1",
+                    "--authority", self.cluster.folder / "office.pem", *options)
+            configure(self.config, feed="full")
+            self.cluster.run("start")
+            pledger("wallet", "check", "--config", self.config)
+            configure(self.config, feed="light")
+            told = pledger("wallet", "check", "--config", self.config, exits=1)
+            self.assertIn(complaint, told.stderr)
+
     def test_an_unknown_feed_and_a_light_one_without_relays_are_refused(self) -> None:
         with closing(LocalCluster(1, options=["--relays=0"])) as cluster:
             config = cluster.login_file(MILL).with_name("wallet.toml")
