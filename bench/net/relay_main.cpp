@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <ranges>
 
 #include "base/files.h"
 #include "base/percentile.h"
@@ -36,6 +37,7 @@ struct Options {
   uint32_t warm_up_seconds = 5;
   uint32_t crowd = 0;
   uint32_t silent = 0;
+  bool killed = false;
   uint32_t loops = 2;
   bool old_format = false;
 
@@ -189,7 +191,8 @@ Result<> run(Options options) {
   }
   const auto relays_cpu_s = [&] {
     double sum = 0;
-    for (const RelayProcess& relay : relays) sum += relay.cpu_seconds();
+    for (const RelayProcess& relay : relays | std::views::drop(options.silent))
+      sum += relay.cpu_seconds();
     return sum;
   };
 
@@ -205,7 +208,7 @@ Result<> run(Options options) {
     PLEDGER_CHECK(write_file(options.folder / "go", {}));
     for (const RelayProcess& relay :
          std::span(relays).first(std::min(options.silent, options.relays)))
-      relay.process.signal(SIGSTOP);
+      relay.process.signal(options.killed ? SIGKILL : SIGSTOP);
   });
   const double cpu_before = relays_cpu_s();
   const auto tally = members.play(options.seconds * 1s);
@@ -244,6 +247,7 @@ int main(int argc, char** argv) {
   app.add_option("--warm-up-seconds", options.warm_up_seconds)->check(CLI::Range(1, 60));
   app.add_option("--crowd", options.crowd, "So many others connect after two seconds");
   app.add_option("--silent", options.silent, "So many relays are paused after two seconds");
+  app.add_flag("--killed", options.killed, "Those are killed instead");
   app.add_option("--loops", options.loops, "Threads for the members")->check(CLI::PositiveNumber);
   app.add_flag("--old-format", options.old_format, "Format 2, in which no path is fetched");
   app.add_option("--folder", options.folder)->group("");

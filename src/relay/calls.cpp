@@ -27,7 +27,8 @@ net::HttpReply unreachable() {
 
 net::HttpReply reply_of(net::HttpResponse response) {
   net::HttpReply reply{response.status, {}, {net::share(std::move(response.body))}};
-  for (const char* name : {"Content-Type", protocol::kFaultHeader, protocol::kPaceHeader}) {
+  if (reply.status != 200) reply.headers.emplace_back("Content-Type", "application/json");
+  for (const char* name : {protocol::kFaultHeader, protocol::kPaceHeader}) {
     if (const auto value = net::find_header(response.headers, name))
       reply.headers.emplace_back(name, *value);
   }

@@ -49,6 +49,7 @@ MemberLimits::Member::Member(const Options& options, double weight)
       log_lines(1, kPeriod) {}
 
 MemberLimits::Member& MemberLimits::find(const std::string& name) {
+  if (const auto known = members_.find(name); known != members_.end()) return known->second;
   const bool is_host = std::ranges::count(options_.hosts, name) > 0;
   return members_
       .try_emplace(name, options_, is_host ? std::max(options_.members_in_a_host, 1U) : 1)

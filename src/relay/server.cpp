@@ -20,7 +20,7 @@ using namespace std::chrono_literals;
 // Thousands of polls arrive between two seals, and none is in a hurry.
 constexpr Duration kRestOfFeedLoop = 500us;
 // Calls that come meanwhile share one waking, and those of one connection share a write.
-constexpr Duration kRestOfCallLoop = 500us;
+constexpr Duration kRestOfCallLoop = 1ms;
 // More would mostly wait for OpenSSL's locks.
 constexpr uint32_t kMostHandshakeThreads = 4;
 
@@ -64,33 +64,37 @@ uint32_t threads_of(const Config& config) {
   return config.threads > 0 ? config.threads : usable_cores();
 }
 
-// These hold the members' connections. One more loop holds those to the validators, which must not
-// be able to sort members by the connection that their calls come on.
-std::vector<std::shared_ptr<net::EventLoop>> start_callers_loops(const Config& config) {
-  std::vector<std::shared_ptr<net::EventLoop>> loops(std::clamp(threads_of(config) / 2, 1U, 4U));
-  for (auto& loop : loops) loop = std::make_shared<net::EventLoop>("callers", kRestOfCallLoop);
-  return loops;
+using SharedLoop = std::shared_ptr<net::EventLoop>;
+
+// One loop has all connections to validators, which could otherwise sort members by the connection
+// that their calls come on. That is a third of the work or less. The members' connections get
+// loops of their own if there are cores for them, since handing a call over is not free.
+std::vector<SharedLoop> loops_for_callers(const Config& config, const SharedLoop& call_loop) {
+  std::vector<SharedLoop> loops(std::min(threads_of(config) / 3, 4U));
+  for (SharedLoop& loop : loops)
+    loop = std::make_shared<net::EventLoop>("callers", kRestOfCallLoop);
+  return loops.empty() ? std::vector{call_loop} : loops;
 }
 
 class RunningServer final : public Server {
  public:
   RunningServer(const Config& config, const Policy& policy, const ledger::SharedSet& validators)
-      : calls_(open_https_upstream(call_loop_, config.validators, Trust::charter)),
+      : calls_(open_https_upstream(*call_loop_, config.validators, Trust::charter)),
         feed_(open_https_upstream(feed_loop_, config.validators, Trust::charter)),
         anyone_(open_https_upstream(feed_loop_, config.validators, Trust::anyone)) {
     // If the file is not written, the validators say the same at the next start.
     const auto save = [file = config.scratch / kSetFile](const ledger::SharedSet& set) {
       std::ignore = discovery::save_set(*set, file);
     };
-    const Ports ports{call_loop_, *calls_, feed_loop_, *feed_, *anyone_, save};
+    const Ports ports{*call_loop_, *calls_, feed_loop_, *feed_, *anyone_, save};
     // Both loops are held, so that neither runs a part before the others exist.
-    call_loop_.call([&] { feed_loop_.call([&] { relay_.emplace(policy, ports, validators); }); });
+    call_loop_->call([&] { feed_loop_.call([&] { relay_.emplace(policy, ports, validators); }); });
   }
 
   ~RunningServer() override {
     operators_.reset();
     members_.reset();
-    call_loop_.stop();
+    call_loop_->stop();
     feed_loop_.stop();
   }
 
@@ -102,7 +106,7 @@ class RunningServer final : public Server {
                 .threads = threads_of(config),
                 .priority = net::Priority::lower,
                 .handshake_threads = std::min(threads_of(config), kMostHandshakeThreads),
-                .urgent_loops = start_callers_loops(config),
+                .urgent_loops = loops_for_callers(config, call_loop_),
                 .doorman = &relay_->doorman(),
                 .max_body_bytes = protocol::kMaxEnvelopeBytes,
                 .screen = std::bind_front(&Relay::screen, &*relay_),
@@ -129,7 +133,7 @@ class RunningServer final : public Server {
   }
 
  private:
-  net::EventLoop call_loop_{"calls", kRestOfCallLoop};
+  const SharedLoop call_loop_ = std::make_shared<net::EventLoop>("calls", kRestOfCallLoop);
   net::EventLoop feed_loop_{"feed", kRestOfFeedLoop};
   const std::unique_ptr<Upstream> calls_;
   const std::unique_ptr<Upstream> feed_;

@@ -107,6 +107,32 @@ TEST_F(RelayTest, ACallReachesItsValidatorWithNothingThatNamesTheMember) {
   EXPECT_THAT(log(), Not(::testing::ContainsRegex("bank-01|xxx|v1/call")));
 }
 
+// The stand-in gives each connection to the next of its three threads.
+TEST(Relay, AllMembersCallsReachAValidatorOnOneConnection) {
+  TestRig rig(1, [](uint32_t, const net::HttpRequest&, const net::Responder& responder) {
+    responder.send(
+        net::make_reply(200, "text/plain", fmt::to_string(fmt::ptr(responder.sender()))));
+  });
+  rig.config.threads = 12;
+  ASSERT_TRUE(rig.start()) << rig.log();
+  net::EventLoop loop("members");
+  std::set<Bytes> threads;
+  for (int member = 0; member < 12; ++member) {
+    const auto client = net::HttpClient::open(loop, {.server = rig.config.listen,
+                                                     .tls = rig.member(std::to_string(member)),
+                                                     .http2 = true,
+                                                     .is_urgent = true});
+    std::promise<Bytes> thread;
+    loop.call([&] {
+      client->request({"POST", "/v1/call/0"}, std::chrono::seconds(30),
+                      [&](const auto& response) { thread.set_value(response.value().body); });
+    });
+    threads.insert(thread.get_future().get());
+    loop.call([] {});  // Until then it may be using the promise.
+  }
+  EXPECT_EQ(threads.size(), 1);
+}
+
 TEST_F(RelayTest, ReachesAValidatorOnIpv4ByANameThatHasAnIpv6AddressToo) {
   for (net::Address& address : config.validators) address.host = "localhost";
   ASSERT_TRUE(start()) << log();

@@ -59,7 +59,8 @@ class TestRig {
                                                      : handler_(id, request, responder);
     };
     validators[id] =
-        net::HttpServer::open({.listen = config.validators[id], .tls = tls.value()}, handle)
+        net::HttpServer::open({.listen = config.validators[id], .tls = tls.value(), .threads = 3},
+                              handle)
             .value();
   }
 

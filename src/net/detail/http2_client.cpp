@@ -43,10 +43,12 @@ class Http2Client final : public HttpClient, Http2Connection::Owner {
 
  private:
   Headers head_of(const HttpRequest& request) const {
-    Headers head{{":method", request.method},
-                 {":scheme", "https"},
-                 {":authority", to_string(options_.server)},
-                 {":path", request.target}};
+    Headers head;
+    head.reserve(5 + request.headers.size());
+    head.emplace_back(":method", request.method);
+    head.emplace_back(":scheme", "https");
+    head.emplace_back(":authority", authority_);
+    head.emplace_back(":path", request.target);
     if (request.method != "GET" || !request.body.empty()) {
       head.emplace_back("content-length", std::to_string(request.body.size()));
     }
@@ -90,6 +92,7 @@ class Http2Client final : public HttpClient, Http2Connection::Owner {
 
   EventLoop& loop_;
   const HttpClientOptions options_;
+  const std::string authority_ = to_string(options_.server);
   std::vector<std::shared_ptr<Http2Connection>> connections_;
   size_t open_calls_ = 0;
   std::optional<Lifetime> lifetime_{std::in_place};

@@ -172,7 +172,7 @@ bool Http2Wire::takes_requests() const {
   return nghttp2_session_check_request_allowed(session_) != 0;
 }
 
-Http2Wire::StreamId Http2Wire::send_request(Headers head, bool has_body) {
+Http2Wire::StreamId Http2Wire::send_request(Headers& head, bool has_body) {
   const std::vector<nghttp2_nv> fields = fields_of(head);
   const StreamId id = nghttp2_submit_request(session_, nullptr, fields.data(), fields.size(),
                                              has_body ? &Callbacks::kBody : nullptr, nullptr);

@@ -40,7 +40,7 @@ class Http2Wire {
 
   // A head starts with HTTP/2's own fields, such as :path. With `has_body`, `write` must follow.
   bool takes_requests() const;
-  StreamId send_request(Headers head, bool has_body);
+  StreamId send_request(Headers& head, bool has_body);
   void send_reply(StreamId id, Headers head, bool has_body);
   void write(StreamId id, std::vector<SharedBytes> pieces, bool is_last);
   size_t unsent_bytes(StreamId id) const;
