@@ -77,9 +77,7 @@ Respond Calls::encrypting_replies(const crypto::Key& key, bool is_transaction,
       reply.state_seal = replica->head().state_seal;
     }
     context_.metrics.count(outcome.answer);
-    net::HttpReply http{200,
-                        {{"Content-Type", "application/octet-stream"}},
-                        {net::share(protocol::encrypt_reply(key, reply))}};
+    net::HttpReply http{200, {}, {net::share(protocol::encrypt_reply(key, reply))}};
     if (const Duration pace = pace_.pace(); pace > Duration{}) {
       http.headers.emplace_back(protocol::kPaceHeader, protocol::encrypt_pace(key, pace));
     }

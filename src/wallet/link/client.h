@@ -121,6 +121,7 @@ class Client {
     ledger::Epoch epoch;
     OnPath on_path;
   };
+  struct PathFetch;
 
   CallId begin(protocol::Call call, Done done);
   std::optional<OpenCall> end(CallId id);
@@ -140,6 +141,8 @@ class Client {
   void on_response(const Copy& copy, const crypto::Key& reply_key, const Response& response);
   void on_answer(const Copy& copy, const protocol::Reply& reply);
   void fetch_path(const Copy& copy, const ledger::Receipt& receipt);
+  void ask_for_path(const std::shared_ptr<PathFetch>& path, uint32_t validator);
+  void ask_another_for_path(const std::shared_ptr<PathFetch>& path);
   void deliver(Done done, const protocol::Reply& reply);
   void learn_from(const Copy& copy, const protocol::Reply& reply);
   void on_copy_failed(const Copy& copy, bool is_busy);

@@ -384,5 +384,35 @@ TEST_F(ClientTest, ACancelledCallIsNeitherSentNorAnswered) {
   EXPECT_EQ(client.counts().envelopes, 1U);
 }
 
+TEST_F(ClientTest, APathComesWithinASecondThoughItsValidatorOrRelayIsLostAfterTheVerdict) {
+  using Loss = std::function<void(FakeNetwork::Validator&, FakeNetwork::Relay&)>;
+  const std::array<Loss, 5> losses{[](auto& validator, auto&) { validator.health = refusing; },
+                                   [](auto& validator, auto&) { validator.health = silent; },
+                                   [](auto& validator, auto&) {
+                                     validator.lie_in_fetch = [](protocol::Fetched& fetched) {
+                                       fetched = {};
+                                     };
+                                   },
+                                   [](auto&, auto& relay) { relay.refuses = true; },
+                                   [](auto&, auto& relay) { relay.silent = true; }};
+  for (size_t kind = 0; kind < losses.size(); ++kind) {
+    attempt();
+    loop.run_for(1s);
+    std::optional<Instant> path_at;
+    const Instant sent = loop.now();
+    const uint32_t route = client.routes().best();
+    client.submit(
+        draw, [](const auto&) {},
+        [&](ledger::Position, const auto& siblings) {
+          if (!siblings.empty()) path_at = loop.now();
+        });
+    losses[kind](network.validators[network.called.back()], network.relays[route]);
+    loop.run_for(20s);
+    EXPECT_LT(path_at.value_or(loop.now()) - sent, 1s) << kind;
+    set_first(network.validators.size(), {});
+    network.relays[route] = {};
+  }
+}
+
 }  // namespace
 }  // namespace pledger::wallet
