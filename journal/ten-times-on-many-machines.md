@@ -20,3 +20,18 @@ After 70 s the leader and one relay of each kind were killed. The ledger carried
 | Second | 1.174 | 1.172 | 3.76 |
 
 The longest waits were light wallets'. One wallet in a hundred fell 4.9 s behind the feed at some time.
+
+## The first trial at full size
+
+This was at 28c44403, with 50 million notes of filler. Sixteen relays carried calls and sixteen the feed. Three machines were hosts, sixteen played the other exporters, and eight the banks, whose 25 wallets shared a relay on each.
+All 2.4 million answers were right, and the ledger carried 9,900 transactions a second. **The p99 was 8.5 s in the first minute and 5.8 in the second,** and the longest wait was 60 s.
+
+No kind of machine was full on average. Most drivers had a p99 of 1.2 to 1.3 s from the 25th second on, and 1.5 in the eight seconds around the faults. The rest had five causes.
+
+| Cause | How we knew |
+| --- | --- |
+| The step from empty seals to 2,500 rows set off duplicate work | For 18 s relays for the feed spent a third of a core on handshakes, wallets read from relays for calls, and a bank's relay took in three copies of each file. Half of all wallets fell 5 s behind |
+| Hosts closed and opened wallets all the time | Each made 26,000 to 46,000 openings for 6,667 members, since a store held five of 20,000 descriptors. Their search of the feed also took 1.5 to 3 cores. Their p99 was 20 s |
+| The busiest bank never caught up | Its median was up to 12 s, where the other banks had 1.09 |
+| One driver's machine lost 2.5 of its 8 cores to its host | Its parties had the longest waits. Later runs spread the exporters over 20 machines |
+| A commit took 69 ms at the median | With up to 125 ms for a prover's slot, that leaves too little for the tail |
