@@ -36,6 +36,8 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [proposals-that-pass-each-other](proposals-that-pass-each-other.md) | A proposal names the version of what it changes, so an act voids only its rivals | Yes |
 | [a-new-key-for-a-member](a-new-key-for-a-member.md) | The act carries the old viewing key, encrypted under the new one | Yes |
 | [the-total-after-banks-change](the-total-after-banks-change.md) | New banks start a new sum, and the total is the sum of the parts | Yes |
+| [long-lists-of-firms](long-lists-of-firms.md) | One vote admits a long list, and lists do not void each other | Yes |
+| [cheap-acts](cheap-acts.md) | An act costs its change, and an exporter keeps only the banks | Yes |
 
 ## Validators
 
@@ -100,6 +102,10 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [reading-less](reading-less.md) | Catch up on scan files alone, and start a new member at its admission | Yes |
 | [following-cheaply](following-cheaply.md) | Check a seal at the head on the wallet's own loop, with fewer copies | Yes |
 | [wallet-store](wallet-store.md) | One SQLCipher file, in which a task of the loop is the transaction | Yes |
+| [shared-public-state](shared-public-state.md) | The public state is a value that shares its memory | Yes |
+| [light-wallets](light-wallets.md) | A light wallet is a queue in front of the same applier | Yes |
+| [joining-by-a-link](joining-by-a-link.md) | Joining by a link, and certificates that renew themselves | Yes |
+| [hosted-wallets](hosted-wallets.md) | Many wallets on one reading of the ledger | Yes |
 | [wallet-group](wallet-group.md) | Three machines replicate the store's writes, and a takeover is a restart | Yes |
 | [restored-wallets](restored-wallets.md) | A wallet notices that it was restored, by marks on the ledger too, and awaits an administrator | In part. declared-succession replaced its guesses |
 | [scheduled-backups](scheduled-backups.md) | Make whole copies on the wallet's disk, and move them to a mounted folder | Yes |

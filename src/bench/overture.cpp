@@ -1,5 +1,7 @@
 #include "bench/overture.h"
 
+#include "wallet/link/times.h"
+
 namespace pledger::bench {
 namespace {
 
@@ -29,11 +31,21 @@ Duration Overture::on_answer(const protocol::Reply& reply) {
     found_.set_value(std::nullopt);
   } else if (reply.seal < last_quiet_) {
     next_call_ = {.wanted_seal = reply.seal + 1};
+    if (reply.seal > std::exchange(newest_, reply.seal)) keep_relays_reading();
   } else {
     fetch_.emplace(thread_.loop, thread_, *client_, last_old_,
                    [this](const wallet::FetchedSeal& seal) { found_.set_value(seal.header); });
   }
   return kAskGap;
+}
+
+// A relay in service has readers, and so holds the recent seals. One with none passes them over.
+void Overture::keep_relays_reading() {
+  const uint32_t first = transport_->has_feed_relays() ? transport_->routes() : 0;
+  for (uint32_t source = first; source < transport_->sources(); ++source) {
+    transport_->get(source, {.first = newest_, .is_header_only = true}, wallet::kTimeout,
+                    std::make_shared<net::RequestControl>(), [](const wallet::Response&) {});
+  }
 }
 
 Result<> Overture::await(const ledger::SealHeader& expected, Duration patience) {

@@ -28,10 +28,12 @@ class Overture {
 
  private:
   Duration on_answer(const protocol::Reply& reply);
+  void keep_relays_reading();
 
   OneThread thread_{"overture"};
   const ledger::SealNumber last_old_;
   const ledger::SealNumber last_quiet_;
+  ledger::SealNumber newest_ = 0;
   std::unique_ptr<wallet::Transport> transport_;
   std::optional<wallet::Client> client_;
   std::optional<protocol::Confirm> next_call_{std::in_place};
