@@ -198,6 +198,13 @@ TEST_F(AuditTest, FindsAChangeThatNoRecordMade) {
   EXPECT_EQ(run().error().message, "seal 3 is not what its records give");
 }
 
+TEST_F(AuditTest, FindsAFalseHashOfTheOutlines) {
+  ledger::Seal forged = ledger::read_seal(seal(disk_, {transaction(1)})).value();
+  forged.header.outlines.bytes[0] ^= 1;
+  put(disk_, ledger::encode_seal(forged));
+  EXPECT_EQ(run().error().message, "seal 3 is not what its records give");
+}
+
 TEST_F(AuditTest, DoesNotCallALaterReleasesChangeOfValidatorsAForgery) {
   ledger::Seal later = ledger::read_seal(seal(disk_, {transaction(1)})).value();
   later.scan.changes.insert(

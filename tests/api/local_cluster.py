@@ -91,7 +91,8 @@ class LocalCluster:
     """Validators, banks, and exporters that each have a limit of 1,000,000.00."""
 
     def __init__(self, exporters: int, proving_ms: int = 20, banks: int = 1, validators: int = 3,
-                 options: Sequence[str] = ()) -> None:
+                 options: Sequence[str] = (), program: str = PLEDGER) -> None:
+        self.program = program
         self.scratch = tempfile.TemporaryDirectory(prefix="pledger-")
         self.folder = Path(self.scratch.name) / "cluster"
         self.ports = ExitStack()
@@ -119,7 +120,7 @@ class LocalCluster:
         return True
 
     def run(self, verb: str, *options: str) -> str:
-        return pledger("cluster", verb, self.folder, *options).stdout
+        return run_exiting(0, self.program, "cluster", verb, self.folder, *options).stdout
 
     def status(self) -> Any:
         return json.loads(self.run("status", "--json"))

@@ -11,3 +11,6 @@ set_target_properties(pledger_next PROPERTIES OUTPUT_NAME pledger
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/next)
 
 pledger_python_test(rolling_upgrade_test)
+pledger_python_test(switch_test)
+set_property(TEST switch_test PROPERTY ENVIRONMENT_MODIFICATION
+             PYTHONPATH=path_list_append:${PROJECT_SOURCE_DIR}/tests/fixtures)

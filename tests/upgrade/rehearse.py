@@ -1,0 +1,148 @@
+"""Upgrades a running cluster of the last release by the changelog's steps, while clerks draw.
+
+scripts/rehearse-upgrade runs it, with that release's program as the argument.
+"""
+
+import sys
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from decimal import Decimal
+from pathlib import Path
+
+from described import Client
+from local_cluster import LocalCluster, eventually, pledger
+from promises.program import PLEDGER, run
+from steady_load import ask, steady_load
+from switching import (await_light_feed, books_of, choose_light_feed, confirm_restore,
+                       enact_switch, put_back)
+
+BANKS = ["bank-01", "bank-02", "bank-03"]
+EXPORTERS = LIGHT, FULL, LATE, ASLEEP = [f"exporter-{number:04}" for number in range(1, 5)]
+VALIDATORS = [f"validators/{one:02}" for one in range(5)]
+RELAYS = ["relays/00", "relays/01"]
+
+
+class Rehearsal(unittest.TestCase):
+    old_program = ""
+
+    def test_no_request_fails_and_all_that_is_old_still_works(self) -> None:
+        self.cluster = self.enterContext(closing(LocalCluster(
+            len(EXPORTERS), 200, len(BANKS), len(VALIDATORS), program=self.old_program)))
+        self.cluster.run("start")
+        self.grants = 0
+        self.keep_old_things()
+        with ExitStack() as clerks:
+            self.loads = {party: clerks.enter_context(steady_load(self.cluster, party, clerks=4))
+                          for party in (BANKS[1], LIGHT, FULL)}
+            with steady_load(self.cluster, LATE, clerks=4) as self.loads[LATE]:
+                self.all_go_on_after("the last release has started")
+                self.cluster.program = PLEDGER
+                self.upgrade_the_parts()
+            del self.loads[LATE]
+            self.switch_with_one_wallet_late()
+            self.turn_light()
+        self.check_old_things()
+        self.cluster.run("stop")
+        pledger("audit", self.cluster.folder / VALIDATORS[0] / "data",
+                "--genesis", self.cluster.folder / "genesis")
+
+    def wallet(self, party: str) -> Client:
+        return Client(self.cluster.login_file(party))
+
+    def restart(self, *parts: str) -> None:
+        self.cluster.run("stop", "--only", *parts)
+        self.cluster.run("start", "--only", *parts)
+
+    def all_go_on_after(self, step: str) -> None:
+        """Every clerk gets answers, every exporter a grant, and the bank their payments."""
+        began = time.monotonic()
+        counts = {party: len(load) for party, load in self.loads.items()}
+        eventually(lambda: all(len(self.loads[party]) > count + 8
+                               for party, count in counts.items()), f"draws after {step}")
+        print(f"Draws go on {time.monotonic() - began:.1f} s after {step}.", flush=True)
+        self.grants += 1
+        for party in EXPORTERS:
+            ask(self.cluster, BANKS[0], "grant", f"{party}-{self.grants}", "10", "--to", party)
+            if party in counts:
+                paid = ask(self.cluster, party, "pay", f"P-{self.grants}", "1", "--to", BANKS[0])
+                self.assertEqual(paid["status"], "committed")
+
+    def keep_old_things(self) -> None:
+        self.backups = {}
+        for party in EXPORTERS:
+            login = self.cluster.login_file(party)
+            run(self.old_program, "wallet", "draw", "OLD", "500", "--login", login)
+            for kind, *what in (["receipt", "draw", "OLD"], ["extract"]):
+                run(self.old_program, "disclose", kind, *what, "--out", login.with_name(kind),
+                    "--login", login)
+            made = Path(run(self.old_program, "wallet", "backup", "--login", login).strip())
+            self.backups[party] = made.rename(login.with_name("old-backup"))
+        self.cluster.run("stop", "--only", f"wallets/{ASLEEP}")
+
+    def upgrade_the_parts(self) -> None:
+        self.restart(*VALIDATORS)
+        self.all_go_on_after("the validators' upgrade")
+        for relay in RELAYS:
+            self.restart(relay)
+        self.all_go_on_after("the relays' upgrade")
+        for parties in ([LIGHT], BANKS, [FULL]):
+            self.restart(*(f"wallets/{party}" for party in parties))
+            self.all_go_on_after(f"the upgrade of {', '.join(parties)}")
+
+    def draw_until_told_to_upgrade(self) -> int:
+        """Gives the number of the draw that had no answer."""
+        serial = 0
+        with self.assertRaisesRegex(RuntimeError, "install the newest release"):
+            while True:
+                serial += 1
+                ask(self.cluster, LATE, "draw", f"LATE-{serial}", "1")
+        return serial
+
+    def switch_with_one_wallet_late(self) -> None:
+        drawn = Decimal(ask(self.cluster, LATE, "balances")["drawn"])
+        with ThreadPoolExecutor() as clerk:
+            last = clerk.submit(self.draw_until_told_to_upgrade)
+            enact_switch(*map(self.wallet, BANKS[:2]))
+            self.all_go_on_after("the act")
+        self.restart(f"wallets/{LATE}")
+        ask(self.cluster, LATE, "draw", f"LATE-{last.result()}", "1")
+        self.assertEqual(ask(self.cluster, LATE, "balances")["drawn"], str(drawn + last.result()))
+
+    def turn_light(self) -> None:
+        for number, relay in enumerate(RELAYS):
+            certificate = self.cluster.folder / relay / "relay.pem"
+            certificate.unlink()
+            pledger("certificate", "issue", certificate, "--name=relay", "--host=127.0.0.1",
+                    f"--operator=carrier-{number}", f"--authority={self.cluster.folder}/office.pem")
+            self.restart(relay)
+        for party in (LIGHT, ASLEEP):
+            choose_light_feed(self.cluster.login_file(party).parent)
+            self.restart(f"wallets/{party}")
+            await_light_feed(self.wallet(party))
+        self.all_go_on_after("the change to the light feed")
+
+    def check_old_things(self) -> None:
+        for party in EXPORTERS:
+            folder, limit = self.cluster.login_file(party).parent, 1_000_000 + 10 * self.grants
+            for kind in ("receipt", "extract"):
+                pledger("disclose", f"check-{kind}", folder / kind,
+                        "--login", self.cluster.login_file(BANKS[2]))
+            eventually(lambda: self.wallet(party)("showBalances")["limit"] == f"{limit}.00",
+                       "every grant")
+            books = books_of(self.wallet(party))
+            self.cluster.run("stop", "--only", f"wallets/{party}")
+            put_back(self.backups[party], folder)
+            self.cluster.run("start", "--only", f"wallets/{party}")
+            self.assertEqual(books_of(wallet := self.wallet(party)), books)
+            confirm_restore(wallet)
+            self.assertTrue(ask(self.cluster, party, "draw", "OLD", "500")["repeat"])
+            ask(self.cluster, party, "draw", "EVERY-NOTE", wallet("showBalances")["available"])
+            self.assertEqual(wallet("showBalances")["drawn"], f"{limit}.00")
+            ask(self.cluster, party, "repay", "EVERY-NOTE", wallet("showBalances")["cash"])
+
+
+if __name__ == "__main__":
+    Rehearsal.old_program = sys.argv.pop(1)
+    unittest.main()
