@@ -27,8 +27,12 @@ std::optional<Duration> Forecast::time_left() const {
   if (samples_.empty()) return std::nullopt;
   const auto& [began, before] = samples_.front();
   const auto& [now, progress] = samples_.back();
-  const Duration for_rows = time_to_fetch(progress.waiting_rows);
-  if (progress.is_light && !is_fetching(progress)) return for_rows;
+  if (progress.is_light && !is_fetching(progress)) {
+    const auto rows = static_cast<int64_t>(progress.waiting_rows);
+    const int64_t gained = static_cast<int64_t>(before.waiting_rows) - rows;
+    return gained > 0 ? (now - began) * rows / gained : time_to_fetch(rows);
+  }
+  const Duration for_rows = time_to_fetch(progress.waiting_rows) / wallet::Slots::kHurry;
   const auto done = is_fetching(progress) ? &wallet::Progress::fetched : &wallet::Progress::reached;
   if (progress.*done <= before.*done || progress.*done >= progress.confirmed) return std::nullopt;
   const double share = static_cast<double>(progress.confirmed - progress.*done) /

@@ -31,8 +31,14 @@ TEST(Forecast, ALightWalletWaitsForItsHintsOrItsRowsWhicheverTakeLonger) {
   progress.fetched = 50'000;
   forecast.note(Instant(10s), progress);
   EXPECT_EQ(forecast.time_left(), 10s);
-  progress.waiting_rows = 40;
+  progress.waiting_rows = 160;
   forecast.note(Instant(12s), progress);
+  EXPECT_EQ(forecast.time_left(), 30s);
+
+  progress.fetched = 100'000;
+  forecast.note(Instant(20s), progress);
+  progress.waiting_rows = 120;
+  forecast.note(Instant(30s), progress);
   EXPECT_EQ(forecast.time_left(), 30s);
 }
 

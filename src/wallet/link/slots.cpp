@@ -18,6 +18,10 @@ constexpr int kOperatorsToAvoid = 2;
 // Of slots in a row by one relay, each to a validator that is drawn afresh.
 constexpr uint32_t kSilencesToAvoid = 8;
 constexpr Duration kFailureCountsFor = std::chrono::minutes(2);
+// A busy ledger makes three between two slots, so a wallet that keeps up misses none.
+constexpr uint64_t kSealsForASlot = 4;
+constexpr uint64_t kSealsThatMayBeMissed = 4 * kSealsForASlot;
+constexpr uint64_t kMostSealsMadeUp = 512 * kSealsForASlot;
 
 template <class T>
 T any_of(const std::vector<T>& choices) {
@@ -34,7 +38,9 @@ Slots::Slots(Loop& loop, Client& client, OnRow on_row)
   await_slot();
 }
 
-void Slots::follow(const ledger::Frontier& frontier) {
+void Slots::follow(ledger::SealNumber seal, const ledger::Frontier& frontier) {
+  if (trees_.empty()) seal_ = seal;
+  seals_missed_ = std::min(seals_missed_ + seal - std::exchange(seal_, seal), kMostSealsMadeUp);
   while (!trees_.empty() && trees_.back().end >= frontier.size) trees_.pop_back();
   trees_.push_back(cover_of(frontier));
   if (trees_.size() > ledger::kWindowSeals) trees_.pop_front();
@@ -52,15 +58,18 @@ ledger::Position Slots::served_from() const {
   return served_from_.get(loop_.now(), client_.validators().set()->voters().size() == 1);
 }
 
+// It hurries only while it is answered, so that it adds nothing to an overload.
 void Slots::await_slot() {
+  const bool hurries = seals_missed_ > kSealsThatMayBeMissed && was_answered_;
   const Duration spread(crypto::random_below((kLongestGap - kShortestGap).count()));
-  loop_.after(kShortestGap + spread, lifetime_.guard([this] {
+  loop_.after((kShortestGap + spread) / (hurries ? kHurry : 1), lifetime_.guard([this] {
     await_slot();
     if (!trees_.empty()) use_slot();
   }));
 }
 
 void Slots::use_slot() {
+  seals_missed_ -= std::min(seals_missed_, kSealsForASlot);
   const ledger::Position end = trees_.back().end;
   const ledger::Position decoy = draw_decoy(std::exchange(end_at_last_slot_, end).value_or(end));
   const Sent sent{due_errand().value_or(decoy), draw_route(), draw_validator()};
@@ -145,6 +154,7 @@ void Slots::note_answer(const Sent& sent) {
 }
 
 void Slots::on_reply(const Sent& sent, const std::optional<protocol::Fetched>& fetched) {
+  was_answered_ = fetched.has_value();
   fetched ? note_answer(sent) : note_silence(sent);
   if (fetched && fetched->end > 0) served_from_.add(sent.validator, loop_.now(), fetched->first);
   const auto found = errands_.find(sent.position);

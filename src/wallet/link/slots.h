@@ -1,5 +1,6 @@
 // Fetches rows for a light wallet, one in each slot: a row that it wants, or else a decoy. The
-// slots come at random times, which nothing that the wallet owns, sends or awaits can move.
+// slots come at random times, which nothing that the wallet owns, sends or awaits can move. After
+// an absence they come faster for a time, which depends only on how many seals went by.
 #pragma once
 
 #include "wallet/link/client.h"
@@ -12,14 +13,15 @@ class Slots {
  public:
   static constexpr Duration kShortestGap = std::chrono::milliseconds(500);
   static constexpr Duration kLongestGap = std::chrono::seconds(1);
+  static constexpr int kHurry = 4;  // After an absence, gaps are this many times shorter.
 
   // Gets a wanted row once it has proved itself. It is then wanted no longer.
   using OnRow = Callback<ledger::Position, const protocol::Fetched&>;
 
   Slots(Loop& loop, Client& client, OnRow on_row);
 
-  // The tree as far as the wallet has read. One that is no larger takes the last ones' place.
-  void follow(const ledger::Frontier& frontier);
+  // The newest certified seal that the wallet has read, with its tree.
+  void follow(ledger::SealNumber seal, const ledger::Frontier& frontier);
   void want(ledger::Position position, bool goes_first);
   void forget(ledger::Position first, ledger::Position end);
 
@@ -60,6 +62,9 @@ class Slots {
   Client& client_;
   OnRow on_row_;
   std::deque<ledger::Cover> trees_;  // The last few, since a validator may be behind the wallet.
+  ledger::SealNumber seal_ = 0;
+  uint64_t seals_missed_ = 0;  // That no slot has made up for yet.
+  bool was_answered_ = false;
   std::optional<ledger::Position> end_at_last_slot_;
   std::map<ledger::Position, Errand> errands_;
   ledger::Position last_of_batch_ = 0;

@@ -21,6 +21,16 @@ void erase_from(Sorted& sorted, uint64_t key) {
   sorted.erase(sorted.lower_bound(key), sorted.end());
 }
 
+// Whether the member's own record or a bank's has changed. In a large consortium other exporters'
+// change so often that a wallet with a backlog would never be free of them.
+bool concerns(notes::MemberId self, const SealView& before, const SealView& after) {
+  if (after.members == before.members) return false;
+  const notes::Member* was = before.registry().find(self);
+  const notes::Member* is = after.registry().find(self);
+  return was == nullptr || is == nullptr || *was != *is ||
+         !after.registry().banks().changed_since(before.registry().banks()).empty();
+}
+
 }  // namespace
 
 // The wallet may have read scan files since, and so have another waypoint, or a cursor in the midst
@@ -66,9 +76,7 @@ Result<> Unsettled::push(Saved saved, const SharedSeal& view) {
       waiting_[hit.position] = hit;
       if (hit.is_own) own_.insert(hit.position);
     }
-    const bool has_an_act = std::ranges::any_of(
-        saved.leap.stops, [](const Leap::Stop& stop) { return !stop.acts.empty(); });
-    if (has_an_act || view->members != last_->members) with_acts_.insert(view->header.number);
+    if (concerns(applier_.self()->id, *last_, *view)) with_acts_.insert(view->header.number);
   }
   last_ = view;
   if (!steps_.emplace_back(Step{std::move(saved), view}).saved.is_certified) return {};

@@ -72,8 +72,8 @@ class Unsettled {
   bool is_waypoint_saved_ = true;
   std::map<ledger::Position, Hit> waiting_;
   std::multimap<ledger::Position, FoundRow> found_;
-  // Of the steps that have not been taken: their own hits, and those that change the members or
-  // have an act.
+  // Of the steps that have not been taken: their own hits, and those with an act about the member
+  // or a bank.
   std::set<ledger::Position> own_;
   std::set<ledger::SealNumber> with_acts_;
 };

@@ -227,6 +227,12 @@ bool Engine::is_used_up(const wallet::RequestState& draw, const wallet::RequestS
   return repay.outcome == wallet::Outcome::committed && repay.position >= draw.position;
 }
 
+// The judge goes by the head's terms, and a proof by the tip's.
+bool Engine::drafts_ahead_of_mail() const {
+  const wallet::Follower& follower = host_->follower();
+  return state_of(*follower.head())->terms() == state_of(*follower.tip())->terms();
+}
+
 std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& head,
                                                      std::span<const wallet::Draft::Id> young) {
   if (std::exchange(judged_under_, state_of(head)) != state_of(head)) judge_.on_books_changed();

@@ -73,7 +73,7 @@ class Engine final : public wallet::Contract {
   std::string about(const wallet::Request& request) const override;
   Result<> forget_feed() override;
   bool has_duties() const override;
-  bool drafts_ahead_of_mail() const override { return true; }
+  bool drafts_ahead_of_mail() const override;
   std::optional<wallet::Draft> next(const wallet::SealView& head) override {
     return next_or_replace(head, {});
   }

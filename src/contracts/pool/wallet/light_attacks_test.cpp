@@ -89,6 +89,22 @@ TEST(LightRestart, AsksForTheSameSealsWhateverMailIsWaiting) {
   EXPECT_EQ(asked_after_grants_to(kMill), asked_after_grants_to(kPress));
 }
 
+TEST(LightRestart, HurriesForAsLongWhateverMailItMissed) {
+  const auto slots_after_grants_to = [](MemberId member) {
+    LightWorld world;
+    world.mill.cut_power();
+    for (int count = 0; count < 40; ++count) world.grant(member);
+    for (int count = 0; count < 400; ++count) world.ledger.seal(/*even_if_empty=*/true);
+    world.network.fetches.clear();
+    world.mill.cut_power_and_restart();
+    world.loop.run_for(40s);
+    return std::ranges::count(world.network.fetches, FetchKind::row,
+                              [](const FetchSeen& seen) { return seen.call.kind; });
+  };
+  EXPECT_NEAR(slots_after_grants_to(kMill), 132, 8);
+  EXPECT_NEAR(slots_after_grants_to(kPress), 132, 8);
+}
+
 TEST_F(LightAttack, ARelayThatDropsCallsSeesOneSizeAndCannotSteerSlots) {
   network.relays[0].passes_only_to = network.relays[1].passes_only_to = 0;
   network.relays[1].operator_name = network.relays[0].operator_name = "one";

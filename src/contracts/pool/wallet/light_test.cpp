@@ -137,6 +137,34 @@ TEST_F(LightWallet, SeesTheActsInAStretch) {
   EXPECT_EQ(mill.ask(draw("D", 1)).outcome(), Outcome::frozen);
 }
 
+TEST_F(LightWallet, InAFloodOnlyActsThatConcernItHoldProofsBack) {
+  const auto after_a_flood = [&](const consortium::Measure& measure, const char* ref) {
+    for (int count = 0; count < 20; ++count) grant(kMill);
+    ledger.enact(measure);
+    loop.run_for(1s);
+    const Told told = mill.ask(draw(ref, 1));
+    catch_up(mill);
+    return told;
+  };
+  const auto name_of = [&](MemberId id) { return ledger.state()->registry().find(id)->name; };
+  EXPECT_LT(after_a_flood(consortium::SetSuspended{name_of(consortium::kPress)}, "A").wait, 2s);
+  EXPECT_EQ(after_a_flood(consortium::SetFrozen{true}, "B").outcome(), Outcome::frozen);
+  ledger.enact(consortium::SetFrozen{false});
+  EXPECT_EQ(after_a_flood(consortium::SetSuspended{name_of(kMill)}, "D").outcome(),
+            Outcome::suspended);
+}
+
+TEST_F(LightWallet, AfterAnAbsenceItsFirstAnswerSoonCountsEveryGrant) {
+  mill.cut_power();
+  for (int count = 0; count < 60; ++count) grant(kMill, 100);
+  for (int count = 0; count < 400; ++count) ledger.seal(/*even_if_empty=*/true);
+  const Instant woke = loop.now();
+  mill.cut_power_and_restart();
+  mill.wait_until_ready();
+  EXPECT_LT(loop.now() - woke, 15s);
+  EXPECT_EQ(mill.ask(draw("ALL", 76'000)).outcome(), Outcome::committed);
+}
+
 TEST_F(LightWallet, FollowsARecoveryThatLeavesOutWhatItHadNotSettled) {
   grant(kMill, 5);
   catch_up(mill);
