@@ -40,6 +40,18 @@ TEST_F(SummaryTest, AStretchFollowsOnlyTheSealBeforeIt) {
   EXPECT_EQ(read_header(file).value(), second.header);
 }
 
+// Pinned. A header's hash covers the three files, the root and the outlines.
+TEST_F(SummaryTest, Format3KeepsItsBytes) {
+  Summary stretch = next_summary(3);
+  stretch.append(next_summary(6));
+  EXPECT_EQ(to_hex(stretch.header.outlines),
+            "2b68d4c109e3523ccec9f4786f596c4e45ae15d0ed447f5727da54d1bd0744e9");
+  EXPECT_EQ(to_hex(hash_of(stretch.header)),
+            "e6cbddd47ffbf697c359faecca2b730c70679cbbe3bc6529b4f026061ea96e15");
+  EXPECT_EQ(to_hex(crypto::hash<SealHash>("test", encode_summary(stretch))),
+            "b931a76fba9155201ac81da46554c8557885f90724611641a28237f72986d1dc");
+}
+
 TEST_F(SummaryTest, ItsHeaderVouchesForEveryOtherByte) {
   Summary stretch = next_summary(3);
   stretch.append(next_summary(6));

@@ -71,6 +71,22 @@ TEST(Vectors, AGrant) {
   EXPECT_EQ(encoded_size(ledger::Transaction{statement}), 3200U);
 }
 
+TEST(Vectors, AGrantInFormat3) {
+  RequestWitness witness = sample_grant(ledger::Format::v3);
+  witness.plan.counters = {.own = 300, .peer = 5};
+  const ledger::Statement statement = witness.assemble().value().statement;
+  ASSERT_TRUE(witness.satisfies(ledger::LedgerId{{1}}, statement));
+  // As in the earlier formats.
+  EXPECT_EQ(to_hex(statement.nullifiers[0]),
+            "6e137c277c94d57763f55aaff8fe2164b5a8be4400242458b639a0a4d9ba66e0");
+  EXPECT_EQ(to_hex(statement.delivery.peer_tag), "8342a6c5fd155b1a");
+  EXPECT_EQ(to_hex(ledger::leaf_of(statement)),
+            "cb2f0e9daf7f7af444fc73f8f06de0e0dff2678ed3047fba4f7774ac6a75a862");
+  EXPECT_EQ(to_hex(ledger::id_of(statement)),
+            "c3588e790fc66292b103f54b59a556f4ce899a51f89079159b1d3f9281642f29");
+  EXPECT_EQ(encoded_size(ledger::Transaction{statement}), 3200U);
+}
+
 TEST(Vectors, ANewNotesNullifierAndARequestsKey) {
   const RequestWitness witness = sample_grant();
   const notes::ViewingKey key = viewing_key(witness.key);
