@@ -18,10 +18,10 @@ constexpr int kOperatorsToAvoid = 2;
 // Of slots in a row by one relay, each to a validator that is drawn afresh.
 constexpr uint32_t kSilencesToAvoid = 8;
 constexpr Duration kFailureCountsFor = std::chrono::minutes(2);
-// A busy ledger makes three between two slots, so a wallet that keeps up misses none.
-constexpr uint64_t kSealsForASlot = 4;
-constexpr uint64_t kSealsThatMayBeMissed = 4 * kSealsForASlot;
-constexpr uint64_t kMostSealsMadeUp = 512 * kSealsForASlot;
+constexpr double kSealsForASlot = 4;  // A busy ledger makes three between two slots.
+constexpr double kShareOfMail = 0.5;  // Of all rows, where every invoice is paid out and paid back.
+constexpr double kOwedBeforeHurrying = 4;
+constexpr double kMostOwed = 512;
 
 template <class T>
 T any_of(const std::vector<T>& choices) {
@@ -38,9 +38,12 @@ Slots::Slots(Loop& loop, Client& client, OnRow on_row)
   await_slot();
 }
 
-void Slots::follow(ledger::SealNumber seal, const ledger::Frontier& frontier) {
-  if (trees_.empty()) seal_ = seal;
-  seals_missed_ = std::min(seals_missed_ + seal - std::exchange(seal_, seal), kMostSealsMadeUp);
+void Slots::follow(ledger::SealNumber seal, const ledger::Frontier& frontier, size_t exporters) {
+  if (!trees_.empty()) {
+    const double mean_mail = kShareOfMail * (frontier.size - trees_.back().end) / exporters;
+    owed_ = std::min(owed_ + std::max((seal - seal_) / kSealsForASlot, mean_mail), kMostOwed);
+  }
+  seal_ = seal;
   while (!trees_.empty() && trees_.back().end >= frontier.size) trees_.pop_back();
   trees_.push_back(cover_of(frontier));
   if (trees_.size() > ledger::kWindowSeals) trees_.pop_front();
@@ -60,7 +63,7 @@ ledger::Position Slots::served_from() const {
 
 // It hurries only while it is answered, so that it adds nothing to an overload.
 void Slots::await_slot() {
-  const bool hurries = seals_missed_ > kSealsThatMayBeMissed && was_answered_;
+  const bool hurries = owed_ > kOwedBeforeHurrying && was_answered_;
   const Duration spread(crypto::random_below((kLongestGap - kShortestGap).count()));
   loop_.after((kShortestGap + spread) / (hurries ? kHurry : 1), lifetime_.guard([this] {
     await_slot();
@@ -69,7 +72,7 @@ void Slots::await_slot() {
 }
 
 void Slots::use_slot() {
-  seals_missed_ -= std::min(seals_missed_, kSealsForASlot);
+  owed_ = std::max(owed_ - 1, 0.0);
   const ledger::Position end = trees_.back().end;
   const ledger::Position decoy = draw_decoy(std::exchange(end_at_last_slot_, end).value_or(end));
   const Sent sent{due_errand().value_or(decoy), draw_route(), draw_validator()};

@@ -1,6 +1,7 @@
 // Fetches rows for a light wallet, one in each slot: a row that it wants, or else a decoy. The
-// slots come at random times, which nothing that the wallet owns, sends or awaits can move. After
-// an absence they come faster for a time, which depends only on how many seals went by.
+// slots come at random times, which nothing that the wallet owns, sends or awaits can move. They
+// hurry only for reasons that are public: many seals have gone by without them, or the ledger has
+// more rows than they could fetch for the mean exporter.
 #pragma once
 
 #include "wallet/link/client.h"
@@ -13,15 +14,15 @@ class Slots {
  public:
   static constexpr Duration kShortestGap = std::chrono::milliseconds(500);
   static constexpr Duration kLongestGap = std::chrono::seconds(1);
-  static constexpr int kHurry = 4;  // After an absence, gaps are this many times shorter.
+  static constexpr int kHurry = 4;  // While they hurry, gaps are this many times shorter.
 
   // Gets a wanted row once it has proved itself. It is then wanted no longer.
   using OnRow = Callback<ledger::Position, const protocol::Fetched&>;
 
   Slots(Loop& loop, Client& client, OnRow on_row);
 
-  // The newest certified seal that the wallet has read, with its tree.
-  void follow(ledger::SealNumber seal, const ledger::Frontier& frontier);
+  // The newest certified seal that the wallet has read, with its tree and count of exporters.
+  void follow(ledger::SealNumber seal, const ledger::Frontier& frontier, size_t exporters);
   void want(ledger::Position position, bool goes_first);
   void forget(ledger::Position first, ledger::Position end);
 
@@ -63,7 +64,7 @@ class Slots {
   OnRow on_row_;
   std::deque<ledger::Cover> trees_;  // The last few, since a validator may be behind the wallet.
   ledger::SealNumber seal_ = 0;
-  uint64_t seals_missed_ = 0;  // That no slot has made up for yet.
+  double owed_ = 0;  // Slots that the ledger's growth has called for, and that are still to come.
   bool was_answered_ = false;
   std::optional<ledger::Position> end_at_last_slot_;
   std::map<ledger::Position, Errand> errands_;

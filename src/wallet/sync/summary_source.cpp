@@ -55,7 +55,8 @@ void SummarySource::on_summary(HintSearch::Searched searched, bool is_certified)
 // The seal must be certified. One bank's relay and validator could otherwise show this wallet a
 // copy of any row's hint at a position that nobody else knows, and see whether it is asked for.
 void SummarySource::fetch_hits_up_to(const SealView& seal) {
-  slots_.follow(seal.header.number, seal.tree.frontier());
+  const notes::Registry& members = seal.registry();
+  slots_.follow(seal.header.number, seal.tree.frontier(), members.size() - members.banks().size());
   const auto& hits = unsettled_.waiting();
   const auto first = hits.lower_bound(std::exchange(wanted_end_, seal.header.end));
   for (const auto& [position, hit] : std::ranges::subrange(first, hits.end()))

@@ -1,5 +1,6 @@
 #include "contracts/pool/wallet/test_light.h"
 #include "crypto/random.h"
+#include "ledger/sample.h"
 
 namespace pledger::pool {
 namespace {
@@ -163,6 +164,18 @@ TEST_F(LightWallet, AfterAnAbsenceItsFirstAnswerSoonCountsEveryGrant) {
   mill.wait_until_ready();
   EXPECT_LT(loop.now() - woke, 15s);
   EXPECT_EQ(mill.ask(draw("ALL", 76'000)).outcome(), Outcome::committed);
+}
+
+TEST_F(LightWallet, KeepsUpWithTheMeanExportersShareOfABusyLedger) {
+  for (int turn = 0; turn < 60; ++turn, loop.run_for(400ms)) {
+    grant(kMill);
+    for (int other = 0; other < 4; ++other) {
+      ledger::Transaction stranger = ledger::sample::transaction(4 * turn + other, ledger.anchor());
+      stranger.statement.contract = contract();
+      ASSERT_EQ(ledger.apply(stranger)->verdict, ledger::Verdict::committed);
+    }
+  }
+  EXPECT_LT(waiting_rows(), 10U);
 }
 
 TEST_F(LightWallet, FollowsARecoveryThatLeavesOutWhatItHadNotSettled) {
