@@ -34,21 +34,26 @@ void make_parts(std::span<const TagKey> keys, ledger::SealNumber anchor, uint64_
   }
 }
 
-// Calls `visit(key, part)` for each part of one block whose bit is set in `filter`.
-void sift_parts(std::span<const TagKey> keys, ledger::SealNumber anchor, uint64_t block,
-                std::span<const uint64_t> filter, auto visit) {
-  std::array<Parts, 256> parts;  // They stay in the first-level cache beside the filter.
-  const size_t last_word = filter.size() - 1;
-  for (size_t start = 0; start < keys.size(); start += parts.size()) {
-    const size_t count = std::min(parts.size(), keys.size() - start);
-    make_parts(keys.subspan(start, count), anchor, block, parts.data());
-    for (size_t key = 0; key < count; ++key) {
-#pragma GCC unroll 4
-      for (const Hint::Part part : parts[key]) {
-        if ((filter[part / 64 & last_word] >> part % 64 & 1) != 0) [[unlikely]] {
-          visit(start + key, part);
-        }
-      }
+// These stay in the first-level cache, with their parts and a filter.
+constexpr size_t kKeysAtOnce = 512;
+
+size_t high_bits_of(Hint::Part part) { return part >> Hint::kPartBits / 2; }
+
+// Calls `visit(key, part)` for each part that has `bit` set in both filters. The first pass has no
+// branch, since wrong guesses of one took as long as the cipher.
+void sift(std::span<const Parts> parts, std::span<const uint8_t> low, std::span<const uint8_t> high,
+          unsigned bit, auto visit) {
+  const size_t mask = low.size() - 1;
+  std::array<uint16_t, kKeysAtOnce> kept;
+  size_t count = 0;
+  for (size_t key = 0; key < parts.size(); ++key) {
+    const auto& [a, b, c, d] = parts[key];
+    kept[count] = key;
+    count += (low[a & mask] | low[b & mask] | low[c & mask] | low[d & mask]) >> bit & 1;
+  }
+  for (const size_t key : std::span(kept).first(count)) {
+    for (const Hint::Part part : parts[key]) {
+      if (((low[part & mask] & high[high_bits_of(part) & mask]) >> bit & 1) != 0) visit(key, part);
     }
   }
 }
@@ -76,11 +81,13 @@ HintIndex::HintIndex(ledger::SealNumber seal, std::span<const ledger::Tag> hints
 
 HintIndex::Table HintIndex::table_of(Hint::Side side) const {
   const size_t size = std::bit_ceil(hints_.size());
-  Table table{std::vector<uint64_t>(size), std::vector(size, kNoRow),
-              std::vector<uint32_t>(hints_.size())};
+  Table table{std::vector<uint8_t>(8 * size), std::vector<uint8_t>(8 * size),
+              std::vector(size, kNoRow), std::vector<uint32_t>(hints_.size())};
   for (uint32_t row = 0; row < hints_.size(); ++row) {
     const Hint::Part part = hints_[row].part(side);
-    table.filter[part / 64 & (size - 1)] |= uint64_t{1} << part % 64;
+    const uint8_t bit = 1 << hints_[row].anchor_in(seal_) % 8;
+    table.low[part & (8 * size - 1)] |= bit;
+    table.high[high_bits_of(part) & (8 * size - 1)] |= bit;
     table.next[row] = std::exchange(table.first[part & (size - 1)], row);
   }
   return table;
@@ -89,17 +96,21 @@ HintIndex::Table HintIndex::table_of(Hint::Side side) const {
 std::vector<TagHit> HintIndex::find(Hint::Side side, std::span<const TagKey> keys) const {
   const Table& table = side == Hint::Side::own ? own_ : peer_;
   std::vector<TagHit> hits;
-  for (const ledger::SealNumber anchor : anchors_) {
-    const auto look_up = [&](size_t key, Hint::Part part) {
-      for (uint32_t row = table.first[part & (table.first.size() - 1)]; row != kNoRow;
-           row = table.next[row]) {
-        if (hints_[row].part(side) == part && hints_[row].anchor_in(seal_) == anchor) {
-          hits.push_back({key, row});
+  std::array<Parts, kKeysAtOnce> parts;
+  for (size_t start = 0; start < keys.size(); start += kKeysAtOnce) {
+    const auto some = keys.subspan(start, std::min(kKeysAtOnce, keys.size() - start));
+    for (const ledger::SealNumber anchor : anchors_) {
+      const auto look_up = [&](size_t key, Hint::Part part) {
+        for (uint32_t row = table.first[part & (table.first.size() - 1)]; row != kNoRow;
+             row = table.next[row]) {
+          if (hints_[row].part(side) == part && hints_[row].anchor_in(seal_) == anchor)
+            hits.push_back({start + key, row});
         }
+      };
+      for (uint32_t block = 0; block < counters_of(side) / kPartsInBlock; ++block) {
+        make_parts(some, anchor, block, parts.data());
+        sift({parts.data(), some.size()}, table.low, table.high, anchor % 8, look_up);
       }
-    };
-    for (uint32_t block = 0; block < counters_of(side) / kPartsInBlock; ++block) {
-      sift_parts(keys, anchor, block, table.filter, look_up);
     }
   }
   // Two counters of one key may give the same part.

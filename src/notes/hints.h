@@ -40,9 +40,11 @@ class HintIndex {
   size_t work_for(ledger::Hint::Side side) const;
 
  private:
-  // Rows by the low bits of their parts. Nearly every look-up ends at `filter`.
+  // Rows by the low bits of their parts. Nearly every look-up ends at the two filters, which
+  // have a byte for each value of a part's low or high bits, and in that a bit for its anchor.
   struct Table {
-    std::vector<uint64_t> filter;
+    std::vector<uint8_t> low;
+    std::vector<uint8_t> high;
     std::vector<uint32_t> first;
     std::vector<uint32_t> next;  // By row.
   };

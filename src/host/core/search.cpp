@@ -13,14 +13,21 @@ class Search::Share {
     if (has_new_members) meet_banks();
     const size_t first_to_meet = has_new_members ? 0 : readers_.size();
     for (const auto& [seat, key] : new_keys) readers_.push_back({seat, key, address_of(key)});
-    for (Reader& reader : std::span(readers_).subspan(first_to_meet)) meet(reader);
+    for (size_t index = first_to_meet; index < readers_.size(); ++index) meet(index);
     // A key has rows only while it is the member's, which includes the seal that replaces it.
     const bool may_replace = notes::Registry::is_outdated_by(seal.changes);
+    // The own rows that hints miss come with an act, or lock their sender.
+    using enum notes::RowSearch::OwnRows;
+    const auto own_rows = may_replace || !seal.acts.empty() ? all : hinted;
     std::vector<Hit> hits;
-    for (const Reader& reader : readers_) {
-      if (!reader.id || !(reader.is_present || may_replace)) continue;
-      for (const auto& [row, ends] : reader.search.find(seal.tags))
-        hits.push_back({row, reader.seat, ends.sender, reader.number, ends.sender == reader.id});
+    for (const auto& [number, generation] : generations_) {
+      for (const auto& [row, ends] : generation.search.find(seal.tags, own_rows)) {
+        for (const size_t index : generation.readers.at(ends.receiver)) {
+          if (readers_[index].is_present || may_replace)
+            hits.push_back(
+                {row, readers_[index].seat, ends.sender, number, ends.sender == ends.receiver});
+        }
+      }
     }
     return hits;
   }
@@ -30,11 +37,14 @@ class Search::Share {
     Seat seat;
     notes::ViewingKey key;
     notes::Address address;
-    std::optional<notes::MemberId> id;
-    notes::KeyNumber number = 0;
+    bool is_member = false;
     bool is_present = false;
-    notes::RowSearch search;
     size_t bank_keys_met = 0;
+  };
+  // The keys that have one number. One search for them all spares the cipher its key schedules.
+  struct Generation {
+    notes::RowSearch search;
+    std::map<notes::MemberId, std::vector<size_t>> readers;
   };
 
   // An exporter deals only with banks.
@@ -45,23 +55,28 @@ class Search::Share {
     }
   }
 
-  void meet(Reader& reader) const {
+  void meet(size_t index) {
+    Reader& reader = readers_[index];
     const notes::Member* member = met_->find(reader.address);
     if (member == nullptr || member->role == notes::Role::bank) return;
-    if (!std::exchange(reader.id, member->id))
-      reader.search.add({member->id, member->id}, notes::Channel::own(reader.key).tag_key());
-    reader.number = member->number_of(reader.address).value();
-    reader.is_present = reader.number == member->key_number();
+    const notes::KeyNumber number = member->number_of(reader.address).value();
+    Generation& generation = generations_[number];
+    if (!std::exchange(reader.is_member, true)) {
+      generation.readers[member->id].push_back(index);
+      generation.search.add({member->id, member->id}, notes::Channel::own(reader.key).tag_key());
+    }
+    reader.is_present = number == member->key_number();
     for (; reader.bank_keys_met < bank_keys_.size(); ++reader.bank_keys_met) {
       const auto& [bank, keys] = bank_keys_[reader.bank_keys_met];
       if (const auto channel = notes::Channel::from(bank, keys, reader.key, member->id))
-        reader.search.add({bank, member->id}, channel->tag_key());
+        generation.search.add({bank, member->id}, channel->tag_key());
     }
   }
 
   std::map<notes::MemberId, notes::KeyNumber> keys_met_;
   std::vector<std::pair<notes::MemberId, notes::PublicKeys>> bank_keys_;
   std::vector<Reader> readers_;
+  std::map<notes::KeyNumber, Generation> generations_;
   notes::Registry::Ptr met_;
 };
 
@@ -96,7 +111,9 @@ void Search::on_share_searched(const std::vector<Hit>& hits) {
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
   if (!jobs_.empty()) begin_job();
+  // A member's old wallet and its new one both have the old key.
   std::ranges::sort(job.hits);
+  job.hits.erase(std::ranges::unique(job.hits).begin(), job.hits.end());
   job.done(std::move(job.hits));
 }
 
