@@ -46,18 +46,20 @@ Duration age_of_backup(Account& account, uint64_t now_ms) {
   return std::chrono::milliseconds(newest_ms > now_ms ? now_ms : now_ms - newest_ms);
 }
 
-void make_backup(Tenant& tenant, const Account::Ptr& account, Callback<Result<>> done) {
+void make_backup(Host& host, Tenant& tenant, const Account::Ptr& account, Callback<Result<>> done) {
   if (!tenant.wallet().ready()) return done(fail("catching_up", "its wallet is catching up"));
   if (tenant.service().awaits_confirmation()) return done(Result<>());
   std::unique_lock lock(account->mutex);
   const uint64_t changes = account->changes;
   lock.unlock();
+  const ledger::SealNumber read = tenant.wallet().follower().progress().seal;
   tenant.service().context().backups.make_scheduled(
-      [=, hold = tenant.hold(), done = std::move(done)](const auto& status) mutable {
+      [=, &host, hold = tenant.hold(), done = std::move(done)](const auto& status) mutable {
         const std::scoped_lock held(account->mutex);
         account->backup = status;
         if (status.problem) return done(fail(*status.problem));
         account->folder.set(MemberFolder::Flag::backed_up);
+        host.on_backed_up(account->seat, read);
         account->changes -= changes;
         if (account->changes == 0) account->folder.clear(MemberFolder::Flag::changed);
         done(Result<>());
@@ -186,8 +188,8 @@ void BackupRound::back_up(const Account::Ptr& account, Callback<Result<>> done) 
   const auto end = [report](Result<> result) { report->result = std::move(result); };
   premises_.backing_up.run([this, account, end] {
     if (const Result<> made = make_folders(account->folder.backups()); !made) return end(made);
-    Tenant::visit(premises_, *account, [account, end](const Result<Tenant*>& tenant) {
-      tenant ? make_backup(**tenant, account, end) : end(fail(tenant.error()));
+    Tenant::visit(premises_, *account, [this, account, end](const Result<Tenant*>& tenant) {
+      tenant ? make_backup(*premises_.host, **tenant, account, end) : end(fail(tenant.error()));
     });
   });
 }

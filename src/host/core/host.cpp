@@ -1,12 +1,14 @@
 #include "host/core/host.h"
 
+#include "base/parallel.h"
+
 namespace pledger::host {
 
 Host::Host(const Ports& ports, const Options& options)
     : reading_loop_(ports.reading.loop),
       loops_(ports.lanes),
       mailroom_(ports.reading, ports.disk, ports.mail, std::bind_front(&Host::on_post, this)),
-      cores_(ports.provers) {
+      cores_(std::in_place, ports.provers) {
   const auto collect = [this](Seat seat, const ledger::SealHeader& cursor,
                               Callback<Result<Bundle>> done) {
     auto answer = [&loop = loop_of(seat), done = std::move(done)](Result<Bundle> bundle) mutable {
@@ -25,9 +27,19 @@ Host::Host(const Ports& ports, const Options& options)
   const size_t most_open = (options.most_open + loops_.size() - 1) / loops_.size();
   for (const auto& [loop, transport] : loops_) {
     lanes_.emplace_back(Lane::Parts{loop, transport, ports.disk, ports.opening, ports.building,
-                                    cores_, ports.reading.check_acts, collect, on_rest, tally_,
+                                    *cores_, ports.reading.check_acts, collect, on_rest, tally_,
                                     most_open, options.linger});
   }
+}
+
+// Closing a store waits for several syncs, and thousands may be open.
+Host::~Host() {
+  constexpr unsigned kClosingThreads = 128;
+  std::vector<std::shared_ptr<wallet::Storage>> stores;
+  for (const Lane& lane : lanes_) std::ranges::move(lane.stores(), std::back_inserter(stores));
+  cores_.reset();
+  lanes_.clear();
+  for_each_index(stores.size(), kClosingThreads, [&](size_t index) { stores[index].reset(); });
 }
 
 template <class Use>
@@ -96,6 +108,10 @@ void Host::forget(Seat seat) {
     add_newcomers();
     mailroom_.remove(seat);
   }));
+}
+
+void Host::on_backed_up(Seat seat, ledger::SealNumber read) {
+  reading_loop_.post(lifetime_.guard([=, this] { mailroom_.drop_mail(seat, read); }));
 }
 
 }  // namespace pledger::host

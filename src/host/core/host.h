@@ -32,6 +32,7 @@ struct Options {
 class Host {
  public:
   explicit Host(const Ports& ports, const Options& options = {});
+  ~Host();
 
   // Each member of the last run must be added before `start`, or its mail is no longer kept.
   Seat add(Member member, size_t lane);
@@ -52,9 +53,11 @@ class Host {
   void let_in(Seat seat);
   // For a member that is shut for good.
   void forget(Seat seat);
+  // The member has a backup of a store that has read up to this seal, so its mail until then goes.
+  void on_backed_up(Seat seat, ledger::SealNumber read);
 
   const Tally& tally() const { return tally_; }
-  FairCores::Load provers() const { return cores_.load(); }
+  FairCores::Load provers() const { return cores_->load(); }
   // Only on the loop of `reading`.
   Mailroom& mailroom() { return mailroom_; }
 
@@ -69,7 +72,7 @@ class Host {
   Tally tally_;
   Mailroom mailroom_;
   std::deque<Lane> lanes_;
-  FairCores cores_;
+  std::optional<FairCores> cores_;
 
   std::mutex mutex_;
   uint64_t seats_given_ = 0;

@@ -93,6 +93,13 @@ class TestHost {
     return *outcome;
   }
 
+  std::shared_ptr<MemoryStorage> back_up(MemberId member) {
+    const ledger::SealNumber read = wallet_of(member).follower().progress().seal;
+    world_.loop.run_for(2 * wallet::Store::kLinger);
+    host_->on_backed_up(seats_.at(member), read);
+    return stores.at(member)->after_power_cut();
+  }
+
   void wait_until_all_sleep() {
     world_.loop.run_for(1s);
     EXPECT_TRUE(world_.loop.run_until([&] { return host_->tally().open == 0; }, 120s));
@@ -194,6 +201,18 @@ TEST_F(Hosting, ANewcomerNeedsNoneOfThePast) {
   EXPECT_FALSE(has_fetched_seal(1));
 }
 
+TEST_F(Hosting, APastThatAWalletHasBeenGivenIsNotReadAgainAfterACrash) {
+  add_seals(*this, 5);
+  TestHost host(*this, {});
+  loop.run_for(5s);
+  host.add(kMill);
+  ASSERT_TRUE(host.wallet_of(kMill).ready());
+  network.fetched.clear();
+  host.cut_power_and_restart();
+  EXPECT_TRUE(host.wallet_of(kMill).ready());
+  EXPECT_FALSE(has_fetched_seal(1));
+}
+
 TEST_F(Hosting, AStoreMovesFromALoneWalletToTheHostAndBack) {
   TestHost host(*this, {kPress});
   std::optional<TestParty> alone(std::in_place, *this, kMill);
@@ -226,6 +245,28 @@ TEST_F(Hosting, AnOldBackupIsServedFromTheMail) {
   network.fetched.clear();
   EXPECT_EQ(standing_of(host.wallet_of(kMill)).value().balances, ledger.restore(kMill).balances);
   EXPECT_FALSE(has_fetched_seal(1));
+}
+
+TEST_F(Hosting, MailGoesOnceABackupHasItAndAnOlderBackupWaitsForTheLedgersPast) {
+  TestHost host(*this);
+  host.ask(kMill, draw("INV-1", 100));
+  const auto older = host.back_up(kMill);
+  const size_t at_first = host.mail->size_bytes();
+  for (int number = 0; number < 70; ++number) host.ask(kMill, draw(std::to_string(number), 1));
+  host.wait_until_all_sleep();
+  const size_t growth = host.mail->size_bytes() - at_first;
+  const auto newest = host.back_up(kMill);
+  from_alder(Operation::grant, kMill, 900);
+  host.wait_until_all_sleep();
+  EXPECT_LT(host.mail->size_bytes(), at_first + growth / 5);
+
+  for (const auto& backup : {newest, older}) {
+    host.wait_until_all_sleep();
+    host.stores[kMill] = backup;
+    network.fetched.clear();
+    EXPECT_EQ(standing_of(host.wallet_of(kMill)).value().balances, ledger.restore(kMill).balances);
+    EXPECT_EQ(has_fetched_seal(1), backup == older);
+  }
 }
 
 TEST_F(Hosting, ANewKeyFindsTheWholeHistoryAndShutsTheOldHostOut) {
@@ -306,7 +347,8 @@ TEST(HostingProperty, AnyHistoryOfCrashesAndLostStoresGivesALoneWalletsStatement
     auto old_mail = host.mail->after_power_cut();
     for (int step = 0; step < 40; ++step) {
       const MemberId member = random() % 2 == 0 ? kMill : kPress;
-      const std::array<std::function<void()>, 8> events{
+      const std::array<std::function<void()>, 9> events{
+          [&] { host.back_up(member); },
           [&] { world.from_alder(Operation::grant, member, 1 + step); },
           [&] { add_seals(world, random() % 9); },
           [&] { EXPECT_TRUE(host.wallet_of(member).enter(draw(std::to_string(step), 5), {})); },

@@ -75,6 +75,14 @@ void Lane::let_in(Seat seat) {
   wake(seat);
 }
 
+std::vector<std::shared_ptr<wallet::Storage>> Lane::stores() const {
+  std::vector<std::shared_ptr<wallet::Storage>> stores;
+  for (const Seat seat : occupied_) {
+    if (const auto& storage = rooms_.at(seat).storage) stores.push_back(storage);
+  }
+  return stores;
+}
+
 // The last tenth of the room is for clerks.
 void Lane::open_wanted() {
   while (window_.head() && !wanted_.empty() && opening_ < kMostOpeningUnasked &&

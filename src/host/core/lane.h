@@ -51,6 +51,7 @@ class Lane {
   void wake(Seat seat);
   void shut(Seat seat, Error why, Task done);
   void let_in(Seat seat);
+  std::vector<std::shared_ptr<wallet::Storage>> stores() const;  // Those that are open.
 
  private:
   enum class Stage : uint8_t { closed, opening, open, closing };

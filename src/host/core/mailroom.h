@@ -48,6 +48,8 @@ class Mailroom {
   void collect(Seat seat, const ledger::SealHeader& cursor, Callback<Result<Bundle>> done);
   // The member's wallet has closed with nothing left to do, after reading up to this seal.
   void on_rest(Seat seat, ledger::SealNumber read);
+  // Drops the member's mail up to this seal. A wallet that needs it after all waits for a Backfill.
+  void drop_mail(Seat seat, ledger::SealNumber last);
 
   Status status() const;
   wallet::Client& client() { return client_; }
@@ -59,6 +61,7 @@ class Mailroom {
     ledger::SealNumber since = 0;  // All its mail after this seal is here.
     bool was_stranger = false;     // At that seal.
     bool has_unread_mail = false;
+    bool has_dropped_mail = false;
   };
   struct Member {
     notes::ViewingKey key;

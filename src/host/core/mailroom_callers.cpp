@@ -101,6 +101,25 @@ Result<std::optional<Bundle>> Mailroom::bundle_for(const Member& member, ledger:
   return bundle.to_head ? std::optional(std::move(bundle)) : std::nullopt;
 }
 
+void Mailroom::drop_mail(Seat seat, ledger::SealNumber last) {
+  // A Backfill ends by vouching for all that it has written.
+  if (!members_.contains(seat) || callers_.contains(seat) || !head_ || is_recovering_ ||
+      (backfill_ && backfill_->order().members.contains(seat))) {
+    return;
+  }
+  Enrolment& enrolment = members_.at(seat).enrolment;
+  auto seals = shelves_.seals_with_mail(enrolment.address, 0, kParcelsInABundle);
+  if (!seals) return stop(seals.error());
+  std::erase_if(*seals, [&](ledger::SealNumber seal) { return seal > last; });
+  if (seals->empty()) return;
+  for (const ledger::SealNumber seal : *seals) shelves_.erase_parcel(enrolment.address, seal);
+  enrolment.since = std::max(enrolment.since, seals->back());
+  enrolment.was_stranger = false;
+  enrolment.has_dropped_mail = true;
+  save(enrolment);
+  if (seals->size() == kParcelsInABundle) store_.when_durable([=, this] { drop_mail(seat, last); });
+}
+
 // It reads for every member whose past is missing, since that costs little more than for one.
 void Mailroom::backfill() {
   if (backfill_ || lacking_past_.empty() || std::exchange(will_backfill_, true)) return;
@@ -114,8 +133,9 @@ void Mailroom::backfill() {
     for (const auto& [seat, member] : members_) {
       const bool waits = lacking_past_.contains(seat);
       if (waits) order.stops.insert(callers_.at(seat).cursor.number);
-      if (waits || (!is_kept_after(member, 0) && member.enrolment.since <= head_->header.number))
-        order.members.emplace(seat, member.key);
+      const bool may_ask = !member.enrolment.has_dropped_mail && !is_kept_after(member, 0) &&
+                           member.enrolment.since <= head_->header.number;
+      if (waits || may_ask) order.members.emplace(seat, member.key);
     }
     spdlog::info("reading the ledger's past for {} members", order.members.size());
     backfill_.emplace(ports_, store_, std::move(order),
@@ -138,7 +158,7 @@ void Mailroom::on_backfilled(const Result<>& result) {
     caller.has_had_backfill = order.stops.contains(caller.cursor.number);
   }
   backfill_.reset();
-  serve_all();
+  store_.when_durable([this] { serve_all(); });
   backfill();
 }
 

@@ -19,11 +19,6 @@ struct IndexKey {
   uint64_t big_endian_seal = 0;
 };
 
-struct ParcelKey {
-  uint64_t big_endian_seal = 0;
-  notes::Address member;
-};
-
 Bytes index_key(const notes::Address& member, ledger::SealNumber seal) {
   return encode(IndexKey{member, __builtin_bswap64(seal)});
 }
@@ -96,19 +91,36 @@ Result<std::optional<Bridge>> Shelves::bridge(ledger::Position from, ledger::Pos
 
 Result<std::vector<Parcel>> Shelves::parcels(const notes::Address& member, ledger::SealNumber after,
                                              size_t most) const {
-  const auto keys = store_.saved_keys(kIndex, index_key(member, after + 1), most);
-  PLEDGER_TRY(keys);
+  const auto seals = seals_with_mail(member, after, most);
+  PLEDGER_TRY(seals);
   std::vector<Parcel> parcels;
-  for (const Bytes& bytes : *keys) {
-    const auto key = decode<IndexKey>(bytes);
-    PLEDGER_TRY(key);
-    if (key->member != member) break;
-    auto parcel = store_.get_as<Parcel>(kParcels, encode(ParcelKey{key->big_endian_seal, member}));
+  for (const ledger::SealNumber seal : *seals) {
+    auto parcel = store_.get_as<Parcel>(kParcels, ordered_key(seal, member));
     PLEDGER_TRY(parcel);
     if (!*parcel) return fail(wallet::damaged_store());
     parcels.push_back(std::move(**parcel));
   }
   return parcels;
+}
+
+Result<std::vector<ledger::SealNumber>> Shelves::seals_with_mail(const notes::Address& member,
+                                                                 ledger::SealNumber after,
+                                                                 size_t most) const {
+  const auto rows = store_.storage()->range(
+      kIndex, {index_key(member, after + 1), index_key(member, UINT64_MAX)}, most);
+  PLEDGER_TRY(rows);
+  std::vector<ledger::SealNumber> seals;
+  for (const wallet::Row& row : *rows) {
+    const auto key = decode<IndexKey>(row.key);
+    PLEDGER_TRY(key);
+    seals.push_back(__builtin_bswap64(key->big_endian_seal));
+  }
+  return seals;
+}
+
+void Shelves::erase_parcel(const notes::Address& member, ledger::SealNumber seal) {
+  store_.erase(kParcels, ordered_key(seal, member));
+  store_.erase(kIndex, index_key(member, seal));
 }
 
 Result<> Shelves::clear() {

@@ -46,6 +46,11 @@ class Shelves {
   // The member's first parcels after that seal. It sees only those that are durable.
   Result<std::vector<Parcel>> parcels(const notes::Address& member, ledger::SealNumber after,
                                       size_t most) const;
+  // The seals of those parcels.
+  Result<std::vector<ledger::SealNumber>> seals_with_mail(const notes::Address& member,
+                                                          ledger::SealNumber after,
+                                                          size_t most) const;
+  void erase_parcel(const notes::Address& member, ledger::SealNumber seal);
   // The store must be durable.
   Result<> clear();
 
