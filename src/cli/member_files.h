@@ -13,7 +13,7 @@ inline constexpr const char* kMemberFile = "member.json";
 
 inline Result<notes::Seed> read_seed(const std::filesystem::path& file) {
   return read_file(file).and_then(
-      [](const Bytes& text) { return notes::import_seed(as_text(text)); });
+      [](const Bytes& text) { return notes::find_seed(as_text(text)); });
 }
 
 }  // namespace pledger::cli

@@ -32,7 +32,7 @@ struct PublicFile {
 
 Result<notes::ViewingKey> read_replaced(const KeysOptions& options) {
   return read_file(options.replaced).and_then([](const Bytes& text) {
-    return notes::import_viewing_key(as_text(text));
+    return notes::find_viewing_key(as_text(text));
   });
 }
 

@@ -22,14 +22,10 @@ struct JoiningPlugin final : service::Plugin {
   const service::Slots slots{4};
 };
 
-// The sheet may be pasted whole, and its code may have been broken over lines.
-Result<> check_sheet(const Context& context, std::string sheet) {
-  std::erase_if(sheet, [](unsigned char letter) { return std::isspace(letter) != 0; });
-  const std::string code = notes::export_seed(context.setup.seed);
-  const service::TokenHash wanted = service::hash_token(code);
-  for (size_t at = 0; at + code.size() <= sheet.size(); ++at) {
-    if (service::hash_token(sheet.substr(at, code.size())) == wanted) return {};
-  }
+// Hashes are compared, so that the time taken tells nothing about the seed.
+Result<> check_sheet(const Context& context, std::string_view sheet) {
+  const auto hash = [](const notes::Seed& seed) { return service::hash_token(export_seed(seed)); };
+  if (notes::find_seed(sheet).map(hash) == hash(context.setup.seed)) return {};
   return fail("bad_credentials", "that is not the recovery code on this wallet's sheet");
 }
 
@@ -140,7 +136,8 @@ service::Routes JoiningPlugin::routes() const {
   return {{"GET", "/v1/joining", service::AnyClerk{}, show_progress},
           {"GET", "/v1/joining/sheet", Role::administer, show_sheet},
           {"POST", "/v1/joining/sheet", Role::administer, prove_sheet, service::kMaxSmallBodyBytes},
-          {"POST", "/v1/session/recovery", service::Anyone{}, reset_password}};
+          {"POST", "/v1/session/recovery", service::Anyone{}, reset_password,
+           service::kMaxSmallBodyBytes}};
 }
 
 }  // namespace

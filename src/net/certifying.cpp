@@ -10,21 +10,12 @@ namespace pledger::net {
 namespace {
 
 using OwnedRequest = Owned<X509_REQ, X509_REQ_free>;
-using Memory = Owned<BIO, BIO_free>;
 
 constexpr std::string_view kOfficeScheme = "https://";
 
-std::string text_of(auto write) {
-  const Memory memory(BIO_new(BIO_s_mem()));
-  PLEDGER_CHECK(write(memory.get()) == 1);
-  char* data = nullptr;
-  const long size = BIO_get_mem_data(memory.get(), &data);
-  return {data, static_cast<size_t>(size)};
-}
-
 Result<OwnedRequest> parse_request(const std::string& pem) {
-  const Memory memory(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
-  OwnedRequest request(PEM_read_bio_X509_REQ(memory.get(), nullptr, nullptr, nullptr));
+  OwnedRequest request(
+      PEM_read_bio_X509_REQ(reader_of(pem).get(), nullptr, no_passphrase, nullptr));
   EVP_PKEY* key = request ? X509_REQ_get0_pubkey(request.get()) : nullptr;
   if (key != nullptr && X509_REQ_verify(request.get(), key) == 1 &&
       EVP_PKEY_get_security_bits(key) >= 112) {
@@ -44,7 +35,7 @@ std::string signed_again(X509* certificate, const ParsedIdentity& issuer) {
   PLEDGER_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&serial), sizeof serial) == 1);
   ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial | 1);
   PLEDGER_CHECK(X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0);
-  return text_of([&](BIO* to) { return PEM_write_bio_X509(to, certificate); });
+  return written_by([&](BIO* to) { return PEM_write_bio_X509(to, certificate); });
 }
 
 std::optional<Address> office_in(const X509* certificate) {
@@ -66,10 +57,10 @@ SigningRequest make_request() {
   const OwnedRequest request(X509_REQ_new());
   PLEDGER_CHECK(X509_REQ_set_pubkey(request.get(), key.get()) == 1 &&
                 X509_REQ_sign(request.get(), key.get(), EVP_sha256()) > 0);
-  return {text_of([&](BIO* to) {
+  return {written_by([&](BIO* to) {
             return PEM_write_bio_PrivateKey(to, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
           }),
-          text_of([&](BIO* to) { return PEM_write_bio_X509_REQ(to, request.get()); })};
+          written_by([&](BIO* to) { return PEM_write_bio_X509_REQ(to, request.get()); })};
 }
 
 Result<std::string> fingerprint_of_request(const std::string& request_pem) {

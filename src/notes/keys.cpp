@@ -1,5 +1,7 @@
 #include "notes/keys.h"
 
+#include <absl/strings/ascii.h>
+
 #include "crypto/hash.h"
 #include "crypto/random.h"
 #include "notes/token.h"
@@ -19,6 +21,15 @@ struct RevealedViewingKey {
 
 RevealedViewingKey reveal(const ViewingKey& key) {
   return {key.authority, key.nullifier.reveal(), key.own.reveal(), key.exchange.reveal()};
+}
+
+// `size` is that of a whole token. With none of this kind, it gives nothing.
+Result<std::string> only_token_in(std::string text, std::string_view kind, size_t size) {
+  std::erase_if(text, absl::ascii_isspace);
+  const size_t start = text.find(kind);
+  if (start != text.rfind(kind))
+    return fail("bad_key", "this has more than one " + std::string(kind));
+  return start == std::string::npos ? "" : text.substr(start, size);
 }
 
 }  // namespace
@@ -62,6 +73,15 @@ Result<ViewingKey> import_viewing_key(std::string_view text) {
     return ViewingKey{key.authority, crypto::Key(key.nullifier), crypto::Key(key.own),
                       crypto::Key(key.exchange)};
   });
+}
+
+Result<Seed> find_seed(std::string_view text) {
+  return only_token_in(std::string(text), kSeedKind, export_seed({}).size()).and_then(import_seed);
+}
+
+Result<ViewingKey> find_viewing_key(std::string_view text) {
+  return only_token_in(std::string(text), kViewingKeyKind, export_viewing_key({}).size())
+      .and_then(import_viewing_key);
 }
 
 }  // namespace pledger::notes

@@ -101,6 +101,12 @@ TEST(KeyText, RoundTripsAndCatchesSlips) {
   const ViewingKey key = viewing_key(spending_key(seed));
   EXPECT_EQ(public_keys(import_viewing_key(export_viewing_key(key)).value()), public_keys(key));
   EXPECT_FALSE(import_seed(export_viewing_key(key)));
+
+  const std::string sheet = "Code:\n" + text.substr(0, 40) + "\r\n" + text.substr(40) + "\nand " +
+                            export_viewing_key(key);
+  EXPECT_EQ(find_seed(sheet).value().reveal(), seed.reveal());
+  EXPECT_EQ(address_of(find_viewing_key(sheet).value()), address_of(key));
+  EXPECT_FALSE(find_seed(sheet + export_seed(random_seed())));
 }
 
 }  // namespace

@@ -10,12 +10,14 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from http.client import HTTPException
+from pathlib import Path
 from typing import Any
 
 from described import Client, Refusal
 from host_case import BANK, LONE, PASSWORD, HostCase
-from local_cluster import SOURCE, eventually, pledger
+from local_cluster import SOURCE, eventually, pledger, reserve_address
 from local_host import DOMAIN, call, order, stranger_at
+from promises.program import serve
 
 sys.path.append(str(SOURCE / "tests/runbook"))
 from machine import Machine  # noqa: E402
@@ -120,9 +122,59 @@ class KilledTest(HostCase):
 class LostTest(HostCase):
     settings = {"backup_interval_ms": 1000, "mail_backup_interval_ms": 1000}
 
+    def take_new_key(self, member: Client, old_key: Path, folder: Path) -> None:
+        name = member("showSession")["party"]["name"]
+        pledger("member", "lock", "--login", member.login_file)
+        pledger("member", "keys", "--dir", folder, "--name", name, "--role", "exporter",
+                "--replaces", old_key)
+        proposal = folder / "proposal.json"
+        pledger("govern", "propose", "new-key", folder / "new-key.json", "--out", proposal,
+                "--login", member.login_file)
+        pledger("govern", "consent", proposal, "--login", member.login_file)
+        self.govern("sign", proposal, "--out", folder / "signature")
+        self.govern("enact", proposal, folder / "signature")
+
+    def run_own_wallet(self, folder: Path, seed: Path, backup: bytes = b"") -> Client:
+        pledger("wallet", "init", folder, "--seed-file", seed, "--host", "127.0.0.1",
+                "--listen", reserve_address(self.cluster.ports),
+                "--passphrase-file", folder.with_suffix(".passphrase"),
+                "--charter", self.cluster.folder / "charter", "--relay", *self.host.relays,
+                "--relay-authority", self.cluster.folder / "relays/00/office-certificate.pem",
+                "--relay-certificate", self.cluster.login_file(LONE).with_name("member.pem"))
+        if backup:
+            (folder / "data/wallet.db").write_bytes(backup)
+            pledger("wallet", "reset-admin", "--restored", "--config", folder / "wallet.toml")
+        wallet = self.enterContext(serve("wallet", folder / "wallet.toml", folder / "log"))
+        self.addCleanup(wallet.terminate)
+        client = Client(folder / "admin.toml")
+        eventually(lambda: "caught up" in (folder / "log").read_text(), "it to catch up")
+        return client
+
+    def test_a_member_leaves_for_its_own_machine_with_its_sheet_and_a_backup(self) -> None:
+        old = self.new_member("homeward")
+        home = self.cluster.folder / "own"
+        home.mkdir()
+        sheet = home / "recovery-sheet.txt"
+        sheet.write_text(f"Recovery code (your seed):\n{self.seed.read_text()}\n\n"
+                         f"Viewing key:\n{old('giveViewingKey')['viewing_key']}\n")
+        self.commit(old.hire("ana", "enter"), "INV-1", "5")
+        self.assertEqual(old("showBalances")["drawn"], "5.00")
+        backup = old("downloadBackup")
+        self.commit(old, "INV-2", "6")
+
+        moved = self.run_own_wallet(home / "moved", sheet, backup)
+        self.assertEqual([each["entered_by"] for each in statement_of(moved)[-2:]], ["ana", None])
+        self.take_new_key(moved, sheet, home / "new")
+        eventually(lambda: self.host.members()["homeward"]["stage"] == "left", "the host to see it")
+        self.assertEqual(old.refusal("enterRequest", order("THEFT"))["code"], "locked")
+        renewed = self.run_own_wallet(home / "renewed", home / "new/seed")
+        self.confirm_restore(renewed)
+        self.commit(renewed, "INV-3", "7")
+        self.assertEqual(renewed("showBalances")["drawn"], "18.00")
+        self.assertNotIn("INV-3", str(old("showHistory")))
+
     def test_a_member_leaves_with_no_help_from_its_host(self) -> None:
         old = self.new_member("leaver")
-        name = old("showSession")["party"]["name"]
         self.commit(old, "INV-1", "5")
         self.assertEqual(old("showBalances")["drawn"], "5.00")
         home = self.other_host.home
@@ -135,15 +187,7 @@ class LostTest(HostCase):
         moved = self.other_host.add("moved", self.seed, "--backup", home / "wallet.db")
         self.assertEqual([each["entered_by"] for each in statement_of(moved)[-2:]],
                          ["admin", None])
-        pledger("member", "lock", "--login", moved.login_file)
-        pledger("member", "keys", "--dir", home / "new", "--name", name, "--role", "exporter",
-                "--replaces", home / "viewing-key")
-        proposal = home / "proposal.json"
-        pledger("govern", "propose", "new-key", home / "new/new-key.json", "--out", proposal,
-                "--login", moved.login_file)
-        pledger("govern", "consent", proposal, "--login", moved.login_file)
-        self.govern("sign", proposal, "--out", home / "signature")
-        self.govern("enact", proposal, home / "signature")
+        self.take_new_key(moved, home / "viewing-key", home / "new")
         renewed = self.other_host.add("renewed", home / "new/seed")
         eventually(lambda: renewed("showSession")["restored"], "its history")
         self.confirm_restore(renewed)

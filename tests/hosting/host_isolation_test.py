@@ -7,7 +7,7 @@ from contextlib import ExitStack, closing
 
 from described import OPERATIONS, Client
 from host_case import BANK, PASSWORD, HostCase
-from local_cluster import eventually
+from local_cluster import eventually, pledger
 from local_host import DOMAIN, call, order, stranger_at
 
 SECRETS = re.compile(r"(?i)secret-ref|secret-clerk|secret-file|4321\.09")
@@ -30,7 +30,10 @@ class IsolationTest(HostCase):
         file = owner("beginImport", b"Reference,Operation,Amount\nSECRET-REF-2,draw,4321.09\n",
                      name="secret-file.csv")
         eventually(lambda: owner("listPayments")["payments"], "the payment")
-        return [file["id"], owner("listPayments")["payments"][0]["id"], "secret-clerk"]
+        payment = owner("listPayments")["payments"][0]["id"]
+        pledger("wallet", "accept", payment, "--login", self.bank.login_file)
+        eventually(lambda: owner("listLoans")["loans"], "the loan")
+        return [file["id"], payment, owner("listLoans")["loans"][0]["id"], "secret-clerk"]
 
     def test_no_route_gives_one_member_anything_of_anothers(self) -> None:
         owner, other = self.new_member("owner"), self.new_member("other")
@@ -46,9 +49,14 @@ class IsolationTest(HostCase):
         calls = sorted({(method, re.sub(r"\{\w+}", each, path), role)
                         for method, path, role in ROUTES for each in ids})
         calls.append(("GET", "/v1/requests?operation=draw&ref=SECRET-REF", "view"))
+        calls += [(method, path + query, role) for method, path, role in ROUTES
+                  if method == "GET" and path.startswith("/v1/") and "{" not in path
+                  for query in ("?from=2020-01-01", f"?member={BANK}")]
 
-        shown = [str(call(owner, "GET", path)[1]) for method, path, _ in calls if method == "GET"]
-        self.assertGreater(sum(bool(SECRETS.search(text)) for text in shown), 8)
+        telling = {path.partition("?")[0] for method, path, _ in calls
+                   if method == "GET" and SECRETS.search(str(call(owner, "GET", path)[1]))}
+        self.assertGreater(len(telling), 14, telling)
+        self.assertLess({"/v1/loans", f"/v1/loans/{ids[2]}"}, telling)
         for method, path, role in calls:
             with self.subTest(f"{method} {path}"):
                 body: object = None if method == "GET" else {}
@@ -113,6 +121,13 @@ class NeighbourTest(HostCase):
             each.result()
         self.assertGreater(self.host.members()["flooder"]["calls_limited"], 0)
         self.assertEqual(self.host.members()["victim"]["calls_limited"], 0)
+
+    def test_a_stranger_cannot_send_a_long_body(self) -> None:
+        self.new_member("target")
+        for method, path, role in ROUTES:
+            if (method, role) == ("POST", "anyone"):
+                status, _ = call(stranger_at(self.host, "target"), method, path, bytes(20_000))
+                self.assertEqual(status, 413, path)
 
     def test_a_member_has_only_its_own_room_for_open_calls(self) -> None:
         hoarder, neighbour = self.new_member("hoarder"), self.new_member("next-door")

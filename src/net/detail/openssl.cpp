@@ -6,16 +6,12 @@
 #include "base/check.h"
 
 namespace pledger::net {
-namespace {
-
-using Buffer = Owned<BIO, BIO_free>;
 
 Buffer reader_of(std::string_view text) {
   return Buffer(BIO_new_mem_buf(text.empty() ? "" : text.data(), static_cast<int>(text.size())));
 }
 
-template <class Write>
-std::string written_by(Write write) {
+std::string written_by(const std::function<int(BIO*)>& write) {
   const Buffer buffer(BIO_new(BIO_s_mem()));
   PLEDGER_CHECK(write(buffer.get()) == 1);
   char* text = nullptr;
@@ -23,10 +19,7 @@ std::string written_by(Write write) {
   return {text, static_cast<size_t>(size)};
 }
 
-// Without this, OpenSSL would ask on the terminal for an encrypted key's passphrase.
 int no_passphrase(char*, int, int, void*) { return -1; }
-
-}  // namespace
 
 Result<std::vector<Certificate>> parse_certificates(std::string_view pem) {
   const Buffer reader = reader_of(pem);

@@ -35,6 +35,12 @@ Result<ParsedIdentity> parse_identity(const Identity& identity);
 Identity to_identity(const ParsedIdentity& parsed);
 Result<ParsedIdentity> issue_parsed(const ParsedIdentity& issuer, const Leaf& leaf);
 
+using Buffer = Owned<BIO, BIO_free>;
+Buffer reader_of(std::string_view text);
+std::string written_by(const std::function<int(BIO*)>& write);
+// Without this, OpenSSL would ask on the terminal for an encrypted key's passphrase.
+int no_passphrase(char*, int, int, void*);
+
 void extend(X509* certificate, X509* issuer, int kind, const std::string& value);
 
 using Fingerprint = Digest<struct FingerprintTag>;
