@@ -19,8 +19,8 @@ constexpr double kMostLoad = 3;
 
 // The first part of a validator's pace is a straight line, which is gentle enough to act at once
 // without swinging. journal/published-pace.md has the curves that did swing.
-constexpr double kFreeUse = 0.2;
-constexpr Duration kPaceForFurtherUse = 650ms;
+constexpr double kFreeUse = 0.35;
+constexpr Duration kPaceForFurtherUse = 800ms;
 constexpr Duration kUseFades = 500ms;
 constexpr PaceSetter::Curve kCorrection{
     .free_load = 0.9, .full_load = 1.9, .response_time = 1500ms};

@@ -46,6 +46,10 @@ TEST_F(ValidatorPaceTest, ItIsZeroWithCapacityToSpareAndRisesBeforeAnyQueue) {
   EXPECT_LT(after(1min, {.share_in_use = 0.7}), 400ms);
 }
 
+TEST_F(ValidatorPaceTest, VerifiersThatAreAThirdUsedSlowNobody) {
+  EXPECT_EQ(after(10s, {.share_in_use = 0.33}), 0s);
+}
+
 TEST_F(ValidatorPaceTest, RefusalsSlowItFurtherAndAreSoonForgotten) {
   EXPECT_GT(after(20s, {.share_in_use = 1}, 7), 2s);
   EXPECT_LT(after(3s, {.share_in_use = 0.1}), 150ms);

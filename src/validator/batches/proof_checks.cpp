@@ -1,7 +1,5 @@
 #include "validator/batches/proof_checks.h"
 
-#include <atomic>
-
 namespace pledger::validator {
 namespace {
 
@@ -41,14 +39,21 @@ void ProofChecks::verify(Records records, Callback<Records, Places> done) {
     waiting_since_.erase(waiting_since_.begin(), std::next(waiting_since_.begin(), count));
     job->finish();
   });
+  *unverified_ += count;
   if (count == 0) context_.threads.loop.post(finish);
   for (size_t place = 0; place < count; ++place) {
-    context_.threads.verifiers.run([&context = context_, job, place, finish] {
+    context_.threads.verifiers.run([&context = context_, unverified = unverified_, job, place,
+                                    finish] {
       job->valid[place] = context.verifier.verify_all(context.rules.ledger(), job->records[place]);
       context.metrics.proofs_verified.Increment();
+      --*unverified;
       if (--job->unchecked == 0) context.threads.loop.post(finish);
     });
   }
+}
+
+double ProofChecks::share_in_use() const {
+  return std::min(static_cast<double>(*unverified_) / context_.setup.policy.verifiers, 1.0);
 }
 
 Duration ProofChecks::backlog() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "validator/context.h"
@@ -18,6 +19,8 @@ class ProofChecks {
   void verify(Records records, Callback<Records, Places> done);
 
   size_t waiting_records() const { return waiting_since_.size(); }
+  // Of the verifiers. A record that only waits for the rest of its job, or for the loop, uses none.
+  double share_in_use() const;
   // About how long a new record would wait for a verifier.
   Duration backlog() const;
   // Whether a new record would be verified much sooner on a validator with time to spare.
@@ -29,6 +32,7 @@ class ProofChecks {
   Context& context_;
   // Any check that ends takes the oldest away, so one stalled thread does not look like a queue.
   std::deque<Instant> waiting_since_;
+  std::shared_ptr<std::atomic<size_t>> unverified_ = std::make_shared<std::atomic<size_t>>();
   TypicalTime wait_per_record_;  // In the queue, for each that was ahead.
   Lifetime lifetime_;
 };

@@ -49,10 +49,7 @@ void Calls::on_judged(Duration held) {
 
 void Calls::note_load(const Replica& replica) {
   const ProofChecks& checks = replica.proof_checks();
-  const auto verifiers = static_cast<double>(context_.setup.policy.verifiers);
-  pace_.on_call(
-      context_.now(),
-      {std::min(static_cast<double>(checks.waiting_records()) / verifiers, 1.0), checks.backlog()});
+  pace_.on_call(context_.now(), {checks.share_in_use(), checks.backlog()});
   context_.metrics.pace_seconds.Set(pace_.pace() / std::chrono::duration<double>(1));
 }
 
