@@ -32,8 +32,9 @@ struct RealThreads {
       : loop("vote", member.rest),
         helpers("helper", half_of(member.cores)),
         verifiers("verifier", member.cores, verifiers_priority(member)),
-        readers("reader", half_of(member.cores), net::Priority::low),
-        archive("archive", 1, verifiers_priority(member)) {}
+        readers("reader", half_of(member.cores), net::Priority::lowest),
+        archive("archive", 1,
+                member.shares_machine ? net::Priority::lower : net::Priority::lowest) {}
 
   Threads ports() {
     return {loop, feed_loop, helpers, verifiers, log, replay, seals, archive, readers, rows};
