@@ -23,7 +23,10 @@ config::Settings settings_of(Config& config) {
       {"disk_reserve_mib", &config.disk_reserve_mib,
        "With less free space, new transactions get `busy`."},
       {"filter_memory_mib", &config.filter_memory_mib,
-       "Memory for the nullifiers' filters. Beyond it, a lookup reads the disk."},
+       "Memory for the nullifiers' filters. Beyond it, more and more lookups read the disk."},
+      {"warm_memory_mib", &config.warm_memory_mib,
+       "Memory that is taken at the start, so that a sudden load does not wait for it. At most an "
+       "eighth of the machine's is taken."},
       {"whole_history_mib", &config.whole_history_mib,
        "Among 7 or more validators, seals older than so many MiB are coded. Keep it the same on "
        "all."},

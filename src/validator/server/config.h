@@ -19,6 +19,7 @@ struct Config {
   uint32_t validators_on_machine = 1;
   uint64_t disk_reserve_mib = 1024;
   uint64_t filter_memory_mib = store::NullifierSizes{}.filter_budget_bytes >> 20;
+  uint32_t warm_memory_mib = 1024;
   uint64_t whole_history_mib = store::kWholeHistoryMib;
   uint64_t cached_rows = store::kMostCachedRows;
 };
