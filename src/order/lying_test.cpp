@@ -114,6 +114,14 @@ TEST(Mandates, ALeaderThatLacksWhatTheLogHasDroppedIsSeenToDiffer) {
   EXPECT_TRUE(node.status().differs_from_leader);
 }
 
+TEST(Mandates, ALeaderThatLacksWhatAFollowerHasDroppedShowsItSo) {
+  Solo leader(3, {.hard_state = {1}, .entries = {command_in(1)}});
+  leader.win({{1}, {2}});
+  leader.hear({1}, 2, Ack{.serial = leader.last<Append>(1)->serial, .resume = Point{90, 1}});
+  leader.wait(60ms);
+  EXPECT_EQ(leader.last<Append>(1)->previous.term, 2);
+}
+
 TEST(Mandates, VotersThatHaveBeenReplacedElectNobodyLater) {
   Solo node(3, {.hard_state = {2}, .base = {9, 2}, .roll = {Membership{{0, 1, 2, 3, 4}}}});
   node.voter_sets.push_back(range(0, 5));

@@ -15,9 +15,14 @@ void Progress::acknowledge(const Ack& ack, const Log& log, uint64_t next_serial)
   probing = false;
   if (!ack.resume) return;
 
-  const Point guess = log.latest_within(*ack.resume);
+  Point guess = log.latest_within(*ack.resume);
   probing = guess != *ack.resume;
-  has_notice |= guess.index != sent;
+  if (ack.resume->index > std::max(sent, guess.index)) {
+    // It has committed and dropped what this log lacks. This log's own entry there will show it so.
+    guess = log.point_at(std::min(ack.resume->index, log.last().index));
+  } else {
+    has_notice |= guess.index != sent;
+  }
   window_start = sent = std::max(guess.index, matched);
   rewound_at = next_serial;
 }

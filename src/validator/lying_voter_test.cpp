@@ -276,6 +276,25 @@ TEST_F(ACrookedLeader, CannotMoveTheTimeAheadInSmallSteps) {
   EXPECT_LE(ledger_is_ahead_ms(), 120'000);
 }
 
+TEST_F(ACrookedLeader, CannotLeaveAFollowerReadyInAHistoryWhereNothingCommits) {
+  const ValidatorId misled = story.follower();
+  cluster.set_network([&](ValidatorId, ValidatorId to, ByteView bytes) -> std::optional<Duration> {
+    Message message = decode_message(bytes).value();
+    auto* sent = std::get_if<order::Message>(&message);
+    auto* append = sent != nullptr ? std::get_if<order::Append>(&sent->body) : nullptr;
+    if (to != misled || append == nullptr) return 1ms;
+    for (order::Entry& entry : append->entries)
+      entry.payload = order::Command{encode_command(OrderBodies{})};
+    story.loop.after(1ms,
+                     [=, this] { cluster.node(to).receive(leader, *encode_message(message)); });
+    return std::nullopt;
+  });
+  ASSERT_TRUE(story.fill_seals(origin, 1));
+  story.loop.run_for(1200ms);
+  EXPECT_LT(story.status(misled).seal, story.status(origin).seal);
+  EXPECT_FALSE(story.status(misled).ready);
+}
+
 TEST_F(ACrookedLeader, IsLeftIfItOrdersEveryBodyButOne) {
   std::optional<BodyId> censored;
   cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {

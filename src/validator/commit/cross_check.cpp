@@ -44,8 +44,10 @@ void CrossCheck::progressed(const Progress& progress) {
   }
 }
 
+// A difference is followed up even if no answer waits, since one that was misled may make no seal.
 void CrossCheck::compare(const Mark& mark) {
-  if (mark.index > through_ && agrees(mark)) accept(mark);
+  if (mark.index <= through_ || !own_.contains(mark.index)) return;
+  agrees(mark) ? accept(mark) : want(mark.index);
 }
 
 void CrossCheck::volunteer(const Progress& progress) const {
