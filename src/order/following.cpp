@@ -152,8 +152,9 @@ void Following::acknowledge() {
   const Index matched = std::min(verified_.value_or(0), local_.log.synced_index());
   const ReadId confirmed = local_.confirmed_read.through;
   const ReadId read = local_.last_read > confirmed ? local_.last_read : 0;
-  // While one read is out, later ones ride on acknowledgements that are sent anyway.
-  const bool read_is_due = read != 0 && ack_.read <= confirmed;
+  // While one read is out, or a sync is under way, reads ride on acknowledgements that are sent
+  // anyway.
+  const bool read_is_due = read != 0 && ack_.read <= confirmed && matched == verified_.value_or(0);
   const Standing standing = local_.recovery.standing();
   if (!owes_ack_ && matched <= ack_.matched && !read_is_due && standing == standing_sent_) return;
 

@@ -15,6 +15,19 @@ TEST(Reads, ManyShareOneRound) {
   EXPECT_LT(cluster.messages_sent() - before, 40);
 }
 
+TEST(Reads, OneThatBeginsDuringASyncRidesOnItsAcknowledgement) {
+  Solo follower(3);
+  follower.hear({1}, 1, Append{.serial = 1});
+  follower.syncs_at_once = false;
+  follower.hear({1}, 1, Append{.serial = 2, .entries = {command_in(1)}});
+  follower.sent.clear();
+  const ReadId read = follower.core.read();
+  follower.wait(1ms);
+  follower.sync();
+  ASSERT_EQ(follower.sent.size(), 1);
+  EXPECT_EQ(follower.last<Ack>(1)->read, read);
+}
+
 TEST(Reads, ADeposedLeaderAndItsFollowersConfirmNothingUntilTheyRejoin) {
   Running cluster(5);
   const Nodes stale = cluster.leader_and_next(1);

@@ -63,7 +63,10 @@ void Cadence::tick(ledger::Position ledger_end) {
       static_cast<double>(ledger_end - last->second) / seconds_of(now - last->first);
   // Seals that were fetched look like a flood, which should be forgotten soon.
   const double most = 4 * context_.setup.policy.cores_for_overhead / seconds_of(cost_of_record());
-  records_per_s_ += (std::min(rate, most) - records_per_s_) / 8;
+  // A sudden flood must get large batches before it has built a queue.
+  const double change = std::min(rate, most) - records_per_s_;
+  const bool is_flood = change > most / 16;
+  records_per_s_ += change / (is_flood ? 3 : 8);
 }
 
 Duration Cadence::batch_gap() const {

@@ -54,6 +54,24 @@ TEST(Cadence, BatchesGrowWhileTheLedgersRecordsNeedTheCores) {
   EXPECT_EQ(batches_of_a_stream(story), 200);
 }
 
+TEST(Cadence, AnOriginReplaysItsEntryWithoutWaitingForABroadcastOrTheLeadersReplay) {
+  Policy policy = tiny_policy();
+  policy.order.pace_per_voter = 20ms;
+  Story story(3, 2, policy);
+  const ValidatorId leader = story.leader();
+  const ValidatorId origin = story.follower();
+  story.cluster.set_hanging(leader, Cluster::Thread::replay, true);
+  for (int sent = 0; sent < 5; ++sent) {
+    const Status before = story.status(origin);
+    send(story, origin);
+    ASSERT_TRUE(story.loop.run_until(
+        [&] { return story.status(leader).order.commit > before.order.commit; }, 1s));
+    story.loop.run_for(3ms);
+    EXPECT_EQ(story.status(origin).position, before.position + 1);
+  }
+  story.cluster.set_hanging(leader, Cluster::Thread::replay, false);
+}
+
 TEST(Cadence, UnderSteadyLoadOnlyHeartbeatsGoWithoutAnEntry) {
   Policy policy = tiny_policy();
   policy.order.pace_per_voter = 3ms;

@@ -59,17 +59,9 @@ void Proposer::committed(order::Index index) {
   }
 }
 
-// An origin cannot answer without the leader's mark of the entry, which is made only now. Telling
-// it of the commit any sooner would cost the leader a second packet.
 void Proposer::progressed(const Progress& progress) {
-  if (!ordering_.leads()) return;
-  if (progress.closed_seal) {
-    std::erase_if(still_awaited_, [&](const auto& one) { return !bodies_.holds(one.first); });
-  }
-  order::Core& core = ordering_.tell();
-  for (const auto& [mark, origins] : progress.marks) {
-    for (const ValidatorId origin : origins) core.hurry(origin, mark.index);
-  }
+  if (!progress.closed_seal) return;
+  std::erase_if(still_awaited_, [&](const auto& one) { return !bodies_.holds(one.first); });
 }
 
 void Proposer::propose_if_due(Instant now) {
@@ -93,7 +85,11 @@ bool Proposer::propose(const std::vector<BodyId>& ids, Instant now) {
   if (time_ms == 0 || !sealing_.lets_order_at(time_ms)) return false;
   const auto point = core.propose(encode_command(OrderBodies{ids, time_ms}));
   if (!point) return false;
-  for (const BodyId& id : ids) still_awaited_.erase(id);
+  for (const BodyId& id : ids) {
+    still_awaited_.erase(id);
+    // Its origin then replays the entry while this leader does, and not after its mark has come.
+    core.hurry(bodies_.find(id)->origin(), point->index);
+  }
   uncommitted_.emplace_back(point->index, now);
   return true;
 }
