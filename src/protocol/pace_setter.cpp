@@ -19,8 +19,11 @@ constexpr double kMostLoad = 3;
 
 // The first part of a validator's pace is a straight line, which is gentle enough to act at once
 // without swinging. journal/published-pace.md has the curves that did swing.
-constexpr double kFreeUse = 0.35;
-constexpr Duration kPaceForFurtherUse = 800ms;
+constexpr double kFreeUse = 0.2;
+constexpr Duration kPaceForFurtherUse = 650ms;
+// Its foot is cut off, since a load that the validators bear with ease must lengthen no wait.
+constexpr double kEasyUse = 0.35;
+constexpr Duration kPaceBeyondEasyUse = 2 * kPaceForFurtherUse;
 constexpr Duration kUseFades = 500ms;
 constexpr PaceSetter::Curve kCorrection{
     .free_load = 0.9, .full_load = 1.9, .response_time = 1500ms};
@@ -66,8 +69,9 @@ void ValidatorPace::on_call(Instant now, const Verifiers& verifiers) {
 }
 
 Duration ValidatorPace::pace() const {
-  const auto for_use =
-      std::chrono::floor<milliseconds>(kPaceForFurtherUse * std::max(use_ - kFreeUse, 0.0));
+  const auto for_use = std::chrono::floor<milliseconds>(
+      std::min(kPaceForFurtherUse * std::max(use_ - kFreeUse, 0.0),
+               kPaceBeyondEasyUse * std::max(use_ - kEasyUse, 0.0)));
   return std::min(for_use + correction_.pace(), kSlowestPace);
 }
 
