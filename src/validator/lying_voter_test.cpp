@@ -39,14 +39,19 @@ class ALyingVoter : public ::testing::Test {
     cluster.node(id).receive(liar, *encode_message(message));
   }
 
-  // As the leader, has `id` commit a body whose origin's signature is false.
-  void log_body(ValidatorId id, Records records, std::array<ValidatorId, 2> signers) {
+  // Its origin's signature is false.
+  BodyCopy spoiled_body(Records records, std::array<ValidatorId, 2> signers) const {
     const BodyRules rules(cluster.genesis().charter);
     const Bytes batch = rules.encode_batch({1, std::move(records)});
     const BatchHash hash = rules.hash_of(batch);
     const crypto::Signer cosigner(cluster.secrets(signers[1]).signer);
     const std::vector<Attestation> both{{signers[0]}, rules.attest(hash, {}, signers[1], cosigner)};
-    const BodyCopy copy{id_of(hash, both), std::make_shared<Body>(batch, both)};
+    return {id_of(hash, both), std::make_shared<Body>(batch, both)};
+  }
+
+  // As the leader, has `id` commit such a body.
+  void log_body(ValidatorId id, Records records, std::array<ValidatorId, 2> signers) {
+    const BodyCopy copy = spoiled_body(std::move(records), signers);
     cluster.node(id).receive(liar, *encode_message(copy));
     tell(id, before.term,
          order::Append{
@@ -123,6 +128,16 @@ TEST_F(ALyingVoter, CannotLeaveACosignerWithABodyThatNobodyTakesFromIt) {
   ASSERT_TRUE(story.settle(2s));
   EXPECT_EQ(story.leader(), cosigner);
   EXPECT_TRUE(story.fill_seals(sound[0], 1));
+}
+
+TEST_F(ALyingVoter, EndsNoTermWithABodyThatOnlyTheLeaderCanTellIsSpoiled) {
+  take_over(story.follower());
+  const ledger::Position end = story.status(sound[0]).position;
+  const BodyCopy copy = spoiled_body({story.transaction()}, {liar, *before.leader});
+  for (const ValidatorId id : sound) cluster.node(id).receive(liar, *encode_message(copy));
+  story.loop.run_for(6s);
+  EXPECT_EQ(story.status(sound[0]).order.term, before.term);
+  EXPECT_EQ(story.status(sound[0]).position, end + 1);
 }
 
 TEST_F(ALyingVoter, GetsNoBadProofLoggedAsItsOnlySigner) {

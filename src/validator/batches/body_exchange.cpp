@@ -132,10 +132,15 @@ void BodyExchange::verify_and_unpack(Bringer from, const BodyCopy& copy, Instant
 }
 
 // A co-signer takes its leader's word for the origin, and has only its own to give once it leads.
-// Nothing could then commit, unless its followers do the origin's work.
+// Nothing could then commit, unless its followers do the origin's work. A co-signer that leads
+// must do it too, for a body that its followers took on the origin's word and remind it of.
 void BodyExchange::take(Bringer from, const BodyCopy& copy, Instant arrived,
                         Result<PreparedBatch> records) {
-  if (records || !from.leads || records.error().code != kLacksOriginsWord) {
+  const auto names_it = [&](const auto& ask) {
+    return std::ranges::count(ask.second, copy.id) > 0;
+  };
+  if (records || records.error().code != kLacksOriginsWord ||
+      (!from.leads && std::ranges::none_of(asks_, names_it))) {
     return finish(from, copy, arrived, std::move(records));
   }
   Result<Admitted> admitted = context_.rules.admitted_of(*copy.body);
