@@ -1,8 +1,18 @@
 // The fault that aims at a change of the voters. Random faults meet one too, but hardly ever in the
 // order that would show a weak rule.
 #include "sim/faults.h"
+#include "validator/commit/logged_bodies.h"
 
 namespace pledger::sim {
+namespace {
+
+order::Index last_entry_on(store::MemoryFileSystem image, const ledger::LedgerId& ledger) {
+  validator::LogContents log;
+  std::ignore = open_log(image, ledger, UINT64_MAX, log);
+  return log.saved.base.index + log.saved.entries.size();
+}
+
+}  // namespace
 
 // Waits for a leader that has recorded new voters and has yet to put them in its log.
 void Faults::await_change(uint64_t struck_version) {
@@ -45,7 +55,8 @@ void Faults::strike_change(ValidatorId leader, const ValidatorIds& voters) {
 
 // Three founders become five while one is down. Another then goes back to its first disk, as
 // many as the bound allows, so that two founders are a majority of the set that their logs name.
-// Or else two go back, and only the files beside their keys keep them from leading.
+// Or else two go back, and only the files beside their keys keep them from leading. That is
+// beyond the bound, so either joiner may then be the only one in a quorum that has the commits.
 void Faults::strike_growth(Duration span) {
   if (world_.is_calm) return;
   // A new ledger starts only once every founder has answered.
@@ -76,7 +87,18 @@ void Faults::await_growth(const std::map<ValidatorId, DiskImage>& first_images) 
     return world_.scheduler.after(50ms, [=, this] { await_growth(first_images); });
   }
   ++world_.report[Count::faults];
-  const bool are_two = dice_.one_in(2);
+  order::Index commit = 0;
+  for (const ValidatorId id : {0, 1, 3, 4})
+    commit = std::max(commit, validators_.status(id).order.commit);
+  const auto cut_power = [this](ValidatorId id) {
+    validators_.stop(id, true);
+    undos_.after(dice_.up_to(5s), [this, id] { validators_.start(id); });
+  };
+  bool are_two = dice_.one_in(2);
+  for (const ValidatorId id : {3, 4}) {
+    cut_power(id);
+    are_two = are_two && last_entry_on(validators_.disk(id), world_.founding.id) >= commit;
+  }
   for (ValidatorId id = are_two ? 0 : 1; id < 2; ++id) {
     if (are_two) validators_.keep_known_set(id);
     disk_images_[id] = first_images.at(id);
@@ -84,11 +106,7 @@ void Faults::await_growth(const std::map<ValidatorId, DiskImage>& first_images) 
   }
   validators_[2].is_kept_down = false;
   for (ValidatorId id = are_two ? 0 : 1; id < 3; ++id) validators_.start(id);
-  for (const ValidatorId id : {0, 3, 4}) {
-    if (id == 0 && are_two) continue;
-    validators_.stop(id, true);
-    undos_.after(dice_.up_to(5s), [this, id] { validators_.start(id); });
-  }
+  if (!are_two) cut_power(0);
 }
 
 }  // namespace pledger::sim
