@@ -17,3 +17,5 @@ add_test(NAME Simulator.FixedSeedsKeepEveryPromiseWithALiar
          COMMAND pledger_sim --liar --validators 3-8 --seeds 1-240 --threads 4)
 add_test(NAME Simulator.FixedSeedsKeepEveryPromiseWithLightWallets
          COMMAND pledger_sim --light --validators 3-6 --seeds 61-100 --threads 4)
+add_test(NAME Simulator.FixedSeedsKeepTheLoansInAgreement
+         COMMAND pledger_sim --loans --validators 3-5 --seeds 1-16 --threads 4)

@@ -3,6 +3,7 @@
 #include "consortium/act_check.h"
 #include "contracts/auction/wallet/auctioneer.h"
 #include "contracts/pool/wallet/line_rules.h"
+#include "sim/lenders.h"
 
 namespace pledger::sim {
 namespace {
@@ -296,6 +297,7 @@ void Office::close_books() {
         world_.report.require(wallet_->counters().faults == 0, Promise::verdict_is_right,
                               "a wallet made a proof that failed");
         books_.on_history(member_, history, answered_);
+        check_sums(world_.report, loans_held_by(*wallet_));
         const pool::LineBook& book = wallet_->contract<pool::Engine>().book();
         books_.on_closing(member_, {history, pool::standing_of(*wallet_).value(), book.lines(),
                                     book.payments().open()});

@@ -26,6 +26,7 @@ enum class Promise : uint8_t {
   books_balance,     // Each wallet ends with the balances that the ledger implies.
   lines_hold,        // A bank takes only what fits a line when it asks, and returns the rest.
   lines_agree,       // Each wallet ends with the lines and payments that the ledger implies.
+  loans_agree,       // Both sides and the seed give the same loans, as if no mistake had been made.
   locks_hold,        // A locked member, or a replaced key, commits nothing. That key reads no more.
   acts_bind_at_once,  // A freeze or suspension holds from its own commit to that of its lifting.
   time_is_true,       // Seals' times rise, and a minority of clocks cannot advance them.
@@ -45,14 +46,15 @@ enum class Promise : uint8_t {
 };
 
 inline constexpr std::array kPromiseNames{
-    "commit_survives",    "history_survives", "one_history",       "nullifier_once",
-    "key_once",           "verdict_is_right", "root_window",       "reads_are_fresh",
-    "minority_refuses",   "exactly_once",     "refusal_is_true",   "saved_is_kept",
-    "decision_holds",     "reads_own_writes", "books_balance",     "lines_hold",
-    "lines_agree",        "locks_hold",       "acts_bind_at_once", "time_is_true",
-    "nothing_leaks",      "all_are_answered", "majority_serves",   "health_is_true",
-    "certified_is_valid", "signs_one_chain",  "no_rivals",         "rivals_name_liar",
-    "nothing_is_erased",  "serves_certified", "audit_is_right",    "rest_go_on"};
+    "commit_survives",  "history_survives",   "one_history",      "nullifier_once",
+    "key_once",         "verdict_is_right",   "root_window",      "reads_are_fresh",
+    "minority_refuses", "exactly_once",       "refusal_is_true",  "saved_is_kept",
+    "decision_holds",   "reads_own_writes",   "books_balance",    "lines_hold",
+    "lines_agree",      "loans_agree",        "locks_hold",       "acts_bind_at_once",
+    "time_is_true",     "nothing_leaks",      "all_are_answered", "majority_serves",
+    "health_is_true",   "certified_is_valid", "signs_one_chain",  "no_rivals",
+    "rivals_name_liar", "nothing_is_erased",  "serves_certified", "audit_is_right",
+    "rest_go_on"};
 
 // Counts that show what the seeds reached.
 enum class Count : uint8_t {
@@ -83,6 +85,8 @@ enum class Count : uint8_t {
   stops,
   cuts,
   write_offs,
+  loans_checked,
+  corrections_checked,
   locks,
   new_keys,
   auction_moves,
@@ -125,6 +129,8 @@ inline constexpr std::array kCountNames{"requests",
                                         "stops",
                                         "cuts",
                                         "write_offs",
+                                        "loans_checked",
+                                        "corrections_checked",
                                         "locks",
                                         "new_keys",
                                         "auction_moves",

@@ -41,6 +41,8 @@ int main(int argc, char** argv) {
   app.add_flag("--liar", sweep.has_liar, "Run validators alone, of which one lies");
   app.add_flag("--light", sweep.has_light_wallets, "Start most wallets in light mode")
       ->excludes("--liar");
+  app.add_flag("--loans", sweep.has_loans, "Have the clerks lend, and correct their mistakes")
+      ->excludes("--liar", "--light");
   app.callback([&] {
     if (sweep.has_liar && (sweep.validators.first < pledger::sim::kFewestWithLiar ||
                            sweep.validators.last > pledger::sim::kMostWithLiar)) {

@@ -8,6 +8,7 @@
 #include "sim/faults.h"
 #include "sim/governors.h"
 #include "sim/history_check.h"
+#include "sim/lenders.h"
 #include "sim/lone_faults.h"
 #include "sim/read_ledger.h"
 #include "sim/stragglers.h"
@@ -26,6 +27,7 @@ constexpr Duration kLongestRecovery = 20s;
 constexpr Duration kLongestScrub = 60s;
 // Whole seals begin to go after a window of 16 s.
 constexpr Duration kStormWithCoding = 40s;
+constexpr Duration kStormWithLoans = 40s;  // A reversal is the fourth of a chain of requests.
 constexpr Duration kLookGap = 100ms;
 constexpr size_t kMostClosingTurns = 20;
 
@@ -73,7 +75,41 @@ class Simulation {
     return report_;
   }
 
+  Report run_loans() {
+    schedule_loans(world_, offices_, kStormWithLoans);
+    faults_.schedule(kStormWithLoans);
+    pass(kStormWithLoans);
+    faults_.calm();
+    for (Office& office : offices_) office.slowest_proof = kQuickProof;
+    pass(kAnsweredWithin);  // A repayment may free the room for a refund, each on its timer.
+    std::vector<HeldLoans> held;
+    if (!settle() || !gather_loans(held)) return report_;
+    for (Office& office : offices_) {
+      office.replace_storage(std::make_shared<wallet::MemoryStorage>());
+      office.start();
+    }
+    if (gather_loans(held)) check_agreement(report_, held);
+    return report_;
+  }
+
  private:
+  bool gather_loans(std::vector<HeldLoans>& held) {
+    if (!wait_until([&] { return std::ranges::all_of(offices_, &Office::has_answered_all); },
+                    "wallets are not ready"))
+      return false;
+    const size_t wanted = held.size() + offices_.size();
+    for (Office& office : offices_) {
+      office.with_ready_wallet([&](wallet::Wallet& wallet) {
+        wallet.catch_up([&] {
+          wallet.history({.newest_first = false, .limit = SIZE_MAX}, [&](auto history) {
+            held.emplace_back(loans_held_by(wallet)).history = std::move(history).value();
+          });
+        });
+      });
+    }
+    return wait_until([&] { return held.size() == wanted; }, "wallets do not show their loans");
+  }
+
   void open_office(MemberId member) {
     world_.was_copied[member] = offices_.size() >= kMembers;
     offices_.emplace_back(world_, relays_, calls_, books_, member,
@@ -259,6 +295,15 @@ Report run_seed(size_t validators, uint64_t seed, bool has_light_wallets, bool i
 
 Report simulate(size_t validators, uint64_t seed, bool is_traced) {
   return run_seed(validators, seed, /*has_light_wallets=*/false, is_traced);
+}
+
+Report simulate_loans(size_t validators, uint64_t seed, bool is_traced) {
+  const Founding& founding =
+      founding_for({validators, validators < 2, 1, ledger::kCurrentFormat, 0, KeyChange::none});
+  const testing::SeededRandom seeded(seed);
+  return Simulation(founding, seed, /*has_group=*/false, /*has_light_wallets=*/seed % 3 == 0,
+                    is_traced)
+      .run_loans();
 }
 
 Report simulate_light(size_t validators, uint64_t seed, bool is_traced) {

@@ -17,11 +17,13 @@ namespace {
 
 std::string_view option_of(const Sweep& sweep) {
   if (sweep.has_liar) return "--liar ";
+  if (sweep.has_loans) return "--loans ";
   return sweep.has_light_wallets ? "--light " : "";
 }
 
 auto simulator_of(const Sweep& sweep) {
   if (sweep.has_liar) return simulate_liar;
+  if (sweep.has_loans) return simulate_loans;
   return sweep.has_light_wallets ? simulate_light : simulate;
 }
 

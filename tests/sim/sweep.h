@@ -20,6 +20,7 @@ struct Sweep {
   bool stops_at_first = false;
   bool has_liar = false;
   bool has_light_wallets = false;
+  bool has_loans = false;
 };
 
 // Prints each violation and the totals. Returns how many seeds failed.

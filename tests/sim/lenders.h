@@ -1,0 +1,24 @@
+// Clerks who borrow, lend, make mistakes and correct them, and the check of the loans that result.
+#pragma once
+
+#include "sim/office.h"
+
+namespace pledger::sim {
+
+void schedule_loans(World& world, std::deque<Office>& offices, Duration span);
+
+// What one copy of a wallet holds once it has read everything.
+struct HeldLoans {
+  MemberId member = 0;
+  std::map<pool::LineId, pool::CreditLine> lines;
+  std::map<pool::LineId, std::map<pool::Place, pool::LoanStanding>> loans;  // On a far-off day.
+  std::vector<wallet::HistoryEntry> history;
+};
+
+HeldLoans loans_held_by(wallet::Wallet& wallet);
+// This holds at any time.
+void check_sums(Report& report, const HeldLoans& held);
+// Both sides of each line must have the same loans, which are those of a history with no mistakes.
+void check_agreement(Report& report, std::span<const HeldLoans> all);
+
+}  // namespace pledger::sim

@@ -1,0 +1,156 @@
+#include <set>
+
+#include "sim/lenders.h"
+
+namespace pledger::sim {
+namespace {
+
+// A committed request between the two sides of a line.
+struct Dealt {
+  bool is_lenders = false;
+  pool::Operation operation{};
+  pool::Place place;
+  uint64_t unix_time_ms = 0;
+  std::string ref;
+  Amount amount;
+  pool::Details details;
+};
+
+std::vector<Dealt> dealings_with(MemberId borrower, const HeldLoans& lender) {
+  std::vector<Dealt> all;
+  pool::Place next;
+  for (const wallet::HistoryEntry& entry : lender.history) {
+    const auto* own = std::get_if<wallet::Decision>(&entry.what);
+    const auto* got = std::get_if<wallet::Transfer>(&entry.what);
+    const auto add = [&](const auto& what) {
+      if (next.position != entry.position) next = {entry.position};
+      all.push_back({own != nullptr, pool::from_wallet(what.operation), next, entry.unix_time_ms,
+                     what.ref, what.amount, pool::unpack_details(what.details).value()});
+      if (pool::is_addressed({{all.back().operation}})) ++next.index;
+    };
+    if (!pool::is_pools(entry)) continue;
+    if (own != nullptr && own->request.to == borrower && own->outcome == wallet::Outcome::committed)
+      add(own->request);
+    if (got != nullptr && got->from == borrower) add(*got);
+  }
+  return all;
+}
+
+void strike_out_mistakes(std::vector<Dealt>& dealings) {
+  using enum pool::Operation;
+  const std::map<pool::Operation, pool::Operation> undoes{
+      {reverse, pay}, {cancel, accept}, {write_back, write_off}};
+  std::set<std::pair<pool::Operation, std::string>> mistakes;
+  for (const Dealt& one : dealings) {
+    if (undoes.contains(one.operation)) mistakes.emplace(undoes.at(one.operation), one.ref);
+  }
+  std::erase_if(dealings, [&](const Dealt& one) {
+    return one.is_lenders && mistakes.contains({one.operation, one.ref});
+  });
+}
+
+// An exporter's line by docs/loans.md, with arithmetic of its own. It knows no corrections.
+struct PlainLine {
+  std::map<pool::Place, Amount> outstanding;
+  std::map<pool::Place, pool::Date> due;
+  std::optional<uint16_t> tenor_days;
+  Amount paid_out;
+  Amount written_off;
+
+  void pay_back(Amount left, std::optional<pool::Place> named) {
+    std::set<std::tuple<bool, pool::Date, pool::Place>> in_turn;
+    for (const auto& [id, amount] : outstanding) in_turn.emplace(id != named, due.at(id), id);
+    for (const auto& [is_unnamed, day, id] : in_turn) {
+      const Amount share = std::min(left, outstanding[id]);
+      outstanding[id] -= share;
+      left -= share;
+    }
+  }
+
+  void apply(const Dealt& one) {
+    using enum pool::Operation;
+    if (one.operation == terms) tenor_days = one.details.terms->tenor_days;
+    if (one.operation == extend) due.at(*one.details.loan) = *one.details.due;
+    if (one.operation == write_off) written_off += one.amount;
+    if (one.operation == accept) {
+      outstanding[pool::parse_place(one.ref).value()] =
+          std::clamp(paid_out + one.amount, {}, one.amount);
+      paid_out += one.amount;
+    } else if (one.operation == pay && one.is_lenders) {
+      pay_back(one.amount, one.details.loan);
+      paid_out -= one.amount;
+    } else if (one.operation == pay) {
+      due[one.place] = one.details.due.value_or(pool::date_at(one.unix_time_ms, {}) +
+                                                tenor_days.value_or(UINT16_MAX));
+    }
+    written_off = std::min(written_off, std::max(paid_out, {}));
+  }
+};
+
+void check_like_one_with_no_mistakes(Report& report, const HeldLoans& lender, MemberId exporter) {
+  std::vector<Dealt> dealings = dealings_with(exporter, lender);
+  const size_t with_mistakes = dealings.size();
+  strike_out_mistakes(dealings);
+  PlainLine plain;
+  for (const Dealt& one : dealings) plain.apply(one);
+
+  const pool::LineId id{lender.member, exporter};
+  std::map<pool::Place, Amount> outstanding;
+  for (const auto& [place, loan] : lender.loans.at(id)) {
+    if (loan.status != pool::LoanStatus::cancelled) outstanding[place] = loan.outstanding;
+  }
+  report.require(outstanding == plain.outstanding &&
+                     lender.lines.at(id).paid_out == plain.paid_out &&
+                     lender.lines.at(id).written_off == plain.written_off,
+                 Promise::loans_agree,
+                 "a line is not as it would be with neither its mistakes nor their corrections");
+  report[Count::loans_checked] += outstanding.size();
+  report[Count::corrections_checked] += with_mistakes - dealings.size();
+}
+
+}  // namespace
+
+HeldLoans loans_held_by(wallet::Wallet& wallet) {
+  HeldLoans held{wallet.follower().self()->id, wallet.contract<pool::Engine>().book().lines()};
+  for (const auto& [id, line] : held.lines) held.loans[id];
+  const auto stored = wallet.store().list_as<pool::Loan>(pool::LoanBook::kTable);
+  for (const pool::Loan& loan : stored.value()) {
+    const auto [is_lent, other] = loan.account;
+    const auto id = is_lent ? pool::LineId{held.member, other} : pool::LineId{other, held.member};
+    if (const auto standing = standing_of(loan, {.on = pool::kLastDate}))
+      held.loans.at(id)[loan.id] = *standing;
+  }
+  return held;
+}
+
+void check_sums(Report& report, const HeldLoans& held) {
+  for (const auto& [id, line] : held.lines) {
+    Amount outstanding;
+    for (const auto& [place, loan] : held.loans.at(id)) outstanding += loan.outstanding;
+    report.require(outstanding == std::max(line.paid_out, {}), Promise::loans_agree,
+                   "a line's open loans do not add up to what it has paid out");
+  }
+}
+
+void check_agreement(Report& report, std::span<const HeldLoans> all) {
+  const auto shared_view = [](const HeldLoans& held, const pool::LineId& id) {
+    pool::CreditLine line = held.lines.at(id);
+    line.written_off = {};
+    return std::pair(line, held.loans.at(id));
+  };
+  for (const HeldLoans& one : all) {
+    check_sums(report, one);
+    for (const auto& [id, line] : one.lines) {
+      for (const HeldLoans& other : all) {
+        if (other.member != id.lender && other.member != id.borrower) continue;
+        report.require(other.lines.contains(id) && shared_view(one, id) == shared_view(other, id),
+                       Promise::loans_agree,
+                       fmt::format("members {} and {} differ on a line", one.member, other.member));
+      }
+      if (id.lender == one.member && id.borrower >= kBanks)
+        check_like_one_with_no_mistakes(report, one, id.borrower);
+    }
+  }
+}
+
+}  // namespace pledger::sim
