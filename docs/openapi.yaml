@@ -913,6 +913,7 @@ paths:
         - {name: operation_column, in: query, schema: {type: string}}
         - {name: amount_column, in: query, schema: {type: string}}
         - {name: counterparty_column, in: query, schema: {type: string}}
+        - {name: due_column, in: query, schema: {type: string}}
         - {name: draw_column, in: query, schema: {type: string}}
         - {name: repay_column, in: query, schema: {type: string}}
         - {name: draw_word, in: query, schema: {type: string}}
@@ -2457,6 +2458,11 @@ components:
         resumptions: {$ref: "#/components/schemas/Sum"}
         cuts: {$ref: "#/components/schemas/Sum"}
         write_offs: {$ref: "#/components/schemas/Sum"}
+        terms: {$ref: "#/components/schemas/Sum"}
+        extensions: {$ref: "#/components/schemas/Sum"}
+        reversals: {$ref: "#/components/schemas/Sum"}
+        cancellations: {$ref: "#/components/schemas/Sum"}
+        write_backs: {$ref: "#/components/schemas/Sum"}
     Import:
       type: object
       allOf: [{$ref: "#/components/schemas/Totals"}]

@@ -51,6 +51,7 @@ export function readingSettings(onchange) {
     field("Every row's operation", select("operation", operations)),
     named("Amount column", "amount_column"),
     named("Counterparty column", "counterparty_column"),
+    named("Due date column", "due_column"),
     named("Draws column", "draw_column"),
     named("Repayments column", "repay_column"),
     field("Word for a draw", input("draw_word", { placeholder: "draw" })),

@@ -5,8 +5,7 @@
 namespace pledger::sheets {
 
 std::vector<std::pair<std::string, std::string>> Form::options() const {
-  std::vector<std::pair<std::string, std::string>> all;
-  all.reserve(columns.size());
+  std::vector<std::pair<std::string, std::string>> all = own_options;
   for (const Column& column : columns)
     all.emplace_back(column.option(), "The heading of the column with the " + column.noun);
   for (const Verb& verb : verbs) {

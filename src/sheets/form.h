@@ -50,6 +50,8 @@ struct Form {
   std::vector<Column> columns;
   std::vector<Verb> verbs;
   std::string statement_heading;  // A heading that only the wallet's own statements have.
+  // Parts of a mapping that only the contract's Rules read, each with its help.
+  std::vector<std::pair<std::string, std::string>> own_options{};
 
   // The help for each part of a mapping, by its name.
   std::vector<std::pair<std::string, std::string>> options() const;

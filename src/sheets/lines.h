@@ -17,10 +17,16 @@ class Rules {
 
   // What to tell a clerk whose file lacks a column.
   virtual std::string advice_on(const Layout& /*layout*/) const { return "State its columns"; }
+  // Sees the layout first, and may refuse it.
+  virtual Result<> begin(const Layout& /*layout*/) { return {}; }
   // Sees each line that has no flaw so far, and may give it one, or traces.
   virtual void look_at(const Layout& /*layout*/, const Record& /*record*/, Line& /*line*/) {}
   // May make one line of several.
   virtual void join(std::vector<Line>& /*lines*/) const {}
+  // May raise doubts of its own about the file, and gets them back once they are settled.
+  virtual void doubt(const Layout& /*layout*/, const std::vector<Line>& /*lines*/,
+                     Doubts& /*doubts*/) {}
+  virtual void take_answers(const Doubts& /*doubts*/) {}
 };
 
 // The part of a file that holds its requests.

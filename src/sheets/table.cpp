@@ -117,13 +117,14 @@ std::optional<DoubtId> ask_to_keep_operation(const Layout& layout, Doubts& doubt
 
 // Settles every doubt, and leaves only the lines that are meant as requests.
 Result<> account_for(const Grid& grid, bool is_guessed, const ReadOptions& options, Doubts& doubts,
-                     Traits& traits, Table& table) {
+                     Traits& traits, Rules& rules, Table& table) {
   const Layout& layout = grid.layout;
   Reading& reading = table.reading;
   find_totals(table.lines, layout, options, doubts, reading.skipped);
   doubt_operations(table.lines, layout, is_guessed && layout.known.answers.empty(), doubts);
   doubt_repeats(table.lines, doubts);
   traits.doubt_odd_lines(table.lines);
+  rules.doubt(layout, table.lines, doubts);
   const std::optional<DoubtId> lasting = ask_to_keep_operation(layout, doubts);
   Profile& profile = reading.profile = reading.known = layout.known;
   PLEDGER_TRY(doubts.settle(table.lines, options.confirmation, profile, table.questions));
@@ -131,6 +132,7 @@ Result<> account_for(const Grid& grid, bool is_guessed, const ReadOptions& optio
   profile.mapping = layout.mapping;
   profile.operation = layout.stated_operation;
   if (lasting) profile.keeps_operation = doubts.answer_to(*lasting) == kYes;
+  rules.take_answers(doubts);
   doubts.apply(table.lines, reading.skipped);
   if (table.lines.empty()) return fail("no_rows", "none of the file's rows is a request");
   return doubts.unit().map([&](Unit unit) { reading.unit = unit; });
@@ -150,6 +152,7 @@ Result<> read_into(Table& table, ByteView file, const Form& form, const ReadOpti
   PLEDGER_TRY(is_guessed);
   PLEDGER_TRY(check_no_other_has_requests(*grids));
   PLEDGER_TRY(check(grid.layout, rules.advice_on(grid.layout)));
+  PLEDGER_TRY(rules.begin(grid.layout));
   reading.ignored_columns = list_headings(grid.layout, true);
   Traits traits(grid.layout, doubts);
   Result<Lines> found = read_lines(grid, options, rules, doubts, traits);
@@ -163,7 +166,7 @@ Result<> read_into(Table& table, ByteView file, const Form& form, const ReadOpti
   reading.skipped = std::move(found->skipped);
   // No answer would make such a file sound, so the clerk is spared the questions.
   if (std::ranges::none_of(table.lines, &Line::flaw_spoils_others)) {
-    PLEDGER_TRY(account_for(grid, *is_guessed, options, doubts, traits, table));
+    PLEDGER_TRY(account_for(grid, *is_guessed, options, doubts, traits, rules, table));
   }
   std::tie(reading.number_format, table.error) =
       read_rows(table.lines, grid.layout, reading.unit, options);

@@ -1,5 +1,6 @@
 """Loans, terms and corrections, by the command line and the API, on a running cluster."""
 
+import io
 import json
 import unittest
 from collections import Counter
@@ -9,6 +10,9 @@ from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from functools import partial
 from typing import Any
+
+import openpyxl
+from openpyxl.utils.datetime import CALENDAR_MAC_1904
 
 from described import Client
 from lines_test import listed, rows_in, wallet
@@ -180,6 +184,52 @@ class LoansTest(unittest.TestCase):
         self.assertEqual({name: cents for name, cents in accounts.items() if cents}, {
             "loans receivable": 360000, "bank": -360000,
             "interest receivable": 2600, "interest income": -2600})
+
+    def import_file(self, party: Client, file: bytes, answer: str = "yes") -> str:
+        """Gives the result, once every row has committed."""
+        asked = party.refusal("previewImport", file)
+        answers = ",".join(f"{number}={choice}"
+                           for number, question in enumerate(asked.get("questions", []), 1)
+                           for choice in {answer, "enter"} & {*question["choices"]})
+        upload = party("beginImport", file, confirm=asked.get("confirm", ""), answers=answers)
+        eventually(lambda: party("showImport", id=upload["id"])["committed"] == upload["rows"],
+                   "the rows")
+        return str(party("downloadImportResult", id=upload["id"], format="csv"))
+
+    def test_files(self) -> None:
+        line = Line(self.cluster, 1)
+        self.import_file(line.bank, f"Ref;Type;To;Amount;Rate;Tenor;UTC offset\n"
+                                    f"T-9;terms;{line.name};;7,25%;9999;{OFFSET}".encode())
+        book = openpyxl.Workbook()
+        book.epoch = CALENDAR_MAC_1904
+        book.active.append(["Invoice No", "Type", "To", "Amount", "Due Date"])
+        book.active.append(["A", "draw-and-pay", BANK, 100, date(2031, 4, 8)])
+        book.save(saved := io.BytesIO())
+        self.import_file(line.mill, saved.getvalue())
+        unclear = f"Ref,Type,To,Amount,Maturity\nB,draw-and-pay,{BANK},200,04/08/2031".encode()
+        self.assertEqual(line.mill.refusal("beginImport", unclear)["code"], "needs_confirmation")
+        result = self.import_file(line.mill, unclear, "day-first")
+        self.assertEqual(self.import_file(line.mill, result.encode()), result)
+        ids = {one["ref"]: one["id"] for one in listed(line.mill, "payments")}
+        wallet(line.bank, "accept", *ids.values())
+        self.assertEqual([pick(line.loans()[ref], "due", "rate") for ref in "AB"],
+                         [["2031-04-08", "7.25"], ["2031-08-04", "7.25"]])
+
+        wires = (f"Ref,Type,To,Amount,Invoice,Interest\nW-1,pay,{line.name},200.00,b,1.50\n"
+                 f"W-2,pay,{line.name},30.00,a,0.00").encode()
+        result = self.import_file(line.bank, wires)
+        self.assertEqual(pick(line.loans()["B"], "status", "interest_paid"), ["repaid", "1.50"])
+        for again in (wires, result.encode()):
+            self.assertEqual(self.import_file(line.bank, again), result)
+        corrections = (f"Ref,Type,To,Amount,Loan,Due\nW-1,reverse-payback,{line.name},200,,\n"
+                       f"{ids['B']},cancel-acceptance,{line.name},200,,\n"
+                       f"E-1,extend,{line.name},,{ids['A']},2032-01-01").encode()
+        wallet(line.bank, "draw", "WHILE THE REFUND IS PENDING", "200")
+        result = self.import_file(line.bank, corrections)
+        self.assertEqual(self.import_file(line.bank, result.encode()), result)
+        self.assertEqual([pick(loan, "ref", "outstanding", "due")
+                          for loan in line.loans("--status=open").values()],
+                         [["A", "70.00", "2032-01-01"]])
 
     def test_pages_and_searches(self) -> None:
         lines = [Line(self.cluster, number) for number in (1, 2)]

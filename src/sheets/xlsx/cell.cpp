@@ -93,6 +93,12 @@ std::variant<std::string, double> StoredCell::take_value() {
 Cell StoredCell::finish() && {
   Cell cell{column_, style_, take_value()};
   cell.shown = cell.shown_by(*style_->shown_as);
+  if (auto* days = std::get_if<double>(&cell.value);
+      days != nullptr && book_.counts_days_from_1904 && cell.shown.flaws.has(Flaw::date)) {
+    constexpr double kDaysFrom1900 = 1'462;
+    *days += kDaysFrom1900;
+    cell.shown = cell.shown_by(*style_->shown_as);
+  }
   if (is_style_inherited_) {
     const Shown plain = cell.shown_by(*book_.styles.of_cells.front().shown_as);
     cell.shown.flaws.add(Flaw::inherited_format, absl::StripAsciiWhitespace(plain.text) !=

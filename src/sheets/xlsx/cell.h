@@ -16,6 +16,7 @@ struct Book {
   Palette palette;
   Styles styles;
   std::vector<RichText> strings;
+  bool counts_days_from_1904 = false;
   bool awaits_calculation = false;  // Its writer left the formulas for a spreadsheet to work out.
   // What all its sheets have taken so far.
   size_t survey_bytes = 0;

@@ -81,6 +81,7 @@ Result<std::vector<Tab>> open_workbook(ByteView file) {
   PLEDGER_TRY(book);
   std::vector<Tab> tabs;
   const auto on_start = [&](const Element& element) {
+    if (element.name == "workbookPr") (*book)->counts_days_from_1904 |= element.is_set("date1904");
     if (element.name == "calcPr") (*book)->awaits_calculation = element.is_set("fullCalcOnLoad");
     if (element.name != "sheet" || !is_among(element["state"], {"", "visible", "show"}))
       return Then::enter;

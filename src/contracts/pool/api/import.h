@@ -46,6 +46,7 @@ struct Import {
 struct Source {
   bool is_workbook = false;
   std::vector<sheets::BadRow> left_out;
+  std::vector<std::string> detail_names;  // Its result has a column for each.
 };
 
 wallet::FileId file_of(const ImportId& id);

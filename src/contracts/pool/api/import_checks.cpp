@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include "contracts/pool/api/import_lookalikes.h"
+#include "contracts/pool/api/loan_requests.h"
+#include "contracts/pool/rules/details_json.h"
 #include "contracts/pool/wallet/line_rules.h"
+#include "service/api/orders.h"
 #include "sheets/text.h"
 
 namespace pledger::service {
@@ -18,8 +21,10 @@ bool is_a_switch(const sheets::Row& row) { return is_switch(row.request.operatio
 // Takes the rows that concern it in order, each with whatever holds its reference.
 class Checks {
  public:
-  Checks(const pool::Engine& engine, const sheets::Sheet& sheet)
-      : engine_(engine),
+  Checks(const Context& context, const sheets::Sheet& sheet)
+      : context_(context),
+        engine_(engine_of(context)),
+        details_(sheet.details),
         marked_as_entered_(sheet.marked_as_entered),
         lookalikes_(sheet.lookalikes) {}
 
@@ -30,6 +35,7 @@ class Checks {
       const bool is_paired =
           sheets::begins_pair(rows, index) || (index > 0 && sheets::begins_pair(rows, index - 1));
       if (is_paired || is_marked(row) || is_answer(row.request.operation) || is_a_switch(row) ||
+          row.request.is_about_loans() ||
           !lookalikes_->problem_at({row.number, row.request.operation}).empty()) {
         chosen.push_back(row);
       }
@@ -39,6 +45,9 @@ class Checks {
 
   void check(const sheets::Row& row, const MaybeState& state) {
     std::string problem = problem_with(row, state);
+    if (problem.empty() && row.request.is_about_loans()) {
+      if (const Result<> fits = complete(row, state); !fits) problem = fits.error().message;
+    }
     if (problem.empty() && row.number == previous_.number) problem = problem_with_pair(state);
     if (!problem.empty()) problems_.try_emplace(row.number, std::move(problem));
     if (!state) note_new(row);
@@ -54,7 +63,7 @@ class Checks {
                             "this was entered before and the line has been switched back since, so "
                             "it would change nothing: give it a new reference");
     }
-    Objections objections;
+    Objections objections{.completed = std::move(completed_)};
     for (auto& [number, problem] : alike_) {
       if (problems_.try_emplace(number, std::move(problem)).second) {
         objections.lookalikes.push_back(number);
@@ -90,6 +99,25 @@ class Checks {
     return fits ? "" : fits.error().message;
   }
 
+  Result<> complete(const sheets::Row& row, const MaybeState& state) {
+    pool::Details details = pool::unpack_details(row.request.details).value();
+    details.payback.reset();
+    nlohmann::json stated = details_json(details);
+    if (details.loan == pool::Place{}) {
+      stated.erase("loan");
+      for (const auto& [name, value] : details_.at(row.number)) {
+        if (name == "loan" || name == "invoice") stated[name] = value;
+      }
+    }
+    Input in(std::move(stated));
+    wallet::Request request = to_wallet(row.request);
+    PLEDGER_TRY(complete_about_loans(context_, in, {}, request));
+    if (request.details != row.request.details) completed_[row.number] = request.details;
+    if (state && same_content(state->request, request)) return {};
+    return engine_.lending().check(*context_.wallet.follower().head(), pool::from_wallet(request),
+                                   /*is_for_later=*/true);
+  }
+
   void note_new(const sheets::Row& row) {
     std::string problem = lookalikes_->problem_at({row.number, row.request.operation});
     if (!problem.empty()) alike_.try_emplace(row.number, std::move(problem));
@@ -118,7 +146,10 @@ class Checks {
     if (!holds) line.empty_repeat = row.number;
   }
 
+  const Context& context_;
   const pool::Engine& engine_;
+  const std::map<uint32_t, std::vector<sheets::StatedDetail>>& details_;
+  std::map<uint32_t, Bytes> completed_;
   std::vector<uint32_t> marked_as_entered_;
   std::shared_ptr<const sheets::Lookalikes> lookalikes_;
   sheets::Row previous_;
@@ -130,7 +161,7 @@ class Checks {
 
 void check_each_row(Context& context, const Call::Ptr& call, const sheets::Sheet& sheet,
                     absl::AnyInvocable<Result<>(Objections)> done) {
-  const auto checks = std::make_shared<Checks>(engine_of(context), sheet);
+  const auto checks = std::make_shared<Checks>(context, sheet);
   auto walk = [&context, call, checks, rows = checks->rows_of_concern(sheet.rows),
                done = std::move(done)]() mutable {
     imports_of(context).walk(

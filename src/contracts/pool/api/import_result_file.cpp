@@ -1,32 +1,31 @@
 #include "contracts/pool/api/import_result_file.h"
 
+#include <absl/strings/str_replace.h>
+
+#include "contracts/pool/files/pool_form.h"
+
 namespace pledger::service {
 namespace {
 
 using nlohmann::json;
 using Type = sheets::Cell::Type;
 
-struct ResultColumn {
-  Column column;
-  double width_in_characters = 0;
-  Type type = Type::text;
-  json::json_pointer pointer{column.pointer};
-};
-
 // sheets::OwnFile knows a result by these headings when it is uploaded again.
-const std::vector<ResultColumn>& columns() {
-  static const std::vector<ResultColumn> kColumns = {
-      {{"row", "/row"}, 8, Type::integer},
-      {{"operation", "/operation"}, 12},
-      {{"reference", "/ref", true}, 24},
-      {{"counterparty", "/counterparty", true}, 24},
-      {{"amount", "/amount"}, 20, Type::amount},
-      {{"status", "/status"}, 18},
-      {{"reason", "/reason/message", true}, 50},
-      {{"receipt", "/receipt/position"}, 16, Type::integer},
-      {{"payment", "/payment/status"}, 12},
-      {{"payment id", "/payment/id"}, 18}};
-  return kColumns;
+std::vector<ResultColumn> result_columns(std::span<const std::string> detail_names) {
+  std::vector<ResultColumn> columns = {{{"row", "/row"}, 8, Type::integer},
+                                       {{"operation", "/operation"}, 12},
+                                       {{"reference", "/ref", true}, 24},
+                                       {{"counterparty", "/counterparty", true}, 24},
+                                       {{"amount", "/amount"}, 20, Type::amount},
+                                       {{"status", "/status"}, 18},
+                                       {{"reason", "/reason/message", true}, 50},
+                                       {{"receipt", "/receipt/position"}, 16, Type::integer},
+                                       {{"payment", "/payment/status"}, 12},
+                                       {{"payment id", "/payment/id"}, 18}};
+  for (const std::string& name : detail_names) {
+    columns.push_back({{absl::StrReplaceAll(name, {{"_", " "}}), "/details/" + name, true}, 14});
+  }
+  return columns;
 }
 
 std::string name_for(std::string_view upload_name, bool is_workbook) {
@@ -36,10 +35,11 @@ std::string name_for(std::string_view upload_name, bool is_workbook) {
 
 std::variant<CsvReply, sheets::WorkbookWriter> make_writer(const Call::Ptr& call,
                                                            const std::string& name,
-                                                           bool is_workbook) {
+                                                           bool is_workbook,
+                                                           std::span<const ResultColumn> columns) {
   std::vector<Column> of_csv;
   std::vector<sheets::WorkbookWriter::Heading> of_workbook;
-  for (const ResultColumn& each : columns()) {
+  for (const ResultColumn& each : columns) {
     of_csv.push_back(each.column);
     of_workbook.push_back({each.column.heading, each.width_in_characters});
   }
@@ -50,16 +50,18 @@ std::variant<CsvReply, sheets::WorkbookWriter> make_writer(const Call::Ptr& call
 }  // namespace
 
 ResultFile::ResultFile(const Call::Ptr& call, std::string_view upload_name, bool is_workbook,
-                       Slots::Slot slot)
-    : name_(name_for(upload_name, is_workbook)),
+                       std::span<const std::string> detail_names, Slots::Slot slot)
+    : columns_(result_columns(detail_names)),
+      name_(name_for(upload_name, is_workbook)),
       slot_(std::move(slot)),
-      writer_(make_writer(call, name_, is_workbook)) {}
+      writer_(make_writer(call, name_, is_workbook, columns_)) {}
 
-void ResultFile::add(const json& row) {
+void ResultFile::add(json row) {
+  row["operation"] = sheets::word_for(row["operation"].get_ref<std::string&>());
   if (auto* csv = std::get_if<CsvReply>(&writer_)) return csv->add(row);
   std::vector<sheets::Cell> cells;
-  cells.reserve(columns().size());
-  for (const ResultColumn& each : columns())
+  cells.reserve(columns_.size());
+  for (const ResultColumn& each : columns_)
     cells.push_back({text_at(row, each.pointer), each.type});
   std::get<sheets::WorkbookWriter>(writer_).add(cells);
 }

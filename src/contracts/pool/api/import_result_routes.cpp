@@ -156,7 +156,7 @@ struct ResultRows {
       view["reason"]["message"].get_ref<std::string&>() += " The amount was drawn.";
     }
     add_rows_before(row.row.number);
-    file.add(view);
+    file.add(std::move(view));
     return true;
   }
 
@@ -192,7 +192,7 @@ Result<> download(Context& context, const Call::Ptr& call) {
   const bool is_workbook = format ? format == "xlsx" : source->is_workbook;
   const auto slot = is_workbook ? imports_of(context).workbook_slots.take() : Slots::Slot();
   PLEDGER_TRY(slot);
-  ResultFile file(call, import->name, is_workbook, *slot);
+  ResultFile file(call, import->name, is_workbook, source->detail_names, *slot);
   return answer_from_rows(context, call,
                           ResultRows{context, call, std::move(source->left_out), std::move(file)});
 }
@@ -259,13 +259,14 @@ struct RetriedRows {
     };
     return context.offload(context.setup.workers, pool_of(context).upload_slots, call,
                            std::move(name_it),
-                           [&context = context, call, is_workbook = source->is_workbook,
+                           [&context = context, call,
+                            its_source = Source{source->is_workbook, {}, source->detail_names},
                             origin = import.id](auto named) {
                              if (Result<> is_there = check_not_removed(context, *call); !is_there)
                                return is_there;
                              auto& [whole, its_rows, its_rounds] = named;
                              imports_of(context).tables().put_retry(whole.id, origin, its_rounds);
-                             begin_once(context, call, whole, std::move(its_rows), {is_workbook});
+                             begin_once(context, call, whole, std::move(its_rows), its_source);
                              return Result<>();
                            });
   }

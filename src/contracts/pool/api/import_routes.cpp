@@ -49,12 +49,14 @@ sheets::Members members_in(const pool::State::Ptr& state, const notes::Member* s
     return *found == own ? sheets::Named::self : sheets::Named::another;
   };
   const auto address = [=](pool::LedgerRequest& request, std::string_view name) {
-    return find(name).and_then([&](notes::MemberId receiver) {
+    return find(name).and_then([&](notes::MemberId receiver) -> Result<> {
       request.to = receiver;
+      if (request.is_about_loans()) PLEDGER_TRY(pool::check_has_loans(state->format()));
       return pool::check_request(state->registry(), own, pool::from_wallet(to_wallet(request)));
     });
   };
-  return {self != nullptr && self->role == notes::Role::bank, look_up, address};
+  return {self != nullptr && self->role == notes::Role::bank, look_up, address,
+          pool::check_has_loans(state->format()).has_value()};
 }
 
 Result<Terms> read_terms(Context& context, Input& query) {
@@ -110,6 +112,11 @@ void send_read_error(Call& call, const sheets::ReadError& failure) {
 // any of them refuses the file, and this answers the call.
 std::optional<Upload> without(Objections objections, Upload upload, Call& call,
                               const Terms& terms) {
+  for (auto& [number, details] : objections.completed) {
+    std::ranges::equal_range(upload.sheet.rows, number, {}, &sheets::Row::number)
+        .back()
+        .request.details = std::move(details);
+  }
   auto rest = sheets::settle(std::move(upload.sheet), std::move(objections.bad_rows), terms.read);
   if (!rest) {
     rest.error().lookalikes = std::move(objections.lookalikes);
@@ -200,7 +207,7 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
     const auto check = [=, &context, held = *slot] {
       check_against_wallet(
           context, call, upload->sheet, [=, &context, still_held = held](Objections found) {
-            if (upload->is_sound && found.bad_rows.empty()) {
+            if (upload->is_sound && found.bad_rows.empty() && found.completed.empty()) {
               return identify<kThen>(context, call, std::move(*upload), still_held);
             }
             return context.offload(
@@ -294,7 +301,8 @@ Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
                   .remember(std::move(sheet.profile), upload.forgets_profiles));
   const uint64_t entered_ms = context.audit_trail.date_entry_by(call->clerk.name);
   begin_once(context, call, {upload.id, upload.name, call->clerk.name, entered_ms, sheet.sums},
-             std::move(sheet.rows), {sheet.encoding.empty(), std::move(sheet.left_out)},
+             std::move(sheet.rows),
+             {sheet.encoding.empty(), std::move(sheet.left_out), sheet.detail_names},
              std::move(upload.turn));
   return {};
 }

@@ -27,7 +27,9 @@ constexpr size_t kChunkRounds = 256;
 struct SavedSource {
   bool is_workbook = false;
   uint32_t rows_left_out = 0;
+  std::vector<std::string> detail_names;
 };
+bool read_custom(Decoder& in, SavedSource& source) { return read_as_far_as_stored(in, source); }
 
 struct SavedBadRow {
   uint32_t number = 0;
@@ -93,9 +95,9 @@ Result<std::optional<uint16_t>> ImportTables::round(const ImportId& id, size_t i
 }
 
 void ImportTables::put_source(const ImportId& id, const Source& source) {
-  store_.put(
-      kSourcesTable, encode(id),
-      encode(SavedSource{source.is_workbook, static_cast<uint32_t>(source.left_out.size())}));
+  store_.put(kSourcesTable, encode(id),
+             encode(SavedSource{source.is_workbook, static_cast<uint32_t>(source.left_out.size()),
+                                source.detail_names}));
   for (const sheets::BadRow& row : source.left_out) {
     store_.put(kLeftOutTable, encode(id, row.number), encode(SavedBadRow{row.number, row.problem}));
     store_.put(kCellsTable, encode(id, row.number), encode(row.cells));
@@ -116,7 +118,7 @@ Result<Source> ImportTables::source(const Import& import) const {
   }
   std::ranges::sort(left_out, {}, &sheets::BadRow::number);
   return Source{*saved ? (*saved)->is_workbook : absl::EndsWithIgnoreCase(import.name, ".xlsx"),
-                std::move(left_out)};
+                std::move(left_out), saved->value_or(SavedSource()).detail_names};
 }
 
 Result<size_t> ImportTables::count_left_out(const ImportId& id) const {

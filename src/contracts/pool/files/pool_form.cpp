@@ -4,6 +4,9 @@ namespace pledger::sheets {
 namespace {
 
 constexpr const char* kDrawAndPay = "draw-and-pay";
+// Exports have the bare words for rows that are no requests at all.
+constexpr std::array<std::pair<std::string_view, std::string_view>, 2> kLongerWords{
+    {{"reverse", "reverse-payback"}, {"cancel", "cancel-acceptance"}}};
 
 // "Debit" and "Credit" are not known: which is a draw depends on whose books the file is from.
 std::vector<Column> pool_columns() {
@@ -49,16 +52,17 @@ std::vector<Column> pool_columns() {
 std::vector<Verb> pool_verbs() {
   using enum pool::Operation;
   std::vector<Verb> verbs;
-  for (size_t code = 0; code <= size_t(last_value(draw)); ++code) {
-    verbs.push_back({std::string(to_string(pool::Operation(code)))});
+  for (size_t code = 0; code <= size_t(write_back); ++code) {
+    verbs.push_back({word_for(to_string(pool::Operation(code)))});
   }
   const auto of = [&](pool::Operation operation) -> Verb& { return verbs[size_t(operation)]; };
   of(draw).other_words = {"drawdown", "draw down", "draw-down"};
   of(repay).other_words = {"repayment"};
   of(draw).has_option = of(repay).has_option = true;
   of(draw).is_routine = of(repay).is_routine = true;
-  of(stop).has_amount = of(resume).has_amount = false;
-  of(accept).has_series = of(return_payment).has_series = false;
+  for (const pool::Operation operation : {stop, resume, terms, extend})
+    of(operation).has_amount = false;
+  of(accept).has_series = of(return_payment).has_series = of(cancel).has_series = false;
   // Beside any other operation a limit is there for information.
   of(grant).amount_headings = {"limit", "limitusd", "creditlimit", "limitamount", "facilityamount"};
   verbs.push_back(
@@ -69,13 +73,24 @@ std::vector<Verb> pool_verbs() {
 }  // namespace
 
 const Form& pool_form() {
-  static const Form kForm{pool_columns(), pool_verbs(), "drawnchange"};
+  static const Form kForm{pool_columns(),
+                          pool_verbs(),
+                          "drawnchange",
+                          {{"due_column", "The heading of the column of due dates"}}};
   return kForm;
 }
 
 Order order_of(const Verb& verb) {
   if (verb.name == kDrawAndPay) return {pool::Operation::pay, true};
-  return {pool::parse_operation(verb.name).value()};
+  const auto* longer =
+      std::ranges::find(kLongerWords, verb.name, [](auto both) { return both.second; });
+  return {pool::parse_operation(longer != kLongerWords.end() ? longer->first : verb.name).value()};
+}
+
+std::string word_for(std::string_view operation) {
+  const auto* longer =
+      std::ranges::find(kLongerWords, operation, [](auto both) { return both.first; });
+  return std::string(longer != kLongerWords.end() ? longer->second : operation);
 }
 
 }  // namespace pledger::sheets

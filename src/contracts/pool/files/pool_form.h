@@ -19,6 +19,9 @@ struct Order {
 // For a verb of the pool's form.
 Order order_of(const Verb& verb);
 
+// What a file calls the operation that the API calls so.
+std::string word_for(std::string_view operation);
+
 // The place of the counterparty among a line's texts.
 inline constexpr size_t kCounterparty = 0;
 
@@ -30,6 +33,7 @@ struct Members {
   std::function<Named(std::string_view name)> look_up;
   // Sets a request's counterparty from its name, and checks that the party may make the request.
   std::function<Result<>(pool::LedgerRequest&, std::string_view name)> address;
+  bool has_loans = true;  // Whether the ledger's format takes details. If not, they are ignored.
 };
 
 }  // namespace pledger::sheets

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "contracts/pool/files/contradictions.h"
+#include "contracts/pool/files/detail_columns.h"
 #include "contracts/pool/files/lookalikes.h"
 #include "contracts/pool/files/old_pairs.h"
 #include "sheets/text.h"
@@ -13,7 +14,8 @@ namespace {
 
 class PoolRules : public Rules {
  public:
-  explicit PoolRules(const std::optional<Members>& members) : members_(members) {}
+  PoolRules(const std::optional<Members>& members, DetailColumns& details)
+      : members_(members), details_(details) {}
 
   // A list of limits must not be steered towards the column of draws.
   std::string advice_on(const Layout& layout) const override {
@@ -30,6 +32,7 @@ class PoolRules : public Rules {
   }
 
   void look_at(const Layout& layout, const Record& record, Line& line) override {
+    details_.look_at(record);
     if (!contradictions_) contradictions_.emplace(layout, members_);
     line.flaw = contradictions_->objection_to(record, line);
     // Only a wallet has requests to compare them with.
@@ -37,6 +40,12 @@ class PoolRules : public Rules {
   }
 
   void join(std::vector<Line>& lines) const override { join_old_pairs(lines); }
+
+  Result<> begin(const Layout& layout) override { return details_.begin(layout); }
+  void doubt(const Layout& layout, const std::vector<Line>& lines, Doubts& doubts) override {
+    details_.doubt(layout, lines, doubts);
+  }
+  void take_answers(const Doubts& doubts) override { details_.take_answers(doubts); }
 
  private:
   // Any of these may have been the reference in another file.
@@ -55,6 +64,7 @@ class PoolRules : public Rules {
   }
 
   const std::optional<Members>& members_;
+  DetailColumns& details_;
   std::optional<Contradictions> contradictions_;
 };
 
@@ -64,28 +74,45 @@ class RequestMaker {
   RequestMaker(Sheet& sheet, const ReadOptions& options, const std::optional<Members>& members)
       : sheet_(sheet), options_(options), members_(members) {}
 
-  void take(const Line& line) {
+  void take(const Line& line, DetailColumns& columns) {
+    DetailColumns::Read details;
     std::vector<pool::LedgerRequest> requests;
     if (line.ref && line.verb != nullptr) {
       const Order order = order_of(*line.verb);
       if (order.draws_first) requests.push_back({pool::Operation::draw, *line.ref, line.value});
-      requests.push_back({order.operation, *line.ref, line.value});
+      details = columns.read(line.number, order, sheet_);
+      requests.push_back(
+          {order.operation, *line.ref, line.value, {}, 0, std::move(details.packed)});
+      note(line.number, details.stated);
     }
     const std::string name = line.texts.empty() ? "" : line.texts[kCounterparty];
     std::string problem = claim_reference(line, requests);
     if (!line.flaw.empty()) problem = line.flaw + (problem.empty() ? "" : "; ") + problem;
     PLEDGER_CHECK(!problem.empty() || !requests.empty());
+    if (problem.empty()) problem = details.problem;
     if (problem.empty()) problem = address(requests.back(), name);
     if (problem.empty()) problem = check_totals(requests);
     if (problem.empty()) return add(line, std::move(requests));
-    sheet_.left_out.push_back({line.number,
-                               std::move(problem),
-                               line.flaw_spoils_others,
-                               {line.operation, line.reference, name,
-                                line.value.cents > 0 ? to_string(line.value) : line.amount}});
+    sheet_.left_out.push_back(
+        {line.number,
+         std::move(problem),
+         line.flaw_spoils_others,
+         {line.operation, line.reference, name,
+          line.value.cents > 0 ? to_string(line.value) : line.amount, std::move(details.stated)}});
   }
 
  private:
+  void note(uint32_t row, const std::vector<StatedDetail>& details) {
+    for (const StatedDetail& one : details) {
+      sheet_.details[row].push_back(one);
+      note(one.name);
+      if (one.name == "invoice") note("loan");
+    }
+  }
+  void note(const std::string& name) {
+    if (std::ranges::count(sheet_.detail_names, name) == 0) sheet_.detail_names.push_back(name);
+  }
+
   std::string claim_reference(const Line& line, const std::vector<pool::LedgerRequest>& requests) {
     for (const pool::LedgerRequest& request : requests) {
       const auto [first, is_new] = rows_of_.try_emplace(
@@ -145,7 +172,8 @@ Cells cells_of(const Sheet& sheet, uint32_t number) {
   PLEDGER_CHECK(!rows.empty());
   const pool::LedgerRequest& request = rows.back().request;
   return {std::string(rows.size() > 1 ? "draw-and-pay" : to_string(request.operation)), request.ref,
-          request.to ? sheet.names.at(*request.to) : "", to_string(request.amount)};
+          request.to ? sheet.names.at(*request.to) : "", to_string(request.amount),
+          sheet.details.contains(number) ? sheet.details.at(number) : std::vector<StatedDetail>()};
 }
 
 }  // namespace
@@ -159,12 +187,15 @@ void add_to(std::vector<Sum>& sums, const pool::LedgerRequest& request) {
 
 tl::expected<Sheet, ReadError> read_unsettled(ByteView file, const ReadOptions& options,
                                               const std::optional<Members>& members) {
-  PoolRules rules(members);
+  DetailColumns details(members);
+  PoolRules rules(members, details);
   Table table = read_table(file, pool_form(), options, rules);
   Sheet sheet{std::move(table.reading)};
   sheet.lookalikes = std::make_shared<Lookalikes>();
   RequestMaker maker(sheet, options, members);
-  for (const Line& line : table.lines) maker.take(line);
+  for (const Line& line : table.lines) maker.take(line, details);
+  std::erase_if(sheet.ignored_columns,
+                [&](const auto& heading) { return details.has_read(heading); });
   if (sheet.rows.size() > kMaxRows) {
     table.error = Error{
         "too_large",

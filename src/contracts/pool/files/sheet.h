@@ -4,6 +4,7 @@
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 
+#include "base/growing_row.h"
 #include "contracts/pool/files/pool_form.h"
 #include "sheets/table.h"
 
@@ -32,13 +33,21 @@ struct Sum {
 // Counts the request in the sum for its operation.
 void add_to(std::vector<Sum>& sums, const pool::LedgerRequest& request);
 
+// By its name in the API, and written as that takes it, if its cell could be read.
+struct StatedDetail {
+  std::string name;
+  std::string value;
+};
+
 // A row as the file has it, so that a clerk can put it right in the result.
 struct Cells {
   std::string operation;
   std::string reference;
   std::string counterparty;
   std::string amount;
+  std::vector<StatedDetail> details{};
 };
+inline bool read_custom(Decoder& in, Cells& cells) { return read_as_far_as_stored(in, cells); }
 
 struct BadRow {
   uint32_t number = 0;
@@ -62,6 +71,8 @@ struct Sheet : Reading {
   std::vector<Origin> origins;  // In order.
   std::vector<BadRow> left_out;
   std::map<notes::MemberId, std::string> names;  // The counterparties', as the file has them.
+  std::map<uint32_t, std::vector<StatedDetail>> details;  // By row, for those that have any.
+  std::vector<std::string> detail_names;                  // Of all rows, bad ones too.
   std::shared_ptr<class Lookalikes> lookalikes;  // For a wallet to compare with its requests.
 };
 

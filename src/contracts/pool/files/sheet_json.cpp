@@ -42,12 +42,15 @@ nlohmann::json bad_rows_json(std::span<const BadRow> rows) {
 
 // A result guards its references and names. Its operations and amounts are a user's text only here.
 nlohmann::json left_out_json(const BadRow& row) {
-  const auto& [operation, reference, counterparty, amount] = row.cells;
+  const auto& [operation, reference, counterparty, amount, stated] = row.cells;
+  nlohmann::json details;
+  for (const auto& [name, value] : stated) details[name] = value;
   return {{"row", row.number},
           {"operation", as_text_cell(operation)},
           {"ref", reference},
           {"counterparty", counterparty},
           {"amount", notes::parse_amount(amount) ? amount : as_text_cell(amount)},
+          {"details", details},
           {"status", "left_out"},
           {"reason", {{"message", row.problem}}}};
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/growing_row.h"
 #include "contracts/pool/rules/place.h"
 #include "contracts/pool/rules/request.h"
 
@@ -19,14 +20,6 @@ struct LineId {
   MemberId borrower = 0;
   auto operator<=>(const LineId&) const = default;
 };
-
-// Reads a stored row that may end before the fields which its type has gained since.
-bool read_as_far_as_stored(Decoder& in, auto& row) {
-  bool ok = !in.rest().empty();
-  boost::pfr::for_each_field(
-      row, [&](auto& field) { ok = ok && (in.rest().empty() || in.read(field)); });
-  return ok;
-}
 
 // Since format 2, nothing lowers `limit` below `paid_out + awaiting`, and only a correction raises
 // that sum above it.

@@ -32,7 +32,9 @@ class Lending {
   Result<Parts> split(MemberId borrower, Amount wired, const Details& details) const;
 
   // These two are in loan_rules.cpp. The request has passed check_request, or has committed.
-  Result<> check(const wallet::SealView& head, const LedgerRequest& request) const;
+  // What passes `is_for_later` goes on passing, as it must for a file's rows to be entered.
+  Result<> check(const wallet::SealView& head, const LedgerRequest& request,
+                 bool is_for_later = false) const;
   std::optional<wallet::Undoing> undoing_of(const LedgerRequest& request) const;
 
   // Whether each payback from now on repays as much of what is drawn.

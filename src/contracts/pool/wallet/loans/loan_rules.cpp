@@ -9,11 +9,12 @@ namespace {
 
 // A payback's wire has arrived, but a payout's may leave after the weekend. Anything further off
 // is a slip of the finger. Today is the latest day that it is anywhere.
-Result<> check_value_date(Operation operation, Date value_date, uint64_t now_ms) {
-  constexpr int kMostDaysBack = 367;
+Result<> check_value_date(Operation operation, Date value_date, uint64_t now_ms,
+                          bool is_for_later) {
+  const int most_days_back = is_for_later ? 367 : 397;
   constexpr int kMostDaysAhead = 7;
   const Date today = date_at(now_ms, {UtcOffset::kMostMinutes});
-  if (today - value_date > kMostDaysBack) {
+  if (today - value_date > most_days_back) {
     return fail("bad_request", "the value date is more than a year ago");
   }
   if (operation == Operation::pay && value_date > today) {
@@ -33,7 +34,7 @@ Result<Payment> payment_by(const LineBook& lines, const Place& id, MemberId borr
 
 Result<Payment> accepted_payment(const LineBook& lines, const Place& id, MemberId borrower) {
   Result<Payment> payment = payment_by(lines, id, borrower);
-  if (!payment || payment->status == PaymentStatus::accepted) return payment;
+  if (!payment || payment->before(0).status == PaymentStatus::accepted) return payment;
   return fail("conflict", to_string(id) + " is no loan, since it is " +
                               std::string(to_string(payment->status)));
 }
@@ -90,11 +91,12 @@ Result<> check_refund(const LineBook& lines, const LedgerRequest& request) {
 
 }  // namespace
 
-Result<> Lending::check(const wallet::SealView& head, const LedgerRequest& request) const {
+Result<> Lending::check(const wallet::SealView& head, const LedgerRequest& request,
+                        bool is_for_later) const {
   PLEDGER_TRY(check_has_loans(state_of(head)->format()));
   const Details details = unpack_details(request.details).value();
   if (details.value_date) {
-    PLEDGER_TRY(check_value_date(request.operation, *details.value_date, now_ms()));
+    PLEDGER_TRY(check_value_date(request.operation, *details.value_date, now_ms(), is_for_later));
   }
   switch (request.operation) {
     case Operation::extend:
