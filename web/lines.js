@@ -116,14 +116,14 @@ function drawTotals(totals) {
   );
 }
 
-function lentCard(actionColumn, saveButton, onChange) {
-  let limit = pageSize;
-  const showUpTo = (most) => {
-    limit = most;
+// Of all this, a borrower gets only the day and the button.
+function lentCard(isBank, actionColumn, saveButton, onChange) {
+  let offset = 0;
+  const turnTo = (first) => {
+    offset = first;
     onChange();
   };
-  const filters = filterForm(
-    () => showUpTo(pageSize),
+  const choices = [
     field("Borrower", input("search", { type: "search", "data-first": true })),
     field(
       "Show",
@@ -144,9 +144,9 @@ function lentCard(actionColumn, saveButton, onChange) {
         ["limit", "Largest limit"],
       ]),
     ),
-    dayField("At the end of", "day"),
-    saveButton,
-  );
+  ];
+  const moment = dayField("At the end of", "day");
+  const filters = filterForm(() => turnTo(0), isBank && choices, moment, saveButton);
   const operationsOn = (line) => [line.stopped ? "resume" : "stop", "cut", "write-off", "terms"];
   const columns = (shown) => [
     memberColumn("Borrower", "received"),
@@ -154,24 +154,31 @@ function lentCard(actionColumn, saveButton, onChange) {
     ...actionColumn(operationsOn),
   ];
   const list = live(
-    ({ lines = [], all, whenEmpty }) => [
+    ({ lines = [], all, first, whenEmpty }) => [
       table(columns(lines), lines, whenEmpty),
       all > lines.length && [
-        hint(`These are the first ${count(lines.length)} of ${count(all, "line")}.`),
-        button("Show more", () => showUpTo(limit * 2)),
+        hint(`These are ${count(first + 1)} to ${count(first + lines.length)} of ${count(all, "line")}.`),
+        h(
+          "div",
+          { class: "buttons" },
+          first > 0 && button("Previous page", () => turnTo(first - pageSize)),
+          first + pageSize < all && button("Next page", () => turnTo(first + pageSize)),
+        ),
       ],
     ],
     { id: "lines" },
   );
   const query = () => {
     const { day, ...rest } = filters.values();
-    return { ...rest, until: ifPast(periodOf("", day).until), limit };
+    return { ...rest, until: ifPast(periodOf("", day).until), limit: pageSize, offset };
   };
   const update = ({ lines, count: all, totals, error }) => {
     const whenEmpty = error ?? (totals.limit === "0.00" ? "A grant opens a line." : "No line matches.");
-    list.update({ lines, all, whenEmpty });
+    if (offset > 0 && offset >= all) return turnTo(0);
+    list.update({ lines, all, first: offset, whenEmpty });
   };
-  return { element: card("Lent", filters.element, list.element), update, query };
+  const element = isBank ? card("Lent", filters.element, list.element) : filters.element;
+  return { element, update, query };
 }
 
 export function linesScreen(session, signal) {
@@ -208,7 +215,7 @@ export function linesScreen(session, signal) {
     problem.attempt(() =>
       download(withQuery("/v1/lines", { until: lent.query().until, format: "csv" })),
     );
-  const lent = lentCard(actionColumn, button("Download CSV", save), () => refresh());
+  const lent = lentCard(isBank, actionColumn, button("Download CSV", save), () => refresh());
   const readLines = reportReader("/v1/lines");
   const refresh = keepFresh(signal, async () => {
     const book = await readLines(lent.query);
@@ -221,9 +228,8 @@ export function linesScreen(session, signal) {
   return [
     isBank && totals.element,
     h("section", { class: "card answers" }, entered.element),
-    isBank && lent.element,
+    lent.element,
     borrowed.element,
-    !isBank && h("div", {}, button("Download CSV", save)),
     problem.element,
   ];
 }

@@ -8,7 +8,8 @@ from local_cluster import eventually
 
 
 class LoansPageTest(ClerkCase):
-    exporters = 3
+    exporters = 52
+    options = ("--wallets=4",)
 
     def downloaded(self, name: str) -> str:
         file = self.page.downloads / name
@@ -75,13 +76,30 @@ class LoansPageTest(ClerkCase):
         self.page.click("Download CSV", "[role=search]")
         self.assertRegex(self.downloaded("loans.csv"), f"SOON.*{day(15)},overdue,50.00")
 
+        self.page.go("Lines")
+        self.page.expect("1,050.00", "#borrowed")
+        self.page.look("a borrower's line")
+        self.page.pick(day=day(-2))
+        self.page.expect("No bank has granted", "#borrowed")
+
         self.page.go("Statements")
         self.page.pick(first="", last="")
         self.page.fill("#loan-files", member=BANK)
         self.page.click("Line statement")
         self.assertRegex(self.downloaded(f"line-{BANK}.csv"), "closing balance.*,1050.00,")
+        self.page.look("statements of loans")
         self.page.click("Journal for an ERP")
         self.assertIn("loans payable,,700.00", self.downloaded("journal.csv"))
+
+    def test_lines_are_paged_and_searched(self) -> None:
+        self.start_as(BANK)
+        self.page.go("Lines")
+        self.page.expect("1 to 50 of 52 lines", "#lines")
+        self.page.click("Next page")
+        self.page.expect(r"(?s)Action\s+exporter-0051.*51 to 52 of", "#lines")
+        self.page.look("the second page of lines")
+        self.page.fill("[role=search]", search="R-0007")
+        self.page.expect(r"(?s)Action\s+exporter-0007((?!exporter).)*Terms$", "#lines")
 
     def test_each_correction(self) -> None:
         line = Line(self.cluster, 3)

@@ -42,6 +42,8 @@ void add_lines(CLI::App& wallet) {
     if (book["lines"].empty() && book["borrowed"].empty()) fmt::print("no lines\n");
   });
   add_parameter(*verb, query, "search", "Of those lent, only to members whose name has this text");
+  add_parameter(*verb, query, "limit", "Of those lent, at most this many, by name");
+  add_parameter(*verb, query, "offset", "Leave out this many of them first");
   add_until(*verb, query);
 }
 
