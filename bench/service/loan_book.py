@@ -16,12 +16,13 @@ import time
 from contextlib import closing
 from decimal import Decimal
 from pathlib import Path
+from typing import Any
 
 from beside_a_colleague import BANK, GRANT, Party, call, csv_rows, fetch
 from local_cluster import LocalCluster
 
 
-def time_call(bank: Party, target: str, body: object = None, repeats: int = 5) -> None:
+def time_call(bank: Party, target: str, body: Any = None, repeats: int = 5) -> None:
     """Each is on a new connection, so that the time includes the TLS handshake."""
     times_ms = []
     for _ in range(repeats):
@@ -29,16 +30,20 @@ def time_call(bank: Party, target: str, body: object = None, repeats: int = 5) -
         answer = call(bank.admin, f"/v1/{target}", body)
         times_ms.append(1e3 * (time.perf_counter() - start))
         assert body is None or answer["status"] == "committed", answer
-    print(f"{statistics.median(times_ms):6.0f}{max(times_ms):7.0f}  {body or target}", flush=True)
+    name = f"{body['operation']} {body['ref']}" if body else target.replace("limit=50&", "")
+    print(f"{statistics.median(times_ms):4.0f}{max(times_ms):5.0f} {name}", flush=True)
 
 
 def load_screens(bank: Party, busiest: str) -> None:
     loan = call(bank.admin, f"/v1/loans?status=open&limit=1&member={busiest}")["loans"][0]
-    print("median  worst  (ms)")
+    print("median and worst, in ms")
     for target in (
             "lines?limit=50", "lines?limit=50&order=exposure", "lines?limit=50&search=r-12",
             "ageing?limit=10", f"ageing?member={busiest}", "ageing?limit=10&on=2100-01-01",
-            "loans?limit=50", "loans?limit=50&status=repaid", f"loans/{loan['id']}",
+            "lines?limit=50&offset=50", "balances", "history?limit=50", "payments", "paybacks",
+            "payments?status=accepted", f"loans/{loan['id']}",
+            *(f"loans?limit=50{rest}" for rest in (
+                "", "&status=repaid", "&status=cancelled", "&ref=INV-0000007")),
             *(f"loans?limit=50&status=open&{rest}" for rest in (
                 "age=current", "age=over-90", f"ref={loan['ref']}", f"member={busiest}"))):
         time_call(bank, target)
@@ -46,12 +51,16 @@ def load_screens(bank: Party, busiest: str) -> None:
 
 def correct(bank: Party, busiest: str) -> None:
     newest, other = call(bank.admin, f"/v1/loans?limit=3&member={busiest}")["loans"][1:]
+    old = call(bank.admin, f"/v1/loans?limit=1000&member={busiest}")["loans"][-1]
     for operation, ref, details in (
             ("terms", "T", {"rate": "7"}), ("pay", "W", {"wired": "1", "invoice": other["ref"]}),
             ("pay", "LARGE", {"wired": "150"}), ("reverse", "W", None),
-            ("cancel", newest["id"], None),
+            ("cancel", newest["id"], None), ("cancel", old["id"], None),
+            ("write-off", "L", None), ("write-back", "L", None),
             ("extend", "E", {"loan": other["id"], "due": "2100-01-01"})):
         order = {"operation": operation, "ref": ref, "counterparty": busiest, "details": details}
+        if operation == "write-off":
+            order["amount"] = "1"
         time_call(bank, "requests?wait=60", order, repeats=1)
 
 
