@@ -549,7 +549,7 @@ paths:
       responses:
         "200":
           description: >
-            They go line by line, the newest first. But with `limit`, for the present or a coming day,
+            They go line by line, the newest first. But with `limit` and no `ref`, for the present or a coming day,
             `open` and `overdue` ones go by their due dates.
           content:
             application/json:

@@ -33,8 +33,10 @@ const operations = [
   ["draw-and-pay", "Draw and pay"],
   ["repay", "Repay"],
   ["pay", "Pay"],
+  ["pay-wired", "Book a wire that came"],
   ["release", "Release"],
   ["cut", "Cut"],
+  ["terms", "Terms"],
 ];
 
 // Two files with the same columns may differ in these, and a wrong one can misread every amount.

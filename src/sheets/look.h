@@ -29,6 +29,7 @@ enum class Flaw : uint8_t {
   fine_decimals,     // As in 2027.000001, which as an amount would be the noise of a subtraction.
   inherited_format,  // Its row or column has a format that only some spreadsheets apply to it.
   adds_digits,       // The format's own text has digits or a point.
+  percentage,        // Beside `unknown_format`. Its text is the fraction, as 0.065 for 6.5%.
 };
 
 class Flaws {

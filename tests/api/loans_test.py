@@ -33,6 +33,16 @@ def pick(view: Any, *names: str) -> list[Any]:
     return [view[name] for name in names]
 
 
+def workbook(row: dict[str, object], last_format: str) -> bytes:
+    book = openpyxl.Workbook()
+    book.epoch = CALENDAR_MAC_1904
+    book.active.append([*row])
+    book.active.append([*row.values()])
+    book.active.cell(2, len(row)).number_format = last_format
+    book.save(saved := io.BytesIO())
+    return saved.getvalue()
+
+
 class Line:
     """A new borrower's line at the bank, at 6.5% a year."""
 
@@ -79,6 +89,21 @@ class Line:
 class LoansTest(unittest.TestCase):
     def setUp(self) -> None:
         self.cluster = self.enterContext(running_cluster(exporters=2))
+
+    def test_the_commands_that_outside_scripts_use(self) -> None:
+        bank, mill = (Client(self.cluster.login_file(party)) for party in (BANK, "exporter-0001"))
+        wallet(bank, *"terms T --to exporter-0001 --rate 6.5 --basis act/360".split())
+        wallet(mill, *f"draw-and-pay INV 10000 --to {BANK} --due 2027-04-08".split())
+        wallet(bank, "accept", listed(mill, "payments")[0]["id"])
+        [loan] = listed(bank, "loans")
+        self.assertEqual(pick(loan, "ref", "principal", "outstanding", "due"),
+                         ["INV", "10000.00", "10000.00", "2027-04-08"])
+        later = date.fromisoformat(loan["value_date"]) + timedelta(days=180)
+        eventually(lambda: listed(mill, "loans"), "the acceptance")
+        for side in (bank, mill):
+            [loan] = listed(side, "loans", "--on", str(later))
+            self.assertEqual(pick(loan, "days_overdue", "interest"),
+                             [max(0, (later - date(2027, 4, 8)).days), "325.00"])
 
     def test_a_loan_from_its_terms_to_its_last_instalment(self) -> None:
         line = Line(self.cluster, 1, "--late-margin", "2.5", "--fee", "0.1")
@@ -198,14 +223,12 @@ class LoansTest(unittest.TestCase):
 
     def test_files(self) -> None:
         line = Line(self.cluster, 1)
-        self.import_file(line.bank, f"Ref;Type;To;Amount;Rate;Tenor;UTC offset\n"
-                                    f"T-9;terms;{line.name};;7,25%;9999;{OFFSET}".encode())
-        book = openpyxl.Workbook()
-        book.epoch = CALENDAR_MAC_1904
-        book.active.append(["Invoice No", "Type", "To", "Amount", "Due Date"])
-        book.active.append(["A", "draw-and-pay", BANK, 100, date(2031, 4, 8)])
-        book.save(saved := io.BytesIO())
-        self.import_file(line.mill, saved.getvalue())
+        self.import_file(line.bank, workbook(
+            {"Ref": "T-9", "Type": "terms", "To": line.name, "Amount": None, "Tenor": 9999,
+             "UTC offset": OFFSET, "Rate": 0.0725}, "0.00%"))
+        self.import_file(line.mill, workbook(
+            {"Invoice No": "A", "Type": "draw-and-pay", "To": BANK, "Amount": 100,
+             "Due Date": date(2031, 4, 8)}, "dd/mm/yyyy"))
         unclear = f"Ref,Type,To,Amount,Maturity\nB,draw-and-pay,{BANK},200,04/08/2031".encode()
         self.assertEqual(line.mill.refusal("beginImport", unclear)["code"], "needs_confirmation")
         result = self.import_file(line.mill, unclear, "day-first")
@@ -231,11 +254,44 @@ class LoansTest(unittest.TestCase):
                           for loan in line.loans("--status=open").values()],
                          [["A", "70.00", "2032-01-01"]])
 
+    def test_a_file_of_wires_is_split_row_by_row(self) -> None:
+        line = Line(self.cluster, 1, "--fee", "0.1")
+        line.lend("INV", "10000", due=60, paid_out=-30)
+        wires = "Ref,Type,To,Amount,Invoice\n" + "".join(
+            f"W-00{ref},pay-wired,{line.name},{amount},INV\n"
+            for ref, amount in ((71, "30.00"), (72, "1034.17"), (73, "3000.00")))
+        result = self.import_file(line.bank, wires.encode())
+        self.assertEqual(
+            [[cell.lstrip("'") for cell in pick(row, "amount", "fees", "interest", "principal")]
+             for row in rows_in(result)],
+            [["30.00", "10.00", "20.00", "0.00"], ["1034.17", "", "34.17", "1000.00"],
+             ["3000.00", "", "", "3000.00"]])
+        for again in (wires, result):
+            self.assertEqual(self.import_file(line.bank, again.encode()), result)
+        line.bank("previewImport", wires.encode(), expect_total="4064.17")
+        respelt = line.bank.refusal("beginImport", wires.replace("W-00", "W-").encode())
+        self.assertEqual(str(respelt).count("may repeat"), 3)
+        self.assertEqual(line.loans()["INV"]["owed"], "6000.00")
+
+    def test_searches_find_closed_loans_as_they_stood(self) -> None:
+        line = Line(self.cluster, 1)
+        unwired = [line.lend(ref, "5", due=9) for ref in ("A", "AB", "B")][-1]
+        line.by_bank("pay", "W", "5", "--invoice", "A")
+        closed = line.close_period()
+        wallet(line.bank, "cancel", unwired)
+        wallet(line.bank, "reverse", "W")
+        for query, now, then in (({"status": "repaid"}, [], ["A"]), ({"ref": "A"}, ["A"], ["A"]),
+                                 ({"status": "cancelled"}, ["B"], [])):
+            for refs, asked in ((now, query), (then, {**query, "until": closed})):
+                found = line.bank("listLoans", limit=9, **asked)["loans"]
+                self.assertEqual([loan["ref"] for loan in found], refs)
+
     def test_pages_and_searches(self) -> None:
         lines = [Line(self.cluster, number) for number in (1, 2)]
         with ThreadPoolExecutor() as clerks:
-            list(clerks.map(lambda days: lines[days % 2].lend(f'=L"{days}', "1", due=-days),
-                            (200, 201, 202, 203, 204)))
+            for lent in [clerks.submit(lines[days % 2].lend, f'=L"{days}', "1", due=-days)
+                         for days in range(200, 205)]:
+                lent.result()
         bank = lines[0].bank
 
         def pages(**query: str) -> list[str]:

@@ -77,7 +77,9 @@ class Lenders {
     wallet::Request payback = fresh(Operation::pay, borrower);
     pool::Details details{.loan = dice_.one_in(2) ? earlier.id : std::nullopt};
     if (borrower >= kBanks && dice_.one_in(2)) {
-      const pool::Parts parts = engine.lending().split(borrower, payback.amount, details).value();
+      pool::Lending::Drafts drafts;
+      const pool::Parts parts =
+          engine.lending().split(borrower, payback.amount, details, drafts).value();
       payback.amount = parts.principal;
       details.interest = parts.interest;
       details.fees = parts.fees;

@@ -72,6 +72,7 @@ class SectionReader {
       rest.remove_prefix(1);
     } else {
       expect(false);
+      section_.flaws.add(Flaw::percentage, rest[0] == '%');
       RE2::Consume(&rest, kOther);
     }
   }

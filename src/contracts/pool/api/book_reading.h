@@ -46,15 +46,20 @@ using ReadingStep = absl::AnyInvocable<Result<bool>(wallet::Storage&)>;
 Result<> keep_reading(Context& context, const Call::Ptr& call, ReadingStep step);
 
 // Passes the next page of a table's rows to `visit`, for as long as that returns true, and takes
-// those off `rest`. It says whether to go on.
+// those off `rest`. It says whether to go on. With an `index`, `rest` is a part of that table,
+// whose values are the keys of the rows.
 template <class T>
 Result<bool> read_page(wallet::Storage& storage, std::string_view table, wallet::KeyRange& rest,
-                       auto visit) {
+                       auto visit, std::string_view index = {}) {
   constexpr size_t kRows = 1'024;
-  const auto rows = storage.range(table, rest, kRows);
+  const auto rows = storage.range(index.empty() ? table : index, rest, kRows);
   PLEDGER_TRY(rows);
   for (const wallet::Row& row : *rows) {
-    const Result<T> value = decode<T>(row.value);
+    const Result<T> value = index.empty()
+                                ? decode<T>(row.value)
+                                : storage.get(table, row.value).and_then([](const auto& found) {
+                                    return decode<T>(found.value_or(Bytes()));
+                                  });
     PLEDGER_TRY(value);
     if (!visit(*value)) return false;
     rest.pass(row.key);

@@ -24,7 +24,7 @@ class Checks {
   Checks(const Context& context, const sheets::Sheet& sheet)
       : context_(context),
         engine_(engine_of(context)),
-        details_(sheet.details),
+        sheet_(sheet),
         marked_as_entered_(sheet.marked_as_entered),
         lookalikes_(sheet.lookalikes) {}
 
@@ -35,7 +35,7 @@ class Checks {
       const bool is_paired =
           sheets::begins_pair(rows, index) || (index > 0 && sheets::begins_pair(rows, index - 1));
       if (is_paired || is_marked(row) || is_answer(row.request.operation) || is_a_switch(row) ||
-          row.request.is_about_loans() ||
+          is_about_loans(row) ||
           !lookalikes_->problem_at({row.number, row.request.operation}).empty()) {
         chosen.push_back(row);
       }
@@ -45,7 +45,7 @@ class Checks {
 
   void check(const sheets::Row& row, const MaybeState& state) {
     std::string problem = problem_with(row, state);
-    if (problem.empty() && row.request.is_about_loans()) {
+    if (problem.empty() && is_about_loans(row)) {
       if (const Result<> fits = complete(row, state); !fits) problem = fits.error().message;
     }
     if (problem.empty() && row.number == previous_.number) problem = problem_with_pair(state);
@@ -82,6 +82,10 @@ class Checks {
     std::optional<uint32_t> empty_repeat;  // The last of them, if it would not leave the line so.
   };
 
+  bool is_about_loans(const sheets::Row& row) const {
+    return row.request.is_about_loans() || sheet_.wires.contains(row.number);
+  }
+
   bool is_marked(const sheets::Row& row) const {
     return std::ranges::binary_search(marked_as_entered_, row.number);
   }
@@ -105,22 +109,37 @@ class Checks {
     nlohmann::json stated = details_json(details);
     if (details.loan == pool::Place{}) {
       stated.erase("loan");
-      for (const auto& [name, value] : details_.at(row.number)) {
+      for (const auto& [name, value] : sheet_.details.at(row.number)) {
         if (name == "loan" || name == "invoice") stated[name] = value;
       }
     }
-    Input in(std::move(stated));
     wallet::Request request = to_wallet(row.request);
-    PLEDGER_TRY(complete_about_loans(context_, in, {}, request));
-    if (request.details != row.request.details) completed_[row.number] = request.details;
+    if (sheet_.wires.contains(row.number))
+      stated["wired"] = to_string(std::exchange(request.amount, {}));
+    Input in(std::move(stated));
+    PLEDGER_TRY(complete_about_loans(context_, in, {}, request, drafts_));
+    const pool::LedgerRequest whole = pool::from_wallet(request);
+    if (whole.details != row.request.details) completed_[row.number] = whole;
     if (state && same_content(state->request, request)) return {};
-    return engine_.lending().check(*context_.wallet.follower().head(), pool::from_wallet(request),
+    return engine_.lending().check(*context_.wallet.follower().head(), whole,
                                    /*is_for_later=*/true);
+  }
+
+  // The wires below it are split as if it had been booked.
+  void note_payback(const sheets::Row& row) {
+    if (sheet_.wires.empty() || row.request.operation != pool::Operation::pay) return;
+    const auto whole = completed_.find(row.number);
+    engine_.lending().expect(to_wallet(whole != completed_.end() ? whole->second : row.request),
+                             drafts_);
   }
 
   void note_new(const sheets::Row& row) {
     std::string problem = lookalikes_->problem_at({row.number, row.request.operation});
-    if (!problem.empty()) alike_.try_emplace(row.number, std::move(problem));
+    if (!problem.empty()) {
+      alike_.try_emplace(row.number, std::move(problem));
+    } else if (!problems_.contains(row.number)) {
+      note_payback(row);
+    }
   }
 
   // Half of a draw-and-pay may be new only if it pays out a draw that stands.
@@ -148,8 +167,9 @@ class Checks {
 
   const Context& context_;
   const pool::Engine& engine_;
-  const std::map<uint32_t, std::vector<sheets::StatedDetail>>& details_;
-  std::map<uint32_t, Bytes> completed_;
+  const sheets::Sheet& sheet_;
+  std::map<uint32_t, pool::LedgerRequest> completed_;
+  pool::Lending::Drafts drafts_;
   std::vector<uint32_t> marked_as_entered_;
   std::shared_ptr<const sheets::Lookalikes> lookalikes_;
   sheets::Row previous_;

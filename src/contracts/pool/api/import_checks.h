@@ -8,7 +8,8 @@ namespace pledger::service {
 struct Objections {
   std::vector<sheets::BadRow> bad_rows;  // In order.
   std::vector<uint32_t> lookalikes;      // Those of them that only look like other requests.
-  std::map<uint32_t, Bytes> completed;   // By row, details with the ids that only a wallet knows.
+  // By row, requests with what only a wallet knows: ids, and the parts of wires.
+  std::map<uint32_t, pool::LedgerRequest> completed;
 };
 
 // `done` must keep the sheet alive. An error from `done` becomes the reply.

@@ -2,7 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 
-#include "contracts/pool/files/pool_form.h"
+#include "contracts/pool/files/sheet.h"
 
 namespace pledger::service {
 namespace {
@@ -26,6 +26,17 @@ std::vector<ResultColumn> result_columns(std::span<const std::string> detail_nam
     columns.push_back({{absl::StrReplaceAll(name, {{"_", " "}}), "/details/" + name, true}, 14});
   }
   return columns;
+}
+
+// As the file had it, so that the result can be uploaded again even if a wire left no principal.
+void show_as_wire(json& row) {
+  json& details = row["details"];
+  details[sheets::kPrincipalOfWire] = row["amount"];
+  notes::Amount wired;
+  for (const char* part : {"fees", "interest", sheets::kPrincipalOfWire}) {
+    wired += notes::parse_amount(details.value(part, "")).value_or(notes::Amount{});
+  }
+  row["amount"] = to_string(wired);
 }
 
 std::string name_for(std::string_view upload_name, bool is_workbook) {
@@ -52,12 +63,19 @@ std::variant<CsvReply, sheets::WorkbookWriter> make_writer(const Call::Ptr& call
 ResultFile::ResultFile(const Call::Ptr& call, std::string_view upload_name, bool is_workbook,
                        std::span<const std::string> detail_names, Slots::Slot slot)
     : columns_(result_columns(detail_names)),
+      has_wires_(std::ranges::count(detail_names, sheets::kPrincipalOfWire) > 0),
       name_(name_for(upload_name, is_workbook)),
       slot_(std::move(slot)),
       writer_(make_writer(call, name_, is_workbook, columns_)) {}
 
 void ResultFile::add(json row) {
-  row["operation"] = sheets::word_for(row["operation"].get_ref<std::string&>());
+  const auto operation = pool::parse_operation(row["operation"].get_ref<std::string&>());
+  if (operation && row["status"] != "left_out") {
+    const bool is_wire =
+        has_wires_ && operation == pool::Operation::pay && row["details"].contains("value_date");
+    if (is_wire) show_as_wire(row);
+    row["operation"] = sheets::word_for({.operation = *operation, .is_wire = is_wire});
+  }
   if (auto* csv = std::get_if<CsvReply>(&writer_)) return csv->add(row);
   std::vector<sheets::Cell> cells;
   cells.reserve(columns_.size());

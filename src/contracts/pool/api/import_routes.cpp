@@ -112,11 +112,6 @@ void send_read_error(Call& call, const sheets::ReadError& failure) {
 // any of them refuses the file, and this answers the call.
 std::optional<Upload> without(Objections objections, Upload upload, Call& call,
                               const Terms& terms) {
-  for (auto& [number, details] : objections.completed) {
-    std::ranges::equal_range(upload.sheet.rows, number, {}, &sheets::Row::number)
-        .back()
-        .request.details = std::move(details);
-  }
   auto rest = sheets::settle(std::move(upload.sheet), std::move(objections.bad_rows), terms.read);
   if (!rest) {
     rest.error().lookalikes = std::move(objections.lookalikes);
@@ -128,6 +123,7 @@ std::optional<Upload> without(Objections objections, Upload upload, Call& call,
     call.send_error(agrees.error());
     return std::nullopt;
   }
+  complete(*rest, objections.completed);
   upload.id = id_of(rest->rows, rest->left_out);
   upload.sheet = std::move(*rest);
   return upload;

@@ -62,7 +62,7 @@ Result<pool::Place> loan_of_invoice(const Context& context, notes::MemberId borr
 
 // Likewise it must come to the same parts, though they have been paid.
 Result<> split_wire(const Context& context, Amount wired, const wallet::Request& earlier,
-                    wallet::Request& request, Details& details) {
+                    wallet::Request& request, Details& details, pool::Lending::Drafts& drafts) {
   if (request.operation != to_wallet(Operation::pay) ||
       context.wallet.follower().head()->registry().find(*request.to)->role == notes::Role::bank) {
     return fail("bad_request", "only a payback to an exporter takes `wired`");
@@ -80,11 +80,13 @@ Result<> split_wire(const Context& context, Amount wired, const wallet::Request&
   const pool::Engine& engine = engine_of(context);
   const auto terms = engine.book().lent_to(*request.to).terms.value_or(pool::LineTerms{});
   if (!details.value_date) details.value_date = date_at(engine.lending().now_ms(), terms.offset);
-  return engine.lending().split(*request.to, wired, details).map([&](const pool::Parts& parts) {
-    request.amount = parts.principal;
-    details.interest = parts.interest;
-    details.fees = parts.fees;
-  });
+  return engine.lending()
+      .split(*request.to, wired, details, drafts)
+      .map([&](const pool::Parts& parts) {
+        request.amount = parts.principal;
+        details.interest = parts.interest;
+        details.fees = parts.fees;
+      });
 }
 
 // An empty one if the call makes a new request.
@@ -98,7 +100,7 @@ Result<wallet::Request> repeated_by(const Context& context, const wallet::Reques
 }  // namespace
 
 Result<> complete_about_loans(const Context& context, Input& stated, const Retry& retry,
-                              wallet::Request& request) {
+                              wallet::Request& request, pool::Lending::Drafts& drafts) {
   Details details = pool::details_in(stated);
   const std::optional<std::string> invoice = stated.optional_text("invoice");
   const std::optional<Amount> wired = pool::amount_in(stated, "wired");
@@ -122,7 +124,7 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
         details.loan = id;
       }));
     }
-    if (wired) PLEDGER_TRY(split_wire(context, *wired, *earlier, request, details));
+    if (wired) PLEDGER_TRY(split_wire(context, *wired, *earlier, request, details, drafts));
   }
   request.details = pack(details);
   return {};

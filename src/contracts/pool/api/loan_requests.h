@@ -9,7 +9,7 @@ namespace pledger::service {
 // As Plugin::complete. It also turns an invoice into its loan and `wired` into its parts, and gives
 // a correction the amount and counterparty of what it corrects.
 Result<> complete_about_loans(const Context& context, Input& stated, const Retry& retry,
-                              wallet::Request& request);
+                              wallet::Request& request, pool::Lending::Drafts& drafts);
 
 // Adds `reversal` to the view of one that has committed.
 void add_reversal(const pool::Engine& engine, ByteView details, nlohmann::json& view);

@@ -33,7 +33,16 @@ struct LoanQuery {
            (!age || (is_open && age == pool::age_of(days_overdue))) && due >= due_from &&
            (!due_until || (due && due < due_until));
   }
-  bool is_page_of_open_loans() const { return limit && status && status <= LoanStatus::overdue; }
+  bool is_page_of_open_loans() const {
+    return limit && !ref && status && status <= LoanStatus::overdue;
+  }
+  // Most loans end up repaid, so a long search among those is quicker without the index.
+  std::optional<Bytes> label() const {
+    if (ref) return LoanBook::label_of(*ref);
+    const bool is_short = status == LoanStatus::repaid && limit && !age && !due_from && !due_until;
+    if (is_short || status == LoanStatus::cancelled) return LoanBook::label_of(*status);
+    return std::nullopt;
+  }
 };
 
 Result<Loan> loan_named(const Context& context, std::string_view id) {
@@ -73,6 +82,7 @@ Result<LoanQuery> read_loan_query(const Context& context, Input in) {
                   .limit = in.number("limit", 1, kMostInAPage)};
   if (in.has("status")) query.status = in.parsed("status", loan_status_named);
   if (in.has("age")) query.age = in.parsed("age", age_named);
+  if (query.age && !query.status) query.status = LoanStatus::open;
   if (in.has("ref")) query.ref = notes::plain_ref(in.parsed("ref", notes::normalise_ref));
   const auto after = in.optional_text("after");
   PLEDGER_TRY(wants_csv(in).map([&](bool is_csv) { query.is_csv = is_csv; }));
@@ -89,11 +99,10 @@ json with_next(json rest, const LoanQuery& query, std::optional<pool::Place> nex
 
 // The first loans in their turn, and one more if there is a next page.
 auto open_loans_for(const LoanBook& book, const LoanQuery& query, uint64_t now_ms) {
-  const uint32_t ref_hash = pool::OpenLoans::hash_of(query.ref.value_or(""));
   std::optional<pool::LoanTurn> after;
   if (query.after) after = pool::LoanTurn::of(standing_of(*query.after, {})->due, query.after->id);
   const auto is_wanted = [&](const pool::LoanTurn& turn, const pool::OpenLoans::Brief& brief) {
-    if ((after && !(*after < turn)) || (query.ref && brief.ref_hash != ref_hash)) return false;
+    if (after && !(*after < turn)) return false;
     const int days =
         pool::days_overdue(turn.due(), query.on.value_or(date_at(now_ms, brief.offset)));
     return query.accepts(days > 0 ? LoanStatus::overdue : LoanStatus::open, turn.due(), days);
@@ -119,9 +128,7 @@ ReadingStep list_open_loans(const Call::Ptr& call, const LoanQuery& query, const
       const Result<Loan> loan = decode<Loan>(**row);
       PLEDGER_TRY(loan);
       const auto standing = standing_of(*loan, {moment.until_ms, moment.unix_time_ms, query.on});
-      if (standing && query.ref.value_or(loan->ref) == loan->ref) {
-        list.add(*loan, *standing, moment.name_of(account.other));
-      }
+      if (standing) list.add(*loan, *standing, moment.name_of(account.other));
     }
     list.finish(with_next(moment.heading, query, next_after));
     return false;
@@ -134,11 +141,12 @@ ReadingStep list_any_loans(const Call::Ptr& call, const LoanQuery& query,
   if (query.after) {
     rest.pass(std::max(rest.first, LoanBook::key(query.after->account, query.after->id)));
   }
+  const std::optional<Bytes> label = query.label();
+  if (label) rest = LoanBook::labelled(*label, rest);
   return [=, list = LoanList(call, query.is_csv),
           last = pool::Place()](wallet::Storage& storage) mutable {
     std::optional<pool::Place> next_after;
     const auto visit = [&](const Loan& loan) {
-      if (query.ref && query.ref != loan.ref) return true;
       const auto now = standing_of(loan, {moment.until_ms, moment.unix_time_ms, query.on});
       if (!now || !query.accepts(now->status, now->due, now->days_overdue)) return true;
       if (list.size() == query.limit) {
@@ -149,7 +157,8 @@ ReadingStep list_any_loans(const Call::Ptr& call, const LoanQuery& query,
       last = loan.id;
       return true;
     };
-    const Result<bool> goes_on = read_page<Loan>(storage, LoanBook::kTable, rest, visit);
+    const Result<bool> goes_on =
+        read_page<Loan>(storage, LoanBook::kTable, rest, visit, label ? LoanBook::kIndexTable : "");
     if (goes_on && !*goes_on) list.finish(with_next(moment.heading, query, next_after));
     return goes_on;
   };

@@ -72,7 +72,8 @@ Result<> PoolPlugin::complete(const Context& context, Input& details, const Retr
                               wallet::Request& request) const {
   const pool::Operation operation = pool::from_wallet(request.operation);
   if (!has_counterparty(operation)) return {};
-  PLEDGER_TRY(complete_about_loans(context, details, retry, request));
+  pool::Lending::Drafts drafts;
+  PLEDGER_TRY(complete_about_loans(context, details, retry, request, drafts));
   if (!answers_a_payment(operation) && operation != pool::Operation::cancel) return {};
   return received_payment(engine_of(context).book(), request.ref).map([&](const auto& payment) {
     if (request.amount == notes::Amount{}) request.amount = payment.amount;

@@ -1,6 +1,7 @@
 #include "contracts/pool/files/detail_columns.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
@@ -12,7 +13,14 @@ namespace pledger::sheets {
 
 struct DetailField {
   enum Kind : uint8_t { date, money, percent, text };
-  enum Use : uint8_t { borrowing = 1, payback = 2, acceptance = 4, terms = 8, extension = 16 };
+  enum Use : uint8_t {
+    borrowing = 1,
+    payback = 2,
+    acceptance = 4,
+    terms = 8,
+    extension = 16,
+    wire = 32
+  };
 
   std::string name;
   Kind kind{};
@@ -30,9 +38,12 @@ const std::vector<DetailField>& detail_fields() {
        F::borrowing | F::extension,
        {"newduedate", "duedate", "maturitydate", "datedue", "netduedate", "paymentduedate", "dueon",
         "maturity", "due"}},
-      {"value_date", F::date, F::payback | F::acceptance, {"valuedate"}},
-      {"loan", F::text, F::payback | F::extension, {"loanid", "loan"}},
-      {"invoice", F::text, F::payback | F::extension, {"invoice", "invoicenumber", "invoiceno"}},
+      {"value_date", F::date, F::payback | F::wire | F::acceptance, {"valuedate"}},
+      {"loan", F::text, F::payback | F::wire | F::extension, {"loanid", "loan"}},
+      {"invoice",
+       F::text,
+       F::payback | F::wire | F::extension,
+       {"invoice", "invoicenumber", "invoiceno"}},
       {"interest", F::money, F::payback, {"interest"}},
       {"fees", F::money, F::payback, {"fees", "fee"}},
       {"rate", F::percent, F::terms, {"rate", "interestrate"}},
@@ -43,6 +54,26 @@ const std::vector<DetailField>& detail_fields() {
       {"expiry", F::date, F::terms, {"expiry", "expirydate"}},
       {"utc_offset", F::text, F::terms, {"utcoffset"}}};
   return kFields;
+}
+
+// Formats such as dd/mm/yyyy and 0.00% count as unknown, since no amount can have them.
+bool is_sound(const Look& look, DetailField::Kind kind) {
+  using enum Flaw;
+  const auto has = [&](Flaw flaw) { return look.flaws.has(flaw); };
+  constexpr std::array kUnsound{hidden_column, struck_out, no_result, stale_result,
+                                error,         unseen,     rounded};
+  if (std::ranges::any_of(kUnsound, has)) return false;
+  if (has(date)) return kind == DetailField::date;
+  return has(percentage) ? kind == DetailField::percent : !has(unknown_format);
+}
+
+constexpr const char* kFraction = "fraction";
+
+// None if it has a percent sign.
+std::optional<double> number_in(const std::string& text) {
+  double number = 0;
+  if (!absl::SimpleAtod(absl::StrReplaceAll(text, {{",", "."}}), &number)) return std::nullopt;
+  return number;
 }
 
 Result<Bytes> pack_stated(std::span<const StatedDetail> stated, pool::Operation operation) {
@@ -80,16 +111,13 @@ Result<> DetailColumns::begin(const Layout& layout) {
 }
 
 void DetailColumns::look_at(const Record& record) {
-  constexpr std::array kUnsound{Flaw::hidden_column,  Flaw::struck_out, Flaw::no_result,
-                                Flaw::stale_result,   Flaw::error,      Flaw::unseen,
-                                Flaw::unknown_format, Flaw::rounded};
   for (Found& column : columns_) {
     const std::string_view text = record.cell(column.place).substr(0, kMaxReadCellBytes);
     const Look look = record.look(column.place);
     if (is_blank(text)) continue;
     Cell& cell = column.cells[record.row] = {
         std::string(text), look.is_number, look.flaws.has(Flaw::date),
-        std::ranges::none_of(kUnsound, [&](Flaw flaw) { return look.flaws.has(flaw); })};
+        look.flaws.has(Flaw::percentage), is_sound(look, column.field->kind)};
     absl::StripAsciiWhitespace(&cell.text);
     if (cell.text.starts_with('\'')) cell.text.erase(0, 1);  // A result's guard.
   }
@@ -98,6 +126,7 @@ void DetailColumns::look_at(const Record& record) {
 unsigned DetailColumns::use_of(const Order& order) const {
   switch (order.operation) {
     case pool::Operation::pay:
+      if (order.is_wire) return DetailField::wire;
       return is_bank_ && !order.draws_first ? DetailField::payback : DetailField::borrowing;
     case pool::Operation::accept:
       return DetailField::acceptance;
@@ -125,19 +154,22 @@ void DetailColumns::doubt(const Layout& layout, const std::vector<Line>& lines, 
       if (use == 0) continue;
       used.push_back(&cell->second);
       // A bank's own systems have loan numbers and interest of their own.
-      if (use != DetailField::payback && use != DetailField::acceptance) continue;
+      if ((use & (DetailField::payback | DetailField::wire | DetailField::acceptance)) == 0)
+        continue;
       column.whether_to_read = doubts.raise(topic_of("detail", layout.key_of(column.place)), [&] {
-        return Doubt{
-            .fact = fmt::format("Column {} has {}", layout.name_of(column.place),
-                                in_quotes(cell->second.text)),
-            .question = fmt::format(
-                "Is that to be booked as the {}? A payback's amount is only its principal.",
-                absl::StrReplaceAll(column.field->name, {{"_", " "}})),
-            .choices = {kYes, "no"},
-            .is_of_file = true};
+        return Doubt{.fact = fmt::format("Column {} has {}", layout.name_of(column.place),
+                                         in_quotes(cell->second.text)),
+                     .question = fmt::format("Is that to be booked as the {}?{}",
+                                             absl::StrReplaceAll(column.field->name, {{"_", " "}}),
+                                             column.field->kind == DetailField::money
+                                                 ? " A payback's amount is only its principal."
+                                                 : ""),
+                     .choices = {kYes, "no"},
+                     .is_of_file = true};
       });
     }
     if (column.field->kind == DetailField::date) doubt_order(layout, used, column, doubts);
+    if (column.field->kind == DetailField::percent) doubt_unit(layout, used, column, doubts);
   }
 }
 
@@ -173,10 +205,32 @@ void DetailColumns::doubt_order(const Layout& layout, std::span<const Cell* cons
   });
 }
 
+// Loan systems export 6.5% as 0.065. A number from 1 up shows that the column has percentages.
+void DetailColumns::doubt_unit(const Layout& layout, std::span<const Cell* const> cells,
+                               Found& column, Doubts& doubts) {
+  const Cell* unclear = nullptr;
+  for (const Cell* cell : cells) {
+    const std::optional<double> number = number_in(cell->text);
+    if (cell->is_percentage || number <= 0) continue;
+    if (number >= 1) return;
+    if (unclear == nullptr) unclear = cell;
+  }
+  if (unclear == nullptr) return;
+  column.which_unit = doubts.raise(topic_of("rates", layout.key_of(column.place)), [&] {
+    return Doubt{.fact = fmt::format("Column {} has {}", layout.name_of(column.place),
+                                     in_quotes(unclear->text)),
+                 .question = fmt::format("Is that {}% (percent) or {}% (fraction)?",
+                                         percent_in(*unclear, false), percent_in(*unclear, true)),
+                 .choices = {"percent", kFraction},
+                 .is_of_file = true};
+  });
+}
+
 void DetailColumns::take_answers(const Doubts& doubts) {
   for (Found& column : columns_) {
     column.is_declined |=
         column.whether_to_read && doubts.answer_to(*column.whether_to_read) != kYes;
+    column.has_fractions = column.which_unit && doubts.answer_to(*column.which_unit) == kFraction;
     if (column.which_order)
       column.order = doubts.answer_to(*column.which_order) == kDateOrders[0] ? 0 : 1;
   }
@@ -198,6 +252,14 @@ Result<std::string> DetailColumns::date_in(const Cell& cell, const Found& column
   return fail("bad_rows", "is not a day such as 2027-04-08");
 }
 
+std::string DetailColumns::percent_in(const Cell& cell, bool may_be_fraction) {
+  const std::optional<double> number = number_in(cell.text);
+  if (number && (cell.is_percentage || may_be_fraction))
+    return fmt::format("{:.12g}", *number * 100);
+  return absl::StrReplaceAll(cell.text,
+                             {{",", "."}, {" %", ""}, {"\u00A0%", ""}, {"\u202F%", ""}, {"%", ""}});
+}
+
 Result<std::string> DetailColumns::value_in(const Cell& cell, const Found& column,
                                             const Reading& reading) {
   if (!cell.is_sound)
@@ -216,7 +278,7 @@ Result<std::string> DetailColumns::value_in(const Cell& cell, const Found& colum
           })
           .map([](notes::Amount amount) { return to_string(amount); });
     case DetailField::percent:
-      return absl::StrReplaceAll(cell.text, {{",", "."}, {" %", ""}, {"%", ""}});
+      return percent_in(cell, column.has_fractions);
     default:
       return cell.text;
   }

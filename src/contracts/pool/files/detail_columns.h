@@ -30,8 +30,9 @@ class DetailColumns {
  private:
   struct Cell {
     std::string text;
-    bool is_number = false;  // In a workbook, as is the next.
+    bool is_number = false;  // In a workbook, as are the next two.
     bool is_date = false;
+    bool is_percentage = false;
     bool is_sound = true;
   };
   struct Found {
@@ -41,7 +42,9 @@ class DetailColumns {
     absl::flat_hash_map<uint32_t, Cell> cells{};  // By row, unless they are blank.
     std::optional<DoubtId> whether_to_read{};
     std::optional<DoubtId> which_order{};
+    std::optional<DoubtId> which_unit{};
     bool is_declined = false;
+    bool has_fractions = false;
     bool has_been_read = false;
     std::optional<size_t> order{};  // Of kDateOrders. None if its cells disagree.
     bool has_dates_as_text = false;
@@ -50,6 +53,9 @@ class DetailColumns {
   unsigned use_of(const Order& order) const;
   static void doubt_order(const Layout& layout, std::span<const Cell* const> cells, Found& column,
                           Doubts& doubts);
+  static void doubt_unit(const Layout& layout, std::span<const Cell* const> cells, Found& column,
+                         Doubts& doubts);
+  static std::string percent_in(const Cell& cell, bool may_be_fraction);
   static Result<std::string> date_in(const Cell& cell, const Found& column);
   static Result<std::string> value_in(const Cell& cell, const Found& column,
                                       const Reading& reading);

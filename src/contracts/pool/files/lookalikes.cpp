@@ -225,6 +225,15 @@ std::span<const Lookalikes::Mark> Lookalikes::find(const pool::LedgerRequest& re
 }
 
 void Lookalikes::compare(const pool::LedgerRequest& known) {
+  compare_as_it_is(known);
+  if (known.details.empty()) return;
+  // A row may give a payback's whole wire.
+  const pool::Details details = pool::unpack_details(known.details).value();
+  compare_as_it_is(
+      {known.operation, known.ref, known.amount + details.interest + details.fees, known.to});
+}
+
+void Lookalikes::compare_as_it_is(const pool::LedgerRequest& known) {
   if (!contents_.contains(content_of(known))) return;
   const std::string ref = notes::plain_ref(known.ref);
   for (const auto& [key, place] : find(known, Role::exact, absl::HashOf(ref)))

@@ -44,6 +44,7 @@ class Lookalikes {
   enum class Role : uint8_t { exact, reference, other };
   using Mark = std::pair<uint64_t, Place>;
 
+  void compare_as_it_is(const pool::LedgerRequest& known);
   std::span<const Mark> find(const pool::LedgerRequest& request, Role role, uint64_t text) const;
 
   bool has_only_stops_ = true;

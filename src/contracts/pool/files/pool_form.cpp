@@ -3,10 +3,14 @@
 namespace pledger::sheets {
 namespace {
 
-constexpr const char* kDrawAndPay = "draw-and-pay";
-// Exports have the bare words for rows that are no requests at all.
-constexpr std::array<std::pair<std::string_view, std::string_view>, 2> kLongerWords{
-    {{"reverse", "reverse-payback"}, {"cancel", "cancel-acceptance"}}};
+constexpr Order kDrawAndPay{.operation = pool::Operation::pay, .draws_first = true};
+constexpr Order kWire{.operation = pool::Operation::pay, .is_wire = true};
+// Exports have the bare words "reverse" and "cancel" for rows that are no requests at all.
+constexpr auto kOwnWords = std::to_array<std::pair<Order, std::string_view>>(
+    {{kDrawAndPay, "draw-and-pay"},
+     {kWire, "pay-wired"},
+     {{pool::Operation::reverse}, "reverse-payback"},
+     {{pool::Operation::cancel}, "cancel-acceptance"}});
 
 // "Debit" and "Credit" are not known: which is a draw depends on whose books the file is from.
 std::vector<Column> pool_columns() {
@@ -53,7 +57,7 @@ std::vector<Verb> pool_verbs() {
   using enum pool::Operation;
   std::vector<Verb> verbs;
   for (size_t code = 0; code <= size_t(write_back); ++code) {
-    verbs.push_back({word_for(to_string(pool::Operation(code)))});
+    verbs.push_back({word_for({pool::Operation(code)})});
   }
   const auto of = [&](pool::Operation operation) -> Verb& { return verbs[size_t(operation)]; };
   of(draw).other_words = {"drawdown", "draw down", "draw-down"};
@@ -65,8 +69,11 @@ std::vector<Verb> pool_verbs() {
   of(accept).has_series = of(return_payment).has_series = of(cancel).has_series = false;
   // Beside any other operation a limit is there for information.
   of(grant).amount_headings = {"limit", "limitusd", "creditlimit", "limitamount", "facilityamount"};
+  verbs.push_back({.name = word_for(kDrawAndPay),
+                   .other_words = {"draw and pay", "draw & pay"},
+                   .is_routine = true});
   verbs.push_back(
-      {.name = kDrawAndPay, .other_words = {"draw and pay", "draw & pay"}, .is_routine = true});
+      {.name = word_for(kWire), .amount_headings = {"wired", "amountwired", "amountreceived"}});
   return verbs;
 }
 
@@ -81,16 +88,17 @@ const Form& pool_form() {
 }
 
 Order order_of(const Verb& verb) {
-  if (verb.name == kDrawAndPay) return {pool::Operation::pay, true};
-  const auto* longer =
-      std::ranges::find(kLongerWords, verb.name, [](auto both) { return both.second; });
-  return {pool::parse_operation(longer != kLongerWords.end() ? longer->first : verb.name).value()};
+  for (const auto& [order, word] : kOwnWords) {
+    if (word == verb.name) return order;
+  }
+  return {pool::parse_operation(verb.name).value()};
 }
 
-std::string word_for(std::string_view operation) {
-  const auto* longer =
-      std::ranges::find(kLongerWords, operation, [](auto both) { return both.first; });
-  return std::string(longer != kLongerWords.end() ? longer->second : operation);
+std::string word_for(const Order& order) {
+  for (const auto& [its_order, word] : kOwnWords) {
+    if (its_order == order) return std::string(word);
+  }
+  return std::string(to_string(order.operation));
 }
 
 }  // namespace pledger::sheets

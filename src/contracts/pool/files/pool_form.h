@@ -14,13 +14,14 @@ const Form& pool_form();
 struct Order {
   pool::Operation operation{};
   bool draws_first = false;  // A draw-and-pay: a draw, and then the payment of what it drew.
+  bool is_wire = false;      // A payback whose amount also pays fees and interest.
   bool operator==(const Order&) const = default;
 };
 // For a verb of the pool's form.
 Order order_of(const Verb& verb);
 
-// What a file calls the operation that the API calls so.
-std::string word_for(std::string_view operation);
+// The name of its verb.
+std::string word_for(const Order& order);
 
 // The place of the counterparty among a line's texts.
 inline constexpr size_t kCounterparty = 0;

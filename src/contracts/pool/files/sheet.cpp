@@ -84,6 +84,7 @@ class RequestMaker {
       requests.push_back(
           {order.operation, *line.ref, line.value, {}, 0, std::move(details.packed)});
       note(line.number, details.stated);
+      if (order.is_wire) note_wire(line.number);
     }
     const std::string name = line.texts.empty() ? "" : line.texts[kCounterparty];
     std::string problem = claim_reference(line, requests);
@@ -108,6 +109,10 @@ class RequestMaker {
       note(one.name);
       if (one.name == "invoice") note("loan");
     }
+  }
+  void note_wire(uint32_t row) {
+    sheet_.wires.insert(row);
+    for (const char* name : {"value_date", "fees", "interest", kPrincipalOfWire}) note(name);
   }
   void note(const std::string& name) {
     if (std::ranges::count(sheet_.detail_names, name) == 0) sheet_.detail_names.push_back(name);
@@ -171,7 +176,7 @@ Cells cells_of(const Sheet& sheet, uint32_t number) {
   const auto rows = std::ranges::equal_range(sheet.rows, number, {}, &Row::number);
   PLEDGER_CHECK(!rows.empty());
   const pool::LedgerRequest& request = rows.back().request;
-  return {std::string(rows.size() > 1 ? "draw-and-pay" : to_string(request.operation)), request.ref,
+  return {word_for({request.operation, rows.size() > 1, sheet.wires.contains(number)}), request.ref,
           request.to ? sheet.names.at(*request.to) : "", to_string(request.amount),
           sheet.details.contains(number) ? sheet.details.at(number) : std::vector<StatedDetail>()};
 }
@@ -183,6 +188,18 @@ void add_to(std::vector<Sum>& sums, const pool::LedgerRequest& request) {
   Sum& sum = found != sums.end() ? *found : sums.emplace_back(Sum{request.operation});
   ++sum.count;
   sum.total += request.amount;
+}
+
+void complete(Sheet& sheet, const std::map<uint32_t, pool::LedgerRequest>& requests) {
+  for (const auto& [number, whole] : requests) {
+    const auto rows = std::ranges::equal_range(sheet.rows, number, {}, &Row::number);
+    if (rows.empty()) continue;  // It is left out.
+    pool::LedgerRequest& request = rows.back().request;
+    std::ranges::find(sheet.sums, request.operation, &Sum::operation)->total +=
+        whole.amount - request.amount;
+    request.amount = whole.amount;
+    request.details = whole.details;
+  }
 }
 
 tl::expected<Sheet, ReadError> read_unsettled(ByteView file, const ReadOptions& options,

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 
 #include "base/growing_row.h"
 #include "contracts/pool/files/pool_form.h"
@@ -73,8 +74,15 @@ struct Sheet : Reading {
   std::map<notes::MemberId, std::string> names;  // The counterparties', as the file has them.
   std::map<uint32_t, std::vector<StatedDetail>> details;  // By row, for those that have any.
   std::vector<std::string> detail_names;                  // Of all rows, bad ones too.
+  std::set<uint32_t> wires;  // The paybacks whose amount is a whole wire, for a wallet to split.
   std::shared_ptr<class Lookalikes> lookalikes;  // For a wallet to compare with its requests.
 };
+
+// Among `detail_names`, it says that the file had wires.
+inline constexpr const char* kPrincipalOfWire = "principal";
+
+// Gives these rows the amounts and details that a wallet has worked out.
+void complete(Sheet& sheet, const std::map<uint32_t, pool::LedgerRequest>& requests);
 
 // The codes are those of a Table, and bad_rows.
 struct ReadError {

@@ -61,23 +61,35 @@ uint64_t Lending::now_ms() const {
   return std::max(host_.loop().unix_time_ms(), head ? head->header.unix_time_ms : 0);
 }
 
-Result<Parts> Lending::split(MemberId borrower, Amount wired, const Details& details) const {
-  const auto posting_of = [&](Amount amount, Bytes packed) {
-    return Posting{.account = {true, borrower},
-                   .step = {UINT64_MAX},
-                   .unix_time_ms = now_ms(),
-                   .amount = amount,
-                   .details = std::move(packed)};
-  };
-  std::vector<Posting> ahead;
+Posting Lending::as_next_payback(MemberId borrower, Amount amount, Bytes details) const {
+  return {.account = {true, borrower},
+          .step = {UINT64_MAX},
+          .unix_time_ms = now_ms(),
+          .amount = amount,
+          .details = std::move(details)};
+}
+
+LoanBook::Draft& Lending::draft_of(MemberId borrower, Drafts& drafts) const {
+  const auto [draft, is_new] = drafts.try_emplace(borrower);
+  if (!is_new) return draft->second;
   for (const auto& [ticket, record] : pays_under_way_) {
+    if (record->request().to != borrower) continue;
     const auto outcome = record->state().outcome ? record->state().outcome : record->saved.ruling;
-    if (record->request().to == borrower && outcome <= wallet::Outcome::committed) {
-      ahead.push_back(posting_of(record->request().amount, record->request().details));
-    }
+    if (outcome <= wallet::Outcome::committed) expect(record->request(), drafts);
   }
-  return loans().map(
-      [&](const LoanBook* book) { return book->split(posting_of(wired, pack(details)), ahead); });
+  return draft->second;
+}
+
+void Lending::expect(const wallet::Request& payback, Drafts& drafts) const {
+  loans_.allot(as_next_payback(*payback.to, payback.amount, payback.details), now_ms(),
+               draft_of(*payback.to, drafts));
+}
+
+Result<Parts> Lending::split(MemberId borrower, Amount wired, const Details& details,
+                             Drafts& drafts) const {
+  return loans().map([&](const LoanBook* book) {
+    return book->split(as_next_payback(borrower, wired, pack(details)), draft_of(borrower, drafts));
+  });
 }
 
 void Lending::set_repays_unasked(bool does) {

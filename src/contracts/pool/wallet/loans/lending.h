@@ -28,8 +28,12 @@ class Lending {
   Result<const LoanBook*> loans() const;
   // The present by this machine's clock, since an idle ledger makes no seals.
   uint64_t now_ms() const;
-  // What a borrower's wire would pay, after the paybacks that are under way.
-  Result<Parts> split(MemberId borrower, Amount wired, const Details& details) const;
+  // By borrower, the loans as the paybacks under way and a file's earlier rows will leave them.
+  using Drafts = std::map<MemberId, LoanBook::Draft>;
+  Result<Parts> split(MemberId borrower, Amount wired, const Details& details,
+                      Drafts& drafts) const;
+  // Later wires are split as if this payback were under way.
+  void expect(const wallet::Request& payback, Drafts& drafts) const;
 
   // These two are in loan_rules.cpp. The request has passed check_request, or has committed.
   // What passes `is_for_later` goes on passing, as it must for a file's rows to be entered.
@@ -48,6 +52,8 @@ class Lending {
 
  private:
   bool may_draw() const;
+  Posting as_next_payback(MemberId borrower, Amount amount, Bytes details) const;
+  LoanBook::Draft& draft_of(MemberId borrower, Drafts& drafts) const;
   void add_refund(const LineBook::Reversal& reversal, std::vector<wallet::Request>& requests,
                   Balances& free) const;
   bool is_sealed_as_committed(Operation operation, const std::string& ref) const;

@@ -8,10 +8,8 @@ namespace pledger::pool {
 namespace {
 
 // The loans that owe only interest or a fee. A bank that never books those has ever more of them,
-// so they are not in memory. The first table has a LoanTurn by account and turn, and the second an
-// id by account and reference.
+// so they are not in memory. It has a LoanTurn by account and turn.
 constexpr std::string_view kChargedTable = "charged_loans.1";
-constexpr std::string_view kChargedRefsTable = "charged_refs.1";
 
 Bytes charged_key(const Account& account, const LoanTurn& turn) {
   Bytes key = prefix_of(account);
@@ -49,9 +47,14 @@ Bytes LoanBook::key(const Account& account, const Place& id) {
   return Postings::key(account, {~id.position, uint8_t(~id.index)});
 }
 
+wallet::KeyRange LoanBook::labelled(const Bytes& label, wallet::KeyRange keys) {
+  for (Bytes* key : {&keys.first, &keys.end}) key->insert(key->begin(), label.begin(), label.end());
+  return keys;
+}
+
 Result<> LoanBook::erase_saved() {
   PLEDGER_TRY(open_.erase_saved());
-  return store_.clear({kTable, kChargedTable, kChargedRefsTable});
+  return store_.clear({kTable, kChargedTable, kIndexTable});
 }
 
 Result<std::optional<Loan>> LoanBook::find(const Account& account, const Place& id) const {
@@ -65,17 +68,14 @@ std::optional<Loan> LoanBook::stored(const Account& account, const Place& id) co
 
 Result<std::optional<Loan>> LoanBook::find_unsettled(const Account& account,
                                                      const std::string& ref) const {
-  const uint32_t hash = OpenLoans::hash_of(ref);
-  const auto may_be_it = [hash](const LoanTurn&, const auto& brief) {
-    return brief.ref_hash == hash;
-  };
-  for (const auto& found : open_.first(account.is_lent, account.other, SIZE_MAX, may_be_it)) {
-    auto loan = find(account, found.first.id());
-    if (!loan || loan->value().ref == ref) return loan;
+  const auto named = store_.range(
+      kIndexTable, labelled(label_of(ref), keys_of(account.is_lent, account.other)), SIZE_MAX);
+  PLEDGER_TRY(named);
+  for (const wallet::Row& row : *named) {
+    auto loan = store_.get_as<Loan>(kTable, row.value);
+    if (!loan || final_standing(loan->value()).owed() != Charge{}) return loan;
   }
-  const auto id = store_.get_as<Place>(kChargedRefsTable, encode(account, ref));
-  PLEDGER_TRY(id);
-  return *id ? find(account, **id) : std::nullopt;
+  return std::nullopt;
 }
 
 void LoanBook::apply(Posting posting) {
@@ -121,6 +121,7 @@ void LoanBook::pay_out(const Posting& payout, Amount paid_out_before, uint64_t n
     add_instalment(loan, {loan.step, "", loan.value_date, set_off, now_ms});
   }
   save(loan);
+  label(loan, label_of(loan.ref));
 }
 
 // The borrower agreed to the first due date, so the bank cannot name an earlier one.
@@ -194,9 +195,7 @@ void LoanBook::allot(const Posting& payback, uint64_t now_ms, Draft& draft) cons
   }
 }
 
-Parts LoanBook::split(const Posting& wire, std::span<const Posting> ahead) const {
-  Draft draft;
-  for (const Posting& payback : ahead) allot(payback, wire.unix_time_ms, draft);
+Parts LoanBook::split(const Posting& wire, const Draft& draft) const {
   Amount left = wire.amount;
   Parts parts;
   in_turn(wire, /*pays_charges=*/true, draft, [&](const Loan&, const LoanStanding& owed) {
@@ -253,19 +252,23 @@ void LoanBook::unlist(const Loan& loan) {
   open_.erase(loan.account, turn);
   if (!owes_only_charges(standing)) return;
   store_.erase(kChargedTable, charged_key(loan.account, turn));
-  store_.erase(kChargedRefsTable, encode(loan.account, loan.ref));
 }
 
 void LoanBook::save(const Loan& loan, bool is_listed) {
   store_.put(kTable, key(loan.account, loan.id), encode(loan));
-  if (!is_listed) return;
   const LoanStanding standing = final_standing(loan);
+  if (standing.status >= LoanStatus::repaid) label(loan, label_of(standing.status));
+  if (!is_listed) return;
   PLEDGER_CHECK(standing.outstanding >= Amount{});
   if (standing.outstanding > Amount{}) open_.add(loan, standing);
   if (!owes_only_charges(standing)) return;
   const LoanTurn turn = LoanTurn::of(standing.due, loan.id);
   store_.put(kChargedTable, charged_key(loan.account, turn), encode(turn));
-  store_.put(kChargedRefsTable, encode(loan.account, loan.ref), encode(loan.id));
+}
+
+void LoanBook::label(const Loan& loan, const Bytes& label) {
+  const Bytes its_key = key(loan.account, loan.id);
+  store_.put(kIndexTable, labelled(label, {its_key}).first, its_key);
 }
 
 }  // namespace pledger::pool

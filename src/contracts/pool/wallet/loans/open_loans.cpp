@@ -13,7 +13,7 @@ Result<> OpenLoans::load() {
     const auto page = rows.and_then(wallet::values_in<Saved>);
     PLEDGER_TRY(page);
     if (page->empty()) return {};
-    for (const Saved& saved : *page) remember(saved);
+    for (const Saved& saved : *page) lines_[saved.account][saved.turn] = saved.brief;
     rest.pass(rows->back().key);
   }
 }
@@ -21,14 +21,10 @@ Result<> OpenLoans::load() {
 Result<> OpenLoans::erase_saved() { return store_.clear({kOpenLoansTable}); }
 
 void OpenLoans::add(const Loan& loan, const LoanStanding& standing) {
-  const Saved saved{loan.account, LoanTurn::of(standing.due, loan.id), standing.outstanding,
-                    loan.offset(), loan.ref};
-  remember(saved);
+  const Saved saved{
+      loan.account, LoanTurn::of(standing.due, loan.id), {standing.outstanding, loan.offset()}};
+  lines_[saved.account][saved.turn] = saved.brief;
   store_.put(kOpenLoansTable, wallet::ordered_key(loan.id.position, loan.id.index), encode(saved));
-}
-
-void OpenLoans::remember(const Saved& saved) {
-  lines_[saved.account][saved.turn] = {saved.outstanding, hash_of(saved.ref), saved.offset};
 }
 
 void OpenLoans::erase(const Account& account, const LoanTurn& turn) {

@@ -1,5 +1,5 @@
 // The loans that have principal outstanding, in the order in which paybacks take them. Each takes
-// 32 bytes of memory, so that a million can be aged or searched in a few milliseconds.
+// 32 bytes of memory, so that a million can be aged in a few milliseconds.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -33,15 +33,10 @@ class OpenLoans {
  public:
   struct Brief {
     Amount outstanding;
-    uint32_t ref_hash = 0;
     UtcOffset offset;
   };
   using OfLine = absl::btree_map<LoanTurn, Brief>;
   using Filter = absl::FunctionRef<bool(const LoanTurn&, const Brief&)>;
-
-  static uint32_t hash_of(std::string_view ref) {
-    return uint32_t(std::hash<std::string_view>{}(ref));
-  }
 
   explicit OpenLoans(wallet::Store& store) : store_(store) {}
 
@@ -63,12 +58,8 @@ class OpenLoans {
   struct Saved {
     Account account;
     LoanTurn turn;
-    Amount outstanding;
-    UtcOffset offset;
-    std::string ref;
+    Brief brief;
   };
-
-  void remember(const Saved& saved);
 
   wallet::Store& store_;
   std::map<Account, OfLine> lines_;
