@@ -7,12 +7,15 @@ namespace pledger::sim {
 
 void schedule_loans(World& world, std::deque<Office>& offices, Duration span);
 
-// What one copy of a wallet holds once it has read everything.
+// What one copy of a wallet holds.
 struct HeldLoans {
   MemberId member = 0;
   std::map<pool::LineId, pool::CreditLine> lines;
-  std::map<pool::LineId, std::map<pool::Place, pool::LoanStanding>> loans;  // On a far-off day.
+  uint64_t until_ms = 0;  // It has read every seal before this time.
+  std::map<pool::LineId, std::vector<pool::Loan>> loans;
+  // Only `check_agreement` needs these two.
   std::vector<wallet::HistoryEntry> history;
+  std::vector<pool::Posting> postings;
 };
 
 HeldLoans loans_held_by(wallet::Wallet& wallet);

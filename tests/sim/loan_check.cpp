@@ -87,6 +87,31 @@ struct PlainLine {
   }
 };
 
+// On a far-off day, by what was booked before that time.
+auto standings_on(const HeldLoans& held, const pool::LineId& id, uint64_t until_ms = UINT64_MAX) {
+  std::map<pool::Place, pool::LoanStanding> all;
+  for (const pool::Loan& loan :
+       held.loans.contains(id) ? std::span(held.loans.at(id)) : std::span<const pool::Loan>()) {
+    if (const auto standing = standing_of(loan, {until_ms, 0, pool::kLastDate}))
+      all[loan.id] = *standing;
+  }
+  return all;
+}
+
+// Wallets refund and return on their timers, so two that are read in turn may be at different
+// seals.
+auto shared_view(const HeldLoans& held, const pool::LineId& id, uint64_t until_ms) {
+  const bool is_lent = id.lender == held.member;
+  pool::CreditLine line = held.lines.contains(id) ? held.lines.at(id) : pool::CreditLine();
+  pool::CreditLine before{.limit = line.opening, .opening = line.opening};
+  for (const pool::Posting& posting : held.postings) {
+    if (posting.account != pool::Account{is_lent, is_lent ? id.borrower : id.lender}) continue;
+    posting.unix_time_ms < until_ms ? before = posting.after : line = before;
+  }
+  line.written_off = {};
+  return std::pair(line, standings_on(held, id, until_ms));
+}
+
 void check_like_one_with_no_mistakes(Report& report, const HeldLoans& lender, MemberId exporter) {
   std::vector<Dealt> dealings = dealings_with(exporter, lender);
   const size_t with_mistakes = dealings.size();
@@ -96,7 +121,7 @@ void check_like_one_with_no_mistakes(Report& report, const HeldLoans& lender, Me
 
   const pool::LineId id{lender.member, exporter};
   std::map<pool::Place, Amount> outstanding;
-  for (const auto& [place, loan] : lender.loans.at(id)) {
+  for (const auto& [place, loan] : standings_on(lender, id)) {
     if (loan.status != pool::LoanStatus::cancelled) outstanding[place] = loan.outstanding;
   }
   report.require(outstanding == plain.outstanding &&
@@ -111,14 +136,13 @@ void check_like_one_with_no_mistakes(Report& report, const HeldLoans& lender, Me
 }  // namespace
 
 HeldLoans loans_held_by(wallet::Wallet& wallet) {
-  HeldLoans held{wallet.follower().self()->id, wallet.contract<pool::Engine>().book().lines()};
-  for (const auto& [id, line] : held.lines) held.loans[id];
+  HeldLoans held{wallet.follower().self()->id, wallet.contract<pool::Engine>().book().lines(),
+                 wallet.follower().head()->header.unix_time_ms + 1};
   const auto stored = wallet.store().list_as<pool::Loan>(pool::LoanBook::kTable);
   for (const pool::Loan& loan : stored.value()) {
     const auto [is_lent, other] = loan.account;
     const auto id = is_lent ? pool::LineId{held.member, other} : pool::LineId{other, held.member};
-    if (const auto standing = standing_of(loan, {.on = pool::kLastDate}))
-      held.loans.at(id)[loan.id] = *standing;
+    held.loans[id].push_back(loan);
   }
   return held;
 }
@@ -126,24 +150,20 @@ HeldLoans loans_held_by(wallet::Wallet& wallet) {
 void check_sums(Report& report, const HeldLoans& held) {
   for (const auto& [id, line] : held.lines) {
     Amount outstanding;
-    for (const auto& [place, loan] : held.loans.at(id)) outstanding += loan.outstanding;
+    for (const auto& [place, loan] : standings_on(held, id)) outstanding += loan.outstanding;
     report.require(outstanding == std::max(line.paid_out, {}), Promise::loans_agree,
                    "a line's open loans do not add up to what it has paid out");
   }
 }
 
 void check_agreement(Report& report, std::span<const HeldLoans> all) {
-  const auto shared_view = [](const HeldLoans& held, const pool::LineId& id) {
-    pool::CreditLine line = held.lines.at(id);
-    line.written_off = {};
-    return std::pair(line, held.loans.at(id));
-  };
   for (const HeldLoans& one : all) {
     check_sums(report, one);
     for (const auto& [id, line] : one.lines) {
       for (const HeldLoans& other : all) {
         if (other.member != id.lender && other.member != id.borrower) continue;
-        report.require(other.lines.contains(id) && shared_view(one, id) == shared_view(other, id),
+        const uint64_t until_ms = std::min(one.until_ms, other.until_ms);
+        report.require(shared_view(one, id, until_ms) == shared_view(other, id, until_ms),
                        Promise::loans_agree,
                        fmt::format("members {} and {} differ on a line", one.member, other.member));
       }

@@ -103,6 +103,8 @@ class Simulation {
         wallet.catch_up([&] {
           wallet.history({.newest_first = false, .limit = SIZE_MAX}, [&](auto history) {
             held.emplace_back(loans_held_by(wallet)).history = std::move(history).value();
+            held.back().postings =
+                pool::Postings(wallet.store()).read({.end = {0xFF}}, SIZE_MAX).value();
           });
         });
       });
