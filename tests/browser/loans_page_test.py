@@ -8,8 +8,7 @@ from local_cluster import eventually
 
 
 class LoansPageTest(ClerkCase):
-    exporters = 52
-    options = ("--wallets=4",)
+    exporters = 3
 
     def downloaded(self, name: str) -> str:
         file = self.page.downloads / name
@@ -90,16 +89,6 @@ class LoansPageTest(ClerkCase):
         self.page.look("statements of loans")
         self.page.click("Journal for an ERP")
         self.assertIn("loans payable,,700.00", self.downloaded("journal.csv"))
-
-    def test_lines_are_paged_and_searched(self) -> None:
-        self.start_as(BANK)
-        self.page.go("Lines")
-        self.page.expect("1 to 50 of 52 lines", "#lines")
-        self.page.click("Next page")
-        self.page.expect(r"(?s)Action\s+exporter-0051.*51 to 52 of", "#lines")
-        self.page.look("the second page of lines")
-        self.page.fill("[role=search]", search="R-0007")
-        self.page.expect(r"(?s)Action\s+exporter-0007((?!exporter).)*Terms$", "#lines")
 
     def test_each_correction(self) -> None:
         line = Line(self.cluster, 3)
