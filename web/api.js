@@ -5,6 +5,7 @@ export const hooks = { onSignedOut(_why) {}, onTrouble(_message) {} };
 const patienceMs = 20000;
 const troubles = new Map();
 let session = null;
+let actedAtMs = performance.now(); // The clerk may have had an answer then, as before a reload.
 
 export function currentSession() {
   return session;
@@ -80,7 +81,14 @@ export function call(method, target, body, unwanted) {
           headers: { "Content-Type": "application/json" },
           signal: abortAfter(patienceMs, unwanted),
         };
-  return exchange(target, { method, ...request }, (response) => response.json());
+  // Lists of loans and lines wait for the seal of this clerk's answers, but not for a colleague's.
+  const isAct = method !== "GET" || /^\/v1\/(requests\?|imports\/)/.test(target);
+  const mayLag = /^\/v1\/(loans|ageing|lines)\?/.test(target) && performance.now() - actedAtMs > 2000;
+  if (mayLag) request.headers["Cache-Control"] = "max-stale=1";
+  return exchange(target, { method, ...request }, (response) => {
+    if (isAct) actedAtMs = performance.now();
+    return response.json();
+  });
 }
 
 // For a decision that the page does not send again by itself.

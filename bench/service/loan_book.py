@@ -101,11 +101,11 @@ def run(lines: int, loans: int) -> None:
         with bank.watching("(usual wait)"):
             time.sleep(5)
         call(bank.admin, "/v1/requests?wait=60", {"operation": "draw", "ref": "D", "amount": "999"})
-        # Beside a colleague, a screen also waits for the seal of her last answer.
-        load_screens(bank, busiest)
+        bank.admin.headers["Cache-Control"] = "max-stale=1"  # As the page asks.
         for action in (load_screens, correct):
             with bank.watching(action.__name__):
                 action(bank, busiest)
+            bank.admin.headers.pop("Cache-Control", None)
         report(bank, busiest, loans)
 
 

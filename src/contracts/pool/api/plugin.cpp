@@ -127,17 +127,31 @@ void PoolPlugin::add_for_caller(const Context& context, const Call& call, const 
   add_reason_of_draw(context, state, view);
 }
 
+namespace {
+
+// At a busy party some outcome is always waiting for its seal, which a screen need not do.
+bool is_fresh_enough(const Context& context, const Call& call) {
+  constexpr uint64_t kOldestSealMs = 1'000;
+  const wallet::Follower& follower = context.wallet.follower();
+  const auto [earlier, later] =
+      std::minmax({follower.head()->header.unix_time_ms, context.loop.unix_time_ms()});
+  return net::find_header(call.request.headers, "Cache-Control") == "max-stale=1" &&
+         follower.has_applied_head() && later - earlier <= kOldestSealMs;
+}
+
+}  // namespace
+
 Result<> with_book(Context& context, const Call::Ptr& call,
                    std::function<Result<>(const pool::LineBook&)> answer) {
   PLEDGER_TRY(current_seal(context));
-  context.wallet.when_current(
-      [&context, call, answer = std::move(answer)](const Result<>& current) {
-        const Result<> answered = current.and_then([&]() -> Result<> {
-          if (context.wallet.follower().self() != nullptr) return answer(engine_of(context).book());
-          return fail("not_a_member", "no member of this ledger has this wallet's seed");
-        });
-        if (!answered) call->send_error(answered.error());
-      });
+  auto go_on = [&context, call, answer = std::move(answer)](const Result<>& current) {
+    const Result<> answered = current.and_then([&]() -> Result<> {
+      if (context.wallet.follower().self() != nullptr) return answer(engine_of(context).book());
+      return fail("not_a_member", "no member of this ledger has this wallet's seed");
+    });
+    if (!answered) call->send_error(answered.error());
+  };
+  is_fresh_enough(context, *call) ? go_on({}) : context.wallet.when_current(std::move(go_on));
   return {};
 }
 

@@ -23,6 +23,21 @@ std::vector<std::string> refs_in(const std::string& text) {
   return {std::sregex_token_iterator(text.begin(), text.end(), kRef, 1), {}};
 }
 
+TEST_F(Reports, AScreenMayTakeBooksThatAreASecondOldButNoOlder) {
+  const json before = get("/v1/lines");
+  call("enterer", "POST /v1/requests?wait=0", draw("a", "1"));
+  loop.run_for(900ms);
+  ledger.set_time(loop.unix_time_ms());
+  ledger.seal(true);
+  for (auto& relay : network.relays) relay.stuck_at = ledger.seals().size();
+  ASSERT_EQ(enter(draw("a", "1")).status, 200);
+  net::HttpRequest screen = request_by("viewer", "GET /v1/lines");
+  screen.headers.push_back({"Cache-Control", "max-stale=1"});
+  EXPECT_EQ(send(screen).json(), before);
+  EXPECT_EQ(call("viewer", "GET /v1/lines").code(), "catching_up");
+  EXPECT_EQ(send(screen).code(), "catching_up");
+}
+
 TEST_F(Reports, OpeningPlusEntriesIsClosingForEveryPeriod) {
   std::vector<uint64_t> times = {0};
   for (const json& order :

@@ -41,7 +41,9 @@ class Lending {
                  bool is_for_later = false) const;
   std::optional<wallet::Undoing> undoing_of(const LedgerRequest& request) const;
 
-  // Whether each payback from now on repays as much of what is drawn.
+  // Whether each payback from now on repays as much of what is drawn. That spares a clerk a request
+  // for each instalment. It is off by default, since it needs no approval and its timing shows.
+  // Turn it on unless a program repays. See journal/loans.md.
   bool repays_unasked() const { return repays_from_.has_value(); }
   void set_repays_unasked(bool does);
   // Adds refunds, the draws that they need, and repayments, up to `most` in all. `free` covers
