@@ -36,7 +36,7 @@ const operations = [
   ["pay-wired", "Book a wire that came"],
   ["release", "Release"],
   ["cut", "Cut"],
-  ["terms", "Terms"],
+  ["set-terms", "Set terms"],
 ];
 
 // Two files with the same columns may differ in these, and a wrong one can misread every amount.

@@ -224,7 +224,7 @@ class LoansTest(unittest.TestCase):
     def test_files(self) -> None:
         line = Line(self.cluster, 1)
         self.import_file(line.bank, workbook(
-            {"Ref": "T-9", "Type": "terms", "To": line.name, "Amount": None, "Tenor": 9999,
+            {"Ref": "T-9", "Type": "set-terms", "To": line.name, "Amount": None, "Tenor": 9999,
              "UTC offset": OFFSET, "Rate": 0.0725}, "0.00%"))
         self.import_file(line.mill, workbook(
             {"Invoice No": "A", "Type": "draw-and-pay", "To": BANK, "Amount": 100,
@@ -246,7 +246,7 @@ class LoansTest(unittest.TestCase):
             self.assertEqual(self.import_file(line.bank, again), result)
         corrections = (f"Ref,Type,To,Amount,Loan,Due\nW-1,reverse-payback,{line.name},200,,\n"
                        f"{ids['B']},cancel-acceptance,{line.name},200,,\n"
-                       f"E-1,extend,{line.name},,{ids['A']},2032-01-01").encode()
+                       f"E-1,extend-loan,{line.name},,{ids['A']},2032-01-01").encode()
         wallet(line.bank, "draw", "WHILE THE REFUND IS PENDING", "200")
         result = self.import_file(line.bank, corrections)
         self.assertEqual(self.import_file(line.bank, result.encode()), result)

@@ -82,12 +82,18 @@ TEST(DueDates, AnotherHeadingCanBeStated) {
   EXPECT_EQ(code_of(file, {.mapping = {{"due_column", "Frist"}}}), "columns_unclear");
 }
 
+TEST(Corrections, AnExportsOwnWordsAreNotTakenForThem) {
+  for (const char* word : {"Terms", "Extend", "Reverse", "Cancel", "Write-back", "Refund"}) {
+    EXPECT_EQ(Words(pool_form(), {}).find(word), nullptr) << word;
+  }
+}
+
 TEST(Rates, ThoseThatMayBeFractionsAsk) {
-  const std::string file = "ref,type,to,amount,rate\nT,terms,mill,,0.065\n";
+  const std::string file = "ref,type,to,amount,rate\nT,set-terms,mill,,0.065\n";
   EXPECT_THAT(insisted_on(file), HasSubstr("0.065% (percent) or 6.5% (fraction)"));
   EXPECT_THAT(details_in(file, answering({"fraction"}, file)), ElementsAre(HasSubstr("\"6.5\"")));
   EXPECT_THAT(details_in(file, answering({"percent"}, file)), ElementsAre(HasSubstr("\"0.065\"")));
-  EXPECT_THAT(details_in(file + "U,terms,loom,,7\n"),
+  EXPECT_THAT(details_in(file + "U,set-terms,loom,,7\n"),
               ElementsAre(HasSubstr("\"0.065\""), HasSubstr("\"7\"")));
 }
 

@@ -5,10 +5,13 @@ namespace {
 
 constexpr Order kDrawAndPay{.operation = pool::Operation::pay, .draws_first = true};
 constexpr Order kWire{.operation = pool::Operation::pay, .is_wire = true};
-// Exports have the bare words "reverse" and "cancel" for rows that are no requests at all.
+// Exports have bare words such as "reverse" and "cancel" for rows that are no requests at all.
 constexpr auto kOwnWords = std::to_array<std::pair<Order, std::string_view>>(
     {{kDrawAndPay, "draw-and-pay"},
      {kWire, "pay-wired"},
+     {{pool::Operation::terms}, "set-terms"},
+     {{pool::Operation::extend}, "extend-loan"},
+     {{pool::Operation::write_back}, "undo-write-off"},
      {{pool::Operation::reverse}, "reverse-payback"},
      {{pool::Operation::cancel}, "cancel-acceptance"}});
 
