@@ -91,9 +91,11 @@ Result<std::vector<Row>> Store::range(std::string_view table, const KeyRange& ke
   for (const WriteBatch* batch : {&open_, writing_.get()}) {
     const WriteBatch::Table* changes = table_in(batch, table);
     if (changes == nullptr) continue;
+    size_t put = 0;
     for (auto change = changes->lower_bound(keys.first);
-         change != changes->end() && change->first < keys.end; ++change) {
-      if (merged.insert(*change).second && !change->second) ++erased;
+         change != changes->end() && change->first < keys.end && (keys.is_backward || put < most);
+         ++change) {
+      if (merged.insert(*change).second) ++(change->second ? put : erased);
     }
   }
   auto rows = storage_->range(table, keys, most + std::min(erased, SIZE_MAX - most));

@@ -31,9 +31,8 @@ class Journal final : public PeriodReport {
  public:
   Journal(const Call::Ptr& call, bool is_lent, BookMoment end)
       : download_(csv_download(call, "journal.csv")), is_lent_(is_lent), end_(std::move(end)) {
-    row_ = {"entry",     "time",    "value date", "kind",  "member",
-            "reference", "account", "debit",      "credit"};
-    write_row();
+    set_entry({"entry", "time", "value date", "kind", "member", "reference"});
+    write_row({"account", "debit", "credit"});
   }
 
   void pass(const Posting& posting) override {
@@ -41,6 +40,7 @@ class Journal final : public PeriodReport {
   }
 
   void add(const Posting& posting) override {
+    if (posting.kind == Posting::payment) return pass(posting);  // Half of all, and no entry.
     const pool::Details details = pool::unpack_details(posting.details).value();
     const pool::UtcOffset offset = posting.after.terms.value_or(pool::LineTerms{}).offset;
     begin(fmt::format("E{}-{}", posting.step.position, posting.step.index), posting.unix_time_ms,
@@ -74,12 +74,9 @@ class Journal final : public PeriodReport {
  private:
   void begin(std::string entry, uint64_t time_ms, std::string value_date, std::string_view kind,
              notes::MemberId member, const std::string& ref) {
-    row_ = {std::move(entry),
-            time_text(time_ms),
-            std::move(value_date),
-            std::string(kind),
-            sheets::as_text_cell(end_.name_of(member)),
-            sheets::as_text_cell(ref)};
+    if (member != named_.first) named_ = {member, sheets::as_text_cell(end_.name_of(member))};
+    set_entry({std::move(entry), time_text(time_ms), std::move(value_date), std::string(kind),
+               named_.second, sheets::as_text_cell(ref)});
   }
 
   // As the lender books it.
@@ -87,11 +84,8 @@ class Journal final : public PeriodReport {
     if (amount == Charge{}) return;
     const bool is_debit = (amount.cents > 0) == is_lent_;
     const std::string size = to_string(amount.cents > 0 ? amount : Charge{} - amount);
-    const auto [name, debit, credit] = std::tie(row_[6], row_[7], row_[8]);
-    name = is_lent_ ? account.lenders : account.borrowers;
-    debit = is_debit ? size : "";
-    credit = is_debit ? "" : size;
-    write_row();
+    write_row({is_lent_ ? account.lenders : account.borrowers, is_debit ? size : "",
+               is_debit ? "" : size});
   }
 
   void transfer(const LedgerAccount& debited, const LedgerAccount& credited, Charge amount) {
@@ -99,16 +93,24 @@ class Journal final : public PeriodReport {
     debit(credited, Charge{} - amount);
   }
 
-  void write_row() {
-    std::string text;
-    sheets::append_record(text, row_);
-    download_.add(text);
+  void set_entry(const std::array<std::string, 6>& cells) {
+    row_.clear();
+    sheets::append_record(row_, cells);
+    row_.replace(row_.rfind('\r'), std::string::npos, ",");
+  }
+
+  void write_row(const std::array<std::string, 3>& rest) {
+    const size_t shared_bytes = row_.size();
+    sheets::append_record(row_, rest);
+    download_.add(row_);
+    row_.resize(shared_bytes);
   }
 
   Download download_;
   bool is_lent_;
   BookMoment end_;
-  std::array<std::string, 9> row_;
+  std::string row_;  // The cells with which each row of the entry begins.
+  std::pair<std::optional<notes::MemberId>, std::string> named_;  // The last line's cell.
   std::pair<notes::MemberId, notes::Amount>
       before_;  // The last posting's line, and its write-offs.
 };

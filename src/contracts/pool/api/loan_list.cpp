@@ -84,7 +84,9 @@ LoanList::LoanList(Call::Ptr call, bool is_csv)
 
 void LoanList::add(const pool::Loan& loan, const pool::LoanStanding& standing,
                    const std::string& member) {
-  const auto cell = [](const LoanField& field) {
+  if (is_csv_ && member != named_.first) named_ = {member, sheets::as_text_cell(member)};
+  const auto cell = [this](const LoanField& field) {
+    if (field.name == "member") return named_.second;
     return field.kind == LoanField::users_text ? sheets::as_text_cell(field.value) : field.value;
   };
   const auto fields = loan_fields(loan, standing, member);

@@ -24,6 +24,7 @@ class LoanList {
   Download download_;
   bool is_csv_;
   size_t size_ = 0;
+  std::pair<std::string, std::string> named_;  // The last member's name, and its cell.
 };
 
 }  // namespace pledger::service
