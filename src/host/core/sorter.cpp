@@ -49,13 +49,13 @@ void Sorter::sort_next() {
 void Sorter::on_hits(const std::vector<Search::Hit>& hits) {
   const wallet::SealScanner::Scanned& sorted = *details_.front();
   const SharedSeal seal = sorted.seal;
-  const auto& details = sorted.detail ? sorted.detail->rows : seal->details;
   Parcels parcels;
   for (const Search::Hit& hit : hits) {
     Parcel& parcel = parcels.try_emplace(hit.seat, Parcel{seal->header}).first->second;
-    parcel.letters.push_back({wallet::KeptLeaf::in(seal->tree, seal->tree.first() + hit.row),
-                              hit.sender, hit.key_number, seal->rows.at(hit.row),
-                              hit.is_own ? std::optional(details.at(hit.row)) : std::nullopt});
+    parcel.letters.push_back(
+        {wallet::KeptLeaf::in(seal->tree, seal->tree.first() + hit.row), hit.sender, hit.key_number,
+         seal->rows.at(hit.row),
+         hit.is_own ? std::optional(sorted.detail_at(hit.row).value()) : std::nullopt});
   }
   feed_.acknowledge(*seal);
   details_.pop();

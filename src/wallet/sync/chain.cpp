@@ -11,12 +11,6 @@ Error contradiction(ledger::SealNumber seal) {
               " of this wallet; audit the validators, then restore this wallet from its seed"};
 }
 
-Result<ledger::Detail> read_details(const ledger::SealHeader& header, size_t rows, ByteView file) {
-  auto detail = ledger::read_detail(header, file);
-  if (detail && detail->rows.size() != rows) return fail("bad_seal", "its files differ in length");
-  return detail;
-}
-
 Chain::Chain(const ledger::LedgerId& ledger, const SharedSeal& from, ledger::ActCheck check_acts,
              std::shared_ptr<Commons> commons)
     : ledger_(ledger),

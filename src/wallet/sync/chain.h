@@ -9,9 +9,6 @@ namespace pledger::wallet {
 // The validators have certified another seal with this number than the one that the wallet has.
 Error contradiction(ledger::SealNumber seal);
 
-// Also checks that the file has a row for each of the scan file's.
-Result<ledger::Detail> read_details(const ledger::SealHeader& header, size_t rows, ByteView file);
-
 class Chain {
  public:
   // Goes on after `from`, or starts before the genesis if it is null.

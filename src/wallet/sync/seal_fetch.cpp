@@ -1,8 +1,15 @@
 #include "wallet/sync/seal_fetch.h"
 
-#include "wallet/sync/chain.h"
-
 namespace pledger::wallet {
+namespace {
+
+Result<ledger::Detail> read_details(const ledger::SealHeader& header, size_t rows, ByteView file) {
+  auto detail = ledger::read_detail(header, file);
+  if (detail && detail->rows.size() != rows) return fail("bad_seal", "its files differ in length");
+  return detail;
+}
+
+}  // namespace
 
 Result<FetchedSeal> read_files(const FeedFile& scan_file,
                                const std::optional<FeedFile>& detail_file) {

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <shared_mutex>
 
-#include "wallet/sync/chain.h"
-
 namespace pledger::wallet {
 
 // Thread-safe. The key exchanges with new members and keys happen here too, so they stay off the
@@ -78,12 +76,16 @@ class SealScanner::TagSearch {
   size_t keys_met_ = 0;
 };
 
+std::optional<ledger::DetailRow> SealScanner::Scanned::detail_at(size_t row) const {
+  if (detail) return detail->at(row);
+  return seal->details.empty() ? std::nullopt : std::optional(seal->details[row]);
+}
+
 std::vector<FoundRow> SealScanner::Scanned::found() const {
-  const auto& details = detail ? detail->rows : seal->details;
   std::vector<FoundRow> rows;
   for (const Match& match : *matches) {
     rows.push_back({seal->tree.first() + match.row, match.sender, match.key_number, match.scan,
-                    details.empty() ? std::nullopt : std::optional(details[match.row])});
+                    detail_at(match.row)});
   }
   return rows;
 }
@@ -148,16 +150,15 @@ void SealScanner::fetch_details() {
     offload(
         workers_, loop_,
         [seal = scanned->seal, file = std::move(*file)] {
-          return wallet::read_details(seal->header, seal->rows.size(), file.bytes);
+          return PackedDetails::read(seal->header, seal->rows.size(), file.bytes, file.reply);
         },
-        lifetime_.guard([this, scanned](Result<ledger::Detail> detail) {
+        lifetime_.guard([this, scanned](Result<PackedDetails> detail) {
           on_detail(scanned, std::move(detail));
         }));
   }
 }
 
-void SealScanner::on_detail(const std::shared_ptr<Scanned>& scanned,
-                            Result<ledger::Detail> detail) {
+void SealScanner::on_detail(const std::shared_ptr<Scanned>& scanned, Result<PackedDetails> detail) {
   if (scanned->detail) return;
   if (detail) {
     scanned->detail = std::move(*detail);

@@ -6,6 +6,7 @@
 #include "notes/scanner.h"
 #include "wallet/sync/file_stream.h"
 #include "wallet/sync/found_row.h"
+#include "wallet/sync/packed_details.h"
 #include "wallet/sync/seal_view.h"
 
 namespace pledger::wallet {
@@ -20,8 +21,9 @@ class SealScanner {
   struct Scanned {
     SharedSeal seal;
     std::optional<std::vector<Match>> matches;
-    std::optional<ledger::Detail> detail;
+    std::optional<PackedDetails> detail;
 
+    std::optional<ledger::DetailRow> detail_at(size_t row) const;  // None unless it was fetched.
     std::vector<FoundRow> found() const;
   };
 
@@ -45,7 +47,7 @@ class SealScanner {
 
   bool lacks_detail(const Scanned& scanned) const;
   void fetch_details();
-  void on_detail(const std::shared_ptr<Scanned>& scanned, Result<ledger::Detail> detail);
+  void on_detail(const std::shared_ptr<Scanned>& scanned, Result<PackedDetails> detail);
 
   Loop& loop_;
   Workers& workers_;
