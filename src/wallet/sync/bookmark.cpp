@@ -1,5 +1,7 @@
 #include "wallet/sync/bookmark.h"
 
+#include <bit>
+
 #include "base/check.h"
 #include "wallet/sync/commons.h"
 
@@ -8,6 +10,7 @@ namespace {
 
 constexpr std::string_view kFields = "sync.fields";
 // Each has at most one row, with no key.
+constexpr std::string_view kCursor = "sync.applied";
 constexpr std::string_view kHead = "sync.head";
 constexpr std::string_view kBase = "sync.base";
 
@@ -27,10 +30,45 @@ Result<Bookmark::Saved> saved_in(const Store& store, const ledger::LedgerId& led
   PLEDGER_TRY(row);
   if (!*row) return Saved{.ledger = ledger};
   auto saved = decode_versioned<Saved>(Saved::kVersion, **row);
-  if (saved && saved->ledger != ledger) {
+  PLEDGER_TRY(saved);
+  if (saved->ledger != ledger) {
     return fail("wrong_ledger", "this wallet's store belongs to another ledger");
   }
+  const auto cursor = store.get_as<ledger::SealHeader>(kCursor, {});
+  PLEDGER_TRY(cursor);
+  if (*cursor) saved->cursor = **cursor;
   return saved;
+}
+
+// The cursor moves with each of the member's transactions, and the rest seldom. So it has a short
+// row of its own, since a row of over 1,000 bytes costs a commit one more page. `before` is what
+// the store has.
+void put_saved(Store& store, const Bookmark::Saved& saved, Bookmark::Saved before) {
+  using Saved = Bookmark::Saved;
+  store.put(kCursor, {}, encode(saved.cursor));
+  const bool may_be_new = std::exchange(before.cursor, saved.cursor).number == 0;
+  if (may_be_new || before != saved)
+    store.put(Saved::kTable, {}, encode_versioned(Saved::kVersion, saved));
+}
+
+bool awaits_sibling(ledger::Position size, size_t level) { return (size >> level & 1) != 0; }
+
+std::vector<ledger::TreeHash> peaks_of(const ledger::Frontier& frontier) {
+  std::vector<ledger::TreeHash> peaks;
+  for (size_t level = 0; level < ledger::kTreeDepth; ++level) {
+    if (awaits_sibling(frontier.size, level)) peaks.push_back(frontier.left[level]);
+  }
+  return peaks;
+}
+
+Result<ledger::Frontier> frontier_of(ledger::Position size,
+                                     std::span<const ledger::TreeHash> peaks) {
+  if (std::ssize(peaks) != std::popcount(size)) return fail(damaged_store());
+  ledger::Frontier frontier{size};
+  for (size_t level = 0, next = 0; level < ledger::kTreeDepth; ++level) {
+    if (awaits_sibling(size, level)) frontier.left[level] = peaks[next++];
+  }
+  return frontier;
 }
 
 }  // namespace
@@ -41,18 +79,19 @@ Result<ledger::SealHeader> Bookmark::cursor_in(const Store& store, const ledger:
 
 Result<> Bookmark::move_cursor(Store& store, const ledger::LedgerId& ledger,
                                const ledger::SealHeader& cursor) {
-  return saved_in(store, ledger).map([&](Saved saved) {
+  return saved_in(store, ledger).map([&](const Saved& before) {
+    Saved saved = before;
     saved.cursor = cursor;
     saved.details_for_others = DetailNeed::kOpen;
     store.erase(kHead, {});
-    store.put(Saved::kTable, {}, encode_versioned(Saved::kVersion, saved));
+    put_saved(store, saved, before);
   });
 }
 
 Result<SharedSeal> Bookmark::load(const ledger::LedgerId& ledger) {
   const auto saved = saved_in(store_, ledger);
   PLEDGER_TRY(saved);
-  saved_ = *saved;
+  in_store_ = saved_ = *saved;
   if (!saved_.has_fields) return nullptr;
 
   const auto base = store_.get_as<ledger::SealHash>(kBase, {});
@@ -73,8 +112,10 @@ Result<SharedSeal> Bookmark::load(const ledger::LedgerId& ledger) {
                               has_base_ ? commons_->base() : ledger::Fields(), *entries, commons_);
   PLEDGER_TRY(waypoint);
   is_certified_ = head->has_value();
-  const Head at_cursor = head->value_or(Head{saved_.frontier});
-  cursor_frontier_ = at_cursor.frontier;
+  const Head at_cursor = head->value_or(Head{saved_.frontier.size, peaks_of(saved_.frontier)});
+  const auto frontier = frontier_of(at_cursor.tree_size, at_cursor.peaks);
+  PLEDGER_TRY(frontier);
+  cursor_frontier_ = *frontier;
   cursor_fields_ = saved_fields_ = (*waypoint)->fields;
   for (const ledger::FieldChange& change : at_cursor.changes) cursor_fields_.apply(change);
   return waypoint;
@@ -131,10 +172,11 @@ void Bookmark::set_waypoint(const SealView& seal) {
 }
 
 void Bookmark::save() {
-  store_.put(Saved::kTable, {}, encode_versioned(Saved::kVersion, saved_));
+  put_saved(store_, saved_, std::exchange(in_store_, saved_));
   if (!is_certified_) return;
   store_.put(kHead, {},
-             encode(Head{cursor_frontier_, cursor_fields_.changes_since(saved_fields_)}));
+             encode(Head{cursor_frontier_.size, peaks_of(cursor_frontier_),
+                         cursor_fields_.changes_since(saved_fields_)}));
 }
 
 void Bookmark::save_fields(const ledger::Fields& fields) {

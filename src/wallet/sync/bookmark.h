@@ -18,11 +18,12 @@ class Bookmark {
     static constexpr std::string_view kTable = "sync.cursor";  // It has one row, with no key.
 
     ledger::LedgerId ledger;
-    ledger::SealHeader cursor;
+    ledger::SealHeader cursor;  // A row of its own, if there is one, overrides this.
     ledger::SealHeader waypoint;
     ledger::Frontier frontier;  // At the waypoint, like the fields.
     bool has_fields = false;
     ledger::SealNumber details_for_others = DetailNeed::kOpen;
+    bool operator==(const Saved&) const = default;
   };
 
   explicit Bookmark(Store& store, std::shared_ptr<Commons> commons = {})
@@ -66,7 +67,8 @@ class Bookmark {
  private:
   // What a certified store keeps beside the waypoint, so that it needs no feed to show its cursor.
   struct Head {
-    ledger::Frontier frontier;
+    ledger::Position tree_size = 0;
+    std::vector<ledger::TreeHash> peaks;  // The nodes of its frontier that are in use.
     std::vector<ledger::FieldChange> changes;
   };
 
@@ -76,6 +78,7 @@ class Bookmark {
   Store& store_;
   std::shared_ptr<Commons> commons_;
   Saved saved_;
+  Saved in_store_;
   ledger::Fields saved_fields_;
   bool has_base_ = false;  // Whether the store has only how they differ from Commons::base.
   bool is_certified_ = false;
