@@ -12,6 +12,8 @@ namespace {
 
 // Linux caches a file in aligned pieces of up to this size, and drops only whole ones.
 constexpr int64_t kLargestFolioBytes = 2 << 20;
+// Each read waits for the disk. SQLite takes none of 128 KiB.
+constexpr int64_t kMostReadAtOnce = 96 << 10;
 constexpr size_t kEdgeBytes = 8;  // The least that a page of the log has in either of its blocks.
 
 bool is_zeros(ByteView bytes) {
@@ -50,18 +52,25 @@ std::vector<int64_t> GrowthCheck::take_new_pages() {
   return std::exchange(new_pages_, {});
 }
 
-bool GrowthCheck::are_on_disk(const std::vector<int64_t>& pages, const ReadPage& read) {
+bool GrowthCheck::are_on_disk(std::vector<int64_t> pages, const Read& read) {
   if (pages.empty()) return true;
-  const int64_t from = std::ranges::min(pages) / kLargestFolioBytes * kLargestFolioBytes;
+  std::ranges::sort(pages);
+  const int64_t from = pages.front() / kLargestFolioBytes * kLargestFolioBytes;
   const Descriptor brief(file_ ? -1 : ::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
   if (::posix_fadvise((file_ ? *file_ : brief).get(), from, 0, POSIX_FADV_DONTNEED) != 0)
     return false;
-  Bytes page(kPageBytes);
-  // A page of the log lies across two blocks.
-  return std::ranges::all_of(pages, [&](int64_t offset) {
-    return read(page, offset) && !is_zeros(ByteView(page).first(kEdgeBytes)) &&
-           !is_zeros(ByteView(page).last(kEdgeBytes));
-  });
+  for (auto first = pages.begin(); first != pages.end();) {
+    const auto end = std::lower_bound(first, pages.end(), *first + kMostReadAtOnce);
+    Bytes run(end[-1] - *first + kPageBytes);
+    // A page of the log lies across two blocks.
+    const auto is_whole = [&](int64_t offset) {
+      const ByteView page = ByteView(run).subspan(offset - *first, kPageBytes);
+      return !is_zeros(page.first(kEdgeBytes)) && !is_zeros(page.last(kEdgeBytes));
+    };
+    if (!read(run, *first) || !std::all_of(first, end, is_whole)) return false;
+    first = end;
+  }
+  return true;
 }
 
 }  // namespace pledger::wallet

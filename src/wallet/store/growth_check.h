@@ -17,7 +17,7 @@ namespace pledger::wallet {
 // success. Only new blocks are at risk, and they then read as zeros, which no encrypted page has.
 class GrowthCheck {
  public:
-  using ReadPage = std::function<bool(std::span<uint8_t> out, int64_t offset)>;
+  using Read = std::function<bool(std::span<uint8_t> out, int64_t offset)>;
 
   // At first every page counts as new, since the file's size may include pages that were dropped
   // before a restart. It must keep a locked file open, since closing that would end the lock.
@@ -30,7 +30,7 @@ class GrowthCheck {
   std::vector<int64_t> take_new_pages();
 
   // Call it after that sync. A page that `read` fails on counts as dropped.
-  bool are_on_disk(const std::vector<int64_t>& pages, const ReadPage& read);
+  bool are_on_disk(std::vector<int64_t> pages, const Read& read);
 
  private:
   std::string path_;

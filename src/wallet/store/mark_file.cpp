@@ -84,6 +84,7 @@ Result<> MarkFile::make_room() {
 
 Result<> MarkFile::remove() {
   file_.reset();
+  has_log_id_ = false;
   std::error_code error;
   std::filesystem::remove(path_, error);
   if (error) return fail("storage", "cannot remove " + path_ + ": " + error.message());
@@ -96,6 +97,8 @@ Result<> MarkFile::note_frames(sqlite3_file* log, uint32_t frames) {
   if (!file_) return {};
   if (is_at(LogMark::Stage::copied)) mark_.stage = LogMark::Stage::written;
   mark_.frames = frames;
+  // Reading the log's id would wait for the disk, since the check of its growth empties its cache.
+  if (std::exchange(has_log_id_, true)) return or_stop_writing(update());
   return or_stop_writing(
       read_back(log, mark_.log_id, kLogIdOffset).and_then([&] { return update(); }));
 }
@@ -103,6 +106,7 @@ Result<> MarkFile::note_frames(sqlite3_file* log, uint32_t frames) {
 Result<> MarkFile::note_stage(LogMark::Stage stage) {
   if (!file_) return {};
   mark_.stage = stage;
+  has_log_id_ = false;
   return or_stop_writing(update());
 }
 

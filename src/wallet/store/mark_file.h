@@ -43,6 +43,7 @@ class MarkFile {
   sqlite3_file* main_file_ = nullptr;
   std::unique_ptr<sqlite3_file, Close> file_;
   LogMark mark_;
+  bool has_log_id_ = false;  // Only a checkpoint outdates it.
 };
 
 // What the file beside `store` holds. One that is missing or torn says nothing. A read that fails
