@@ -215,12 +215,9 @@ void Outbox::begin(Contract& contract, Draft& draft, const SealView& head) {
     PLEDGER_CHECK(built->statement.anchor == anchor);
     prove(found->second, std::move(*built));
   };
-  offload(
-      parts_.ports.scanning, parts_.ports.loop,
-      [build = std::make_shared<decltype(draft.build)>(std::move(draft.build))] {
-        return (*build)();
-      },
-      lifetime_.guard(on_built));
+  // Waking a worker would cost as much as the building, which could also wait there behind a seal.
+  parts_.ports.loop.post(
+      lifetime_.guard([build = std::move(draft.build), on_built]() mutable { on_built(build()); }));
 }
 
 void Outbox::prove(Attempt& attempt, Built built) {
