@@ -146,10 +146,13 @@ class Office:
             exchange(wallet, self.clerks[0], "enter", order, 0)
 
     def come_back(self) -> None:
-        for wallet, order in self.left_alone:
-            if wallet not in self.wallets or exchange(
-                    wallet, self.clerks[0], "come_back", order, 0).status not in FINAL:
-                self.settle(self.clerks[0], order)
+        """A long lock leaves hundreds unentered, so they are all entered before any is awaited."""
+        unanswered = [order for wallet, order in self.left_alone if wallet not in self.wallets or
+                      exchange(wallet, self.clerks[0], "come_back", order, 0).status not in FINAL]
+        for order in unanswered:
+            exchange(self.wallets[0], self.clerks[0], "enter", order, 0)
+        for order in unanswered:
+            self.settle(self.clerks[0], order)
 
     def repeat_the_oldest(self, wallet: Wallet) -> None:
         """At a wallet that has only the seed, long after the ledger has forgotten their keys."""

@@ -87,7 +87,8 @@ class Lending:
             code, view = wallet.ask("POST", "/v1/requests?wait=2", order)
         status = "not_found" if "since it is awaiting" in str(view) else status_in(code, view)
         self.tape.add(LoanCall(office.party.name, wallet.name, order, status, view))
-        return None if status in ASK_AGAIN else view
+        lacks_its_id = "payment" in view and not view["payment"]["id"]  # Until its seal is read.
+        return None if status in ASK_AGAIN or lacks_its_id else view
 
     def settle(self, office: Office, order: Body) -> Any:
         """Often a second clerk enters the same at the same time."""
