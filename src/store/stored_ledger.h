@@ -65,7 +65,9 @@ class StoredLedger {
   // These five may be called from any thread.
   // No restart needs the seals up to this one, and nor does a peer that takes the snapshot.
   ledger::SealNumber unneeded_through() const {
-    return replaces_kept_ != 0 ? 0 : ledger::before_window(std::min(saved_seal_.load(), snapshot_seal_.load()));
+    return replaces_kept_ != 0
+               ? 0
+               : ledger::before_window(std::min(saved_seal_.load(), snapshot_seal_.load()));
   }
   // The newest whose nullifiers are all saved, so that they can be exported.
   Result<ledger::Snapshot> snapshot() const;
