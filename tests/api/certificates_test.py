@@ -63,7 +63,8 @@ class CertificatesTest(unittest.TestCase):
         host = self.enterContext(closing(LocalHost(self.cluster)))
         relay, validator = self.folder / "relays/00", self.folder / "validators/00"
         wallet, thief = (self.folder / f"wallets/exporter-000{number}" for number in (1, 2))
-        self.certify_a_year_ago(relay / "relay.pem", "relay", "--host=127.0.0.1")
+        self.certify_a_year_ago(relay / "relay.pem", "relay", "--host=127.0.0.1",
+                                "--operator=carrier")
         for folder in (wallet, thief, host.home):
             self.certify_a_year_ago(folder / "member.pem", folder.name)
         run(*A_YEAR_AGO, PLEDGER, "wallet", "renew", "--config", wallet / "wallet.toml")

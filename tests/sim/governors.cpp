@@ -39,7 +39,8 @@ void Governors::submit() {
 void Governors::lock_self() {
   const MemberId member = world_.founding.changes_keys.value();
   const wallet::SealView* head = offices_[member].head();
-  if (head == nullptr) return process_.after(100ms, [this] { lock_self(); });
+  if (head == nullptr || head->anchor().format < ledger::kOldestWrittenFormat)
+    return process_.after(100ms, [this] { lock_self(); });
   world_.trace("member {} locks itself", member);
   const pool::State::Ptr& state = pool::state_of(*head);
   const auto key = notes::spending_key(world_.founding.seeds[member].front());
