@@ -104,6 +104,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [wallet-store](wallet-store.md) | One SQLCipher file, in which a task of the loop is the transaction | Yes |
 | [shared-public-state](shared-public-state.md) | The public state is a value that shares its memory | Yes |
 | [light-wallets](light-wallets.md) | A light wallet is a queue in front of the same applier | Yes |
+| [how-fast-slots-go](how-fast-slots-go.md) | A light wallet fetches faster after an absence, and on a ledger that is busy for its size | Yes |
 | [joining-by-a-link](joining-by-a-link.md) | Joining by a link, and certificates that renew themselves | Yes |
 | [hosted-wallets](hosted-wallets.md) | Many wallets on one reading of the ledger | Yes |
 | [wallet-group](wallet-group.md) | Three machines replicate the store's writes, and a takeover is a restart | Yes |

@@ -56,9 +56,16 @@ The table grows with dormant members too: 300,000 would take about 0.1 of a core
 | Header | 32 bytes for the running hash of outlines | Light wallets |
 | Registry | Depth 20 in place of 16. A note's owner keeps its four bytes: the id's high bits take the key number's unused byte, so old notes keep their commitments | A million members |
 | A seal with an act | It no longer has the whole public state. Unless it is small, that is [copied by the count of rows](cheap-acts.md) | Cheap acts |
-| A removal of validators | It is judged by the largest set that has voted, so no call-off is written | Less code |
 
 Certificates, signed votes, the bound on old disks and the recovery act take no bytes of format 3. They lie beside the seals or in system fields, so that a ledger has them before its banks switch.
+
+## Two changes that were not made
+
+The plan was to judge a removal of validators by the largest set that has voted, and so write no call-off. But the fields do not say which updates came before an act, so only the call-off fixes that number for later readers.
+Logs and seals of release 0.4 may hold one, and its wallets need it until the switch. Format 3 would have had a second rule beside it, and no less code.
+
+A validator that takes a fetched seal does not work out its hash of outlines again. The certificate covers the header, which has that hash and the scan file's, and a majority made both by replay.
+The root and the nullifiers' hash are worked out again only because they test the validator's own state, and the outlines have none beyond the last header. The audit replays each seal, and so finds a false one.
 
 ## Left open
 

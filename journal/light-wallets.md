@@ -20,7 +20,7 @@ It had been modelled, and never built. This entry has what changed when it was. 
 | Summaries, and aligned stretches of 1,024 seals | One summary of any number of seals | One route, one check, and the same `FileStream` with its hedging. A fixed stretch is 29 MB at 14,000 rows a second, or 23 s of one request on a slow line |
 | A path under the validator's newest root | Only complete siblings, checked against the wallet's own frontier | A wallet that is catching up knows no recent root. This lets it fetch while it reads, where 70 hits would otherwise add 52 s to a weekend |
 | A receipt explains an own hit | Only the row's path does | A receipt is one validator's word, and exactly once rested on it. The path comes before the summary, so waiting for it costs nothing |
-| The fetch after a verdict gets both rows, and is hedged | It gets 16 siblings, and is sent once | Every wallet sends it, so it is on the ledger's critical path. A slot makes up for one that is lost |
+| The fetch after a verdict gets both rows | It gets 16 siblings | Every wallet sends it, so it is on the ledger's critical path |
 | A request that waited for a fetch pauses at random | Every fetched row is used after a pause of up to 0.4 s | It also covers a clerk's program that reacts to the event, and needs nothing in the outbox |
 | Change is spendable once its path is known | Change arrives in the ledger's order | See below |
 | A transaction's validator is drawn evenly too | Only a slot's is | Transactions keep to quick validators, which failover needs. A relay that steers them to a partner learns only whose they are, as it did before |
@@ -45,14 +45,37 @@ On the same rig, 1,000 draws that each came 1 s after their grant was final had 
 ## What was wrong at first
 
 - **A slot drew among all waiting hits**, as the study says. Rows apply in order, so in a flood the oldest was passed over and the books hardly moved. Hits now go in shuffled batches.
-- **Any change to a field of the ledger's own stopped proofs** while mail was waiting. The first running sum makes such a change. Only acts and changes of members do now.
+- **Any change to a field of the ledger's own stopped proofs** while mail was waiting. The first running sum makes such a change. Only [some acts](how-fast-slots-go.md) do now.
 - **A merge counted as committed on its receipt.** If a recovery then lost it, its notes stayed taken until the next start. A full wallet had the same fault for a quarter of a second, and a flooded one for minutes.
 - **A later certificate does not vouch for all of an earlier summary's header**, since the headers between them are left out. One validator could have planted a cursor that a full feed would later contradict. So the cursor stops only at summaries with a certificate of their own.
+
+- **Slots followed summaries that had no certificate yet, and took the relay that calls took.** [A review](privacy-of-light-wallets.md) showed how one bank could use each. A sampled certificate could also pass on two validators of one operator.
+
+## Measured
+
+One run of each case of `bench/one-machine`, with seed 4601, five validators and proofs that wait out their second, on a quiet 32-core machine. Every answer was right.
+
+| What | Case | Target | Light | Full |
+| --- | --- | --- | --- | --- |
+| The line at 1,491 transactions a second, by the kernel's count: the median and the most of 1,000 wallets | `light`, `light-full` | 0.2 Mbit/s | 0.172, 0.180 | 2.85, 2.92 |
+| 200 draws 1 s after their grants, of which none was refused: the p99 and the worst | | 1.6 s | 1.432, 1.785 | 1.061, 1.069 |
+| Other draws' p99 | | Within 3% | 1.156 s | 1.150 |
+| The first answer after 2 million rows, on 10 Mbit/s: the worst of three wallets | `asleep-2m` | | 16.1 s | |
+| The same after 8 million | `asleep-8m` | | 59.0 s | |
+
+The hints of 8 million rows alone take 51.2 s on that line. The straight line through the two wakings gives 123 s for 17 million rows, against a target of 150.
+Filler has no certificates, so these wallets fetched their chance hits only after reading. On a real ledger the two overlap.
+
+The rest is arithmetic. Hints are 0.095 of the 0.172 Mbit/s, slots about 0.035, and headers, covers and certificates most of the remainder. At 14,000 transactions a second the line would carry 0.98.
+Among 60 validators a certificate has 28 more signatures, which adds 0.059. That makes **0.23, which misses the target of 0.2,** and 1.04 against 1.05. Packets of 1,500 bytes would add about 3% more.
+Sixty validators on that one machine could not keep up with 1,500 a second, with full wallets either, so that run gave no figure.
 
 ## What was left as it is
 
 A certificate is most of a summary's overhead: 2 kB among 60 validators. Asking for one with every other seal would save 0.03 Mbit/s.
-But light wallets would then name roots that are half a seal older than others', in public.
+But light wallets would then name roots that are half a seal older than others', in public. Naming the uncertified root would let a bank's relay and validator spoil a chosen member's proofs.
+Sending only some signatures would let fewer than a majority forge a seal. Leaving the detail row out of slots would save 0.02, but a restarted wallet needs it, and a second kind of Fetch would need decoys of its own.
+What would remove the cost is a signature that aggregates, such as BLS, for all certificates.
 
 ## What stays proportional to the ledger
 

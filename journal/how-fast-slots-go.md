@@ -1,0 +1,41 @@
+# Slots hurry only for public reasons
+
+## The problem
+
+A light wallet had one slot every 0.75 s, whatever happened. With light exporters, `scripts/faults storm --seed 1 --seconds 60` gave no wrong answer, but four requests stayed open for 35 s after the faults had ended.
+The record showed why. Those exporters were sent up to 2.4 rows a second, and about 1.3 over a minute, so their backlog never drained. A simulation with busy lenders stalled in the same way.
+
+Waking had the same weakness. Each of a weekend's 54 chance hits, and each grant, cost 0.75 s.
+
+## What could not be done
+
+A wallet must not speed up because it has a backlog. A relay would match that moment with a bank's burst, and so learn who lends to whom.
+
+| Option | Why not |
+| --- | --- |
+| Twice as many slots for everyone | It adds 0.035 Mbit/s to a line whose target is 0.2, and 40,000 calls a second among 30,000 wallets (arithmetic) |
+| Two rows in a slot | A lender would see another row beside its own mail, and know whose that is |
+| A setting for the rate | The default would still be wrong, and each rate would be a smaller crowd |
+| Scan files for small seals, or a rate by the count of members | Every test has a small ledger, so none would have run at the rate that large ones have |
+
+## What was done
+
+| Change | What it gains by itself |
+| --- | --- |
+| Only a freeze, or an act about the member or a bank, holds proofs back. Before, every act between the two cursors did, and a large consortium admits members all day | A covered draw behind 20 rows and another exporter's suspension takes under 2 s, where it waited for all of them |
+| A wallet owes a slot for every four seals, and hurries fourfold while it owes some | After an absence, 60 grants take under 15 s in place of 45 |
+| It owes at least as many as the mean exporter would need if half of all rows were mail | The storm above. With only the first two changes it still had four late requests, of up to 47 s. With this one it had none, and its mail had ended 20 s after the faults, against 100 |
+
+The third rule changes nothing at the targets' sizes: 30,000 exporters at 14,000 transactions a second owe 0.23 slots a second. It begins to count above 2.7 transactions a second for each exporter.
+Without it, such a ledger would drown the average light wallet and leave no slots for decoys.
+
+The debt is counted in seals and not in time, so an outage of the whole ledger is followed by no rush. A wallet also hurries only while its last slot was answered.
+
+## Wrong guesses
+
+- We first took the acts for the cause of the storm's failure, since that run had seven.
+- At first only an answered slot paid the debt, so that lost calls would be made up too. An attack's test then failed: a relay that dropped calls made the wallet hurry, and so could move its slots.
+
+## What remains
+
+An exporter that gets far more than the mean, and over 1.3 rows a second, still falls behind. The page then names the bank. Such a member needs the full feed or a host.
