@@ -112,8 +112,8 @@ def make_wallet(layout: Path, folder: Path, address: str) -> None:
             "--relay-authority", layout / "office.pem", "--relay-certificate", member)
 
 
-def cpu_s(process: subprocess.Popen[bytes], thread_name: str) -> float:
-    stats = [file.read_text().split() for file in Path(f"/proc/{process.pid}/task").glob("*/stat")]
+def cpu_s(pid: int, thread_name: str) -> float:
+    stats = [file.read_text().split() for file in Path(f"/proc/{pid}/task").glob("*/stat")]
     ticks = sum(int(stat[13]) + int(stat[14]) for stat in stats if thread_name in stat[1])
     return ticks / os.sysconf("SC_CLK_TCK")
 
@@ -153,7 +153,7 @@ def main(seconds: float = 30, rate: float = 200, others_rate: float = 1800) -> N
         began, first_position = time.monotonic(), position()
         asyncio.run(measure(clerks, seconds, rate))
         print(f"the ledger: {(position() - first_position) / (time.monotonic() - began):.0f} tx/s")
-        print("the wallet's CPU seconds:", {name: cpu_s(wallet, name) for name in (
+        print("the wallet's CPU seconds:", {name: cpu_s(wallet.pid, name) for name in (
             "prover", "wallet", "http", "disk", "scan")})
         assert admin("showBalances")["drawn"] == f"{DRAWN + sum(c.drawn for c in clerks)}.00"
 

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/cores.h"
 #include "provers/pinning.h"
 
 namespace pledger::provers {
@@ -25,15 +24,17 @@ config::Settings settings_of(Config& config) {
       {"cores", &config.cores, "How many proofs to make at once. 0 means one for each core."}};
 }
 
-Worker::Worker(const Config& config, WitnessReader read_witness)
+Worker::Worker(const Config& config, WitnessReader read_witness, const Machine& machine)
     : read_witness_(read_witness),
-      cores_(config.cores > 0 ? std::min(config.cores, usable_cores()) : usable_cores()),
+      prover_(machine.prover),
+      cores_(config.cores > 0 ? std::min(config.cores, machine.cores) : machine.cores),
       pool_("prover", cores_, net::Priority::low) {}
 
-Result<std::unique_ptr<Worker>> Worker::start(const Config& config, WitnessReader read_witness) {
+Result<std::unique_ptr<Worker>> Worker::start(const Config& config, WitnessReader read_witness,
+                                              const Machine& machine) {
   const Result<net::Tls> tls = read_pinned_tls(config.key, config.wallets);
   PLEDGER_TRY(tls);
-  std::unique_ptr<Worker> worker(new Worker(config, read_witness));
+  std::unique_ptr<Worker> worker(new Worker(config, read_witness, machine));
   auto server = net::HttpServer::open({.listen = config.listen, .tls = *tls},
                                       std::bind_front(&Worker::serve, worker.get()));
   PLEDGER_TRY(server);
@@ -54,7 +55,7 @@ void Worker::serve(net::HttpRequest request, const net::Responder& responder) {
   }
   pool_.run([this, job = std::move(request.body), responder] {
     const Result<ledger::Proof> proof = responder.is_open()
-                                            ? prove_job(prover_, read_witness_, job)
+                                            ? prove_job(*prover_, read_witness_, job)
                                             : fail("gone", "the wallet has hung up");
     --jobs_;
     responder.send(proof ? reply_with(*proof)

@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "base/cores.h"
 #include "config/settings.h"
 #include "net/http_server.h"
 #include "net/worker_pool.h"
@@ -23,16 +24,25 @@ config::Settings settings_of(Config& config);
 
 class Worker {
  public:
-  static Result<std::unique_ptr<Worker>> start(const Config& config, WitnessReader read_witness);
+  // Only a benchmark gives another.
+  struct Machine {
+    std::shared_ptr<const proof::Prover> prover;
+    uint32_t cores;
+  };
+
+  static Result<std::unique_ptr<Worker>> start(const Config& config, WitnessReader read_witness,
+                                               const Machine& machine = {
+                                                   std::make_shared<proof::MockProver>(),
+                                                   usable_cores()});
 
   uint16_t port() const { return server_->port(); }
 
  private:
-  Worker(const Config& config, WitnessReader read_witness);
+  Worker(const Config& config, WitnessReader read_witness, const Machine& machine);
   void serve(net::HttpRequest request, const net::Responder& responder);
 
   const WitnessReader read_witness_;
-  const proof::MockProver prover_;
+  const std::shared_ptr<const proof::Prover> prover_;
   const uint16_t cores_;
   std::atomic<size_t> jobs_ = 0;
   net::WorkerPool pool_;
