@@ -258,7 +258,10 @@ TEST_F(LineOrder, AnotherCopysAcceptanceThatIsOnItsWayAtAStopIsStillWiredOnce) {
   TestParty copy(world, kAlder);
   const Order acceptance = answer(accept, paid("A", 10));
   copy.enter(acceptance);
-  world.loop.run_for(200ms);
+  world.loop.run_for(50ms);
+  // Under one anchor the copies may draw the same hint, and the stop then defeats the acceptance.
+  world.ledger.commit(kMill, {Operation::draw, "NEXT ANCHOR", {1}});
+  world.loop.run_for(150ms);
   alder.enter(send(stop, "S", 0, kMill));
   world.loop.run_for(750ms);
   delay_calls(600ms);  // For the acceptance alone, which is about to be sent.
