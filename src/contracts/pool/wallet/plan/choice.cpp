@@ -19,20 +19,10 @@ class Packing {
         scope_(scope),
         claims_{Claim(supply), Claim(supply)} {}
 
-  // The rows that a single request is waiting for count as single ones.
   void pack_all(Filter filter) {
-    pack(false, [&](const Run::Offer& offer) {
-      return !offer.is_row && (stuck_.empty() || !offer.had_better_wait) && filter(offer);
-    });
-    if (std::ranges::count(purse_.offers(), Outcome::committed, &Run::Offer::outcome) == 0) {
-      pack(false, [&](const Run::Offer& offer) { return !offer.is_row && filter(offer); });
-    }
-    if (scope_.docket.waiting_rows() == 0) return;
-    if (const std::optional<MemberId> urgent = run_.held_up()) {
-      pack(false,
-           [&](const Run::Offer& row) { return row.want->request.to == urgent && filter(row); });
-    }
-    pack(true, filter);
+    const judging::Docket& docket = scope_.docket;
+    if (docket.waiting() > docket.waiting_rows() || scope_.replaces_jobs) pack_singles(filter);
+    if (docket.waiting_rows() > 0) pack(true, filter);
   }
 
   Run& run() { return run_; }
@@ -51,6 +41,20 @@ class Packing {
   }
 
  private:
+  // The rows that a single request is waiting for count as single ones.
+  void pack_singles(Filter filter) {
+    pack(false, [&](const Run::Offer& offer) {
+      return !offer.is_row && (stuck_.empty() || !offer.had_better_wait) && filter(offer);
+    });
+    if (std::ranges::count(purse_.offers(), Outcome::committed, &Run::Offer::outcome) == 0) {
+      pack(false, [&](const Run::Offer& offer) { return !offer.is_row && filter(offer); });
+    }
+    const std::optional<MemberId> urgent = run_.held_up();
+    if (!urgent || scope_.docket.waiting_rows() == 0) return;
+    pack(false,
+         [&](const Run::Offer& row) { return row.want->request.to == urgent && filter(row); });
+  }
+
   void pack(bool with_rows, Filter filter) {
     if (take_longest_start(with_rows, filter)) return;
     // What later requests yield may cover those that were left.
@@ -164,7 +168,7 @@ bool is_in_a_rush(const Job& job, const Supply& supply) {
 
 Choice choose(const Run& run, const Scope& scope, Supply supply) {
   supply.cores = scope.cores;
-  const bool is_thrifty = supply.free.size() < scope.cores;
+  const bool is_thrifty = supply.free.size() < 2 * scope.cores;
   Packing packing(run, {scope.capacity, supply.free, is_thrifty}, scope, supply);
   packing.pack_all(scope.includes);
   const Purse& purse = packing.purse();
