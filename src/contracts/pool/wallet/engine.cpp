@@ -18,6 +18,7 @@ using wallet::Review;
 namespace {
 
 constexpr size_t kMostUnaskedAtOnce = 16 * Slicer::kRows;
+constexpr std::string_view kBusyCoresTable = "busy_cores.1";  // It has one row.
 
 Amount in_range(judging::Cents cents) {
   return {int64_t(std::clamp<judging::Cents>(cents, 0, notes::kMaxAmount.cents))};
@@ -104,6 +105,9 @@ Result<> Engine::open(wallet::Host& host) {
         read_old_dealings(host.store()).map([&](auto read) { old_dealings_ = std::move(read); }));
   }
   PLEDGER_TRY(returned_cash_.emplace(host).load());
+  const auto busy_cores = host.store().get_as<uint32_t>(kBusyCoresTable, {0});
+  PLEDGER_TRY(busy_cores);
+  planner_.set_most_busy_cores(busy_cores->value_or(0));
   return holdings_.emplace(host.store()).load().map([&](const std::vector<Piece>& pieces) {
     for (const Piece& piece : pieces) add_note(piece);
   });
@@ -244,7 +248,11 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
 
   const notes::KeyNumber key_number = host_->follower().self()->key_number();
   std::optional<Job> job = planner_.renew(holdings_->under_keys_before(key_number));
+  const size_t notes_kept = plan::notes_for_a_rush(planner_.most_busy_cores());
   if (!job) job = planner_.next(head.registry(), host_->cores(), young_jobs);
+  if (plan::notes_for_a_rush(planner_.most_busy_cores()) != notes_kept) {
+    host_->store().put(kBusyCoresTable, {0}, encode(planner_.most_busy_cores()));
+  }
   if (!job && std::exchange(is_time_to_tidy_, false) && !host_->is_ledger_busy() &&
       !host_->awaits_mail()) {
     job = planner_.tidy(crypto::random<uint64_t>());

@@ -1,4 +1,4 @@
-// A wallet whose machine gives it fewer cores than it was told of.
+// A wallet whose machine gives it fewer cores than it was told of, or more than it has notes.
 #include <list>
 
 #include "contracts/pool/wallet/test_party.h"
@@ -54,6 +54,24 @@ TEST(FewCores, AWalletWhoseProofsRunLongMakesFewerAtOnceAndRecovers) {
   machine.cores = kClaimed;
   mill.settle();
   EXPECT_EQ(world.proving->slots(), kClaimed);
+}
+
+TEST(ManyCores, AWalletThatHasBeenBusyHasNotesForThemAfterARestartAndARest) {
+  TestWorld world(consortium::sample_consortium(), 32);
+  TestParty mill(world, consortium::kMill);
+  const auto longest_wait_of_a_file = [&](const std::string& name) {
+    std::vector<SharedTold> rows;
+    while (rows.size() < 20 * kMaxRequestsPerTx) {
+      rows.push_back(mill.enter(draw(name + std::to_string(rows.size()), 1)));
+    }
+    mill.settle();
+    return std::ranges::max(rows, {}, &Told::wait)->wait;
+  };
+  EXPECT_GT(longest_wait_of_a_file("A"), 2s);
+  longest_wait_of_a_file("B");
+  mill.cut_power_and_restart();
+  world.loop.run_for(300s);
+  EXPECT_LT(longest_wait_of_a_file("C"), 1500ms);
 }
 
 }  // namespace

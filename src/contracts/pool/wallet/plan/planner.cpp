@@ -106,7 +106,7 @@ std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores,
   const bool may_hurry = choice && choice->job->is_full && !judge_.must_wait(choice->run);
   std::optional<Job> job = choice ? std::optional(start(std::move(*choice))) : std::nullopt;
   if (job && !job->is_merge) {
-    most_busy_cores_ = std::max(most_busy_cores_, std::min(jobs_.size(), cores));
+    most_busy_cores_ = std::max(most_busy_cores_, uint32_t(std::min(jobs_.size(), cores)));
   }
   full_jobs_left_ = may_hurry ? 0 : full_jobs_waiting();
   return job;

@@ -46,6 +46,9 @@ class Planner {
   void hold_refusals(bool holds) { holds_refusals_ = holds; }
   // What the next jobs are proved against.
   void set_anchor(const ledger::Footing& anchor) { anchor_ = anchor; }
+  // Idle merges leave notes for so many jobs at once. Keep the figure across restarts.
+  uint32_t most_busy_cores() const { return most_busy_cores_; }
+  void set_most_busy_cores(uint32_t cores) { most_busy_cores_ = cores; }
   // Keeps a released note that was just added for its return, which in a freeze must spend it.
   void set_aside(const Piece& piece);
 
@@ -97,7 +100,7 @@ class Planner {
   std::deque<JobId> failed_;
   std::set<JobId> held_back_;  // Proved, and waiting to be sent.
   JobId next_job_{1};
-  size_t most_busy_cores_ = 0;      // Idle merges leave notes for as many again.
+  uint32_t most_busy_cores_ = 0;
   size_t full_jobs_left_ = 0;       // That were waiting when `next` last found no full one.
   size_t calls_until_dormant_ = 0;  // Of `tidy`. Each request puts that off.
   std::optional<uint64_t> calls_until_chosen_;  // Of `tidy`.
