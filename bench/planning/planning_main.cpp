@@ -108,6 +108,8 @@ class Play {
       loop_.after(at, [this, index] { enter(index); });
     }
     loop_.run_until([&] { return answered_ == workload_.requests.size(); }, std::chrono::hours(24));
+    loop_.run_until([&] { return std::ranges::all_of(parties_, &Rehearsal::has_sealed_all); },
+                    std::chrono::hours(1));
     loop_.run_for(std::chrono::seconds(1));
     for (MemberId party = 0; party < parties_.size(); ++party) {
       const pool::Balances& balances = parties_[party].balances();
@@ -230,6 +232,11 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(size_t{1}, pool::kMaxRequestsPerTx));
   app.add_option("--commit-us", settings.commit, "From a proof to its receipt");
   app.add_option("--seal-us", settings.seal_interval, "From one seal to the next");
+  app.add_option("--feed-us", settings.feed, "From a seal to the wallet");
+  app.add_option("--commit-spread", settings.commit_spread, "The sigma of log-normal commits")
+      ->check(CLI::Range(0.0, 3.0));
+  app.add_option("--feed-spread", settings.feed_spread, "The same for the feed")
+      ->check(CLI::Range(0.0, 3.0));
   CLI11_PARSE(app, argc, argv);
 
   const auto played = bench::play(options);

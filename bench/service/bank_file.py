@@ -36,7 +36,7 @@ def any_amount() -> Decimal:
 
 def write_workload(file: Path, payments: dict[str, Decimal], room: Decimal) -> None:
     """Each exporter pays the bank. Two grants make the bank the busiest party, and so real."""
-    lines: list[dict[str, object]] = [
+    lines: list[object] = [
         {"op": "member", "party": BANK, "role": "bank", "share": sum(payments.values()) + room},
         *({"op": "member", "party": name, "role": "exporter"} for name in payments),
         *({"op": "open", "party": name, "bank": BANK, "limit": amount, "drawn": amount}
@@ -90,10 +90,11 @@ def time_grant(clerk: Client, to: str) -> float:
 def time_file(admin: Client, what: str, rows: list[str], exporters: list[str]) -> int:
     """Returns how many grants of 1.00 the colleague made."""
     clerk, colleague = admin.hire(what, "enter", "view"), admin.hire(f"beside-{what}", "enter")
+    sheet = "\n".join(["reference,operation,amount,to", *rows]).encode()
     waits: list[Future[float]] = []
     with ThreadPoolExecutor(64) as pool:
         start = time.monotonic()
-        progress = clerk("beginImport", "\n".join(["reference,operation,amount,to", *rows]).encode())
+        progress = clerk("beginImport", sheet)
         while progress["pending"]:
             if time.monotonic() - start > len(waits) / 2:
                 waits.append(pool.submit(time_grant, colleague, DICE.choice(exporters)))
@@ -131,8 +132,8 @@ def main(rows: str = "4000", workers: str = "10", cores: str = "32", prover: str
         singles += time_file(admin, "acceptances", [
             f"{each['id']},accept,{each['amount']},{each['from']}" for each in awaiting], exporters)
 
-        print("the wallet's CPU seconds:",
-              {name: round(cpu_s(wallet["pid"], name) - was, 1) for name, was in cpu_before.items()})
+        print("the wallet's CPU seconds:", {name: round(cpu_s(wallet["pid"], name) - was, 1)
+                                            for name, was in cpu_before.items()})
         granted = Decimal(before["available"]) - Decimal(admin("showBalances")["available"])
         assert granted == sum(grants.values()) + singles, granted
         eventually(lambda: admin("listPayments", limit=1)["awaiting"] == 0, "the last seal")

@@ -9,8 +9,9 @@ constexpr std::array<size_t, Sums::kParts> kEachPart{0, 1, 2};
 
 using Sides = std::array<Sums, 2>;
 
-// For each part of the balance. Six can be spent at once, and each busy core needs its own besides.
-int64_t notes_to_keep(const Supply& supply) { return int64_t(kInputs + 2 * supply.busy_cores); }
+// For each part of the balance. Six can be spent at once, and each busy core needs its own besides,
+// with two to spare for when the feed is late.
+int64_t notes_to_keep(const Supply& supply) { return int64_t(kInputs + 3 * supply.busy_cores); }
 
 // How many notes with this part the member has beyond those, once `inputs` are spent. Any request
 // may be the first of a rush, which needs a note for each core.

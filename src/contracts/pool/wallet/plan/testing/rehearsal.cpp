@@ -141,9 +141,9 @@ bool Rehearsal::start_next() {
   for (const auto& [id, proof] : std::views::reverse(proofs_)) {
     if (pacer_->is_young(loop_.now(), proof.start, proof.oldest)) young.push_back(id);
   }
-  const Duration read_until = std::max(loop_.now().time_since_epoch() - settings_.feed, Duration{});
-  planner_->set_anchor(
-      {{ledger::SealNumber(read_until / settings_.seal_interval)}, settings_.format});
+  int64_t newest = loop_.now().time_since_epoch() / settings_.seal_interval;
+  while (newest > 0 && arrival_of(newest) > loop_.now()) --newest;
+  planner_->set_anchor({{ledger::SealNumber(newest)}, settings_.format});
   std::optional<Job> job = planner_->next(*settings_.registry, settings_.cores, young);
   if (!job && std::exchange(may_tidy_, false)) job = planner_->tidy(random_());
   for (const auto& [rank, admission] : judge_->take_admissions()) {
@@ -204,7 +204,7 @@ void Rehearsal::review(const Job& job) {
   if (review == Review::wait) in_review_.push_back(job);
   if (review != Review::send) return;
   ++records_out_;
-  loop_.after(settings_.commit, [this, job, life = life_] {
+  loop_.after(about(settings_.commit, settings_.commit_spread), [this, job, life = life_] {
     --records_out_;
     pacer_->on_commit(loop_.now());
     judge(job, life);
@@ -313,9 +313,26 @@ void Rehearsal::seal(const Job& job, uint32_t life) {
   wake();
 }
 
+Duration Rehearsal::about(Duration median, double spread) {
+  if (spread == 0) return median;
+  return std::chrono::round<Duration>(median * std::lognormal_distribution(0.0, spread)(random_));
+}
+
+// A late seal holds up those behind it.
+Instant Rehearsal::arrival_of(int64_t seal) {
+  const auto alone = [this](int64_t number) {
+    return Instant(number * settings_.seal_interval + about(settings_.feed, settings_.feed_spread));
+  };
+  if (settings_.feed_spread == 0) return alone(seal);
+  while (std::ssize(arrivals_) <= seal) {
+    arrivals_.push_back(std::max(arrivals_.back(), alone(std::ssize(arrivals_))));
+  }
+  return arrivals_[seal];
+}
+
 void Rehearsal::at_next_seal(Task task) {
-  const Duration since_seal = loop_.now().time_since_epoch() % settings_.seal_interval;
-  loop_.after(settings_.seal_interval - since_seal + settings_.feed, std::move(task));
+  const int64_t next = loop_.now().time_since_epoch() / settings_.seal_interval + 1;
+  loop_.after(arrival_of(next) - loop_.now(), std::move(task));
 }
 
 }  // namespace pledger::pool::plan

@@ -28,9 +28,12 @@ class Rehearsal {
     size_t cores = 8;
     size_t most_requests = kMaxRequestsPerTx;
     Duration proof = std::chrono::seconds(1);
-    Duration commit = std::chrono::milliseconds(20);
     Duration seal_interval = std::chrono::milliseconds(255);
+    Duration commit = std::chrono::milliseconds(20);
     Duration feed = std::chrono::milliseconds(20);
+    // Each of those two is the median of a log-normal time with this sigma.
+    double commit_spread = 0;
+    double feed_spread = 0;
     Balances reserve;  // No request may take it. The member must be opened with at least this.
     uint32_t seed = 1;
     ledger::Format format = ledger::kCurrentFormat;
@@ -59,6 +62,7 @@ class Rehearsal {
   // Of sealed notes.
   const Balances& balances() const { return balances_; }
   size_t notes() const { return sealed_.size(); }
+  bool has_sealed_all() const { return balances_ == history_.back(); }
   const Counts& counts() const { return counts_; }
 
   // Asked once for each job that is sent: whether the ledger turns it down.
@@ -106,6 +110,8 @@ class Rehearsal {
   void seal(const Job& job, uint32_t life);
   void add_note(const Balances& note);
   void tidy_later();
+  Duration about(Duration median, double spread);
+  Instant arrival_of(int64_t seal);
   void at_next_seal(Task task);
   Task in_this_life(Task task);
 
@@ -118,6 +124,7 @@ class Rehearsal {
   std::vector<Balances> history_{{}};
   std::set<notes::PieceId> spent_;  // And not sealed yet.
   bool is_frozen_ = false;
+  std::vector<Instant> arrivals_{Instant{}};  // When the wallet gets each seal, if that varies.
 
   // What the wallet has on disk.
   std::map<Rank, Pending> pending_;
