@@ -193,7 +193,10 @@ Choice choose(const Run& run, const Scope& scope, Supply supply) {
   job.is_full =
       packing.lacked_space() || purse.is_full() || (!stuck.empty() && job.inputs.size() == kInputs);
   const size_t later_jobs = scope.docket.waiting() / (purse.offers().size() + stuck.size());
-  if (is_in_a_rush(job, supply)) supply.busy_cores = std::max(supply.busy_cores, kCoresOfARush);
+  // The merges after a lone transaction would show that it had been a full one.
+  const bool is_alone = supply.busy_cores == 0 && stuck.empty() && !packing.lacked_space();
+  if (!is_alone && is_in_a_rush(job, supply))
+    supply.busy_cores = std::max(supply.busy_cores, kCoresOfARush);
   supply.busy_cores = std::min(scope.cores, supply.busy_cores + (job.is_full ? later_jobs : 0));
   supply.taken = purse.most_taken();
   // While requests wait for notes, no job takes more than it needs.
