@@ -23,6 +23,9 @@ constexpr double kProofTimesInFlight = 2;
 // may wake together, and no pace can reach them until their first proofs have ended.
 constexpr double kFirstThinStarts = 3.5;
 constexpr double kMoreThinStarts = 2.5;
+// With so many more records out than have lately committed, the ledger sets the rate, not the
+// cores.
+constexpr double kLongQueue = 128;
 // A feed is further behind than this only if it cannot keep up, and not when a relay fails.
 constexpr uint64_t kSealsOnTheWay = 8;
 constexpr Duration kPaceForFurtherSeal = std::chrono::milliseconds(500);
@@ -33,8 +36,11 @@ Duration share_of(Duration time, double share) {
 
 }  // namespace
 
-std::optional<Duration> Pacer::wait(Instant now, const Conditions& conditions,
-                                    bool is_resuming) const {
+std::optional<Duration> Pacer::wait(Instant now, const Conditions& conditions, bool is_resuming) {
+  const bool is_idle = running_ + conditions.records_out == 0;
+  if (conditions.backlog < 1 && (is_idle || !was_full_)) has_outrun_ledger_ = false;
+  has_outrun_ledger_ |=
+      static_cast<double>(conditions.records_out) > kLongQueue + recent_commits(now);
   const double backlog = is_busy(conditions) ? 0 : conditions.backlog;
   const bool is_full = was_full_ || backlog >= 1;
   const size_t most = most_in_flight(now, conditions.validators_pace, is_full);
@@ -75,7 +81,8 @@ size_t Pacer::most_in_flight(Instant now, Duration pace, bool is_full) const {
       starts = std::min(starts, std::pow(1.0 * proving_.proof_time() / pace, 3));
     return kProofTimesInFlight * starts;
   };
-  const double starts = is_full ? static_cast<double>(proving_.slots()) : kMoreThinStarts;
+  const double starts =
+      is_full && !has_outrun_ledger_ ? static_cast<double>(proving_.slots()) : kMoreThinStarts;
   return 1 + static_cast<size_t>(std::max(allowing(starts) + recent_commits(now),
                                           is_full ? 0 : allowing(kFirstThinStarts)));
 }

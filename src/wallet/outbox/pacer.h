@@ -31,7 +31,7 @@ class Pacer {
   // Zero if a proof may start now. None if it must wait for a proof to end or a verdict to come.
   // Ask again sooner if the pace may have changed. Requests that a wallet resumes at its start are
   // late already, so full transactions of those are not spaced.
-  std::optional<Duration> wait(Instant now, const Conditions& conditions, bool is_resuming) const;
+  std::optional<Duration> wait(Instant now, const Conditions& conditions, bool is_resuming);
   // Whether the pace holds back even a wallet with many cores.
   bool is_busy(const Conditions& conditions) const {
     return pace_of(conditions) > least_thin_gap();
@@ -63,7 +63,8 @@ class Pacer {
   Instant rests_until_;
   size_t running_ = 0;
   bool was_full_ = false;
-  double recent_commits_ = 0;  // In about the last two proofs' time, as of `committed_at_`.
+  bool has_outrun_ledger_ = false;  // With its present backlog.
+  double recent_commits_ = 0;       // In about the last two proofs' time, as of `committed_at_`.
   Instant committed_at_;
 };
 

@@ -83,6 +83,24 @@ TEST_F(PacerTest, ABacklogStartsAtOnceOnlyIfTheFreeCoresClearItAndTheLedgerHasRo
   EXPECT_EQ(pacer.wait(loop.now(), {.backlog = 0.5}, false), 50ms);
 }
 
+TEST_F(PacerTest, AWalletThatHasOutrunTheLedgerFollowsItsCommitsUntilItsBacklogIsGone) {
+  const PooledProving proving(loop, loop, ledger.prover(), 1000, 1s);
+  Pacer pacer(proving);
+  const auto starts_at_once = [&] {
+    size_t starts = 0;
+    while (starts < 500 && pacer.wait(loop.now(), {.backlog = 2}, false) == 0ms) {
+      starts = pacer.on_start(loop.now(), true);
+    }
+    for (size_t ended = 0; ended < starts; ++ended) pacer.on_end();
+    return starts;
+  };
+  EXPECT_EQ(pacer.wait(loop.now(), {.records_out = 200, .backlog = 2}, false), std::nullopt);
+  for (int commits = 0; commits < 40; ++commits) pacer.on_commit(loop.now());
+  EXPECT_NEAR(starts_at_once(), 45, 5);
+  pacer.wait(loop.now(), {}, false);
+  EXPECT_EQ(starts_at_once(), 500U);
+}
+
 TEST_F(PacerTest, LateTimersCostAFileNoStarts) {
   const PooledProving proving(loop, loop, ledger.prover(), 320, 1s);
   Pacer pacer(proving);
