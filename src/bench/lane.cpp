@@ -104,8 +104,9 @@ host::Member Lane::hosted(MemberId party) {
 Result<> Lane::open_wallet(MemberId party,
                            std::shared_ptr<const wallet::KnownValidators> validators,
                            wallet::Ports ports) {
-  const auto on_commit = [this](Duration wait) {
-    measures_.commits.push_back({uint32_t(elapsed_s() * 1000), uint32_t(wait.count())});
+  const auto on_commit = [this](Duration making, Duration wait) {
+    measures_.commits.push_back(
+        {uint32_t(elapsed_s() * 1000), uint32_t(wait.count()), uint32_t(making.count())});
   };
   auto wallet = wallet::Wallet::open(
       stage_.seeds[party], std::move(validators),

@@ -10,8 +10,9 @@
 namespace pledger::bench {
 
 struct Commit {
-  uint32_t at_ms = 0;    // From the start.
-  uint32_t wait_us = 0;  // From the transaction's first submission.
+  uint32_t at_ms = 0;      // From the start.
+  uint32_t wait_us = 0;    // From the transaction's first submission.
+  uint32_t making_us = 0;  // From its start until then.
 };
 
 // From the start to the last answer.

@@ -110,6 +110,9 @@ uint32_t longest_gap_ms(const Measures& measures, double end_s) {
 void print_commits(const Workload& workload, const Measures& measures) {
   const double span_s = workload.busy_s();
   const double end_s = workload.first_at_s() + span_s + kFirstCommitS;
+  std::vector<double> makings(measures.commits.size());
+  std::ranges::transform(measures.commits, makings.begin(), &Commit::making_us);
+  fmt::print("start to submission   {}\n", describe_spread(makings, 1e-6, "s"));
   fmt::print("submission to commit  {}\n",
              describe_spread(commit_waits(measures, 0, INFINITY), 1e-3, "ms"));
   fmt::print("ledger rate           {:.0f} tx/s; longest time without a commit {} ms\n",

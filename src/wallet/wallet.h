@@ -71,8 +71,8 @@ struct Observers {
   std::function<void(const RequestState&)> on_tried_again;
   // A line was added to the history. That is up to a seal after the outcome.
   std::function<void(const HistoryEntry&)> on_history;
-  // A transaction committed, this long after it was first sent.
-  std::function<void(Duration)> on_commit;
+  // A transaction took `making` from its start until it was first sent, and then `committing`.
+  std::function<void(Duration making, Duration committing)> on_commit;
   // A request got its outcome from a transaction that this store, as it stands, did not make.
   std::function<void()> on_other_store;
   // This store made a transaction, and has forgotten its requests, so it was put back. It runs

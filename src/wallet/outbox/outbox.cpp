@@ -352,7 +352,8 @@ void Outbox::time_commit(const Attempt& attempt) {
     if (record->is_row()) continue;
     meter_.on_answer(record->pending_since, attempt.started_at, attempt.sent_at, now);
   }
-  if (parts_.observers.on_commit) parts_.observers.on_commit(now - attempt.sent_at);
+  if (!parts_.observers.on_commit) return;
+  parts_.observers.on_commit(attempt.sent_at - attempt.started_at, now - attempt.sent_at);
 }
 
 // Request keys and hints are short, so another member's may match one of these by chance. It
