@@ -361,12 +361,12 @@ TEST_F(ClientTest, OneValidatorCanMoveNeitherThePaceNorTheNewestSeal) {
 
 TEST_F(ClientTest, OneRelayCannotSetThePaceUnlessItIsTheOnlyOneThatAnswers) {
   FeedSources& sources = client.feed_sources();
-  sources.hear_pace(0, {.status = Response::kOk, .pace = "4000000000"});
-  sources.hear_pace(1, {.status = Response::kOk});
+  sources.hear(0, {.status = Response::kOk, .pace = "4000000000"});
+  sources.hear(1, {.status = Response::kOk});
   EXPECT_EQ(client.pace(), 0s);
-  sources.hear_pace(1, {.status = Response::kTooManyCalls, .pace = "700"});
+  sources.hear(1, {.status = Response::kTooManyCalls, .pace = "700"});
   EXPECT_EQ(client.pace(), 700ms);
-  sources.hear_pace(1, {.status = Response::kNone});
+  sources.hear(1, {.status = Response::kNone});
   EXPECT_EQ(client.pace(), protocol::kSlowestPace);
 }
 

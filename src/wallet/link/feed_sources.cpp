@@ -19,6 +19,9 @@ constexpr uint32_t kLongestLaneSeconds = 240;
 // A relay that is merely full delivers something within this time. It is far less than a root
 // lasts.
 constexpr Duration kLately = 3s;
+constexpr Duration kJoinedFor = 25s;  // A little less than an idle connection is kept.
+constexpr Duration kBetweenJoins = 10s;
+constexpr Duration kSearchesAfter = 2s;  // With no seal from anywhere, it tries every source.
 
 }  // namespace
 
@@ -51,6 +54,18 @@ bool FeedSources::is_spared(uint32_t source) const {
   const auto for_feed = std::views::iota(transport_.routes(), transport_.sources());
   return std::ranges::count_if(for_feed, is_alive) >= int{kLanes} &&
          std::ranges::any_of(for_feed, std::bind_front(&FeedSources::has_delivered_lately, this));
+}
+
+// A handshake costs a relay as much as many replies. If slow relays sent their wallets on to
+// others, all would be slower still, and that would go on long after its cause.
+bool FeedSources::is_rationed(uint32_t source) const {
+  const Instant now = loop_.now();
+  const Standing& standing = standings_[source];
+  // To go back to one that may be dead is no better than to try a new one.
+  const bool is_mute =
+      standing.avoided_until > Instant::min() && standing.alive_at < now - kAvoidedFor;
+  return (is_mute || now > standing.joined_until) && now < may_join_at_ &&
+         delivered_at_ > now - kSearchesAfter;
 }
 
 // A lane that has had to take a worse source soon tries a better one again. But the only lane that
@@ -92,13 +107,14 @@ uint32_t FeedSources::draw_best(const RankOf& rank_of) const {
 uint32_t FeedSources::of_lane(size_t index) {
   Lane& lane = lanes_.at(index);
   const auto faults_of = [&, others = lanes_[index ^ 1].source](uint32_t source) {
-    return std::tuple(is_spared(source), trouble_of(source), source == others);
+    return std::tuple(is_spared(source), is_rationed(source), trouble_of(source), source == others);
   };
   if (has_run_out(lane, lanes_[index ^ 1])) {
     lane = {draw_best([&](uint32_t source) {
               return std::tuple(faults_of(source), distance_of(source));
             }),
             loop_.now(), 1s * (1 + crypto::random_below(kLongestLaneSeconds))};
+    standings_[*lane.source].joined_until = loop_.now() + kJoinedFor;
   } else if (faults_of(*lane.source) != decltype(faults_of(0)){}) {
     lane.source = draw_best([&](uint32_t source) {
       return std::tuple(faults_of(source), !has_delivered_lately(source), distance_of(source),
@@ -109,7 +125,9 @@ uint32_t FeedSources::of_lane(size_t index) {
 }
 
 std::optional<uint32_t> FeedSources::best_besides(std::span<const uint32_t> tried) {
-  const auto is_tried = [&](uint32_t source) { return std::ranges::count(tried, source) > 0; };
+  const auto is_tried = [&](uint32_t source) {
+    return std::ranges::count(tried, source) > 0 || is_rationed(source);
+  };
   const std::array in_lanes{of_lane(0), of_lane(1)};
   const uint32_t best = draw_best([&](uint32_t source) {
     const bool is_in_lane = std::ranges::count(in_lanes, source) > 0;
@@ -119,15 +137,26 @@ std::optional<uint32_t> FeedSources::best_besides(std::span<const uint32_t> trie
   return is_tried(best) ? std::nullopt : std::optional(best);
 }
 
-void FeedSources::hear_pace(uint32_t source, const Response& response) {
-  if (response.status == Response::kNone) return pace_.forget(source);
+void FeedSources::on_asked(uint32_t source) {
+  const Instant now = standings_[source].asked_at = loop_.now();
+  if (now > std::exchange(standings_[source].joined_until, now + kJoinedFor))
+    may_join_at_ = now + kBetweenJoins;
+}
+
+void FeedSources::hear(uint32_t source, const Response& response) {
+  if (response.status == Response::kNone) {
+    may_join_at_ = Instant::min();  // It is not slow but gone, so another may take its place.
+    return pace_.forget(source);
+  }
+  if (response.status == Response::kNotYet) standings_[source].alive_at = loop_.now();
   pace_.add(source, loop_.now(), protocol::read_pace(response.pace));
 }
 
 void FeedSources::on_delivered(uint32_t source) {
-  standings_[source] = {.asked_at = standings_[source].asked_at,
-                        .delivered_at = loop_.now(),
-                        .alive_at = loop_.now()};
+  Standing& standing = standings_[source];
+  standing.losses = 0;
+  standing.avoided_until = Instant::min();
+  standing.delivered_at = standing.alive_at = delivered_at_ = loop_.now();
 }
 
 void FeedSources::on_full(uint32_t source) {

@@ -9,7 +9,8 @@ namespace pledger::wallet {
 // A wallet has two lanes, each to a near source of its own, and uses them in turn. So each source's
 // seals show whether the other is late, and neither can hold the wallet back by itself.
 // Where some relays serve only the feed, the others are kept for calls: see `is_spared`.
-// Used from one loop.
+// While seals come at all, it seldom turns to a source that it has no connection to: see
+// `is_rationed`. Used from one loop.
 class FeedSources {
  public:
   static constexpr size_t kLanes = 2;
@@ -33,8 +34,8 @@ class FeedSources {
   Instant paused_until() const { return paused_until_; }
 
   // For every response to a request for seals that was not cancelled.
-  void hear_pace(uint32_t source, const Response& response);
-  void on_asked(uint32_t source) { standings_[source].asked_at = loop_.now(); }
+  void hear(uint32_t source, const Response& response);
+  void on_asked(uint32_t source);
   void on_delivered(uint32_t source);
   // Another source was asked later, and delivered first.
   void on_overtaken(uint32_t source);
@@ -48,7 +49,8 @@ class FeedSources {
     Instant avoided_until = Instant::min();
     Instant asked_at{};
     Instant delivered_at;
-    Instant alive_at;  // It delivered, or said that it was full.
+    Instant alive_at;  // It delivered, or said that it was full or had nothing new.
+    Instant joined_until = Instant::min();  // After this, asking it may take a handshake.
   };
   struct Lane {
     std::optional<uint32_t> source;
@@ -59,6 +61,7 @@ class FeedSources {
   bool is_pinged(uint32_t source) const;
   bool is_for_calls(uint32_t source) const;
   bool is_spared(uint32_t source) const;
+  bool is_rationed(uint32_t source) const;
   bool has_run_out(const Lane& lane, const Lane& other) const;
   int distance_of(uint32_t source) const;
   // Zero for a source in good standing. Of the others, the one that was asked longest ago is least,
@@ -73,6 +76,8 @@ class FeedSources {
   std::vector<Standing> standings_;
   std::array<Lane, kLanes> lanes_;
   Hearsay<Duration> pace_;
+  Instant delivered_at_ = Instant::min();  // By any source.
+  Instant may_join_at_ = Instant::min();
   Instant paused_until_ = Instant::min();
 };
 

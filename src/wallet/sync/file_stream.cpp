@@ -261,7 +261,7 @@ void FileStream::on_response(ledger::SealNumber first, const net::SharedControl&
   if (found == asks.end()) return;
   const Ask asked = std::move(*found);
   asks.erase(found);
-  sources_.hear_pace(asked.source, response);
+  sources_.hear(asked.source, response);
   if (response.status == Response::kOk && asked.want == Want::header)
     return on_offer(request->second, asked);
   if (response.status == Response::kOk && accept(request, asked, response)) {
@@ -295,9 +295,18 @@ void FileStream::on_not_yet(Requests::iterator request, uint32_t source) {
   unasked_ = is_kept ? first + 1 : first;
   requests_.erase(is_kept ? std::next(request) : request, requests_.end());
   if (is_kept) {
-    request->second.is_awaited = first > sought_;
-    request->second.failures = 0;
-    ask(first, request->second, source, Want::files);
+    Request& kept = request->second;
+    kept.is_awaited = first > sought_;
+    kept.failures = 0;
+    // Polls follow the lanes, or many wallets would need a handshake just as the ledger turns busy.
+    const std::array lanes{sources_.of_lane(0), sources_.of_lane(1)};
+    if (kept.is_awaited && std::ranges::count(lanes, source) == 0) {
+      kept.forget_past_asks();
+      for (const uint32_t in_lane : lanes) {
+        if (std::ranges::count(kept.asks, in_lane, &Ask::source) == 0) source = in_lane;
+      }
+    }
+    ask(first, kept, source, Want::files);
   }
   fill();
 }
