@@ -50,7 +50,8 @@ RecentSeals::RecentSeals(Loop& loop, const Options& options, ReplyPacer& pacer, 
 void RecentSeals::reset(ledger::SealNumber last) {
   last_ = last;
   seals_.clear();
-  bytes_ = 0;
+  scan_bytes_ = detail_bytes_ = 0;
+  details_from_ = last + 1;
   answer_held();
 }
 
@@ -67,7 +68,7 @@ void RecentSeals::add(ledger::SealNumber number, ByteView scan, std::optional<By
   const Seal& added = seals_.emplace_back(
       Seal{framed({.is_header_only = true}, scan), framed({}, scan), nullptr, std::move(signature),
            certificate.empty() ? nullptr : framed({}, certificate)});
-  bytes_ += added.scan->size();
+  scan_bytes_ += added.scan->size();
   if (options_.makes_summaries) summarise_newest(scan);
   if (detail) return add_detail(number, *detail);
   drop_oldest();
@@ -75,20 +76,25 @@ void RecentSeals::add(ledger::SealNumber number, ByteView scan, std::optional<By
 }
 
 void RecentSeals::add_detail(ledger::SealNumber number, ByteView detail) {
-  if (number + seals_.size() <= last_) return;
-  Seal& seal = seals_.at(seals_.size() - 1 - (last_ - number));
+  if (number < details_from_) return;
+  Seal& seal = seal_at(number);
   PLEDGER_CHECK(!seal.detail);
   seal.detail = framed({}, detail);
-  bytes_ += seal.detail->size();
+  detail_bytes_ += seal.detail->size();
   drop_oldest();
   answer_held();
 }
 
 void RecentSeals::drop_oldest() {
+  const auto drop_detail = [this] {
+    const net::SharedBytes detail = std::exchange(seal_at(details_from_++).detail, nullptr);
+    if (detail) detail_bytes_ -= detail->size();
+  };
+  while (detail_bytes_ > options_.most_bytes && details_from_ < last_) drop_detail();
   while (seals_.size() > options_.most_seals ||
-         (bytes_ > options_.most_bytes && seals_.size() > 1)) {
-    const Seal& oldest = seals_.front();
-    bytes_ -= oldest.scan->size() + (oldest.detail ? oldest.detail->size() : 0);
+         (scan_bytes_ > options_.most_bytes / 2 && seals_.size() > 1)) {
+    if (details_from_ + seals_.size() == last_ + 1) drop_detail();
+    scan_bytes_ -= seals_.front().scan->size();
     seals_.pop_front();
   }
 }
@@ -114,6 +120,7 @@ const RecentSeals::Seal& RecentSeals::seal_at(ledger::SealNumber number) const {
 
 bool RecentSeals::is_in_memory(const protocol::FeedRange& range) const {
   return range.first + seals_.size() > last_ && range.part != Part::evidence &&
+         (range.part != Part::detail || range.first >= details_from_) &&
          (!range.is_summary || seal_at(range.first).outline);
 }
 

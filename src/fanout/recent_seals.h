@@ -19,7 +19,8 @@ class RecentSeals {
   };
   struct Options {
     size_t most_seals = 0;
-    size_t most_bytes = 0;
+    size_t most_bytes =
+        0;  // Of detail files. Scan files may take half as much, and so last longer.
     bool makes_summaries = false;  // Otherwise they count as not in memory.
   };
   // Gets the requests for seals that exist and are not in memory.
@@ -55,7 +56,7 @@ class RecentSeals {
   struct Seal {
     net::SharedBytes header;
     net::SharedBytes scan;
-    net::SharedBytes detail;  // Null until it has come.
+    net::SharedBytes detail;  // Null until it has come, and once it has been dropped.
     std::string signature;
     net::SharedBytes certificate;  // Or null.
     ledger::Position end = 0;
@@ -71,6 +72,9 @@ class RecentSeals {
   void expire_held();
   void drop_oldest();
   void summarise_newest(ByteView scan);
+  Seal& seal_at(ledger::SealNumber number) {
+    return seals_.at(seals_.size() - 1 - (last_ - number));
+  }
   const Seal& seal_at(ledger::SealNumber number) const;
   bool is_in_memory(const protocol::FeedRange& range) const;
   net::HttpReply from_memory(const protocol::FeedRange& range) const;
@@ -85,7 +89,9 @@ class RecentSeals {
   size_t most_waiting_ = 0;
   ledger::SealNumber last_ = 0;
   std::deque<Seal> seals_;
-  size_t bytes_ = 0;
+  size_t scan_bytes_ = 0;
+  size_t detail_bytes_ = 0;
+  ledger::SealNumber details_from_ = 1;
   std::deque<Poll> held_;  // Oldest first.
   Alarm expiry_;
 };

@@ -62,5 +62,22 @@ TEST_F(RecentSealsTest, AReaderThatIsAloneOnItsThreadIsNoLaterThanOthers) {
   EXPECT_NEAR(mean_place, 128, 32);  // Seven standard deviations.
 }
 
+TEST(RecentSeals, ScanFilesOutlastTheLargerDetailFiles) {
+  pledger::testing::VirtualLoop loop;
+  ReplyPacer pacer(loop, {});
+  std::map<ledger::Part, size_t> old;
+  RecentSeals seals(loop, {.most_seals = 100, .most_bytes = 81'000}, pacer,
+                    [&](const protocol::FeedRange& range, const Reader&) { ++old[range.part]; });
+  seals.set_state(RecentSeals::State::live);
+  for (ledger::SealNumber seal = 1; seal <= 50; ++seal)
+    seals.add(seal, Bytes(1000), Bytes(8000), "");
+  for (ledger::SealNumber seal = 1; seal <= 50; ++seal) {
+    for (const auto part : {ledger::Part::scan, ledger::Part::detail})
+      seals.get({.first = seal, .part = part}, {[](const net::HttpReply&) {}});
+  }
+  EXPECT_EQ(old[ledger::Part::scan], 10);
+  EXPECT_EQ(old[ledger::Part::detail], 40);
+}
+
 }  // namespace
 }  // namespace pledger::fanout

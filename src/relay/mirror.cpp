@@ -153,10 +153,18 @@ void Mirror::download(Incoming& seal, Part part, Download& into) {
     publishing_.ring_soon();
     return true;
   };
+  // A second copy of a detail file that is coming would only share the link with it. A scan file is
+  // small, and every wallet waits for it.
+  const auto is_due = [this, &seal, &into, part] {
+    const Instant now = ports_.loop.now();
+    return part == Part::scan || into.canvass->received_at() < now ||
+           now > seal.certified_at + kMostPatience;
+  };
   into.canvass.emplace(
       ports_,
       Canvass::Plan{.range = range,
                     .patience = std::clamp(3 * download_time_, kLeastPatience, kMostPatience),
+                    .is_due = is_due,
                     .first = seal.certified->signer},
       on_reply);
 }

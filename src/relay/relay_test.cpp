@@ -219,6 +219,15 @@ TEST_F(RelayCoreTest, AScanFileDoesNotWaitForItsDetailFile) {
   EXPECT_LT(loop.now() - closed_at, 1s);  // So it was not asked for afresh.
 }
 
+TEST_F(RelayCoreTest, ANewFileThatIsComingSlowlyIsAskedForOnce) {
+  start();
+  validators.fill({.feed_delay = 750ms, .sends_meanwhile = true});
+  const protocol::FeedRange range{.first = feed.close_seal(2), .part = Part::detail};
+  loop.run_for(3s);
+  expect_true_files(range);
+  EXPECT_EQ(asked[protocol::feed_path(range)], 1);
+}
+
 TEST_F(RelayCoreTest, AFetchLeavesWithTheNextCallToItsValidatorOrAfterAMoment) {
   start();
   for (const uint32_t to : {1, 2}) {
