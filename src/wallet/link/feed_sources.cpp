@@ -43,6 +43,10 @@ bool FeedSources::has_delivered_lately(uint32_t source) const {
   return standings_[source].delivered_at > loop_.now() - kLately;
 }
 
+bool FeedSources::was_just_overtaken(uint32_t source) const {
+  return standings_[source].overtaken_at > loop_.now() - kMoment;
+}
+
 // Wallets that turned to the relays for calls whenever the feed was short would fill those links
 // too, and slow every clerk. So they do only if the feed's own relays cannot fill both lanes.
 bool FeedSources::is_spared(uint32_t source) const {
@@ -165,6 +169,7 @@ void FeedSources::on_full(uint32_t source) {
 }
 
 void FeedSources::on_overtaken(uint32_t source) {
+  standings_[source].overtaken_at = loop_.now();
   if (++standings_[source].losses >= kLossesToAvoid) on_failed(source);
 }
 

@@ -25,6 +25,7 @@ class FeedSources {
   std::optional<uint32_t> best_besides(std::span<const uint32_t> tried);
 
   bool has_delivered_lately(uint32_t source) const;
+  bool was_just_overtaken(uint32_t source) const;
 
   // A relay that is the only one to answer could hold this wallet back anyway, so it is believed.
   Duration pace() const { return pace_.get(loop_.now(), true); }
@@ -46,6 +47,7 @@ class FeedSources {
  private:
   struct Standing {
     uint32_t losses = 0;  // In a row.
+    Instant overtaken_at = Instant::min();
     Instant avoided_until = Instant::min();
     Instant asked_at{};
     Instant delivered_at;

@@ -129,6 +129,9 @@ void FileStream::fill() {
 void FileStream::begin(ledger::SealNumber first, uint32_t count) {
   Request& request =
       requests_[first] = {.count = count, .lane = requests_made_++ % FeedSources::kLanes};
+  // Or one silent relay could hold up both files of a seal, one after the other.
+  if (at_end_ == AtEnd::stop && sources_.was_just_overtaken(sources_.of_lane(request.lane)))
+    request.lane ^= 1;
   ask(first, request, sources_.of_lane(request.lane), Want::files);
   if (first <= known_) ask_again_by(request, loop_.now() + patience());
 }
