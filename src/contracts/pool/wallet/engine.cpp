@@ -332,14 +332,16 @@ void Engine::tidy_later() {
 // Each slice works the requests out afresh, since a seal may have come in between.
 void Engine::enter_unasked(size_t slices_left) {
   if (!host_->ready() || slices_left == 0) return;
+  const auto withdraw = [this](const wallet::RecordView& record) {
+    if (!record) return;
+    host_->rule(*record, wallet::Outcome::withdrawn);
+    on_entered(record);
+  };
   size_t entered = 0;
   for (const wallet::Request& request : due_unasked(kMostUnaskedAtOnce)) {
     if (const wallet::RecordView rival = host_->find_unsealed(request.operation, request.ref)) {
       // An answer that awaits approval would keep the wallet from returning the payment.
-      if (is_answer(from_wallet(request.operation)) && rival->state().is_held) {
-        host_->rule(*rival, wallet::Outcome::withdrawn);
-        on_entered(rival);
-      }
+      if (is_answer(from_wallet(request.operation)) && rival->state().is_held) withdraw(rival);
       continue;
     }
     // A clerk's release that is on its way pays the cut off too.
@@ -348,6 +350,8 @@ void Engine::enter_unasked(size_t slices_left) {
       continue;
     // The wallet is full or cannot write, and the next turn of the timer will try again.
     if (!host_->enter_unasked(request)) return;
+    if (lending_->is_to_be_withdrawn(request))
+      withdraw(host_->find_unsealed(request.operation, request.ref));
     if (++entered < Slicer::kRows) continue;
     return host_->store().in_next_slice(
         lifetime_.guard([this, slices_left] { enter_unasked(slices_left - 1); }));

@@ -137,11 +137,31 @@ bool Lending::awaits_an_act() const {
   });
 }
 
+// Another copy of the wallet may be about to repay with the payback's cash. Only one outcome of
+// that request can be on the ledger, so this copy withdraws it, and then knows which it was.
+bool Lending::close_repayment(const LineBook::Reversal& reversal,
+                              std::vector<wallet::Request>& requests) const {
+  const wallet::Operation repay = to_wallet(Operation::repay);
+  std::string ref = ref_of_repayment(reversal.payback);
+  if (host_.find_unsealed(repay, ref)) return false;
+  const wallet::RecordView last = host_.find_record(repay, ref).value_or(nullptr);
+  if (last && (last->state().outcome == wallet::Outcome::committed ||
+               last->state().outcome == wallet::Outcome::withdrawn))
+    return true;
+  requests.push_back({repay, std::move(ref), last ? last->request().amount : reversal.amount});
+  return false;
+}
+
+bool Lending::is_to_be_withdrawn(const wallet::Request& unasked) const {
+  if (unasked.operation != to_wallet(Operation::repay)) return false;
+  return lines_.reversals().contains(payback_of_repayment(unasked.ref).value());
+}
+
 // It draws only within that bank's own limit, or a bank could take the room that others granted.
 void Lending::add_refund(const LineBook::Reversal& reversal, std::vector<wallet::Request>& requests,
                          Balances& free) const {
   const auto& [payback, id, ref, amount, unix_time_ms, is_refunded] = reversal;
-  if (host_.find_unsealed(to_wallet(Operation::repay), ref_of_repayment(payback))) return;
+  if (!close_repayment(reversal, requests)) return;
   const bool is_untraced = payback.position < upgrade_.first_new_position();
   const Amount unspent = is_untraced ? free.cash : payback_cash_.left_of(payback);
   const Amount lacking = amount - std::clamp(std::min(unspent, free.cash), Amount{}, amount);

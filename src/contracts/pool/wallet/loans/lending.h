@@ -49,6 +49,8 @@ class Lending {
   // Adds refunds, the draws that they need, and repayments, up to `most` in all. `free` covers
   // them.
   void add_unasked(std::vector<wallet::Request>& requests, Balances free, size_t most) const;
+  // Whether one of those must get that outcome.
+  bool is_to_be_withdrawn(const wallet::Request& unasked) const;
   // Whether a refund may be waiting for the end of a freeze or a suspension.
   bool awaits_an_act() const;
 
@@ -56,6 +58,8 @@ class Lending {
   bool may_draw() const;
   Posting as_next_payback(MemberId borrower, Amount amount, Bytes details) const;
   LoanBook::Draft& draft_of(MemberId borrower, Drafts& drafts) const;
+  bool close_repayment(const LineBook::Reversal& reversal,
+                       std::vector<wallet::Request>& requests) const;
   void add_refund(const LineBook::Reversal& reversal, std::vector<wallet::Request>& requests,
                   Balances& free) const;
   bool is_sealed_as_committed(Operation operation, const std::string& ref) const;

@@ -47,7 +47,7 @@ class Loans : public ::testing::Test {
     rest();
     wallet::WriteBatch batch;
     for (const char* table : {"postings.1", "first_write_offs.1", "loans.1", "open_loans.1",
-                              "payback_cash.1", "loans_upgrade.1"}) {
+                              "loan_index.1", "payback_cash.1", "loans_upgrade.1"}) {
       for (wallet::Row& row : rows_of(party, table)) batch.tables[table][row.key] = std::nullopt;
     }
     for (const auto& [table, newer_bytes] :
@@ -102,6 +102,24 @@ TEST_F(Loans, AReversalThatRacesTheRepaymentAndAPowerCutStillEndsAsIfNeitherHadB
     rest();
     ASSERT_EQ(everything(), before) << ref;
   }
+}
+
+TEST_F(Loans, AnotherCopysLateRepaymentCannotSpendARefundedPayback) {
+  lend("INV", 9'000);
+  const auto before = everything();
+  TestParty copy(world, kMill);
+  lending_of(copy).set_repays_unasked(true);
+  const Place payback = commit(alder, send(pay, "W", 4'000, kMill));
+  ASSERT_TRUE(world.loop.run_until([&] { return !copy->pending().empty(); }, 60s));
+  copy->store().when_durable([] {});
+  world.loop.run_for(100ms);
+  copy.cut_power();
+  commit(alder, send(reverse, "W", 4'000, kMill), {.payback = payback});
+  rest();
+  ASSERT_EQ(everything(), before);
+  copy.cut_power_and_restart();
+  ASSERT_FALSE(copy->pending().empty());
+  EXPECT_EQ(everything(), before);
 }
 
 TEST_F(Loans, AReversalIsPendingWhileOnlyAnotherBanksRoomCouldCoverIt) {

@@ -25,6 +25,10 @@ std::string ref_of_redraw(const Place& payback, unsigned attempt) {
   return fmt::format("{}{} #{}", kRedrawWord, to_string(payback), attempt);
 }
 
+std::optional<Place> payback_of_repayment(std::string_view ref) {
+  return place_after(kRepaymentWord, ref);
+}
+
 Result<> PaybackCash::load() {
   return store_.list_as<Saved>(kPaybackCashTable).map([this](const std::vector<Saved>& all) {
     for (const Saved& saved : all) remember(saved);
@@ -77,7 +81,7 @@ void PaybackCash::apply(std::span<const wallet::HistoryLine> lines, Amount cash)
 }
 
 void PaybackCash::spend(const wallet::Request& repayment) {
-  if (const auto named = place_after(kRepaymentWord, repayment.ref)) {
+  if (const auto named = payback_of_repayment(repayment.ref)) {
     return set(*named, left_of(*named) - repayment.amount);
   }
   const auto like = by_amount_.lower_bound({repayment.amount, {}});
