@@ -16,7 +16,7 @@ config::Settings settings_of(Config& config) {
       {"threads", &config.threads, "The cores to use apart from proving. 0 is all, up to 16."},
       {"open_wallets", &config.open_wallets,
        "The most wallets that are open at once. Each takes about half a megabyte."},
-      {"linger_ms", &config.linger, "How long a wallet stays open after a call."},
+      {"linger_ms", &config.linger, "How long a wallet stays open after it wakes or has a call."},
       {"mail_backup_interval_ms", &config.mail_backup_interval,
        "A lost host reads the ledger again from its last backup of mail.db."},
       {"member_calls_per_second", &config.member_calls_per_second,

@@ -25,7 +25,7 @@ struct Ports {
 
 struct Options {
   uint32_t most_open = 12'500;                // Four fifths of them may linger.
-  Duration linger = std::chrono::minutes(2);  // After a visit, if there is room.
+  Duration linger = std::chrono::minutes(2);  // After opening or a visit, if there is room.
 };
 
 // Thread-safe. Stop the loops and workers before destroying it, which acts as a crash does.

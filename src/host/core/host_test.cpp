@@ -95,7 +95,8 @@ class TestHost {
 
   std::shared_ptr<MemoryStorage> back_up(MemberId member) {
     const ledger::SealNumber read = wallet_of(member).follower().progress().seal;
-    world_.loop.run_for(2 * wallet::Store::kLinger);
+    wallet_of(member).store().when_durable([] {});
+    world_.loop.run_for(100ms);
     host_->on_backed_up(seats_.at(member), read);
     return stores.at(member)->after_power_cut();
   }
@@ -183,6 +184,21 @@ TEST_F(Hosting, ASavedRequestCommitsAfterACrashWithNoClerkThere) {
   host.cut_power_and_restart();
   host.wait_until_all_sleep();
   EXPECT_EQ(ledger.restore(kPress).balances.room, Amount{49300});
+}
+
+TEST_F(Hosting, AQuietWalletSyncsOnceForEachRequestAndACrashLosesNone) {
+  TestHost host(*this);
+  host.ask(kMill, draw("FIRST", 1));
+  const size_t syncs = host.stores[kMill]->syncs();
+  for (int number = 0; number < 10; ++number) {
+    loop.run_for(3s);
+    EXPECT_EQ(host.ask(kMill, draw(std::to_string(number), 1)), Outcome::committed);
+  }
+  EXPECT_EQ(host.stores[kMill]->syncs() - syncs, 10U);
+  loop.run_for(2s);
+  host.cut_power_and_restart();
+  EXPECT_EQ(host.ask(kMill, draw("9", 1)), Outcome::committed);
+  host.expect_as_if_alone(kMill);
 }
 
 TEST_F(Hosting, ANewcomerNeedsNoneOfThePast) {

@@ -6,6 +6,10 @@
 namespace pledger::host {
 namespace {
 
+// What a wallet learns from its mail it can learn again, so that may wait for the sync of its next
+// request. This halves a quiet wallet's syncs.
+constexpr Duration kLingerWithMail = std::chrono::seconds(30);
+
 // It is *level* while it has all its mail. Its head is then the window's, and moves with no work
 // here. Otherwise its head is the last seal that it took, and it is collecting the rest.
 class HostedFollower final : public wallet::Follower, Window::Addressee {
@@ -22,6 +26,7 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
         keyring_(ports.store, key),
         tree_(ports.store) {
     window_.add(seat_, *this);
+    ports_.store.set_linger(kLingerWithMail);
   }
 
   ~HostedFollower() override { window_.remove(seat_); }

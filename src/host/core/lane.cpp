@@ -100,6 +100,7 @@ void Lane::open(Seat seat) {
   Room& room = rooms_.at(seat);
   PLEDGER_CHECK(std::exchange(room.stage, Stage::opening) == Stage::closed);
   occupied_.insert(seat);
+  room.stays_until = parts_.loop.now() + parts_.linger;
   ++opening_;
   ++parts_.tally.open;
   ++parts_.tally.openings;
@@ -185,7 +186,14 @@ void Lane::sweep() {
         stays_until <= parts_.loop.now() && open.size() - left < kMostClosedAtLeisure;
     if (!is_due && left * 5 <= parts_.most_open * 4) break;
     Room& room = rooms_.at(seat);
-    if (!room.receives || room.guest->is_in_use() || !room.guest->wallet().is_at_rest()) continue;
+    if (!room.receives || room.guest->is_in_use()) continue;
+    if (wallet::Store& store = room.guest->wallet().store(); !store.is_all_saved()) {
+      if (store.failure()) continue;
+      store.when_durable([] {});
+      --left;  // At the next sweep.
+      continue;
+    }
+    if (!room.guest->wallet().is_at_rest()) continue;
     if (!room.is_failing) parts_.on_rest(seat, room.guest->wallet().follower().progress().seal);
     close(seat, !room.is_failing);
     --left;

@@ -36,6 +36,7 @@ void AuditTrail::add(std::string clerk, std::string action) {
   Entry entry{++count_, loop_.unix_time_ms(), std::move(clerk), std::move(action)};
   store_.put(kEntriesTable, wallet::ordered_key(entry.number), encode(entry));
   store_.put(kCountTable, kOnlyRow, encode(entry.number));
+  store_.when_durable([] {}, wallet::Store::kLinger);  // A hosted store would wait longer.
   if (entry.action.starts_with(kRemoved)) {
     last_removal_numbers_[entry.action.substr(kRemoved.size())] = entry.number;
   }

@@ -156,7 +156,7 @@ void Store::count_write(size_t bytes) {
   constexpr size_t kBytesPerRow =
       100;  // Finding a row's place costs about as much as writing these.
   open_bytes_ += kBytesPerRow + bytes;
-  write_within(is_full() ? Duration{} : kLinger);
+  write_within(is_full() ? Duration{} : linger_);
 }
 
 void Store::write_within(Duration patience) {

@@ -51,6 +51,9 @@ class Store {
   // Whether another machine may take over from this store at any moment.
   bool is_replicated() const { return replication_ != nullptr; }
 
+  // In place of kLinger.
+  void set_linger(Duration linger) { linger_ = linger; }
+
   void put(std::string_view table, Bytes key, Bytes value);
   void erase(std::string_view table, Bytes key);
   // Erases every row of each table, which it must first read.
@@ -129,6 +132,7 @@ class Store {
   Workers& disk_;
   std::shared_ptr<Storage> storage_;
   Replication* replication_;
+  Duration linger_ = kLinger;
   WriteBatch open_;
   size_t open_bytes_ = 0;
   std::vector<Task> open_waiters_;
