@@ -29,7 +29,8 @@ struct Ticket {
 inline constexpr const char* kTicketFile = "ticket";
 
 // Makes a ledger in memory, and serves it while it grows by 2,000 transactions a second.
-Result<> serve(const std::filesystem::path& folder, uint64_t notes, uint64_t requests);
+Result<> serve(const std::filesystem::path& folder, uint64_t notes, uint64_t requests,
+               size_t rows_per_seal);
 
 // Opens a real wallet on its store in `folder`, which is a restore if there is none. Checks its
 // balances and history, and then follows the ledger. Further `copies` share only its threads, as

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "base/files.h"
+#include "ledger/sample_recovery.h"
 #include "long_ledger.h"
 #include "net/http_server.h"
 #include "protocol/envelope.h"
@@ -13,8 +14,13 @@ namespace {
 
 class FeedServer {
  public:
-  FeedServer(const ledger::Charter& charter, const crypto::Key& key)
-      : id_(ledger::id_of(charter)), key_(key), signer_(key), ledger_(charter) {}
+  FeedServer(const ledger::Charter& charter, const crypto::Key& key,
+             std::vector<crypto::Signer> signers, size_t rows_per_seal)
+      : id_(ledger::id_of(charter)),
+        key_(key),
+        set_(ledger::ValidatorSet::of_founders(charter)),
+        signers_(std::move(signers)),
+        ledger_(charter, rows_per_seal) {}
 
   LongLedger& ledger() { return ledger_; }
 
@@ -52,7 +58,11 @@ class FeedServer {
     if (bytes == 0) return {204};
     if (range.part == ledger::Part::scan) {
       const ledger::SealHeader last = ledger::read_header(*reply.body.back()).value();
-      reply.headers = {{protocol::kFeedSignatureHeader, protocol::sign_feed(0, signer_, last)}};
+      reply.headers = {{protocol::kFeedSignatureHeader, protocol::sign_feed(0, signers_[0], last)}};
+      if (range.with_certificate) {
+        reply.body.push_back(net::share(
+            encode(encode_certificate(ledger::sample::certificate(*set_, signers_, last)))));
+      }
     }
     return reply;
   }
@@ -71,7 +81,8 @@ class FeedServer {
 
   ledger::LedgerId id_;
   crypto::Key key_;
-  crypto::Signer signer_;
+  ledger::SharedSet set_;
+  std::vector<crypto::Signer> signers_;
   LongLedger ledger_;
   std::mutex mutex_;
   std::vector<std::pair<protocol::FeedRange, net::Responder>> polls_;
@@ -79,13 +90,17 @@ class FeedServer {
 
 }  // namespace
 
-Result<> serve(const std::filesystem::path& folder, uint64_t notes, uint64_t requests) {
+Result<> serve(const std::filesystem::path& folder, uint64_t notes, uint64_t requests,
+               size_t rows_per_seal) {
   const crypto::Key key = crypto::random_key();
   ledger::Charter charter = consortium::sample_charter();
-  charter.validators.push_back(
-      {.signer = crypto::Signer(key).key(), .envelope = crypto::exchange_key(key)});
-  FeedServer feed(charter, key);
-  feed.ledger().grow(notes / ledger::kNotesPerTx / LongLedger::kRowsPerSeal + 1, requests);
+  std::vector<crypto::Signer> signers;
+  while (signers.size() < 3) {
+    charter.validators.push_back({.signer = signers.emplace_back(crypto::random_key()).key(),
+                                  .envelope = crypto::exchange_key(key)});
+  }
+  FeedServer feed(charter, key, std::move(signers), rows_per_seal);
+  feed.ledger().grow(notes / ledger::kNotesPerTx / rows_per_seal + 1, requests);
 
   const net::Identity authority = net::make_authority("wallet_bench");
   const auto tls = net::issue(authority, {"feed"}).and_then([](const net::Identity& identity) {

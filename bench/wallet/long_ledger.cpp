@@ -31,8 +31,9 @@ consortium::TestConsortium full_consortium() {
 
 }  // namespace
 
-LongLedger::LongLedger(const ledger::Charter& charter)
-    : founded_(consortium::make_test_genesis(charter, full_consortium()).value()),
+LongLedger::LongLedger(const ledger::Charter& charter, size_t rows_per_seal)
+    : rows_per_seal_(rows_per_seal),
+      founded_(consortium::make_test_genesis(charter, full_consortium()).value()),
       bank_(trader(0)),
       exporter_(trader(kBanks)) {
   Draft genesis{founded_.seals().front()};
@@ -63,7 +64,7 @@ ledger::Statement LongLedger::request(Trader& trader, const pool::LedgerRequest&
 }
 
 std::vector<ledger::Statement> LongLedger::trade(uint64_t requests, ledger::Position first) {
-  PLEDGER_CHECK(2 * requests <= kRowsPerSeal);
+  PLEDGER_CHECK(2 * requests <= rows_per_seal_);
   std::vector<ledger::Statement> trades;
   while (requests-- > 0) {
     const std::string ref = "INV-" + std::to_string(++serial_);
@@ -81,12 +82,13 @@ std::vector<ledger::Statement> LongLedger::trade(uint64_t requests, ledger::Posi
 
 LongLedger::Draft LongLedger::draft(ledger::SealNumber number,
                                     std::span<const ledger::Statement> trades) const {
-  Draft draft{store::make_filler(founded_.id(), number, kRowsPerSeal).seal};
+  Draft draft{
+      store::make_filler(founded_.id(), number, rows_per_seal_, {}, ledger::kCurrentFormat).seal};
   ledger::Seal& seal = draft.seal;
   for (size_t row = 0; row < trades.size(); ++row) {
     const ledger::Statement& trade = trades[row];
-    seal.scan.rows[row] = {ledger::leaf_of(trade), trade.delivery};
-    seal.detail.rows[row] = {trade.nullifiers, trade.own_box};
+    seal.scan.rows[row] = scan_row_of(trade);
+    seal.detail.rows[row] = detail_row_of(trade);
   }
   seal.scan.changes.push_back({{pool::contract(), pool::kOutstandingField},
                                encode(founded_.state()->encrypt({}, crypto::Scalar::random()))});
@@ -100,7 +102,7 @@ void LongLedger::grow(uint64_t seals, uint64_t requests) {
   for (uint64_t made = 0; made < seals || !drafts.empty(); drafts.pop_front()) {
     for (; made < seals && drafts.size() < kDraftsAhead; ++made) {
       const auto due_by = [&](uint64_t count) { return (count * requests + seals - 1) / seals; };
-      auto trades = trade(due_by(made + 1) - due_by(made), start.end + made * kRowsPerSeal);
+      auto trades = trade(due_by(made + 1) - due_by(made), start.end + made * rows_per_seal_);
       drafts.push_back(std::async(
           std::launch::async, [this, number = start.number + made + 1, trades = std::move(trades)] {
             return draft(number, trades);

@@ -1,4 +1,4 @@
-// A ledger as the peak leaves it: seals of 500 rows, each of which changes `outstanding`. Among
+// A ledger as the peak leaves it: seals of one size, each of which changes `outstanding`. Among
 // rows of random bytes are real transactions of one bank and one exporter, from first to last.
 #pragma once
 
@@ -13,9 +13,7 @@ namespace pledger::wallet_bench {
 // One thread grows it while others read.
 class LongLedger {
  public:
-  static constexpr size_t kRowsPerSeal = 500;
-
-  explicit LongLedger(const ledger::Charter& charter);
+  LongLedger(const ledger::Charter& charter, size_t rows_per_seal);
 
   // Each party makes `requests`, spread evenly over the new seals.
   void grow(uint64_t seals, uint64_t requests);
@@ -43,6 +41,7 @@ class LongLedger {
   Draft draft(ledger::SealNumber number, std::span<const ledger::Statement> trades) const;
   void append(Draft draft);
 
+  size_t rows_per_seal_;
   consortium::TestLedger founded_;
   Trader bank_;
   Trader exporter_;

@@ -14,10 +14,12 @@ int main(int argc, char** argv) {
 
   uint64_t notes = 50'000'000;
   uint64_t requests = 16'000;
+  size_t rows = 500;
   CLI::App* server = app.add_subcommand("serve", "Serve a long ledger");
   server->add_option("--notes", notes);
   server->add_option("--requests", requests, "Of each party. Each leaves the exporter a note");
-  server->callback([&] { result = serve(folder, notes, requests); });
+  server->add_option("--rows", rows, "In each seal")->check(CLI::PositiveNumber);
+  server->callback([&] { result = serve(folder, notes, requests, rows); });
 
   bool is_bank = false;
   unsigned follow_seconds = 0;
