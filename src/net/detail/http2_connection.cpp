@@ -1,10 +1,12 @@
 #include "net/detail/http2_connection.h"
 
+#include "net/spare_bodies.h"
+
 namespace pledger::net {
 namespace {
 
 // A server can state any length, so a longer body gets its room only as it arrives.
-constexpr size_t kMostReservedBytes = 8 << 20;
+constexpr size_t kMostReservedBytes = 16 << 20;
 
 }  // namespace
 
@@ -103,7 +105,8 @@ void Http2Connection::on_body(StreamId id, ByteView piece) {
   Http2Call* call = find(id);
   if (call == nullptr) return;
   Bytes& body = call->response.body;
-  if (body.empty()) body.reserve(std::min(stated_length(call->response), kMostReservedBytes));
+  if (body.empty())
+    body = room_for_body(std::min(stated_length(call->response), kMostReservedBytes));
   body.insert(body.end(), piece.begin(), piece.end());
   if (const SharedControl& control = call->control) {
     control->received_bytes = body.size();

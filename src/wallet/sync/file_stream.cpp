@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/fading.h"
+#include "net/spare_bodies.h"
 #include "wallet/link/times.h"
 
 namespace pledger::wallet {
@@ -329,7 +330,7 @@ bool FileStream::accept(Requests::iterator request, const Ask& asked, Response& 
   const ledger::SealNumber first = request->first;
   const uint32_t count = request->second.count;
   const uint32_t silences = request->second.silences;
-  const auto reply = std::make_shared<const Bytes>(std::move(response.body));
+  const auto reply = net::share_until_spare(std::move(response.body));
   std::vector<ByteView> files;
   std::shared_ptr<const Backing> backing;
   uint64_t seals_in_a_file = 1;
