@@ -1,0 +1,64 @@
+#include "contracts/pool/api/payment_views.h"
+
+#include "contracts/pool/api/wiring.h"
+
+namespace pledger::service {
+namespace {
+
+using nlohmann::json;
+using pool::Payment;
+
+bool has_no_clerk_to_wire(const Context& context, const RequestState& answer) {
+  return answer.request.operation == to_wallet(pool::Operation::accept) &&
+         status_of(answer) <= Status::committed && !answer.clerk.empty() &&
+         (answer.clerk == wallet::kUnknownClerk ||
+          may_have_changed_hands(context, answer.clerk, answer.entered_ms));
+}
+
+}  // namespace
+
+json payment_json(const Context& context, const Payment& payment) {
+  const auto members = context.wallet.follower().head()->registry().members();
+  const std::string id = to_string(payment.place);
+  json view{{"id", id},
+            {"from", members.at(payment.line.borrower).name},
+            {"from_role", to_string(members.at(payment.line.borrower).role)},
+            {"to", members.at(payment.line.lender).name},
+            {"ref", payment.ref.empty() ? json() : json(payment.ref)},
+            {"amount", to_string(payment.amount)},
+            {"time", time_text(payment.unix_time_ms)},
+            {"status", to_string(payment.status)},
+            {"reason", payment.objection ? json(to_string(*payment.objection)) : json()},
+            {"decided_at", payment.decided_ms ? json(time_text(*payment.decided_ms)) : json()},
+            {"decided_by", nullptr},
+            {"clerk_in_doubt", false},
+            {"answer", nullptr}};
+  if (const auto due = pool::unpack_details(payment.details).value().due)
+    view["due"] = to_string(*due);
+  if (!payment.is_received) return view;
+  const auto answer = context.wallet.find(to_wallet(pool::Operation::accept), id);
+  if (!answer || !*answer) return view;
+  const RequestState& state = **answer;
+  if (payment.is_open() && !state.outcome) view["answer"] = context.views().state(state);
+  if (!payment.is_open() && status_of(state) == Status::committed && !state.clerk.empty()) {
+    view["decided_by"] = state.clerk;
+  }
+  view["clerk_in_doubt"] = !payment.cancelled_ms && has_no_clerk_to_wire(context, state);
+  return view;
+}
+
+PaybackQuery paybacks_beside(const PaymentQuery& query) {
+  return {.is_lender = query.filter.is_received,
+          .counterparty = query.filter.counterparty,
+          .limit = query.limit};
+}
+
+Result<> once_saved(Context& context, const Call::Ptr& call, std::function<Result<>()> answer) {
+  if (const auto& failure = context.wallet.store().failure()) return fail(*failure);
+  context.wallet.store().when_durable(context.lifetime.guard([call, answer = std::move(answer)] {
+    if (const Result<> done = answer(); !done) call->send_error(done.error());
+  }));
+  return {};
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,26 @@
+// How payments are asked for and shown, in a list or a file.
+#pragma once
+
+#include "contracts/pool/api/paybacks.h"
+#include "contracts/pool/api/plugin.h"
+
+namespace pledger::service {
+
+inline constexpr size_t kMostPaymentsListed = 1'000;
+
+struct PaymentQuery {
+  pool::PaymentFilter filter;
+  std::optional<pool::Place> before;
+  std::string search;
+  size_t limit = 0;
+  bool is_csv = false;
+};
+
+PaybackQuery paybacks_beside(const PaymentQuery& query);
+
+nlohmann::json payment_json(const Context& context, const pool::Payment& payment);
+
+// The index of payments and the history are read from the disk.
+Result<> once_saved(Context& context, const Call::Ptr& call, std::function<Result<>()> answer);
+
+}  // namespace pledger::service
