@@ -1,2 +1,3 @@
-pledger_part(pool_api DEPS pledger_pool_wallet pledger_service_api pledger_pool_files
+pledger_part(pool_api FOLDERS imports
+             DEPS pledger_pool_wallet pledger_service_api pledger_pool_files
              TEST_DEPS pledger_service_testing)

@@ -1,7 +1,7 @@
 // The pool's part of the API: balances, lines, payments, statements and spreadsheets.
 #pragma once
 
-#include "contracts/pool/api/import_counts.h"
+#include "contracts/pool/api/imports/import_counts.h"
 #include "contracts/pool/api/payment_waits.h"
 #include "contracts/pool/wallet/balances_json.h"
 #include "contracts/pool/wallet/engine.h"

@@ -1,4 +1,4 @@
-#include "contracts/pool/api/import_profiles.h"
+#include "contracts/pool/api/imports/import_profiles.h"
 
 #include <gmock/gmock.h>
 

@@ -3,7 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
-#include "contracts/pool/api/import.h"
+#include "contracts/pool/api/imports/import.h"
 #include "service/testing/story.h"
 
 namespace pledger::service {

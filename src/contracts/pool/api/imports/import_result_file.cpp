@@ -1,4 +1,4 @@
-#include "contracts/pool/api/import_result_file.h"
+#include "contracts/pool/api/imports/import_result_file.h"
 
 #include <absl/strings/str_replace.h>
 

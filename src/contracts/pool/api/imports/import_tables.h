@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/slicer.h"
-#include "contracts/pool/api/import.h"
+#include "contracts/pool/api/imports/import.h"
 #include "wallet/store/store.h"
 
 namespace pledger::service {

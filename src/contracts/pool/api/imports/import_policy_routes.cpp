@@ -1,5 +1,5 @@
 // Whether each file must come with the count and the total that its source gives.
-#include "contracts/pool/api/import_profiles.h"
+#include "contracts/pool/api/imports/import_profiles.h"
 #include "contracts/pool/api/plugin.h"
 #include "service/api/input.h"
 

@@ -4,7 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include "contracts/pool/api/imports.h"
+#include "contracts/pool/api/imports/imports.h"
 #include "contracts/pool/wallet/engine.h"
 
 namespace pledger::service {

@@ -1,4 +1,4 @@
-#include "contracts/pool/api/import_lookalikes.h"
+#include "contracts/pool/api/imports/import_lookalikes.h"
 
 namespace pledger::service {
 namespace {

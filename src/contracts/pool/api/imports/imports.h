@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "contracts/pool/api/import_tables.h"
+#include "contracts/pool/api/imports/import_tables.h"
 #include "service/api/context.h"
 
 namespace pledger::service {

@@ -1,8 +1,8 @@
-#include "contracts/pool/api/imports_upgrade.h"
+#include "contracts/pool/api/imports/imports_upgrade.h"
 
 #include <algorithm>
 
-#include "contracts/pool/api/import_tables.h"
+#include "contracts/pool/api/imports/import_tables.h"
 #include "service/approvals/version1.h"
 
 namespace pledger::service {

@@ -1,4 +1,4 @@
-#include "contracts/pool/api/import_counts.h"
+#include "contracts/pool/api/imports/import_counts.h"
 
 #include <absl/hash/hash.h>
 

@@ -1,4 +1,4 @@
-#include "contracts/pool/api/imports.h"
+#include "contracts/pool/api/imports/imports.h"
 
 #include <ranges>
 
@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/check.h"
-#include "contracts/pool/api/imports_upgrade.h"
+#include "contracts/pool/api/imports/imports_upgrade.h"
 #include "contracts/pool/api/wiring.h"
 #include "contracts/pool/wallet/engine.h"
 

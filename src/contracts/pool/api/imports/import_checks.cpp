@@ -1,8 +1,8 @@
-#include "contracts/pool/api/import_checks.h"
+#include "contracts/pool/api/imports/import_checks.h"
 
 #include <fmt/format.h>
 
-#include "contracts/pool/api/import_lookalikes.h"
+#include "contracts/pool/api/imports/import_lookalikes.h"
 #include "contracts/pool/api/loan_requests.h"
 #include "contracts/pool/rules/details_json.h"
 #include "contracts/pool/wallet/line_rules.h"

@@ -1,7 +1,7 @@
 // Previewing and uploading a spreadsheet.
-#include "contracts/pool/api/import_checks.h"
-#include "contracts/pool/api/import_profiles.h"
-#include "contracts/pool/api/import_replies.h"
+#include "contracts/pool/api/imports/import_checks.h"
+#include "contracts/pool/api/imports/import_profiles.h"
+#include "contracts/pool/api/imports/import_replies.h"
 #include "contracts/pool/files/lookalikes.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "service/api/member_names.h"

@@ -1,4 +1,4 @@
-#include "contracts/pool/api/import_tables.h"
+#include "contracts/pool/api/imports/import_tables.h"
 
 #include <absl/strings/match.h>
 

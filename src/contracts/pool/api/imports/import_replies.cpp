@@ -1,4 +1,4 @@
-#include "contracts/pool/api/import_replies.h"
+#include "contracts/pool/api/imports/import_replies.h"
 
 #include <numeric>
 

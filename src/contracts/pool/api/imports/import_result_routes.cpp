@@ -1,8 +1,8 @@
 // The progress and result of uploads, and trying their refused rows again.
 #include <absl/strings/str_split.h>
 
-#include "contracts/pool/api/import_replies.h"
-#include "contracts/pool/api/import_result_file.h"
+#include "contracts/pool/api/imports/import_replies.h"
+#include "contracts/pool/api/imports/import_result_file.h"
 #include "contracts/pool/api/pair_views.h"
 #include "contracts/pool/api/wiring.h"
 #include "contracts/pool/rules/pair.h"

@@ -1,4 +1,4 @@
-#include "contracts/pool/api/import.h"
+#include "contracts/pool/api/imports/import.h"
 
 #include <algorithm>
 
