@@ -101,6 +101,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [finding-notes](finding-notes.md) | Find rows by tags, and resume from waypoints that all wallets share | Yes, but reading-less changed which detail files are read |
 | [reading-less](reading-less.md) | Catch up on scan files alone, and start a new member at its admission | Yes |
 | [following-cheaply](following-cheaply.md) | Check a seal at the head on the wallet's own loop, with fewer copies | Yes |
+| [wallet-cpu](wallet-cpu.md) | Wake less often, write fewer pages and use buffers again, with no cryptography of our own | Yes |
 | [wallet-store](wallet-store.md) | One SQLCipher file, in which a task of the loop is the transaction | Yes |
 | [shared-public-state](shared-public-state.md) | The public state is a value that shares its memory | Yes |
 | [light-wallets](light-wallets.md) | A light wallet is a queue in front of the same applier | Yes |
