@@ -8,6 +8,7 @@ One machine of 32 cores plays 30,200 parties at 2,000 requests a second. It cann
    The smallest cluster that answers this has one machine of each role and enough to lose some: 17 machines with 76 cores, for a tenth of the parties and the rate.
 2. **The first trial at full size.** Which part gives way first at 20,000 requests a second? The rehearsal cannot say, since a seal, a bank's feed and a validator's share of the bodies all grow with the ledger's rate, and the leader's work grows with its 60 voters.
    So this needs the 60 validators and enough drivers for the whole rate: 119 machines with 552 cores. By the rehearsal, eight relays for calls would be full once two had died, so it has sixteen.
+3. **Later trials.** Did the fixes remove what the first trial showed, and what is next? Each was shown on one machine or in a model first, but the step in load needs 10,000 real readers and real links.
 
 ## The rehearsal
 
