@@ -10,6 +10,14 @@
 namespace pledger::store {
 namespace {
 
+// Each step costs a write and some waking of threads, so narrow stripes go more at a time. Only
+// tests have smaller blocks, and they want many steps.
+size_t stripes_in_step(const SegmentPlan& plan) {
+  constexpr size_t kLeastBytesInStep = 1 << 20;
+  if (plan.block_bytes < kBlockBytes) return kStripesInChunk;
+  return std::max<size_t>(kStripesInChunk, kLeastBytesInStep / plan.stripe_bytes());
+}
+
 // Makes shard `to` from the content's shards, of which `first` stands in for shard 0.
 Recoder recoder_of(const SegmentPlan& plan, ShardNumber first, ShardNumber to) {
   std::vector<ShardNumber> from(plan.needed);
@@ -47,7 +55,7 @@ ledger::SealNumber SegmentCoder::next_seal() const {
 
 Result<bool> SegmentCoder::step() {
   const size_t stripe_bytes = segment_.plan.stripe_bytes();
-  const size_t chunk_bytes = kStripesInChunk * stripe_bytes;
+  const size_t chunk_bytes = stripes_in_step(segment_.plan) * stripe_bytes;
   if (pending_.size() - coded_ < chunk_bytes) {
     pending_.erase(pending_.begin(), pending_.begin() + std::exchange(coded_, 0));
     while (pending_.size() < chunk_bytes && !has_read_all()) PLEDGER_TRY(read_next_file());
