@@ -126,10 +126,20 @@ class Aftermath {
     }
   }
 
+  // It says that no peer agrees with it, while one that is ready has gone further.
+  bool is_left_behind(const validator::Status& status) const {
+    const auto is_ahead = [&](ValidatorId id) {
+      return stage_.are_ready({id}) && validators_.status(id).certified > status.seal;
+    };
+    return status.problem.value_or("").starts_with("no peer's replay") &&
+           std::ranges::any_of(stage_.sound(), is_ahead);
+  }
+
   void replace_disks_of_misled() {
     for (const ValidatorId id : stage_.sound()) {
       const validator::Status status = validators_.status(id);
-      if (!status.has_diverged && !status.order.differs_from_leader) continue;
+      if (!status.has_diverged && !status.order.differs_from_leader && !is_left_behind(status))
+        continue;
       stage_.require(replaced_.insert(id).second, Promise::rest_go_on,
                      fmt::format("v{} is misled again on a new disk, with the liar gone", id));
       validators_.stop(id, false);
@@ -146,7 +156,7 @@ class Aftermath {
     return !ready.empty() && stage_.go_on({ready.front()}, 3s);
   }
 
-  // The runbook's "Two histories" and "A leaked validator key".
+  // The runbook's "A lying leader", "Two histories" and "A leaked validator key".
   void mend() {
     if (recover_if_stopped()) return;
     stage_.stop_liar();
