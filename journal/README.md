@@ -61,6 +61,9 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [replay-without-stalls](replay-without-stalls.md) | Encode and hash each record as it commits, so that closing a seal is quick | Yes |
 | [seals-are-the-ledger](seals-are-the-ledger.md) | The chain of seals is the feed, the archive and the state transfer | Yes, but with coded history a blank validator starts from a snapshot |
 | [nullifier-store](nullifier-store.md) | Keep nullifiers in our own sorted files, with a fixed budget for filters | Yes |
+| [thinned-filters](thinned-filters.md) | Thin the nullifiers' filters before dropping any, with a plan for ten billion | Yes |
+| [a-follower-at-ten-times](a-follower-at-ten-times.md) | Hash once, code only one's own shard, and keep memory warm | Yes. The target of 30 µs is missed |
+| [the-commit-at-ten-times](the-commit-at-ten-times.md) | Publish no pace at an easy load, and take the waits for replay and for a core out of a commit | Yes |
 | [coded-history](coded-history.md) | Erasure-code old seals, so that any third of the validators can rebuild them | Yes |
 | [stuck-nodes](stuck-nodes.md) | A node whose disk makes no progress gives up the lead, and counts in no margin | Yes |
 | [certificates](certificates.md) | A majority signs each seal, and a validator halts in place of erasing itself | Yes |

@@ -37,9 +37,9 @@ No message crashed a validator, and no seed certified a bad proof, a second spen
 
 For the spoiled signature we first thought of having everyone check the origin's. That costs every validator a check for each body, to guard against what almost never happens.
 
-## Two runs of 20,000 fresh seeds
+## Runs of 20,000 fresh seeds
 
-Both had 3 to 8 validators. Neither certified an invalid seal, made rivals among an even number with sound disks, crashed or erased anything.
+All had 3 to 8 validators. None certified an invalid seal, made rivals among an even number with sound disks, crashed or erased anything.
 
 Seeds 100001 to 120000 had 11 failures, which led to these fixes:
 
@@ -49,13 +49,18 @@ Seeds 100001 to 120000 had 11 failures, which led to these fixes:
 - Installing an act compared only the numbers of certified seals, so it dropped another history of the same length in silence. It also kept the seals of a validator that lagged on the dropped side.
 - Three were the simulated operators' faults. They replaced halted validators only once, accepted a draft that dropped a certified seal, and missed a fork that showed late.
 
-Seeds 200001 to 220000 then told 27 million lies. The liar led in 12,761, split the history in 2,601, and left a proven fork in 425. There were 1,850 recoveries. Six failed, and these are **open**:
+Seeds 200001 to 220000 then told 27 million lies. The liar led in 12,761, split the history in 2,601, and left a proven fork in 425. There were 1,850 recoveries. Six failed. Once those were fixed, three of seeds 400001 to 420000 failed, and then one of 500001 to 520000.
+Each was a stall or a needless election. A seed replays only at its own commit, so each fix has a test in `lying_voter_test.cpp` or `order/lying_test.cpp`, which was seen to fail without it.
 
-| Seeds | What happens | What is known |
+| Seeds | What happened | Fix |
 | --- | --- | --- |
-| 201879, 205232, 209294, 213702, 214236 | Validators will not lead, since their logs lack an update that they know of | In 201879 the leader passed on a signed update that it never logged at the others, so nobody led again. A validator might lead if all that it lacks is the update that its own seal makes due. That weakens the guard against disks from before a change, and is untried. So is the recovery act as a cure |
-| 212775 | A sound leader's term ended, with no fault but a lying follower | Four followers held a body that the leader did not order, and left it. The liar may have sent them an old one again. It cost one election |
-| 118905, from the first run | One misled follower is not ready, and its status gives no reason | Nothing commits in its history, so it makes no seal for a certificate to contradict |
+| 201879 and four more | The leader passed on a signed update that it never logged. Nobody would lead, since every log lacked a known update | A trusted validator may lead if it lacks only the last. An old disk is not trusted, so the guard against those stands |
+| 212775 | A follower sent others a body whose entry they had dropped. They left the sound leader for not ordering it | The leader orders it again, to no effect, if half of the voters ask |
+| 118905 | A misled follower was not ready, and gave no reason | Its status says that no peer's replay agrees |
+| 400220 | Such a follower stayed *ready* for 13 s. Nothing committed in its history, so it had nothing to cross-check | Any differing mark is followed up |
+| 402708 | Among three, the liar elected a leader whose log ended before a follower's base. It probed below that for ever, and the follower stayed ready | The leader then probes with its own entry there, which shows the difference |
+| 412817 | An origin spoiled its own signature, which only its co-signer checks. That was the leader, so followers left it for not ordering the body | It verifies a body that it has asked for itself |
+| 504981 | The follower said that it was misled, and the simulated operators did not act on that | They follow the runbook's new step |
 
 ## Wrong guesses in the oracle
 
@@ -73,7 +78,7 @@ Unchecked mandates passed because a liar that had led was allowed to stall. The 
 
 ## What one liar can still do
 
-- As leader it can stall the ledger, and followers leave it only for an omitted body, a false date or its own removal. The others must block its address at their peer ports, or it must be left out of a recovery act.
+- As leader it can stall the ledger, and followers leave it only for an omitted body, a false date or its own removal. The others must [block it](../docs/runbook.md#a-lying-leader), or it must be left out of a recovery act.
 - As leader it can mislead a joiner for as long as it leads, so the act that removes it should add nobody.
 - Among an odd number it can fork the ledger as a follower too, if the others are split. A recovery then drops one side's certified seals.
 - Between a draft and its installation it can help the others to certify more. The installation then says so, and asks for `--accept-loss`.

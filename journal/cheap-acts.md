@@ -46,6 +46,9 @@ Validators had been reading the former governors out of the copy, after a restar
 Each checkpoint copied every field on the thread that replays, and each coded segment hashed them all too. A checkpoint now shares the fields, is encoded on the thread that saves it,
 and in format 3 has a hash for each field. That holds up replay for 0.01 ms, or at 300,000 members for 32 to 42 ms the first time after they change.
 The file still holds the whole state, so 300,000 members add 43 MB to each checkpoint and snapshot that is written.
+That goes around the page cache a little at a time, so that no sync of the log waits behind it.
+
+A seal's copy of the state listed every entry before it encoded them, on the thread that replays. Encoding straight from the fields cut that from 219 to 76 ms at 300,000 members, in one run on a busy machine.
 
 ## Depth 20
 
