@@ -109,6 +109,8 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [wallet-cpu](wallet-cpu.md) | Wake less often, write fewer pages and use buffers again, with no cryptography of our own | Yes |
 | [wallet-store](wallet-store.md) | One SQLCipher file, in which a task of the loop is the transaction | Yes |
 | [shared-public-state](shared-public-state.md) | The public state is a value that shares its memory | Yes |
+| [hosted-wallets](hosted-wallets.md) | A host reads the ledger once and keeps each member's rows as mail, and its stores hold no files while idle | Yes |
+| [renewing-certificates](renewing-certificates.md) | The office signs requests, and prolongs a certificate for whoever shows it | Yes |
 | [light-wallets](light-wallets.md) | A light wallet is a queue in front of the same applier | Yes |
 | [how-fast-slots-go](how-fast-slots-go.md) | A light wallet fetches faster after an absence, and on a ledger that is busy for its size | Yes |
 | [joining-by-a-link](joining-by-a-link.md) | Joining by a link, and certificates that renew themselves | Yes |

@@ -1,53 +1,68 @@
-# Many wallets on one reading of the ledger
+# Ten thousand wallets in one process
 
 ## The problem
 
-A wallet that someone ran for an exporter cost a process, a port, 25 threads and its own feed. A host must hold 10,000 in 8 GB, start in 30 s and idle under a core, while the ledger carries 12,000 rows a second.
-So a closed wallet must cost nothing, an open one nothing for each seal, and waking must not grow with the ledger that it slept through.
+Most exporters have no server. A wallet that someone ran for them took a process, a port, 25 threads, 30 MB and its own copy of the feed.
+The aim was 10,000 on 8 cores and 8 GB, started in 30 s, with a p99 within 50 ms of lone wallets' at 1,000 requests a second.
 
-## Paths
-
-A wallet's notes need the nodes that the tree completes after them, and it used to take those from every seal.
+## One reader, and mail
 
 | Option | Why not, or why |
 | --- | --- |
-| Give each open wallet every seal, from one shared feed | A closed wallet would have to replay them |
-| The host keeps every member's leaves, and the stores have no tree | A member's backup could not run elsewhere, and two stores would have to change atomically |
-| Wallets pin their cursors, and the host drops what they have acknowledged | An old backup, or a wallet that turns back, would need the whole ledger again |
-| **The host keeps its members' rows for good, and the nodes that lead on from each seal that has any** | Chosen. Nothing is acknowledged, and either store may be ahead of the other |
+| Share the feed, and let each wallet apply each seal | 40,000 steps a second while nothing happens, and no wallet could ever close |
+| A closed wallet catches up as a light one does | Its first clerk would wait for 8 bytes of every row that it missed |
+| One store for all members | One damaged page would stop everyone, and a member could not take its store away |
+| **The host keeps each member's rows, and the nodes that lead from them to any later seal** | A wallet that wakes takes its rows and at most one node for each level, and fetches nothing |
 
-What a wallet lacks after a sleep depends only on the position at which it stopped: the next right-hand node of each level. A node is worth keeping if the last such position lies beyond the start of its left sibling, which is one comparison.
-In memory, each level's next node is a shared slot that is filled when the tree completes it. An open wallet holds the slots of its last look, so a seal costs it nothing, and reference counts collect the rest.
+Only the last was built. Above the follower a hosted wallet is the code of a lone one: the same `Service`, `Wallet`, store and page.
+We meant to go further, and run a lone wallet as a host of one. But a host reads every detail file, which is about eight times the bytes, and has no light mode, group or bank.
+A lone wallet would have paid that, or the host would have gained three special cases, to remove 170 lines of `service/server.cpp` and `runtime.cpp`. So those stay.
 
-The price is a second copy of each member's transactions, MAILBYTES.
+## What the first full run showed
 
-## Old rows under the present state
+Three hosts of 8 cores each had 6,667 members and 630 requests a second, beside 9,900 transactions a second. Their p99 was 20 s.
+We had assumed that a store takes three files, and that few wallets are awake. It takes five, and the quiet exporters' traffic is nearly even, so all are awake.
+Under a limit of 20,000 files each host opened wallets 26,000 to 46,000 times in two minutes, and wrote 80 MB a second. On one machine such traffic took about 11 syncs for each request.
 
-Keeping the public fields of every seal with mail would have been most of the store. The readers already allowed for a registry that is newer than the row, and nothing that they read is ever removed. So a late row comes under its own header and epoch, with today's fields.
-The fates of proposals and the ends of periods do need their own seals. They are public, so the host works them out once.
+| Option | Result |
+| --- | --- |
+| Ask for more files | The package's unit does. A container or a test machine may refuse |
+| Close without a checkpoint | Not built. Each opening would then replay and check the log |
+| One log for all members | Not built. It would remove a request's syncs and none of an opening's, and needs its own recovery, backups and checks for damage |
+| **Hold a descriptor only during a call, or until a write is synced** | A host of 6,667 had 80 descriptors where it had 18,813. Opening them again is about 3% of its CPU time |
 
-## One way to fill a gap
+Such a store can hold no lock, so the lock on `mail.db` covers the folder. It also would not notice a file that was swapped between two calls, so it compares the inode's number and birth each time.
+A failed write is still reported, since its descriptor stays until the sync.
 
-A new host, a lost `mail.db`, a member that moves in, a new key and a recovery all lack some past. In each case the host first reaches the present as a stranger, and then a second reading fetches the past for all who lack it.
-The first design erased only the seals after a recovery's. But a recovery may keep a history that differs earlier, so the host now drops all its mail. A sleeping wallet has saved only its last seal with mail, and may have shown a later one, so every wallet turns back if the host did.
+With all stores open, stopping closed them one by one, and a run on a busy disk had not ended after five minutes. They now close together.
 
-## Waking
+## A request's syncs
 
-WAKING
+A request was saved once before it was sent, and again a second after its answer. All of the second can be learnt again from the mail, so it now waits up to 30 s for the next request.
+That halves a quiet wallet's batches. It has one cost. If the host crashes and a recovery of the ledger then takes back those 30 s, the wallet sends such requests again and does not list them as lost. For a lone wallet that span is a second.
 
-A woken wallet asks no quorum, which would cost a call and up to a seal. It closed with nothing in flight, and the host has had its own confirmation, so it is where a lone wallet that had kept running would be.
+## The search
 
-## Provers
+Each member may hear from each of 200 banks, so 10,000 have two million keys. Each key costs two AES blocks and eight look-ups for each anchor that a seal names, however many rows it has.
+The full run's hosts spent 1.6 cores on this. Nanoseconds for a key and an anchor, with 3,500 rows, as the best of nine runs on a loaded machine:
 
-A queue of finished drafts would let their roots grow old: with more than 16 waiting wallets for each core, every proof would be stale. So a wallet waits for a core first, and drafts only then. Its requests gather meanwhile.
+| Loop | ns |
+| --- | --- |
+| OpenSSL's cipher and the mask alone, 512 keys at a time: the floor | 3.8 |
+| The same with 256 at a time | 5.5 |
+| As it was: 256 at a time, and a branch on each part | 9.7 |
+| 512 at a time, and a branch on each block | 8.8 |
+| No branch in the first pass | 7.6 |
+| **That, with a second filter** | 6.6 |
 
-## Addresses
+`notes_bench` gives 103 ms for two million keys and five anchors, where [it gave 161](hints-and-whole-leaves.md). The host also searched each member apart, which changed the cipher's key after every 200 blocks,
+and tried every member's own tag on every row, at 2 ns each. That would have been 0.28 of a core at 14,000 rows a second. Own rows now go by hints too, unless the seal has an act or a lock.
 
-A name for each member needs a wildcard in DNS and in the certificate, and shows an observer whose clerk is calling. A prefix in the path needs neither. But then all members would share one origin in the browser, and the page, the commands and every client would need the prefix. So it is names.
+Two ways to do less were dropped on paper. A table of all parts for each anchor takes 64 MB, and scanning that is nearly as dear as the cipher.
+Searching late for banks that a member has never heard from would let a wallet refuse a draw whose first grant had committed.
 
-## Not done
+## Other faults that reading and testing found
 
-- A lone wallet shares the wallet, the service and the listener with a host, and keeps its own follower. As a host of one it would read every detail file, which is eight times its feed, and could not be light.
-- The pairs' keys are worked out at each start, and again for a reading of the past. A cache would save nearly all of the start's CPU time.
-- Mail that awaits a certificate is held in memory. That is much only in the years of a ledger from before certificates.
-- A host proves only on its own cores.
+- **`mail.db` never shrank.** At 4 kB a row, that is 14 GB for each hour at 1,000 a second, and all of it was copied daily. A member's rows now go once its backup has them. An older backup then needs the ledger's past.
+- **A crash could make the host read a member's past twice,** since it recorded the reading up to a second late. The test that kills the host under load found it, with the relays down.
+- **A stranger could stall an eighth of the members.** To find the code in a pasted sheet, the reset of a password hashed every offset of a body of up to 512 kB, on the wallets' thread.
