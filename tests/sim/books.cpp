@@ -1,6 +1,7 @@
 #include "sim/books.h"
 
 #include <absl/strings/ascii.h>
+#include <ranges>
 
 #include <algorithm>
 
@@ -92,6 +93,27 @@ pool::LedgerRequest net_of_its_transaction(const Decided& decided) {
     if (earlier.operation == Operation::cut) request.amount += earlier.amount;
   }
   return request;
+}
+
+// A cut also counts on its bank's earlier transactions, which a borrower's release may overtake.
+bool fitted_with_those_in_flight(const FinalLedger& final, MemberId bank, const Decided& cut,
+                                 ledger::Position entered_at) {
+  if (cut.decision.request.operation != Operation::cut) return false;
+  for (ledger::Position at = entered_at; at < cut.place.position; ++at) {
+    Decided last = cut;
+    for (const Decided& other : std::views::values(final.decided[bank]) | std::views::join) {
+      const auto& [request, outcome] = other.decision;
+      if (outcome == Outcome::committed && request.to == cut.decision.request.to &&
+          other.place.position >= at && other.place.position < cut.place.position) {
+        last.earlier_on_its_line.push_back(request);
+      }
+    }
+    const auto fits = [&](const Moment& moment) {
+      return !moment.lines.is_beyond(bank, net_of_its_transaction(last));
+    };
+    if (final.at_some_moment(at, at, fits)) return true;
+  }
+  return false;
 }
 
 bool asks_for(const wallet::Order& order, const pool::LedgerRequest& request) {
@@ -188,12 +210,13 @@ void Books::check_outcome(const FinalLedger& final, MemberId member, const Decid
     const auto fits = [&](const Moment& moment) {
       return !moment.lines.is_beyond(member, net_of_its_transaction(decided));
     };
-    report_.require(
-        entered.cleared_at && (decided.fitted_in_its_turn ||
-                               final.at_some_moment(*entered.cleared_at, position, fits)),
-        Promise::lines_hold,
-        fmt::format("{} was beyond its line from its entry or approval to its commit",
-                    request.ref));
+    report_.require(entered.cleared_at &&
+                        (decided.fitted_in_its_turn ||
+                         final.at_some_moment(*entered.cleared_at, position, fits) ||
+                         fitted_with_those_in_flight(final, member, decided, *entered.cleared_at)),
+                    Promise::lines_hold,
+                    fmt::format("{} was beyond its line from its entry or approval to its commit",
+                                request.ref));
   } else if (outcome == Outcome::no_room || outcome == Outcome::no_debt ||
              outcome == Outcome::no_cash) {
     const auto is_true = [&](const Moment& moment) { return is_short(moment, member, decided); };
