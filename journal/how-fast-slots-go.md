@@ -25,6 +25,7 @@ A wallet must not speed up because it has a backlog. A relay would match that mo
 | Only a freeze, or an act about the member or a bank, holds proofs back. Before, every act between the two cursors did, and a large consortium admits members all day | A covered draw behind 20 rows and another exporter's suspension takes under 2 s, where it waited for all of them |
 | A wallet owes a slot for every four seals, and hurries fourfold while it owes some | After an absence, 60 grants take under 15 s in place of 45 |
 | It owes at least as many as the mean exporter would need if half of all rows were mail | The storm above. With only the first two changes it still had four late requests, of up to 47 s. With this one it had none, and its mail had ended 20 s after the faults, against 100 |
+| It owes 48 at each start, when it may lack 16 transactions of its own | Sixteen rows take under 6 s in place of 12. The simulator found this: a group's new leader, beside a second copy and with a relay lost, took 22 s to be ready |
 
 The third rule changes nothing at the targets' sizes: 30,000 exporters at 14,000 transactions a second owe 0.23 slots a second. It begins to count above 2.7 transactions a second for each exporter.
 Without it, such a ledger would drown the average light wallet and leave no slots for decoys.

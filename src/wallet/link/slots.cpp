@@ -21,6 +21,7 @@ constexpr Duration kFailureCountsFor = std::chrono::minutes(2);
 constexpr double kSealsForASlot = 4;  // A busy ledger makes three between two slots.
 constexpr double kShareOfMail = 0.5;  // Of all rows, where every invoice is paid out and paid back.
 constexpr double kOwedBeforeHurrying = 4;
+constexpr double kOwedAtStart = 48;
 constexpr double kMostOwed = 512;
 
 template <class T>
@@ -48,6 +49,8 @@ void Slots::follow(ledger::SealNumber seal, const ledger::Frontier& frontier, si
   trees_.push_back(cover_of(frontier));
   if (trees_.size() > ledger::kWindowSeals) trees_.pop_front();
 }
+
+void Slots::hurry() { owed_ = std::max(owed_, kOwedAtStart); }
 
 void Slots::want(ledger::Position position, bool goes_first) {
   errands_[position] = {.goes_first = goes_first};

@@ -1,7 +1,7 @@
 // Fetches rows for a light wallet, one in each slot: a row that it wants, or else a decoy. The
 // slots come at random times, which nothing that the wallet owns, sends or awaits can move. They
-// hurry only for reasons that are public: many seals have gone by without them, or the ledger has
-// more rows than they could fetch for the mean exporter.
+// hurry only for reasons that a relay knows: the wallet has started, many seals have gone by
+// without them, or the ledger has more rows than they could fetch for the mean exporter.
 #pragma once
 
 #include "wallet/link/client.h"
@@ -23,6 +23,8 @@ class Slots {
 
   // The newest certified seal that the wallet has read, with its tree and count of exporters.
   void follow(ledger::SealNumber seal, const ledger::Frontier& frontier, size_t exporters);
+  // For a wallet that has just started, and so may lack some of its own transactions.
+  void hurry();
   void want(ledger::Position position, bool goes_first);
   void forget(ledger::Position first, ledger::Position end);
 

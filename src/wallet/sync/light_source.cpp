@@ -26,7 +26,9 @@ class LightSource final : public SealSource {
     const bool is_near_cursor =
         waypoint && applier_.bookmark().cursor().number <=
                         waypoint->header.number + Bookmark::kMostSealsBetweenWaypoints;
-    is_near_cursor&& may_leap_from(*waypoint) ? read_summaries() : read_scan_files();
+    if (!is_near_cursor || !may_leap_from(*waypoint)) return read_scan_files();
+    read_summaries();
+    summaries_->hurry();
   }
   void stop() override {
     is_stopped_ = true;

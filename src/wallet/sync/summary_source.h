@@ -20,6 +20,7 @@ class SummarySource final : public SealSource {
   void add_to(Progress& progress) const override;
   std::map<notes::MemberId, size_t> waiting_rows_by_sender() const override;
 
+  void hurry() { slots_.hurry(); }
   ledger::Position served_from() const { return slots_.served_from(); }
   // The oldest position of which it needs a row or a hint.
   ledger::Position needed_from() const;

@@ -101,8 +101,8 @@ TEST(LightRestart, HurriesForAsLongWhateverMailItMissed) {
     return std::ranges::count(world.network.fetches, FetchKind::row,
                               [](const FetchSeen& seen) { return seen.call.kind; });
   };
-  EXPECT_NEAR(slots_after_grants_to(kMill), 132, 8);
-  EXPECT_NEAR(slots_after_grants_to(kPress), 132, 8);
+  EXPECT_NEAR(slots_after_grants_to(kMill), 168, 8);
+  EXPECT_NEAR(slots_after_grants_to(kPress), 168, 8);
 }
 
 TEST_F(LightAttack, ARelayThatDropsCallsSeesOneSizeAndCannotSteerSlots) {

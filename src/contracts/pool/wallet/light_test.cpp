@@ -166,6 +166,17 @@ TEST_F(LightWallet, AfterAnAbsenceItsFirstAnswerSoonCountsEveryGrant) {
   EXPECT_EQ(mill.ask(draw("ALL", 76'000)).outcome(), Outcome::committed);
 }
 
+TEST_F(LightWallet, EvenAQuickRestartSoonFetchesWhatItsStoreLacks) {
+  mill.cut_power();
+  ledger.commit(kMill, {Operation::draw, "IN-FLIGHT", {1}});
+  for (int count = 0; count < 15; ++count) grant(kMill);
+  const Instant started = loop.now();
+  mill.cut_power_and_restart();
+  mill.wait_until_ready();
+  EXPECT_LT(loop.now() - started, 6s);
+  EXPECT_TRUE(is_light());
+}
+
 TEST_F(LightWallet, KeepsUpWithTheMeanExportersShareOfABusyLedger) {
   for (int turn = 0; turn < 60; ++turn, loop.run_for(400ms)) {
     grant(kMill);
