@@ -115,3 +115,18 @@ def rebuild_the_host(chance: Chance) -> Lasting:
                 host.make("rebuild")
             operate(chance, host.wallets, "reset-admin")
     yield
+
+
+@fault(LANE, brings="ended-tokens")
+def roll_back_the_host(chance: Chance) -> Lasting:
+    """It serves from its old disk for a while, before its operator turns to the newer backups."""
+    for host in chance.some(chance.rig.hosts(), 1):
+        harms.take_image(chance.rig, host)
+        time.sleep(chance.dice.uniform(1, 5))
+        with losing_stores(host.wallets):
+            with killed([host]):
+                chance.rig.disks[host].roll_back()
+            time.sleep(3)
+            for action in ["restore", "reset-admin"]:
+                operate(chance, host.wallets, action)
+    yield

@@ -4,7 +4,7 @@ import itertools
 import math
 import random
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -23,12 +23,8 @@ LATE_REPEATS = 10
 
 
 class Office:
-    def __init__(self, party: Party, wallets: list[Wallet], seed: int,
-                 light: Collection[str] = ()) -> None:
+    def __init__(self, party: Party, wallets: list[Wallet], seed: int) -> None:
         self.party, self.wallets = party, wallets
-        # A light wallet is for a member that is sent well under one transaction a second.
-        self.receivers = [one for one in PARTIES if not one.only_files
-                          for _ in range(4 if light and one.name not in light else 1)]
         self.dice = random.Random(f"{seed} {party.name}")
         self.waiting = partial(wallets[0].tape.waiting, party.name)
         self.clerks = [f"clerk-{number}" for number in range(party.clerks)]
@@ -48,8 +44,8 @@ class Office:
     def new_order(self) -> Order:
         own = ["release", "repay", "draw"] if self.party.bank else ["grant", "grant"]
         operation = self.dice.choice(["draw", "draw", "repay", "repay", "pay", *own])
-        others = [one.name for one in self.receivers
-                  if one != self.party and not (one.bank and self.party.bank)]
+        others = [one.name for one in PARTIES
+                  if one != self.party and not (one.bank and self.party.bank or one.only_files)]
         amount = self.dice.choice([1, 10_000, self.dice.randint(1, 40_000)])
         if operation in ["draw", "repay"]:
             return Order(operation, self.next_ref(), amount)
@@ -121,7 +117,7 @@ class Office:
 
     def change_a_line(self) -> None:
         """As a bank. It leaves no line stopped, since repeating a stop changes nothing."""
-        borrower = self.dice.choice([one for one in self.receivers if one.bank])
+        borrower = self.dice.choice([one for one in PARTIES if one.bank and not one.only_files])
         amount = self.dice.randint(1, 10_000)
         if borrower.is_cut and borrower.bank == self.party.name:
             self.settle(self.clerks[0], Order("cut", self.next_ref(), amount, borrower.name))

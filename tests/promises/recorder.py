@@ -117,8 +117,8 @@ class Recorder:
         parties = PARTIES + ([LENDER, *BORROWERS] if self.host else [])
         wallets = self.open_wallets([(party, str(copy)) for party in parties
                                      for copy in range(party.wallets)])
-        offices = [Office(party, [one for one in wallets if one.party == party], self.seed,
-                          LIGHT if self.host else []) for party in parties]
+        offices = [Office(party, [one for one in wallets if one.party == party], self.seed)
+                   for party in parties]
         self.offices, self.loan_offices = offices[:len(PARTIES)], offices[len(PARTIES):]
         self.together(partial(wallet.hire, clerk) for office in offices
                       for wallet in office.wallets for clerk in office.clerks)
