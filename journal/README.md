@@ -170,6 +170,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [the-page-on-a-busy-day](the-page-on-a-busy-day.md) | Where the list to wire from stands, and what the wallet tells the page | Yes |
 | [reference-model](reference-model.md) | Hold the wallet to any allowed order of requests, not to a second scheduler | Yes |
 | [second-reading-for-0.5](second-reading-for-0.5.md) | Five changed fault tests had become weaker, and four planted bugs were out of use | Yes |
+| [promise-check-for-0.5](promise-check-for-0.5.md) | The same checks judge light and hosted wallets, and loans are worked out again from the manual | Yes |
 
 ## Bugs
 

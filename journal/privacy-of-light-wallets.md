@@ -19,9 +19,11 @@ It read the code, and tried each idea on real wallets over `FakeNetwork`, with f
 | 4 | Any validator | Notes which connection each call came by. A relay passed a call on from the thread that held the member's connection, so each member had a lasting label, and hid among up to eight times fewer others. A busy bank stood almost alone. Release 0.4 had one connection, so full wallets lost privacy | By reading |
 | 5 | A lender with its validator | Garbles the reply to a Fetch of its own mail. That wallet's slots then went by a spare relay for 10 s, where few others may be | By reading |
 
-The first three are `OneOperator.*`. The second and fifth have one cure: draw each slot's relay evenly, whatever became of other calls.
+All five have been fixed, and `OneOperator.*` tests the first three. Slots now follow only certified summaries, and draw their relay evenly. A call's copies keep to independent relays, and a relay has one connection to each validator.
 
-## What remains, and belongs in the manual
+The review missed one, which came to light in fixing these: a bank with two validators could pass a sampled certificate.
+
+## What remains
 
 | Who | Learns | How much |
 | --- | --- | --- |

@@ -39,8 +39,13 @@ This [had happened before](bugs/TEST-3-second-reading.md), so `testing_documents
 | One size for each kind of reply, 964afafe | A relay can tell a Fetch from other calls anyway. Transactions, acts and Confirms must still share one size |
 | `follower_privacy_test` | It now allows no detail file where it allowed one |
 | `outage_test` | It is new since 0.4. It went from showing old balances to refusing them, and one case of an old image became three. A removed clerk's draw must still never commit |
+| Comparing loans at the last seal that two wallets have both read | Each still catches up with a confirmed position first |
+| The simulator's lock waits for format 2, and `steady_load` compares the rise in `drawn` | No lock could be written earlier, and the count must still be exact |
+| The liar's operators replace a validator that is left behind | As strict for safety, and still only once for each. It is weaker for going on unaided, as the runbook is |
 
 ## Still open
 
+- The simulator's `lines_hold` can fault a sound history. In one seed, a cut counted on its bank's grant in an earlier transaction, and an unread release came before both. The manual allows that race.
+  The check should net a cut by the grants and cuts that committed since each moment. That was not changed, since the seed stopped failing before the change could be tried on it.
 - 38 tests of validators were removed or renamed with the mechanisms that they tested, such as the operator's override and erasing a diverged disk. They were not read one by one.
   The simulator still puts two old disks back across a change, and still catches `trust-a-restarted-disk` and `change-voters-in-one-entry`.

@@ -1,0 +1,55 @@
+# Checking the promises with loans, light wallets and a host
+
+## The problem
+
+The [promise check](promise-check.md) knew only full wallets that run by themselves, and no loans. [Its list](../tests/promises/README.md) now has the new promises too.
+
+| Option | Verdict |
+| --- | --- |
+| A second checker for the new kinds of wallet | Not built. They make the same promises, so it would repeat dozens of checks |
+| **Make some of the check's own members light or hosted** | Chosen. Every check of wallets then applies unchanged |
+| Give those members loans and corrections too | Not built. They live at their limits, so each check of refusals and lines would have needed new excuses |
+| **A lender and three borrowers that come near no limit** | Chosen. Each request must commit, and the check works out every loan again from the manual |
+
+    scripts/faults tour --mixed --only host clients
+    scripts/faults soak --mixed --rate 150
+
+CI runs two of the host's ten faults, and then shows that each check of loans can fail.
+
+## What it found
+
+All runs shared 32 cores with a load average of 50 to 140, so they say nothing of speed. There were twelve storms of 60 to 120 s on 3 to 6 validators, three of them with 150 more requests a second, and some tours.
+None lost a request or a commit, and no clerk's request took effect twice.
+
+| Run | Broke | Cause | State |
+| --- | --- | --- | --- |
+| Storm 1, with every exporter light | `requests_end_soon`: four requests were open for 35 s or more | Mail came nearly as fast as slots fetch it, so the backlog of an outage hardly shrank | [Fixed](how-fast-slots-go.md). That storm then passed |
+| Mixed storms 22 and 23 | `paybacks_are_repaid_once` | One copy of a borrower's wallet refunded a reversed payback while the other's unasked repayment of it was on its way. That spent another invoice's cash | Fixed in 6e5c5f2a. Four storms then kept it, with those two seeds among them |
+| Mixed storm 22 again | `commits_stay_shown`, twice | A second copy restarted with no quorum, and answered `pending` to a request that the first had shown as committed. It gave the same receipt once the quorum was back. Release 0.4 [took no entry then](restarting-in-an-outage.md) | Open |
+
+## The check's own mistakes
+
+- It took a payment's id from an answer that may lack it, and a lagging copy's "is no loan" for a failure.
+- It expected a hosted member with no past to count as restored.
+- After a lock of minutes it entered 640 leftover requests one at a time, ran out of patience, and called the rest unanswered. None had waited over 2.1 s. It now enters them together.
+- Its first version sent light wallets a quarter of the usual mail, to stay clear of the first fault above. They get the full share since that was fixed.
+
+## The scripts of earlier bugs
+
+Of 175 scripts that reproduce the bugs of earlier releases, 128 passed as they stood at 19ee7d15, two failed, and 45 could not set their case up.
+35 more passed on later commits, once they had `nft`, a ledger of format 2 for their own readers, or one of the changes below.
+
+| Scripts | Why they did not pass | Verdict |
+| --- | --- | --- |
+| `old_key_reads_later_moves` | **Failed.** It deploys `pledge/1`, whose leak the manual states | Passes with `pledge/2` |
+| `image_before_an_unmarked_change` | **Fails.** An image lacks a change that got 202 and never reached the ledger | A stated limit |
+| `lost_log_is_not_blank`, `newest_log_segment_lost` | They use `max-old-disks`, which is gone | Pass without it, and the disk is blank |
+| `override_ignores_a_blank_disk`, `diverged_validator_returns`, `blank_validator_copies_a_wrong_seal` | They are about that command, or make a second history with it | No longer apply |
+| `two_copies_spend_the_reserve` | A payback needs a loan | One round passes with one |
+| `file_loses_its_order`, `overpayment_lowers_total_paid_out` | They begin with a payback that is now refused | The second no longer applies. The first still does, and is left to `tests/judge` |
+| `pair_tried_again_at_once` | A pair's payment now shares its draw's refusal | Passes when it expects that |
+| `file_withdraws_colleagues_draw`, `withdrawing_a_file_withdraws_colleagues_draw`, `corrected_result_pays_without_draw` | They need a pair whose halves are apart | No longer apply |
+| `file_under_old_policy` | A file is now entered whole, under the policy of its upload | No longer applies |
+| `ready_without_a_feed` | With certificates, a relay that reaches one validator has a feed | No longer applies |
+| `result_too_large_to_upload` | The upload of 200,000 rows outlasted its timeout | Passes with a longer one. The answer took 155 s, in which the wallet used 85 s of CPU, proofs included |
+| `workbook_from_0_2_is_drawn_again` | It needs a build of release 0.2 | Not run |
