@@ -59,9 +59,10 @@ bool GrowthCheck::are_on_disk(std::vector<int64_t> pages, const Read& read) {
   const Descriptor brief(file_ ? -1 : ::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
   if (::posix_fadvise((file_ ? *file_ : brief).get(), from, 0, POSIX_FADV_DONTNEED) != 0)
     return false;
+  std::array<uint8_t, kMostReadAtOnce + kPageBytes> room;
   for (auto first = pages.begin(); first != pages.end();) {
     const auto end = std::lower_bound(first, pages.end(), *first + kMostReadAtOnce);
-    Bytes run(end[-1] - *first + kPageBytes);
+    const auto run = std::span(room).first(end[-1] - *first + kPageBytes);
     // A page of the log lies across two blocks.
     const auto is_whole = [&](int64_t offset) {
       const ByteView page = ByteView(run).subspan(offset - *first, kPageBytes);
