@@ -40,9 +40,9 @@ We had assumed that a nice value lets votes go first. Since Linux 6.6 it sets on
 | --- | --- | --- | --- | --- |
 | One steeper line from 35% | 1.89 | 1.92 | 3.01 | 7.57 |
 | **The old line, with its foot cut off below 50%** | 1.59 | 1.83 | 2.93 | 7.64 |
-| The old line from 20%, in a build of an earlier commit | 1.48 | 1.53 | 2.25 | 5.19 |
+| The old line from 20% | 1.51 | 1.70 | 2.67 | 7.18 |
 
-So the new curve may cost something far beyond the target. The last row differs in more than the curve, and we did not separate that.
+So the new curve costs 6 to 10% there, which we accept for the gain at the target.
 
 ## Not built
 
