@@ -28,6 +28,8 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [hints-and-whole-leaves](hints-and-whole-leaves.md) | One hint with hidden counters serves banks, hosts and light wallets, and a leaf covers both rows | Yes |
 | [privacy-of-light-wallets](privacy-of-light-wallets.md) | An independent review: the format holds, and five ways of routing calls did not | Yes |
 | [remote-provers](remote-provers.md) | Stateless workers with pinned keys, whose proofs the wallet verifies | Yes |
+| [pieces-for-a-rush](pieces-for-a-rush.md) | Change is cut into equal pieces, so one turnaround supplies every core, and a backlog starts at once | Yes |
+| [many-requests-in-a-call](many-requests-in-a-call.md) | One call enters up to 1,000 requests, and streams a line for each answer | Yes |
 | [spending-unsealed-change](spending-unsealed-change.md) | Not built: no design is both private and honest on a mock prover | Yes |
 
 ## Governance

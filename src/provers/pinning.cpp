@@ -6,7 +6,7 @@
 namespace pledger::provers {
 
 Result<std::filesystem::path> make_key(const std::filesystem::path& key) {
-  const std::filesystem::path certificate = std::filesystem::path(key).replace_extension(".crt");
+  std::filesystem::path certificate = std::filesystem::path(key).replace_extension(".crt");
   if (certificate == key) return fail("bad_name", "name the key's file NAME.pem");
   for (const std::filesystem::path& file : {key, certificate}) {
     std::error_code unreadable;

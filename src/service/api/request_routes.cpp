@@ -54,9 +54,10 @@ struct Entries {
 
 Result<> enter_a_slice(Context& context, const std::shared_ptr<Entries>& entries) {
   auto& [call, parts, bodies, wait, next] = *entries;
-  for (const size_t end = std::min(bodies.size(), next + Slicer::kRows); next < end; ++next) {
-    const Call::Ptr part = parts.part(next);
-    const Result<> entered = enter_from(context, part, std::move(bodies[next]), wait);
+  const size_t first = std::exchange(next, std::min(bodies.size(), next + Slicer::kRows));
+  for (size_t index = first; index < next; ++index) {
+    const Call::Ptr part = parts.part(index);
+    const Result<> entered = enter_from(context, part, std::move(bodies[index]), wait);
     entered ? context.disk_watch.watch(part, wait) : part->send_error(entered.error());
   }
   if (next < bodies.size()) {

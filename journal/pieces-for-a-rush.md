@@ -1,0 +1,68 @@
+# Notes and starts for a busy wallet
+
+## The problem
+
+A proof ties up at least one note for a turnaround of about 1.3 s, and a wallet at rest has six of each side. A transaction makes three notes, or two if it has a counterparty.
+So a bank needed six turnarounds to make notes for 320 cores, and an exporter with 1,800 requests a second took many seconds to work off its first backlog.
+
+Unless it says otherwise, a figure is from `planning_bench`, on seed 1, which the changes were tuned on. Every answer is checked there.
+
+| Name | Workload |
+| --- | --- |
+| One wallet | 1,800 requests a second for 60 s on 32 cores, from eight notes of each side |
+| The busiest | The 500 busiest exporters at ten times the peak, for their first 4 s, from six notes of each side, with commits of 50 ms |
+| A bank's file | 4,000 grants to 4,000 exporters on 320 cores |
+
+## Options
+
+| Design | Why not, or why |
+| --- | --- |
+| More outputs | Every transaction has one shape, so all would pay. Six outputs still need four turnarounds for 320 cores |
+| [Spending unsealed change](spending-unsealed-change.md) | No design is both private and honest on the mock |
+| Always keeping a note for each core | A firm with a large machine and one draw a day would need two turnarounds for its whole limit |
+| **Equal pieces in a kept note** | Format 1 had them, so the relation already spends them. Their number is a power of two in four spare bits of the own box |
+
+Pieces are only for a rush: when the free notes are no more than the jobs in flight, or transactions are over half full. A wallet that has once kept many cores busy keeps a note for each when it rests, and remembers that across restarts.
+
+## What each change gains
+
+| Change, each on top of those above | Before | After |
+| --- | --- | --- |
+| Pieces, and a pacer that knows the backlog: a bank's file | 21.3 s | 14.8 s |
+| The same: one wallet's p99 | 2.36 s | 1.55 s |
+| The same: the share of the busiest that is over 1.3 s. "Before" had 56 cores for each | 18.9% | 4.2% |
+| No young proof is replaced if it is three quarters full: one wallet's p99 | 1.55 s | 1.40 s |
+| Spending as few notes as possible until there are two for each core: the share of `roomy` over 1.3 s | 0.19% | 0.11% |
+| Three notes for each busy core, not two: the share of grants over 1.3 s, if the feed's delay has a median of 0.1 s and a sigma of 1.1 | 3.8% | 2.8% |
+| No passes for single requests while only rows wait: a real bank's loop, for each transaction | 2.1 ms | 1.0 ms |
+
+Pieces and the pacer were not timed apart. `limit` stays between 1.49 and 1.51 s through all of these.
+
+## The floors
+
+**A bank's file** needs one turnaround for notes and then 12.5 s of proofs, and the last row commits a second after it starts: 14.8 s.
+
+**One wallet** has 16 notes, which carry 1,024 requests, or the first 0.57 s. The rest wait for the first change at 1.1 to 1.35 s. The cores are then 88% busy, so that gap comes back each second, 0.14 s shorter.
+Between 1.0 and 1.5% of a minute's requests therefore take over 1.3 s, depending on the phase of the seals. So a wallet's very first rush misses a p99 of 1.3 s by up to 0.1 s. Serving new requests ahead of late ones would meet it, by making the late ones later, and we did not do that.
+
+**At ten times the peak,** the cold start makes about 3,000 requests later than 1.25 s, which is 0.25% of a minute's. After it, none waits for a note.
+
+**Eight cores** start a proof every 125 ms, and a busy exporter's requests wait for up to that long. We tried shorter gaps while few proofs run, in a small model of Poisson arrivals over the same mix of exporters, with log-normal commits of 69 ms and a sigma of 0.45.
+
+| Gap | p99 above the proof | For small firms | Transactions a request |
+| --- | --- | --- | --- |
+| **Always 125 ms** | 258 ms | 234 ms | 0.667 |
+| 50 ms while at most two proofs run | 256 ms | 224 ms | 0.670 |
+| 50 ms while at most four run | 256 ms | 213 ms | 0.674 |
+| Rising from 0 to 125 ms with their number | 256 ms | 212 ms | 0.675 |
+
+Nearly all who wait are at exporters that need every core. A gap shorter than a commit would also show a relay which transactions waited for each other. So the gap stays, and the rest must come from the commit.
+
+## What went wrong
+
+- Pieces were first sized by the job's net amount. A file that draws and repays most of a limit in turn nets to nothing, so its room was cut into twelve and merged again for each transaction: 117 s for 3,000 rows, against 61. A piece is now four times the job's largest request at least.
+- Scarce notes had been a slow start that nobody designed. With pieces, a wallet with thousands of cores outran a ledger that published no pace, and proofs went stale in 9 of 25 runs of a test. A wallet whose records queue up now follows its own commits until its backlog is gone.
+- A lone full transaction cut pieces, and the idle merges after it could tell a relay that it had been full. A lone transaction now cuts none.
+- On 119 machines the busiest bank waited 3 to 12 s, before any of this. It was not short of cores: 99% of its 76 grants a second went to one exporter, and a ledger takes eight such transactions under one anchor. As we read the code, drafts beyond those were parked while still thin, and retried unchanged.
+  The planner now leaves such requests waiting, and they go six to a transaction. That bank needs to see three new anchors in two seconds.
+- We expected smaller pieces in the very first transactions to shorten a cold start. Over seven phases of the seals they helped in two and hurt in one.
