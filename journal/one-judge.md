@@ -112,5 +112,15 @@ Only the two rows may stand the other way round. A cure would have to make the t
 
 None would rule out that ending, since the retry wins half of such conflicts and the repayment then follows it.
 
-A request may also pass an earlier one of its clerk while neither needs the other. If another copy then spends the cash, the earlier one can come to live off a later draw that has left (26402 with `--races`, once in 52,000).
-Each answer is true where the ledger has it, and no bound is passed. The cures are to let no draw leave before the payments ahead of it have committed, or to refuse a payment whose cash is there. We took neither, and the model still reports it.
+### A request that was passed
+
+A request may pass an earlier one of its clerk while neither needs the other. If another copy then spent the cash, the earlier one came to live off the later draw (26402 with `--races`, once in 52,000).
+Each answer was true where the ledger had it, but the clerk's order was broken. That seed later passed by a change of timing alone, while four acts in a scene still showed the fault.
+
+| Cure | Why not, or why |
+| --- | --- |
+| No draw leaves before the payments ahead of it have committed | A program with 28 transactions a second would send about half of them in turn, a commit apart |
+| Refuse the payment as soon as the other copy's row is read | A wallet that is behind may not have read the cash that came next, so the refusal could be false |
+| **Hold it until the draw's row is read, and refuse it if it lacks the cash just there** | That place is after its entry, so the refusal is true. It is saved as a ruling, since the books soon stop showing it |
+
+This changes no figure of `planning_bench`. It does not cover a pair, a row that awaits approval, or a draw from before a restart. Those may still commit on what came later, within every bound.

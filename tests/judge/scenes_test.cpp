@@ -181,6 +181,32 @@ TEST_F(ReturnedPair, EndsAsInOneWalletIfAnotherCopyRepaysWhileItIsOnItsWay) {
   EXPECT_EQ(record.books.borrowed, in_one_wallet.borrowed);
 }
 
+// Another copy has spent a payment's cash, which this one reads only after sending a later draw.
+class PassedPayment : public Scene {
+ protected:
+  PassedPayment() {
+    script = {.party = kMill, .opening = 2, .cores = 8};
+    add(Verb::enter, {{repay, "ELSEWHERE", {5'000}}}).copy = 1;
+    add(Verb::blind, {}, 500ms).span = 2s;
+    add(Verb::enter, {{pay, "FIRST", {5'000}, kAlder}}, 700ms);
+    add(Verb::enter, {{draw, "LATER", {4'000}}}, 200ms);
+  }
+};
+
+TEST_F(PassedPayment, DoesNotLiveOffTheDraw) {
+  play_it();
+  EXPECT_EQ(last(draw, "LATER").outcome, committed);
+  EXPECT_EQ(last(pay, "FIRST").outcome, no_cash);
+}
+
+TEST_F(PassedPayment, DoesNotGoWithAThirdRequestWhileTheDrawIsOnItsWay) {
+  add(Verb::jam, {}, 900ms).span = 2s;
+  add(Verb::enter, {{draw, "LAST", {2'000}}}, 500ms);
+  play_it();
+  EXPECT_EQ(last(draw, "LAST").outcome, committed);
+  EXPECT_EQ(last(pay, "FIRST").outcome, no_cash);
+}
+
 TEST_F(Scene, APairDoesNotDrawAgainForAPaymentThatWasRejected) {
   script = {.party = kMill, .opening = 4, .approval_above = Amount{3'000}};
   const Order invoice = pair("INVOICE", 6'000, kAlder);

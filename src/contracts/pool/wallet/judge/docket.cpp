@@ -90,7 +90,7 @@ void Docket::send_back(absl::FunctionRef<bool(const Entry*)> loses_its_turn) {
   for (const auto& [rank, entry] : unsent) {
     take_off(*entry);
     entry->want.admission.reset();
-    entry->is_early = entry->is_resumed = false;
+    entry->is_early = entry->is_resumed = entry->is_in_doubt = false;
     entry->is_row = entry->want.lane.is_file;
     changes_.emplace_back(rank, std::nullopt);
     put_on(*entry);

@@ -56,11 +56,12 @@ struct Entry {
   Want want;
   Lane* lane = nullptr;
   std::optional<JobId> job{};
-  uint8_t result = 0;       // Of its verdict in its job.
-  bool is_row = false;      // Of a file, or of a flood: what one clerk has waiting beyond 64.
-  bool is_resumed = false;  // It came with an admission.
-  bool is_early = false;    // It was admitted ahead of an earlier request of its lane.
-  bool is_doomed = false;   // Its job will never be sent, but has yet to give it up.
+  uint8_t result = 0;        // Of its verdict in its job.
+  bool is_row = false;       // Of a file, or of a flood: what one clerk has waiting beyond 64.
+  bool is_resumed = false;   // It came with an admission.
+  bool is_early = false;     // It was admitted ahead of an earlier request of its lane.
+  bool is_doomed = false;    // Its job will never be sent, but has yet to give it up.
+  bool is_in_doubt = false;  // Only the seal of a job that has passed it can tell its outcome.
 };
 
 using Escrows = absl::flat_hash_map<Counter, Escrow>;

@@ -5,6 +5,25 @@
 #include "base/check.h"
 
 namespace pledger::pool::judging {
+namespace {
+
+Turn turn_of(const Entry* entry) { return entry->want.admission.value().turn; }
+
+// The refusal that these balances give a plain request, whatever its lines say.
+std::optional<Outcome> lack_in(const Entry& entry, Values values) {
+  const Want& want = entry.want;
+  const Operation operation = want.request.operation;
+  if (want.ruling || want.is_pair()) return std::nullopt;
+  const auto lacks = [&](Counter::Kind kind) { return values({kind}) < want.request.amount.cents; };
+  if (operation == Operation::draw || operation == Operation::grant) {
+    return lacks(Counter::room) ? std::optional(Outcome::no_room) : std::nullopt;
+  }
+  if (operation == Operation::repay && lacks(Counter::debt)) return Outcome::no_debt;
+  const bool takes_cash = operation == Operation::repay || operation == Operation::pay;
+  return takes_cash && lacks(Counter::cash) ? std::optional(Outcome::no_cash) : std::nullopt;
+}
+
+}  // namespace
 
 void Judge::enter(Want want) {
   PLEDGER_CHECK(want.ruling != Outcome::committed && !(want.is_blocked && want.admission));
@@ -242,6 +261,58 @@ void Judge::prepare() {
   for (const Rank rank : docket_.take_recalled()) {
     if (const Entry* entry = docket_.find(rank)) send_back(*entry);
   }
+  for (Entry* entry : std::views::values(docket_.admitted())) entry->is_in_doubt = false;
+  for (const auto& [rank, outcome] : left_short_by(std::nullopt)) {
+    docket_.find(rank)->is_in_doubt = true;
+  }
+}
+
+// Of the waiting requests that the sealed books do not cover, those that were passed in their lane.
+absl::flat_hash_set<const Entry*> Judge::uncovered_behind(std::optional<JobId> passing) const {
+  absl::flat_hash_set<const Entry*> uncovered;
+  for (const Entry* entry : std::views::values(docket_.admitted())) {
+    if (!entry->job && lack_in(*entry, sealed_)) uncovered.insert(entry);
+  }
+  if (uncovered.empty()) return uncovered;
+  absl::flat_hash_map<const Lane*, std::pair<Rank, Turn>> last_sent;
+  for (const auto& [id, job] : jobs_) {
+    const bool has_left = job.stage == Job::sent || job.stage == Job::committed;
+    if (!has_left || id != passing.value_or(id)) continue;
+    for (const Entry* entry : job.entries) {
+      auto& last = last_sent[entry->lane];
+      last = std::max(last, {entry->want.rank, turn_of(entry)});
+    }
+  }
+  absl::erase_if(uncovered, [&](const Entry* entry) {
+    const auto [rank, turn] = last_sent[entry->lane];
+    return rank < entry->want.rank || turn <= turn_of(entry);
+  });
+  return uncovered;
+}
+
+// Each may count on all that the requests before it could give, so the lack is true of the ledger.
+std::vector<std::pair<Rank, Outcome>> Judge::left_short_by(std::optional<JobId> passing) const {
+  const absl::flat_hash_set<const Entry*> uncovered = uncovered_behind(passing);
+  if (uncovered.empty()) return {};
+  std::vector<const Entry*> open;
+  std::ranges::copy(std::views::values(docket_.admitted()), std::back_inserter(open));
+  for (const auto& [id, job] : jobs_) {
+    if (job.stage != Job::doomed) std::ranges::copy(job.entries, std::back_inserter(open));
+  }
+  std::ranges::sort(open, {}, turn_of);
+
+  std::vector<std::pair<Rank, Outcome>> refusals;
+  Escrows earlier;
+  const auto at_most = [&](Counter counter) { return sealed_(counter) + earlier[counter].gives; };
+  for (const Entry* entry : open) {
+    const Want& want = entry->want;
+    const auto lack = uncovered.contains(entry) ? lack_in(*entry, at_most) : std::nullopt;
+    if (lack) refusals.emplace_back(want.rank, *lack);
+    if (lack || want.ruling) continue;
+    const Verdict verdict = verdict_on(want.request, want.kind, sealed_);
+    for (const Stake& stake : verdict.stakes) earlier[stake.counter] += stake.escrow;
+  }
+  return refusals;
 }
 
 Totals Judge::totals() {

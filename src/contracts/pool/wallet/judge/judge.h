@@ -50,6 +50,11 @@ class Judge {
   void on_sent(JobId id) { jobs_.at(id).stage = Job::sent; }
   void on_failed(JobId id);  // It keeps its place, and is unsent again.
   void on_committed(JobId id);
+  // The job went ahead of earlier requests of its lanes, since neither needed the other. These have
+  // since lost their cover, to a cut or another copy of the wallet, and must not live off the job.
+  // Ask just before it is applied to the books, and make each outcome that request's ruling.
+  // With no job given, it is about all that have been sent.
+  std::vector<std::pair<Rank, Outcome>> left_short_by(std::optional<JobId> passing) const;
   void on_sealed(JobId id);  // That ends its requests too.
   // It can never commit. Its requests are judged again, as are those of the jobs that waited for
   // it.
@@ -76,6 +81,7 @@ class Judge {
   Review review(JobId id, const Stake& stake) const;
   // The unsent jobs that wait for one of these, directly or not.
   std::vector<JobId> followers_of(std::span<const JobId> jobs) const;
+  absl::flat_hash_set<const Entry*> uncovered_behind(std::optional<JobId> passing) const;
   void doom(JobId id);
   void send_back(const Entry& first);
   void count(const Job& job, int sign);
