@@ -85,6 +85,9 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [one-member-against-the-rest](one-member-against-the-rest.md) | The relay limits each member, and validators answer cheaply whatever cannot commit | Yes, though no longer through HAProxy |
 | [lost-site](lost-site.md) | The relay finds lost validators for all its wallets, and wallets allow for distance | Yes, though the relay now probes on its connection for calls |
 | [signed-feed](signed-feed.md) | A validator signs the last seal of each reply | Only for old ranges. certificates-at-readers replaced the rest |
+| [relays-for-a-crowd](relays-for-a-crowd.md) | A wallet keeps three relays and resumes no session. A relay has several threads for callers, and one connection to each validator | Yes |
+| [serving-rows](serving-rows.md) | The cache of rows is an index of whole seals, and a lost path is asked for again | Yes |
+| [a-step-in-load](a-step-in-load.md) | Slow relays must not cause handshakes, and a scan file does not wait for its detail file | Yes |
 | [pacing-the-feed](pacing-the-feed.md) | Spread each seal's replies over time, so that votes do not wait behind them | Yes, and relays now do the same |
 | [two-lanes](two-lanes.md) | A wallet reads from two relays in turn | Yes, but feed-on-full-links changed when it asks the other |
 | [feed-on-full-links](feed-on-full-links.md) | Wallets keep off the relays for calls, and learn how long to wait from the quicker relay, so that full links are not flooded | Yes |
