@@ -64,6 +64,7 @@ void Client::learn_from(const Copy& copy, const protocol::Reply& reply) {
   // A Confirm waits for a quorum and for the validator's replay, as a record does too.
   picker_.on_answer(copy.validator, now,
                     copy.kind == CallKind::confirm ? std::max(usual, latency) : usual, way);
+  if (reply.usual_wait_us > 0) retry_times_.on_told_wait(now);
   // A late copy of a record may have found it committed already, so its time says nothing.
   if (copy.kind == CallKind::confirm || calls_.contains(copy.call))
     retry_times_.on_answer(copy.kind, now, latency);

@@ -384,6 +384,13 @@ TEST_F(ClientTest, ACancelledCallIsNeitherSentNorAnswered) {
   EXPECT_EQ(client.counts().envelopes, 1U);
 }
 
+TEST_F(ClientTest, TheFirstRecordOnALedgerThatWasIdleIsNotHedgedForBeingSlowerThanAConfirm) {
+  set_first(network.validators.size(),
+            {.extra_hold = 150ms, .lie = [](protocol::Reply& given) { given.usual_wait_us = 0; }});
+  EXPECT_GT(attempt(), 150ms);
+  EXPECT_EQ(client.counts().hedges, 0);
+}
+
 TEST_F(ClientTest, APathComesWithinASecondThoughItsValidatorOrRelayIsLostAfterTheVerdict) {
   using Loss = std::function<void(FakeNetwork::Validator&, FakeNetwork::Relay&)>;
   const std::array<Loss, 5> losses{[](auto& validator, auto&) { validator.health = refusing; },

@@ -13,6 +13,9 @@ using namespace std::chrono_literals;
 constexpr size_t kSamples = 15;
 // Several tries must fit in the time of a proof.
 constexpr Duration kLongestConfirmHedge = 350ms;
+// An idle ledger confirms at once, and may be full a proof later. If every wallet then expected a
+// commit as quickly, their hedges would add half as much again to the load.
+constexpr Duration kUnknownWait = 125ms;
 constexpr Duration kLeastRetryDelay = 20ms;
 // If half of the validators refuse at once, all of these miss once in 250 calls.
 constexpr uint32_t kImmediateRetries = 7;
@@ -52,7 +55,9 @@ void RetryTimes::on_answer(CallKind kind, Instant now, Duration latency) {
 
 // A validator's own word on how slow it is cannot put a copy off for longer than a lost one.
 Duration RetryTimes::record_hedge(Instant now, Duration expected, size_t copies) const {
-  const Duration usual = std::max(expected, records_.usual(now, kShortMemory));
+  const Duration seen = records_.usual(now, kShortMemory);
+  const bool is_unknown = seen == Duration{} && told_wait_at_ < now - kShortMemory;
+  const Duration usual = std::max(expected, is_unknown ? kUnknownWait : seen);
   return backed_off(std::clamp(2 * usual, kMoment, lost_after(now)), copies);
 }
 

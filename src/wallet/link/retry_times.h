@@ -16,6 +16,8 @@ class RetryTimes {
  public:
   // `latency` counts from the sending of the copy that was answered.
   void on_answer(CallKind kind, Instant now, Duration latency);
+  // A validator has said how long its records take just now.
+  void on_told_wait(Instant now) { told_wait_at_ = now; }
 
   // While this many copies are unanswered, and the newest should take `expected`.
   Duration record_hedge(Instant now, Duration expected, size_t copies) const;
@@ -45,6 +47,7 @@ class RetryTimes {
 
   Latencies records_;
   Latencies confirms_;
+  Instant told_wait_at_ = Instant::min();
 };
 
 }  // namespace pledger::wallet
