@@ -48,6 +48,15 @@ struct Options {
   ledger::Format format() const { return old_format ? ledger::Format::v2 : ledger::kCurrentFormat; }
 };
 
+// Keeps this thread, and whatever it starts from now on, to these shares of the machine.
+void keep_to_cores(double from, double to) {
+  static const unsigned kCores = std::thread::hardware_concurrency();
+  cpu_set_t cores{};
+  for (auto core = std::lround(from * kCores); core < std::lround(to * kCores); ++core)
+    CPU_SET(core, &cores);
+  PLEDGER_CHECK(sched_setaffinity(0, sizeof cores, &cores) == 0);
+}
+
 class Members {
  public:
   explicit Members(const Options& options) : options_(options) {
@@ -174,6 +183,11 @@ void report(const Options& options, Callers::Tally tally, double relays_cpu_s) {
 Result<> run(Options options) {
   const TempDir folder;
   options.folder = folder.path();
+  // A crowd may slow the other members only by way of the relays.
+  const auto set_apart = [&](double from, double to) {
+    if (options.crowd > 0) keep_to_cores(from, to);
+  };
+  set_apart(0, 0.125);
   StandInFeed feed(options.validators, options.rows / (1s / kSealGap), options.format());
   feed.close_seal();
   const std::jthread sealing([&](const std::stop_token& stop) {
@@ -182,6 +196,7 @@ Result<> run(Options options) {
   const net::Identity office = net::make_authority("office");
   PLEDGER_TRY(net::write_identity(options.folder / "office.pem", office));
   PLEDGER_TRY(write_file(options.folder / "charter", ledger::encode_charter(feed.charter())));
+  set_apart(0.125, 0.625);
   std::vector<RelayProcess> relays;
   while (relays.size() < options.relays + options.feed_relays) {
     auto relay = RelayProcess::start(options.program, options.relay_threads, feed, office,
@@ -196,7 +211,9 @@ Result<> run(Options options) {
     return sum;
   };
 
+  set_apart(0.625, 1);
   const Crowd crowd(options);
+  set_apart(0, 0.125);
   Members members(options);
   PLEDGER_TRY(members.join(options.members * 2ms, false));
   PLEDGER_TRY(crowd.await("ready"));
