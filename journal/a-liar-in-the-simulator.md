@@ -49,7 +49,7 @@ Seeds 100001 to 120000 had 11 failures, which led to these fixes:
 - Installing an act compared only the numbers of certified seals, so it dropped another history of the same length in silence. It also kept the seals of a validator that lagged on the dropped side.
 - Three were the simulated operators' faults. They replaced halted validators only once, accepted a draft that dropped a certified seal, and missed a fork that showed late.
 
-Seeds 200001 to 220000 then told 27 million lies. The liar led in 12,761, split the history in 2,601, and left a proven fork in 425. There were 1,850 recoveries. Six failed. Once those were fixed, three of seeds 400001 to 420000 failed, and then one of 500001 to 520000.
+Seeds 200001 to 220000 then told 27 million lies. The liar led in 12,761, split the history in 2,601, and left a proven fork in 425. There were 1,850 recoveries. Six failed. Once those were fixed, three of seeds 400001 to 420000 failed, then one of 500001 to 520000, and then **none of 600001 to 620000**, at ce9903c3.
 Each was a stall or a needless election. A seed replays only at its own commit, so each fix has a test in `lying_voter_test.cpp` or `order/lying_test.cpp`, which was seen to fail without it.
 
 | Seeds | What happened | Fix |

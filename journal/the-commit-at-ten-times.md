@@ -32,6 +32,15 @@ The verifiers used 0.68 of a core, but counted as 42% in use, since a record cou
 
 We had assumed that a nice value lets votes go first. Since Linux 6.6 it sets only the share, and a running thread finishes its slice unless the waker's is shorter. `SCHED_IDLE` did as well in the probe, but any other busy program would then starve the proofs.
 
+## The second trial
+
+With those changes (0e09e396, 10,550 transactions a second), the published pace fell to about 50 ms at the median. After the first 30 s a commit took 56 ms on average, and `order` 32. So **the mean gained little**, at 7% more load and with more CPU time stolen.
+Replay took 0.25 of a core in the first seconds, in place of 0.34.
+
+The tail lay in two spells of about 2 s, at the cold start and at the failover, when wallets' early hedges raised the load to about 16,000. We first looked for a stage that no metric covered, since 2.5% of transactions took over 150 ms and only 0.2% of batches did.
+But batches were then four times as large. At 72 ms apart, each is 4 MB on its origin's link, which by our reading made the queues that lengthened the gap further.
+Those seconds also showed that a body costs about 150 µs, and not 300. So the gap now grows only to 27 ms with the rate, and to a third of the time in queues. By arithmetic that costs a fifth of a core at such a load.
+
 ## The pace's curve
 
 `wallet_bench overload` gave these p99 waits for 100,000 requests a second, which is five times the target.
@@ -39,7 +48,8 @@ We had assumed that a nice value lets votes go first. Since Linux 6.6 it sets on
 | Ceiling of the ledger | 22,000 | 18,000 | 12,000 | 8,000 |
 | --- | --- | --- | --- | --- |
 | One steeper line from 35% | 1.89 | 1.92 | 3.01 | 7.57 |
-| **The old line, with its foot cut off below 50%** | 1.59 | 1.83 | 2.93 | 7.64 |
+| **The old line, with its foot cut off from 35 to 50%** | 1.59 | 1.83 | 2.93 | 7.64 |
+| The same, cut off from 45 to 58% | 2.04 | 2.06 | 2.96 | 7.35 |
 | The old line from 20% | 1.51 | 1.70 | 2.67 | 7.18 |
 
 So the new curve costs 6 to 10% there, which we accept for the gain at the target.

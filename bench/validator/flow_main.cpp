@@ -66,7 +66,7 @@ struct Machine {
 Policy policy_for(const Options& options) {
   Policy policy{.seals_in_log = 4};
   policy.cores_for_overhead = options.cores / 2;
-  policy.least_cores_for_overhead = options.cores / 16;
+  policy.least_cores_for_overhead = options.cores / 6;
   return policy;
 }
 

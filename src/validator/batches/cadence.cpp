@@ -69,8 +69,10 @@ void Cadence::tick(ledger::Position ledger_end) {
   records_per_s_ += change / (is_flood ? 3 : 8);
 }
 
+// A large batch fills its origin's link for a while, and so makes queues of its own. A gap of half
+// the time in queues would keep those alive.
 Duration Cadence::batch_gap() const {
-  const Duration for_queueing = std::min(batches_.get() / 2, kLongestGapForQueueing);
+  const Duration for_queueing = std::min(batches_.get() / 3, kLongestGapForQueueing);
   return couriers() > 0 ? for_queueing : std::max(gap_without_couriers(), for_queueing);
 }
 

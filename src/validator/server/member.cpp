@@ -60,7 +60,7 @@ void plan_cores(const Config& config, Member& member) {
   Policy& policy = member.setup.policy;
   policy.cores_for_overhead = cores / (member.shares_machine ? 4 : 2);
   policy.verifiers = member.cores;
-  policy.least_cores_for_overhead = policy.cores_for_overhead / (member.shares_machine ? 1 : 8);
+  policy.least_cores_for_overhead = policy.cores_for_overhead / (member.shares_machine ? 1 : 3);
   policy.cores_for_leading = std::min(policy.cores_for_leading, cores / 4);
   // One operator has all the validators of a machine, so together they take one sample.
   policy.cores_for_sampling = std::min(policy.cores_for_sampling / sharing, cores / 16);
