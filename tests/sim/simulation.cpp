@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/wanted_format.h"
 #include "sim/approvals.h"
 #include "sim/auctions.h"
 #include "sim/clerks.h"
@@ -30,6 +31,14 @@ constexpr Duration kStormWithCoding = 40s;
 constexpr Duration kStormWithLoans = 40s;  // A reversal is the fourth of a chain of requests.
 constexpr Duration kLookGap = 100ms;
 constexpr size_t kMostClosingTurns = 20;
+
+bool has_wanted_format(const std::vector<ledger::Seal>& seals) {
+  std::vector<ledger::FieldChange> changes;
+  for (const ledger::Seal& seal : seals)
+    std::ranges::copy(seal.scan.changes, std::back_inserter(changes));
+  const ledger::Fields fields = wallet::fields_of(changes);
+  return ledger::format_of(fields) == ledger::wanted_format_of(fields);
+}
 
 class Simulation {
  public:
@@ -231,8 +240,9 @@ class Simulation {
     if (group_) group_->stop();
     for (Office& office : offices_) office.stop(false);
     std::vector<ledger::Seal> seals = read_ledger(world_, validators_);
-    // Wallets' housekeeping may still have been on its way.
-    for (int tries = 0; tries < 5 && !seals.empty() && !calls_.is_covered_by(seals); ++tries) {
+    // Wallets' housekeeping may still have been on its way, or a switch that awaited a validator.
+    const auto is_final = [&] { return calls_.is_covered_by(seals) && has_wanted_format(seals); };
+    for (int tries = 0; tries < 5 && !seals.empty() && !is_final(); ++tries) {
       pass(500ms);
       seals = read_ledger(world_, validators_);
     }
