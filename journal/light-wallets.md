@@ -66,9 +66,14 @@ One run of each case of `bench/one-machine`, with seed 4601, five validators and
 The hints of 8 million rows alone take 51.2 s on that line. The straight line through the two wakings gives 123 s for 17 million rows, against a target of 150.
 Filler has no certificates, so these wallets fetched their chance hits only after reading. On a real ledger the two overlap.
 
-The rest is arithmetic. Hints are 0.095 of the 0.172 Mbit/s, slots about 0.035, and headers, covers and certificates most of the remainder. At 14,000 transactions a second the line would carry 0.98.
-Among 60 validators a certificate has 28 more signatures, which adds 0.059. That makes **0.23, which misses the target of 0.2,** and 1.04 against 1.05. Packets of 1,500 bytes would add about 3% more.
-Sixty validators on that one machine could not keep up with 1,500 a second, with full wallets either, so that run gave no figure.
+Sixty validators on that one machine could not keep up with 1,500 a second, with full wallets either. On many machines with 60, the median of 9,700 light wallets took 0.764 Mbit/s at 9,932 transactions a second, and 0.801 at 10,555.
+Both are the hints and 0.127 Mbit/s, where five validators need 0.077. So 14,000 a second would take 1.02, against a target of 1.05. But **1,500 would take 0.22 among 60 validators, which misses the target of 0.2.**
+The certificate is the cause. Packets of 1,500 bytes would add about 3% to all of these (arithmetic).
+
+## In the simulator
+
+`pledger_sim --light --validators 3-6 --seeds 4600001-4620000` failed three seeds, and none had a wrong answer. In one, [a start was too slow](how-fast-slots-go.md). The other two were the simulator's own:
+it built a lock in format 1, and it did not allow a cut to count on a grant in flight.
 
 ## What was left as it is
 
