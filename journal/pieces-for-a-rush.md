@@ -34,6 +34,7 @@ Pieces are only for a rush: when the free notes are no more than the jobs in fli
 | No young proof is replaced if it is three quarters full: one wallet's p99 | 1.55 s | 1.40 s |
 | Spending as few notes as possible until there are two for each core: the share of `roomy` over 1.3 s | 0.19% | 0.11% |
 | Three notes for each busy core, not two: the share of grants over 1.3 s, if the feed's delay has a median of 0.1 s and a sigma of 1.1 | 3.8% | 2.8% |
+| A short pace holds up no full transaction, and counts only from the last thin one: requests over 1.25 s among the 200 busiest exporters and their banks in 6 s, with a pace of 140 ms | 7,977 | 3,613 |
 | No passes for single requests while only rows wait: a real bank's loop, for each transaction | 2.1 ms | 1.0 ms |
 
 Pieces and the pacer were not timed apart. `limit` stays between 1.49 and 1.51 s through all of these.
@@ -65,4 +66,5 @@ Nearly all who wait are at exporters that need every core. A gap shorter than a 
 - A lone full transaction cut pieces, and the idle merges after it could tell a relay that it had been full. A lone transaction now cuts none.
 - On 119 machines the busiest bank waited 3 to 12 s, before any of this. It was not short of cores: 99% of its 76 grants a second went to one exporter, and a ledger takes eight such transactions under one anchor. As we read the code, drafts beyond those were parked while still thin, and retried unchanged.
   The planner now leaves such requests waiting, and they go six to a transaction. That bank needs to see three new anchors in two seconds.
+- The pacer first ignored its backlog under any pace over 50 ms. On 119 machines the validators published more than that all through the cold start. Lifting that alone made banks later, since each full start began the pace's gap anew.
 - We expected smaller pieces in the very first transactions to shorten a cold start. Over seven phases of the seals they helped in two and hurt in one.

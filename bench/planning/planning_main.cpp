@@ -232,6 +232,7 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(size_t{1}, pool::kMaxRequestsPerTx));
   app.add_option("--commit-us", settings.commit, "From a proof to its receipt");
   app.add_option("--seal-us", settings.seal_interval, "From one seal to the next");
+  app.add_option("--pace-us", settings.pace, "The pace that the validators publish");
   app.add_option("--feed-us", settings.feed, "From a seal to the wallet");
   app.add_option("--commit-spread", settings.commit_spread, "The sigma of log-normal commits")
       ->check(CLI::Range(0.0, 3.0));

@@ -26,6 +26,8 @@ constexpr double kMoreThinStarts = 2.5;
 // With so many more records out than have lately committed, the ledger sets the rate, not the
 // cores.
 constexpr double kLongQueue = 128;
+// A shorter pace only asks for fuller transactions, so it holds up none that is full.
+constexpr double kPaceOfOverload = 0.5;
 // A feed is further behind than this only if it cannot keep up, and not when a relay fails.
 constexpr uint64_t kSealsOnTheWay = 8;
 constexpr Duration kPaceForFurtherSeal = std::chrono::milliseconds(500);
@@ -41,7 +43,8 @@ std::optional<Duration> Pacer::wait(Instant now, const Conditions& conditions, b
   if (conditions.backlog < 1 && (is_idle || !was_full_)) has_outrun_ledger_ = false;
   has_outrun_ledger_ |=
       static_cast<double>(conditions.records_out) > kLongQueue + recent_commits(now);
-  const double backlog = is_busy(conditions) ? 0 : conditions.backlog;
+  const bool may_hurry = pace_of(conditions) < share_of(proving_.proof_time(), kPaceOfOverload);
+  const double backlog = may_hurry ? conditions.backlog : 0;
   const bool is_full = was_full_ || backlog >= 1;
   const size_t most = most_in_flight(now, conditions.validators_pace, is_full);
   if (running_ >= proving_.slots() || running_ + conditions.records_out >= most)
@@ -55,9 +58,9 @@ std::optional<Duration> Pacer::wait(Instant now, const Conditions& conditions, b
   if (!last_start_ || (is_resuming && was_full_) || clears_backlog) return Duration{};
 
   const bool is_filling = !is_full || (backlog > 0 && backlog < 1);
-  const Instant due = is_filling
-                          ? *last_start_ + std::max({gap, least_thin_gap(), pace_of(conditions)})
-                          : (places == proving_.slots() ? last_turn_ : *last_start_) + gap;
+  const Instant due = is_filling ? std::max(*last_start_ + std::max(gap, least_thin_gap()),
+                                            last_thin_start_ + pace_of(conditions))
+                                 : (places == proving_.slots() ? last_turn_ : *last_start_) + gap;
   return std::max(due - now, Duration{});
 }
 
@@ -98,6 +101,7 @@ bool Pacer::is_young(Instant now, Instant start, Instant oldest) const {
 
 size_t Pacer::on_start(Instant now, bool is_full) {
   was_full_ = is_full;
+  if (!is_full) last_thin_start_ = now;
   last_start_ = now;
   const Duration gap =
       proving_.proof_time() / static_cast<int64_t>(std::max<size_t>(proving_.slots(), 1));

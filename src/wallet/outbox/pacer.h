@@ -60,6 +60,7 @@ class Pacer {
   const Proving& proving_;
   std::optional<Instant> last_start_;
   Instant last_turn_;  // When that start was due, if it was a little late.
+  Instant last_thin_start_;
   Instant rests_until_;
   size_t running_ = 0;
   bool was_full_ = false;

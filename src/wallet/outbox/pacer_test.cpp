@@ -78,9 +78,14 @@ TEST_F(PacerTest, ABacklogStartsAtOnceOnlyIfTheFreeCoresClearItAndTheLedgerHasRo
   pacer.on_start(loop.now(), false);
   EXPECT_EQ(pacer.wait(loop.now(), {.backlog = 38}, false), 0ms);
   EXPECT_EQ(pacer.wait(loop.now(), {.backlog = 39}, false), 25ms);
+  EXPECT_EQ(pacer.wait(loop.now(), {.validators_pace = 200ms, .backlog = 38}, false), 0ms);
+  EXPECT_EQ(pacer.wait(loop.now(), {.validators_pace = 200ms, .backlog = 0.5}, false), 200ms);
   EXPECT_EQ(pacer.wait(loop.now(), {.relays_pace = 1s, .backlog = 38}, false), 1s);
   pacer.on_start(loop.now(), true);
   EXPECT_EQ(pacer.wait(loop.now(), {.backlog = 0.5}, false), 50ms);
+  loop.run_for(100ms);
+  pacer.on_start(loop.now(), true);
+  EXPECT_EQ(pacer.wait(loop.now(), {.validators_pace = 200ms, .backlog = 0.5}, false), 100ms);
 }
 
 TEST_F(PacerTest, AWalletThatHasOutrunTheLedgerFollowsItsCommitsUntilItsBacklogIsGone) {

@@ -124,9 +124,11 @@ void Rehearsal::wake() {
 void Rehearsal::dispatch() {
   for (const Job& job : std::exchange(in_review_, {})) review(job);
   std::optional<Duration> wait;
-  while ((wait = pacer_->wait(
-              loop_.now(), {.records_out = records_out_, .backlog = planner_->backlog()}, false)) ==
-         Duration{}) {
+  while ((wait = pacer_->wait(loop_.now(),
+                              {.validators_pace = settings_.pace,
+                               .records_out = records_out_,
+                               .backlog = planner_->backlog()},
+                              false)) == Duration{}) {
     if (!start_next()) return;
   }
   if (!wait || std::exchange(has_alarm_, true)) return;

@@ -34,6 +34,7 @@ class Rehearsal {
     // Each of those two is the median of a log-normal time with this sigma.
     double commit_spread = 0;
     double feed_spread = 0;
+    Duration pace{};   // That the validators publish.
     Balances reserve;  // No request may take it. The member must be opened with at least this.
     uint32_t seed = 1;
     ledger::Format format = ledger::kCurrentFormat;
