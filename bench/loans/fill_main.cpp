@@ -9,8 +9,8 @@
 #include <random>
 
 #include "config/settings.h"
-#include "contracts/pool/wallet/loans/loans_upgrade.h"
 #include "contracts/pool/wallet/plan/testing/rehearsal.h"
+#include "contracts/pool/wallet/upgrade/loans_upgrade.h"
 #include "service/folder/seed_file.h"
 #include "service/folder/store_file.h"
 #include "testing/virtual_loop.h"

@@ -88,6 +88,8 @@ class Engine final : public wallet::Contract {
       std::optional<wallet::Draft::Id> draft) override;
 
  private:
+  static constexpr std::string_view kBusyCoresTable = "busy_cores.1";  // It has one row.
+
   LineBook& current_book() const;
   judging::Cents sealed(judging::Counter counter) const;
   wallet::Draft draft_of(const plan::Job& job, const wallet::SealView& head);

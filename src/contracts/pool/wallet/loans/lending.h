@@ -2,8 +2,8 @@
 // about loans may be entered, and which a borrower's wallet makes without a clerk.
 #pragma once
 
-#include "contracts/pool/wallet/loans/loans_upgrade.h"
 #include "contracts/pool/wallet/loans/payback_cash.h"
+#include "contracts/pool/wallet/upgrade/loans_upgrade.h"
 
 namespace pledger::pool {
 

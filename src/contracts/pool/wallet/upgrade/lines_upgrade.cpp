@@ -1,4 +1,4 @@
-#include "contracts/pool/wallet/lines_upgrade.h"
+#include "contracts/pool/wallet/upgrade/lines_upgrade.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "contracts/pool/wallet/loans/loans_upgrade.h"
+#include "contracts/pool/wallet/upgrade/loans_upgrade.h"
 
 #include <spdlog/spdlog.h>
 

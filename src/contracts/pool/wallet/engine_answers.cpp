@@ -1,0 +1,75 @@
+// What a clerk is told of one request, beyond its outcome.
+#include "contracts/pool/wallet/engine.h"
+#include "contracts/pool/wallet/line_rules.h"
+#include "contracts/pool/wallet/undoing.h"
+
+namespace pledger::pool {
+
+std::string Engine::about(const wallet::Request& request) const {
+  if (!answers_a_payment(from_wallet(request.operation))) return {};
+  return received_payment(book(), request.ref).value_or(Payment()).ref;
+}
+
+wallet::RecordView Engine::record_of(const wallet::Request& request) const {
+  wallet::RecordView record = host_->find_unsealed(request.operation, request.ref);
+  return record && record->request() == request ? record : nullptr;
+}
+
+bool Engine::awaits_held_draw(const wallet::RequestState& state) const {
+  if (state.outcome || state.is_held || state.request.operation != to_wallet(Operation::pay))
+    return false;
+  return open_->awaits_held_draw(*record_of(state.request));
+}
+
+Result<std::optional<Pair>> Engine::pair_of(const wallet::Request& half) const {
+  const bool may_be_half =
+      half.operation == to_wallet(Operation::draw) || half.operation == to_wallet(Operation::pay);
+  if (!may_be_half) return std::nullopt;
+  const wallet::RecordView record = record_of(half);
+  if (auto pair = record ? pool::pair_of(*record) : std::nullopt) return pair;
+  return saved_pair_of(host_->store(), half);
+}
+
+bool Engine::is_payment_to_a_bank(const wallet::RequestState& state) const {
+  return state.request.operation == to_wallet(Operation::pay) &&
+         state.outcome == wallet::Outcome::committed &&
+         host_->follower().head()->registry().find(*state.request.to)->role == notes::Role::bank;
+}
+
+std::optional<Payment> Engine::payment_of(const wallet::RequestState& state) const {
+  if (!is_payment_to_a_bank(state)) return std::nullopt;
+  return book().payments().find(state.position, state.request.ref).value_or(std::nullopt);
+}
+
+std::optional<wallet::Undoing> Engine::undoing_of(const wallet::RequestState& state) const {
+  if (!is_pools(state.request.operation) || state.outcome != wallet::Outcome::committed) {
+    return std::nullopt;
+  }
+  if (const auto payment = payment_of(state)) return pool::undoing_of(*payment);
+  const LedgerRequest request = from_wallet(state.request);
+  if (auto corrected = lending_->undoing_of(request)) return corrected;
+  if (request.operation == Operation::release) {
+    return undoing_of_release(book(), state.position, request.ref);
+  }
+  if (!is_switch(request.operation)) return std::nullopt;
+  // The book knows nothing yet of one that is in no seal.
+  const wallet::RecordView unsealed = host_->find_unsealed(state.request.operation, request.ref);
+  const bool is_stop = request.operation == Operation::stop;
+  const bool holds =
+      (unsealed || book().lent_to(*request.to).is_stopped == is_stop) &&
+      !open_->has_under_way(is_stop ? Operation::resume : Operation::stop, *request.to,
+                            unsealed ? unsealed->saved.rank : std::nullopt);
+  return holds ? std::nullopt : std::optional(undoing_of_switch(request.operation));
+}
+
+bool Engine::is_used_up(const wallet::RequestState& draw, const wallet::RequestState& pay) const {
+  if (draw.outcome != wallet::Outcome::committed || pay.position < draw.position) return false;
+  const std::string& ref = pay.request.ref;
+  if (returned_cash_->left_for(judging::number_of(ref)) < draw.request.amount) return true;
+  const auto repayment = host_->find_record(to_wallet(Operation::repay), ref);
+  if (!repayment || !*repayment) return !repayment;
+  const wallet::RequestState& repay = (*repayment)->state();
+  return repay.outcome == wallet::Outcome::committed && repay.position >= draw.position;
+}
+
+}  // namespace pledger::pool

@@ -1,0 +1,95 @@
+// How the planner's jobs become transactions.
+#include "contracts/pool/rules/pair.h"
+#include "contracts/pool/wallet/engine.h"
+#include "contracts/pool/wallet/state_of.h"
+#include "crypto/random.h"
+#include "notes/earlier_keys.h"
+#include "wallet/requests/authorship.h"
+
+namespace pledger::pool {
+
+using plan::Job;
+using plan::Piece;
+using wallet::Review;
+
+// The judge goes by the head's terms, and a proof by the tip's.
+bool Engine::drafts_ahead_of_mail() const {
+  const wallet::Follower& follower = host_->follower();
+  return state_of(*follower.head())->terms() == state_of(*follower.tip())->terms();
+}
+
+std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& head,
+                                                     std::span<const wallet::Draft::Id> young) {
+  if (std::exchange(judged_under_, state_of(head)) != state_of(head)) judge_.on_books_changed();
+  planner_.set_anchor(head.anchor());
+  planner_.set_reserve(book().reserve().cash);
+  planner_.hold_refusals(host_->awaits_mail());
+  std::vector<plan::JobId> young_jobs;
+  for (const wallet::Draft::Id draft : young) young_jobs.push_back({draft});
+
+  const notes::KeyNumber key_number = host_->follower().self()->key_number();
+  std::optional<Job> job = planner_.renew(holdings_->under_keys_before(key_number));
+  const size_t notes_kept = plan::notes_for_a_rush(planner_.most_busy_cores());
+  if (!job) job = planner_.next(head.registry(), host_->cores(), young_jobs);
+  if (plan::notes_for_a_rush(planner_.most_busy_cores()) != notes_kept) {
+    host_->store().put(kBusyCoresTable, {0}, encode(planner_.most_busy_cores()));
+  }
+  if (!job && std::exchange(is_time_to_tidy_, false) && !host_->is_ledger_busy() &&
+      !host_->awaits_mail()) {
+    job = planner_.tidy(crypto::random<uint64_t>());
+  }
+  if (!job && planner_.is_unfinished() && !std::exchange(will_go_on_, true)) {
+    host_->store().in_next_slice(lifetime_.guard([this] {
+      will_go_on_ = false;
+      host_->wake();
+    }));
+  }
+  open_->save_admissions();  // Turns may have been taken back, though nothing starts.
+  if (!job) return std::nullopt;
+
+  host_->confirm(lifetime_.guard([this, id = job->id] {
+    judge_.on_confirmed(id);
+    host_->wake();
+  }));
+  return draft_of(*job, head);
+}
+
+wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
+  wallet::Draft draft{.id = job.id.value, .is_full = job.is_full};
+  for (const plan::JobId replaced : job.replaces) draft.replaces.push_back(replaced.value);
+  Plan plan{.anchor = head.anchor(), .outputs = job.outputs};
+  for (const auto& [rank, outcome] : job.items) {
+    const wallet::RecordView& record = open_->at(rank);
+    plan.decisions.push_back({from_wallet(record->request()), outcome});
+    draft.items.push_back({record, to_wallet(outcome)});
+    if (!record->second) continue;
+    plan.decisions.push_back({from_wallet(record->second->request()), outcome_of_payment(outcome)});
+    draft.items.push_back({record->second, to_wallet(outcome)});
+  }
+  const auto addressed =
+      std::ranges::find_if(plan.decisions, [](const Decision& one) { return is_addressed(one); });
+  draft.turn =
+      host_->take_turn(addressed == plan.decisions.end() ? std::nullopt : addressed->request.to);
+  plan.counters = draft.turn.counters;
+  std::vector<wallet::RecordView> entries(draft.items.size());
+  std::ranges::transform(draft.items, entries.begin(), &wallet::Draft::Item::record);
+  for (const Piece& piece : job.inputs) {
+    plan.inputs.push_back(holdings_->input(piece.id, host_->follower()));
+  }
+  // The follower stops at a seal whose keys it cannot read, so it never becomes the head.
+  plan.earlier_keys = earlier_keys_of(head.fields, head.registry(), viewing_key_).value();
+  draft.build =
+      [state = state_of(head), key = host_->key(), plan = std::move(plan),
+       salt = wallet::salt_for(host_->key(), host_->store_id(), head.header.number, entries)] {
+        return build(state, key, plan, salt).map([](Unproved&& built) {
+          return wallet::Built{std::move(built.statement), std::move(built.witness)};
+        });
+      };
+  return draft;
+}
+
+Review Engine::review(wallet::Draft::Id draft) { return planner_.review({draft}); }
+
+void Engine::on_dropped(wallet::Draft::Id draft) { planner_.fail({draft}); }
+
+}  // namespace pledger::pool

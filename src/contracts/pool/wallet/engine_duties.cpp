@@ -1,0 +1,64 @@
+// The requests that a wallet enters with no clerk's asking.
+#include "contracts/pool/wallet/engine.h"
+#include "contracts/pool/wallet/line_rules.h"
+#include "crypto/random.h"
+
+namespace pledger::pool {
+namespace {
+
+constexpr size_t kMostUnaskedAtOnce = 16 * Slicer::kRows;
+
+}  // namespace
+
+std::vector<wallet::Request> Engine::due_unasked(size_t most) const {
+  std::vector due = unasked_requests(book(), holdings_->total(), most);
+  lending_->add_unasked(due, holdings_->total() - book().reserve(), most);
+  return due;
+}
+
+bool Engine::has_duties() const {
+  return !due_unasked(1).empty() || lending_->awaits_an_act() ||
+         !holdings_->under_keys_before(host_->follower().self()->key_number()).empty();
+}
+
+void Engine::tidy_later() {
+  const Duration pause(crypto::random_below(2 * plan::kTidyPause.count()));
+  host_->loop().after(pause, lifetime_.guard([this] {
+    is_time_to_tidy_ = true;
+    enter_unasked(kMostUnaskedAtOnce / Slicer::kRows);
+    host_->wake();
+    tidy_later();
+  }));
+}
+
+// Only the timer calls this. A prompt answer would let a relay link it to what it answers.
+// Each slice works the requests out afresh, since a seal may have come in between.
+void Engine::enter_unasked(size_t slices_left) {
+  if (!host_->ready() || slices_left == 0) return;
+  const auto withdraw = [this](const wallet::RecordView& record) {
+    if (!record) return;
+    host_->rule(*record, wallet::Outcome::withdrawn);
+    on_entered(record);
+  };
+  size_t entered = 0;
+  for (const wallet::Request& request : due_unasked(kMostUnaskedAtOnce)) {
+    if (const wallet::RecordView rival = host_->find_unsealed(request.operation, request.ref)) {
+      // An answer that awaits approval would keep the wallet from returning the payment.
+      if (is_answer(from_wallet(request.operation)) && rival->state().is_held) withdraw(rival);
+      continue;
+    }
+    // A clerk's release that is on its way pays the cut off too.
+    if (request.operation == to_wallet(Operation::release) &&
+        open_->has_under_way(Operation::release, *request.to))
+      continue;
+    // The wallet is full or cannot write, and the next turn of the timer will try again.
+    if (!host_->enter_unasked(request)) return;
+    if (lending_->is_to_be_withdrawn(request))
+      withdraw(host_->find_unsealed(request.operation, request.ref));
+    if (++entered < Slicer::kRows) continue;
+    return host_->store().in_next_slice(
+        lifetime_.guard([this, slices_left] { enter_unasked(slices_left - 1); }));
+  }
+}
+
+}  // namespace pledger::pool
