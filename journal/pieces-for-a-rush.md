@@ -35,6 +35,7 @@ Pieces are only for a rush: when the free notes are no more than the jobs in fli
 | Spending as few notes as possible until there are two for each core: the share of `roomy` over 1.3 s | 0.19% | 0.11% |
 | Three notes for each busy core, not two: the share of grants over 1.3 s, if the feed's delay has a median of 0.1 s and a sigma of 1.1 | 3.8% | 2.8% |
 | A short pace holds up no full transaction, and counts only from the last thin one: requests over 1.25 s among the 200 busiest exporters and their banks in 6 s, with a pace of 140 ms | 7,977 | 3,613 |
+| Eleven transactions may be in flight before any commit, not eight: the same count with no pace, and commits of 100 ms | 4,310 | 3,783 |
 | No passes for single requests while only rows wait: a real bank's loop, for each transaction | 2.1 ms | 1.0 ms |
 
 Pieces and the pacer were not timed apart. `limit` stays between 1.49 and 1.51 s through all of these.

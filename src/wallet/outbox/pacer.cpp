@@ -23,6 +23,8 @@ constexpr double kProofTimesInFlight = 2;
 // may wake together, and no pace can reach them until their first proofs have ended.
 constexpr double kFirstThinStarts = 3.5;
 constexpr double kMoreThinStarts = 2.5;
+// The first records are still out as the next proofs are due, and must not hold those up.
+constexpr size_t kInFlightBeforeAnyCommit = 11;
 // With so many more records out than have lately committed, the ledger sets the rate, not the
 // cores.
 constexpr double kLongQueue = 128;
@@ -47,7 +49,8 @@ std::optional<Duration> Pacer::wait(Instant now, const Conditions& conditions, b
   const double backlog = may_hurry ? conditions.backlog : 0;
   const bool is_full = was_full_ || backlog >= 1;
   const size_t most = most_in_flight(now, conditions.validators_pace, is_full);
-  if (running_ >= proving_.slots() || running_ + conditions.records_out >= most)
+  const size_t allowed = may_hurry ? std::max(most, kInFlightBeforeAnyCommit) : most;
+  if (running_ >= proving_.slots() || running_ + conditions.records_out >= allowed)
     return std::nullopt;
   if (now < rests_until_) return rests_until_ - now;
   const size_t places = std::min(proving_.slots(), most);

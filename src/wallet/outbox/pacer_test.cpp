@@ -72,6 +72,17 @@ TEST_F(PacerTest, ThinTransactionsStartSlowlyUntilSomeHaveCommitted) {
   EXPECT_LE(starts_in_a_proofs_time(), 8U);
 }
 
+TEST_F(PacerTest, ASlowFirstCommitLeavesNoCoreIdle) {
+  const PooledProving proving(loop, loop, ledger.prover(), 8, 1s);
+  Pacer pacer(proving);
+  for (size_t start = 0; start < 11; ++start) {
+    if (start >= 8) pacer.on_end();
+    EXPECT_EQ(pacer.wait(loop.now(), {.records_out = start < 8 ? 0 : start - 7}, false), 0ms);
+    pacer.on_start(loop.now(), false);
+    loop.run_for(125ms);
+  }
+}
+
 TEST_F(PacerTest, ABacklogStartsAtOnceOnlyIfTheFreeCoresClearItAndTheLedgerHasRoom) {
   const PooledProving proving(loop, loop, ledger.prover(), 40, 1s);
   Pacer pacer(proving);
