@@ -48,3 +48,10 @@ At ten times the peak a scan file has 0.7 MB, and a detail file 5 MB. These chan
 | A relay published a seal once it had both files | The scan file and the summary go first. Requests for the detail file are held |
 | A relay asked up to three more validators for a detail file that took over 100 ms | It does so only if the file has stopped, or has taken a second |
 | Both files shared 256 MB, or 11 s. A wallet that was further behind read from validators' disks. On one stalled machine, full wallets waited 60 s | Scan files and summaries have 128 MB of their own, or 45 s |
+
+## The second trial
+
+With all of that, the handshakes took 0.12 core for two seconds, and no feed came from the relays for calls. The median wallet's worst lag was 1.2 s, in a run in which the leader and a quarter of the relays died.
+
+Calls had a loop of the same kind. An idle validator confirms at once and names no usual wait, so a wallet hedged its first transaction after 50 ms, while commits took 67 or more. For a second and a half the verifiers
+had 70% more work, and there were about 10,000 more verdicts than transactions. We take the hedges for the cause. A wallet that has neither seen nor been told a commit's time now waits 250 ms.
