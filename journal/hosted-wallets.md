@@ -66,3 +66,32 @@ Searching late for banks that a member has never heard from would let a wallet r
 - **`mail.db` never shrank.** At 4 kB a row, that is 14 GB for each hour at 1,000 a second, and all of it was copied daily. A member's rows now go once its backup has them. An older backup then needs the ledger's past.
 - **A crash could make the host read a member's past twice,** since it recorded the reading up to a second late. The test that kills the host under load found it, with the relays down.
 - **A stranger could stall an eighth of the members.** To find the code in a pasted sheet, the reset of a password hashed every offset of a body of up to 512 kB, on the wallets' thread.
+
+## Figures
+
+These are single runs on a quiet 32-core machine with one disk, each with 10,000 members and 1,000 requests a second. Every answer was right.
+`bench/host --seconds 30` calls a real host over HTTPS, on 8 cores and among 200 banks. Its proofs take 1 ms, so every sync is in the wait, and their CPU time is counted. Two lone wallets get 180 calls beside it, so their p99 is rough.
+
+| | All closed at first, no backups | Restarted with 6,590 open, and all backups due |
+| --- | --- | --- |
+| Start, nearly all of it two million key exchanges | 10.2 s | 14.0 s |
+| Cores before the load | 0.000 | 2.2, for 66 backups a second |
+| Cores under the load | 4.5 | 5.5 |
+| Cores after it | 0.47, with 6,590 open | 1.8, still backing up |
+| Most memory | 1.8 GB | 2.6 GB, with 9,329 open |
+| p50 and p99, hosted | 27 and 76 ms | 28 and 83 ms |
+| A member's first call | 33 and 89 ms | 31 and 101 ms |
+| Lone wallets | 25 and 62 ms | 25 and 43 ms |
+
+An open wallet's own timers cost 70 µs a second, so 10,000 would idle at about 0.7 of a core until they close. Ordinary use needs at most 11 backups a second.
+
+`pledger bench --hosted` runs the host's core with no HTTP, and with proofs of 1 s:
+
+| Case | p50 and p99 | The host's cores and memory |
+| --- | --- | --- |
+| `bench/one-machine host`, 40 banks, with two batches for each request | 1.021 and 1.140 s | 2.5, 2.0 GB |
+| The same with one, and another seed | 1.025 and 1.147 s | 2.3, 2.0 GB |
+| `host-alone`: 3,000 lone wallets, at the same rate | 1.024 and 1.207 s | |
+| 200 banks, and nearly even traffic (`--zipf 0.3`, 45 s) | 1.018 and **1.359 s** | 3.4, 2.7 GB |
+
+The last misses the aim: the banks' own wallets had 1.235 s in that run. It opens nearly 1,000 wallets a second at first, and each makes four more syncs with its first write, on the validators' disk. That is the likely cause, and was not confirmed.

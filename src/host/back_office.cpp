@@ -182,6 +182,8 @@ json BackOffice::list() {
   }
   for (const auto& [label, error] : roster_.unreadable())
     members[label].update({{"stage", nullptr}, {"problem", "storage"}});
+  const auto voting =
+      head ? on_the_agenda(*head, premises_.reading.unix_time_ms()) : std::set<notes::Address>();
   for (const Account::Ptr& account : roster_.all()) {
     json& shown = members[account->label];
     shown.update(account_json(*account));
@@ -189,6 +191,7 @@ json BackOffice::list() {
     const notes::Member* record = head ? head->registry().find(address) : nullptr;
     shown["stage"] =
         head ? json(stage_of(invitations_.find(account->label), record != nullptr)) : json();
+    if (shown["stage"] == "confirmed" && voting.contains(address)) shown["stage"] = "voting";
     if (record == nullptr) continue;
     shown["name"] = record->name;
     if (record->keys.address != address) shown["stage"] = "left";

@@ -27,16 +27,6 @@ consortium::Enrolment enrolment_for(const Invitation& invitation, const Account&
                                   notes::spending_key(account.seed));
 }
 
-std::set<notes::Address> on_the_agenda(const consortium::PublicView& view) {
-  std::set<notes::Address> firms;
-  for (const consortium::OpenProposal& open : agenda_of(view)) {
-    const auto* admit = std::get_if<consortium::Admit>(&open.proposal.measure);
-    if (admit == nullptr) continue;
-    for (const consortium::Enrolment& firm : admit->members) firms.insert(firm.keys.address);
-  }
-  return firms;
-}
-
 bool can_be_posted(const consortium::PublicView& view, const consortium::Admit& admit) {
   const notes::Member& any_bank = view.pool->registry().members()[0];
   return consortium::posts_of(view, {.measure = admit}, any_bank).has_value();
@@ -53,6 +43,17 @@ void sort_out(std::span<const std::string> names, std::span<const std::string> t
 }
 
 }  // namespace
+
+std::set<notes::Address> on_the_agenda(const SealView& head, uint64_t now_ms) {
+  const consortium::PublicView view{head.fields, pool::state_of(head), now_ms};
+  std::set<notes::Address> firms;
+  for (const consortium::OpenProposal& open : agenda_of(view)) {
+    const auto* admit = std::get_if<consortium::Admit>(&open.proposal.measure);
+    if (admit == nullptr) continue;
+    for (const consortium::Enrolment& firm : admit->members) firms.insert(firm.keys.address);
+  }
+  return firms;
+}
 
 std::string_view stage_of(const std::optional<Invitation>& invitation, bool is_admitted) {
   if (is_admitted) return "admitted";
@@ -136,7 +137,7 @@ Result<json> Joining::draft_admission() {
   const auto head = premises_.head();
   PLEDGER_TRY(head);
   const consortium::PublicView view{(*head)->fields, pool::state_of(**head), now_ms()};
-  const std::set<notes::Address> put_to_vote = on_the_agenda(view);
+  const std::set<notes::Address> put_to_vote = on_the_agenda(**head, now_ms());
   consortium::Admit admit;
   std::vector<std::string> names;
   const auto invitations = invitations_.all();

@@ -37,6 +37,8 @@ class Joining {
   Invitations& invitations_;
 };
 
+// The firms that an open proposal would admit.
+std::set<notes::Address> on_the_agenda(const SealView& head, uint64_t now_ms);
 // The stage of a firm that has a wallet, but for `voting`. `invitation` may be none.
 std::string_view stage_of(const std::optional<Invitation>& invitation, bool is_admitted);
 

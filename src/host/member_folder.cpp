@@ -74,7 +74,9 @@ Result<> MemberFolder::fill(const fs::path& data, const notes::Seed& seed, const
   }
   if (repair == nullptr) return {};
   return service::open_storage(data, seed).and_then([&](const auto& storage) {
-    return service::Restore::reset_administrator(*storage, *repair);
+    const bool is_new = store.empty() && !repair->is_restore;
+    return service::Restore::reset_administrator(
+        *storage, *repair, is_new ? "made this wallet" : service::AuditTrail::kResetAdministrator);
   });
 }
 

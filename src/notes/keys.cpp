@@ -26,6 +26,7 @@ RevealedViewingKey reveal(const ViewingKey& key) {
 // `size` is that of a whole token. With none of this kind, it gives nothing.
 Result<std::string> only_token_in(std::string text, std::string_view kind, size_t size) {
   std::erase_if(text, absl::ascii_isspace);
+  absl::AsciiStrToLower(&text);
   const size_t start = text.find(kind);
   if (start != text.rfind(kind))
     return fail("bad_key", "this has more than one " + std::string(kind));

@@ -40,7 +40,8 @@ std::string export_seed(const Seed& seed);
 Result<Seed> import_seed(std::string_view text);
 std::string export_viewing_key(const ViewingKey& key);
 Result<ViewingKey> import_viewing_key(std::string_view text);
-// The same for a recovery sheet, or any text that has exactly one, even broken over lines.
+// The same for a recovery sheet, or any text that has exactly one, even broken over lines or in
+// capitals.
 Result<Seed> find_seed(std::string_view text);
 Result<ViewingKey> find_viewing_key(std::string_view text);
 

@@ -102,7 +102,7 @@ TEST(KeyText, RoundTripsAndCatchesSlips) {
   EXPECT_EQ(public_keys(import_viewing_key(export_viewing_key(key)).value()), public_keys(key));
   EXPECT_FALSE(import_seed(export_viewing_key(key)));
 
-  const std::string sheet = "Code:\n" + text.substr(0, 40) + "\r\n" + text.substr(40) + "\nand " +
+  const std::string sheet = "Code:\nP" + text.substr(1, 39) + "\r\n" + text.substr(40) + "\nand " +
                             export_viewing_key(key);
   EXPECT_EQ(find_seed(sheet).value().reveal(), seed.reveal());
   EXPECT_EQ(address_of(find_viewing_key(sheet).value()), address_of(key));

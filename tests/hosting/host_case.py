@@ -5,6 +5,7 @@ import unittest
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
+from typing import Any
 
 from described import Client
 from local_cluster import LocalCluster, eventually, pledger
@@ -12,6 +13,13 @@ from local_host import LocalHost, order
 
 BANK, LONE = "bank-01", "exporter-0001"
 PASSWORD = "a long enough password"
+
+
+def statement_of(client: Client) -> list[dict[str, Any]]:
+    """Without what says where in the ledger each line is."""
+    entries = client("showStatement", format="json", **{"from": "2020-01-01"})["entries"]
+    return [entry | dict.fromkeys(("sequence", "time", "receipt"))
+            | {"payment": entry.get("payment", {}).get("status")} for entry in entries]
 
 
 class HostCase(unittest.TestCase):

@@ -53,6 +53,7 @@ class JoiningTest(HostCase):
         self.assertIn(f"admits {FIRMS} firms", self.host.operate("propose", "--out", proposal))
         posted = json.loads(self.govern("post", proposal, "--json"))
         eventually(lambda: call(last, "GET", "/v1/joining")[1]["stage"] == "voting", "the post")
+        self.assertEqual(self.host.members()[firms[0]["Label"]]["stage"], "voting")
         self.govern("approve", posted["hash"])
         self.commit(self.bank, "G-1", "100", operation="grant", counterparty=firms[-1]["Name"])
         self.commit(last, "INV-1", "100")

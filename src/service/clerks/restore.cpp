@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
-#include "service/clerks/audit_trail.h"
 
 namespace pledger::service {
 
@@ -135,7 +134,8 @@ Result<> Restore::reset_administrator(const Repair& repair) {
   return {};
 }
 
-Result<> Restore::reset_administrator(wallet::Storage& storage, const Repair& repair) {
+Result<> Restore::reset_administrator(wallet::Storage& storage, const Repair& repair,
+                                      const char* action) {
   auto provenance = Provenance::load(storage);
   const auto has_clerks = Staff::has_any(storage);
   PLEDGER_TRY(provenance);
@@ -147,7 +147,7 @@ Result<> Restore::reset_administrator(wallet::Storage& storage, const Repair& re
   } else if (provenance->stage != put_back && provenance->succession.step != undeclared) {
     PLEDGER_TRY(wallet::Marks::want(storage));  // Otherwise its declaration will do.
   }
-  PLEDGER_TRY(AuditTrail::add(storage, AuditTrail::kResetAdministrator));
+  PLEDGER_TRY(AuditTrail::add(storage, action));
   PLEDGER_TRY(Staff::install(storage, repair.administrator.value()));
   return provenance->save(storage);  // Last, since it vouches for the credentials.
 }

@@ -7,6 +7,7 @@
 // never on whether the store was running. journal/declared-succession.md has the reasons.
 #pragma once
 
+#include "service/clerks/audit_trail.h"
 #include "service/clerks/provenance.h"
 #include "service/clerks/repair.h"
 #include "service/clerks/sessions.h"
@@ -46,7 +47,8 @@ class Restore {
   // Gives `admin` the repair's credentials. It is a change of access.
   Result<> reset_administrator(const Repair& repair);
   // The same in the storage of a wallet that is not running, which may be empty.
-  static Result<> reset_administrator(wallet::Storage& storage, const Repair& repair);
+  static Result<> reset_administrator(wallet::Storage& storage, const Repair& repair,
+                                      const char* action = AuditTrail::kResetAdministrator);
   // Whether it is word of a restore that an image has kept, and the operator has given later word.
   bool is_outdated(const Repair& repair) const;
 
