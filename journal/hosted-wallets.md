@@ -95,3 +95,6 @@ An open wallet's own timers cost 70 µs a second, so 10,000 would idle at about 
 | 200 banks, and nearly even traffic (`--zipf 0.3`, 45 s) | 1.018 and **1.359 s** | 3.4, 2.7 GB |
 
 The last misses the aim: the banks' own wallets had 1.235 s in that run. It opens nearly 1,000 wallets a second at first, and each makes four more syncs with its first write, on the validators' disk. That is the likely cause, and was not confirmed.
+
+In the second full run on many machines each host opened each of its 6,667 wallets once, wrote 41 MB a second, and took 2.1 to 2.6 cores and 2.6 GB. Hosted wallets' p99 was 1.29 s, and 1.1 to 1.2 s outside two spans that were slow for every kind of wallet.
+The search took 0.28 of a core. That is a far larger gain than the loop's, probably because a ledger that is not overloaded names fewer anchors.
