@@ -31,3 +31,9 @@ The other way is to hold a wallet to that promise only once it says that it is r
 
 Clerks still need figures in an outage. So a route of its own gives the history as of the last seal, with that seal's number and time, and its newest entry has the balances.
 A field or a parameter on the old routes would have done for new programs, but an old one would not look for the field, and one route would have had two promises. The new one gives no `available` and tells nobody to wire.
+
+## One of two copies waits
+
+A later storm killed everything just after one copy had answered `committed`. The other restarted with no quorum, and answered the same entry `pending`. Nothing took effect twice, but a clerk saw an answer taken back.
+We could have narrowed the promise to copies that have caught up. We kept it instead: a store that was declared as a further copy, or has read such a declaration, opens only once it has caught up, as all did in 0.4.
+A first copy that has been off since before the second was made cannot know of it, and still takes entries.

@@ -50,6 +50,7 @@ class RunningWallet final : public Wallet, Host {
         ports_(std::move(ports)),
         observers_(std::move(observers)),
         check_may_act_(options.check_may_act),
+        is_only_copy_(options.is_only_copy),
         store_(ports_.loop, ports_.disk, ports_.storage, ports_.replication),
         client_(ports_.loop, ports_.transport, std::move(ledger), &ports_.scanning),
         contracts_(std::move(contracts)),
@@ -111,9 +112,9 @@ class RunningWallet final : public Wallet, Host {
 
   bool ready() const override { return is_ready_; }
   bool is_open() const override {
-    return is_ready_ ||
-           (has_waited_for_quorum_ && !is_closing_ && follower_->was_level() &&
-            !turning_back_.is_rereading() && follower_->self() != nullptr && check_may_act_());
+    return is_ready_ || (has_waited_for_quorum_ && !is_closing_ && follower_->was_level() &&
+                         !turning_back_.is_rereading() && follower_->self() != nullptr &&
+                         check_may_act_() && is_only_copy_());
   }
   bool is_at_rest() const override {
     if (is_closing_ || !store_.is_all_saved() || !outbox_->is_empty()) return false;
@@ -383,6 +384,7 @@ class RunningWallet final : public Wallet, Host {
   Ports ports_;
   Observers observers_;
   std::function<Result<>()> check_may_act_;
+  std::function<bool()> is_only_copy_;
   Counters counters_;
   Store store_;
   Client client_;

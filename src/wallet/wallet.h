@@ -39,6 +39,8 @@ struct Options {
       250'000;  // Single ones. As many may await approval, and twice as many be rows.
   // While it fails, no request is made, approved or declined. Repeats are still answered.
   std::function<Result<>()> check_may_act = [] { return Result<>{}; };
+  // If not, it opens only once it has caught up, since the other may have answered any request.
+  std::function<bool()> is_only_copy = [] { return true; };
   // Light takes a twentieth of the bytes. It is not the default, since a relay's operator and a
   // validator's who collude learn more of it. Choose it for a small exporter on a slow line. See
   // journal/light-wallets.md.

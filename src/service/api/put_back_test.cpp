@@ -158,6 +158,23 @@ TEST_F(PutBack, AWalletWithASecondCopyMissesItsOwnChangesAndNotTheOthers) {
   EXPECT_TRUE(is_restored_on(first));
 }
 
+TEST_F(PutBack, NeitherOfTwoCopiesTakesBackTheOthersAnswerWhenItRestartsInAnOutage) {
+  const Image first = take_image();
+  const Image second = new_copy();
+  ASSERT_FALSE(is_restored_on(first));
+  for (const auto& [answering, restarting, ref] :
+       {std::tuple(first, second, "a"), std::tuple(second, first, "b")}) {
+    ASSERT_FALSE(is_restored_on(answering));
+    ASSERT_EQ(enter(draw(ref, "1")).status, 200);
+    loop.run_for(1s);
+    for (auto& relay : network.relays) relay.refuses = true;
+    start_on(restarting);
+    loop.run_for(4s);
+    EXPECT_EQ(enter(draw(ref, "1")).code(), "catching_up") << ref;
+    for (auto& relay : network.relays) relay.refuses = false;
+  }
+}
+
 TEST_F(PutBack, AnImageFromBeforeARestoreIsNoticedAtAPartyWithTwoCopies) {
   const Image image = take_image();
   new_copy();

@@ -16,6 +16,7 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
       setup.seed, setup.validators, plugins_.make_contracts(), std::move(ports),
       {.max_pending = setup.max_pending,
        .check_may_act = [this] { return context_->restore.check_confirmed(); },
+       .is_only_copy = [this] { return context_->restore.is_only_copy(); },
        .feed = setup.feed},
       {.on_outcome = [this](const wallet::RequestState& state) { on_outcome(state); },
        .on_hold_ended =

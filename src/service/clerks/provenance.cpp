@@ -37,7 +37,8 @@ Result<Provenance> provenance_in(auto& store) {
   PLEDGER_TRY(first);
   const Succession implied{
       .step = first->stage == Provenance::Stage::current ? settled : undeclared,
-      .is_inherited = first->generation > 0};
+      .is_inherited = first->generation > 0,
+      .has_met_other_copy = first->has_place};
   return row_or(store, kSuccessionKey, implied).map([&](const Succession& succession) {
     return Provenance{first->generation, first->stage, first->has_new_administrator,
                       first->has_place, succession};

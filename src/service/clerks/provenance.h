@@ -24,6 +24,7 @@ struct Succession {
   ledger::Position issued_at = 0;
   // It was made before stores declared themselves, and so may be the store that replaced it.
   bool is_inherited = false;
+  bool has_met_other_copy = false;
 };
 
 struct Provenance {

@@ -46,6 +46,7 @@ void Restore::on_mark(const wallet::Marks::Seen& mark) {
   }
   provenance_.has_place = true;
   provenance_.succession.is_new_copy = false;
+  if (mark.replaces == CopyId::all) provenance_.succession.has_met_other_copy = false;
   set_step(settled);
   provenance_.save(store_);
 }
@@ -53,7 +54,11 @@ void Restore::on_mark(const wallet::Marks::Seen& mark) {
 void Restore::on_declared_by_another(ledger::Position position, CopyId copy) {
   Succession& own = provenance_.succession;
   const bool is_replaced = copy == own.copy || (copy == CopyId::all && !own.is_new_copy);
-  if (!is_replaced) return on_past_read();
+  if (!is_replaced) {
+    own.has_met_other_copy = true;
+    provenance_.save(store_);
+    return on_past_read();
+  }
   if (copy == CopyId::all) own.copy = CopyId::first;
   own.is_new_copy = false;
   on_stale(position, "that a restored store has replaced this one");
@@ -63,6 +68,10 @@ void Restore::on_declared_by_another(ledger::Position position, CopyId copy) {
 void Restore::on_other_store() {
   if (provenance_.has_place || provenance_.succession.step != settled) return;
   on_sign("a past of this party that the wallet's store does not know of");
+}
+
+bool Restore::is_only_copy() const {
+  return provenance_.succession.copy == CopyId::first && !provenance_.succession.has_met_other_copy;
 }
 
 void Restore::on_past_read() {

@@ -52,6 +52,7 @@ class Restore {
   // Whether it is word of a restore that an image has kept, and the operator has given later word.
   bool is_outdated(const Repair& repair) const;
 
+  bool is_only_copy() const;  // As far as it knows.
   bool is_unconfirmed() const { return provenance_.stage != Provenance::Stage::current; }
   // Fails with `restored` while it is unconfirmed.
   Result<> check_confirmed() const;
