@@ -36,3 +36,18 @@ No kind of machine was full on average. Most drivers had a p99 of 1.2 to 1.3 s f
 | The busiest bank never caught up | Its median was up to 12 s, where the other banks had 1.09 |
 | One driver's machine lost 2.5 of its 8 cores to its host | Its parties had the longest waits. Later runs spread the exporters over 20 machines |
 | A commit took 69 ms at the median | With up to 125 ms for a prover's slot, that leaves too little for the tail |
+
+## The second trial
+
+This was at 0e09e396, after fixes for each cause, with twelve relays for calls, twenty for the feed and twenty machines for exporters. Every answer was right, at 10,550 transactions a second.
+**The p99 was 1.50 s in the first minute and 1.54 in the second,** and the longest wait was 4.5 s. Hosted wallets had 1.29.
+
+A p99 of 1.25 s allows 12,000 late requests in a minute, and the first had about 53,000.
+
+| Late requests | Where |
+| --- | --- |
+| 35,000 | Entered in the first 4 s, by every kind of wallet |
+| 10,000 | On two drivers whose hosts took over a core. Sixty wallets shared each thread, so every seal held up a request by 57 ms even on a sound one. Real wallets share no thread, so later runs have 36 machines for them |
+| The rest | About 150 a second, throughout |
+
+The script spoiled the second minute. To find the leader it ran `pledger status` on all 60 validators' machines at once, which made 17,000 requests late before any fault. Each now reads only its own metrics.

@@ -293,7 +293,7 @@ Result<Played> play(const cluster::Layout& layout, const Workload& workload,
       std::chrono::system_clock::now().time_since_epoch() - now().time_since_epoch());
   const Instant due(std::chrono::seconds(options.start_at_unix_s) - unix_time_at_zero);
   if (options.start_at_unix_s > 0 && due < *start) spdlog::warn("it is too late for --start-at");
-  const Instant chosen = std::max(*start, due);
+  const Instant chosen = std::max(*start + std::chrono::seconds(options.notice_s), due);
   spdlog::info(
       "the wallets are ready; the clock starts at Unix time {:.3f}",
       std::chrono::duration<double>(unix_time_at_zero + chosen.time_since_epoch()).count());

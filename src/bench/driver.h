@@ -35,6 +35,7 @@ struct PlayOptions {
   std::string shared_feed;
   std::string meet_at;           // HOST:PORT of driver 0, for drivers that must start together.
   uint64_t start_at_unix_s = 0;  // The clock starts no sooner.
+  uint32_t notice_s = 0;         // Nor sooner than this after all are ready.
 
   uint32_t patience_s = 120;  // It gives up after this long with no answer at all.
 

@@ -248,6 +248,7 @@ void add_bench_verb(CLI::App& app) {
   step->add_option("--meet-at", options->play.meet_at, "HOST:PORT of driver 0; all start together");
   step->add_option("--start-at", options->play.start_at_unix_s,
                    "Start no sooner than this Unix time, to line up with faults");
+  step->add_option("--notice", options->play.notice_s, "Log the start this many seconds ahead");
 
   step = add_step("check", "Join the drivers' results, report them and check them", check);
   step->add_option("--results", options->all_results, "Each driver's file")->required();
