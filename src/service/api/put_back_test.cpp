@@ -159,9 +159,10 @@ TEST_F(PutBack, AWalletWithASecondCopyMissesItsOwnChangesAndNotTheOthers) {
 }
 
 TEST_F(PutBack, NeitherOfTwoCopiesTakesBackTheOthersAnswerWhenItRestartsInAnOutage) {
-  const Image first = take_image();
+  const Image alone = take_image();
   const Image second = new_copy();
-  ASSERT_FALSE(is_restored_on(first));
+  ASSERT_FALSE(is_restored_on(alone));
+  const Image first = take_image();
   for (const auto& [answering, restarting, ref] :
        {std::tuple(first, second, "a"), std::tuple(second, first, "b")}) {
     ASSERT_FALSE(is_restored_on(answering));
