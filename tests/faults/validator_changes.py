@@ -45,7 +45,7 @@ def public_file(validator: Part) -> Path:
 
 
 def enact(rig: Rig, leaver: Part, joiner: Part, client_address: str) -> None:
-    banks = [office.wallets[0] for office in rig.recorder.offices if not office.party.bank]
+    banks = [office.wallets[0] for office in rig.recorder.council.banks]
     proposal = joiner.folder / "proposal.json"
     signatures = [joiner.folder / f"{bank.party.name}.signature" for bank in banks]
 
