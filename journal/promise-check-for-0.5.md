@@ -18,20 +18,24 @@ CI runs two of the host's ten faults, and then shows that each check of loans ca
 
 ## What it found
 
-All runs shared 32 cores with a load average of 50 to 140, so they say nothing of speed. There were twelve storms of 60 to 120 s on 3 to 6 validators, three of them with 150 more requests a second, and some tours.
+All runs shared 32 cores with a load average of 50 to 140, so they say nothing of speed. In one, the verifiers waited for a core seven times as long as they ran.
+There were fifteen storms of 60 to 150 s on 3 to 7 validators, five of them with 150 or 200 more requests a second, and some tours.
 None lost a request or a commit, and no clerk's request took effect twice.
 
 | Run | Broke | Cause | State |
 | --- | --- | --- | --- |
 | Storm 1, with every exporter light | `requests_end_soon`: four requests were open for 35 s or more | Mail came nearly as fast as slots fetch it, so the backlog of an outage hardly shrank | [Fixed](how-fast-slots-go.md). That storm then passed |
 | Mixed storms 22 and 23 | `paybacks_are_repaid_once` | One copy of a borrower's wallet refunded a reversed payback while the other's unasked repayment of it was on its way. That spent another invoice's cash | Fixed in 6e5c5f2a. Four storms then kept it, with those two seeds among them |
-| Mixed storm 22 again | `commits_stay_shown`, twice | A second copy restarted with no quorum, and answered `pending` to a request that the first had shown as committed. It gave the same receipt once the quorum was back. Release 0.4 [took no entry then](restarting-in-an-outage.md) | Open |
+| Mixed storm 22 again | `commits_stay_shown`, twice | A second copy restarted with no quorum, and answered `pending` to a request that the first had shown as committed. It gave the same receipt once the quorum was back. Release 0.4 [took no entry then](restarting-in-an-outage.md) | Fixed in 2d7b616e |
+| CI's mixed tour, and mixed storm 41 | `loan_requests_commit_once` | Two copies of a bank's wallet split the same `wired` payback differently. It committed once, but the loser answered `conflict` | Open |
+| Mixed storm 42 | `one_copy_says_to_wire` | Two copies saved one acceptance under the same clerk's name in the same millisecond, and were killed. The salt's digest then fitted both, so each said `you` | Open |
 
 ## The check's own mistakes
 
 - It took a payment's id from an answer that may lack it, and a lagging copy's "is no loan" for a failure.
 - It expected a hosted member with no past to count as restored.
 - After a lock of minutes it entered 640 leftover requests one at a time, ran out of patience, and called the rest unanswered. None had waited over 2.1 s. It now enters them together.
+- It left the lender out when the banks signed a change of validators, which then had no majority.
 - Its first version sent light wallets a quarter of the usual mail, to stay clear of the first fault above. They get the full share since that was fixed.
 
 ## The scripts of earlier bugs

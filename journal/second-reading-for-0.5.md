@@ -42,10 +42,9 @@ This [had happened before](bugs/TEST-3-second-reading.md), so `testing_documents
 | Comparing loans at the last seal that two wallets have both read | Each still catches up with a confirmed position first |
 | The simulator's lock waits for format 2, and `steady_load` compares the rise in `drawn` | No lock could be written earlier, and the count must still be exact |
 | The liar's operators replace a validator that is left behind | As strict for safety, and still only once for each. It is weaker for going on unaided, as the runbook is |
+| The simulator's `fitted_with_those_in_flight` | A cut counted on its bank's grant in an earlier transaction, and an unread release came before both. The manual allows that race. Only that bank's commits on that line count |
 
 ## Still open
 
-- The simulator's `lines_hold` can fault a sound history. In one seed, a cut counted on its bank's grant in an earlier transaction, and an unread release came before both. The manual allows that race.
-  The check should net a cut by the grants and cuts that committed since each moment. That was not changed, since the seed stopped failing before the change could be tried on it.
 - 38 tests of validators were removed or renamed with the mechanisms that they tested, such as the operator's override and erasing a diverged disk. They were not read one by one.
   The simulator still puts two old disks back across a change, and still catches `trust-a-restarted-disk` and `change-voters-in-one-entry`.
