@@ -100,8 +100,13 @@ bool may_have_spent(const Record& record, const Event& back, const Step& step) {
         (deed.is_received && deed.operation == return_payment)) {
       returned += deed.amount;
     }
+    const auto is_its_draw = [&](const Event& other) {
+      return other.position == event.position && other.deed.operation == draw &&
+             other.has_committed() && other.ref == event.ref && other.deed.amount == deed.amount;
+    };
     if (event.sending && event.has_committed() &&
-        (deed.operation == repay || deed.operation == pay)) {
+        (deed.operation == repay ||
+         (deed.operation == pay && std::ranges::none_of(record.events, is_its_draw)))) {
       least -= deed.amount;
     }
     if (&event >= &back && least < returned) return true;

@@ -116,6 +116,19 @@ TEST_F(Retried, ItDoesNotPayWithTheCashOfADrawOnceItsOwnIsBeingSpent) {
   expect_its_retry_to_be_refused();
 }
 
+TEST_F(Retried, ItDrawsNothingMoreThoughAnotherInvoiceWasFinancedMeanwhile) {
+  mill.ask(repay("ALL OTHER CASH", mill.balances().cash.cents));
+  return_it();
+  enter(pair("B", 1'000));
+  rest();
+  std::vector again = pair("A", 8'000);
+  again[1].try_again = true;
+  enter(again);
+  rest();
+  EXPECT_EQ(book_of(mill).borrowed_from(kBirch).awaiting, Amount{9'000});
+  EXPECT_EQ(mill.balances().drawn, Amount{9'000});
+}
+
 TEST_F(DrawAndPay, TheSeedRestoresExactlyThePairsWithTheirOutcomes) {
   enter(pair("GOOD", 1'000));
   enter(pair("OVER", 20'000));

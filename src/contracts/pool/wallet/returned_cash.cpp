@@ -1,6 +1,7 @@
 #include "contracts/pool/wallet/returned_cash.h"
 
 #include "contracts/pool/wallet/judge/rules.h"
+#include "contracts/pool/wallet/loans/payback_cash.h"
 
 namespace pledger::pool {
 namespace {
@@ -14,6 +15,32 @@ const wallet::Transfer* return_in(const wallet::HistoryLine& line) {
       got != nullptr && (got->operation == to_wallet(Operation::return_payment) ||
                          got->operation == to_wallet(Operation::cancel));
   return is_return && !line.about.empty() ? got : nullptr;
+}
+
+bool is_drawn_for(const wallet::Request& draw, const wallet::Request& use) {
+  if (draw.operation != to_wallet(Operation::draw)) return false;
+  if (use.operation == to_wallet(Operation::refund))
+    return payback_of_redraw(draw.ref) == parse_place(use.ref) && draw.amount <= use.amount;
+  return use.operation == to_wallet(Operation::pay) && use.amount == draw.amount &&
+         use.ref == draw.ref;
+}
+
+// A transaction's order is not that of its clerks, so the cash that it yields may have come after
+// all that it spends. Only a draw for one of its own payments or refunds surely came before.
+Amount late_yield_of(std::span<const wallet::HistoryLine> lines) {
+  Amount yield;
+  for (const wallet::HistoryLine& line : lines) {
+    const auto* own = std::get_if<wallet::Decision>(&line.what);
+    const auto uses_it = [own](const wallet::HistoryLine& other) {
+      const auto* use = std::get_if<wallet::Decision>(&other.what);
+      return use != nullptr && use->outcome == wallet::Outcome::committed &&
+             is_drawn_for(own->request, use->request);
+    };
+    const Amount change = Balances::of(line.change).cash;
+    if (own != nullptr && change > Amount{} && std::ranges::none_of(lines, uses_it))
+      yield += change;
+  }
+  return yield;
 }
 
 }  // namespace
@@ -77,10 +104,9 @@ void ReturnedCash::apply(std::span<const wallet::HistoryLine> lines, Amount cash
     const auto* own = std::get_if<wallet::Decision>(&line.what);
     if (own == nullptr) continue;
     if (leaves_its_draw(*own)) keep(own->request.ref, own->request.amount);
-    // A transaction's order is not that of its clerks, so what it yields may have come last.
-    const Amount change = Balances::of(line.change).cash;
-    change < Amount{} ? spend(own->request.ref) : void(cash -= change);
+    if (Balances::of(line.change).cash < Amount{}) spend(own->request.ref);
   }
+  if (!kept_.empty()) cash -= late_yield_of(lines);
   while (!kept_.empty() && total_ > cash) spend(std::string(kept_.begin()->second.ref));
 }
 

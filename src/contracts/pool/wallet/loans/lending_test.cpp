@@ -89,6 +89,19 @@ TEST_F(Loans, AReversalDrawsAgainJustWhatWasRepaidWithThatCash) {
   }
 }
 
+TEST_F(Loans, AReversalLeavesACancelledInvoiceTheCashThatCameBack) {
+  commit(mill, pool::repay("OPENING", 30'000));
+  lending_of(mill).set_repays_unasked(true);
+  lend("INV", 9'000);
+  commit(alder, send(cancel, to_string(lend("UNWIRED", 5'000)), 5'000, kMill));
+  const Place payback = commit(alder, send(pay, "W", 4'000, kMill));
+  rest();
+  commit(alder, send(reverse, "W", 4'000, kMill), {.payback = payback});
+  rest();
+  lend("UNWIRED", 5'000);
+  EXPECT_EQ(mill.on_ledger().drawn, Amount{14'000});
+}
+
 TEST_F(Loans, AReversalThatRacesTheRepaymentAndAPowerCutStillEndsAsIfNeitherHadBeen) {
   lend("INV", 9'000);
   lending_of(mill).set_repays_unasked(true);

@@ -29,6 +29,10 @@ std::optional<Place> payback_of_repayment(std::string_view ref) {
   return place_after(kRepaymentWord, ref);
 }
 
+std::optional<Place> payback_of_redraw(std::string_view ref) {
+  return place_after(kRedrawWord, ref);
+}
+
 Result<> PaybackCash::load() {
   return store_.list_as<Saved>(kPaybackCashTable).map([this](const std::vector<Saved>& all) {
     for (const Saved& saved : all) remember(saved);
@@ -70,7 +74,7 @@ void PaybackCash::apply(std::span<const wallet::HistoryLine> lines, Amount cash)
     } else if (request.operation == to_wallet(Operation::refund)) {
       set(parse_place(request.ref).value(), {});
     } else if (request.operation == to_wallet(Operation::draw)) {
-      const std::optional<Place> payback = place_after(kRedrawWord, request.ref);
+      const std::optional<Place> payback = payback_of_redraw(request.ref);
       if (payback) set(*payback, left_of(*payback) + request.amount);
     }
   }
