@@ -135,7 +135,8 @@ void LoanBook::extend(const Posting& extension) {
 }
 
 // Later paybacks might have gone to other loans but for the mistake. So the line is turned back to
-// it, and all that still stands is booked again.
+// it, and all that still stands is booked again. A later loan stays as it is if nothing was paid on
+// it or set off against it.
 void LoanBook::mend(const Posting& correction) {
   const Place from{correction.id.value().position};
   const uint64_t now_ms = correction.unix_time_ms;
@@ -144,10 +145,16 @@ void LoanBook::mend(const Posting& correction) {
   for (const auto* postings : {&in_force, &mistakes}) {
     for (const Posting& posting : *postings) {
       touched.insert(posting.loans.begin(), posting.loans.end());
-      if (posting.kind == Posting::payout || posting.kind == Posting::extension) {
+      if (posting.kind == Posting::extension ||
+          (posting.kind == Posting::payout && postings == &mistakes)) {
         touched.insert(posting.id.value());
       }
     }
+  }
+  for (Amount before = paid_out; const Posting& posting : in_force) {
+    const bool may_be_set_off = before < correction.amount;  // With the mistake, or without it.
+    if (posting.kind == Posting::payout && may_be_set_off) touched.insert(posting.id.value());
+    before += posting.change_of_paid_out();
   }
   for (const Place& id : touched) {
     std::optional<Loan> loan = stored(correction.account, id);
@@ -162,6 +169,7 @@ void LoanBook::mend(const Posting& correction) {
   }
   for (Posting& posting : in_force) {
     const Amount before = std::exchange(paid_out, paid_out + posting.change_of_paid_out());
+    if (posting.kind == Posting::payout && !touched.contains(*posting.id)) continue;
     book(std::move(posting), before, now_ms);
   }
 }
@@ -212,6 +220,7 @@ void LoanBook::in_turn(const Posting& payback, bool pays_charges, const Draft& d
                        absl::FunctionRef<bool(Loan, const LoanStanding&)> visit) const {
   const Details details = unpack_details(payback.details).value();
   const auto goes_on_after = [&](const Place& id) {
+    if (payback.step.position < id.position) return true;
     const auto changed = draft.find(id);
     auto loan = changed != draft.end() ? changed->second.after : stored(payback.account, id);
     if (!loan || loan->cancelled_ms || payback.step < loan->step) return true;

@@ -58,7 +58,8 @@ struct Side {
   }
 
   testing::VirtualLoop loop;
-  wallet::Store store{loop, loop, std::make_shared<wallet::MemoryStorage>()};
+  std::shared_ptr<wallet::MemoryStorage> storage = std::make_shared<wallet::MemoryStorage>();
+  wallet::Store store{loop, loop, storage};
   LineBook lines{store};
   LoanBook loans{store};
 };
@@ -190,6 +191,22 @@ TEST(LoanBook, APaymentThatPaysAnotherBankBackIsNoLoan) {
   books.deal(false, cancel, to_string(back), 130, {});
   EXPECT_THAT(books.outstanding(), ElementsAre(100, 100));
   EXPECT_EQ(books.line().paid_out, Amount{200});
+}
+
+TEST(LoanBook, ACorrectionLeavesAloneTheLaterLoansThatNoPaybackHasReached) {
+  Books books;
+  books.lend("A", 1'000);
+  const Place mistake = books.by_bank(pay, "W1", 100);
+  books.by_bank(pay, "W2", 100);
+  for (int later = 0; later < 200; ++later)
+    books.lend(std::to_string(later), 100, {.due = Date{900}});
+  books.bank.loop.run_for(2 * wallet::Store::kLinger);
+  books.bank.storage->take_work();
+  books.by_bank(reverse, "W1", 100, {.payback = mistake});
+  books.bank.loop.run_for(2 * wallet::Store::kLinger);
+  const wallet::MemoryStorage::Work work = books.bank.storage->take_work();
+  EXPECT_LT(work.gets + work.largest_batch, 50);
+  EXPECT_EQ(books.outstanding().front(), 900);
 }
 
 // Two histories, of which one also has mistakes, each corrected at some later time. Paybacks may
