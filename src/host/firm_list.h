@@ -15,8 +15,9 @@ struct Firm {
   bool operator==(const Firm&) const = default;
 };
 
-// CSV in UTF-8, or a workbook of one sheet. Its first row has the heading Name, and may have Label
-// and Email. A missing label is made from the name. Fails with `bad_rows` unless all is clear.
+// CSV in UTF-8, or a workbook of one sheet. It has a column of names, and may have labels, emails,
+// other columns and a title. A missing label is made from the name. Fails with `bad_rows`, and a
+// line for each, unless all is clear.
 Result<std::vector<Firm>> read_firms(ByteView file);
 
 }  // namespace pledger::host

@@ -25,6 +25,22 @@ TEST(FirmList, ReadsAWorkbook) {
               ElementsAre(Firm{"Loom Ltd.", "loom-ltd", ""}));
 }
 
+TEST(FirmList, ReadsAListAsAnOfficeKeepsIt) {
+  for (const char* list :
+       {"Suppliers, 2027\nCompany:;Host AG\n\nNo;Company Name;E-mail;Country\n1;Müll KG;a@b;DE",
+        "sep=;\nEmail Address;Supplier\na@b;Mu\u0308ll\u00A0 KG\u00A0\n ; ",
+        "Name,Label,Email,Link,Expires\nMüll KG,Mull-KG,a@b,,"}) {
+    EXPECT_THAT(read_firms(as_bytes(list)).value_or(std::vector<Firm>()),
+                ElementsAre(Firm{"Müll KG", "mull-kg", "a@b"}))
+        << list;
+  }
+}
+
+TEST(FirmList, TakesOffOnlyTheApostropheThatAFileOfLinksPutsOn) {
+  EXPECT_THAT(read_firms(as_bytes("Name\n'+Plus\n't Hoekje")).value(),
+              ElementsAre(Firm{"+Plus", "plus", ""}, Firm{"'t Hoekje", "t-hoekje", ""}));
+}
+
 TEST(FirmList, RefusesWhatIsNotClear) {
   const std::map<std::string, std::string> lists{
       {"", "no firm"},
@@ -34,7 +50,12 @@ TEST(FirmList, RefusesWhatIsNotClear) {
       {"Name\nLoom Ltd\nLoom (Ltd)", "row 3: an earlier row"},
       {"Name,Label\nLoom,../mill", "row 2: a label"},
       {"Name\n\"Loom\nMill", "row 2"},
-      {"Name\nM\xFCller", "row 2"}};
+      {"Name,Company\nAnn Lee,Loom", "row 1: the headings"},
+      {"Name,Email\nLoom, Inc", "row 2"},
+      {"Name,City,Phone\nLoom, Inc,Leeds,", "row 2"},
+      {"Supplier\nName\nLoom", "row 2"},
+      {"Name\nLoom A/S\nMill\nPress\u200B", "row 4"},
+      {"Name\nM\xFCller", "row 2: it is not in UTF-8"}};
   for (const auto& [list, why] : lists)
     EXPECT_THAT(read_firms(as_bytes(list)).error().message, HasSubstr(why)) << list;
 }
