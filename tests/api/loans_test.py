@@ -16,7 +16,7 @@ from openpyxl.utils.datetime import CALENDAR_MAC_1904
 
 from described import Client
 from lines_test import listed, rows_in, wallet
-from local_cluster import LocalCluster, eventually, running_cluster
+from local_cluster import LocalCluster, eventually, pledger, running_cluster
 
 BANK = "bank-01"
 # The lines have a calendar in which it is about noon, so that no test runs past midnight.
@@ -209,6 +209,42 @@ class LoansTest(unittest.TestCase):
         self.assertEqual({name: cents for name, cents in accounts.items() if cents}, {
             "loans receivable": 360000, "bank": -360000,
             "interest receivable": 2600, "interest income": -2600})
+
+    def test_a_slip_in_a_loans_id_or_a_value_date_books_nothing(self) -> None:
+        line = Line(self.cluster, 1)
+        unwired = line.lend("UNWIRED", "50", due=5)
+        kept = line.lend("KEPT", "100", due=9, paid_out=-30)
+        earlier = ("pay", "W-1", "1", "--loan", unwired)
+        line.by_bank(*earlier)
+        line.by_bank("pay", "W-2", "1", "--value-date", day(-30))
+        wallet(line.bank, "cancel", unwired)
+        line.loans()
+        self.assertIn("entered before", line.by_bank(*earlier))
+        for order, why in (
+                (line.payback("X", wired="5", loan=unwired), "is no loan"),
+                (line.payback("X", due=day(9), loan=unwired) | {"operation": "extend"}, "no loan"),
+                (line.payback("X", wired="5", loan=kept, value_date=day(-31)), day(-30)),
+                (line.payback("X", value_date=day(-365)) | {"amount": "5"}, day(-30))):
+            with self.subTest(order):
+                self.assertIn(why, str(line.bank.refusal("enterRequest", order)))
+        self.assertEqual(line.loans()["KEPT"]["outstanding"], "98.00")
+
+    def test_a_second_clerk_approves_a_payback_by_its_whole_wire(self) -> None:
+        line = Line(self.cluster, 1)
+        line.lend("INV", "10000", due=9, paid_out=-300)
+        second = line.bank.hire("second", "view", "approve")
+        line.bank("setPolicy", {"approval_above": "100"})
+        line.by_bank("pay", "W-1", "1", "--interest", "50", "--fees", "49")
+        line.by_bank("pay", "W-2", "1", "--interest", "50", "--fees", "49.01", exits=3)
+        misstated = {"requests": [line.payback("W-2") | {"amount": "1"}]}
+        self.assertIn("other details", second.refusal("approve", misstated)["message"])
+
+    def test_a_report_says_that_its_time_has_not_come(self) -> None:
+        login = self.cluster.login_file(BANK)
+        for report in ("loans", "ageing", "lines"):
+            for until, is_early in (("2148-01-01", True), ("2020-01-01", False)):
+                said = pledger("wallet", report, "--until", until, "--login", login).stderr
+                self.assertEqual("not come" in said, is_early, report)
 
     def import_file(self, party: Client, file: bytes, answer: str = "yes") -> str:
         """Gives the result, once every row has committed."""

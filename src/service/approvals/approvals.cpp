@@ -110,9 +110,14 @@ Result<Approvals::Held> Approvals::find_held(std::span<const wallet::Request> re
   for (const wallet::Request& request : restated) {
     const auto found = find(name_of(request));
     PLEDGER_TRY(found);
-    if (!*found || !(*found)->is_held || !same_content((*found)->request, request)) {
+    if (!*found || !(*found)->is_held) {
       return fail("not_awaiting_approval",
                   "no such request awaits approval: it was decided or changed meanwhile");
+    }
+    if (!same_content((*found)->request, request)) {
+      return fail("not_awaiting_approval",
+                  "what awaits approval under this reference has another amount or counterparty, "
+                  "or other details; see the list of approvals");
     }
     ((*found)->clerk == clerk.name ? held.own : held.others).push_back((*found)->request);
   }

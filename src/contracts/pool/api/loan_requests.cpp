@@ -97,6 +97,45 @@ Result<wallet::Request> repeated_by(const Context& context, const wallet::Reques
   });
 }
 
+// A payback that is dated before its loan, as by a wrong year, would forgive all the interest.
+Result<> check_was_paid_out(const pool::LoanBook& book, notes::MemberId borrower,
+                            const Details& details) {
+  constexpr size_t kMostLoansToRead = 100;
+  std::vector<pool::Place> ids;
+  for (const auto& line : book.open().of_lines(true, borrower)) {
+    for (const auto& open : line.second | std::views::take(kMostLoansToRead))
+      ids.push_back(open.first.id());
+  }
+  if (details.loan) ids = {*details.loan};
+  std::optional<pool::Date> first;
+  for (const pool::Place& id : ids) {
+    const auto loan = book.find({true, borrower}, id);
+    PLEDGER_TRY(loan);
+    if (!*loan || (*loan)->value_date <= details.value_date) return {};
+    first = std::min(first.value_or(pool::kLastDate), (*loan)->value_date);
+  }
+  if (!first) return {};
+  return fail("bad_request",
+              "the value date is before the loan was paid out, on " + to_string(*first));
+}
+
+// The books take these, since a correction can make any request such a one. But in a new request
+// they are slips. A payment that awaits may be accepted just ahead of it.
+Result<> check_for_slips(const pool::Engine& engine, const wallet::Request& request,
+                         const Details& details) {
+  if (details.loan) {
+    const auto payment = engine.book().payments().find(*details.loan);
+    PLEDGER_TRY(payment);
+    if (*payment && (*payment)->status == pool::PaymentStatus::returned) {
+      return fail("conflict",
+                  to_string(*details.loan) + " is no loan, since it was returned or cancelled");
+    }
+  }
+  if (request.operation != to_wallet(Operation::pay) || !details.value_date) return {};
+  return engine.lending().loans().and_then(
+      [&](const pool::LoanBook* book) { return check_was_paid_out(*book, *request.to, details); });
+}
+
 }  // namespace
 
 Result<> complete_about_loans(const Context& context, Input& stated, const Retry& retry,
@@ -113,7 +152,9 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
   } else if (request.operation == to_wallet(Operation::write_back)) {
     PLEDGER_TRY(mistake_named(context, Operation::write_off, "write-off", request));
   }
-  if (invoice || wired) {
+  const bool is_dated_payback =
+      details.value_date && request.operation == to_wallet(Operation::pay);
+  if (invoice || wired || details.loan || is_dated_payback) {
     if (!request.to) return fail("bad_counterparty", "name the borrower as the counterparty");
     if (invoice && details.loan) return fail("bad_request", "give `loan` or `invoice`, not both");
     const auto earlier = repeated_by(context, request, retry);
@@ -124,6 +165,7 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
         details.loan = id;
       }));
     }
+    if (earlier->ref.empty()) PLEDGER_TRY(check_for_slips(engine_of(context), request, details));
     if (wired) PLEDGER_TRY(split_wire(context, *wired, *earlier, request, details, drafts));
   }
   request.details = pack(details);

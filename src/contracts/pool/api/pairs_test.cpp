@@ -362,6 +362,32 @@ TEST(Paybacks, ARefusalNamesWhatIsLeftToPayBack) {
   EXPECT_THAT(std::string(reason.at("message")), ::testing::EndsWith("That is now 5.00."));
 }
 
+TEST(Paybacks, TheSameWireIsARepeatThoughAnotherCopySplitItOtherwise) {
+  using consortium::kAlder;
+  using consortium::kMill;
+  TestService bank(kAlder);
+  ASSERT_TRUE(Provenance{.has_place = true}.save(*bank.storage));  // As in PairedAtTwoCopies.
+  bank.cut_power_and_restart();
+  bank.wait_until_ready();
+  bank.ledger.commit(kMill, {pool::Operation::pay, "P", {500}, kAlder});
+  bank.loop.run_for(2s);
+  const json id = bank.call("viewer", "GET /v1/payments").json().at("payments").at(0).at("id");
+  bank.ledger.commit(kAlder, {pool::Operation::accept, id, {}, kMill});
+  for (const auto& [wired, status] : {std::pair("1.00", 200), {"1.01", 409}}) {
+    bank.loop.run_for(5s);
+    bank.ledger.commit(
+        kAlder,
+        {pool::Operation::pay, wired, {90}, kMill, 0, pack(pool::Details{.interest = {10}})});
+    const Response answer = bank.call("enterer", "POST /v1/requests?wait=30",
+                                      {{"operation", "pay"},
+                                       {"ref", wired},
+                                       {"counterparty", "mill"},
+                                       {"details", {{"wired", wired}}}});
+    EXPECT_EQ(answer.status, status) << answer.text;
+    EXPECT_EQ(answer.json().value("repeat", false), status == 200);
+  }
+}
+
 TEST_F(Paired, ARowWhoseBankWasCorrectedIsTriedAgain) {
   ASSERT_EQ(get(import("ref,type,amount,to\nA,draw-and-pay,20,birch\n")).at("refused"), 1);
   const std::string corrected = import("ref,type,amount,to\nA,draw-and-pay,20,alder\n");

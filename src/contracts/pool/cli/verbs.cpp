@@ -11,12 +11,21 @@ namespace {
 
 using nlohmann::json;
 
+Result<json> get_report(const Caller& caller, const char* path, const Query& query) {
+  Result<json> report = caller.api.get(target(path, query));
+  if (report && !report->value("complete", true)) {
+    fmt::print(stderr, "warning: that time has not come, so these are the figures of {}\n",
+               text_of(*report, "until"));
+  }
+  return report;
+}
+
 void add_balances(CLI::App& wallet) {
   auto query = std::make_shared<Query>();
   CLI::App* verb = wallet.add_subcommand("balances", "Show the party's balances");
   add_until(*verb, *query);
   on_call(*verb, [query](const Caller& caller) {
-    return caller.print(caller.api.get(target("/v1/balances", *query)), [](const json& balances) {
+    return caller.print(get_report(caller, "/v1/balances", *query), [](const json& balances) {
       for (const char* name : {"limit", "drawn", "available", "in_flight", "cash"}) {
         if (balances.contains(name)) fmt::print("{:<10}{:>20}\n", name, text_of(balances, name));
       }
@@ -69,7 +78,7 @@ Query& add_list(CLI::App& verb, const char* path, void (*for_people)(const json&
   verb.add_flag_callback("--csv", [query] { (*query)["format"] = "csv"; }, "Print CSV");
   on_call(verb, [=](const Caller& caller) {
     if (query->contains("format")) return print_reply(caller, path, *query);
-    return caller.print(caller.api.get(target(path, *query)), for_people);
+    return caller.print(get_report(caller, path, *query), for_people);
   });
   return *query;
 }

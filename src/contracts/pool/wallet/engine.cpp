@@ -134,6 +134,10 @@ Amount Engine::stake(const wallet::Request& request) const {
   // Terms hold for limits that are yet to be granted, so like a correction they are above any sum.
   if (is_correction(operation) || operation == Operation::terms)
     return notes::kMaxAmount + Amount{1};
+  if (operation == Operation::pay) {
+    const Details details = unpack_details(request.details).value_or(Details{});
+    return request.amount + details.interest + details.fees;
+  }
   if (!is_switch(operation) || !request.to) return request.amount;
   const CreditLine line = book().lent_to(*request.to);
   return std::max(line.limit, line.paid_out);
