@@ -21,6 +21,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [lenders-lines](lenders-lines.md) | A lender's line is a function of the ledger's history alone | Yes |
 | [loans](loans.md) | A loan is an accepted payment, and a correction books its line again | Yes |
 | [large-loan-books](large-loan-books.md) | Keep open loans in memory and index the rest, and let screens lag by a seal | Yes |
+| [review-of-loans-and-hosting](review-of-loans-and-hosting.md) | Use the new features from the manual alone, and fix what breaks | Yes |
 | [judging-lines](judging-lines.md) | Judge a line's request again on a confirmed view, and say when a committed request is undone | In part. one-judge replaced its queue |
 | [draw-and-pay](draw-and-pay.md) | Save the link from a payment to its draw once, and let everything else read it | No. pairs-and-files-whole replaced it |
 | [partial-disclosure](partial-disclosure.md) | An extract proves some lines of each transaction, without the viewing key | Yes |
