@@ -40,7 +40,10 @@ The floor of 12 counts no read-back and no waking. We listed the copies that cou
 
 Seven validators carried 30,000 a second for 28 s, with the follower on four cores and a real disk, and five others in memory. In three runs all committed, and the follower used 1.4 to 1.6 cores, or 43 to 49 µs each.
 That leaves out the 2 cores that its share of proofs would take. **Coding fell behind:** 35, 35 and 24 seals were coded, where about 50 were due. Among seven, a step of coding was only 196 kB, against 1.3 MB among 60.
-A step is now at least a MiB.
+We took that for the cause, and a step is now at least a MiB. But a run of 36 s on a busy machine then coded 45 seals of about 80, so it was not the whole cause. Coding also rests as long as each step took, and shares its thread with merges.
+On 60 machines at 9,900 a second it kept up. Falling behind costs no disk until it passes the cache's 67 million rows.
+
+The stand-in never slows down, so on a starved machine it floods validators that would answer `busy`. Several such runs ended with a follower that was not ready. In one it reported no ledger at all, and we had not kept its log.
 
 ## The leader of 60
 

@@ -79,3 +79,6 @@ A tenth of the first target (4 banks, 300 exporters, 200 requests a second for 2
 | 300,000 | 1.204 s | 32.6 | 5.2 | 18.1 | 1,238 MB |
 
 The wallets' rise is probably the banks' search, which works out hints for dormant members too. That would be 0.024 of a core for each bank. The run was too short to meet a checkpoint or a copy.
+
+A later run did meet a checkpoint: 1,200 transactions a second for 104 s, with 300,000 members. All five validators wrote their 45 MB to one disk at once. Around that moment the slowest answer took 1.06 s, against 1.02 to 1.09 in other seconds, and answers never paused for over 22 ms.
+Its first 14 s were slow, up to 8.9 s, while other work filled the machine.

@@ -38,3 +38,9 @@ These three cases ran side by side on the same kind of machine, in turn with 0.4
 | Its p99 apart from rows | 1.181, 1.183, 1.176 | 1.183, 1.180, 1.199 |
 | `bank-file`, the slowest row | 73.1, 72.1, 72.8 | 74.3, 72.6, 72.8 |
 | `paybacks`, p99 | 1.42, 1.39, 1.32 | 1.31, 1.30, 1.42 |
+
+## A validator's CPU time, later
+
+Five validators were offered 1,350 transactions a second on a busy machine, once for each release. Apart from verifying and sampling, each took 293 µs for a transaction on 0.4, and 302 at ce9903c3.
+Voting, the log and replay fell from 239 to 194. HTTP, the feed and the cache of rows rose from 45 to 91, mostly since every wallet now fetches its transaction's path. Seals' syncs took 5.
+So the budget of a tenth seems to hold, but the later release also carried more in that time, which makes batches cheaper. Half of 0.3's time is far off.
