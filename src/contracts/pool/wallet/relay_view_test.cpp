@@ -100,6 +100,8 @@ TEST(RelayView, AFullTransactionLooksLikeASingleRequest) {
     while (told.size() < draws) told.push_back(party.enter(draw(std::to_string(told.size()), 5)));
     const std::vector<Seen> seen = world.watch(5s);
     for (const SharedTold& one : told) EXPECT_EQ(one->outcome(), Outcome::committed);
+    world.loop.run_for(10min);
+    EXPECT_EQ(party->counters().proofs, 1U) << "merges followed " << draws << " draws";
     return seen;
   };
   EXPECT_EQ(traffic_of(kMaxRequestsPerTx), traffic_of(1));

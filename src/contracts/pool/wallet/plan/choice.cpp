@@ -197,7 +197,8 @@ Choice choose(const Run& run, const Scope& scope, Supply supply) {
   const bool is_alone = supply.busy_cores == 0 && stuck.empty() && !packing.lacked_space();
   if (!is_alone && is_in_a_rush(job, supply))
     supply.busy_cores = std::max(supply.busy_cores, kCoresOfARush);
-  supply.busy_cores = std::min(scope.cores, supply.busy_cores + (job.is_full ? later_jobs : 0));
+  if (!is_alone && job.is_full) supply.busy_cores += later_jobs;
+  supply.busy_cores = std::min(scope.cores, supply.busy_cores);
   supply.taken = purse.most_taken();
   // While requests wait for notes, no job takes more than it needs.
   if (stuck.empty()) sweep(job, purse.change(), purse.outputs(), supply);
