@@ -133,6 +133,34 @@ TEST_F(Attack, KeepingPiecesThatAReaderWouldMiscount) {
   EXPECT_FALSE(may_keep(2, ledger::Format::v3, /*is_allowed=*/false));
 }
 
+TEST_F(Attack, TakingMoreFromAKeptPieceThanItsShare) {
+  witness = honest(kPress, {draw, "CUT", {7}});
+  witness.plan.outputs.at(0).pieces = 4;
+  const Balances whole = witness.plan.outputs[0].balances;
+  ASSERT_EQ(ledger.submit(proved())->verdict, Verdict::committed);
+  ledger.seal();
+  const RequestWitness with_all = witness = honest(kPress, {draw, "ALL", {1}});
+  const std::vector<notes::Input>& pieces = with_all.plan.inputs;
+  ASSERT_EQ(pieces.size(), 4U);
+  ASSERT_EQ(with_all.plan.outputs.at(0).balances, whole + change_for_sender(draw, {1}));
+  const ledger::Transaction spends_all = proved();
+
+  witness.plan.inputs = {pieces[3]};
+  EXPECT_THAT(broken_rule(), HasSubstr("exactly what is left"));
+  const Balances share = balances_of(pieces[3].held.note, 3);
+  witness.plan.decisions.clear();
+  witness.plan.inputs = {pieces[3], pieces[3]};
+  witness.plan.outputs = {{share + share}};
+  EXPECT_THAT(broken_rule(), HasSubstr("spent twice"));
+  witness.plan.inputs = {pieces[2]};  // Only the last has the remainders.
+  witness.plan.outputs = {{share}};
+  EXPECT_THAT(broken_rule(), HasSubstr("exactly what is left"));
+
+  witness.plan.inputs = {pieces[3]};
+  ASSERT_EQ(ledger.submit(proved())->verdict, Verdict::committed);
+  EXPECT_EQ(ledger.submit(spends_all)->verdict, Verdict::spent);
+}
+
 TEST_F(Attack, SpendingWithAnotherKey) {
   witness.key = ledger.key(kBirch);
   EXPECT_THAT(broken_rule(), HasSubstr("spending key is the sender's"));

@@ -34,6 +34,49 @@ TEST(WalletRestarts, ARequestWhoseAttemptWasLostIsProvedAgainAfterARestart) {
   EXPECT_EQ(mill->counters().proofs, 1U);
 }
 
+bool has_a_partly_spent_note(const consortium::Restored& restored) {
+  std::map<std::pair<ledger::Position, uint8_t>, int> spent;
+  for (const auto& [id, piece] : restored.unspent)
+    --spent.try_emplace({id.position, id.slot}, piece.held.note.content.count).first->second;
+  return std::ranges::any_of(spent, [](const auto& note) { return note.second > 0; });
+}
+
+TEST(WalletRestarts, CopiesAndRestoresAgreeOnChangeThatWasCutIntoPieces) {
+  for (const uint64_t seed : test_seeds(1, 1)) {
+    const testing::SeededRandom random(seed);
+    TestWorld world(consortium::sample_consortium(), 32);
+    TestParty first(world, kMill);
+    TestParty second(world, kMill);
+    Balances expected = first.balances();
+    bool has_spent_part_of_a_note = false;
+    for (int round = 0; round < 6; ++round) {
+      for (int row = 0; row < 70; ++row) {
+        const Order order = draw(std::to_string(round * 100 + row), 1 + row % 3);
+        expected += change_for_sender(Operation::draw, order.amount);
+        first.enter(order);
+        if (round > 0 && row % 2 == 0) second.enter(order);
+      }
+      second.enter(repay(std::to_string(round), 101));
+      expected += change_for_sender(Operation::repay, {101});
+      world.loop.run_for(1s + 1ms * crypto::random_below(2000));
+      TestParty& unlucky = round % 2 == 0 ? second : first;
+      unlucky.cut_power_and_restart();
+      unlucky.wait_until_ready();
+      has_spent_part_of_a_note |= has_a_partly_spent_note(world.ledger.restore(kMill));
+    }
+    first.settle();
+    second.settle();
+    ASSERT_TRUE(has_spent_part_of_a_note) << seed;
+
+    TestParty restored(world, kMill);
+    TestParty light(world, kMill, {.feed = wallet::FeedMode::light});
+    for (TestParty* copy : {&first, &second, &restored, &light})
+      EXPECT_EQ(copy->balances(), expected) << seed;
+    for (TestParty* copy : {&first, &second, &light}) copy->cut_power();
+    expect_can_spend_everything(restored);
+  }
+}
+
 TEST(WalletRestarts, ABacklogTakesEveryCoreAtOnceAfterARestartButNotLater) {
   TestWorld world(consortium::sample_consortium(), 4);
   TestParty mill(world, kMill);
