@@ -38,6 +38,18 @@ class ThinVolume final : public sql::FileLayer {
     images_[Kind::main].stored = read_file(store).value_or(Bytes());
     sqlite3_vfs_register(sqlite3_vfs_find(name()), /*makeDflt=*/1);
     on_dropped_cache = [this](int descriptor) { drop_cache(descriptor); };
+    // A host's store opens its files as plain ones, so only their names tell their kinds.
+    static const auto open_layered = vfs()->xOpen;
+    vfs()->xOpen = [](sqlite3_vfs* layer, const char* path, sqlite3_file* file, int flags,
+                      int* given) {
+      auto& images = static_cast<ThinVolume*>(layer->pAppData)->images_;
+      for (const auto& [kind, flag] :
+           {std::pair(Kind::main, SQLITE_OPEN_MAIN_DB), std::pair(Kind::log, SQLITE_OPEN_WAL)}) {
+        if (path != nullptr && images[kind].path == path)
+          flags = (flags & ~SQLITE_OPEN_TRANSIENT_DB) | flag;
+      }
+      return open_layered(layer, path, file, flags, given);
+    };
   }
   ~ThinVolume() override {
     on_dropped_cache = {};
@@ -145,10 +157,11 @@ class DatabaseFaults : public ::testing::Test {
  protected:
   Result<std::shared_ptr<Storage>> try_to_open(const fs::path& path) {
     has_lost_writes = false;
-    return open_database(path, key, [this]() -> Result<> {
+    const auto on_lost_writes = [this]() -> Result<> {
       has_lost_writes = true;
       return {};
-    });
+    };
+    return open_database(path, key, on_lost_writes, keeping);
   }
   std::shared_ptr<Storage> open(const fs::path& path) { return try_to_open(path).value(); }
   bool is_called_damaged(const fs::path& path) {
@@ -203,7 +216,7 @@ class DatabaseFaults : public ::testing::Test {
   }
   // Syncs of one commit and of several, a checkpoint, a log that is used again, and a close.
   void live_a_life(size_t& acknowledged) {
-    const auto database = open_database(file, key);
+    const auto database = open_database(file, key, {}, keeping);
     if (!database) return;
     const auto put = [&](size_t bytes, bool is_synced) {
       const Bytes name = to_bytes(as_bytes(std::to_string(++tried)));
@@ -230,13 +243,25 @@ class DatabaseFaults : public ::testing::Test {
   fs::path file = folder.path() / "wallet.db";
   fs::path other = folder.path() / "other.db";
   crypto::Key key = crypto::random_key();
+  Keeping keeping;
   bool has_lost_writes = false;
   size_t tried = 0;
   size_t kills = 0;
   size_t steps_since_sync = 0;
 };
 
-TEST_F(DatabaseFaults, NothingIsAcknowledgedAfterASyncThatFailedInACheckpoint) {
+// These also run on a host's store. Its last close is always called clean, as after a power cut
+// that has taken the host's flag.
+class AnyDatabaseFaults : public DatabaseFaults, public ::testing::WithParamInterface<bool> {
+ protected:
+  AnyDatabaseFaults() {
+    keeping = {.is_one_of_many = GetParam(), .was_closed_cleanly = GetParam()};
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Hosted, AnyDatabaseFaults, ::testing::Bool());
+
+TEST_P(AnyDatabaseFaults, NothingIsAcknowledgedAfterASyncThatFailedInACheckpoint) {
   size_t acknowledged = 0;
   {
     ThinVolume volume(file);
@@ -253,7 +278,7 @@ TEST_F(DatabaseFaults, NothingIsAcknowledgedAfterASyncThatFailedInACheckpoint) {
   EXPECT_GE(rows_in(*open(other)), acknowledged);
 }
 
-TEST_F(DatabaseFaults, NewPagesThatTheDiskDropsInSilenceLoseNothingThatWasAcknowledged) {
+TEST_P(AnyDatabaseFaults, NewPagesThatTheDiskDropsInSilenceLoseNothingThatWasAcknowledged) {
   // A young log is the first to need new blocks. Once it is used again, the store's own file is.
   for (const int saved_before : {5, 600}) {
     const fs::path store = folder.path() / ("after-" + std::to_string(saved_before));
@@ -275,7 +300,7 @@ TEST_F(DatabaseFaults, NewPagesThatTheDiskDropsInSilenceLoseNothingThatWasAcknow
   }
 }
 
-TEST_F(DatabaseFaults, RestartsWhileTheDiskStillDropsNewPagesLoseNothingThatWasAcknowledged) {
+TEST_P(AnyDatabaseFaults, RestartsWhileTheDiskStillDropsNewPagesLoseNothingThatWasAcknowledged) {
   for (const int saved_before : {5, 600}) {
     file = new_name();
     size_t acknowledged = 0;
@@ -326,7 +351,7 @@ TEST_F(DatabaseFaults, ABackupDoesNotUseUpTheReportOfAFailedSync) {
   EXPECT_FALSE(database->sync());
 }
 
-TEST_F(DatabaseFaults, ARestartAfterAFailedSyncBuildsOnlyOnWhatIsOnTheDisk) {
+TEST_P(AnyDatabaseFaults, ARestartAfterAFailedSyncBuildsOnlyOnWhatIsOnTheDisk) {
   size_t shown = 0;
   {
     ThinVolume volume(file);
@@ -345,7 +370,7 @@ TEST_F(DatabaseFaults, ARestartAfterAFailedSyncBuildsOnlyOnWhatIsOnTheDisk) {
   EXPECT_FALSE(has_lost_writes);
 }
 
-TEST_F(DatabaseFaults, ARestartAfterAFailedCheckpointLeavesNoHoleInTheStore) {
+TEST_P(AnyDatabaseFaults, ARestartAfterAFailedCheckpointLeavesNoHoleInTheStore) {
   size_t acknowledged = 0;
   {
     ThinVolume volume(file);
@@ -509,7 +534,7 @@ TEST_F(DatabaseFaults, ALogThatIsCutShortIsReportedAsLostWrites) {
   }
 }
 
-TEST_F(DatabaseFaults, OnlyALogThatIsLostIsReportedAfterAKillOrAPowerCutAtAnyStep) {
+TEST_P(AnyDatabaseFaults, OnlyALogThatIsLostIsReportedAfterAKillOrAPowerCutAtAnyStep) {
   struct Left {
     fs::path store;
     size_t acknowledged = 0;
@@ -606,7 +631,7 @@ TEST_F(DatabaseFaults, TheMarkOfAHalfCopiedStoreDoesNotCondemnAnotherInItsPlace)
   }
 }
 
-TEST_F(DatabaseFaults, NoFailedWriteOrSyncIsTakenForALoss) {
+TEST_P(AnyDatabaseFaults, NoFailedWriteOrSyncIsTakenForALoss) {
   bool has_failed = true;
   for (size_t failing = 1; has_failed; ++failing) {
     file = new_name();
