@@ -177,6 +177,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [reference-model](reference-model.md) | Hold the wallet to any allowed order of requests, not to a second scheduler | Yes |
 | [second-reading-for-0.5](second-reading-for-0.5.md) | Five changed fault tests had become weaker, and four planted bugs were out of use | Yes |
 | [promise-check-for-0.5](promise-check-for-0.5.md) | The same checks judge light and hosted wallets, and loans are worked out again from the manual | Yes |
+| [review-of-the-speed-changes](review-of-the-speed-changes.md) | Pieces, hosted stores and cheaper hashing lose nothing, but a merge showed that a transaction had been full | Yes |
 
 ## Bugs
 
