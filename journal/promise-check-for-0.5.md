@@ -27,7 +27,7 @@ None lost a request or a commit, and no clerk's request took effect twice.
 | Storm 1, with every exporter light | `requests_end_soon`: four requests were open for 35 s or more | Mail came nearly as fast as slots fetch it, so the backlog of an outage hardly shrank | [Fixed](how-fast-slots-go.md). That storm then passed |
 | Mixed storms 22 and 23 | `paybacks_are_repaid_once` | One copy of a borrower's wallet refunded a reversed payback while the other's unasked repayment of it was on its way. That spent another invoice's cash | Fixed in 6e5c5f2a. Four storms then kept it, with those two seeds among them |
 | Mixed storm 22 again | `commits_stay_shown`, twice | A second copy restarted with no quorum, and answered `pending` to a request that the first had shown as committed. It gave the same receipt once the quorum was back. Release 0.4 [took no entry then](restarting-in-an-outage.md) | Fixed in 2d7b616e |
-| CI's mixed tour, and mixed storm 41 | `loan_requests_commit_once` | Two copies of a bank's wallet split the same `wired` payback differently. It committed once, but the loser answered `conflict` | Open |
+| CI's mixed tour, and mixed storm 41 | `loan_requests_commit_once` | Two copies of a bank's wallet split the same `wired` payback differently. It committed once, but the loser answered `conflict` | Fixed in 092389a7 |
 | Mixed storm 42 | `one_copy_says_to_wire` | Two copies saved one acceptance under the same clerk's name in the same millisecond, and were killed. The salt's digest then fitted both, so each said `you` | Open |
 
 ## The check's own mistakes
