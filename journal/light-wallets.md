@@ -70,10 +70,23 @@ Sixty validators on that one machine could not keep up with 1,500 a second, with
 Both are the hints and 0.127 Mbit/s, where five validators need 0.077. So 14,000 a second would take 1.02, against a target of 1.05. But **1,500 would take 0.22 among 60 validators, which misses the target of 0.2.**
 The certificate is the cause. Packets of 1,500 bytes would add about 3% to all of these (arithmetic).
 
+A restore from the seed of 2 million rows read 4.15 GB in 22.3, 21.9 and 21.8 s, with 16 to 18 s of CPU on two cores. That is `PLEDGER_FEED=light bench/long-ledger-wallets FOLDER 3 6000000 restore`, on a loaded machine.
+After 5 s the wallet said that about 20 s were left, and after 15 s, about 10. On 10 Mbit/s it would take 55 minutes (arithmetic).
+
+The bytes of a start at the peak were not measured. Tests show that it asks for no scan file and no detail file.
+
 ## In the simulator
 
 `pledger_sim --light --validators 3-6 --seeds 4600001-4620000` failed three seeds, and none had a wrong answer. In one, [a start was too slow](how-fast-slots-go.md). The other two were the simulator's own:
 it built a lock in format 1, and it did not allow a cut to count on a grant in flight.
+
+After those fixes, at 15ca1336, seeds 4700001 to 4720000 failed three more:
+
+| Seed | What | State |
+| --- | --- | --- |
+| 4705103 | The simulator proved under a root from before a late switch of formats | Fixed |
+| 4719140 | A light wallet had some 60 requests to send after an outage, with mail in between. Four were still open after 30 s | Open. It is [the pace of slots](how-fast-slots-go.md#what-remains) |
+| 4708629 | A bank wrote off more than another bank owed it, just after accepting its payment. Both wallets read in full. The judge may be overlooking a set-off | Open, and the cause is not confirmed |
 
 ## What was left as it is
 
