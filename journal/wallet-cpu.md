@@ -45,6 +45,25 @@ Asio leaves the kernel's timer set when a wait is cancelled, so calling a timer 
 A wallet returns freed pages at once, since mimalloc otherwise leaves an idle thread all that its last job used. So each seal's buffer was cleared and faulted in anew, which was 27% of a bank's profile.
 The benchmarks had hidden most of that, since they keep mimalloc's own delay of 25 ms. A delay of 1 s in place of the spare buffers gave 3.8 and 0.72 µs, but brings the idle threads' memory back.
 
+## Against the targets
+
+**Both are missed.** The peak ran for 20 s with seed 1 on a quiet 32-core machine, an EPYC of family 25, three times each in turn. Every answer was right.
+
+| `roomy` | 3e96f673 | 42e57cdd |
+| --- | --- | --- |
+| The p99 wait, in seconds; the target is 1.17 | 1.318, 1.301, 1.294 | **1.394, 1.368, 1.453** |
+| The p99 from submission to commit, in ms | 199, 197, 188 | 272, 281, 330 |
+| CPU seconds of the whole run, with its preparation | 1,318, 1,300, 1,330 | 800, 789, 808 |
+| The wallets' cores during the traffic | 11.2, 11.0, 11.3 | 11.1, 10.8, 10.9 |
+| The relays' | 2.6, 2.5, 2.7 | 2.7, 2.6, 2.7 |
+| The validators', with verifying | Not reported | 9.0, 9.0, 9.1 |
+
+So the saving is outside the traffic, and is not from this entry's changes. Those have only paid for what wallets gained since 0.4: a second signature for each seal, and a third call for each transaction.
+The longer wait was not traced. It is about as much as the longer time to commit. Release 0.3 was not run again, and [had taken](cost-of-the-fixes.md) about 1,130 s.
+
+`bench/wallet/each-transaction` ran only on the loaded machine, twice each in turn. It gave 2.15 and 1.95 ms for 3e96f673, and **2.04 and 2.33 ms** now, which shows no difference.
+Those include 308 wallets' reading of the row. The profile that remains is flat: the disk has 17%, the signatures 8%, the exchanges about 6%, building 5% and the check of the relation 3%.
+
 ## The design that lost
 
 Commit 0010fd22 has cryptography of our own, and 99157fe6 took it out again.
