@@ -51,3 +51,24 @@ A p99 of 1.25 s allows 12,000 late requests in a minute, and the first had about
 | The rest | About 150 a second, throughout |
 
 The script spoiled the second minute. To find the leader it ran `pledger status` on all 60 validators' machines at once, which made 17,000 requests late before any fault. Each now reads only its own metrics.
+
+## The third trial
+
+This was at 99085da0, on 136 machines with 736 cores: twelve relays for calls, sixteen of 4 cores for the feed, four hosts, and 36 machines for the other exporters. The relays had their default limits.
+Since the second trial, a wallet waits longer before it sends a second copy of its first transaction, batches grow less in a surge, and a short pace holds up no full transaction. We did not measure those apart from one another, or from the added machines.
+Every answer was right, at 10,650 transactions a second.
+
+| Minute | Target | p99 | Small firms' p99 | Longest | Commit's p99 |
+| --- | --- | --- | --- | --- | --- |
+| First | 1.25 | **1.365** | **1.331** | 2.78 | 247 ms |
+| Second, with the faults | 1.5, and none over 5 | 1.225 | 1.211 | 3.31 | 143 ms |
+
+The cold start now made 6,800 requests late, where it had made 35,000. Steady traffic made about 120 a second late.
+
+The miss came from one spell between 7 and 11 s, which made 24,000 late. Calls at the relays and bodies among the validators rose by up to a half, while the requests did not. The leader was replaced at 14 s, with nothing killed.
+We infer that a slow leader pushed commits past twice their usual time, which is when every wallet sends a second copy, and that the copies then filled the validators. Each wallet's budget for copies is its own, so 30,000 of them limit nothing.
+
+Without that spell the first minute would have had about 13,000 late requests, against 12,000 allowed. Not tried yet:
+
+- A longer or random wait before a second copy, or one that a relay's word on the whole ledger can put off. A copy helps when one validator is slow, and never when the leader is.
+- More notes at rest for the few busiest parties, whose first second has waits of 2 s.
