@@ -60,6 +60,20 @@ Between 1.0 and 1.5% of a minute's requests therefore take over 1.3 s, depending
 
 Nearly all who wait are at exporters that need every core. A gap shorter than a commit would also show a relay which transactions waited for each other. So the gap stays, and the rest must come from the commit.
 
+## On real processes
+
+On a quiet 32-core machine at 875b2fa4, with fresh seeds and the `delay` prover. These runs did not alternate with release 0.4.
+
+| Case | Target | Measured | What it is made of |
+| --- | --- | --- | --- |
+| `limit`, p99, one run beside the bank's file | 1.6 s | 1.51 s | Waits for change, as in the model |
+| `roomy`, p99, two runs | 1.17 s | **1.33 and 1.30 s** | The model has 1.14 s with commits of 20 ms. With 22 cores in use, the commit's p99 was 185 to 201 ms, and that from start to submission 1.07 to 1.09 s |
+| 4,000 grants on ten remote provers of 32 cores, one run | 17 s | 15.3 s | The floor is 14.8 s. A colleague waited 1.81 s at most |
+
+On a machine with other heavy load, 4,000 acceptances took 14.6 s, and the colleague 1.85 s at most. The busy clerk's p99 there was 1.47 to 1.52 s on three fresh seeds.
+One wallet over HTTPS with 1,800 requests a second, on one real core and 31 `delay` ones, had 2,129 requests over 1.3 s in its first 3.5 s, and none in the next 11.5 s. That would be 2% of a minute's, so it misses its target.
+Neither `bench/one-machine one-wallet` nor the bank's file has been timed with proofs that burn their second on every core.
+
 ## What went wrong
 
 - Pieces were first sized by the job's net amount. A file that draws and repays most of a limit in turn nets to nothing, so its room was cut into twelve and merged again for each transaction: 117 s for 3,000 rows, against 61. A piece is now four times the job's largest request at least.

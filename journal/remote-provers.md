@@ -24,3 +24,5 @@ The wallet verifies each proof, which is 2 ms, or two thirds of a core for 320 a
 
 A slow worker is given up after 2.5 s. Proving everything twice would hide that wait, and halve the cores. A proof that two workers fail is made by the wallet, whose error is then the true one.
 A worker has no setting for a cheaper proof, since it cannot know whether the ledger is a test's.
+
+`bench/service/bank_file.py` [times them](pieces-for-a-rush.md#on-real-processes) with a benchmark's worker that waits out the second. Verifying, with scanning and building, took the wallet 2.4 ms for each proof.
