@@ -181,6 +181,15 @@ TEST_F(ReturnedPair, EndsAsInOneWalletIfAnotherCopyRepaysWhileItIsOnItsWay) {
   EXPECT_EQ(record.books.borrowed, in_one_wallet.borrowed);
 }
 
+TEST_F(Scene, AnAcceptanceThatIsSetOffLeavesNothingToWriteOff) {
+  add(Verb::enter, {pair("OURS", 3'000, kBirch)});
+  add(Verb::receive, {{accept, "OURS", {}, kBirch}}, 3s);
+  add(Verb::receive, {{pay, "THEIRS", {3'000}, kBirch}}, 1s);
+  add(Verb::upload, {{accept, "THEIRS", {}, kBirch}, {write_off, "LOST", {2'000}, kBirch}}, 1s);
+  play_it();
+  EXPECT_EQ(last(write_off, "LOST").outcome, no_debt);
+}
+
 // Another copy has spent a payment's cash, which this one reads only after sending a later draw.
 class PassedPayment : public Scene {
  protected:
