@@ -85,7 +85,6 @@ Longer runs and a second reading found these. Each has a scene in `tests/judge/s
 | A pair drew twice, after its payment alone had been rejected | Only returned cash was followed, so that draw counted as used up | Its cash is followed in the same way |
 | A draw and its payment never ended (234302) | The approved draw took a new rank. A file then repeated the held payment, which therefore kept its older one, and each waited for the other | The rank before each seat is kept free for its request |
 | A payback waited for a held one (180934) | Both recovered a write-off, and each depended on how much was left to recover | Two that only drain a counter may pass each other |
-| A bank wrote off what another bank did not owe | The acceptance above it counted as exposure, though it was set off against the other line | Between banks, a write-off waits for the acceptance's seal |
 | A cut was not released until an approval came (7507 with `--races`) | A row's release had lost its turn, but that was saved only with the next proof | It is saved at once |
 
 A first guess for seed 16529 was that a parked acceptance held nothing in escrow. The test written for that passed, since it lacked the restart and the second copy. Playing the seed with its own generator showed the cause at once.

@@ -150,10 +150,8 @@ void accept(Transcript& books, const Place& place, MemberId borrower) {
   books.move({cash}, amount);
   books.move({paid_out, borrower}, amount);
   books.move({exposure, borrower}, amount);
-  // Between banks it is set off against the other line, and only a seal tells what exposure is
-  // left.
-  books.move({available, borrower}, amount);
-  if (books.glance({is_bank, borrower}) == 1) books.move({unmended, borrower}, -1);
+  books.move({available, borrower},
+             amount);  // Between banks, it is set off against the other line.
 }
 
 // It takes reserved cash, which is there unless an altered copy of the wallet has spent it.
