@@ -28,7 +28,20 @@ None lost a request or a commit, and no clerk's request took effect twice.
 | Mixed storms 22 and 23 | `paybacks_are_repaid_once` | One copy of a borrower's wallet refunded a reversed payback while the other's unasked repayment of it was on its way. That spent another invoice's cash | Fixed in 6e5c5f2a. Four storms then kept it, with those two seeds among them |
 | Mixed storm 22 again | `commits_stay_shown`, twice | A second copy restarted with no quorum, and answered `pending` to a request that the first had shown as committed. It gave the same receipt once the quorum was back. Release 0.4 [took no entry then](restarting-in-an-outage.md) | Fixed in 2d7b616e |
 | CI's mixed tour, and mixed storm 41 | `loan_requests_commit_once` | Two copies of a bank's wallet split the same `wired` payback differently. It committed once, but the loser answered `conflict` | Fixed in 092389a7 |
-| Mixed storm 42 | `one_copy_says_to_wire` | Two copies saved one acceptance under the same clerk's name in the same millisecond, and were killed. The salt's digest then fitted both, so each said `you` | Open |
+| Mixed storm 42 | `one_copy_says_to_wire` | Two copies saved one acceptance under the same clerk's name in the same millisecond, and were killed. The salt's digest then fitted both, so each said `you` | Fixed, as below |
+
+## Two copies with equal entries
+
+A restarted wallet took a transaction for its own if the digest fitted its entries. Now the salt must also name its store. Otherwise an acceptance's clerk is `(unknown)`.
+A restored store has a new id, so it saves the time of that change, and the digest still does for entries from before it. Their `wire.by` is `unknown` in any case. A restart and a group's takeover keep the id.
+
+| Not built | Why |
+| --- | --- |
+| Require the id always | A restored store would lose the clerk's name, which its administrator needs |
+| Remember a store's earlier ids | A store that still runs under one of them could share a new entry |
+| Tell the loser `another` | The maker may be a store that was restored from this one, and that tells nobody to wire |
+
+`Acceptances.OneOfTwoCopiesNamesTheClerkThoughTheirEntriesAreEqual` named the clerk at both copies in all its 30 stories before the fix.
 
 ## The check's own mistakes
 

@@ -45,6 +45,7 @@ class Host {
   virtual Loop& loop() = 0;
   virtual Store& store() = 0;
   virtual StoreId store_id() const = 0;
+  virtual uint64_t restored_ms() const = 0;  // When a restore gave the store that id, or zero.
   virtual Follower& follower() = 0;
   // Whether it has caught up since it opened.
   virtual bool ready() const = 0;

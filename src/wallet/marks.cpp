@@ -13,6 +13,7 @@ namespace {
 
 constexpr const char* kTable = "marks.1";
 constexpr const char* kLastReadTable = "last_mark.1";
+constexpr const char* kRestoredTable = "restored_at.1";
 const Bytes kOnlyRow = {0};
 
 struct Mark {
@@ -100,9 +101,14 @@ Result<> Marks::open(Host& host) {
   const auto last_read = host.store().get_as<ledger::Position>(kLastReadTable, kOnlyRow);
   PLEDGER_TRY(last_read);
   last_read_ = last_read->value_or(0);
+  const auto restored_ms = host.store().get_as<uint64_t>(kRestoredTable, kOnlyRow);
+  PLEDGER_TRY(restored_ms);
+  restored_ms_ = restored_ms->value_or(0);
   return host.store().get_as<Saved>(kTable, kOnlyRow).map([&](const std::optional<Saved>& saved) {
     saved_ = saved.value_or(Saved());
-    if (saved_.store == 0) become_another_store();
+    if (saved_.store != 0) return;
+    saved_.store = random_store_id();
+    save();
   });
 }
 
@@ -144,6 +150,8 @@ void Marks::when_recorded(Duration patience, Callback<bool> done) {
 }
 
 void Marks::become_another_store() {
+  restored_ms_ = host_->loop().unix_time_ms();
+  host_->store().put(kRestoredTable, kOnlyRow, encode(restored_ms_));
   saved_.store = random_store_id();
   save();
 }

@@ -61,6 +61,7 @@ class Marks final : public Contract {
   // While this is set, each mark declares that the store replaces that copy's other stores.
   void declare(std::optional<CopyId> replaces) { replaces_ = replaces; }
   StoreId store_id() const { return saved_.store; }
+  uint64_t restored_ms() const { return restored_ms_; }  // When it last became another, or zero.
 
   const Vocabulary& vocabulary() const override { return vocabulary_; }
   Result<> open(Host& host) override;
@@ -108,6 +109,7 @@ class Marks final : public Contract {
   Observer observer_ = [](const Seen&) {};
   Host* host_ = nullptr;
   Saved saved_;
+  uint64_t restored_ms_ = 0;
   std::optional<CopyId> replaces_;
   ledger::Position last_read_ = 0;  // Of the member's newest mark, whichever store made it.
   std::optional<Ticket> last_held_;

@@ -131,8 +131,8 @@ Book::Source Reader::source_of(const SealView& seal, const Finding& finding,
     if (decision != nullptr) entries.push_back(parts_.book.find_unsealed(decision->request));
   }
   return {finding.scan->leaf,
-          origin_of(parts_.host.key(), parts_.host.store_id(), finding.scan->delivery.salt,
-                    seal.header.number, entries),
+          origin_of(parts_.host.key(), parts_.host.store_id(), parts_.host.restored_ms(),
+                    finding.scan->delivery.salt, seal.header.number, entries),
           finding.position, seal.header.unix_time_ms};
 }
 

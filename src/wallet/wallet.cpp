@@ -255,6 +255,7 @@ class RunningWallet final : public Wallet, Host {
  private:
   const notes::SpendingKey& key() const override { return key_; }
   StoreId store_id() const override { return marks_ != nullptr ? marks_->store_id() : 0; }
+  uint64_t restored_ms() const override { return marks_ != nullptr ? marks_->restored_ms() : 0; }
   Loop& loop() override { return ports_.loop; }
   bool is_ledger_busy() const override { return outbox_->is_ledger_busy(); }
   bool awaits_mail() const override { return outbox_->awaits_mail(); }

@@ -71,8 +71,9 @@ ledger::Salt salt_for(const notes::SpendingKey& key, StoreId store, ledger::Seal
   return decode<ledger::Salt>(encode(salt)).value();
 }
 
-Origin origin_of(const notes::SpendingKey& key, StoreId store, const ledger::Salt& salt,
-                 ledger::SealNumber seal, std::span<const RecordView> entries) {
+Origin origin_of(const notes::SpendingKey& key, StoreId store, uint64_t restored_ms,
+                 const ledger::Salt& salt, ledger::SealNumber seal,
+                 std::span<const RecordView> entries) {
   const auto [nonce, digest, masked] = decode<EntriesSalt>(encode(salt)).value();
   const Maker maker = decode<Maker>(with_entries_pad(key, nonce, digest, masked)).value();
   if (entries.empty() || maker.zeros != Maker().zeros) {
@@ -85,6 +86,14 @@ Origin origin_of(const notes::SpendingKey& key, StoreId store, const ledger::Sal
     return {Authorship::unclear, root, names_this_store};
   if (digest != digest_of(key, nonce, entries)) {
     return {Authorship::anothers, root, names_this_store};
+  }
+  // Two copies can have equal entries. Only those from before a restore can have been sent under
+  // another id, and nobody is told to act on them.
+  const auto is_inherited = [&](const RecordView& entry) {
+    return restored_ms != 0 && entry->state().entered_ms <= restored_ms;
+  };
+  if (!names_this_store && !std::ranges::all_of(entries, is_inherited)) {
+    return {Authorship::unclear, root};
   }
   // A store sends nothing that awaits approval, so this one has forgotten a clerk's decision.
   const auto is_held = [](const RecordView& entry) { return entry->state().is_held; };

@@ -16,7 +16,7 @@ using StoreId = uint32_t;
 enum class Authorship : uint8_t {
   own,
   anothers,
-  unclear,   // This store lacks some of its requests.
+  unclear,   // This store lacks some of its requests, or another made it from equal entries.
   unstated,  // An earlier release or an earlier key made it.
 };
 
@@ -34,7 +34,9 @@ ledger::Salt salt_for(const notes::SpendingKey& key, StoreId store, ledger::Seal
                       std::span<const RecordView> entries);
 
 // For a transaction in `seal`. `entries` has this store's record for each of its requests, or null.
-Origin origin_of(const notes::SpendingKey& key, StoreId store, const ledger::Salt& salt,
-                 ledger::SealNumber seal, std::span<const RecordView> entries);
+// `restored_ms` is when a restore gave the store its id, or zero.
+Origin origin_of(const notes::SpendingKey& key, StoreId store, uint64_t restored_ms,
+                 const ledger::Salt& salt, ledger::SealNumber seal,
+                 std::span<const RecordView> entries);
 
 }  // namespace pledger::wallet

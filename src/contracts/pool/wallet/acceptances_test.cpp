@@ -1,11 +1,19 @@
 // A clerk wires the money for an acceptance that bears its name, so at most one may be named.
 #include "contracts/pool/wallet/test_lines.h"
+#include "wallet/marks.h"
 
 namespace pledger::pool {
 namespace {
 
 using consortium::kAlder;
 using consortium::kPress;
+
+// Marks give each store its id. These tests ask for no mark.
+PartyOptions with_store_id() {
+  return {.make_second_contract = [] {
+    return std::make_unique<wallet::Marks>(ledger::ContractId{}, nullptr);
+  }};
+}
 
 // A bank that has been asked for one payment.
 struct Bank {
@@ -34,7 +42,7 @@ struct Bank {
   }
 
   TestWorld world;
-  TestParty alder{world, kAlder};
+  TestParty alder{world, kAlder, with_store_id()};
   Order order;
 };
 
@@ -50,6 +58,42 @@ TEST(Acceptances, OfTwoCopiesOnlyTheWinnerNamesItsClerkWheneverTheLoserRestarts)
     const std::string named = bank.clerk_named_by(loser);
     EXPECT_TRUE(named.empty() || named == "(unknown)") << named;
   }
+}
+
+TEST(Acceptances, OneOfTwoCopiesNamesTheClerkThoughTheirEntriesAreEqual) {
+  for (const bool were_once_restored : {false, true}) {
+    for (Duration pause = 50ms; pause < 1500ms; pause += 100ms) {
+      SCOPED_TRACE(pause.count());
+      Bank bank;
+      TestParty twin(bank.world, kAlder, with_store_id());
+      const std::array copies{&bank.alder, &twin};
+      for (TestParty* copy : copies) {
+        if (were_once_restored) (*copy)->contract<wallet::Marks>().become_another_store();
+      }
+      bank.world.loop.run_for(1s);
+      bank.accept(bank.alder, "ann", 0ms);
+      bank.accept(twin, "ann", pause);
+      for (TestParty* copy : copies) copy->cut_power_and_restart();
+      const std::multiset named{bank.clerk_named_by(bank.alder), bank.clerk_named_by(twin)};
+      EXPECT_EQ(named.count("ann"), 1U);
+    }
+  }
+}
+
+TEST(Acceptances, ARestoredStoreNamesTheClerkOfWhatItSentUnderItsOldId) {
+  Bank bank;
+  bank.accept(bank.alder, "ann", 100ms);
+  const auto backup = bank.alder.storage->after_power_cut();
+  EXPECT_EQ(bank.clerk_named_by(bank.alder), "ann");
+  bank.world.set_health(FakeNetwork::Health::silent);
+  bank.alder.storage = backup;
+  bank.alder.cut_power_and_restart();
+  bank.alder->contract<wallet::Marks>().become_another_store();
+  bank.alder->store().when_durable([] {});
+  bank.world.loop.run_for(1s);
+  bank.world.set_health(FakeNetwork::Health::up);
+  bank.alder.cut_power_and_restart();
+  EXPECT_EQ(bank.clerk_named_by(bank.alder), "ann");
 }
 
 TEST(Acceptances, AWalletNamesItsClerkWheneverItRestarts) {
@@ -84,7 +128,7 @@ TEST(Acceptances, ABackupThatHasTheEntryButNotTheAttemptNamesItsClerk) {
   bank.accept(bank.alder, "ann", 100ms);
   const auto backup = bank.alder.storage->after_power_cut();
   EXPECT_EQ(bank.clerk_named_by(bank.alder), "ann");
-  TestParty restored(bank.world, kAlder, {}, backup);
+  TestParty restored(bank.world, kAlder, with_store_id(), backup);
   EXPECT_EQ(bank.clerk_named_by(restored), "ann");
 }
 
@@ -96,7 +140,7 @@ TEST(Acceptances, ABackupThatHasOnlySomeOfATransactionsEntriesNamesNoClerk) {
   bank.alder->when_ready([&] { bank.alder.enter(send(Operation::grant, "MORE", 5, kPress)); });
   EXPECT_EQ(bank.clerk_named_by(bank.alder), "ann");
   ASSERT_EQ(bank.alder->counters().transactions, 1U);
-  TestParty restored(bank.world, kAlder, {}, backup);
+  TestParty restored(bank.world, kAlder, with_store_id(), backup);
   EXPECT_EQ(bank.clerk_named_by(restored), "(unknown)");
 }
 
@@ -132,7 +176,7 @@ TEST(Acceptances, AStoreThatLacksTheEntryDoesNotSayThatAnotherCopyWires) {
   bank.accept(bank.alder, "ann", 100ms);
   EXPECT_EQ(bank.clerk_named_by(bank.alder), "ann");
   EXPECT_EQ(bank.clerk_named_by(running), "");
-  TestParty from_backup(bank.world, kAlder, {}, backup);
+  TestParty from_backup(bank.world, kAlder, with_store_id(), backup);
   EXPECT_EQ(bank.clerk_named_by(from_backup), "(unknown)");
   TestParty from_seed(bank.world, kAlder);
   EXPECT_EQ(bank.clerk_named_by(from_seed), "(unknown)");
