@@ -19,6 +19,7 @@ Truncated, revoked and replaced links were refused. `POST /v1/requests/many` ans
 | --- | --- | --- |
 | **A returned or cancelled invoice was drawn twice** when it was tried again, if any other invoice had been financed, or a payback reversed, in between | All that a transaction yields was taken to come after all that it spends. So the next pair's payment seemed to spend the returned cash. Tests missed it because their party holds 300.00 of spare cash, and the reference model had the same rule | A draw for a payment or a refund of its own transaction comes first. The model demands that too |
 | **The same `wired` payback at two copies** committed once, but the loser answered `conflict`. The [promise check](promise-check.md) found this one | Each copy split the wire by its own books, and the splits were compared | A call that lost is read again, as if it had been sent again. Marking wires in the request would have changed the format |
+| So did a file's `pay-wired` row, as a test confirmed | The saved row had only this copy's split | An import saves which rows were wires, and those take the winner's split. Comparing every payback by its sum would have hidden real conflicts |
 | One clerk booked 1.00 with 90,000.00 of interest, where approval began at 500.00 | Only the principal counted | The whole wire counts |
 | A payback dated before its loan, as by a wrong year, forgave the interest on that part | Only the distance from today was checked | It is refused |
 | A payback that named a cancelled loan by its id went to another loan, and an extension of one committed | The books must take these, since a later correction can make any request such a one | A new request is refused, and a repeat keeps its answer |
@@ -46,4 +47,3 @@ The rest is reading the line's postings and booking its later paybacks again. Pa
 
 - A due date in the past is taken, and the loan is overdue from its first day. Overdue invoices are financed, the bank sees the date before it accepts, and `extend` mends a slip.
 - An acceptance can be cancelled after a payback has named it, if other loans cover that payback, which then moves to them. A file may reverse and cancel in two rows, so this cannot be refused on entry.
-- If the same file of wires is uploaded to two copies at once, the loser's row can still show as a conflict, by the code. This was not run.

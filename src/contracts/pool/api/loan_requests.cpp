@@ -70,11 +70,9 @@ Result<> split_wire(const Context& context, Amount wired, const wallet::Request&
   if (request.amount + details.interest + details.fees != Amount{}) {
     return fail("bad_request", "give `wired`, or else the amount, interest and fees");
   }
-  const Details then = pool::unpack_details(earlier.details).value();
-  if (earlier.to == request.to && earlier.amount + then.interest + then.fees == wired &&
-      then.loan == details.loan && (!details.value_date || details.value_date == then.value_date)) {
+  if (is_same_wire(earlier, *request.to, wired, details)) {
     request.amount = earlier.amount;
-    details = then;
+    details = pool::unpack_details(earlier.details).value();
     return {};
   }
   const pool::Engine& engine = engine_of(context);
@@ -137,6 +135,13 @@ Result<> check_for_slips(const pool::Engine& engine, const wallet::Request& requ
 }
 
 }  // namespace
+
+bool is_same_wire(const wallet::Request& payback, notes::MemberId borrower, Amount wired,
+                  const Details& stated) {
+  const Details then = pool::unpack_details(payback.details).value();
+  return payback.to == borrower && payback.amount + then.interest + then.fees == wired &&
+         then.loan == stated.loan && (!stated.value_date || stated.value_date == then.value_date);
+}
 
 Result<> complete_about_loans(const Context& context, Input& stated, const Retry& retry,
                               wallet::Request& request, pool::Lending::Drafts& drafts) {

@@ -362,10 +362,9 @@ TEST(Paybacks, ARefusalNamesWhatIsLeftToPayBack) {
   EXPECT_THAT(std::string(reason.at("message")), ::testing::EndsWith("That is now 5.00."));
 }
 
-TEST(Paybacks, TheSameWireIsARepeatThoughAnotherCopySplitItOtherwise) {
+void lend_at_another_copy(TestService& bank) {
   using consortium::kAlder;
   using consortium::kMill;
-  TestService bank(kAlder);
   ASSERT_TRUE(Provenance{.has_place = true}.save(*bank.storage));  // As in PairedAtTwoCopies.
   bank.cut_power_and_restart();
   bank.wait_until_ready();
@@ -373,6 +372,54 @@ TEST(Paybacks, TheSameWireIsARepeatThoughAnotherCopySplitItOtherwise) {
   bank.loop.run_for(2s);
   const json id = bank.call("viewer", "GET /v1/payments").json().at("payments").at(0).at("id");
   bank.ledger.commit(kAlder, {pool::Operation::accept, id, {}, kMill});
+}
+
+TEST(Paybacks, AFilesWireIsARepeatThoughAnotherCopySplitItOtherwise) {
+  TestService bank(consortium::kAlder);
+  lend_at_another_copy(bank);
+  const pool::Date today = pool::date_at(bank.loop.unix_time_ms(), {});
+  const pool::Date yesterday = pool::date_at(bank.loop.unix_time_ms() - 86'400'000, {});
+  // The other copy books `principal`, and 0.10 of interest.
+  const auto expect = [&](const std::string& status, const std::string& row, int64_t principal,
+                          pool::Date date) {
+    SCOPED_TRACE(row);
+    bank.loop.run_for(5s);
+    const auto upload = [&](const std::string& query) {
+      return bank.send(TestService::request_by("enterer", "POST /v1/imports" + query,
+                                               "ref,type,amount,to,value date\n" + row + "\n"));
+    };
+    Response begun = upload("");
+    if (begun.code() == "needs_confirmation") {  // Whether to book the date.
+      begun = upload("?answers=1%3Dyes&confirm=" + std::string(begun.json()["error"]["confirm"]));
+    }
+    ASSERT_EQ(begun.status, 202) << begun.text;
+    bank.ledger.commit(consortium::kAlder,
+                       {pool::Operation::pay,
+                        row.substr(0, row.find(',')),
+                        {principal},
+                        consortium::kMill,
+                        0,
+                        pack(pool::Details{.value_date = date, .interest = {10}})});
+    const std::string show = "GET /v1/imports/" + std::string(begun.json().at("id"));
+    for (int run = 0; run < 2; ++run) {
+      bank.loop.run_for(10s);
+      EXPECT_EQ(bank.call("viewer", show).json().at("committed"), status == "committed" ? 1 : 0);
+      EXPECT_THAT(bank.call("viewer", show + "/result").text,
+                  ::testing::HasSubstr('"' + status + '"'));
+      bank.cut_power_and_restart();
+    }
+  };
+  expect("committed", "SAME,pay-wired,0.50,mill,", 40, yesterday);
+  expect("conflict", "MORE,pay-wired,0.61,mill,", 50, today);
+  expect("conflict", "DATED,pay-wired,0.70,mill," + to_string(today), 60, yesterday);
+  expect("conflict", "PRINCIPAL,pay,0.80,mill," + to_string(today), 70, today);
+}
+
+TEST(Paybacks, TheSameWireIsARepeatThoughAnotherCopySplitItOtherwise) {
+  using consortium::kAlder;
+  using consortium::kMill;
+  TestService bank(kAlder);
+  lend_at_another_copy(bank);
   for (const auto& [wired, status] : {std::pair("1.00", 200), {"1.01", 409}}) {
     bank.loop.run_for(5s);
     bank.ledger.commit(

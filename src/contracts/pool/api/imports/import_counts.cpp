@@ -73,7 +73,7 @@ Result<uint32_t> ImportCounts::look_again(File& file, uint32_t first) {
     if (has_changed(file, next->first, next->second)) break;
   }
   first = next->first;
-  const auto rows = imports_.tables().slice(file.import.id, first);
+  const auto rows = imports_.rows_of(file.import.id)(first);
   PLEDGER_TRY(rows);
   // The last could be half of a pair.
   const auto count = uint32_t(std::min(rows->size(), ImportTables::kSliceRows - 1));
@@ -89,7 +89,7 @@ Result<uint32_t> ImportCounts::look_again(File& file, uint32_t first) {
 Result<uint32_t> ImportCounts::read_on(File& file) {
   ImportTables& tables = imports_.tables();
   const uint32_t first = file.read;
-  const auto rows = tables.slice(file.import.id, first);
+  const auto rows = imports_.rows_of(file.import.id)(first);
   const auto known = tables.done(file.import.id, first);
   PLEDGER_TRY(rows);
   PLEDGER_TRY(known);

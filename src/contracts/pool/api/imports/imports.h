@@ -83,6 +83,7 @@ class Imports {
     size_t saved = 0;
   };
 
+  Result<> adopt_split(const ImportId& id, sheets::Row& row) const;
   Result<bool> needs_saving(const Saving& saving) const;
   void save_some(std::unique_ptr<Saving> saving);
   void end_saving(Saving& saving);
