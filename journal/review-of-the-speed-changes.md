@@ -28,9 +28,11 @@ The test now also requires that no proof follows in ten minutes, and failed at o
 | The cursor's own row | An older cursor is read | Only `Bookmark` reads either row. 0.4 would, so a store cannot go back, and a group upgrades together | Read |
 | Fewer reads back | The mark names an old log | Every checkpoint makes the mark read the id again | The tests of disk faults |
 
-## What is left
+## Two faults of hosted stores
 
-Both come from reading, and neither was reproduced.
+Both came from reading. A test in `AnyDatabaseFaults` then showed each on a hosted store, and on no other.
 
-- SQLite ignores a failed sync of a folder, and a hosted store that was closed cleanly now has no other. A loss would need that sync to fail, the log's own to succeed without saving its name, and then a power cut.
-- A hosted store opens files during a sync. If the host has no descriptor to spare just then, the store counts that as a failed sync, and takes no write until it is opened again. Nothing acknowledged is lost.
+| Fault | Now | Cost |
+| --- | --- | --- |
+| SQLite ignores a failed sync of a folder, and a store that was closed cleanly had no other. A power cut could then have lost the log's name | The first write syncs the folder itself, and a failure ends all writes | One more sync for each opening that writes, which was not measured |
+| A store opens files during a sync. With no descriptor to spare just then, it took no write until it was opened again | It waits up to 5 s for one. Keeping them open would undo the point of brief files | A longer shortage still ends its writes. Nothing acknowledged is lost, and connections get only three quarters of a host's descriptors |

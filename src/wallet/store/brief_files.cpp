@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "wallet/store/file_layer.h"
+#include "wallet/store/patient_open.h"
 
 namespace pledger::wallet::sql {
 namespace {
@@ -58,8 +59,7 @@ class BriefFile : public sqlite3_file {
   static int call(sqlite3_file* file, Arguments... arguments) {
     auto& self = *static_cast<BriefFile*>(file);
     std::unique_lock lock(self.mutex_);
-    if (!self.is_open_ && (!self.bytes_if_same() || self.open_below() != SQLITE_OK))
-      return SQLITE_IOERR;
+    if (!self.is_open_ && !self.open_again()) return SQLITE_IOERR;
     ++self.calls_;
     const uint64_t writes_before = self.writes_;
     lock.unlock();
@@ -88,6 +88,14 @@ class BriefFile : public sqlite3_file {
     const int status = system_->xOpen(system_, path_, below(), flags_, &flags_given);
     is_open_ = status == SQLITE_OK;
     return status;
+  }
+
+  bool open_again() {
+    open_patiently([&] {
+      close_below();  // After one failure SQLite may have opened it, only for reading.
+      if (bytes_if_same()) open_below();
+    });
+    return is_open_;
   }
 
   void close_below() {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <deque>
 #include <mutex>
@@ -167,6 +168,8 @@ class Database final : public Storage {
     if (!is_settled || log_pages_ > 0) {
       PLEDGER_TRY(sync());
       PLEDGER_TRY(sync_folder_of(file));
+    } else {
+      unsynced_folder_ = std::filesystem::absolute(file).parent_path();
     }
     return begin_new_log();
   }
@@ -401,12 +404,23 @@ class Database final : public Storage {
     return {};
   }
 
+  // SQLite syncs the folder of a new log too, but ignores a failure.
+  Result<> sync_folder_once() {
+    if (unsynced_folder_.empty()) return {};
+    const Descriptor folder(::open(unsynced_folder_.c_str(), O_RDONLY | O_CLOEXEC));
+    if (folder.get() < 0) return fail("storage", "cannot open the folder of the wallet's store");
+    if (::fsync(folder.get()) != 0) guard_.note_failed_sync();
+    unsynced_folder_.clear();
+    return guard_.check_can_write();
+  }
+
   Result<> in_transaction(const std::function<Result<>()>& change) {
     const auto lock = take_turn();
     // If the main file has no room, the log grows. The guard keeps any worse failure.
     if (log_pages_ >= kLogPagesPerCheckpoint && !is_copying_) (void)checkpoint();
     PLEDGER_TRY(guard_.check_can_write());
     PLEDGER_TRY(explained(mark_.make_room()));
+    PLEDGER_TRY(sync_folder_once());
     const uint32_t stamp = needs_stamp_ ? stamp_after(stamp_) : stamp_;
     const auto put_stamp = [&]() -> Result<> {
       if (!needs_stamp_) return {};
@@ -459,6 +473,7 @@ class Database final : public Storage {
   std::mutex backup_mutex_;
   FileGuard guard_;
   MarkFile mark_;
+  std::string unsynced_folder_;  // Until the names of the log and the mark are durable.
   int log_pages_ = 0;
   uint32_t stamp_ = 0;
   bool needs_stamp_ = false;

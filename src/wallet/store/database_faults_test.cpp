@@ -1,11 +1,15 @@
 // The store on a disk that fails as real ones do under Linux.
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <map>
 #include <random>
 #include <set>
+#include <thread>
 
 #include "base/files.h"
 #include "base/temp_dir.h"
@@ -25,6 +29,7 @@ namespace fs = std::filesystem;
 using namespace std::string_literals;
 
 std::function<void(int descriptor)> on_dropped_cache;
+bool fails_syncs_of_folders = false;
 
 // The real files play the page cache, and this keeps what has reached the disk beneath one store.
 // While it is full, a sync of new blocks fails once and marks them clean. As on ext4, no later
@@ -323,6 +328,36 @@ TEST_P(AnyDatabaseFaults, RestartsWhileTheDiskStillDropsNewPagesLoseNothingThatW
     ASSERT_TRUE(check_database(other, key)) << saved_before;
     EXPECT_GE(rows_in(*open(other)), acknowledged);
   }
+}
+
+TEST_P(AnyDatabaseFaults, NothingIsAcknowledgedInALogWhoseNameMayBeLost) {
+  save_many(*open(file), 1);
+  fails_syncs_of_folders = true;
+  const auto database = try_to_open(file);
+  EXPECT_FALSE(database && save(**database));
+  fails_syncs_of_folders = false;
+  EXPECT_FALSE(database && save(**database));
+}
+
+TEST_P(AnyDatabaseFaults, AMomentWithNoDescriptorToSpareFailsNoSync) {
+  const auto database = open(file);
+  save_many(*database, 1);
+  ASSERT_TRUE(database->apply({.tables = {{"table", {{Bytes{'x'}, Bytes(9000, 7)}}}}}));
+  rlimit usual{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit none{0, usual.rlim_max};
+  std::atomic<bool> is_short = false;
+  std::jthread shortage([&] {
+    ::setrlimit(RLIMIT_NOFILE, &none);
+    is_short = true;
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    ::setrlimit(RLIMIT_NOFILE, &usual);
+  });
+  while (!is_short) std::this_thread::yield();
+  const Result<> synced = database->sync();
+  shortage.join();
+  EXPECT_TRUE(synced);
+  EXPECT_TRUE(save(*database));
 }
 
 TEST(GrowthCheck, SeesADroppedBlockThatHoldsOnlyTheLastBytesOfAPage) {
@@ -903,4 +938,13 @@ extern "C" int posix_fadvise(int descriptor, off_t offset, off_t size, int advic
   const auto& drop = pledger::wallet::on_dropped_cache;
   if (drop && offset == 0 && size == 0 && advice == POSIX_FADV_DONTNEED) drop(descriptor);
   return 0;
+}
+
+extern "C" int fsync(int descriptor) {
+  if (pledger::wallet::fails_syncs_of_folders &&
+      std::filesystem::is_directory("/proc/self/fd/" + std::to_string(descriptor))) {
+    errno = EIO;
+    return -1;
+  }
+  return static_cast<int>(::syscall(SYS_fsync, descriptor));
 }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "wallet/store/pages.h"
+#include "wallet/store/patient_open.h"
 
 namespace pledger::wallet {
 namespace {
@@ -56,7 +57,9 @@ bool GrowthCheck::are_on_disk(std::vector<int64_t> pages, const Read& read) {
   if (pages.empty()) return true;
   std::ranges::sort(pages);
   const int64_t from = pages.front() / kLargestFolioBytes * kLargestFolioBytes;
-  const Descriptor brief(file_ ? -1 : ::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+  int opened = -1;
+  if (!file_) open_patiently([&] { opened = ::open(path_.c_str(), O_RDONLY | O_CLOEXEC); });
+  const Descriptor brief(opened);
   if (::posix_fadvise((file_ ? *file_ : brief).get(), from, 0, POSIX_FADV_DONTNEED) != 0)
     return false;
   std::array<uint8_t, kMostReadAtOnce + kPageBytes> room;
