@@ -84,13 +84,18 @@ bool may_follow(const FinalLedger& final, MemberId member, const Decided& earlie
           final.at_some_moment(earlier.place.position + 1, position, is_reversed));
 }
 
-// What a cut needs of its line as that stood before its own transaction.
+// What a cut or a write-off needs of its line as that stood before its own transaction.
 pool::LedgerRequest net_of_its_transaction(const Decided& decided) {
   pool::LedgerRequest request = decided.decision.request;
-  if (request.operation != Operation::cut) return request;
-  for (const pool::LedgerRequest& earlier : decided.earlier_on_its_line) {
-    if (earlier.operation == Operation::grant) request.amount -= earlier.amount;
-    if (earlier.operation == Operation::cut) request.amount += earlier.amount;
+  const bool is_cut = request.operation == Operation::cut;
+  if (!is_cut && request.operation != Operation::write_off) return request;
+  const Operation gain = is_cut ? Operation::grant : Operation::accept;
+  for (const pool::LedgerRequest& earlier : std::views::reverse(decided.earlier_on_its_line)) {
+    // A payback takes no exposure below zero, so it cannot take what a later acceptance gives.
+    const bool drains = !is_cut && earlier.operation == Operation::pay && *earlier.to >= kBanks &&
+                        request.amount > Amount{};
+    if (earlier.operation == gain) request.amount -= earlier.amount;
+    if (earlier.operation == request.operation || drains) request.amount += earlier.amount;
   }
   return request;
 }

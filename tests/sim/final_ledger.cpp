@@ -39,6 +39,14 @@ std::vector<Bytes> hint_parts_of(const ledger::Statement& statement) {
   return {named(ledger::Hint::Side::own), named(ledger::Hint::Side::peer)};
 }
 
+// On the ledger an acceptance names only its payment.
+pool::LedgerRequest with_accepted_amount(pool::LedgerRequest request, const Lines& lines) {
+  if (request.operation != Operation::accept) return request;
+  const auto payment = lines.undecided().find(pool::parse_place(request.ref).value());
+  if (payment != lines.undecided().end()) request.amount = payment->second.amount;
+  return request;
+}
+
 }  // namespace
 
 Balances after_sending(const Balances& balances, const pool::LedgerRequest& request) {
@@ -209,7 +217,7 @@ void FinalLedger::decide(MemberId member, const pool::Decision& decision, const 
   if (request.to && outcome == Outcome::committed) {
     auto& earlier = addressed_[{place.position, *request.to}];
     decided[member][name_of(request)].back().earlier_on_its_line = earlier;
-    earlier.push_back(request);
+    earlier.push_back(with_accepted_amount(request, now.lines));
   }
   report_[Count::refusals] += outcome != Outcome::committed;
 
