@@ -145,10 +145,11 @@ class Office:
         """A long lock leaves hundreds unentered, so they are all entered before any is awaited."""
         unanswered = [order for wallet, order in self.left_alone if wallet not in self.wallets or
                       exchange(wallet, self.clerks[0], "come_back", order, 0).status not in FINAL]
-        for order in unanswered:
-            exchange(self.wallets[0], self.clerks[0], "enter", order, 0)
-        for order in unanswered:
-            self.settle(self.clerks[0], order)
+        with self.waiting(f"{len(unanswered)} requests that were left alone"):
+            for order in unanswered:
+                exchange(self.wallets[0], self.clerks[0], "enter", order, 0)
+            for order in unanswered:
+                self.settle(self.clerks[0], order)
 
     def repeat_the_oldest(self, wallet: Wallet) -> None:
         """At a wallet that has only the seed, long after the ledger has forgotten their keys."""
