@@ -402,6 +402,22 @@ TEST_F(LineOrder, BetweenBanksAPairWaitsForTheAcceptanceThatSetsItOff) {
   EXPECT_THAT(outcomes(alder, pair), Each(committed));
 }
 
+TEST_F(LineOrder, BetweenBanksAWriteOffCountsOnlyWhatAnAcceptanceLeavesAfterTheSetOff) {
+  TestParty birch(world, kBirch);
+  world.ledger.commit(kAlder, {grant, "G", {5'000}, kBirch});
+  world.ledger.commit(kBirch, {grant, "G", {5'000}, kAlder});
+  world.ledger.commit(kAlder, {Operation::draw, "OWED", {700}});
+  world.ledger.commit(kAlder, {pay, "OWED", {700}, kBirch});
+  world.ledger.commit(kBirch, {Operation::draw, "LOAN", {2'000}});
+  world.ledger.commit(kBirch, {pay, "LOAN", {2'000}, kAlder});
+  rest();
+  ASSERT_EQ(birch.ask(answer(accept, payments_of(birch, true).at(0))).outcome(), committed);
+  EXPECT_THAT(run_file(alder, {answer(accept, payments_of(alder, true).at(0)),
+                               send(write_off, "OVER", 1'301, kBirch),
+                               send(write_off, "ALL", 1'300, kBirch)}),
+              ElementsAre(committed, no_debt, committed));
+}
+
 TEST_F(LineOrder, BetweenBanksItAlsoWaitsWhileThatAcceptanceWaitsForACut) {
   world.ledger.commit(kAlder, {grant, "G", {5'000}, kBirch});
   world.ledger.commit(kBirch, {grant, "G", {200}, kAlder});
