@@ -127,7 +127,9 @@ uint32_t Slots::draw_validator() const {
     if (std::ranges::count_if(failures, is_recent) >= kOperatorsToAvoid)
       std::erase(sound, validator);
   }
-  return any_of(sound.empty() ? set->voters() : sound);
+  // After an outage all have failed. The first to answer must not get every slot: it would see all
+  // of this wallet's rows, and its word alone does not tell which decoys can be served.
+  return any_of(2 * sound.size() > set->voters().size() ? sound : set->voters());
 }
 
 // A lender knows its borrower's slots by its own mail. So their relays must not follow a

@@ -126,6 +126,17 @@ TEST_F(LightAttack, AValidatorThatTwoOperatorsCannotReachIsLeftAlone) {
   EXPECT_LT(std::ranges::count(slots, 0, &FetchSeen::validator), std::ssize(slots) / 20);
 }
 
+TEST_F(LightAttack, TheFirstValidatorToAnswerAfterAnOutageDoesNotGetEverySlot) {
+  set_health(FakeNetwork::Health::refusing);
+  loop.run_for(60s);
+  set_health({});
+  network.fetches.clear();
+  loop.run_for(60s);
+  const std::vector<FetchSeen> slots = fetches_of(FetchKind::row);
+  EXPECT_LT(std::ranges::count(slots, slots.at(0).validator, &FetchSeen::validator),
+            std::ssize(slots) * 3 / 4);
+}
+
 TEST_F(LightAttack, ARelayThatAnswersPingsAndLosesFetchesIsLeftAlone) {
   network.relays[0].drops_calls = true;
   network.fetches.clear();
