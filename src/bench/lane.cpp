@@ -202,7 +202,8 @@ void Lane::reopen(MemberId party, bool loses_store) {
     return loop_.after(kLookGap, [=, this] { reopen(party, loses_store); });
   }
   if (loses_store) remove_all(stage_.layout.wallet_folder(stage_.workload.name_of(party)));
-  PLEDGER_CHECK(open_alone(party).has_value());
+  if (const Result<> opened = open_alone(party); !opened)
+    return spdlog::error("a wallet did not open again: {}", opened.error().message);
   serve_waiting(party);
 }
 
