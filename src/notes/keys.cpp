@@ -1,6 +1,7 @@
 #include "notes/keys.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 
 #include "crypto/hash.h"
 #include "crypto/random.h"
@@ -24,13 +25,20 @@ RevealedViewingKey reveal(const ViewingKey& key) {
 }
 
 // `size` is that of a whole token. With none of this kind, it gives nothing.
-Result<std::string> only_token_in(std::string text, std::string_view kind, size_t size) {
-  std::erase_if(text, absl::ascii_isspace);
-  absl::AsciiStrToLower(&text);
+Result<std::string> only_token_in(std::string_view page, std::string_view kind, size_t size) {
+  std::string text;
+  std::vector<size_t> ends_of_words;
+  for (const auto word : absl::StrSplit(std::string(page), absl::ByAnyChar(" \t\r\n\f\v"))) {
+    text += absl::AsciiStrToLower(word);
+    ends_of_words.push_back(text.size());
+  }
   const size_t start = text.find(kind);
   if (start != text.rfind(kind))
     return fail("bad_key", "this has more than one " + std::string(kind));
-  return start == std::string::npos ? "" : text.substr(start, size);
+  if (start == std::string::npos) return "";
+  // It may be broken across lines, but ends where a word does.
+  const auto end = std::ranges::lower_bound(ends_of_words, std::min(start + size, text.size()));
+  return text.substr(start, *end - start);
 }
 
 }  // namespace
@@ -77,11 +85,11 @@ Result<ViewingKey> import_viewing_key(std::string_view text) {
 }
 
 Result<Seed> find_seed(std::string_view text) {
-  return only_token_in(std::string(text), kSeedKind, export_seed({}).size()).and_then(import_seed);
+  return only_token_in(text, kSeedKind, export_seed({}).size()).and_then(import_seed);
 }
 
 Result<ViewingKey> find_viewing_key(std::string_view text) {
-  return only_token_in(std::string(text), kViewingKeyKind, export_viewing_key({}).size())
+  return only_token_in(text, kViewingKeyKind, export_viewing_key({}).size())
       .and_then(import_viewing_key);
 }
 

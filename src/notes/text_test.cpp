@@ -106,6 +106,7 @@ TEST(KeyText, RoundTripsAndCatchesSlips) {
                             export_viewing_key(key);
   EXPECT_EQ(find_seed(sheet).value().reveal(), seed.reveal());
   EXPECT_EQ(address_of(find_viewing_key(sheet).value()), address_of(key));
+  EXPECT_FALSE(find_seed(text + "0"));
   EXPECT_FALSE(find_seed(sheet + export_seed(random_seed())));
 }
 
