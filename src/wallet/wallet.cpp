@@ -19,14 +19,10 @@ constexpr Duration kPatienceForQuorum = std::chrono::seconds(2);  // Longer than
 
 constexpr std::string_view kCertificateTable = "certificate.1";  // It has one row, with no key.
 
-tl::unexpected<Error> catching_up() {
-  return fail("catching_up", "the wallet is catching up with the ledger; try again in a moment");
-}
-
 tl::unexpected<Error> in_doubt() {
   return fail("catching_up",
               "the wallet stopped with requests under way, and only the ledger can say what became "
-              "of them; try again once it answers");
+              "of them; try again once a quorum of validators answers");
 }
 
 Catalogue catalogue_of(const Contracts& contracts) {
@@ -195,7 +191,7 @@ class RunningWallet final : public Wallet, Host {
     };
     const int64_t slots = std::min(follower_->progress().waiting_rows, kMostSlotsAwaited);
     ports_.loop.after(kPatienceForSeal + slots * Slots::kLongestGap,
-                      lifetime_.guard([reply] { reply(catching_up()); }));
+                      lifetime_.guard([this, reply] { reply(catching_up()); }));
     follower_->when_reached(outbox_->committed_end(), [reply] { reply({}); });
   }
 
@@ -331,6 +327,13 @@ class RunningWallet final : public Wallet, Host {
 
   void on_starting_over() {
     if (std::exchange(is_ready_, false)) follower_->catch_up([this] { on_ready(); });
+  }
+
+  tl::unexpected<Error> catching_up() const {
+    return fail("catching_up",
+                follower_->progress().confirmed > 0
+                    ? "the wallet is catching up with the ledger; try again in a moment"
+                    : "the wallet is waiting for a quorum of validators");
   }
 
   Result<> check_can_enter() const {
