@@ -23,7 +23,10 @@ class Agenda : public testing::Test {
   Result<> post(notes::MemberId bank, const std::vector<Bytes>& wanted) {
     return missing_posts(ledger.view(), bank, wanted).map([&](const auto& missing) {
       for (const auto& [slot, content] : missing) {
-        const auto receipt = ledger.submit(proved(bank, slot, content).value());
+        auto receipt = ledger.submit(proved(bank, slot, content).value());
+        // Two posts under one root may draw the same hint. A wallet then proves one again.
+        for (int again = 0; again < 3 && receipt.value().verdict == ledger::Verdict::spent; ++again)
+          receipt = ledger.submit(proved(bank, slot, content).value());
         PLEDGER_CHECK(receipt.value().verdict == ledger::Verdict::committed);
       }
       ledger.seal();
