@@ -3,7 +3,7 @@ info:
   title: pledger wallet
   version: "1"
   description: |
-    One party's wallet, as its clerks and programs see it. docs/api.md is the guide.
+    One party's wallet, as its clerks and programs see it. docs/integrators/api.md is the guide.
     `x-role` is the role that an operation needs: `anyone` needs no credentials, and `any-clerk`
     needs no role. `enter` and `approve` include `view`.
 servers:
@@ -2514,7 +2514,7 @@ components:
         has_token: {type: boolean}
       additionalProperties: false
     Document:
-      description: A file that members pass on unchanged. docs/formats.md lists the kinds.
+      description: A file that members pass on unchanged. docs/developers/formats.md lists the kinds.
       required: [format]
       properties:
         format: {type: string, pattern: '^pledger-[a-z-]+/1$'}

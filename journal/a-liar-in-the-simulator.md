@@ -78,7 +78,7 @@ Unchecked mandates passed because a liar that had led was allowed to stall. The 
 
 ## What one liar can still do
 
-- As leader it can stall the ledger, and followers leave it only for an omitted body, a false date or its own removal. The others must [block it](../docs/runbook.md#a-lying-leader), or it must be left out of a recovery act.
+- As leader it can stall the ledger, and followers leave it only for an omitted body, a false date or its own removal. The others must [block it](../docs/operators/runbook.md#a-lying-leader), or it must be left out of a recovery act.
 - As leader it can mislead a joiner for as long as it leads, so the act that removes it should add nobody.
 - Among an odd number it can fork the ledger as a follower too, if the others are split. A recovery then drops one side's certified seals.
 - Between a draft and its installation it can help the others to certify more. The installation then says so, and asks for `--accept-loss`.

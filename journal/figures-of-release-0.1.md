@@ -15,7 +15,7 @@ Traffic passes a software tunnel that takes about half a core on each validator,
 60,000 bytes. The hosts had other tenants, which took up to 17% of a machine's CPU time.
 
 Figures are from `35e9d46`. Each run had its own seed and started cold.
-[The benchmark's manual](../docs/bench.md#on-many-machines) has the commands. Its waits leave out the clerk's
+[The benchmark's manual](../docs/developers/bench.md#on-many-machines) has the commands. Its waits leave out the clerk's
 HTTPS call to the wallet.
 
 ### The quarter-end
@@ -136,8 +136,8 @@ The aged ledger has no proofs, and takes 20 GB.
 
 | Check | Size | Result |
 | --- | --- | --- |
-| [The promise check](../docs/testing.md) at 2,000 requests/s, 120 s | 21 kills, 19 pauses, 11 wiped and 11 rolled-back disks, 31/29, 30/30 and one-way splits, and power cuts of 11 validators and then of the rest | No promise broken by the 45 of its 46 checks that apply there, with audits of four validators. The other, that a minority refuses, passed with 60 processes on one machine |
-| [The simulator](../docs/testing.md#the-simulator) | 1,062,480 seeds at 3 to 6 validators and 1,328 at 60 | No violation |
+| [The promise check](../docs/developers/testing.md) at 2,000 requests/s, 120 s | 21 kills, 19 pauses, 11 wiped and 11 rolled-back disks, 31/29, 30/30 and one-way splits, and power cuts of 11 validators and then of the rest | No promise broken by the 45 of its 46 checks that apply there, with audits of four validators. The other, that a minority refuses, passed with 60 processes on one machine |
+| [The simulator](../docs/developers/testing.md#the-simulator) | 1,062,480 seeds at 3 to 6 validators and 1,328 at 60 | No violation |
 
 ## On one machine
 
@@ -226,7 +226,7 @@ Three runs each, side by side on separate cores.
 | Bytes a transaction while following | 256 | 241.6 | the same |
 
 With detail files a transaction costs **963** bytes. A wallet fetches them while it catches up, for 18 s
-after each start, and for good once a second copy of it has been at work: see [sync](../docs/sync.md).
+after each start, and for good once a second copy of it has been at work: see [sync](../docs/developers/sync.md).
 
 ### One validator's replay
 

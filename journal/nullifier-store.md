@@ -110,7 +110,7 @@ The last two points above were later overturned. At 3.4 GB of filters for each b
 would have stopped within its first year. Filters now get a fixed budget. Beyond it the fullest ranges lose theirs and
 are merged until no two runs without filters overlap, so a lookup costs one read at any size. The validator starts
 that read when the batch arrives. Entries keep the first 16 bytes of the nullifier: a repeat always has the same 16, so
-none is accepted. [Storage](../docs/storage.md#the-nullifier-set) has the mechanism. These were weighed and not built:
+none is accepted. [Storage](../docs/developers/storage.md#the-nullifier-set) has the mechanism. These were weighed and not built:
 
 | Option | Why not |
 | --- | --- |

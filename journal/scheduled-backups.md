@@ -15,7 +15,7 @@ Only the last was built; the others were reasoned.
 | Option | Why not |
 | --- | --- |
 | A timer that runs the backup command | It needs an administrator's token on disk, and the wallet could not show the age of what reached the second place |
-| Sending each write to the second place | That is a [group](../docs/wallet-group.md) without the failover. Either clerks wait for the second place, or writes can still be lost |
+| Sending each write to the second place | That is a [group](../docs/integrators/wallet-group.md) without the failover. Either clerks wait for the second place, or writes can still be lost |
 | An object store's API | A client and credentials to keep, when every such store can be mounted |
 | Copying the store straight to the second place | Checkpoints pause while it is read, so a hung mount would grow the write-ahead log until the disk was full. SQLite would also have to open the copy there to mark it |
 | **A local copy, then a plain copy on a thread of its own** | It needs room for a second store, which is checked first |

@@ -147,10 +147,10 @@ references, second tries, and amounts that fill a limit or pass it by a cent. In
 the governors freeze, suspend and admit meanwhile. Five to forty faults strike, some at the moment
 after a receipt. Then all faults end, and no order may be open 30 s later, or 180 s in the quarter of seeds whose provers stay slow.
 
-Borrowers draw and pay on their [lines](../docs/lines.md). Each copy of a bank's wallet accepts and returns payments from its own
+Borrowers draw and pay on their [lines](../docs/clerks/lines.md). Each copy of a bank's wallet accepts and returns payments from its own
 list, and stops, resumes, cuts and writes off lines. Some orders of each kind await approval.
 
-In two seeds of five, an exporter locks itself or the banks lock a bank. It gets [a new key](../docs/governance.md#a-new-key),
+In two seeds of five, an exporter locks itself or the banks lock a bank. It gets [a new key](../docs/members/governance.md#a-new-key),
 and often a second with no lock. Its clerks turn to new wallets before or after the act, and the old ones run on.
 That party is never a group.
 
@@ -158,17 +158,17 @@ In a third of the seeds the parties also list, bid for and close three auctions,
 rejections. Half of those moves are followed by a crash of their wallet, about when the transaction
 awaits its verdict. Each move must be decided once, as entered, and as its lot's earlier moves call for.
 
-In a third, one party's wallet is a [group](../docs/wallet-group.md). Its members meet faults of their own, and a
+In a third, one party's wallet is a [group](../docs/integrators/wallet-group.md). Its members meet faults of their own, and a
 deposed leader's wallet runs on until it finds out. Some of its requests need approval. The leader is
 mostly cut off just as it approves one, and a request that its successor still holds is withdrawn.
 
 A third of the seeds are founded in format 1, with notes of several pieces. Draws that the old
-wallets had proved race the [switch](../docs/formats.md#the-ledgers-format), and clerks enter them again. In
+wallets had proved race the [switch](../docs/developers/formats.md#the-ledgers-format), and clerks enter them again. In
 every seed, some committed transactions come a second time with the same request keys and other notes,
 as from a copy of the wallet that slept: at any moment, or just as their root leaves the window. Long
 seeds repeat requests whose keys have expired, and in some of them the ledger is idle for 22 s.
 
-In three seeds of eight, acts also [add, remove and replace validators](../docs/consensus.md#changing-the-validators), the leader among
+In three seeds of eight, acts also [add, remove and replace validators](../docs/developers/consensus.md#changing-the-validators), the leader among
 them, and leavers keep running. Spoiled disks are then a minority of the smallest set. Half of the changes
 meet a fault of their own: the leader is cut off with a bare majority of the new voters, and then comes back
 among the rest, on its disk from before the change.
@@ -184,7 +184,7 @@ among the rest, on its disk from before the change.
 | A group's members | kills, power cuts of one or all, pauses, cuts, lossy links, slow and full disks; one disk rolled back, wiped, or without its store |
 
 Most seeds shrink the log, segments and checkpoints, so that a few dozen seals reach them all.
-Clusters of seven or more [code](../docs/history.md) a tiny history. Their seeds last 40 s, with a seal closing
+Clusters of seven or more [code](../docs/operators/history.md) a tiny history. Their seeds last 40 s, with a seal closing
 whenever one may, so that whole seals go and spoiled disks need snapshots and new shards.
 
 `minority_refuses` allows a minority 2 s after a two-way split to start answering `unavailable`. It no longer excuses

@@ -13,7 +13,7 @@ for unit in lib/systemd/system/pledger-{host,relay,validator,wallet}.service; do
   sed '/^\[Service\]/q' "$unit" | grep -qx 'StartLimitIntervalSec=0'
   grep -qx 'Restart=always' "$unit"
 done
-for page in share/doc/pledger/*.md share/doc/pledger/docs/*.md; do
+for page in share/doc/pledger/{,docs/,docs/*/}*.md; do
   { grep -oP '\]\(\K(?!https?:)[^)#\s]+' "$page" || true; } | while read -r link; do
     [[ -e $(dirname "$page")/$link ]] || { echo "$page has a dead link to $link" && exit 1; }
   done

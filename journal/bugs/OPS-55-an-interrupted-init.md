@@ -11,4 +11,4 @@ Simply starting the validator worked: all 48 of the tester's foundings committed
 A second `init` would open and save that ledger with no such check, and would report success on a disk that had forgotten its votes.
 Saving `identity` last would only narrow the window, and a validator that was started after an interrupted `init` would then be blank.
 
-**Fix.** The manual's step was incomplete. [Founding](../../docs/founding.md) now says to start the validator if the second run is refused. The program is unchanged, so there is no new test.
+**Fix.** The manual's step was incomplete. [Founding](../../docs/operators/founding.md) now says to start the validator if the second run is refused. The program is unchanged, so there is no new test.

@@ -1,4 +1,4 @@
-// The results file of docs/bench.md.
+// The results file of docs/developers/bench.md.
 #pragma once
 
 #include "bench/workload.h"

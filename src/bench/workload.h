@@ -1,4 +1,4 @@
-// The workload file of docs/bench.md.
+// The workload file of docs/developers/bench.md.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// What the members of a wallet group share. docs/wallet-group.md explains the whole.
+// What the members of a wallet group share. docs/integrators/wallet-group.md explains the whole.
 #pragma once
 
 #include "crypto/cipher.h"

@@ -1,4 +1,4 @@
-// The files of a validator's folder. docs/storage.md describes them.
+// The files of a validator's folder. docs/developers/storage.md describes them.
 #pragma once
 
 #include <algorithm>

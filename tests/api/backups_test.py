@@ -59,7 +59,7 @@ class BackupsTest(WalletCase):
         cut_short = self.place / ".partial-20200101T000001.000Z"
         cut_short.mkdir()
         shutil.copy(self.folder / "data/seed.sealed", cut_short)
-        runbook = (SOURCE / "docs/runbook.md").read_text()
+        runbook = (SOURCE / "docs/operators/runbook.md").read_text()
         (prefix,) = re.findall(r"partial=\$BACKUPS/([^$]+)", runbook)
         being_copied = self.place / f"{prefix}20200101T000002.000Z"
         being_copied.mkdir()

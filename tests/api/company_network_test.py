@@ -21,7 +21,8 @@ class CompanyNetworkTest(WalletCase):
         cleanup = self.enterContext(ExitStack())
         client = Client(self.login)
         client.address = reserve_address(cleanup)
-        (recipe,) = re.findall(r"(?s)```nginx\n(.*?)```", (SOURCE / "docs/api.md").read_text())
+        (recipe,) = re.findall(r"(?s)```nginx\n(.*?)```",
+                               (SOURCE / "docs/integrators/api.md").read_text())
         if has_defaults:
             recipe = re.sub(r"(client_|proxy_(?!pass|ssl_protocols)).*;", "", recipe)
         for example, ours in (("listen 443", f"listen {client.address}"),

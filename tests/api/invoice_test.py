@@ -1,4 +1,4 @@
-"""Runs the commands of docs/invoice.md, and compares what they print with what it says."""
+"""Runs the commands of docs/integrators/invoice.md, and checks what they print."""
 
 import os
 import re
@@ -19,7 +19,7 @@ def without_ids(text: str) -> str:
 
 class InvoiceTest(unittest.TestCase):
     def test_the_commands_print_what_the_page_says(self) -> None:
-        page = (SOURCE / "docs/invoice.md").read_text()
+        page = (SOURCE / "docs/integrators/invoice.md").read_text()
         blocks = re.findall(r"(?s)```sh\n(.*?)```\n\n?((?:    [^\n]*\n)*)", page)
         script = re.sub(r"(?m)^.*pledger cluster .*$", "", "".join(code for code, _ in blocks))
         said = re.sub(r"(?m)^    ", "", "".join(output for _, output in blocks))

@@ -1,4 +1,4 @@
-"""The contract of docs/writing-a-contract.md, over HTTPS on a running cluster."""
+"""The contract of docs/integrators/writing-a-contract.md, over HTTPS on a running cluster."""
 
 import unittest
 from contextlib import closing

@@ -187,7 +187,8 @@ class WiringTest(unittest.TestCase):
         self.assertEqual([one["status"] for one in payments()], ["returned", "returned"])
 
     def test_the_event_that_the_manual_names_shows_a_return_on_an_open_stream(self) -> None:
-        steps = (SOURCE / "docs/invoice.md").read_text().partition("If the bank returns")[2]
+        page = (SOURCE / "docs/integrators/invoice.md").read_text()
+        steps = page.partition("If the bank returns")[2]
         [named] = re.findall(r'events exporter-0001 .*select\(.operation == "(\w+)"', steps)
         mill = Client(self.cluster.login_file(MILL))
         newest = mill("showHistory", limit=1)["entries"][0]["sequence"]
@@ -204,7 +205,7 @@ class WiringTest(unittest.TestCase):
                          ["INV-8", "returned"])
 
     def test_a_bank_that_has_borrowed_wires_its_repayment_once(self) -> None:
-        """By the steps of docs/lines.md."""
+        """By the steps of docs/clerks/lines.md."""
         lender = self.anna
         borrower = Clerk(Client(self.cluster.login_file("bank-02")), "erp")
 

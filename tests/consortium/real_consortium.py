@@ -1,4 +1,4 @@
-"""A consortium founded as docs/founding.md says, in which each party keeps to its own folder."""
+"""A consortium founded as docs/operators/founding.md says, with a folder for each party."""
 
 import json
 import subprocess

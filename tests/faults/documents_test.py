@@ -13,9 +13,9 @@ from promises.report import CHECKS
 SOURCE = Path(__file__).parents[2]
 PROMISES = (SOURCE / "tests/promises/README.md").read_text()
 TESTING = "".join(
-    (SOURCE / page).read_text() for page in ("docs/testing.md", "tests/known-faults.md"))
+    (SOURCE / page).read_text() for page in ("docs/developers/testing.md", "tests/known-faults.md"))
 CHECK_NAMES = {check.__name__ for check in CHECKS}
-PAGES = [*SOURCE.glob("*.md"), *SOURCE.glob("docs/*.md"), *SOURCE.glob("journal/*.md"),
+PAGES = [*SOURCE.glob("*.md"), *SOURCE.glob("docs/**/*.md"), *SOURCE.glob("journal/*.md"),
          *SOURCE.glob("tests/**/*.md")]
 
 
@@ -65,7 +65,7 @@ class Documents(unittest.TestCase):
         self.assertEqual(broken, [], "\n".join(broken))
 
     def test_the_indexes_list_every_page_and_every_entry(self) -> None:
-        for index, folder in (("README.md", "docs"), ("journal/README.md", "journal")):
+        for index, folder in (("README.md", "docs/**"), ("journal/README.md", "journal")):
             listed = {(SOURCE / index).parent / link for link in links_of(SOURCE / index)}
             pages = set(SOURCE.glob(f"{folder}/*.md")) - {SOURCE / index}
             self.assertEqual(pages - listed, set())

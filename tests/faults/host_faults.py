@@ -1,4 +1,4 @@
-"""The faults of a host. Those that lose a store end with the steps of docs/hosting.md."""
+"""The faults of a host. Those that lose a store end with the steps of docs/operators/hosting.md."""
 
 import shutil
 import time

@@ -99,7 +99,7 @@ class LostTest(HostCase):
         self.assertEqual(old.refusal("showHistory")["code"], "not_found")
 
     def test_the_manual_brings_a_lost_host_back_from_its_backups(self) -> None:
-        page = (SOURCE / "docs/hosting.md").read_text()
+        page = (SOURCE / "docs/operators/hosting.md").read_text()
         root = self.cluster.folder / "machine"
 
         def follow(heading: str) -> Machine:

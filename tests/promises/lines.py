@@ -1,4 +1,4 @@
-"""A bank's lines, worked out from its history by the rules of docs/lines.md."""
+"""A bank's lines, worked out from its history by the rules of docs/clerks/lines.md."""
 
 from collections import Counter, defaultdict
 from collections.abc import Callable

@@ -1,4 +1,4 @@
-"""A line's loans, worked out from its bank's history by the rules of docs/loans.md."""
+"""A line's loans, worked out from its bank's history by the rules of docs/clerks/loans.md."""
 
 import math
 from dataclasses import dataclass, field

@@ -1,4 +1,4 @@
-"""A consortium that is set up by following docs/founding.md."""
+"""A consortium that is set up by following docs/operators/founding.md."""
 
 import json
 import re

@@ -14,7 +14,8 @@ STAND_INS = Path(__file__).parent / "stand_ins.sh"
 def read_blocks() -> dict[tuple[str, int], str]:
     """Each block of commands, by its heading and its place under that heading."""
     blocks = {}
-    pages = "".join((SOURCE / f"docs/{page}.md").read_text() for page in ("founding", "runbook"))
+    pages = "".join((SOURCE / f"docs/operators/{page}.md").read_text()
+                    for page in ("founding", "runbook"))
     for section in re.split(r"^#+ ", pages, flags=re.M):
         heading = section.partition("\n")[0]
         for place, block in enumerate(re.findall(r"^```sh\n(.*?)^```", section, re.M | re.S)):

@@ -102,7 +102,7 @@ class RepeatedStepsTest(unittest.TestCase):
             "install -m 600 own.pem /var/lib/pledger/wallet/server.pem")
         self.site.issue("member", self.wallet)
 
-        section = (SOURCE / "docs/runbook.md").read_text().partition(f"# {heading}\n")[2]
+        section = (SOURCE / "docs/operators/runbook.md").read_text().partition(f"# {heading}\n")[2]
         left_out = re.findall(r"leave out the line with `(.*?)`", section.partition("```")[0])
         self.wallet.run("\n".join(line for line in Machine.blocks[heading, 0].splitlines()
                                   if not any(words in line for words in left_out)))

@@ -1,4 +1,4 @@
-"""Follows every block of docs/founding.md and docs/runbook.md while clerks keep drawing.
+"""Follows every block of founding.md and runbook.md in docs/operators while clerks keep drawing.
 
 RUNBOOK_VALIDATORS sets the size, a multiple of 3 from 6 up.
 """
@@ -304,7 +304,7 @@ class UnitTest(unittest.TestCase):
         unit = (SOURCE / "packaging/pledger-wallet.service").read_text()
         (writable,) = re.findall(r"(?m)^\w+Paths=-?(.*)", unit)
         (backups,) = re.findall(r"`BACKUPS`, .* such as `(.*)`",
-                                (SOURCE / "docs/runbook.md").read_text())
+                                (SOURCE / "docs/operators/runbook.md").read_text())
         self.assertIn(Path(writable), Path(backups).parents)
 
 

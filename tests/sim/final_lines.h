@@ -9,7 +9,7 @@ namespace pledger::sim {
 using notes::Amount;
 using notes::MemberId;
 
-// docs/lines.md says what each amount is.
+// docs/clerks/lines.md says what each amount is.
 struct Line {
   Amount limit;
   Amount paid_out;

@@ -49,7 +49,7 @@ void strike_out_mistakes(std::vector<Dealt>& dealings) {
   });
 }
 
-// An exporter's line by docs/loans.md, with arithmetic of its own. It knows no corrections.
+// An exporter's line by docs/clerks/loans.md, with arithmetic of its own. It knows no corrections.
 struct PlainLine {
   std::map<pool::Place, Amount> outstanding;
   std::map<pool::Place, pool::Date> due;

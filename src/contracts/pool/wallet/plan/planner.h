@@ -2,7 +2,7 @@
 // no outcome, and has no clock and no I/O.
 //
 // The caller asks for a job whenever a proof can start. A job spends only sealed notes, so none
-// needs another's change. Each rule of docs/note-choice.md is in one place:
+// needs another's change. Each rule of docs/developers/note-choice.md is in one place:
 //
 //   Single requests first   Packing::pack_all      Merge for a claim   Claim::merge
 //   Netting                 Purse                  Supersede           Planner::supersede
