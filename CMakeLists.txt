@@ -22,7 +22,7 @@ pledger_must_not_link(pledger_cli "bench|cluster|demo|lab")
 
 # A contract is added with no change to the wallet or the service.
 foreach(part wallet service)
-  pledger_must_not_include(pledger_${part} ${PROJECT_SOURCE_DIR}/src/${part}
+  pledger_must_not_include(pledger_${part} ${PROJECT_SOURCE_DIR}/src/member/${part}
                            "contracts|consortium|disclosure|sheets")
   pledger_must_not_link(pledger_${part} "pool|auction|contracts|consortium|disclosure|sheets")
 endforeach()

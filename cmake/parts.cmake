@@ -1,3 +1,7 @@
+# An include names a part and not its group, as a namespace does: "wallet/wallet.h".
+set(PLEDGER_INCLUDE_ROOTS src src/platform src/shared src/operator src/member src/lab)
+list(TRANSFORM PLEDGER_INCLUDE_ROOTS PREPEND ${PROJECT_SOURCE_DIR}/)
+
 # With PLEDGER_UNITY, compiles the target's sources of each folder together, in units of equal size
 # and at most `most` files. The limit keeps one unit from holding up a build on many cores.
 function(pledger_join_sources target most)
@@ -42,7 +46,7 @@ function(pledger_part name)
   set_target_properties(pledger_${name} PROPERTIES LINKER_LANGUAGE CXX)
   pledger_join_sources(pledger_${name} 12 ${sources})
   set_source_files_properties(${ARG_ALONE} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
-  target_include_directories(pledger_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(pledger_${name} PUBLIC ${PLEDGER_INCLUDE_ROOTS})
   target_link_libraries(pledger_${name} PUBLIC ${ARG_DEPS})
 
   if(PLEDGER_TESTS AND tests)

@@ -4,8 +4,8 @@ import re
 import unittest
 from pathlib import Path
 
-ROOT = Path(__file__).parents[2]
-SOURCE = ROOT / "src"
+from layers.sources import FILES, ROOT
+
 # test_genesis.h is the product's own: `pledger-lab` founds its clusters with it.
 HELPER = re.compile(r"(^|/)testing/|/test_(?!genesis)\w+\.h$|_test\.h$")
 # All that any helper of tests takes from a later folder, to found a whole ledger or service.
@@ -30,13 +30,12 @@ def layer_of(path: Path) -> str:
 
 
 def files_but_tests() -> list[Path]:
-    files = [*SOURCE.rglob("*.h"), *SOURCE.rglob("*.cpp")]
-    paths = [file.relative_to(SOURCE) for file in files]
-    return [path for path in paths if not path.name.endswith("_test.cpp")]
+    return [path for path in FILES
+            if path.suffix in (".h", ".cpp") and not path.name.endswith("_test.cpp")]
 
 
 def includes_of(path: Path) -> list[str]:
-    return re.findall(r'#include "(.+)"', (SOURCE / path).read_text())
+    return re.findall(r'#include "(.+)"', FILES[path].read_text())
 
 
 class Layers(unittest.TestCase):
@@ -64,19 +63,19 @@ class Layers(unittest.TestCase):
 
     def test_only_upgrades_read_the_rows_of_the_first_release(self) -> None:
         readers = [str(path) for path in files_but_tests()
-                   if re.search(r'#include ".*/version1\.h"', (SOURCE / path).read_text())]
+                   if re.search(r'#include ".*/version1\.h"', FILES[path].read_text())]
         self.assertEqual([name for name in readers if not re.search("upgrade|version1", name)],
                          [OLD_STORE_WRITER])
 
     def test_the_validators_jobs_include_only_from_earlier_ones(self) -> None:
-        order = re.findall(r"FOLDERS (.*)", (SOURCE / "validator/CMakeLists.txt").read_text())[0]
+        order = re.findall(r"FOLDERS (.*)", FILES[Path("validator/CMakeLists.txt")].read_text())[0]
         folders = order.split()
         backwards = []
         for path in files_but_tests():
             if path.parts[0] != "validator" or path.parts[1] not in folders:
                 continue
             later = folders[folders.index(path.parts[1]) + 1:]
-            included = re.findall(r'#include "validator/(\w+)/', (SOURCE / path).read_text())
+            included = re.findall(r'#include "validator/(\w+)/', FILES[path].read_text())
             backwards += [f"{path} includes from {name}" for name in included if name in later]
         self.assertEqual(backwards, [])
 

@@ -9,7 +9,8 @@ import unittest
 from functools import cache
 from pathlib import Path
 
-ROOT = Path(__file__).parents[2]
+from layers.sources import ROOT, TOPS
+
 # Formatting leaves only what belongs to a namespace at the start of a line.
 DECLARED = re.compile(r"(?m)^(?:(?:struct|class|enum class|using) (\w+) [{=:f]"
                       r"|(?!namespace|using|template|static_assert)\w[^(=\n{]* (\w+)(?:[({]| =))")
@@ -32,8 +33,8 @@ def private_code_of(source: Path) -> str:
 @cache
 def headers_of(file: Path) -> frozenset[Path]:
     names = re.findall(r'#include "(.+)"', file.read_text())
-    direct = [path for name in names for top in ("src", "tests")
-              if (path := ROOT / top / name).exists()]
+    direct = [path for name in names for top in (*TOPS, ROOT / "tests")
+              if (path := top / name).exists()]
     return frozenset(direct).union(*map(headers_of, direct))
 
 
@@ -62,8 +63,8 @@ class PrivateNames(unittest.TestCase):
         for source in [*ROOT.glob("src/**/*.cpp"), *ROOT.glob("tests/sim/*.cpp")]:
             if not source.stem.endswith("_main"):
                 units.setdefault((source.parent, source.stem.endswith("_test")), []).append(source)
-        self.assertIn("kProvenanceTable",
-                      declared_in(private_code_of(ROOT / "src/service/clerks/provenance.cpp")))
+        known = ROOT / "src/member/service/clerks/provenance.cpp"
+        self.assertIn("kProvenanceTable", declared_in(private_code_of(known)))
         self.assertEqual([line for unit in units.values() for line in hidden_in(unit)], [])
 
 

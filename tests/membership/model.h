@@ -1,5 +1,5 @@
 // A model of consensus while the voters change and disks come back old. It shares no code with
-// src/order, so that a mistake in the rule cannot hide in both.
+// src/shared/order, so that a mistake in the rule cannot hide in both.
 //
 // An election is one step, and so is a leader's exchange with one follower. An acknowledgement
 // outlives its sender's disk. Where the real core is stricter, the model is not: anyone may

@@ -1,4 +1,4 @@
-// The names that the consortium's documents use from src/document.
+// The names that the consortium's documents use from src/platform/document.
 #pragma once
 
 #include "document/files.h"
