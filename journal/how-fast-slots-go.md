@@ -37,6 +37,28 @@ The debt is counted in seals and not in time, so an outage of the whole ledger i
 - We first took the acts for the cause of the storm's failure, since that run had seven.
 - At first only an answered slot paid the debt, so that lost calls would be made up too. An attack's test then failed: a relay that dropped calls made the wallet hurry, and so could move its slots.
 
+## After an outage
+
+At 15ca1336, `pledger_sim --light --validators 3 --seeds 4719140` left four requests open 30 s after an outage. The wallet's first answer took 12.9 s, though it had only two rows to fetch. A log of its slots showed why:
+
+1. Every validator had failed through two operators' relays, so all were avoided. The first to answer again was then the only sound one, and got every slot for two minutes. So it also saw all of that wallet's fetches.
+2. One validator's word does not tell where the served rows begin. So the wallet drew a decoy from before them.
+3. A decoy is tried 16 times, and later hits wait for its batch.
+
+A wallet now avoids validators only while a majority is left. In the new test, one validator had 79 slots of 79 without that.
+
+We first took the pace for the cause, and tried two kinds of slack. The last two columns are from seeds 4719001 to 4720000 on a later commit, with the limit of 30 s lowered to 10 for this measurement alone.
+
+| Change | That seed's first and last answer, s | Seeds over 10 s | Slots |
+| --- | --- | --- | --- |
+| None | 12.9, over 30 | 22 | 33,068 |
+| Every row counts as mail | 9.4, 28.9 | 8 | 42,111 |
+| [Four slots for each row of mail beyond the steady pace](how-fast-slots-go-slack.patch) | 7.2, over 30 | 8 | 45,962 |
+| **Avoid only a minority**, applied from the outage's end so that the faults are the same | 1.0, 10.5 | 21 | 33,011 |
+
+The first slack would have hidden the fault, and made wallets hurry in three tests of attacks. The second passes those, shortens waits on small busy ledgers, and costs nothing at the targets' sizes (arithmetic).
+We left it out because no promise needs it, and its effect on privacy has had no review.
+
 ## What remains
 
 An exporter that gets far more than the mean, and over 1.3 rows a second, still falls behind. The page then names the bank. Such a member needs the full feed or a host.

@@ -85,8 +85,14 @@ After those fixes, at 15ca1336, seeds 4700001 to 4720000 failed three more:
 | Seed | What | State |
 | --- | --- | --- |
 | 4705103 | The simulator proved under a root from before a late switch of formats | Fixed |
-| 4719140 | A light wallet had some 60 requests to send after an outage, with mail in between. Four were still open after 30 s | Open. It is [the pace of slots](how-fast-slots-go.md#what-remains) |
-| 4708629 | A bank wrote off more than another bank owed it, just after accepting its payment. Both wallets read in full. The judge may be overlooking a set-off | Open, and the cause is not confirmed |
+| 4719140 | A light wallet had some 60 requests to send after an outage, with mail in between. Four were still open after 30 s | Fixed. [One validator got every slot](how-fast-slots-go.md#after-an-outage) |
+| 4708629 | A bank wrote off more than another bank owed it, just after accepting its payment. Both wallets read in full | The simulator's books were wrong, and are fixed |
+
+In the last, the exposure was 0.705, in units of 10^15 cents. The bank sent an acceptance of 2.017 and a write-off of 1.756 in one transaction, which fits. Meanwhile the other bank accepted a payment of 1.452 the other way.
+That set-off committed two positions earlier, and both verdicts came in the same instant. A transaction cannot be called back, and the books write off only the 1.270 that is left, as if the set-off had come second.
+The simulator allowed that race for a lone write-off, but did not count the acceptance before it. We first blamed the judge, because netting the acceptance seemed to change nothing. But on the ledger an acceptance names only its payment.
+With the payment's amount, the seed passes at 15ca1336 with no change to the product. The books now also count the transaction's earlier write-offs and paybacks against a write-off.
+A new test in `LineOrder` shows that the judge counts, to the cent, a set-off that it has read.
 
 ## What was left as it is
 

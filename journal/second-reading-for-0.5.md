@@ -44,7 +44,21 @@ This [had happened before](bugs/TEST-3-second-reading.md), so `testing_documents
 | The liar's operators replace a validator that is left behind | As strict for safety, and still only once for each. It is weaker for going on unaided, as the runbook is |
 | The simulator's `fitted_with_those_in_flight` | A cut counted on its bank's grant in an earlier transaction, and an unread release came before both. The manual allows that race. Only that bank's commits on that line count |
 
+## Later changes
+
+Another reader, who wrote none of them, checked these.
+
+| Change | Verdict |
+| --- | --- |
+| Two founders go back only if both joiners hold every commit, e0524592 | As strict within the bound. Seed 350200 had two old disks where three founders had grown to five, and [the manual](../docs/consensus.md#disks-from-before-a-change) allows one. Such a run now rolls one back, and must lose nothing. `lead-from-before-a-change` is still caught, at seed 21. But two of five are a minority, and the README promised "any minority" without that bound |
+| The last fault awaits a switch of formats, 50a4b8e6 | As strict. It uses the same five waits, and every check then reads a longer ledger. The last fault's own transaction was rightly refused under a root from before the switch |
+| `come_back` enters all leftovers first, d05eac18 | Weaker in time, and now tightened. A request's 30 s began only when its turn came to be awaited. They now begin before the first is entered. A mixed storm passed with 300 more leftovers at each exporter that has any. Each is still asked after before it is entered again |
+| The lender waits for a payment's id, d05eac18 | As strict. The API's description says that the id is null until the seal is read. Each reply is still recorded, and an id that never comes fails the run |
+| `may_have_spent` passes over a payment with its own draw, dec2c315 | Stricter. It only takes away an excuse for a second draw or a refusal |
+| `FeedSurge` allows 7 s after a stall | It replaced no test, and the manual promises no figure. The bound was set after a hope of 4 s was missed, as [its entry](a-step-in-load.md) says. It lies between the 5.0 s recorded there with the fix and the 13 s without, on virtual time and fixed seeds. Handshakes have a bound of their own |
+
 ## Still open
 
+- The simulator's books now let a write-off count on [an acceptance in its own transaction](light-wallets.md#in-the-simulator). That change has had no second reader.
 - 38 tests of validators were removed or renamed with the mechanisms that they tested, such as the operator's override and erasing a diverged disk. They were not read one by one.
   The simulator still puts two old disks back across a change, and still catches `trust-a-restarted-disk` and `change-voters-in-one-entry`.
