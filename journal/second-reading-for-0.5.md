@@ -50,7 +50,7 @@ Another reader, who wrote none of them, checked these.
 
 | Change | Verdict |
 | --- | --- |
-| Two founders go back only if both joiners hold every commit, e0524592 | As strict within the bound. Seed 350200 had two old disks where three founders had grown to five, and [the manual](../docs/consensus.md#disks-from-before-a-change) allows one. Such a run now rolls one back, and must lose nothing. `lead-from-before-a-change` is still caught, at seed 21. But two of five are a minority, and the README promised "any minority" without that bound |
+| Two founders go back only if both joiners hold every commit, e0524592 | As strict within the bound. Seed 350200 had two old disks where three founders had grown to five, and [the manual](../docs/developers/consensus.md#disks-from-before-a-change) allows one. Such a run now rolls one back, and must lose nothing. `lead-from-before-a-change` is still caught, at seed 21. But two of five are a minority, and the README promised "any minority". It now names the bound |
 | The last fault awaits a switch of formats, 50a4b8e6 | As strict. It uses the same five waits, and every check then reads a longer ledger. The last fault's own transaction was rightly refused under a root from before the switch |
 | `come_back` enters all leftovers first, d05eac18 | Weaker in time, and now tightened. A request's 30 s began only when its turn came to be awaited. They now begin before the first is entered. A mixed storm passed with 300 more leftovers at each exporter that has any. Each is still asked after before it is entered again |
 | The lender waits for a payment's id, d05eac18 | As strict. The API's description says that the id is null until the seal is read. Each reply is still recorded, and an id that never comes fails the run |
