@@ -164,6 +164,10 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [own-feeds](own-feeds.md) | Each of the benchmark's wallets reads its own feed, from a prepared store | Yes |
 | [own-feeds-on-sixty-machines](own-feeds-on-sixty-machines.md) | Measure 60 machines with every wallet on its own feed | Yes |
 | [ten-times-on-many-machines](ten-times-on-many-machines.md) | The runs with 30,200 parties, and what they showed | Yes |
+| [moved-from-the-manual-clerks](moved-from-the-manual-clerks.md) | Reasons and rare cases that the pages for clerks no longer have | Yes |
+| [moved-from-the-manual-integrators](moved-from-the-manual-integrators.md) | Reasons and rare cases that the pages for integrators no longer have | Yes |
+| [moved-from-the-manual-operators](moved-from-the-manual-operators.md) | Reasons and rare cases that the pages for operators no longer have | Yes |
+| [moved-from-the-manual-developers](moved-from-the-manual-developers.md) | Reasons and rare cases that the pages for developers no longer have | Yes |
 | [one-machine](one-machine.md) | Run the whole benchmark with own feeds on 32 cores, with no priorities | Yes |
 | [baseline](baseline.md) | The first commit that ran the main job is the baseline | A record |
 | [sixty-machines](sixty-machines.md) | Follow the bottleneck on 60 real machines | A record of release 0.1 |
@@ -507,5 +511,6 @@ The file of a bug that is fixed in part says what is left.
 | [WIRE-18: the manual's program wired by the clerk's name](bugs/WIRE-18-the-manual-wired-by-name.md) | Fixed |
 | [WIRE-19: an import's summary said that another clerk wires what nobody was told to wire](bugs/WIRE-19-a-summary-that-named-a-wirer.md) | Fixed |
 | [TRUST-1: one validator made all others store a seal that it had made up](bugs/TRUST-1-one-validator-made-up-a-seal.md) | Fixed |
-| [TRUST-11: a wallet's list of lost answers is wrong after a recovery behind a partition](bugs/TRUST-11-wrong-losses-after-a-recovery.md) | Open |
-| [TRUST-12: two requests were withdrawn with nobody asking](bugs/TRUST-12-withdrawn-with-nobody-asking.md) | Open |
+| [TRUST-11: a wallet's list of lost answers is wrong after a recovery behind a partition](bugs/TRUST-11-wrong-losses-after-a-recovery.md) | Fixed |
+| [TRUST-12: two requests were withdrawn with nobody asking](bugs/TRUST-12-withdrawn-with-nobody-asking.md) | Fixed |
+| [LOAD-3: other programs can starve a validator's verifiers](bugs/LOAD-3-starved-verifiers.md) | Open |

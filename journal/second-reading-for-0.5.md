@@ -56,9 +56,10 @@ Another reader, who wrote none of them, checked these.
 | The lender waits for a payment's id, d05eac18 | As strict. The API's description says that the id is null until the seal is read. Each reply is still recorded, and an id that never comes fails the run |
 | `may_have_spent` passes over a payment with its own draw, dec2c315 | Stricter. It only takes away an excuse for a second draw or a refusal |
 | `FeedSurge` allows 7 s after a stall | It replaced no test, and the manual promises no figure. The bound was set after a hope of 4 s was missed, as [its entry](a-step-in-load.md) says. It lies between the 5.0 s recorded there with the fix and the 13 s without, on virtual time and fixed seeds. Handshakes have a bound of their own |
+| The simulator's write-off counts on [an acceptance in its own transaction](light-wallets.md#in-the-simulator) | As strict. It applies a transaction's requests in their order, as it did for cuts, and counts earlier write-offs and paybacks too |
+| A seal between the two copies' starts in `LineOrder`'s test of a stop | As strict. Its assertions are the same, and without the seal a shared hint sometimes ended the race that it is about |
 
 ## Still open
 
-- The simulator's books now let a write-off count on [an acceptance in its own transaction](light-wallets.md#in-the-simulator). That change has had no second reader.
 - 38 tests of validators were removed or renamed with the mechanisms that they tested, such as the operator's override and erasing a diverged disk. They were not read one by one.
   The simulator still puts two old disks back across a change, and still catches `trust-a-restarted-disk` and `change-voters-in-one-entry`.
