@@ -46,3 +46,8 @@ No earlier release was traced, so we do not know what made the tail longer than 
 ## Wrong guesses
 
 We suspected the cold start alone, the pace, the first handshakes and the number of verifier threads. The clue was that the two slow moments were always nine to ten seconds apart.
+
+## With more members
+
+At 148498cc, one run of `dormant` on a quiet machine had a p99 of 6.83 s and a median of 2.15, with every answer right. Transactions took 1.4 s at the median from their start to their submission, and the drivers used 16 cores where `roomy` uses 11.
+One run of `tenfold` was ended at our limit of 330 s, having used 4,800 CPU seconds, and gave no figure. Neither has been traced.

@@ -202,9 +202,12 @@ void Lane::reopen(MemberId party, bool loses_store) {
     return loop_.after(kLookGap, [=, this] { reopen(party, loses_store); });
   }
   if (loses_store) remove_all(stage_.layout.wallet_folder(stage_.workload.name_of(party)));
-  if (const Result<> opened = open_alone(party); !opened)
-    return spdlog::error("a wallet did not open again: {}", opened.error().message);
-  serve_waiting(party);
+  const Result<> opened = open_alone(party);
+  if (opened) return serve_waiting(party);
+  // The disk's thread may have let go of the old store, and still be closing it.
+  if (opened.error().code == "in_use")
+    return loop_.after(kLookGap, [=, this] { reopen(party, /*loses_store=*/false); });
+  spdlog::error("a wallet did not open again: {}", opened.error().message);
 }
 
 // A wallet is ready once it has every record, and so before it has read these empty seals.
