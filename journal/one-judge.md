@@ -114,13 +114,19 @@ None would rule out that ending, since the retry wins half of such conflicts and
 
 ### A request that was passed
 
-A request may pass an earlier one of its clerk while neither needs the other. If another copy then spent the cash, the earlier one came to live off the later draw (26402 with `--races`, once in 52,000).
+A request may pass an earlier one of its clerk while neither needs the other. If another copy had spent the cash, the earlier one came to live off the later draw (26402 with `--races`, once in 52,000).
 Each answer was true where the ledger had it, but the clerk's order was broken. That seed later passed by a change of timing alone, while four acts in a scene still showed the fault.
 
 | Cure | Why not, or why |
 | --- | --- |
 | No draw leaves before the payments ahead of it have committed | A program with 28 transactions a second would send about half of them in turn, a commit apart |
 | Refuse the payment as soon as the other copy's row is read | A wallet that is behind may not have read the cash that came next, so the refusal could be false |
-| **Hold it until the draw's row is read, and refuse it if it lacks the cash just there** | That place is after its entry, so the refusal is true. It is saved as a ruling, since the books soon stop showing it |
+| Hold it until the draw's row is read, and refuse it if it lacks the cash just there (commit 57b7b2c4) | It was our first cure. It missed pairs, held rows and draws from before a restart, and could never reach a pair that had been sent. It also missed the mirror image, where the later request takes what was left for the earlier one |
+| **Pass only on confirmed books, and test the passing again when sending** | It removes the cause, needs nothing saved, and is 50 lines shorter |
 
-This changes no figure of `planning_bench`. It does not cover a pair, a row that awaits approval, or a draw from before a restart. Those may still commit on what came later, within every bound.
+The cause had two parts. The wallet decided that neither needed the other on books that might be seconds old. And when the earlier request's transaction was dropped, the later one's review forgot it, so even a wallet that had read the other copy's row sent the draw.
+Now a transaction that passes an undecided request of its lane waits for the answer to the question that every proof asks anyway, and inherits the bounds of any dropped transaction before it. Five scenes failed before that, and so did 7 of the first 3,000 histories of `judge_sim --passes`.
+
+Whatever the wallet has not read by then committed after both requests were entered. If the earlier one then commits, the answers and the books are those of running the clerk's two in order and the other act third, though the statement may list that act first.
+The model demands such an order: it no longer lets a passed request commit where it would need the later one's money, unless it was approved after that one had left.
+If the other act leaves too little for the earlier one, that is refused, truly, while the later one stands. No wallet can call back what it has sent, so only the first cure in the table would rule that out.

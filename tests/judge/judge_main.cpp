@@ -118,7 +118,7 @@ void warm_up() {
 struct Sweep {
   uint64_t first = 1;
   uint64_t count = 1;
-  bool races = false;
+  Script (*write)(uint64_t seed) = random_script;
   bool shrinks = false;
   bool tells = false;
 };
@@ -128,7 +128,7 @@ size_t count_failures(const Sweep& sweep) {
   std::map<std::string, size_t> totals;
   size_t failures = 0;
   for (uint64_t seed = sweep.first; seed < sweep.first + sweep.count; ++seed) {
-    const Script script = sweep.races ? random_races(seed) : random_script(seed);
+    const Script script = sweep.write(seed);
     json report = play_apart(script);
     for (const auto& [name, count] : report["counts"].items()) totals[name] += count.get<size_t>();
     const std::string promise = report["promise"];
@@ -154,7 +154,12 @@ int main(int argc, char** argv) {
   CLI::App app("Plays random histories against a real wallet, and holds it to the model.");
   app.add_option("first", sweep.first, "The first seed")->required();
   app.add_option("count", sweep.count, "How many seeds to play (1)");
-  app.add_flag("--races", sweep.races, "Play histories that are all races on one line");
+  app.add_flag_callback(
+      "--races", [&] { sweep.write = pledger::reference::random_races; },
+      "Play histories that are all races on one line");
+  app.add_flag_callback(
+      "--passes", [&] { sweep.write = pledger::reference::random_passes; },
+      "Play histories in which others take the balance of one clerk's requests");
   app.add_flag("--shrink", sweep.shrinks, "Cut each failing history down, and print it");
   app.add_flag("--tell", sweep.tells, "Print each history, and the wallet's log");
   CLI11_PARSE(app, argc, argv);

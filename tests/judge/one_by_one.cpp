@@ -142,6 +142,29 @@ class Search {
     return run(in_order, node.step.deed) == ahead && in_order == passing;
   }
 
+  // One that was passed commits only on what it would have had without those that passed it. One
+  // that was approved only after they had left is a new request to them, and may use what they
+  // gave.
+  bool lives_off_later_ones(const Node& node) const {
+    if (node.step.outcome != Outcome::committed) return false;
+    const size_t index = &node - nodes_.data();
+    std::set<const Step*> later;
+    for (const Node& other : nodes_) {
+      if (!is_placed_[&other - nodes_.data()] || other.step.outcome != Outcome::committed) continue;
+      if (std::ranges::count(other.follows, index) > 0 &&
+          node.step.began <= other.step.first->sending->at)
+        later.insert(&other.step);
+    }
+    if (later.empty()) return false;
+    Books books = opening_;
+    for (const Step* placed : order_) {
+      if (!later.contains(placed)) apply(books, *placed, placed->taken);
+    }
+    const bool have_others_spent_it =
+        std::min({books.free_room(), books.drawn, books.free_cash()}) < Amount{};
+    return !have_others_spent_it && !explains(books, node);
+  }
+
   bool may_come_next(const Books& books, const Node& node, bool is_due) const {
     const Deed& deed = node.step.deed;
     if (node.step.entry == nullptr) {
@@ -153,7 +176,8 @@ class Search {
     if (node.precedes && is_placed_[*node.precedes]) return false;
     // Whether a retried pair's own cash was spent is a promise of its own.
     if (deed.is_pair && !deed.draws && node.step.outcome == Outcome::no_cash) return true;
-    return explains(books, node) && may_pass_earlier_ones(books, node);
+    return explains(books, node) && may_pass_earlier_ones(books, node) &&
+           !lives_off_later_ones(node);
   }
 
   bool place_the_rest(const Books& books, size_t placed) {

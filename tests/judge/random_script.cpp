@@ -53,6 +53,39 @@ class Author {
     return std::move(script_);
   }
 
+  // One clerk's or file's requests, each in a transaction of its own, while others take the
+  // balance.
+  Script write_passes() && {
+    using enum Operation;
+    script_ = {script_.seed, kMill, 1 + dice_.below(3), std::nullopt, 8};
+    script_.longest_delay = dice_.any_of<Duration>({0s, 0s, 1500ms});
+    if (dice_.one_in(3)) script_.approval_above = {3'000};
+    others_ = {kAlder, kBirch};
+    const auto take_balance = [this] {
+      if (dice_.one_in(3)) return void(add(Verb::receive, {order(cut)}));
+      Order taking = order(dice_.any_of({draw, repay}));
+      if (script_.opening == 3) taking.amount += taking.amount;
+      add(Verb::enter, {taking}).copy = 1;
+      add(Verb::approve, {taking}).copy = 1;
+    };
+    longest_pause_ = 600ms;
+    if (!dice_.one_in(4)) add(Verb::blind).span = dice_.between(2s, 5s);
+    take_balance();
+    const size_t first = script_.acts.size();
+    dice_.one_in(3) ? upload() : enter();
+    script_.acts[first].pause = dice_.up_to(2s);
+    for (size_t count = 1 + dice_.below(3); count > 0; --count) {
+      add(Verb::enter, {order(dice_.any_of({draw, repay}))}).pause = dice_.up_to(600ms);
+      if (dice_.one_in(5)) take_balance();
+    }
+    if (dice_.one_in(3)) suffer<Verb::jam>();
+    if (dice_.one_in(3)) {
+      suffer<Verb::restart>();
+      script_.acts.back().pause = dice_.between(500ms, 1500ms);
+    }
+    return std::move(script_);
+  }
+
  private:
   using Move = void (Author::*)();
   static constexpr size_t kMostRequests = 20;
@@ -299,5 +332,6 @@ class Author {
 
 Script random_script(uint64_t seed) { return Author(seed).write(); }
 Script random_races(uint64_t seed) { return Author(seed).write_races(); }
+Script random_passes(uint64_t seed) { return Author(seed).write_passes(); }
 
 }  // namespace pledger::reference

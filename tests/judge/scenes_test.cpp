@@ -216,6 +216,73 @@ TEST_F(PassedPayment, DoesNotGoWithAThirdRequestWhileTheDrawIsOnItsWay) {
   EXPECT_EQ(last(pay, "FIRST").outcome, no_cash);
 }
 
+TEST_F(PassedPayment, DoesNotLiveOffADrawFromBeforeARestart) {
+  add(Verb::jam, {}, 900ms).span = 1s;
+  add(Verb::restart, {}, 150ms).span = 2s;
+  play_it();
+  EXPECT_EQ(last(draw, "LATER").outcome, committed);
+  EXPECT_EQ(last(pay, "FIRST").outcome, no_cash);
+}
+
+// Room for the first request is gone before its entry, which the wallet is slow to read.
+class RoomThatIsGone : public Scene {
+ protected:
+  RoomThatIsGone() { script = {.party = kMill, .opening = 3, .cores = 8}; }
+
+  void draw_elsewhere(int64_t cents) {
+    add(Verb::enter, {{draw, "ELSEWHERE", {cents}}}).copy = 1;
+    add(Verb::approve, {{draw, "ELSEWHERE"}}).copy = 1;
+  }
+  void enter_both() {
+    add(Verb::enter, {first}, 700ms);
+    add(Verb::enter, {later}, 600ms);
+  }
+  void expect(Outcome of_first, Outcome of_later) {
+    play_it();
+    EXPECT_EQ(last(draw, first.ref).outcome, of_first);
+    EXPECT_EQ(last(later.operation, later.ref).outcome, of_later);
+  }
+
+  Order first = pair("FIRST", 12'000, kBirch);
+  Order later{repay, "LATER", {1'500}};
+};
+
+TEST_F(RoomThatIsGone, IsNotMadeGoodForAPairByALaterRepayment) {
+  draw_elsewhere(13'000);
+  add(Verb::blind, {}, 500ms).span = 3s;
+  enter_both();
+  expect(no_room, committed);
+}
+
+TEST_F(RoomThatIsGone, ToACutIsNotMadeGoodForAPairByALaterRepayment) {
+  add(Verb::enter, {{draw, "OLD", {7'000}}});
+  add(Verb::blind, {}, 2s).span = 3s;
+  add(Verb::receive, {{cut, "LESS", {6'000}, kAlder}});
+  enter_both();
+  expect(no_room, committed);
+}
+
+// An upload waits for current books, so here the room goes while the rows wait for a core.
+TEST_F(RoomThatIsGone, IsNotMadeGoodForAHeldRowByTheRowBelow) {
+  script.approval_above = {6'000};
+  script.cores = 1;
+  draw_elsewhere(13'000);
+  add(Verb::enter, {{draw, "TAKES THE CORE", {1}}});
+  add(Verb::upload, {first, later}, 600ms);
+  add(Verb::blind).span = 3s;
+  add(Verb::approve, {first}, 6s);
+  expect(no_room, committed);
+}
+
+TEST_F(RoomThatIsGone, LeavesTheRestToTheEarlierRequest) {
+  later.operation = draw;
+  first.amount = {9'000};
+  draw_elsewhere(14'000);
+  add(Verb::blind, {}, 500ms).span = 3s;
+  enter_both();
+  expect(committed, no_room);
+}
+
 TEST_F(Scene, APairDoesNotDrawAgainForAPaymentThatWasRejected) {
   script = {.party = kMill, .opening = 4, .approval_above = Amount{3'000}};
   const Order invoice = pair("INVOICE", 6'000, kAlder);

@@ -93,7 +93,6 @@ class Engine final : public wallet::Contract {
   LineBook& current_book() const;
   judging::Cents sealed(judging::Counter counter) const;
   wallet::Draft draft_of(const plan::Job& job, const wallet::SealView& head);
-  void finish(plan::JobId job);
   void remember_pairs(std::span<const Decision> decisions);
   void move_notes(ledger::Position position, const Effects& effects);
   void add_note(const plan::Piece& piece);

@@ -17,7 +17,7 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
           : read_itemised(*state_of(seal), *finding.key, self, finding.sender, *finding.scan,
                           finding.detail);
   if (!effects) return std::nullopt;
-  if (draft) finish({*draft});
+  if (draft) planner_.finish({*draft});
   remember_pairs(effects->decisions);
 
   std::vector<wallet::HistoryLine> lines = lines_of(*effects);
@@ -31,15 +31,6 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   lending_->follow_cash(lines, free_cash - returned_cash_->total());
   judge_.on_books_changed();
   return lines;
-}
-
-void Engine::finish(plan::JobId job) {
-  for (const auto& [rank, outcome] : judge_.left_short_by(job)) {
-    const wallet::RecordView record = open_->at(rank);
-    host_->rule(*record, to_wallet(outcome));
-    on_entered(record);
-  }
-  planner_.finish(job);
 }
 
 void Engine::remember_pairs(std::span<const Decision> decisions) {

@@ -22,12 +22,14 @@ void Docket::add(Want want) {
   entry.is_resumed = entry.want.admission.has_value();
   if (entry.is_resumed) next_turn_ = std::max(next_turn_, entry.want.admission->turn.next());
   ++lane.entries;
+  lane.undecided.emplace_hint(lane.undecided.end(), rank, &entry);
   lane.newest = std::max(lane.newest, rank);
   put_on(entry);
 }
 
 // It must be off the docket.
 void Docket::erase(Entry& entry) {
+  entry.lane->undecided.erase(entry.want.rank);
   if (--entry.lane->entries == 0) lanes_.erase(entry.want.lane);
   entries_.erase(Rank(entry.want.rank));
 }
@@ -90,7 +92,7 @@ void Docket::send_back(absl::FunctionRef<bool(const Entry*)> loses_its_turn) {
   for (const auto& [rank, entry] : unsent) {
     take_off(*entry);
     entry->want.admission.reset();
-    entry->is_early = entry->is_resumed = entry->is_in_doubt = false;
+    entry->is_early = entry->is_resumed = false;
     entry->is_row = entry->want.lane.is_file;
     changes_.emplace_back(rank, std::nullopt);
     put_on(*entry);

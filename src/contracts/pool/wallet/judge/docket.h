@@ -56,18 +56,18 @@ struct Entry {
   Want want;
   Lane* lane = nullptr;
   std::optional<JobId> job{};
-  uint8_t result = 0;        // Of its verdict in its job.
-  bool is_row = false;       // Of a file, or of a flood: what one clerk has waiting beyond 64.
-  bool is_resumed = false;   // It came with an admission.
-  bool is_early = false;     // It was admitted ahead of an earlier request of its lane.
-  bool is_doomed = false;    // Its job will never be sent, but has yet to give it up.
-  bool is_in_doubt = false;  // Only the seal of a job that has passed it can tell its outcome.
+  uint8_t result = 0;       // Of its verdict in its job.
+  bool is_row = false;      // Of a file, or of a flood: what one clerk has waiting beyond 64.
+  bool is_resumed = false;  // It came with an admission.
+  bool is_early = false;    // It was admitted ahead of an earlier request of its lane.
+  bool is_doomed = false;   // Its job will never be sent, but has yet to give it up.
 };
 
 using Escrows = absl::flat_hash_map<Counter, Escrow>;
 
 struct Lane {
-  absl::btree_map<Rank, Entry*> rows;  // Those that are not admitted.
+  absl::btree_map<Rank, Entry*> rows;             // Those that are not admitted.
+  absl::btree_map<Rank, const Entry*> undecided;  // All that have no receipt.
   size_t entries = 0;
   size_t waiting_singles = 0;  // In no job.
   Rank newest;

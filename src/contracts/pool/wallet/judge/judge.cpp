@@ -5,25 +5,6 @@
 #include "base/check.h"
 
 namespace pledger::pool::judging {
-namespace {
-
-Turn turn_of(const Entry* entry) { return entry->want.admission.value().turn; }
-
-// The refusal that these balances give a plain request, whatever its lines say.
-std::optional<Outcome> lack_in(const Entry& entry, Values values) {
-  const Want& want = entry.want;
-  const Operation operation = want.request.operation;
-  if (want.ruling || want.is_pair()) return std::nullopt;
-  const auto lacks = [&](Counter::Kind kind) { return values({kind}) < want.request.amount.cents; };
-  if (operation == Operation::draw || operation == Operation::grant) {
-    return lacks(Counter::room) ? std::optional(Outcome::no_room) : std::nullopt;
-  }
-  if (operation == Operation::repay && lacks(Counter::debt)) return Outcome::no_debt;
-  const bool takes_cash = operation == Operation::repay || operation == Operation::pay;
-  return takes_cash && lacks(Counter::cash) ? std::optional(Outcome::no_cash) : std::nullopt;
-}
-
-}  // namespace
 
 void Judge::enter(Want want) {
   PLEDGER_CHECK(want.ruling != Outcome::committed && !(want.is_blocked && want.admission));
@@ -108,7 +89,7 @@ void Judge::start(JobId id, Run run) {
     Rank& last = last_taken[entry->lane];
     last = std::max(last, entry->want.rank);
   }
-  Job& job = jobs_[id] = {{}, std::move(run.stakes_), run.amounts_, !run.needs_confirming_};
+  Job& job = jobs_[id] = {{}, std::move(run.stakes_), run.amounts_, run.needs_confirming_};
   for (const auto& [entry, is_early, result] : run.admitted_) {
     if (entry->is_row && entry->want.rank > last_taken[entry->lane]) continue;
     entry->result = result;
@@ -160,12 +141,21 @@ Review Judge::review(JobId id, const Stake& stake) const {
   return bounds.hold(sure) && bounds.hold(sure + unsealed_takes) ? Review::send : Review::wait;
 }
 
+bool Judge::passes_in_a_lane(const Job& job) {
+  return std::ranges::any_of(job.entries, [](const Entry* entry) {
+    const auto& undecided = entry->lane->undecided;
+    const auto own = undecided.find(entry->want.rank);
+    return own != undecided.begin() && std::prev(own)->second->job != entry->job;
+  });
+}
+
 Review Judge::review(JobId id) const {
   const auto found = jobs_.find(id);
   if (found == jobs_.end() || found->second.stage == Job::doomed) return Review::drop;
   const Job& job = found->second;
   PLEDGER_CHECK(job.stage == Job::unsent);
-  Review worst = job.is_confirmed ? Review::send : Review::wait;
+  const bool knows_enough = job.is_confirmed || (!job.needs_confirming && !passes_in_a_lane(job));
+  Review worst = knows_enough ? Review::send : Review::wait;
   for (const Stake& stake : job.stakes) worst = std::max(worst, review(id, stake));
   return worst;
 }
@@ -178,7 +168,8 @@ void Judge::on_failed(JobId id) {
 void Judge::on_committed(JobId id) {
   Job& job = jobs_.at(id);
   PLEDGER_CHECK(job.stage == Job::sent || job.stage == Job::committed);
-  job.stage = Job::committed;
+  if (std::exchange(job.stage, Job::committed) == Job::committed) return;
+  for (const Entry* entry : job.entries) entry->lane->undecided.erase(entry->want.rank);
 }
 
 void Judge::on_sealed(JobId id) {
@@ -227,6 +218,13 @@ void Judge::doom(JobId id) {
     Job& job = jobs_.at(each);
     PLEDGER_CHECK(std::exchange(job.stage, Job::doomed) < Job::committed);
     count(job, -1);
+    // The later jobs are now ahead of its requests, as if they had passed those on the docket.
+    for (auto& [later_id, later] : std::ranges::subrange(jobs_.upper_bound(each), jobs_.end())) {
+      for (Stake& stake : later.stakes) {
+        if (const Stake* passed = job.stakes.find(stake.counter))
+          stake.bounds = stake.ahead_of(passed->escrow);
+      }
+    }
     job.stakes = {};
     job.amounts = 0;
     for (Entry* entry : job.entries) {
@@ -261,58 +259,6 @@ void Judge::prepare() {
   for (const Rank rank : docket_.take_recalled()) {
     if (const Entry* entry = docket_.find(rank)) send_back(*entry);
   }
-  for (Entry* entry : std::views::values(docket_.admitted())) entry->is_in_doubt = false;
-  for (const auto& [rank, outcome] : left_short_by(std::nullopt)) {
-    docket_.find(rank)->is_in_doubt = true;
-  }
-}
-
-// Of the waiting requests that the sealed books do not cover, those that were passed in their lane.
-absl::flat_hash_set<const Entry*> Judge::uncovered_behind(std::optional<JobId> passing) const {
-  absl::flat_hash_set<const Entry*> uncovered;
-  for (const Entry* entry : std::views::values(docket_.admitted())) {
-    if (!entry->job && lack_in(*entry, sealed_)) uncovered.insert(entry);
-  }
-  if (uncovered.empty()) return uncovered;
-  absl::flat_hash_map<const Lane*, std::pair<Rank, Turn>> last_sent;
-  for (const auto& [id, job] : jobs_) {
-    const bool has_left = job.stage == Job::sent || job.stage == Job::committed;
-    if (!has_left || id != passing.value_or(id)) continue;
-    for (const Entry* entry : job.entries) {
-      auto& last = last_sent[entry->lane];
-      last = std::max(last, {entry->want.rank, turn_of(entry)});
-    }
-  }
-  absl::erase_if(uncovered, [&](const Entry* entry) {
-    const auto [rank, turn] = last_sent[entry->lane];
-    return rank < entry->want.rank || turn <= turn_of(entry);
-  });
-  return uncovered;
-}
-
-// Each may count on all that the requests before it could give, so the lack is true of the ledger.
-std::vector<std::pair<Rank, Outcome>> Judge::left_short_by(std::optional<JobId> passing) const {
-  const absl::flat_hash_set<const Entry*> uncovered = uncovered_behind(passing);
-  if (uncovered.empty()) return {};
-  std::vector<const Entry*> open;
-  std::ranges::copy(std::views::values(docket_.admitted()), std::back_inserter(open));
-  for (const auto& [id, job] : jobs_) {
-    if (job.stage != Job::doomed) std::ranges::copy(job.entries, std::back_inserter(open));
-  }
-  std::ranges::sort(open, {}, turn_of);
-
-  std::vector<std::pair<Rank, Outcome>> refusals;
-  Escrows earlier;
-  const auto at_most = [&](Counter counter) { return sealed_(counter) + earlier[counter].gives; };
-  for (const Entry* entry : open) {
-    const Want& want = entry->want;
-    const auto lack = uncovered.contains(entry) ? lack_in(*entry, at_most) : std::nullopt;
-    if (lack) refusals.emplace_back(want.rank, *lack);
-    if (lack || want.ruling) continue;
-    const Verdict verdict = verdict_on(want.request, want.kind, sealed_);
-    for (const Stake& stake : verdict.stakes) earlier[stake.counter] += stake.escrow;
-  }
-  return refusals;
 }
 
 Totals Judge::totals() {

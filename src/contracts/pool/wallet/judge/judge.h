@@ -4,6 +4,7 @@
 // ledger takes transactions in any order, so one goes ahead of another only if that changes no
 // outcome, whichever of the two fails. The same test, Stake::ahead_of, serves for a request that
 // passes another on the docket, and for a transaction that is sent before an earlier one commits.
+// Within a lane the test must hold of books that have all that had committed when the request came.
 //
 // So what is admitted waits only for what was admitted before it, and in the end for the ledger.
 #pragma once
@@ -50,11 +51,6 @@ class Judge {
   void on_sent(JobId id) { jobs_.at(id).stage = Job::sent; }
   void on_failed(JobId id);  // It keeps its place, and is unsent again.
   void on_committed(JobId id);
-  // The job went ahead of earlier requests of its lanes, since neither needed the other. These have
-  // since lost their cover, to a cut or another copy of the wallet, and must not live off the job.
-  // Ask just before it is applied to the books, and make each outcome that request's ruling.
-  // With no job given, it is about all that have been sent.
-  std::vector<std::pair<Rank, Outcome>> left_short_by(std::optional<JobId> passing) const;
   void on_sealed(JobId id);  // That ends its requests too.
   // It can never commit. Its requests are judged again, as are those of the jobs that waited for
   // it.
@@ -73,6 +69,7 @@ class Judge {
     std::vector<Entry*> entries;
     Stakes stakes;
     Cents amounts = 0;
+    bool needs_confirming = false;
     bool is_confirmed = false;
     Stage stage = unsent;
   };
@@ -81,7 +78,8 @@ class Judge {
   Review review(JobId id, const Stake& stake) const;
   // The unsent jobs that wait for one of these, directly or not.
   std::vector<JobId> followers_of(std::span<const JobId> jobs) const;
-  absl::flat_hash_set<const Entry*> uncovered_behind(std::optional<JobId> passing) const;
+  // Whether an earlier request of one of its lanes has no outcome yet, and is not in it.
+  static bool passes_in_a_lane(const Job& job);
   void doom(JobId id);
   void send_back(const Entry& first);
   void count(const Job& job, int sign);

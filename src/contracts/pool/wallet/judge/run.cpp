@@ -106,7 +106,7 @@ class Run::Pass {
   }
 
   bool is_decided(const Entry& entry, const Verdict& verdict) {
-    if (entry.want.is_blocked || entry.is_in_doubt || !verdict.outcome) return false;
+    if (entry.want.is_blocked || !verdict.outcome) return false;
     return with_parked_.empty() ||
            std::ranges::all_of(verdict.stakes,
                                std::bind_front(&Pass::may_pass_parked, this, std::cref(entry)));
