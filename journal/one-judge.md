@@ -122,7 +122,7 @@ Each answer was true where the ledger had it, but the clerk's order was broken. 
 | No draw leaves before the payments ahead of it have committed | A program with 28 transactions a second would send about half of them in turn, a commit apart |
 | Refuse the payment as soon as the other copy's row is read | A wallet that is behind may not have read the cash that came next, so the refusal could be false |
 | Hold it until the draw's row is read, and refuse it if it lacks the cash just there (commit 57b7b2c4) | It was our first cure. It missed pairs, held rows and draws from before a restart, and could never reach a pair that had been sent. It also missed the mirror image, where the later request takes what was left for the earlier one |
-| **Pass only on confirmed books, and test the passing again when sending** | It removes the cause, needs nothing saved, and is 50 lines shorter |
+| **Pass only on confirmed books, and test the passing again when sending** | It removes the cause, needs nothing saved, and is 64 lines shorter |
 
 The cause had two parts. The wallet decided that neither needed the other on books that might be seconds old. And when the earlier request's transaction was dropped, the later one's review forgot it, so even a wallet that had read the other copy's row sent the draw.
 Now a transaction that passes an undecided request of its lane waits for the answer to the question that every proof asks anyway, and inherits the bounds of any dropped transaction before it. Five scenes failed before that, and so did 7 of the first 3,000 histories of `judge_sim --passes`.
