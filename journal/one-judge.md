@@ -121,12 +121,30 @@ Each answer was true where the ledger had it, but the clerk's order was broken. 
 | --- | --- |
 | No draw leaves before the payments ahead of it have committed | A program with 28 transactions a second would send about half of them in turn, a commit apart |
 | Refuse the payment as soon as the other copy's row is read | A wallet that is behind may not have read the cash that came next, so the refusal could be false |
-| Hold it until the draw's row is read, and refuse it if it lacks the cash just there (commit 57b7b2c4) | It was our first cure. It missed pairs, held rows and draws from before a restart, and could never reach a pair that had been sent. It also missed the mirror image, where the later request takes what was left for the earlier one |
-| **Pass only on confirmed books, and test the passing again when sending** | It removes the cause, needs nothing saved, and is 64 lines shorter |
+| **Refuse it if it lacks the cash just before the draw's row** | That place is after its entry, so the refusal is true. It is saved as a ruling, since the books soon stop showing it. Alone (57b7b2c4), it could not reach a held row, nor the mirror image, where the later request takes what was left for the earlier one |
+| **Pass only on confirmed books** | It removes the usual cause, which is that the wallet decided on books that were seconds old. Every proof asks the question anyway |
 
-The cause had two parts. The wallet decided that neither needed the other on books that might be seconds old. And when the earlier request's transaction was dropped, the later one's review forgot it, so even a wallet that had read the other copy's row sent the draw.
-Now a transaction that passes an undecided request of its lane waits for the answer to the question that every proof asks anyway, and inherits the bounds of any dropped transaction before it. Five scenes failed before that, and so did 7 of the first 3,000 histories of `judge_sim --passes`.
+We took the second for the whole cure, and deleted the ruling: what commits after both requests were entered can be thought of as coming after them. That was wrong. The other copy may also have been refused something in between, and then no order explains all the answers.
+A generator for just these races, `judge_sim --passes`, showed that and three more ways. Each has a scene that failed before its fix.
 
-Whatever the wallet has not read by then committed after both requests were entered. If the earlier one then commits, the answers and the books are those of running the clerk's two in order and the other act third, though the statement may list that act first.
-The model demands such an order: it no longer lets a passed request commit where it would need the later one's money, unless it was approved after that one had left.
-If the other act leaves too little for the earlier one, that is refused, truly, while the later one stands. No wallet can call back what it has sent, so only the first cure in the table would rule that out.
+| How it still happened | How often | Fix |
+| --- | --- | --- |
+| The earlier request's transaction was dropped, and the later one's review forgot it | With old books, 7 of 3,000 | A job inherits the bounds of any that is dropped before it |
+| A row passed a held one on old books, and kept its turn through a restart (7605392) | 2 of 30,000 | Its passing is tested again. A colleague who could spoil that waits for its commit |
+| The other copy drew all, and was refused more, while both were under way (7608315) | 1 of 30,000 | The ruling is back. It now goes by each operation's own rule, and covers proved requests and transactions from before a restart |
+| One transaction netted a repayment against the draw below it, so it spent no note that the other copy had spent (8600724) | 1 of 30,000 | Such a transaction is confirmed too |
+
+| p99 in `planning_bench` | Before | After |
+| --- | --- | --- |
+| `limit`; one wallet for 20 s | 1.481; 1.575 | 1.481; 1.575 |
+| `busiest`; one wallet, with commits of 80 ms and a feed of 300 ms | 1.204; 1.915 | 1.204; 1.935 |
+
+A wallet whose feed stalls now sends one clerk's transactions in turn, where it sent them together.
+
+Three cases are left, and in each every answer is true where the ledger has it.
+
+- Another's act commits while both requests are under way, and leaves enough for only one. If the later one has been sent, it stands and the earlier one is refused. Nobody can call a transaction back, so only the table's first cure would help.
+- Both have been sent, and both commit. The answers and the books are those of running the two in order, ahead of that act.
+- A row that awaits approval, or depends on one that does, holds no money. If a colleague spends it after a row below has passed, the row takes the books as it finds them once it may go. Refusing it sooner would decide what no approver has seen.
+
+The same sweeps found that an acceptance between banks frees a line that may be cut, so that room is kept for the cut from then on. The judge had let a draw below it take that room (8402546 with `--races`).

@@ -62,6 +62,8 @@ class Search {
       }
       if (!keeps_order || node.step.entry == nullptr) continue;
       for (const size_t earlier : node.step.entry->follows) {
+        node.unblocked =
+            std::max(node.unblocked, record.entries[earlier].started.value_or(node.step.ended));
         const auto found = of_entry.find(&record.entries[earlier]);
         if (found != of_entry.end()) node.follows.push_back(found->second);
       }
@@ -86,6 +88,7 @@ class Search {
   struct Node {
     const Step& step;
     std::vector<const Event*> surprises;
+    Instant unblocked = step.began;  // From then on, nothing that it follows awaited approval.
     std::vector<size_t> follows{};
     std::optional<size_t> precedes{};
   };
@@ -142,17 +145,18 @@ class Search {
     return run(in_order, node.step.deed) == ahead && in_order == passing;
   }
 
-  // One that was passed commits only on what it would have had without those that passed it. One
-  // that was approved only after they had left is a new request to them, and may use what they
-  // gave.
-  bool lives_off_later_ones(const Node& node) const {
-    if (node.step.outcome != Outcome::committed) return false;
+  // One that was passed commits only on what it would have had without those that passed it. But
+  // one that was waiting for an approval held no money, and takes the books as it then finds them.
+  bool lives_off_later_ones(const Books& with_them, const Node& node) const {
+    const Deed& deed = node.step.deed;
+    const bool has_lost_a_race = !with_them.objections(deed).empty();
+    if (node.step.outcome != Outcome::committed || has_lost_a_race) return false;
     const size_t index = &node - nodes_.data();
     std::set<const Step*> later;
     for (const Node& other : nodes_) {
       if (!is_placed_[&other - nodes_.data()] || other.step.outcome != Outcome::committed) continue;
       if (std::ranges::count(other.follows, index) > 0 &&
-          node.step.began <= other.step.first->sending->at)
+          node.unblocked <= other.step.first->sending->at)
         later.insert(&other.step);
     }
     if (later.empty()) return false;
@@ -162,7 +166,8 @@ class Search {
     }
     const bool have_others_spent_it =
         std::min({books.free_room(), books.drawn, books.free_cash()}) < Amount{};
-    return !have_others_spent_it && !explains(books, node);
+    return !have_others_spent_it &&
+           (!books.objections(deed).empty() || books.taken(deed) < with_them.taken(deed));
   }
 
   bool may_come_next(const Books& books, const Node& node, bool is_due) const {
@@ -177,7 +182,7 @@ class Search {
     // Whether a retried pair's own cash was spent is a promise of its own.
     if (deed.is_pair && !deed.draws && node.step.outcome == Outcome::no_cash) return true;
     return explains(books, node) && may_pass_earlier_ones(books, node) &&
-           !lives_off_later_ones(node);
+           !lives_off_later_ones(books, node);
   }
 
   bool place_the_rest(const Books& books, size_t placed) {

@@ -190,6 +190,15 @@ TEST_F(Scene, AnAcceptanceThatIsSetOffLeavesNothingToWriteOff) {
   EXPECT_EQ(last(write_off, "LOST").outcome, no_debt);
 }
 
+TEST_F(Scene, AnAcceptanceThatIsSetOffKeepsRoomForTheCutOfThatLine) {
+  add(Verb::receive, {{pay, "THEIRS", {4'000}, kBirch}});
+  add(Verb::enter, {pair("OURS", 7'000, kBirch)});
+  add(Verb::receive, {{cut, "LESS", {5'000}, kBirch}}, 2s);
+  add(Verb::upload, {{accept, "THEIRS", {}, kBirch}, {draw, "BELOW", {5'000}}}, 1s);
+  play_it();
+  EXPECT_EQ(last(draw, "BELOW").outcome, no_room);
+}
+
 // Another copy has spent a payment's cash, which this one reads only after sending a later draw.
 class PassedPayment : public Scene {
  protected:
@@ -222,6 +231,16 @@ TEST_F(PassedPayment, DoesNotLiveOffADrawFromBeforeARestart) {
   play_it();
   EXPECT_EQ(last(draw, "LATER").outcome, committed);
   EXPECT_EQ(last(pay, "FIRST").outcome, no_cash);
+}
+
+TEST_F(Scene, ARowDoesNotLiveOffTheRowBelowInOneTransaction) {
+  script = {.party = kMill, .opening = 1, .cores = 8};
+  add(Verb::blind, {}, 80ms).span = 3400ms;
+  add(Verb::enter, {{repay, "ELSEWHERE", {3'000}}}).copy = 1;
+  add(Verb::upload, {{repay, "FIRST", {3'000}}, {draw, "LATER", {10'000}}}, 1050ms);
+  script.seed = 8600724;  // With this the copies choose no note in common.
+  play_it();
+  EXPECT_EQ(last(repay, "FIRST").outcome, no_debt);
 }
 
 // Room for the first request is gone before its entry, which the wallet is slow to read.
@@ -274,6 +293,16 @@ TEST_F(RoomThatIsGone, IsNotMadeGoodForAHeldRowByTheRowBelow) {
   expect(no_room, committed);
 }
 
+TEST_F(RoomThatIsGone, IsNotMadeGoodByARowThatHadPassedBeforeARestart) {
+  script.approval_above = {6'000};
+  draw_elsewhere(7'000);
+  add(Verb::receive, {{cut, "LESS", {6'000}, kAlder}}, 2s);
+  add(Verb::upload, {first, later});
+  add(Verb::restart).span = 200ms;
+  add(Verb::approve, {first}, 6s);
+  expect(no_room, committed);
+}
+
 TEST_F(RoomThatIsGone, LeavesTheRestToTheEarlierRequest) {
   later.operation = draw;
   first.amount = {9'000};
@@ -281,6 +310,32 @@ TEST_F(RoomThatIsGone, LeavesTheRestToTheEarlierRequest) {
   add(Verb::blind, {}, 500ms).span = 3s;
   enter_both();
   expect(committed, no_room);
+}
+
+// The room goes too late for any question to show it, and the other copy is refused a cent more.
+class RoomThatGoesMeanwhile : public RoomThatIsGone {
+ protected:
+  RoomThatGoesMeanwhile() {
+    script.opening = 2;
+    first.amount = {2'000};
+    later.amount = {6'000};
+    add(Verb::blind, {}, 200ms).span = 4s;
+    add(Verb::enter, {{draw, "ELSEWHERE", {10'000}}, {draw, "MORE", {1}}}).copy = 1;
+    add(Verb::enter, {first, later});
+  }
+};
+
+TEST_F(RoomThatGoesMeanwhile, IsNotMadeGoodByARepaymentThatHasLeft) { expect(no_room, committed); }
+
+TEST_F(RoomThatGoesMeanwhile, IsNotMadeGoodByARepaymentThatLeftBeforeARestart) {
+  add(Verb::restart, {}, 2s).span = 200ms;
+  expect(no_room, committed);
+}
+
+TEST_F(RoomThatGoesMeanwhile, IsNotMadeGoodByARepaymentThatIsSlowToArrive) {
+  script.acts[0].span = 2s;
+  add(Verb::jam, {}, 1s).span = 4s;
+  expect(no_room, committed);
 }
 
 TEST_F(Scene, APairDoesNotDrawAgainForAPaymentThatWasRejected) {

@@ -93,6 +93,9 @@ class Engine final : public wallet::Contract {
   LineBook& current_book() const;
   judging::Cents sealed(judging::Counter counter) const;
   wallet::Draft draft_of(const plan::Job& job, const wallet::SealView& head);
+  std::vector<wallet::Rank> sent_before_restart(const wallet::SealView& seal,
+                                                const wallet::Finding& finding,
+                                                const Effects& effects) const;
   void remember_pairs(std::span<const Decision> decisions);
   void move_notes(ledger::Position position, const Effects& effects);
   void add_note(const plan::Piece& piece);

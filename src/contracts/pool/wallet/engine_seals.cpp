@@ -2,6 +2,7 @@
 #include "contracts/pool/rules/pair.h"
 #include "contracts/pool/wallet/engine.h"
 #include "contracts/pool/wallet/state_of.h"
+#include "wallet/requests/authorship.h"
 
 namespace pledger::pool {
 
@@ -17,7 +18,14 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
           : read_itemised(*state_of(seal), *finding.key, self, finding.sender, *finding.scan,
                           finding.detail);
   if (!effects) return std::nullopt;
-  if (draft) planner_.finish({*draft});
+  const auto rulings =
+      draft ? judge_.refuse_those_passed_by(plan::JobId{*draft})
+            : judge_.refuse_those_passed_by(sent_before_restart(seal, finding, *effects));
+  for (const auto& [rank, outcome] : rulings) {
+    const wallet::RecordView& record = open_->at(rank);
+    if (!record->state().outcome) host_->rule(*record, to_wallet(outcome));
+  }
+  draft ? planner_.finish({*draft}) : judge_.on_surprise();
   remember_pairs(effects->decisions);
 
   std::vector<wallet::HistoryLine> lines = lines_of(*effects);
@@ -31,6 +39,24 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   lending_->follow_cash(lines, free_cash - returned_cash_->total());
   judge_.on_books_changed();
   return lines;
+}
+
+// Another copy's row does not count, since it may be older than this store's requests.
+std::vector<wallet::Rank> Engine::sent_before_restart(const wallet::SealView& seal,
+                                                      const wallet::Finding& finding,
+                                                      const Effects& effects) const {
+  std::vector<wallet::RecordView> records;
+  std::vector<wallet::Rank> ranks;
+  for (const Decision& decision : effects.decisions) {
+    const wallet::RecordView& record = records.emplace_back(record_of(to_wallet(decision.request)));
+    if (record && record->saved.rank) ranks.push_back(*record->saved.rank);
+  }
+  if (ranks.empty()) return ranks;
+  const wallet::Origin origin =
+      wallet::origin_of(host_->key(), host_->store_id(), host_->restored_ms(),
+                        finding.scan->delivery.salt, seal.header.number, records);
+  if (origin.authorship != wallet::Authorship::own) ranks.clear();
+  return ranks;
 }
 
 void Engine::remember_pairs(std::span<const Decision> decisions) {

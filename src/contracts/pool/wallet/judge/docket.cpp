@@ -132,6 +132,7 @@ size_t Docket::waiting_near(MemberId counterparty) const {
 
 void Docket::count(const Entry& entry, int sign) {
   const Want& want = entry.want;
+  entry.lane->passed_by.clear();
   if (!entry.is_row) entry.lane->waiting_singles += sign;
   if (want.is_blocked) return;
   waiting_ += sign;

@@ -72,6 +72,9 @@ struct Lane {
   size_t waiting_singles = 0;  // In no job.
   Rank newest;
   JobId last_served;
+  // For those that were admitted early before a restart, what they are still ahead of. It is worked
+  // out when needed, and dropped when the lane changes.
+  absl::flat_hash_map<const Entry*, Escrows> passed_by;
 
   // The rows before the cursor are blocked or depend on one that is. Only their sum is looked at.
   struct Cursor {

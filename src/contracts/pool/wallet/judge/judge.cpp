@@ -81,7 +81,7 @@ bool Judge::must_wait(const Run& run) const {
 }
 
 // A row is admitted only once it or a later one goes, so that single requests stay ahead of it.
-void Judge::start(JobId id, Run run) {
+void Judge::start(JobId id, Run run, const Sums& inputs) {
   PLEDGER_CHECK(jobs_.empty() || jobs_.rbegin()->first < id);
   absl::flat_hash_map<const Lane*, Rank> last_taken;
   for (const auto& [entry, is_early, result] : run.admitted_) {
@@ -101,6 +101,7 @@ void Judge::start(JobId id, Run run) {
     entry->lane->last_served = id;
     job.entries.push_back(entry);
   }
+  job.needs_confirming = job.needs_confirming || nets_in_a_lane(job, inputs);
   count(job, 1);
 }
 
@@ -141,21 +142,13 @@ Review Judge::review(JobId id, const Stake& stake) const {
   return bounds.hold(sure) && bounds.hold(sure + unsealed_takes) ? Review::send : Review::wait;
 }
 
-bool Judge::passes_in_a_lane(const Job& job) {
-  return std::ranges::any_of(job.entries, [](const Entry* entry) {
-    const auto& undecided = entry->lane->undecided;
-    const auto own = undecided.find(entry->want.rank);
-    return own != undecided.begin() && std::prev(own)->second->job != entry->job;
-  });
-}
-
 Review Judge::review(JobId id) const {
   const auto found = jobs_.find(id);
   if (found == jobs_.end() || found->second.stage == Job::doomed) return Review::drop;
   const Job& job = found->second;
   PLEDGER_CHECK(job.stage == Job::unsent);
   const bool knows_enough = job.is_confirmed || (!job.needs_confirming && !passes_in_a_lane(job));
-  Review worst = knows_enough ? Review::send : Review::wait;
+  Review worst = std::max(knows_enough ? Review::send : Review::wait, review_as_passed(job));
   for (const Stake& stake : job.stakes) worst = std::max(worst, review(id, stake));
   return worst;
 }

@@ -40,7 +40,8 @@ class Judge {
   // Whether it could not be sent before some job in flight has committed.
   bool must_wait(const Run& run) const;
   // Admits the run. The jobs that it began without must have been forgotten. Ids must rise.
-  void start(JobId id, Run run);
+  // `inputs` is the sum of the notes that it spends.
+  void start(JobId id, Run run, const Sums& inputs);
   // Save these before the job is sent, and after a restart give each as its Want::admission.
   auto take_admissions() { return docket_.take_admissions(); }
 
@@ -51,6 +52,14 @@ class Judge {
   void on_sent(JobId id) { jobs_.at(id).stage = Job::sent; }
   void on_failed(JobId id);  // It keeps its place, and is unsent again.
   void on_committed(JobId id);
+  // The wallet has read a row that is no job's, which the jobs that have left could not heed.
+  void on_surprise();
+  // Call one of these just before a job, or a transaction from before a restart with these
+  // requests, is applied to the books. It refuses the requests that would otherwise live off it,
+  // though they came earlier in its lanes. Save each outcome as that request's ruling.
+  using Rulings = std::vector<std::pair<Rank, Outcome>>;
+  Rulings refuse_those_passed_by(JobId id);
+  Rulings refuse_those_passed_by(std::span<const Rank> requests);
   void on_sealed(JobId id);  // That ends its requests too.
   // It can never commit. Its requests are judged again, as are those of the jobs that waited for
   // it.
@@ -71,7 +80,10 @@ class Judge {
     Cents amounts = 0;
     bool needs_confirming = false;
     bool is_confirmed = false;
+    bool is_surprised = false;
     Stage stage = unsent;
+
+    bool has_left() const { return stage == sent || stage == committed; }
   };
 
   // Of one stake of the job that has or will get this id.
@@ -80,6 +92,11 @@ class Judge {
   std::vector<JobId> followers_of(std::span<const JobId> jobs) const;
   // Whether an earlier request of one of its lanes has no outcome yet, and is not in it.
   static bool passes_in_a_lane(const Job& job);
+  // Whether one of its requests may be covered by a later one of its lane, and not by notes.
+  static bool nets_in_a_lane(const Job& job, Sums inputs);
+  Rulings left_short_by(std::span<Entry* const> passing) const;
+  Rulings rule(Rulings rulings);
+  Review review_as_passed(const Job& job) const;
   void doom(JobId id);
   void send_back(const Entry& first);
   void count(const Job& job, int sign);

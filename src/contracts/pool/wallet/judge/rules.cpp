@@ -139,6 +139,19 @@ void release(Transcript& books, Cents amount, MemberId bank) {
   books.expect_back(amount - kept, amount);
 }
 
+// Between banks, an acceptance frees the other line. What it frees of a cut there is kept from
+// room.
+void set_off(Transcript& books, Cents amount, MemberId bank) {
+  books.move({available, bank}, amount);
+  if (books.glance({is_bank, bank}) == 0 || !books.has({called_back, bank}, 1)) return;
+  const Cents cut = books.glance({called_back, bank});
+  books.keep_order_on({called_back, bank});
+  const Cents before = books.clamped({available, bank}, -cut - amount, 0);
+  const Cents kept = std::min<Cents>(before + amount, 0) - std::max(before, -cut);
+  books.move({room}, -kept, -std::min(cut, amount));
+  books.move({kept_room}, kept, std::min(cut, amount));
+}
+
 void accept(Transcript& books, const Place& place, MemberId borrower) {
   const Counter payment{acceptable, number_of(place)};
   const Cents amount = books.glance(payment);
@@ -150,8 +163,7 @@ void accept(Transcript& books, const Place& place, MemberId borrower) {
   books.move({cash}, amount);
   books.move({paid_out, borrower}, amount);
   books.move({exposure, borrower}, amount);
-  books.move({available, borrower},
-             amount);  // Between banks, it is set off against the other line.
+  set_off(books, amount, borrower);
 }
 
 // It takes reserved cash, which is there unless an altered copy of the wallet has spent it.

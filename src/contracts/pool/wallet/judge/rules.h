@@ -31,6 +31,8 @@ struct Verdict {
   }
 };
 
+inline Outcome outcome_in(uint8_t result) { return Outcome(result & 0xFU); }
+
 using Values = absl::FunctionRef<Cents(Counter)>;
 
 Verdict verdict_on(const LedgerRequest& request, PayKind kind, Values values);

@@ -1,5 +1,7 @@
 #include "contracts/pool/wallet/judge/run.h"
 
+#include <ranges>
+
 #include "contracts/pool/rules/batch.h"
 
 namespace pledger::pool::judging {
@@ -9,6 +11,10 @@ namespace {
 constexpr size_t kLookAhead = 1024;
 constexpr size_t kMostRowsLackingNotes = 128;
 constexpr size_t kMostCursorSteps = 2048;
+
+bool has_passed(const Entry& entry) {
+  return entry.want.admission && entry.want.admission->only_as;
+}
 
 }  // namespace
 
@@ -21,9 +27,7 @@ class Run::Pass {
       const Entry& entry = *run_.admitted_[at].entry;
       if (run_.has_taken(entry)) continue;
       Verdict verdict = judge(entry);
-      const std::optional<Admission>& admission = entry.want.admission;
-      const bool is_recalled =
-          admission && admission->only_as && verdict.result() != *admission->only_as;
+      const bool is_recalled = has_passed(entry) && !may_stay_ahead(entry, verdict);
       if (is_recalled) run_.docket_->recall(entry.want.rank);
       run_.is_unfinished_ |= is_recalled;
       const bool is_clear = !is_recalled && is_decided(entry, verdict);
@@ -123,6 +127,45 @@ class Run::Pass {
     return bounds.hold(outlook.low - admitted.takes) && bounds.hold(outlook.high + admitted.gives);
   }
 
+  // It may have passed on old books, and the restart has lost the bounds that would have shown
+  // that.
+  bool may_stay_ahead(const Entry& entry, Verdict& verdict) {
+    if (verdict.result() != entry.want.admission->only_as) return false;
+    if (entry.lane->passed_by.empty()) sum_up_the_passed(*entry.lane);
+    Escrows& passed = entry.lane->passed_by[&entry];
+    return std::ranges::all_of(verdict.stakes, [&](Stake& stake) {
+      stake.bounds = stake.ahead_of(passed[stake.counter]);
+      return stake.bounds.hold(in_turn(stake.counter));
+    });
+  }
+
+  void sum_up_the_passed(Lane& lane) {
+    Escrows unadmitted;
+    absl::btree_map<Turn, const Entry*> admitted;
+    const auto add = [this](Escrows& sum, const Entry& entry) {
+      for (const Verdict verdict = judge(entry); const Stake& stake : verdict.stakes)
+        sum[stake.counter] += stake.escrow;
+    };
+    auto left = std::ranges::count_if(
+        std::views::values(run_.docket_->admitted()),
+        [&](const Entry* entry) { return entry->lane == &lane && has_passed(*entry); });
+    for (auto next = lane.undecided.begin(); left > 0; ++next) {
+      const Entry& entry = *next->second;
+      if (entry.job && !entry.is_doomed) continue;
+      if (!entry.want.admission) {
+        add(unadmitted, entry);
+        continue;
+      }
+      auto later = admitted.emplace(entry.want.admission->turn, &entry).first;
+      if (!has_passed(entry)) continue;
+      --left;
+      Escrows& passed = lane.passed_by[&entry];
+      for (const Verdict verdict = judge(entry); const Stake& stake : verdict.stakes)
+        passed[stake.counter] = unadmitted[stake.counter];
+      while (++later != admitted.end()) add(passed, *later->second);
+    }
+  }
+
   // Anyone may add to what a colleague's admitted request takes from.
   Bounds bounds_for_going(const Entry& entry, const Stake& stake) {
     const auto [parked, keep] = behind(entry, stake.counter);
@@ -155,7 +198,12 @@ class Run::Pass {
         planner_({&entry.want, *verdict.outcome, entry.is_row, had_better_wait(entry, verdict)});
     has_stopped_ = reply == Reply::stop;
     if (reply != Reply::take) return reply;
-    for (const Stake& stake : verdict.stakes) run_.stakes_[stake.counter].append(stake);
+    for (Stake& stake : verdict.stakes) {
+      // If a colleague overtook it and spoiled its passing, a restart would recall it on its way.
+      if (has_passed(entry) || with_parked_.contains(entry.lane))
+        stake.escrow.keep = std::max(stake.escrow.keep, stake.bounds.floor - stake.escrow.takes);
+      run_.stakes_[stake.counter].append(stake);
+    }
     if (verdict.outcome == Outcome::committed) run_.amounts_ += entry.want.request.amount.cents;
     run_.needs_confirming_ |= verdict.needs_confirming;
     return reply;

@@ -325,7 +325,7 @@ Job Planner::start(Choice choice) {
   for (const Piece& input : job.inputs) {
     if (!is_set_aside(input)) till_.take(input);
   }
-  judge_.start(job.id, std::move(choice.run));
+  judge_.start(job.id, std::move(choice.run), sum_of(job.inputs));
   (jobs_[job.id] = job).replaces.clear();
   return job;
 }

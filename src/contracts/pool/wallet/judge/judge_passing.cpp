@@ -1,0 +1,133 @@
+// What keeps a lane's order when a cut or another copy acts while one request is passing another.
+#include <ranges>
+
+#include "contracts/pool/wallet/judge/judge.h"
+
+namespace pledger::pool::judging {
+
+bool Judge::passes_in_a_lane(const Job& job) {
+  return std::ranges::any_of(job.entries, [](const Entry* entry) {
+    const auto& undecided = entry->lane->undecided;
+    const auto own = undecided.find(entry->want.rank);
+    return own != undecided.begin() && std::prev(own)->second->job != entry->job;
+  });
+}
+
+bool Judge::nets_in_a_lane(const Job& job, Sums inputs) {
+  if (job.entries.size() < 2) return false;
+  for (const Entry* entry : job.entries) inputs -= entry->want.change().losses();
+  std::vector<Entry*> entries = job.entries;
+  std::ranges::sort(entries, {}, [](const Entry* entry) { return entry->want.rank; });
+  absl::flat_hash_set<std::pair<const Lane*, size_t>> taken;
+  for (const Entry* entry : entries) {
+    const Sums change = entry->want.change();
+    for (size_t part = 0; part < Sums::kParts; ++part) {
+      if (change[part] < 0 && inputs[part] < 0) taken.emplace(entry->lane, part);
+      if (change[part] > 0 && taken.contains({entry->lane, part})) return true;
+    }
+  }
+  return false;
+}
+
+void Judge::on_surprise() {
+  for (auto& [id, job] : jobs_) job.is_surprised |= job.has_left();
+}
+
+Judge::Rulings Judge::refuse_those_passed_by(JobId id) {
+  const Job& job = jobs_.at(id);
+  return job.is_surprised ? rule(left_short_by(job.entries)) : Rulings();
+}
+
+Judge::Rulings Judge::refuse_those_passed_by(std::span<const Rank> requests) {
+  std::vector<Entry*> passing;
+  for (const Rank rank : requests) {
+    if (Entry* entry = docket_.find(rank)) passing.push_back(entry);
+  }
+  return rule(left_short_by(passing));
+}
+
+Judge::Rulings Judge::rule(Rulings rulings) {
+  for (const auto& [rank, outcome] : rulings) {
+    Entry& entry = *docket_.find(rank);
+    const bool is_on_docket = !entry.job || entry.is_doomed;
+    if (is_on_docket) docket_.take_off(entry);
+    entry.want.ruling = outcome;
+    if (is_on_docket) docket_.put_on(entry);
+  }
+  return rulings;
+}
+
+// Only the seal of the job that has passed a request can tell whether that one is to be refused.
+Review Judge::review_as_passed(const Job& job) const {
+  const auto is_overruled = [](const Entry* entry) {
+    return entry->want.ruling && entry->want.ruling != outcome_in(entry->result);
+  };
+  if (std::ranges::any_of(job.entries, is_overruled)) return Review::drop;
+  std::vector<Entry*> passing;
+  for (const auto& [id, other] : jobs_) {
+    if (other.is_surprised && other.has_left())
+      std::ranges::copy(other.entries, std::back_inserter(passing));
+  }
+  for (const Rank rank : std::views::keys(left_short_by(passing))) {
+    const auto commits = [rank](const Entry* entry) {
+      return entry->want.rank == rank && outcome_in(entry->result) == Outcome::committed;
+    };
+    if (std::ranges::any_of(job.entries, commits)) return Review::wait;
+  }
+  return Review::send;
+}
+
+// Each may count on all that its lane's earlier requests could give, so the lack is true in order.
+Judge::Rulings Judge::left_short_by(std::span<Entry* const> passing) const {
+  if (passing.empty()) return {};
+  absl::flat_hash_map<const Lane*, Rank> last;
+  for (const Entry* entry : passing)
+    last[entry->lane] = std::max(last[entry->lane], entry->want.rank);
+  std::vector<const Entry*> open;
+  const auto gather = [&](const auto& entries) {
+    std::ranges::copy_if(entries, std::back_inserter(open), [&](const Entry* entry) {
+      return !entry->want.ruling && entry->want.rank < last[entry->lane];
+    });
+  };
+  gather(std::views::values(docket_.admitted()));
+  for (const auto& [id, job] : jobs_) {
+    if (job.stage != Job::doomed) gather(job.entries);
+  }
+  const auto may_be_refused = [&](const Entry* entry) {
+    const Job::Stage stage = entry->job ? jobs_.at(*entry->job).stage : Job::unsent;
+    const bool may_commit = stage == Job::sent && outcome_in(entry->result) == Outcome::committed;
+    return stage != Job::committed && !may_commit && !entry->want.is_blocked &&
+           std::ranges::count(passing, entry) == 0;
+  };
+  if (std::ranges::none_of(open, may_be_refused)) return {};
+  std::ranges::sort(open, {}, [](const Entry* entry) { return entry->want.rank; });
+
+  using Gifts = absl::flat_hash_map<std::pair<const Lane*, Counter>, Cents>;
+  const auto add = [this](Gifts& gifts, const Entry* entry) {
+    const Verdict verdict = verdict_on(entry->want.request, entry->want.kind, sealed_);
+    for (const Stake& stake : verdict.stakes)
+      gifts[{entry->lane, stake.counter}] += stake.escrow.gives;
+  };
+  Gifts earlier;
+  Gifts later;
+  for (const Entry* entry : passing) add(later, entry);
+  Rulings rulings;
+  for (const Entry* entry : open) {
+    const Verdict verdict = verdict_on(entry->want.request, entry->want.kind, [&](Counter counter) {
+      return sealed_(counter) + earlier[{entry->lane, counter}];
+    });
+    const auto would_be_made_good = [&](const Stake& stake) {
+      return stake.bounds.ceiling < kFar && later[{entry->lane, stake.counter}] > 0;
+    };
+    const bool lacks = verdict.outcome == Outcome::no_room || verdict.outcome == Outcome::no_debt ||
+                       verdict.outcome == Outcome::no_cash;
+    if (lacks && std::ranges::any_of(verdict.stakes, would_be_made_good) && may_be_refused(entry)) {
+      rulings.emplace_back(entry->want.rank, *verdict.outcome);
+    } else {
+      add(earlier, entry);
+    }
+  }
+  return rulings;
+}
+
+}  // namespace pledger::pool::judging
