@@ -113,7 +113,8 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [reading-less](reading-less.md) | Catch up on scan files alone, and start a new member at its admission | Yes |
 | [following-cheaply](following-cheaply.md) | Check a seal at the head on the wallet's own loop, with fewer copies | Yes |
 | [wallet-cpu](wallet-cpu.md) | Wake less often, write fewer pages and use buffers again, with no cryptography of our own | Yes |
-| [the-peaks-tail-on-one-machine](the-peaks-tail-on-one-machine.md) | Keep the shared schedule of waypoints, though their syncs make most of the slowest requests on one machine | Yes |
+| [the-peaks-tail-on-one-machine](the-peaks-tail-on-one-machine.md) | Spread the waypoints, whose syncs made most of the slowest requests on one machine, and keep a bank's search as it is | Yes |
+| [waypoints-phase](waypoints-phase.md) | Each store draws the phase of its waypoints once | Yes |
 | [wallet-store](wallet-store.md) | One SQLCipher file, in which a task of the loop is the transaction | Yes |
 | [shared-public-state](shared-public-state.md) | The public state is a value that shares its memory | Yes |
 | [hosted-wallets](hosted-wallets.md) | A host reads the ledger once and keeps each member's rows as mail, and its stores hold no files while idle | Yes |

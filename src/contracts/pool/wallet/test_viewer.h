@@ -22,7 +22,7 @@ class Viewer final : public Listener {
  public:
   Viewer(testing::VirtualLoop& loop, FakeNetwork& network, const notes::ViewingKey& key,
          std::shared_ptr<MemoryStorage> disk, bool hides_member = false, Scratch scratch = {},
-         std::shared_ptr<Commons> commons = {})
+         std::shared_ptr<Commons> commons = {}, std::optional<uint32_t> phase = 0)
       : storage(std::move(disk)),
         store(loop, loop, storage),
         key_(key),
@@ -34,7 +34,8 @@ class Viewer final : public Listener {
                                .check_acts = consortium::check_acts,
                                .hides_member = hides_member,
                                .scratch = std::move(scratch),
-                               .commons = std::move(commons)},
+                               .commons = std::move(commons),
+                               .waypoints_phase = phase},
                               network.directory()->ledger, key, {this})
                    .value();
     follower->catch_up([] {});
@@ -81,7 +82,8 @@ struct FollowedWorld {
   std::unique_ptr<Viewer> open(notes::MemberId member,
                                std::shared_ptr<MemoryStorage> storage = nullptr) {
     if (!storage) storage = std::make_shared<MemoryStorage>();
-    return std::make_unique<Viewer>(loop, network, notes::viewing_key(ledger.key(member)), storage);
+    return std::make_unique<Viewer>(loop, network, notes::viewing_key(ledger.key(member)), storage,
+                                    false, Scratch{}, nullptr, waypoints_phase);
   }
 
   bool catches_up(Viewer& viewer, Duration limit = std::chrono::seconds(10)) {
@@ -156,6 +158,7 @@ struct FollowedWorld {
   consortium::TestLedger ledger;
   FakeNetwork network{loop, ledger};
   uint64_t serial = 0;
+  std::optional<uint32_t> waypoints_phase = 0;  // With this one, every fiftieth seal is a waypoint.
 };
 
 }  // namespace pledger::wallet

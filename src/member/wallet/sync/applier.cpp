@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "crypto/random.h"
 
 namespace pledger::wallet {
 
@@ -11,7 +12,8 @@ Applier::Applier(const FollowerPorts& ports, const Keyring& keyring,
     : ports_(ports),
       keyring_(keyring),
       listeners_(std::move(listeners)),
-      bookmark_(ports.store, ports.commons),
+      bookmark_(ports.store, ports.commons,
+                ports.waypoints_phase ? *ports.waypoints_phase : crypto::random<uint32_t>()),
       tree_(ports.store) {}
 
 Result<> Applier::load(const ledger::LedgerId& ledger) {

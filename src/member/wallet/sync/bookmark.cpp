@@ -13,6 +13,7 @@ constexpr std::string_view kFields = "sync.fields";
 constexpr std::string_view kCursor = "sync.applied";
 constexpr std::string_view kHead = "sync.head";
 constexpr std::string_view kBase = "sync.base";
+constexpr std::string_view kPhase = "sync.phase";
 
 // About 8 s at the peak, and at most 48 MB for a restart to fetch again.
 constexpr uint32_t kRowsBetweenWaypoints = 50'000;
@@ -20,8 +21,8 @@ constexpr uint64_t kRowsForEachSeal = kRowsBetweenWaypoints / Bookmark::kMostSea
 // Until the next waypoint, each save of the cursor writes a seal's changes again.
 constexpr size_t kMostChangesCarried = 100;
 
-uint64_t stretch_of(const ledger::SealHeader& header) {
-  return (header.end + header.number * kRowsForEachSeal) / kRowsBetweenWaypoints;
+uint64_t stretch_of(const ledger::SealHeader& header, uint32_t phase) {
+  return (phase + header.end + header.number * kRowsForEachSeal) / kRowsBetweenWaypoints;
 }
 
 Result<Bookmark::Saved> saved_in(const Store& store, const ledger::LedgerId& ledger) {
@@ -92,6 +93,9 @@ Result<SharedSeal> Bookmark::load(const ledger::LedgerId& ledger) {
   const auto saved = saved_in(store_, ledger);
   PLEDGER_TRY(saved);
   in_store_ = saved_ = *saved;
+  const auto phase = store_.get_as<uint32_t>(kPhase, {});
+  PLEDGER_TRY(phase);
+  phase_ = phase->value_or(0);
   if (!saved_.has_fields) return nullptr;
 
   const auto base = store_.get_as<ledger::SealHash>(kBase, {});
@@ -160,15 +164,17 @@ bool Bookmark::is_due(const SealView& seal) const {
   return !saved_.has_fields || is_newly_abridged || is_due_after(saved_.waypoint, seal);
 }
 
-bool Bookmark::is_due_after(const ledger::SealHeader& waypoint, const SealView& seal) {
+bool Bookmark::is_due_after(const ledger::SealHeader& waypoint, const SealView& seal) const {
   return seal.changes.size() > kMostChangesCarried ||
-         stretch_of(seal.header) != stretch_of(waypoint);
+         stretch_of(seal.header, phase_) != stretch_of(waypoint, phase_);
 }
 
 void Bookmark::set_waypoint(const SealView& seal) {
   saved_.waypoint = seal.header;
   saved_.frontier = seal.tree.frontier();
   save_fields(seal.fields);
+  // The schedule changes only here, since a restart must know which waypoint had been next.
+  if (phase_ == 0 && new_phase_ != 0) store_.put(kPhase, {}, encode(phase_ = new_phase_));
 }
 
 void Bookmark::save() {

@@ -2,7 +2,8 @@
 //
 // It has two places. The cursor is the last seal that was applied, which is often one that held
 // something for the wallet, so no request may depend on it. The waypoint is where a restart reads
-// on from: the last seal of a schedule that is the same for every wallet.
+// on from: the last seal of a schedule, which depends only on the ledger and on a phase that the
+// store has drawn at random. With one phase, all the wallets of a machine would sync at once.
 #pragma once
 
 #include "wallet/store/store.h"
@@ -26,8 +27,9 @@ class Bookmark {
     bool operator==(const Saved&) const = default;
   };
 
-  explicit Bookmark(Store& store, std::shared_ptr<Commons> commons = {})
-      : store_(store), commons_(std::move(commons)) {}
+  // A store that has no phase takes `new_phase` at its next waypoint.
+  explicit Bookmark(Store& store, std::shared_ptr<Commons> commons = {}, uint32_t new_phase = 0)
+      : store_(store), commons_(std::move(commons)), new_phase_(new_phase) {}
 
   // For a wallet whose host reads the ledger, and which keeps only a cursor. Alone, it would read
   // on from its last waypoint, or else from its admission.
@@ -58,7 +60,7 @@ class Bookmark {
   Result<> start_over();
   // Whether the schedule makes this seal the next waypoint.
   bool is_due(const SealView& seal) const;
-  static bool is_due_after(const ledger::SealHeader& waypoint, const SealView& seal);
+  bool is_due_after(const ledger::SealHeader& waypoint, const SealView& seal) const;
   static constexpr ledger::SealNumber kMostSealsBetweenWaypoints = 50;
   void set_waypoint(const SealView& seal);
   void set_details_for_others(ledger::SealNumber last) { saved_.details_for_others = last; }
@@ -77,6 +79,8 @@ class Bookmark {
 
   Store& store_;
   std::shared_ptr<Commons> commons_;
+  uint32_t new_phase_;
+  uint32_t phase_ = 0;  // In rows. Zero for none.
   Saved saved_;
   Saved in_store_;
   ledger::Fields saved_fields_;

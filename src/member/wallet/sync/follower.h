@@ -53,6 +53,8 @@ struct FollowerPorts {
   bool needs_every_row = false;
   Scratch scratch = {};  // For seals that have been fetched, and wait to be applied.
   std::shared_ptr<Commons> commons = {};
+  // For a store that has none: see Bookmark. Without it, one is drawn at random.
+  std::optional<uint32_t> waypoints_phase = {};
   // While it returns false, listeners see no new seal. It is asked again once the store is durable.
   std::function<bool()> may_hear = [] { return true; };
   // The key has turned out to replace an earlier one, so listeners will see the seals again from

@@ -1,5 +1,6 @@
 // What a relay is asked for must not depend on what the wallet owns.
 #include "contracts/pool/wallet/test_viewer.h"
+#include "wallet/sync/bookmark.h"
 
 namespace pledger::wallet {
 namespace {
@@ -26,7 +27,25 @@ enum class Stop : uint8_t { clean, crash, old_backup, lost_store };
 // The mill's wallet through a stop and a restart, with each of its requests for the feed.
 class Life : FollowedWorld {
  public:
-  explicit Life(Fortune fortune) : fortune_(std::move(fortune)) {}
+  // The phases are offered to its store at the first start and at later ones. None is for a draw.
+  explicit Life(Fortune fortune, std::optional<uint32_t> phase = 0,
+                std::optional<uint32_t> later_phase = 0)
+      : fortune_(std::move(fortune)) {
+    waypoints_phase = phase;
+    viewer_ = open(kMill);
+    waypoints_phase = later_phase;
+  }
+
+  // The first seal that it asks for after a crash.
+  ledger::SealNumber resumption_after(ledger::SealNumber seal) {
+    live_until(seal);
+    const auto storage = viewer_->storage->after_power_cut();
+    viewer_.reset();
+    requests_.clear();
+    viewer_ = open(kMill, storage);
+    watch(1s);
+    return requests_.at(0).second.first;
+  }
 
   Requests with_stop(Stop stop, ledger::SealNumber at_seal, Duration into_seal) {
     live_until(at_seal / 2);
@@ -117,7 +136,7 @@ class Life : FollowedWorld {
 
   Fortune fortune_;
   std::map<std::pair<ledger::SealNumber, ledger::Part>, int> served_;
-  std::unique_ptr<Viewer> viewer_ = open(kMill);
+  std::unique_ptr<Viewer> viewer_;
   Requests requests_;
 };
 
@@ -152,6 +171,57 @@ TEST(FollowerPrivacy, ACrashAroundAWaypointShowsNothing) {
       EXPECT_EQ(Life(kLate).with_stop(Stop::crash, seal, into_seal), bystander) << seal;
     }
   }
+}
+
+constexpr uint32_t kPhaseOfSeal57 = 43'000;  // Its waypoints are seals 7, 57, 107 and so on.
+constexpr uint32_t kPhaseOfSeal51 = 49'000;
+
+TEST(FollowerPrivacy, WalletsWithOnePhaseAskTheSameWhateverTheyOwn) {
+  for (const Stop stop : {Stop::clean, Stop::crash, Stop::old_backup, Stop::lost_store}) {
+    for (const ledger::SealNumber seal : {56, 57, 58}) {
+      const auto requests = [&](const Fortune& fortune) {
+        return Life(fortune, kPhaseOfSeal57, kPhaseOfSeal51).with_stop(stop, seal, 100ms);
+      };
+      EXPECT_EQ(requests(kLate), requests(kNothing)) << static_cast<int>(stop) << " " << seal;
+    }
+  }
+}
+
+TEST(FollowerPrivacy, AStoreKeepsItsPhase) {
+  Life life(kLate, kPhaseOfSeal57, std::nullopt);
+  EXPECT_EQ(life.resumption_after(100), 58);
+  EXPECT_EQ(life.resumption_after(160), 158);
+}
+
+// By the new phase, seal 51 would seem to be beyond all that the wallet had read. It would then
+// stop reading details while its last transactions could still commit.
+TEST(FollowerPrivacy, AnEarlierReleasesStoreTakesAPhaseOnlyAtItsNextWaypoint) {
+  EXPECT_EQ(Life(kLate, 0, kPhaseOfSeal51).with_stop(Stop::crash, 99, 100ms),
+            Life(kLate, 0, 0).with_stop(Stop::crash, 99, 100ms));
+
+  Life life(kLate, 0, kPhaseOfSeal57);
+  EXPECT_EQ(life.resumption_after(60), 51);
+  EXPECT_EQ(life.resumption_after(99), 51);
+  EXPECT_EQ(life.resumption_after(105), 101);
+  EXPECT_EQ(life.resumption_after(150), 108);
+}
+
+TEST(FollowerPrivacy, NewStoresOfOneKeySaveTheirWaypointsAtManySeals) {
+  FollowedWorld world;
+  world.waypoints_phase.reset();
+  std::vector<std::unique_ptr<Viewer>> viewers(20);
+  for (auto& viewer : viewers) viewer = world.open(kMill);
+  world.add_strangers(60, 1);
+  Seals waypoints;
+  for (const auto& viewer : viewers) {
+    ASSERT_TRUE(world.catches_up(*viewer));
+    Bookmark saved(viewer->store);
+    ASSERT_TRUE(saved.load(world.ledger.id()));
+    EXPECT_GT(saved.waypoint().number + Bookmark::kMostSealsBetweenWaypoints,
+              world.ledger.anchor().seal);
+    waypoints.insert(saved.waypoint().number);
+  }
+  EXPECT_GT(waypoints.size(), 10);
 }
 
 TEST(FollowerPrivacy, DamagedFilesDoNotShowWhichSealsWereAppliedBeforeARestart) {

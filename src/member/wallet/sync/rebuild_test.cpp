@@ -45,7 +45,8 @@ class Rebuild : public FollowedWorld, Listener, Workers {
                                .client = client_,
                                .store = store_,
                                .check_acts = consortium::check_acts,
-                               .scratch = scratch},
+                               .scratch = scratch,
+                               .waypoints_phase = waypoints_phase},
                               ledger.id(), notes::viewing_key(ledger.key(member)), {this})
                    .value();
     follower->catch_up([this] { has_caught_up = true; });

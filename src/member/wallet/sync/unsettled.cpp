@@ -62,7 +62,8 @@ Result<SharedSeal> Unsettled::load() {
 
 Result<> Unsettled::add(HintSearch::Searched searched, bool is_certified) {
   const ledger::SealHeader& header = searched.view->header;
-  const bool is_waypoint = is_certified && Bookmark::is_due_after(waypoint_, *searched.view);
+  const bool is_waypoint =
+      is_certified && applier_.bookmark().is_due_after(waypoint_, *searched.view);
   if (is_waypoint) waypoint_ = header;
   is_waypoint_saved_ &= !is_waypoint;
   return push({epoch_, last_->header.number, std::move(searched.leap), std::move(searched.hits),
