@@ -18,7 +18,7 @@ copied in part over an earlier release's, or a plain copy of a data folder.
 | Pass any file that has no checksum | A copy over an earlier release's backup that stops half way has new pages and no checksum |
 
 **Limits.** A mix of two backups that are both from earlier releases still passes, since nothing in them says which pages belong together. A wallet that is given a store with no checksum
-cannot tell it from its own, so only the check refuses a backup that has lost its checksum. `BackupsChecksum.AMixOfTwoThatHaveNoneIsNotRestored` is expected to fail.
+cannot tell it from its own, so only the check refuses a backup that has lost its checksum. That is a limit, so the test that was expected to fail is gone. `BackupsChecksum.OneThatWasCopiedOverAnotherInPartFailsItsCheck` holds the check.
 
 **Cost.** Making a backup hashes it twice, and checking or restoring it once. `wallet check --backup` no longer passes a plain copy of a data folder.
 

@@ -11,7 +11,7 @@ It judges and confirms nothing, so this costs a client time and never a right an
 But the follower of the test below then counted itself out of the quorum before any split, while the cluster was sound. No rule can avoid that: until the queue has drained, it reads the same bytes with or without a split.
 So the choice is between `unknown` for a few seconds after a split, and `unavailable` for as long as a link is congested. The echo also changes the two commonest messages, which a rolling upgrade would have to carry in both forms.
 
-**Test.** `Election.AFollowerBehindALongQueueKnowsOfItsMinorityWithinTwoSeconds` is expected to fail at 2 s, and demands that the follower knows by 3.1 s.
+**Test.** `Election.AFollowerBehindALongQueueKnowsOfItsMinorityASecondAfterItDrains` demands that the follower knows by 3.1 s.
 
 **After a pause, it is fixed.** All three seeds of the simulator that met this (9107655 at 1fef465, 12006302 at 29f4184, and 310117 just before 3f7b3d6b) had a follower that slept, was cut off meanwhile, and on waking took its leader's waiting messages for new ones.
 A node knows of its own pause, so it now dates what it reads in the next heartbeat from the pause's beginning. `Election.AFollowerThatWakesDoesNotTakeWaitingHeartbeatsAsFresh` tests that.

@@ -664,6 +664,11 @@ def overlook_a_reversal(seen: Evidence) -> None:
     loan_books(seen).history.remove(loan_entry(seen, "reverse"))
 
 
+@breaks("loans_follow_the_manual")
+def leave_out_a_line(seen: Evidence) -> None:
+    loan_books(seen, "loan-exporter-2").lines.clear()
+
+
 @breaks("both_sides_have_one_story")
 def hide_a_row_from_a_light_wallet(seen: Evidence) -> None:
     last(seen, LoanBooks, wallet="wallet loan-exporter-2-0").history.pop(1)

@@ -4,6 +4,7 @@ import re
 import subprocess
 import unittest
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 
 from faults.schedules import FAULTS
@@ -17,6 +18,17 @@ TESTING = "".join(
 CHECK_NAMES = {check.__name__ for check in CHECKS}
 PAGES = [*SOURCE.glob("*.md"), *SOURCE.glob("docs/**/*.md"), *SOURCE.glob("journal/*.md"),
          *SOURCE.glob("tests/**/*.md")]
+PATCHES = [*SOURCE.glob("tests/*/planted/*.patch")]
+
+
+def places_for(patch: Path) -> Iterator[int]:
+    """For each hunk, how often its file has the lines that it expects."""
+    for change in patch.read_text().split("\n--- a/")[1:]:
+        head, *hunks = change.split("\n@@")
+        code = "\n" + (SOURCE / head.splitlines()[0]).read_text()
+        for hunk in hunks:
+            old = [line[1:] for line in hunk.splitlines()[1:] if not line.startswith("+")]
+            yield code.count("\n".join(["", *old, ""]))
 
 
 def links_of(page: Path) -> list[str]:
@@ -52,12 +64,19 @@ class Documents(unittest.TestCase):
         named = set(re.findall(r"`([A-Z]\w+)\.([A-Z]\w+)`", PROMISES + TESTING))
         self.assertTrue(named)
         self.assertEqual(named - set(re.findall(r"\((\w+),\s+(\w+)[,)]", code)), set())
+        suites = re.findall(r"`(\w+)\.\*`", PROMISES + TESTING)
+        self.assertEqual([suite for suite in suites if f"({suite}," not in code], [])
+        paths = re.findall(r"`((?:src|tests|bench)/[^` ]+)`", PROMISES + TESTING)
+        self.assertEqual([path for path in paths if not any(SOURCE.glob(path))], [])
 
     def test_every_planted_bug_still_applies(self) -> None:
-        patches = [*SOURCE.glob("tests/*/planted/*.patch")]
-        self.assertTrue(patches)
-        self.assertEqual([patch.name for patch in patches if subprocess.run(
+        self.assertTrue(PATCHES)
+        self.assertEqual([patch.name for patch in PATCHES if subprocess.run(
             ["git", "apply", "--check", "--unidiff-zero", patch], cwd=SOURCE).returncode], [])
+
+    def test_every_planted_bug_fits_only_one_place(self) -> None:
+        """Otherwise it takes the nearest, and becomes another bug as the code moves."""
+        self.assertEqual([patch.name for patch in PATCHES if set(places_for(patch)) != {1}], [])
 
     def test_every_link_leads_to_a_file_and_a_heading(self) -> None:
         broken = [f"{page.relative_to(SOURCE)}: {link}" for page in PAGES

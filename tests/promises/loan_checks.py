@@ -78,9 +78,11 @@ def loans_follow_the_manual(seen: Evidence) -> Cases:
                 for name in shown.keys() & loans.keys():
                     right, given = loans[name].figures(day_of(day)), shown[name]
                     yield right.items() <= given.items(), (books.wallet, given, right)
-            for line in (line for line in books.lines if line["member"] == other):
-                yield all(to_cents(line[name]) == totals[name]
-                          for name in totals.keys() & line.keys()), (books.wallet, line, totals)
+            if other:
+                told = ["paid_out"] + ["written_off"] * (books.party == LENDER.name)
+                lines = [[to_cents(line[name]) for name in told]
+                         for line in books.lines if line["member"] == other]
+                yield lines == [[totals[name] for name in told]], (books.wallet, lines, totals)
 
 
 def both_sides_have_one_story(seen: Evidence) -> Cases:

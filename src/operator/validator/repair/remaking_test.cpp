@@ -278,6 +278,18 @@ class BesideAnotherHistory : public BadRuns {
     EXPECT_TRUE(seal_at(0) == true_seal_);
   }
 
+  // The operators choose the history of the six, which must have kept it.
+  void go_on_without_the_other_history() {
+    for (const ValidatorId id : kSix) EXPECT_TRUE(seal_at(id) == true_seal_) << id;
+    kill_all();
+    story_.wipe(6);
+    for (const ValidatorId id : kSix) {
+      ASSERT_TRUE(story_.cluster.disk(id).remove(store::kRivalsName));
+      story_.cluster.start(id);
+    }
+    expect_old_verdicts_and_new_commits();
+  }
+
   const std::vector<ValidatorId> kSix = {0, 1, 2, 3, 4, 5};
   ledger::SealNumber number_ = 0;
   std::optional<ledger::SealFiles> true_seal_;
@@ -287,14 +299,7 @@ TEST_F(BesideAnotherHistory, NobodyErasesItsLedgerOnTheWordOfTheOnlyPeerWithSoun
   story_.cluster.start(6);
   start_with_bad_runs(kSix);
   story_.loop.run_for(30s);
-  for (const ValidatorId id : kSix) EXPECT_TRUE(seal_at(id) == true_seal_) << id;
-  kill_all();
-  story_.wipe(6);
-  for (const ValidatorId id : kSix) {
-    ASSERT_TRUE(story_.cluster.disk(id).remove(store::kRivalsName));
-    story_.cluster.start(id);
-  }
-  expect_old_verdicts_and_new_commits();
+  go_on_without_the_other_history();
 }
 
 TEST_F(BesideAnotherHistory, TheOneThatHasItKeepsItThoughItsRunsAreBad) {
@@ -304,7 +309,7 @@ TEST_F(BesideAnotherHistory, TheOneThatHasItKeepsItThoughItsRunsAreBad) {
   story_.loop.run_for(30s);
   EXPECT_TRUE(story_.status(6).has_diverged);
   EXPECT_TRUE(seal_at(6) == other_seal);
-  for (const ValidatorId id : kSix) EXPECT_TRUE(seal_at(id) == true_seal_) << id;
+  go_on_without_the_other_history();
 }
 
 TEST_F(BesideAnotherHistory, ItsSealMendsNoOtherThoughTheNextIsDamagedToo) {
