@@ -3,8 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
-#include "host/watched_channel.h"
 #include "service/api/error_statuses.h"
+#include "service/api/watched_channel.h"
 #include "service/folder/folder.h"
 
 namespace pledger::host {
@@ -152,10 +152,11 @@ Result<json> BackOffice::add(const std::string& label, service::Input body) {
 
 Result<json> BackOffice::repair(const std::string& label, const service::Repair& repair,
                                 const json& answer, Channel& channel) {
-  roster_.repair(label, repair,
-                 std::make_unique<WatchedChannel>(std::move(channel), [answer](auto& reply) {
-                   if (reply.status == 200) reply = service::guarded(service::json_reply(answer));
-                 }));
+  roster_.repair(
+      label, repair,
+      std::make_unique<service::WatchedChannel>(std::move(channel), [answer](auto& reply) {
+        if (reply.status == 200) reply = service::guarded(service::json_reply(answer));
+      }));
   return answer;
 }
 

@@ -2,7 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
-#include "host/watched_channel.h"
+#include "service/api/watched_channel.h"
 
 namespace pledger::host {
 namespace {
@@ -103,8 +103,8 @@ void Reception::handle(const Account::Ptr& account, net::HttpRequest request,
           if (woke_by_stranger && !(has_secret && reply.status == 200)) on_woken_in_vain(client);
         };
         service.handle(std::move(request),
-                       std::make_unique<WatchedChannel>(std::move(channel), std::move(look),
-                                                        (*tenant)->hold()));
+                       std::make_unique<service::WatchedChannel>(
+                           std::move(channel), std::move(look), (*tenant)->hold()));
       });
 }
 

@@ -31,9 +31,14 @@ config::Settings settings_of(Config& config) {
       {"hosts", &config.hosts, "Names of the certificates of hosts, which call for many members."},
       {"members_in_a_host", &config.members_in_a_host,
        "Each of those may send and read as much as this many members."},
+      // A cap keeps the link's queue empty. It is off by default, since only the operator knows the
+      // link's rate. Set it wherever the feed can fill the link. See journal/feed-on-full-links.md.
       {"feed_mbit", &config.feed_mbit,
        "The most megabits of feed that it sends in a second. Set it a little below the link's "
        "rate, so that calls never wait behind the feed. With 0 it follows the demand."},
+      // With this, no call waits behind seals, and an operator with a validator can run the relay.
+      // It is off by default, since a small consortium's two relays must take calls. Turn it on
+      // once other relays take those. See journal/feed-on-full-links.md.
       {"feed_only", &config.feed_only,
        "Refuse calls. Wallets then list this relay under `feed_relays`."},
       {"barred", &config.barred,

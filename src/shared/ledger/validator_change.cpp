@@ -18,7 +18,7 @@ static_assert(kMostValidatorsEver <= kMostHolders);
 
 auto bad_change(const std::string& why) { return fail("bad_proposal", why); }
 
-// Relays of release 0.2 put addresses into commands, so no other letter may pass.
+// An address may be pasted into a command or a settings file, so no other letter may pass.
 bool is_address(std::string_view text) {
   constexpr std::string_view kLetters =
       "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_:[]";

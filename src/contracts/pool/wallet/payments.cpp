@@ -187,7 +187,7 @@ std::vector<Payment> Payments::list_open(const PaymentFilter& filter, std::optio
 
 Result<std::vector<Payment>> Payments::list(const PaymentFilter& filter,
                                             std::optional<Place> before, size_t most) const {
-  // The index lags behind an objection. It is kept up for a member of release 0.2, which may lead.
+  // The index lags behind an objection.
   if (filter.status && *filter.status <= PaymentStatus::returning)
     return list_open(filter, before, most);
   const Bytes prefix = encode(filter);

@@ -1,15 +1,10 @@
 // Proposing, signing and enacting the banks' decisions.
 #include "consortium/api/routes.h"
 
-#include "consortium/act_check.h"
-#include "consortium/api/chronicle.h"
 #include "consortium/api/lock.h"
-#include "consortium/api/plugin.h"
 #include "consortium/api/validator_checks.h"
 #include "consortium/member_keys.h"
-#include "consortium/sums.h"
 #include "consortium/versions.h"
-#include "notes/similar_names.h"
 
 namespace pledger::service {
 namespace {
@@ -21,10 +16,6 @@ constexpr uint64_t kDefaultLifeMs = 14 * kDayMs;
 Json with(Json object, const char* key, Json value) {
   object[key] = std::move(value);
   return object;
-}
-
-Json newcomers_json(const NewKey& change) {
-  return Json::array({{{"name", change.member.name}, {"fingerprint", fingerprint_of(change)}}});
 }
 
 Json governance_json(const PublicView& view) {
@@ -214,108 +205,12 @@ Result<> enact(Context& context, const Call::Ptr& call) {
   });
 }
 
-// The first review of an admission would otherwise do this on the wallet's loop.
-void learn_looks_of_names(const Context& context) {
-  constexpr size_t kFewMembers = 5000;
-  const notes::Member* self = context.wallet.follower().self();
-  if (self == nullptr || self->role != notes::Role::bank) return;
-  const notes::Members& members = context.wallet.follower().head()->registry().members();
-  if (members.size() > kFewMembers)
-    agenda_thread(context).run([members] { names_like({}, members); });
-}
-
-class Governance final : public Plugin {
- public:
-  explicit Governance(SharedChronicle shared) : shared_(std::move(shared)) {}
-
-  // It is good until the next call.
-  const Chronicle& chronicle() const { return shared_ ? *(borrowed_ = shared_()) : own_; }
-
-  void add_to(wallet::Ports& ports) override {
-    ports.check_acts = check_acts;
-    if (shared_) return;
-    ports.listeners.push_back(&own_.period_ends);
-    ports.listeners.push_back(&own_.fates);
-  }
-  Result<> open(Context& context) override {
-    PLEDGER_TRY(standing_votes.open(context, posting));
-    context.wallet.when_ready(
-        context.lifetime.guard([&context] { learn_looks_of_names(context); }));
-    return shared_ ? Result<>() : own_.attach(context.wallet.store(), &context.wallet.follower());
-  }
-  Routes routes() const override {
-    Routes routes{
-        {"GET", "/v1/governance", Role::view, show},
-        repeatable({"POST", "/v1/governance/proposals", Role::view, draft, kMaxProposalBytes}),
-        repeatable({"POST", "/v1/governance/reviews", Role::view, review, kMaxProposalBytes}),
-        {"POST", "/v1/governance/openings", Role::approve, make_opening, kMaxProposalBytes},
-        {"POST", "/v1/governance/consents", Role::administer, consent, kMaxProposalBytes,
-         /*is_open_while_restored=*/true},
-        without_body({"POST", "/v1/governance/lock", Role::administer, lock_self,
-                      service::kMaxJsonBytes,
-                      /*is_open_while_restored=*/true}),
-        {"POST", "/v1/governance/signatures", Role::approve, sign, kMaxProposalBytes},
-        {"POST", "/v1/governance/acts", Role::enter, enact, kMaxProposalBytes}};
-    std::ranges::copy(agenda_routes(), std::back_inserter(routes));
-    std::ranges::copy(total_routes(), std::back_inserter(routes));
-    return routes;
-  }
-
-  mutable StandingVotes standing_votes;
-  const Slots posting{1};
-  const Slots waiting_to_post{64};
-  mutable std::optional<net::WorkerPool> agenda_thread;
-
- private:
-  const SharedChronicle shared_;
-  Chronicle own_;
-  mutable std::shared_ptr<const Chronicle> borrowed_;
-};
-
 }  // namespace
 
 Result<Proposal> proposal_in(const Json& body) {
   return read_object(body, [](Reader& in) {
     return in.value_of("proposal", read_proposal(in.object("proposal")));
   });
-}
-
-Json summary_of(const Proposal& proposal) {
-  return {{"act", proposal.id},
-          {"description", describe(proposal.measure)},
-          {"expires", format_time(proposal.expires_unix_ms)}};
-}
-
-Reviewer::Reviewer(const Context& context)
-    : key_(notes::viewing_key(notes::spending_key(context.setup.seed))),
-      charter_(context.setup.charter),
-      period_ends_(period_ends_of(context).all()) {}
-
-Result<Json> Reviewer::review(const PublicView& view, const Proposal& proposal) const {
-  const auto reviewed = consortium::review(view, proposal, key_);
-  PLEDGER_TRY(reviewed);
-  PLEDGER_TRY(check_validators(charter_, view, proposal.measure));
-  if (std::holds_alternative<NewSum>(proposal.measure)) {
-    PLEDGER_TRY(check_period_may_end(view, period_ends_));
-  }
-  Json answer = with_effect(summary_of(proposal), charter_, view, proposal.measure);
-  if (reviewed->own_share) answer["own_share"] = to_string(*reviewed->own_share);
-  if (const Admit* admit = std::get_if<Admit>(&proposal.measure)) {
-    for (const Enrolment& member : admit->members) {
-      answer["newcomers"].push_back(
-          {{"name", member.name}, {"fingerprint", fingerprint_of(member)}});
-    }
-  }
-  if (const auto* change = std::get_if<ledger::ValidatorChange>(&proposal.measure)) {
-    for (const ledger::Joiner& joiner : change->add) {
-      answer["newcomers"].push_back(
-          {{"name", joiner.info.name}, {"fingerprint", fingerprint_of(joiner.info)}});
-    }
-  }
-  if (const NewKey* change = std::get_if<NewKey>(&proposal.measure)) {
-    answer["newcomers"] = newcomers_json(*change);
-  }
-  return answer;
 }
 
 // A copy that was sent twice is `out_of_turn` though it committed, so the ledger has the last word.
@@ -339,43 +234,18 @@ void submit(Context& context, const Call::Ptr& call, const ledger::Act& act, Jso
   context.wallet.client().submit(act, context.lifetime.guard(std::move(conclude)));
 }
 
-Result<> with_turn_to_post(Context& context, const Call::Ptr& call,
-                           std::function<Result<>(const Slots::Slot&)> act) {
-  constexpr std::chrono::milliseconds kBetweenLooks{50};
-  const Governance& governance = context.plugins.get<Governance>();
-  const auto turn = governance.posting.take();
-  // The call that has the turn keeps it for as long as the ledger is out of reach.
-  if (turn || !context.health.is_ledger_reachable()) return turn.and_then(act);
-  auto place = governance.waiting_to_post.take();
-  PLEDGER_TRY(place);
-  context.loop.after(kBetweenLooks, context.lifetime.guard([&context, call, act,
-                                                            place = std::move(*place)]() mutable {
-    place.reset();
-    const Result<> handled = with_turn_to_post(context, call, act);
-    if (!handled) call->send_error(handled.error());
-  }));
-  return {};
-}
-
-const Fates& fates_of(const Context& context) {
-  return context.plugins.get<Governance>().chronicle().fates;
-}
-
-StandingVotes& standing_votes_of(const Context& context) {
-  return context.plugins.get<Governance>().standing_votes;
-}
-
-Workers& agenda_thread(const Context& context) {
-  auto& thread = context.plugins.get<Governance>().agenda_thread;
-  return thread ? *thread : thread.emplace("agenda", 1, net::Priority::low);
-}
-
-const wallet::PeriodEnds& period_ends_of(const Context& context) {
-  return context.plugins.get<Governance>().chronicle().period_ends;
+Routes proposal_routes() {
+  return {{"GET", "/v1/governance", Role::view, show},
+          repeatable({"POST", "/v1/governance/proposals", Role::view, draft, kMaxProposalBytes}),
+          repeatable({"POST", "/v1/governance/reviews", Role::view, review, kMaxProposalBytes}),
+          {"POST", "/v1/governance/openings", Role::approve, make_opening, kMaxProposalBytes},
+          {"POST", "/v1/governance/consents", Role::administer, consent, kMaxProposalBytes,
+           /*is_open_while_restored=*/true},
+          without_body({"POST", "/v1/governance/lock", Role::administer, lock_self,
+                        service::kMaxJsonBytes,
+                        /*is_open_while_restored=*/true}),
+          {"POST", "/v1/governance/signatures", Role::approve, sign, kMaxProposalBytes},
+          {"POST", "/v1/governance/acts", Role::enter, enact, kMaxProposalBytes}};
 }
 
 }  // namespace pledger::service
-
-std::unique_ptr<pledger::service::Plugin> pledger::consortium::make_plugin(SharedChronicle shared) {
-  return std::make_unique<service::Governance>(std::move(shared));
-}

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "consortium/api/fates.h"
-#include "consortium/api/public_view.h"
+#include "consortium/api/reviewer.h"
 #include "consortium/api/standing_votes.h"
 
 namespace pledger::service {
@@ -11,21 +11,6 @@ namespace pledger::service {
 inline constexpr size_t kMaxProposalBytes = 1 << 20;
 
 Result<consortium::Proposal> proposal_in(const nlohmann::json& body);
-nlohmann::json summary_of(const consortium::Proposal& proposal);
-
-// Copies what it needs of the wallet, so any thread may use it.
-class Reviewer {
- public:
-  explicit Reviewer(const Context& context);
-  // What the description leaves out, and a bank should see before it signs.
-  Result<nlohmann::json> review(const consortium::PublicView& view,
-                                const consortium::Proposal& proposal) const;
-
- private:
-  notes::ViewingKey key_;
-  ledger::Charter charter_;
-  std::vector<consortium::PeriodEnd> period_ends_;
-};
 
 // Answers the call with 201 and `summary` once the act has committed.
 void submit(Context& context, const Call::Ptr& call, const ledger::Act& act, nlohmann::json summary,
@@ -39,6 +24,7 @@ const consortium::Fates& fates_of(const Context& context);
 StandingVotes& standing_votes_of(const Context& context);
 // Other banks decide how long the agenda takes to review, so that has a thread of its own.
 Workers& agenda_thread(const Context& context);
+Routes proposal_routes();
 Routes agenda_routes();
 Routes total_routes();
 

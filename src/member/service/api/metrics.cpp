@@ -4,6 +4,8 @@
 
 #include <limits>
 
+#include "service/api/watched_channel.h"
+
 namespace pledger::service {
 namespace {
 
@@ -42,25 +44,6 @@ prometheus::MetricFamily histograms_of(const wallet::Waits& waits) {
   }
   return family;
 }
-
-class MetricsChannel final : public Channel {
- public:
-  MetricsChannel(std::unique_ptr<Channel> channel, std::string more)
-      : channel_(std::move(channel)), more_(std::move(more)) {}
-
-  void send(net::HttpReply reply) override {
-    if (reply.status == 200) reply.body.push_back(net::share(more_));
-    channel_->send(std::move(reply));
-  }
-  void begin_stream(net::Headers headers) override { channel_->begin_stream(std::move(headers)); }
-  void write(net::SharedBytes chunk) override { channel_->write(std::move(chunk)); }
-  void end_stream(bool is_whole) override { channel_->end_stream(is_whole); }
-  bool is_open() const override { return channel_->is_open(); }
-
- private:
-  std::unique_ptr<Channel> channel_;
-  std::string more_;
-};
 
 }  // namespace
 
@@ -121,8 +104,11 @@ std::string metrics_text(Context& context) {
 std::unique_ptr<Channel> with_process_metrics(std::unique_ptr<Channel> channel,
                                               const net::Expiries& certificates,
                                               const std::string& more) {
-  return std::make_unique<MetricsChannel>(std::move(channel),
-                                          net::process_metrics("wallet", certificates) + more);
+  return std::make_unique<WatchedChannel>(
+      std::move(channel),
+      [text = net::process_metrics("wallet", certificates) + more](net::HttpReply& reply) {
+        if (reply.status == 200) reply.body.push_back(net::share(text));
+      });
 }
 
 }  // namespace pledger::service

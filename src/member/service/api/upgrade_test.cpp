@@ -1,17 +1,17 @@
 // What becomes of the approvals that version 1 kept in the service's own tables.
-#include "service/approvals/version1.h"
 #include "service/testing/story.h"
+#include "wallet/upgrade/version1.h"
 
 namespace pledger::service {
 namespace {
 
 class Upgrade : public Story {
  protected:
-  void keep(const char* table, const version1::Held& held) {
+  void keep(const char* table, const wallet::version1::Held& held) {
     const Bytes key = encode(held.request.operation, held.request.ref);
     ASSERT_TRUE(storage->apply({.tables = {{table, {{key, encode(held)}}}}}) && storage->sync());
   }
-  static version1::Held held(const std::string& ref, const std::string& rejected_by = "") {
+  static wallet::version1::Held held(const std::string& ref, const std::string& rejected_by = "") {
     return {.request = {{}, ref, {20'000}},
             .clerk = "enterer",
             .entered_ms = 1'000,

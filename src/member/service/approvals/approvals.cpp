@@ -1,6 +1,6 @@
 #include "service/approvals/approvals.h"
 
-#include "service/approvals/upgrade.h"
+#include "wallet/upgrade/old_approvals.h"
 
 namespace pledger::service {
 namespace {
@@ -12,7 +12,7 @@ const Bytes kOnlyRow = {0};
 }  // namespace
 
 Result<> Approvals::load() {
-  PLEDGER_TRY(upgrade_approvals(loop_, wallet_, lifetime_));
+  PLEDGER_TRY(wallet::upgrade_approvals(loop_, wallet_, lifetime_));
   const auto threshold = wallet_.store().get_as<notes::Amount>(kThresholdTable, kOnlyRow);
   PLEDGER_TRY(threshold);
   threshold_ = *threshold;

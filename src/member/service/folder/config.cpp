@@ -13,6 +13,9 @@ config::Settings settings_of(Config& config) {
       {"passphrase_file", &config.passphrase_file,
        "Holds the passphrase that decrypts the seed. Keep it apart from the data and its backups.",
        kRequired},
+      // Backups keep the clerks, approvals and unanswered requests, which the seed cannot restore.
+      // They are off by default, since no folder on this disk would outlive it. Set one for every
+      // wallet in real use. See journal/scheduled-backups.md.
       {"backup_folder", &config.backups.folder,
        "An existing folder on another disk or machine, for scheduled backups. Empty makes none."},
       {"backup_interval_ms", &config.backups.interval, "The time from one backup to the next."},
@@ -27,12 +30,16 @@ config::Settings settings_of(Config& config) {
       {"relay_authority", &config.relay_authority, "The certificate that vouches for the relays."},
       {"relay_certificate", &config.relay_certificate,
        "The certificate by which the relays know this member, followed by its key."},
+      // Light is off by default for the loss of privacy that its text names. See
+      // journal/light-wallets.md and journal/privacy-of-light-wallets.md.
       {"feed", &config.feed,
        "\"full\", or \"light\" for a small exporter on a slow line. Light reads a twentieth as "
-       "much, "
-       "but a relay and a validator that collude could in time learn which banks it deals with."},
+       "much, but a relay and a validator that collude could in time learn which banks it deals "
+       "with."},
       {"provers", &config.provers,
        "The most proofs to make at once. 0 is one for each usable core."},
+      // Each remote core adds a transaction a second. There are none by default, since a prover
+      // sees the spending key. Add them once requests queue. See journal/remote-provers.md.
       {"remote_provers", &config.remote_provers,
        "The party's machines that run `pledger prover run`."},
       {"prover_key", &config.prover_key,

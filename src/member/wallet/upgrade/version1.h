@@ -36,6 +36,18 @@ struct RequestState {
   }
 };
 
+// The service kept requests that awaited approval, and rejected ones, in tables of its own.
+struct Held {
+  uint64_t sequence = 0;  // The order of entry.
+  Request request;
+  std::string clerk;
+  uint64_t entered_ms = 0;
+  bool try_again = false;
+  std::string rejected_by;  // Empty while it waits.
+};
+
+using HeldOrEntered = std::variant<Held, RequestState>;
+
 struct Decision {
   Request request;
   Outcome outcome{};

@@ -99,10 +99,6 @@ std::vector<Bytes> recode(const SegmentPlan& plan, const Chunk& chunk,
   return Recoder(shards, chunk.numbers, wanted).run(given);
 }
 
-Bytes rebuild_blocks(const SegmentPlan& plan, const Chunk& chunk, ShardNumber number) {
-  return std::move(recode(plan, chunk, std::array{number}).front());
-}
-
 Bytes decode_extent(const SegmentPlan& plan, std::span<const Chunk> chunks, const Extent& extent) {
   Bytes content;
   content.reserve(extent.size);

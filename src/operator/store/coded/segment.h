@@ -87,7 +87,6 @@ struct Chunk {
 // The blocks of each wanted shard for the chunk's stripes.
 std::vector<Bytes> recode(const SegmentPlan& plan, const Chunk& chunk,
                           std::span<const ShardNumber> wanted);
-Bytes rebuild_blocks(const SegmentPlan& plan, const Chunk& chunk, ShardNumber number);
 // The chunks are those of the extent's stripes, in order.
 Bytes decode_extent(const SegmentPlan& plan, std::span<const Chunk> chunks, const Extent& extent);
 

@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include "service/testing/story.h"
-#include "testing/known_bug.h"
 
 namespace pledger::service {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "contracts/pool/api/imports/import_tables.h"
-#include "service/approvals/version1.h"
+#include "wallet/upgrade/version1.h"
 
 namespace pledger::service {
 namespace {
@@ -27,7 +27,7 @@ struct OldImport {
 };
 struct OldSetback {
   sheets::Row row;
-  version1::HeldOrEntered state;
+  wallet::version1::HeldOrEntered state;
 };
 
 Result<> upgrade_finished(wallet::Store& store, const ImportId& id) {

@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "contracts/pool/api/imports/import_tables.h"
-#include "service/approvals/version1.h"
 #include "testing/virtual_loop.h"
 #include "wallet/store/memory_storage.h"
+#include "wallet/upgrade/version1.h"
 
 namespace pledger::service {
 namespace {
@@ -53,7 +53,7 @@ TEST_F(ImportTablesTest, AReleasedImportKeepsItsRowsAndNoStoredValueGrowsWithThe
 TEST_F(ImportTablesTest, AFinishedReleasedImportKeepsItsCountsAndItsRefusedRows) {
   put_released_import(3, {.committed = 2, .refused = 1});
   const sheets::Row row{4, {pool::Operation::draw, "C", {300}}};
-  const version1::HeldOrEntered state = wallet::version1::RequestState{
+  const wallet::version1::HeldOrEntered state = wallet::version1::RequestState{
       .request = {.ref = "C", .amount = {300}}, .outcome = wallet::Outcome{1}};
   store.put("import_setbacks.1", encode(id, row.number), encode(row, state));
   ASSERT_TRUE(upgrade_imports(store));

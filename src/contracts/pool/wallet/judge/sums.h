@@ -41,12 +41,6 @@ struct Sums {
   Sums money() const { return {{0, parts[1], parts[2]}}; }
 
   bool is_short() const { return parts[0] < 0 || parts[1] < 0 || parts[2] < 0; }
-  // Whether no part that the change lowers ends below zero.
-  bool can_take(const Sums& change) const {
-    return !(*this + change).losses().overlaps(change.losses());
-  }
-  // Whether some part is above zero in both.
-  bool overlaps(const Sums& other) const { return gains().min(other.gains()) != Sums{}; }
 
  private:
   Sums with(const Sums& other, auto combine) const {

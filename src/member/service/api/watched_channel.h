@@ -2,10 +2,10 @@
 
 #include "service/api/call.h"
 
-namespace pledger::host {
+namespace pledger::service {
 
 // Shows a reply that is not a stream to `look`, which may change it and is then dropped.
-class WatchedChannel final : public service::Channel {
+class WatchedChannel final : public Channel {
  public:
   WatchedChannel(std::unique_ptr<Channel> channel, Callback<net::HttpReply&> look,
                  std::shared_ptr<void> kept = nullptr)
@@ -26,4 +26,4 @@ class WatchedChannel final : public service::Channel {
   std::shared_ptr<void> kept_;
 };
 
-}  // namespace pledger::host
+}  // namespace pledger::service

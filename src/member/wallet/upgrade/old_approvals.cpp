@@ -1,12 +1,12 @@
-#include "service/approvals/upgrade.h"
+#include "wallet/upgrade/old_approvals.h"
 
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
-#include "service/approvals/version1.h"
+#include "wallet/upgrade/version1.h"
 
-namespace pledger::service {
+namespace pledger::wallet {
 namespace {
 
 using version1::Held;
@@ -14,24 +14,25 @@ using version1::Held;
 // The waiting ones come first, since one may have been entered again after its rejection.
 constexpr std::array kOldTables{"approvals_waiting.1", "approvals_rejected.1"};
 
-Result<> move_one(wallet::Wallet& wallet, const Held& held) {
-  const wallet::Request request = held.request.upgraded();
+Result<> move_one(Wallet& wallet, const Held& held) {
+  const Request request = held.request.upgraded();
   const auto known = wallet.find(request.operation, request.ref);
   PLEDGER_TRY(known);
   // It was entered again after its rejection, or another copy of the wallet has answered it.
   if (*known && (*known)->request.ref == request.ref && (*known)->request.round >= request.round)
     return {};
-  wallet::Order order = wallet::order_of(request, held.clerk);
+  Order order = order_of(request, held.clerk);
   order.try_again = held.try_again;
   order.needs_approval = true;
   order.entered_ms = held.entered_ms;
   order.has_exact_ref = true;
   PLEDGER_TRY(wallet.enter(std::move(order), {}));
   if (held.rejected_by.empty()) return {};
-  return wallet.decline({&request, 1}, *version1::upgraded(held).outcome, held.rejected_by);
+  const Outcome outcome = held.rejected_by == held.clerk ? Outcome::withdrawn : Outcome::rejected;
+  return wallet.decline({&request, 1}, outcome, held.rejected_by);
 }
 
-Result<> move_all(wallet::Wallet& wallet) {
+Result<> move_all(Wallet& wallet) {
   for (const char* table : kOldTables) {
     auto rows = wallet.store().list_as<Held>(table);
     PLEDGER_TRY(rows);
@@ -44,7 +45,7 @@ Result<> move_all(wallet::Wallet& wallet) {
   return {};
 }
 
-void move_or_try_later(Loop& loop, wallet::Wallet& wallet, const Lifetime& lifetime) {
+void move_or_try_later(Loop& loop, Wallet& wallet, const Lifetime& lifetime) {
   const Result<> moved = move_all(wallet);
   if (moved) return;
   const bool awaits_confirmation = moved.error().code == "restored";
@@ -58,18 +59,7 @@ void move_or_try_later(Loop& loop, wallet::Wallet& wallet, const Lifetime& lifet
 
 }  // namespace
 
-wallet::RequestState version1::upgraded(const HeldOrEntered& old) {
-  const auto* held = std::get_if<Held>(&old);
-  if (held == nullptr) return std::get<wallet::version1::RequestState>(old).upgraded();
-  wallet::RequestState state{held->request.upgraded(), held->clerk, held->entered_ms};
-  state.is_held = held->rejected_by.empty();
-  state.declined_by = held->rejected_by;
-  using enum wallet::Outcome;
-  if (!state.is_held) state.outcome = held->rejected_by == held->clerk ? withdrawn : rejected;
-  return state;
-}
-
-Result<> upgrade_approvals(Loop& loop, wallet::Wallet& wallet, const Lifetime& lifetime) {
+Result<> upgrade_approvals(Loop& loop, Wallet& wallet, const Lifetime& lifetime) {
   for (const char* table : kOldTables) {
     const auto rows = wallet.store().list(table);
     PLEDGER_TRY(rows);
@@ -80,4 +70,4 @@ Result<> upgrade_approvals(Loop& loop, wallet::Wallet& wallet, const Lifetime& l
   return {};
 }
 
-}  // namespace pledger::service
+}  // namespace pledger::wallet
