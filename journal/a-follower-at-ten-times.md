@@ -4,7 +4,7 @@ The target was 30 µs of a follower's CPU for each transaction, against a floor 
 
 ## Measured
 
-`bench/validator/carry --rate 20000 --seconds 18` ran from a cold start on a quiet 32-core machine, in turn with release 0.4. Sampling is left out. The 70 µs of the study were on a slower machine.
+`bench/validator/carry --rate 20000 --seconds 18` ran from a cold start on a quiet 32-core machine, in turn with release 0.4. Sampling is left out. The 70 µs of an earlier measurement were on a slower machine.
 
 | CPU µs for each transaction | 3e96f673 | e0524592 | The same without warm memory |
 | --- | --- | --- | --- |

@@ -6,7 +6,7 @@ a second write and sync succeed, and the extent stays unwritten. It reads as zer
 
 ## The options
 
-The testers probed the first four on ext4 over a thin volume, under Linux 6.18.
+The trials probed the first four on ext4 over a thin volume, under Linux 6.18.
 
 | Way | Result |
 | --- | --- |

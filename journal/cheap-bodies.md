@@ -38,7 +38,7 @@ does. The two lie in one folder.
 
 **We got liveness wrong at first.** A validator of the co-signer's operator checks the origin's
 signature, so that whatever it holds it can pass on. We reasoned that if the origin spoilt that
-signature, such a validator would lag for a few seconds and catch up by seals. A second reader showed
+signature, such a validator would lag for a few seconds and catch up by seals. A second reading showed
 that an origin can do this to one operator after another until a majority is stuck, and then no seal
 is ever made. Since `7e4425a` the leader's copy is taken without that check, and a test plays the attack.
 

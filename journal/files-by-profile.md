@@ -51,7 +51,7 @@ The corpus of awkward files stays, in `contracts/pool/files`. Where it expected 
 Without tests, `src/sheets` went from 7,374 lines to about 6,900. The pool's half took 1,100 with it, so the two together grew by 600, where we had hoped to save 1,400.
 The word lists were about 1,200 lines. Guessing columns, questions, units, groups and repeated lines are new, and outweigh them.
 
-## A second reader's files
+## The files of an independent review
 
 The samples and the rules had one author. So we wrote new files without looking for what the rules would pass: 85 ordinary ones, and 49 with a title or a column that changes the rows. They are model-labelled, and chosen to be hard.
 The last column was tuned on these files, so new ones will do worse.

@@ -111,7 +111,7 @@ On the quiet machine, huge pages for the heap gave 0.27% against 0.28%, for half
 | The wallet's own steps for a seal, its saves, and its question to a validator every 3 s | about 21% |
 
 The first row is the roofline's work, and 39% of 0.28% is the roofline's 0.11%. The rest runs once for each seal, after 250 ms of sleep,
-and is spread so thinly that no function of ours has more than 1.2%. It probably waits for memory, but this machine has no counters to show that.
+and is spread so thinly that no function of ours has more than 1.2%. It probably waits for memory, but the test machine had no counters to show that.
 About seven idle wake-ups remain in twelve seals, which at the rate that the alarm showed is 3%. Some are the timers of that question, and some come because Asio leaves the kernel's timer set when a wait is cancelled.
 
 Not tried: our own vector code for the tags and the tree, which could save at most half of their 14%, and would be cryptography to maintain for each kind of processor.

@@ -12,9 +12,9 @@ It had been modelled, and never built. This entry has what changed when it was. 
 | A relay drops fetches, and watches who tries again | Slots have a clock of their own, and decoys are tried again as hits are |
 | A relay and a validator collude | It remains, statistically. So light is a choice, and relays for calls have operators without a validator |
 
-## What is simpler than the study
+## What is simpler than the first design
 
-| The study | Built | Why |
+| The first design | Built | Why |
 | --- | --- | --- |
 | A second follower, with a tree and contracts that know both cursors | One applier with one cursor. Summaries queue in front of it, and only paths and the anchor look ahead | A light wallet's books are a full one's by construction, and changing mode needs no conversion |
 | Summaries, and aligned stretches of 1,024 seals | One summary of any number of seals | One route, one check, and the same `FileStream` with its hedging. A fixed stretch is 29 MB at 14,000 rows a second, or 23 s of one request on a slow line |
@@ -44,7 +44,7 @@ On the same rig, 1,000 draws that each came 1 s after their grant was final had 
 
 ## What was wrong at first
 
-- **A slot drew among all waiting hits**, as the study says. Rows apply in order, so in a flood the oldest was passed over and the books hardly moved. Hits now go in shuffled batches.
+- **A slot drew among all waiting hits**, as in the first design. Rows apply in order, so in a flood the oldest was passed over and the books hardly moved. Hits now go in shuffled batches.
 - **Any change to a field of the ledger's own stopped proofs** while mail was waiting. The first running sum makes such a change. Only [some acts](how-fast-slots-go.md) do now.
 - **A merge counted as committed on its receipt.** If a recovery then lost it, its notes stayed taken until the next start. A full wallet had the same fault for a quarter of a second, and a flooded one for minutes.
 - **A later certificate does not vouch for all of an earlier summary's header**, since the headers between them are left out. One validator could have planted a cursor that a full feed would later contradict. So the cursor stops only at summaries with a certificate of their own.

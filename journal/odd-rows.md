@@ -2,7 +2,7 @@
 
 ## The problem
 
-With [profiles](files-by-profile.md), 12 of a second reader's 49 doubtful files still moved money unasked, and so did a credit note `CN-17` among `INV-` rows.
+With [profiles](files-by-profile.md), 12 of a review's 49 doubtful files still moved money unasked, and so did a credit note `CN-17` among `INV-` rows.
 The reader asked about words in a column, and passed every reference, figure and remark. Yet in nine of the twelve a person who knew no word of the language could point at the odd row:
 `840, 840, 978`, or `Refund` under two empty cells. All the files in this entry are model-labelled.
 
@@ -39,9 +39,9 @@ The third has new titles, and the first's columns with other values, and nothing
 
 | | Release 0.4 | Profiles | With traits | Now |
 | --- | --- | --- | --- | --- |
-| The second reader's doubtful files that pass, of 49 | 36 | 12 | 3 | 1 |
+| The review's doubtful files that pass, of 49 | 36 | 12 | 3 | 1 |
 | Our doubtful files that pass, of 129 | 113 | 63 | 0 | 0 |
-| The second reader's ordinary files that ask, of 85 | 3 | 32 | 35 | 32 |
+| The review's ordinary files that ask, of 85 | 3 | 32 | 35 | 32 |
 | Our ordinary files that ask, of 72 in each set | 0, 0, 0 | 30, 40, 35 | 33, 43, 38 | 16, 25, 18 |
 
 - **Statuses repeat, and are seldom all phrases.** So a column under an unknown heading is free text if it has three phrases or six words that all differ, or six phrases. In the first set, that took the columns that ask from 17 of 48 to 5.

@@ -25,7 +25,7 @@ Three seconds is a guess between two harms. It is ten elections long, but a busy
 
 ## Faults that hang, crawl or stay silent
 
-The harness's disks and links failed at once and cleanly, and it used no names. So it passed release 0.3, in which testers then showed most of the STALL bugs.
+The harness's disks and links failed at once and cleanly, and it used no names. So it passed release 0.3, in which trials then showed most of the STALL bugs.
 
 | Need | Options | Chosen |
 | --- | --- | --- |

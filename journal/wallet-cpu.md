@@ -2,7 +2,7 @@
 
 ## The problem
 
-The study of ten times the peak found 2.5 ms of CPU for each of an exporter's transactions, and the target is 1 ms. On one machine, 3,040 wallets that read the whole feed took half of all the CPU time.
+A first profile, made to plan for ten times the peak, found 2.5 ms of CPU for each of an exporter's transactions, and the target is 1 ms. On one machine, 3,040 wallets that read the whole feed took half of all the CPU time.
 
     bench/wallet/each-transaction
     build/wallet_bench --folder F serve --notes 0 --requests 0 --rows 3500 &
@@ -22,7 +22,7 @@ Versions ran side by side. The machine has no counters of instructions.
 | Waking a thread that has nothing to do | 29 |
 
 So a seal at the peak costs an exporter at least 215 µs, with two signatures and one waking. That is 2.6 cores for 3,040 wallets.
-A transaction needs three calls, four syncs and about a dozen wakings of the loop. The exchanges and those wakings alone are 0.5 ms, where no other wallet shares the wakings. The study's floor of 0.35 ms counted none, and two calls.
+A transaction needs three calls, four syncs and about a dozen wakings of the loop. The exchanges and those wakings alone are 0.5 ms, where no other wallet shares the wakings. That plan's floor of 0.35 ms counted none, and two calls.
 
 ## Each change
 

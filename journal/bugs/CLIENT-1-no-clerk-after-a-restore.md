@@ -1,6 +1,6 @@
 # CLIENT-1: a restored wallet said that another copy's clerk wires
 
-**Found by** the tester of the clients' record.
+**Found by** the trial of the clients' record.
 
 **How it showed.** After a restore, an acceptance that was made since the backup had `entered_by: null`. By the manual another copy's clerk wires that, so nobody asked whether it had been wired.
 

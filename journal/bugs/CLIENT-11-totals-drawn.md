@@ -1,6 +1,6 @@
 # CLIENT-11: a total was drawn
 
-**Found by** the tester of clients, in trying to break the fix of FILE-6.
+**Found by** the trial of clients, in trying to break the fix of FILE-6.
 
 **How it showed.** A list ended in `Total March 2027,350.00` and had one cancelled row. With that row left out, the total was drawn. A total was also drawn if it stood on top, was a cent off, or was labelled `3 items`.
 

@@ -1,6 +1,6 @@
 # CLIENT-12: an unquoted comma or a partial row of headings changed an amount
 
-**Found by** the tester of clients, in trying to break the fix of FILE-4.
+**Found by** the trial of clients, in trying to break the fix of FILE-4.
 
 **How it showed.** Under Drawdown and Repayment, `12,000.00` drew 12.00. An unquoted `1,100.00` in an earlier column drew 100.00 in place of 880.00. Fees were drawn under a second row of headings, `,,Fee,Amount`, once that was left out.
 

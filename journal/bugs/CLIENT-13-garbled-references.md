@@ -1,6 +1,6 @@
 # CLIENT-13: a file that a spreadsheet had garbled was drawn again
 
-**Found by** the tester of clients, with LibreOffice.
+**Found by** the trial of clients, with LibreOffice.
 
 **How it showed.** A UTF-8 file was entered, opened as Windows-1252, saved and uploaded again. `Müller-17` was drawn twice. So were `2027.001`, saved as 2027001, and `INV-2027-0417`, saved as 417.
 

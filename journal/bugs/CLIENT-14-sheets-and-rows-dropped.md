@@ -1,6 +1,6 @@
 # CLIENT-14: sheets and pasted rows were still dropped in silence
 
-**Found by** the tester of clients, in trying to break the fix of FILE-3.
+**Found by** the trial of clients, in trying to break the fix of FILE-3.
 
 **How it showed.** Beside a sheet with Drawdown and Repayment columns, another was passed over if its headings were missing or differed. `2027-03-02 draw B-2 700.00` in one cell was taken for a remark.
 

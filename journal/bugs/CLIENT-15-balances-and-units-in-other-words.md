@@ -1,6 +1,6 @@
 # CLIENT-15: balances and units in other words were drawn
 
-**Found by** the tester of clients, in trying to break the fix of FILE-6.
+**Found by** the trial of clients, in trying to break the fix of FILE-6.
 
 **How it showed.** Rows described as `Balance` or `Outstanding at 1 March` were drawn. Amounts were drawn as plain dollars under `Amounts in USD k`, `Euro account` and `Amounts in Rs.`.
 

@@ -1,6 +1,6 @@
 # CLIENT-16: ordinary files were refused for a false reason
 
-**Found by** the tester of clients.
+**Found by** the trial of clients.
 
 **How it showed.** `900,120` under Amount and Days was called a split amount. So was `8000,30` under Terms. Titles such as `Currency: All`, `Cancelled invoices excluded` and `Drawdown,March,2027` refused their files.
 

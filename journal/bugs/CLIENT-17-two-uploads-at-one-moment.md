@@ -1,6 +1,6 @@
 # CLIENT-17: two forms of a row that were uploaded at one moment were both drawn
 
-**Found by** the tester of clients. The fix of FILE-2 had left it.
+**Found by** the trial of clients. The fix of FILE-2 had left it.
 
 **How it showed.** Two clerks uploaded `000517` and `517` together, and 32 of 40 such pairs were both taken. One after the other, the second was refused.
 

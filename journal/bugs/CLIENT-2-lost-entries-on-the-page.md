@@ -1,6 +1,6 @@
 # CLIENT-2: the page followed an entry that a restore had lost for good
 
-**Found by** the tester of the clients' record.
+**Found by** the trial of the clients' record.
 
 **How it showed.** The entry stayed Pending or Awaiting approval, though the wallet no longer had it.
 

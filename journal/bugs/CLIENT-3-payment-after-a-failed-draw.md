@@ -1,6 +1,6 @@
 # CLIENT-3: a pair's payment went ahead after its draw had failed
 
-**Found by** the tester of the clients' record. Only one line of the report survived, so its exact steps are not known.
+**Found by** the trial of the clients' record. Only one line of the report survived, so its exact steps are not known.
 
 **How it showed.** The payment of a draw-and-pay committed out of older cash, though its draw had come to nothing.
 

@@ -1,6 +1,6 @@
 # CLIENT-4: a list with one payment twice was answered with two acceptances
 
-**Found by** the tester of the clients' record.
+**Found by** the trial of the clients' record.
 
 **How it showed.** Both answers were the caller's to wire, and at a group neither was a repeat.
 

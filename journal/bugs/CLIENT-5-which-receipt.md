@@ -1,6 +1,6 @@
 # CLIENT-5: trying a pair again with its draw's receipt got 409
 
-**Found by** the tester of the clients' record.
+**Found by** the trial of the clients' record.
 
 **How it showed.** A program named the refused draw's receipt as `after_receipt`, and got `conflict`.
 

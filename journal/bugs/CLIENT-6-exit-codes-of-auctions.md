@@ -1,6 +1,6 @@
 # CLIENT-6: the auction's commands had wrong exit codes
 
-**Found by** the tester of the clients' record.
+**Found by** the trial of the clients' record.
 
 **How it showed.** A move exited 0 while it awaited approval, and 1 once it was rejected.
 

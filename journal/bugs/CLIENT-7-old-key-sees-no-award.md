@@ -1,6 +1,6 @@
 # CLIENT-7: a bidder's old key saw no award
 
-**Found by** the tester of the clients' record, whose script was lost. The steps below were worked out from its one-line report and the code.
+**Found by** the trial of the clients' record, whose script was lost. The steps below were worked out from its one-line report and the code.
 
 **How it showed.** A bank bid, got a new key, and won. An award goes to the bank's present key, so its old wallet showed the auction as closed, with its bid and no award, which is how a lost auction looks.
 

@@ -1,8 +1,8 @@
 # CLIENT-8: the page could not approve while the ledger was out of reach
 
-**Found by** the tester of the clients' record.
+**Found by** the trial of the clients' record.
 
-**How it showed.** The tester's script was lost. By the code, it takes an outage that begins between a commit of the wallet's own and that commit's seal. The wallet then takes approvals, but its history and payments answer `catching_up`.
+**How it showed.** The trial's script was lost. By the code, it takes an outage that begins between a commit of the wallet's own and that commit's seal. The wallet then takes approvals, but its history and payments answer `catching_up`.
 
 **Cause.** The page read the history's end before each approval, to follow the outcome from there, and each acceptance's payment before it listed any request.
 

@@ -1,6 +1,6 @@
 # CLIENT-9: `try_again` at a copy that lagged started a round that was over
 
-**Found by** the tester of the clients' record.
+**Found by** the trial of the clients' record.
 
 **How it showed.** A program gave a copy the `after_receipt` of another copy's refusal, which it had yet to read. It entered the old round, and answered with the old refusal.
 

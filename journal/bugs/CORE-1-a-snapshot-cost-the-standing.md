@@ -1,6 +1,6 @@
 # CORE-1: a validator that took a snapshot lost its standing
 
-**Found by** the ledger tester. Only the one-line report survived, so we reproduced it on virtual time, and not on separate processes.
+**Found by** the ledger trial. Only the one-line report survived, so we reproduced it on virtual time, and not on separate processes.
 
 **How it showed.** Of seven validators, one that had been cut off began to take a snapshot, and three others died. The four that were left committed nothing, for as long as we watched.
 

@@ -1,6 +1,6 @@
 # CORE-13: a log that was lost with its mark, or cut short, passed for a whole one
 
-**Found by** the tester of the validators' core.
+**Found by** the trial of the validators' core.
 
 **How it showed.** As LOSS-5, with `newest-log-N` removed too, or with the newest segment cut short as by `fsck`. After a truthful `max-old-disks 0`, a confirmed spend was reversed.
 
@@ -9,7 +9,7 @@
 **Fix.** A disk whose log has no term is blank if it has a seal that consensus closed, or a file of seals that no index lists yet. A group's member always has a term unless it is blank, so it needs no such witness.
 `Recovery.ADiskThatHasLostItsLogAndTheMarkOfItIsBlank` and `MemberDisk.OneThatHasLostItsLogAndTheMarkOfItIsBlank` failed before.
 
-**What failed.** The first fix looked only at the newest durable seal. It passed its unit test and failed the tester's script, since a young ledger's seals are written long before they are synced.
+**What failed.** The first fix looked only at the newest durable seal. It passed its unit test and failed the trial's script, since a young ledger's seals are written long before they are synced.
 
 **Cost.** A new validator that fetches seals and dies before its first write to the log comes back blank.
 
@@ -24,4 +24,4 @@ A seal beyond the log's end is no witness, since a validator that catches up sav
 **Cost.** Each group takes two syncs in place of one.
 
 **Tests.** `Log.ANewestSegmentThatIsCutShortIsDamage`, `ABadBitIsReportedEvenInTheLastGroup`, `AGroupThatARestartFindsIsGuardedToo` and `ABadMarkIsNoFaultAndIsMadeAgain` failed before.
-`NoRunOfKillsPowerCutsAndFailedSyncsIsTakenForDamage` and `TheMarkOfAnotherLogSaysNothingOfThisOnesEnd` guard against a false alarm. The tester's script with `cut` failed before, and now finds the validator blank and the spend kept.
+`NoRunOfKillsPowerCutsAndFailedSyncsIsTakenForDamage` and `TheMarkOfAnotherLogSaysNothingOfThisOnesEnd` guard against a false alarm. The trial's script with `cut` failed before, and now finds the validator blank and the spend kept.

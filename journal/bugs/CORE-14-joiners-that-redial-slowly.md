@@ -3,7 +3,7 @@
 **Fixed** by [the bound on old disks](../bound-on-old-disks-in-the-core.md). Within it no such disks elect anyone, and beyond it each side keeps its history. The tests are `OldDisksAcrossAChange.*`.
 The rest is the record of the earlier fix, most of which has been deleted with its tests.
 
-**Found by** the tester of the core, who tried to break the fix of [LOSS-8](LOSS-8-images-from-before-a-change.md).
+**Found by** the trial of the core, which tried to break the fix of [LOSS-8](LOSS-8-images-from-before-a-change.md).
 
 **How it showed.** It is LOSS-8's case, with machines that drop packets while they are off. The joiners were up first, but their next SYN came 2 s after the last, and the founders listened for only 1 s.
 The founders committed a rival spend. The joiners then saw a majority with another seal, and erased the only copies of the true history. Nobody could lead, and no status said why.
@@ -37,4 +37,4 @@ A cluster that restarts in the middle of a change may need the quorum of the new
 
 **Tests.** These failed before: `ChangingValidators.OldDisksGiveNoVoteBeforeTheJoinersHaveHadTimeToConnect`, `TwoDisksOfFiveFromTheMiddleOfTheChangeReverseNothing`, `ARestartThatAMajorityHasTrustedNeedNotListenAnyLonger`, `FoundersOnOldDisks.TakeNoCallFromARelayThatHasSeenTheChange`,
 `DoNotMakeTheJoinersEraseTheTrueLedger`, `RelayCoreTest.ItTellsAValidatorHowManyUpdatesItsLedgerMustHaveToTakeACall` and `ForwarderTest.ACallThatMayHaveTakenEffectWaitsForTheNextLeaderToCatchUpButNotForEver`.
-The tester's script passes. Half of the simulator's seeds now listen for that long. `FoundersOnOldDisks.CommitNothingWhileTheJoinersAreAway` shows what is left, and is expected to fail.
+The trial's script passes. Half of the simulator's seeds now listen for that long. `FoundersOnOldDisks.CommitNothingWhileTheJoinersAreAway` shows what is left, and is expected to fail.

@@ -1,6 +1,6 @@
 # CORE-15: status counted validators below their reserve as margin
 
-**Found by** the tester of the core, who tried to break the fix of [STALL-5](STALL-5-hung-follower-counts.md).
+**Found by** the trial of the core, which tried to break the fix of [STALL-5](STALL-5-hung-follower-counts.md).
 
 **How it showed.** With two of three validators below their disk reserve, status said that one more may fail. Once the third had stopped, nobody took transactions.
 

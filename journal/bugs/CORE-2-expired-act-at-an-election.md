@@ -1,6 +1,6 @@
 # CORE-2: an expired proposal was enacted across an election
 
-**Found by** the ledger tester, on an idle ledger, by restarting the leader while `govern enact` was repeated.
+**Found by** the ledger trial, on an idle ledger, by restarting the leader while `govern enact` was repeated.
 
 **How it showed.** A freeze that had expired 31 s earlier took effect.
 

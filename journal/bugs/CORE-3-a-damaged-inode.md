@@ -2,7 +2,7 @@
 
 **Closed.** An inode that is damaged or cannot be read is [one crash](../a-damaged-disk-is-one-crash.md), and the renewal of folders is gone. What follows describes release 0.4.
 
-**Found by** the ledger's tester.
+**Found by** the ledger's trial.
 
 **How it showed.** A file in the data folder could not be opened, and the validator started again from the disk for ever. It gave no wrong answer, and the others went on.
 

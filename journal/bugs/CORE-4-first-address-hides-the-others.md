@@ -1,6 +1,6 @@
 # CORE-4: a name's first address hid its others
 
-**Found by** the ledger tester, with names that had an IPv6 and an IPv4 address, behind a firewall that dropped the first kind.
+**Found by** the ledger trial, with names that had an IPv6 and an IPv4 address, behind a firewall that dropped the first kind.
 
 **How it showed.** No validator reached another in 40 s.
 

@@ -1,6 +1,6 @@
 # CORE-5: catching up needed twice the bandwidth of following
 
-**Found by** the ledger tester. Only the one-line report survived, so we reproduced it on virtual time, and not on separate processes.
+**Found by** the ledger trial. Only the one-line report survived, so we reproduced it on virtual time, and not on separate processes.
 
 **How it showed.** On a link with one and a half times what following needs, a validator that had missed 5 s was 56 seals behind after 25 s.
 

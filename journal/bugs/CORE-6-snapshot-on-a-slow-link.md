@@ -1,6 +1,6 @@
 # CORE-6: a snapshot never arrived over a slow link
 
-**Found by** the ledger tester. Only the one-line report survived, so we reproduced it on virtual time, and not on separate processes.
+**Found by** the ledger trial. Only the one-line report survived, so we reproduced it on virtual time, and not on separate processes.
 
 **How it showed.** One portion of the nullifiers was sent 45 times, and the fetch started again.
 

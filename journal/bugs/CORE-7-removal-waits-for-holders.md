@@ -1,6 +1,6 @@
 # CORE-7: the removal of a validator waits for holders of old history
 
-**Found by** the ledger tester, whose script was lost, so this is the wait that fits its one-line report. The wait is kept, and the manual now describes it.
+**Found by** the ledger trial, whose script was lost, so this is the wait that fits its one-line report. The wait is kept, and the manual now describes it.
 
 **How it shows.** With coded history, and some validators down or rebuilding, a removal stays at "4 of the new set hold all their shards, and 5 must", and the leaver goes on voting.
 `ChangingValidators.TheVotersStayUntilEveryMajorityOfTheNewSetCouldRebuildHistory` stages this, and shows that the change ends once one holder is back.

@@ -1,6 +1,6 @@
 # CORE-8: a joiner whose `validator-set` was damaged could not start
 
-**Found by** the ledger's tester.
+**Found by** the ledger's trial.
 
 **How it showed.** The genesis does not name a joiner, so without that file, and with nobody in `join` to ask, it did not know that it was a validator.
 

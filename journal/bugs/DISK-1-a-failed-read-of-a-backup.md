@@ -1,6 +1,6 @@
 # DISK-1: one failed read of a backup's copy stopped a sound wallet
 
-**Found by** the disk tester.
+**Found by** the disk trial.
 
 **How it showed.** One read of `backup-under-way/wallet.db` failed, and none of the store did. The wallet refused requests and advised restoring a backup, which would have lost what came since the last one.
 

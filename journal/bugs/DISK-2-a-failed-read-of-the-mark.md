@@ -1,6 +1,6 @@
 # DISK-2: one failed read of the mark hid the loss of a wallet's log
 
-**Found by** the disk tester.
+**Found by** the disk trial.
 
 **How it showed.** After a kill the log was gone, and the first read of `wallet.db-mark` failed. The wallet removed the mark and was ready, not restored, and a request that had got 202 gave 404.
 

@@ -1,6 +1,6 @@
 # DISK-3: a group at work did not go on after read errors had passed
 
-**Found by** the disk tester.
+**Found by** the disk trial.
 
 **How it showed.** Reads of `wallet.db` and its log failed at all three members while requests were entered. All three said that the store could not be synced, and stayed `cannot_write` after the fault had passed. A restart cured it.
 
@@ -16,7 +16,7 @@ reads back all that it copies, and is accepted only if the store has reached the
 
 **Cost.** None.
 
-The tester's script passed 3 of 3 after the fix, and still failed on the code before it. Two real groups then had nine spells of read errors each, at one to three members and under load. They were whole within seven seconds of every spell, with no restart, and had all of the 4,988 requests that were acknowledged.
+The trial's script passed 3 of 3 after the fix, and still failed on the code before it. Two real groups then had nine spells of read errors each, at one to three members and under load. They were whole within seven seconds of every spell, with no restart, and had all of the 4,988 requests that were acknowledged.
 
 **Tests.** These fail without the fix: `DatabaseFaults.AReadThatFailsAnywhereCountsAsAFailedReadAndLosesNothing`, which fails each read of three commits and a checkpoint in turn, `GroupTest.StoresWhoseSyncsAllMetAFailedReadGoOnOnceItHasPassed`,
 and `test_a_group_at_work_goes_on_once_read_errors_have_passed` in `passing_faults_test.py`, on three real members. These guard the other side: `DatabaseFaults.NewPagesThatCouldNotBeReadBackAreNeverTakenForDurable`,

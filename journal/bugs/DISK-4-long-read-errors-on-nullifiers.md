@@ -1,6 +1,6 @@
 # DISK-4: read errors on the nullifiers that lasted over two minutes ended a coded ledger
 
-**Found by** the disk tester.
+**Found by** the disk trial.
 
 **How it showed.** Reads of `spent-*` failed for 135 s at all seven validators, and harmed no byte. At 120 s each removed its checkpoint and its runs. None could replay coded history or give a snapshot, so nothing committed again.
 

@@ -1,6 +1,6 @@
 # DISK-5: read errors that lasted over two minutes emptied the newest index everywhere
 
-**Found by** the disk tester.
+**Found by** the disk trial.
 
 **How it showed.** Three validators restarted while reads of `index-*` failed for 128 s. At 120 s each replaced its newest index with an empty file, and went from seal 62 to seal 1 for good.
 

@@ -1,6 +1,6 @@
 # DISK-6: the warnings of a wallet's store missed its log
 
-**Found by** the rerun of the disk tester's script for DISK-2.
+**Found by** the rerun of the disk trial's script for DISK-2.
 
 **How it showed.** The line that says that a store lacks its last writes went to the standard output, in another format and with no UTC time. A log that is taken from the standard error alone lacked it.
 

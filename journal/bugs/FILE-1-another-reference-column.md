@@ -1,6 +1,6 @@
 # FILE-1: another column was taken for the reference
 
-**Found by** the tester of files, with plain use.
+**Found by** the trial of files, with plain use.
 
 **How it showed.** An export with `Invoice No` gained a column `Ref`, and every invoice was drawn again under its order number, with exit status 0.
 The same came of stating one more option, of adding a column of remarks, and of a restore from the seed, since each lost a column that the clerk had stated.

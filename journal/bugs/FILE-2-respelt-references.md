@@ -1,6 +1,6 @@
 # FILE-2: an export that was saved again was drawn twice
 
-**Found by** the tester of files, with LibreOffice. The workbook from 0.2 was a known issue.
+**Found by** the trial of files, with LibreOffice. The workbook from 0.2 was a known issue.
 
 **How it showed.** `000417` came back as `417`, `2027.10` as `2027.1`, and `11/4` as `11/04/27`, and each was drawn again. A workbook whose format shows `A17` as `INV-A17` was drawn again after the upgrade from 0.2.
 

@@ -1,6 +1,6 @@
 # FILE-3: rows were dropped in silence
 
-**Found by** the tester of files.
+**Found by** the trial of files.
 
 **How it showed.** A list that had been sorted with its headings drew 2 of 32 rows, and said that all had committed. Rows were also lost when all their values were in one cell, and between two ditto marks.
 

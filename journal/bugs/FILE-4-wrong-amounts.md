@@ -1,6 +1,6 @@
 # FILE-4: one cell or row changed other amounts
 
-**Found by** the tester of files.
+**Found by** the trial of files.
 
 **How it showed.** Beside one mistyped `1250,000`, the amounts `12,500` and `48,000` were drawn as 12.50 and 48.00. An unquoted `12,500.00` drew 12.00 if another row's memo had a digit.
 When a second row of headings was left out, the fees under it were drawn.

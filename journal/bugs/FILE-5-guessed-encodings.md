@@ -1,6 +1,6 @@
 # FILE-5: a guess of the encoding decided what was entered
 
-**Found by** the tester of files.
+**Found by** the trial of files.
 
 **How it showed.** In Shift_JIS, a row marked `取消` and a list in `千円` were drawn as dollars. Valid UTF-8 with one `€` was read as windows-1252. Chinese references in GBK were valid UTF-8 by chance, were entered garbled, and were later drawn again.
 

@@ -1,6 +1,6 @@
 # FILE-6: other currencies and opening balances were drawn
 
-**Found by** the tester of files.
+**Found by** the trial of files.
 
 **How it showed.** US dollars were drawn under "All amounts in Canadian dollars", `Currency: TRY` and six other titles. A row `JV-0301,Balance brought forward,52000.00` was drawn.
 

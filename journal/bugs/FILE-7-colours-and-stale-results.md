@@ -1,6 +1,6 @@
 # FILE-7: a workbook was not read as it is shown
 
-**Found by** the tester of files. Both were known gaps.
+**Found by** the trial of files. Both were known gaps.
 
 **How it showed.** A row in a theme's colour, on the same colour given as RGB, was drawn. So was a formula's old result of 800, in a workbook that asked to be recalculated and would then show 16,000.
 
@@ -15,5 +15,5 @@ plain arithmetic on constants and its row's own numbers, and still gives it.
 
 **Tests.** `Workbook.AColourHidesTextHoweverEachIsNamed` and `Workbook.AResultCountsInAWorkbookToBeRecalculatedOnlyIfItIsCurrent` failed on 0.3.
 
-**Later.** The tester of clients found that text of the automatic colour was drawn from a black fill. LibreOffice turns such text white, but Excel does not, so it now counts as black.
+**Later.** The trial of clients found that text of the automatic colour was drawn from a black fill. LibreOffice turns such text white, but Excel does not, so it now counts as black.
 A gradient or a pattern of one colour counts as a fill, under a conditional format too. `Workbook.AFillHidesTextOfTheAutomaticColourHoweverItIsPainted` failed before that.

@@ -1,6 +1,6 @@
 # FILE-8: a small workbook stalled a wallet
 
-**Found by** the tester of limits and load.
+**Found by** the trial of limits and load.
 
 **How it showed.** A workbook of 63 KB repeated one long text as the amount of 200,000 rows. Lines, statements and uploads went unanswered for a minute after its caller had left, or the wallet grew by 700 MB.
 

@@ -1,6 +1,6 @@
 # FILE-9: sound files were refused
 
-**Found by** the testers of files, of limits and load, and of the wallet's service.
+**Found by** the trials of files, of limits and load, and of the wallet's service.
 
 **How it showed.** Files were refused for a column of days beside whole dollars, an address of two lines, a "Balance payment" equal to the row above, and the payment term `CAD`.
 A reference with U+FFFE made its workbook result fail for good. The CSV result of 200,000 rows was over the limit of 16 MiB.

@@ -1,6 +1,6 @@
 # GUARD-1: a restored wallet went on entering files before anyone had confirmed it
 
-**Found by** the tester of the operator's tools and the tester of the API.
+**Found by** the trial of the operator's tools and the trial of the API.
 
 **How it showed.** A backup was taken while a file was being entered, and restored later. With nobody signed in, the wallet drew 6,500 rows that had been refused for good,
 and 1,650 rows that needed an approver under the policy of that day. It also took rejections.

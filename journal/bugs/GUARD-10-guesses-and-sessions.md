@@ -1,6 +1,6 @@
 # GUARD-10: guesses, a password's length, and a session that outlived a suspend
 
-**Found by** the tester of the API, and the tester of what the code assumes of its libraries.
+**Found by** the trial of the API, and the trial of what the code assumes of its libraries.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |

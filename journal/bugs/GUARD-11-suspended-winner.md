@@ -1,6 +1,6 @@
 # GUARD-11: a suspended bank could win an auction
 
-**Found by** the tester who followed the manual as a user.
+**Found by** the trial that followed the manual as a user.
 
 **How it showed.** A bank bid and was then suspended. The seller awarded it the invoice, for good.
 

@@ -1,6 +1,6 @@
 # GUARD-12: an act too large, a post after a new key, and joiners that never came
 
-**Found by** the tester of changes of keys and validators. All three are fixed.
+**Found by** the trial of changes of keys and validators. All three are fixed.
 
 **An admission of 1,000 banks hung.** Only the count was checked, and the relay's refusal of the act's size was retried for ever. Proposing, signing and enacting now refuse an act that would pass the limit
 with every bank's signature. `Agenda.AnAdmissionThatNoActCouldHoldIsRefusedWhenItIsProposed` failed before.

@@ -2,7 +2,7 @@
 
 **What is left is [a stated limit](../declared-succession.md#the-limit-that-stays).** The expected failure named below has become a test of what is promised.
 
-**Found by** the tester of the known limits. It has no cure, and now has an alert.
+**Found by** the trial of the known limits. It has no cure, and now has an alert.
 
 **How it showed.** A clerk was removed while the relay was down, and the answer was 202. The machine was put back from an earlier image, said `ready`, and let that clerk draw.
 
@@ -22,4 +22,4 @@ The wallet starts at the same time in both, with the same disk and the same ledg
 
 **What was done.** Prometheus is outside that disk. `PledgerAccessUnrecorded` fires when a change has had no mark for two minutes, and its remedy says to declare any restore with `reset-admin --restored`.
 
-**Tests.** The cases "an unmarked change" and "a mark under way" of `tests/monitoring/rules_test.py`. `PutBack.AnImageFromBeforeAChangeThatHasNoMarkIsNoticed` is expected to fail, and so is the tester's script.
+**Tests.** The cases "an unmarked change" and "a mark under way" of `tests/monitoring/rules_test.py`. `PutBack.AnImageFromBeforeAChangeThatHasNoMarkIsNoticed` is expected to fail, and so is the trial's script.

@@ -1,6 +1,6 @@
 # GUARD-15: a member's own lock left proposals open, and a later release's post vanished
 
-**Found by** the tester of the known limits.
+**Found by** the trial of the known limits.
 
 **A lock.** The manual says that a member that locks itself voids the proposals about members. It voided only their signatures, so one stayed on the agenda and was enacted once it was signed again. Only acts raise the version
 that a proposal names, and a proposal's layout cannot grow without stopping every wallet of 0.3.

@@ -1,6 +1,6 @@
 # GUARD-16: three ways for a secret to reach a disk in the clear
 
-**Found by** the privacy tester.
+**Found by** the privacy trial.
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # GUARD-17: a retried mark stood out, and a retry showed how many notes it spent
 
-**Found by** the privacy tester.
+**Found by** the privacy trial.
 
 **How it showed.** Every validator's log keeps transactions that were ordered and failed. A failed draw shared its 64 keys with the transaction that took its place, and a failed mark shared nothing, which told
 that somebody had changed clerks. A pair also shared only its real nullifiers, which counted the notes.

@@ -1,6 +1,6 @@
 # GUARD-2: a consent to a role gave an administrator an approver's token
 
-**Found by** the tester of the clerks' service, with documented calls alone.
+**Found by** the trial of the clerks' service, with documented calls alone.
 
 **How it showed.** An approver consented to "give bob the role approve". The administrator reduced Bob to `view`, issued him a token, used the consent, and approved her own draw of 900,000 as Bob.
 

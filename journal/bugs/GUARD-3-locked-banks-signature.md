@@ -1,6 +1,6 @@
 # GUARD-3: the posted signature of a bank that had locked itself still counted
 
-**Found by** the tester of admitted faults, by the runbook's first step for a leaked seed.
+**Found by** the trial of admitted faults, by the runbook's first step for a leaked seed.
 
 **How it showed.** After the lock, one more bank of three froze the pool with the locked bank's posted signature.
 

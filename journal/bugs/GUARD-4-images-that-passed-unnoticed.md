@@ -1,6 +1,6 @@
 # GUARD-4: an image passed unnoticed after a second copy, or an early start under a new key
 
-**Found by** the tester of admitted faults, and the tester of changes of keys and validators.
+**Found by** the trial of admitted faults, and the trial of changes of keys and validators.
 
 **How it showed.** A wallet was put back from an image and said `ready`. A clerk who had been removed drew 900,000.
 

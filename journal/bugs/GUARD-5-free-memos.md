@@ -1,6 +1,6 @@
 # GUARD-5: a thief's memo stopped the new key's wallet, and a decline could record a repayment
 
-**Found by** the reviewer of the relations, in unit tests, since both need an altered wallet.
+**Found by** the review of the relations, in unit tests, since both need an altered wallet.
 
 **How it showed.** The old key listed an invoice with the memo `0xFF`. The member's wallet under its new key then stopped with `unreadable_row`, also after a restore. A decline under the pool's id
 put "repay 300.00" in a member's history, and its receipt checked.

@@ -1,6 +1,6 @@
 # GUARD-6: a replaced key showed later bids and pledges
 
-**Found by** the tester of changes of keys and validators. Bids are fixed, and so are pledges on a ledger that deploys `pledge/2`.
+**Found by** the trial of changes of keys and validators. Bids are fixed, and so are pledges on a ledger that deploys `pledge/2`.
 
 **How it showed.** After a new key, the member's first viewing key named the auctions that it bid in, and, given guesses at references, the invoices that it pledged.
 
@@ -43,7 +43,7 @@ A new key then needs nothing more, since it inherits notes. For the past, the ba
 | Part | Result |
 | --- | --- |
 | The relation | It works. No nullifier depends on the invoice. An old book, a second book, a book that omits the invoice and another spelling all fail, also after a new key |
-| The wallet, on a ledger that never had `pledge/1` | It works on the real programs, through a restore from the seed, a new key and a restart. The tester's script passes once it deploys `pledge/2` |
+| The wallet, on a ledger that never had `pledge/1` | It works on the real programs, through a restore from the seed, a new key and a restart. The trial's script passes once it deploys `pledge/2` |
 | The move from `pledge/1` | It works in the ledger's own code, with acts that the test forces. Old invoices stay pledged, and the old contract commits nothing |
 | A list that lacks one old pledge | **That invoice is pledged twice.** The test's list is read just before the last old pledge. Only the detail files name a row's contract, so no wallet could check the act as it checks the others |
 | Deploying `pledge/1` later, which a bank on 0.3 can propose and sign | **An invoice is pledged twice** |

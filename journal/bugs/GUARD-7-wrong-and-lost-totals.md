@@ -1,6 +1,6 @@
 # GUARD-7: a period's total was wrong, lost, or unknown to a later member
 
-**Found by** the tester who used the product as its members would (the first), and the tester of changes of keys and validators (the others).
+**Found by** the trial that used the product as its members would (the first), and the trial of changes of keys and validators (the others).
 
 **How it showed.**
 

@@ -1,6 +1,6 @@
 # GUARD-8: a true statement often failed its check on a quiet ledger
 
-**Found by** the tester of the API.
+**Found by** the trial of the API.
 
 **How it showed.** `disclose check-statement` said "the ledger has no such seal" for up to half of all fresh statements.
 

@@ -1,6 +1,6 @@
 # GUARD-9: consents were dropped, lapsed early or were used up for nothing
 
-**Found by** the tester of the clerks' service.
+**Found by** the trial of the clerks' service.
 
 **How it showed.** A script that added 101 clerks never got one through. A consent lapsed two hours after it was given. A call that got `name_taken` used up its consent.
 

@@ -1,6 +1,6 @@
 # LOSS-1: a wallet acknowledged requests while every sync failed
 
-**Found by** the tester of the libraries and Linux, on a real ext4 over a thin volume that filled.
+**Found by** the trial of the libraries and Linux, on a real ext4 over a thin volume that filled.
 
 **How it showed.** 800 draws got 202 and `/readyz` said `ready`. After an orderly stop, 551 of them were gone.
 

@@ -1,6 +1,6 @@
 # LOSS-10: copies of a damaged store pushed out the sound backups
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** Three bits of `wallet.db` flipped. Eight backups later no sound one was left, and nothing had warned.
 

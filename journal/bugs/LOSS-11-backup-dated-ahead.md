@@ -1,6 +1,6 @@
 # LOSS-11: a backup dated by a wrong clock was restored in place of the newest
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** A clock was two days ahead for a moment. Ten backups later the runbook restored the one from that moment, and lost a clerk's removal, the approval amount and five requests.
 

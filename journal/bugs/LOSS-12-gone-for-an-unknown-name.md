@@ -1,6 +1,6 @@
 # LOSS-12: `status --gone` passed for a name that the ledger never had
 
-**Found by** the tester of the operators' tools.
+**Found by** the trial of the operators' tools.
 
 **How it showed.** With a mistyped or unset name, the runbook's guard exited 0 at once, and the next commands destroyed a live validator's keys, disk and safe copy. An empty `--ready` passed too.
 

@@ -1,6 +1,6 @@
 # LOSS-13: a wiped validator copied a wrong history, and both served it
 
-**Found by** the tester of the known bugs.
+**Found by** the trial of the known bugs.
 
 **How it showed.** After an override with a false count, A's disk held another history than the majority's. A wiped B fetched A's seals, became ready, and gave receipts from them.
 

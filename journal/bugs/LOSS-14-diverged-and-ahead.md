@@ -1,6 +1,6 @@
 # LOSS-14: a validator that had diverged and was ahead never noticed
 
-**Found by** the tester of the validators' core.
+**Found by** the trial of the validators' core.
 
 **How it showed.** After an override with a false count, the validator that had been away came back with a longer history. It never erased it. With a higher term it was elected, and the sound majority committed nothing more.
 

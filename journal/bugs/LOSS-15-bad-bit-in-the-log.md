@@ -1,6 +1,6 @@
 # LOSS-15: one bad bit in the write-ahead log dropped later requests in silence
 
-**Found by** the tester of the libraries and Linux.
+**Found by** the trial of the libraries and Linux.
 
 **How it showed.** After a kill and one flipped bit, 196 of 200 requests were gone, and the wallet said `ready`.
 

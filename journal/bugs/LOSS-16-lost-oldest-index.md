@@ -1,6 +1,6 @@
 # LOSS-16: a lost oldest index was never noticed
 
-**Found by** the tester of the validators' core, and by the tester of changes to the consortium.
+**Found by** the trial of the validators' core, and by the trial of changes to the consortium.
 
 **How it showed.** A validator without its oldest `index-N` was ready and counted in the margin. It fetched nothing, and its folder failed the audit.
 

@@ -2,7 +2,7 @@
 
 **What is left is [a stated limit](../declared-succession.md#the-limit-that-stays).** The expected failure named below has become a test of what is promised.
 
-**Found by** the tester of the known bugs.
+**Found by** the trial of the known bugs.
 
 **How it showed.** Member 0 was put back from before `form`, said `ready`, and denied a request that the group held. Also, with one member down and the other two put back, a request that was answered 202 was gone, and the group said `ready`.
 
@@ -32,4 +32,4 @@ Waiting for the mark only while the ledger is in reach would close the short gap
 After `go-alone`, a command with an old login file first tries the two dead members, for up to a second.
 
 **Tests.** `test_an_image_from_before_the_forming_does_not_pass_for_the_group` and `test_two_old_disks_do_not_pass_for_a_whole_group` failed before. `test_two_old_disks_are_noticed_before_the_mark_has_committed` is expected to fail.
-The tester's script passes, since it leaves a second for the mark, and its proofs take 10 ms.
+The trial's script passes, since it leaves a second for the mark, and its proofs take 10 ms.

@@ -1,6 +1,6 @@
 # LOSS-18: an interrupted `go-alone` ruined the last member, and a failed `form` replaced the certificates
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** A second `go-alone` said that the member had no whole store. After `form --host` ran out of room, no clerk trusted the wallet.
 

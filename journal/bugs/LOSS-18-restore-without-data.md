@@ -2,7 +2,7 @@
 
 This is one of LOSS-18's three parts.
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** With `data` lost, or after a run that ended between its two `mv`s, the step failed and left the wallet stopped.
 
@@ -13,4 +13,4 @@ A backup that is made by hand is copied under a hidden name, synced and then ren
 
 **Cost.** None.
 
-**Test.** The runbook's test now restores a second time with no `data`, and fails with the old step. The tester's script has its own copy of the old step, so it cannot pass.
+**Test.** The runbook's test now restores a second time with no `data`, and fails with the old step. The trial's script has its own copy of the old step, so it cannot pass.

@@ -1,6 +1,6 @@
 # LOSS-19: a validator that fetched a snapshot erased its ledger on one peer's word
 
-**Found by** the tester of the fix of [NODE-62](NODE-62-the-only-sound-runs-beside-a-damaged-seal.md). It is older than that fix.
+**Found by** the trial of the fix of [NODE-62](NODE-62-the-only-sound-runs-beside-a-damaged-seal.md). It is older than that fix.
 
 **How it showed.** One of seven validators had another history, which the others had lost to images and an override. Later the six all had bad runs of nullifiers, so they fetched the seventh's snapshot.
 All six erased themselves, and no disk kept the calls that they had confirmed since the override.
@@ -16,4 +16,4 @@ All six erased themselves, and no disk kept the calls that they had confirmed si
 **Limit.** A validator whose own seals all lie before the snapshot's has nothing to compare, and takes the snapshot as before.
 
 **Tests.** `BesideAnotherHistory.NobodyErasesItsLedgerOnTheWordOfTheOnlyPeerWithSoundRuns` fails without the fix. `TheOneThatHasItGivesItUpThoughItsRunsAreBad` has the other side.
-On real processes, the six now keep their seals in the tester's case, and commit about 6 s after the seventh is wiped.
+On real processes, the six now keep their seals in the trial's case, and commit about 6 s after the seventh is wiped.

@@ -1,6 +1,6 @@
 # LOSS-2: a log built on a frame that was only in memory
 
-**Found by** the tester of the libraries and Linux, on a real ext4 over a thin volume that filled.
+**Found by** the trial of the libraries and Linux, on a real ext4 over a thin volume that filled.
 
 **How it showed.** Three validators rightly said that they could not write their logs. They were stopped, given room and started, and committed
 about 2,000 more draws. After a power cut all three called their logs damaged and erased them. 75 committed positions were gone, and the ledger never

@@ -1,6 +1,6 @@
 # LOSS-21: a validator that started with a damaged seal took another history's, and erased itself
 
-**Found by** the tester of the fix of [LOSS-20](LOSS-20-a-seal-mended-with-no-check.md). It is older than that fix.
+**Found by** the trial of the fix of [LOSS-20](LOSS-20-a-seal-mended-with-no-check.md). It is older than that fix.
 
 **How it showed.** One of three validators had another history, which the others had lost to images and an override. One byte rotted in a recent seal of a sound one while it was down.
 At its start it fetched from the diverged one, and erased itself. Blank, it copied that history, and the two then made the third erase itself too. No disk kept what had been confirmed since the override.
@@ -12,7 +12,7 @@ The archive then refused the first sound seal that differed, with the code on wh
 
 **Cost.** A validator that has another history and a damaged seal waits until a majority is up, where it gave way to the first peer. Catching up reads the scan file of each seal that is on the disk already.
 
-**That still lost confirmed calls.** The tester of this fix showed it on three real validators. The sound one takes the other history whenever its disk gives no hash for the first seal that differs.
+**That still lost confirmed calls.** The trial of this fix showed it on three real validators. The sound one takes the other history whenever its disk gives no hash for the first seal that differs.
 That is so if it is blank, if its newest index is lost or cut short, if the next seal is damaged too, or if reads fail for a moment while it waits. It then vouches for that history, so one peer's word counts twice, and the third erases itself.
 Each form needs a validator with another history to be left running.
 

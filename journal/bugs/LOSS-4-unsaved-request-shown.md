@@ -1,6 +1,6 @@
 # LOSS-4: views showed what was not saved
 
-**Found by** the tester of the clerks' service.
+**Found by** the trial of the clerks' service.
 
 **How it showed.** On a full disk a draw got `no_answer`. Asking after it gave `pending`, and after a restart it was gone. Approvals and the audit trail did the same.
 

@@ -1,6 +1,6 @@
 # LOSS-5: a disk that had lost its log passed for a whole one
 
-**Found by** the tester of the validators' core, and by the tester of the known bugs for the newest segment alone.
+**Found by** the trial of the validators' core, and by the trial of the known bugs for the newest segment alone.
 
 **How it showed.** A validator came back without its `log-N` files, and was `recovering` in place of `blank`. No disk had been restored, so the operators ran
 `max-old-disks 0`. A confirmed spend was reversed, and its nullifiers were accepted twice.

@@ -1,6 +1,6 @@
 # LOSS-6: a true answer to the runbook's question reversed a spend
 
-**Found by** the tester of the validators' core.
+**Found by** the trial of the validators' core.
 
 **How it showed.** After a stop of all five, one validator stayed away, one was put back from an image, and one made itself blank over a damaged byte. The operators truly counted one restored disk.
 A rival spend committed, and the confirmed one got `spent`.

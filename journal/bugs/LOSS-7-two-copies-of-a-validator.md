@@ -2,7 +2,7 @@
 
 **Fixed.** Validators of earlier releases are refused, and [seals now hold the starts](../signed-votes.md#starts-in-the-replicated-state). The rest is the record of the earlier fixes.
 
-**Found by** the tester of the known bugs.
+**Found by** the trial of the known bugs.
 
 **How it showed.** Of three validators, B froze and was replaced. The old B woke in a split network and reached A, while the new B reached C. Both sides confirmed a spend of the same nullifiers.
 

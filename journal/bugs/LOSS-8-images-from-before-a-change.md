@@ -3,7 +3,7 @@
 **Fixed** by [the bound on old disks](../bound-on-old-disks-in-the-core.md). Within it no such disks elect anyone, and beyond it each side keeps its history. The tests are `OldDisksAcrossAChange.*`.
 The rest is the record of the earlier fix, most of which has been deleted with its tests.
 
-**Found by** the tester of the known bugs.
+**Found by** the trial of the known bugs.
 
 **How it showed.** Three founders became five while A was down. B and C were then put back from images from before the change. A, B and C elected a leader as the old three, with the joiners up, and a confirmed spend was reversed.
 

@@ -1,6 +1,6 @@
 # LOSS-9: a backup was mixed with the old write-ahead log
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** A crash cost `wallet.db`, and the operator put a backup in its place, as the wallet advised. The wallet then lacked committed draws, showed wrong balances, or crashed.
 

@@ -1,6 +1,6 @@
 # MONEY-1: after a restore, a late acceptance was called another copy's
 
-**Found by** the tester of the fixes of who wires, on real processes.
+**Found by** the trial of the fixes of who wires, on real processes.
 
 **How it showed.** An acceptance was held up on its way, the bank's only wallet died, and an older image was put back. The acceptance committed after the wallet had caught up.
 Its `wire.by` was `another`, for a clerk of a copy that did not exist, so nobody wired.
@@ -15,6 +15,6 @@ A store's id in the salt says nothing of whether that store still runs.
 
 **Cost.** If nothing at all has committed since a copy started, it shows `(unknown)` for the next acceptance of another copy, which still names its clerk. The digest of the entries has 40 bits, where it had 48.
 
-**Tests.** `tests/api/late_transactions_test.py` has the tester's case, and failed in 3 runs of 3. `Acceptances.ALostAttemptThatCommitsAfterARestoreIsNotCalledAnotherCopys` adds busy ledgers and a second entry,
+**Tests.** `tests/api/late_transactions_test.py` has the trial's case, and failed in 3 runs of 3. `Acceptances.ALostAttemptThatCommitsAfterARestoreIsNotCalledAnotherCopys` adds busy ledgers and a second entry,
 and `Acceptances.AnEarlierReleasesAcceptanceIsAnotherCopysOnlyOnceOldRootsHaveExpired` the old salts. `Acceptances.AStoreThatLacksTheEntryDoesNotSayThatAnotherCopyWires` now has a commit after the running copy's start,
 since without one its story is this bug's.

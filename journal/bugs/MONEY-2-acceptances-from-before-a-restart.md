@@ -1,6 +1,6 @@
 # MONEY-2: after a restart, a wallet's own acceptances committed after its stop
 
-**Found by** the tester of the fixes of who wires, on real processes.
+**Found by** the trial of the fixes of who wires, on real processes.
 
 **How it showed.** Acceptances were held up on their way to the relay, and a colleague's stop rightly waited. The wallet was killed and restarted. The stop was answered, and the old transactions then committed:
 45 and 20 of 60 acceptances in two runs, each with `wire.by` at `you`.
@@ -15,10 +15,10 @@ A transaction with both kinds was first listed as its stop, which caused [MONEY-
 
 | Option | Why not |
 | --- | --- |
-| A stop waits for every approved acceptance of an earlier run, as the tester proposed | One may be behind a row that awaits approval, as in [WIRE-16](WIRE-16-acceptance-after-the-stop.md). It also leaves the stop that is itself on its way |
+| A stop waits for every approved acceptance of an earlier run | One may be behind a row that awaits approval, as in [WIRE-16](WIRE-16-acceptance-after-the-stop.md). It also leaves the stop that is itself on its way |
 | List whatever is drafted | Both kinds would be listed, and the new run could not tell which had been sent |
 | Wait until the old roots have expired | It saves nothing, but holds a stop up for 16 s after each takeover |
 
 **Cost.** One more row is written and erased for each acceptance and stop. A draft that had a rival waits for one more sync. After a restart a stop waits for a proof and a seal of the listed acceptances.
 
-**Tests.** `StopsAcrossRestarts.NoAcceptanceOfTheWalletsOwnCommitsAfterItsStop` failed in 4 of its 60 stories before the fix. `tests/api/late_transactions_test.py` has the tester's case, and failed in 3 runs of 3.
+**Tests.** `StopsAcrossRestarts.NoAcceptanceOfTheWalletsOwnCommitsAfterItsStop` failed in 4 of its 60 stories before the fix. `tests/api/late_transactions_test.py` has the trial's case, and failed in 3 runs of 3.

@@ -1,6 +1,6 @@
 # MONEY-3: a new clerk with a removed clerk's name was told to wire
 
-**Found by** the tester of the fixes of who wires, on real processes.
+**Found by** the trial of the fixes of who wires, on real processes.
 
 **How it showed.** A clerk accepted a payment and was removed. A new clerk of the same name was told "You accepted it, so you wire 100.00", and the command exited 0.
 

@@ -1,6 +1,6 @@
 # MONEY-4: a draw-and-pay that failed under 0.3 was still split on the page
 
-**Found by** the tester of the fixes of pairs, in a browser after a real upgrade.
+**Found by** the trial of the fixes of pairs, in a browser after a real upgrade.
 
 **How it showed.** The pair was two rows, and Try again on the draw drew 200,000.00 with no payment.
 
@@ -13,4 +13,4 @@
 **Cost.** The view of a failed draw or payment with no saved pair reads one more row. Two requests that one clerk entered apart, and that failed in just this way, also show as one row, whose dialog says that it draws and pays.
 Only a reference's newest round is looked up, so once such a pair has been tried again, its old attempt is two rows of history.
 
-**Tests.** `Paired.AFailedPairIsOneThingThoughTheStoreHasNoRecordOfIt` failed before the fix, and `Paired.ADrawAndAPaymentThatFailedApartAreNoPair` guards the other side. The tester's script, which needs a build of 0.3, now gets both halves committed.
+**Tests.** `Paired.AFailedPairIsOneThingThoughTheStoreHasNoRecordOfIt` failed before the fix, and `Paired.ADrawAndAPaymentThatFailedApartAreNoPair` guards the other side. The trial's script, which needs a build of 0.3, now gets both halves committed.

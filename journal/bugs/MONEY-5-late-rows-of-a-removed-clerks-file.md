@@ -1,6 +1,6 @@
 # MONEY-5: the late rows of a removed clerk's file told her namesake to wire
 
-**Found by** the second tester of the fixes of who wires, on real processes.
+**Found by** the second trial of the fixes of who wires, on real processes.
 
 **How it showed.** A clerk uploaded 7,000 draws and an acceptance, and was removed while the file was under way. Colleagues read that she wires it, so nobody did.
 A new clerk of her name read "You accepted it, so you wire 100.00".

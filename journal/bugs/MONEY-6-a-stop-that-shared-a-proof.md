@@ -1,6 +1,6 @@
 # MONEY-6: after a restart, a stop overtook the acceptances that shared its proof
 
-**Found by** the second tester of the fixes of who wires, on real processes.
+**Found by** the second trial of the fixes of who wires, on real processes.
 
 **How it showed.** The provers were busy, so an acceptance and a colleague's later stop shared a transaction. The wallet was killed during that proof. The stop then committed alone, and the acceptance was refused with `no_room`.
 No money was at risk, but the manual says that a stop waits for such an acceptance, also across a restart.

@@ -2,7 +2,7 @@
 
 **Cannot happen** to a pair that [is one record](../pairs-and-files-whole.md). Halves that 0.3 ended payment first stay two requests, since the ledger holds nothing that tells. `draw-and-pay` tries them again as one, with either receipt. The rest of this entry is from before that.
 
-**Found by** the second tester of the fixes of who wires, on real processes.
+**Found by** the second trial of the fixes of who wires, on real processes.
 
 **How it showed.** A draw was refused, and was tried again as a draw-and-pay, which was refused too. After a rebuild from the seed the draw had no `pair`, so the page would try it again alone.
 

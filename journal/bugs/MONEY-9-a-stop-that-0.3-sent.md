@@ -2,7 +2,7 @@
 
 **Closed.** The upgrade admits an open stop ahead of every acceptance that was not listed as sent. What 0.3 had already sent is covered by an upgrade step. The rest of this entry is from before that.
 
-**Found by** tracing a lead of the second tester of the fixes of who wires, whose random runs had 7 acceptances after a stop in the round that spanned an upgrade.
+**Found by** tracing a lead of the second trial of the fixes of who wires, whose random runs had 7 acceptances after a stop in the round that spanned an upgrade.
 
 **How it showed.** Of 9 reruns, 2 had such acceptances. In both, the stop was in a seal before 0.3 was killed, and the acceptances were sealed 0.34 s after the kill, which is less than one proof took.
 So 0.3 had sent them, and they were held up on their way. That is [WIRE-16](WIRE-16-acceptance-after-the-stop.md) in 0.3, and no later release can call a transaction back.
@@ -28,4 +28,4 @@ Release 0.3 also let a single stop pass its own clerk's acceptance that was wait
 
 **Tests.** `StopsAcrossRestarts.NoAcceptanceCommitsAfterAStopThatTheLastReleaseSent` failed before, and `LineOrder.AStopThatMayHaveBeenSentFollowsOnlyTheAcceptancesThatMayHaveBeen` failed with the first try.
 `AStopThatCannotHaveBeenSentKeepsItsPlaceAcrossARestart` guards against the first option.
-The tester's random runs had no acceptance after a stop in 10 rounds with 16 kills. Of 9 rounds that spanned an upgrade, one had 3. Those were not traced. In such a round 0.3 is given every request before it is killed.
+The trial's random runs had no acceptance after a stop in 10 rounds with 16 kills. Of 9 rounds that spanned an upgrade, one had 3. Those were not traced. In such a round 0.3 is given every request before it is killed.

@@ -2,7 +2,7 @@
 
 **Closed.** An inode that is damaged or cannot be read is [one crash](../a-damaged-disk-is-one-crash.md), and the renewal of folders is gone. What follows describes release 0.4.
 
-**Found by** the core tester.
+**Found by** the core trial.
 
 **How it showed.** Storage under three validators failed some calls for 15 s, and harmed no byte. Each started again from its disk, met one `EIO`, set its log aside and was blank, so nothing ever committed again.
 One failed read of `wallet.db` at each member's start ended a group in the same way.

@@ -1,6 +1,6 @@
 # NODE-10: a committed removal lapsed if the joiners came while its call-off waited
 
-**Found by** the tester of changes of validators, who tried to break the fix of [GUARD-12](GUARD-12-admissions-posts-and-no-shows.md).
+**Found by** the trial of changes of validators, which tried to break the fix of [GUARD-12](GUARD-12-admissions-posts-and-no-shows.md).
 
 **How it showed.** With one validator on release 0.3, the banks removed six joiners that had not come. The six then started and became voters, and the removal was never heard of again.
 
@@ -11,4 +11,4 @@
 **What is left.** If that update is ordered before the act is sealed, the joiners have voted first. The act then has no effect, like any change that has become impossible by the time it commits.
 To judge it otherwise would make releases disagree on who the validators are. The manual says so.
 
-**Tests.** `ChangingValidators.JoinersThatComeWhileTheirCallOffWaitsNeverVote` failed before. The tester's script passes. The stories' validators now agree on the lower of their two versions of messages, as real ones do.
+**Tests.** `ChangingValidators.JoinersThatComeWhileTheirCallOffWaitsNeverVote` failed before. The trial's script passes. The stories' validators now agree on the lower of their two versions of messages, as real ones do.

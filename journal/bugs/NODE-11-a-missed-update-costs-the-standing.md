@@ -3,10 +3,10 @@
 **Fixed.** With [the bound on old disks](../bound-on-old-disks-in-the-core.md), a validator that has missed an update no longer starts again, so it keeps its standing.
 `TwoThatMissedAnUpdate.MakeAQuorumIfTheOneThatFetchedSealsSpeaksFirst` was expected to fail, and now passes. The rest is the record of the earlier fixes, which have been deleted.
 
-**Found by** the tester of changes of validators. The fix of [NODE-8](NODE-8-founders-that-held-an-election.md) brought it in.
+**Found by** the trial of changes of validators. The fix of [NODE-8](NODE-8-founders-that-held-an-election.md) brought it in.
 
 **How it showed.** One of three was paused or cut off for 3 s, and an act admitted a joiner. Another of the three died, and the first came back.
-It logged "the validators have changed without this one", started again from its disk, and stayed `recovering`. The tester saw no commit in 20 s in 5 runs of 5, and no wrong answer.
+It logged "the validators have changed without this one", started again from its disk, and stayed `recovering`. The trial saw no commit in 20 s in 5 runs of 5, and no wrong answer.
 
 **Cause.** NODE-8's restart did two things: it dropped the entries that may be a fork's, and it gave up the trust that may be a fork's. Every validator that had missed an update lost both. One trusted and one recovering validator are no quorum.
 
@@ -38,5 +38,5 @@ A leader of 0.3 does not go back for dropped entries, so such a follower catches
 | The leader goes back | `ChangingValidators.OneThatMissedAnUpdateCatchesUpWithTheSameLeader` |
 | Starts with no name | `Recovery.ATrustedStartThatIsInNoLogIsLoggedOnceItHasCaughtUp` |
 
-The tester's scripts pass. In 5,400 fresh seeds of the simulator, before the last part was added, 451 trusted validators missed an update and kept their standing, and 5 lost it for want of a name. No seed lost a commit or had two histories.
+The trial's scripts pass. In 5,400 fresh seeds of the simulator, before the last part was added, 451 trusted validators missed an update and kept their standing, and 5 lost it for want of a name. No seed lost a commit or had two histories.
 Five seeds left a request unanswered. Each had a validator waiting on a file that it could not read, and each failed with the old rule too.

@@ -1,6 +1,6 @@
 # NODE-2: a sync of seals that failed cost a validator its standing
 
-**Found by** the core tester.
+**Found by** the core trial.
 
 **How it showed.** One of three validators was down. Another's thin pool was full for a moment, while the kernel wrote back its seals. It started again from its disk as *recovering*, and commits waited for the absent one.
 

@@ -1,6 +1,6 @@
 # NODE-20: unreadable seals and one validator that was behind ended a coded ledger
 
-**Found by** the core tester.
+**Found by** the core trial.
 
 **How it showed.** Seven validators with coded history restarted while reads of `seals-*` failed for 150 s. No byte was harmed. One had a new disk, or had been down for 20 s.
 After two minutes each started with "damaged" recent seals, heard that one peer lacked them too, and removed its checkpoint and nullifiers. Nothing committed again.
@@ -40,5 +40,5 @@ The first storms made every new file unreadable too, which hid NODE-21, since th
 **Tests.** `LongReadErrors.UnreadableSealsAndOneThatIsBehind*` and `ALoneValidatorGoesOnWithNoRestart` fail without the fix, and so do 3 of the 20 seeds of `AnyStormIsFollowedByCommits`.
 The six seeds of its coded twin pass either way. `StoredLedgerTest.ACheckpointThatCouldNotBeRead*`, `AKeptCheckpoint*`, `OnlyTheFirstCheckpointIsKept*` and `ASnapshotIsOfferedAgain*` cover the store.
 
-On real processes the tester's three scripts commit again. So does a run with no operator, in which 5% of all reads failed at seven validators for 330 s: all seven were without a checkpoint at once, and all were ready 4 s after the fault.
+On real processes the trial's three scripts commit again. So does a run with no operator, in which 5% of all reads failed at seven validators for 330 s: all seven were without a checkpoint at once, and all were ready 4 s after the fault.
 With 5 million nullifiers, errors on the runs that came to one validator after another also ended in commits. Larger sets were not tried.

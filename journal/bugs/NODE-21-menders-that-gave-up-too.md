@@ -1,6 +1,6 @@
 # NODE-21: validators that had given their index up counted as menders, so all gave it up
 
-**Found by** the core tester.
+**Found by** the core trial.
 
 **How it showed.** Reads of the newest index failed at five validators for about a minute, and they were restarted 15 s apart. All five indexes were cut to nothing, and all stayed at seal 1.
 

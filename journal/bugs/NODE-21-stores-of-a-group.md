@@ -1,6 +1,6 @@
 # NODE-21 in a group: a member gave up a sound store for copies that nobody could give
 
-**Found by** the core's tester, as a lead beside NODE-21, and shown on real processes while it was being fixed.
+**Found by** the core's trial, as a lead beside NODE-21, and shown on real processes while it was being fixed.
 
 **How it showed.** Reads of `wallet.db` failed at two running members, and the third restarted with the same errors. After five seconds it set its store aside, since the other two were voting.
 They could give no copy, and its sound store was never looked at again. So the group depended on stores that were failing, and [NODE-22](NODE-22-an-empty-store-over-a-kept-one.md) then erased the one that was set aside.

@@ -1,6 +1,6 @@
 # NODE-22: an empty store was renamed over `wallet.db.damaged`
 
-**Found by** the core's tester.
+**Found by** the core's trial.
 
 **How it showed.** Read errors went on at a member after it had set its sound store aside. The new store failed too, the member exited, and its next start renamed that empty file over the one that it had kept.
 
@@ -11,4 +11,4 @@ A member that cannot read its store also [makes no new one](NODE-21-stores-of-a-
 
 **Cost.** Each store that is set aside takes disk space until it is removed.
 
-**Tests.** `test_a_member_that_can_read_only_the_first_block_takes_a_copy` in `unreadable_stores_test.py` fails without the fix. `MemberDisk.AStoreThatWasSetAsideIsNeverOverwritten` has stores with wrong bytes. The tester's script no longer shows the bug.
+**Tests.** `test_a_member_that_can_read_only_the_first_block_takes_a_copy` in `unreadable_stores_test.py` fails without the fix. `MemberDisk.AStoreThatWasSetAsideIsNeverOverwritten` has stores with wrong bytes. The trial's script no longer shows the bug.

@@ -1,6 +1,6 @@
 # NODE-23: a leader whose certificate had expired kept the lead
 
-**Found by** the core's tester.
+**Found by** the core's trial.
 
 **How it showed.** The leader went on committing over its old connections, while `pledger status` said that the cluster could not commit. Validators with good certificates that restarted could not connect to it, and stayed `recovering`.
 
@@ -18,4 +18,4 @@ Nothing waits for one relay, so a wallet that cannot connect to an expired one u
 **Cost.** While all certificates are expired, the lead moves about every 96 s. When half or more have expired, renewing them still pauses commits, since a renewed validator refuses the others until they have restarted too.
 
 **Tests.** `Expiry.ALeaderHandsOverOnceItsCertificateHasExpiredAndNotBefore` and `ExpiredValidatorsTest` in `operator_test.py` fail without the fix. `ShunnedLead.AClusterInWhichAllShunItCommitsThroughout` guards the other side, and
-`HttpTest.AClientThatAdmitsAnExpiredCertificateStillChecksItsIssuer` the check of the issuer. In the tester's script, all four validators that restarted were ready within about a second, and the cluster committed after each.
+`HttpTest.AClientThatAdmitsAnExpiredCertificateStillChecksItsIssuer` the check of the issuer. In the trial's script, all four validators that restarted were ready within about a second, and the cluster committed after each.

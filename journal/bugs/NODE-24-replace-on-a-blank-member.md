@@ -1,6 +1,6 @@
 # NODE-24: `group replace` passed on a member that was itself blank
 
-**Found by** the tester of the core, beside [NODE-9](NODE-9-a-blank-third-member.md).
+**Found by** the trial of the core, beside [NODE-9](NODE-9-a-blank-third-member.md).
 
 **How it showed.** A member died before another's successor had caught up, and the command was run on that successor. It exited 0 and shut out the one member whose return would have cured the group, which never had a leader again.
 

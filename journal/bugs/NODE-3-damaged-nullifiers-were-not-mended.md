@@ -1,6 +1,6 @@
 # NODE-3: damaged nullifiers were neither scrubbed nor mended
 
-**Found by** the core tester.
+**Found by** the core trial.
 
 **How it showed.** Three of seven validators had a bad page in a run. No scrub found it. One that met it while giving a snapshot removed its checkpoint, went on offering the snapshot, and still counted in the margin.
 

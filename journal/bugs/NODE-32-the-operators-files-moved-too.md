@@ -1,6 +1,6 @@
 # NODE-32: the move to `data/renewed` took the operator's own files with it
 
-**Found by** the tester of changes of validators, who also tried the move to `data/renewed`.
+**Found by** the trial of changes of validators, which also tried the move to `data/renewed`.
 
 **How it showed.** `genesis` was kept on the data volume. The validator mended a damaged inode and served, but its next start exited with "cannot read .../data/genesis: No such file or directory".
 
@@ -8,7 +8,7 @@
 
 **Fix.** Only the names in `store/names.h` are removed from the old folder. A prefix counts only with a number after it, so `log-of-repairs` stays.
 
-**Not chosen.** The tester proposed to move only those names. But the validator and a group's member keep a few files that the store does not name, and one that a list forgot would be lost.
+**Not chosen.** One option was to move only those names. But the validator and a group's member keep a few files that the store does not name, and one that a list forgot would be lost.
 So every file is still linked into the new folder, and a name that the list lacks costs only a second link.
 
 **Cost.** An operator's file is then in both folders, and its space is freed only when both names are removed.

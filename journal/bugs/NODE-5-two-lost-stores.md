@@ -1,6 +1,6 @@
 # NODE-5: two members that had lost only their stores waited for good
 
-**Found by** the tester of the core.
+**Found by** the trial of the core.
 
 **How it showed.** Both had whole logs and took a copy within a second, but stayed `recovering`. One more restart cured it.
 

@@ -1,6 +1,6 @@
 # NODE-6: a validator died when the reader of its log went away
 
-**Found by** the tester of the core.
+**Found by** the trial of the core.
 
 **How it showed.** With its standard error piped to a program that had ended, a validator died of SIGPIPE at its next line. systemd ignores that signal, so packaged units were safe.
 

@@ -1,6 +1,6 @@
 # NODE-61: a full disk after the checkpoint's rename removed that checkpoint's runs
 
-**Found by** the core tester, by reading. It was shown in a test of the store, and was not tried on real processes.
+**Found by** the core trial, by reading. It was shown in a test of the store, and was not tried on real processes.
 
 **How it showed.** The folder's sync gave `ENOSPC` once, just after a new checkpoint had been renamed into place. That checkpoint then listed runs that were gone.
 The running validator still answered rightly, and its next save mended the disk. One that restarted before then had to set the checkpoint aside and get its nullifiers again.

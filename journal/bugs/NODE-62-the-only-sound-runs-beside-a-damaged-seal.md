@@ -1,6 +1,6 @@
 # NODE-62: nothing commits if the only validator with sound nullifiers has a damaged seal
 
-**Found by** the tester of the fix of [NODE-60](NODE-60-a-damaged-seal-beside-bad-runs.md).
+**Found by** the trial of the fix of [NODE-60](NODE-60-a-damaged-seal-beside-bad-runs.md).
 
 **How it showed.** Six of seven validators with coded history had bad runs. The seventh had sound runs, and one bad byte in a whole seal of which the six had sound copies.
 Nothing committed, and the logs kept saying "the snapshot has stopped coming". Nothing was destroyed. With no damaged seal, or with bad runs at all seven, commits resumed in five seconds.
@@ -11,9 +11,9 @@ The seventh asks them for its damaged one, but a validator that is fetching a sn
 A second form has bad runs at all seven. Six cannot make them again, since the seal that records the coding is damaged, and so they give no seal. The seventh waits for another one.
 
 **A fix that was undone.** Commit 144e43af has it, with four tests. A fetcher took a seal that the snapshot's source lacked from its own archive, and sent it to the source. A replica gave single seals from beyond where it could replay, in a reply that claimed no ledger, and others mended from such replies.
-Of 100 random placements of damage, 15 had never settled. With it all of 400 did, and the tester's script committed within five seconds.
+Of 100 random placements of damage, 15 had never settled. With it all of 400 did, and the trial's script committed within five seconds.
 
-Its tester then showed that a validator with another history now handed out seals that it had not even replayed. A sound one stored such a seal, through [LOSS-20](LOSS-20-a-seal-mended-with-no-check.md), and served it to clients in 4 runs of 4, where it had not before.
+Its trial then showed that a validator with another history now handed out seals that it had not even replayed. A sound one stored such a seal, through [LOSS-20](LOSS-20-a-seal-mended-with-no-check.md), and served it to clients in 4 runs of 4, where it had not before.
 In another case the five others then erased themselves, through [LOSS-19](LOSS-19-erased-on-one-peers-word.md). A stall is better than that.
 
 **Fix.** With [certificates](../certificates.md) a seal proves itself. So a validator now gives every seal on its disk, also past where its ledger stands, while it fetches a snapshot, and after it has halted.

@@ -1,6 +1,6 @@
 # NODE-63: a snapshot that began while a term was being saved cost a validator its standing
 
-**Fixed.** It is what was left of [CORE-1](CORE-1-a-snapshot-cost-the-standing.md). **Found by** the core tester.
+**Fixed.** It is what was left of [CORE-1](CORE-1-a-snapshot-cost-the-standing.md). **Found by** the core trial.
 
 **How it showed.** One of seven was cut off while the lead changed. It returned and took a snapshot, and three others died meanwhile. The four that were left had never restarted, but the laggard was *recovering*, and nothing committed.
 That happened in 1 run of 2 on a plain disk, and in 3 of 3 with 2 to 10 ms added to each sync. No data was lost.

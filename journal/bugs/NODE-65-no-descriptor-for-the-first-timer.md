@@ -1,6 +1,6 @@
 # NODE-65: a validator with no descriptor to spare aborted at its first wait for a seal
 
-**Found by** the tester of the core.
+**Found by** the trial of the core.
 
 **How it showed.** With a limit of 256 descriptors and 300 idle connections, one request for the next seal ended a validator with `epoll: Too many open files`. Nothing was lost.
 

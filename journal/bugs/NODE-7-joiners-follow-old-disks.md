@@ -2,7 +2,7 @@
 
 It takes more old disks than [the bound on old disks](../bound-on-old-disks-in-the-core.md) allows, and the fix below has been deleted. A joiner now keeps what it knows to have committed, and founders stop leading when they hear of the change.
 
-**Found by** the tester of changes of validators, who tried to break the fix of [CORE-14](CORE-14-joiners-that-redial-slowly.md).
+**Found by** the trial of changes of validators, which tried to break the fix of [CORE-14](CORE-14-joiners-that-redial-slowly.md).
 
 **How it showed.** Three founders became five while one was off. The other two were put back to images from while the change waited for its joiners. The founders elected a leader, and the joiners started seven seconds later.
 They took that leader's log, and a confirmed draw was in no log any more.
@@ -17,10 +17,10 @@ The count of logged updates also never fell when entries were cut, so the joiner
 - The count of logged updates follows the log when it is cut.
 - A validator listens for a second after its disk is open, since it hears no `VotersReport` before. That lead came from reading. `ChangingValidators.DisksFromTheMiddleOfTheChangeThatAreSlowToOpenReverseNothing` came later, and fails without that second.
 
-**Not chosen.** The tester proposed never to cut an entry that records an update which is known to have committed. But a leader may log an update and fall, and the next may commit the same update at another index.
+**Not chosen.** One option was never to cut an entry that records an update which is known to have committed. But a leader may log an update and fall, and the next may commit the same update at another index.
 A follower with the first copy would then refuse the true leader for ever. Sending the news first on each connection would not stop entries that were already on their way.
 
 **Cost.** Two numbers in each message of a leader, on a ledger whose validators have changed. A peer of release 0.3 is not checked.
 
-**Tests.** `LateJoiners.FollowNoLeaderThatLacksTheChange` and `KnowOfTheChangeFromTheirLogsAlone` failed before. The tester's scripts pass.
+**Tests.** `LateJoiners.FollowNoLeaderThatLacksTheChange` and `KnowOfTheChangeFromTheirLogsAlone` failed before. The trial's scripts pass.
 The planted bug `lead-from-before-a-change` now takes out this guard too, since either of the two stops it. Seeds 396, 522 and 965 on three validators then found two histories.

@@ -3,7 +3,7 @@
 **Fixed** by [the bound on old disks](../bound-on-old-disks-in-the-core.md). Within it no such disks elect anyone, and beyond it each side keeps its history. The tests are `OldDisksAcrossAChange.*`.
 The rest is the record of the earlier fix, most of which has been deleted with its tests.
 
-**Found by** the tester of changes of validators, with [NODE-7](NODE-7-joiners-follow-old-disks.md).
+**Found by** the trial of changes of validators, with [NODE-7](NODE-7-joiners-follow-old-disks.md).
 
 **How it showed.** The founders took no call, but elected a leader and committed their rejoins. Once the joiners were up, nobody led again, or the founders halted for a later copy that did not exist. Wiping them did not help.
 
@@ -22,5 +22,5 @@ By reading, consensus could also take such a seal's entry for the true log's, if
 
 **Cost.** A validator that was cut off through a whole update, and comes back to another leader, is away for half a second and the time to open its disk. At first it also counted as restarted, so commits stopped if it was needed for a quorum. That was [NODE-11](NODE-11-a-missed-update-costs-the-standing.md).
 
-**Tests.** `LateJoiners.BringBackFoundersThatHeldAnElectionInWhateverTerm` failed before. The tester's scripts pass. `KeepTheTrueLedgerThoughBothHistoriesAreInOneTerm` has founders with a seal that is not yet stored.
+**Tests.** `LateJoiners.BringBackFoundersThatHeldAnElectionInWhateverTerm` failed before. The trial's scripts pass. `KeepTheTrueLedgerThoughBothHistoriesAreInOneTerm` has founders with a seal that is not yet stored.
 `FoundersOnOldDisks.DoNotMakeTheJoinersEraseTheTrueLedger` now also asks that the cluster resumes, which is expected to fail, and `ComeBackToTheTrueLedgerOnceTheirOwnSealsAreGone` follows the runbook.

@@ -1,6 +1,6 @@
 # NODE-9: `group replace` took a blank successor for the third member
 
-**Found by** the tester of the fix of [OPS-21](OPS-21-two-replacements.md), by following that refusal's own advice.
+**Found by** the trial of the fix of [OPS-21](OPS-21-two-replacements.md), by following that refusal's own advice.
 
 **How it showed.** A member died before another's successor had started. Once that ran, `replace` passed, and the group never had a leader.
 

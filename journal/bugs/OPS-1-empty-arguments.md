@@ -1,6 +1,6 @@
 # OPS-1: an unset variable was taken for a count of 0
 
-**Found by** the runbook tester.
+**Found by** the runbook trial.
 
 **How it showed.** `max-old-disks "$OLD_DISKS"` with the variable unset declared that no disk was old, which can lose commits. `group replace --member ""` shut out member 0 in the same way.
 

@@ -1,6 +1,6 @@
 # OPS-10: a new command had an old wallet accept a payment that nobody would wire
 
-**Found by** the runbook tester.
+**Found by** the runbook trial.
 
 **How it showed.** The report's details were lost, so about 25 commands were run again at a wallet of 0.2. One did harm: `wallet accept` committed the acceptance, and then told the clerk not to wire.
 `--try-again`, `--leave-out-bad-rows` and `audit-trail` fail there before any effect, and `history` leaves out a payment's status.

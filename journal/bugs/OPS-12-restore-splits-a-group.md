@@ -1,6 +1,6 @@
 # OPS-12: restoring a backup on a member made it a wallet of its own
 
-**Found by** the runbook tester.
+**Found by** the runbook trial.
 
 **How it showed.** The member left its group without a word, and served clerks beside the other two.
 

@@ -1,6 +1,6 @@
 # OPS-13: founders agreed to a single verifier without seeing it
 
-**Found by** the runbook tester.
+**Found by** the runbook trial.
 
 **How it showed.** A draft with `--verifiers 1` printed just as the default does.
 

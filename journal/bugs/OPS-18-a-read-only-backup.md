@@ -1,6 +1,6 @@
 # OPS-18: a sound backup on a read-only mount failed its check as a disk error
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** `wallet check --backup` said "disk I/O error".
 

@@ -1,6 +1,6 @@
 # OPS-19: `group replace` hung while the backup mount hung
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** The command had not ended after 30 s. A site that held a member and the file server would cause both at once.
 

@@ -1,6 +1,6 @@
 # OPS-2: approvals ended long after the operator had asked
 
-**Found by** the runbook tester.
+**Found by** the runbook trial.
 
 **How it showed.** `end-approvals` on a stopped member left a file, which removed the approval amount whenever that member next ran, whatever the policy had become.
 

@@ -1,6 +1,6 @@
 # OPS-20: a padded statement stalled its check
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** `check-statement` had not ended after 20 s on a file of 1.8 MB, and took 789 MiB for one of 33 MB.
 
@@ -8,4 +8,4 @@
 
 **Fix.** The first pass now knows which list is long. All that is outside it, with any one entry, may have 200 values, and a true statement has under 50.
 
-**Test.** `FullStatement.PaddingBesideTheEntriesOrInOneIsRefused` failed before, and the tester's script passes.
+**Test.** `FullStatement.PaddingBesideTheEntriesOrInOneIsRefused` failed before, and the trial's script passes.

@@ -1,6 +1,6 @@
 # OPS-21: two dead members were both replaced, and the group never served
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** Both commands exited 0. All three members ran, nobody led, and nothing said why. Nothing was lost.
 

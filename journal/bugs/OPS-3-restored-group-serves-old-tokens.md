@@ -1,6 +1,6 @@
 # OPS-3: a group that was declared restored served old tokens at first
 
-**Found by** the runbook tester.
+**Found by** the runbook trial.
 
 **How it showed.** After `reset-admin --restored` on a stopped member, all three members answered 200 to an old token until the repair had arrived.
 

@@ -1,6 +1,6 @@
 # OPS-30: a local cluster went on counting a validator that an act had removed
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** After `cluster change-validators --remove`, `cluster status` said "4 of 4" and no margin, and after a stop `cluster start` exited 1 on the leaver.
 

@@ -1,6 +1,6 @@
 # OPS-31: a mistyped name stuck to a member's new key
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** After a wrong `NAME` or `ROLE`, the block for a leaked seed failed with the same error once that was put right, while the member was locked.
 

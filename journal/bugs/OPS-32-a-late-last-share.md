@@ -1,6 +1,6 @@
 # OPS-32: a last share that was given late was another period's
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** Once a later period had ended, the runbook's block exited 0 and kept that period's share as the last share. A retired bank was told that none was needed from it.
 

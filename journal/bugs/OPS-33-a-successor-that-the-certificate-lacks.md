@@ -1,6 +1,6 @@
 # OPS-33: `group replace` said nothing of a host that the certificate lacked
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** The new member joined, but a client that called it directly refused its certificate. `form` refuses such a host.
 

@@ -1,6 +1,6 @@
 # OPS-34: `may_fail` was 1 although two followers had no link
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** One of three validators had a mistyped line in `peers`, or two members of a group ran on each other's machines. Every status and metric said that one may fail. When the leader died, nothing committed.
 `group replace` also took such a member for dead while it ran.

@@ -1,6 +1,6 @@
 # OPS-35: two blocks for a group did harm when they were run again
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** After a mistyped `ADDRESS`, a second "Replacing a member" voided the first folder's key, failed at `mv`, and left the void folder to be installed. A second "Going on alone" stopped the wallet and never started it.
 

@@ -1,6 +1,6 @@
 # OPS-36: a sound store is called damaged after a forbidden return to 0.3
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** Release 0.3 is killed. The first start of 0.4 is killed in its checkpoint. Release 0.3 is run again on that store, and stopped. Then 0.4 refuses the store as half copied. With no run of 0.3 in between, none of 118 such kills showed it.
 

@@ -1,6 +1,6 @@
 # OPS-37: the check of a backup wrote to it
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** `wallet check --backup` said "disk I/O error" for a sound `wallet.db` of mode 400. It also changed a backup that 0.3 had made, so that its checksum no longer held.
 

@@ -1,6 +1,6 @@
 # OPS-4: configuring a wallet replaced the passphrase in the safe
 
-**Found by** the runbook tester.
+**Found by** the runbook trial.
 
 **How it showed.** On a new machine, `wallet init` made a new passphrase and the block copied it over `$SAFE/passphrase`, which every backup needs. An earlier fix kept a numbered copy, but the restore still used the wrong one.
 

@@ -1,6 +1,6 @@
 # OPS-42: the check of a backup called two kinds of bad one whole
 
-**Found by** the tester of the fixes of groups and backups.
+**Found by** the trial of the fixes of groups and backups.
 
 **How it showed.** A `wallet.db` of one byte passed. So did one with a page from an earlier backup of the same wallet, as a copy that is overwritten in place may leave. A restore from that had the right balances, and 8 of its 21 entries of history.
 

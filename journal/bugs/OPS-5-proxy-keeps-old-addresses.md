@@ -1,6 +1,6 @@
 # OPS-5: the proxy never found a member's new machine
 
-**Found by** the runbook tester.
+**Found by** the runbook trial.
 
 **How it showed.** A successor took a dead member's name, as the runbook advises, and HAProxy went on checking the old IP address.
 

@@ -1,6 +1,6 @@
 # OPS-50: a wallet without relays asked too few validators
 
-**Found by** the tester of the operator's tools. It is what was left of [STALL-14](STALL-14-direct-wallet-after-the-founders.md).
+**Found by** the trial of the operator's tools. It is what was left of [STALL-14](STALL-14-direct-wallet-after-the-founders.md).
 
 **How it showed.** A wallet that had seen one change of validators never started again once that day's voters had all been replaced, though its list had every joiner.
 And after three founders had grown to seven, the loss of the founders ended its feed while the cluster went on.
@@ -11,4 +11,4 @@ And after three founders had grown to seven, the loss of the founders ended its 
 
 **Cost.** An ask for updates may go to a listed validator that has left, and is then repeated a moment later.
 
-**Tests.** Both of `OneLiveValidator` failed before, and the tester's three cases pass.
+**Tests.** Both of `OneLiveValidator` failed before, and the trial's three cases pass.

@@ -1,6 +1,6 @@
 # OPS-51: `group replace` shut out the only member with a store
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** One member was down, and the other two had lost `wallet.db` and kept their logs. The command exited 0, and the group never had a leader again. Without it, the third member's return would have cured the group.
 
@@ -12,7 +12,7 @@
 
 ## A survivor whose store was too old
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** One member was down while the log was cut, the second lost `wallet.db`, and the third was down for a moment. `replace` of the third exited 0, and all three then waited for a copy for good.
 

@@ -1,6 +1,6 @@
 # OPS-54: `group form` could not always be run again, and `group replace` passed on a replaced member
 
-**Found by** the tester of the operator's tools. The second part is what [LOSS-18](LOSS-18-interrupted-group-commands.md) had left.
+**Found by** the trial of the operator's tools. The second part is what [LOSS-18](LOSS-18-interrupted-group-commands.md) had left.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
@@ -15,5 +15,5 @@
 **Cost.** A `form` that fails among its last four writes must be run again before the wallet starts.
 
 **Tests.** These failed before: `test_a_new_group_is_formed_though_the_safe_has_a_folder_of_the_last`, `test_a_form_that_ended_between_the_two_folders_can_be_run_again`, `test_a_form_that_ended_among_the_certificates_is_finished` and
-`test_a_replaced_members_folder_does_not_pass_for_its_successor`. The tester's script kills `form` at each of its 38 renames, and the block then succeeds every time.
+`test_a_replaced_members_folder_does_not_pass_for_its_successor`. The trial's script kills `form` at each of its 38 renames, and the block then succeeds every time.
 `test_a_replaced_member_that_runs_again_does_not_pass_for_its_successor` failed until the second fix.

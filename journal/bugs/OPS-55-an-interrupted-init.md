@@ -1,9 +1,9 @@
 # OPS-55: an interrupted `validator init` often cannot be run again
 
-**Found by** the core tester, with kills and power cuts inside `init`.
+**Found by** the core trial, with kills and power cuts inside `init`.
 
 **How it showed.** Of 97 interrupted runs, 64 were refused the second time, with "this folder already holds a validator's data". The manual's `init && systemctl enable` then stopped.
-Simply starting the validator worked: all 48 of the tester's foundings committed, and no validator became blank.
+Simply starting the validator worked: all 48 of the trial's foundings committed, and no validator became blank.
 
 **Cause.** `init` first saves `identity`, which is its whole declaration. It then writes the first seal and a checkpoint, which any start also does if they are missing. It refuses every folder that has an identity or a log.
 

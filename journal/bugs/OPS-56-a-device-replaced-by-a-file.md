@@ -1,6 +1,6 @@
 # OPS-56: a command's output replaced a device or a pipe
 
-**Found by** the tester of disks, as a lead.
+**Found by** the trial of disks, as a lead.
 
 **How it showed.** `pledger import --result` with a named pipe put a file in the pipe's place, and its reader got nothing. For root, `/dev/stdout` or `/dev/null` would have been replaced for the whole machine.
 

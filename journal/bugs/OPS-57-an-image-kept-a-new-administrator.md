@@ -2,7 +2,7 @@
 
 **Fixed** by [dating the credentials in the ledger](../declared-succession.md), which replaced both fixes below.
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** A machine's image was taken after `wallet init` or `reset-admin`, before the wallet next started. Later `admin` was removed, and the image was put back without `reset-admin --restored`.
 The wallet noticed the restore, but the old token of `admin` signed in, confirmed it and drew 900,000.
@@ -22,7 +22,7 @@ No format changes. If release 0.3 ran `reset-admin --restored` and 0.4 is the fi
 
 **What those two left.** A second restore takes a new id, or the operator who puts back an image from just after the first could not get in. If the store made no mark or request between the two, that image sees only another store's signs, and spares the first restore's `admin`. The same holds of `wallet init` and a first restore.
 `reset-admin --restored` after putting an image back cures it.
-The tester of the second fix found another form. A group's image may hold a restore that it has yet to make. If the operator declares the next one on another member, the leader may make the old one last, and then ends both sets of credentials.
+The trial of the second fix found another form. A group's image may hold a restore that it has yet to make. If the operator declares the next one on another member, the leader may make the old one last, and then ends both sets of credentials.
 Before the fix the removed `admin` got in there, and still can if the old restore was declared twice. The two repairs have no order that the leader could go by, so the operator must run `reset-admin` again.
 
 | Not chosen, and not built | Why not |

@@ -2,7 +2,7 @@
 
 **Fixed** by [declarations](../declared-succession.md). Nothing was lost, but the copy's tokens ended.
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it shows.** A second copy is made with `wallet restore`, confirmed and used, while the first sends nothing. It is stopped, the first copy draws, and at its next start it says `restored`.
 In a second form it has read the first copy's requests while running, but that copy's first mark ever comes while it is stopped.

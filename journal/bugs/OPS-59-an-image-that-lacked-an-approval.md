@@ -1,6 +1,6 @@
 # OPS-59: an image that lacked only an approval passed unnoticed
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** An image was taken while a draw awaited approval. The draw was approved and committed, and the image was put back. The wallet said `ready`, and showed the draw as committed with no approver.
 A later request that had not reached the ledger was gone with no sign.

@@ -1,6 +1,6 @@
 # OPS-6: barring a name with `&` barred nobody, and a name without quotes stopped the relay (also OPS-11)
 
-**Found by** the runbook tester.
+**Found by** the runbook trial.
 
 **How it showed.** `sed` put the old line in place of the `&`. With `BARRED=mill` the file was no longer TOML, and the block restarted each relay in turn all the same.
 

@@ -13,7 +13,7 @@ That one ended every token, though it had been running when the mark committed. 
 **How it was traced.** CI kept no log of the wallet. The count of requests that it had accepted put the change at its restart.
 Three more tours, and about ninety rounds of rollbacks and kills in a loop, did not show it. We first suspected the new check of forgotten requests, and then the log's mark after a kill, and found no fault in either.
 The loop missed it because the wait comes only once in a store's life. With the rollback timed to seals 112 to 116, the unchanged programs showed it, though only now and then.
-Killing as soon as the other copy was confirmed showed it in 6 of 16 runs before the fix, and in none of 12 after it. The tester of the fix staged it with a script of its own: 5 of 6 before, and none of 15 after.
+Killing as soon as the other copy was confirmed showed it in 6 of 16 runs before the fix, and in none of 12 after it. The trial of the fix staged it with a script of its own: 5 of 6 before, and none of 15 after.
 
 **Fix.** While a wallet that has caught up waits to turn back, it saves how far the ledger has got. A transaction before that position was made while this store ran, so it is no successor's, whenever it is read.
 An image holds only a position from before it was taken, so this hides no restore. A new id is synced at once. The tour is unchanged.

@@ -1,6 +1,6 @@
 # OPS-62: a repair that was run as root left files that the wallet could not read
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** `reset-admin` or `end-approvals` was run as root on a member of a healthy group. It failed after 30 s and left `group.repair`, which only root could read.
 That member then exited at every start, so the next upgrade or power cut stopped the whole group. A lone wallet that had lost `wallet.db` got one of root's, and did not start.

@@ -1,6 +1,6 @@
 # OPS-63: a group made a repair after its command had failed
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** One member was down, and another's disk was full. `end-approvals` or `reset-admin` exited 1, and said that the member would not ask again. When the group was back, the approval amount was gone, or `admin` had credentials that were written nowhere.
 

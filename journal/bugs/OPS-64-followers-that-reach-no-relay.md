@@ -1,6 +1,6 @@
 # OPS-64: `may_fail` was 1 although no follower could reach a relay
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** A firewall kept both followers of a group from every relay, as it might just after the forming. All three members gave `may_fail` 1. When the leader was killed, nothing committed.
 

@@ -1,6 +1,6 @@
 # OPS-65: `admin.toml` forgot the company's authority
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** `server.pem` was the company's own, and `admin.toml` named the company's authority. `group form` without `--host`, and `reset-admin`, put `authority.pem` back, and the latter also `localhost`. The runbook's next command then refused the certificate. `group replace` and `go-alone` write the file in the same way.
 

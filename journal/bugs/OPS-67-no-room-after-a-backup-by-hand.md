@@ -1,6 +1,6 @@
 # OPS-67: a backup by hand could leave no room for the scheduled ones
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** The folder had room for just one backup more than it keeps. After the runbook's block had added one, every scheduled backup failed for lack of space. `/v1/backups` said so, and nothing was lost.
 

@@ -1,6 +1,6 @@
 # OPS-7: `group replace` shut out a member that was running
 
-**Found by** the runbook tester.
+**Found by** the runbook trial.
 
 **How it showed.** With one member dead, a wrong number shut out a second and stopped the group. `go-alone` likewise split a group whose other two members were serving.
 

@@ -1,6 +1,6 @@
 # OPS-8: half a backup took the place of a wallet's data
 
-**Found by** the runbook tester.
+**Found by** the runbook trial.
 
 **How it showed.** A manual backup whose move to another disk was cut short had the newest name, so the restore took it.
 

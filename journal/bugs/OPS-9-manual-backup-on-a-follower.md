@@ -1,6 +1,6 @@
 # OPS-9: the manual backup failed on a group's followers
 
-**Found by** the runbook tester.
+**Found by** the runbook trial.
 
 **How it showed.** The block could not find the folder that the command had printed.
 

@@ -1,6 +1,6 @@
 # POOL-1: a draw-and-pay that was tried again at once was judged by the failed try
 
-**Found by** the tester of the wallet and the tester of the clients' record.
+**Found by** the trial of the wallet and the trial of the clients' record.
 
 **How it showed.** A program tried a refused draw-and-pay again as soon as it had the answer, at another bank or for another amount. The new try was falsely refused, or drew for a stopped line.
 

@@ -1,6 +1,6 @@
 # POOL-10: a cut took the room of other lines, and releases took the room of other cuts
 
-**Found by** the tester who followed the manual, and the tester of the known bugs.
+**Found by** the trial that followed the manual, and the trial of the known bugs.
 
 **How it showed.** An exporter had used all of one bank's line, and that bank cut 400,000. A draw-and-pay of 100 at another bank, whose line showed 400,000, was refused.
 And with cuts of 600 from two banks, two releases of 600 to the first both committed, so the second bank got nothing.

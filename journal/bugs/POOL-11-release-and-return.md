@@ -1,6 +1,6 @@
 # POOL-11: a release and the wallet's own return blocked each other
 
-**Found by** the tester of what a wallet does with money.
+**Found by** the trial of what a wallet does with money.
 
 **How it showed.** A bank with 600 of room and a cut of 1,000 got a release of 500 on no line. Its clerk saw 1,100 and released 1,000. That release and the return of
 the 500 stayed pending for good, while the wallet proved a useless merge in each turnaround.

@@ -1,6 +1,6 @@
 # POOL-12: a return and a stop waited for the approval of an unrelated row
 
-**Found by** the tester of what a wallet does with money.
+**Found by** the trial of what a wallet does with money.
 
 **How it showed.** A file had a payback that awaited approval, and then an acceptance. After a stop of that line, the payment was not returned until someone decided the payback.
 And a single stop did not commit while a file had a resumption behind 2,200 rows that awaited an approval.

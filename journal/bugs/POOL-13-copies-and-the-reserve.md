@@ -1,6 +1,6 @@
 # POOL-13: two copies of a bank's wallet spent the reserve
 
-**Found by** reasoning in release 0.2, and shown by the tester of the known bugs.
+**Found by** reasoning in release 0.2, and shown by the trial of the known bugs.
 
 **How it showed.** With 100 of cash beside the reserve, one copy paid out 10 and the other 95, from different notes. A payment of 1,000 then stayed `returning` for want of 5.
 

@@ -1,6 +1,6 @@
 # POOL-15: the export of payments and the totals of lines had figures that never were
 
-**Found by** the tester who did a quarter of a user's work.
+**Found by** the trial that did a quarter of a user's work.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # POOL-16: the page's statements overlapped where daylight saving starts at midnight
 
-**Found by** the tester who did a quarter of a user's work.
+**Found by** the trial that did a quarter of a user's work.
 
 **How it showed.** In Cairo, a draw at 00:30 on 1 May was in both April's statement and May's.
 

@@ -1,6 +1,6 @@
 # POOL-17: the page misled in small ways
 
-**Found by** the tester of the page.
+**Found by** the trial of the page.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |

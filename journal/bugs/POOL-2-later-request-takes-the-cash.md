@@ -1,6 +1,6 @@
 # POOL-2: a later request took the cash of a draw-and-pay
 
-**Found by** the tester of the wallet and the reviewer of the code.
+**Found by** the trial of the wallet and the review of the code.
 
 **How it showed.** An exporter entered a draw-and-pay of 1,000 and then a repayment of 1,000. The repayment committed, and the payment was refused with `no_cash`.
 

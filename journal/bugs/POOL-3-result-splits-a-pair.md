@@ -1,6 +1,6 @@
 # POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result
 
-**Found by** the tester of the API and the tester of the wallet.
+**Found by** the trial of the API and the trial of the wallet.
 
 **How it showed.** A clerk corrected a row in a file's result and tried it again. One run drew 90,000 on a line that took no payment. Another paid out of older cash
 though its draw was refused. An untouched result was refused for the word "Withdrawn.", and leaving the bad rows out kept the draws and dropped their payments.

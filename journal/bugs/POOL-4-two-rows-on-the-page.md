@@ -1,6 +1,6 @@
 # POOL-4: the page split a draw-and-pay
 
-**Found by** the tester of the page.
+**Found by** the trial of the page.
 
 **How it showed.** After a reload a refused pair was two rows, and Try again on either did that half alone. Approvals showed two unlinked rows, an upload counted each pair twice,
 and a refusal for the line blamed the party's limit.

@@ -1,6 +1,6 @@
 # POOL-5: the wallet aborted when a payment outran its draw
 
-**Found by** the tester of the wallet.
+**Found by** the trial of the wallet.
 
 **How it showed.** Within one seal, a pair's draw was rejected and tried again, and its payment approved. The wallet stopped on a broken invariant of the planner.
 

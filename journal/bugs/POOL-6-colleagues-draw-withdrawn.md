@@ -1,6 +1,6 @@
 # POOL-6: withdrawing a file withdrew a colleague's draw
 
-**Found by** the tester of the API and the tester of the wallet.
+**Found by** the trial of the API and the trial of the wallet.
 
 **How it showed.** One clerk's draw awaited approval. Another, who could only enter, uploaded a draw-and-pay of that reference and amount, and withdrew his own rows. Her draw was withdrawn too.
 

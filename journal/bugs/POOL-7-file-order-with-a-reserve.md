@@ -1,6 +1,6 @@
 # POOL-7 and TEST-1: a file lost its order with a reserve, an approval and a restart
 
-**Found by** the planner's property test in release 0.3, which took it for one seed in 800. The tester of the known bugs showed it every time with three rows.
+**Found by** the planner's property test in release 0.3, which took it for one seed in 800. The trial of the known bugs showed it every time with three rows.
 
 **How it showed.** A bank with an undecided payment uploaded a repayment of 80, a draw of 50 and a payment of 30. The first row was approved, and the wallet
 restarted during the proof. The first two rows were refused, though all three were covered. `Runs.FreezesFailuresApprovalsAndRestarts…` failed in half of all rounds for the same reason, which is TEST-1.

@@ -1,6 +1,6 @@
 # POOL-8: one clerk's requests did not get the outcomes of their order
 
-**Found by** the tester of what a wallet does with money.
+**Found by** the trial of what a wallet does with money.
 
 **How it showed.** An exporter that owed 100 entered repay 80, repay 500 and draw 1,000. After a restart and a stall of a second it entered repay 50 and repay 1,000.
 The 80 was refused, though it was first in line and covered, and the last two took its money.

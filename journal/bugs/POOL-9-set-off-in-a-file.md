@@ -1,6 +1,6 @@
 # POOL-9: between two banks, a draw-and-pay did not wait for the acceptance before it
 
-**Found by** the tester of what a wallet does with money.
+**Found by** the trial of what a wallet does with money.
 
 **How it showed.** A bank's file accepted another bank's payment of 1,000, and then made a draw-and-pay of 600 to that bank, which the set-off covers.
 The draw was refused with `no_room`. One by one, both rows commit.

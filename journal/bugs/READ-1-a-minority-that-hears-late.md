@@ -1,6 +1,6 @@
 # READ-1: a follower behind a long queue is slow to know that it is in a minority
 
-**Open.** It was first met by [the simulator](../simulator.md), whose check was then narrowed to excuse it. The second reader of the tests took that excuse away.
+**Open.** It was first met by [the simulator](../simulator.md), whose check was then narrowed to excuse it. The second reading of the tests took that excuse away.
 
 **How it shows.** A follower whose link has a queue of 2 s is cut off together with its leader. It still counts itself in a quorum 2 s later, and so answers `unknown` in place of `unavailable`.
 It judges and confirms nothing, so this costs a client time and never a right answer.

@@ -1,6 +1,6 @@
 # REC-1: under "Amounts in US cents", 1250 drew 1,250.00
 
-**Found by** the tester of the clients' record, in trying to break the fix of CLIENT-15.
+**Found by** the trial of the clients' record, in trying to break the fix of CLIENT-15.
 
 **How it showed.** So too under `Amounts in minor units`, `in Aus dollars`, `in local currency units` and `x1000`.
 

@@ -1,6 +1,6 @@
 # REC-10: a pair that was tried again at a second copy drew with no payment
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it showed.** One copy's draw was refused, and that copy stopped before it had withdrawn the payment. A second copy tried the pair again. When the first restarted, its withdrawal ended the second's payment,
 whose draw was then approved and committed alone. A withdrawal that arrives late after a restore can do the same to one copy.
@@ -33,6 +33,6 @@ Both halves then have one receipt, a proof sooner. A transaction has one counter
 A draw that is approved and sent while its payment still awaits approval goes alone, as the approver asked. That payment can still be rejected, or lose its reference, and the pair then says that the amount was drawn.
 
 **Tests.** `PairedAtTwoCopies.ALateWithdrawalLeavesTheNextAttemptWhole`, `ALateWithdrawalLeavesAFilesNextAttemptWhole` and `ADrawThatAwaitsApprovalIsWithdrawnIfItsPaymentFailsElsewhere`.
-The tester's script waits for the late withdrawal to end the new payment, which it no longer does. With that wait moved to the first copy's own payment, both halves commit.
+The trial's script waits for the late withdrawal to end the new payment, which it no longer does. With that wait moved to the first copy's own payment, both halves commit.
 
 **Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The first two tests fail if no payment stands in for the other copy's, and the third if the held draw is not withdrawn.

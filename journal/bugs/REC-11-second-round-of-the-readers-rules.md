@@ -1,6 +1,6 @@
 # REC-11 to 15: the rules of SHEET-1 to 8 refused sound files, and let a total and a unit through
 
-**Found by** the tester of those fixes.
+**Found by** the trial of those fixes.
 
 | Id | How it showed | Cause | Fix |
 | --- | --- | --- | --- |

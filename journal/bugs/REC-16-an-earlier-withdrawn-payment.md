@@ -1,6 +1,6 @@
 # REC-16: an earlier payment that had been withdrawn passed for a pair's own
 
-**Found by** the tester of the fix of REC-10.
+**Found by** the trial of the fix of REC-10.
 
 **How it showed.** A plain payment was withdrawn, and then entered again as a draw-and-pay whose draw was refused. A retry at a second copy drew, and lost its payment to the first copy's late withdrawal.
 
@@ -11,7 +11,7 @@
 **Cost.** A pair whose payment was rejected first gets one needless withdrawal when another copy tries it again.
 
 **Test.** `PairedAtTwoCopies.AnEarlierPaymentThatWasWithdrawnDoesNotPassForThePairsOwn` failed before.
-The tester's script passes.
+The trial's script passes.
 
 **The same mistake.** An earlier payment that had been returned also passed for the pair's own, since it had not failed. Any earlier payment that may be tried again now counts alike.
 `AnEarlierPaymentThatWasReturnedDoesNotPassForThePairsOwn` failed before.

@@ -1,6 +1,6 @@
 # REC-17: a retry that is over the line uses up the payment's reference
 
-**Found by** the tester of the fix of REC-10.
+**Found by** the trial of the fix of REC-10.
 
 **How it shows.** At a copy that did not enter a refused draw, trying it again as a draw-and-pay gets `over_line`. A plain payment under that reference then gets `conflict`.
 
@@ -10,4 +10,4 @@
 
 **Cost.** None. If the line shrinks during the withdrawal, the call gets `over_line` after it, and the payment then needs `try_again` like any that was withdrawn.
 
-**Test.** `PairedAtTwoCopies.ARetryThatIsOverTheLineLeavesThePaymentsReferenceFree` failed before. The tester's script passes.
+**Test.** `PairedAtTwoCopies.ARetryThatIsOverTheLineLeavesThePaymentsReferenceFree` failed before. The trial's script passes.

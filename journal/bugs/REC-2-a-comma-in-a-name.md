@@ -1,6 +1,6 @@
 # REC-2: an unquoted comma in a name drew the column before the amount
 
-**Found by** the tester of the clients' record, in trying to break the fix of CLIENT-12.
+**Found by** the trial of the clients' record, in trying to break the fix of CLIENT-12.
 
 **How it showed.** `Birch, Inc` moved an invoice's total into the amount's place, in a file whose rows omit their last cell, or all have such a comma. A row that lacked a middle cell took its fee for its amount.
 

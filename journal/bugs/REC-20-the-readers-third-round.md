@@ -1,6 +1,6 @@
 # REC-20 to 24: the fixes of REC-11 to 15 let other currencies, multiples, totals and shifted amounts through
 
-**Found by** the tester of the record of requests, who tried to break [those fixes](REC-11-second-round-of-the-readers-rules.md). Each had loosened a rule to end a needless refusal, and had loosened it too far.
+**Found by** the trial of the record of requests, which tried to break [those fixes](REC-11-second-round-of-the-readers-rules.md). Each had loosened a rule to end a needless refusal, and had loosened it too far.
 
 | Id | How it showed | Cause | Fix |
 | --- | --- | --- | --- |
@@ -11,7 +11,7 @@
 | REC-24 | `Birch, Inc` unquoted moved `Total incl. VAT` into the amount | A heading was of money only by its last word | Any word counts, unless the heading is of terms or the like |
 | REC-24 | A row that lacked its customer drew its fee, where the other rows omitted their empty fee. This one is older | The two readings of the row fitted equally badly, and a tie kept the row | A number among names loses a tie |
 
-**The lesson.** Three rounds listed what to refuse, and so each gap drew wrong money. These rules list what to excuse, so that a gap costs a refusal that names the cell. [The next tester](SHEET-12-the-readers-fourth-round.md) still found gaps of both kinds.
+**The lesson.** Three rounds listed what to refuse, and so each gap drew wrong money. These rules list what to excuse, so that a gap costs a refusal that names the cell. [The next trial](SHEET-12-the-readers-fourth-round.md) still found gaps of both kinds.
 
 **Cost.** A title such as `Millions Trading, amounts in USD` is refused, and must be reworded or left out.
 

@@ -1,6 +1,6 @@
 # REC-25: a draw-and-pay was tried again as two loose requests if a file once had its halves as two rows
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it showed.** A file with a draw and a payment under one reference was refused. The clerk made them one `draw-and-pay` row and tried again. On a stopped line it drew 500.00, and the payment was returned.
 

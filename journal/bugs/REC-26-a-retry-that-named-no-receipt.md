@@ -1,6 +1,6 @@
 # REC-26: a lost answer to Try again on a corrected row asked afresh twice
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it showed.** The history had two new rounds for one click.
 

@@ -1,6 +1,6 @@
 # REC-27: a draw-and-pay's `conflict` did not say what holds the reference
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it showed.** The 409 had no `error.request`, so a program could not see the holder, and the page offered no Try again.
 

@@ -1,6 +1,6 @@
 # REC-28 and 30: `pledger import` gave up at a restart, and called a row failed that was pending
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it showed.** While a restarted wallet caught up, `import` exited 1, which the manual gives for a file that cannot be read (REC-28). With `--try-again` it exited 2 for a row that had just been approved, and that then committed (REC-30).
 

@@ -1,6 +1,6 @@
 # REC-3: a reference that had lost its punctuation was drawn again
 
-**Found by** the tester of the clients' record, in trying to break the fix of CLIENT-13.
+**Found by** the trial of the clients' record, in trying to break the fix of CLIENT-13.
 
 **How it showed.** `2027-0417` was drawn again as `20270417`, and `INV-17` as `17`, with the same amount.
 

@@ -1,6 +1,6 @@
 # REC-4: a total whose label had a number was drawn
 
-**Found by** the tester of the clients' record, in trying to break the fix of CLIENT-11.
+**Found by** the trial of the clients' record, in trying to break the fix of CLIENT-11.
 
 **How it showed.** `Total account 40001` was drawn when it was rounded to dollars, `Total C-1001` when it summed one customer's rows, and `Batch 4711` with the exact sum.
 

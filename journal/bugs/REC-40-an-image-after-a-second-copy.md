@@ -1,6 +1,6 @@
 # REC-40: a wallet that had met a second copy did not notice an image that lacked its own requests
 
-**Found by** the tester of the record of requests. [The design](../restored-wallets.md) had left this gap.
+**Found by** the trial of the record of requests. [The design](../restored-wallets.md) had left this gap.
 
 **How it showed.** A second copy ran once. Later the first was put back from an image that lacked one of its requests, and no change of clerks. It read that request from the ledger, and took new ones with no confirmation.
 Requests that had not reached the ledger were gone with no sign.

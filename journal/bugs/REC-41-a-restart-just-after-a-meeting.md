@@ -1,6 +1,6 @@
 # REC-41: a restart just after first meeting a second copy counted as a restore
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it showed.** The wallet showed the other copy's request, and was restarted within a second. Every token was ended.
 

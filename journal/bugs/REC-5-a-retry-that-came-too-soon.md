@@ -1,6 +1,6 @@
 # REC-5: trying a pair again as soon as its draw was refused got a false conflict
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it showed.** A program waited for the draw's refusal and sent `try_again` with its receipt at once. It got 409, which says not to send the call again, though a moment later the same call worked.
 At a copy that had not entered the pair, the draw's receipt never served.

@@ -1,6 +1,6 @@
 # REC-50: a draw-and-pay was refused for claims that took nothing of its line
 
-**Found by** the tester of the record of requests. Release 0.3 has it too.
+**Found by** the trial of the record of requests. Release 0.3 has it too.
 
 **How it showed.** A file's draw-and-pay got `no_room`, though its line took it before, during and after. It was approved while the wallet's own release of a cut was on its way, or a colleague's later payment that then got `no_cash`.
 
@@ -11,6 +11,6 @@ Those are the claims behind an unclaimed request of their own lane, and for a fi
 
 **Cost.** Such a row gets its answer after the later request's, which is about one proof.
 
-**Tests.** `DrawAndPay.ACutAndItsReleaseCountOnceAgainstARow` and `ARowIsNotRefusedForALaterPaymentThatFails` failed before. `ARowIsRefusedOnceALaterPaymentHasTakenItsLine` has the other side. The tester's two cases pass.
+**Tests.** `DrawAndPay.ACutAndItsReleaseCountOnceAgainstARow` and `ARowIsNotRefusedForALaterPaymentThatFails` failed before. `ARowIsRefusedOnceALaterPaymentHasTakenItsLine` has the other side. The trial's two cases pass.
 
 **Later.** This wait could be endless, and [REC-55](REC-55-two-files-waited-for-ever.md) narrowed it.

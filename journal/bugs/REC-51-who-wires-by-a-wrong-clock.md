@@ -1,6 +1,6 @@
 # REC-51: who wires went by a clock that can step back
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it showed.** A clerk accepted a payment while the wallet's clock was two days ahead. The clock was put right, she was removed, and her namesake was told to wire it too.
 And after a restore that was confirmed by such a clock, nobody was told to wire any new acceptance for two days.
@@ -15,4 +15,4 @@ Numbering acceptances would change the saved form of every request, and the dige
 
 **Cost.** One more small row in the write of an acceptance or a file. In the cases above, `entered_at` of acceptances and files is ahead until the clock has caught up. What an earlier release dated is still judged by its clock.
 
-**Tests.** The four of `WiringByAWrongClock` failed before, and the tester's two cases pass.
+**Tests.** The four of `WiringByAWrongClock` failed before, and the trial's two cases pass.

@@ -2,7 +2,7 @@
 
 **Fixed** by [one judge](../one-judge.md), apart from a pair that has been sent. That is [a race with no cure](../one-judge.md#the-races-that-remain), and nobody wires it. The rest of this entry is from before that.
 
-**Found by** the tester of the record of requests. Release 0.3 has it too.
+**Found by** the trial of the record of requests. Release 0.3 has it too.
 
 **How it showed.** A file had 2,000 pairs of 500 on a line of 1,000,000. A second after the upload the bank cut 400,000, or a colleague paid 400,000.
 Some 8 to 10 s later, 15 pairs past the line's end still drew. Their payments were returned as `over_line`, and the debt stayed.
@@ -29,13 +29,13 @@ So two files, each with rows for two banks, could wait for each other for ever. 
 **Limits.** A draw that was sent before the cut was read, or before the payment was entered, is not taken back.
 
 **Tests.** In `DrawAndPay`, `RowsThatWereLetThroughBeforeACutTakeWhatIsLeftInOrder`, `RowsThatWereLetThroughLeaveTheLineToAColleaguesPayment`, `AfterACutARowStaysAheadOfALaterPaymentOfItsFile`
-and `TwoFilesDoNotWaitForEachOtherAcrossTwoLines` failed before. `AnEarlierRowDoesNotYieldToOneThatWasRecalled` failed with the first version. The tester's two cases pass.
+and `TwoFilesDoNotWaitForEachOtherAcrossTwoLines` failed before. `AnEarlierRowDoesNotYieldToOneThatWasRecalled` failed with the first version. The trial's two cases pass.
 
 `NothingIsDrawnIfTheLineIsCutWhileThePairIsOnItsWay` shows the limit, and is expected to fail.
 
 ## After a restart
 
-**How it showed.** The same tester killed a wallet while it proved a file's pairs, and cut the line while it was down. The pairs drew all the same.
+**How it showed.** The same trial killed a wallet while it proved a file's pairs, and cut the line while it was down. The pairs drew all the same.
 Of ten plain rows, nine drew where six fitted, and the one that was refused was the first.
 
 **Cause.** A pair's payment is kept back until its draw commits, so every later draw is listed as an overtaker. After a restart a listed request may have been sent,
@@ -52,8 +52,8 @@ When a claim is listed, so are the earlier claims of its lane and line that have
 
 **Cost.** A row in the new table `followed_claims.1` for each such earlier claim, which is usually one for a file. Release 0.3 ignores the table.
 Earlier requests no longer yield to a recalled one. If its transaction from before the restart still commits, it may use room that was kept for the cut, whose release then waits.
-The tester of this fix showed another cost. A colleague's payment that then fails can recall a pair that was sent before the restart, and a later pair takes its line. If the old transaction commits, both have drawn, and the debt stays.
-That did not happen before. We kept the fix, since in that tester's random mixes with late commits 36 payments came back, where 184 had before.
+The trial of this fix showed another cost. A colleague's payment that then fails can recall a pair that was sent before the restart, and a later pair takes its line. If the old transaction commits, both have drawn, and the debt stays.
+That did not happen before. We kept the fix, since in that trial's random mixes with late commits 36 payments came back, where 184 had before.
 
 **Limits.** A claim that was not listed still stands behind the listed ones after a restart. That can be a colleague's, or a row that got its turn late.
 And where a cut leaves too little room, a row that is no overtaker yields to later ones that are, as in [POOL-7](POOL-7-file-order-with-a-reserve.md). Such a pair gets `no_room`, and draws nothing.

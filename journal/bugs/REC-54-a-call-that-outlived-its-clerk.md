@@ -1,6 +1,6 @@
 # REC-54: a call that waited across its clerk's removal was dated after it
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it showed.** A clerk's acceptance waited for the wallet to catch up, and an administrator removed her meanwhile. It was then entered. Her open call was told to wire, and so was a later clerk of her name.
 With no fault, the same happened to a large file that the wallet was still reading when she was removed.
@@ -16,6 +16,6 @@ Identifying the caller again would also refuse a call whose session had merely e
 
 **Cost.** One look-up in memory for each request. Nothing that is stored changes. A call whose clerk only lost a role or a token meanwhile still goes on, and so does one that posts a proposal or a signature, which bears no clerk's name.
 
-**Tests.** The four of `RemovedDuringACall` fail without the check. In the tester's two cases the call now gets 401.
+**Tests.** The four of `RemovedDuringACall` fail without the check. In the trial's two cases the call now gets 401.
 
-**What the first fix left.** Its tester found that a file's retry waited for a worker after the check, and then entered its rows. It now checks again. `NorAreRowsThatWaitedForAWorker` failed before.
+**What the first fix left.** Its trial found that a file's retry waited for a worker after the check, and then entered its rows. It now checks again. `NorAreRowsThatWaitedForAWorker` failed before.

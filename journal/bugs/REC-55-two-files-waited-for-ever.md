@@ -1,6 +1,6 @@
 # REC-55: two files waited for each other for ever
 
-**Found by** the tester of the record of requests. The fix of [REC-50](REC-50-a-pair-refused-for-claims-that-took-nothing.md) caused it.
+**Found by** the trial of the record of requests. The fix of [REC-50](REC-50-a-pair-refused-for-claims-that-took-nothing.md) caused it.
 
 **How it showed.** A bank that also borrows had two files. The first had a draw-and-pay and a grant. The second had a cut that needed that grant, another grant, and a draw-and-pay.
 Once the first pair was approved, every row stayed pending until a restart. At any exporter, an approved pair could also wait for an approval in a later file.

@@ -1,6 +1,6 @@
 # REC-57: a draw-and-pay was split when the wallet had room for one more request
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it showed.** 249,999 requests awaited approval. A draw-and-pay got 503 `too_many_pending`. Sent again once there was room, it got a final `withdrawn`, though nobody had withdrawn it.
 

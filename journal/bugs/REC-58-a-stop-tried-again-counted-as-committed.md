@@ -1,6 +1,6 @@
 # REC-58: a file counted a stop as committed while its new try awaited approval, or was rejected
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it showed.** A bank imported a stop, resumed the line, and tried the stop again, which then awaited approval. Importing the file again printed "1 of 1 committed" and exited 0, with the line open. It still did so after the approver had rejected the stop.
 

@@ -1,6 +1,6 @@
 # REC-59: a restart tied a payment to a draw that had been refused before it
 
-**Found by** the tester of the record of requests. Release 0.3 has it too.
+**Found by** the trial of the record of requests. Release 0.3 has it too.
 
 **How it showed.** A draw was answered `refused`. A payment with its reference and amount was then entered, to be paid from other cash, and the wallet was killed. After the restart the payment was withdrawn, in 18 tries of 24.
 

@@ -1,6 +1,6 @@
 # REC-6: a returned row that was being tried again still counted as committed
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it showed.** `import --try-again` exited 2 and listed no row while the new payment awaited approval. After a rejection the result said so, but `by_row` said committed until a restart.
 

@@ -1,6 +1,6 @@
 # REC-61: a file counted a row as refused while its result said `conflict`
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it showed.** A corrected file took the reference of a refused row, and awaited approval. Until that was decided, the first file's counts disagreed with its result.
 

@@ -4,7 +4,7 @@
 
 Each answer is true, and the returned cash can be paid again.
 
-**Found by** the testers of the fix of [REC-60](REC-60-a-files-payment-ignored-a-pending-draw.md) and of its undoing. It is older than both.
+**Found by** the trials of the fix of [REC-60](REC-60-a-files-payment-ignored-a-pending-draw.md) and of its undoing. It is older than both.
 
 **How it shows.** A line has room for one of two payments. One clerk enters `draw A`, `pay A` and `pay B` without waiting. A is returned and B awaits the bank, though a clerk's requests should get the outcomes of running them in order.
 

@@ -1,6 +1,6 @@
 # REC-7: Try again on the page never worked for a corrected draw-and-pay row
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it showed.** The row said "Try again to enter this row", and that gave "Not entered".
 

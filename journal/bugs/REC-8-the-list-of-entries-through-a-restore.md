@@ -1,6 +1,6 @@
 # REC-8: the page's list of entries did not stay true through a restore
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it showed.** Confirming a restore on the page erased the lost entries, which are recorded nowhere else. A payment from after the backup turned into "Already entered".
 

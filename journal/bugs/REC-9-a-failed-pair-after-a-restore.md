@@ -1,6 +1,6 @@
 # REC-9: after a restore, a pair that had failed since the backup was two rows
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it showed.** Try again on the draw's row drew 600,000.00 with no payment.
 

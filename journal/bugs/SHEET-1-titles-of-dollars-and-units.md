@@ -1,6 +1,6 @@
 # SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units
 
-**Found by** the tester of the fixes of REC-1 to 4.
+**Found by** the trial of the fixes of REC-1 to 4.
 
 **How it showed.** After [REC-1](REC-1-a-unit-beside-a-word-for-dollars.md)'s fix, `(Amounts in USD)` refused a whole file. And 1250 still drew 1,250.00 under `Amounts in minor currency units.` or `Amounts in USD thous.`
 

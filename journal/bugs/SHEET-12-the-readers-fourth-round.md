@@ -1,6 +1,6 @@
 # SHEET-12 to 18: more wordings that were read wrongly, or refused needlessly
 
-**Found by** the tester of [the fixes before](REC-20-the-readers-third-round.md), who wrote some 200 titles and compared three builds. All but SHEET-17 and 18 came from those fixes.
+**Found by** the trial of [the fixes before](REC-20-the-readers-third-round.md), which wrote some 200 titles and compared three builds. All but SHEET-17 and 18 came from those fixes.
 
 | Id | How it showed | Fix |
 | --- | --- | --- |
@@ -14,9 +14,9 @@
 | A lead | Totals such as `Total 10001` were drawn if their rows were apart | Rows that mention a total and add up to all the others are totals |
 
 **What this left of SHEET-17.** A title is free text in any language, and four rounds of rules have each left wordings out. A title that gives a unit in words that the reader does not know is taken for a remark.
-The only whole cure is to refuse, or ask about, every file with a title, and the brief wants ordinary exports to go in with no question. The preview shows the totals and the number of rows that were taken for titles.
+The only whole cure is to refuse, or ask about, every file with a title, but ordinary exports must go in with no question. The preview shows the totals and the number of rows that were taken for titles.
 
-**Cost.** Of the tester's 80 harmless titles a few are still refused, such as `Amounts in USD; quantities in thousands`. The message names the cell, and the clerk must reword or remove it.
+**Cost.** Of the trial's 80 harmless titles a few are still refused, such as `Amounts in USD; quantities in thousands`. The message names the cell, and the clerk must reword or remove it.
 
 **Tests.** `src/sheets/wording_test.cpp` has a test for each kind, and they failed before. So did `Lookalike.AReferenceThatIsLaterReadInTheWrongEncodingIsNotDrawnAgain`.
 

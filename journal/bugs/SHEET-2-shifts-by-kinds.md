@@ -1,6 +1,6 @@
 # SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts
 
-**Found by** the tester of the fixes of REC-1 to 4.
+**Found by** the trial of the fixes of REC-1 to 4.
 
 **How it showed.** With `Exempt` under VAT in each row, [REC-2](REC-2-a-comma-in-a-name.md)'s fix refused every row. And `Citibank, N.A.`, `March 1, 2027` or a missing date still drew a neighbouring column.
 

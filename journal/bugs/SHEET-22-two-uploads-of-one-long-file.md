@@ -1,6 +1,6 @@
 # SHEET-22: a long file lost its order when it was uploaded again while under way
 
-**Found by** the tester of the fixes of spreadsheets and imports.
+**Found by** the trial of the fixes of spreadsheets and imports.
 
 **How it showed.** A file of 9,001 alternating draws and repayments was uploaded again two seconds later, with a title or with one more row. About 2,000 covered rows were refused.
 Release 0.3 has the second form. The first came with the fix that made a file whose rows have moved a new import.

@@ -1,6 +1,6 @@
 # SHEET-23 to 25: more headings, totals and titles that were read wrongly, or refused needlessly
 
-**Found by** the tester of [the fixes before](SHEET-12-the-readers-fourth-round.md), with 435 files.
+**Found by** the trial of [the fixes before](SHEET-12-the-readers-fourth-round.md), with 435 files.
 
 | Id | How it showed | Fix |
 | --- | --- | --- |
@@ -9,7 +9,7 @@
 | SHEET-25 | Sound rows with a `Unit Price` of `$4.50/lb` were refused | A price with its unit counts as a number |
 | SHEET-17 | `All prices in local currency` and `Divide all amounts by 100` were drawn as dollars | Those wordings are refused |
 
-**What this left.** The tester's files with an unexpected outcome fell from 140 to 82, and none was added.
+**What this left.** The trial's files with an unexpected outcome fell from 140 to 82, and none was added.
 
 - Seven have customers' totals that neither add up nor are called "total", such as `Balance C-1001`. The same words name real invoices, so only a sum can tell. This is SHEET-24's remainder, and its test was expected to fail.
 - Thirty have titles that give a unit in other words, some of them English, which is SHEET-17.

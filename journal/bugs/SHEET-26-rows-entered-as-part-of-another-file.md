@@ -1,6 +1,6 @@
 # SHEET-26: a file that repeated another upload's row lost its order
 
-**Found by** the tester of files. It came with [the first fix of SHEET-22](SHEET-22-two-uploads-of-one-long-file.md), and no release has it.
+**Found by** the trial of files. It came with [the first fix of SHEET-22](SHEET-22-two-uploads-of-one-long-file.md), and no release has it.
 
 **How it showed.** A row that was added above one awaiting approval ran after it, so covered rows were refused. A row waited for an approval that only another file needed.
 A long file that repeated one such row lost its order at a restart.
@@ -16,5 +16,5 @@ Two imports can wait at each other's rows, but those are entered already and get
 
 **Tests.** In `imports_test.cpp`, `ARowThatIsAddedAboveOneAwaitingApprovalRunsBeforeIt` and the three after it failed before. `TwoLongFilesThatHaveEachOthersRowsBothEnd` guards the wait.
 
-**A fault in this fix.** Its tester found that `pledger import` never ended for a file that repeated the held row behind which a long file was stuck. The import waited before that row, and so never counted it as awaiting approval.
+**A fault in this fix.** Its trial found that `pledger import` never ended for a file that repeated the held row behind which a long file was stuck. The import waited before that row, and so never counted it as awaiting approval.
 It now passes rows that await approval. `ARowThatALongFileIsStuckBehindAwaitsApprovalInALaterFileToo` failed before.

@@ -2,7 +2,7 @@
 
 **Fixed** by [entering files whole](../pairs-and-files-whole.md), which gives such a row a seat in each file. The rest of this entry is from before that.
 
-**Found by** the tester of files. Release 0.3 has it too.
+**Found by** the trial of files. Release 0.3 has it too.
 
 **How it shows.** A draw awaits approval. A later file has that draw, and below it a repayment that needs it. The repayment is refused, where it should wait.
 By the same cause, a row that is added to a file can overtake rows of the first upload that are still pending.

@@ -1,6 +1,6 @@
 # SHEET-28: headings of money were misread both ways, and some closing totals were drawn
 
-**Found by** the tester of files, in [the fixes before](SHEET-23-the-readers-fifth-round.md). The first two rows came with them.
+**Found by** the trial of files, in [the fixes before](SHEET-23-the-readers-fifth-round.md). The first two rows came with them.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
@@ -12,7 +12,7 @@
 headings of words. It read more sound files, but drew the wrong column of some that had been refused: `12 cartons` may be the end of a
 description, and a zone or an age may be a number. A wrong amount is worse than a refusal that has a way out.
 
-A second version took them for numbers only next to a column of names. Its tester then had one row with `Birch, 2nd Branch` drawn for 12,003.00 in place of 1,121.00, so that was undone too.
+A second version took them for numbers only next to a column of names. Its trial then had one row with `Birch, 2nd Branch` drawn for 12,003.00 in place of 1,121.00, so that was undone too.
 Files with `500 kg` under `Total Qty` are therefore refused until that column is deleted. So are those with `800.00 Dr` under `Account Balance`, or `Yes` under `Totals Match`, which 0.3 read.
 
 **Cost.** A sound file with words under a heading such as `Account Balance` is refused. A shift in every row goes unseen if numbers

@@ -2,7 +2,7 @@
 
 **Fixed** by [entering files whole](../pairs-and-files-whole.md): no import waits for another. The rest of this entry is from before that.
 
-**Found by** the tester of the last fix of [SHEET-26](SHEET-26-rows-entered-as-part-of-another-file.md). No release has it.
+**Found by** the trial of the last fix of [SHEET-26](SHEET-26-rows-entered-as-part-of-another-file.md). No release has it.
 
 **How it showed.** A file of over 6,000 rows was stuck behind a row that awaited approval. A later file had one of the stuck rows above that held row.
 It showed both as pending, and `pledger import` went on waiting in place of exiting 3. Everything ended once the row was decided.
@@ -16,7 +16,7 @@ It searches again whenever the wallet has a newer held request. The search saves
 An extract with a stuck file's held row and its last row enters that last row early. And two uploads of one file take turns to enter it once the wallet holds its limit of 250,000 requests, so 467 rows committed below a refused one.
 
 **Tried, and undone.** The search makes that passing needless, so a second change had the import wait at held rows too, and pass rows that are in conflict. That cured both forms, and the wait of a file that corrects a stuck row.
-But the tester of this fix showed that short files then met [SHEET-31 and SHEET-32](SHEET-31-a-retry-overtook-its-own-file.md), which 0.3 spares them, and that a corrected extract entered the long file's last row early. Commit a439a456 has that design.
+But the trial of this fix showed that short files then met [SHEET-31 and SHEET-32](SHEET-31-a-retry-overtook-its-own-file.md), which 0.3 spares them, and that a corrected extract entered the long file's last row early. Commit a439a456 has that design.
 
 **Not chosen.** An import could pass every row that is entered already, and wait before the first new one. That would still miss a held row below a new one. And after a restart it would have to work out again which rows it had been waiting for.
 

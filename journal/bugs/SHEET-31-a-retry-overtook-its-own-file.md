@@ -1,6 +1,6 @@
 # SHEET-31: a retry overtook rows that its file had yet to enter
 
-**Found by** the tester of the fix of [SHEET-29](SHEET-29-a-file-behind-a-long-one.md).
+**Found by** the trial of the fix of [SHEET-29](SHEET-29-a-file-behind-a-long-one.md).
 
 **How it showed.** A file waited behind a long one. It had a new draw, and below that a draw that had been refused earlier, with room for one of them.
 `pledger import --try-again` got the second committed, and the first refused.

@@ -4,7 +4,7 @@
 
 Nothing is entered, and the same result is taken once the file has been entered whole. Release 0.3 has it too.
 
-**Found by** the tester of the fix of [SHEET-29](SHEET-29-a-file-behind-a-long-one.md).
+**Found by** the trial of the fix of [SHEET-29](SHEET-29-a-file-behind-a-long-one.md).
 
 **How it shows.** A long file is stuck behind an approval, or another waits behind it. Its result is refused, with a message that a spreadsheet may have changed the references.
 

@@ -1,6 +1,6 @@
 # SHEET-33: a file that a spreadsheet had saved again resumed a stopped line
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it showed.** A bank imported the resumption `000417`, and later stopped the line. The same file, saved by a spreadsheet with the reference `417`, committed and lifted the stop.
 

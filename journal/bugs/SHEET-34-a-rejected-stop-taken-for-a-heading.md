@@ -1,6 +1,6 @@
 # SHEET-34: a bad row that is a rejected stop cannot be left out
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it shows.** A result has a `rejected` stop, whose counterparty the clerk then mistypes. `--leave-out-bad-rows` enters none of the other rows.
 

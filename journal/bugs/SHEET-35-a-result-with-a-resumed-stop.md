@@ -4,7 +4,7 @@
 
 Nothing is entered twice.
 
-**Found by** the tester of the record of requests.
+**Found by** the trial of the record of requests.
 
 **How it shows.** A bank imports a stop, saves the result, and resumes the line. Importing that result prints "1 of 1 committed" and exits 0, with the line open. The first file is refused, as the manual says.
 

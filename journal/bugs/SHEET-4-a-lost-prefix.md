@@ -1,6 +1,6 @@
 # SHEET-4: a reference that had lost only its prefix was drawn again
 
-**Found by** the tester of the fixes of REC-1 to 4.
+**Found by** the trial of the fixes of REC-1 to 4.
 
 **How it showed.** `INV-2027-0419` was drawn again as `2027-0419`. One file with `2027-0517` and `20270517` drew both.
 

@@ -1,6 +1,6 @@
 # SHEET-6 to 8: totals by customer were drawn, and long exports had totals by chance
 
-**Found by** the tester of the fixes of REC-1 to 4.
+**Found by** the trial of the fixes of REC-1 to 4.
 
 | Id | How it showed | Cause | Fix |
 | --- | --- | --- | --- |

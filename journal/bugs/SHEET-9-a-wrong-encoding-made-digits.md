@@ -1,6 +1,6 @@
 # SHEET-9: a file that was first read in the wrong encoding was drawn again in the right one
 
-**Found by** the tester of the operator's tools, as a lead from an upgrade.
+**Found by** the trial of the operator's tools, as a lead from an upgrade.
 
 **How it showed.** A clerk stated the wallet's wrong guess at a file's encoding under 0.3, and later uploaded it again with the true one. The rows of 6 of 54 such files were drawn twice.
 

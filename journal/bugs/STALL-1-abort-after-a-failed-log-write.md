@@ -1,6 +1,6 @@
 # STALL-1: a leader aborted when its log worked again
 
-**Found by** the tester of the validators' core, who steered a narrow race with a failing disk.
+**Found by** the trial of the validators' core, which steered a narrow race with a failing disk.
 
 **How it showed.** More than five seconds after a write of the log had failed, the disk worked again, and the leader stopped with a broken invariant: an
 entry's bodies were gone. Nothing was lost.
@@ -12,4 +12,4 @@ the core, and the host never learnt that it named those bodies. It forgot them a
 
 **Cost.** None. The core takes no messages while a write is failing, so the queue does not grow.
 
-**Test.** `StuckDisk.AnEntryIsGivenToTheHostEvenIfAnEarlierWriteHasJustFailed` failed before. The tester's script passed through 46 failures of the disk.
+**Test.** `StuckDisk.AnEntryIsGivenToTheHostEvenIfAnEarlierWriteHasJustFailed` failed before. The trial's script passed through 46 failures of the disk.

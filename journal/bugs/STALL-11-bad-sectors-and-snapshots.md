@@ -1,6 +1,6 @@
 # STALL-11: one bad sector kept a validator down for good
 
-**Found by** the tester of the validators' core, and for the snapshot by the tester of changes to the consortium.
+**Found by** the trial of the validators' core, and for the snapshot by the trial of changes to the consortium.
 
 **How it showed.** With a bad sector in its newest index, a validator started again twice a second without end. With one in a spare log segment it never wrote its log again.
 One bad byte in a peer's snapshot kept a replaced validator blank.

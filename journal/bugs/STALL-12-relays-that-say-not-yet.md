@@ -1,6 +1,6 @@
 # STALL-12: a wallet stayed with relays that said "not yet"
 
-**Found by** the relay tester, who left three relays for the feed with one validator.
+**Found by** the relay trial, which left three relays for the feed with one validator.
 
 **How it showed.** Quiet wallets showed old balances for 21 s to over 100 s, though they listed a healthy relay.
 
@@ -10,4 +10,4 @@
 
 **Cost.** A validator's false word costs one more request to each relay.
 
-**Test.** `FeedRelays.IfAllDenyASealThatAValidatorNamesARelayForCallsIsAsked` failed before, and `AFalseWordOfASealCostsOneRoundOfTheRelays` pins the cost. In the tester's case the six wallets now show their grants within 6 s.
+**Test.** `FeedRelays.IfAllDenyASealThatAValidatorNamesARelayForCallsIsAsked` failed before, and `AFalseWordOfASealCostsOneRoundOfTheRelays` pins the cost. In the trial's case the six wallets now show their grants within 6 s.

@@ -1,6 +1,6 @@
 # STALL-13: calls failed within 50 ms when a live leader stood down
 
-**Found by** the tester of wallet groups, who filled the leader's disk, or cut it off from the relays.
+**Found by** the trial of wallet groups, which filled the leader's disk, or cut it off from the relays.
 
 **How it showed.** Calls at the two healthy members got `no_leader` or `no_answer`, though another member led 0.35 s later.
 

@@ -1,6 +1,6 @@
 # STALL-14: a wallet without relays could not start once every founder was gone
 
-**Found by** the relay tester.
+**Found by** the relay trial.
 
 **How it showed.** A restarted wallet and a restored one stayed `unreachable`, with three live joiners in their list.
 
@@ -10,4 +10,4 @@
 
 **Cost.** One more connection to each validator that is asked for updates.
 
-**Test.** `HttpsTransport.WithoutRelaysAnUnknownJoinerMayGiveUpdatesButNothingElse` failed before. Both wallets of the tester's case are now ready.
+**Test.** `HttpsTransport.WithoutRelaysAnUnknownJoinerMayGiveUpdatesButNothingElse` failed before. Both wallets of the trial's case are now ready.

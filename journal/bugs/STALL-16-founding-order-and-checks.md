@@ -1,6 +1,6 @@
 # STALL-16: a ledger that was founded by the manual never started, and the checks passed useless certificates
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** With validators `alder` and `alder-2`, the draft printed one order and the genesis had another. `validator check` passed another validator's certificate, and `relay run --check` a member's.
 

@@ -1,6 +1,6 @@
 # STALL-17: a padded extract killed a wallet, and disclosures hung in an outage
 
-**Found by** the tester of loads and limits, and the tester of the API.
+**Found by** the trial of loads and limits, and the trial of the API.
 
 **How it showed.** An extract that was padded with 11 million empty objects took a wallet to 2.4 GB. In an outage, checks of receipts and extracts hung for 60 s.
 

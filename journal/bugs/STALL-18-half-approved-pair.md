@@ -2,7 +2,7 @@
 
 This is STALL-18's part about pairs.
 
-**Found by** the tester who did a quarter of a user's work.
+**Found by** the trial that did a quarter of a user's work.
 
 **How it showed.** An approver approved a payment 15 s before its draw, and `PledgerClerksWaiting` said that the wallet needed more cores.
 

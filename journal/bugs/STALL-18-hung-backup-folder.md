@@ -2,7 +2,7 @@
 
 This is STALL-18's part about the backup mount.
 
-**Found by** the tester of the operator's tools.
+**Found by** the trial of the operator's tools.
 
 **How it showed.** With the mount hung, `problem` stayed null for 65 intervals. The wallet had not ended 40 s after SIGTERM.
 

@@ -1,6 +1,6 @@
 # STALL-18: no alert fired for a group's backups, one misnamed job or full disks
 
-**Found by** the tester who played a user.
+**Found by** using the product as a member would.
 
 **How it showed.** In a real Prometheus, none of the three raised its alert.
 

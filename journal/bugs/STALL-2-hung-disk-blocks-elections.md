@@ -1,6 +1,6 @@
 # STALL-2: one hung disk blocked every election
 
-**Found by** the tester of the validators' core, with five validators 10 ms apart.
+**Found by** the trial of the validators' core, with five validators 10 ms apart.
 
 **How it showed.** The syncs of one follower hung. After the leader was paused, four sound validators elected nobody for the 60 s that were watched.
 
@@ -13,4 +13,4 @@ on a slow disk, so we narrowed the rule and left the test alone. The second wait
 never elected, as in 0.3, since each voter began a round before its vote had left. Waiting for any unsaved vote cured that too.
 
 **Tests.** Three tests of `StuckDisk` in `order/stuck_test.cpp` failed before: a follower that hangs or crawls under load, one that hangs while the ledger is idle,
-and a cluster in which every disk crawls. In the tester's script commits resumed after 0.1 s.
+and a cluster in which every disk crawls. In the trial's script commits resumed after 0.1 s.

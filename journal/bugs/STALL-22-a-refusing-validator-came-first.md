@@ -10,5 +10,5 @@
 
 **Test.** `ValidatorChoice.OneThatKeepsRefusingGivesWayToThoseThatFailedOnce` fails with the fixed pause. The four seeds that showed it pass.
 
-**On real programs.** The disk tester, on a build from before this fix, hung a follower's disk and paused the leader again and again. After 7 of 18 pauses a draw took 7 s, though a leader was there.
+**On real programs.** The disk trial, on a build from before this fix, hung a follower's disk and paused the leader again and again. After 7 of 18 pauses a draw took 7 s, though a leader was there.
 That was this bug. With the fix taken out, 10 of 32 such draws took over 5 s, and the slowest 8.6 s. With it, the slowest of 40 took 0.8 s.

@@ -1,6 +1,6 @@
 # STALL-3: a leader that could not save seals kept the lead
 
-**Found by** the tester of the validators' core, who filled the leader's disk after a peak had left it spare segments of log.
+**Found by** the trial of the validators' core, which filled the leader's disk after a peak had left it spare segments of log.
 
 **How it showed.** About 21,500 more transactions committed, and then none. `pledger status` said that the cluster could commit.
 
@@ -11,4 +11,4 @@ it resigns, names the problem in its status, and fails `/readyz`.
 
 **Cost.** Commits stop for those three seconds and one election.
 
-**Tests.** `StuckDisk.ALeaderThatCannotSaveItsSealsMakesWay` and `ALeaderWhoseReplayHangsMakesWay` on whole validators, and the first two `StuckHost` tests on the core, failed before. The tester's script passes.
+**Tests.** `StuckDisk.ALeaderThatCannotSaveItsSealsMakesWay` and `ALeaderWhoseReplayHangsMakesWay` on whole validators, and the first two `StuckHost` tests on the core, failed before. The trial's script passes.

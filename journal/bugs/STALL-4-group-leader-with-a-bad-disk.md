@@ -1,6 +1,6 @@
 # STALL-4: a group's leader kept the lead when its disk hung or had a bad block
 
-**Found by** the tester of wallet groups, with `fsfreeze`, and with 4 KiB of zeros in the leader's store.
+**Found by** the trial of wallet groups, with `fsfreeze`, and with 4 KiB of zeros in the leader's store.
 
 **How it showed.** In half of the freezes nobody took over, and no member answered anything. With a bad block, statements broke off at every member, and a member that later took a copy got the damage too.
 `/groupz` said `trusted` and `may_fail` 1 throughout.

@@ -1,6 +1,6 @@
 # STALL-5: a follower whose disk hung counted towards the margin
 
-**Found by** the tester of the validators' core. The reviewer of root causes showed it in a wallet group, and the tester of the operator's tools found the case of full disks.
+**Found by** the trial of the validators' core. The review of root causes showed it in a wallet group, and the trial of the operator's tools found the case of full disks.
 
 **How it showed.** Status said that one more validator might fail, so the runbook's rolling restart stopped a sound one, and with it the cluster. With every disk below its reserve,
 status said "can commit" while every call got `busy`.

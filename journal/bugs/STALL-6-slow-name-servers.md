@@ -1,6 +1,6 @@
 # STALL-6: a silent name, or a slow name server, cut a part off from all others
 
-**Found by** the tester of the path between wallets and validators, with name servers of its own.
+**Found by** the trial of the path between wallets and validators, with name servers of its own.
 
 **How it showed.** After a site was lost with its zone, a restarted validator, relay or wallet reached none of its healthy peers. With the first of two name servers down, every lookup
 succeeded after 5 s, and no new connection was ever made.

@@ -1,6 +1,6 @@
 # STALL-7: one member's need for a copy filled both healthy disks
 
-**Found by** the tester of wallet groups, with a store of 29 MB and 22 MB free on each healthy disk.
+**Found by** the trial of wallet groups, with a store of 29 MB and 22 MB free on each healthy disk.
 
 **How it showed.** Within seconds both disks were full, and no request was answered, even after the needy member was stopped.
 
@@ -13,4 +13,4 @@ needs, and waits ten seconds before it tries again.
 
 **Cost.** The needy member stays out, and `may_fail` stays 0, until one of the others has that room.
 
-**Tests.** `GroupTest.NoCopyIsMadeWithoutRoomToSpareAndOneIsOnceThereIs` and `AStartRemovesWhatWasLeftOfACopy` failed before. The tester's script passes.
+**Tests.** `GroupTest.NoCopyIsMadeWithoutRoomToSpareAndOneIsOnceThereIs` and `AStartRemovesWhatWasLeftOfACopy` failed before. The trial's script passes.

@@ -1,6 +1,6 @@
 # STALL-8: a wallet said `ready` with no feed, and `no_quorum` for `busy`
 
-**Found by** the tester of the path between wallets and validators, and the tester of the operator's tools.
+**Found by** the trial of the path between wallets and validators, and the trial of the operator's tools.
 
 **How it showed.** A relay that reached one validator passed calls and no seals. Requests stayed pending, and `/readyz` said `ready`. With every validator below its reserve, a third of its answers said `no_quorum`.
 

@@ -1,6 +1,6 @@
 # STALL-9: catching up never ended over a slow link, or from coded history
 
-**Found by** the relay tester, with 20 Mbit/s between the validators and a relay, and by the stress tester, with 50 ms between validators.
+**Found by** the relay trial, with 20 Mbit/s between the validators and a relay, and by the stress trial, with 50 ms between validators.
 
 **How it showed.** In 94 s the link carried 234 MB of a feed of 65 MB, and the wallet read nothing. Other wallets got `catching_up`. A restore from coded history stood still for good.
 
@@ -16,4 +16,4 @@
 **Cost.** A validator that trickles can hold up a range of old seals for 30 s, where it could for 1 s. New seals are not affected.
 
 **Tests.** `BusyFeed.OldSealsArriveThoughRelaysSuddenlyNeedLongForEach`, `RelayCoreTest.AnOldRangeThatIsComingSlowlyIsAskedForOnce` and `SlowLink.AReaderOfManyCodedSegmentsSoonGetsTheFirstOfThem` failed before. `SlowLink.AShardThatIsQueuedBehindAnotherIsNotAskedForElsewhere` came later, and fails without the change for queued shards.
-On the testers' cases the wallet now catches up in 48 to 56 s, where the link needs 27, and in 9 s.
+On the trials' cases the wallet now catches up in 48 to 56 s, where the link needs 27, and in 9 s.

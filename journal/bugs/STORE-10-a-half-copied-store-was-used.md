@@ -1,6 +1,6 @@
 # STORE-10: a half-copied store was used
 
-**Found by** the tester of the stores' marks.
+**Found by** the trial of the stores' marks.
 
 **How it showed.** A group's follower was killed between two pages of a checkpoint, and its `wallet.db-wal` then had a bad bit. It took no copy. When it led, an acknowledged request gave 404, or it aborted. A single wallet aborted at each start.
 

@@ -1,6 +1,6 @@
 # STORE-11: on a full disk, the loss of a wallet's log was noticed and then forgotten
 
-**Found by** the tester of the stores' marks.
+**Found by** the trial of the stores' marks.
 
 **How it showed.** After a kill the log was cut to nothing, and the disk was full. The first start warned and exited. With room the wallet was `ready`, not `restored`, and three acknowledged requests gave 404.
 

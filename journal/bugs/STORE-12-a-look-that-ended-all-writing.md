@@ -2,7 +2,7 @@
 
 **Closed.** An inode that is damaged or cannot be read is [one crash](../a-damaged-disk-is-one-crash.md), and the renewal of folders is gone. What follows describes release 0.4.
 
-**Found by** the tester of the stores' marks, on ext4 with `errors=remount-ro`.
+**Found by** the trial of the stores' marks, on ext4 with `errors=remount-ro`.
 
 **How it showed.** An old `damaged-*` file had a damaged inode. Release 0.3 never opens it, and started. With the fix of [CORE-3](CORE-3-a-damaged-inode.md) the file system turned read-only, and the validator stayed down.
 

@@ -2,7 +2,7 @@
 
 **What is left is [a stated limit](../declared-succession.md#the-limit-that-stays).** The expected failure named below has become a test of what is promised.
 
-**Found by** the tester of the stores' marks.
+**Found by** the trial of the stores' marks.
 
 **How it showed.** A wallet or member exited with "cannot sync wallet.db-mark: Structure needs cleaning". With such a `wallet.db`, a single wallet called its store missing. No message named `fsck`.
 

@@ -1,6 +1,6 @@
 # STORE-15: a backup to a thin volume that filled counted as whole
 
-**Found by** the tester of the fixes of STORE-14, OPS-41 and NODE-32.
+**Found by** the trial of the fixes of STORE-14, OPS-41 and NODE-32.
 
 **How it showed.** The volume dropped part of the copy in silence. The wallet reported no problem, and `check --backup` passed from the page cache. After a remount the backup was damaged. With `backups_kept = 1` the sound one had been removed.
 

@@ -1,6 +1,6 @@
 # STORE-16: the spare mark is ignored if `fsck` mends the usual one
 
-**Found by** the tester of the fixes of STORE-14, OPS-41 and NODE-32.
+**Found by** the trial of the fixes of STORE-14, OPS-41 and NODE-32.
 
 **How it shows.** It is the story of [OPS-41](OPS-41-the-spare-mark-after-fsck.md), but `fsck` corrects the inode and does not clear it. The stale mark wins, and the wallet is `ready` without three requests that got 202.
 

@@ -1,6 +1,6 @@
 # STORE-3: a group's member that met damage as it started never started
 
-**Found by** the storage tester.
+**Found by** the storage trial.
 
 **How it showed.** With one bad bit in the first pages of `wallet.db`, a member exited at every start, though the manual says that it takes a copy.
 

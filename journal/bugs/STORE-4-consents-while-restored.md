@@ -1,6 +1,6 @@
 # STORE-4: an unconfirmed wallet asked for a consent that it would not take
 
-**Found by** the tester of wallets' stores, who tried to break the fix of [GUARD-1](GUARD-1-unconfirmed-restore.md).
+**Found by** the trial of wallets' stores, which tried to break the fix of [GUARD-1](GUARD-1-unconfirmed-restore.md).
 
 **How it showed.** Before confirming a restore, an administrator gave an approver a new password. The next clerk's then needed that approver's consent, which was refused with `restored`. Confirming would have brought the leaked password back.
 

@@ -1,6 +1,6 @@
 # STORE-5: a lost last block of a wallet's log dropped a request in silence
 
-**Found by** the storage tester.
+**Found by** the storage trial.
 
 **How it showed.** After a crash the last 4 KiB of `wallet.db-wal` read as zeros. The wallet was ready, and the last request that it had acknowledged was not found.
 

@@ -1,6 +1,6 @@
 # STORE-6: a copy that a wallet ran beside under 0.3 counts as never met
 
-**Found by** the tester of wallets' stores, who tried to break the fix of [GUARD-4](GUARD-4-images-that-passed-unnoticed.md).
+**Found by** the trial of wallets' stores, which tried to break the fix of [GUARD-4](GUARD-4-images-that-passed-unnoticed.md).
 
 **How it showed.** Two copies of a wallet were upgraded. One was stopped, the other changed a clerk, and the first then started as `restored`, with every token ended.
 

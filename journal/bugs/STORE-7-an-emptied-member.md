@@ -1,12 +1,12 @@
 # STORE-7: the manual said that a member with an emptied disk catches up
 
-**Found by** the storage tester.
+**Found by** the storage trial.
 
 **How it showed.** The member exited with "cannot read data/seed.sealed".
 
 **Cause.** The data folder holds the seed and the member's key, without which the others must not let it in. The manual gave a wrong step.
 
-**Fix.** The manual and the message say to replace the member. The tester's script still fails, since it expects a member with no keys to catch up.
+**Fix.** The manual and the message say to replace the member. The trial's script still fails, since it expects a member with no keys to catch up.
 
 **Test.** `MemberDisk.AnEmptiedFolderSaysWhatToDo` checks the message.
 

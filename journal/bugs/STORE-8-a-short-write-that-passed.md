@@ -5,7 +5,7 @@
 **How it showed.** The volume's pool filled. The wallet stopped at a later failed sync, as it should, but its store was damaged at the next start. Six pages of an earlier checkpoint read as zeros.
 
 **Cause.** The volume was a loop device over a sparse file. On Linux 6.18 such a device reports a write that ran short as a success: a probe wrote and synced 64 KiB, and 16 KiB were kept.
-The checkpoint's sync succeeded, so the log, which had the only good copy, was used again. Two testers had seen the device lie, and had taken it for a fault that no program survives.
+The checkpoint's sync succeeded, so the log, which had the only good copy, was used again. Two trials had seen the device lie, and had taken it for a fault that no program survives.
 
 **Fix.** Only new blocks are at risk, and they read as zeros. After each sync, `GrowthCheck` drops the cache of the pages by which the store or its log has grown, and reads them back. Zeros count as a failed sync.
 

@@ -1,6 +1,6 @@
 # TEST-2: five tests passed only on their pinned random stream
 
-**Found by** the reviewer, who shifted the stream of `testing::SeededRandom` by drawing numbers from it before each test. The fifth test turned up while the others were mended.
+**Found by** the review, which shifted the stream of `testing::SeededRandom` by drawing numbers from it before each test. The fifth test turned up while the others were mended.
 
 **How it showed.** Any sound change that drew one more random number could turn CI red. In each case the system was at fault. No test's limits, timing, workload or seed changed.
 

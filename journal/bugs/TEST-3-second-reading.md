@@ -1,6 +1,6 @@
 # TEST-3: a second reading of every test that changed after release 0.3
 
-**Read by** someone who wrote none of the changes: every change from 59d64fe to 9d69a97 to a test, fake, harness or check of the simulator that release 0.3 had. No test file was deleted or renamed.
+**What was read,** apart from the work that made the changes: every change from 59d64fe to 9d69a97 to a test, fake, harness or check of the simulator that release 0.3 had. No test file was deleted or renamed.
 Files that are not named here only gained tests, options that are off by default, or new signatures.
 
 ## Weaker, and now mended
@@ -41,7 +41,7 @@ The helpers that found a whole ledger were not moved to a later folder. That wou
 | lines_test.py, upload_test.py, lines_page_test.py | They demanded WIRE-15's exit codes and POOL-4's two rows. The new values are as exact |
 | tests/promises | An error in a check is caught only after a mishap, and counts as broken. `set_off` is exact on every line |
 | tests/sim/books.cpp, final_lines.cpp | Less is kept for a cut, so fewer refusals pass. TEST-6 lets more pass, rightly: the old model called a refusal false where `check_reserves` forbids the commit |
-| spreadsheets_test.py | The test of the longest result keeps its check that the preview succeeds, and its limit for other files. No test has a wallet that holds all 200,000 rows, but the tester's script does, and passes |
+| spreadsheets_test.py | The test of the longest result keeps its check that the preview succeeds, and its limit for other files. No test has a wallet that holds all 200,000 rows, but the trial's script does, and passes |
 | tests/sim/faults.cpp | There are three more faults, so each seed tells another story. Seeds, sizes and deadlines are the same |
 
 ## What is left
@@ -49,7 +49,7 @@ The helpers that found a whole ledger were not moved to a later folder. That wou
 - Of the 29 planted bugs, ten were hunted and nine were caught. 2,000 seeds did not catch `lead-from-before-a-change`, for the reason in [TEST-7](TEST-7-a-fault-that-never-struck.md).
 - The simulator judges an auction's refusals only once they are on the ledger. A first planted bug, which refused every award at its entry, passed 2,000 seeds.
 
-## Testers' scripts that can no longer pass
+## Trials' scripts that can no longer pass
 
 Each bug's file says why, and each reason is sound.
 
@@ -102,17 +102,17 @@ Running a test of the API against release 0.3 mostly proves nothing, since it fa
 
 **Still without such a test.** OPS-9 and most of TEST-5 changed only prose. CLIENT-3's test stops at another bug's abort without its fix. Where a file names several tests, only those that it says failed were tried.
 
-That reader's own edits to `runbook_test.py`, `deployment.py` and `membership_test.cpp` were then read by someone else. They only move steps into helpers and add checks.
+That reader's own edits to `runbook_test.py`, `deployment.py` and `membership_test.cpp` then had a separate reading. They only move steps into helpers and add checks.
 
 ## The tests that changed after 37d61f7
 
-The testers of the record of requests and of groups read these, up to 47deccc. Most were as strict or stricter. Five had lost a case, and each has it back:
+The trials of the record of requests and of groups read these, up to 47deccc. Most were as strict or stricter. Five had lost a case, and each has it back:
 a pair that waits for its draw's approver, NODE-11's control and its short log, NODE-12's restart of the relay, that a lost log is told of only once, and a backup's check on a writable mount.
 `AForgottenPairOfUnequalRounds` stays narrower, since the order that it asserted can no longer happen.
 
 ## The tests that changed in 87afe15, in 5845c0d, and from 47deccc to 3ed1db0f
 
-**Read by** a second reader, who wrote none of them. The reader went through each commit, so tests that were added and then changed in that span are here too.
+These had a separate reading too. It went through each commit, so tests that were added and then changed in that span are here too.
 No time limit, size or seed was changed to make a test pass. Two tests had their workload changed, and each lost a case. Only `bad_runs_test.py` was run.
 
 ### Narrower
@@ -145,7 +145,7 @@ Both cases are back. The draw is the rebuilt wallet's again, and `BadRuns.ABareM
 
 ## The last reading
 
-Testers who had not written the changes read those from e23f856b on.
+The changes from e23f856b on had separate readings too.
 
 | Test | Verdict |
 | --- | --- |

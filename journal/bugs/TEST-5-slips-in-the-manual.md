@@ -1,6 +1,6 @@
 # TEST-5: slips in the manual
 
-**Found by** the lister of the promises, and the tester who followed the manual as a user.
+**Found by** listing the promises, and by the trial that followed the manual as a user.
 
 | Slip | Now |
 | --- | --- |
@@ -12,4 +12,4 @@
 | `/readyz` could say `locked`, which its table lacked. The small exporter's first command needs `pledger-lab` | Both are listed |
 | The packaged manual had dead links and no index | The package keeps the source's layout, with the README and every file that a page links to |
 
-**Test.** `Package.AnInstalledBuildRunsTheDemo` follows every link of the installed manual, and fails with the old layout: on release 0.3 the second reader got "CHANGELOG.md has a dead link to docs/api.md". No test covers the other slips.
+**Test.** `Package.AnInstalledBuildRunsTheDemo` follows every link of the installed manual, and fails with the old layout: on release 0.3 the second reading got "CHANGELOG.md has a dead link to docs/api.md". No test covers the other slips.

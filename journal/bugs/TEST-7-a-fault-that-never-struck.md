@@ -1,6 +1,6 @@
 # TEST-7: the simulator's old disks from before a change never struck
 
-**Found by** the second reader of the tests, since thousands of seeds missed the planted bug `lead-from-before-a-change`.
+**Found by** the second reading of the tests, since thousands of seeds missed the planted bug `lead-from-before-a-change`.
 
 **Cause.** The fault stopped the third founder at time 0. A new ledger starts only once every founder has answered, so nothing committed until the faults were over.
 

@@ -1,6 +1,6 @@
 # WIRE-1: `wallet accept` exited 0 for two clerks
 
-**Found by** the tester of wallet groups.
+**Found by** the trial of wallet groups.
 
 **How it showed.** At two copies of a bank's wallet, both commands printed the same receipt and exited 0 if the loser's answer took over 5 s.
 

@@ -2,7 +2,7 @@
 
 **Closed.** What 0.2 had already sent is covered by an upgrade step, and nobody is told to wire it. The rest of this entry is from before that.
 
-**Found by** the testers of the known bugs and of the clients' record.
+**Found by** the trials of the known bugs and of the clients' record.
 
 **How it showed.** After a restore from a backup that had the pending acceptance, its clerk was `(unknown)`. After a takeover, a group claimed a draw that a second copy had got through.
 
@@ -16,7 +16,7 @@ A store that lacks some of them names no clerk, and shows `(unknown)` for an acc
 **Cost.** Two salts for the same entries are equal with a chance of 2^-48, where it was 2^-128. An acceptance that release 0.2 had in flight at the upgrade is still `(unknown)`, since nothing in it or in the store says whose it was.
 
 **Tests.** `Acceptances.ABackupThatHasTheEntryButNotTheAttemptNamesItsClerk` and `Acceptances.ACopyThatWasDownClaimsNoOtherRequestThatAnotherGotThrough`. The first replaces a test that expected `(unknown)`.
-`Acceptances.AnEarlierReleasesAttemptIsTheWalletsOwnOnlyIfItsLeafWasSaved` has the upgrades. The tester's script still fails for the one from 0.2, since it wants a name.
+`Acceptances.AnEarlierReleasesAttemptIsTheWalletsOwnOnlyIfItsLeafWasSaved` has the upgrades. The trial's script still fails for the one from 0.2, since it wants a name.
 
 **What is left is safe.** No fix is possible for that one: its transaction is the same whichever copy made it, and to name the saved clerk would tell two copies' clerks to wire.
 Nobody is told to wire it, and whoever asks is sent to an administrator. The last test above shows that it gets `(unknown)`, and `tests/api/late_transactions_test.py` shows what a clerk is then told.

@@ -1,6 +1,6 @@
 # WIRE-12: one payment's acceptance passed for another's
 
-**Found by** the tester who followed the manual.
+**Found by** the trial that followed the manual.
 
 **How it showed.** Two payments shared a transaction. The receipt of the small one's acceptance could not be told from one for the large one, which was returned. Both commands printed 0.00 for it.
 

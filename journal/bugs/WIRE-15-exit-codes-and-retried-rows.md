@@ -1,6 +1,6 @@
 # WIRE-15: exit codes and counts differed from the manual's
 
-**Found by** the testers of the service and of wallet groups.
+**Found by** the trials of the service and of wallet groups.
 
 **How it showed.** An auction's move exited 0 while it awaited approval, and an undone stop exited 1. A retried row that awaited approval counted as refused. A retry that was sent again got 409.
 

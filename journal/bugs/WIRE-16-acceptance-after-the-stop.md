@@ -2,7 +2,7 @@
 
 **Fixed** within one wallet, now by [one judge](../one-judge.md). Another copy's acceptance is [a race with no cure](../one-judge.md#the-races-that-remain), and is wired once. The rest of this entry is from before that.
 
-**Found by** the tester of the known bugs.
+**Found by** the trial of the known bugs.
 
 **How it showed.** A wallet lost its relay for a second while one clerk's acceptance and another's stop were pending. Both were then sent at once, and the stop committed first.
 

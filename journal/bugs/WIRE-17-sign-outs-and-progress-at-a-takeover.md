@@ -1,6 +1,6 @@
 # WIRE-17: a sign-out and a file's progress got errors across a takeover
 
-**Found by** the tester of wallet groups.
+**Found by** the trial of wallet groups.
 
 **How it showed.** A sign-out that the old leader had saved got 401 from the new one. A look at a file got 503 `catching_up`.
 

@@ -1,6 +1,6 @@
 # WIRE-2: asking after an acceptance gave another request's success
 
-**Found by** the tester of the service, and the reviewer of the finds.
+**Found by** the trial of the service, and the review of the finds.
 
 **How it showed.** `wallet show accept` exited 0 for a payment that had been returned, and for a clerk whose acceptance was rejected before a colleague's committed. A receipt for `accept` was the return's.
 
@@ -14,7 +14,7 @@
 
 **Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The first test fails if a name means the newest round of either operation.
 
-**The reviewer's script is listed as unstaged, though it passes.** `show_accept_exits_0_for_anothers_try` sets its whole case up, prints `PASS` with the command's output, and exits 0.
+**The review's script is listed as unstaged, though it passes.** `show_accept_exits_0_for_anothers_try` sets its whole case up, prints `PASS` with the command's output, and exits 0.
 Since the fix that output has a second line, "the wallet does not name you to wire the acceptance", and the runner of the scripts looks for the verdict only in the last line.
 Run directly, it passed seven times of seven: the rejected clerk's command exits 1, and says that the colleague wires. On release 0.3 it fails, since the command exits 0.
 `test_a_colleagues_second_attempt_is_not_the_first_clerks_success` tells the same story, and stands in for it.

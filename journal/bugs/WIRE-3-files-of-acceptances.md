@@ -1,6 +1,6 @@
 # WIRE-3: a file of acceptances told two clerks to wire, or none
 
-**Found by** the tester of the service.
+**Found by** the trial of the service.
 
 **How it showed.** A second uploader of the same file got the first one's result. After a colleague's retry, both were told not to wire.
 

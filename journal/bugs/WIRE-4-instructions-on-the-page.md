@@ -1,6 +1,6 @@
 # WIRE-4: the page gave a clerk no true instruction, or two
 
-**Found by** the reviewer of the finds.
+**Found by** the review of the finds.
 
 **How it showed.** A clerk who pressed Accept again, after a lost answer or while it was pending, read "Do not wire" about her own acceptance. A reload lost what was hers to wire.
 

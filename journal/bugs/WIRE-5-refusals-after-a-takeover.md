@@ -1,6 +1,6 @@
 # WIRE-5: a call that took effect got a 4xx after a takeover
 
-**Found by** the tester of the clients' record.
+**Found by** the trial of the clients' record.
 
 **How it showed.** A group's leader died under a call. Three acceptances got 409 and two of them committed. A draw got 401 and committed.
 

@@ -1,6 +1,6 @@
 # WIRE-6: one `--try-again` made two attempts
 
-**Found by** the testers of wallet groups and of the wallet.
+**Found by** the trials of wallet groups and of the wallet.
 
 **How it showed.** The command's answer was lost, the bank returned the new payment, and the command's next try made a third.
 
@@ -10,6 +10,6 @@
 
 **Cost.** One more call for each such command.
 
-**Tests.** `test_one_command_tries_again_once_though_its_answer_is_lost` in `tests/api/wiring_test.py`. The group tester's script loses the first connection's answer, which is now that read, so it cannot stage its case as it is. It passes when it loses the second.
+**Tests.** `test_one_command_tries_again_once_though_its_answer_is_lost` in `tests/api/wiring_test.py`. The group trial's script loses the first connection's answer, which is now that read, so it cannot stage its case as it is. It passes when it loses the second.
 
 **Seen to fail** at the [second reading](TEST-3-second-reading.md#tests-that-were-seen-to-fail-only-later). The test fails if the command sends no `after_receipt`.

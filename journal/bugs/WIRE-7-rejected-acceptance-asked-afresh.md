@@ -1,6 +1,6 @@
 # WIRE-7: a rejected acceptance was asked afresh with no `try_again`
 
-**Found by** the tester of the known bugs.
+**Found by** the trial of the known bugs.
 
 **How it showed.** An acceptance was rejected, then a return, and the first call was sent again. It began a new round, which could commit.
 

@@ -1,6 +1,6 @@
 # WIRE-8: a row that could not be read passed for a missing one
 
-**Found by** the tester of the known bugs.
+**Found by** the trial of the known bugs.
 
 **How it showed.** With one bad block in `wallet.db`, a returned payment read as awaiting, with exit 0 and `/readyz` saying `ready`.
 

@@ -1,6 +1,6 @@
 # WIRE-9: a leader of an earlier release misread what a later one had saved
 
-**Found by** the tester of admitted faults, in a group of 0.2 and 0.3 members.
+**Found by** the trial of admitted faults, in a group of 0.2 and 0.3 members.
 
 **How it showed.** A leader of 0.2 forgot a stop and accepted payments on that line, entered the halves of a draw-and-pay apart, and called a first acceptance a repeat.
 
@@ -14,4 +14,4 @@ The two numbers rise together from now on. The code that served members of 0.2 i
 **Cost.** For an upgrade, all three members restart together. Clerks wait from the second restart until the third member has started. A wallet that 0.4 has opened cannot go back to 0.3, except from a backup.
 
 **Tests.** `Links.AMemberOfAnEarlierReleaseIsRefused` failed before. `TablesVersion.AnOpenedStoreIsClosedToEarlierReleasesAndALaterOneIsRefused` checks the store, and the runbook's test follows the upgrade.
-The tester's three scripts can no longer set their cases up, since each needs a new leader with followers of 0.2, and they wait in vain for that group to serve.
+The trial's three scripts can no longer set their cases up, since each needs a new leader with followers of 0.2, and they wait in vain for that group to serve.
