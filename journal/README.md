@@ -3,6 +3,21 @@
 Each entry records a decision: the problem, the options that were tried, and their numbers. An entry is true of
 the code of its day. The last column says whether it still holds, and [the docs](../docs/architecture.md) describe today's product.
 
+## Bugs
+
+These bugs are open, or fixed only in part, and each one's file says what is left. The others are listed after the decisions, as
+[limits that stay](#limits-that-stay) or as [fixed](#fixed-bugs).
+
+| Bug | State |
+| --- | --- |
+| [LOAD-3: other programs can starve a validator's verifiers](bugs/LOAD-3-starved-verifiers.md) | Open |
+| [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
+| [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
+| [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed, but for a race with what has been sent |
+| [WIRE-16: an acceptance committed after its own wallet's stop was answered](bugs/WIRE-16-acceptance-after-the-stop.md) | Fixed, but for a race with what has been sent |
+| [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
+| [TEST-10: no test held the guard that a group's new leader applies its log before it serves](bugs/TEST-10-a-guard-that-no-test-held.md) | Fixed in part |
+
 ## The ledger and its contracts
 
 | Entry | Decision | Does it stand? |
@@ -122,7 +137,6 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [light-wallets](light-wallets.md) | A light wallet is a queue in front of the same applier | Yes |
 | [how-fast-slots-go](how-fast-slots-go.md) | A light wallet fetches faster after an absence, and on a ledger that is busy for its size | Yes |
 | [joining-by-a-link](joining-by-a-link.md) | Joining by a link, and certificates that renew themselves | Yes |
-| [hosted-wallets](hosted-wallets.md) | Many wallets on one reading of the ledger | Yes |
 | [wallet-group](wallet-group.md) | Three machines replicate the store's writes, and a takeover is a restart | Yes |
 | [restored-wallets](restored-wallets.md) | A wallet notices that it was restored, by marks on the ledger too, and awaits an administrator | In part. declared-succession replaced its guesses |
 | [scheduled-backups](scheduled-backups.md) | Make whole copies on the wallet's disk, and move them to a mounted folder | Yes |
@@ -142,6 +156,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [clerks-service](clerks-service.md) | Nothing is proved before its approval, and the history is the event log | Yes |
 | [the-wait-over-https](the-wait-over-https.md) | The API and the benchmark wait in one way, and entry starts no sync of its own | Yes |
 | [decisions-on-the-page](decisions-on-the-page.md) | One dialog, which opens on Cancel, comes before each decision that moves money | Yes |
+| [the-page-on-a-busy-day](the-page-on-a-busy-day.md) | Where the list to wire from stands, and what the wallet tells the page | Yes |
 | [spreadsheets](spreadsheets.md) | Refuse a row by name wherever it might be read as another valid row | In part. files-by-profile replaced its word lists |
 | [workbooks-as-shown](workbooks-as-shown.md) | Read a cell as the sheet shows it, and refuse what is not understood | Yes |
 | [no-guesses-in-files](no-guesses-in-files.md) | Compare a file's new rows with the wallet's requests, and ask wherever a guess would decide | Yes |
@@ -166,10 +181,6 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [own-feeds](own-feeds.md) | Each of the benchmark's wallets reads its own feed, from a prepared store | Yes |
 | [own-feeds-on-sixty-machines](own-feeds-on-sixty-machines.md) | Measure 60 machines with every wallet on its own feed | Yes |
 | [ten-times-on-many-machines](ten-times-on-many-machines.md) | The runs with 30,200 parties, and what they showed | Yes |
-| [moved-from-the-manual-clerks](moved-from-the-manual-clerks.md) | Reasons and rare cases that the pages for clerks no longer have | Yes |
-| [moved-from-the-manual-integrators](moved-from-the-manual-integrators.md) | Reasons and rare cases that the pages for integrators no longer have | Yes |
-| [moved-from-the-manual-operators](moved-from-the-manual-operators.md) | Reasons and rare cases that the pages for operators no longer have | Yes |
-| [moved-from-the-manual-developers](moved-from-the-manual-developers.md) | Reasons and rare cases that the pages for developers no longer have | Yes |
 | [one-machine](one-machine.md) | Run the whole benchmark with own feeds on 32 cores, with no priorities | Yes |
 | [baseline](baseline.md) | The first commit that ran the main job is the baseline | A record |
 | [sixty-machines](sixty-machines.md) | Follow the bottleneck on 60 real machines | A record of release 0.1 |
@@ -179,15 +190,45 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Time the peak on 0.3 and with the fixes of 0.4 | A record. They take 10 to 20% more CPU time, and add 0.4 s near a limit |
 | [cost-of-the-judge-and-certificates](cost-of-the-judge-and-certificates.md) | Time 0.4 against the one judge with certificates | A record |
 | [a-liar-in-the-simulator](a-liar-in-the-simulator.md) | A simulated validator alters what its true program sends, and an oracle counts signatures for itself | Yes |
-| [the-page-on-a-busy-day](the-page-on-a-busy-day.md) | Where the list to wire from stands, and what the wallet tells the page | Yes |
 | [reference-model](reference-model.md) | Hold the wallet to any allowed order of requests, not to a second scheduler | Yes |
 | [second-reading-for-0.5](second-reading-for-0.5.md) | Five changed fault tests had become weaker, and four planted bugs were out of use | Yes |
 | [promise-check-for-0.5](promise-check-for-0.5.md) | The same checks judge light and hosted wallets, and loans are worked out again from the manual | Yes |
 | [review-of-the-speed-changes](review-of-the-speed-changes.md) | Pieces, hosted stores and cheaper hashing lose nothing, but a merge showed that a transaction had been full | Yes |
 
-## Bugs
+## Details behind the manual
 
-The file of a bug that is fixed in part says what is left.
+| Entry | Holds | Does it stand? |
+| --- | --- | --- |
+| [moved-from-the-manual-clerks](moved-from-the-manual-clerks.md) | Reasons and rare cases that the pages for clerks no longer have | Yes |
+| [moved-from-the-manual-integrators](moved-from-the-manual-integrators.md) | Reasons and rare cases that the pages for integrators no longer have | Yes |
+| [moved-from-the-manual-operators](moved-from-the-manual-operators.md) | Reasons and rare cases that the pages for operators no longer have | Yes |
+| [moved-from-the-manual-developers](moved-from-the-manual-developers.md) | Reasons and rare cases that the pages for developers no longer have | Yes |
+
+## Limits that stay
+
+These were reported as bugs. Each file says why the behaviour, or a part of it, stays.
+
+| Bug | State |
+| --- | --- |
+| [CORE-7: the removal of a validator waits for holders of old history](bugs/CORE-7-removal-waits-for-holders.md) | Kept by design |
+| [CORE-14: founders on old disks beat the joiners' next dial, and the joiners then erased the true ledger](bugs/CORE-14-joiners-that-redial-slowly.md) | Fixed within the ledger's bound on old disks |
+| [GUARD-14: an image from before an unmarked change brings a clerk back](bugs/GUARD-14-image-before-an-unmarked-change.md) | A stated limit |
+| [LOAD-1: wallets fell behind at fifteen times the peak](bugs/LOAD-1-wallets-far-past-the-peak.md) | A limit of speed |
+| [LOAD-2: a crowd that connects together slows the relays for calls](bugs/LOAD-2-a-crowd-that-connects-together.md) | A limit of speed |
+| [LOSS-8: two old disks of five reversed a spend](bugs/LOSS-8-images-from-before-a-change.md) | Fixed within the ledger's bound on old disks |
+| [LOSS-17: old images of a group's members passed for whole](bugs/LOSS-17-old-images-of-a-group.md) | A stated limit |
+| [NODE-8: founders on old disks stopped the cluster for good by holding an election](bugs/NODE-8-founders-that-held-an-election.md) | Fixed within the ledger's bound on old disks |
+| [OPS-36: a sound store is called damaged after a forbidden return to 0.3](bugs/OPS-36-false-damage-after-a-way-back.md) | Kept by design |
+| [OPS-55: an interrupted `validator init` often cannot be run again](bugs/OPS-55-an-interrupted-init.md) | Kept by design |
+| [OPS-67: a backup by hand could leave no room for the scheduled ones](bugs/OPS-67-no-room-after-a-backup-by-hand.md) | Kept by design |
+| [READ-1: a follower behind a long queue is slow to know that it is in a minority](bugs/READ-1-a-minority-that-hears-late.md) | A stated limit |
+| [REC-53: a payment's id must be typed as it is, and a command may call its own entry a repeat](bugs/REC-53-two-answers-that-are-kept.md) | Kept by design |
+| [STORE-6: a copy that a wallet ran beside under 0.3 counts as never met](bugs/STORE-6-copies-met-before-the-upgrade.md) | Kept by design |
+| [STORE-13: a damaged inode of `wallet.db-mark` kept a sound wallet from starting](bugs/STORE-13-a-damaged-inode-of-the-mark.md) | A stated limit |
+
+## Fixed bugs
+
+Most were found by a *trial*: a search for faults in one part of the product, made apart from the work on its code. A trial's scripts are not in this repository, so each file names the tests that guard the fix.
 
 | Bug | State |
 | --- | --- |
@@ -213,10 +254,8 @@ The file of a bug that is fixed in part says what is left.
 | [CORE-4: a name's first address hid its others](bugs/CORE-4-first-address-hides-the-others.md) | Fixed |
 | [CORE-5: catching up needed twice the bandwidth of following](bugs/CORE-5-catching-up-on-a-narrow-link.md) | Fixed |
 | [CORE-6: a snapshot never arrived over a slow link](bugs/CORE-6-snapshot-on-a-slow-link.md) | Fixed |
-| [CORE-7: the removal of a validator waits for holders of old history](bugs/CORE-7-removal-waits-for-holders.md) | Kept by design |
 | [CORE-8: a joiner whose `validator-set` was damaged could not start](bugs/CORE-8-a-joiners-damaged-set.md) | Fixed |
 | [CORE-13: a log that was lost with its mark, or cut short, passed for a whole one](bugs/CORE-13-a-log-lost-with-its-mark.md) | Fixed |
-| [CORE-14: founders on old disks beat the joiners' next dial, and the joiners then erased the true ledger](bugs/CORE-14-joiners-that-redial-slowly.md) | Fixed within the ledger's bound on old disks |
 | [CORE-15: status counted validators below their reserve as margin](bugs/CORE-15-low-disks-count-as-margin.md) | Fixed |
 | [DISK-1: one failed read of a backup's copy stopped a sound wallet](bugs/DISK-1-a-failed-read-of-a-backup.md) | Fixed |
 | [DISK-2: one failed read of the mark hid the loss of a wallet's log](bugs/DISK-2-a-failed-read-of-the-mark.md) | Fixed |
@@ -238,7 +277,6 @@ The file of a bug that is fixed in part says what is left.
 | [GUARD-3: the posted signature of a bank that had locked itself still counted](bugs/GUARD-3-locked-banks-signature.md) | Fixed |
 | [GUARD-4: an image passed unnoticed after a second copy, or an early start under a new key](bugs/GUARD-4-images-that-passed-unnoticed.md) | Fixed |
 | [GUARD-5: a thief's memo stopped the new key's wallet, and a decline could record a repayment](bugs/GUARD-5-free-memos.md) | Fixed |
-| [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
 | [GUARD-7: a period's total was wrong, lost, or unknown to a later member](bugs/GUARD-7-wrong-and-lost-totals.md) | Fixed |
 | [GUARD-8: a true statement often failed its check on a quiet ledger](bugs/GUARD-8-true-statement-fails.md) | Fixed |
 | [GUARD-9: consents were dropped, lapsed early or were used up for nothing](bugs/GUARD-9-consents-lost.md) | Fixed |
@@ -246,12 +284,9 @@ The file of a bug that is fixed in part says what is left.
 | [GUARD-11: a suspended bank could win an auction](bugs/GUARD-11-suspended-winner.md) | Fixed |
 | [GUARD-12: an act too large, a post after a new key, and joiners that never came](bugs/GUARD-12-admissions-posts-and-no-shows.md) | Fixed |
 | [GUARD-13: the pace of a rebuild showed where a member was busy](bugs/GUARD-13-pace-of-a-rebuild.md) | Fixed |
-| [GUARD-14: an image from before an unmarked change brings a clerk back](bugs/GUARD-14-image-before-an-unmarked-change.md) | A stated limit |
 | [GUARD-15: a member's own lock left proposals open, and a later release's post vanished](bugs/GUARD-15-own-locks-and-later-posts.md) | Fixed |
 | [GUARD-16: three ways for a secret to reach a disk in the clear](bugs/GUARD-16-secrets-on-disk.md) | Fixed |
 | [GUARD-17: a retried mark stood out, and a retry showed how many notes it spent](bugs/GUARD-17-retries-that-stand-out.md) | Fixed |
-| [LOAD-1: wallets fell behind at fifteen times the peak](bugs/LOAD-1-wallets-far-past-the-peak.md) | A limit of speed |
-| [LOAD-2: a crowd that connects together slows the relays for calls](bugs/LOAD-2-a-crowd-that-connects-together.md) | A limit of speed |
 | [LOSS-1: a wallet acknowledged requests while every sync failed](bugs/LOSS-1-failed-syncs.md) | Fixed |
 | [LOSS-2: a log built on a frame that was only in memory](bugs/LOSS-2-unsynced-frames.md) | Fixed |
 | [LOSS-3: a restart after a failed sync lost later requests](bugs/LOSS-3-restart-after-a-failed-sync.md) | Fixed |
@@ -259,7 +294,6 @@ The file of a bug that is fixed in part says what is left.
 | [LOSS-5: a disk that had lost its log passed for a whole one](bugs/LOSS-5-lost-log-files.md) | Fixed |
 | [LOSS-6: a true answer to the runbook's question reversed a spend](bugs/LOSS-6-blank-disks-and-the-override.md) | Fixed |
 | [LOSS-7: two running copies of one validator accepted a nullifier twice](bugs/LOSS-7-two-copies-of-a-validator.md) | Fixed |
-| [LOSS-8: two old disks of five reversed a spend](bugs/LOSS-8-images-from-before-a-change.md) | Fixed within the ledger's bound on old disks |
 | [LOSS-9: a backup was mixed with the old write-ahead log](bugs/LOSS-9-backup-under-an-old-log.md) | Fixed |
 | [LOSS-10: copies of a damaged store pushed out the sound backups](bugs/LOSS-10-damaged-backups.md) | Fixed |
 | [LOSS-11: a backup dated by a wrong clock was restored in place of the newest](bugs/LOSS-11-backup-dated-ahead.md) | Fixed |
@@ -268,7 +302,6 @@ The file of a bug that is fixed in part says what is left.
 | [LOSS-14: a validator that had diverged and was ahead never noticed](bugs/LOSS-14-diverged-and-ahead.md) | Fixed |
 | [LOSS-15: one bad bit in the write-ahead log dropped later requests in silence](bugs/LOSS-15-bad-bit-in-the-log.md) | Fixed |
 | [LOSS-16: a lost oldest index was never noticed](bugs/LOSS-16-lost-oldest-index.md) | Fixed |
-| [LOSS-17: old images of a group's members passed for whole](bugs/LOSS-17-old-images-of-a-group.md) | A stated limit |
 | [LOSS-18: an interrupted `go-alone` ruined the last member, and a failed `form` replaced the certificates](bugs/LOSS-18-interrupted-group-commands.md) | Fixed |
 | [LOSS-18: the runbook's restore stopped if the data folder was gone](bugs/LOSS-18-restore-without-data.md) | Fixed |
 | [LOSS-19: a validator that fetched a snapshot erased its ledger on one peer's word](bugs/LOSS-19-erased-on-one-peers-word.md) | Fixed |
@@ -289,7 +322,6 @@ The file of a bug that is fixed in part says what is left.
 | [NODE-5: two members that had lost only their stores waited for good](bugs/NODE-5-two-lost-stores.md) | Fixed |
 | [NODE-6: a validator died when the reader of its log went away](bugs/NODE-6-a-closed-log.md) | Fixed |
 | [NODE-7: joiners followed a leader on old disks, and dropped a confirmed draw](bugs/NODE-7-joiners-follow-old-disks.md) | Fixed |
-| [NODE-8: founders on old disks stopped the cluster for good by holding an election](bugs/NODE-8-founders-that-held-an-election.md) | Fixed within the ledger's bound on old disks |
 | [NODE-9: `group replace` took a blank successor for the third member](bugs/NODE-9-a-blank-third-member.md) | Fixed |
 | [NODE-10: a committed removal lapsed if the joiners came while its call-off waited](bugs/NODE-10-call-off-overtaken.md) | Fixed |
 | [NODE-11: a validator that missed an update gave up its standing, so one dead validator of three stopped the cluster](bugs/NODE-11-a-missed-update-costs-the-standing.md) | Fixed |
@@ -336,7 +368,6 @@ The file of a bug that is fixed in part says what is left.
 | [OPS-33: `group replace` said nothing of a host that the certificate lacked](bugs/OPS-33-a-successor-that-the-certificate-lacks.md) | Fixed |
 | [OPS-34: `may_fail` was 1 although two followers had no link](bugs/OPS-34-followers-with-no-link.md) | Fixed |
 | [OPS-35: two blocks for a group did harm when they were run again](bugs/OPS-35-a-groups-blocks-run-again.md) | Fixed |
-| [OPS-36: a sound store is called damaged after a forbidden return to 0.3](bugs/OPS-36-false-damage-after-a-way-back.md) | Kept by design |
 | [OPS-37: the check of a backup wrote to it](bugs/OPS-37-a-check-that-wrote.md) | Fixed |
 | [OPS-40: an old group that merely started made its successor count as restored](bugs/OPS-40-an-old-group-that-marked.md) | Fixed |
 | [OPS-41: after `fsck` the spare mark was ignored, and a cut log passed for whole](bugs/OPS-41-the-spare-mark-after-fsck.md) | Fixed |
@@ -347,7 +378,6 @@ The file of a bug that is fixed in part says what is left.
 | [OPS-52: a restarted wallet forgot a change of validators, and believed founders on old disks](bugs/OPS-52-a-restart-forgot-the-change-of-validators.md) | Fixed |
 | [OPS-53: the pings of a group without relays trusted only founders](bugs/OPS-53-pings-that-trusted-only-founders.md) | Fixed |
 | [OPS-54: `group form` could not always be run again, and `group replace` passed on a replaced member](bugs/OPS-54-three-slips-in-forming-and-replacing.md) | Fixed |
-| [OPS-55: an interrupted `validator init` often cannot be run again](bugs/OPS-55-an-interrupted-init.md) | Kept by design |
 | [OPS-56: a command's output replaced a device or a pipe](bugs/OPS-56-a-device-replaced-by-a-file.md) | Fixed |
 | [OPS-57: an image kept the credentials of an `admin` who had since been removed](bugs/OPS-57-an-image-kept-a-new-administrator.md) | Fixed |
 | [OPS-58: a sound second copy is called restored](bugs/OPS-58-a-sound-second-copy-is-called-restored.md) | Fixed |
@@ -359,7 +389,6 @@ The file of a bug that is fixed in part says what is left.
 | [OPS-64: `may_fail` was 1 although no follower could reach a relay](bugs/OPS-64-followers-that-reach-no-relay.md) | Fixed |
 | [OPS-65: `admin.toml` forgot the company's authority](bugs/OPS-65-a-login-that-forgot-the-companys-authority.md) | Fixed |
 | [OPS-66: a scheduled backup removed the copy that the runbook's block was making](bugs/OPS-66-a-scheduled-backup-removed-the-operators-copy.md) | Fixed |
-| [OPS-67: a backup by hand could leave no room for the scheduled ones](bugs/OPS-67-no-room-after-a-backup-by-hand.md) | Kept by design |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
 | [POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result](bugs/POOL-3-result-splits-a-pair.md) | Fixed |
@@ -373,11 +402,9 @@ The file of a bug that is fixed in part says what is left.
 | [POOL-11: a release and the wallet's own return blocked each other](bugs/POOL-11-release-and-return.md) | Fixed |
 | [POOL-12: a return and a stop waited for the approval of an unrelated row](bugs/POOL-12-waiting-for-unrelated-approvals.md) | Fixed |
 | [POOL-13: two copies of a bank's wallet spent the reserve](bugs/POOL-13-copies-and-the-reserve.md) | Fixed |
-| [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
 | [POOL-15: the export of payments and the totals of lines had figures that never were](bugs/POOL-15-exports-that-do-not-add-up.md) | Fixed |
 | [POOL-16: the page's statements overlapped where daylight saving starts at midnight](bugs/POOL-16-a-day-with-no-midnight.md) | Fixed |
 | [POOL-17: the page misled in small ways](bugs/POOL-17-misleading-screens.md) | Fixed |
-| [READ-1: a follower behind a long queue is slow to know that it is in a minority](bugs/READ-1-a-minority-that-hears-late.md) | A stated limit |
 | [REC-1: under "Amounts in US cents", 1250 drew 1,250.00](bugs/REC-1-a-unit-beside-a-word-for-dollars.md) | Fixed |
 | [REC-2: an unquoted comma in a name drew the column before the amount](bugs/REC-2-a-comma-in-a-name.md) | Fixed |
 | [REC-3: a reference that had lost its punctuation was drawn again](bugs/REC-3-lost-punctuation.md) | Fixed |
@@ -401,8 +428,6 @@ The file of a bug that is fixed in part says what is left.
 | [REC-41: a restart just after first meeting a second copy counted as a restore](bugs/REC-41-a-restart-just-after-a-meeting.md) | Fixed |
 | [REC-50: a draw-and-pay was refused for claims that took nothing of its line](bugs/REC-50-a-pair-refused-for-claims-that-took-nothing.md) | Fixed |
 | [REC-51: who wires went by a clock that can step back](bugs/REC-51-who-wires-by-a-wrong-clock.md) | Fixed |
-| [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed, but for a race with what has been sent |
-| [REC-53: a payment's id must be typed as it is, and a command may call its own entry a repeat](bugs/REC-53-two-answers-that-are-kept.md) | Kept by design |
 | [REC-54: a call that waited across its clerk's removal was dated after it](bugs/REC-54-a-call-that-outlived-its-clerk.md) | Fixed |
 | [REC-55: two files waited for each other for ever](bugs/REC-55-two-files-waited-for-ever.md) | Fixed |
 | [REC-56: a draw-and-pay is refused for a later claim that has no outcome yet](bugs/REC-56-a-pair-refused-for-an-undecided-claim.md) | Fixed |
@@ -468,14 +493,12 @@ The file of a bug that is fixed in part says what is left.
 | [STORE-3: a group's member that met damage as it started never started](bugs/STORE-3-a-damaged-member-never-started.md) | Fixed |
 | [STORE-4: an unconfirmed wallet asked for a consent that it would not take](bugs/STORE-4-consents-while-restored.md) | Fixed |
 | [STORE-5: a lost last block of a wallet's log dropped a request in silence](bugs/STORE-5-the-note-was-lost-with-its-commit.md) | Fixed |
-| [STORE-6: a copy that a wallet ran beside under 0.3 counts as never met](bugs/STORE-6-copies-met-before-the-upgrade.md) | Kept by design |
 | [STORE-7: the manual said that a member with an emptied disk catches up](bugs/STORE-7-an-emptied-member.md) | Fixed |
 | [STORE-8: a disk image that ran short destroyed a store, with no failed sync](bugs/STORE-8-a-short-write-that-passed.md) | Fixed |
 | [STORE-9: a restart while the pool was still full destroyed the store](bugs/STORE-9-a-restart-on-a-full-pool.md) | Fixed |
 | [STORE-10: a half-copied store was used](bugs/STORE-10-a-half-copied-store-was-used.md) | Fixed |
 | [STORE-11: on a full disk, the loss of a wallet's log was noticed and then forgotten](bugs/STORE-11-a-loss-forgotten-on-a-full-disk.md) | Fixed |
 | [STORE-12: the look for damaged inodes stopped a validator that did not need the file](bugs/STORE-12-a-look-that-ended-all-writing.md) | Fixed: a damaged disk is one crash |
-| [STORE-13: a damaged inode of `wallet.db-mark` kept a sound wallet from starting](bugs/STORE-13-a-damaged-inode-of-the-mark.md) | A stated limit |
 | [STORE-14: a thin volume that dropped part of a write made validators and members blank](bugs/STORE-14-validators-did-not-read-back.md) | Fixed |
 | [STORE-15: a backup to a thin volume that filled counted as whole](bugs/STORE-15-a-backup-on-a-thin-volume.md) | Fixed |
 | [STORE-16: the spare mark is ignored if `fsck` mends the usual one](bugs/STORE-16-a-mended-mark.md) | Fixed |
@@ -484,13 +507,11 @@ The file of a bug that is fixed in part says what is left.
 | [TEST-2: five tests passed only on their pinned random stream](bugs/TEST-2-pinned-streams.md) | Fixed |
 | [TEST-3: a second reading of every test that changed after release 0.3](bugs/TEST-3-second-reading.md) | Fixed |
 | [TEST-3: tests of the planner, the lines and the pace had become weaker](bugs/TEST-3-weakened-planner-tests.md) | Fixed |
-| [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
 | [TEST-5: slips in the manual](bugs/TEST-5-slips-in-the-manual.md) | Fixed |
 | [TEST-6: the simulator called a true refusal false](bugs/TEST-6-a-true-refusal-called-false.md) | Fixed |
 | [TEST-7: the simulator's old disks from before a change never struck](bugs/TEST-7-a-fault-that-never-struck.md) | Fixed |
 | [TEST-8: the benchmark of the peak ran out of file descriptors](bugs/TEST-8-the-benchmark-ran-out-of-files.md) | Fixed |
 | [TEST-9: the simulator's last probe used a root that had left the window](bugs/TEST-9-a-probe-with-an-old-root.md) | Fixed |
-| [TEST-10: no test held the guard that a group's new leader applies its log before it serves](bugs/TEST-10-a-guard-that-no-test-held.md) | Fixed in part |
 | [TEST-11: another test could take a cluster's port just after it was laid out](bugs/TEST-11-a-port-taken-after-the-lay-out.md) | Fixed |
 | [TEST-12: the page's tests could type into a field before its value had come](bugs/TEST-12-typing-into-a-field-that-is-loading.md) | Fixed |
 | [WIRE-1: `wallet accept` exited 0 for two clerks](bugs/WIRE-1-two-commands-told-to-wire.md) | Fixed |
@@ -508,11 +529,9 @@ The file of a bug that is fixed in part says what is left.
 | [WIRE-13: the manual's filter never saw a return on an open stream](bugs/WIRE-13-returns-on-an-open-stream.md) | Fixed |
 | [WIRE-14: a rejection got 409 and had rejected some, and approvals failed for some spellings](bugs/WIRE-14-rejections-in-part.md) | Fixed |
 | [WIRE-15: exit codes and counts differed from the manual's](bugs/WIRE-15-exit-codes-and-retried-rows.md) | Fixed |
-| [WIRE-16: an acceptance committed after its own wallet's stop was answered](bugs/WIRE-16-acceptance-after-the-stop.md) | Fixed, but for a race with what has been sent |
 | [WIRE-17: a sign-out and a file's progress got errors across a takeover](bugs/WIRE-17-sign-outs-and-progress-at-a-takeover.md) | Fixed |
 | [WIRE-18: the manual's program wired by the clerk's name](bugs/WIRE-18-the-manual-wired-by-name.md) | Fixed |
 | [WIRE-19: an import's summary said that another clerk wires what nobody was told to wire](bugs/WIRE-19-a-summary-that-named-a-wirer.md) | Fixed |
 | [TRUST-1: one validator made all others store a seal that it had made up](bugs/TRUST-1-one-validator-made-up-a-seal.md) | Fixed |
 | [TRUST-11: a wallet's list of lost answers is wrong after a recovery behind a partition](bugs/TRUST-11-wrong-losses-after-a-recovery.md) | Fixed |
 | [TRUST-12: two requests were withdrawn with nobody asking](bugs/TRUST-12-withdrawn-with-nobody-asking.md) | Fixed |
-| [LOAD-3: other programs can starve a validator's verifiers](bugs/LOAD-3-starved-verifiers.md) | Open |

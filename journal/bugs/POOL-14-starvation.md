@@ -2,7 +2,7 @@
 
 **Fixed** by [one judge](../one-judge.md), whose cursor passes any number of rows that depend on an approval. The time for thousands of notes is a limit, and the manual states it. The rest of this entry is from before that.
 
-**Found by** the reader of the code, the stress trial, and a seed of the planner's own test.
+**Found by** reading the code, the stress trial, and a seed of the planner's own test.
 
 **How it showed.** Under a stream of tiny releases, a bank's grant was pending after a minute. A file of 3,000 rows stood still while a later one of 20,000 ran.
 A large repayment under a stream of small ones waited over 10 s in 15 of 1,500 seeds, and 20.8 s at most.

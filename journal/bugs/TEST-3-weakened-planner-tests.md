@@ -1,6 +1,6 @@
 # TEST-3: tests of the planner, the lines and the pace had become weaker
 
-**Found by** the reader of the code, from the tests' history.
+**Found by** reading the code, from the tests' history.
 
 | Test | What had happened | Now |
 | --- | --- | --- |
