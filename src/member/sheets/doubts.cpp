@@ -147,7 +147,7 @@ Result<> Doubts::settle(const std::vector<Line>& lines, const Confirmation& conf
   if (!numbers.empty()) {
     return fail("needs_confirmation", "these questions still need answers: " + list_rows(numbers));
   }
-  for (const Topic topic : remembered_) profile.answers[topic] = kYes;
+  profile.answers.merge(remembered_);
   open = {};
   return {};
 }

@@ -55,8 +55,8 @@ class Doubts {
   }
   // Fails with `columns_unclear` once there are so many that reading on would only fill the memory.
   Result<> check_room() const;
-  // The profile gains the topic unasked, if a clerk confirms this file.
-  void remember(Topic topic) { remembered_.push_back(topic); }
+  // The profile gains the answer unasked, if a clerk confirms this file.
+  void remember(Topic topic, const char* answer = kYes) { remembered_[topic] = answer; }
   Doubt& operator[](DoubtId id) { return doubts_.at(size_t(id)).doubt; }
 
   // Answers them from the profile and the confirmation, and adds the latter's answers to the
@@ -84,7 +84,7 @@ class Doubts {
                 Answers& answers) const;
 
   std::vector<Entry> doubts_;
-  std::vector<Topic> remembered_;
+  Answers remembered_;
   absl::flat_hash_map<Topic, DoubtId> ids_;
 };
 

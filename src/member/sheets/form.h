@@ -49,7 +49,6 @@ using Mapping = std::map<std::string, std::string>;
 struct Form {
   std::vector<Column> columns;
   std::vector<Verb> verbs;
-  std::string statement_heading;  // A heading that only the wallet's own statements have.
   // Parts of a mapping that only the contract's Rules read, each with its help.
   std::vector<std::pair<std::string, std::string>> own_options{};
 

@@ -10,7 +10,6 @@
 
 #include "sheets/moved_cells.h"
 #include "sheets/notes.h"
-#include "sheets/own_files.h"
 #include "sheets/strays.h"
 #include "sheets/text.h"
 #include "sheets/values.h"
@@ -38,8 +37,6 @@ constexpr std::string_view kIsAside =
 constexpr std::string_view kOtherHeadings =
     "it looks like other headings, so the rows under it may have other columns: give each list a "
     "file of its own, or delete this row if the columns are the same";
-constexpr const char* kWasLeftOut =
-    "It was left out of its upload: to enter it, put it right and clear its status and reason";
 
 std::string_view trimmed(std::string_view cell) {
   const size_t first = std::min(cell.find_first_not_of(' '), cell.size());
@@ -68,8 +65,7 @@ class LineReader {
         rules_(rules),
         traits_(traits),
         words_(*layout_.form, layout_.mapping),
-        own_file_(layout_),
-        notes_(layout_, doubts),
+        notes_(layout_, doubts, rules.own_name()),
         values_(layout_, doubts, traits),
         strays_(layout_),
         shifts_(layout_, separator_),
@@ -91,7 +87,9 @@ class LineReader {
     if (is_a_rule(record)) return;
     if (record.row < layout_.heading_row) return read_note(record);
     if (record.row == layout_.heading_row) return read_headings(record);
-    if (own_file_.is_left_out(record)) return found_.skipped[kWasLeftOut].push_back(record.row);
+    if (const std::string reason = rules_.reason_to_skip(record); !reason.empty()) {
+      return found_.skipped[reason].push_back(record.row);
+    }
     if (has_long_cell(record) || repeats_headings(record)) return;
     if (continues_row_above(record)) return read_note(record);
     Line line = line_of(record);
@@ -110,7 +108,6 @@ class LineReader {
     }
     if (!layout_.stated_operation.empty()) line.operation = layout_.stated_operation;
     if (std::string flaw = flaw_in_look(record); !flaw.empty()) line.flaw = std::move(flaw);
-    own_file_.read(record, line);
     notes_.look_at_line(record, line);
     if (line.flaw.empty()) rules_.look_at(layout_, record, line);
     if (line.flaw.empty()) read_other_cells(record, line);
@@ -137,10 +134,7 @@ class LineReader {
     for (const SplitFinder& splits : splits_) {
       for (const size_t row : splits.split_rows()) has_moved(row, kSplit, true);
     }
-    const auto is_plain = [&](const Line& line) {
-      return line.operation.empty() || words_.find(line.operation) != nullptr;
-    };
-    notes_.finish(layout_.stated_operation.empty() && std::ranges::all_of(lines, is_plain));
+    notes_.finish();
     values_.finish(lines);
     // A file that was cut short must stay too long.
     if (lines.size() <= kMaxRows) rules_.join(lines);
@@ -172,7 +166,8 @@ class LineReader {
       return is_blank(line.reference) && is_blank(line.operation) && is_blank(line.amount);
     }
     if (is_blank(line.reference)) return is_blank(line.operation) || continues_headings(record);
-    static const RE2 kCount(R"(\d+ \p{Ll}{3,}|\pL{3,}: \d+)");  // As in "3 rows".
+    // As in "3 rows" and "Page 1 of 2".
+    static const RE2 kCount(R"(\d+ \pL\p{Ll}{2,}|\pL{3,}(?::| \d\d? \p{Ll}+) \d+)");
     const size_t words = std::ranges::count_if(
         words_in(line.reference), [](const std::string& word) { return word.size() > 2; });
     return std::has_single_bit(line.filled) && is_blank(line.amount) &&
@@ -229,7 +224,7 @@ class LineReader {
       if (separator_ == 0 && layout_.holds_amounts(column) && !is_nil(record.cell(column))) {
         traits_.note_colours(column, record.look(column), line);
       }
-      if (!layout_.ignores(column) || own_file_.is_wallets_word(record, column, line)) continue;
+      if (!layout_.ignores(column) || rules_.knows(record, column, line)) continue;
       values_.look_at(record, column, line);
       line.hash_of_rest =
           absl::HashOf(line.hash_of_rest, record.cell(column).substr(0, kMaxReadCellBytes));
@@ -327,7 +322,6 @@ class LineReader {
   Rules& rules_;
   Traits& traits_;
   Words words_;
-  OwnFile own_file_;
   Notes notes_;
   Values values_;
   Strays strays_;

@@ -1,6 +1,7 @@
 // The rows under a table's headings, and the meaning of their cells.
 #pragma once
 
+#include "base/bytes.h"
 #include "sheets/traits.h"
 
 namespace pledger::sheets {
@@ -15,12 +16,21 @@ class Rules {
  public:
   virtual ~Rules() = default;
 
+  // Whether the contract wrote the file, which may then be longer.
+  virtual bool is_a_result(ByteView /*file*/) const { return false; }
+  // That of the party whose file it is, which a title may give.
+  virtual std::string own_name() const { return ""; }
   // What to tell a clerk whose file lacks a column.
   virtual std::string advice_on(const Layout& /*layout*/) const { return "State its columns"; }
   // Sees the layout first, and may refuse it.
   virtual Result<> begin(const Layout& /*layout*/) { return {}; }
+  virtual std::string reason_to_skip(const Record& /*record*/) const { return ""; }
   // Sees each line that has no flaw so far, and may give it one, or traces.
   virtual void look_at(const Layout& /*layout*/, const Record& /*record*/, Line& /*line*/) {}
+  // Whether it accounts for a cell of that line that is in none of the form's columns.
+  virtual bool knows(const Record& /*record*/, size_t /*column*/, const Line& /*line*/) const {
+    return false;
+  }
   // May make one line of several.
   virtual void join(std::vector<Line>& /*lines*/) const {}
   // May raise doubts of its own about the file, and gets them back once they are settled.

@@ -19,6 +19,16 @@ bool is_alarming(std::string_view text) {
   return may_give_a_unit(text) || (may_unmake_a_row(fold(text)) && !unknown_words_in(text).empty());
 }
 
+// As "Repayments" does over a list that is said to be of draws.
+bool names_another_operation(const std::string& word, const Layout& layout) {
+  const std::vector<Verb>& verbs = layout.form->verbs;
+  const auto stated = std::ranges::find(verbs, layout.stated_operation, &Verb::name);
+  return stated != verbs.end() && stated->is_routine &&
+         std::ranges::any_of(verbs, [&](const Verb& verb) {
+           return word.starts_with(verb.name) && !absl::StrContains(stated->name, verb.name);
+         });
+}
+
 // As "Payments" and "Cancelled" do, and a customer's name, a month and a page's number do not.
 bool names_a_kind_of_rows(const std::string& label) {
   static const RE2 kPlural(R"([a-z]{3}s\b|payment|credit)");
@@ -41,21 +51,22 @@ std::string text_of(const Record& record) {
   return text;
 }
 
-Notes::Notes(const Layout& layout, Doubts& doubts) : layout_(layout), doubts_(doubts) {
+Notes::Notes(const Layout& layout, Doubts& doubts, std::string_view own_name)
+    : layout_(layout), doubts_(doubts), own_name_(unknown_words_in(own_name)) {
   for (size_t column = 0; column < layout.keys.size(); ++column) {
     if (what_heading_says(layout.keys[column]) == Headed::remarks) remarks_.push_back(column);
   }
 }
 
-DoubtId Notes::doubt_unit(Topic topic, std::string fact, bool seems_harmless) {
+void Notes::doubt_unit(Topic topic, std::string fact, bool seems_harmless) {
   units_.insert(topic);
-  return doubts_.raise(topic, [&] {
+  doubts_.raise(topic, [&] {
     return Doubt{.fact = std::move(fact),
                  .question =
                      "What do the amounts count? Do not confirm if this gives another "
-                     "currency than US dollars, cancels rows, or is a request itself.",
+                     "currency than US dollars, says that rows are no requests, or is one itself.",
                  .choices = {kUnitNames.begin(), kUnitNames.end()},
-                 .proposal = seems_harmless ? kUnitNames[0] : "",
+                 .proposal = seems_harmless && layout_.known.answers.empty() ? kUnitNames[0] : "",
                  .is_of_file = true,
                  .is_usual = seems_harmless};
   });
@@ -64,6 +75,13 @@ DoubtId Notes::doubt_unit(Topic topic, std::string fact, bool seems_harmless) {
 void Notes::look_at_title(const std::string& where, std::string_view text, bool heads_rows) {
   std::vector<std::string> unknown =
       heads_rows && !is_a_firm(text) ? unknown_words_in(text) : unknown_words_in_title(text);
+  if (const auto [rest, own] = std::ranges::mismatch(unknown, own_name_); own == own_name_.end()) {
+    const bool may_be_a_unit = own_name_.size() == 1 && is_alarming(text);  // As in "Euro Ltd".
+    if (!may_be_a_unit) unknown.erase(unknown.begin(), rest);
+  }
+  for (const std::string& word : words_in(fold(text))) {
+    if (names_another_operation(word, layout_) && !is_a_firm(text)) unknown.push_back(word);
+  }
   // Only what will be the same next month belongs to the topic.
   if (!may_give_a_unit(text)) std::ranges::replace_if(unknown, is_a_month_anywhere, "M");
   // Two numbers may be a reference and an amount, unless both are as small as a page's or a day's.
@@ -74,11 +92,12 @@ void Notes::look_at_title(const std::string& where, std::string_view text, bool 
   }
   if (text.size() >= kLongestNoteBytes) unknown.emplace_back("…");
   if (unknown.empty()) return;
-  const DoubtId id = doubt_unit(topic_of("note", "", fmt::format("{}", fmt::join(unknown, " "))),
-                                fmt::format("{} says {}", where, in_quotes(text)),
-                                !is_alarming(text) && figures.size() < 2);
-  titles_.try_emplace(id, true).first->second &=
-      !heads_rows && unknown.size() == 1 && is_in_a_plain_phrase(unknown[0], text);
+  const bool counts_the_rows = !heads_rows && lines_ > 2 && unknown.size() == 1 &&
+                               figures == std::vector{std::to_string(lines_)};
+  if (counts_the_rows && !is_alarming(text)) return;
+  doubt_unit(topic_of("note", "", fmt::format("{}", fmt::join(unknown, " "))),
+             fmt::format("{} says {}", where, in_quotes(text)),
+             !is_alarming(text) && figures.size() < 2);
 }
 
 // A clerk who states or confirms a column knows the word that heads it. More words may be a unit.
@@ -109,6 +128,7 @@ void Notes::look_at_note(const Record& record) {
 }
 
 void Notes::look_at_line(const Record& record, Line& line) {
+  ++lines_;
   if (!label_) return;
   if (!std::exchange(label_->has_rows, true)) {
     label_->is_a_section = label_->column && names_a_kind_of_rows(label_->name);
@@ -167,10 +187,9 @@ void Notes::doubt_groups(const std::vector<Label>& labels) {
 }
 
 // A unit is never assumed to hold without the words that gave it, nor to have gone with them.
-void Notes::finish(bool rows_name_operations) {
+void Notes::finish() {
   close_label();
   for (const auto& [place, labels] : groups_) doubt_groups(labels);
-  for (const auto& [id, is_mild] : titles_) doubts_[id].is_aside = is_mild && rows_name_operations;
   std::string lost;
   for (const auto& [topic, answer] : layout_.known.answers) {
     if (unit_named(answer).value_or(Unit::dollars) == Unit::dollars) continue;

@@ -11,8 +11,8 @@ namespace pledger::sheets {
 
 class Notes {
  public:
-  // Both must outlive it.
-  Notes(const Layout& layout, Doubts& doubts);
+  // The layout and the doubts must outlive it.
+  Notes(const Layout& layout, Doubts& doubts, std::string_view own_name);
 
   // `where` is such as "Row 2". Over only some of the rows, a name may be that of their kind.
   void look_at_title(const std::string& where, std::string_view text, bool heads_rows = false);
@@ -20,8 +20,7 @@ class Notes {
   // These two take the records in order: those that are no requests, and those that may be.
   void look_at_note(const Record& record);
   void look_at_line(const Record& record, Line& line);
-  // Where each row names its operation, no title decides what kind they are.
-  void finish(bool rows_name_operations);
+  void finish();
 
  private:
   // A note under the headings.
@@ -36,17 +35,18 @@ class Notes {
     bool has_total = false;  // A later row names it again, as "Total for Birch Ltd" does.
   };
 
-  DoubtId doubt_unit(Topic topic, std::string fact, bool seems_harmless);
+  void doubt_unit(Topic topic, std::string fact, bool seems_harmless);
   void close_label();
   void doubt_groups(const std::vector<Label>& labels);
 
   const Layout& layout_;
   Doubts& doubts_;
+  std::vector<std::string> own_name_;  // Its unknown words.
   std::optional<Label> label_;
   std::vector<size_t> remarks_;                                   // The columns that are headed so.
   std::map<std::pair<size_t, bool>, std::vector<Label>> groups_;  // By column and `has_total`.
   std::set<Topic> units_;
-  std::map<DoubtId, bool> titles_;  // Whether each could at most name a kind of rows.
+  size_t lines_ = 0;
 };
 
 // A record's cells as one text.

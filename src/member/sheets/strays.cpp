@@ -13,18 +13,10 @@ namespace {
 
 // A text that holds rows shows them well before this.
 constexpr size_t kMaxBytesLookedAt = 16 << 10;
-constexpr size_t kMaxRowsLookedAt = 1'000;
 
 std::vector<std::string> pieces_of(const std::string& text, const char* separators) {
   return absl::StrSplit(text.substr(0, kMaxBytesLookedAt), absl::ByAnyChar(separators),
                         absl::SkipWhitespace());
-}
-
-// "INV-7" and "INV-12" have one pattern. Plain numbers have one only if they are as long.
-std::string shape_of(std::string_view reference) {
-  constexpr size_t kLongestBytes = 100;
-  const std::string pattern = pattern_of(reference.substr(0, kLongestBytes));
-  return pattern == "9" ? std::to_string(reference.size()) : pattern;
 }
 
 }  // namespace
@@ -105,53 +97,6 @@ bool Strays::swallows_a_row(const Record& record, char separator) const {
         !is_prose && inside.cells.size() <= record.cells.size() + 1 && has_request_in_place(inside);
   }
   return requests > 1;
-}
-
-Result<OtherSheets> OtherSheets::beside(const Records& records, const Layout& layout) {
-  OtherSheets others(layout);
-  size_t rows = 0;
-  PLEDGER_TRY(records([&](const Record& record) {
-    const std::string_view reference = record.cell(layout.reference);
-    if (record.row > layout.heading_row && has_digit(reference)) {
-      others.patterns_.insert(shape_of(reference));
-    }
-    return ++rows < kMaxRowsLookedAt;
-  }));
-  return others;
-}
-
-Result<bool> OtherSheets::may_hold_requests(const Records& records, const Layout& own) const {
-  if (own.is_complete()) return true;
-  const Strays by_own(own);
-  const Strays by_read(layout_);
-  bool has_one = false;
-  size_t rows = 0;
-  PLEDGER_TRY(records([&](const Record& record) {
-    // A summary has "March 2027" where a request has its reference.
-    has_one = by_own.is_a_request(record) ||
-              (!figures_in(record.cell(layout_.reference).substr(0, kMaxBytesLookedAt)).empty() &&
-               by_read.is_a_request(record)) ||
-              has_reference_and_amount(record, own);
-    return !has_one && ++rows < kMaxRowsLookedAt;
-  }));
-  return has_one;
-}
-
-// In any columns. A number may be anything, so it is a reference only in a column of them.
-bool OtherSheets::has_reference_and_amount(const Record& record, const Layout& own) const {
-  const auto numbers = std::ranges::count_if(record.cells, is_a_number);
-  for (size_t column = 0; column < record.cells.size(); ++column) {
-    const std::string& cell = record.cells[column];
-    const bool is_number = is_a_number(cell);
-    if (numbers <= (is_number ? 1 : 0) || is_blank(cell)) continue;
-    if (column == own.reference && record.row > own.heading_row && !may_be_a_total(fold(cell))) {
-      return true;
-    }
-    if ((!is_number || column == layout_.reference) && patterns_.contains(shape_of(cell))) {
-      return true;
-    }
-  }
-  return false;
 }
 
 }  // namespace pledger::sheets

@@ -1,8 +1,6 @@
-// Requests where none is expected: above the headings, all in one cell, inside another row's cell,
-// or on another sheet. None may pass for a note.
+// Requests where none is expected: above the headings, all in one cell, or inside another row's
+// cell. None may pass for a note.
 #pragma once
-
-#include <set>
 
 #include "sheets/layout.h"
 
@@ -25,23 +23,6 @@ class Strays {
 
   const Layout& layout_;
   Words words_;
-};
-
-// Whether a sheet that is not read has a row that could be a request. It is judged by its own
-// headings, which it may lack, and by the columns and references of the sheet that is read.
-class OtherSheets {
- public:
-  // The layout must outlive it.
-  static Result<OtherSheets> beside(const Records& records, const Layout& layout);
-
-  Result<bool> may_hold_requests(const Records& records, const Layout& own) const;
-
- private:
-  explicit OtherSheets(const Layout& layout) : layout_(layout) {}
-  bool has_reference_and_amount(const Record& record, const Layout& own) const;
-
-  const Layout& layout_;
-  std::set<std::string> patterns_;  // Of the references that are read.
 };
 
 }  // namespace pledger::sheets

@@ -3,9 +3,7 @@
 #include <fmt/format.h>
 
 #include "sheets/csv.h"
-#include "sheets/encodings.h"
 #include "sheets/guess.h"
-#include "sheets/own_files.h"
 #include "sheets/strays.h"
 #include "sheets/text.h"
 #include "sheets/totals.h"
@@ -40,23 +38,41 @@ Result<Grids> find_in_text(ByteView file, const Form& form, const ReadOptions& o
   return Grids{best};
 }
 
-// A sheet whose headings are missing or not known must not lose to another in silence.
-Result<> check_no_other_has_requests(const Grids& grids) {
-  if (grids.size() == 1) return {};
-  const auto others = OtherSheets::beside(grids[0].records, grids[0].layout);
-  PLEDGER_TRY(others);
-  const Grid* with_requests = nullptr;
-  for (const Grid& grid : grids) {
-    const Result<bool> has_requests = others->may_hold_requests(grid.records, grid.layout);
-    PLEDGER_TRY(has_requests);
-    if (*has_requests && with_requests != nullptr) {
-      return fail("sheet_unclear",
-                  fmt::format("both the sheets {} and {} have requests: state which to read",
-                              in_quotes(with_requests->name), in_quotes(grid.name)));
+// A summary has "draw" or "March 2027" where a request has its reference. A number may be anything,
+// so it is a reference only where those of the sheet that is read stand.
+bool could_be_a_request(const Record& record, const Layout& own, const Layout& read) {
+  const auto numbers = std::ranges::count_if(record.cells, is_a_number);
+  for (size_t column = 0; column < record.cells.size(); ++column) {
+    const std::string_view cell = record.cell(column).substr(0, kMaxReadCellBytes);
+    const bool is_number = is_a_number(cell);
+    if (numbers <= int{is_number} || is_blank(cell)) continue;
+    if (column == own.reference ||
+        ((!is_number || column == read.reference) && !figures_in(cell).empty())) {
+      return true;
     }
-    if (*has_requests) with_requests = &grid;
   }
-  return {};
+  return Strays(own).is_a_request(record);
+}
+
+// A sheet whose headings are missing or not known must not lose to another in silence.
+Result<> doubt_other_sheet(const Grid& other, const Grid& read, Doubts& doubts) {
+  constexpr size_t kMaxRowsLookedAt = 1'000;
+  if (other.layout.is_complete() || other.layout.keys == read.layout.keys) {
+    return fail("sheet_unclear",
+                fmt::format("both the sheets {} and {} have requests: state which to read",
+                            in_quotes(read.name), in_quotes(other.name)));
+  }
+  return other.records([&, rows = size_t{0}](const Record& record) mutable {
+    if (!could_be_a_request(record, other.layout, read.layout)) return ++rows < kMaxRowsLookedAt;
+    doubts.raise(topic_of("sheet", other.layout.key_of(0), other.name), [&] {
+      return Doubt{.fact = fmt::format("The sheet {} is read, but {} may have requests too",
+                                       in_quotes(read.name), in_quotes(other.name)),
+                   .question = "Is that one to be skipped? If not, state which sheet to read.",
+                   .choices = {kSkip},
+                   .is_of_file = true};
+    });
+    return false;
+  });
 }
 
 Result<Grids> find_in_workbook(ByteView file, const Form& form, const ReadOptions& options) {
@@ -80,7 +96,6 @@ Result<Grids> find_in_workbook(ByteView file, const Form& form, const ReadOption
 }
 
 Result<Grids> find_grids(ByteView file, const Form& form, const ReadOptions& options) {
-  PLEDGER_TRY(check_size(file.size(), starts_as_a_result(file)));
   if (file.empty()) return fail("no_rows", "the file is empty");
   if (as_text(file).starts_with("\xD0\xCF\x11\xE0")) {
     return fail("unreadable_workbook",
@@ -140,6 +155,7 @@ Result<> account_for(const Grid& grid, bool is_guessed, const ReadOptions& optio
 
 Result<> read_into(Table& table, ByteView file, const Form& form, const ReadOptions& options,
                    Rules& rules) {
+  PLEDGER_TRY(check_size(file.size(), rules.is_a_result(file)));
   Result<Grids> grids = find_grids(file, form, options);
   PLEDGER_TRY(grids);
   Grid& grid = grids->front();
@@ -150,8 +166,10 @@ Result<> read_into(Table& table, ByteView file, const Form& form, const ReadOpti
   const Result<bool> is_guessed =
       guess_columns(grid.records, options.profiles, grid.layout, doubts);
   PLEDGER_TRY(is_guessed);
-  PLEDGER_TRY(check_no_other_has_requests(*grids));
   PLEDGER_TRY(check(grid.layout, rules.advice_on(grid.layout)));
+  for (const Grid& other : std::span(*grids).subspan(1)) {
+    PLEDGER_TRY(doubt_other_sheet(other, grid, doubts));
+  }
   PLEDGER_TRY(rules.begin(grid.layout));
   reading.ignored_columns = list_headings(grid.layout, true);
   Traits traits(grid.layout, doubts);
@@ -171,7 +189,10 @@ Result<> read_into(Table& table, ByteView file, const Form& form, const ReadOpti
   std::tie(reading.number_format, table.error) =
       read_rows(table.lines, grid.layout, reading.unit, options);
   if (options.encoding.empty() && !grid.encoding.empty() && !as_text(file).starts_with("\uFEFF")) {
-    reading.ref_to_check = ref_in_doubt(table.lines, grid.encoding);
+    const auto line = std::ranges::find_if(table.lines, [&](const Line& each) {
+      return rests_on_guess(each.reference, grid.encoding);
+    });
+    if (line != table.lines.end()) reading.ref_to_check = line->reference;
   }
   return {};
 }

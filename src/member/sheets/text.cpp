@@ -73,6 +73,20 @@ Result<Text> decode_text(ByteView bytes, const std::string& encoding) {
   return text;
 }
 
+bool rests_on_guess(std::string_view utf8, std::string_view encoding) {
+  if (std::ranges::all_of(utf8, absl::ascii_isascii)) return false;
+  if (encoding != "UTF-8") return !encoding.starts_with("UTF");
+  // Some Chinese characters in GBK are also valid UTF-8, of two bytes each. They then give signs,
+  // rare letters or a mix of alphabets, which no reference has.
+  static const RE2 kLong(R"([^\x00-\x{7FF}])");
+  static const RE2 kOneAlphabet(
+      fmt::format("[{0}À-ž]*|[{0}Ά-ώ]*|[{0}Ѐ-џҐ-ғҚқҢңҮ-ұҺһӘәӨө]*|[{0}Ա-ֆ]*|[{0}א-ת]*|[{0}،-۹]*",
+                  R"(\x00-\x7F\x{A0}§«°·ºª»ƠơƯưȘ-țƏə\x{300}-\x{323})"));
+  static const RE2 kLedByAMark(R"(^\pM)");
+  return !RE2::PartialMatch(utf8, kLong) &&
+         (!RE2::FullMatch(utf8, kOneAlphabet) || RE2::PartialMatch(utf8, kLedByAMark));
+}
+
 std::string fold(std::string_view utf8) {
   UErrorCode status = U_ZERO_ERROR;
   std::string folded;

@@ -61,7 +61,9 @@ void Traits::note(Facet facet, std::string value, std::string_view cell, Line& l
 
 void Traits::note_figure(size_t column, std::string_view cell, Line& line) {
   const bool is_short = cell.size() <= kLongestCodeBytes;
-  note({column, Aspect::code}, is_short ? fold(cell) : kAnyOther, cell, line);
+  // A column that mostly repeats the amount may give what is left of it, unless a clerk chose.
+  const char* other = cell == line.amount && layout_.mapping.empty() ? "=" : kAnyOther;
+  note({column, Aspect::code}, is_short ? fold(cell) : other, cell, line);
   if (cell.find_first_not_of("0.,-$ ") == cell.npos) return;
   std::string shape = letters_of(cell);
   if (absl::StrContains(shape, 'M') || (!shape.empty() && is_a_date(fold(cell)))) shape.clear();
@@ -108,15 +110,14 @@ bool Traits::tells_apart(const Peers& peers, Facet facet, const Holders& holders
   const size_t rows = peers.lines.size();
   size_t filled = 0;
   size_t most = 0;
-  size_t fewest = rows;
   bool has_others = false;
   for (const auto& [id, lines] : holders) {
     const bool is_other = traits_[size_t(id)].value == kAnyOther;
     has_others |= is_other;
     filled += lines.size();
-    fewest = std::min(fewest, lines.size());
     if (!is_other) most = std::max(most, lines.size());
   }
+  const std::string& first = traits_[size_t(holders.begin()->first)].value;
   const bool has_exceptions = holders.size() > 1 && is_most(most, rows);
   // Stripes give two rows in three one fill.
   if (facet.second == Aspect::fill) return has_exceptions && rows > 3;
@@ -129,7 +130,10 @@ bool Traits::tells_apart(const Peers& peers, Facet facet, const Holders& holders
     const bool is_mixed =
         has_exceptions || (holders.size() > 1 && holders.size() <= kMostTraitsAskedAbout &&
                            !peers.name_their_operation && (most > 1 || !has_others));
-    if (is_mixed) doubts_.remember(topic("mixed", peers, facet));
+    // A confirmed export's only series is part of its layout, so a list of credit notes asks.
+    const bool is_sole = holders.size() == 1 && most > 1 && !peers.name_their_operation;
+    if (is_sole) doubts_.remember(topic("trait", peers, facet, first), kEnter);
+    if (is_mixed || is_sole) doubts_.remember(topic("mixed", peers, facet));
     return is_mixed;
   }
   // A short file may by chance make an exception of what a confirmed one showed to be common.
@@ -140,7 +144,13 @@ bool Traits::tells_apart(const Peers& peers, Facet facet, const Holders& holders
   };
   const bool has_news = std::ranges::count_if(holders, is_new) > 0;
   if (is_most(rows - filled, rows)) return has_news && facet.second != Aspect::code;
-  const bool has_few_kinds = holders.size() > 1 && holders.size() <= 3 && !has_others && fewest > 1;
+  // One digit, or one remark with no number, that only some rows have is a tick.
+  const bool is_a_tick =
+      filled < rows && has_news &&
+      (facet.second == Aspect::wording ? !has_digit(first)
+                                       : facet.second == Aspect::code && first.size() == 1);
+  const bool has_few_kinds = (holders.size() > 1 || is_a_tick) && holders.size() <= 3 &&
+                             !has_others && filled >= 2 * holders.size();
   if (has_exceptions || has_few_kinds) {
     if (saved.contains(topic("varies", peers, facet))) return false;
     doubts_.remember(topic("mixed", peers, facet));
@@ -152,7 +162,8 @@ bool Traits::tells_apart(const Peers& peers, Facet facet, const Holders& holders
 
 Doubt Traits::describe(const Trait& trait, bool is_usual, bool is_one_of_many) const {
   const auto [column, aspect] = trait.facet;
-  const bool is_exact = aspect == Aspect::wording || aspect == Aspect::code;
+  const bool is_exact =
+      aspect == Aspect::wording || (aspect == Aspect::code && has_digit(trait.value));
   const std::string shown = (is_exact && !is_one_of_many ? "" : "values like ") + trait.example;
   if (is_one_of_many) return doubt_of_value(layout_, column, shown, {kIgnore});
   Doubt doubt = doubt_of_value(layout_, column, shown);

@@ -105,7 +105,8 @@ void Values::look_at(const Record& record, size_t column, Line& line) {
   if (is_figure && seen.headed == Headed::unknown) traits_.note_figure(column, cell, line);
   if (is_remark) traits_.note_remark(column, cell, line);
   if (seen.has_too_many || is_figure) return;
-  const bool is_firm = seen.headed != Headed::kinds && is_a_firm(cell);
+  const bool is_firm = (seen.headed != Headed::kinds && is_a_firm(cell)) ||
+                       (seen.headed == Headed::unknown && is_an_address(text));
   seen.firms_less_others += is_firm ? 1 : -1;
   const Verb* verb = words_.find(text);
   if (is_dollars(text) || is_firm || (is_a_filler(text) && seen.headed != Headed::kinds) ||

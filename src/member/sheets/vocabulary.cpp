@@ -21,6 +21,9 @@ const std::string kMade = "print|prepar|export|generat|creat|check";
 const std::string kFirm =
     R"([\p{Lu}\d][^\s,:]*(?: (?:\p{Ll}{1,3} |& )?\(?[\p{Lu}\d][^\s,:]*)*,? (?:(?i:)" + kLegalForms +
     R"()\.?|S\.[AL]\.|[BN]\.V\.))";
+// Of mail, the web or a telephone.
+const std::string kAddress =
+    R"((?:[\w.+-]+@[\w-]+\.[\w.-]+|(?:https?://|www\.)[^\s,]+|\+\d[\d ()-]{7,}\d))";
 
 bool is_plain(const std::string& word) {
   static const RE2 kPlain(
@@ -84,32 +87,19 @@ std::vector<std::string> unknown_words_in(std::string_view text) {
   return words;
 }
 
-// What gives a unit is a sentence, whose words have no capitals, or else an abbreviation.
+// Capitals alone make no name, since "Purchase Orders" has them too.
 std::vector<std::string> unknown_words_in_title(std::string_view title) {
   static const RE2 kWholeFirm("(^|[,:] | [-–] )" + kFirm + "($|,| [-–(])");
-  static const std::string kWord = R"((?:\p{Lu}[\p{Ll}\pM]{2,}|\p{Lu}/\p{Lu}\b))";
-  static const RE2 kName("(?::,? " + kWord + "|" + kWord + " (?:report\\b|(?:& )?" + kWord +
-                         "))(?: (?:& )?" + kWord + ")*");
-  static const RE2 kAuthor("(?i:(?:" + kMade + R"()ed by):?,? \pL+(?:\.? \p{Lu}\pL*)?)");
+  static const RE2 kAuthor("(?i:(?:" + kMade + R"()ed by):?,? \pL+(?:\.? \p{Lu}\pL*)?|)" +
+                           R"((?:^[\pL-]+[.:]+,? )?)" + kAddress);
+  static const RE2 kName(R"(:,?(?: \p{Lu}[\p{Ll}\pM]{2,})+|\p{Lu}[\p{Ll}\pM]{2,} report\b)");
   std::string rest(title);
   if (may_be_a_total(fold(rest))) return unknown_words_in(rest);
   if (may_unmake_a_row(fold(rest))) return words_in(pattern_of(rest));
   RE2::GlobalReplace(&rest, kWholeFirm, R"(\1\2)");
-  RE2::Replace(&rest, kAuthor, "");
+  RE2::GlobalReplace(&rest, kAuthor, "");
   if (!qualifies(rest)) RE2::GlobalReplace(&rest, kName, " ");
   return unknown_words_in(rest);
-}
-
-bool is_in_a_plain_phrase(const std::string& word, std::string_view title) {
-  const std::string folded = fold(title);
-  const auto is_beside = [&](const std::string& other) {
-    return other.size() > 3 && is_plain(other) && !is_a_month_or_day(other) &&
-           (absl::StrContains(folded, other + " " + word) ||
-            absl::StrContains(folded, word + " " + other));
-  };
-  return word.size() > 3 && title.find(word.substr(1)) != title.npos &&
-         std::ranges::any_of(words_in(folded), is_beside) && !qualifies(title) &&
-         !may_unmake_a_row(folded);
 }
 
 std::vector<std::string> figures_in(std::string_view text) {
@@ -143,6 +133,14 @@ bool is_dollars(const std::string& cell) {
 
 bool is_a_date(const std::string& cell) {
   static const RE2 kWhole(kDate + R"((?:[ t]\d\d?:.*)?)");
+  static const RE2 kInWords(R"(\d\d?\.? ([\pL\pM]+)\.? 20\d\d)");
+  std::string month;
+  return RE2::FullMatch(cell, kWhole) || (RE2::FullMatch(cell, kInWords, &month) &&
+                                          (is_a_month_or_day(month) || is_a_month_anywhere(month)));
+}
+
+bool is_an_address(const std::string& cell) {
+  static const RE2 kWhole(kAddress);
   return RE2::FullMatch(cell, kWhole);
 }
 

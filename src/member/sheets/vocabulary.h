@@ -11,13 +11,8 @@ namespace pledger::sheets {
 // Its folded words, but for dates, dollars and the words that any list of requests may have. Other
 // currencies' signs and powers of ten count as words.
 std::vector<std::string> unknown_words_in(std::string_view text);
-// The same without the names in a title such as "Alder Exports", "Offene Posten" or "Prepared by
-// Ann".
+// The same without the names in a title such as "Alder Ltd", "Alder report" or "Prepared by Ann".
 std::vector<std::string> unknown_words_in_title(std::string_view title);
-
-// Whether one of those is like "funding" in "Weekly funding request": it gives no unit, but may
-// still name any kind of rows.
-bool is_in_a_plain_phrase(const std::string& word, std::string_view title);
 
 // Its numbers, but for dates, times and years.
 std::vector<std::string> figures_in(std::string_view text);
@@ -28,6 +23,7 @@ std::string pattern_of(std::string_view text);
 // These are for folded text.
 bool is_dollars(const std::string& cell);
 bool is_a_date(const std::string& cell);
+bool is_an_address(const std::string& cell);
 // Reports fill an unused cell with a dash.
 bool is_a_filler(const std::string& cell);
 

@@ -164,7 +164,8 @@ Result<> read_settings(const path& file, const Settings& settings) {
   PLEDGER_TRY(table);
   if (table->contains(kVersionKey) && (*table)[kVersionKey] != kVersion) {
     return fail("bad_config",
-                fmt::format("{}: this release reads only version {}", file.string(), kVersion));
+                fmt::format("{}: this release reads only version {}{}", file.string(), kVersion,
+                            (*table)[kVersionKey].is_string() ? ", without quotation marks" : ""));
   }
   table->erase(kVersionKey);
   const path folder = std::filesystem::absolute(file).parent_path();

@@ -19,13 +19,35 @@ ReadOptions once_confirmed(const std::string& file) {
   return {.operation = "draw", .profiles = {read_sheet(as_bytes(file), answers).value().profile}};
 }
 
-TEST(Ordinary, TheNameOfAFirmOrAReportAsksNothing) {
+TEST(Ordinary, TheNameOfAFirmOrAnAuthorAsksNothing) {
   for (const char* title :
        {"Hanseatic Timber AG", "Müller & Söhne KG", "Textiles del Sur S.A.", "ACME CORPORATION",
-        "\"Ningbo Hengda Trading Co., Ltd.\"", "Euro Mills Ltd", "Birch & Sons", "Alder report",
-        "Offene Posten", "A/R Aging Detail", "Customer Ledger Entries", "Debitoren März 2027",
+        "\"Ningbo Hengda Trading Co., Ltd.\"", "Euro Mills Ltd", "Alder report",
         "Prepared by: Miller", "For the month ended 31 March 2027"}) {
     EXPECT_EQ(code_of(under(title), kAllDraws), "accepted") << title;
+  }
+}
+
+TEST(Ordinary, ThePartysOwnNameAsksNothingInAnyForm) {
+  const auto code_for = [](const char* name, const char* title) {
+    const Members members{.look_up = [](auto) { return Named::nobody; }, .own_name = name};
+    return failure(under(title), kAllDraws, members).error.code;
+  };
+  EXPECT_EQ(code_for("Birch & Sons Ltd", "BIRCH & SONS - open invoices"), "accepted");
+  EXPECT_EQ(code_for("宁波恒达贸易有限公司", "宁波恒达贸易有限公司"), "accepted");
+  EXPECT_EQ(code_for("Euro Mills", "Euro Mills"), "accepted");
+  EXPECT_EQ(code_for("Euro Exports", "Amounts in euro"), kAsks);
+  for (const char* title : {"Euro Mills - amounts in euro", "Euro invoices", "Birch & Sons"}) {
+    EXPECT_EQ(code_for("Euro Mills", title), kAsks) << title;
+  }
+}
+
+TEST(Ordinary, AnUnknownReportsNameIsAskedAboutOnceWithItsAnswerProposed) {
+  for (const char* title :
+       {"Offene Posten", "A/R Aging Detail", "Customer Ledger Entries", "Debitoren März 2027"}) {
+    EXPECT_THAT(asked(under(title), kAllDraws), HasSubstr(title));
+    EXPECT_EQ(insisted_on(under(title), kAllDraws), "");
+    EXPECT_EQ(code_of(under(title), once_confirmed(under(title))), "accepted");
   }
 }
 
@@ -51,18 +73,13 @@ TEST(Ordinary, NoCapitalMakesANameOfAUnitOrAKindOfRows) {
   EXPECT_EQ(code_of(under("") + "Refunds Report\nA-3,8.00", kAllDraws), kAsks);
 }
 
-TEST(Ordinary, AnEnglishTitleAsksOnlyIfItCouldDecideWhatTheRowsAre) {
-  for (const std::string title :
-       {"Weekly funding request", "Alder Exports - final list for 14 April"}) {
-    EXPECT_THAT(read(fmt::format("{}\n{}A-1,draw,5", title, kHeadings)),
-                ElementsAre("draw A-1 5.00"));
-    EXPECT_THAT(asked(under(title), kAllDraws), HasSubstr("Row 1 says"));
-  }
+TEST(Ordinary, OneUnknownWordInATitleMayDecideWhatTheRowsAre) {
   const std::string types = "\nRef,Type,Amount\nA-1,Invoice,5";
   const auto profile = read_sheet(as_bytes(types), answering({"draw"}, types)).value().profile;
   EXPECT_EQ(code_of("Invoices already settled" + types, {.profiles = {profile}}), kAsks);
-  for (const char* title : {"Draft invoices", "Drawdown list - pence", "Drawdowns quoted as pence",
-                            "Drawdowns TSEK", "Report of rejected requests"}) {
+  for (const char* title :
+       {"Draft invoices", "Drawdown list - pence", "Drawdowns quoted as pence", "Drawdowns TSEK",
+        "Report of rejected requests", "Already financed", "Weekly refund request"}) {
     EXPECT_EQ(code_of(fmt::format("{}\n{}A-1,draw,5", title, kHeadings)), kAsks) << title;
   }
 }
@@ -121,7 +138,7 @@ TEST(Ordinary, ATypeOrAStatusIsNoticedUnderAHeadingOfFreeTextOrBehindANumber) {
 
 TEST(Ordinary, NamesStayNamesInAMonthWithFewOfThem) {
   std::string busy = "Avoimet laskut\nRef,Amount,Asiakas\n";
-  for (char name = 'a'; name < 'p'; ++name) busy += fmt::format("B-{0:d},5.00,Koivu{0}\n", name);
+  for (char name = 'a'; name < 'p'; ++name) busy += fmt::format("A-{0:d},5.00,Koivu{0}\n", name);
   EXPECT_EQ(code_of(beside({"Asiakas", "Tammi", "Kuusi", "Tammi"}), once_confirmed(busy)),
             "accepted");
 }

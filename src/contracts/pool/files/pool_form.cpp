@@ -83,10 +83,8 @@ std::vector<Verb> pool_verbs() {
 }  // namespace
 
 const Form& pool_form() {
-  static const Form kForm{pool_columns(),
-                          pool_verbs(),
-                          "drawnchange",
-                          {{"due_column", "The heading of the column of due dates"}}};
+  static const Form kForm{
+      pool_columns(), pool_verbs(), {{"due_column", "The heading of the column of due dates"}}};
   return kForm;
 }
 

@@ -35,6 +35,7 @@ struct Members {
   // Sets a request's counterparty from its name, and checks that the party may make the request.
   std::function<Result<>(pool::LedgerRequest&, std::string_view name)> address;
   bool has_loans = true;  // Whether the ledger's format takes details. If not, they are ignored.
+  std::string own_name{};
 };
 
 }  // namespace pledger::sheets

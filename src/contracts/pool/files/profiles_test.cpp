@@ -77,6 +77,22 @@ TEST(Profiles, AUnitHoldsOnlyWithTheWordsThatGaveIt) {
   }
 }
 
+TEST(Profiles, AnotherReportWithTheSameHeadingsAsksAgain) {
+  const auto report = [](const char* title, const char* series = "EXP") {
+    return fmt::format("Alder Exports\n{0}\nRef,Pending\n{1}/7,5.00\n{1}/8,6.00", title, series);
+  };
+  const ReadOptions known = after({}, report("Bills Receivable on Wed 31st March 2027"));
+  for (const char* title : {"Bills Receivable on Fri 30th April 2027", "",
+                            "Bills Receivable\nPrepared by Ann\nDrawdowns"}) {
+    EXPECT_EQ(code_of(report(title), known), "accepted") << title;
+  }
+  for (const char* title : {"Bills Payable", "Quotation List"}) {
+    EXPECT_THAT(insisted_on(report(title), known), HasSubstr(title));
+    EXPECT_EQ(code_of(report(title), after({"dollars"}, report(title), known)), "accepted");
+  }
+  EXPECT_THAT(insisted_on(report("Bills Receivable", "CN"), known), HasSubstr("CN/7"));
+}
+
 TEST(Profiles, AnswersForOneOperationDoNotHoldForAnother) {
   const std::string file = "Ref,Amount,Kind\nA-1,5.00,Invoice\n";
   ReadOptions known = after({}, file, kAllDraws);

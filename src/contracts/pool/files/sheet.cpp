@@ -7,6 +7,7 @@
 #include "contracts/pool/files/detail_columns.h"
 #include "contracts/pool/files/lookalikes.h"
 #include "contracts/pool/files/old_pairs.h"
+#include "contracts/pool/files/own_files.h"
 #include "sheets/text.h"
 
 namespace pledger::sheets {
@@ -31,7 +32,19 @@ class PoolRules : public Rules {
            "and which repayments";
   }
 
+  std::string own_name() const override { return members_ ? members_->own_name : ""; }
+  bool is_a_result(ByteView file) const override { return starts_as_a_result(file); }
+  std::string reason_to_skip(const Record& record) const override {
+    if (!own_file_->is_left_out(record)) return "";
+    return "It was left out of its upload: to enter it, put it right and clear its status and "
+           "reason";
+  }
+  bool knows(const Record& record, size_t column, const Line& line) const override {
+    return own_file_->is_wallets_word(record, column, line);
+  }
+
   void look_at(const Layout& layout, const Record& record, Line& line) override {
+    own_file_->read(record, line);
     details_.look_at(record);
     if (!contradictions_) contradictions_.emplace(layout, members_);
     line.flaw = contradictions_->objection_to(record, line);
@@ -41,7 +54,10 @@ class PoolRules : public Rules {
 
   void join(std::vector<Line>& lines) const override { join_old_pairs(lines); }
 
-  Result<> begin(const Layout& layout) override { return details_.begin(layout); }
+  Result<> begin(const Layout& layout) override {
+    own_file_.emplace(layout);
+    return details_.begin(layout);
+  }
   void doubt(const Layout& layout, const std::vector<Line>& lines, Doubts& doubts) override {
     details_.doubt(layout, lines, doubts);
   }
@@ -65,6 +81,7 @@ class PoolRules : public Rules {
 
   const std::optional<Members>& members_;
   DetailColumns& details_;
+  std::optional<OwnFile> own_file_;
   std::optional<Contradictions> contradictions_;
 };
 

@@ -66,7 +66,7 @@ TEST(Sheet, NoReferenceThatRestsOnAGuessMayBeEntered) {
   }
 }
 
-TEST(Sheet, AGuessWillDoWhereNoCodePageThatFitsTheFileChangesAReference) {
+TEST(Sheet, AGuessWillDoWhereNoReferenceDependsOnIt) {
   const auto in_doubt = [](const std::string& rows) {
     const std::string file = encoded("ref,type,amount,buyer\n" + rows, "windows-1252");
     return read_sheet(as_bytes(file), {.mapping = {{"repay_word", "Rückzahlung"}}})
@@ -74,9 +74,9 @@ TEST(Sheet, AGuessWillDoWhereNoCodePageThatFitsTheFileChangesAReference) {
         .ref_to_check;
   };
   EXPECT_EQ(in_doubt("A,draw,1,Müller Söhne"), std::nullopt);
-  EXPECT_EQ(in_doubt("MÜ-1,Rückzahlung,1,"), std::nullopt);
+  EXPECT_EQ(in_doubt("MÜ-1,Rückzahlung,1,"), "MÜ-1");
   EXPECT_EQ(in_doubt("MÜ-1,repay,1,"), "MÜ-1");
-  EXPECT_EQ(in_doubt("MÜ-1,Rückzahlung,1,\nÈ-1,draw,1,"), "È-1");  // Č-1 in windows-1250.
+  EXPECT_EQ(in_doubt("M-1,Rückzahlung,1,\nÈ-1,draw,1,"), "È-1");  // Č-1 in windows-1250.
 }
 
 TEST(Sheet, AStatedEncodingIsUsedAndChecked) {

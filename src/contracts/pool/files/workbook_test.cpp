@@ -291,8 +291,10 @@ TEST(Workbook, TwoSheetsOfRequestsAreNeverChosenBetweenInSilence) {
 TEST(Workbook, ASheetWithAnUnknownHeadingDoesNotLoseToAnExample) {
   const std::string example = kTop + draw(text("A-1"), number("1"));
   const std::string top = absl::StrReplaceAll(kTop, {{"Ref", "Voucher"}});
-  EXPECT_EQ(failure(workbook(example, {top + draw(text("B-1"), number("2"))})).error.code,
-            "sheet_unclear");
+  const std::string file = workbook(example, {top + draw(text("B-1"), number("2"))});
+  EXPECT_THAT(insisted_on(file), HasSubstr("may have requests too"));
+  const Profile known = read_sheet(as_bytes(file), answering({kSkip}, file)).value().profile;
+  EXPECT_THAT(read(file, {.profiles = {known}}), ElementsAre("draw A-1 1.00"));
   const std::string summary = "<row>" + text("draw") + number("1") + number("1") + "</row>";
   EXPECT_THAT(read(workbook(example, {summary})), ElementsAre("draw A-1 1.00"));
 }
@@ -306,7 +308,7 @@ TEST(Workbook, ASheetWithNoOperationsIsJudgedByTheOneThatIsRead) {
        {more, row(text("Ref") + text("Drawdown")) + row(text("Alpha") + number("20")),
         row(text("Invoice") + text("Drawdown") + text("Repayment")) + more,
         row(text("Mill") + number("20") + text("A-2"))}) {
-    EXPECT_EQ(failure(workbook(march, {other})).error.code, "sheet_unclear") << other;
+    EXPECT_THAT(insisted_on(workbook(march, {other})), HasSubstr("may have requests too")) << other;
   }
   const std::string summary = row(text("Month") + text("Drawdown") + text("Repayment")) +
                               row(text("March 2027") + number("10")) +

@@ -56,7 +56,7 @@ sheets::Members members_in(const pool::State::Ptr& state, const notes::Member* s
     });
   };
   return {self != nullptr && self->role == notes::Role::bank, look_up, address,
-          pool::check_has_loans(state->format()).has_value()};
+          pool::check_has_loans(state->format()).has_value(), self != nullptr ? self->name : ""};
 }
 
 Result<Terms> read_terms(Context& context, Input& query) {

@@ -1,4 +1,4 @@
-#include "sheets/own_files.h"
+#include "contracts/pool/files/own_files.h"
 
 #include <re2/re2.h>
 
@@ -11,7 +11,7 @@ constexpr size_t kLongestOwnCellBytes = 100;
 
 std::optional<size_t> column_headed(const Layout& layout, std::string_view key) {
   const auto found = std::ranges::find(layout.keys, key);
-  if (key.empty() || found == layout.keys.end()) return std::nullopt;
+  if (found == layout.keys.end()) return std::nullopt;
   return found - layout.keys.begin();
 }
 
@@ -24,7 +24,7 @@ OwnFile::OwnFile(const Layout& layout)
       upload_(column_headed(layout, "upload")),
       row_(column_headed(layout, "row")),
       is_result_(status_ && receipt_ && column_headed(layout, "reason")),
-      is_statement_(column_headed(layout, layout.form->statement_heading)) {}
+      is_statement_(column_headed(layout, "drawnchange")) {}
 
 bool OwnFile::has_own_status(const Record& record) const {
   static const RE2 kStatuses("pending|awaiting_approval|refused|rejected|conflict");
