@@ -51,22 +51,41 @@ A restored store has a new id, so it saves the time of that change, and the dige
 - It left the lender out when the banks signed a change of validators, which then had no majority.
 - Its first version sent light wallets a quarter of the usual mail, to stay clear of the first fault above. They get the full share since that was fixed.
 
+## The last checks
+
+A tester who wrote neither the code nor the check ran each of these once, on a new seed. They shared 32 cores with other work. Each storm lasted 90 s.
+
+| Commit | Run | Seed | Validators | Transactions | Result |
+| --- | --- | --- | --- | --- | --- |
+| 70a8de36 | `soak --mixed --storms 4 --rate 150` | 604491 | 4 | 19,069 | Every promise was kept |
+| | | 604492 | 5 | 18,253 | Kept |
+| | | 604493 | 6 | 19,262 | Kept |
+| | | 604494 | 7, coding history | 41,634 | **Broke `requests_end_soon`,** in 11 of 26,678 cases. All else was kept |
+
+### Mail that no validator serves
+
+In storm 604494, two light wallets each stalled twice for over two minutes, with no fault at work. Their mail had fallen behind what the validators serve, which in that layout is only the few seals that are whole.
+A wallet then waited 120 s before it read in full, which took one second. With the default cache this needs mail that is many hours old, or disks so full that the caches have given way.
+
 ## The scripts of earlier bugs
 
-Of 175 scripts that reproduce the bugs of earlier releases, 128 passed as they stood at 19ee7d15, two failed, and 45 could not set their case up.
-35 more passed on later commits, once they had `nft`, a ledger of format 2 for their own readers, or one of the changes below.
+Of 175 scripts that reproduce the bugs of earlier releases, 144 passed as they stood at 70a8de36, two failed, and 29 could not set their case up.
+Twenty more pass once they are adapted, which makes 164. Thirteen of those need only a ledger of format 2, for their own readers. At 19ee7d15 the counts were 128 and 163.
 
 | Scripts | Why they did not pass | Verdict |
 | --- | --- | --- |
-| `old_key_reads_later_moves` | **Failed.** It deploys `pledge/1`, whose leak the manual states | Passes with `pledge/2` |
-| `image_before_an_unmarked_change` | **Fails.** An image lacks a change that got 202 and never reached the ledger | A stated limit |
+| `old_key_reads_later_moves` | **Fails.** It deploys `pledge/1`, whose leak the manual states | Passes with `pledge/2` |
 | `lost_log_is_not_blank`, `newest_log_segment_lost` | They use `max-old-disks`, which is gone | Pass without it, and the disk is blank |
-| `override_ignores_a_blank_disk`, `diverged_validator_returns`, `blank_validator_copies_a_wrong_seal` | They are about that command, or make a second history with it | No longer apply |
-| `two_copies_spend_the_reserve` | A payback needs a loan | One round passes with one |
-| `file_loses_its_order`, `overpayment_lowers_total_paid_out` | They begin with a payback that is now refused | The second no longer applies. The first still does, and is left to `tests/judge` |
+| `two_copies_spend_the_reserve` | A payback needs a loan | Passes with loans. The later payback is then refused for want of debt, before the reserve counts |
+| `file_loses_its_order` | The same | Passes with a loan |
 | `pair_tried_again_at_once` | A pair's payment now shares its draw's refusal | Passes when it expects that |
+| `result_too_large_to_upload` | The upload of 200,000 rows outlasts its timeout of 60 s | Passes with a longer one, but see below |
+| `image_before_an_unmarked_change` | **Fails.** An image lacks a change that got 202 and never reached the ledger | A stated limit |
+| `override_ignores_a_blank_disk`, `diverged_validator_returns`, `blank_validator_copies_a_wrong_seal` | They are about `max-old-disks`, or make a second history with it | No longer apply |
+| `overpayment_lowers_total_paid_out` | Its overpayment is now refused | No longer applies |
 | `file_withdraws_colleagues_draw`, `withdrawing_a_file_withdraws_colleagues_draw`, `corrected_result_pays_without_draw` | They need a pair whose halves are apart | No longer apply |
 | `file_under_old_policy` | A file is now entered whole, under the policy of its upload | No longer applies |
 | `ready_without_a_feed` | With certificates, a relay that reaches one validator has a feed | No longer applies |
-| `result_too_large_to_upload` | The upload of 200,000 rows outlasted its timeout | Passes with a longer one. The answer took 155 s, in which the wallet used 85 s of CPU, proofs included |
 | `workbook_from_0_2_is_drawn_again` | It needs a build of release 0.2 | Not run |
+
+We had blamed the slow upload on the loaded machine. That was wrong: beside each other, release 0.4 answered it in 7.6 s and 7146d504 in 145 s. The answer had come to wait until every row was entered.

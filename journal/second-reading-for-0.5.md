@@ -59,7 +59,47 @@ Another reader, who wrote none of them, checked these.
 | The simulator's write-off counts on [an acceptance in its own transaction](light-wallets.md#in-the-simulator) | As strict. It applies a transaction's requests in their order, as it did for cuts, and counts earlier write-offs and paybacks too |
 | A seal between the two copies' starts in `LineOrder`'s test of a stop | As strict. Its assertions are the same, and without the seal a shared hint sometimes ended the race that it is about |
 
-## Still open
+## A third reading
 
-- 38 tests of validators were removed or renamed with the mechanisms that they tested, such as the operator's override and erasing a diverged disk. They were not read one by one.
-  The simulator still puts two old disks back across a change, and still catches `trust-a-restarted-disk` and `change-voters-in-one-entry`.
+A reader who wrote neither the code nor the earlier readings checked what those had left, as of 70a8de36. Again no change was hiding a fault of the product.
+
+### Tightened
+
+| Test | What it let through | Now |
+| --- | --- | --- |
+| The planted bug `miss-an-old-nullifier` | Its line comes twice in `run_tree.cpp`. As the code moved, the patch came to change the loop over filtered runs. So it planted a gross bug in place of its rare one, and nothing showed that the simulator reaches runs with no filter | It names the line above, and `testing_documents` fails if a patch fits two places |
+| The planted bug `erase-at-a-fork` | It only added lines, so it applied at any place. It was still at the right one | It names the line above |
+| `BesideAnotherHistory.TheOneThatHasItKeepsItThoughItsRunsAreBad` | Its forerunner also required the old verdicts and new commits | It requires them after the operators' steps |
+| `loans_follow_the_manual` | A wallet that listed no line, or a line with no `paid_out`, met no comparison | Each side must list exactly that line. A doctored record shows that it can fail |
+| The lists of promises and known faults | Whole suites and paths were not checked, and one suite was gone | They are checked |
+
+### The tests of validators that were removed
+
+Each was compared with its successor.
+
+| Tests of 0.4 | Successors | Verdict |
+| --- | --- | --- |
+| Fourteen on two old disks from before a change, the listening and the late joiners | `OldDisksAcrossAChange.*` | **Weaker, because [the promise is](bound-on-old-disks-in-the-core.md#the-decision).** With the joiners up, 0.4 bore two old disks where three had grown to five. Now a joiner must connect first, which it did in six of six runs of `image_before_a_change_of_validators`. For one old disk the new tests are stricter, since the joiners may stay away |
+| Four on the operator's override | `Recovery.AColdStartNeedsHalfTheVotersAndTheBound`, and three that were renamed | As strict, with the ledger's bound in its place |
+| Eleven on logs that lack the starts, and on leaders of 0.3 | `Recovery.ALogThatSkipsKnowsTheStartsAtOnceAndAfterARestart`, two on one that has just fetched seals, and `ASurvivorThatSkippedTheRejoins.*` | As strict. A log that skips now gets the starts in the same step |
+| Two on calling a change off beside 0.3 | `ChangingValidators.ATriplingIsCalledOffThoughAMemberIsDown` | As strict. No call-off waits for an upgrade any more |
+| Six in which one that differs erases its ledger, or is copied | `Divergence.*`, `DamagedTail.*` and the one above | As strict, with a halt in place of the erasure. A seal with no certificate must now not even be fetched |
+| Three on damaged inodes, and seven on renewing a folder | The three, and three tests of `FileSystem` | As strict for the data. **Weaker for going on unaided:** the operator must run `fsck`, as the runbook says |
+| A laggard gives up its standing | It must keep it | The same scene. One peer's word may no longer take a standing |
+| A lookup beyond the filters' budget takes 1.06 reads | Up to 1.3, with a quarter of that budget | A figure of speed. Every answer is still checked |
+| Three on seals that one validator signs or two contradict | `CertifiedFeed.*` and two tests of the relay | As strict, with certificates in place of their word |
+
+### As strict
+
+| Change | Why |
+| --- | --- |
+| The simulator's check of shards, 0d8160eb | Only the content has agreed hashes now. The check rebuilds that from shards on the disks, requires those hashes, and compares the whole shard. One bad shard among them fails it. It is stricter for a joiner's shard, which it used to pass unread |
+| The planted bugs `change-voters-in-one-entry` and `record-a-segment-with-few-holders` | Each also takes out the followers' new check, without which its bug cannot happen |
+| `refuse-a-release-early` | It is now another false refusal of a release. The early one is the judge's `refuse-ahead-of-a-gain` |
+| The other mended patches | Each takes out the same guard, and must break the same promises |
+| The promise check's mixed runs | They only add members, faults and checks. They cannot open the pool's total, so a run without `--mixed` is still needed |
+| The harness's resets of a restored wallet's token | It has lost one excuse, and gained one that needs both the command's warning and a 401 |
+| The model's `lives_off_later_ones` | It only adds a constraint. 9,000 histories on new seeds, from 8810001 and 8820001, passed at 7146d504 |
+| The followers' fixtures fix the [phase of waypoints](waypoints-phase.md) at zero | That is the schedule which they had, and no assertion changed. New tests have other phases |
+
+Two tests were still marked as expected to fail, for [OPS-42](bugs/OPS-42-bad-backups-that-passed.md) and [READ-1](bugs/READ-1-a-minority-that-hears-late.md). Both are stated limits. The marks are gone, and what does hold is still tested.
