@@ -158,6 +158,16 @@ Whether a part can go back to an earlier release depends on what it has stored, 
 
 ### The ledger's format
 
+Format 3 keeps the sizes of a transaction and its rows, and changes these:
+
+| Part | In format 3 | Where |
+| --- | --- | --- |
+| The peer tag | Is a [hint](../docs/members/pool.md#hints): 6 bits of the anchor's number, and 29 bits each for the sender and the receiver. The ledger takes each of those two parts as a request key | `ledger/hint.h`, `notes/hints.h` |
+| The leaf | Covers both rows as well as the notes, so a row that is fetched alone is checked by its path | `ledger/leaf.h` |
+| The peer box | Has one hash in place of the sender's two commitments, which leaves room for [loans](../docs/clerks/loans.md) | `notes/records.cpp` |
+| The header | Ends with a running hash of the seals' [outlines](../docs/integrators/light-wallets.md#summaries) | `ledger/outline.h` |
+| The scan file | Marks the changes that are running sums, which outlines leave out. It repeats a large public state by the count of rows, and not at each act | `ledger/seal.h`, `state_copies.h` |
+
 Whatever was written in an earlier format keeps its bytes and hashes, and can still be read and audited. Its notes are spent under their old leaves. A test ledger's filler is in format 1, unless it is for light wallets.
 
 ### Fixtures
@@ -357,6 +367,12 @@ schedule of seals that is the same for every wallet. The waypoint may be from be
 After a restart, a wallet without relays says in its first call and read how many it has seen, and [founders on old disks](../docs/developers/consensus.md) refuse it. A relay states its own count.
 
 ### Which files
+
+| Wallet | Fetches detail files |
+| --- | --- |
+| An exporter's, with its own store | From its waypoint until a window of roots after the next one. Nothing that it made before it stopped can commit later |
+| An exporter's, with an empty store | From the member's admission until a window of roots after the start |
+| A bank's | Always, since it reads its payments from them |
 
 An old backup, or a second copy of a wallet, may meet one of its member's transactions outside that span. It goes on fetching as if it had found nothing, and later *turns back* to its waypoint and
 reads again with details. Beside a second copy it then reads details until it is restored from the seed. [Who learns what](../docs/privacy.md) lists what this shows.
@@ -583,6 +599,16 @@ Replies of one kind have one size. `cached_rows` says how many rows' seals stay 
 While the disk has less than eight times `disk_reserve_mib` free, the oldest of those seals go. A validator that has lost its cache, or has taken a snapshot, begins a new one. `pledger_validator_cache_first_position` shows how far back it reaches.
 
 ### Routes
+
+| Route | Gives |
+| --- | --- |
+| `POST /v1/call/ID` | An encrypted reply |
+| `GET /v1/seals/FIRST/COUNT/PART` | Certified seals |
+| `GET /v1/newest-seal` | That seal's number, or 503 outside a quorum |
+| `GET /v1/validators/FIRST` | The signed [updates of the validators' set](../docs/developers/consensus.md#changing-the-validators) |
+| `GET /livez`, `/readyz` | 200 while it runs; while it is a trusted voter in a quorum, with all its seals and shards, and a disk that keeps up and has room |
+| `GET /v1/status`, `/metrics` | JSON; Prometheus text |
+| `POST /v1/testimony` | Its log and certificates, for a [recovery](../docs/operators/runbook.md#recovering-the-ledger) |
 
 | Route | Gives |
 | --- | --- |
