@@ -67,7 +67,7 @@ A reader who wrote neither the code nor the earlier readings checked what those 
 
 | Test | What it let through | Now |
 | --- | --- | --- |
-| The planted bug `miss-an-old-nullifier` | Its line comes twice in `run_tree.cpp`. As the code moved, the patch came to change the loop over filtered runs. So it planted a gross bug in place of its rare one, and nothing showed that the simulator reaches runs with no filter | It names the line above, and `testing_documents` fails if a patch fits two places |
+| The planted bug `miss-an-old-nullifier` | Its line comes twice in `run_tree.cpp`. As the code moved, the patch came to change the loop over filtered runs. So it planted a gross bug in place of its rare one, and nothing showed that the simulator reaches runs with no filter | It names the line above, and seed 543 catches it. `testing_documents` fails if a patch fits two places |
 | The planted bug `erase-at-a-fork` | It only added lines, so it applied at any place. It was still at the right one | It names the line above |
 | `BesideAnotherHistory.TheOneThatHasItKeepsItThoughItsRunsAreBad` | Its forerunner also required the old verdicts and new commits | It requires them after the operators' steps |
 | `loans_follow_the_manual` | A wallet that listed no line, or a line with no `paid_out`, met no comparison | Each side must list exactly that line. A doctored record shows that it can fail |
@@ -81,7 +81,7 @@ Each was compared with its successor.
 | --- | --- | --- |
 | Fourteen on two old disks from before a change, the listening and the late joiners | `OldDisksAcrossAChange.*` | **Weaker, because [the promise is](bound-on-old-disks-in-the-core.md#the-decision).** With the joiners up, 0.4 bore two old disks where three had grown to five. Now a joiner must connect first, which it did in six of six runs of `image_before_a_change_of_validators`. For one old disk the new tests are stricter, since the joiners may stay away |
 | Four on the operator's override | `Recovery.AColdStartNeedsHalfTheVotersAndTheBound`, and three that were renamed | As strict, with the ledger's bound in its place |
-| Eleven on logs that lack the starts, and on leaders of 0.3 | `Recovery.ALogThatSkipsKnowsTheStartsAtOnceAndAfterARestart`, two on one that has just fetched seals, and `ASurvivorThatSkippedTheRejoins.*` | As strict. A log that skips now gets the starts in the same step |
+| Ten on logs that lack the starts, and on leaders of 0.3 | `Recovery.ALogThatSkipsKnowsTheStartsAtOnceAndAfterARestart`, two on one that has just fetched seals, and `ASurvivorThatSkippedTheRejoins.*` | As strict. A log that skips now gets the starts in the same step |
 | Two on calling a change off beside 0.3 | `ChangingValidators.ATriplingIsCalledOffThoughAMemberIsDown` | As strict. No call-off waits for an upgrade any more |
 | Six in which one that differs erases its ledger, or is copied | `Divergence.*`, `DamagedTail.*` and the one above | As strict, with a halt in place of the erasure. A seal with no certificate must now not even be fetched |
 | Three on damaged inodes, and seven on renewing a folder | The three, and three tests of `FileSystem` | As strict for the data. **Weaker for going on unaided:** the operator must run `fsck`, as the runbook says |
