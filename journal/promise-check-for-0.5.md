@@ -53,7 +53,7 @@ A restored store has a new id, so it saves the time of that change, and the dige
 
 ## The last checks
 
-A tester who wrote neither the code nor the check ran each of these once, on a new seed. They shared 32 cores with other work. Each storm lasted 90 s.
+Each of these ran once, on a new seed, in a trial that was independent of the work on the code and on the check. They shared 32 cores with other work. Each storm lasted 90 s.
 
 | Commit | Run | Seed | Validators | Transactions | Result |
 | --- | --- | --- | --- | --- | --- |

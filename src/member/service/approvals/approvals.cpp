@@ -5,6 +5,8 @@
 namespace pledger::service {
 namespace {
 
+// With a threshold, no clerk alone can enter a large request. There is none by default, since a new
+// wallet has one clerk. Set it once there is an approver. See journal/clerks-service.md.
 constexpr const char* kThresholdTable = "approval_threshold.1";
 
 const Bytes kOnlyRow = {0};

@@ -12,6 +12,9 @@ Result<> show_import_policy(Context& context, const Call::Ptr& call) {
   });
 }
 
+// A required count and total catch a row that is no request, but looks like one. This is off by
+// default, since a clerk's own sheet has no source to take them from. Turn it on where every file
+// comes from an accounting system. See journal/odd-rows.md.
 Result<> set_import_policy(Context& context, const Call::Ptr& call) {
   Input body = body_of(*call);
   if (!body.has("requires_figures")) return fail("bad_request", "`requires_figures` is needed");
