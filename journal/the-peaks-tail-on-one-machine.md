@@ -1,6 +1,6 @@
 # The peak's slowest requests on one machine
 
-`SEED=1 bench/one-machine roomy` [has a p99 of about 1.38 s](wallet-cpu.md), against a target of 1.17. We traced it and **changed nothing, so the target is still missed.**
+`SEED=1 bench/one-machine roomy` [had a p99 of about 1.38 s](wallet-cpu.md), against a target of 1.17. We traced it, and then made one change: [each store's waypoints have a phase of their own](waypoints-phase.md).
 
 ## Three causes
 
@@ -34,12 +34,21 @@ Each row is one run of 9605634f with temporary switches, on a virtual machine of
 
 The last two rows confirm the first cause. The former had one slow second at its very end, which we did not trace. The latter had a slow start, and a p99 of 1.199 s after its first five seconds.
 
-## Why nothing changed
+## With a phase for each store
 
-The shared schedule and the prompt sync [hide from a relay](finding-notes.md) what a wallet had found before a crash. A random phase may hide as much, but that needs an argument and the tests of privacy, and it would serve only wallets that share a machine.
+These four runs followed each other on one such machine, an EPYC of family 25. Every answer was right.
 
-Two variants deserve repeated runs. Fewer threads for the disk softened the waypoints. Release 0.3 played in one driver with 64, and three drivers now have 192.
-With spaced replies and fewer pings, the seconds between waypoints had a p99 of 1.14 to 1.16 s, the best of any run.
+| Case and further variant | p99, s | The commit's p99, ms | Cores that the host took |
+| --- | --- | --- | --- |
+| `roomy` | **1.167** | 50 | 0.1 |
+| `roomy`, with 12 threads for the disk, and the `delay` prover at normal priority | 10.9 | 6,182 | 11.8 |
+| The same with spaced replies | 51.9 | 2,434 | 10.9 |
+| `dormant`, as the second row | 9.0 | 3,778 | 7.7 |
+
+The last three say nothing of their variants, so none of those was kept. They show that the run needs about 23 cores, and that with fewer the banks fall furthest behind: their median was 45 s in the third.
+
+In the first, the commit's p99 was 38 to 61 ms in every second. The target allows 401 requests over 1.17 s, and 366 were, so it has little room. Of those, 235 came in the first three seconds, and 182 of these at the ten busiest exporters.
+That cold start remains. The genesis cuts the benchmark's notes with no knowledge of the requests, so more notes at rest in busy wallets would not change it. We did not raise `--opening-notes`, since a wallet that has never been busy keeps only six.
 
 No earlier release was traced, so we do not know what made the tail longer than theirs.
 
@@ -47,7 +56,37 @@ No earlier release was traced, so we do not know what made the tail longer than 
 
 We suspected the cold start alone, the pace, the first handshakes and the number of verifier threads. The clue was that the two slow moments were always nine to ten seconds apart.
 
-## With more members
+## Dormant members
 
-At 148498cc, one run of `dormant` on a quiet machine had a p99 of 6.83 s and a median of 2.15, with every answer right. Transactions took 1.4 s at the median from their start to their submission, and the drivers used 16 cores where `roomy` uses 11.
-One run of `tenfold` was ended at our limit of 330 s, having used 4,800 CPU seconds, and gave no figure. Neither has been traced.
+At 148498cc, one run of `dormant` had a p99 of 6.83 s, and its drivers used 16 cores where `roomy` uses 11. The cost is each bank's [search by hints](hints-and-whole-leaves.md), which grows with the members times the anchors that a seal names.
+Here 40 banks each try 300,000 keys. When the machine is short of cores, transactions come late and so name more anchors, and the search then takes more cores still. We infer this loop from the code and the figures below, and did not count the anchors.
+
+These are single runs on a faster machine, of family 26, which other work shared. Every answer was right.
+
+| Run | p99, s | Cores of the threads that search |
+| --- | --- | --- |
+| `dormant` for 15 s at 70a8de36, without the phase, when it got the cores that it needed | 1.190 | Not measured. The drivers took 10.1 in all |
+| `dormant` with the phase, on a full machine | 3.105 | 5.0 |
+| `roomy` just after it | 2.267 | 0.1 |
+
+**The search is unchanged.** Even those five cores are an eighth of a core for each bank, so the loop should close only where dozens of banks share the validators' machine.
+
+| Option | Result |
+| --- | --- |
+| Mask the cipher's output inside the first filter's pass | Built and dropped. For two million keys and 375 rows it took 96 and 114 ms, against 125 and 91, on a loaded machine |
+| Keep a table of all parts for each anchor | Not built. It has 2.4 million entries, and by our estimate costs as much to fill as five searches |
+| Search several seals together, each anchor once | Not built. It would break the loop, but only by holding seals back from a bank that is keeping up |
+| Search late for members that the bank has never heard from | Not built. Any exporter may pay any bank, and a seal is applied whole |
+
+## Ten times the parties
+
+One run of `tenfold` had been ended at our limit of 330 s. We found no fault: it has much to prepare. On the faster machine at 70a8de36, with 20 s of traffic and other work beside it, the whole run took 182 s.
+
+| Step | Ends at, s |
+| --- | --- |
+| The genesis is made, and five validators have replayed it | 28 |
+| 29,700 hosted stores are prepared | 103 |
+| The host has made six million key exchanges, and all are ready | 131 |
+
+The p99 was 1.360 s, and 1.329 for hosted wallets, with every answer right. The commit's p99 was 191 ms, while the host opened 9,193 stores on the validators' disk. The drivers took 0.12 MB a wallet.
+A second run, with the phase and on a full machine, was ready at 190 s. We ended it before its minute of traffic was over, so the whole case has no figure here.

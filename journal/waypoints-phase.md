@@ -20,7 +20,7 @@ The [promise](finding-notes.md#where-a-wallet-resumes-and-where-details-begin) i
 The phase is drawn with no input from the member's keys or rows. For each phase, two wallets that own different things make the same requests. So even a relay that knows the phase learns nothing of what a wallet owns, and the phase need not stay secret.
 
 Each restart shows the phase to about one part in fifty. That says with some certainty whether two connections are of one store, or whether a store was made anew. A relay already knows the member by its certificate, and sees a restore.
-An observer of the link could take the length of the first replies for such a mark, of at most six bits, if a wallet restarted at another address.
+An observer of the link could take the length of the first replies for such a mark, if a wallet restarted at another address. One restart gives about six bits, and many on a busy ledger at most sixteen.
 
 A restart reads details until a window after the waypoint that had been next, so it must work that out as the last run did. A store of an earlier release therefore keeps the old schedule until its next waypoint, and saves its phase in the same batch as that.
 A light wallet has always saved a waypoint from scan files first, so its phase never changes while mail waits.
