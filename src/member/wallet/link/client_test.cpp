@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <set>
 
 #include "base/percentile.h"
@@ -278,6 +279,22 @@ TEST_F(ClientTest, AStallOfTheWholeClusterCausesNoStormOfHedges) {
   network.commit_time = 400ms;
   stream(500, 300ms);
   EXPECT_LE(client.counts().hedges - hedges, 8U);  // For 150 records.
+}
+
+TEST_F(ClientTest, ManyWalletsAddLittleLoadToABusyClusterThatSlowsDown) {
+  constexpr size_t kWallets = 200;
+  std::deque<Client> wallets;
+  while (wallets.size() < kWallets) wallets.emplace_back(loop, network, network.directory());
+  const auto hedges_after_commits_of = [&](Duration commit_time) {
+    network.commit_time = commit_time;
+    for (Client& wallet : wallets) wallet.submit(draw, [](const protocol::Reply&) {});
+    loop.run_for(1s);
+    size_t hedges = 0;
+    for (const Client& wallet : wallets) hedges += wallet.counts().hedges;
+    return hedges;
+  };
+  EXPECT_EQ(hedges_after_commits_of(60ms), 0U);
+  EXPECT_LT(hedges_after_commits_of(150ms), kWallets / 5);
 }
 
 TEST_F(ClientTest, AQuietWalletUsesTheNearRelayAndDoesNotHedgeForDistance) {

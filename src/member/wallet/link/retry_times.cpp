@@ -16,6 +16,8 @@ constexpr Duration kLongestConfirmHedge = 350ms;
 // An idle ledger confirms at once, and may be full a proof later. If every wallet then expected a
 // commit as quickly, their hedges would add half as much again to the load.
 constexpr Duration kUnknownWait = 125ms;
+constexpr int kSpreadForQueueing = 6;
+constexpr Duration kWidestSpread = 250ms;
 constexpr Duration kLeastRetryDelay = 20ms;
 // If half of the validators refuse at once, all of these miss once in 250 calls.
 constexpr uint32_t kImmediateRetries = 7;
@@ -25,6 +27,16 @@ constexpr uint32_t kImmediateRetriesAfterBusy = 2;
 Duration jittered(Duration delay) {
   const auto half = static_cast<uint32_t>(delay.count() / 2);
   return Duration(half + crypto::random_below(half + 1));
+}
+
+// A commit that usually takes longer than a healthy one waits in queues, which any more load would
+// lengthen. If all wallets gave up at the same age, one slow moment would double that load, and the
+// copies would keep the ledger slow. With the later of two draws, few go until the wait is long.
+Duration spread_for(Duration usual) {
+  const Duration widest =
+      std::clamp(kSpreadForQueueing * (usual - kMoment / 2), Duration{}, kWidestSpread);
+  const auto draw = [&] { return crypto::random_below(static_cast<uint32_t>(widest.count()) + 1); };
+  return Duration(std::max(draw(), draw()));
 }
 
 // The second copy often goes to an untried validator, so its silence does not yet suggest load.
@@ -58,7 +70,7 @@ Duration RetryTimes::record_hedge(Instant now, Duration expected, size_t copies)
   const Duration seen = records_.usual(now, kShortMemory);
   const bool is_unknown = seen == Duration{} && told_wait_at_ < now - kShortMemory;
   const Duration usual = std::max(expected, is_unknown ? kUnknownWait : seen);
-  return backed_off(std::clamp(2 * usual, kMoment, lost_after(now)), copies);
+  return backed_off(std::clamp(2 * usual + spread_for(usual), kMoment, lost_after(now)), copies);
 }
 
 Duration RetryTimes::confirm_hedge(Instant now, size_t copies) const {
