@@ -196,7 +196,7 @@ Result<> run(Options options) {
   const net::Identity office = net::make_authority("office");
   PLEDGER_TRY(net::write_identity(options.folder / "office.pem", office));
   PLEDGER_TRY(write_file(options.folder / "charter", ledger::encode_charter(feed.charter())));
-  set_apart(0.125, 0.625);
+  set_apart(0.125, 0.47);
   std::vector<RelayProcess> relays;
   while (relays.size() < options.relays + options.feed_relays) {
     auto relay = RelayProcess::start(options.program, options.relay_threads, feed, office,
@@ -211,7 +211,7 @@ Result<> run(Options options) {
     return sum;
   };
 
-  set_apart(0.625, 1);
+  set_apart(0.47, 1);
   const Crowd crowd(options);
   set_apart(0, 0.125);
   Members members(options);
