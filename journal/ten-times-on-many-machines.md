@@ -9,6 +9,8 @@ One machine of 32 cores holds 30,200 parties. It cannot play 20,000 requests a s
 2. **The first trial at full size.** Which part gives way first at 20,000 requests a second? The rehearsal cannot say, since a seal, a bank's feed and a validator's share of the bodies all grow with the ledger's rate, and the leader's work grows with its 60 voters.
    So this needs the 60 validators and enough drivers for the whole rate: 119 machines with 552 cores. By the rehearsal, eight relays for calls would be full once two had died, so it has sixteen.
 3. **Later trials.** Did the fixes remove what the first trial showed, and what is next? Each was shown on one machine or in a model first, but the step in load needs 10,000 real readers and real links.
+4. **The fourth trial.** Does a spread of the second copies end the surges, and do verifiers at nice 3 slow a commit? A surge needs 60 validators near their real load, so no smaller cluster shows one.
+5. **The three runs of the release.** Does the same code meet the target on three fresh workloads?
 
 ## The rehearsal
 
