@@ -70,6 +70,7 @@ class Driver {
     PLEDGER_TRY(open_wallets());
     if (hosting_) PLEDGER_TRY(hosting_->start(kPatienceForReady));
     if (!finish_steps(kPatienceForReady)) return fail("not_ready", "the wallets did not catch up");
+    spdlog::info("this driver's wallets have caught up");
     measures_.ready_ms = (now() - began) / 1ms;
     return {};
   }

@@ -128,6 +128,30 @@ TEST_F(LightWallet, ScansWhatIsOlderThanValidatorsServe) {
   expect_books_of_a_full_wallet(mill);
 }
 
+TEST_F(LightWallet, ScansEmptySealsThatAreOlderThanValidatorsServe) {
+  mill.cut_power();
+  for (int count = 0; count < 100; ++count) ledger.seal(/*even_if_empty=*/true);
+  network.served_from = ledger.seals().back().header.end;
+  network.summaries_from = ledger.seals().size();
+  grant(kMill);
+  mill.cut_power_and_restart();
+  mill.wait_until_ready();
+  await_light_feed();
+  expect_books_of_a_full_wallet(mill);
+}
+
+TEST_F(LightWallet, SoonScansForARowThatNoValidatorServesAnyMore) {
+  for (auto& validator : network.validators) {
+    validator.lie_in_fetch = [](protocol::Fetched& fetched) {
+      fetched.first = fetched.end;
+      fetched.row.reset();
+    };
+  }
+  network.fetched.clear();
+  grant(kMill);
+  EXPECT_TRUE(loop.run_until([&] { return scan_files_asked() > 0; }, 25s));
+}
+
 TEST_F(LightWallet, SeesTheActsInAStretch) {
   mill.cut_power();
   add_seals(*this, 130);

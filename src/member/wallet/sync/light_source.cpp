@@ -12,9 +12,10 @@ namespace {
 constexpr Duration kReviewGap = std::chrono::seconds(1);
 constexpr size_t kMostRowsFromElsewhere = 16;
 // How many reviews in a row must find it stuck before what validators serve. A row is given longer,
-// since a few validators that lack it must not make mail change the source.
+// since a few validators that lack it must not make mail change the source. Twenty are drawn
+// meanwhile.
 constexpr int kReviewsStuckAtSummary = 5;
-constexpr int kReviewsStuckAtRow = 120;
+constexpr int kReviewsStuckAtRow = 15;
 
 class LightSource final : public SealSource {
  public:
@@ -101,13 +102,17 @@ class LightSource final : public SealSource {
     }
     const ledger::Position needed = summaries_->needed_from();
     const ledger::Position served = summaries_->served_from();
-    const bool is_stuck =
-        std::exchange(needed_at_last_review_, needed) == needed && needed < served;
-    reviews_stuck_ = is_stuck ? reviews_stuck_ + 1 : 0;
     Progress progress;
     summaries_->add_to(progress);
-    if (reviews_stuck_ < (progress.fetched < served ? kReviewsStuckAtSummary : kReviewsStuckAtRow))
-      return;
+    // What they serve may begin after some empty seals, and so just where this wallet stands.
+    const ledger::SealNumber seal = summaries_->last_seal();
+    const bool lacks_summary = std::exchange(seal_at_last_review_, seal) == seal &&
+                               seal < parts_.ports.client.newest_seal() &&
+                               progress.fetched <= served;
+    const bool lacks_row =
+        std::exchange(needed_at_last_review_, needed) == needed && needed < served;
+    reviews_stuck_ = lacks_summary || lacks_row ? reviews_stuck_ + 1 : 0;
+    if (reviews_stuck_ < (lacks_summary ? kReviewsStuckAtSummary : kReviewsStuckAtRow)) return;
     // What they serve moves on meanwhile.
     scan_until(served + (std::max(start, served) - served) / 8,
                "it is further behind than the light feed reaches");
@@ -127,6 +132,7 @@ class LightSource final : public SealSource {
   std::unique_ptr<SealSource> scans_;
   ledger::Position scans_until_ = 0;
   ledger::Position needed_at_last_review_ = 0;
+  ledger::SealNumber seal_at_last_review_ = 0;
   int reviews_stuck_ = 0;
   bool has_caught_up_ = false;
   bool is_stopped_ = false;

@@ -22,6 +22,7 @@ class SummarySource final : public SealSource {
 
   void hurry() { slots_.hurry(); }
   ledger::Position served_from() const { return slots_.served_from(); }
+  ledger::SealNumber last_seal() const { return feed_ ? feed_->last().header.number : 0; }
   // The oldest position of which it needs a row or a hint.
   ledger::Position needed_from() const;
   // The member's transactions that it has had to fetch, since this run did not make them.

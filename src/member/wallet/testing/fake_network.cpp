@@ -272,7 +272,7 @@ Response FakeNetwork::summary_reply(const Relay& relay, const protocol::FeedRang
     --certified;
   const bool has_certificate = certified >= range.first;
   ledger::Summary summary = light_server_->summary(range.first, has_certificate ? certified : most);
-  if (summary.cover.begin < served_from) return {kBadGateway};
+  if (summary.cover.begin < served_from || range.first < summaries_from) return {kBadGateway};
   ledger::SealHeader signed_header = summary.header;
   if (relay.tamper_with_summary) relay.tamper_with_summary(summary);
   if (relay.helpers > 0) signed_header = summary.header;

@@ -96,6 +96,7 @@ class FakeNetwork final : public Transport {
     return true;
   };
   ledger::Position served_from = 0;  // To light wallets.
+  ledger::SealNumber summaries_from = 0;
   size_t max_reply_bytes = protocol::kMaxFeedBytes;
   Duration time_for_each_feed_byte{};  // Replies share the link, and take turns.
 
