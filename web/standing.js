@@ -50,7 +50,10 @@ export function whyTurnedAway(payment) {
 function detailOf({ operation, undone, reason, receipt, payment, tried_again: wasRetried }) {
   if (operation === "accept" && reason?.code === "no_room") return whyTurnedAway(payment);
   if (operation === "draw-and-pay" && reason?.code === "no_room") {
-    return "The amount is more than the unused limit, or than the bank's line would take.";
+    return (
+      "The amount is more than the unused limit, or than the bank's line would take. " +
+      "A line takes nothing beyond its tenor or its expiry."
+    );
   }
   const setback = undone?.message ?? reason?.message;
   if (!setback) return receipt && `Receipt ${receipt.position}`;

@@ -309,6 +309,17 @@ class LoansTest(unittest.TestCase):
         self.assertEqual(str(respelt).count("may repeat"), 3)
         self.assertEqual(line.loans()["INV"]["owed"], "6000.00")
 
+    def test_a_file_books_and_reverses_a_wire_of_only_interest(self) -> None:
+        line = Line(self.cluster, 1)
+        line.by_bank("terms", "T", "--rate=7.3%", "--basis=Actual/365 Fixed",
+                     f"--utc-offset={OFFSET}")
+        line.lend("INV", "10000", due=60, paid_out=-30)
+        for row, owed in (("pay,0.00,60.00", "10000.00"), ("reverse-payback,0.00,", "10060.00")):
+            file = f"Ref,Type,Amount,Interest,To\nW,{row},{line.name}\n"
+            result = self.import_file(line.bank, file.encode())
+            self.assertEqual(line.loans()["INV"]["owed"], owed)
+            self.assertEqual(self.import_file(line.bank, result.encode()), result)
+
     def test_searches_find_closed_loans_as_they_stood(self) -> None:
         line = Line(self.cluster, 1)
         unwired = [line.lend(ref, "5", due=9) for ref in ("A", "AB", "B")][-1]

@@ -31,7 +31,8 @@ struct Verb {
   std::string name;
   std::vector<std::string> other_words;  // Folded.
   bool has_amount = true;
-  bool has_series = true;  // Its references are the clerk's own, and not ids that a wallet made.
+  bool may_be_zero = false;  // The form's own rules then decide.
+  bool has_series = true;    // Its references are the clerk's own, and not ids that a wallet made.
   // A whole layout may be confirmed to mean it. The others are stated for each file, since a list
   // of cuts may have the same headings as a list of grants.
   bool is_routine = false;

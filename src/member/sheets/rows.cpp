@@ -68,8 +68,9 @@ void read_reference(Line& line) {
 
 void read_value(Line& line, const Result<std::string>& number, NumberFormat format, Unit unit) {
   // A result gives 0.00 to an operation that has no amount.
-  if (line.verb != nullptr && !line.verb->has_amount &&
-      (number ? number->find_first_not_of("0.,") == std::string::npos : is_blank(line.amount))) {
+  const bool is_zero = number && number->find_first_not_of("0.,") == std::string::npos;
+  if (line.verb != nullptr && (line.verb->has_amount ? is_zero && line.verb->may_be_zero
+                                                     : is_zero || is_blank(line.amount))) {
     return;
   }
   const Result<notes::Amount> amount = number.and_then([&](const std::string& bare) {

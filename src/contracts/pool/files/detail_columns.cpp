@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include "contracts/pool/rules/details_json.h"
 #include "sheets/dates.h"
@@ -12,7 +13,7 @@
 namespace pledger::sheets {
 
 struct DetailField {
-  enum Kind : uint8_t { date, money, percent, text };
+  enum Kind : uint8_t { date, money, percent, days, text };
   enum Use : uint8_t {
     borrowing = 1,
     payback = 2,
@@ -50,7 +51,7 @@ const std::vector<DetailField>& detail_fields() {
       {"basis", F::text, F::terms, {"basis", "daycount"}},
       {"late_margin", F::percent, F::terms, {"latemargin"}},
       {"fee", F::percent, F::terms, {"fee"}},
-      {"tenor", F::text, F::terms, {"tenor"}},
+      {"tenor", F::days, F::terms, {"tenor", "tenordays"}},
       {"expiry", F::date, F::terms, {"expiry", "expirydate"}},
       {"utc_offset", F::text, F::terms, {"utcoffset"}}};
   return kFields;
@@ -279,6 +280,11 @@ Result<std::string> DetailColumns::value_in(const Cell& cell, const Found& colum
           .map([](notes::Amount amount) { return to_string(amount); });
     case DetailField::percent:
       return percent_in(cell, column.has_fractions);
+    case DetailField::days: {
+      std::string days;  // Three zeros could be thousands.
+      return RE2::FullMatch(cell.text, R"((?i)(\d+)(?:[.,]00?)?(?: ?days)?)", &days) ? days
+                                                                                     : cell.text;
+    }
     default:
       return cell.text;
   }

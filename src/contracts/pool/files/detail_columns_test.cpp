@@ -88,6 +88,28 @@ TEST(Corrections, AnExportsOwnWordsAreNotTakenForThem) {
   }
 }
 
+TEST(Paybacks, OneOfNoPrincipalCanBeBookedAndReversed) {
+  const Members bank{true, [](std::string_view) { return Named::another; },
+                     [](pool::LedgerRequest&, std::string_view) { return Result<>(); }};
+  const auto read = [&](const std::string& row) {
+    return details_in("ref,type,to,amount\n" + row, {}, bank);
+  };
+  EXPECT_THAT(read("W,reverse-payback,mill,0.00\n"), ElementsAre(HasSubstr("payback\":")));
+  for (const char* row : {"W,pay,mill,0.00\n", "W,pay-wired,mill,0\n", "W,draw-and-pay,mill,0\n"})
+    EXPECT_THAT(read(row), ElementsAre(HasSubstr("is zero"))) << row;
+}
+
+TEST(Tenors, OnlyWholeDaysAreRead) {
+  const auto read = [](const char* tenor) {
+    return details_in(
+        fmt::format("ref,type,to,amount,rate,tenor\nT,set-terms,mill,,7,{}\n", tenor));
+  };
+  for (const char* tenor : {"180", "180.0", "180 Days"})
+    EXPECT_THAT(read(tenor), ElementsAre(HasSubstr("\"tenor\":180,"))) << tenor;
+  for (const char* tenor : {"180.5", "1.000", "6 months"})
+    EXPECT_THAT(read(tenor), ElementsAre(HasSubstr("whole number"))) << tenor;
+}
+
 TEST(Rates, ThoseThatMayBeFractionsAsk) {
   const std::string file = "ref,type,to,amount,rate\nT,set-terms,mill,,0.065\n";
   EXPECT_THAT(insisted_on(file), HasSubstr("0.065% (percent) or 6.5% (fraction)"));

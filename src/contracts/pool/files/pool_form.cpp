@@ -69,6 +69,7 @@ std::vector<Verb> pool_verbs() {
   of(draw).is_routine = of(repay).is_routine = true;
   for (const pool::Operation operation : {stop, resume, terms, extend})
     of(operation).has_amount = false;
+  of(pay).may_be_zero = of(reverse).may_be_zero = true;  // A wire may have paid no principal.
   of(accept).has_series = of(return_payment).has_series = of(cancel).has_series = false;
   // Beside any other operation a limit is there for information.
   of(grant).amount_headings = {"limit", "limitusd", "creditlimit", "limitamount", "facilityamount"};

@@ -85,6 +85,12 @@ class PoolRules : public Rules {
   std::optional<Contradictions> contradictions_;
 };
 
+bool pays_nothing(const pool::LedgerRequest& request) {
+  if (request.operation != pool::Operation::pay || request.amount.cents > 0) return false;
+  const pool::Details details = pool::unpack_details(request.details).value_or(pool::Details());
+  return details.interest.cents == 0 && details.fees.cents == 0;
+}
+
 // Makes the requests of each line in turn.
 class RequestMaker {
  public:
@@ -108,6 +114,8 @@ class RequestMaker {
     if (!line.flaw.empty()) problem = line.flaw + (problem.empty() ? "" : "; ") + problem;
     PLEDGER_CHECK(!problem.empty() || !requests.empty());
     if (problem.empty()) problem = details.problem;
+    if (problem.empty() && pays_nothing(requests.back()))
+      problem = fmt::format("the amount {} is zero", in_quotes(line.amount));
     if (problem.empty()) problem = address(requests.back(), name);
     if (problem.empty()) problem = check_totals(requests);
     if (problem.empty()) return add(line, std::move(requests));

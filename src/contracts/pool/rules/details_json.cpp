@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 namespace pledger::pool {
@@ -10,6 +11,7 @@ namespace {
 constexpr uint32_t kOnePercent = Rate::kWhole / 100;
 
 Result<Rate> parse_rate(std::string_view text) {
+  if (text.ends_with('%')) text.remove_suffix(1);
   const size_t point = text.find('.');
   const std::string_view decimals = point == text.npos ? "0" : text.substr(point + 1);
   const std::string digits = fmt::format("{}{:0<4}", text.substr(0, point), decimals);
@@ -23,8 +25,10 @@ Result<Rate> parse_rate(std::string_view text) {
 }
 
 Result<DayCount> parse_day_count(const std::string& text) {
+  const std::string name =
+      absl::StrReplaceAll(absl::AsciiStrToLower(text), {{"actual", "act"}, {" fixed", "f"}});
   for (const DayCount basis : {DayCount::act_360, DayCount::act_365_fixed}) {
-    if (absl::AsciiStrToLower(text) == to_string(basis)) return basis;
+    if (name == to_string(basis)) return basis;
   }
   return fail("bad_request", "the day count is act/360 or act/365f");
 }

@@ -31,7 +31,8 @@ wallet::Vocabulary make_vocabulary() {
   refusal_of(Operation::pay, Outcome::no_debt,
              "A payback cannot exceed what is paid out on the line, less the paybacks under way.");
   refusal_of(Operation::pay, Outcome::no_room,
-             "The amount is more than the unused limit, or than the bank's line would take.");
+             "The amount is more than the unused limit, or than the bank's line would take. "
+             "A line takes nothing beyond its tenor or its expiry.");
   refusal_of(Operation::write_off, Outcome::no_debt,
              "The amount is more than is paid out on the line and not yet written off.");
   refusal_of(Operation::cancel, Outcome::no_debt,
