@@ -1,6 +1,7 @@
 if(PLEDGER_TESTS)
   pledger_python_test(audit_trail_test)
   pledger_python_test(bank_day_test)
+  pledger_python_test(catching_up_page_test)
   pledger_python_test(courtesy_test)
   pledger_python_test(decisions_test)
   pledger_python_test(entry_test)

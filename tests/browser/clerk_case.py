@@ -17,13 +17,15 @@ PASSWORD = "a long enough password"
 class ClerkCase(unittest.TestCase):
     exporters: int
     banks = 1
+    options: tuple[str, ...] = ()
     cluster: LocalCluster
     folder: Path
     page: Browser
 
     @classmethod
     def setUpClass(cls) -> None:
-        cls.cluster = cls.enterClassContext(closing(LocalCluster(cls.exporters, banks=cls.banks)))
+        cls.cluster = cls.enterClassContext(
+            closing(LocalCluster(cls.exporters, banks=cls.banks, options=cls.options)))
         cls.cluster.run("start")
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         cls.page = Browser(cls.folder)

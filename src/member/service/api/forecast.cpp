@@ -47,6 +47,8 @@ std::string Forecast::describe(const wallet::Progress& progress) const {
                         progress.fetched, progress.confirmed, progress.waiting_rows)
           : fmt::format("{} of {} records read, and {} fetched", progress.reached,
                         progress.confirmed, progress.fetched);
+  if (samples_.empty() || is_fetching(samples_.back().progress) != is_fetching(progress))
+    return words;
   if (const auto left = time_left()) words += fmt::format("; about {} left", in_round_words(*left));
   return words;
 }
