@@ -6,6 +6,7 @@
 
 #include <CLI/CLI.hpp>
 #include <cmath>
+#include <deque>
 #include <random>
 
 #include "config/settings.h"
@@ -54,11 +55,18 @@ class Filler final : wallet::Replication {
       answers.push_back(sent(Operation::accept, to_string(Place{position, index}), amount, borrower,
                              {.value_date = first}));
     }
-    answers.push_back(sent(Operation::pay, fmt::format("WIRE-{}", position), amount + Amount{50},
-                           borrower, {.loan = Place{position, kLoansAtOnce - 1}}));
+    paybacks_.push_back(sent(Operation::pay, fmt::format("WIRE-{}", position), amount + Amount{50},
+                             borrower, {.loan = Place{position, kLoansAtOnce - 1}}));
     add(std::move(payments));
     add(std::move(answers));
   }
+
+  void pay_back_all_but(size_t left) {
+    for (; paybacks_.size() > left; paybacks_.pop_front()) add({paybacks_.front()});
+  }
+
+  // The history must end before the ledger's next seal, so its year takes a second.
+  void let_time_pass() { ++newest_.unix_time_ms; }
 
   void save() { loop_.run_for(2 * wallet::Store::kLinger); }
 
@@ -91,6 +99,7 @@ class Filler final : wallet::Replication {
   notes::Registry::Ptr registry_;
   std::mt19937_64 random_{std::random_device()()};
   size_t loans_ = 0;
+  std::deque<wallet::HistoryLine> paybacks_;
 };
 
 void fill(const std::string& config_file, MemberId lines, size_t loans) {
@@ -99,10 +108,14 @@ void fill(const std::string& config_file, MemberId lines, size_t loans) {
   for (MemberId borrower = 1; borrower <= lines; ++borrower) filler.set_terms(borrower);
   // Every line gets some. Of the rest, the line of rank n gets a share of about 1 / n.
   std::mt19937_64 random(std::random_device{}());
-  for (size_t round = 0; round < loans / kLoansAtOnce; ++round) {
+  const size_t rounds = loans / kLoansAtOnce;
+  for (size_t round = 0; round < rounds; ++round) {
     const double rank = std::pow(lines, std::uniform_real_distribution()(random));
     filler.lend(round < lines ? MemberId(round + 1) : MemberId(rank));
+    filler.pay_back_all_but(rounds / 6);
+    if (round % (1 + rounds / 1'000) == 0) filler.let_time_pass();
   }
+  filler.pay_back_all_but(0);
   filler.save();
 }
 

@@ -49,6 +49,25 @@ def load_screens(bank: Party, busiest: str) -> None:
         time_call(bank, target)
 
 
+def load_past_screens(bank: Party, payouts: list[Any]) -> None:
+    """Of the history's last month, and of its middle."""
+    for payout in (payouts[-len(payouts) // 12], payouts[len(payouts) // 2]):
+        until = f"until={payout['time']}"
+        for target in ("ageing?limit=10", "lines?limit=50", "loans?limit=50",
+                       "loans?limit=50&status=open", "loans?limit=50&status=open&age=current"):
+            time_call(bank, f"{target}&{until}")
+        assert (call(bank.admin, f"/v1/ageing?limit=0&{until}")["totals"]["outstanding"]
+                == call(bank.admin, f"/v1/lines?limit=0&{until}")["totals"]["paid_out"])
+
+
+def cancel_an_old_loan(bank: Party, busiest: str, payouts: list[Any]) -> None:
+    old = payouts[len(payouts) // 100]["id"]
+    time_call(bank, "requests?wait=60",
+              {"operation": "cancel", "ref": old, "counterparty": busiest}, repeats=1)
+    print(f"its line has {len(payouts)} loans; a call about them waits until it is booked again")
+    time_call(bank, f"loans/{old}", repeats=1)
+
+
 def correct(bank: Party, busiest: str) -> None:
     newest, other = call(bank.admin, f"/v1/loans?limit=3&member={busiest}")["loans"][1:]
     old = call(bank.admin, f"/v1/loans?limit=1000&member={busiest}")["loans"][-1]
@@ -81,7 +100,7 @@ def report(bank: Party, busiest: str, loans: int) -> None:
 
 
 def run(lines: int, loans: int) -> None:
-    options = ["--wallets=1", f"--history-notes={loans + 4 * lines}"]
+    options = ["--wallets=1", f"--history-notes={5 * loans // 4 + 4 * lines}"]
     with closing(LocalCluster(exporters=lines, proving_ms=5, options=options)) as cluster:
         cluster.run("start")
         bank = Party(cluster, BANK, GRANT)
@@ -106,7 +125,14 @@ def run(lines: int, loans: int) -> None:
             with bank.watching(action.__name__):
                 action(bank, busiest)
             bank.admin.headers.pop("Cache-Control", None)
+        entries = call(bank.admin, f"/v1/lines/statement?member={busiest}")["entries"]
+        payouts = [entry for entry in entries if entry["entry"] == "payout"]
+        with bank.watching("cancel_an_old_loan"):
+            cancel_an_old_loan(bank, busiest, payouts)
         report(bank, busiest, loans)
+        bank.admin.headers["Cache-Control"] = "max-stale=1"
+        with bank.watching("load_past_screens"):
+            load_past_screens(bank, payouts)
 
 
 if __name__ == "__main__":

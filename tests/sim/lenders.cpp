@@ -76,7 +76,7 @@ class Lenders {
 
     wallet::Request payback = fresh(Operation::pay, borrower);
     pool::Details details{.loan = dice_.one_in(2) ? earlier.id : std::nullopt};
-    if (borrower >= kBanks && dice_.one_in(2)) {
+    if (borrower >= kBanks && dice_.one_in(2) && engine.lending().loans_of({true, borrower})) {
       pool::Lending::Drafts drafts;
       const pool::Parts parts =
           engine.lending().split(borrower, payback.amount, details, drafts).value();

@@ -73,23 +73,39 @@ void send_ageing(const Call::Ptr& call, const AgeingQuery& query, const BookMome
   send(JsonDownload(call, "lines", rest));
 }
 
-// The present is in memory. Any other moment takes a read of every loan.
-ReadingStep age_loans(const Call::Ptr& call, const AgeingQuery& query, const BookMoment& moment,
-                      const pool::LoanBook& book) {
-  Ageing ageing{query.on.value_or(pool::date_at(moment.unix_time_ms, {}))};
-  wallet::KeyRange rest;
-  if (!moment.has_present_loans(query.on)) {
-    rest = query.accounts.keys();
-  } else {
-    const auto [is_lent, other] = query.accounts;
-    for (const auto& [account, loans] : book.open().of_lines(is_lent, other)) {
-      for (const auto& [turn, brief] : loans) {
-        ageing.add(account.other, brief.outstanding, turn.due(),
-                   query.on.value_or(date_at(moment.unix_time_ms, brief.offset)));
-      }
+Ageing empty_ageing(const AgeingQuery& query, const BookMoment& moment) {
+  return {query.on.value_or(pool::date_at(moment.unix_time_ms, {}))};
+}
+
+Result<> age_spells(Context& context, const Call::Ptr& call, const AgeingQuery& query,
+                    const BookMoment& moment, const pool::OpenLoans& open) {
+  const auto ended = moment.ended_spells(open);
+  PLEDGER_TRY(ended);
+  const auto day_at = [on = query.on, time_ms = moment.unix_time_ms](pool::UtcOffset offset) {
+    return on ? *on : date_at(time_ms, offset);
+  };
+  Ageing ageing = empty_ageing(query, moment);
+  for (const auto& [account, loans] : open.of_lines(query.accounts.is_lent, query.accounts.other)) {
+    for (const auto& [turn, brief] : loans) {
+      if (moment.includes(brief))
+        ageing.add(account.other, brief.outstanding, turn.due(), day_at(brief.offset));
     }
   }
-  return [=, ageing = std::move(ageing)](wallet::Storage& storage) mutable {
+  auto step = [=, ageing = std::move(ageing), rest = *ended](wallet::Storage& storage) mutable {
+    const Result<bool> goes_on = rest.read_some(storage, [&](const pool::Spell& spell) {
+      if (!query.accounts.has(spell.account)) return;
+      ageing.add(spell.account.other, spell.outstanding, spell.turn.due(), day_at(spell.offset));
+    });
+    if (goes_on && !*goes_on) send_ageing(call, query, moment, ageing);
+    return goes_on;
+  };
+  return keep_reading_spells(context, call, moment, std::move(step));
+}
+
+// A day before the moment goes by value dates, and so takes a read of every loan.
+ReadingStep age_loans(const Call::Ptr& call, const AgeingQuery& query, const BookMoment& moment) {
+  return [=, ageing = empty_ageing(query, moment),
+          rest = query.accounts.keys()](wallet::Storage& storage) mutable {
     const auto visit = [&](const pool::Loan& loan) {
       const auto now = standing_of(loan, {moment.until_ms, moment.unix_time_ms, query.on});
       if (now && now->outstanding > notes::Amount{}) {
@@ -113,7 +129,9 @@ Result<> show_ageing(Context& context, const Call::Ptr& call) {
     const auto book = engine_of(context).lending().loans();
     PLEDGER_TRY(book);
     return at_moment(context, call, query.until_ms, [=, &context](const BookMoment& moment) {
-      return keep_reading(context, call, age_loans(call, query, moment, **book));
+      return moment.has_spells_for(query.on)
+                 ? age_spells(context, call, query, moment, (*book)->open())
+                 : keep_reading(context, call, age_loans(call, query, moment));
     });
   });
 }

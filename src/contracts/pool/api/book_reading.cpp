@@ -9,9 +9,14 @@ namespace {
 
 using MomentAnswer = std::function<Result<>(const BookMoment&)>;
 
+bool is_mending(const Context& context) {
+  const auto book = engine_of(context).lending().loans();
+  return book && (*book)->is_mending();
+}
+
 Result<> find_moment(Context& context, const Call::Ptr& call, BookMoment moment,
                      const MomentAnswer& answer) {
-  if (!context.wallet.follower().has_applied_head()) {
+  if (!context.wallet.follower().has_applied_head() || is_mending(context)) {
     context.in_next_slice(call,
                           [=, &context] { return find_moment(context, call, moment, answer); });
     return {};
@@ -22,8 +27,10 @@ Result<> find_moment(Context& context, const Call::Ptr& call, BookMoment moment,
     moment.unix_time_ms = engine_of(context).lending().now_ms();
   }
   context.wallet.more_history({.until_time_ms = moment.until_ms, .limit = 1},
-                              [=](const auto& newest) mutable {
+                              [=, &context](const auto& newest) mutable {
                                 const Result<> answered = newest.and_then([&](const auto& entries) {
+                                  if (is_mending(context))
+                                    return find_moment(context, call, moment, answer);
                                   moment.end = entries.empty() ? 0 : entries.front().position + 1;
                                   return answer(moment);
                                 });
@@ -85,6 +92,17 @@ Result<> keep_reading(Context& context, const Call::Ptr& call, ReadingStep step)
   return context.download_slots.take().map([&](const Slots::Slot& slot) {
     take_step(context, call, slot, std::make_shared<ReadingStep>(std::move(step)));
   });
+}
+
+Result<> keep_reading_spells(Context& context, const Call::Ptr& call, const BookMoment& moment,
+                             ReadingStep step) {
+  if (moment.is_present()) return keep_reading(context, call, std::move(step));
+  context.wallet.store().when_durable(
+      context.lifetime.guard([&context, call, step = std::move(step)]() mutable {
+        const Result<> begun = keep_reading(context, call, std::move(step));
+        if (!begun) call->send_error(begun.error());
+      }));
+  return {};
 }
 
 }  // namespace pledger::service

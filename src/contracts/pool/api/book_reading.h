@@ -2,7 +2,7 @@
 // time, and show one moment of the books however long they take.
 #pragma once
 
-#include "contracts/pool/wallet/postings.h"
+#include "contracts/pool/wallet/loans/open_loans.h"
 #include "service/api/context.h"
 
 namespace pledger::service {
@@ -13,6 +13,9 @@ struct Accounts {
   std::optional<notes::MemberId> other;
 
   wallet::KeyRange keys() const { return pool::keys_of(is_lent, other); }
+  bool has(const pool::Account& account) const {
+    return account == pool::Account{is_lent, other.value_or(account.other)};
+  }
 };
 // It checks `query`: read its other values first.
 Result<Accounts> read_accounts(const Context& context, Input& query);
@@ -26,10 +29,17 @@ struct BookMoment {
   // for.
   nlohmann::json heading = nlohmann::json::object();
 
-  // Whether the loans that are open now are those of this moment, and of that day if one is given.
-  bool has_present_loans(std::optional<pool::Date> on) const {
-    return heading.empty() &&
-           (!on || on >= pool::date_at(unix_time_ms, {pool::UtcOffset::kMostMinutes}));
+  bool is_present() const { return heading.empty(); }
+  // Whether the spells of this moment are the open loans of that day, if one is given.
+  bool has_spells_for(std::optional<pool::Date> on) const {
+    return !on || on >= pool::date_at(unix_time_ms, {pool::UtcOffset::kMostMinutes});
+  }
+  bool includes(const pool::OpenLoans::Brief& open) const {
+    return is_present() || open.since_ms < until_ms;
+  }
+  // The rest of its spells.
+  Result<pool::EndedSpells::Reader> ended_spells(const pool::OpenLoans& open) const {
+    return is_present() ? pool::EndedSpells::Reader() : open.ended().lasting_at(until_ms);
   }
   const std::string& name_of(notes::MemberId member) const {
     return head->registry().find(member)->name;
@@ -37,13 +47,17 @@ struct BookMoment {
 };
 
 // Runs `answer` for the moment just before `until_ms`, or else for the present. It answers the
-// call, or returns the error that refuses it. Call it from `with_book`.
+// call, or returns the error that refuses it. No line is being mended as it runs. Call it from
+// `with_book`.
 Result<> at_moment(Context& context, const Call::Ptr& call, std::optional<uint64_t> until_ms,
                    std::function<Result<>(const BookMoment&)> answer);
 
 // Runs `step` on a worker for as long as it returns true, and no faster than the caller reads.
 using ReadingStep = absl::AnyInvocable<Result<bool>(wallet::Storage&)>;
 Result<> keep_reading(Context& context, const Call::Ptr& call, ReadingStep step);
+// The same, for a step that reads the moment's ended spells.
+Result<> keep_reading_spells(Context& context, const Call::Ptr& call, const BookMoment& moment,
+                             ReadingStep step);
 
 // Passes the next page of a table's rows to `visit`, for as long as that returns true, and takes
 // those off `rest`. It says whether to go on. With an `index`, `rest` is a part of that table,

@@ -49,7 +49,7 @@ Result<> name_payback(const Context& context, wallet::Request& reversal, Details
 Result<pool::Place> loan_of_invoice(const Context& context, notes::MemberId borrower,
                                     const std::string& invoice, std::optional<pool::Place> before) {
   const auto ref = notes::normalise_ref(invoice).map(notes::plain_ref);
-  const auto book = engine_of(context).lending().loans();
+  const auto book = engine_of(context).lending().loans_of({true, borrower});
   PLEDGER_TRY(ref);
   PLEDGER_TRY(book);
   auto loan = before ? (*book)->find({true, borrower}, *before) : std::nullopt;
@@ -130,8 +130,9 @@ Result<> check_for_slips(const pool::Engine& engine, const wallet::Request& requ
     }
   }
   if (request.operation != to_wallet(Operation::pay) || !details.value_date) return {};
-  return engine.lending().loans().and_then(
-      [&](const pool::LoanBook* book) { return check_was_paid_out(*book, *request.to, details); });
+  return engine.lending().loans_of({true, *request.to}).and_then([&](const pool::LoanBook* book) {
+    return check_was_paid_out(*book, *request.to, details);
+  });
 }
 
 }  // namespace

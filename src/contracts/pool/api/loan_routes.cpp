@@ -97,24 +97,34 @@ json with_next(json rest, const LoanQuery& query, std::optional<pool::Place> nex
   return rest;
 }
 
-// The first loans in their turn, and one more if there is a next page.
-auto open_loans_for(const LoanBook& book, const LoanQuery& query, uint64_t now_ms) {
+// It looks for one more than a page, to know if there is a next one.
+Result<> list_open_loans(Context& context, const Call::Ptr& call, const LoanQuery& query,
+                         const BookMoment& moment, const pool::OpenLoans& open) {
+  const auto ended = moment.ended_spells(open);
+  PLEDGER_TRY(ended);
   std::optional<pool::LoanTurn> after;
-  if (query.after) after = pool::LoanTurn::of(standing_of(*query.after, {})->due, query.after->id);
-  const auto is_wanted = [&](const pool::LoanTurn& turn, const pool::OpenLoans::Brief& brief) {
+  if (query.after) {
+    const auto then = standing_of(*query.after, {moment.until_ms});
+    after = pool::LoanTurn::of(then ? then->due : query.after->first_due, query.after->id);
+  }
+  const auto is_wanted = [=](const pool::LoanTurn& turn, pool::UtcOffset offset) {
     if (after && !(*after < turn)) return false;
     const int days =
-        pool::days_overdue(turn.due(), query.on.value_or(date_at(now_ms, brief.offset)));
+        pool::days_overdue(turn.due(), query.on.value_or(date_at(moment.unix_time_ms, offset)));
     return query.accepts(days > 0 ? LoanStatus::overdue : LoanStatus::open, turn.due(), days);
   };
-  return book.open().first(query.accounts.is_lent, query.accounts.other, *query.limit + 1,
-                           is_wanted);
-}
-
-ReadingStep list_open_loans(const Call::Ptr& call, const LoanQuery& query, const BookMoment& moment,
-                            const LoanBook& book) {
-  return [=, found = open_loans_for(book, query, moment.unix_time_ms)](
-             wallet::Storage& storage) mutable -> Result<bool> {
+  pool::FirstInTurn first =
+      open.first(query.accounts.is_lent, query.accounts.other, *query.limit + 1,
+                 [&](const pool::LoanTurn& turn, const auto& brief) {
+                   return moment.includes(brief) && is_wanted(turn, brief.offset);
+                 });
+  auto step = [=, rest = *ended](wallet::Storage& storage) mutable -> Result<bool> {
+    Result<bool> goes_on = rest.read_some(storage, [&](const pool::Spell& spell) {
+      if (query.accounts.has(spell.account) && is_wanted(spell.turn, spell.offset))
+        first.add(spell.turn, spell.account);
+    });
+    if (!goes_on || *goes_on) return goes_on;
+    auto& found = first.found;
     std::optional<pool::Place> next_after;
     if (found.size() > query.limit) {
       found.erase(std::prev(found.end()));
@@ -133,6 +143,7 @@ ReadingStep list_open_loans(const Call::Ptr& call, const LoanQuery& query, const
     list.finish(with_next(moment.heading, query, next_after));
     return false;
   };
+  return keep_reading_spells(context, call, moment, std::move(step));
 }
 
 ReadingStep list_any_loans(const Call::Ptr& call, const LoanQuery& query,
@@ -171,10 +182,9 @@ Result<> list_loans(Context& context, const Call::Ptr& call) {
     PLEDGER_TRY(query);
     PLEDGER_TRY(book);
     return at_moment(context, call, query->until_ms, [=, &context](const BookMoment& moment) {
-      return keep_reading(context, call,
-                          query->is_page_of_open_loans() && moment.has_present_loans(query->on)
-                              ? list_open_loans(call, *query, moment, **book)
-                              : list_any_loans(call, *query, moment));
+      return query->is_page_of_open_loans() && moment.has_spells_for(query->on)
+                 ? list_open_loans(context, call, *query, moment, (*book)->open())
+                 : keep_reading(context, call, list_any_loans(call, *query, moment));
     });
   });
 }
@@ -189,19 +199,24 @@ json instalment_json(const pool::Instalment& one) {
           {"undone_at", one.undone_ms ? json(time_text(*one.undone_ms)) : json()}};
 }
 
+json whole_loan_json(const pool::Engine& engine, const Loan& loan) {
+  json view = loan_json(loan, *standing_of(loan, {.unix_time_ms = engine.lending().now_ms()}),
+                        engine.name_of(loan.account.other));
+  json& instalments = view["instalments"] = json::array();
+  std::ranges::transform(loan.instalments, std::back_inserter(instalments), instalment_json);
+  json& extensions = view["extensions"] = json::array();
+  for (const pool::Extension& one : loan.extensions) {
+    extensions.push_back({{"due", to_string(one.due)}, {"time", time_text(one.booked_ms)}});
+  }
+  return view;
+}
+
 Result<> show_loan(Context& context, const Call::Ptr& call) {
   return with_book(context, call, [&context, call](const pool::LineBook&) {
-    return loan_named(context, call->parameter).map([&](const Loan& loan) {
-      const pool::Engine& engine = engine_of(context);
-      json view = loan_json(loan, *standing_of(loan, {.unix_time_ms = engine.lending().now_ms()}),
-                            engine.name_of(loan.account.other));
-      json& instalments = view["instalments"] = json::array();
-      std::ranges::transform(loan.instalments, std::back_inserter(instalments), instalment_json);
-      json& extensions = view["extensions"] = json::array();
-      for (const pool::Extension& one : loan.extensions) {
-        extensions.push_back({{"due", to_string(one.due)}, {"time", time_text(one.booked_ms)}});
-      }
-      call->reply(view);
+    return at_moment(context, call, {}, [&context, call](const BookMoment&) {
+      return loan_named(context, call->parameter).map([&](const Loan& loan) {
+        call->reply(whole_loan_json(engine_of(context), loan));
+      });
     });
   });
 }

@@ -1,5 +1,6 @@
 #include "contracts/pool/wallet/postings.h"
 
+#include <ranges>
 #include <set>
 
 namespace pledger::pool {
@@ -68,40 +69,47 @@ Result<std::optional<Posting>> Postings::find_payback(const Account& account,
   return found != made->end() ? std::optional(*found) : std::nullopt;
 }
 
-Postings::Mended Postings::mended(ledger::Position from, const Posting& last) const {
-  const Place next{last.step.position, uint8_t(last.step.index + 1)};
-  auto newest_first = read({key(last.account, {from}), key(last.account, next), true}, SIZE_MAX);
-  Mended mended{last.after.paid_out};
-  std::set<Place> undone;
-  std::set<std::string> written_back;
-  for (Posting& posting : std::move(newest_first).value_or(std::vector<Posting>())) {
-    if (posting.kind == Posting::reversal || posting.kind == Posting::cancellation) {
-      undone.insert(posting.id.value());
-    } else if (posting.kind == Posting::write_back) {
-      written_back.insert(posting.ref);
-    } else if (posting.kind == Posting::write_off
-                   ? written_back.contains(posting.ref)
-                   : posting.kind != Posting::extension && posting.id &&
-                         undone.contains(*posting.id)) {
-      mended.mistakes.push_back(std::move(posting));
-    } else {
-      mended.paid_out_before -= posting.change_of_paid_out();
-      mended.in_force.push_back(std::move(posting));
-    }
-  }
-  std::ranges::reverse(mended.in_force);
-  return mended;
-}
-
 // A payback may have recovered a write-off, so a correction of either changes what came after it.
+// This goes back to the earliest mistake that matters, and then forward without the mistakes.
 Amount Postings::written_off_after(const Posting& last) const {
   const std::optional<ledger::Position> first = first_write_off(*store_, last.account);
   if (!first) return {};
-  const Mended history = mended(*first, last);
-  CreditLine line{.paid_out = history.paid_out_before};
-  for (const Posting& posting : history.in_force) {
-    if (posting.kind == Posting::write_off) line.write_off(posting.amount);
-    line.pay_back(-posting.change_of_paid_out());
+  struct Effect {
+    Amount written_off;
+    Amount paid_out;
+  };
+  std::vector<Effect> newest_first;
+  std::set<Place> undone;
+  std::set<std::string> written_back;
+  CreditLine line{.paid_out = last.after.paid_out};
+  const auto goes_on_past = [&](const Posting& posting) {
+    if (posting.step != last.step && written_back.empty() &&
+        (undone.empty() || posting.step.position < undone.begin()->position)) {
+      line.written_off = posting.after.written_off;
+      return false;
+    }
+    if (posting.is_correction()) {
+      undone.insert(posting.id.value());
+    } else if (posting.kind == Posting::write_back) {
+      written_back.insert(posting.ref);
+    } else if (posting.kind == Posting::write_off) {
+      if (written_back.erase(posting.ref) == 0) newest_first.push_back({posting.amount, {}});
+    } else if (!posting.id || !undone.contains(*posting.id)) {
+      newest_first.push_back({{}, posting.change_of_paid_out()});
+      line.paid_out -= posting.change_of_paid_out();
+    }
+    return true;
+  };
+  wallet::KeyRange rest{key(last.account, {*first}), key(last.account, step_after(last.step)),
+                        true};
+  for (;;) {
+    const auto page = read(rest, Slicer::kRows);
+    if (!page || page->empty() || !std::ranges::all_of(*page, goes_on_past)) break;
+    rest.pass(key(last.account, page->back().step));
+  }
+  for (const Effect& effect : newest_first | std::views::reverse) {
+    line.write_off(effect.written_off);
+    line.pay_back(-effect.paid_out);
   }
   return line.written_off;
 }

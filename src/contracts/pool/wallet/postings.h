@@ -54,20 +54,15 @@ struct Posting {
   std::vector<Place> loans;  // Those that a payback now counts for. The loan book fills it in.
 
   Amount change_of_paid_out() const;
+  bool is_correction() const { return kind == reversal || kind == cancellation; }  // Of loans.
 };
 std::string_view to_string(Posting::Kind kind);
+inline Place step_after(const Place& step) { return {step.position, uint8_t(step.index + 1)}; }
 
 class Postings {
  public:
   static constexpr std::string_view kTable = "postings.1";  // By account and step.
   static Bytes key(const Account& account, const Place& step);
-
-  // The end of an account's history, as if the mistakes that have been corrected were never made.
-  struct Mended {
-    Amount paid_out_before;
-    std::vector<Posting> in_force;
-    std::vector<Posting> mistakes;
-  };
 
   explicit Postings(wallet::Store& store) : store_(&store) {}
 
@@ -78,9 +73,8 @@ class Postings {
   Result<std::optional<Posting>> find_payback(const Account& account, ledger::Position position,
                                               const std::string& ref) const;
 
-  // From a position through `last`. After a read that fails the store saves nothing more, so these
-  // two need not report one.
-  Mended mended(ledger::Position from, const Posting& last) const;
+  // What is written off once this correction is made. After a read that fails the store saves
+  // nothing more, so this need not report one.
   Amount written_off_after(const Posting& last) const;
 
  private:

@@ -46,7 +46,9 @@ class Checks {
   void check(const sheets::Row& row, const MaybeState& state) {
     std::string problem = problem_with(row, state);
     if (problem.empty() && is_about_loans(row)) {
-      if (const Result<> fits = complete(row, state); !fits) problem = fits.error().message;
+      const Result<> fits = complete(row, state);
+      if (!fits) problem = fits.error().message;
+      if (!fits && fits.error().code == "catching_up") delay_ = fits;
     }
     if (problem.empty() && row.number == previous_.number) problem = problem_with_pair(state);
     if (!problem.empty()) problems_.try_emplace(row.number, std::move(problem));
@@ -56,7 +58,8 @@ class Checks {
     previous_state_ = state;
   }
 
-  Objections finish() {
+  Result<Objections> finish() {
+    PLEDGER_TRY(delay_);
     for (const auto& [borrower, line] : switched_) {
       if (!line.empty_repeat) continue;
       problems_.try_emplace(*line.empty_repeat,
@@ -129,8 +132,9 @@ class Checks {
   void note_payback(const sheets::Row& row) {
     if (sheet_.wires.empty() || row.request.operation != pool::Operation::pay) return;
     const auto whole = completed_.find(row.number);
-    engine_.lending().expect(to_wallet(whole != completed_.end() ? whole->second : row.request),
-                             drafts_);
+    if (!delay_) return;
+    delay_ = engine_.lending().expect(
+        to_wallet(whole != completed_.end() ? whole->second : row.request), drafts_);
   }
 
   void note_new(const sheets::Row& row) {
@@ -170,6 +174,7 @@ class Checks {
   const sheets::Sheet& sheet_;
   std::map<uint32_t, pool::LedgerRequest> completed_;
   pool::Lending::Drafts drafts_;
+  Result<> delay_;  // It is no fault of a row, which must not be left out for it.
   std::vector<uint32_t> marked_as_entered_;
   std::shared_ptr<const sheets::Lookalikes> lookalikes_;
   sheets::Row previous_;
@@ -190,7 +195,9 @@ void check_each_row(Context& context, const Call::Ptr& call, const sheets::Sheet
           checks->check(row, state);
           return true;
         },
-        [checks, done = std::move(done)]() mutable { return done(checks->finish()); });
+        [checks, done = std::move(done)]() mutable {
+          return checks->finish().and_then(std::move(done));
+        });
   };
   if (std::ranges::none_of(sheet.rows, is_a_switch)) return walk();
   // Another copy of the wallet may have switched the line. If the ledger is out of reach the file

@@ -1,6 +1,8 @@
 // Outstanding principal by how long it is overdue, and by the week in which it falls due.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "contracts/pool/wallet/loans/loan.h"
 
 namespace pledger::pool {
@@ -35,12 +37,17 @@ struct Ageing {
   Line total{};
   std::vector<Line> lines{};
   std::array<Tally, kWeeks> weeks{};
+  absl::flat_hash_map<MemberId, size_t> indexes{};  // In `lines`, until those are sorted.
+  size_t latest = 0;                                // Most loans follow another of their line.
 
-  // Each line's loans must come together. `day` is today in the loan's own calendar.
+  // `day` is today in the loan's own calendar.
   void add(MemberId member, Amount outstanding, std::optional<Date> due, Date day) {
-    if (lines.empty() || lines.back().member != member) lines.push_back({member});
+    if (lines.empty() || lines[latest].member != member) {
+      latest = indexes.try_emplace(member, lines.size()).first->second;
+      if (latest == lines.size()) lines.push_back({member});
+    }
     const size_t age = age_of(days_overdue(due, day));
-    for (Line* line : {&total, &lines.back()}) {
+    for (Line* line : {&total, &lines[latest]}) {
       line->ages.at(age).add(outstanding);
       if (age > 0) line->overdue += outstanding;
     }

@@ -56,6 +56,12 @@ Result<const LoanBook*> Lending::loans() const {
               "the wallet is working out its loans after the upgrade; try again in a moment");
 }
 
+Result<const LoanBook*> Lending::loans_of(const Account& account) const {
+  if (!loans_.is_mending(account)) return loans();
+  return fail("catching_up",
+              "the wallet is booking this line again after a correction; try again in a moment");
+}
+
 uint64_t Lending::now_ms() const {
   const wallet::SharedSeal& head = host_.follower().head();
   return std::max(host_.loop().unix_time_ms(), head ? head->header.unix_time_ms : 0);
@@ -75,19 +81,24 @@ LoanBook::Draft& Lending::draft_of(MemberId borrower, Drafts& drafts) const {
   for (const auto& [ticket, record] : pays_under_way_) {
     if (record->request().to != borrower) continue;
     const auto outcome = record->state().outcome ? record->state().outcome : record->saved.ruling;
-    if (outcome <= wallet::Outcome::committed) expect(record->request(), drafts);
+    if (outcome <= wallet::Outcome::committed) allot(record->request(), draft->second);
   }
   return draft->second;
 }
 
-void Lending::expect(const wallet::Request& payback, Drafts& drafts) const {
-  loans_.allot(as_next_payback(*payback.to, payback.amount, payback.details), now_ms(),
-               draft_of(*payback.to, drafts));
+void Lending::allot(const wallet::Request& payback, LoanBook::Draft& draft) const {
+  loans_.allot(as_next_payback(*payback.to, payback.amount, payback.details), now_ms(), draft);
+}
+
+Result<> Lending::expect(const wallet::Request& payback, Drafts& drafts) const {
+  PLEDGER_TRY(loans_of({true, *payback.to}));
+  allot(payback, draft_of(*payback.to, drafts));
+  return {};
 }
 
 Result<Parts> Lending::split(MemberId borrower, Amount wired, const Details& details,
                              Drafts& drafts) const {
-  return loans().map([&](const LoanBook* book) {
+  return loans_of({true, borrower}).map([&](const LoanBook* book) {
     return book->split(as_next_payback(borrower, wired, pack(details)), draft_of(borrower, drafts));
   });
 }

@@ -26,6 +26,8 @@ class Lending {
 
   // Fails with `catching_up` while an older store's loans are being worked out.
   Result<const LoanBook*> loans() const;
+  // Likewise while a correction of this line is.
+  Result<const LoanBook*> loans_of(const Account& account) const;
   // The present by this machine's clock, since an idle ledger makes no seals.
   uint64_t now_ms() const;
   // By borrower, the loans as the paybacks under way and a file's earlier rows will leave them.
@@ -33,7 +35,7 @@ class Lending {
   Result<Parts> split(MemberId borrower, Amount wired, const Details& details,
                       Drafts& drafts) const;
   // Later wires are split as if this payback were under way.
-  void expect(const wallet::Request& payback, Drafts& drafts) const;
+  Result<> expect(const wallet::Request& payback, Drafts& drafts) const;
 
   // These two are in loan_rules.cpp. The request has passed check_request, or has committed.
   // What passes `is_for_later` goes on passing, as it must for a file's rows to be entered.
@@ -57,6 +59,7 @@ class Lending {
  private:
   bool may_draw() const;
   Posting as_next_payback(MemberId borrower, Amount amount, Bytes details) const;
+  void allot(const wallet::Request& payback, LoanBook::Draft& draft) const;
   LoanBook::Draft& draft_of(MemberId borrower, Drafts& drafts) const;
   bool close_repayment(const LineBook::Reversal& reversal,
                        std::vector<wallet::Request>& requests) const;

@@ -20,7 +20,8 @@ std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewp
                    .principal = loan.amount,
                    .due = loan.first_due};
   for (const Extension& extension : loan.extensions) {
-    if (is_known(extension.booked_ms)) now.due = extension.due;
+    if (is_known(extension.booked_ms) && extension.step < viewpoint.extended_before)
+      now.due = extension.due;
   }
   if (is_known(loan.cancelled_ms)) {
     now.status = LoanStatus::cancelled;

@@ -56,6 +56,7 @@ struct Viewpoint {
   uint64_t known_until_ms = UINT64_MAX;  // Only what was booked before this counts.
   uint64_t unix_time_ms = 0;             // It gives the day, in each loan's own calendar.
   std::optional<Date> on;                // Another day. What has a later value date is left out.
+  Place extended_before{UINT64_MAX};     // An extension counts only if its step is before this.
 };
 
 enum class LoanStatus : uint8_t { open, overdue, repaid, cancelled };

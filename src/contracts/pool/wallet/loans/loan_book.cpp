@@ -1,7 +1,5 @@
 #include "contracts/pool/wallet/loans/loan_book.h"
 
-#include <set>
-
 #include "base/check.h"
 
 namespace pledger::pool {
@@ -18,8 +16,8 @@ Bytes charged_key(const Account& account, const LoanTurn& turn) {
   return key;
 }
 
-LoanStanding final_standing(const Loan& loan) {
-  return standing_of(loan, {.on = kLastDate}).value_or(LoanStanding{});
+LoanStanding final_standing(const Loan& loan, const Place& step = {UINT64_MAX}) {
+  return standing_of(loan, {.on = kLastDate, .extended_before = step}).value_or(LoanStanding{});
 }
 
 bool owes_only_charges(const LoanStanding& standing) {
@@ -33,6 +31,14 @@ void add_instalment(Loan& loan, Instalment added) {
   });
   if (same != loan.instalments.end()) return same->undone_ms.reset();
   loan.instalments.push_back(std::move(added));
+}
+
+// The borrower agreed to the first due date, so the bank cannot name an earlier one.
+void add_extension(Loan& loan, const Posting& posting) {
+  const Extension added{posting.step, unpack_details(posting.details).value().due.value(),
+                        posting.unix_time_ms};
+  if (added.step < loan.step || !loan.first_due || added.due < *loan.first_due) return;
+  if (std::ranges::count(loan.extensions, added) == 0) loan.extensions.push_back(added);
 }
 
 Amount take_from(Amount& left, Charge owed) {
@@ -52,9 +58,14 @@ wallet::KeyRange LoanBook::labelled(const Bytes& label, wallet::KeyRange keys) {
   return keys;
 }
 
+Result<> LoanBook::load() {
+  return open_.load().and_then([this] { return load_backlogs(); });
+}
+
 Result<> LoanBook::erase_saved() {
+  backlogs_.clear();
   PLEDGER_TRY(open_.erase_saved());
-  return store_.clear({kTable, kChargedTable, kIndexTable});
+  return store_.clear({kTable, kChargedTable, kIndexTable, kBacklogsTable});
 }
 
 Result<std::optional<Loan>> LoanBook::find(const Account& account, const Place& id) const {
@@ -78,32 +89,31 @@ Result<std::optional<Loan>> LoanBook::find_unsettled(const Account& account,
   return std::nullopt;
 }
 
-void LoanBook::apply(Posting posting) {
-  if (posting.kind == Posting::reversal || posting.kind == Posting::cancellation) {
-    return mend(posting);
-  }
-  const Amount paid_out_before = posting.after.paid_out - posting.change_of_paid_out();
-  const uint64_t now_ms = posting.unix_time_ms;
-  book(std::move(posting), paid_out_before, now_ms);
-}
-
-void LoanBook::book(Posting posting, Amount paid_out_before, uint64_t now_ms) {
-  if (posting.kind == Posting::payout) return pay_out(posting, paid_out_before, now_ms);
-  if (posting.kind == Posting::extension) return extend(posting);
-  if (posting.kind != Posting::payback) return;
-  Draft draft;
-  allot(posting, now_ms, draft);
-  posting.loans.clear();
-  for (const auto& [id, change] : draft) {
-    unlist(change.before);
-    save(change.after);
-    posting.loans.push_back(id);
-  }
-  postings_.put(posting);
-}
-
 // What a line is below zero is set off against its next loans.
-void LoanBook::pay_out(const Posting& payout, Amount paid_out_before, uint64_t now_ms) {
+void LoanBook::book(Posting posting, Amount paid_out_before, uint64_t now_ms) {
+  const Booking at{posting.step, now_ms};
+  if (posting.kind == Posting::payout && paid_out_before < Amount{}) {
+    const Parts set_off{.principal = std::min(-paid_out_before, posting.amount)};
+    revise(posting.account, posting.id.value(), at, at.step, [&](Loan& loan) {
+      add_instalment(loan, {loan.step, "", loan.value_date, set_off, now_ms});
+    });
+  } else if (posting.kind == Posting::extension) {
+    revise(posting.account, posting.id.value(), at, step_after(at.step),
+           [&](Loan& loan) { add_extension(loan, posting); });
+  } else if (posting.kind == Posting::payback) {
+    Draft draft;
+    allot(posting, now_ms, draft);
+    posting.loans.clear();
+    for (const auto& [id, change] : draft) {
+      unlist(change.before, at);
+      save(change.after, at);
+      posting.loans.push_back(id);
+    }
+    postings_.put(posting);
+  }
+}
+
+void LoanBook::pay_out(const Posting& payout) {
   const Details details = unpack_details(payout.details).value();
   Loan loan{.account = payout.account,
             .id = payout.id.value(),
@@ -115,63 +125,8 @@ void LoanBook::pay_out(const Posting& payout, Amount paid_out_before, uint64_t n
             .terms = details.terms,
             .booked_ms = payout.unix_time_ms};
   loan.value_date = details.value_date.value_or(date_at(payout.unix_time_ms, loan.offset()));
-  if (now_ms != payout.unix_time_ms) loan = stored(loan.account, loan.id).value_or(loan);
-  if (paid_out_before < Amount{}) {
-    const Parts set_off{.principal = std::min(-paid_out_before, payout.amount)};
-    add_instalment(loan, {loan.step, "", loan.value_date, set_off, now_ms});
-  }
-  save(loan);
+  save(loan, {payout.step, payout.unix_time_ms});
   label(loan, label_of(loan.ref));
-}
-
-// The borrower agreed to the first due date, so the bank cannot name an earlier one.
-void LoanBook::extend(const Posting& extension) {
-  const Date due = unpack_details(extension.details).value().due.value();
-  std::optional<Loan> loan = stored(extension.account, extension.id.value());
-  if (!loan || extension.step < loan->step || !loan->first_due || due < *loan->first_due) return;
-  unlist(*loan);
-  loan->extensions.push_back({extension.step, due, extension.unix_time_ms});
-  save(*loan);
-}
-
-// Later paybacks might have gone to other loans but for the mistake. So the line is turned back to
-// it, and all that still stands is booked again. A later loan stays as it is if nothing was paid on
-// it or set off against it.
-void LoanBook::mend(const Posting& correction) {
-  const Place from{correction.id.value().position};
-  const uint64_t now_ms = correction.unix_time_ms;
-  auto [paid_out, in_force, mistakes] = postings_.mended(from.position, correction);
-  std::set<Place> touched;
-  for (const auto* postings : {&in_force, &mistakes}) {
-    for (const Posting& posting : *postings) {
-      touched.insert(posting.loans.begin(), posting.loans.end());
-      if (posting.kind == Posting::extension ||
-          (posting.kind == Posting::payout && postings == &mistakes)) {
-        touched.insert(posting.id.value());
-      }
-    }
-  }
-  for (Amount before = paid_out; const Posting& posting : in_force) {
-    const bool may_be_set_off = before < correction.amount;  // With the mistake, or without it.
-    if (posting.kind == Posting::payout && may_be_set_off) touched.insert(posting.id.value());
-    before += posting.change_of_paid_out();
-  }
-  for (const Place& id : touched) {
-    std::optional<Loan> loan = stored(correction.account, id);
-    if (!loan) continue;
-    unlist(*loan);
-    for (Instalment& one : loan->instalments) {
-      if (one.step >= from && !one.undone_ms) one.undone_ms = now_ms;
-    }
-    std::erase_if(loan->extensions, [&](const Extension& one) { return one.step >= from; });
-    if (id == correction.id) loan->cancelled_ms = now_ms;
-    save(*loan, /*is_listed=*/loan->step < from);
-  }
-  for (Posting& posting : in_force) {
-    const Amount before = std::exchange(paid_out, paid_out + posting.change_of_paid_out());
-    if (posting.kind == Posting::payout && !touched.contains(*posting.id)) continue;
-    book(std::move(posting), before, now_ms);
-  }
 }
 
 // Each part goes through the loans by itself. Charges follow the principal as far as a wire's
@@ -227,7 +182,8 @@ void LoanBook::in_turn(const Posting& payback, bool pays_charges, const Draft& d
     // Instalments with a later value date count too, so that nothing is paid twice.
     const uint64_t time_ms =
         details.value_date ? late_on(*details.value_date, loan->offset()) : payback.unix_time_ms;
-    const auto owed = standing_of(*loan, {.unix_time_ms = time_ms});
+    const auto owed =
+        standing_of(*loan, {.unix_time_ms = time_ms, .extended_before = payback.step});
     return !owed || visit(std::move(*loan), *owed);
   };
   const auto goes_on_in_turn = [&](const LoanTurn& turn) {
@@ -255,21 +211,30 @@ void LoanBook::in_turn(const Posting& payback, bool pays_charges, const Draft& d
   while (charged && goes_on_in_turn(*charged)) charged = next_charged();
 }
 
-void LoanBook::unlist(const Loan& loan) {
-  const LoanStanding standing = final_standing(loan);
+void LoanBook::revise(const Account& account, const Place& id, const Booking& at, const Place& next,
+                      absl::FunctionRef<void(Loan&)> edit) {
+  std::optional<Loan> loan = stored(account, id);
+  if (!loan) return;
+  unlist(*loan, at);
+  edit(*loan);
+  save(*loan, {next, at.now_ms});
+}
+
+void LoanBook::unlist(const Loan& loan, const Booking& at) {
+  const LoanStanding standing = final_standing(loan, at.step);
   const LoanTurn turn = LoanTurn::of(standing.due, loan.id);
-  open_.erase(loan.account, turn);
+  open_.erase(loan.account, turn, at.now_ms);
   if (!owes_only_charges(standing)) return;
   store_.erase(kChargedTable, charged_key(loan.account, turn));
 }
 
-void LoanBook::save(const Loan& loan, bool is_listed) {
+void LoanBook::save(const Loan& loan, const Booking& at) {
+  ++loans_saved_;
   store_.put(kTable, key(loan.account, loan.id), encode(loan));
-  const LoanStanding standing = final_standing(loan);
+  const LoanStanding standing = final_standing(loan, at.step);
   if (standing.status >= LoanStatus::repaid) label(loan, label_of(standing.status));
-  if (!is_listed) return;
   PLEDGER_CHECK(standing.outstanding >= Amount{});
-  if (standing.outstanding > Amount{}) open_.add(loan, standing);
+  if (standing.outstanding > Amount{}) open_.add(loan, standing, at.now_ms);
   if (!owes_only_charges(standing)) return;
   const LoanTurn turn = LoanTurn::of(standing.due, loan.id);
   store_.put(kChargedTable, charged_key(loan.account, turn), encode(turn));

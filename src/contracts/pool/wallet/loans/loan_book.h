@@ -25,12 +25,18 @@ class LoanBook {
   };
   using Draft = std::map<Place, Change>;  // Changes that are not saved.
 
-  explicit LoanBook(wallet::Store& store) : store_(store), postings_(store), open_(store) {}
+  // A slice of a correction does as much as reading `effort_at_once` postings.
+  explicit LoanBook(wallet::Store& store, size_t effort_at_once = 8 * Slicer::kRows)
+      : store_(store), postings_(store), open_(store), effort_at_once_(effort_at_once) {}
 
-  Result<> load() { return open_.load(); }
+  Result<> load();
   Result<> erase_saved();
   // Takes each account's postings in their order, once they have been put in the store.
   void apply(Posting posting);
+  // A long correction goes on in slices, and its line's later postings wait for it. Until they are
+  // done, only what was booked before the correction may be read of that line.
+  bool is_mending() const { return !backlogs_.empty(); }
+  bool is_mending(const Account& account) const { return backlogs_.contains(account); }
 
   const OpenLoans& open() const { return open_; }
   Result<std::optional<Loan>> find(const Account& account, const Place& id) const;
@@ -42,21 +48,60 @@ class LoanBook {
   Parts split(const Posting& wire, const Draft& draft) const;
 
  private:
+  static constexpr std::string_view kBacklogsTable = "loan_backlogs.1";  // By account.
+
+  // Where in its line's history a change belongs, and when it is made.
+  struct Booking {
+    Place step;
+    uint64_t now_ms = 0;
+  };
+  struct Mending {
+    Place correction;  // Its step.
+    uint64_t now_ms = 0;
+    Amount amount;
+    Amount paid_out;  // Before the backlog's next posting, but for the mistakes.
+    std::vector<Place>
+        mistakes;  // Its own first, and then those of the corrections that it passed.
+    bool is_turning_back = true;
+
+    bool passes_over(const Posting& posting) const;
+  };
+  // The postings of a line that have yet to be booked.
+  struct Backlog {
+    Account account;
+    Place next;
+    Place end;
+    std::optional<Mending> mending{};
+  };
+
+  // These, and `apply`, are in loan_mending.cpp.
+  Result<> load_backlogs();
+  void put_off(const Backlog& backlog);
+  Result<bool> work_on(Backlog& backlog);  // It says whether all is done.
+  void turn_back(Backlog& backlog, const Posting& posting);
+  void go_forward(Backlog& backlog, Posting posting);
+
+  void pay_out(const Posting& payout);
+  // All that a correction may have to do again.
   void book(Posting posting, Amount paid_out_before, uint64_t now_ms);
-  void pay_out(const Posting& payout, Amount paid_out_before, uint64_t now_ms);
-  void extend(const Posting& extension);
-  void mend(const Posting& correction);
   // Visits the loans that a payback may pay, for as long as `visit` returns true.
   void in_turn(const Posting& payback, bool pays_charges, const Draft& draft,
                absl::FunctionRef<bool(Loan, const LoanStanding&)> visit) const;
   std::optional<Loan> stored(const Account& account, const Place& id) const;
-  void unlist(const Loan& loan);
-  void save(const Loan& loan, bool is_listed = true);
+  // The loan is listed as it stood at `at`, and will be as it stands at `next`.
+  void revise(const Account& account, const Place& id, const Booking& at, const Place& next,
+              absl::FunctionRef<void(Loan&)> edit);
+  void unlist(const Loan& loan, const Booking& at);
+  void save(const Loan& loan, const Booking& at);
   void label(const Loan& loan, const Bytes& label);
 
   wallet::Store& store_;
   Postings postings_;
   OpenLoans open_;
+  size_t effort_at_once_;
+  uint64_t loans_saved_ = 0;
+  std::map<Account, Backlog> backlogs_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pledger::pool

@@ -33,9 +33,37 @@ struct Side {
     for (Posting& posting :
          lines.apply({kLedger.state()->registry(), ledger::Format::v3, position, position * kDayMs},
                      {&line, 1})) {
-      loans.apply(std::move(posting));
+      loans->apply(std::move(posting));
     }
-    if (position % 5 == 0) loop.run_for(2 * wallet::Store::kLinger);
+    if (position % 5 == 0 && !is_slow) rest();
+  }
+  void rest() { loop.run_for(2 * wallet::Store::kLinger); }
+
+  // From now on a slice takes one posting, and runs only when the test lets time pass.
+  void restart_slow() {
+    is_slow = true;
+    ASSERT_TRUE(loans.emplace(store, 1).load());
+  }
+
+  void expect_spells_to_match_loans(uint64_t day) const {
+    using Open = std::tuple<Place, Amount, std::optional<Date>>;
+    std::multiset<Open> by_loans;
+    std::multiset<Open> by_spells;
+    for (const auto& [id, loan] : before(day)) {
+      if (loan.outstanding > Amount{}) by_loans.emplace(id, loan.outstanding, loan.due);
+    }
+    for (const auto& line : loans->open().of_lines(true, {})) {
+      for (const auto& [turn, brief] : line.second) {
+        if (brief.since_ms < day * kDayMs)
+          by_spells.emplace(turn.id(), brief.outstanding, turn.due());
+      }
+    }
+    const auto add = [&](const Spell& spell) {
+      by_spells.emplace(spell.turn.id(), spell.outstanding, spell.turn.due());
+    };
+    EndedSpells::Reader ended = loans->open().ended().lasting_at(day * kDayMs).value();
+    for (bool has_more = true; has_more;) has_more = ended.read_some(*storage, add).value();
+    EXPECT_EQ(by_spells, by_loans) << "on day " << day;
   }
 
   // As they were known just before that day, without those that had been cancelled.
@@ -51,7 +79,7 @@ struct Side {
 
   Amount listed_as_open(bool is_lent) const {
     Amount sum;
-    for (const auto& line : loans.open().of_lines(is_lent, {})) {
+    for (const auto& line : loans->open().of_lines(is_lent, {})) {
       for (const auto& [turn, brief] : line.second) sum += brief.outstanding;
     }
     return sum;
@@ -61,7 +89,8 @@ struct Side {
   std::shared_ptr<wallet::MemoryStorage> storage = std::make_shared<wallet::MemoryStorage>();
   wallet::Store store{loop, loop, storage};
   LineBook lines{store};
-  LoanBook loans{store};
+  std::optional<LoanBook> loans{std::in_place, store};
+  bool is_slow = false;
 };
 
 struct Books {
@@ -100,12 +129,12 @@ struct Books {
     return cents;
   }
   Parts split(int64_t wired, const Details& details) const {
-    return bank.loans.split({.account = {true, other},
-                             .step = {day + 1},
-                             .unix_time_ms = (day + 1) * kDayMs,
-                             .amount = {wired},
-                             .details = pack(details)},
-                            {});
+    return bank.loans->split({.account = {true, other},
+                              .step = {day + 1},
+                              .unix_time_ms = (day + 1) * kDayMs,
+                              .amount = {wired},
+                              .details = pack(details)},
+                             {});
   }
   Parts wire(const std::string& ref, int64_t wired, Details details = {}) {
     const Parts parts = split(wired, details);
@@ -141,10 +170,10 @@ TEST(LoanBook, AWireSettlesOneLoanBeforeTheNext) {
   books.day = 13;
   EXPECT_EQ(books.wire("W1", 1'500), (Parts{{1'000}, {500}, {}}));
   books.by_bank(pay, "W2", 100'000);
-  EXPECT_EQ(books.bank.loans.find_unsettled({true, kMill}, "A").value().value().id, first);
+  EXPECT_EQ(books.bank.loans->find_unsettled({true, kMill}, "A").value().value().id, first);
   EXPECT_EQ(books.wire("W3", 3'000), (Parts{{1'000}, {600 + 1'000}, {400}}));
   EXPECT_EQ(books.theirs.before(17).at(first).owed(), Charge{});
-  EXPECT_EQ(books.bank.loans.find_unsettled({true, kMill}, "A").value(), std::nullopt);
+  EXPECT_EQ(books.bank.loans->find_unsettled({true, kMill}, "A").value(), std::nullopt);
   EXPECT_EQ(books.split(99'700, {.value_date = Date{17}, .loan = second}),
             (Parts{{}, {100}, {99'600}}));
 }
@@ -162,7 +191,7 @@ TEST(LoanBook, TermsHoldForLaterPaymentsAndReturnThoseBeyondThem) {
   EXPECT_THAT(objections,
               ElementsAre(std::nullopt, Objection::over_tenor, std::nullopt, Objection::expired));
   for (const Place& id : {early, Place{6}}) books.by_bank(accept, to_string(id), 0);
-  EXPECT_EQ(books.bank.loans.find({true, kMill}, early).value()->terms, std::nullopt);
+  EXPECT_EQ(books.bank.loans->find({true, kMill}, early).value()->terms, std::nullopt);
   EXPECT_EQ(books.theirs.before(99).at({6}).due, Date{36});
 }
 
@@ -306,6 +335,67 @@ TEST(LoanBook, AHistoryWithMistakesAndTheirCorrectionsEndsLikeOneWithNeither) {
       ASSERT_EQ(books.theirs.before(day), report);
     }
   }
+}
+
+// The borrower's wallet does each correction at once.
+TEST(LoanBook, CorrectionsInSlicesAndThroughRestartsGiveTheSameLoansAndSpells) {
+  size_t steps_while_mending = 0;
+  for (const uint32_t seed : test_seeds(1, 100)) {
+    SCOPED_TRACE(seed);
+    Twins twins(seed);
+    Books& books = twins.erring;
+    Side& slow = books.bank;
+    std::mt19937 random(seed);
+    uint64_t settled_day = 0;
+    for (int step = 0; step < 60; ++step) {
+      if (step % 3 == 0) slow.restart_slow();
+      twins.step();
+      slow.loop.run_for(std::chrono::microseconds(random() % 2'000));
+      slow.loans->is_mending() ? void(++steps_while_mending) : void(settled_day = books.day + 1);
+      ASSERT_EQ(slow.before(settled_day), books.theirs.before(settled_day));
+    }
+    slow.rest();
+    ASSERT_FALSE(slow.loans->is_mending());
+    slow.restart_slow();
+    for (uint64_t day = 0; day <= books.day + 1; ++day) {
+      ASSERT_EQ(slow.before(day), books.theirs.before(day));
+      slow.expect_spells_to_match_loans(day);
+    }
+  }
+  EXPECT_GT(steps_while_mending, 0);
+}
+
+TEST(LoanBook, ALongCorrectionHoldsUpOnlyItsOwnLine) {
+  Books books;
+  for (int loan = 0; loan < 600; ++loan) books.lend(std::to_string(loan), 100);
+  const Place mistake = books.by_bank(pay, "W", 100);
+  for (int payback = 1; payback < 600; ++payback) books.by_bank(pay, std::to_string(payback), 100);
+  books.bank.rest();
+  books.bank.storage->take_work();
+  books.by_bank(reverse, "W", 100, {.payback = mistake});
+  EXPECT_LT(books.bank.storage->take_work().gets, 200);
+  EXPECT_TRUE(books.bank.loans->is_mending({true, kMill}));
+  EXPECT_FALSE(books.bank.loans->is_mending({true, kBirch}));
+  books.bank.rest();
+  books.theirs.rest();
+  EXPECT_EQ(books.outstanding().front(), 0);
+  EXPECT_EQ(books.outstanding().back(), 100);
+  for (const uint64_t day : {books.day - 590, books.day, books.day + 1})
+    books.bank.expect_spells_to_match_loans(day);
+}
+
+TEST(LoanBook, ASpellThatEndsWhileAPastDayIsReadCountsOnce) {
+  Books books;
+  for (int loan = 0; loan < 60; ++loan) books.lend(std::to_string(loan), 100);
+  books.by_bank(pay, "W", 5'000);
+  const uint64_t time_ms = books.day * kDayMs;
+  EndedSpells ended(books.bank.store);
+  EndedSpells::Reader reader = ended.lasting_at(time_ms).value();
+  for (int later = 0; later < 30; ++later) ended.add({}, time_ms + 1);
+  books.bank.rest();
+  size_t count = 0;
+  EXPECT_EQ(reader.read_some(*books.bank.storage, [&](const Spell&) { ++count; }), false);
+  EXPECT_EQ(count, 50);
 }
 
 }  // namespace

@@ -3,30 +3,20 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/functional/function_ref.h>
 
-#include "contracts/pool/wallet/loans/loan.h"
+#include "contracts/pool/wallet/loans/spells.h"
 
 namespace pledger::pool {
 
-// The earliest due date first, then those with none, and among equals the lowest id.
-struct LoanTurn {
-  static constexpr Date kNeverDue{UINT16_MAX};
+// The first few loans in their turn, across lines.
+struct FirstInTurn {
+  size_t most = 0;
+  std::map<LoanTurn, Account> found{};
 
-  ledger::Position position = 0;
-  Date sorted_by;
-  uint8_t index = 0;
-
-  static LoanTurn of(std::optional<Date> due, const Place& id) {
-    return {id.position, due.value_or(kNeverDue), id.index};
+  bool is_beyond(const LoanTurn& turn) const {
+    return found.size() == most && found.rbegin()->first < turn;
   }
-  Place id() const { return {position, index}; }
-  std::optional<Date> due() const {
-    return sorted_by != kNeverDue ? std::optional(sorted_by) : std::nullopt;
-  }
-  bool operator<(const LoanTurn& other) const {
-    return std::pair(sorted_by, id()) < std::pair(other.sorted_by, other.id());
-  }
+  void add(const LoanTurn& turn, const Account& account);
 };
 
 class OpenLoans {
@@ -34,16 +24,18 @@ class OpenLoans {
   struct Brief {
     Amount outstanding;
     UtcOffset offset;
+    uint64_t since_ms : 48 = 0;
   };
   using OfLine = absl::btree_map<LoanTurn, Brief>;
   using Filter = absl::FunctionRef<bool(const LoanTurn&, const Brief&)>;
 
-  explicit OpenLoans(wallet::Store& store) : store_(store) {}
+  explicit OpenLoans(wallet::Store& store) : store_(store), ended_(store) {}
 
   Result<> load();
   Result<> erase_saved();
-  void add(const Loan& loan, const LoanStanding& standing);
-  void erase(const Account& account, const LoanTurn& turn);
+  void add(const Loan& loan, const LoanStanding& standing, uint64_t now_ms);
+  void erase(const Account& account, const LoanTurn& turn, uint64_t now_ms);
+  const EndedSpells& ended() const { return ended_; }
 
   // One line's, or those of all lines on one side.
   auto of_lines(bool is_lent, std::optional<MemberId> other) const {
@@ -51,17 +43,13 @@ class OpenLoans {
                                  lines_.upper_bound({is_lent, other.value_or(UINT32_MAX)}));
   }
   // The first of those that pass, in their turn across all these lines.
-  std::map<LoanTurn, Account> first(bool is_lent, std::optional<MemberId> other, size_t most,
-                                    Filter filter) const;
+  FirstInTurn first(bool is_lent, std::optional<MemberId> other, size_t most, Filter filter) const;
 
  private:
-  struct Saved {
-    Account account;
-    LoanTurn turn;
-    Brief brief;
-  };
+  void keep(const Spell& spell);
 
   wallet::Store& store_;
+  EndedSpells ended_;
   std::map<Account, OfLine> lines_;
 };
 
