@@ -11,7 +11,7 @@ Reading every loan from the encrypted store takes a second, so no screen may do 
 
 | Change | Without it | With it |
 | --- | --- | --- |
-| Open loans are in memory, 32 bytes each, in the order in which paybacks take them | Ageing reads the store, as it still does for a past day: 1 to 2 s | 80 ms |
+| Open loans are in memory, 32 bytes each, in the order in which paybacks take them | Ageing reads the store: 1 to 2 s | 80 ms |
 | One index by reference, and of the loans that have ever been repaid or cancelled. No entry is erased, so it serves any past time. It replaced a hash in memory and a table of references | A search that finds nothing reads all: 1.0 s | 5 to 7 ms |
 | The page's lists of loans and lines take any seal of the last second, unless their own clerk has just acted | Beside a colleague, each call's worst was up to 360 ms | 119 ms |
 | The journal writes an entry's shared cells once, guards a member's name once, and passes over payments | 15 and 18 s | 7.8 and 11 s |
@@ -34,9 +34,32 @@ always awaiting its seal. Programs keep that promise by default. So do History, 
 Screens are medians of five, with the TLS handshake. A request's time includes up to two seals, if it follows another. The wallet peaked at 189 MB.
 Screens and reports added at most 4 ms to the colleague's median. Her longest wait grew by 64 ms during the whole journal, and by at most 10 ms otherwise.
 
+## Past days and long corrections
+
+Two things still missed their targets. A screen of a past day read every loan. And a correction booked its line again in one task, which held the wallet for 1.4 s before 43,000 later loans.
+
+**A past day is read from spells.** A spell is a time in which a loan had one due date and one amount outstanding. Each open loan keeps when its spell began, in bytes that were padding.
+Ended spells are saved by the day of their end, so a past day reads only those that have ended since. Keeping them in memory would have grown with every year, and was not built.
+
+**A correction goes a posting at a time,** back to the mistake and forward again, with a saved cursor. A short one still ends in its own task. Passing over the paybacks that name their loans looked easier,
+but would bound nothing on a line whose paybacks name none. The price is that a long correction takes longer in all, and that screens of loans wait for it.
+
+These are from one run on 32 cores with a load of about 5. The earlier figures had a far higher load, so only part of each gain is the change's. Lines, whose code did not change, show how large that part may be.
+
+| What | Before | After |
+| --- | --- | --- |
+| Ageing of a past day | 1 to 2 s | 189 ms, and 209 at worst |
+| A page of a past day's open loans | Up to 2 s | 111 to 139 ms |
+| A page of a past day's lines | Up to 3 s | 697 ms |
+| What cancelling an old loan adds to a colleague's longest wait | About 1.4 s, before 43,000 loans | 136 ms, before 51,000 |
+| The time until that line is booked again | 1.4 s | 7.2 s |
+
+The reports took 1 to 7 s, and the whole journal 10 s. The colleague's longest wait grew by 62 ms during the present's screens, and by 196 ms during nine requests of which five were corrections. Neither was traced.
+
 ## What is still slow
 
-- A correction books its line again in one task. Cancelling a loan with 1,000 later ones on its line held the wallet for 0.1 s, and one with 43,000 for 1.4 s.
-  Passing over the paybacks that name their loans looked easy, but an earlier one that names none may now reach those loans. It was not built.
+- A past day's lines take a look in the store for each line, since the totals need them all. Spells of lines would avoid that, for a write with every grant.
+- A past day costs more as more loans have been repaid since. In this book a quarter have had a payback.
+- On a line with a write-off, a correction still reads the postings since its mistake in one task.
 - A search by due date among loans of any status has no index, and may take a second.
 - Working out the book after an upgrade took 406 s, in slices beside other work. Requests go on meanwhile, and calls about loans get `catching_up`.

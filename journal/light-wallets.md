@@ -75,6 +75,8 @@ After 5 s the wallet said that about 20 s were left, and after 15 s, about 10. O
 
 The bytes of a start at the peak were not measured. Tests show that it asks for no scan file and no detail file.
 
+At 70a8de36, all 56 test programs of the API and the page passed with `PLEDGER_FEED=light`. `catching_up_page_test` checks a restore's progress and time left, on the page and in the commands.
+
 ## In the simulator
 
 `pledger_sim --light --validators 3-6 --seeds 4600001-4620000` failed three seeds, and none had a wrong answer. In one, [a start was too slow](how-fast-slots-go.md). The other two were the simulator's own:
@@ -99,6 +101,7 @@ A new test in `LineOrder` shows that the judge counts, to the cent, a set-off th
 A certificate is most of a summary's overhead: 2 kB among 60 validators. Asking for one with every other seal would save 0.03 Mbit/s.
 But light wallets would then name roots that are half a seal older than others', in public. Naming the uncertified root would let a bank's relay and validator spoil a chosen member's proofs.
 Sending only some signatures would let fewer than a majority forge a seal. Leaving the detail row out of slots would save 0.02, but a restarted wallet needs it, and a second kind of Fetch would need decoys of its own.
+Among 60 validators, about 720 bytes of each seal must go. A bitmap of signers, and leaving out the single signature and all that a wallet can work out, would save about 350 (arithmetic).
 What would remove the cost is a signature that aggregates, such as BLS, for all certificates.
 
 ## What stays proportional to the ledger
