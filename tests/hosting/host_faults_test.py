@@ -1,11 +1,14 @@
 """A host whose wallets close, and that is killed."""
 
 import itertools
+import json
 import random
+import resource
 import unittest
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
+from functools import partial
 from http.client import HTTPException
 from typing import Any
 
@@ -78,6 +81,33 @@ class KilledTest(HostCase):
                             if each["operation"] == "draw")
             self.assertEqual(set(drawn.values()), {1})
             self.assertLessEqual({ref for who, ref in acknowledged if who is member}, set(drawn))
+
+    def test_it_carries_on_by_itself_after_a_long_lack_of_descriptors(self) -> None:
+        busy, asleep = self.new_member("short"), self.new_member("short-asleep")
+        name = asleep("showSession")["party"]["name"]
+        self.host.await_all_asleep()
+        stream, line = (self.enterContext(closing(busy.connect())) for _ in range(2))
+        stream.request("GET", "/v1/events", headers=busy.headers)  # It keeps the wallet open.
+        self.enterContext(stream.getresponse())
+        self.commit(busy, "BEFORE")
+        line.connect()
+
+        assert self.host.process
+        limit = partial(resource.prlimit, self.host.process.pid, resource.RLIMIT_NOFILE)
+        with ExitStack() as shortage:
+            shortage.callback(limit, limit((0, limit()[1])))
+            line.request("POST", "/v1/requests", json.dumps(order("DURING")), busy.headers)
+            self.assertIn(json.load(line.getresponse())["error"]["code"], ("storage", "no_answer"))
+            self.commit(self.bank, "CUT", "5", operation="cut", counterparty=name)
+            eventually(lambda: "member short-asleep: " in self.host.log().rpartition("`add`")[2],
+                       "the wallet that has mail to fail to open")
+
+        eventually(lambda: self.host.members()["short-asleep"]["requests"] == 1, "it to obey")
+        eventually(lambda: busy.refusal("showBalances")["code"] is None, "the store to work")
+        for ref in ("DURING", "AFTER"):
+            self.commit(busy, ref)
+        self.assertEqual(busy("showBalances")["drawn"], "3.00")
+        eventually(lambda: self.host.metric("members_failing") == 0, "the alert to end")
 
     def test_a_sleeping_wallet_stays_awake_until_it_has_repaid_a_payback(self) -> None:
         names = []

@@ -1,6 +1,7 @@
 #include "host/core/lane.h"
 
 #include "host/core/hosted_follower.h"
+#include "wallet/store/patient_open.h"
 
 namespace pledger::host {
 namespace {
@@ -11,7 +12,7 @@ constexpr Duration kBetweenSweeps = 500ms;
 // A wallet that is not ready by then says so itself.
 constexpr Duration kPatienceForReady = 1s;
 constexpr Duration kPauseAfterFailure = 10s;
-constexpr Duration kBetweenTriesUnasked = 5min;
+constexpr Duration kMostBetweenTriesUnasked = 5min;
 // Clerks then find the disk's workers free, however many wallets have mail.
 constexpr size_t kMostOpeningUnasked = 2;
 // Closing takes several syncs, and wallets that opened together would all close together.
@@ -101,6 +102,7 @@ void Lane::open(Seat seat) {
   PLEDGER_CHECK(std::exchange(room.stage, Stage::opening) == Stage::closed);
   occupied_.insert(seat);
   room.stays_until = parts_.loop.now() + parts_.linger;
+  room.lacks_before_opening = wallet::long_lacks_of_descriptors;
   ++opening_;
   ++parts_.tally.open;
   ++parts_.tally.openings;
@@ -118,10 +120,8 @@ void Lane::on_storage(Seat seat, Result<std::shared_ptr<wallet::Storage>> storag
   room.storage = std::move(*storage);
   if (refuses(room) || !window_.head()) return close(seat, false);
   room.proving = parts_.cores.share_on(parts_.loop);
-  const auto reopen = [this, seat] {
-    if (rooms_.at(seat).stage != Stage::open) return;
-    close(seat, false);
-    wake(seat);
+  const auto reopen_soon = [this, seat] {
+    parts_.loop.post(lifetime_.guard([this, seat] { reopen(seat); }));
   };
   auto guest =
       room.member.open({.loop = parts_.loop,
@@ -131,15 +131,22 @@ void Lane::on_storage(Seat seat, Result<std::shared_ptr<wallet::Storage>> storag
                         .transport = parts_.transport,
                         .storage = room.storage,
                         .check_acts = parts_.check_acts,
-                        .reopen = [this, reopen] { parts_.loop.post(lifetime_.guard(reopen)); },
+                        .reopen = reopen_soon,
                         .open_follower = std::bind_front(
                             open_hosted_follower, Lodging{window_, seat, room.was_at_rest})});
   if (!guest) return on_failure(seat, guest.error());
   room.guest = std::move(*guest);
   room.stage = Stage::open;
   room.is_wanted = false;
+  room.until_next_try = {};
   room.guest->wallet().when_ready([this, &room] { receive(room); });
   room.patience = parts_.loop.start_timer(kPatienceForReady, [this, &room] { receive(room); });
+}
+
+void Lane::reopen(Seat seat) {
+  if (rooms_.at(seat).stage != Stage::open) return;
+  close(seat, false);
+  wake(seat);
 }
 
 void Lane::receive(Room& room) {
@@ -157,7 +164,9 @@ void Lane::on_failure(Seat seat, Error error) {
     room.refuses_until = parts_.loop.now() + kPauseAfterFailure;
   }
   close(seat, false);
-  room.patience = parts_.loop.start_timer(kBetweenTriesUnasked, [this, seat] { wake(seat); });
+  room.until_next_try =
+      std::clamp(2 * room.until_next_try, kPauseAfterFailure, kMostBetweenTriesUnasked);
+  room.patience = parts_.loop.start_timer(room.until_next_try, [this, seat] { wake(seat); });
 }
 
 void Lane::turn_away(Room& room, const Error& error) {
@@ -175,9 +184,14 @@ void Lane::sweep() {
   for (const Seat seat : occupied_) {
     Room& room = rooms_.at(seat);
     if (room.stage != Stage::open) continue;
-    open.emplace_back(room.stays_until, seat);
     const std::optional<Error> fault = room.guest->wallet().fault();
     set_failing(room, fault && fault->code != "locked");
+    if (fault && fault->code == "storage" &&
+        room.lacks_before_opening != wallet::long_lacks_of_descriptors) {
+      reopen(seat);
+    } else {
+      open.emplace_back(room.stays_until, seat);
+    }
   }
   std::ranges::sort(open);
   size_t left = open.size();

@@ -66,6 +66,8 @@ class Lane {
     std::optional<Error> refusal;  // What visits get, until `refuses_until`.
     Instant refuses_until;
     Instant stays_until;
+    Duration until_next_try{};          // It doubles with each opening that fails.
+    uint64_t lacks_before_opening = 0;  // Of descriptors.
     std::vector<Visit> visits;
     std::vector<Task> awaiting_close;
     std::shared_ptr<wallet::Storage> storage;
@@ -79,6 +81,7 @@ class Lane {
   void open_wanted();
   void open(Seat seat);
   void on_storage(Seat seat, Result<std::shared_ptr<wallet::Storage>> storage);
+  void reopen(Seat seat);
   void receive(Room& room);
   void on_failure(Seat seat, Error error);
   void turn_away(Room& room, const Error& error);
