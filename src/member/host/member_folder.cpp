@@ -1,4 +1,5 @@
 #include <absl/time/clock.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
@@ -135,12 +136,7 @@ Result<std::shared_ptr<wallet::Storage>> MemberFolder::open_store(const notes::S
                                 .was_closed_cleanly = !set_at_ms(Flag::awake)};
   set(Flag::awake);
   if (!set_at_ms(Flag::awake)) return fail("storage", "cannot write in " + data().string());
-  auto storage = service::open_storage(data(), seed, keeping);
-  const auto has_clerks =
-      storage.and_then([](auto& opened) { return service::Staff::has_any(*opened); });
-  PLEDGER_TRY(has_clerks);
-  if (!*has_clerks) return fail(service::lost_store(data()));
-  return storage;
+  return service::open_existing_storage(data(), seed, keeping);
 }
 
 uint64_t MemberFolder::store_bytes() const {
@@ -158,7 +154,11 @@ fs::path MemberFolder::file_of(Flag flag) const {
   return data() / kNames.at(static_cast<size_t>(flag));
 }
 
-void MemberFolder::set(Flag flag) const { const std::ofstream made(file_of(flag)); }
+// A new flag takes no descriptor, so a lack of those loses none.
+void MemberFolder::set(Flag flag) const {
+  const fs::path file = file_of(flag);
+  if (::mknod(file.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) != 0) const std::ofstream made(file);
+}
 
 void MemberFolder::clear(Flag flag) const {
   std::error_code costs_only_work;

@@ -1,6 +1,6 @@
 #include "host/monitor.h"
 
-#include <prometheus/text_serializer.h>
+#include "service/api/metric_list.h"
 
 namespace pledger::host {
 namespace {
@@ -13,16 +13,8 @@ std::string readiness(const Mailroom::Status& status) {
 }
 
 std::string metrics_of(Premises& premises, const Roster& roster, BackupRound& backups) {
-  std::vector<prometheus::MetricFamily> families;
-  const auto add = [&](const std::string& name, auto value, std::string help) {
-    const bool is_counter = name.ends_with("_total");
-    auto& metric = families
-                       .emplace_back("pledger_host_" + name, std::move(help),
-                                     is_counter ? prometheus::MetricType::Counter
-                                                : prometheus::MetricType::Gauge)
-                       .metric.emplace_back();
-    (is_counter ? metric.counter.value : metric.gauge.value) = static_cast<double>(value);
-  };
+  service::MetricList metrics{"pledger_host_"};
+  const auto add = std::bind_front(&service::MetricList::add, &metrics);
   const Mailroom::Status status = premises.status();
   const Tally& tally = premises.host->tally();
   const std::vector<Account::Ptr> accounts = roster.all();
@@ -61,8 +53,7 @@ std::string metrics_of(Premises& premises, const Roster& roster, BackupRound& ba
   if (!unknown) add("disk_free_bytes", space.available, "Room left for the data folder.");
   const auto mail_bytes = file_size(premises.config.common.data / kMailFile, unknown);
   if (!unknown) add("mail_bytes", mail_bytes, "The size of mail.db.");
-  return prometheus::TextSerializer().Serialize(families) +
-         net::process_metrics("host", premises.materials.certificates);
+  return metrics.text() + net::process_metrics("host", premises.materials.certificates);
 }
 
 }  // namespace

@@ -33,11 +33,8 @@ class Process final : public Server {
     const std::scoped_lock lock(opening_);
     set_serving(false);
     runtime_.emplace(config_, [this] { reopening_.run([this] { reopen(); }); });
-    const auto storage = open_storage(config_.data, materials_.seed);
-    const auto has_clerks =
-        storage.and_then([](const auto& opened) { return Staff::has_any(*opened); });
-    PLEDGER_TRY(has_clerks);
-    if (!*has_clerks) return fail(lost_store(config_.data));
+    const auto storage = open_existing_storage(config_.data, materials_.seed);
+    PLEDGER_TRY(storage);
     return runtime_->open(materials_, make_plugins_(), *storage).map([this] { set_serving(true); });
   }
 

@@ -1,6 +1,6 @@
 #include "group/server/status.h"
 
-#include <prometheus/text_serializer.h>
+#include "service/api/metric_list.h"
 
 #include "base/codec.h"
 #include "base/release.h"
@@ -55,13 +55,8 @@ net::HttpReply extent_reply(const order::Status& status, const crypto::Key& key)
 
 std::string metrics_text(NodeId self, const Replica& replica, const Reach& reach,
                          const order::Status& status) {
-  std::vector<prometheus::MetricFamily> families;
-  const auto add = [&](const std::string& name, double value, std::string help) {
-    families.push_back({"pledger_wallet_group_" + name,
-                        std::move(help),
-                        prometheus::MetricType::Gauge,
-                        {{.gauge = {value}}}});
-  };
+  service::MetricList metrics{"pledger_wallet_group_"};
+  const auto add = std::bind_front(&service::MetricList::add, &metrics);
   add("leads", status.leader == self,
       "Whether this member leads. The other metrics are the leader's.");
   add("may_fail", margin_of(replica, reach, status),
@@ -70,7 +65,7 @@ std::string metrics_text(NodeId self, const Replica& replica, const Reach& reach
   add("unapplied_entries",
       status.commit - std::min(status.commit, replica.applier().applied().index),
       "Committed entries that this member's store does not show yet.");
-  return prometheus::TextSerializer().Serialize(families);
+  return metrics.text();
 }
 
 }  // namespace pledger::group

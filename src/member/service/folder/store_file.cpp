@@ -4,6 +4,7 @@
 #include "base/settle.h"
 #include "crypto/hash.h"
 #include "service/clerks/provenance.h"
+#include "service/clerks/staff.h"
 #include "service/folder/seed_file.h"
 #include "wallet/store/backup_checksum.h"
 #include "wallet/store/database.h"
@@ -44,6 +45,13 @@ Result<> record_lost_writes(const fs::path& data) {
               "the wallet's store has lost its last writes, and the wallet starts only once it has "
               "recorded that: " +
                   written.error().message);
+}
+
+Error lost_store(const fs::path& data) {
+  return {"no_store",
+          "the wallet's store, " + (data / kStoreFile).string() +
+              ", is missing or empty. Put a backup in its place, with no wallet.db-wal beside it, "
+              "or run `pledger wallet reset-admin` to rebuild it from the seed and the ledger"};
 }
 
 }  // namespace
@@ -121,11 +129,15 @@ Result<> check_store_is_there(const fs::path& data) {
   return {};
 }
 
-Error lost_store(const fs::path& data) {
-  return {"no_store",
-          "the wallet's store, " + (data / kStoreFile).string() +
-              ", is missing or empty. Put a backup in its place, with no wallet.db-wal beside it, "
-              "or run `pledger wallet reset-admin` to rebuild it from the seed and the ledger"};
+Result<std::shared_ptr<wallet::Storage>> open_existing_storage(const fs::path& data,
+                                                               const notes::Seed& seed,
+                                                               wallet::Keeping keeping) {
+  auto storage = open_storage(data, seed, keeping);
+  PLEDGER_TRY(storage);
+  const auto has_clerks = Staff::has_any(**storage);
+  PLEDGER_TRY(has_clerks);
+  if (!*has_clerks) return fail(lost_store(data));
+  return storage;
 }
 
 Result<> mark_as_backup(const fs::path& folder, const notes::Seed& seed) {

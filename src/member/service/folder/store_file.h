@@ -37,7 +37,10 @@ Result<> check_backups_store(const std::filesystem::path& folder, const notes::S
 
 // Fails with `no_store` if the store's file is missing or empty. It opens nothing.
 Result<> check_store_is_there(const std::filesystem::path& data);
-Error lost_store(const std::filesystem::path& data);
+// As `open_storage`, for a wallet that is to run. A store with no clerks also gets `no_store`.
+Result<std::shared_ptr<wallet::Storage>> open_existing_storage(const std::filesystem::path& data,
+                                                               const notes::Seed& seed,
+                                                               wallet::Keeping keeping = {});
 
 // Records in the copy of the store in `folder` that a wallet which opens it has been restored.
 Result<> mark_as_backup(const std::filesystem::path& folder, const notes::Seed& seed);
