@@ -6,6 +6,8 @@ info:
     One party's wallet, as its clerks and programs see it. docs/integrators/api.md is the guide.
     `x-role` is the role that an operation needs: `anyone` needs no credentials, and `any-clerk`
     needs no role. `enter` and `approve` include `view`.
+    Operations with the tag `hosted` exist only at a hosted member's address. Those with `host` are at
+    the host's own domain, and `operator` means the token in its operator.toml.
 servers:
   - url: https://localhost:8443
 security:
@@ -1983,6 +1985,365 @@ paths:
                 $ref: "#/components/schemas/Auction"
         "202": *move_waits
         default: *error
+
+  /hostz:
+    get:
+      operationId: showHosted
+      tags: [hosted]
+      x-role: anyone
+      security: []
+      summary: Whether a host serves this address. Any other wallet answers 404.
+      responses:
+        "200":
+          description: It does.
+          content:
+            application/json:
+              schema:
+                required: [hosted]
+                properties:
+                  hosted: {const: true}
+                additionalProperties: false
+        default: *error
+  /v1/invitation:
+    post:
+      operationId: showInvitation
+      tags: [hosted]
+      x-role: anyone
+      security: []
+      summary: Read a link. One that is used or has expired gets `not_allowed`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [link]
+              properties:
+                link: &link {type: string, description: "What follows `#join=`."}
+      responses:
+        "200":
+          description: Who is invited, and to what.
+          content:
+            application/json:
+              schema:
+                required: [name, host, ledger]
+                properties:
+                  name: {type: string}
+                  host: {type: string}
+                  ledger: {type: string}
+                additionalProperties: false
+        default: *error
+  /v1/invitation/acceptance:
+    post:
+      operationId: acceptInvitation
+      tags: [hosted]
+      x-role: anyone
+      security: []
+      summary: Use the link up, and make the firm's wallet.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [link, password]
+              properties:
+                link: *link
+                password: &first-password {type: string, minLength: 12, maxLength: 256}
+      responses:
+        "200": &clerk-to-sign-in
+          description: The clerk who has that password, and every role.
+          content:
+            application/json:
+              schema:
+                required: [clerk]
+                properties:
+                  clerk: {type: string}
+                additionalProperties: false
+        default: *error
+  /v1/joining:
+    get:
+      operationId: showJoining
+      tags: [hosted]
+      x-role: any-clerk
+      summary: How far the firm's admission is.
+      responses:
+        "200":
+          description: A member that came with its seed has only a stage.
+          content:
+            application/json:
+              schema:
+                required: [stage]
+                properties:
+                  stage: {enum: [opened, proved, confirmed, voting, admitted]}
+                  name: {type: string}
+                  fingerprint: {type: string, description: From `proved` on.}
+                  vote:
+                    required: [signed, needed]
+                    properties: {signed: *count, needed: *count}
+                additionalProperties: false
+        default: *error
+  /v1/joining/sheet:
+    get:
+      operationId: showRecoverySheet
+      tags: [hosted]
+      x-role: administer
+      summary: The recovery sheet, until the firm has proved that it saved it.
+      responses:
+        "200":
+          description: What the sheet holds.
+          content:
+            application/json:
+              schema:
+                required: [seed, viewing_key]
+                properties:
+                  seed: {type: string}
+                  viewing_key: {type: string}
+                additionalProperties: false
+        default: *error
+    post:
+      operationId: proveRecoverySheet
+      tags: [hosted]
+      x-role: administer
+      summary: Prove that the sheet is saved.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [sheet]
+              properties:
+                sheet: &recovery-sheet {type: string, description: Any text that has the seed. The body may have 4 KiB.}
+      responses:
+        "200": *done
+        default: *error
+  /v1/session/recovery:
+    post:
+      operationId: recoverPassword
+      tags: [hosted]
+      x-role: anyone
+      security: []
+      summary: Give `admin` a new password by the recovery sheet.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [sheet, new_password]
+              properties:
+                sheet: *recovery-sheet
+                new_password: *first-password
+      responses:
+        "200": *clerk-to-sign-in
+        default: *error
+
+  /v1/host/members:
+    get:
+      operationId: listHosted
+      tags: [host]
+      x-role: operator
+      summary: The members and the invited firms.
+      responses:
+        "200":
+          description: A firm with no wallet has only a label, a name and a stage. Counts are since the host started.
+          content:
+            application/json:
+              schema:
+                required: [members]
+                properties:
+                  members:
+                    type: array
+                    items:
+                      required: [label, stage]
+                      properties:
+                        label: {type: string}
+                        name: {type: string}
+                        stage: {enum: [invited, expired, opened, proved, confirmed, voting, admitted, left, null]}
+                        problem: {type: [string, "null"], description: "An error's code, such as `storage` or `restored`."}
+                        open: {type: boolean}
+                        calls: *count
+                        calls_limited: *count
+                        requests: *count
+                        proofs: *count
+                        store_bytes: *count
+                        backup: {type: [string, "null"], description: The time of its newest.}
+                        changed_since_backup: {type: boolean}
+                      additionalProperties: false
+                additionalProperties: false
+        default: *error
+  /v1/host/invitations:
+    post:
+      operationId: inviteFirms
+      tags: [host]
+      x-role: operator
+      summary: Make a link for each firm in a list, or for none. A firm keeps a link that is still good.
+      parameters:
+        - {name: valid_s, in: query, schema: {type: integer, minimum: 1, maximum: 7776000, default: 1209600}}
+      requestBody:
+        required: true
+        description: CSV or .xlsx with the column Name, and perhaps Email and Label.
+        content:
+          text/csv:
+            schema: {type: string}
+          application/octet-stream:
+            schema: {type: string}
+      responses:
+        "200":
+          description: A firm that has used its link has no `link` or `expires`.
+          content:
+            application/json:
+              schema:
+                required: [invitations]
+                properties:
+                  invitations:
+                    type: array
+                    items:
+                      required: [name, label, email]
+                      properties:
+                        name: {type: string}
+                        label: {type: string}
+                        email: {type: string}
+                        link: {type: string}
+                        expires: {type: string}
+                      additionalProperties: false
+                additionalProperties: false
+        default: *error
+  /v1/host/admission:
+    get:
+      operationId: draftAdmission
+      tags: [host]
+      x-role: operator
+      summary: Write one proposal that admits the confirmed firms. With none, the answer is `no_change`.
+      responses:
+        "200":
+          description: The proposal, for a bank to post.
+          content:
+            application/json:
+              schema:
+                required: [proposal, firms, left_out]
+                properties:
+                  proposal: {$ref: "#/components/schemas/Document"}
+                  firms: *count
+                  left_out: {type: object, additionalProperties: {type: string}, description: "The reasons, by name."}
+                additionalProperties: false
+        default: *error
+  /v1/host/members/{label}/confirm:
+    parameters: &label
+      - {name: label, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: confirmFirm
+      tags: [host]
+      x-role: operator
+      summary: Record that the firm itself opened its link.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [fingerprint]
+              properties:
+                fingerprint: {type: string, description: As the firm reads it from its page.}
+      responses:
+        "200": *done
+        default: *error
+  /v1/host/members/{label}/revoke:
+    parameters: *label
+    post:
+      operationId: revokeInvitation
+      tags: [host]
+      x-role: operator
+      summary: End a link, and the wallet of whoever opened it, unless the firm is confirmed.
+      responses:
+        "200": *done
+        default: *error
+  /v1/host/members/{label}/add:
+    parameters: *label
+    post:
+      operationId: addHosted
+      tags: [host]
+      x-role: operator
+      summary: Add a member that has its seed.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [seed]
+              properties:
+                seed: {type: string}
+                backup: {type: string, description: The path of a backup's wallet.db on the host's machine.}
+                only_token: {type: boolean, description: "`admin` gets no password, which is much quicker."}
+      responses:
+        "200": &hosted-login
+          description: The credentials of `admin`, which are given only once.
+          content:
+            application/json:
+              schema:
+                required: [wallet, name, password, token]
+                properties:
+                  wallet: {type: string, description: The member's address.}
+                  name: {type: string}
+                  password: {type: string}
+                  token: {type: string}
+                additionalProperties: false
+        default: *error
+  /v1/host/members/{label}/reset-admin:
+    parameters: *label
+    post:
+      operationId: resetHostedAdmin
+      tags: [host]
+      x-role: operator
+      summary: Give the member's `admin` new credentials.
+      responses:
+        "200": *hosted-login
+        default: *error
+  /v1/host/members/{label}/end-approvals:
+    parameters: *label
+    post:
+      operationId: endHostedApprovals
+      tags: [host]
+      x-role: operator
+      summary: Remove the member's approval amount.
+      responses:
+        "200": *done
+        default: *error
+  /v1/host/members/{label}/restart:
+    parameters: *label
+    post:
+      operationId: restartHosted
+      tags: [host]
+      x-role: operator
+      summary: Close the member's wallet, and open it again.
+      responses:
+        "200": *done
+        default: *error
+  /v1/host/members/{label}/restore:
+    parameters: *label
+    post:
+      operationId: restoreHosted
+      tags: [host]
+      x-role: operator
+      summary: Set the member's store aside, and take its newest whole backup.
+      responses:
+        "200":
+          description: The wallet now counts as restored.
+          content:
+            application/json:
+              schema:
+                required: [from_backup]
+                properties:
+                  from_backup: {type: boolean, description: "If false, it had none, and has only its seed."}
+                additionalProperties: false
+        default: *error
+  /v1/host/members/{label}/remove:
+    parameters: *label
+    post:
+      operationId: removeHosted
+      tags: [host]
+      x-role: operator
+      summary: Stop serving the member, and set its folder and backups aside.
+      responses:
+        "200": *done
+        default: *error
+
   /livez:
     get:
       operationId: showLive

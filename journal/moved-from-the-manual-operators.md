@@ -95,23 +95,13 @@ standing.
 | `member_store_mib` | Its entries get `not_allowed`. It can still read, manage its clerks and leave |
 | `member_provers` | Its requests wait. A free prover goes to the waiting member that has the fewest |
 
-## A host's mail and routes
+## A host's mail
 
 The host reads each seal once, with all its details, and looks for every member's rows in it. It keeps those in `mail.db`, with the few nodes of the tree that their paths need.
 A wallet opens for a clerk or a row, and closes `linger_ms` later unless it has work, such as a cut to obey. When it opens it gets just its own rows and one node for each level of the tree, however long it slept.
 
 A row takes about 4 kB until the member's next backup. `mail.db` is backed up daily, and all of it can be read again from the ledger. The host does so, once for all who need it, when it has lost that file,
 after a [recovery](../docs/developers/sync.md#after-a-recovery) that took back seals, and for a member that comes with a past or an older backup. Those wallets answer `catching_up` meanwhile.
-
-These routes exist only at a host. `src/cli/host_verb.cpp` shows the operator's.
-
-| Route | Takes | Gives |
-| --- | --- | --- |
-| `POST /v1/invitation` | `link`, which is what follows `#join=` | The firm's `name`, the `host` and the `ledger` |
-| `POST /v1/invitation/acceptance` | `link`, `password` | The `clerk` to sign in as |
-| `GET /v1/joining` | | `stage`, `name`, `fingerprint` and `vote` |
-| `GET`, `POST /v1/joining/sheet` | To post: `sheet`, any text that has the seed | `seed` and `viewing_key`, until they have been posted |
-| `POST /v1/session/recovery` | `sheet`, `new_password` | The `clerk` |
 
 ## Connections and cores
 
@@ -175,12 +165,6 @@ IP addresses for names that are only there.
 | `--add FILE PEER_ADDRESS CLIENT_ADDRESS` | Admit a validator with new keys. After 60, an act must leave at least 38 |
 | `--relays HOST:PORT,... --certificate member.pem`, `--shown FILE...` | Check the act against the relays' newest certificates, and against what wallets print for `pledger wallet recovery --json`. The user `pledger` must be able to read these files |
 | `--accept-loss` | Write an act that leaves out a certified seal, or what followed a false proof. If a majority went on without the survivors, the uncertified end of their log goes too, since its positions may have been given out |
-
-## A disk that was restored from before a change of the validators
-
-If that was done, start every validator that joined, and the cluster comes back on their ledger. If some still say that their log lacks a change, they have stored seals of their own.
-Stop those, and keep a copy of their data, since calls that they confirmed meanwhile are not in the ledger. Wipe fewer than half of all the validators, since blank disks are never a quorum, and put the rest back to their images once more.
-Rebuild any wallet that has read the lost seals, and empty any cache of the feed. Relays drop those seals by themselves.
 
 ## Replacing a member of a group
 

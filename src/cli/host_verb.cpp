@@ -80,7 +80,7 @@ struct Errand {
 Result<json> act(const Caller& caller, const Errand& errand, const char* action,
                  const json& body = json::object()) {
   PLEDGER_TRY(host::check_label(errand.label));
-  return caller.api.call("POST", fmt::format("/v1/members/{}/{}", errand.label, action), body);
+  return caller.api.call("POST", fmt::format("/v1/host/members/{}/{}", errand.label, action), body);
 }
 
 // The credentials are given only once, so the file is made first.
@@ -112,7 +112,7 @@ Result<> add_member(const Caller& caller, const Errand& errand) {
 }
 
 Result<> list_members(const Caller& caller, const Errand&) {
-  return caller.print(caller.api.get("/v1/members"), [](const json& answer) {
+  return caller.print(caller.api.get("/v1/host/members"), [](const json& answer) {
     constexpr const char* kLine = "{:<24} {:<10} {:<10} {:>9} {:>9} {:>9} {:>6}  {}\n";
     fmt::print(kLine, "label", "stage", "problem", "calls", "requests", "proofs", "MiB", "name");
     for (const json& each : answer.at("members")) {
@@ -131,7 +131,7 @@ Result<> invite(const Caller& caller, const Errand& errand) {
   const auto answer =
       caller.api
           .send({.method = "POST",
-                 .target = fmt::format("/v1/invitations?valid_s={}", errand.days * 86'400),
+                 .target = fmt::format("/v1/host/invitations?valid_s={}", errand.days * 86'400),
                  .body = std::move(*list)})
           .and_then(service::read_response);
   PLEDGER_TRY(answer);
@@ -153,7 +153,7 @@ Result<> invite(const Caller& caller, const Errand& errand) {
 }
 
 Result<> propose(const Caller& caller, const Errand& errand) {
-  const auto drafted = caller.api.get("/v1/admission");
+  const auto drafted = caller.api.get("/v1/host/admission");
   PLEDGER_TRY(drafted);
   PLEDGER_TRY(write_json(errand.out, drafted->at("proposal")));
   for (const auto& [name, why] : drafted->at("left_out").items())

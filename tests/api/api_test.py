@@ -6,7 +6,7 @@ import sys
 import unittest
 from decimal import Decimal
 
-from described import DESCRIPTION, OPERATIONS, Client, validate
+from described import DESCRIPTION, HOSTS_TAGS, OPERATIONS, Client, validate
 from local_cluster import SOURCE, LocalCluster, eventually, pledger, running_cluster
 from promises.program import PATIENCE_S
 
@@ -39,11 +39,11 @@ class ApiTest(unittest.TestCase):
             admin(operation_id)
         admin("setLoanPolicy", admin("showLoanPolicy"))
         admin("confirmRecovery", {"last": admin("showRecovery")["last"]})
-        # tests/consortium and wallet_group_test.py call the operations that have these tags.
+        # tests/consortium, tests/hosting and wallet_group_test.py call those that have these tags.
         self.assertEqual(admin("showSession")["release"], pledger("--version").stdout.split()[1])
         self.assertEqual(Client.succeeded, {
             name for name, operation in OPERATIONS.items()
-            if not {"consortium", "group"} & {*operation.get("tags", [])}})
+            if not {"consortium", "group", *HOSTS_TAGS} & {*operation.get("tags", [])}})
 
     def enter_many(self, admin: Client) -> None:
         orders = [{"operation": "draw", "ref": "MANY", "amount": amount} for amount in "12"]

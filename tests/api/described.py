@@ -24,6 +24,7 @@ OPERATIONS = {
 }
 assert len(OPERATIONS) == sum(len(methods.keys() - {"parameters"})
                               for methods in DESCRIPTION["paths"].values()), "an id is used twice"
+HOSTS_TAGS = {"host", "hosted"}
 
 
 def resolve(part: Any) -> Any:

@@ -45,12 +45,14 @@ class LocalHost:
             self.relays.append(relay["listen"])
         settings = {"metrics_listen": self.metrics_listen, "proving_ms": 20, "threads": 2,
                     "provers": 4, "linger_ms": 200} | settings
-        pledger("host", "init", self.folder, "--domain", DOMAIN, "--listen", self.listen,
-                "--passphrase-file", self.home / "passphrase", "--backup-folder", self.backups,
-                "--charter", cluster.folder / "charter", "--relay", ",".join(self.relays),
-                "--relay-authority", cluster.folder / "relays/00/office-certificate.pem",
-                "--relay-certificate", self.home / "member.pem",
-                *(f"--set={key}={value}" for key, value in settings.items()))
+        self.options: list[str | Path] = [
+            "--domain", DOMAIN, "--listen", self.listen,
+            "--passphrase-file", self.home / "passphrase", "--backup-folder", self.backups,
+            "--charter", cluster.folder / "charter", "--relay", ",".join(self.relays),
+            "--relay-authority", cluster.folder / "relays/00/office-certificate.pem",
+            "--relay-certificate", self.home / "member.pem",
+            *(f"--set={key}={value}" for key, value in settings.items())]
+        pledger("host", "init", self.folder, *self.options)
 
     def start(self, *prefix: str) -> None:
         process = self.process = serve("host", self.folder / "host.toml", self.home / "log", prefix)
@@ -110,7 +112,7 @@ class LocalHost:
 
 def call(client: Client, method: str, path: str, body: object = None,
          **headers: str) -> tuple[int, Any]:
-    """For the routes that only a host has, and for calls that the description does not allow."""
+    """For calls that the description does not allow. Signing in makes the client a browser."""
     data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
     with closing(client.connect()) as connection:
         connection.request(method, path, data, client.headers | headers)

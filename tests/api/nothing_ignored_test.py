@@ -7,7 +7,7 @@ import subprocess
 import unittest
 from contextlib import closing
 
-from described import OPERATIONS
+from described import HOSTS_TAGS, OPERATIONS
 from local_cluster import pledger
 from promises.program import PLEDGER
 from wallet_case import WalletCase
@@ -29,6 +29,8 @@ class NothingIgnoredTest(WalletCase):
 
     def test_every_route_refuses_a_name_that_it_does_not_know(self) -> None:
         for name, operation in OPERATIONS.items():
+            if HOSTS_TAGS & {*operation.get("tags", [])}:
+                continue  # tests/hosting tries these.
             method, path = operation["method"], operation["path"]
             required = "&operation=draw&ref=A" if name == "showRequest" else ""
             answers = [self.send(method, f"{path}?colour=red{required}", READ_FIRST.get(name))]

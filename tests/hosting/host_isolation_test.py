@@ -12,10 +12,7 @@ from local_host import DOMAIN, call, order, stranger_at
 
 SECRETS = re.compile(r"(?i)secret-ref|secret-clerk|secret-file|4321\.09")
 ROUTES = [(each["method"], each["path"], each.get("x-role", "anyone"))
-          for each in OPERATIONS.values()] + [
-    ("GET", "/v1/joining", "any-clerk"), ("GET", "/v1/joining/sheet", "administer"),
-    ("POST", "/v1/joining/sheet", "administer"), ("POST", "/v1/session/recovery", "anyone"),
-    ("POST", "/v1/invitation", "anyone"), ("POST", "/v1/invitation/acceptance", "anyone")]
+          for each in OPERATIONS.values() if each.get("x-role") != "operator"]
 
 
 class IsolationTest(HostCase):
@@ -68,7 +65,11 @@ class IsolationTest(HostCase):
                     self.assertNotRegex(str(answer), SECRETS)
                     refused = 401 if path.startswith(("/v1/", "/metrics")) else 404
                     self.assertTrue(role == "anyone" or status == refused, answer)
-        self.assertEqual(call(other, "GET", "/v1/members", Host=DOMAIN)[0], 401)
+        for each in OPERATIONS.values():
+            for thief in (other, browser) if each.get("x-role") == "operator" else ():
+                errand = each["method"], each["path"].format(label="owner")
+                self.assertEqual(call(thief, *errand, Host=DOMAIN)[0], 401, errand)
+                self.assertEqual(call(thief, *errand)[0], 404, errand)
         for name in (f"../owner.{DOMAIN}", f"other.owner.{DOMAIN}", "owner.example", f".{DOMAIN}"):
             self.assertEqual(call(owner, "GET", "/v1/balances", Host=name)[0], 404)
         recovery = {"sheet": others_seed, "new_password": PASSWORD}

@@ -3,19 +3,20 @@
 import csv
 import json
 import os
+import shutil
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from described import Client
 from host_case import LONE, PASSWORD, HostCase
-from local_cluster import eventually
+from local_cluster import eventually, pledger
 from local_host import call, stranger_at
 
 FIRMS = int(os.environ.get("FIRMS", "200"))  # Each takes two hashes of a password.
 
 
-class JoiningTest(HostCase):
+class JoiningCase(HostCase):
     def invite(self, *names: str) -> list[dict[str, str]]:
         firms, links = self.host.home / "firms.csv", self.host.home / "links.csv"
         firms.write_text("".join(f'"{line}"\n' for line in ("Name", *names)))
@@ -28,21 +29,27 @@ class JoiningTest(HostCase):
 
     def open_link(self, firm: dict[str, str]) -> Client:
         self.assertEqual(self.accept(firm["Label"], firm["Link"])[0], 200)
-        browser = stranger_at(self.host, firm["Label"])
-        call(browser, "POST", "/v1/session", {"name": "admin", "password": PASSWORD})
+        return self.sign_in(firm["Label"])
+
+    def sign_in(self, label: str) -> Client:
+        browser = stranger_at(self.host, label)
+        answer = call(browser, "POST", "/v1/session", {"name": "admin", "password": PASSWORD})
+        self.assertEqual(answer[0], 200, answer)
         return browser
 
     def prove(self, browser: Client) -> str:
-        code = call(browser, "GET", "/v1/joining/sheet")[1]["seed"]
+        code = browser("showRecoverySheet")["seed"]
         self.assertEqual(call(browser, "POST", "/v1/joining/sheet", {"sheet": code})[0], 200)
         return str(call(browser, "GET", "/v1/joining")[1]["fingerprint"])
 
+
+class JoiningTest(JoiningCase):
     def test_hundreds_of_firms_take_one_upload_and_one_vote(self) -> None:
         operator = Client(self.host.folder / "operator.toml")
 
         def join(firm: dict[str, str]) -> Client:
             browser = self.open_link(firm)
-            self.assertEqual(call(operator, "POST", f"/v1/members/{firm['Label']}/confirm",
+            self.assertEqual(call(operator, "POST", f"/v1/host/members/{firm['Label']}/confirm",
                                   {"fingerprint": self.prove(browser)})[0], 200)
             return browser
         firms = self.invite(*(f"Müller & Söhne Export {200 + each}" for each in range(FIRMS)))
@@ -82,7 +89,7 @@ class JoiningTest(HostCase):
         self.assertEqual(call(thief, "GET", "/v1/joining/sheet")[0], 401)
 
         operator = Client(self.host.folder / "operator.toml")
-        _, brief = call(operator, "POST", "/v1/invitations?valid_s=1", b"Name\nMill")
+        _, brief = call(operator, "POST", "/v1/host/invitations?valid_s=1", b"Name\nMill")
         eventually(lambda: self.host.members()["mill"]["stage"] == "expired", "it to expire")
         self.assertIn("expired", str(self.accept("mill", brief["invitations"][0]["link"])))
         self.open_link(self.invite("Mill")[0])
@@ -101,6 +108,53 @@ class JoiningTest(HostCase):
         with self.assertRaisesRegex(RuntimeError, "bank-01"):
             self.invite("Spindle", "bank-O1")
         self.assertNotIn("spindle", self.host.members())
+
+
+class LostMidwayTest(JoiningCase):
+    settings = {"linger_ms": 120_000}  # As usual. A restored wallet keeps no session if it closes.
+
+    def test_firms_at_every_stage_finish_joining_after_the_host_is_lost(self) -> None:
+        firms = {firm["Label"]: firm
+                 for firm in self.invite("Invited", "Opened", "Confirmed", "Unsaved")}
+        sheets = {"opened": self.open_link(firms["opened"])("showRecoverySheet")["seed"]}
+        for label in ("confirmed", "unsaved"):
+            browser = self.open_link(firms[label])
+            sheets[label] = browser("showRecoverySheet")["seed"]
+            self.host.operate("confirm", label, self.prove(browser))
+        own = next((self.host.folder / "data").glob("invitations*"))
+        copy = self.host.backups / own.name
+        eventually(lambda: all(each.get("backup", True) for each in self.host.members().values())
+                   and copy.read_bytes() == own.read_bytes(), "the backups")
+        self.host.kill()
+        for lost in (self.host.folder, self.host.backups / "members/unsaved"):
+            shutil.rmtree(lost)
+        pledger("host", "rebuild", self.host.folder, *self.host.options)
+        self.host.start()
+
+        # Whoever opened this link now would be put to the vote as confirmed.
+        self.assertIn("has been used", str(self.accept("unsaved", firms["unsaved"]["Link"])))
+        self.host.operate("revoke", "unsaved")
+        members = {"unsaved": self.open_link(self.invite("Unsaved")[0]),
+                   "invited": self.open_link(firms["invited"])}
+        for label in ("opened", "confirmed"):
+            recovery = {"sheet": sheets[label], "new_password": PASSWORD}
+            eventually(lambda: stranger_at(self.host, label).refusal(
+                "recoverPassword", recovery)["code"] is None, "a new password")
+            members[label] = self.sign_in(label)
+        for label in ("invited", "opened", "unsaved"):
+            self.host.operate("confirm", label, self.prove(members[label]))
+        proposal = self.host.home / "proposal.json"
+        self.assertIn("admits 4 firms", self.host.operate("propose", "--out", proposal))
+        self.govern("approve", json.loads(self.govern("post", proposal, "--json"))["hash"])
+
+        for label, member in members.items():
+            self.commit(self.bank, label, operation="grant", counterparty=firms[label]["Name"])
+            eventually(lambda: member("showSession")["party"], "its admission")
+            # Only now does the page have the Clerks screen.
+            if label in ("opened", "confirmed"):
+                clerks = [{"name": "admin", "roles": member("showSession")["roles"]}]
+                member("confirmRestore", {"clerks": clerks, "approval_above": None})
+            self.commit(member, "INV-1")
 
 
 if __name__ == "__main__":

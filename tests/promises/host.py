@@ -52,8 +52,8 @@ class Host(Part):
         """What the `pledger host` commands send. It gives None unless that was done."""
         token = tomllib.loads((self.folder / "operator.toml").read_text())["token"]
         status, text = self.server_of(DOMAIN).ask(
-            method, f"/v1/members{path}", None if body is None else json.dumps(body).encode(), 60,
-            {"Authorization": f"Bearer {token}"})
+            method, f"/v1/host/members{path}", None if body is None else json.dumps(body).encode(),
+            60, {"Authorization": f"Bearer {token}"})
         return json.loads(text) if status == 200 else None
 
     def members(self) -> list[dict[str, Any]]:

@@ -1,8 +1,8 @@
 #include "host/back_office.h"
 
-#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include "host/firm_list.h"
 #include "service/api/error_statuses.h"
 #include "service/api/watched_channel.h"
 #include "service/folder/folder.h"
@@ -12,8 +12,8 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::string_view kInvitationPath = "/v1/invitation";
-constexpr std::string_view kAcceptancePath = "/v1/invitation/acceptance";
+constexpr const char* kProbePath = "/hostz";
+constexpr const char* kAcceptancePath = "/v1/invitation/acceptance";
 
 service::Input input_in(const net::HttpRequest& request) {
   return service::Input(request.body.empty() ? json::object()
@@ -49,19 +49,50 @@ json account_json(Account& account) {
 
 }  // namespace
 
-bool BackOffice::is_about_a_link(const net::HttpRequest& head) {
-  return head.method == "POST" &&
-         (head.target == kInvitationPath || head.target == kAcceptancePath);
+// The operator's token stands in for a clerk.
+service::Routes BackOffice::operators_routes() {
+  constexpr service::AnyClerk kOperator;
+  const std::string member = "/v1/host/members/{label}/";
+  service::Routes routes{
+      {"GET", "/v1/host/members", kOperator},
+      {"GET", "/v1/host/admission", kOperator},
+      service::with_query({"POST", "/v1/host/invitations", kOperator, nullptr, kMaxListBytes}),
+      {"POST", member + "add", kOperator},
+      {"POST", member + "confirm", kOperator}};
+  for (const char* action :
+       {"revoke", "remove", "restart", "restore", "end-approvals", "reset-admin"}) {
+    routes.push_back(service::without_body({"POST", member + action, kOperator}));
+  }
+  return routes;
 }
 
-Result<> BackOffice::check_is_operator(const net::HttpRequest& head) const {
+service::Routes BackOffice::firms_routes() {
+  return {{"GET", kProbePath, service::Anyone{}},
+          {"POST", "/v1/invitation", service::Anyone{}},
+          {"POST", kAcceptancePath, service::Anyone{}}};
+}
+
+bool BackOffice::takes(const std::string& label, const net::HttpRequest& head) const {
+  return label.empty() ||
+         std::ranges::count(firms_router_.routes(), head.path(), &service::Route::path) > 0;
+}
+
+std::optional<net::HttpReply> BackOffice::screen(const std::string& label,
+                                                 const net::HttpRequest& head) const {
   constexpr std::string_view kBearer = "Bearer ";
   const std::string_view given = net::find_header(head.headers, "Authorization").value_or("");
-  if (given.starts_with(kBearer) &&
-      is_operators_token(premises_.config, given.substr(kBearer.size())))
-    return {};
-  return fail("not_signed_in",
-              "this address is for the host's operator, whose token is in operator.toml");
+  if (label.empty() && !(given.starts_with(kBearer) &&
+                         is_operators_token(premises_.config, given.substr(kBearer.size())))) {
+    return service::guarded(service::error_reply(
+        {"not_signed_in",
+         "this address is for the host's operator, whose token is in operator.toml"}));
+  }
+  if (router_at(label).route_of(head) != nullptr) return std::nullopt;
+  return service::guarded(router_at(label).reply_to_unknown(head));
+}
+
+size_t BackOffice::body_limit_of(const std::string& label, const net::HttpRequest& head) const {
+  return router_at(label).body_limit_of(head);
 }
 
 void BackOffice::handle(std::string label, net::HttpRequest request, Channel channel) {
@@ -69,6 +100,11 @@ void BackOffice::handle(std::string label, net::HttpRequest request, Channel cha
     if (!service::error_statuses().contains(error.code)) error.code = "storage";
     service::Call({}, std::move(to)).send_error(error);
   };
+  const service::Route& route = *router_at(label).route_of(request);
+  if (const Result<> known = check_nothing_is_ignored(route, request); !known)
+    return refuse(std::move(channel), known.error());
+  if (route.path == kProbePath)
+    return service::Call({}, std::move(channel)).reply({{"hosted", true}});
   // Only the holder of a link gets into the queue.
   if (!label.empty()) {
     const auto shown = joining_.show_invitation(label, input_in(request).text("link"));
@@ -76,13 +112,12 @@ void BackOffice::handle(std::string label, net::HttpRequest request, Channel cha
   }
   auto slot = (label.empty() ? operators_calls_ : firms_calls_).take();
   if (!slot) return refuse(std::move(channel), slot.error());
-  const std::vector<std::string> parts = absl::StrSplit(request.target, '/');
-  const std::string& about = parts.size() == 5 ? parts[3] : label;
+  std::string about = label.empty() ? parameter_in(route, request) : label;
   Ration& queue = queues_[std::hash<std::string>()(about) % queues_.size()];
-  queue.run([this, refuse, slot, label = std::move(label), request = std::move(request),
-             channel = std::move(channel)]() mutable {
+  queue.run([this, refuse, slot, is_operator = label.empty(), about = std::move(about),
+             request = std::move(request), channel = std::move(channel)]() mutable {
     const auto answer =
-        label.empty() ? answer_operator(request, channel) : answer_firm(label, request);
+        is_operator ? answer_operator(about, request, channel) : answer_firm(about, request);
     if (!channel) return;
     answer ? service::Call({}, std::move(channel)).reply(*answer)
            : refuse(std::move(channel), answer.error());
@@ -92,39 +127,41 @@ void BackOffice::handle(std::string label, net::HttpRequest request, Channel cha
 Result<json> BackOffice::answer_firm(const std::string& label, const net::HttpRequest& request) {
   service::Input body = input_in(request);
   const std::string link = body.text("link");
-  const std::string password = request.target == kAcceptancePath ? body.text("password") : "";
+  const std::string password = request.path() == kAcceptancePath ? body.text("password") : "";
   PLEDGER_TRY(body.check());
-  return request.target == kAcceptancePath ? joining_.accept(label, link, password)
+  return request.path() == kAcceptancePath ? joining_.accept(label, link, password)
                                            : joining_.show_invitation(label, link);
 }
 
-Result<json> BackOffice::answer_operator(const net::HttpRequest& request, Channel& channel) {
-  const std::string call = request.method + " " + request.target;
-  if (call == "GET /v1/members") return list();
-  if (call == "GET /v1/admission") return joining_.draft_admission();
-  if (request.method == "POST" && request.path() == "/v1/invitations") {
-    constexpr std::chrono::seconds kUsual = std::chrono::weeks(2);
-    constexpr std::chrono::seconds kLongest = std::chrono::days(90);
-    service::Input query{json(request.query())};
-    const auto valid_s = query.number("valid_s", 1, kLongest.count());
-    PLEDGER_TRY(query.check());
-    return joining_.invite(request.body, std::chrono::seconds(valid_s.value_or(kUsual.count())));
-  }
-  const std::vector<std::string> parts = absl::StrSplit(request.target, '/');
-  if (!call.starts_with("POST /v1/members/") || parts.size() != 5)
-    return fail("not_found", "the host's API has no such call");
-  PLEDGER_TRY(check_label(parts[3]));
-  auto answer = act_on(parts[3], parts[4], input_in(request), channel);
-  if (answer) spdlog::info("member {}: the operator asked for `{}`", parts[3], parts[4]);
+Result<json> BackOffice::answer_operator(const std::string& label, const net::HttpRequest& request,
+                                         Channel& channel) {
+  const std::string_view action = request.path().substr(request.path().rfind('/') + 1);
+  if (action == "members") return list();
+  if (action == "admission") return joining_.draft_admission();
+  if (action == "invitations") return invite(request);
+  PLEDGER_TRY(check_label(label));
+  auto answer = act_on(label, action, input_in(request), channel);
+  if (answer) spdlog::info("member {}: the operator asked for `{}`", label, action);
   return answer;
+}
+
+Result<json> BackOffice::invite(const net::HttpRequest& request) {
+  constexpr std::chrono::seconds kUsual = std::chrono::weeks(2);
+  constexpr std::chrono::seconds kLongest = std::chrono::days(90);
+  service::Input query{json(request.query())};
+  const auto valid_s = query.number("valid_s", 1, kLongest.count());
+  PLEDGER_TRY(query.check());
+  return joining_.invite(request.body, std::chrono::seconds(valid_s.value_or(kUsual.count())));
 }
 
 Result<json> BackOffice::act_on(const std::string& label, std::string_view action,
                                 service::Input body, Channel& channel) {
   if (action == "add") return add(label, std::move(body));
-  const std::string fingerprint = action == "confirm" ? body.text("fingerprint") : "";
-  PLEDGER_TRY(body.check());
-  if (action == "confirm") return with_no_news(joining_.confirm(label, fingerprint));
+  if (action == "confirm") {
+    const std::string fingerprint = body.text("fingerprint");
+    PLEDGER_TRY(body.check());
+    return with_no_news(joining_.confirm(label, fingerprint));
+  }
   if (action == "revoke") return with_no_news(joining_.revoke(label));
   if (action == "remove") return with_no_news(remove(label));
   if (action == "restart") return with_no_news(roster_.restart(label));
@@ -132,7 +169,7 @@ Result<json> BackOffice::act_on(const std::string& label, std::string_view actio
     return roster_.restore(label).map([](bool had_one) { return json{{"from_backup", had_one}}; });
   if (action == "end-approvals")
     return repair(label, {.ends_approvals = true}, json::object(), channel);
-  if (action != "reset-admin") return fail("not_found", "the host's API has no such call");
+  PLEDGER_CHECK(action == "reset-admin");
   const auto administrator = service::NewAdministrator::of(premises_.config.common);
   return repair(label, {.administrator = administrator.clerk},
                 login_json(premises_.config, label, administrator.login), channel);

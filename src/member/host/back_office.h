@@ -2,6 +2,7 @@
 #pragma once
 
 #include "host/joining.h"
+#include "service/api/router.h"
 
 namespace pledger::host {
 
@@ -14,19 +15,31 @@ class BackOffice {
     while (queues_.size() < 256) queues_.emplace_back(threads_, 1);
   }
 
-  static bool is_about_a_link(const net::HttpRequest& head);
-  Result<> check_is_operator(const net::HttpRequest& head) const;
+  // The operator calls the host's domain, and a firm its own address.
+  static service::Routes operators_routes();
+  static service::Routes firms_routes();
 
-  // `label` is empty for the operator, whose call must have passed the check.
+  // `label` is that of the address, and so is empty for the operator.
+  bool takes(const std::string& label, const net::HttpRequest& head) const;
+  // The refusal, if there is one, of a call that it takes. Only the header need have come.
+  std::optional<net::HttpReply> screen(const std::string& label,
+                                       const net::HttpRequest& head) const;
+  size_t body_limit_of(const std::string& label, const net::HttpRequest& head) const;
+  // For a call that has passed `screen`.
   void handle(std::string label, net::HttpRequest request,
               std::unique_ptr<service::Channel> channel);
 
  private:
   using Channel = std::unique_ptr<service::Channel>;
 
+  const service::Router& router_at(const std::string& label) const {
+    return label.empty() ? operators_router_ : firms_router_;
+  }
   Result<nlohmann::json> answer_firm(const std::string& label, const net::HttpRequest& request);
-  // It takes the channel if the answer will come later.
-  Result<nlohmann::json> answer_operator(const net::HttpRequest& request, Channel& channel);
+  // `label` is the one in the path, if any. It takes the channel if the answer will come later.
+  Result<nlohmann::json> answer_operator(const std::string& label, const net::HttpRequest& request,
+                                         Channel& channel);
+  Result<nlohmann::json> invite(const net::HttpRequest& request);
   Result<nlohmann::json> act_on(const std::string& label, std::string_view action,
                                 service::Input body, Channel& channel);
   Result<nlohmann::json> add(const std::string& label, service::Input body);
@@ -39,6 +52,8 @@ class BackOffice {
   Roster& roster_;
   Invitations& invitations_;
   Joining joining_{premises_, roster_, invitations_};
+  const service::Router operators_router_{operators_routes()};
+  const service::Router firms_router_{firms_routes()};
   const service::Slots operators_calls_{256};
   const service::Slots firms_calls_{1024};
   net::WorkerPool threads_{"back-office", 2 * premises_.threads};

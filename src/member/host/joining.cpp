@@ -173,7 +173,8 @@ Result<Invitation> Joining::open_link(const std::string& label, std::string_view
   if (!invitation || service::hash_token(link) != service::hash_token(invitation->link_secret))
     return fail("not_found",
                 "this link is incomplete, or was withdrawn; ask its sender for another");
-  if (roster_.find(label)) {
+  // A lost host may come back with the invitation, and not the wallet.
+  if (roster_.find(label) || invitation->has_proved_sheet) {
     return fail("not_allowed",
                 "this link has been used. If you used it, sign in as admin. If nobody at your firm "
                 "did, tell its sender at once");

@@ -43,6 +43,7 @@ std::set<notes::Address> on_the_agenda(const SealView& head, uint64_t now_ms);
 std::string_view stage_of(const std::optional<Invitation>& invitation, bool is_admitted);
 
 // The firm's later steps, and the reset of a password by the recovery sheet.
+service::Routes joining_routes();
 std::unique_ptr<service::Plugin> make_joining_plugin(Invitations& invitations,
                                                      Account::Ptr account);
 

@@ -14,7 +14,7 @@ using service::Context;
 struct JoiningPlugin final : service::Plugin {
   JoiningPlugin(Invitations& invitations, Account::Ptr account)
       : invitations(invitations), account(std::move(account)) {}
-  service::Routes routes() const override;
+  service::Routes routes() const override { return joining_routes(); }
   std::optional<Invitation> invitation() const { return invitations.find(account->label); }
 
   Invitations& invitations;
@@ -131,16 +131,17 @@ Result<> reset_password(Context& context, const Call::Ptr& call) {
                          std::bind_front(service::hash_password, password), reset);
 }
 
-service::Routes JoiningPlugin::routes() const {
+}  // namespace
+
+service::Routes joining_routes() {
   using service::Role;
   return {{"GET", "/v1/joining", service::AnyClerk{}, show_progress},
           {"GET", "/v1/joining/sheet", Role::administer, show_sheet},
-          {"POST", "/v1/joining/sheet", Role::administer, prove_sheet, service::kMaxSmallBodyBytes},
+          {"POST", "/v1/joining/sheet", Role::administer, prove_sheet, service::kMaxSmallBodyBytes,
+           /*is_open_while_restored=*/true},
           {"POST", "/v1/session/recovery", service::Anyone{}, reset_password,
            service::kMaxSmallBodyBytes}};
 }
-
-}  // namespace
 
 std::unique_ptr<service::Plugin> make_joining_plugin(Invitations& invitations,
                                                      Account::Ptr account) {

@@ -5,7 +5,6 @@
 
 #include "base/allocator.h"
 #include "host/back_office.h"
-#include "host/firm_list.h"
 #include "host/monitor.h"
 #include "host/reception.h"
 #include "plugins/plugins.h"
@@ -44,7 +43,8 @@ class RunningHost final : public Server {
     options.max_connections = ::sysconf(_SC_OPEN_MAX) * 3 / 4;
     options.max_incoming_bytes *= 4;
     options.body_limit = [this](const net::HttpRequest& head) {
-      return label_in(head) == "" ? kMaxListBytes : router_.body_limit_of(head);
+      return label_in(head) == "" ? back_office_->body_limit_of("", head)
+                                  : router_.body_limit_of(head);
     };
     auto clerks = service::listen(std::move(options), std::bind_front(&RunningHost::handle, this));
     PLEDGER_TRY(clerks);
@@ -78,9 +78,7 @@ class RunningHost final : public Server {
   }
 
   static std::optional<net::HttpReply> page_for(const net::HttpRequest& head) {
-    if (head.method != "GET") return std::nullopt;
-    if (head.target == "/hostz") return service::json_reply({{"hosted", true}});
-    return service::page_at(head.path());
+    return head.method == "GET" ? service::page_at(head.path()) : std::nullopt;
   }
 
   std::optional<net::HttpReply> screen(const net::HttpRequest& head) {
@@ -90,8 +88,8 @@ class RunningHost final : public Server {
     };
     const std::optional<std::string> label = label_in(head);
     if (!label) return refusal(fail(kNoWalletHere));
-    if (label->empty()) return refusal(back_office_->check_is_operator(head));
-    if (page_for(head) || BackOffice::is_about_a_link(head)) return std::nullopt;
+    if (back_office_->takes(*label, head)) return back_office_->screen(*label, head);
+    if (page_for(head)) return std::nullopt;
     if (router_.route_of(head) == nullptr) return service::guarded(router_.reply_to_unknown(head));
     const Account::Ptr account = roster_.find(*label);
     if (!account && roster_.is_unreadable(*label)) return refusal(fail(kStoreDoesNotOpen));
@@ -100,7 +98,7 @@ class RunningHost final : public Server {
 
   void handle(net::HttpRequest request, std::unique_ptr<service::Channel> channel) {
     const std::string label = label_in(request).value();
-    if (label.empty() || BackOffice::is_about_a_link(request))
+    if (back_office_->takes(label, request))
       return back_office_->handle(label, std::move(request), std::move(channel));
     if (auto page = page_for(request)) return channel->send(service::guarded(std::move(*page)));
     const Account::Ptr account = roster_.find(label);

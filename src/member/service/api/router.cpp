@@ -50,9 +50,10 @@ Result<> check_query(const Route& route, const net::HttpRequest& request) {
 }
 
 // Some clients send null or an empty object with every call.
-Result<> check_body(const Route& route, const Call& call) {
-  const std::string_view text = as_text(call.request.body);
-  return route.reads_body || text.empty() || text == "null" ? Result<>() : body_of(call).check();
+Result<> check_body(const Route& route, const net::HttpRequest& request) {
+  const std::string_view text = as_text(request.body);
+  if (route.reads_body || text.empty() || text == "null") return {};
+  return Input(document::parse_untrusted(text)).check();
 }
 
 bool needs_disk(const Route& route) {
@@ -118,12 +119,20 @@ Result<> admit(Context& context, const Route& route, Call& call) {
   }
   PLEDGER_TRY(check_query(route, call.request));
   PLEDGER_TRY(check_can_change(context, route, call.clerk));
-  PLEDGER_TRY(check_body(route, call));
+  PLEDGER_TRY(check_body(route, call.request));
   PLEDGER_TRY(check_can_show(context, call.request));
   return check_knows_caller(context, route);
 }
 
 }  // namespace
+
+std::string parameter_in(const Route& route, const net::HttpRequest& request) {
+  return match(route.path, request.path()).value();
+}
+
+Result<> check_nothing_is_ignored(const Route& route, const net::HttpRequest& request) {
+  return check_query(route, request).and_then([&] { return check_body(route, request); });
+}
 
 Router::Router(const Plugins& plugins) {
   const auto add = [this](Routes more) { std::ranges::move(more, std::back_inserter(routes_)); };
@@ -189,7 +198,7 @@ void Router::dispatch(Context& context, net::HttpRequest request,
   const auto call = std::make_shared<Call>(std::move(request), std::move(channel));
   const Route* route = route_of(call->request);
   if (route == nullptr) return call->send(reply_to_unknown(call->request));
-  call->parameter = *match(route->path, call->request.path());
+  call->parameter = parameter_in(*route, call->request);
   const Result<> handled =
       admit(context, *route, *call).and_then([&] { return route->handle(context, call); });
   if (!handled) return call->send_error(handled.error());

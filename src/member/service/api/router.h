@@ -6,9 +6,16 @@
 
 namespace pledger::service {
 
+// What stands for the route's {placeholder} in a request that fits it.
+std::string parameter_in(const Route& route, const net::HttpRequest& request);
+// Refuses a query or a body that the route does not read. `dispatch` does so too.
+Result<> check_nothing_is_ignored(const Route& route, const net::HttpRequest& request);
+
 class Router {
  public:
   explicit Router(const Plugins& plugins);
+  // For routes that no wallet answers, and so not for `dispatch`.
+  explicit Router(Routes routes) : routes_(std::move(routes)) {}
 
   const Routes& routes() const { return routes_; }
   const Route* route_of(const net::HttpRequest& request) const;  // Or null. Thread-safe.
