@@ -18,7 +18,7 @@ Result<> Invitations::load() {
   PLEDGER_TRY(saved);
   ByLabel all;
   for (const auto& [label, invitation] : *saved) all[label] = invitation;
-  all_ = std::make_shared<const ByLabel>(std::move(all));
+  all_.set(std::move(all));
   return {};
 }
 
@@ -37,7 +37,7 @@ Result<> Invitations::change(const std::function<Result<>(ByLabel&)>& change) {
   PLEDGER_TRY(write_sealed(file_, host_seed_, encode(saved)).map_error([](const Error& error) {
     return Error{"storage", error.message};
   }));
-  all_ = std::make_shared<const ByLabel>(std::move(changed));
+  all_.set(std::move(changed));
   return {};
 }
 

@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "base/latest.h"
 #include "host/folder.h"
 
 namespace pledger::host {
@@ -25,7 +26,7 @@ class Invitations {
       : file_(config.common.data / kInvitationsFile), host_seed_(host_seed) {}
 
   Result<> load();
-  std::shared_ptr<const ByLabel> all() const { return all_.load(); }
+  std::shared_ptr<const ByLabel> all() const { return all_.get(); }
   std::optional<Invitation> find(const std::string& label) const;
   // Blocks until the change is durable. After an error nothing has changed.
   Result<> change(const std::function<Result<>(ByLabel&)>& change);
@@ -34,7 +35,7 @@ class Invitations {
   const std::filesystem::path file_;
   const notes::Seed host_seed_;
   std::mutex changing_;
-  std::atomic<std::shared_ptr<const ByLabel>> all_{std::make_shared<const ByLabel>()};
+  Latest<ByLabel> all_{ByLabel()};
 };
 
 }  // namespace pledger::host

@@ -56,9 +56,7 @@ Result<> Premises::open() {
 }
 
 Result<> Premises::start() {
-  const auto publish = [this] {
-    chronicle_ = std::make_shared<const consortium::Chronicle>(own_chronicle_);
-  };
+  const auto publish = [this] { chronicle_.set(own_chronicle_); };
   const auto note = [this, publish](const SealView& seal) {
     own_chronicle_.period_ends.on_seal(seal, {});
     own_chronicle_.fates.on_seal(seal, {});

@@ -1,6 +1,7 @@
 // The threads, connections and public state that all of a host's wallets share.
 #pragma once
 
+#include "base/latest.h"
 #include "consortium/api/chronicle.h"
 #include "host/config.h"
 #include "host/core/host.h"
@@ -25,7 +26,7 @@ struct Premises {
   Mailroom::Status status();
   // The newest seal, once the host has caught up.
   Result<SharedSeal> head();
-  std::shared_ptr<const consortium::Chronicle> chronicle() const { return chronicle_.load(); }
+  std::shared_ptr<const consortium::Chronicle> chronicle() const { return chronicle_.get(); }
 
   const Config config;
   const service::Materials materials;
@@ -52,7 +53,7 @@ struct Premises {
   const proof::MockProver prover_;
   std::vector<std::unique_ptr<wallet::Transport>> transports_;
   consortium::Chronicle own_chronicle_;
-  std::atomic<std::shared_ptr<const consortium::Chronicle>> chronicle_;
+  Latest<consortium::Chronicle> chronicle_;
 
  public:
   std::optional<Host> host;

@@ -17,7 +17,7 @@ Result<ShownIdentity> IdentityFile::follow(const std::filesystem::path& path) {
   const auto expiry = expiry_of(identity->certificate_pem);
   PLEDGER_TRY(expiry);
   const auto file = identity->file = std::make_shared<IdentityFile>(path);
-  file->newest_ = std::make_shared<ParsedIdentity>(parse_identity(*identity).value());
+  file->newest_.set(parse_identity(*identity).value());
   file->expiry_ = *expiry;
   // A pipe can be read only once.
   if (std::error_code unknown; !is_regular_file(path, unknown)) return identity;
@@ -41,7 +41,7 @@ void IdentityFile::look() {
       spdlog::warn("{} has changed, and is not used: {}", path_.string(), taken.error().message);
   }
   // Somebody may be halfway through replacing a file that is not in use.
-  const std::shared_ptr<Prolong> prolong = prolong_;
+  const std::shared_ptr<const Prolong> prolong = prolong_.get();
   const auto now = std::chrono::steady_clock::now();
   if (!prolong || !pem || !is_file_in_use_ || now < next_renewal_) return;
   next_renewal_ = now + std::chrono::hours(1);
@@ -56,7 +56,7 @@ Result<> IdentityFile::take(const std::string& pem) {
   if (identity.certificate_pem == to_identity(*newest()).certificate_pem) return {};
   PLEDGER_TRY(check_current(pem, "it"));
   PLEDGER_TRY(Tls::make({.identity = identity}));
-  newest_ = std::make_shared<ParsedIdentity>(std::move(*parsed));
+  newest_.set(std::move(*parsed));
   expiry_ = expiry_of(pem).value();
   next_renewal_ = {};
   spdlog::info("new connections now use the certificate in {}", path_.string());

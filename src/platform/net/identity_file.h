@@ -6,6 +6,7 @@
 #include <memory>
 #include <thread>
 
+#include "base/latest.h"
 #include "net/identity.h"
 
 namespace pledger::net {
@@ -23,9 +24,9 @@ class IdentityFile {
   explicit IdentityFile(std::filesystem::path path) : path_(std::move(path)) {}
 
   // From now on it tries this every hour while the certificate is due, and rewrites the file.
-  void renew_by(Prolong prolong) { prolong_ = std::make_shared<Prolong>(std::move(prolong)); }
+  void renew_by(Prolong prolong) { prolong_.set(std::move(prolong)); }
 
-  std::shared_ptr<const ParsedIdentity> newest() const { return newest_.load(); }
+  std::shared_ptr<const ParsedIdentity> newest() const { return newest_.get(); }
   std::chrono::sys_seconds expiry() const { return expiry_; }
 
  private:
@@ -34,9 +35,9 @@ class IdentityFile {
   Result<> renew(const Prolong& prolong);
 
   const std::filesystem::path path_;
-  std::atomic<std::shared_ptr<const ParsedIdentity>> newest_;
+  Latest<ParsedIdentity> newest_;
   std::atomic<std::chrono::sys_seconds> expiry_;
-  std::atomic<std::shared_ptr<Prolong>> prolong_;
+  Latest<Prolong> prolong_;
   // These are its thread's.
   std::string last_read_;
   bool is_file_in_use_ = true;
