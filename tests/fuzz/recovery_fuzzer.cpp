@@ -1,7 +1,8 @@
-// A survivor's testimony as the drafter gets it, and the act as a bank gets it. A fuzzer would
-// never guess a proof, so the input spoils true ones: each three bytes are an offset and what to
-// add there.
+// A recovery's messages, spoilt: the request for a testimony, the testimony as the drafter gets it,
+// and the act as a bank gets it.
 #include "base/check.h"
+#include "rivals_set.h"
+#include "spoilt.h"
 #include "validator/testing/recovering.h"
 #include "validator/testing/story.h"
 
@@ -10,13 +11,7 @@ namespace {
 using namespace pledger;
 using namespace pledger::validator;
 using namespace pledger::validator::testing;
-
-Bytes spoilt(Bytes bytes, ByteView edits) {
-  for (; edits.size() >= 3; edits = edits.subspan(3)) {
-    bytes[(edits[0] << 8 | edits[1]) % bytes.size()] += edits[2];
-  }
-  return bytes;
-}
+using fuzz::spoilt;
 
 struct Outage {
   Outage() {
@@ -31,12 +26,21 @@ struct Outage {
   RecoveryAct act;
 };
 
+void summon(ByteView edits) {
+  static const ledger::SharedSet kSet = fuzz::set_of_one();
+  const Bytes request = testimony_request(*kSet, fuzz::only_signer(), 1, 7).body;
+  PLEDGER_CHECK(read_testimony_request(*kSet, 1, request).has_value());
+  PLEDGER_CHECK(!read_testimony_request(*kSet, 2, spoilt(request, edits)));
+  PLEDGER_CHECK(!read_testimony_request(*kSet, 1, edits));
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static Outage outage;
   Cluster& cluster = outage.story.cluster;
   const ByteView edits(data, size);
+  summon(edits);
 
   const auto act = decode_recovery_act(spoilt(encode_recovery_act(outage.act), edits));
   if (act &&

@@ -1,5 +1,5 @@
 // A relay gets any request from a member, while validators spoil one kind of their replies. The
-// member must get exactly one answer, and scan files only if they are true.
+// member must get exactly one answer, and scan files or summaries only if they are true.
 //
 // An input is a line for each field of `Story`, in order, and the body takes the rest.
 #include <absl/strings/numbers.h>
@@ -115,10 +115,17 @@ class Liars final : public Upstream {
 void check_if_scan_files(std::string_view path, const net::HttpReply& reply) {
   auto range = protocol::parse_feed_path(path);
   if (!range || range->part != ledger::Part::scan || reply.status != 200) return;
-  const Bytes body = body_of(reply);
-  const size_t files = protocol::read_scan_reply(*range, body).value().files.size();
-  PLEDGER_CHECK(files >= 1 && files <= range->count);
-  range->count = files;
+  Bytes body = body_of(reply);
+  const protocol::ScanReply given = protocol::read_scan_reply(*range, body).value();
+  const uint64_t seals = given.last.number + 1 - range->first;
+  PLEDGER_CHECK(seals >= 1 && seals <= range->count);
+  range->count = seals;
+  // The relay gives whichever certificate it has of these seals.
+  if (std::exchange(range->with_certificate, false)) {
+    const ledger::SharedSet founders = ledger::ValidatorSet::of_founders(true_feed().charter);
+    PLEDGER_CHECK(!given.certificate || check_past_certificate(*founders, *given.certificate));
+    body.resize(body.size() - given.encoded_certificate.size() - sizeof(uint32_t));
+  }
   PLEDGER_CHECK(body == body_of(true_feed().answer(0, protocol::feed_path(*range)).value()));
 }
 
