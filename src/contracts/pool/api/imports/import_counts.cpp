@@ -2,6 +2,8 @@
 
 #include <absl/hash/hash.h>
 
+#include <numeric>
+
 #include "notes/ref.h"
 
 namespace pledger::service {
@@ -28,15 +30,24 @@ void ImportCounts::count(const Call::Ptr& call, const Import& import,
     absl::erase_if(by_ref_, [&](const auto& key) { return std::get<File*>(key) == &file; });
     file = {import};
   }
-  const Result<> begun = refresh(call, file, 0, [this, &file, done = std::move(done)]() mutable {
-    Counts counts = file.counts;
-    for (const auto& [borrower, row] : file.last_switches) {
-      const bool is_undone = row.ending() == Ending::committed && engine().undoing_of(*row.state);
-      if (is_undone) counts.switched_back.insert(row.row.number);
-    }
-    counts.rows[plain] += file.import.requests() - file.read;
-    done(counts);
-  });
+  const auto progress = imports_.progress(import.id);
+  const size_t entered = progress ? progress->requests_entered : import.requests();
+  const Result<> begun =
+      refresh(call, file, 0, entered, [this, &file, progress, done = std::move(done)]() mutable {
+        Counts counts = file.counts;
+        for (const auto& [borrower, row] : file.last_switches) {
+          const bool is_undone =
+              row.ending() == Ending::committed && engine().undoing_of(*row.state);
+          if (is_undone) counts.switched_back.insert(row.row.number);
+        }
+        if (progress) {
+          counts.rows[pending] +=
+              progress->rows - std::reduce(counts.rows.begin(), counts.rows.end());
+        } else {
+          counts.rows[plain] += file.import.requests() - file.read;
+        }
+        done(counts);
+      });
   if (!begun) call->send_error(begun.error());
 }
 
@@ -50,16 +61,18 @@ void ImportCounts::on_changed(const RequestState& state) {
   }
 }
 
-Result<> ImportCounts::refresh(const Call::Ptr& call, File& file, uint32_t first, Task done) {
+Result<> ImportCounts::refresh(const Call::Ptr& call, File& file, uint32_t first, size_t entered,
+                               Task done) {
   const Result<uint32_t> next = first < file.read ? look_again(file, first) : read_on(file);
   PLEDGER_TRY(next);
-  if (*next == first || *next == file.import.requests()) {
+  if (*next == first || *next >= entered) {
     done();
     return {};
   }
-  context_.in_next_slice(call, [this, call, &file, next = *next, done = std::move(done)]() mutable {
-    return refresh(call, file, next, std::move(done));
-  });
+  context_.in_next_slice(
+      call, [this, call, &file, next = *next, entered, done = std::move(done)]() mutable {
+        return refresh(call, file, next, entered, std::move(done));
+      });
   return {};
 }
 

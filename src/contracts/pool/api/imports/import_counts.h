@@ -68,7 +68,8 @@ class ImportCounts {
   };
 
   const pool::Engine& engine() const { return context_.wallet.contract<pool::Engine>(); }
-  Result<> refresh(const Call::Ptr& call, File& file, uint32_t first, Task done);
+  // The rows beyond `entered` count as pending, with no look.
+  Result<> refresh(const Call::Ptr& call, File& file, uint32_t first, size_t entered, Task done);
   // Each does one slice, and returns where the next begins.
   Result<uint32_t> look_again(File& file, uint32_t first);
   Result<uint32_t> read_on(File& file);

@@ -17,6 +17,8 @@ namespace {
 constexpr std::chrono::milliseconds kBetweenLooks{25};
 constexpr size_t kRowsSavedAtOnce = 16 * Slicer::kRows;
 constexpr std::chrono::seconds kAfterError{1};
+// A file that is saved will be entered whatever happens, so its caller need not see that through.
+constexpr size_t kMostEnteredBeforeAnswer = 128 * Slicer::kRows;
 
 // It never ends between the halves of a draw-and-pay.
 Result<std::vector<sheets::Row>> whole_slice(const Imports::Rows& rows, size_t first) {
@@ -40,7 +42,7 @@ Result<> Imports::load() {
     PLEDGER_TRY(entered);
     if (*entered == import.requests()) continue;
     entering_[import.id] = {import, *entered};
-    resumed_.push_back(import.id);
+    answered_.push_back(import.id);
     wallet_.when_ready(lifetime_.guard([this, id = import.id] { enter_later(id); }));
   }
   return {};
@@ -102,13 +104,26 @@ void Imports::end_saving(Saving& saving) {
     tables_.put(saving.import);
     tables_.put_source(id, saving.source);
     if (saving.import.is_retry) retries_[file_of(id)] = id;
-    entering_[id] = {saving.import};
+    size_t& rows = (entering_[id] = {saving.import}).rows.emplace(saving.rows.size());
+    for (size_t at = 0; at < saving.rows.size(); ++at)
+      rows -= sheets::begins_pair(saving.rows, at) ? 1 : 0;
     enter_later(id);
   }
   const auto file = entering_.find(id);
-  if (file == entering_.end() || !wallet_.is_open() || (!wallet_.ready() && !resumed_.empty()))
+  if (file == entering_.end() || !wallet_.is_open() || (!wallet_.ready() && !answered_.empty()))
     return saving.done(std::move(earlier));
   file->second.waiting.emplace_back(std::bind_front(std::move(saving.done), std::move(earlier)));
+}
+
+void Imports::answer_early(Entering& file) {
+  if (std::ranges::count(answered_, file.import.id) == 0) answered_.push_back(file.import.id);
+  for (Task& task : std::exchange(file.waiting, {})) task();
+}
+
+std::optional<Imports::Progress> Imports::progress(const ImportId& id) const {
+  const auto file = entering_.find(id);
+  if (file == entering_.end() || !file->second.rows) return std::nullopt;
+  return Progress{file->second.entered, *file->second.rows};
 }
 
 std::vector<ImportId> Imports::being_entered() const {
@@ -251,7 +266,9 @@ Result<WholeRow> Imports::look_up(std::span<const sheets::Row> rows, size_t inde
 void Imports::enter_later(const ImportId& id, Duration delay) {
   auto enter = lifetime_.guard([this, id] {
     Entering& file = entering_.at(id);
-    const bool is_its_turn = resumed_.empty() || resumed_.front() == id;
+    const Entering& first = answered_.empty() ? file : entering_.at(answered_.front());
+    if (first.entered >= kMostEnteredBeforeAnswer) answer_early(file);
+    const bool is_its_turn = &first == &file;
     if (!is_its_turn && !is_held_up_) return enter_later(id, kBetweenLooks);
     // Every error here passes: the wallet is catching up, is full, or waits for disk space.
     if (is_its_turn) is_held_up_ = !enter_some(file);
@@ -260,7 +277,7 @@ void Imports::enter_later(const ImportId& id, Duration delay) {
     std::vector<Task> waiting = std::exchange(file.waiting, {});
     if (is_whole) {
       entering_.erase(id);
-      std::erase(resumed_, id);
+      std::erase(answered_, id);
     } else {
       enter_later(id, kAfterError);
     }

@@ -42,6 +42,12 @@ class Imports {
                   Callback<Result<std::optional<Import>>> done);
   // The files that are saved, and of which the desk lacks some rows.
   std::vector<ImportId> being_entered() const;
+  struct Progress {
+    size_t requests_entered = 0;
+    size_t rows = 0;  // Of the whole file, where a draw-and-pay is one.
+  };
+  // Only for a file that was uploaded in this run, and is not whole yet.
+  std::optional<Progress> progress(const ImportId& id) const;
 
   Result<std::optional<Import>> find(const ImportId& id) const { return tables_.find(id); }
   Result<std::vector<Import>> newest(size_t limit, const std::optional<ImportId>& before) const;
@@ -74,6 +80,7 @@ class Imports {
     size_t origin_read = 0;
     std::vector<Task>
         waiting{};  // Each runs once all is entered, or the wallet can take no more now.
+    std::optional<size_t> rows{};
   };
   struct Saving {
     Import import;
@@ -88,6 +95,7 @@ class Imports {
   void save_some(std::unique_ptr<Saving> saving);
   void end_saving(Saving& saving);
   void enter_later(const ImportId& id, Duration delay = {});
+  void answer_early(Entering& file);
   Result<> enter_some(Entering& file);
   Result<std::vector<sheets::Row>> open_rows_among(std::vector<sheets::Row>& rows,
                                                    const ImportId& retry, size_t& read) const;
@@ -104,7 +112,8 @@ class Imports {
   ImportTables tables_;
   std::map<ImportId, size_t> saving_;  // The number of rows of each.
   std::map<ImportId, Entering> entering_;
-  std::deque<ImportId> resumed_;  // Those from before the start. They go first, in order of upload.
+  // Those whose upload was answered before they were whole, or before the start. They go first.
+  std::deque<ImportId> answered_;
   std::map<wallet::FileId, ImportId> retries_;
   bool is_held_up_ = false;  // The desk refused the last slice.
   Lifetime lifetime_;

@@ -529,6 +529,21 @@ class Pairs : public Story {
   }
 };
 
+TEST_F(Pairs, AVeryLongFileIsAnsweredWhileItIsEnteredAndStaysAheadOfTheNext) {
+  require_approval_above("0.50");
+  std::string rows;
+  for (int row = 0; row < 20'000; ++row) rows += fmt::format("r{},draw-and-pay,1,alder\n", row);
+  const Response begun = upload_with_banks(rows + "z,draw,2,\n");
+  EXPECT_EQ(begun.json()["rows"], 20'001);
+  EXPECT_GT(begun.json()["pending"], 10'000);
+  EXPECT_EQ(begun.json()["committed"], 0);
+  const std::string extract =
+      path_of(send(request_by("both", "POST /v1/imports", "ref,type,amount,to\nz,draw,2,\n")));
+  loop.run_for(1s);
+  EXPECT_EQ(get(extract)["awaiting_from_others"], 1);
+  EXPECT_EQ(get(path_of(begun))["awaiting_approval"], 20'001);
+}
+
 // The line at alder is 1,000.00, and the party has 700.00 of room and 300.00 of cash.
 TEST_F(Pairs, ADrawThatTheLineWouldNotPayOutIsNotMadeEvenAtTheEdgeOfASlice) {
   std::string rows = "first,draw,0.01,\n";
