@@ -141,10 +141,11 @@ A generator for just these races, `judge_sim --passes`, showed that and three mo
 
 A wallet whose feed stalls now sends one clerk's transactions in turn, where it sent them together.
 
-Three cases are left, and in each every answer is true where the ledger has it.
+Four cases are left, and in each every answer is true where the ledger has it.
 
 - Another's act commits while both requests are under way, and leaves enough for only one. If the later one has been sent, it stands and the earlier one is refused. Nobody can call a transaction back, so only the table's first cure would help.
 - Both have been sent, and both commit. The answers and the books are those of running the two in order, ahead of that act.
+- A draw passes a repayment and commits, and only then does another copy's retry of that invoice take the returned cash (9410398 with `--races`, 1 of 20,000). The repayment commits on the draw's cash, and the model reports it. It lacked its cash at no place in the ledger, so a refusal would be false. This is the retry's race above.
 - A row that awaits approval, or depends on one that does, holds no money. If a colleague spends it after a row below has passed, the row takes the books as it finds them once it may go. Refusing it sooner would decide what no approver has seen.
 
 The same sweeps found that an acceptance between banks frees a line that may be cut, so that room is kept for the cut from then on. The judge had let a draw below it take that room (8402546 with `--races`).

@@ -39,6 +39,11 @@ The ledger has only a code for the reason, so the message gives the figure as it
 An upload now makes a record for each row before it is answered. The sketch had an index on disk that the judge would read. Records were simpler, since every look-up, repeat and approval already works on them, and held rows were in memory before.
 The price is memory while a long file is open: 200,000 rows took the wallet to 178 MB, and their upload 18 s on a busy machine. Rows have a limit of their own, so that they keep no single request out. A restored wallet carries on with all the rows that its backup has, as it does with single requests.
 
+Those 18 s did not hold for all files. With random references of 36 characters the answer took 151 to 163 s on a busy machine, where release 0.4 took 8.
+Each such row misses the store's cache three times, and decrypting those pages was over half of the loop's work. A long job then rests for twice as long as it worked.
+So an upload is now answered once 16,384 requests are entered, and counts the rest as pending. That took 11 to 13 s, and 4.5 s with consecutive references, in one run each on a quieter machine. The rows are entered no faster.
+Later files wait behind it, as after a restart, or an extract could enter its last row first. A limit of 5 s in place of the count could not be tested on virtual time. A larger cache has not been measured.
+
 A row whose request is open already gets a *seat*: a rank in its own file, saved in that request's record. The judge treats a seat like a row that awaits approval. A seat is always later than its request, so files whose orders disagree cannot wait for each other.
 A retry takes seats for the open rows of its origin, in that file's order.
 

@@ -47,6 +47,8 @@ Pieces and the pacer were not timed apart. `limit` stays between 1.49 and 1.51 s
 **One wallet** has 16 notes, which carry 1,024 requests, or the first 0.57 s. The rest wait for the first change at 1.1 to 1.35 s. The cores are then 88% busy, so that gap comes back each second, 0.14 s shorter.
 Between 1.0 and 1.5% of a minute's requests therefore take over 1.3 s, depending on the phase of the seals. So a wallet's very first rush misses a p99 of 1.3 s by up to 0.1 s. Serving new requests ahead of late ones would meet it, by making the late ones later, and we did not do that.
 
+On a fresh seed, 977, the first rush has a p99 of 1.51 s, so the miss can be larger. It has 1.36 s from 24 equal notes, and 1.07 s from the 36 that a wallet keeps once it has been busy. Forty cores give only 1.33 s, so notes are what it lacks.
+
 **At ten times the peak,** the cold start makes about 3,000 requests later than 1.25 s, which is 0.25% of a minute's. After it, none waits for a note.
 
 **Eight cores** start a proof every 125 ms, and a busy exporter's requests wait for up to that long. We tried shorter gaps while few proofs run, in a small model of Poisson arrivals over the same mix of exporters, with log-normal commits of 69 ms and a sigma of 0.45.

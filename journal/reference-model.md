@@ -39,7 +39,10 @@ Seeds 1 to 100,000 took 8 minutes on four cores at 9b25c877. They had 311,322 pa
 | 100,001 to 200,000 | With the first and last of those fixed | 5: two overshoots, one needless wait, one like 22160, and a search that ran out of tries |
 | 200,001 to 300,000 | With all of those dealt with | 1: a draw and its payment waited for each other |
 | 1 to 52,000 with `--races` | The same, but for a cut's release | 8: two such releases, five from a new check that was too strict, and one race with another copy |
-| 300,001 to 400,000 | With every fix | None |
+| 300,001 to 400,000 | With every fix until then | None |
+| 9,000,000 to 9,099,999 | 7146d504, against the stricter rule below | None |
+| 40,000 from 9,500,000 with `--passes` | The same | None |
+| 20,000 from 9,400,000 with `--races` | The same | 1: 9410398, [a race that remains](one-judge.md#a-request-that-was-passed) |
 
 [The judge's entry](one-judge.md#what-went-wrong) has the causes. Most of these turn up once in 100,000, so a clean run bounds how common a fault is, and no more. Three others were found only by reading the rules and writing a scene.
 Seeds change with the generator, which is how one went untraced. So a finding now becomes a named scene, and new kinds of history got a generator of their own, `--races`.
@@ -68,11 +71,14 @@ In return the search must place every such retry ahead of that repayment, which 
 
 The search also tries the order of entry now, under the same rules. Seed 174313, with 130 requests of one clerk, had run out of tries.
 
+A request that was passed may now commit only on what it would have had without those that passed it. The first form of that rule reported too much.
+It leaves out a request that was waiting for an approval or lost a race, and one where others had spent what the later request gave. Every older check still applies to those.
+
 ## Planted faults
 
 Each of the 17 in `tests/judge/planted` is caught, one of them by the wallet's own assertion. Two needed scenes of their own, since chance had not produced them in 4,000 histories.
 
-All 17 were caught again after the second reading, each within 1,600 histories.
+All 17 were caught again after the second reading, each within 1,600 histories. There are 20 at 7146d504, and all were caught.
 
 One more was never caught in 16,000, and is not kept: forgetting the order of admission at a restart. Probably the new transaction always shares a request's key with the one that is on its way, so that only one commits.
 Showing it would take a colleague beside a file of several transactions, which the search has not been tried on.
