@@ -94,7 +94,47 @@ An open wallet's own timers cost 70 µs a second, so 10,000 would idle at about 
 | `host-alone`: 3,000 lone wallets, at the same rate | 1.024 and 1.207 s | |
 | 200 banks, and nearly even traffic (`--zipf 0.3`, 45 s) | 1.018 and **1.359 s** | 3.4, 2.7 GB |
 
-The last misses the aim: the banks' own wallets had 1.235 s in that run. It opens nearly 1,000 wallets a second at first, and each makes four more syncs with its first write, on the validators' disk. That is the likely cause, and was not confirmed.
+The last misses the aim: the banks' own wallets had 1.235 s in that run. It opens nearly 1,000 wallets a second at first, and each makes four more syncs with its first write, on the validators' disk. We took that for the cause, but [a later trace](#even-traffic-traced) did not repeat the miss.
 
 In the second full run on many machines each host opened each of its 6,667 wallets once, wrote 41 MB a second, and took 2.1 to 2.6 cores and 2.6 GB. Hosted wallets' p99 was 1.29 s, and 1.1 to 1.2 s outside two spans that were slow for every kind of wallet.
 The search took 0.28 of a core. That is a far larger gain than the loop's, probably because a ledger that is not overloaded names fewer anchors.
+
+## Even traffic, traced
+
+We guessed at two causes of the 1.359 s: a woken store's first write syncs its folder three times, and the benchmark has only 64 threads for the disk.
+These are single runs of 40 s with one seed on a quiet 32-core machine: 10,000 hosted wallets, 200 banks, 3 validators, 1,000 requests a second and `--zipf 0.3`. Each opened 9,729 wallets, and every answer was right.
+
+| p99 | Hosted | A wallet's first request | Banks' lone wallets | Opening a store | Waiting for a disk thread |
+| --- | --- | --- | --- | --- | --- |
+| **As it is** | 1.075 s | 1.033 s | 1.078 s | 6 ms | Under 1 ms |
+| With one sync of the folder | 1.072 s | 1.032 s | 1.083 s | 5 ms | Under 1 ms |
+| That, and 256 threads | 1.074 s | 1.031 s | 1.084 s | 6 ms | Under 1 ms |
+
+Neither change gained anything, so neither was kept. The host started in 11.5 s, and took 3.2 cores and 2.7 GB. We do not know why the earlier run was slow.
+
+The same traffic ran twice on a machine that was busy compiling. For 20 s the hosted wallets' p99 was 1.154 s, and the banks' 1.132 s. For 60 s it was **46 s**, and the banks' 1.26 s.
+In that run a transaction took 2.3 s from its start to its submission, and 24,608 proofs were made again, though every answer was right. So a host that is short of disk or cores does much worse than lone wallets.
+Its reading of the ledger may fall behind until its roots are stale, since `mail.db` shares the wallets' disk threads. That was not confirmed.
+
+## A long lack of descriptors
+
+A store waits 5 s for a descriptor, and then counts the read or the sync as failed, which ends its writes.
+
+| Option | Why not, or why |
+| --- | --- |
+| Wait for ever | A store keeps one descriptor while it waits for the next, and the wallets' thread would wait too |
+| Open again any store that has failed | A damaged one would seem to mend, and its alert would come and go |
+| **Open it again only if a wait for a descriptor has run out since it opened** | That is what the operator's `restart` does, and a store that is really damaged fails again and stays so |
+
+A wallet that could not open was tried again only after five minutes, unless a clerk or more mail came. The pause now doubles from 10 s.
+
+## A host that is lost while firms are joining
+
+The invitations are backed up apart from the wallets. If one came back as confirmed and its wallet did not, its link worked again, and whoever opened it counted as confirmed. Such a link now stays used.
+A restored firm that had not proved its sheet also had no way on, since proving needed a confirmed restore, and its page had no Clerks screen yet. Proving no longer needs that.
+
+## Breaking what the tests guard
+
+Thirteen guards were removed one at a time. The existing tests caught ten: the limits on calls, open calls and the store, the screening of strangers, the operator's token, the sheet's owner,
+the domain, the waking of wallets after a crash, the number of provers, and the store's sync.
+The test of the fair queue passed with first come, first served, since a member has only one place in the queue. The limits on one member's provers and pending requests had no test. All three now have tests that fail without them.

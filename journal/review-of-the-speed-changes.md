@@ -35,4 +35,4 @@ Both came from reading. A test in `AnyDatabaseFaults` then showed each on a host
 | Fault | Now | Cost |
 | --- | --- | --- |
 | SQLite ignores a failed sync of a folder, and a store that was closed cleanly had no other. A power cut could then have lost the log's name | The first write syncs the folder itself, and a failure ends all writes | One more sync for each opening that writes, which was not measured |
-| A store opens files during a sync. With no descriptor to spare just then, it took no write until it was opened again | It waits up to 5 s for one. Keeping them open would undo the point of brief files | A longer shortage still ends its writes. Nothing acknowledged is lost, and connections get only three quarters of a host's descriptors |
+| A store opens files during a sync. With no descriptor to spare just then, it took no write until it was opened again | It waits up to 5 s for one. Keeping them open would undo the point of brief files | After a longer shortage the host [opens it again](hosted-wallets.md#a-long-lack-of-descriptors). Nothing acknowledged is lost, and connections get only three quarters of a host's descriptors |

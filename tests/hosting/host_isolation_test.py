@@ -179,5 +179,16 @@ class NeighbourTest(HostCase):
                                                  "--out", self.host.home / "second.toml", exits=1))
 
 
+class PendingTest(HostCase):
+    settings = {"member_pending": 3}
+
+    def test_a_member_has_only_its_own_room_for_pending_requests(self) -> None:
+        eager, neighbour = self.new_member("eager"), self.new_member("calm")
+        self.cluster.run("stop", "--only", "relays/00", "relays/01")
+        codes = [eager.refusal("enterRequest", order(ref))["code"] for ref in "ABCD"]
+        self.assertEqual(codes, [None, None, None, "too_many_pending"])
+        self.assertEqual(neighbour("enterRequest", order("A"))["status"], "pending")
+
+
 if __name__ == "__main__":
     unittest.main()
