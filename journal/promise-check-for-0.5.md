@@ -53,7 +53,7 @@ A restored store has a new id, so it saves the time of that change, and the dige
 
 ## The last checks
 
-Each of these ran once, on a new seed, in a trial that was independent of the work on the code and on the check. They shared 32 cores with other work. Each storm lasted 90 s.
+Each of these ran once, on a new seed, in a trial that was independent of the work on the code and on the check. They shared 32 cores with other work. One storm ran again after its fix. Each was set to 90 s.
 
 | Commit | Run | Seed | Validators | Transactions | Result |
 | --- | --- | --- | --- | --- | --- |
@@ -61,11 +61,31 @@ Each of these ran once, on a new seed, in a trial that was independent of the wo
 | | | 604492 | 5 | 18,253 | Kept |
 | | | 604493 | 6 | 19,262 | Kept |
 | | | 604494 | 7, coding history | 41,634 | **Broke `requests_end_soon`,** in 11 of 26,678 cases. All else was kept |
+| 1f78dbd4, with some readers of old stores moved to other files | The same storms | 703214 | 7, coding history | 19,877 | Kept |
+| | | 703215 | 3 | 18,019 | Kept |
+| | | 703216 | 4 | 18,620 | Kept |
+| | | 703217 | 5 | 17,629 | Kept |
+| | | 604494 again | 7, coding history | 21,079 | **Broke `requests_end_soon`,** in 4 of 4,437 cases |
+| | `tour --mixed --only host clients` | 703218 | 3 | 10,133 | Kept |
+| | `storm`, with `PLEDGER_FEED=light` | 703219 | 5 | 3,736 | Kept |
+| 2c4ab6ea | One such mixed storm | 807302 | 5 | 19,625 | Kept |
+| | `storm`, with `PLEDGER_FEED=light` | 807303 | 5 | 6,314 | **Broke `requests_end_soon` once, and `every_request_is_answered` 46 times** |
+
+No run lost a commit or gave a request a wrong outcome. The seven in the middle ran at once, with a load average of up to 150.
+
+### A clerk who was shut out
+
+In storm 807303, a bank's disk was put back twice in seven seconds. One of its three clerks then got 401 until the run ended, and so could never enter a repayment again that the disk had lost.
+That used up the check's patience, so it did not await the requests that it entered afterwards.
+**The cause is not known.** It may lie in the wallet, or in how the check renews its tokens.
 
 ### Mail that no validator serves
 
 In storm 604494, two light wallets each stalled twice for over two minutes, with no fault at work. Their mail had fallen behind what the validators serve, which in that layout is only the few seals that are whole.
 A wallet then waited 120 s before it read in full, which took one second. With the default cache this needs mail that is many hours old, or disks so full that the caches have given way.
+
+The wait is 15 s since 231aeebf. **The storm still fails:** four requests of one light wallet took 34 to 47 s, against the limit of 30. It was being sent up to 2.4 rows a second, which is [more than slots fetch](how-fast-slots-go.md#what-remains).
+They ended once its backlog was too old to be served, and it read in full.
 
 ## The scripts of earlier bugs
 
@@ -89,3 +109,4 @@ Twenty more pass once they are adapted, which makes 164. Thirteen of those need 
 | `workbook_from_0_2_is_drawn_again` | It needs a build of release 0.2 | Not run |
 
 We had blamed the slow upload on the loaded machine. That was wrong: beside each other, release 0.4 answered it in 7.6 s and 7146d504 in 145 s. The answer had come to wait until every row was entered.
+That is fixed in 1f78dbd4. With proofs of a second on six cores, the answer now took 12 s in place of 83.

@@ -101,5 +101,6 @@ Each was compared with its successor.
 | The harness's resets of a restored wallet's token | It has lost one excuse, and gained one that needs both the command's warning and a 401 |
 | The model's `lives_off_later_ones` | It only adds a constraint. 9,000 histories on new seeds, from 8810001 and 8820001, passed at 7146d504 |
 | The followers' fixtures fix the [phase of waypoints](waypoints-phase.md) at zero | That is the schedule which they had, and no assertion changed. New tests have other phases |
+| The promise check calls a host's operator routes under `/v1/host` | Only the path changed |
 
 Two tests were still marked as expected to fail, for [OPS-42](bugs/OPS-42-bad-backups-that-passed.md) and [READ-1](bugs/READ-1-a-minority-that-hears-late.md). Both are stated limits. The marks are gone, and what does hold is still tested.
