@@ -6,6 +6,18 @@
 
 namespace pledger::pool {
 
+// A correction under way. Were it nested in LoanBook, Clang could not emplace it in an optional.
+struct Mending {
+  Place correction;  // Its step.
+  uint64_t now_ms = 0;
+  Amount amount;
+  Amount paid_out;              // Before the backlog's next posting, but for the mistakes.
+  std::vector<Place> mistakes;  // Its own first, and then those of the corrections that it passed.
+  bool is_turning_back = true;
+
+  bool passes_over(const Posting& posting) const;
+};
+
 class LoanBook {
  public:
   static constexpr std::string_view kTable = "loans.1";  // By account, and then the newest first.
@@ -54,17 +66,6 @@ class LoanBook {
   struct Booking {
     Place step;
     uint64_t now_ms = 0;
-  };
-  struct Mending {
-    Place correction;  // Its step.
-    uint64_t now_ms = 0;
-    Amount amount;
-    Amount paid_out;  // Before the backlog's next posting, but for the mistakes.
-    std::vector<Place>
-        mistakes;  // Its own first, and then those of the corrections that it passed.
-    bool is_turning_back = true;
-
-    bool passes_over(const Posting& posting) const;
   };
   // The postings of a line that have yet to be booked.
   struct Backlog {

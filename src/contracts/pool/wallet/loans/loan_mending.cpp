@@ -119,7 +119,7 @@ void LoanBook::go_forward(Backlog& backlog, Posting posting) {
 }
 
 // A correction has the id of its mistake.
-bool LoanBook::Mending::passes_over(const Posting& posting) const {
+bool Mending::passes_over(const Posting& posting) const {
   return posting.kind != Posting::extension && posting.id &&
          std::ranges::find(mistakes, *posting.id) != mistakes.end();
 }
