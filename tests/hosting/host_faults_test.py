@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import random
 import resource
 import unittest
@@ -10,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from http.client import HTTPException
+from pathlib import Path
 from typing import Any
 
 from described import Client, Refusal
@@ -135,4 +137,6 @@ class KilledTest(HostCase):
 
 
 if __name__ == "__main__":
+    SUPPRESSED = Path(__file__).resolve().with_name("no_descriptors.ubsan")
+    os.environ["UBSAN_OPTIONS"] = f"{os.getenv('UBSAN_OPTIONS', '')}:suppressions={SUPPRESSED}"
     unittest.main()

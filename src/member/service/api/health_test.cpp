@@ -68,7 +68,8 @@ TEST_F(Readiness, AFloodedLightWalletNamesTheBankOnlyToItsClerks) {
   cut_power_and_restart();
   loop.run_for(3s);
   EXPECT_EQ(get("/v1/session")["feed"], "light");
-  for (int count = 0; count < 90; ++count) {
+  // Fetching these takes about 65 s, which is well between the two looks.
+  for (int count = 0; count < 120; ++count) {
     ledger.commit(consortium::kBirch,
                   {pool::Operation::grant, std::to_string(count), {1}, consortium::kMill});
   }
