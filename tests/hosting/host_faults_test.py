@@ -2,7 +2,6 @@
 
 import itertools
 import json
-import os
 import random
 import resource
 import unittest
@@ -85,6 +84,9 @@ class KilledTest(HostCase):
             self.assertLessEqual({ref for who, ref in acknowledged if who is member}, set(drawn))
 
     def test_it_carries_on_by_itself_after_a_long_lack_of_descriptors(self) -> None:
+        assert self.host.process
+        if "libubsan" in Path(f"/proc/{self.host.process.pid}/maps").read_text():
+            self.skipTest("UBSan needs a descriptor to check a type, and aborts without one")
         busy, asleep = self.new_member("short"), self.new_member("short-asleep")
         name = asleep("showSession")["party"]["name"]
         self.host.await_all_asleep()
@@ -94,7 +96,6 @@ class KilledTest(HostCase):
         self.commit(busy, "BEFORE")
         line.connect()
 
-        assert self.host.process
         limit = partial(resource.prlimit, self.host.process.pid, resource.RLIMIT_NOFILE)
         with ExitStack() as shortage:
             shortage.callback(limit, limit((0, limit()[1])))
@@ -137,6 +138,4 @@ class KilledTest(HostCase):
 
 
 if __name__ == "__main__":
-    SUPPRESSED = Path(__file__).resolve().with_name("no_descriptors.ubsan")
-    os.environ["UBSAN_OPTIONS"] = f"{os.getenv('UBSAN_OPTIONS', '')}:suppressions={SUPPRESSED}"
     unittest.main()
