@@ -74,3 +74,8 @@ We take the first row's waits to be the benchmark's own, since they went when it
 | Resumed, and giving the next ticket | 482, 529, 631 |
 
 It saves about a quarter, and makes every first handshake a quarter dearer. A wallet or a relay that restarts has lost its tickets or their key, unless we stored those secrets. A resumed session also skips the check of the certificate.
+
+### The benchmark's ports
+
+At 70a8de36, three quiet runs of the crowd had not ended after 100 s. Its processes spent 55% of their time searching for a free port, so it now gets the whole range.
+One run on a shared machine was then back in 41.2 s, with a p99 of 1.119 s for the others. We then gave the crowd five of the relays' cores, and did not measure again.

@@ -74,3 +74,24 @@ Without that spell the first minute would have had about 13,000 late requests, a
 
 - A longer or random wait before a second copy, or one that a relay's word on the whole ledger can put off. A copy helps when one validator is slow, and never when the leader is.
 - More notes at rest for the few busiest parties, whose first second has waits of 2 s.
+
+## The fourth trial
+
+It never started. Three light wallets had turned to summaries among empty seals from before the validators' caches. Their position equalled the first that was served, so they never gave up.
+We inferred that from the logs, reproduced it in a test, and fixed it in 231aeebf.
+
+## The runs for the release
+
+Second copies now wait up to 250 ms longer, at random. In a model of 200 wallets whose commits slow from 60 to 150 ms, all 200 had sent one, and now fewer than 40 do. An even spread left 42.
+These runs shared one set of 136 machines. Every answer was right in both that ended.
+
+| Commit, seed | Verifiers | First minute's p99 | Second minute's p99; longest | Commit's median |
+| --- | --- | --- | --- | --- |
+| 2c4ab6ea, 501 | Nice 3 | 1.650 | 4.069; 31.6 | 96 ms |
+| 2c4ab6ea, 502 | Nice 3 | No result. We stopped the drivers, which had not ended three minutes after the traffic | | |
+| 9afecd43, 503 | Nice 10 | 1.810 | 2.330; 42.1 | 102 ms |
+
+**The target is missed.** We blamed the verifiers' priority and took that change back, but a validator held a record for 96 ms with either, so that guess was wrong. Commit 2f470584 can be restored to fix LOAD-3.
+Validators lost 0.37 and 0.53 of a core to other tenants, against 0.21 in the third trial. In the first run, the four drivers with most late requests each lost about half of theirs. We did not run 99085da0 on these machines, so a regression is not ruled out.
+
+Apart from these runs, [a patch](fuzzer-finds.patch) has untested fixes for two finds of the fuzzers: a year of under four digits, and a registry that cannot be read once it is abridged.
