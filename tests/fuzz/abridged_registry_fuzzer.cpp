@@ -18,7 +18,7 @@ struct Renewal {
     const testing::SeededRandom seeded(1);
     consortium::TestLedger ledger;
     before = ledger.fields();
-    Registry::read(before).value()->abridge(before, kMill);
+    Registry::read(before).value()->abridge(before, kMill).value();
     ledger.renew(consortium::kPress);
     changes = encode(ledger.seals().back().scan.changes);
     root = Registry::read(ledger.fields()).value()->root();

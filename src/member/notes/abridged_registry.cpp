@@ -30,7 +30,7 @@ bool Registry::is_abridged_in(const ledger::Fields& fields) {
   return !fields.value(registry_contract(), kMembersField).empty();
 }
 
-Registry::Ptr Registry::abridge(ledger::Fields& fields, MemberId reader) const {
+Result<Registry::Ptr> Registry::abridge(ledger::Fields& fields, MemberId reader) const {
   std::map<std::pair<uint8_t, uint32_t>, RegistryRoot> siblings;
   std::vector<MemberId> kept{size_};
   for (const Member& member : members_) {
@@ -50,7 +50,7 @@ Registry::Ptr Registry::abridge(ledger::Fields& fields, MemberId reader) const {
   for (const auto& [place, hash] : siblings)
     rest.siblings.push_back({place.first, place.second, hash});
   fields.apply({{registry_contract(), kMembersField}, encode(rest)});
-  return keep_in(fields).value();
+  return keep_in(fields);
 }
 
 Result<Registry> Registry::read_abridged(const ledger::Fields& fields) {

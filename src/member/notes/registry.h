@@ -130,7 +130,7 @@ class Registry {
 
   // Drops from these fields, which must be its own, all records but the banks' and one exporter's.
   // The result proves those under the same root, and `keep_in` keeps it so.
-  Ptr abridge(ledger::Fields& fields, MemberId reader) const;
+  Result<Ptr> abridge(ledger::Fields& fields, MemberId reader) const;
   bool is_abridged() const { return reader_.has_value(); }
   static bool is_abridged_in(const ledger::Fields& fields);
   // With the records that the next seal's changes replace, if they had been dropped.

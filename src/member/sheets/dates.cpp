@@ -12,7 +12,8 @@ namespace {
 
 std::string written(std::chrono::year_month_day day) {
   if (!day.ok()) return "";
-  return fmt::format("{}-{:02}-{:02}", int(day.year()), unsigned(day.month()), unsigned(day.day()));
+  return fmt::format("{:04}-{:02}-{:02}", int(day.year()), unsigned(day.month()),
+                     unsigned(day.day()));
 }
 
 std::string written(int year, int month, int day) {

@@ -21,7 +21,7 @@ void abridge_if_large(SealView& view) {
   if (self == nullptr || self->role == notes::Role::bank ||
       ledger::format_of(view.fields) < ledger::Format::v3)
     return;
-  view.members = whole->abridge(view.fields, self->id);
+  view.members = whole->abridge(view.fields, self->id).value();
   view.cache = std::make_shared<ActCache>();
 }
 
