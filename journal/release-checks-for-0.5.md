@@ -1,0 +1,61 @@
+# The release checks for 0.5
+
+CI runs only fixed seeds, on a machine that has every package, and without ThreadSanitizer. These longer runs were made on a busy 32-core machine.
+Each names its commit. None was made on the release's last commit.
+
+## Open
+
+| Run, at 95de84c0 | Breaks | What we know |
+| --- | --- | --- |
+| `pledger_sim --loans --validators 4 --seeds 9500289`, likewise 9500989, and 9500308 with 3 validators | `loans_agree`: a line's open loans do not add up to what it has paid out | Not looked into. A long correction is now booked in slices, and the simulator's `check_sums` does not wait for them, so the check may be at fault. A wrong answer is not ruled out |
+| `pledger_sim --liar --validators 3 --seeds 9317514` | `rest_go_on`: the banks' act does not bring the ledger back | Not looked into. One validator halts with "seal 11 does not follow seal 10" |
+| The planted bug `date-seals-by-the-leaders-clock`, at 5b0c33e6 | Nothing, in 20,000 seeds | Our guess is that followers now refuse such a date, by `DateLimit`. `SealTime` has unit tests of the rule, which we did not run with the bug planted |
+
+## Found and fixed
+
+| By | Fault | Fix |
+| --- | --- | --- |
+| ThreadSanitizer, in `host_joining_test` | A race on a host's invitations. GCC 12's `std::atomic<std::shared_ptr>` unlocks with relaxed order after a load | All four uses now take a mutex, in `base/latest.h`. `scripts/race-check` had passed, since it ran no host, and now runs hosts, light wallets, loans and provers |
+| The new fuzzer `abridged_registry` | False changes of the registry made a wallet that keeps only a part of it throw | It is an error |
+| The new fuzzer `short_text` | A year before 1000 was written with three digits | Four |
+| A clean Debian root | `invoice_test` needs `curl` and `jq`, which `scripts/test` did not install | It does |
+
+Two fuzzers' own checks were wrong, and nobody else has reviewed their change. `recovery_sheet` did not allow for capitals, which the reader takes on purpose.
+`relay` took a summary for one seal, and wanted the very certificate that a validator would give. It now wants the true files, and a certificate that holds.
+
+## Runs
+
+| Check | Commit | Size | Result |
+| --- | --- | --- | --- |
+| `scripts/race-check`, and 14 more tests under ThreadSanitizer | 70a8de36 | | The race above. `backups_test` lacked a library that we had not built |
+| The wider `scripts/race-check`, and `backups_test` | 5b0c33e6, with the fix | The demo, a benchmark and 14 tests | Nothing reported |
+| `--light --validators 4 --seeds 4708629` | 70a8de36 | | Passes |
+| `--light`, 3 to 6 validators | 70a8de36 | 9100001 to 9101000 | No violation |
+| `--light`, 3 to 6 | 95de84c0 | 9200001 to 9220000 | No violation |
+| `--liar`, 3 to 8 | 95de84c0 | 9300001 to 9320000 | One, above |
+| Ordinary, 3 to 6 | 95de84c0 | 9400001 to 9405000 | No violation |
+| `--loans`, 3 to 6 | 95de84c0 | 9500001 to 9501000 | Three, above |
+| The simulator's planted bugs | 5b0c33e6 | 43 | 42 caught. `lead-before-applying-the-log` took 13,130 seeds |
+| The 18 earlier fuzzers | 70a8de36 | 2 minutes each, from 4,605 inputs (`recovery`) to 4.5 million | Only `recovery_sheet`'s own check failed |
+| The three new and three changed fuzzers | 95de84c0, and two again with their fixes | 2 minutes each | The two faults above, and then none |
+| The fixtures of 0.1 to 0.5, and `switch_test` | 95de84c0 | | Pass |
+| `scripts/rehearse-upgrade` from 3e96f673 | 95de84c0 | Five validators, seven wallets | Passes. Draws went on within 1.7 s of each step |
+| `scripts/demo` and `scripts/test` in a clean root | 5b0c33e6 | 2,553 tests | All pass but `invoice_test`, which passed there with the fix |
+| Both packages, in a second clean root | 95de84c0 | Three validators, a lone and a hosted exporter | Draws and repayments commit, and a draw is a repeat after the host is killed |
+
+The roots came from `debootstrap --variant=minbase`. The first shared the machine's ccache, and ran seven jobs at once.
+In the second, the host was set up by the block in the packaged manual. No systemd ran: a stand-in started the unit's command, as its user, on a root that was read-only but for the unit's paths.
+
+The rehearsal takes the changelog's steps 1, 2 and 9 for operators, in that order. For step 10 it issues the relays' certificates directly, and it takes none of the others.
+
+## Fuzzers for the new parsers
+
+We listed every function and type that decodes and is new since 3e96f673. `short_text`, `beside_seals` and `abridged_registry` are new. `recovery` gained the request for a testimony,
+`relay` first inputs with summaries and certificates, and `wallet_api` first inputs for the new routes.
+
+A host's own routes and its sealed files still have no fuzzer. Nor have the new rows of a wallet's encrypted store, a group's repair file, the new records of a consensus log, the public fields of epochs, former governors and pledges, or a remote prover's answer. All but the routes are read by the common codec.
+
+## Fixtures
+
+`0.5`, `clusters/0.5` and `lending/0.5` were written by 95de84c0. The maker of `unfinished/0.4` needs a release that decides the halves of a pair apart, so `lending` takes its place.
+It has a ledger that has crossed the switch, loans with corrections, a light wallet, a host with a member and an invitation, and open requests that have and have not reached the ledger.
