@@ -1,6 +1,7 @@
 #include "contracts/pool/api/pair_views.h"
 
 #include "contracts/pool/wallet/engine.h"
+#include "contracts/pool/wallet/upgrade/pairs_upgrade.h"
 
 namespace pledger::service {
 

@@ -5,6 +5,7 @@
 
 #include "consortium/act_check.h"
 #include "contracts/pool/wallet/engine.h"
+#include "contracts/pool/wallet/upgrade/pairs_upgrade.h"
 #include "service/testing/story.h"
 #include "testing/seeds.h"
 

@@ -18,8 +18,5 @@ void remember_half(wallet::Store& store, const wallet::Request& half, const Pair
 std::optional<Pair> pair_of(const wallet::RequestRecord& half);
 // For one that is.
 Result<std::optional<Pair>> saved_pair_of(const wallet::Store& store, const wallet::Request& half);
-// For one of which nothing was saved, so that neither half is tried again alone.
-Result<std::optional<Pair>> failed_pair_of(const wallet::Wallet& wallet,
-                                           const wallet::RequestState& half);
 
 }  // namespace pledger::pool

@@ -2,6 +2,7 @@
 
 #include "contracts/pool/wallet/judge/rules.h"
 #include "contracts/pool/wallet/loans/payback_cash.h"
+#include "contracts/pool/wallet/upgrade/pairs_upgrade.h"
 
 namespace pledger::pool {
 namespace {
@@ -48,44 +49,11 @@ Amount late_yield_of(std::span<const wallet::HistoryLine> lines) {
 Result<> ReturnedCash::load() {
   const auto has_begun = store_.get(kReturnsReadTable, {0});
   PLEDGER_TRY(has_begun);
-  if (!*has_begun) return read_history().map([this] { store_.put(kReturnsReadTable, {0}, {0}); });
+  if (!*has_begun)
+    return read_old_returns(store_, *this).map([this] { store_.put(kReturnsReadTable, {0}, {0}); });
   return store_.list_as<Kept>(kReturnedCashTable).map([this](const std::vector<Kept>& all) {
     for (const Kept& kept : all) remember(kept);
   });
-}
-
-// For a store of release 0.4 or before. While nothing is kept, it skips ahead.
-Result<> ReturnedCash::read_history() {
-  for (wallet::HistoryQuery query{.newest_first = false};;) {
-    const bool skips = kept_.empty();
-    if (skips) {
-      const Result<uint64_t> next = next_that_may_keep(query.from_sequence);
-      PLEDGER_TRY(next);
-      query.from_sequence = *next;
-    }
-    query.limit = skips ? 1 : 1'000;
-    const auto page = store_.saved_history(query).and_then(wallet::from_rows);
-    PLEDGER_TRY(page);
-    if (page->empty()) return {};
-    for (const wallet::HistoryEntry& entry : *page) {
-      const wallet::HistoryLine line{entry.what, entry.change, entry.about};
-      if (is_pools(entry)) apply({&line, 1}, Balances::of(entry.after).cash);
-    }
-    query.from_sequence = page->back().sequence + 1;
-  }
-}
-
-Result<uint64_t> ReturnedCash::next_that_may_keep(uint64_t from_sequence) const {
-  wallet::HistoryQuery query{.from_sequence = from_sequence, .newest_first = false, .limit = 1};
-  for (const uint32_t labels :
-       {wallet::label_of(to_wallet(Operation::return_payment)),
-        wallet::label_of(to_wallet(Operation::pay)) | wallet::kRejectedLabel}) {
-    query.with_labels = labels;
-    const auto first = store_.saved_history(query);
-    PLEDGER_TRY(first);
-    if (!first->empty()) query.until_sequence = first->front().sequence;
-  }
-  return query.until_sequence;
 }
 
 // After the first round, an earlier payment may have taken the draw's cash.

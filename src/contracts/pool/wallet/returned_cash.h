@@ -32,8 +32,6 @@ class ReturnedCash {
     Amount amount;
   };
 
-  Result<> read_history();
-  Result<uint64_t> next_that_may_keep(uint64_t from_sequence) const;
   bool leaves_its_draw(const wallet::Decision& decision) const;
   void keep(const std::string& ref, Amount amount);
   void remember(const Kept& kept);

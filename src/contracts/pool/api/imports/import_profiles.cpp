@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "contracts/pool/api/upgrade/imports_upgrade.h"
+
 namespace pledger::service {
 namespace {
 
 constexpr const char* kProfilesTable = "import_profiles.1";  // By position, the newest first.
 constexpr const char* kFiguresTable = "import_policy.1";
-// Up to release 0.4. It is read until there is a profile, with which its rows are saved anew.
-constexpr const char* kLayoutsTable = "import_layouts.1";
 
 constexpr size_t kMaxProfiles = 50;
 // One large value would slow down every read and write near it.
@@ -32,11 +32,6 @@ struct SavedProfile {
   std::vector<Answer> answers;
 };
 
-struct SavedLayout {
-  std::vector<std::string> heading_keys;
-  std::string reference, operation, amount, counterparty, draws, repayments, draw_word, repay_word;
-};
-
 SavedProfile to_saved(const sheets::Profile& profile) {
   SavedProfile saved{profile.headings, profile.operation, profile.keeps_operation,
                      profile.is_inherited};
@@ -55,33 +50,15 @@ sheets::Profile profile_in(const SavedProfile& saved) {
   return profile;
 }
 
-sheets::Profile profile_in(const SavedLayout& saved) {
-  sheets::Profile profile{.headings = sheets::headings_of_profile(saved.heading_keys),
-                          .is_inherited = true};
-  profile.mapping = {
-      {"reference_column", saved.reference}, {"operation_column", saved.operation},
-      {"amount_column", saved.amount},       {"counterparty_column", saved.counterparty},
-      {"draw_column", saved.draws},          {"repay_column", saved.repayments},
-      {"draw_word", saved.draw_word},        {"repay_word", saved.repay_word}};
-  std::erase_if(profile.mapping, [](const auto& part) { return part.second.empty(); });
-  return profile;
-}
-
-template <class Saved>
-Result<std::vector<sheets::Profile>> profiles_in(wallet::Store& store, const char* table) {
-  return store.list_as<Saved>(table).map([](const std::vector<Saved>& rows) {
-    std::vector<sheets::Profile> profiles;
-    profiles.reserve(rows.size());
-    for (const Saved& saved : rows) profiles.push_back(profile_in(saved));
-    return profiles;
-  });
-}
-
 }  // namespace
 
 Result<std::vector<sheets::Profile>> ImportProfiles::all() const {
-  auto profiles = profiles_in<SavedProfile>(store_, kProfilesTable);
-  return profiles && profiles->empty() ? profiles_in<SavedLayout>(store_, kLayoutsTable) : profiles;
+  const auto saved = store_.list_as<SavedProfile>(kProfilesTable);
+  PLEDGER_TRY(saved);
+  if (saved->empty()) return read_old_layouts(store_);
+  std::vector<sheets::Profile> profiles(saved->size());
+  std::ranges::transform(*saved, profiles.begin(), profile_in);
+  return profiles;
 }
 
 Result<> ImportProfiles::remember(sheets::Profile profile, bool replaces_all) {

@@ -6,8 +6,8 @@
 #include <set>
 
 #include "base/check.h"
-#include "contracts/pool/api/imports/imports_upgrade.h"
 #include "contracts/pool/api/loan_requests.h"
+#include "contracts/pool/api/upgrade/imports_upgrade.h"
 #include "contracts/pool/api/wiring.h"
 #include "contracts/pool/wallet/engine.h"
 

@@ -1,4 +1,4 @@
-#include "contracts/pool/api/imports/imports_upgrade.h"
+#include "contracts/pool/api/upgrade/imports_upgrade.h"
 
 #include <algorithm>
 
@@ -11,6 +11,7 @@ namespace {
 constexpr const char* kOldImportsTable = "imports.1";
 constexpr const char* kOldRowsTable = "import_rows.1";
 constexpr const char* kOldSetbacksTable = "import_setbacks.1";
+constexpr const char* kOldLayoutsTable = "import_layouts.1";
 
 struct OldSum {
   size_t count = 0;
@@ -29,6 +30,23 @@ struct OldSetback {
   sheets::Row row;
   wallet::version1::HeldOrEntered state;
 };
+
+struct OldLayout {
+  std::vector<std::string> heading_keys;
+  std::string reference, operation, amount, counterparty, draws, repayments, draw_word, repay_word;
+};
+
+sheets::Profile inherited_profile(const OldLayout& saved) {
+  sheets::Profile profile{.headings = sheets::headings_of_profile(saved.heading_keys),
+                          .is_inherited = true};
+  profile.mapping = {
+      {"reference_column", saved.reference}, {"operation_column", saved.operation},
+      {"amount_column", saved.amount},       {"counterparty_column", saved.counterparty},
+      {"draw_column", saved.draws},          {"repay_column", saved.repayments},
+      {"draw_word", saved.draw_word},        {"repay_word", saved.repay_word}};
+  std::erase_if(profile.mapping, [](const auto& part) { return part.second.empty(); });
+  return profile;
+}
 
 Result<> upgrade_finished(wallet::Store& store, const ImportId& id) {
   ImportTables tables(store);
@@ -73,6 +91,14 @@ Result<> upgrade_imports(wallet::Store& store) {
   constexpr const char* kFiledSetbacksTable = "import_setbacks.2";
   return store.list(kFiledSetbacksTable).map([&](const std::vector<wallet::Row>& rows) {
     for (const wallet::Row& row : rows) store.erase(kFiledSetbacksTable, row.key);
+  });
+}
+
+Result<std::vector<sheets::Profile>> read_old_layouts(const wallet::Store& store) {
+  return store.list_as<OldLayout>(kOldLayoutsTable).map([](const std::vector<OldLayout>& layouts) {
+    std::vector<sheets::Profile> profiles(layouts.size());
+    std::ranges::transform(layouts, profiles.begin(), inherited_profile);
+    return profiles;
   });
 }
 

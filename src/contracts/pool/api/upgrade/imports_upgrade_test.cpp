@@ -1,4 +1,4 @@
-#include "contracts/pool/api/imports/imports_upgrade.h"
+#include "contracts/pool/api/upgrade/imports_upgrade.h"
 
 #include <gmock/gmock.h>
 
