@@ -93,5 +93,3 @@ These runs shared one set of 136 machines. Every answer was right in both that e
 
 **The target is missed.** We blamed the verifiers' priority and took that change back, but a validator held a record for 96 ms with either, so that guess was wrong. Commit 2f470584 can be restored to fix LOAD-3.
 Validators lost 0.37 and 0.53 of a core to other tenants, against 0.21 in the third trial. In the first run, the four drivers with most late requests each lost about half of theirs. We did not run 99085da0 on these machines, so a regression is not ruled out.
-
-Apart from these runs, [a patch](fuzzer-finds.patch) has untested fixes for two finds of the fuzzers: a year of under four digits, and a registry that cannot be read once it is abridged.
