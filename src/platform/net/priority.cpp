@@ -36,7 +36,7 @@ void lengthen_time_slice(uint64_t slice_ms) {
 void lower_this_thread_to(Priority priority) {
   const auto thread = static_cast<id_t>(gettid());
   setpriority(PRIO_PROCESS, thread, getpriority(PRIO_PROCESS, thread) + static_cast<int>(priority));
-  if (priority >= Priority::low) lengthen_time_slice(priority == Priority::low ? 4 : 8);
+  if (priority != Priority::normal) lengthen_time_slice(priority == Priority::lowest ? 8 : 4);
 }
 
 }  // namespace pledger::net

@@ -21,17 +21,12 @@ namespace {
 
 unsigned half_of(unsigned cores) { return std::clamp(cores / 2, 1U, 4U); }
 
-// Every commit waits for the other threads, so they come well ahead. But on a shared machine,
-// other programs would then starve the verifiers.
-net::Priority verifiers_priority(const Member& member) {
-  return member.shares_machine ? net::Priority::lower : net::Priority::low;
-}
-
 struct RealThreads {
   explicit RealThreads(const Member& member)
       : loop("vote", member.rest),
         helpers("helper", half_of(member.cores)),
-        verifiers("verifier", member.cores, verifiers_priority(member)),
+        // Every commit waits for the other threads. Any lower, and other programs starve these.
+        verifiers("verifier", member.cores, net::Priority::lower),
         readers("reader", half_of(member.cores), net::Priority::lowest),
         archive("archive", 1,
                 member.shares_machine ? net::Priority::lower : net::Priority::lowest) {}

@@ -3,6 +3,9 @@
 #include <gtest/gtest.h>
 #include <spdlog/sinks/ostream_sink.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <fstream>
 
 #include "base/files.h"
 #include "base/temp_dir.h"
@@ -85,6 +88,23 @@ TEST_F(ServerTest, AJoinerIsCalledUnadmittedOnlyOnceAValidatorHasAnswered) {
   ASSERT_TRUE(init(configs_[0]));
   const auto server = Server::start(configs_[0]).value();
   EXPECT_EQ(Server::start(joiner).error().code, "not_a_validator");
+}
+
+TEST_F(ServerTest, AVerifierGetsHalfAsMuchOfACoreAsAnotherProgramDoes) {
+  ASSERT_TRUE(init(configs_[0]));
+  const auto server = Server::start(configs_[0]).value();
+  const int usual = getpriority(PRIO_PROCESS, 0);
+  EXPECT_TRUE(testing::eventually([&] {
+    for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
+      std::string name;
+      std::ifstream(thread.path() / "comm") >> name;
+      if (name.starts_with("verifier")) {
+        return getpriority(PRIO_PROCESS, std::stoi(thread.path().filename())) ==
+               std::min(usual + 3, 19);
+      }
+    }
+    return false;
+  }));
 }
 
 TEST_F(ServerTest, NeitherKeysNorADiskAreMadeTwice) {
