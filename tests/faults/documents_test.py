@@ -84,7 +84,7 @@ class Documents(unittest.TestCase):
         self.assertEqual(broken, [], "\n".join(broken))
 
     def test_the_indexes_list_every_page_and_every_entry(self) -> None:
-        for index, folder in (("README.md", "docs/**"), ("journal/README.md", "journal")):
+        for index, folder in (("docs/README.md", "docs/**"), ("journal/README.md", "journal")):
             listed = {(SOURCE / index).parent / link for link in links_of(SOURCE / index)}
             pages = set(SOURCE.glob(f"{folder}/*.md")) - {SOURCE / index}
             self.assertEqual(pages - listed, set())
