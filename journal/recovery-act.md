@@ -64,3 +64,18 @@ Validators that do not answer are removed by default. Keeping them as voters wou
 - A witness refused its log while it was serving. A lying leader can keep that up and commit nothing, so it now refuses only if it can get a new seal certified.
 - A disk that ended before the act's certificate was taken to agree with it, and so kept the other side of a split. It now goes back to its own newest certificate.
 - Leaving out a false proof takes every disk back, and a checkpoint beyond it would have had all of them rebuild their nullifiers. A checkpoint now waits for its certificate.
+
+### A rival that nobody saw
+
+One of 20,000 seeds with a liar stalled for good. After the draft, the liar helped a survivor to certify another seal 10, and the act's certificate was of seal 12. A disk that ends at 10 cannot see that it is on another chain.
+It halted when it fetched seal 11. The runbook's cure was a blank disk, which does not count in an epoch's first quorum.
+
+| Option | Outcome |
+| --- | --- |
+| The act carries the headers before its certificate | Any bound is passed by a longer partition, at four seals a second |
+| It carries a hash for each witness | A witness may fetch more of the true chain before it leaves it |
+| Every disk that lags sets all its seals aside | Each would fetch the whole history, to guard against what almost never happens |
+| The validator goes back by itself | It would drop a certified seal, of which the banks were never told |
+| It halts, and its status says to install the act again with `--accept-loss` | Chosen. That sets all its seals aside and keeps its new log, so it still counts. The first installation asks for the same flag whenever it can see such a seal |
+
+A blank disk is not told so, since an installation vouches that the disk has forgotten no vote.

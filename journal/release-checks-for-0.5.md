@@ -8,8 +8,6 @@ Each names its commit. None was made on the release's last commit.
 | Run, at 95de84c0 | Breaks | What we know |
 | --- | --- | --- |
 | `pledger_sim --loans --validators 4 --seeds 9500289`, likewise 9500989, and 9500308 with 3 validators | `loans_agree`: a line's open loans do not add up to what it has paid out | Not looked into. A long correction is now booked in slices, and the simulator's `check_sums` does not wait for them, so the check may be at fault. A wrong answer is not ruled out |
-| `pledger_sim --liar --validators 3 --seeds 9317514` | `rest_go_on`: the banks' act does not bring the ledger back | Not looked into. One validator halts with "seal 11 does not follow seal 10" |
-| The planted bug `date-seals-by-the-leaders-clock`, at 5b0c33e6 | Nothing, in 20,000 seeds | Our guess is that followers now refuse such a date, by `DateLimit`. `SealTime` has unit tests of the rule, which we did not run with the bug planted |
 
 ## Found and fixed
 
@@ -18,6 +16,8 @@ Each names its commit. None was made on the release's last commit.
 | ThreadSanitizer, in `host_joining_test` | A race on a host's invitations. GCC 12's `std::atomic<std::shared_ptr>` unlocks with relaxed order after a load | All four uses now take a mutex, in `base/latest.h`. `scripts/race-check` had passed, since it ran no host, and now runs hosts, light wallets, loans and provers |
 | The new fuzzer `abridged_registry` | False changes of the registry made a wallet that keeps only a part of it throw | It is an error |
 | The new fuzzer `short_text` | A year before 1000 was written with three digits | Four |
+| `--liar --validators 3 --seeds 9317514` | The liar helped one survivor to certify a rival seal after the draft. That disk ended before the act's certificate, so it kept the seal and halted, and the new epoch had no quorum. No answer was wrong | Its status says to [install the act again](recovery-act.md#a-rival-that-nobody-saw), which sets its seals aside |
+| The planted bug `date-seals-by-the-leaders-clock` | 20,000 seeds missed it, since followers refuse such a date. Three `SealTime` tests do fail with it | The patch turns off both guards, and seed 3 catches it. The new `take-any-date` turns off the followers' alone, and seed 18 catches that |
 | A clean Debian root | `invoice_test` needs `curl` and `jq`, which `scripts/test` did not install | It does |
 
 Two fuzzers' own checks were wrong, and nobody else has reviewed their change. `recovery_sheet` did not allow for capitals, which the reader takes on purpose.

@@ -10,6 +10,19 @@ namespace {
 
 constexpr Duration kRestartDelay = 500ms;
 
+// One that has yet to reach the seals of a recovery may be needed for the epoch's first quorum, in
+// which a new disk would not count. A blank one must not install the act, which vouches for a disk.
+const char* cure_for_other_history(const ledger::ValidatorSet& set, const StoredChain& stored,
+                                   bool is_blank) {
+  const ledger::SignedUpdate* link = set.last_recovery();
+  if (link != nullptr && !is_blank &&
+      stored.archive->last() < link->recovery->terms.certificate.seal.number) {
+    return "the recovery act leaves out seals of this validator; tell the banks, stop it, and run "
+           "`pledger recovery install` again with --accept-loss";
+  }
+  return "the runbook's \"Two histories\" has the steps";
+}
+
 }  // namespace
 
 Supervisor::Supervisor(Context& context, FeedServer& feed)
@@ -128,6 +141,7 @@ void Supervisor::opened(Result<Storage> storage) {
   PLEDGER_CHECK(!replica_ && !snapshot_ && !remaking_);
   stored_ = {storage->archive(), storage->certificates, storage->later_hashes};
   if (!voter_) {
+    was_blank_ = storage->log_contents.saved.hard_state.blank;
     context_.transport.enter(*storage->epoch);
     context_.adopt(storage->epoch);
   }
@@ -222,8 +236,8 @@ void Supervisor::halt(const Error& error) {
   close_log_too();
   feed_.set_state(FeedServer::State::closed);
   fork_watch_.look_closely();
-  problem_ =
-      error.message + "; nothing is erased, and the runbook's \"Two histories\" has the steps";
+  problem_ = fmt::format("{}; nothing is erased, and {}", error.message,
+                         cure_for_other_history(*context_.validators(), stored_, was_blank_));
   spdlog::error("halted: {}", *problem_);
 }
 

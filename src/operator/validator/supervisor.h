@@ -49,6 +49,7 @@ class Supervisor {
   std::unique_ptr<Remaking> remaking_;
   std::optional<std::string> problem_;
   std::optional<DiskDoubt> doubt_;  // From an unreadable file until a replica may replay.
+  bool was_blank_ = true;           // When the log was last opened.
   bool has_diverged_ = false;
 };
 

@@ -197,8 +197,24 @@ class Aftermath {
     }
     stage_.callers.read_afresh();
     for (const ValidatorId id : voters) validators_.start(id);
-    if (stage_.go_on(voters, kChangeEndsWithin)) return {};
+    ValidatorIds installed_once = voters;
+    const auto heed_statuses = [&] {
+      std::erase_if(installed_once, [&](ValidatorId id) { return install_again_if_told(id, act); });
+    };
+    if (stage_.go_on(voters, kChangeEndsWithin, heed_statuses)) return {};
     return fail("stalled", "the act does not help");
+  }
+
+  bool install_again_if_told(ValidatorId id, const validator::RecoveryAct& act) {
+    if (!validators_.status(id).problem.value_or("").ends_with("again with --accept-loss"))
+      return false;
+    stage_.world.trace("the act is installed again at v{}", id);
+    validators_.stop(id, false);
+    oracle_.excuse(id);
+    const Result<> installed = install_act(validators_.disk(id), stage_.world.founding.id,
+                                           enacted(validators_, act), true);
+    validators_.start(id);
+    return stage_.require(installed.has_value(), Promise::rest_go_on, "no second installation");
   }
 
   Result<validator::Inquiry::Testimonies> hear_witnesses(ValidatorId drafter,

@@ -69,10 +69,11 @@ bool Stage::are_ready(const ValidatorIds& ids) const {
       ids, [&](ValidatorId id) { return validators.is_up(id) && validators.status(id).ready; });
 }
 
-bool Stage::go_on(const ValidatorIds& ids, Duration limit) {
+bool Stage::go_on(const ValidatorIds& ids, Duration limit, const std::function<void()>& meanwhile) {
   const auto committed = std::make_shared<std::optional<ledger::Position>>();
   const auto has_served = [&](ValidatorId id) { return callers.last_read(id).end > *committed; };
   const auto is_done = [&] {
+    meanwhile();
     if (*committed) return are_ready(ids) && std::ranges::all_of(ids, has_served);
     callers.submit(world.dice.pick(ids), [=](ledger::Position position) {
       *committed = std::max(*committed, {position});

@@ -20,7 +20,8 @@ class Stage {
   bool wait_until(const std::function<bool()>& done, Duration limit);
   bool are_ready(const ValidatorIds& ids) const;
   // Whether they come to commit a new transaction, and all to serve the seal that has it.
-  bool go_on(const ValidatorIds& ids, Duration limit);
+  bool go_on(
+      const ValidatorIds& ids, Duration limit, const std::function<void()>& meanwhile = [] {});
   // The banks' act against the liar, which may bring in the spare machine. Gives the new voters.
   ValidatorIds ask_for_removal();
   bool require(bool holds, Promise promise, std::string_view otherwise);

@@ -78,6 +78,15 @@ Result<> take_seals_back(store::FileSystem& disk, const RecoveryAct& act,
   return store::set_seals_aside(disk, shelf_of(act.terms()), common);
 }
 
+// Only its peers' seals can show such a disk that its own are of another history, and not where the
+// two part.
+Result<> drop_seals_short_of_act(store::FileSystem& disk, const ledger::Recovery& terms) {
+  const auto last = store::Archive::open(disk).map([](const auto& own) { return own->last(); });
+  PLEDGER_TRY(last);
+  if (*last >= terms.certificate.seal.number) return {};
+  return store::set_seals_aside(disk, shelf_of(terms), 0);
+}
+
 // Number 0 is for none.
 Result<ledger::SealVote> newest_certified(store::FileSystem& disk) {
   return store::CertificateStore::open(disk).map([](const auto& certificates) {
@@ -124,6 +133,8 @@ Result<> install_act(store::FileSystem& disk, const ledger::LedgerId& ledger,
     }
     PLEDGER_TRY(begin_log(disk, ledger, act));
     PLEDGER_TRY(take_seals_back(disk, act, *certified, identity->blank));
+  } else if (accepts_loss) {
+    PLEDGER_TRY(drop_seals_short_of_act(disk, act.terms()));
   }
   PLEDGER_TRY(save_act(disk, act));
   return store::save_identity(disk, {ledger, false});

@@ -13,6 +13,9 @@ namespace pledger::validator {
 // The operator's step, for an act that has passed check_enacted. Like `init`, it declares that the
 // disk has forgotten nothing of this epoch. It may be repeated, and must be after a failure.
 // Unless `accepts_loss`, it refuses to give up a certified seal whose loss the banks were not told.
+//
+// A disk that ends before the act's certified seal may hold such a seal unawares, and then halts
+// when it fetches the next. A second call with `accepts_loss` sets all of that disk's seals aside.
 Result<> install_act(store::FileSystem& disk, const ledger::LedgerId& ledger,
                      const RecoveryAct& act, bool accepts_loss = false);
 

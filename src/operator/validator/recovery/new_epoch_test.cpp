@@ -534,16 +534,22 @@ TEST(NewEpoch, AnotherCertifiedHistoryOfTheSameLengthIsNotDroppedInSilence) {
   EXPECT_EQ(installed.error().code, "loss_not_accepted");
 }
 
-TEST(NewEpoch, OneThatLagsOnTheDroppedSideAndNeverSawTheForkGoesOn) {
-  Story story(3);
-  Disaster disaster(story);
+// Forks the ledger, and gives a disk of validator 2 that ends at the first seal of its own side.
+store::MemoryFileSystem lagging_in_a_fork(Story& story) {
   const ledger::SealNumber differing = story.fork(2, 3);
   store::MemoryFileSystem lagging = story.cluster.disk(2);
-  ASSERT_TRUE(store::set_seals_aside(lagging, "unfetched.", differing));
+  PLEDGER_CHECK(store::set_seals_aside(lagging, "unfetched.", differing));
   const auto header = store::Archive::open(lagging).value()->header(differing).value();
   const auto certificates = store::CertificateStore::open(lagging).value();
   certificates->add(story.certificate({.number = differing, .hash = hash_of(header)}, {1, 2}));
-  ASSERT_TRUE(certificates->save());
+  PLEDGER_CHECK(certificates->save());
+  return lagging;
+}
+
+TEST(NewEpoch, OneThatLagsOnTheDroppedSideAndNeverSawTheForkGoesOn) {
+  Story story(3);
+  Disaster disaster(story);
+  const store::MemoryFileSystem lagging = lagging_in_a_fork(story);
   for (const ValidatorId id : story.cluster.all()) story.cluster.start(id);
   const RecoveryAct act = disaster.draft(0);
 
@@ -551,6 +557,47 @@ TEST(NewEpoch, OneThatLagsOnTheDroppedSideAndNeverSawTheForkGoesOn) {
   story.cluster.disk(2) = lagging;
   for (const ValidatorId id : story.cluster.all()) disaster.install(id, act);
   EXPECT_TRUE(story.settle());
+}
+
+TEST(NewEpoch, OneThatLagsOnASideThatTheDrafterNeverSawSaysWhatToDoAndThenGoesOn) {
+  Story story(3);
+  Disaster disaster(story);
+  const store::MemoryFileSystem lagging = lagging_in_a_fork(story);
+  story.cluster.disk(2) = story.cluster.disk(1);
+  for (const ValidatorId id : story.cluster.all()) story.cluster.start(id);
+  const RecoveryAct act = disaster.draft(0);
+  ASSERT_EQ(act.findings.unkept, 0);
+
+  story.cluster.kill(2);
+  story.cluster.disk(2) = lagging;
+  for (const ValidatorId id : story.cluster.all()) disaster.install(id, act);
+  for (int tries = 0; tries < 2; ++tries) {
+    story.loop.run_for(5s);
+    EXPECT_THAT(story.status(2).problem.value_or(""), HasSubstr("again with --accept-loss"));
+    disaster.install(2, act);
+  }
+
+  // To install the act would be to vouch for a disk that may have forgotten its votes.
+  story.cluster.kill(2);
+  const store::MemoryFileSystem halted = story.cluster.disk(2);
+  ASSERT_TRUE(store::save_identity(story.cluster.disk(2), {story.cluster.ledger(), true}));
+  story.cluster.start(2);
+  story.loop.run_for(5s);
+  EXPECT_THAT(story.status(2).problem.value_or(""), HasSubstr("Two histories"));
+
+  story.cluster.kill(2);
+  story.cluster.disk(2) = halted;
+  ASSERT_TRUE(install_act(story.cluster.disk(2), story.cluster.ledger(), act, true));
+  story.cluster.start(2);
+  disaster.expect_all_kept(2);
+  disaster.expect_sound(2);
+  EXPECT_THAT(story.cluster.disk(2).list("before-epoch-1.seals").value(), Not(IsEmpty()));
+
+  // Once it has the act's seals, the flag sets nothing aside.
+  story.cluster.kill(2);
+  const auto names = story.cluster.disk(2).list("").value();
+  ASSERT_TRUE(install_act(story.cluster.disk(2), story.cluster.ledger(), act, true));
+  EXPECT_EQ(story.cluster.disk(2).list("").value(), names);
 }
 
 TEST(NewEpoch, ABlankDiskDropsWhatItHadFetchedFromTheOtherSideOfAFork) {
