@@ -18,6 +18,7 @@ struct HeldLoans {
   std::vector<pool::Posting> postings;
 };
 
+bool is_mending(const wallet::Wallet& wallet, std::optional<pool::Account> account = {});
 HeldLoans loans_held_by(wallet::Wallet& wallet);
 // This holds at any time.
 void check_sums(Report& report, const HeldLoans& held);

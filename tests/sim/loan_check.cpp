@@ -1,6 +1,8 @@
 #include <set>
 
 #include "sim/lenders.h"
+#include "testing/virtual_loop.h"
+#include "wallet/store/memory_storage.h"
 
 namespace pledger::sim {
 namespace {
@@ -133,13 +135,39 @@ void check_like_one_with_no_mistakes(Report& report, const HeldLoans& lender, Me
   report[Count::corrections_checked] += with_mistakes - dealings.size();
 }
 
+// A wallet shows nobody a line while it is booking a correction. What it will show afterwards is
+// found on a copy of its tables, as a restart at this very moment would find it.
+std::vector<pool::Loan> loans_once_mended(const wallet::Store& store) {
+  testing::VirtualLoop loop;
+  wallet::Store copy(loop, loop, std::make_shared<wallet::MemoryStorage>());
+  for (const char* table :
+       {"postings.1", "loans.1", "open_loans.1", "charged_loans.1", "loan_backlogs.1"}) {
+    auto rows = store.list(table);
+    for (wallet::Row& row : rows.value()) copy.put(table, std::move(row.key), std::move(row.value));
+  }
+  pool::LoanBook book(copy);
+  PLEDGER_CHECK(book.load() && loop.run_until([&] { return !book.is_mending(); }, 60s));
+  return copy.list_as<pool::Loan>(pool::LoanBook::kTable).value();
+}
+
 }  // namespace
+
+bool is_mending(const wallet::Wallet& wallet, std::optional<pool::Account> account) {
+  const auto book = wallet.contract<pool::Engine>().lending().loans();
+  return book && (account ? (*book)->is_mending(*account) : (*book)->is_mending());
+}
 
 HeldLoans loans_held_by(wallet::Wallet& wallet) {
   HeldLoans held{wallet.follower().self()->id, wallet.contract<pool::Engine>().book().lines(),
                  wallet.follower().head()->header.unix_time_ms + 1};
-  const auto stored = wallet.store().list_as<pool::Loan>(pool::LoanBook::kTable);
-  for (const pool::Loan& loan : stored.value()) {
+  auto loans = wallet.store().list_as<pool::Loan>(pool::LoanBook::kTable).value();
+  if (is_mending(wallet)) {
+    std::erase_if(loans, [&](const pool::Loan& loan) { return is_mending(wallet, loan.account); });
+    for (const pool::Loan& loan : loans_once_mended(wallet.store())) {
+      if (is_mending(wallet, loan.account)) loans.push_back(loan);
+    }
+  }
+  for (const pool::Loan& loan : loans) {
     const auto [is_lent, other] = loan.account;
     const auto id = is_lent ? pool::LineId{held.member, other} : pool::LineId{other, held.member};
     held.loans[id].push_back(loan);

@@ -102,21 +102,24 @@ class Simulation {
   }
 
  private:
+  // The wallet itself must finish its corrections.
+  static void add_loans_of(wallet::Wallet& wallet, std::vector<HeldLoans>& held) {
+    wallet.history({.newest_first = false, .limit = SIZE_MAX}, [&](auto history) {
+      if (is_mending(wallet))
+        return wallet.store().in_next_slice([&] { add_loans_of(wallet, held); });
+      held.emplace_back(loans_held_by(wallet)).history = std::move(history).value();
+      held.back().postings = pool::Postings(wallet.store()).read({.end = {0xFF}}, SIZE_MAX).value();
+    });
+  }
+
   bool gather_loans(std::vector<HeldLoans>& held) {
     if (!wait_until([&] { return std::ranges::all_of(offices_, &Office::has_answered_all); },
                     "wallets are not ready"))
       return false;
     const size_t wanted = held.size() + offices_.size();
     for (Office& office : offices_) {
-      office.with_ready_wallet([&](wallet::Wallet& wallet) {
-        wallet.catch_up([&] {
-          wallet.history({.newest_first = false, .limit = SIZE_MAX}, [&](auto history) {
-            held.emplace_back(loans_held_by(wallet)).history = std::move(history).value();
-            held.back().postings =
-                pool::Postings(wallet.store()).read({.end = {0xFF}}, SIZE_MAX).value();
-          });
-        });
-      });
+      office.with_ready_wallet(
+          [&](wallet::Wallet& wallet) { wallet.catch_up([&] { add_loans_of(wallet, held); }); });
     }
     return wait_until([&] { return held.size() == wanted; }, "wallets do not show their loans");
   }
