@@ -5,9 +5,7 @@ Each names its commit. None was made on the release's last commit.
 
 ## Open
 
-| Run, at 95de84c0 | Breaks | What we know |
-| --- | --- | --- |
-| `pledger_sim --loans --validators 4 --seeds 9500289`, likewise 9500989, and 9500308 with 3 validators | `loans_agree`: a line's open loans do not add up to what it has paid out | Not looked into. A long correction is now booked in slices, and the simulator's `check_sums` does not wait for them, so the check may be at fault. A wrong answer is not ruled out |
+Nothing.
 
 ## Found and fixed
 
@@ -18,6 +16,7 @@ Each names its commit. None was made on the release's last commit.
 | The new fuzzer `short_text` | A year before 1000 was written with three digits | Four |
 | `--liar --validators 3 --seeds 9317514` | The liar helped one survivor to certify a rival seal after the draft. That disk ended before the act's certificate, so it kept the seal and halted, and the new epoch had no quorum. No answer was wrong | Its status says to [install the act again](recovery-act.md#a-rival-that-nobody-saw), which sets its seals aside |
 | The planted bug `date-seals-by-the-leaders-clock` | 20,000 seeds missed it, since followers refuse such a date. Three `SealTime` tests do fail with it | The patch turns off both guards, and seed 3 catches it. The new `take-any-date` turns off the followers' alone, and seed 18 catches that |
+| `pledger_sim --loans`, seeds 9500289, 9500989 and 9500308 at 95de84c0 | The check added up a line between two slices of a correction, which no call can see. Reading every way to the loans then showed two real faults | [LOAN-1](bugs/LOAN-1-loans-between-two-states.md) |
 | A clean Debian root | `invoice_test` needs `curl` and `jq`, which `scripts/test` did not install | It does |
 
 Two fuzzers' own checks were wrong, and nobody else has reviewed their change. `recovery_sheet` did not allow for capitals, which the reader takes on purpose.

@@ -76,10 +76,12 @@ class Lenders {
 
     wallet::Request payback = fresh(Operation::pay, borrower);
     pool::Details details{.loan = dice_.one_in(2) ? earlier.id : std::nullopt};
-    if (borrower >= kBanks && dice_.one_in(2) && engine.lending().loans_of({true, borrower})) {
+    if (borrower >= kBanks && dice_.one_in(2)) {
       pool::Lending::Drafts drafts;
-      const pool::Parts parts =
-          engine.lending().split(borrower, payback.amount, details, drafts).value();
+      // While a correction is under way the clerk books all of it as principal.
+      const pool::Parts parts = engine.lending()
+                                    .split(borrower, payback.amount, details, drafts)
+                                    .value_or(pool::Parts{.principal = payback.amount});
       payback.amount = parts.principal;
       details.interest = parts.interest;
       details.fees = parts.fees;

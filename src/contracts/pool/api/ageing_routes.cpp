@@ -99,7 +99,7 @@ Result<> age_spells(Context& context, const Call::Ptr& call, const AgeingQuery& 
     if (goes_on && !*goes_on) send_ageing(call, query, moment, ageing);
     return goes_on;
   };
-  return keep_reading_spells(context, call, moment, std::move(step));
+  return keep_reading(context, call, std::move(step));
 }
 
 // A day before the moment goes by value dates, and so takes a read of every loan.

@@ -1,5 +1,6 @@
 #include "contracts/pool/api/book_reading.h"
 
+#include "contracts/pool/api/payment_views.h"
 #include "contracts/pool/api/plugin.h"
 #include "contracts/pool/api/statement.h"
 #include "service/api/member_names.h"
@@ -14,29 +15,33 @@ bool is_mending(const Context& context) {
   return book && (*book)->is_mending();
 }
 
-Result<> find_moment(Context& context, const Call::Ptr& call, BookMoment moment,
-                     const MomentAnswer& answer) {
-  if (!context.wallet.follower().has_applied_head() || is_mending(context)) {
-    context.in_next_slice(call,
-                          [=, &context] { return find_moment(context, call, moment, answer); });
-    return {};
-  }
-  moment.head = context.wallet.follower().head();
-  if (moment.heading.empty()) {
-    moment.until_ms = moment.head->header.unix_time_ms + 1;
-    moment.unix_time_ms = engine_of(context).lending().now_ms();
-  }
-  context.wallet.more_history({.until_time_ms = moment.until_ms, .limit = 1},
-                              [=, &context](const auto& newest) mutable {
-                                const Result<> answered = newest.and_then([&](const auto& entries) {
-                                  if (is_mending(context))
-                                    return find_moment(context, call, moment, answer);
-                                  moment.end = entries.empty() ? 0 : entries.front().position + 1;
-                                  return answer(moment);
-                                });
-                                if (!answered) call->send_error(answered.error());
-                              });
+// A correction waits for the disk, so a call must not wait for it while the disk fails.
+Result<> between_changes(Context& context, const Call::Ptr& call,
+                         const std::function<Result<>()>& go_on) {
+  if (context.wallet.follower().has_applied_head() && !is_mending(context)) return go_on();
+  if (const auto failure = context.wallet.store().failure()) return fail(*failure);
+  context.in_next_slice(call, [=, &context] { return between_changes(context, call, go_on); });
   return {};
+}
+
+Result<> at_past_moment(Context& context, const Call::Ptr& call, BookMoment moment,
+                        const MomentAnswer& answer) {
+  moment.head = context.wallet.follower().head();
+  context.wallet.more_history(
+      {.until_time_ms = moment.until_ms, .limit = 1}, [=, &context](const auto& newest) mutable {
+        const Result<> answered = newest.and_then([&](const auto& entries) {
+          moment.end = entries.empty() ? 0 : entries.front().position + 1;
+          return between_changes(context, call, std::bind_front(answer, moment));
+        });
+        if (!answered) call->send_error(answered.error());
+      });
+  return {};
+}
+
+BookMoment present_of(const Context& context) {
+  const wallet::SharedSeal& head = context.wallet.follower().head();
+  return {head, head->header.unix_time_ms + 1, head->header.end,
+          engine_of(context).lending().now_ms()};
 }
 
 void take_step(Context& context, const Call::Ptr& call, const Slots::Slot& slot,
@@ -72,16 +77,19 @@ Result<Accounts> read_accounts(const Context& context, Input& query) {
 
 Result<> at_moment(Context& context, const Call::Ptr& call, std::optional<uint64_t> until_ms,
                    MomentAnswer answer) {
-  if (!until_ms) return find_moment(context, call, {}, answer);
+  if (!until_ms) {
+    return between_changes(context, call,
+                           [answer, &context] { return answer(present_of(context)); });
+  }
   context.close_period(*until_ms, [=, &context, answer = std::move(answer)](const auto& closed) {
     const Result<> found = closed.and_then([&](uint64_t closed_ms) -> Result<> {
       PLEDGER_TRY(check_key_is_present(context));
-      return find_moment(
-          context, call,
-          {.until_ms = closed_ms,
-           .unix_time_ms = closed_ms,
-           .heading = {{"until", time_text(closed_ms)}, {"complete", closed_ms == until_ms}}},
-          answer);
+      const BookMoment moment{
+          .until_ms = closed_ms,
+          .unix_time_ms = closed_ms,
+          .heading = {{"until", time_text(closed_ms)}, {"complete", closed_ms == until_ms}}};
+      return between_changes(
+          context, call, [=, &context] { return at_past_moment(context, call, moment, answer); });
     });
     if (!found) call->send_error(found.error());
   });
@@ -89,20 +97,11 @@ Result<> at_moment(Context& context, const Call::Ptr& call, std::optional<uint64
 }
 
 Result<> keep_reading(Context& context, const Call::Ptr& call, ReadingStep step) {
-  return context.download_slots.take().map([&](const Slots::Slot& slot) {
-    take_step(context, call, slot, std::make_shared<ReadingStep>(std::move(step)));
+  const auto shared = std::make_shared<ReadingStep>(std::move(step));
+  return once_saved(context, call, [&context, call, shared] {
+    return context.download_slots.take().map(
+        [&](const Slots::Slot& slot) { take_step(context, call, slot, shared); });
   });
-}
-
-Result<> keep_reading_spells(Context& context, const Call::Ptr& call, const BookMoment& moment,
-                             ReadingStep step) {
-  if (moment.is_present()) return keep_reading(context, call, std::move(step));
-  context.wallet.store().when_durable(
-      context.lifetime.guard([&context, call, step = std::move(step)]() mutable {
-        const Result<> begun = keep_reading(context, call, std::move(step));
-        if (!begun) call->send_error(begun.error());
-      }));
-  return {};
 }
 
 }  // namespace pledger::service

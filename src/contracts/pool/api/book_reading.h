@@ -22,7 +22,7 @@ Result<Accounts> read_accounts(const Context& context, Input& query);
 
 struct BookMoment {
   wallet::SharedSeal head;
-  uint64_t until_ms = 0;      // All that is booked before this is on disk, and will never change.
+  uint64_t until_ms = 0;      // All that is booked before this is in the store, and never changes.
   ledger::Position end = 0;   // Likewise.
   uint64_t unix_time_ms = 0;  // The time to which interest runs.
   // Empty for the present. Otherwise it has `until`, and whether that is the time that was asked
@@ -47,17 +47,15 @@ struct BookMoment {
 };
 
 // Runs `answer` for the moment just before `until_ms`, or else for the present. It answers the
-// call, or returns the error that refuses it. No line is being mended as it runs. Call it from
-// `with_book`.
+// call, or returns the error that refuses it. No line is being mended as it runs, and for the
+// present the loans in memory are those of the moment. Call it from `with_book`.
 Result<> at_moment(Context& context, const Call::Ptr& call, std::optional<uint64_t> until_ms,
                    std::function<Result<>(const BookMoment&)> answer);
 
-// Runs `step` on a worker for as long as it returns true, and no faster than the caller reads.
+// Once all that has been booked is on disk, runs `step` on a worker for as long as it returns true,
+// and no faster than the caller reads.
 using ReadingStep = absl::AnyInvocable<Result<bool>(wallet::Storage&)>;
 Result<> keep_reading(Context& context, const Call::Ptr& call, ReadingStep step);
-// The same, for a step that reads the moment's ended spells.
-Result<> keep_reading_spells(Context& context, const Call::Ptr& call, const BookMoment& moment,
-                             ReadingStep step);
 
 // Passes the next page of a table's rows to `visit`, for as long as that returns true, and takes
 // those off `rest`. It says whether to go on. With an `index`, `rest` is a part of that table,

@@ -143,7 +143,7 @@ Result<> list_open_loans(Context& context, const Call::Ptr& call, const LoanQuer
     list.finish(with_next(moment.heading, query, next_after));
     return false;
   };
-  return keep_reading_spells(context, call, moment, std::move(step));
+  return keep_reading(context, call, std::move(step));
 }
 
 ReadingStep list_any_loans(const Call::Ptr& call, const LoanQuery& query,

@@ -15,6 +15,12 @@ bool holds_correction(const wallet::HistoryLine& line) {
   return got != nullptr && is_correction(from_wallet(got->operation));
 }
 
+bool changes_loans(const wallet::Request& request) {
+  const Operation operation = from_wallet(request.operation);
+  return request.to && (operation == Operation::pay || operation == Operation::accept ||
+                        is_correction(operation));
+}
+
 }  // namespace
 
 Result<> Lending::load() {
@@ -45,8 +51,21 @@ void Lending::apply(const LineBook::Occasion& occasion, std::span<wallet::Histor
 }
 
 void Lending::on_entered(const wallet::RecordView& record) {
-  if (record->request().operation == to_wallet(Operation::pay)) {
-    pays_under_way_[record->ticket()] = record;
+  if (changes_loans(record->request()))
+    under_way_[{*record->request().to, record->ticket()}] = record;
+}
+
+void Lending::on_settled(const wallet::RequestRecord& record) {
+  if (record.request().to) under_way_.erase({*record.request().to, record.ticket()});
+}
+
+void Lending::for_each_under_way(MemberId to,
+                                 absl::FunctionRef<void(const wallet::RequestState&)> visit) const {
+  for (auto one = under_way_.lower_bound({to, {}});
+       one != under_way_.end() && one->first.first == to; ++one) {
+    const wallet::RequestRecord& record = *one->second;
+    const auto outcome = record.state().outcome ? record.state().outcome : record.saved.ruling;
+    if (outcome <= wallet::Outcome::committed) visit(record.state());
   }
 }
 
@@ -78,12 +97,11 @@ Posting Lending::as_next_payback(MemberId borrower, Amount amount, Bytes details
 LoanBook::Draft& Lending::draft_of(MemberId borrower, Drafts& drafts) const {
   const auto [draft, is_new] = drafts.try_emplace(borrower);
   if (!is_new) return draft->second;
-  for (const auto& [ticket, record] : pays_under_way_) {
-    if (record->request().to != borrower) continue;
-    const auto outcome = record->state().outcome ? record->state().outcome : record->saved.ruling;
-    if (outcome <= wallet::Outcome::committed) allot(record->request(), draft->second);
-  }
-  return draft->second;
+  LoanBook::Draft& fresh = draft->second;
+  for_each_under_way(borrower, [&](const wallet::RequestState& one) {
+    if (one.request.operation == to_wallet(Operation::pay)) allot(one.request, fresh);
+  });
+  return fresh;
 }
 
 void Lending::allot(const wallet::Request& payback, LoanBook::Draft& draft) const {
@@ -98,9 +116,27 @@ Result<> Lending::expect(const wallet::Request& payback, Drafts& drafts) const {
 
 Result<Parts> Lending::split(MemberId borrower, Amount wired, const Details& details,
                              Drafts& drafts) const {
-  return loans_of({true, borrower}).map([&](const LoanBook* book) {
-    return book->split(as_next_payback(borrower, wired, pack(details)), draft_of(borrower, drafts));
+  const Result<const LoanBook*> book = loans_of({true, borrower});
+  PLEDGER_TRY(book);
+  const Parts parts =
+      (*book)->split(as_next_payback(borrower, wired, pack(details)), draft_of(borrower, drafts));
+  bool must_wait = false;
+  for_each_under_way(borrower, [&](const wallet::RequestState& one) {
+    must_wait |= !one.is_held &&
+                 depends_on(from_wallet(one.request.operation), borrower, parts.principal, details);
   });
+  if (!must_wait) return parts;
+  return fail("catching_up", "a change to this line's loans is under way; try again in a moment");
+}
+
+// A busy line always has an acceptance under way. A wire is for such a loan only if it names it, or
+// is more than the others owe.
+bool Lending::depends_on(Operation earlier, MemberId borrower, Amount principal,
+                         const Details& details) const {
+  if (earlier != Operation::accept)
+    return is_correction(earlier) && earlier != Operation::write_back;
+  return principal > lines_.lent_to(borrower).paid_out ||
+         (details.loan && lines_.payments().open().contains(*details.loan));
 }
 
 void Lending::set_repays_unasked(bool does) {

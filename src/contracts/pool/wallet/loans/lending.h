@@ -22,7 +22,7 @@ class Lending {
   }
   // These two are as in wallet::Contract.
   void on_entered(const wallet::RecordView& record);
-  void on_settled(const wallet::RequestRecord& record) { pays_under_way_.erase(record.ticket()); }
+  void on_settled(const wallet::RequestRecord& record);
 
   // Fails with `catching_up` while an older store's loans are being worked out.
   Result<const LoanBook*> loans() const;
@@ -32,8 +32,12 @@ class Lending {
   uint64_t now_ms() const;
   // By borrower, the loans as the paybacks under way and a file's earlier rows will leave them.
   using Drafts = std::map<MemberId, LoanBook::Draft>;
+  // Fails with `catching_up` while another request that would change the parts is under way.
   Result<Parts> split(MemberId borrower, Amount wired, const Details& details,
                       Drafts& drafts) const;
+  // Whether a wire's parts might be others, had that operation just committed on its line.
+  bool depends_on(Operation earlier, MemberId borrower, Amount principal,
+                  const Details& details) const;
   // Later wires are split as if this payback were under way.
   Result<> expect(const wallet::Request& payback, Drafts& drafts) const;
 
@@ -58,6 +62,9 @@ class Lending {
 
  private:
   bool may_draw() const;
+  // Visits the requests to this member that have committed or may, and are in no seal yet.
+  void for_each_under_way(MemberId to,
+                          absl::FunctionRef<void(const wallet::RequestState&)> visit) const;
   Posting as_next_payback(MemberId borrower, Amount amount, Bytes details) const;
   void allot(const wallet::Request& payback, LoanBook::Draft& draft) const;
   LoanBook::Draft& draft_of(MemberId borrower, Drafts& drafts) const;
@@ -73,7 +80,7 @@ class Lending {
   PaybackCash payback_cash_{host_.store()};
   LoansUpgrade upgrade_{host_, loans_};
   std::optional<ledger::Position> repays_from_;
-  absl::btree_map<wallet::Ticket, wallet::RecordView> pays_under_way_;
+  absl::btree_map<std::pair<MemberId, wallet::Ticket>, wallet::RecordView> under_way_;
 };
 
 }  // namespace pledger::pool

@@ -1,0 +1,22 @@
+# LOAN-1: loans between two states
+
+**Found by** fresh seeds of `pledger_sim --loans`, of which three broke `loans_agree`: a line's open loans did not add up to what it had paid out.
+
+**Cause of that.** The check was wrong. It read the store's rows directly, and in all three seeds the line was between two slices of a correction. In two of them a full disk had stopped the slices.
+Calls wait for such a line or refuse it, and events and result files show no figure of the loan book.
+
+The check now finishes the correction on a copy of the tables, as a restart would, and asks the same of the result. At the end of a run the wallet must also have finished its own. The three seeds pass with that change alone.
+`Corrections.EveryScreenShowsAllOfALongCorrectionOrNoneOfItEvenAcrossARestart` covers the calls' wait, which had no test.
+
+**Two real faults** came from reading every way to the loans.
+
+| Fault | Example | Fix |
+| --- | --- | --- |
+| A page of open loans chose them in memory after a wait for the disk, but showed them as they stood before that wait | Of loans of 10 and 100, a payback of 15 left a page with only the second, at 100 | The present is fixed in the task that reads the memory, and the wait for the disk comes afterwards |
+| A wire was split without a correction or an acceptance that had been entered before it, and was in no seal yet | A wire that replaced a reversed one paid no fee, and too much principal | The call gets `catching_up`. In a file the wire is a bad row, until the earlier row has committed |
+
+A clerk who waited for the correction's answer was safe, since that answer waits for the seal. An acceptance holds up only a wire that names its loan or is more than the line owes, since a busy line always has one under way.
+
+A screen also waited without end for a correction that a full disk had stopped. It now gets the disk's error.
+
+**Tests.** The other four in `corrections_test.cpp`, each of which failed before its fix.
