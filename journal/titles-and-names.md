@@ -60,11 +60,6 @@ About 100 lines only moved, since the pool now reads its own results. About 460 
 Profiles replace nothing else that we could find. The lists that remain are about 60 lines, and the table above shows what each prevents. The checks of moved cells (13 tests fail without them), conditional formats and stale formulas find a slip in one row,
 and a saved answer would let next month's slip through. Reading workbooks takes 2,000 lines, as it did.
 
-## What still passes
+## The last twelve
 
-- A status in a remark, where many rows have different remarks, and six rows with six different statuses under an unknown heading.
-- Dates that half the rows have under an unknown heading, such as `Bezahlt am`, and four or more numeric codes.
-- A title such as `Quotation report` or `Source: Sandbox`.
-- In rows that each say `draw`, an even mix of series, or a title of plain words such as `Customer payments`.
-
-Expected figures catch those that concern rows, if they come from the source's list of invoices.
+That left 12 doubtful files that were entered unasked, and five more where each row names its operation. [The next entry](what-only-sense-tells.md) deals with them.

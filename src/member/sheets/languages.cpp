@@ -1,6 +1,7 @@
 #include "sheets/languages.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/strip.h>
 #include <re2/re2.h>
 #include <unicode/dtfmtsym.h>
 #include <unicode/numberformatter.h>
@@ -54,6 +55,7 @@ WordSet calendar_words(const std::vector<icu::Locale>& languages, bool with_days
 struct Currencies {
   WordSet codes;
   WordSet words;
+  WordSet nouns;
 };
 
 const Currencies& currencies() {
@@ -68,7 +70,9 @@ const Currencies& currencies() {
       const char16_t* name =
           ucurr_getName(icu::UnicodeString(code, -1, US_INV).getTerminatedBuffer(), "en",
                         UCURR_LONG_NAME, nullptr, &size, &status);
-      add_words(all.words, {name, size});
+      const icu::UnicodeString whole(name, size);
+      add_words(all.words, whole);
+      add_words(all.nouns, whole.tempSubString(whole.lastIndexOf(u' ') + 1));
     }
     PLEDGER_CHECK(U_SUCCESS(status));
     return all;
@@ -138,6 +142,12 @@ bool is_in_a_currencys_name(const std::string& word) {
     return words;
   }();
   return currencies().words.contains(word) || kAtHome.contains(word);
+}
+
+bool is_a_foreign_currency(const std::string& word) {
+  const WordSet& nouns = currencies().nouns;
+  return !word.starts_with("dollar") &&
+         (nouns.contains(word) || nouns.contains(absl::StripSuffix(word, "s")));
 }
 
 bool is_a_foreign_code(const std::string& word) {

@@ -14,6 +14,8 @@ bool may_be_a_multiple(const std::string& word);
 
 // In English or in the language of its own country. Any language's word for a currency counts too.
 bool is_in_a_currencys_name(const std::string& word);
+// The last word of its English name, as "euros" and "yen" are.
+bool is_a_foreign_currency(const std::string& word);
 // This one takes capitals, and is false for USD.
 bool is_a_foreign_code(const std::string& word);
 

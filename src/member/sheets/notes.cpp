@@ -19,14 +19,12 @@ bool is_alarming(std::string_view text) {
   return may_give_a_unit(text) || (may_unmake_a_row(fold(text)) && !unknown_words_in(text).empty());
 }
 
-// As "Repayments" does over a list that is said to be of draws.
-bool names_another_operation(const std::string& word, const Layout& layout) {
-  const std::vector<Verb>& verbs = layout.form->verbs;
-  const auto stated = std::ranges::find(verbs, layout.stated_operation, &Verb::name);
-  return stated != verbs.end() && stated->is_routine &&
-         std::ranges::any_of(verbs, [&](const Verb& verb) {
-           return word.starts_with(verb.name) && !absl::StrContains(stated->name, verb.name);
-         });
+// As "Seite 2 von 2" does. "Zeile 2 bis 5" may be about rows.
+bool numbers_the_last_page(std::string_view text) {
+  static const RE2 kPage(R"(\pL{3,} (\d\d?) \p{Ll}{1,4} (\d\d?))");
+  int page = 0;
+  int pages = 0;
+  return RE2::FullMatch(text, kPage, &page, &pages) && page == pages && !is_alarming(text);
 }
 
 // As "Payments" and "Cancelled" do, and a customer's name, a month and a page's number do not.
@@ -52,7 +50,10 @@ std::string text_of(const Record& record) {
 }
 
 Notes::Notes(const Layout& layout, Doubts& doubts, std::string_view own_name)
-    : layout_(layout), doubts_(doubts), own_name_(unknown_words_in(own_name)) {
+    : layout_(layout),
+      doubts_(doubts),
+      own_name_(unknown_words_in(own_name)),
+      words_(*layout.form, layout.mapping) {
   for (size_t column = 0; column < layout.keys.size(); ++column) {
     if (what_heading_says(layout.keys[column]) == Headed::remarks) remarks_.push_back(column);
   }
@@ -72,26 +73,46 @@ void Notes::doubt_unit(Topic topic, std::string fact, bool seems_harmless) {
   });
 }
 
+void Notes::note_operations(const std::string& where, std::string_view title) {
+  if (is_a_firm(title)) return;
+  for (const std::string& word : words_in(fold(title))) {
+    for (const Verb& verb : layout_.form->verbs) {
+      if (!word.starts_with(verb.name)) continue;
+      verbs_of_titles_.try_emplace(&verb, fmt::format("{} says {}", where, in_quotes(title)));
+    }
+  }
+}
+
+// Such as "Repayments" over nothing but draws.
+void Notes::doubt_other_operations() {
+  if (verbs_of_lines_.size() != 1) return;
+  const Verb* sole = *verbs_of_lines_.begin();
+  if (!sole->is_routine) return;
+  for (const auto& [verb, fact] : verbs_of_titles_) {
+    if (absl::StrContains(sole->name, verb->name)) continue;
+    doubt_unit(topic_of("operation in a note", sole->name, verb->name),
+               fmt::format("{}, but every row is a {}", fact, sole->name), true);
+  }
+}
+
 void Notes::look_at_title(const std::string& where, std::string_view text, bool heads_rows) {
+  if (!heads_rows && numbers_the_last_page(text)) return;
   std::vector<std::string> unknown =
       heads_rows && !is_a_firm(text) ? unknown_words_in(text) : unknown_words_in_title(text);
   if (const auto [rest, own] = std::ranges::mismatch(unknown, own_name_); own == own_name_.end()) {
     const bool may_be_a_unit = own_name_.size() == 1 && is_alarming(text);  // As in "Euro Ltd".
     if (!may_be_a_unit) unknown.erase(unknown.begin(), rest);
   }
-  for (const std::string& word : words_in(fold(text))) {
-    if (names_another_operation(word, layout_) && !is_a_firm(text)) unknown.push_back(word);
-  }
   // Only what will be the same next month belongs to the topic.
   if (!may_give_a_unit(text)) std::ranges::replace_if(unknown, is_a_month_anywhere, "M");
   // Two numbers may be a reference and an amount, unless both are as small as a page's or a day's.
-  const std::vector<std::string> figures = figures_in(text);
+  const std::vector<std::string> figures = figures_in(without_addresses(text));
   const auto is_long = [](const std::string& figure) { return figure.size() > 2; };
   if (figures.size() > 1 && std::ranges::any_of(figures, is_long)) {
     unknown.push_back(fmt::format("{} {}", figures.size(), words_in(pattern_of(text))));
   }
   if (text.size() >= kLongestNoteBytes) unknown.emplace_back("…");
-  if (unknown.empty()) return;
+  if (unknown.empty()) return note_operations(where, text);
   const bool counts_the_rows = !heads_rows && lines_ > 2 && unknown.size() == 1 &&
                                figures == std::vector{std::to_string(lines_)};
   if (counts_the_rows && !is_alarming(text)) return;
@@ -129,6 +150,7 @@ void Notes::look_at_note(const Record& record) {
 
 void Notes::look_at_line(const Record& record, Line& line) {
   ++lines_;
+  if (const Verb* verb = words_.find(line.operation)) verbs_of_lines_.insert(verb);
   if (!label_) return;
   if (!std::exchange(label_->has_rows, true)) {
     label_->is_a_section = label_->column && names_a_kind_of_rows(label_->name);
@@ -190,6 +212,7 @@ void Notes::doubt_groups(const std::vector<Label>& labels) {
 void Notes::finish() {
   close_label();
   for (const auto& [place, labels] : groups_) doubt_groups(labels);
+  doubt_other_operations();
   std::string lost;
   for (const auto& [topic, answer] : layout_.known.answers) {
     if (unit_named(answer).value_or(Unit::dollars) == Unit::dollars) continue;

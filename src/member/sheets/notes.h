@@ -36,6 +36,8 @@ class Notes {
   };
 
   void doubt_unit(Topic topic, std::string fact, bool seems_harmless);
+  void note_operations(const std::string& where, std::string_view title);
+  void doubt_other_operations();
   void close_label();
   void doubt_groups(const std::vector<Label>& labels);
 
@@ -46,6 +48,9 @@ class Notes {
   std::vector<size_t> remarks_;                                   // The columns that are headed so.
   std::map<std::pair<size_t, bool>, std::vector<Label>> groups_;  // By column and `has_total`.
   std::set<Topic> units_;
+  Words words_;
+  std::set<const Verb*> verbs_of_lines_;
+  std::map<const Verb*, std::string> verbs_of_titles_;  // With what the title says.
   size_t lines_ = 0;
 };
 

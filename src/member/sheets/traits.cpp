@@ -18,6 +18,7 @@ constexpr size_t kMostTraitsKept = 1'000;
 constexpr size_t kMostColumnsWithTraits = 256;
 constexpr size_t kLongestCodeBytes = 3;
 constexpr const char* kAnyOther = "*";
+constexpr const char* kNothing = "0";
 
 bool is_most(size_t part, size_t whole) { return 3 * part >= 2 * whole; }
 
@@ -59,14 +60,24 @@ void Traits::note(Facet facet, std::string value, std::string_view cell, Line& l
   line.traits.push_back(found->second);
 }
 
-void Traits::note_figure(size_t column, std::string_view cell, Line& line) {
+void Traits::note_gap(size_t column, Line& line) {
+  // Some invoices are payable at sight.
+  if (absl::StrContains(layout_.key_of(column), "due")) return;
+  note({column, Aspect::date}, kNothing, "", line);
+}
+
+void Traits::note_figure(size_t column, std::string_view cell, Look look, Line& line) {
   const bool is_short = cell.size() <= kLongestCodeBytes;
   // A column that mostly repeats the amount may give what is left of it, unless a clerk chose.
   const char* other = cell == line.amount && layout_.mapping.empty() ? "=" : kAnyOther;
   note({column, Aspect::code}, is_short ? fold(cell) : other, cell, line);
-  if (cell.find_first_not_of("0.,-$ ") == cell.npos) return;
+  if (cell.find_first_not_of("0.,-$ ") == cell.npos) return note_gap(column, line);
   std::string shape = letters_of(cell);
-  if (absl::StrContains(shape, 'M') || (!shape.empty() && is_a_date(fold(cell)))) shape.clear();
+  static const RE2 kCompactDate(R"(20\d\d[01]\d[0-3]\d)");
+  if (look.flaws.has(Flaw::date) || absl::StrContains(shape, 'M') ||
+      (!is_short && (RE2::FullMatch(cell, kCompactDate) || is_a_date(fold(cell))))) {
+    return note({column, Aspect::date}, "D", cell, line);
+  }
   if (!is_short && (cell.starts_with('-') || cell.starts_with('(') || cell.ends_with('-'))) {
     shape += '-';
   }
@@ -136,14 +147,26 @@ bool Traits::tells_apart(const Peers& peers, Facet facet, const Holders& holders
     if (is_mixed || is_sole) doubts_.remember(topic("mixed", peers, facet));
     return is_mixed;
   }
+  // A date that only some rows have may say that those were paid, or that the others are held.
+  if (facet.second == Aspect::date) {
+    if (holders.size() > 1) doubts_.remember(topic("mixed", peers, facet));
+    return holders.size() > 1;
+  }
+  const auto value_of = [&](const auto& holder) { return traits_[size_t(holder.first)].value; };
   // A short file may by chance make an exception of what a confirmed one showed to be common.
   const auto is_new = [&](const auto& holder) {
-    const Topic common = topic("common", peers, facet, traits_[size_t(holder.first)].value);
+    const Topic common = topic("common", peers, facet, value_of(holder));
     if (is_most(holder.second.size(), rows)) doubts_.remember(common);
     return !saved.contains(common);
   };
   const bool has_news = std::ranges::count_if(holders, is_new) > 0;
   if (is_most(rows - filled, rows)) return has_news && facet.second != Aspect::code;
+  // A remark with a number is likely an order's, so it must be rarer to stand out.
+  const auto has_number = [&](const auto& holder) { return has_digit(value_of(holder)); };
+  if (facet.second == Aspect::wording && rows > 2 && 2 * filled <= rows &&
+      !std::ranges::all_of(holders, has_number)) {
+    return has_news;
+  }
   // One digit, or one remark with no number, that only some rows have is a tick.
   const bool is_a_tick =
       filled < rows && has_news &&
@@ -151,7 +174,13 @@ bool Traits::tells_apart(const Peers& peers, Facet facet, const Holders& holders
                                        : facet.second == Aspect::code && first.size() == 1);
   const bool has_few_kinds = (holders.size() > 1 || is_a_tick) && holders.size() <= 3 &&
                              !has_others && filled >= 2 * holders.size();
-  if (has_exceptions || has_few_kinds) {
+  // Unlike quantities, codes have one length and repeat.
+  const bool has_codes =
+      facet.second == Aspect::code && !has_others && holders.size() > 3 &&
+      holders.size() <= kMostTraitsAskedAbout && 2 * filled >= 3 * holders.size() &&
+      std::ranges::all_of(holders,
+                          [&](auto& each) { return value_of(each).size() == first.size(); });
+  if (has_exceptions || has_few_kinds || has_codes) {
     if (saved.contains(topic("varies", peers, facet))) return false;
     doubts_.remember(topic("mixed", peers, facet));
     return true;
@@ -164,7 +193,8 @@ Doubt Traits::describe(const Trait& trait, bool is_usual, bool is_one_of_many) c
   const auto [column, aspect] = trait.facet;
   const bool is_exact =
       aspect == Aspect::wording || (aspect == Aspect::code && has_digit(trait.value));
-  const std::string shown = (is_exact && !is_one_of_many ? "" : "values like ") + trait.example;
+  std::string shown = (is_exact && !is_one_of_many ? "" : "values like ") + trait.example;
+  if (aspect == Aspect::date) shown = trait.value == kNothing ? "no date" : "a date";
   if (is_one_of_many) return doubt_of_value(layout_, column, shown, {kIgnore});
   Doubt doubt = doubt_of_value(layout_, column, shown);
   if (aspect == Aspect::ink || aspect == Aspect::fill) {

@@ -1,5 +1,5 @@
 // Finding the rows that differ from their neighbours, without knowing what any word means: by the
-// series of a reference, or by a code, figure, remark or colour that most rows do not have.
+// series of a reference, or by a code, figure, remark or colour that other rows do not have.
 #pragma once
 
 #include "sheets/doubts.h"
@@ -15,6 +15,7 @@ enum class Aspect : uint8_t {
   code,     // A short figure's value.
   ink,      // The colours of a workbook's amount.
   fill,
+  date,  // Whether the row has one.
 };
 
 class Traits {
@@ -22,8 +23,9 @@ class Traits {
   // Both must outlive it.
   Traits(const Layout& layout, Doubts& doubts) : layout_(layout), doubts_(doubts) {}
 
-  // These take cells that are not read and not empty.
-  void note_figure(size_t column, std::string_view cell, Line& line);
+  // These take cells that are not read. All but the first take no empty one.
+  void note_gap(size_t column, Line& line);
+  void note_figure(size_t column, std::string_view cell, Look look, Line& line);
   void note_remark(size_t column, std::string_view cell, Line& line);
   void note_colours(size_t column, Look look, Line& line);
   // For a column whose every value is asked about already.

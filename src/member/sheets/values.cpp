@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "sheets/languages.h"
 #include "sheets/text.h"
 
 namespace pledger::sheets {
@@ -33,6 +34,16 @@ bool is_a_kind(const std::string& pattern) {
   static const RE2 kOneWord(R"(([a-z]{4,})(?: invoice)?(?:\PL.{0,6}9)?)");
   std::string word;
   return RE2::FullMatch(pattern, kOneWord, &word) && unknown_words_in(word).empty();
+}
+
+// As in "in euros" and "500 francs". Elsewhere such a word is as likely that of "real leather".
+bool counts_in_a_currency(const std::string& text) {
+  static const RE2 kCounted(R"((?:\d|\b[a-z][a-z]?) ([a-z]{3,}))");
+  re2::StringPiece rest = text;
+  for (std::string word; RE2::FindAndConsume(&rest, kCounted, &word);) {
+    if (is_a_foreign_currency(word)) return true;
+  }
+  return false;
 }
 
 // A credit note's remark names the invoice, by a reference of the same series.
@@ -88,6 +99,8 @@ void Values::look_at(const Record& record, size_t column, Line& line) {
   std::string text = fold(cell);
   ++seen.rows;
   if (!seen.is_first_filled) seen.is_first_filled = !text.empty();
+  if (seen.headed == Headed::unknown && (text.empty() || is_a_filler(text)))
+    traits_.note_gap(column, line);
   if (text.empty()) return look_at_gap(column, line);
   seen.above.clear();
   const bool is_currency = is_other_currency(cell) && seen.headed != Headed::names;
@@ -97,12 +110,14 @@ void Values::look_at(const Record& record, size_t column, Line& line) {
       (seen.headed == Headed::remarks || (seen.headed == Headed::unknown && !is_figure)) &&
       !is_a_filler(text) && !is_dollars(text);
   const bool is_alarming =
-      may_unmake_a_row(text) || (is_remark && speaks_of_more(cell, line.reference));
+      may_unmake_a_row(text) ||
+      (is_remark && (speaks_of_more(cell, line.reference) || counts_in_a_currency(text)));
   if (is_currency || (is_alarming && !is_a_firm(cell))) {
     if (is_currency) seen.above = cell;
     return line.doubts.push_back(alarm_of(column, cell));
   }
-  if (is_figure && seen.headed == Headed::unknown) traits_.note_figure(column, cell, line);
+  if (is_figure && seen.headed == Headed::unknown)
+    traits_.note_figure(column, cell, record.look(column), line);
   if (is_remark) traits_.note_remark(column, cell, line);
   if (seen.has_too_many || is_figure) return;
   const bool is_firm = (seen.headed != Headed::kinds && is_a_firm(cell)) ||
@@ -127,21 +142,11 @@ void Values::look_at(const Record& record, size_t column, Line& line) {
     found = seen.values.emplace(text, id).first;
     if (is_a_kind(text)) seen.of_kinds.push_back(found->second);
   }
-  ++seen.rows_in_doubt;
   seen.kinds += std::ranges::count(seen.of_kinds, found->second);
   if (seen.headed == Headed::kinds && !layout_.key_of(column).ends_with("status")) {
     seen.above = cell;
   }
   line.doubts.push_back(found->second);
-}
-
-// Types and statuses repeat, and are seldom all phrases.
-bool Values::is_too_varied_for_kinds(const Seen& seen) {
-  const bool all_differ = seen.values.size() == seen.rows_in_doubt;
-  const bool are_phrases = std::ranges::all_of(
-      seen.values, [](const auto& value) { return words_in(value.first).size() > 1; });
-  return seen.kinds == 0 && (all_differ || are_phrases) &&
-         seen.values.size() >= (all_differ && are_phrases ? 3 : 6);
 }
 
 void Values::finish(size_t column, std::vector<DoubtId>& dropped) {
@@ -153,9 +158,9 @@ void Values::finish(size_t column, std::vector<DoubtId>& dropped) {
   const bool has_many = seen.values.size() > kMostKinds;
   const bool has_firms = seen.firms_less_others > 0 && seen.kinds == 0;
   // A later file may have too few rows to show that the column holds names.
-  const bool seems_free = seen.headed == Headed::unknown && !was_asked &&
-                          (has_many || has_firms || is_too_varied_for_kinds(seen) ||
-                           layout_.known.answers.contains(topic_of("names", key)));
+  const bool seems_free =
+      seen.headed == Headed::unknown && !was_asked &&
+      (has_many || has_firms || layout_.known.answers.contains(topic_of("names", key)));
   if (seems_free) doubts_.remember(topic_of("names", key));
   const bool has_kinds =
       !has_many && (was_asked || (seen.kinds > (seen.rows > 2 ? 1 : 0) && seen.values.size() > 1));

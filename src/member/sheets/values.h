@@ -29,14 +29,12 @@ class Values {
     bool has_too_many = false;
     bool has_plain_value = false;
     size_t rows = 0;
-    size_t rows_in_doubt = 0;
     size_t kinds = 0;  // Cells such as "Invoice", so that its other values may be kinds too.
     int firms_less_others = 0;
     std::optional<bool> is_first_filled;
     std::string above;  // The last value, if it is in doubt.
   };
 
-  static bool is_too_varied_for_kinds(const Seen& seen);
   DoubtId alarm_of(size_t column, std::string_view cell);
   void look_at_gap(size_t column, Line& line);
   void finish(size_t column, std::vector<DoubtId>& dropped);

@@ -1,7 +1,6 @@
 #include "sheets/vocabulary.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/strip.h>
 #include <re2/re2.h>
@@ -59,16 +58,6 @@ std::vector<std::string> all_of(const RE2& pattern, const std::string& text) {
   return found;
 }
 
-// Whether it may say what the amounts count, or which documents these are.
-bool qualifies(std::string_view title) {
-  static const RE2 kAbbreviation("[b-df-hj-np-tv-z]{2,}");
-  const auto is_no_name = [folded = fold(title)](const std::string& word) {
-    return RE2::FullMatch(word, kAbbreviation) || absl::StrContains(folded, word + " invoice") ||
-           (word.ends_with('s') && absl::StrContains(folded, word + " report"));
-  };
-  return std::ranges::any_of(unknown_words_in(title), is_no_name) || may_give_a_unit(title);
-}
-
 }  // namespace
 
 std::vector<std::string> unknown_words_in(std::string_view text) {
@@ -92,19 +81,24 @@ std::vector<std::string> unknown_words_in_title(std::string_view title) {
   static const RE2 kWholeFirm("(^|[,:] | [-–] )" + kFirm + "($|,| [-–(])");
   static const RE2 kAuthor("(?i:(?:" + kMade + R"()ed by):?,? \pL+(?:\.? \p{Lu}\pL*)?|)" +
                            R"((?:^[\pL-]+[.:]+,? )?)" + kAddress);
-  static const RE2 kName(R"(:,?(?: \p{Lu}[\p{Ll}\pM]{2,})+|\p{Lu}[\p{Ll}\pM]{2,} report\b)");
   std::string rest(title);
   if (may_be_a_total(fold(rest))) return unknown_words_in(rest);
   if (may_unmake_a_row(fold(rest))) return words_in(pattern_of(rest));
   RE2::GlobalReplace(&rest, kWholeFirm, R"(\1\2)");
   RE2::GlobalReplace(&rest, kAuthor, "");
-  if (!qualifies(rest)) RE2::GlobalReplace(&rest, kName, " ");
   return unknown_words_in(rest);
 }
 
 std::vector<std::string> figures_in(std::string_view text) {
   static const RE2 kFigure(R"((\d+(?:[,.']\d+)*))");
   return all_of(kFigure, without_dates(text));
+}
+
+std::string without_addresses(std::string_view text) {
+  static const RE2 kAny(kAddress);
+  std::string rest(text);
+  RE2::GlobalReplace(&rest, kAny, ";");
+  return rest;
 }
 
 std::string pattern_of(std::string_view text) {

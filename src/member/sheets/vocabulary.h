@@ -11,11 +11,12 @@ namespace pledger::sheets {
 // Its folded words, but for dates, dollars and the words that any list of requests may have. Other
 // currencies' signs and powers of ten count as words.
 std::vector<std::string> unknown_words_in(std::string_view text);
-// The same without the names in a title such as "Alder Ltd", "Alder report" or "Prepared by Ann".
+// The same without the names in a title such as "Alder Ltd" or "Prepared by Ann".
 std::vector<std::string> unknown_words_in_title(std::string_view title);
 
 // Its numbers, but for dates, times and years.
 std::vector<std::string> figures_in(std::string_view text);
+std::string without_addresses(std::string_view text);
 
 // Folded, with one mark for any number and one for any month, so that it is the same next month.
 std::string pattern_of(std::string_view text);

@@ -101,6 +101,14 @@ TEST(OddRows, ACodeFigureOrRemarkThatMostRowsLackNeedsAnAnswer) {
   EXPECT_EQ(code_of(with_cells({"BS", "01", "15", "01", "15"}), kAllDraws), kAsks);
 }
 
+TEST(OddRows, AnAnswerAboutADateHoldsWhereAllRowsHaveItOrNoneHas) {
+  const std::string first = with_cells({"Freigabe", "03.05.2027", "", "20270504"});
+  const ReadOptions known = having_said("1=enter,2=skip", first);
+  EXPECT_THAT(read(first, known), ElementsAre("draw INV-1 5.25", "draw INV-3 5.25"));
+  EXPECT_EQ(code_of(with_cells({"Freigabe", "", "-"}), known), "no_rows");
+  EXPECT_EQ(read(with_cells({"Freigabe", "1 June 2027", "2027-06-02"}), known).size(), 2);
+}
+
 TEST(OddRows, WhatAConfirmedFileShowedToBeCommonIsNoExceptionLater) {
   for (const auto& [first, next] : std::vector<std::pair<Strings, Strings>>{
            {{"Age", "29", "22", "20"}, {"Age", "7", "7", "3"}},

@@ -22,8 +22,8 @@ ReadOptions once_confirmed(const std::string& file) {
 TEST(Ordinary, TheNameOfAFirmOrAnAuthorAsksNothing) {
   for (const char* title :
        {"Hanseatic Timber AG", "Müller & Söhne KG", "Textiles del Sur S.A.", "ACME CORPORATION",
-        "\"Ningbo Hengda Trading Co., Ltd.\"", "Euro Mills Ltd", "Alder report",
-        "Prepared by: Miller", "For the month ended 31 March 2027"}) {
+        "\"Ningbo Hengda Trading Co., Ltd.\"", "Euro Mills Ltd", "Prepared by: Miller",
+        "For the month ended 31 March 2027"}) {
     EXPECT_EQ(code_of(under(title), kAllDraws), "accepted") << title;
   }
 }
@@ -36,6 +36,9 @@ TEST(Ordinary, ThePartysOwnNameAsksNothingInAnyForm) {
   EXPECT_EQ(code_for("Birch & Sons Ltd", "BIRCH & SONS - open invoices"), "accepted");
   EXPECT_EQ(code_for("宁波恒达贸易有限公司", "宁波恒达贸易有限公司"), "accepted");
   EXPECT_EQ(code_for("Euro Mills", "Euro Mills"), "accepted");
+  EXPECT_EQ(code_for("Alder Exports Ltd", "Alder report"), "accepted");
+  EXPECT_EQ(code_for("Alder Exports Ltd", "Company: Alder"), "accepted");
+  EXPECT_EQ(code_for("Alder Exports Ltd", "Quotation report"), kAsks);
   EXPECT_EQ(code_for("Euro Exports", "Amounts in euro"), kAsks);
   for (const char* title : {"Euro Mills - amounts in euro", "Euro invoices", "Birch & Sons"}) {
     EXPECT_EQ(code_for("Euro Mills", title), kAsks) << title;
@@ -107,8 +110,8 @@ TEST(Ordinary, ColumnsOfNamesDatesAndRemarksAskNothing) {
   for (const Extra& cells : std::vector<Extra>{
            {"Sales Rep", "Ann Lee", "Bob Ray", "Ann Lee"},
            {"Klant", "Birch BV", "Cedar", "Elm AG"},
-           {"Nabywca", "Harbor Foods", "Kite Apparel", "Delta Agro"},
-           {"Uwagi", "drugi kontener", "wysyłka w piątek", "nowy klient"},
+           {"Due date", "2027-05-03", "", "2027-05-09"},
+           {"Memo", "real leather", "to Hong Kong", "in dollars"},
            {"Name 1", "Birch", "Cedar", "Elm"},
            {"Customer Code", "BIRCH", "CEDAR", "ELM"},
            {"Modified By", "jsmith", "alee", "jsmith"},
@@ -120,6 +123,15 @@ TEST(Ordinary, ColumnsOfNamesDatesAndRemarksAskNothing) {
            {"Description", "Reversible jackets", "Annular cutters", "Noise cancelling sets"}}) {
     EXPECT_EQ(code_of(beside(cells), kAllDraws), "accepted") << beside(cells);
   }
+}
+
+TEST(Ordinary, FewWordsUnderAnUnknownHeadingAskOnceHoweverTheyVary) {
+  const std::string march = beside({"Uwagi", "drugi kontener", "wysyłka w piątek", "nowy klient"});
+  const auto confirmed = read_sheet(as_bytes(march), answering({kIgnore}, march, kAllDraws));
+  EXPECT_EQ(code_of(march, kAllDraws), kAsks);
+  EXPECT_EQ(code_of(beside({"Uwagi", "pilne", "", "dwie palety"}),
+                    {.profiles = {confirmed.value().profile}}),
+            "accepted");
 }
 
 TEST(Ordinary, ATypeOrAStatusIsNoticedUnderAHeadingOfFreeTextOrBehindANumber) {

@@ -147,9 +147,9 @@ TEST(Profiles, AHeadingMaySayMoreThanThatItHoldsAStatus) {
                                       {"Unit", "1000"}}) {
     EXPECT_THAT(held_back(file(heading, cell)), ElementsAre(3)) << heading;
   }
+  EXPECT_THAT(held_back(file("Status date", "2027-03-04")), ElementsAre(2, 3));
   for (const auto& [heading, cell] : {std::pair{"Value in doc. currency", "900"},
                                       {"Currency rate", "1.08"},
-                                      {"Status date", "2027-03-04"},
                                       {"Subtotal", "4.00"},
                                       {"Prepaid", "4.00"},
                                       {"Units", "40"}}) {
