@@ -36,6 +36,18 @@ A removed administrator who reaches an image before it has caught up can give `a
 A store from 0.4 got its place from any mark of its own, also from one that it read while catching up. If it had stopped just after a change of clerks, it then missed a successor that 0.4 had restored, and went on with its old tokens.
 An upgrade of real wallets showed that. Such a store now gets its place only from a request that ends after it has caught up.
 
+## Tokens from before catching up
+
+A restored store spared its credentials from an older sign only until its first change. After that it might be an image with older tokens, whose `admin` alone had been reset.
+So a token that was issued before the store had read an earlier restore's declaration was ended, and its call was still answered 200. The store also forgot that it was declaring, and so replaced nobody until its next change. [A storm found it](promise-check-for-0.5.md#a-clerk-who-was-shut-out).
+
+A store now saves the position at which it last ended every credential. A sign from before that position ends nothing. If a later sign ends a token while its call waits for the mark, the call fails with `restored`.
+
+| Other way | Why not |
+| --- | --- |
+| Refuse to issue tokens until the store has caught up | A restore from the seed can take hours, in which no program could be set up, and a leaked token could not be replaced in an outage |
+| Spare every token whenever the sign is older than `admin`'s credentials | `reset-admin` on an image would then revive a revoked token. `RestoredTwice` has that story too |
+
 ## A thief of the seed
 
 At first `wallet restore` replaced all unless it was given `--beside`. But that verb is how the manual had always made a second copy, so three scripts that followed it ended the first copy's tokens, and the two copies then unseated each other at every confirmation.

@@ -79,9 +79,9 @@ In storm 807303, a bank's disk was put back twice in seven seconds. One of its t
 That used up the check's patience, so it did not await the requests that it entered afterwards.
 We first took it for a request that the judge never ended.
 
-The log and the code suggest this cause, which was not reproduced. The check renewed the clerks' tokens as soon as the wallet served, though the runbook says to let it catch up first.
+The check renewed the clerks' tokens as soon as the wallet served, though the runbook says to let it catch up first.
 The wallet read the mark of the first restore 130 ms after its start, and so ended every token but the administrator's again. That struck the one which had been issued by then.
-**This is open.** It errs on the safe side, and a new token would cure it. A restored wallet could refuse to change clerks until it has caught up. The check was left as it is.
+A unit test then showed that its call was answered 200, with a token that had already ended. [That is fixed](declared-succession.md#tokens-from-before-catching-up), and the check was left as it is.
 
 ### Mail that no validator serves
 

@@ -158,9 +158,14 @@ Result<> set_token(Context& context, const Call::Ptr& call, std::optional<std::s
   clerk.token = token ? std::optional(hash_token(*token)) : std::nullopt;
   PLEDGER_TRY(check_consent(context, *call, *before, clerk));
   PLEDGER_TRY(context.staff.update(clerk));
+  // While the answer waits for its mark, the ledger may show that this store was put back.
+  const auto check_holds = [&context, hash = clerk.token] {
+    return hash && context.staff.find(*hash) == nullptr ? context.restore.check_confirmed()
+                                                        : Result<>();
+  };
   context.reply_to_change_of_access(
       call, (token ? "issued a new token to " : "revoked the token of ") + clerk.name,
-      token ? json{{"token", *token}} : json::object());
+      token ? json{{"token", *token}} : json::object(), 200, check_holds);
   return {};
 }
 

@@ -137,7 +137,7 @@ void Context::reply_when_handed_over(Call::Ptr call, nlohmann::json body, net::H
 }
 
 void Context::reply_to_change_of_access(Call::Ptr call, std::string action, nlohmann::json body,
-                                        unsigned status) {
+                                        unsigned status, std::function<Result<>()> check_holds) {
   constexpr std::chrono::seconds kPatience{10};
   audit_trail.add(call->clerk.name, std::move(action));
   restore.on_change_by(call->clerk.name);
@@ -145,13 +145,17 @@ void Context::reply_to_change_of_access(Call::Ptr call, std::string action, nloh
   wallet.store().when_durable([] {});
   const std::optional<Error> problem = health.problem();
   const bool may_come = !problem || problem->code == "catching_up";
-  marks.when_recorded(
-      may_come ? kPatience : Duration{},
-      [this, call = std::move(call), body = std::move(body), status](bool is_recorded) mutable {
-        if (is_recorded) return call->reply(body, status);
-        body["recorded"] = false;
-        reply_when_durable(std::move(call), std::move(body), 202);
-      });
+  marks.when_recorded(may_come ? kPatience : Duration{},
+                      [this, call = std::move(call), body = std::move(body), status,
+                       check_holds = std::move(check_holds)](bool is_recorded) mutable {
+                        if (const Result<> holds = check_holds ? check_holds() : Result<>();
+                            !holds) {
+                          return call->send_error(holds.error());
+                        }
+                        if (is_recorded) return call->reply(body, status);
+                        body["recorded"] = false;
+                        reply_when_durable(std::move(call), std::move(body), 202);
+                      });
 }
 
 Result<> check_not_removed(const Context& context, const Call& call) {

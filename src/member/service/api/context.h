@@ -57,8 +57,9 @@ struct Context {
   void reply_when_handed_over(Call::Ptr call, nlohmann::json body, net::Headers headers = {});
   // For a call that changed a clerk or the policy, which is in force already. It adds `action` to
   // the audit trail, and answers once the ledger has a mark of the change, or else with 202.
+  // If `check_holds` fails by then, its error is the answer.
   void reply_to_change_of_access(Call::Ptr call, std::string action, nlohmann::json body,
-                                 unsigned status = 200);
+                                 unsigned status = 200, std::function<Result<>()> check_holds = {});
 
   // Runs a slice of long work for `call` in its turn, once the caller has taken most of what was
   // written to it. It never does if the caller leaves first. An error becomes the reply.

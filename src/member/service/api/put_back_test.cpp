@@ -436,6 +436,70 @@ TEST_F(PutBack, ARemovedClerkCannotTakeOverTheAdminThatAnImageIsAboutToSpare) {
   EXPECT_EQ(call(taken, "GET /v1/session").code(), "not_signed_in");
 }
 
+// The ledger has the declaration of an earlier restore, which the image has yet to read.
+class RestoredTwice : public PutBack {
+ protected:
+  RestoredTwice() {
+    put_back(image_->after_power_cut());
+    wait_until_ready();
+    EXPECT_EQ(send(confirmation_of_restore()).status, 200);
+    first_restore_ = take_image();
+  }
+  void set_silent(bool is_silent) {
+    for (auto& relay : network.relays) relay.silent = is_silent;
+  }
+  std::string new_token_of_enterer() {
+    return call("admin", "POST /v1/clerks/enterer/token").json()["token"];
+  }
+
+  const Image image_ = take_image();
+  Image first_restore_;
+};
+
+TEST_F(RestoredTwice, ATokenThatIsIssuedBeforeCatchingUpKeepsWorking) {
+  put_back(image_);
+  const Response issued = call("admin", "POST /v1/clerks/enterer/token");
+  ASSERT_EQ(issued.status, 200);
+  EXPECT_EQ(call(issued.json()["token"], "GET /v1/session").code(), "");
+  // Its mark was a declaration, so the store before it knows that it has been replaced.
+  EXPECT_TRUE(is_restored_on(first_restore_));
+}
+
+TEST_F(RestoredTwice, SuchATokenOutlastsARestartAndANewPasswordForAdmin) {
+  set_silent(true);
+  put_back(image_);
+  const std::string token = new_token_of_enterer();
+  const Image stopped = take_image();
+  ASSERT_TRUE(Restore::reset_administrator(*stopped,
+                                           {.administrator = admin_, .issued_at = ledgers_end()}));
+  set_silent(false);
+  ASSERT_TRUE(is_restored_on(stopped));
+  ASSERT_EQ(send(confirmation_of_restore()).status, 200);
+  EXPECT_EQ(enter(draw("a", "1"), token).status, 200);
+}
+
+TEST_F(RestoredTwice, AnImageWithSuchATokenEndsItIfItWasRevokedSince) {
+  set_silent(true);
+  put_back(image_);
+  const std::string token = new_token_of_enterer();
+  const Image with_token = take_image();
+  set_silent(false);
+  wait_until_ready();
+  ASSERT_EQ(call("admin", "DELETE /v1/clerks/enterer/token").status, 200);
+
+  ASSERT_TRUE(Restore::reset_administrator(*with_token,
+                                           {.administrator = admin_, .issued_at = ledgers_end()}));
+  ASSERT_TRUE(is_restored_on(with_token));
+  EXPECT_EQ(call(token, "GET /v1/session").code(), "not_signed_in");
+  EXPECT_EQ(call("admin", "GET /v1/session").code(), "");
+}
+
+// Nobody has declared this restore, so whoever asks for the token may have been removed since.
+TEST_F(RestoredTwice, ATokenThatIsEndedWhileItsCallWaitsIsNotHandedOut) {
+  start_on(image_);
+  EXPECT_EQ(administer("POST /v1/clerks/enterer/token").code(), "restored");
+}
+
 TEST_F(PutBack, AMarkLooksLikeADrawAndIsInNoHistory) {
   const json history = get("/v1/history");
   ASSERT_EQ(administer("DELETE /v1/clerks/nobody").status, 200);

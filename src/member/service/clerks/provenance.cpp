@@ -10,7 +10,8 @@ constexpr const char* kProvenanceTable = "provenance.1";
 constexpr uint8_t kFileVersion = 1;
 
 const Bytes kProvenanceKey = {0};
-const Bytes kSuccessionKey = {1};  // Stores of release 0.4 and earlier lack this row.
+const Bytes kSuccessionKey = {1};  // Stores of release 0.4 and earlier lack this row and the next.
+const Bytes kClearedAtKey = {2};
 
 struct FirstRow {
   uint64_t generation = 0;
@@ -39,9 +40,11 @@ Result<Provenance> provenance_in(auto& store) {
       .step = first->stage == Provenance::Stage::current ? settled : undeclared,
       .is_inherited = first->generation > 0,
       .has_met_other_copy = first->has_place};
+  const auto cleared_at = row_or(store, kClearedAtKey, ledger::Position{0});
+  PLEDGER_TRY(cleared_at);
   return row_or(store, kSuccessionKey, implied).map([&](const Succession& succession) {
     return Provenance{first->generation, first->stage, first->has_new_administrator,
-                      first->has_place, succession};
+                      first->has_place,  succession,   *cleared_at};
   });
 }
 
@@ -64,12 +67,14 @@ Result<Provenance> Provenance::load(const wallet::Store& store) { return provena
 Result<> Provenance::save(wallet::Storage& storage) const {
   return storage.apply_and_sync({.tables = {{kProvenanceTable,
                                              {{kProvenanceKey, first_row_of(*this)},
-                                              {kSuccessionKey, encode(succession)}}}}});
+                                              {kSuccessionKey, encode(succession)},
+                                              {kClearedAtKey, encode(cleared_at)}}}}});
 }
 
 void Provenance::save(wallet::Store& store) const {
   store.put(kProvenanceTable, kProvenanceKey, first_row_of(*this));
   store.put(kProvenanceTable, kSuccessionKey, encode(succession));
+  store.put(kProvenanceTable, kClearedAtKey, encode(cleared_at));
 }
 
 void Provenance::note(const Repair& repair) {
@@ -77,6 +82,8 @@ void Provenance::note(const Repair& repair) {
   if (repair.is_restore) stage = Stage::put_back;
   has_new_administrator = true;
   succession.issued_at = repair.issued_at.value_or(0);
+  // No clerk has changed such a store since its restore, so it has no other credentials.
+  if (succession.step == Succession::Step::undeclared) cleared_at = succession.issued_at;
   if (!repair.new_copy) return;
   succession.copy = *repair.new_copy;
   has_place = succession.is_new_copy = true;

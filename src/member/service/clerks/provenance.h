@@ -45,6 +45,8 @@ struct Provenance {
   // or when it or another store is declared to run beside the rest.
   bool has_place = false;
   Succession succession{};
+  // Every token and session that is in force was issued after every record before this position.
+  ledger::Position cleared_at = 0;
 
   // A store with no record has the default one.
   static Result<Provenance> load(wallet::Storage& storage);

@@ -84,11 +84,12 @@ void Restore::on_past_read() {
 // them.
 void Restore::on_stale(ledger::Position position, std::string_view sign) {
   if (position >= provenance_.succession.issued_at) provenance_.has_new_administrator = false;
-  if (!provenance_.has_new_administrator || provenance_.succession.step != undeclared) {
-    return on_sign(sign);
-  }
+  const Succession::Step step = provenance_.succession.step;
+  if (step == settled || position >= provenance_.cleared_at) return on_sign(sign);
   // The operator's restore came after it, so the tokens that were issued since are sound.
   marks_.become_another_store();
+  set_step(step);  // It may have learnt which copy it is.
+  if (step == declaring) marks_.want();
   provenance_.save(store_);
 }
 
@@ -106,6 +107,7 @@ void Restore::begin_restore() {
     sessions_.end_all_of(name, "the wallet was restored");
   }
   provenance_.stage = unconfirmed;
+  provenance_.cleared_at = kept.empty() ? 0 : provenance_.succession.issued_at;
   marks_.become_another_store();
   set_step(undeclared);
 }
