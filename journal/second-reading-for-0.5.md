@@ -104,3 +104,45 @@ Each was compared with its successor.
 | The promise check calls a host's operator routes under `/v1/host` | Only the path changed |
 
 Two tests were still marked as expected to fail, for [OPS-42](bugs/OPS-42-bad-backups-that-passed.md) and [READ-1](bugs/READ-1-a-minority-that-hears-late.md). Both are stated limits. The marks are gone, and what does hold is still tested.
+
+## A fourth reading, file by file
+
+A reader who wrote none of the code, tests or earlier readings compared these with 3e96f673, as of 314838cb.
+
+### Weaker, and now tightened
+
+| File | What it let through | Now |
+| --- | --- | --- |
+| `tests/hosting/host_faults_test.py`, e455f02e and 41fa0713 | The first turned off UBSan's check of types for the whole file. The second skipped the test of a lack of descriptors under UBSan, so CI never ran it | HOSTFD |
+| `tests/promises/wallet_checks.py` and `tests/sim/books.cpp` | A refusal may rest on what its own transaction takes. That counted the payment of a `draw-and-pay` and not its draw, so any pair beside a false `no_cash` excused it | A payment beside its own draw excuses nothing. The doctored record `blame_a_pair_for_no_cash` passed the old check |
+| `tests/fuzz/relay_fuzzer.cpp`, 95de84c0 | A relay may rightly give another certificate than a validator would. But one that never gave any passed too | It must give one unless a validator lies |
+
+### As strict
+
+| File | Why |
+| --- | --- |
+| `src/member/service/api/health_test.cpp`, e455f02e | The flood grew from 90 rows to 120, and both looks kept their times and assertions. Slots fetch 90 in about 49 s, so the first look, at 45 s, sometimes found the flood rightly over. The second look is now harder to pass |
+| `tests/sim/lenders.cpp`, d9c21636 | While a line is under correction, its clerk enters a payback without asking for the split, which the wallet refuses then. The payback is still entered, and no check changed |
+| `tests/judge/one_by_one.cpp`, 5f5e5d98 | `lives_off_later_ones` is one more condition on an order, so its three exemptions can only fall back to the older model. They are a race that `explains` must excuse by itself, a wait for approval, and books that others had already overdrawn |
+| `tests/judge/books.cpp` | It is new, and replaced no test |
+| `tests/fuzz/recovery_sheet_fuzzer.cpp`, 95de84c0 | It folds the case of the input only. A key that is found must still be on the sheet, letter for letter |
+| `store_file_test.cpp` and `election_test.cpp`, d1aeeef1 | Each lost only an assertion that had to fail. A mix of two backups from before 0.4 is still taken, which the changelog's steps say, and the follower must still know by 3.1 s. Nothing that passed is untested, but no test now shows those two limits |
+| `remaking_test.cpp`, `documents_test.py` and `loan_checks.py`, d1aeeef1 | They gained assertions. The last reads `written_off` only at the bank, and a borrower's line has no such field |
+| `tests/sim/simulation.cpp` | It adds runs with light wallets and loans. Ledgers start in three formats in place of two, and the waits are the same |
+| `tests/sim/books.cpp`, apart from the above | Each new excuse names commits of the same party on the same line, in the same transaction or in flight |
+| `tests/sim/change_faults.cpp` | As strict within the bound on old disks. It is weaker beyond it, as the promise is |
+| `tests/sim/history_check.cpp` | It compares every byte of every shard with one that it rebuilds from content with the agreed hashes |
+| `tests/sim/report.h` | It only gains promises and counts |
+| `tests/sim/planted/dial-two-dead-relays.patch` | Only paths, line numbers and `.` for `->` changed |
+| `tests/promises/wallets.py` and `tests/faults/rig.py` | A wallet that takes its copy for a restore is no longer excused. A lost token is, only after the command's warning and a 401. Hosts' disks are searched too |
+| `tests/promises/recorder.py` | It only adds members. The wallet by which the others are judged is never light or hosted |
+| `tests/faults/doctored_test.py` | Each doctor runs in exactly one of its two runs, and CI has both |
+| `tests/promises/README.md` | No promise is gone. Three are narrower, as the product's are: old disks count within the ledger's bound, a refusal may rest on its own transaction, and a cold start needs the bound or an act |
+
+### Changed after that
+
+| File | Change | Verdict |
+| --- | --- | --- |
+| `tests/sim/lying/aftermath.cpp` and `stage.cpp` | The operators install a recovery act again where a validator's status asks for it | As strict for safety: served seals must survive as before, each validator gets one more installation, and the 60 s stand. It is weaker for going on unaided, as the runbook is |
+| The planted bug `date-seals-by-the-leaders-clock` | It also takes out the followers' guard, and `take-any-date` takes out that alone | As strict. The leader's rule alone is held by the `SealTime` tests |
+| `may_follow` in `tests/sim/books.cpp` | Seed 9600499, on six validators, tried a resumption again after a stop that its own transaction resumed. The check looked only between transactions, and missed that stop. It now requires the opposite request itself, committed between the two rounds | MAYFOLLOW |

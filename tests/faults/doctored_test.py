@@ -357,6 +357,14 @@ def take_a_busy_note_for_no_room(seen: Evidence) -> None:
     draw(seen).update(status="refused", reason={"code": "no_room"})
 
 
+@breaks("refusals_are_deserved")
+def blame_a_pair_for_no_cash(seen: Evidence) -> None:
+    for operation in ["draw", "pay"]:
+        append(seen, "check-exporter-3", operation, "pair", amount="99999999.00")
+    append(seen, "check-exporter-3", "repay", "beside", amount="0.00", status="refused",
+           reason={"code": "no_cash"})
+
+
 @breaks("what_is_sent_arrives")
 def receive_a_cent_more(seen: Evidence) -> None:
     entry = next(entry for read in seen.record.of(HistoryRead) for entry in read.entries

@@ -112,7 +112,7 @@ class Liars final : public Upstream {
   const Story& story_;
 };
 
-void check_if_scan_files(std::string_view path, const net::HttpReply& reply) {
+void check_if_scan_files(std::string_view path, const net::HttpReply& reply, bool has_liars) {
   auto range = protocol::parse_feed_path(path);
   if (!range || range->part != ledger::Part::scan || reply.status != 200) return;
   Bytes body = body_of(reply);
@@ -120,10 +120,11 @@ void check_if_scan_files(std::string_view path, const net::HttpReply& reply) {
   const uint64_t seals = given.last.number + 1 - range->first;
   PLEDGER_CHECK(seals >= 1 && seals <= range->count);
   range->count = seals;
-  // The relay gives whichever certificate it has of these seals.
+  // The relay gives whichever certificate it has of these seals. Only a lie may leave it none.
   if (std::exchange(range->with_certificate, false)) {
     const ledger::SharedSet founders = ledger::ValidatorSet::of_founders(true_feed().charter);
-    PLEDGER_CHECK(!given.certificate || check_past_certificate(*founders, *given.certificate));
+    PLEDGER_CHECK(given.certificate ? bool(check_past_certificate(*founders, *given.certificate))
+                                    : has_liars);
     body.resize(body.size() - given.encoded_certificate.size() - sizeof(uint32_t));
   }
   PLEDGER_CHECK(body == body_of(true_feed().answer(0, protocol::feed_path(*range)).value()));
@@ -147,7 +148,7 @@ void play(const Story& story) {
   if (!relay.screen(request)) {
     relay.handle(request, {[&](const net::HttpReply& reply) {
                    ++answers;
-                   check_if_scan_files(request.path(), reply);
+                   check_if_scan_files(request.path(), reply, !story.liars.empty());
                  }});
     PLEDGER_CHECK(loop.run_until([&] { return answers > 0; }, 20s));
     loop.run_for(100ms);

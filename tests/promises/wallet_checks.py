@@ -9,7 +9,7 @@ from promises.clerks import FINAL
 from promises.evidence import (Book, Cases, Entry, Evidence, Floor, entries_in, group, key_of,
                                place_in)
 from promises.lines import BANKS, Line, line_over_time
-from promises.pairs import shares_its_draws_refusal
+from promises.pairs import draw_beside, shares_its_draws_refusal
 from promises.parties import ANSWERS, BARS, OUTCOMES, PARTIES, SHORTFALLS, after, balances_in
 from promises.record import BalanceRead, Calm, HistoryRead, Locked, Request, Start, Wait
 from promises.recorder import SOON_S
@@ -227,7 +227,8 @@ def refusals_are_deserved(seen: Evidence) -> Cases:
                 states = spendable[key[0]][first:book.count_below(entry.position + 1) + 1]
                 part = SHORTFALLS.index(entry.reason) if entry.reason in SHORTFALLS else 0
                 taken = sum(min(0, after((0, 0, 0), other.operation, other.amount)[part])
-                            for other in beside(book, entry))
+                            for other in beside(book, entry)
+                            if not draw_beside(book, other))  # That brings its own cash.
                 before = book.count_below(entry.position)  # Later states have lost it already.
                 fell_short = entry.reason in SHORTFALLS and any(
                     after(state, entry.operation, entry.amount)[part] + taken * (at <= before) < 0

@@ -19,7 +19,12 @@ bool is_short(const Moment& moment, MemberId member, const Decided& refusal) {
   Balances taken;
   pool::LedgerRequest with_its_like = request;
   for (const pool::LedgerRequest& other : refusal.beside) {
-    const Balances change = after_sending({}, other);
+    Balances change = after_sending({}, other);
+    const auto is_its_draw = [&](const pool::LedgerRequest& one) {
+      return one.operation == Operation::draw && one.ref == other.ref && one.amount == other.amount;
+    };
+    if (other.operation == Operation::pay && std::ranges::any_of(refusal.beside, is_its_draw))
+      change.cash = {};  // It brings its own.
     taken -= {std::min(change.room, {}), std::min(change.drawn, {}), std::min(change.cash, {})};
     const bool is_like =
         other.operation == request.operation ||
@@ -73,15 +78,21 @@ bool may_follow(const FinalLedger& final, MemberId member, const Decided& earlie
            answer.outcome == Outcome::committed && place.position < position;
   }
   const bool stops = request.operation == Operation::stop;
-  const auto is_reversed = [&, to = request.to](const Moment& moment) {
-    return moment.lines.of(member, *to).is_stopped != stops;
+  if (!stops && request.operation != Operation::resume) return false;
+  const Operation opposite = stops ? Operation::resume : Operation::stop;
+  // No moment shows one that its own transaction reverses again, so this goes by the decisions.
+  const auto turn_of = [](const Decided& one) {
+    return std::pair(one.place.position, one.earlier_on_its_line.size());
   };
-  const bool was_just_reversed =
-      std::ranges::count(later.earlier_on_its_line, stops ? Operation::resume : Operation::stop,
-                         &pool::LedgerRequest::operation) > 0;
-  return (stops || request.operation == Operation::resume) &&
-         (was_just_reversed ||
-          final.at_some_moment(earlier.place.position + 1, position, is_reversed));
+  for (const Decided& other : std::views::values(final.decided[member]) | std::views::join) {
+    const pool::Decision& between = other.decision;
+    if (between.outcome == Outcome::committed && between.request.operation == opposite &&
+        between.request.to == request.to && turn_of(earlier) < turn_of(other) &&
+        turn_of(other) < turn_of(later)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // What a cut or a write-off needs of its line as that stood before its own transaction.
