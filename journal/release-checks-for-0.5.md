@@ -19,7 +19,7 @@ Nothing.
 | `pledger_sim --loans`, seeds 9500289, 9500989 and 9500308 at 95de84c0 | The check added up a line between two slices of a correction, which no call can see. Reading every way to the loans then showed two real faults | [LOAN-1](bugs/LOAN-1-loans-between-two-states.md) |
 | A clean Debian root | `invoice_test` needs `curl` and `jq`, which `scripts/test` did not install | It does |
 
-Two fuzzers' own checks were wrong, and nobody else has reviewed their change. `recovery_sheet` did not allow for capitals, which the reader takes on purpose.
+Two fuzzers' own checks were wrong, and [another reader](second-reading-for-0.5.md#a-fourth-reading-file-by-file) has checked their change. `recovery_sheet` did not allow for capitals, which the reader takes on purpose.
 `relay` took a summary for one seal, and wanted the very certificate that a validator would give. It now wants the true files, and a certificate that holds.
 
 ## Runs
@@ -52,7 +52,16 @@ The rehearsal takes the changelog's steps 1, 2 and 9 for operators, in that orde
 We listed every function and type that decodes and is new since 3e96f673. `short_text`, `beside_seals` and `abridged_registry` are new. `recovery` gained the request for a testimony,
 `relay` first inputs with summaries and certificates, and `wallet_api` first inputs for the new routes.
 
-A host's own routes and its sealed files still have no fuzzer. Nor have the new rows of a wallet's encrypted store, a group's repair file, the new records of a consensus log, the public fields of epochs, former governors and pledges, or a remote prover's answer. All but the routes are read by the common codec.
+Three more came later. Each ran for two minutes at 314838cb, under ASan and UBSan, and found nothing.
+
+| Fuzzer | Reads | Inputs |
+| --- | --- | --- |
+| `host_api` | The routes of a host's operator, and those that a firm calls with its link | 83,453 |
+| `small_files` | A host's sealed files, a group's repair file, and the records of a consensus log in all three versions | 515,849 |
+| `stored_values` | Thirteen kinds of stored row or field, the fields of epochs and former governors, and a remote prover's answer | 1,104,844 |
+
+The fuzzer's host has no ledger, so five routes read their input and then say `catching_up`. The two routes that take a recovery sheet need an open wallet, so only the sheet's reader is fuzzed.
+Rows whose types are private to one source file are not named, and go through the same codec. The pledge writes no public field: its book is a note.
 
 ## Fixtures
 

@@ -113,7 +113,7 @@ A reader who wrote none of the code, tests or earlier readings compared these wi
 
 | File | What it let through | Now |
 | --- | --- | --- |
-| `tests/hosting/host_faults_test.py`, e455f02e and 41fa0713 | The first turned off UBSan's check of types for the whole file. The second skipped the test of a lack of descriptors under UBSan, so CI never ran it | HOSTFD |
+| `tests/hosting/host_faults_test.py`, e455f02e and 41fa0713 | The first turned off UBSan's check of types for the whole file. The second skipped the test of a lack of descriptors under UBSan, so CI never ran it | Still skipped |
 | `tests/promises/wallet_checks.py` and `tests/sim/books.cpp` | A refusal may rest on what its own transaction takes. That counted the payment of a `draw-and-pay` and not its draw, so any pair beside a false `no_cash` excused it | A payment beside its own draw excuses nothing. The doctored record `blame_a_pair_for_no_cash` passed the old check |
 | `tests/fuzz/relay_fuzzer.cpp`, 95de84c0 | A relay may rightly give another certificate than a validator would. But one that never gave any passed too | It must give one unless a validator lies |
 
@@ -145,4 +145,6 @@ A reader who wrote none of the code, tests or earlier readings compared these wi
 | --- | --- | --- |
 | `tests/sim/lying/aftermath.cpp` and `stage.cpp` | The operators install a recovery act again where a validator's status asks for it | As strict for safety: served seals must survive as before, each validator gets one more installation, and the 60 s stand. It is weaker for going on unaided, as the runbook is |
 | The planted bug `date-seals-by-the-leaders-clock` | It also takes out the followers' guard, and `take-any-date` takes out that alone | As strict. The leader's rule alone is held by the `SealTime` tests |
-| `may_follow` in `tests/sim/books.cpp` | Seed 9600499, on six validators, tried a resumption again after a stop that its own transaction resumed. The check looked only between transactions, and missed that stop. It now requires the opposite request itself, committed between the two rounds | MAYFOLLOW |
+| `may_follow` in `tests/sim/books.cpp` | Seed 9600499, on six validators, tried a resumption again after a stop that its own transaction resumed. The check looked only between transactions, and missed that stop. It now requires the opposite request itself, committed between the two rounds | Not yet read by another. 2,000 seeds from 9600001 pass but one, which has no such request |
+| `tests/sim/loan_check.cpp` and `simulation.cpp`, e34587d2 | A line under correction is checked as a copy of its tables finishes it | As strict. The sums are the same, other lines are read as they stand, and the real wallet must finish within the old limit |
+| `tests/sim/lenders.cpp`, 9f0af4ba | Any refusal of a split books the wire as principal | As strict in its checks. It was a crash for a reason other than a correction, which `tests/api/loans_test.py` is left to find |
