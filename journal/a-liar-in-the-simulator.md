@@ -67,6 +67,7 @@ Each was a stall or a needless election. A seed replays only at its own commit, 
 - The cheap stand-in for Ed25519 compared only half of a signature, so a sound validator seemed to pass on a false certificate. It now compares all.
 - It missed a signature that the liar had wrapped in a fragment, and called a certified seal uncertified.
 - It looked for a split only in seals. Logs can differ under one index and term while the seals agree.
+- It then compared only the entries that the logs still had. In seed 10019844, one validator had sealed and dropped the entry that differed, so a true split passed for a stall. It now remembers every entry that has committed.
 - It held the survivors to a seal that only the liar had served, and whose certificate only the liar had. A relay would show that one with `--shown`.
 - It stopped the liar before removing it, which no bank can do to another's machine. Letting it lie on showed the refused testimony.
 

@@ -139,18 +139,31 @@ bool Oracle::has_only_even_sound_sets() const {
          std::ranges::all_of(voters_, [](const auto& one) { return one.second.size() % 2 == 0; });
 }
 
-bool Oracle::do_logs_differ() const {
-  std::map<std::pair<order::Index, order::Term>, order::Payload> logged;
-  for (const ValidatorId id : validators_.all()) {
-    if (id == liar_ || !validators_.is_up(id)) continue;
-    const auto log =
-        validator::testimony_of(validators_.disk(id), world_.founding.id, UINT64_MAX).value();
-    order::Index index = log.base.index;
-    for (const auto& [term, payload] : log.entries) {
-      if (logged.try_emplace({++index, term}, payload).first->second != payload) return true;
-    }
+bool Oracle::add_log(ValidatorId id, order::Index through, Entries& entries) const {
+  const auto log =
+      validator::testimony_of(validators_.disk(id), world_.founding.id, UINT64_MAX).value();
+  order::Index index = log.base.index;
+  for (const auto& [term, payload] : log.entries) {
+    if (++index > through) break;
+    if (entries.try_emplace({index, term}, payload).first->second != payload) return true;
   }
   return false;
+}
+
+void Oracle::read_logs() {
+  for (const ValidatorId id : validators_.all()) {
+    if (id == liar_ || !validators_.is_up(id)) continue;
+    const order::Index commit = validators_.status(id).order.commit;
+    if (std::exchange(read_through_[id], commit) != commit)
+      do_commits_differ_ |= add_log(id, commit, committed_);
+  }
+}
+
+bool Oracle::do_logs_differ() const {
+  Entries logged;
+  return do_commits_differ_ || std::ranges::any_of(validators_.all(), [&](ValidatorId id) {
+           return id != liar_ && validators_.is_up(id) && add_log(id, UINT64_MAX, logged);
+         });
 }
 
 bool Oracle::has_split() const {

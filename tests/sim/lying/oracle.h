@@ -16,6 +16,8 @@ class Oracle {
   void overhear(ValidatorId from, const validator::Message& message);
   // Often enough that no seal is coded and dropped unseen.
   void read_disks();
+  // Often enough that no committed entry is sealed and dropped unseen.
+  void read_logs();
   void learn(std::span<const ledger::SealFiles> seals);
   // Before an operator or a fault takes that disk's seals away.
   void excuse(ValidatorId id);
@@ -38,6 +40,10 @@ class Oracle {
     std::map<ValidatorId, Duration> since;
   };
 
+  using Entries = std::map<std::pair<order::Index, order::Term>, order::Payload>;
+
+  // Adds that validator's entries, and says whether `entries` had another in the place of one.
+  bool add_log(ValidatorId id, order::Index through, Entries& entries) const;
   bool is_genuine(const ledger::SealVote& vote, const ledger::VoterSignature& one) const;
   void note(const ledger::SealVote& vote, const ledger::VoterSignature& signature);
   void note(ValidatorId from, const ledger::Certificate& certificate);
@@ -64,6 +70,9 @@ class Oracle {
   std::map<ValidatorId, std::map<ledger::SealNumber, ledger::SealHash>> held_;
   std::set<ledger::SealHash> checked_;
   std::set<ValidatorId> excused_;
+  Entries committed_;
+  std::map<ValidatorId, order::Index> read_through_;
+  bool do_commits_differ_ = false;
   ledger::SealNumber coded_through_ = 0;
 };
 

@@ -52,6 +52,7 @@ void Stage::pass(Duration span) {
     for (const ValidatorId id : ids) callers.read_on(id);
     if (has_load && world.dice.one_in(4)) callers.submit(world.dice.pick(ids));
     if (liar_) liar_->tick();
+    if (has_liar_led_) oracle.read_logs();
     require(world.scheduler.run_for(kTurn), Promise::rest_go_on,
             "tasks ran on with no time passing");
   }
