@@ -78,10 +78,10 @@ class Lenders {
     pool::Details details{.loan = dice_.one_in(2) ? earlier.id : std::nullopt};
     if (borrower >= kBanks && dice_.one_in(2)) {
       pool::Lending::Drafts drafts;
-      // While a correction is under way the clerk books all of it as principal.
-      const pool::Parts parts = engine.lending()
-                                    .split(borrower, payback.amount, details, drafts)
-                                    .value_or(pool::Parts{.principal = payback.amount});
+      const auto split = engine.lending().split(borrower, payback.amount, details, drafts);
+      // While the line's loans are changing, the clerk books all of it as principal.
+      PLEDGER_CHECK(split || split.error().code == "catching_up");
+      const pool::Parts parts = split.value_or(pool::Parts{.principal = payback.amount});
       payback.amount = parts.principal;
       details.interest = parts.interest;
       details.fees = parts.fees;

@@ -279,8 +279,11 @@ void Office::read_old_histories() {
 
 bool Office::has_returned_all() const {
   const std::optional<pool::Balances> held = balances();
-  return has_caught_up_ && held && has_answered_all() &&
-         unasked_requests(wallet_->contract<pool::Engine>().book(), *held, 1).empty();
+  if (!has_caught_up_ || !held || !has_answered_all()) return false;
+  const auto& engine = wallet_->contract<pool::Engine>();
+  std::vector due = unasked_requests(engine.book(), *held, 1);
+  engine.lending().add_unasked(due, *held - engine.book().reserve(), 1);
+  return due.empty();
 }
 
 void Office::close_books() {

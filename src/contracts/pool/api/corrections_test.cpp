@@ -21,8 +21,8 @@ class Corrections : public ::testing::Test, public TestService {
     ledger.commit(kAlder, {terms, "T", {}, kMill, 0, pack(details)});
   }
 
-  std::string ask_for(const std::string& ref, int64_t cents) {
-    ledger.commit(kMill, {pay, ref, {cents}, kAlder});
+  std::string ask_for(const std::string& ref, int64_t cents, const pool::Details& details = {}) {
+    ledger.commit(kMill, {pay, ref, {cents}, kAlder, 0, pack(details)});
     loop.run_for(2s);
     return call("viewer", "GET /v1/payments").json().at("payments").at(0).at("id");
   }
@@ -73,6 +73,22 @@ TEST_F(Corrections, AWireThatFollowsItsLoansAcceptanceAtOncePaysTheFee) {
   const json ids = json::array({ask_for("A", 10'000)});
   ASSERT_EQ(call("enterer", "POST /v1/payments/accept?wait=0", {{"ids", ids}}).status, 202);
   EXPECT_EQ(principal_of_wire("W", "51.00"), "50.00");
+}
+
+TEST_F(Corrections, AWireWaitsOnlyForTheAcceptanceOfALoanWhoseTurnComesFirst) {
+  lend("A", 5'000);
+  const auto begin_to_accept = [&](const std::string& id) {
+    const json body{{"ids", json::array({id})}};
+    ASSERT_EQ(call("enterer", "POST /v1/payments/accept?wait=0", body).status, 202);
+  };
+  begin_to_accept(ask_for("LATER", 1'000));
+  EXPECT_EQ(wire("W1", "1.50").json()["amount"], "1.00");
+  const std::string sooner =
+      ask_for("SOONER", 15'000, {.due = pool::date_at(loop.unix_time_ms(), {}) + 5});
+  EXPECT_THAT(upload(sooner + ",accept,150.00,mill\nW2,pay-wired,11.00,mill\n").text,
+              ::testing::HasSubstr("once that row has committed"));
+  begin_to_accept(sooner);
+  EXPECT_EQ(principal_of_wire("W3", "11.00"), "9.50");
 }
 
 TEST_F(Corrections, AFileCannotSplitAWireByLoansThatItsEarlierRowsWillChange) {

@@ -124,25 +124,13 @@ class Checks {
     const pool::LedgerRequest whole = pool::from_wallet(request);
     if (whole.details != row.request.details) completed_[row.number] = whole;
     if (state && same_content(state->request, request)) return {};
-    if (sheet_.wires.contains(row.number)) PLEDGER_TRY(check_rows_above(whole));
     return engine_.lending().check(*context_.wallet.follower().head(), whole,
                                    /*is_for_later=*/true);
   }
 
-  Result<> check_rows_above(const pool::LedgerRequest& wire) {
-    const pool::Details details = pool::unpack_details(wire.details).value();
-    for (const auto& [operation, number] : new_rows_[*wire.to]) {
-      if (!engine_.lending().depends_on(operation, *wire.to, wire.amount, details)) continue;
-      return fail("conflict", fmt::format("row {} changes the loans that this wire pays: upload "
-                                          "the wire once that row has committed",
-                                          number));
-    }
-    return {};
-  }
-
   // The wires below it are split as if it had been booked.
-  void note_payback(const sheets::Row& row) {
-    if (sheet_.wires.empty() || row.request.operation != pool::Operation::pay) return;
+  void note_for_wires(const sheets::Row& row) {
+    if (sheet_.wires.empty()) return;
     const auto whole = completed_.find(row.number);
     if (!delay_) return;
     delay_ = engine_.lending().expect(
@@ -154,8 +142,7 @@ class Checks {
     if (!problem.empty()) {
       alike_.try_emplace(row.number, std::move(problem));
     } else if (!problems_.contains(row.number)) {
-      note_payback(row);
-      if (row.request.to) new_rows_[*row.request.to][row.request.operation] = row.number;
+      note_for_wires(row);
     }
   }
 
@@ -187,7 +174,6 @@ class Checks {
   const sheets::Sheet& sheet_;
   std::map<uint32_t, pool::LedgerRequest> completed_;
   pool::Lending::Drafts drafts_;
-  std::map<notes::MemberId, std::map<pool::Operation, uint32_t>> new_rows_;  // The last of each.
   Result<> delay_;  // It is no fault of a row, which must not be left out for it.
   std::vector<uint32_t> marked_as_entered_;
   std::shared_ptr<const sheets::Lookalikes> lookalikes_;

@@ -59,16 +59,6 @@ void Lending::on_settled(const wallet::RequestRecord& record) {
   if (record.request().to) under_way_.erase({*record.request().to, record.ticket()});
 }
 
-void Lending::for_each_under_way(MemberId to,
-                                 absl::FunctionRef<void(const wallet::RequestState&)> visit) const {
-  for (auto one = under_way_.lower_bound({to, {}});
-       one != under_way_.end() && one->first.first == to; ++one) {
-    const wallet::RequestRecord& record = *one->second;
-    const auto outcome = record.state().outcome ? record.state().outcome : record.saved.ruling;
-    if (outcome <= wallet::Outcome::committed) visit(record.state());
-  }
-}
-
 Result<const LoanBook*> Lending::loans() const {
   if (upgrade_.is_done()) return &loans_;
   return fail("catching_up",
@@ -94,23 +84,48 @@ Posting Lending::as_next_payback(MemberId borrower, Amount amount, Bytes details
           .details = std::move(details)};
 }
 
-LoanBook::Draft& Lending::draft_of(MemberId borrower, Drafts& drafts) const {
-  const auto [draft, is_new] = drafts.try_emplace(borrower);
-  if (!is_new) return draft->second;
-  LoanBook::Draft& fresh = draft->second;
-  for_each_under_way(borrower, [&](const wallet::RequestState& one) {
-    if (one.request.operation == to_wallet(Operation::pay)) allot(one.request, fresh);
-  });
-  return fresh;
+Lending::Draft& Lending::draft_of(MemberId borrower, Drafts& drafts) const {
+  const auto [found, is_new] = drafts.try_emplace(borrower);
+  Draft& draft = found->second;
+  if (!is_new) return draft;
+  for (auto one = under_way_.lower_bound({borrower, {}});
+       one != under_way_.end() && one->first.first == borrower; ++one) {
+    const wallet::RequestState& state = one->second->state();
+    if ((state.outcome ? state.outcome : one->second->saved.ruling) > wallet::Outcome::committed)
+      continue;
+    if (state.request.operation == to_wallet(Operation::pay)) allot(state.request, draft.loans);
+    if (!state.is_held) note(state.request, draft.under_way);
+  }
+  return draft;
+}
+
+void Lending::note(const wallet::Request& request, Changes& changes) const {
+  const Operation operation = from_wallet(request.operation);
+  changes.has_correction |= is_correction(operation) && operation != Operation::write_back;
+  if (operation != Operation::accept) return;
+  const auto& undecided = lines_.payments().open();
+  const auto payment = undecided.find(parse_place(request.ref).value_or(Place{}));
+  if (payment == undecided.end()) return;
+  changes.accepted.insert(
+      LoanTurn::of(unpack_details(payment->second.details).value().due, payment->first));
+}
+
+// A busy line always has an acceptance under way, but seldom of a loan that is the next to be paid.
+bool Lending::Changes::affect(const LoanBook::Split& split, std::optional<Place> named) const {
+  return has_correction || std::ranges::any_of(accepted, [&](const LoanTurn& turn) {
+           return turn < split.reach || turn.id() == named;
+         });
 }
 
 void Lending::allot(const wallet::Request& payback, LoanBook::Draft& draft) const {
   loans_.allot(as_next_payback(*payback.to, payback.amount, payback.details), now_ms(), draft);
 }
 
-Result<> Lending::expect(const wallet::Request& payback, Drafts& drafts) const {
-  PLEDGER_TRY(loans_of({true, *payback.to}));
-  allot(payback, draft_of(*payback.to, drafts));
+Result<> Lending::expect(const wallet::Request& row, Drafts& drafts) const {
+  if (!changes_loans(row)) return {};
+  PLEDGER_TRY(loans_of({true, *row.to}));
+  Draft& draft = draft_of(*row.to, drafts);
+  row.operation == to_wallet(Operation::pay) ? allot(row, draft.loans) : note(row, draft.in_file);
   return {};
 }
 
@@ -118,25 +133,17 @@ Result<Parts> Lending::split(MemberId borrower, Amount wired, const Details& det
                              Drafts& drafts) const {
   const Result<const LoanBook*> book = loans_of({true, borrower});
   PLEDGER_TRY(book);
-  const Parts parts =
-      (*book)->split(as_next_payback(borrower, wired, pack(details)), draft_of(borrower, drafts));
-  bool must_wait = false;
-  for_each_under_way(borrower, [&](const wallet::RequestState& one) {
-    must_wait |= !one.is_held &&
-                 depends_on(from_wallet(one.request.operation), borrower, parts.principal, details);
-  });
-  if (!must_wait) return parts;
-  return fail("catching_up", "a change to this line's loans is under way; try again in a moment");
-}
-
-// A busy line always has an acceptance under way. A wire is for such a loan only if it names it, or
-// is more than the others owe.
-bool Lending::depends_on(Operation earlier, MemberId borrower, Amount principal,
-                         const Details& details) const {
-  if (earlier != Operation::accept)
-    return is_correction(earlier) && earlier != Operation::write_back;
-  return principal > lines_.lent_to(borrower).paid_out ||
-         (details.loan && lines_.payments().open().contains(*details.loan));
+  const Draft& draft = draft_of(borrower, drafts);
+  const auto split = (*book)->split(as_next_payback(borrower, wired, pack(details)), draft.loans);
+  if (draft.under_way.affect(split, details.loan)) {
+    return fail("catching_up", "a change to this line's loans is under way; try again in a moment");
+  }
+  if (draft.in_file.affect(split, details.loan)) {
+    return fail("conflict",
+                "a correction or an acceptance above changes the loans that this wire pays: upload "
+                "the wire once that row has committed");
+  }
+  return split.parts;
 }
 
 void Lending::set_repays_unasked(bool does) {

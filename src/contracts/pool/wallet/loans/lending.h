@@ -2,6 +2,8 @@
 // about loans may be entered, and which a borrower's wallet makes without a clerk.
 #pragma once
 
+#include <set>
+
 #include "contracts/pool/wallet/loans/payback_cash.h"
 #include "contracts/pool/wallet/upgrade/loans_upgrade.h"
 
@@ -30,16 +32,24 @@ class Lending {
   Result<const LoanBook*> loans_of(const Account& account) const;
   // The present by this machine's clock, since an idle ledger makes no seals.
   uint64_t now_ms() const;
-  // By borrower, the loans as the paybacks under way and a file's earlier rows will leave them.
-  using Drafts = std::map<MemberId, LoanBook::Draft>;
-  // Fails with `catching_up` while another request that would change the parts is under way.
+  // What is not in the book yet, and would change how a wire is split.
+  struct Changes {
+    bool has_correction = false;
+    std::set<LoanTurn> accepted;
+
+    bool affect(const LoanBook::Split& split, std::optional<Place> named) const;
+  };
+  struct Draft {
+    LoanBook::Draft loans;  // As the paybacks under way and a file's earlier rows will leave them.
+    Changes under_way;
+    Changes in_file;
+  };
+  using Drafts = std::map<MemberId, Draft>;  // By borrower.
+  // Fails if the parts depend on such a change: with `catching_up` if it is under way.
   Result<Parts> split(MemberId borrower, Amount wired, const Details& details,
                       Drafts& drafts) const;
-  // Whether a wire's parts might be others, had that operation just committed on its line.
-  bool depends_on(Operation earlier, MemberId borrower, Amount principal,
-                  const Details& details) const;
-  // Later wires are split as if this payback were under way.
-  Result<> expect(const wallet::Request& payback, Drafts& drafts) const;
+  // For a file's new row, which comes before the wires that are split afterwards.
+  Result<> expect(const wallet::Request& row, Drafts& drafts) const;
 
   // These two are in loan_rules.cpp. The request has passed check_request, or has committed.
   // What passes `is_for_later` goes on passing, as it must for a file's rows to be entered.
@@ -62,12 +72,10 @@ class Lending {
 
  private:
   bool may_draw() const;
-  // Visits the requests to this member that have committed or may, and are in no seal yet.
-  void for_each_under_way(MemberId to,
-                          absl::FunctionRef<void(const wallet::RequestState&)> visit) const;
   Posting as_next_payback(MemberId borrower, Amount amount, Bytes details) const;
   void allot(const wallet::Request& payback, LoanBook::Draft& draft) const;
-  LoanBook::Draft& draft_of(MemberId borrower, Drafts& drafts) const;
+  void note(const wallet::Request& request, Changes& changes) const;
+  Draft& draft_of(MemberId borrower, Drafts& drafts) const;
   bool close_repayment(const LineBook::Reversal& reversal,
                        std::vector<wallet::Request>& requests) const;
   void add_refund(const LineBook::Reversal& reversal, std::vector<wallet::Request>& requests,

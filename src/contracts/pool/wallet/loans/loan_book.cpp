@@ -158,17 +158,20 @@ void LoanBook::allot(const Posting& payback, uint64_t now_ms, Draft& draft) cons
   }
 }
 
-Parts LoanBook::split(const Posting& wire, const Draft& draft) const {
+LoanBook::Split LoanBook::split(const Posting& wire, const Draft& draft) const {
+  const std::optional<Place> named = unpack_details(wire.details).value().loan;
   Amount left = wire.amount;
   Parts parts;
-  in_turn(wire, /*pays_charges=*/true, draft, [&](const Loan&, const LoanStanding& owed) {
+  LoanTurn reach;
+  in_turn(wire, /*pays_charges=*/true, draft, [&](const Loan& loan, const LoanStanding& owed) {
     parts.fees += take_from(left, owed.fee.less(owed.fee_paid));
     parts.interest += take_from(left, owed.interest.less(owed.interest_paid));
     parts.principal += take_from(left, Charge::of(owed.outstanding));
+    if (loan.id != named) reach = LoanTurn::of(owed.due, loan.id);
     return left > Amount{};
   });
   parts.principal += left;  // The payback is then refused as beyond its line.
-  return parts;
+  return {parts, left > Amount{} ? LoanTurn::of({}, {UINT64_MAX}) : reach};
 }
 
 void LoanBook::in_turn(const Posting& payback, bool pays_charges, const Draft& draft,

@@ -57,7 +57,11 @@ class LoanBook {
   void allot(const Posting& payback, uint64_t now_ms, Draft& draft) const;
   // What a wire would pay after the draft's paybacks. It settles one loan before the next. Its
   // posting has the whole sum as its amount.
-  Parts split(const Posting& wire, const Draft& draft) const;
+  struct Split {
+    Parts parts;
+    LoanTurn reach;  // One more loan would take a share if its turn came before this.
+  };
+  Split split(const Posting& wire, const Draft& draft) const;
 
  private:
   static constexpr std::string_view kBacklogsTable = "loan_backlogs.1";  // By account.

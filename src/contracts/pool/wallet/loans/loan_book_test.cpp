@@ -129,12 +129,14 @@ struct Books {
     return cents;
   }
   Parts split(int64_t wired, const Details& details) const {
-    return bank.loans->split({.account = {true, other},
-                              .step = {day + 1},
-                              .unix_time_ms = (day + 1) * kDayMs,
-                              .amount = {wired},
-                              .details = pack(details)},
-                             {});
+    return bank.loans
+        ->split({.account = {true, other},
+                 .step = {day + 1},
+                 .unix_time_ms = (day + 1) * kDayMs,
+                 .amount = {wired},
+                 .details = pack(details)},
+                {})
+        .parts;
   }
   Parts wire(const std::string& ref, int64_t wired, Details details = {}) {
     const Parts parts = split(wired, details);
