@@ -160,6 +160,9 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--passes", [&] { sweep.write = pledger::reference::random_passes; },
       "Play histories in which others take the balance of one clerk's requests");
+  app.add_flag_callback(
+      "--retries", [&] { sweep.write = pledger::reference::random_retries; },
+      "Play histories in which one copy repays a returned payment that another offers again");
   app.add_flag("--shrink", sweep.shrinks, "Cut each failing history down, and print it");
   app.add_flag("--tell", sweep.tells, "Print each history, and the wallet's log");
   CLI11_PARSE(app, argc, argv);

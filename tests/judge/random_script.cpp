@@ -86,6 +86,34 @@ class Author {
     return std::move(script_);
   }
 
+  // A clerk repays a returned payment and goes on working, while another copy offers it again.
+  Script write_retries() && {
+    using enum Operation;
+    script_ = {script_.seed, kMill, 1 + dice_.below(3), std::nullopt, dice_.any_of<size_t>({1, 8})};
+    script_.longest_delay = dice_.any_of<Duration>({0s, 1500ms, 3s});
+    others_ = {kAlder, kBirch};
+    longest_pause_ = dice_.any_of<Duration>({50ms, 600ms});
+    const Order invoice = order(pay, true);
+    add(Verb::enter, {invoice});
+    add(Verb::receive, {answer(return_payment, invoice)}).pause = 5s;
+    if (dice_.one_in(3)) suffer<Verb::blind>();
+    const size_t first = script_.acts.size();
+    std::vector<Order> orders{{repay, invoice.ref, invoice.amount}};
+    for (size_t count = 1 + dice_.below(3); count > 0; --count)
+      orders.push_back(order(dice_.any_of({draw, draw, repay, pay})));
+    if (dice_.one_in(3)) {
+      add(Verb::upload, orders).file = "repayments.csv";
+    } else {
+      for (const Order& each : orders) add(Verb::enter, {each});
+    }
+    if (dice_.one_in(4)) suffer<Verb::jam>();
+    if (dice_.one_in(4)) suffer<Verb::restart>();
+    add(Verb::try_again, {invoice}).copy = 1;
+    const std::span acts = std::span(script_.acts).subspan(first);
+    std::ranges::rotate(acts.subspan(dice_.below(acts.size())), acts.end() - 1);
+    return std::move(script_);
+  }
+
  private:
   using Move = void (Author::*)();
   static constexpr size_t kMostRequests = 20;
@@ -333,5 +361,6 @@ class Author {
 Script random_script(uint64_t seed) { return Author(seed).write(); }
 Script random_races(uint64_t seed) { return Author(seed).write_races(); }
 Script random_passes(uint64_t seed) { return Author(seed).write_passes(); }
+Script random_retries(uint64_t seed) { return Author(seed).write_retries(); }
 
 }  // namespace pledger::reference

@@ -338,6 +338,23 @@ TEST_F(RoomThatGoesMeanwhile, IsNotMadeGoodByARepaymentThatIsSlowToArrive) {
   expect(no_room, committed);
 }
 
+// The repayment is judged just before the return is read, and the draw just after.
+TEST_F(Scene, ARepaymentThatLosesToAnotherCopysRetryDoesNotLiveOffALaterDraw) {
+  script = {.party = kMill, .opening = 1, .cores = 8};
+  const Order invoice = pair("INVOICE", 6'000, kAlder);
+  add(Verb::enter, {invoice});
+  add(Verb::receive, {{return_payment, invoice.ref, {}, kAlder}}, 3s);
+  add(Verb::enter, {{repay, invoice.ref, invoice.amount}});
+  add(Verb::try_again, {invoice}, 30ms).copy = 1;
+  add(Verb::enter, {{draw, "LATER", {5'000}}}, 15ms);
+  Act& jam = add(Verb::jam, {}, 900ms);
+  jam.copy = 1;
+  jam.span = 600ms;
+  play_it();
+  EXPECT_EQ(last(repay, invoice.ref).outcome, no_cash);
+  EXPECT_EQ(last(draw, "LATER").outcome, committed);
+}
+
 TEST_F(Scene, APairDoesNotDrawAgainForAPaymentThatWasRejected) {
   script = {.party = kMill, .opening = 4, .approval_above = Amount{3'000}};
   const Order invoice = pair("INVOICE", 6'000, kAlder);

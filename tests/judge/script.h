@@ -65,6 +65,7 @@ const std::vector<consortium::TestConsortium>& openings();
 Script random_script(uint64_t seed);
 Script random_races(uint64_t seed);
 Script random_passes(uint64_t seed);
+Script random_retries(uint64_t seed);
 std::string to_string(const Order& order);
 std::string to_string(const Act& act);
 

@@ -37,6 +37,11 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   const Amount free_cash = holdings_->total().cash - book.reserve().cash;
   returned_cash_->apply(lines, free_cash);
   lending_->follow_cash(lines, free_cash - returned_cash_->total());
+  for (const wallet::HistoryLine& line : lines) {
+    if (return_in(line) == nullptr) continue;
+    const wallet::RecordView repay = host_->find_unsealed(to_wallet(Operation::repay), line.about);
+    if (repay && repay->saved.rank) judge_.on_cash_returned(*repay->saved.rank);
+  }
   judge_.on_books_changed();
   return lines;
 }

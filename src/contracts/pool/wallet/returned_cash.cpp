@@ -10,14 +10,6 @@ namespace {
 constexpr std::string_view kReturnedCashTable = "returned_cash.1";       // By number.
 constexpr std::string_view kReturnsReadTable = "returned_cash_begun.1";  // It has one row.
 
-const wallet::Transfer* return_in(const wallet::HistoryLine& line) {
-  const auto* got = std::get_if<wallet::Transfer>(&line.what);
-  const bool is_return =
-      got != nullptr && (got->operation == to_wallet(Operation::return_payment) ||
-                         got->operation == to_wallet(Operation::cancel));
-  return is_return && !line.about.empty() ? got : nullptr;
-}
-
 bool is_drawn_for(const wallet::Request& draw, const wallet::Request& use) {
   if (draw.operation != to_wallet(Operation::draw)) return false;
   if (use.operation == to_wallet(Operation::refund))
@@ -45,6 +37,14 @@ Amount late_yield_of(std::span<const wallet::HistoryLine> lines) {
 }
 
 }  // namespace
+
+const wallet::Transfer* return_in(const wallet::HistoryLine& line) {
+  const auto* got = std::get_if<wallet::Transfer>(&line.what);
+  const bool is_return =
+      got != nullptr && (got->operation == to_wallet(Operation::return_payment) ||
+                         got->operation == to_wallet(Operation::cancel));
+  return is_return && !line.about.empty() ? got : nullptr;
+}
 
 Result<> ReturnedCash::load() {
   const auto has_begun = store_.get(kReturnsReadTable, {0});

@@ -9,6 +9,8 @@
 
 namespace pledger::pool {
 
+const wallet::Transfer* return_in(const wallet::HistoryLine& line);  // Null if it is none.
+
 // Only with this may a draw-and-pay be tried again without a new draw. It is gone once a payment or
 // a repayment has the same reference. Other requests are taken to spend other cash first, and then
 // the oldest. It follows from the member's history, so the seed restores it.

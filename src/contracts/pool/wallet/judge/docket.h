@@ -61,6 +61,11 @@ struct Entry {
   bool is_resumed = false;  // It came with an admission.
   bool is_early = false;    // It was admitted ahead of an earlier request of its lane.
   bool is_doomed = false;   // Its job will never be sent, but has yet to give it up.
+
+  // Whether `other` is this one, or a later one of its lane.
+  bool leads(const Entry* other) const {
+    return other->lane == lane && other->want.rank >= want.rank;
+  }
 };
 
 using Escrows = absl::flat_hash_map<Counter, Escrow>;

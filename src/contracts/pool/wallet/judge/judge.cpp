@@ -16,10 +16,19 @@ void Judge::enter(Want want) {
   // The half that another copy leaves of a pair enters ahead of requests that were judged without
   // it. Those that have not been sent are judged again.
   const Entry& entered = *docket_.find(rank);
-  if (!is_new || entered.want.ruling || rank == entered.lane->newest) return;
-  const auto is_later = [&](const Entry* entry) {
-    return entry->lane == entered.lane && entry->want.rank > rank;
-  };
+  if (is_new && !entered.want.ruling && rank != entered.lane->newest) doom_unsent_from(entered);
+}
+
+void Judge::on_cash_returned(Rank repayment) {
+  const Entry* entry = docket_.find(repayment);
+  if (entry == nullptr) return;
+  doom_unsent_from(*entry);
+  if (entry->job && !entry->is_doomed)
+    jobs_.at(*entry->job).stakes[{Counter::cash}].let_none_pass();
+}
+
+void Judge::doom_unsent_from(const Entry& first) {
+  const auto is_later = std::bind_front(&Entry::leads, &first);
   for (const auto& [id, job] : jobs_) {
     if (job.stage == Job::unsent && std::ranges::any_of(job.entries, is_later)) doom(id);
   }
@@ -234,17 +243,14 @@ void Judge::doom(JobId id) {
 void Judge::send_back(const Entry& first) {
   if (!first.want.admission) return;
   const bool even_if_resumed = first.is_resumed;
-  const auto is_later = [&](const Entry* entry) {
-    return entry->lane == first.lane && entry->want.rank >= first.want.rank;
-  };
+  doom_unsent_from(first);
   for (const auto& [id, job] : jobs_) {
-    if (job.stage == Job::unsent && std::ranges::any_of(job.entries, is_later)) doom(id);
     for (Entry* entry : job.entries) {
-      if (job.stage == Job::sent && is_later(entry)) docket_.mark_as_early(*entry);
+      if (job.stage == Job::sent && first.leads(entry)) docket_.mark_as_early(*entry);
     }
   }
   docket_.send_back([&](const Entry* entry) {
-    return is_later(entry) && (even_if_resumed || !entry->is_resumed);
+    return first.leads(entry) && (even_if_resumed || !entry->is_resumed);
   });
 }
 

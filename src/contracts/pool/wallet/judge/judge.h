@@ -54,6 +54,8 @@ class Judge {
   void on_committed(JobId id);
   // The wallet has read a row that is no job's, which the jobs that have left could not heed.
   void on_surprise();
+  // Verdict::may_lose_its_cash now holds of it. What was judged without that is judged again.
+  void on_cash_returned(Rank repayment);
   // Call one of these just before a job, or a transaction from before a restart with these
   // requests, is applied to the books. It refuses the requests that would otherwise live off it,
   // though they came earlier in its lanes. Save each outcome as that request's ruling.
@@ -98,6 +100,7 @@ class Judge {
   Rulings rule(Rulings rulings);
   Review review_as_passed(const Job& job) const;
   void doom(JobId id);
+  void doom_unsent_from(const Entry& first);
   void send_back(const Entry& first);
   void count(const Job& job, int sign);
 

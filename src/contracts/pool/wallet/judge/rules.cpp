@@ -67,6 +67,7 @@ class Transcript {
 
   void keep_order_on(Counter counter) { verdict_.stakes[counter].escrow.is_ordered = true; }
   void confirm() { verdict_.needs_confirming = true; }
+  void risk_cash() { verdict_.may_lose_its_cash = true; }
   bool is_refused() const { return verdict_.outcome != Outcome::committed; }
 
   Verdict finish() && {
@@ -236,6 +237,7 @@ void repay(Transcript& books, Cents amount, const std::string& ref) {
   books.move({other_cash}, -amount);
   const Counter own_cash{returned_cash, number_of(ref)};
   if (books.glance({was_returned, own_cash.of}) == 0) return;
+  books.risk_cash();
   books.keep_order_on(own_cash);
   books.move(own_cash, -books.glance(own_cash));
 }

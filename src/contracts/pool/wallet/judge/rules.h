@@ -24,6 +24,8 @@ struct Verdict {
   Stakes stakes;
   // Whether it must also hold of all that a quorum had committed when the request came.
   bool needs_confirming = false;
+  // Another copy's retry, however late it is entered, would count as having taken its cash first.
+  bool may_lose_its_cash = false;
 
   // What its clerk gets, as Admission::only_as keeps that.
   uint8_t result() const {

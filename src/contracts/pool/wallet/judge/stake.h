@@ -94,6 +94,7 @@ struct Stake {
       false;  // With the same outcomes, as a payment does that comes to fit its line.
 
   Cents change() const { return given - taken; }
+  void let_none_pass() { escrow.keep = kFar; }
 
   // The values for which these requests may go ahead of `earlier` ones: their outcomes are right
   // whichever of those commit, and they change none of theirs.
