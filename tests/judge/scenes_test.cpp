@@ -338,21 +338,52 @@ TEST_F(RoomThatGoesMeanwhile, IsNotMadeGoodByARepaymentThatIsSlowToArrive) {
   expect(no_room, committed);
 }
 
-// The repayment is judged just before the return is read, and the draw just after.
-TEST_F(Scene, ARepaymentThatLosesToAnotherCopysRetryDoesNotLiveOffALaterDraw) {
-  script = {.party = kMill, .opening = 1, .cores = 8};
+// One copy repays a returned payment, while another offers it again.
+class ReturnedInvoice : public Scene {
+ protected:
+  ReturnedInvoice() {
+    script = {.party = kMill, .opening = 1, .cores = 8};
+    add(Verb::enter, {invoice});
+    add(Verb::receive, {{return_payment, invoice.ref, {}, kAlder}}, 3s);
+  }
+
   const Order invoice = pair("INVOICE", 6'000, kAlder);
-  add(Verb::enter, {invoice});
-  add(Verb::receive, {{return_payment, invoice.ref, {}, kAlder}}, 3s);
-  add(Verb::enter, {{repay, invoice.ref, invoice.amount}});
+  const Order repayment{repay, invoice.ref, invoice.amount};
+  const Order other{draw, "OTHER", {7'000}};
+};
+
+// The repayment is judged just before the return is read, and the draw just after.
+TEST_F(ReturnedInvoice, IsNotRepaidWithALaterDraw) {
+  add(Verb::enter, {repayment});
   add(Verb::try_again, {invoice}, 30ms).copy = 1;
-  add(Verb::enter, {{draw, "LATER", {5'000}}}, 15ms);
+  add(Verb::enter, {other}, 15ms);
   Act& jam = add(Verb::jam, {}, 900ms);
   jam.copy = 1;
   jam.span = 600ms;
   play_it();
   EXPECT_EQ(last(repay, invoice.ref).outcome, no_cash);
-  EXPECT_EQ(last(draw, "LATER").outcome, committed);
+}
+
+TEST_F(ReturnedInvoice, IsNotRepaidWithADrawOfTheSameTransaction) {
+  add(Verb::try_again, {invoice}, 500ms).copy = 1;
+  add(Verb::upload, {repayment, other}, 100ms);
+  add(Verb::jam, {}, 100ms).span = 2s;
+  Act& jam = add(Verb::jam);
+  jam.copy = 1;
+  jam.span = 1500ms;
+  play_it();
+  EXPECT_EQ(last(repay, invoice.ref).outcome, no_cash);
+}
+
+TEST_F(ReturnedInvoice, IsNotPaidAgainWithADrawOfTheSameTransaction) {
+  script.cores = 1;
+  add(Verb::enter, {{draw, "TAKES THE CORE", {1}}}, 500ms);
+  add(Verb::enter, {other}, 400ms);
+  add(Verb::try_again, {invoice});
+  add(Verb::jam, {}, 1s).span = 3s;
+  add(Verb::enter, {repayment}, 1s).copy = 1;
+  play_it();
+  EXPECT_EQ(last(pay, invoice.ref).outcome, no_cash);
 }
 
 TEST_F(Scene, APairDoesNotDrawAgainForAPaymentThatWasRejected) {

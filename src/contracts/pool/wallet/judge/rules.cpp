@@ -67,6 +67,7 @@ class Transcript {
 
   void keep_order_on(Counter counter) { verdict_.stakes[counter].escrow.is_ordered = true; }
   void confirm() { verdict_.needs_confirming = true; }
+  void spend_cash_from_notes() { verdict_.stakes[{cash}].needs_notes = true; }
   void risk_cash() { verdict_.may_lose_its_cash = true; }
   bool is_refused() const { return verdict_.outcome != Outcome::committed; }
 
@@ -222,6 +223,7 @@ void pay(Transcript& books, const LedgerRequest& request, PayKind kind) {
   if (books.glance({is_bank, to}) == 0) return pay_back(books, amount, to);
   if (kind == PayKind::again) {
     books.confirm();
+    books.spend_cash_from_notes();
     books.take({returned_cash, number_of(request.ref)}, amount, Outcome::no_cash);
     books.need({other_cash}, 0, std::nullopt);  // Only a seal tells whose cash is spent beyond it.
   } else {
@@ -237,6 +239,7 @@ void repay(Transcript& books, Cents amount, const std::string& ref) {
   books.move({other_cash}, -amount);
   const Counter own_cash{returned_cash, number_of(ref)};
   if (books.glance({was_returned, own_cash.of}) == 0) return;
+  books.spend_cash_from_notes();
   books.risk_cash();
   books.keep_order_on(own_cash);
   books.move(own_cash, -books.glance(own_cash));

@@ -186,18 +186,13 @@ class Run::Pass {
            std::ranges::any_of(verdict.stakes, needs_a_seal);
   }
 
-  // A transaction nets its requests, so what one gives may cover another that nothing may pass.
-  bool would_pass_in_the_run(const Stake& stake) const {
-    const Stake* in_run = stake.given > 0 ? run_.stakes_.find(stake.counter) : nullptr;
-    return in_run != nullptr && in_run->escrow.keep == kFar;
-  }
-
   Reply offer(const Entry& entry, Verdict& verdict) {
     // Only from now on, since it held no money while it waited for an approval.
     if (verdict.may_lose_its_cash) verdict.stakes[{Counter::cash}].let_none_pass();
     for (Stake& stake : verdict.stakes) {
       stake.bounds = bounds_for_going(entry, stake);
-      if (stake.bounds.hold(now(stake.counter).expected) && !would_pass_in_the_run(stake)) continue;
+      const bool may_join = stake.may_join(run_.stakes_.find(stake.counter));
+      if (stake.bounds.hold(now(stake.counter).expected) && may_join) continue;
       if (!entry.is_row && !run_.held_up_) run_.held_up_ = entry.want.request.to;
       return Reply::skip;
     }

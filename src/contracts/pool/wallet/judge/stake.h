@@ -92,6 +92,7 @@ struct Stake {
   Escrow escrow{};
   bool may_take_more =
       false;  // With the same outcomes, as a payment does that comes to fit its line.
+  bool needs_notes = false;  // So that another copy cannot spend what they take as well.
 
   Cents change() const { return given - taken; }
   void let_none_pass() { escrow.keep = kFar; }
@@ -107,6 +108,11 @@ struct Stake {
     return {std::max(bounds.floor, for_earlier) + earlier.takes, bounds.ceiling - earlier.gives};
   }
 
+  // A transaction nets its requests.
+  bool may_join(const Stake* run) const {
+    return run == nullptr || !(needs_notes || run->needs_notes) || given + run->given == 0;
+  }
+
   void append(const Stake& next) {
     bounds = {std::max(bounds.floor, next.bounds.floor - change()),
               std::min(bounds.ceiling, next.bounds.ceiling - change())};
@@ -114,6 +120,7 @@ struct Stake {
     given += next.given;
     escrow += next.escrow;
     may_take_more |= next.may_take_more;
+    needs_notes |= next.needs_notes;
   }
 };
 
