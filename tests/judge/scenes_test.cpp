@@ -375,13 +375,18 @@ TEST_F(ReturnedInvoice, IsNotRepaidWithADrawOfTheSameTransaction) {
   EXPECT_EQ(last(repay, invoice.ref).outcome, no_cash);
 }
 
+// The stop has the retry proved again, by when the draw is waiting too.
 TEST_F(ReturnedInvoice, IsNotPaidAgainWithADrawOfTheSameTransaction) {
   script.cores = 1;
-  add(Verb::enter, {{draw, "TAKES THE CORE", {1}}}, 500ms);
-  add(Verb::enter, {other}, 400ms);
-  add(Verb::try_again, {invoice});
-  add(Verb::jam, {}, 1s).span = 3s;
-  add(Verb::enter, {repayment}, 1s).copy = 1;
+  script.opening = 0;
+  add(Verb::try_again, {invoice}, 80ms).copy = 1;
+  add(Verb::enter, {repayment}, 100ms);
+  add(Verb::receive, {{stop, "NO MORE", {}, kAlder}}, 100ms);
+  add(Verb::enter, {other}).copy = 1;
+  add(Verb::jam, {}, 800ms).span = 800ms;
+  Act& blind = add(Verb::blind, {}, 500ms);
+  blind.copy = 1;
+  blind.span = 2s;
   play_it();
   EXPECT_EQ(last(pay, invoice.ref).outcome, no_cash);
 }

@@ -84,19 +84,13 @@ void Docket::take_off(Entry& entry) {
   if (lane.rows.empty()) with_rows_.erase(want.lane);
 }
 
-void Docket::send_back(absl::FunctionRef<bool(const Entry*)> loses_its_turn) {
-  absl::btree_map<Rank, Entry*> unsent;
-  for (const auto& [turn, entry] : admitted_) {
-    if (loses_its_turn(entry)) unsent.emplace(entry->want.rank, entry);
-  }
-  for (const auto& [rank, entry] : unsent) {
-    take_off(*entry);
-    entry->want.admission.reset();
-    entry->is_early = entry->is_resumed = false;
-    entry->is_row = entry->want.lane.is_file;
-    changes_.emplace_back(rank, std::nullopt);
-    put_on(*entry);
-  }
+void Docket::send_back(Entry& entry) {
+  take_off(entry);
+  entry.want.admission.reset();
+  entry.is_early = entry.is_resumed = false;
+  entry.is_row = entry.want.lane.is_file;
+  changes_.emplace_back(entry.want.rank, std::nullopt);
+  put_on(entry);
 }
 
 void Docket::on_change() {

@@ -62,10 +62,7 @@ struct Entry {
   bool is_early = false;    // It was admitted ahead of an earlier request of its lane.
   bool is_doomed = false;   // Its job will never be sent, but has yet to give it up.
 
-  // Whether `other` is this one, or a later one of its lane.
-  bool leads(const Entry* other) const {
-    return other->lane == lane && other->want.rank >= want.rank;
-  }
+  bool is_from(const Lane& of, Rank first) const { return lane == &of && want.rank >= first; }
 };
 
 using Escrows = absl::flat_hash_map<Counter, Escrow>;
@@ -103,7 +100,7 @@ class Docket {
   // An entry is off the docket while it is in a job that may commit.
   void take_off(Entry& entry);
   void put_on(Entry& entry);
-  void send_back(absl::FunctionRef<bool(const Entry*)> loses_its_turn);
+  void send_back(Entry& entry);  // It loses its turn.
   // One that was admitted early would now get another result. It must take its turn again, with the
   // later ones of its lane. That has to wait until no run is being made.
   void recall(Rank rank) { recalled_.push_back(rank); }

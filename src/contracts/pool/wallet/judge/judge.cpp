@@ -16,19 +16,20 @@ void Judge::enter(Want want) {
   // The half that another copy leaves of a pair enters ahead of requests that were judged without
   // it. Those that have not been sent are judged again.
   const Entry& entered = *docket_.find(rank);
-  if (is_new && !entered.want.ruling && rank != entered.lane->newest) doom_unsent_from(entered);
+  if (is_new && !entered.want.ruling && rank != entered.lane->newest)
+    doom_unsent_from(*entered.lane, rank);
 }
 
 void Judge::on_cash_returned(Rank repayment) {
   const Entry* entry = docket_.find(repayment);
   if (entry == nullptr) return;
-  doom_unsent_from(*entry);
+  doom_unsent_from(*entry->lane, repayment.next());
   if (entry->job && !entry->is_doomed)
     jobs_.at(*entry->job).stakes[{Counter::cash}].let_none_pass();
 }
 
-void Judge::doom_unsent_from(const Entry& first) {
-  const auto is_later = std::bind_front(&Entry::leads, &first);
+void Judge::doom_unsent_from(const Lane& lane, Rank first) {
+  const auto is_later = [&](const Entry* entry) { return entry->is_from(lane, first); };
   for (const auto& [id, job] : jobs_) {
     if (job.stage == Job::unsent && std::ranges::any_of(job.entries, is_later)) doom(id);
   }
@@ -239,19 +240,38 @@ void Judge::doom(JobId id) {
   for (const Entry* entry : early) send_back(*entry);
 }
 
-// The later requests of its lane go back too, or they would be ahead of it.
+// The later requests of its lane go back too, or they would be ahead of it. So do the later
+// switches of any line that those switch, whoever entered them.
 void Judge::send_back(const Entry& first) {
   if (!first.want.admission) return;
   const bool even_if_resumed = first.is_resumed;
-  doom_unsent_from(first);
+  const auto is_later = [&](const Entry* entry) {
+    return entry->is_from(*first.lane, first.want.rank);
+  };
+  doom_unsent_from(*first.lane, first.want.rank);
+  std::vector<Entry*> unsent;
+  std::ranges::copy(std::views::values(docket_.admitted()), std::back_inserter(unsent));
   for (const auto& [id, job] : jobs_) {
     for (Entry* entry : job.entries) {
-      if (job.stage == Job::sent && first.leads(entry)) docket_.mark_as_early(*entry);
+      if (job.stage == Job::unsent) unsent.push_back(entry);
+      if (job.stage == Job::sent && is_later(entry)) docket_.mark_as_early(*entry);
     }
   }
-  docket_.send_back([&](const Entry* entry) {
-    return first.leads(entry) && (even_if_resumed || !entry->is_resumed);
-  });
+  absl::btree_map<Rank, Entry*> own;
+  absl::flat_hash_map<MemberId, Turn> switched;
+  std::vector<const Entry*> others;
+  for (Entry* entry : unsent) {
+    const std::optional<MemberId> line = line_switched_by(entry->want.request);
+    const Turn turn = entry->want.admission.value().turn;
+    if (is_later(entry) && (even_if_resumed || !entry->is_resumed)) {
+      own.emplace(entry->want.rank, entry);
+      if (line) switched.emplace(*line, turn);
+    } else if (line && switched.contains(*line) && switched[*line] < turn) {
+      others.push_back(entry);
+    }
+  }
+  for (Entry* entry : std::views::values(own)) docket_.send_back(*entry);
+  for (const Entry* entry : others) send_back(*entry);
 }
 
 void Judge::prepare() {

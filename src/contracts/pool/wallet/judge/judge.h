@@ -100,7 +100,7 @@ class Judge {
   Rulings rule(Rulings rulings);
   Review review_as_passed(const Job& job) const;
   void doom(JobId id);
-  void doom_unsent_from(const Entry& first);
+  void doom_unsent_from(const Lane& lane, Rank first);
   void send_back(const Entry& first);
   void count(const Job& job, int sign);
 

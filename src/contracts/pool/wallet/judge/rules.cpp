@@ -302,6 +302,12 @@ Verdict verdict_on(const LedgerRequest& request, PayKind kind, Values values) {
   return std::move(books).finish();
 }
 
+std::optional<MemberId> line_switched_by(const LedgerRequest& request) {
+  using enum Operation;
+  constexpr std::array kSwitches{stop, resume, terms, extend};
+  return std::ranges::count(kSwitches, request.operation) > 0 ? request.to : std::nullopt;
+}
+
 Cents standing_under(std::optional<Outcome> bar) {
   if (!bar) return 2;
   return bar == Outcome::frozen ? 1 : 0;

@@ -39,6 +39,9 @@ using Values = absl::FunctionRef<Cents(Counter)>;
 
 Verdict verdict_on(const LedgerRequest& request, PayKind kind, Values values);
 
+// The borrower, if the last such request on a line decides how it stands.
+std::optional<MemberId> line_switched_by(const LedgerRequest& request);
+
 // The value of Counter::standing, for what bars a draw.
 Cents standing_under(std::optional<Outcome> bar);
 

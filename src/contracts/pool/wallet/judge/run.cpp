@@ -111,6 +111,8 @@ class Run::Pass {
 
   bool is_decided(const Entry& entry, const Verdict& verdict) {
     if (entry.want.is_blocked || !verdict.outcome) return false;
+    const std::optional<MemberId> line = line_switched_by(entry.want.request);
+    if (line && in_order_of_entry_.contains(*line)) return false;
     return with_parked_.empty() ||
            std::ranges::all_of(verdict.stakes,
                                std::bind_front(&Pass::may_pass_parked, this, std::cref(entry)));
@@ -118,7 +120,6 @@ class Run::Pass {
 
   // It gets the earlier turn for good, so it may count on nothing that is in no seal.
   bool may_pass_parked(const Entry& entry, const Stake& stake) {
-    if (stake.escrow.is_ordered && in_order_of_entry_.contains(stake.counter)) return false;
     const Escrow parked = behind(entry, stake.counter).parked;
     if (parked == Escrow{}) return true;
     const Bounds bounds = stake.ahead_of(parked);
@@ -249,10 +250,9 @@ class Run::Pass {
     for (const Stake& stake : verdict.stakes) {
       with_parked_.insert(entry.lane);
       behind_[{entry.lane, stake.counter}].parked += stake.escrow;
-      if (stake.counter.kind == Counter::unstopped && stake.escrow.is_ordered && !entry.is_row) {
-        in_order_of_entry_.insert(stake.counter);
-      }
     }
+    const std::optional<MemberId> line = line_switched_by(entry.want.request);
+    if (line && !entry.is_row && !entry.want.ruling) in_order_of_entry_.insert(*line);
   }
 
   // Moves it past the rows that are blocked or depend on those. Returns whether it got past all.
@@ -284,7 +284,7 @@ class Run::Pass {
   absl::flat_hash_map<Counter, Passed> passed_;  // The admitted requests that do not go.
   absl::flat_hash_map<std::pair<const Lane*, Counter>, Behind> behind_;
   absl::flat_hash_set<const Lane*> with_parked_;
-  absl::flat_hash_set<Counter> in_order_of_entry_;
+  absl::flat_hash_set<MemberId> in_order_of_entry_;
   bool has_seen_all_singles_ = false;
   bool has_stopped_ = false;
 };

@@ -113,5 +113,26 @@ TEST(Runs, OneThatFollowsAFailedJobWaitsUntilThatHasBeenProvedAgain) {
   wallet.seal(second);
 }
 
+// The first switch has passed its clerk's waiting draw, so it loses its turn with its job.
+TEST(Runs, ASwitchThatLosesItsTurnStaysAheadOfAColleaguesLaterOne) {
+  constexpr judging::LaneId kClerk{1};
+  for (const auto& [first, last] : {std::pair{stop, resume}, {resume, stop}}) {
+    for (const judging::LaneId colleague : {judging::LaneId{2}, kFile}) {
+      ByHand wallet;
+      wallet.open({.room = {1000}});
+      wallet.judge.enter({.request = {draw, "WAITS", {1}}, .lane = kClerk, .is_blocked = true});
+      const Rank earlier = wallet.enter(first, 0, kClerk);
+      const Rank ended_elsewhere = wallet.enter(draw, 1);
+      ASSERT_EQ(wallet.next().value().items.size(), 2U);
+      const Rank later = wallet.enter(last, 0, colleague);
+      const Job follower = wallet.next().value();
+      wallet.planner.settle(ended_elsewhere);
+      ASSERT_EQ(wallet.planner.review(follower.id), Review::drop);
+      EXPECT_EQ(wallet.next().value().items,
+                (Items{{earlier, Outcome::committed}, {later, Outcome::committed}}));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace pledger::pool::plan
