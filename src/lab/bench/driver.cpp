@@ -267,7 +267,8 @@ class Driver {
   net::WorkerPool disk_{"disk", kDiskThreads};
   net::WorkerPool scanning_{"scan", usable_cores()};
   net::WorkerPool cpu_provers_{"prove", options_.cores_for_proofs(), net::Priority::low};
-  net::WorkerPool delay_provers_{"prove-delay", usable_cores(), net::Priority::low};
+  // These stand for cores that each party has to itself, which other parties could not starve.
+  net::WorkerPool delay_provers_{"prove-delay", usable_cores()};
   MeteredWorkers metered_cpu_provers_{cpu_provers_};
   MeteredWorkers metered_delay_provers_{delay_provers_};
   std::unique_ptr<Stage> stage_;

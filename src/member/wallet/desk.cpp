@@ -39,9 +39,10 @@ Result<> Desk::enter(Order order, Wallet::Replies replies) {
 }
 
 // The outbox has a new request saved before it sends it, so a caller who waits for the outcome
-// needs no sync now. A sync for each would take time from the proofs, and more so in a group.
+// needs no sync now. A sync for each would take time from the proofs, and more so in a group
+// or on a host that is overloaded.
 void Desk::reply_once_saved(Entered entered, Wallet::Replies replies) {
-  Duration linger = replies.saved || !entered.is_fresh ? Duration{} : Store::kLinger;
+  Duration linger = replies.saved || !entered.is_fresh ? Duration{} : parts_.store.linger();
   if (replies.patience) linger = std::min(linger, *replies.patience / 2);
   parts_.store.when_durable(
       [this, began = parts_.loop.now(), entered = std::move(entered),

@@ -20,7 +20,7 @@ using Task = Callback<>;
 // Keeps a task that waits for its time. Dropping it calls the task off.
 using Timer = std::shared_ptr<void>;
 
-// Runs tasks one at a time. `post` may be called from any thread; the rest only from a task.
+// Runs tasks one at a time. Any thread may call `post` and `now`, and only a task the rest.
 class Loop {
  public:
   virtual ~Loop() = default;
@@ -37,6 +37,9 @@ class Loop {
     });
     return timer;
   }
+  // How long tasks have lately had to wait for their turn, since the loop is busy or its machine is
+  // short of cores.
+  virtual Duration lag() const { return {}; }
 };
 
 // Runs slow or blocking work off a loop. Thread-safe. With one thread, work runs in order.

@@ -10,10 +10,13 @@
 namespace pledger::net {
 namespace {
 
+Instant on_timers_clock(AsioTimer::time_point time) { return std::chrono::floor<Duration>(time); }
+
 // The pending wait owns it.
 class Countdown {
  public:
-  Countdown(Reactor& reactor, Duration delay) : reactor_(reactor), timer_(reactor.context, delay) {
+  Countdown(Reactor& reactor, Duration delay)
+      : reactor_(reactor), timer_(reactor.context, std::max(delay, Duration{})) {
     const std::scoped_lock lock(reactor_.deadlines_mutex);
     deadline_ = reactor_.deadlines.insert(timer_.expiry());
   }
@@ -37,6 +40,10 @@ class Countdown {
     AsioTimer& next = reactor_.next_deadline;
     constexpr AsioTimer::duration kLead(1);
     const bool is_set = deadline_ == deadlines.begin() || next.expiry() == *deadline_ - kLead;
+    if (!is_cancelled) {
+      const Instant now = on_timers_clock(AsioTimer::clock_type::now());
+      reactor_.lag.on_timer(now, now - on_timers_clock(*deadline_));
+    }
     deadlines.erase(deadline_);
     if (!is_cancelled || !is_set) return;
     next.expires_at(deadlines.empty() ? AsioTimer::time_point::max() : *deadlines.begin() - kLead);
@@ -96,6 +103,14 @@ Timer EventLoop::start_timer(Duration delay, Task task) {
     if (!kept.expired()) task();
   });
   return handle;
+}
+
+Duration EventLoop::lag() const {
+  const Instant now = on_timers_clock(AsioTimer::clock_type::now());
+  const std::scoped_lock lock(reactor_->deadlines_mutex);
+  const auto& deadlines = reactor_->deadlines;
+  return reactor_->lag.with_overdue(
+      now, deadlines.empty() ? Duration{} : now - on_timers_clock(*deadlines.begin()));
 }
 
 void EventLoop::call(Task task) {

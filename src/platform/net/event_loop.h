@@ -23,6 +23,7 @@ class EventLoop final : public Loop {
   void post(Task task) override;
   void after(Duration delay, Task task) override;
   Timer start_timer(Duration delay, Task task) override;
+  Duration lag() const override;
 
   // Runs `task` as a task of this loop and waits for it. On the loop's own thread, or once the
   // loop has stopped, it runs at once.

@@ -32,6 +32,17 @@ TEST(EventLoop, ATimerRunsOnlyWhileItIsKeptAndMayOutliveTheLoop) {
   EXPECT_THAT(order, ::testing::ElementsAre(1));
 }
 
+TEST(EventLoop, KnowsItsLagBothBeforeAndAfterALateTimerRuns) {
+  std::promise<Duration> after;
+  EventLoop loop("test");
+  loop.call([&] {
+    loop.after(1ms, [&] { after.set_value(loop.lag()); });
+    std::this_thread::sleep_for(501ms);
+    EXPECT_GE(loop.lag(), 500ms);
+  });
+  EXPECT_GE(after.get_future().get(), 250ms);
+}
+
 TEST(EventLoop, ADroppedTimerFreesItsTaskWithoutWaitingForItsTime) {
   std::promise<void> freed;
   EventLoop loop("test");

@@ -1,6 +1,7 @@
 #include "host/core/fair_cores.h"
 
 #include "base/check.h"
+#include "host/core/start_limit.h"
 
 namespace pledger::host {
 
@@ -12,12 +13,12 @@ class FairCores::Queue {
     auto operator<=>(const Place&) const = default;
   };
 
-  explicit Queue(size_t cores) : cores_(cores) {}
+  explicit Queue(size_t cores) : limit_(cores) {}
 
   // Returns nothing if it has taken a core. Otherwise `grant` runs, on any thread, once it has.
   std::optional<Place> take_or_wait(size_t cores_held, Task grant) {
     const std::scoped_lock lock(mutex_);
-    if (load_.busy < cores_) {
+    if (load_.busy < limit_.get()) {
       load_.most_busy = std::max(load_.most_busy, ++load_.busy);
       return std::nullopt;
     }
@@ -36,10 +37,14 @@ class FairCores::Queue {
   void give_back() {
     std::unique_lock lock(mutex_);
     PLEDGER_CHECK(load_.busy > 0);
-    if (waiting_.empty()) return void(--load_.busy);
-    auto next = waiting_.extract(waiting_.begin());
-    lock.unlock();
-    next.mapped()();
+    --load_.busy;
+    grant_free_cores(lock);
+  }
+
+  void on_made(Duration held_up) {
+    std::unique_lock lock(mutex_);
+    limit_.on_made(held_up, load_.busy);
+    grant_free_cores(lock);
   }
 
   void forget_waiters() {
@@ -53,7 +58,17 @@ class FairCores::Queue {
   }
 
  private:
-  const size_t cores_;
+  void grant_free_cores(std::unique_lock<std::mutex>& lock) {
+    std::vector<Task> grants;
+    while (!waiting_.empty() && load_.busy < limit_.get()) {
+      load_.most_busy = std::max(load_.most_busy, ++load_.busy);
+      grants.push_back(std::move(waiting_.extract(waiting_.begin()).mapped()));
+    }
+    lock.unlock();
+    for (Task& grant : grants) grant();
+  }
+
+  StartLimit limit_;
   std::mutex mutex_;
   Load load_;
   uint64_t arrivals_ = 0;
@@ -93,6 +108,10 @@ class FairCores::Share final : public wallet::Proving {
     --holding_->cores;
     if (place_) holding_->queue->move_up(*place_, holding_->cores);
     holding_->queue->give_back();
+  }
+
+  void on_made(Duration took) override {
+    holding_->queue->on_made(took - holding_->pooled.last_proof_time());
   }
 
  private:

@@ -9,7 +9,8 @@
 namespace pledger::host {
 
 // A core that comes free goes to the waiting wallet that has the fewest, and among those to the one
-// that has waited longest. Thread-safe.
+// that has waited longest. Some stay unused while the host is overloaded: see StartLimit.
+// Thread-safe.
 class FairCores {
  public:
   struct Options {

@@ -32,5 +32,63 @@ TEST_F(FairCoresTest, AFreeCoreGoesToTheMemberWithTheFewestThoughItAskedLast) {
 
 TEST_F(FairCoresTest, OneMemberMayNotUseThemAll) { EXPECT_EQ(cores.share_on(loop)->slots(), 2U); }
 
+// Wallets that each make one transaction, which needs a second of proving and its turn at the disk.
+class OverloadedHost : public FairCoresTest {
+ protected:
+  void offer(int per_second, Duration span) {
+    longest_making = longest_wait = {};
+    made = 0;
+    for (const Instant end = loop.now() + span; loop.now() < end;) {
+      start(*wallets.emplace_back(plenty.share_on(loop)), loop.now());
+      loop.run_for(Duration(std::chrono::seconds(1)) / per_second);
+    }
+  }
+
+  void start(wallet::Proving& wallet, Instant entered) {
+    if (!wallet.take_core([=, this, &wallet] { start(wallet, entered); })) return;
+    longest_wait = std::max(longest_wait, loop.now() - entered);
+    disk_free_at = std::max(disk_free_at, loop.now()) + time_at_disk;
+    const Duration making = disk_free_at - loop.now() + wallet.proof_time();
+    loop.after(making, [=, this, &wallet] {
+      wallet.on_made(making);
+      wallet.free_core();
+      longest_making = std::max(longest_making, making);
+      ++made;
+    });
+  }
+
+  const FairCores plenty{{loop, ledger.prover(), 100'000, 8, std::chrono::seconds(1)}};
+  std::vector<std::unique_ptr<wallet::Proving>> wallets;
+  Duration time_at_disk = std::chrono::microseconds(100);
+  Instant disk_free_at;
+  Duration longest_making{};
+  Duration longest_wait{};
+  size_t made = 0;
+};
+
+TEST_F(OverloadedHost, RequestsWaitBeforeTheirProofsWhileTheDiskStaysBusy) {
+  using namespace std::chrono_literals;
+  time_at_disk = 2ms;
+  offer(1000, 10s);
+  EXPECT_LT(longest_making, 4s);
+  offer(1000, 20s);
+  EXPECT_LT(longest_making, 2s);
+  EXPECT_GE(made, 9900U);
+
+  time_at_disk = 100us;
+  offer(1000, 7s);
+  offer(1000, 1s);
+  EXPECT_EQ(longest_wait, 0s);
+}
+
+TEST_F(OverloadedHost, ASoundHostHoldsNothingBackAtFirstOrAfterAShortStall) {
+  using namespace std::chrono_literals;
+  offer(2000, 3s);
+  EXPECT_EQ(longest_wait, 0s);
+  disk_free_at = loop.now() + 550ms;
+  offer(2000, 3s);
+  EXPECT_EQ(longest_wait, 0s);
+}
+
 }  // namespace
 }  // namespace pledger::host

@@ -41,7 +41,7 @@ class TestHost {
                               loop,
                               loop,
                               loop,
-                              {loop, world_.ledger.prover(), 2, 8, 1s}},
+                              {loop, world_.ledger.prover(), provers, 8, proof_time}},
                   host::Options{.linger = 5s});
     for (auto& [member, store] : stores) add(member, store->after_power_cut());
     EXPECT_TRUE(host_->start());
@@ -124,6 +124,8 @@ class TestHost {
     EXPECT_EQ(wallet_of(member).counters().faults, 0U);
   }
 
+  size_t provers = 2;
+  Duration proof_time = 1s;
   std::shared_ptr<MemoryStorage> mail = std::make_shared<MemoryStorage>();
   std::map<MemberId, std::shared_ptr<MemoryStorage>> stores;
 
@@ -184,6 +186,20 @@ TEST_F(Hosting, ASavedRequestCommitsAfterACrashWithNoClerkThere) {
   host.cut_power_and_restart();
   host.wait_until_all_sleep();
   EXPECT_EQ(ledger.restore(kPress).balances.room, Amount{49300});
+}
+
+TEST_F(Hosting, ARequestThatWaitsForAProverCostsNoSyncOfItsOwn) {
+  TestHost host(*this);
+  host.provers = 1;
+  host.proof_time = 2s;
+  host.cut_power_and_restart();
+  host.ask(kMill, draw("FIRST", 1));
+  loop.run_for(1s);
+  const size_t syncs = host.stores[kMill]->syncs();
+  ASSERT_TRUE(host.wallet_of(kPress).enter(draw("AHEAD", 1), {}));
+  ASSERT_TRUE(loop.run_until([&] { return host->provers().busy == 1; }, 5s));
+  EXPECT_EQ(host.ask(kMill, draw("WAITS", 1)), Outcome::committed);
+  EXPECT_EQ(host.stores[kMill]->syncs() - syncs, 1U);
 }
 
 TEST_F(Hosting, AQuietWalletSyncsOnceForEachRequestAndACrashLosesNone) {

@@ -73,7 +73,7 @@ Duration Client::pace_of_validators() const {
 }
 
 ledger::SealNumber Client::newest_seal() const {
-  return newest_seal_.get(loop_.now(), set_->voters().size() == 1);
+  return routes_->newest_seal.get(loop_.now(), set_->voters().size() == 1);
 }
 
 Duration Client::longest_wait() const {
@@ -111,8 +111,9 @@ std::optional<Client::OpenCall> Client::end(CallId id) {
 void Client::send_again(CallId id, OpenCall& open) {
   const Instant now = loop_.now();
   const bool is_out = !open.waiting_on.empty();
-  if (!routes_->has_replied_since(open.last_route, open.last_sent)) routes_->check(open.last_route);
   const Duration waited = now - open.last_sent;
+  if (is_out && waited < own_delay(loop_)) return send_after(id, open, kMoment);
+  if (!routes_->has_replied_since(open.last_route, open.last_sent)) routes_->check(open.last_route);
   // If every relay is slow, the copy is in one's queue, and another would only lengthen that.
   if (is_out &&
       waited < std::min(kQueuesOfACall * routes_->least_delay(), retry_times_.lost_after(now))) {
@@ -270,7 +271,7 @@ void Client::encrypt_and_post(uint32_t route, uint32_t validator,
                   call = std::move(call)] { return protocol::encrypt_call(ledger, key, *call); };
   auto post = [this, route, validator,
                done = std::move(done)](protocol::EncryptedCall encrypted) mutable {
-    transport_.post(route, validator, std::move(encrypted.envelope), kTimeout,
+    transport_.post(route, validator, std::move(encrypted.envelope), kTimeout + own_delay(loop_),
                     lifetime_.guard(std::bind_front(std::move(done), encrypted.reply_key)));
   };
   if (workers_ == nullptr || open_records_ <= kMostEncryptedOnLoop) return post(encrypt());

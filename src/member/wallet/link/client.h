@@ -163,7 +163,6 @@ class Client {
   Instant record_answered_at_;
   RetryTimes retry_times_;
   Hearsay<Duration> validators_pace_;
-  Hearsay<ledger::SealNumber> newest_seal_;
   RetryBudget budget_;
   Instant newest_answered_ = Instant::min();  // When the youngest answered record was sent.
   std::map<CallId, OpenCall> calls_;

@@ -47,7 +47,8 @@ void Client::fetch_path(const Copy& copy, const ledger::Receipt& receipt) {
 // Without its path a light wallet's row must wait for a slot, and so must all its later change.
 void Client::ask_for_path(const std::shared_ptr<PathFetch>& path, uint32_t validator) {
   path->asked.push_back(validator);
-  const Duration patience = retry_times_.lost_after(loop_.now()) / 2;  // Two seals at least.
+  // Two seals at least.
+  const Duration patience = retry_times_.lost_after(loop_.now()) / 2 + own_delay(loop_);
   path->hedge = loop_.start_timer(patience, lifetime_.guard([this, weak = std::weak_ptr(path)] {
     ask_another_for_path(weak.lock());
   }));

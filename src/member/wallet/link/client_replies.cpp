@@ -43,7 +43,7 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
   }
   routes_->on_reply(copy.route);
   validators_pace_.add(copy.validator, loop_.now(), protocol::open_pace(reply_key, response.pace));
-  newest_seal_.add(copy.validator, loop_.now(), reply->seal);
+  routes_->newest_seal.add(copy.validator, loop_.now(), reply->seal);
   if (observer_) observer_(copy.validator, *reply);
   if (copy.on_path && reply->answer == Answer::judged) fetch_path(copy, reply->receipt);
   if (is_final(copy.kind, reply->answer)) return on_answer(copy, *reply);

@@ -128,9 +128,10 @@ bool Routes::has_replied_since(uint32_t route, Instant then) const {
 
 bool Routes::is_down(uint32_t id) const {
   const Route& route = routes_[id];
-  return route.has_failed ||
-         (route.pinged_at && route.round_trip && route.replied_at < *route.pinged_at &&
-          loop_.now() > *route.pinged_at + ping_is_late_after(*route.round_trip));
+  if (route.has_failed) return true;
+  if (!route.pinged_at || !route.round_trip || route.replied_at >= *route.pinged_at) return false;
+  const Duration late = loop_.now() - *route.pinged_at - ping_is_late_after(*route.round_trip);
+  return late > Duration{} && late > own_delay(loop_);
 }
 
 void Routes::survey_if_due() {
@@ -245,16 +246,24 @@ void Routes::ping(uint32_t id) {
   if (routes_.size() == 1 || route.pinged_at) return;
   route.pinged_at = route.last_pinged_at = loop_.now();
   route.was_reported = false;
-  transport_.ping(id, kTimeout,
+  transport_.ping(id, kTimeout + own_delay(loop_),
                   lifetime_.guard([this, id](const Response& response) { on_ping(id, response); }));
-  if (!route.round_trip) return;
-  loop_.after(ping_is_late_after(*route.round_trip) + 1ms,
-              lifetime_.guard([this, id, sent = loop_.now()] {
-                if (routes_[id].pinged_at != sent || !is_down(id)) return;
-                if (all_pinged_at_ < sent) ping_kept();
-                replace_kept_if_all_down();
-                report_silent();
-              }));
+  if (route.round_trip)
+    review_ping(id, *route.pinged_at, ping_is_late_after(*route.round_trip) + 1ms);
+}
+
+void Routes::review_ping(uint32_t id, Instant sent, Duration delay) {
+  loop_.after(delay, lifetime_.guard([this, id, sent] {
+    const Route& route = routes_[id];
+    if (route.pinged_at != sent) return;
+    if (!is_down(id)) {
+      if (route.replied_at < sent) review_ping(id, sent, kMoment / 2);  // This loop is late.
+      return;
+    }
+    if (all_pinged_at_ < sent) ping_kept();
+    replace_kept_if_all_down();
+    report_silent();
+  }));
 }
 
 void Routes::on_ping(uint32_t id, const Response& response) {

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "wallet/link/hearsay.h"
 #include "wallet/link/transport.h"
 
 namespace pledger::wallet {
@@ -58,6 +59,9 @@ class Routes {
   // A call that first went by `first` was answered by way of `last`.
   void on_answer(uint32_t first, uint32_t last);
 
+  // What validators have said by these routes. A host's quiet wallet has heard none itself.
+  Hearsay<ledger::SealNumber> newest_seal;
+
  private:
   struct Route {
     uint32_t lot = 0;  // Orders equals, so that a lost relay's wallets spread over all the rest.
@@ -86,6 +90,7 @@ class Routes {
   void ping_kept();
   void replace_kept_if_all_down();
   void explore_after(Duration gap);
+  void review_ping(uint32_t id, Instant sent, Duration delay);
   void on_ping(uint32_t id, const Response& response);
 
   Loop& loop_;

@@ -21,4 +21,9 @@ inline constexpr Duration kShortMemory = std::chrono::seconds(10);
 // How long a measure of distance counts.
 inline constexpr Duration kLongMemory = std::chrono::minutes(10);
 
+// How much of a round trip may be the wallet's own doing, since a request and its reply each take
+// two turns of the loop. No server is late until this has passed too. Otherwise a wallet that is
+// short of cores would send copies and open connections, which would make it slower still.
+inline Duration own_delay(const Loop& loop) { return 4 * loop.lag(); }
+
 }  // namespace pledger::wallet

@@ -229,7 +229,9 @@ void Outbox::prove(Attempt& attempt, Built built) {
   // may start late and serve many attempts, as long as it ends before the proof does.
   auto parts_left = std::make_shared<int>(2);
   const auto on_part = [this, parts_left](Attempt& ready) {
-    if (--*parts_left == 0) review(ready);
+    if (--*parts_left > 0) return;
+    parts_.ports.proving.on_made(parts_.ports.loop.now() - ready.started_at);
+    review(ready);
   };
   parts_.store.when_durable(with_attempt(attempt.id, on_part),
                             parts_.ports.proving.proof_time() * 3 / 5);

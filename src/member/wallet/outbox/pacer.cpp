@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/fading.h"
+#include "ledger/types.h"
 #include "protocol/pace.h"
 
 namespace pledger::wallet {
@@ -33,6 +34,8 @@ constexpr double kPaceOfOverload = 0.5;
 // A feed is further behind than this only if it cannot keep up, and not when a relay fails.
 constexpr uint64_t kSealsOnTheWay = 8;
 constexpr Duration kPaceForFurtherSeal = std::chrono::milliseconds(500);
+// A proof on a root so old may go stale, and takes the time that reading needs.
+constexpr uint64_t kSealsTooFarBehind = ledger::kWindowSeals / 2;
 
 Duration share_of(Duration time, double share) {
   return std::chrono::round<Duration>(share * time);
@@ -50,6 +53,8 @@ std::optional<Duration> Pacer::wait(Instant now, const Conditions& conditions, b
   const bool is_full = was_full_ || backlog >= 1;
   const size_t most = most_in_flight(now, conditions.validators_pace, is_full);
   const size_t allowed = may_hurry ? std::max(most, kInFlightBeforeAnyCommit) : most;
+  if (const Duration reading = time_for_reading(now, conditions); reading > Duration{})
+    return reading;
   if (running_ >= proving_.slots() || running_ + conditions.records_out >= allowed)
     return std::nullopt;
   if (now < rests_until_) return rests_until_ - now;
@@ -65,6 +70,16 @@ std::optional<Duration> Pacer::wait(Instant now, const Conditions& conditions, b
                                             last_thin_start_ + pace_of(conditions))
                                  : (places == proving_.slots() ? last_turn_ : *last_start_) + gap;
   return std::max(due - now, Duration{});
+}
+
+// It is validators' word that the wallet is behind, and that must not stop it for good.
+Duration Pacer::time_for_reading(Instant now, const Conditions& conditions) {
+  if (conditions.seals_behind <= kSealsTooFarBehind) {
+    reads_since_.reset();
+    return {};
+  }
+  reads_since_ = reads_since_.value_or(now);
+  return *reads_since_ + protocol::kSlowestPace - now;
 }
 
 // A relay that does not know its link's rate cannot tell that its replies queue in the network. Its
@@ -104,6 +119,7 @@ bool Pacer::is_young(Instant now, Instant start, Instant oldest) const {
 
 size_t Pacer::on_start(Instant now, bool is_full) {
   was_full_ = is_full;
+  reads_since_.reset();
   if (!is_full) last_thin_start_ = now;
   last_start_ = now;
   const Duration gap =

@@ -7,8 +7,9 @@
 
 namespace pledger::wallet {
 
-// Three things decide it:
+// Four things decide it:
 //
+// - A wallet that is far behind reads the feed first.
 // - A proof needs a slot of the provers.
 // - Transactions in flight are capped. What waits is then not yet proved, and cannot go stale.
 // - Proofs start evenly spaced, so that there is room for each start, and each takes the requests
@@ -52,6 +53,7 @@ class Pacer {
   void on_commit(Instant now);
 
  private:
+  Duration time_for_reading(Instant now, const Conditions& conditions);
   static Duration pace_of(const Conditions& conditions);
   Duration least_thin_gap() const;
   double recent_commits(Instant now) const;
@@ -62,6 +64,7 @@ class Pacer {
   Instant last_turn_;  // When that start was due, if it was a little late.
   Instant last_thin_start_;
   Instant rests_until_;
+  std::optional<Instant> reads_since_;  // While it is too far behind.
   size_t running_ = 0;
   bool was_full_ = false;
   bool has_outrun_ledger_ = false;  // With its present backlog.

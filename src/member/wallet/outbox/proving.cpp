@@ -22,21 +22,27 @@ void PooledProving::prove(const ledger::LedgerId& ledger, Built built,
   count_running(+1);
   const Instant began = loop_.now();
   auto finish = [this, began, before = time_of_all_proofs_,
-                 done = std::move(done)](Result<ledger::Transaction> proved) mutable {
+                 done = std::move(done)](Proved proved) mutable {
     count_running(-1);
-    const Duration took = std::max(loop_.now() - began, Duration(1));
-    adapt(took, seconds(time_of_all_proofs_ - before) / seconds(took));
-    done(std::move(proved));
+    last_proof_time_ = std::max(proved.ended_at - proved.got_thread_at, proof_time_);
+    const Duration span = std::max(loop_.now() - began, Duration(1));
+    // The wait for this loop is left out, since fewer proofs at once would not shorten it.
+    adapt(std::max({proved.ended_at - began, proof_time_, Duration(1)}),
+          seconds(time_of_all_proofs_ - before) / seconds(span));
+    done(std::move(proved.transaction));
   };
   offload(
       workers_, loop_,
-      [&prover = prover_, ledger, built = std::move(built)]() mutable {
-        return prover.prove(ledger, built.statement, *built.witness).map([&](const auto& proof) {
-          return ledger::Transaction{std::move(built.statement), proof};
-        });
+      [&loop = loop_, &prover = prover_, ledger, built = std::move(built)]() mutable {
+        const Instant got_thread_at = loop.now();
+        auto made =
+            prover.prove(ledger, built.statement, *built.witness).map([&](const auto& proof) {
+              return ledger::Transaction{std::move(built.statement), proof};
+            });
+        return Proved{std::move(made), got_thread_at, loop.now()};
       },
       [&loop = loop_, due = began + proof_time_,
-       finish = std::move(finish)](Result<ledger::Transaction> proved) mutable {
+       finish = std::move(finish)](Proved proved) mutable {
         if (due <= loop.now()) return finish(std::move(proved));
         loop.after(due - loop.now(),
                    [finish = std::move(finish), proved = std::move(proved)]() mutable {

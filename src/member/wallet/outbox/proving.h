@@ -29,6 +29,8 @@ class Proving {
   // its root grows old. If none is free, `try_again` runs when it is this wallet's turn.
   virtual bool take_core(Task /*try_again*/) { return true; }
   virtual void free_core() {}
+  // A transaction is proved and its entries are on disk, this long after it began.
+  virtual void on_made(Duration /*took*/) {}
 };
 
 // Runs `prover` on `workers`, which should have a thread for each of `cores`.
@@ -48,8 +50,16 @@ class PooledProving final : public Proving {
   Duration proof_time() const override { return proof_time_; }
   void prove(const ledger::LedgerId& ledger, Built built,
              Callback<Result<ledger::Transaction>> done) override;
+  // How long the last proof had its thread, or waited out its time.
+  Duration last_proof_time() const { return last_proof_time_; }
 
  private:
+  struct Proved {
+    Result<ledger::Transaction> transaction;
+    Instant got_thread_at;
+    Instant ended_at;
+  };
+
   void adapt(Duration took, double ran_at_once);
   void count_running(int change);
 
@@ -60,6 +70,7 @@ class PooledProving final : public Proving {
   const Duration proof_time_;
   size_t slots_ = cores_;
   int running_ = 0;
+  Duration last_proof_time_ = proof_time_;
   Duration time_of_all_proofs_{};  // The integral of `running_`, up to `counted_until_`.
   Instant counted_until_;
 };

@@ -53,6 +53,7 @@ class Store {
 
   // In place of kLinger.
   void set_linger(Duration linger) { linger_ = linger; }
+  Duration linger() const { return linger_; }
 
   void put(std::string_view table, Bytes key, Bytes value);
   void erase(std::string_view table, Bytes key);

@@ -211,7 +211,8 @@ Duration FileStream::patience() const {
     return std::chrono::round<Duration>(last.took * fading(now - last.ended_at, kFetchTimeFadesIn));
   };
   // A range may be twice as long as the last.
-  return std::max(kLeastPatience,
+  return own_delay(loop_) +
+         std::max(kLeastPatience,
                   4 * std::ranges::min(fetch_times_ | std::views::transform(faded)));
 }
 
@@ -245,6 +246,11 @@ void FileStream::review() {
       if (lost.is_poll && lost.control->received_bytes == 0) std::erase(request.tried, lost.source);
       on_failed(request, lost, Response::kNone);
       if (request.asks.empty()) break;  // An ask for the header has gone with it.
+    }
+    // A reply may have come, and be waiting for this loop.
+    if (request.due_at <= now && !request.asks.empty() &&
+        now - request.asks.back().sent_at < own_delay(loop_)) {
+      request.due_at = now + kMoment;
     }
     if (request.due_at > now) {
       if (request.due_at != Instant::max()) alarm_.ring_by(request.due_at);
@@ -392,7 +398,9 @@ void FileStream::on_lost(const Ask& loser, const Ask& winner) {
 }
 
 void FileStream::learn_speed(const Ask& asked, size_t seals, size_t bytes) {
-  const Duration took = std::clamp<Duration>(loop_.now() - asked.sent_at, 1us, 30s);
+  // Shorter ranges would only give a slow wallet more to do for each seal.
+  const Duration took =
+      std::clamp<Duration>(loop_.now() - asked.sent_at - own_delay(loop_), 1us, 30s);
   fetch_times_[asked.lane] = {took, loop_.now()};
   // Moving the lane spreads the load without asking for anything twice.
   if (took > std::max(kLeastPatience, 2 * fetch_times_[asked.lane ^ 1].took))

@@ -7,6 +7,8 @@
 #include <mutex>
 #include <set>
 
+#include "base/lag.h"
+
 namespace pledger::net {
 
 namespace asio = boost::asio;
@@ -26,6 +28,7 @@ struct Reactor {
 
   std::mutex deadlines_mutex;
   std::multiset<AsioTimer::time_point> deadlines;  // Of the loop's tasks that wait for a time.
+  Lag lag;  // On the timers' clock, and under the same mutex.
   // Making it also has Asio open its descriptors, so no later timer can throw for want of them.
   AsioTimer next_deadline{context};
 };

@@ -1,0 +1,26 @@
+// How many transactions a host should have in the making at once.
+#pragma once
+
+#include "base/loop.h"
+
+namespace pledger::host {
+
+// Thousands of quiet wallets each start one proof, so no wallet's own pace can hold a host back.
+// If they start more than its threads and disk can finish, every step queues until roots go stale.
+// So the limit falls while transactions are held up inside the host, and requests wait before their
+// proofs instead. That costs nothing, and they then share transactions.
+class StartLimit {
+ public:
+  explicit StartLimit(size_t most) : most_(most), limit_(static_cast<double>(most)) {}
+
+  size_t get() const { return static_cast<size_t>(limit_); }
+  // A transaction is ready to send. It waited this long for threads and the disk, besides the time
+  // of its proof.
+  void on_made(Duration held_up, size_t in_the_making);
+
+ private:
+  size_t most_;
+  double limit_;
+};
+
+}  // namespace pledger::host
