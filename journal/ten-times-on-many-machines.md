@@ -11,8 +11,8 @@ One machine of 32 cores holds 30,200 parties. It cannot play 20,000 requests a s
 3. **Later trials.** Did the fixes remove what the first trial showed, and what is next? Each was shown on one machine or in a model first, but the step in load needs 10,000 real readers and real links.
 4. **The fourth trial.** Does a spread of the second copies end the surges, and do verifiers at nice 3 slow a commit? A surge needs 60 validators near their real load, so no smaller cluster shows one.
 5. **The three runs of the release.** Does the same code meet the target on three fresh workloads?
-6. **The settings of the commit.** Are the pace's foot, the gaps between batches and entries, a co-signer's slack and the wait for a missing body right for 60 validators near their load? Each came from arithmetic or a model, and one machine has neither the cores nor the packets.
-   Machines differ more from run to run than any setting would show. So one run changes all five every six seconds, in a balanced order, on the same machines.
+6. **The settings of the commit.** Are the pace's foot, the gaps between batches and entries, a co-signer's slack, the order in which a body is spread and who spreads the leader's right for 60 validators near their load? Each came from arithmetic or a model, and one machine has neither the cores nor the packets.
+   Machines differ more from run to run than any setting would show. So one run changes all six every six seconds, in a balanced order, on the same machines.
 
 ## The rehearsal
 
