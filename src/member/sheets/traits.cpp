@@ -137,10 +137,10 @@ bool Traits::tells_apart(const Peers& peers, Facet facet, const Holders& holders
            (has_exceptions || !peers.name_their_operation);
   }
   if (facet.second == Aspect::series) {
-    // Whoever gives each row its operation may well take them from several series.
-    const bool is_mixed =
-        has_exceptions || (holders.size() > 1 && holders.size() <= kMostTraitsAskedAbout &&
-                           !peers.name_their_operation && (most > 1 || !has_others));
+    // Whoever gives each row its operation may also give each a reference of its own kind.
+    const bool has_series = most > 1 || (!has_others && !peers.name_their_operation);
+    const bool is_mixed = has_exceptions || (has_series && holders.size() > 1 &&
+                                             holders.size() <= kMostTraitsAskedAbout);
     // A confirmed export's only series is part of its layout, so a list of credit notes asks.
     const bool is_sole = holders.size() == 1 && most > 1 && !peers.name_their_operation;
     if (is_sole) doubts_.remember(topic("trait", peers, facet, first), kEnter);

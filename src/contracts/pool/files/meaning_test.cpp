@@ -127,7 +127,7 @@ TEST(Meaning, ATotalIsNeverDrawn) {
 
 TEST(Meaning, GuardsAndDashesDoNotMakeARowAnotherOne) {
   EXPECT_THAT(
-      failure(kHeadings + "007,draw,1\n=\"007\",draw,1\n'007,draw,1\nA-1,draw,1\nA\u20111,draw,1",
+      failure(kHeadings + "007,draw,1\n=\"007\",draw,1\n'007,draw,1\nA-1,repay,1\nA\u20111,repay,1",
               {.encoding = "UTF-8"})
           .bad_rows,
       ElementsAre(is_bad(3, "repeats row 2"), is_bad(4, "repeats row 2"),

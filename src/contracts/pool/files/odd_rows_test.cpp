@@ -41,6 +41,7 @@ TEST(OddRows, AReferenceOfAnotherSeriesNeedsAnAnswer) {
   }
   EXPECT_THAT(read_skipping(kHeadings + "INV-1,draw,5\nCN-17,draw,6\nINV-2,draw,8"),
               ElementsAre("draw INV-1 5.00", "draw INV-2 8.00"));
+  EXPECT_EQ(code_of(kHeadings + "INV-1,draw,5\nINV-2,draw,6\nCN-1,draw,8\nCN-2,draw,9"), kAsks);
 }
 
 TEST(OddRows, OneSeriesForEachOperationAsksNothing) {
@@ -52,8 +53,6 @@ TEST(OddRows, OneSeriesForEachOperationAsksNothing) {
     EXPECT_EQ(code_of(with_references(references), kAllDraws), "accepted") << references[0];
   }
   EXPECT_EQ(code_of(kHeadings + "INV-1,draw,5\nINV-2,draw,6\nPMT-1,repay,8"), "accepted");
-  EXPECT_EQ(code_of(kHeadings + "INV-1,draw,5\nINV-2,draw,6\nEX-1,draw,8\nEX-2,draw,9"),
-            "accepted");
 }
 
 TEST(OddRows, AnAnswerHoldsForItsSeriesAndANewOneAsksAgain) {

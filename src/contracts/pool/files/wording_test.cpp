@@ -201,7 +201,7 @@ TEST(Wording, ACustomersBalanceThatAddsUpToNothingIsAskedAbout) {
 
 TEST(Wording, ALabelIsNoRandomCodeAmongReferencesOfOtherLengths) {
   EXPECT_THAT(
-      held_back("ref,type,amount\nINV-101,draw,100.10\nINV-102A,draw,250.25\n4417,draw,10.00\n"
+      held_back("ref,type,amount\nINV-101,draw,100.10\nINV-102-1,draw,250.25\nINV-4,draw,10.00\n"
                 "INV-103,draw,333.33\nOverall,draw,693.68"),
       ElementsAre(6));
 }
