@@ -882,7 +882,7 @@ paths:
       summary: Read a spreadsheet, and enter nothing.
       parameters: &reading
         - {name: name, in: query, description: The file's name., schema: {type: string}}
-        - {name: encoding, in: query, schema: {type: string}}
+        - {name: encoding, in: query, schema: {type: string, default: UTF-8}}
         - {name: sheet, in: query, description: Of a workbook., schema: {type: string}}
         - {name: size, in: query, description: For a result of over 16 MiB., schema: {enum: [long]}}
         - {name: decimal, in: query, schema: {enum: [point, comma]}}
@@ -957,7 +957,7 @@ paths:
                   conflicts: *count
                   ref_to_check:
                     description: >-
-                      A reference that another encoding would have read differently. If there is
+                      A reference that looks garbled, as if the file were not UTF-8. If there is
                       one, the file is entered only with `encoding` stated.
                     type: [string, "null"]
                   decimal: {enum: [point, comma]}

@@ -165,7 +165,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [files-by-profile](files-by-profile.md) | Ask once about whatever a file cannot account for, and keep the answers by layout | Yes |
 | [odd-rows](odd-rows.md) | Ask about rows that differ from their neighbours, by structure and not by words | Yes |
 | [titles-and-names](titles-and-names.md) | Capitals make no name of a title; what each remaining list of the reader is worth | Yes |
-| [what-only-sense-tells](what-only-sense-tells.md) | Where an ordinary file and a doubtful one have one form, both ask; the four that still pass, and their twins | Yes |
+| [what-only-sense-tells](what-only-sense-tells.md) | Where an ordinary file and a doubtful one have one form, both ask, and no encoding is guessed; the two that still pass | Yes |
 | [nothing-passed-over](nothing-passed-over.md) | Refuse every value that a route does not read and every cursor that the ledger did not give, and check all output once | Yes |
 | [patterns-of-references](patterns-of-references.md) | Find a reference that was typed again by the patterns that a member uses, with no index of references | Yes |
 

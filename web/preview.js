@@ -46,7 +46,7 @@ function drawDoubt({ ref_to_check: ref }, confirmEncoding) {
     h(
       "p",
       { class: "problem", role: "alert" },
-      `The encoding is only a guess. Is the reference ${ref} spelled right? If not, set the encoding.`,
+      `The file may not be in UTF-8. Is the reference ${ref} spelled right? If not, set the encoding.`,
     ),
     button("It is spelled right", confirmEncoding),
   ];

@@ -59,7 +59,7 @@ export function readingSettings(onchange) {
     field("Word for a draw", input("draw_word", { placeholder: "draw" })),
     field("Word for a repayment", input("repay_word", { placeholder: "repay" })),
     field("Number format", select("decimal", formats)),
-    field("Encoding", select("encoding", [["", "Work it out"], ...encodings.map((e) => [e, e])])),
+    field("Encoding", select("encoding", [["", "Not stated"], ...encodings.map((e) => [e, e])])),
     field("Sheet of a workbook", input("sheet")),
     field("Rows that only look like other requests", input("different_rows", { placeholder: "4,7-9" })),
     headings,

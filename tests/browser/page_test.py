@@ -125,7 +125,10 @@ class PageTest(ClerkCase):
 
         file.write_text("Beleg;Type;Amount\nRÉF-1;draw;1\n", encoding="windows-1252")
         page.choose_file(file)
-        page.expect("Is the reference RÉF-1 spelled right", "#preview")
+        page.expect("not UTF-8 text", "#preview")
+        file.write_text("Beleg;Type;Amount\n支票-1;draw;1\n", encoding="gbk")
+        page.choose_file(file)
+        page.expect("Is the reference .*-1 spelled right", "#preview")
         self.assertNotIn("Enter 1 request", page.text("#preview"))
         page.click("It is spelled right")
         page.expect("Enter 1 request", "#preview")

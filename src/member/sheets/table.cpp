@@ -189,9 +189,7 @@ Result<> read_into(Table& table, ByteView file, const Form& form, const ReadOpti
   std::tie(reading.number_format, table.error) =
       read_rows(table.lines, grid.layout, reading.unit, options);
   if (options.encoding.empty() && !grid.encoding.empty() && !as_text(file).starts_with("\uFEFF")) {
-    const auto line = std::ranges::find_if(table.lines, [&](const Line& each) {
-      return rests_on_guess(each.reference, grid.encoding);
-    });
+    const auto line = std::ranges::find_if(table.lines, may_not_be_utf8, &Line::reference);
     if (line != table.lines.end()) reading.ref_to_check = line->reference;
   }
   return {};
@@ -216,7 +214,7 @@ Result<> check_size(size_t file_bytes, bool may_be_result) {
 Result<> check_encoding_is_sure(const Reading& reading) {
   if (!reading.ref_to_check) return {};
   return fail("encoding_unclear",
-              fmt::format("the encoding {0} is only a guess, and the reference {1} depends on it: "
+              fmt::format("the reference {1} looks garbled when it is read as {0}: "
                           "state {0} if that reference is right, or else the file's true encoding",
                           reading.encoding, in_quotes(*reading.ref_to_check)));
 }

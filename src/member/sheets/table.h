@@ -15,8 +15,7 @@ inline constexpr size_t kMaxResultBytes = 96 << 20;
 struct Reading {
   std::string encoding;  // Empty for a workbook.
   std::string name;      // Of the workbook's sheet that was read.
-  // The reference as it was read, if the encoding was guessed and another would read it
-  // differently.
+  // A reference that looks garbled, if no encoding was stated.
   std::optional<std::string> ref_to_check;
   NumberFormat number_format{};
   Unit unit{};
@@ -40,7 +39,7 @@ struct Table {
 // The lines point into the form.
 Table read_table(ByteView file, const Form& form, const ReadOptions& options, Rules& rules);
 
-// A file may be previewed on a guess, but not entered. Fails with `encoding_unclear`.
+// A file with a `ref_to_check` may be previewed, but not entered. Fails with `encoding_unclear`.
 Result<> check_encoding_is_sure(const Reading& reading);
 
 // For refusing a file before reading any of it, when it may yet prove to be a result.

@@ -6,28 +6,16 @@
 #include <re2/re2.h>
 #include <unicode/normalizer2.h>
 #include <unicode/ucnv.h>
-#include <unicode/ucsdet.h>
 #include <unicode/utf8.h>
 
 #include <algorithm>
 
 #include "base/check.h"
-#include "notes/utf8.h"
 
 namespace pledger::sheets {
 namespace {
 
 constexpr size_t kMaxQuotedBytes = 72;
-
-std::string detect_encoding(std::string_view bytes) {
-  // ICU's detector ranks English in Latin-1 above UTF-8 with few accents. A zero byte is UTF-16's.
-  if (notes::is_utf8(bytes) && bytes.find('\0') == bytes.npos) return "UTF-8";
-  UErrorCode status = U_ZERO_ERROR;
-  const icu::LocalUCharsetDetectorPointer detector(ucsdet_open(&status));
-  ucsdet_setText(detector.getAlias(), bytes.data(), static_cast<int32_t>(bytes.size()), &status);
-  const UCharsetMatch* match = ucsdet_detect(detector.getAlias(), &status);
-  return match == nullptr ? "" : ucsdet_getName(match, &status);
-}
 
 // ICU sorts a run of combining marks in quadratic time. No language has runs of more than 30
 // (Unicode Standard Annex 15, section 13), so a longer one is folded in pieces.
@@ -48,11 +36,7 @@ int32_t size_to_fold_at_once(std::string_view utf8, const icu::Normalizer2& fold
 
 Result<Text> decode_text(ByteView bytes, const std::string& encoding) {
   const icu::StringPiece raw(as_text(bytes));
-  Text text{.encoding = encoding.empty() ? detect_encoding(as_text(bytes)) : encoding};
-  if (text.encoding.empty()) {
-    return fail("unreadable_text",
-                "the file's encoding is not recognised: state it, or save the sheet as CSV UTF-8");
-  }
+  Text text{.encoding = encoding.empty() ? "UTF-8" : encoding};
   UErrorCode status = U_ZERO_ERROR;
   const icu::LocalUConverterPointer converter(ucnv_open(text.encoding.c_str(), &status));
   if (U_FAILURE(status)) {
@@ -64,18 +48,21 @@ Result<Text> decode_text(ByteView bytes, const std::string& encoding) {
   ucnv_setToUCallBack(converter.getAlias(), UCNV_TO_U_CALLBACK_STOP, nullptr, nullptr, nullptr,
                       &status);
   const icu::UnicodeString wide(raw.data(), raw.size(), converter.getAlias(), status);
-  if (U_FAILURE(status)) {
-    return fail("unreadable_text", fmt::format("the file is not {} text: state its encoding, or "
-                                               "save the sheet as CSV UTF-8",
-                                               text.encoding));
+  // English in UTF-16 is valid UTF-8, with a zero beside each letter.
+  if (U_FAILURE(status) || (encoding.empty() && wide.indexOf(u'\0', 0, 2) >= 0)) {
+    return fail(
+        "unreadable_text",
+        fmt::format("the file is not {} text: save the sheet as .xlsx or CSV UTF-8, or state "
+                    "its encoding. Excel's plain CSV is in windows-1252 in western "
+                    "countries, and its Unicode Text in UTF-16",
+                    text.encoding));
   }
   wide.tempSubString(wide.startsWith(u'\uFEFF') ? 1 : 0).toUTF8String(text.utf8);
   return text;
 }
 
-bool rests_on_guess(std::string_view utf8, std::string_view encoding) {
+bool may_not_be_utf8(std::string_view utf8) {
   if (std::ranges::all_of(utf8, absl::ascii_isascii)) return false;
-  if (encoding != "UTF-8") return !encoding.starts_with("UTF");
   // Some Chinese characters in GBK are also valid UTF-8, of two bytes each. They then give signs,
   // rare letters or a mix of alphabets, which no reference has.
   static const RE2 kLong(R"([^\x00-\x{7FF}])");

@@ -13,12 +13,11 @@ struct Text {
   std::string encoding;  // What the bytes were read as.
 };
 
-// With an empty `encoding`, valid UTF-8 is UTF-8, and ICU guesses for any other bytes.
+// An empty `encoding` is UTF-8.
 Result<Text> decode_text(ByteView bytes, const std::string& encoding);
 
-// Whether the text may be another, if its `encoding` was only guessed. A short file has too little
-// text for its code page to be told for sure.
-bool rests_on_guess(std::string_view utf8, std::string_view encoding);
+// Whether a reference looks like other characters whose bytes happened to be valid UTF-8.
+bool may_not_be_utf8(std::string_view utf8);
 
 // The form in which words are compared: any case, width and surrounding space are the same.
 std::string fold(std::string_view utf8);

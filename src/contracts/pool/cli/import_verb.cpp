@@ -323,7 +323,7 @@ void add_import_verb(CLI::App& app) {
                   "That of every row, such as grant for a list of limits");
   verb.add_option("--decimal", options->decimal, "The number format: 1,250.50 or 1.250,50")
       ->check(CLI::IsMember({"point", "comma"}));
-  verb.add_option("--encoding", options->read.encoding, "A CSV file's, such as windows-1252");
+  verb.add_option("--encoding", options->read.encoding, "A CSV file's, if it is not UTF-8");
   verb.add_option("--sheet", options->read.sheet, "Which of a workbook's sheets to read");
   for (const auto& [name, help] : sheets::pool_form().options()) {
     verb.add_option("--" + absl::StrReplaceAll(name, {{"_", "-"}}), options->read.mapping[name],

@@ -146,7 +146,7 @@ TEST(Encodings, ValidUtf8IsUtf8) {
   EXPECT_THAT(asked(file), HasSubstr("Amounts in €"));
 }
 
-TEST(Encodings, AGuessHidesNoWordThatWouldRefuseARow) {
+TEST(Encodings, NoneHidesAWordThatWouldKeepARowOut) {
   const auto status = [](const std::string& heading, const std::string& cell) {
     return fmt::format("ref,type,amount,{}\nA,draw,1,\nB,draw,2,{}\n", heading, cell);
   };
@@ -165,7 +165,8 @@ TEST(Encodings, AGuessHidesNoWordThatWouldRefuseARow) {
     EXPECT_EQ(code_of(file, {.encoding = encoding}), kAsks) << text;
   }
   EXPECT_EQ(code_if_vouched(
-                encoded("Müller & Söhne, März\n" + status("Käufer", "Café Größe"), "windows-1252")),
+                encoded("Müller & Söhne, März\n" + status("Käufer", "Café Größe"), "windows-1252"),
+                {.encoding = "windows-1252"}),
             "accepted");
 }
 

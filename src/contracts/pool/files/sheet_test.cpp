@@ -23,8 +23,10 @@ TEST(Sheet, OtherHeadingsAreListedUntilTheClerkMapsThem) {
       "Beleg;Art;Summe;Kunde\r\nKÖ-1;Abruf;1.200,5;Müller "
       "Söhne\r\nKÖ-2;Rückführung;4.000;Größe\r\n",
       "windows-1252");
-  EXPECT_THAT(failure(file).headings, ElementsAre("Beleg", "Art", "Summe", "Kunde"));
-  EXPECT_THAT(read(file, {.mapping = {{"reference_column", "beleg"},
+  EXPECT_THAT(failure(file, {.encoding = "windows-1252"}).headings,
+              ElementsAre("Beleg", "Art", "Summe", "Kunde"));
+  EXPECT_THAT(read(file, {.encoding = "windows-1252",
+                          .mapping = {{"reference_column", "beleg"},
                                       {"operation_column", "Art"},
                                       {"amount_column", "Summe"},
                                       {"draw_word", "Abruf"},
@@ -35,48 +37,27 @@ TEST(Sheet, OtherHeadingsAreListedUntilTheClerkMapsThem) {
 TEST(Sheet, ReadsUtf16WithTabsAndFullWidthText) {
   const std::string text = "reference\toperation\tamount\r\nａｂ－７\tdraw\t\"１,０００.２５\"\r\n";
   for (const char* encoding : {"UTF-16LE", "UTF-16BE"}) {
-    EXPECT_THAT(read(encoded("\uFEFF" + text, encoding)), ElementsAre("draw AB-7 1000.25"));
-  }
-}
-
-TEST(Sheet, OneAccentInAShortFileIsReadRightInTheCommonEncodings) {
-  for (const std::string ref : {"MÜ-1", "RÉF-1", "ÅS-1", "AÑO-1", "SÃO-1"}) {
-    const std::string text = kHeadings + ref + ",draw,1200.50\r\n";
-    for (const std::string encoding : {"UTF-8", "windows-1252"}) {
-      const auto sheet = read_sheet(as_bytes(encoded(text, encoding.c_str())), {}).value();
-      EXPECT_EQ(sheet.rows.at(0).request.ref, ref);
-      EXPECT_EQ(sheet.ref_to_check.has_value(), encoding != "UTF-8");
+    EXPECT_THAT(read(encoded("\uFEFF" + text, encoding), {.encoding = "UTF-16"}),
+                ElementsAre("draw AB-7 1000.25"));
+    for (const std::string& each : {"\uFEFF" + text, kHeadings + "A,draw,1"}) {
+      EXPECT_THAT(read(encoded(each, encoding)), ElementsAre(HasSubstr("Unicode Text in UTF-16")));
     }
   }
 }
 
-TEST(Sheet, NoReferenceThatRestsOnAGuessMayBeEntered) {
+TEST(Sheet, AFileThatIsNotUtf8IsReadOnlyOnceItsEncodingIsStated) {
   const std::map<std::string, std::string> refs = {
       {"ŘEČ-1", "windows-1250"}, {"СЧЁТ-1", "windows-1251"}, {"İĞ-1", "windows-1254"},
       {"請求-1", "Shift_JIS"},   {"发票-1", "GB18030"},      {"청구-1", "EUC-KR"},
-      {"Я-1", "windows-1251"}};  // As windows-1252 this is ß, which is ASCII in capitals.
+      {"MÜ-1", "windows-1252"}};
   for (const auto& [ref, encoding] : refs) {
     const std::string rows = "A,draw,1\n" + ref + ",draw,5";
     const std::string file = encoded(kHeadings + rows, encoding.c_str());
-    const auto guessed = read_sheet(as_bytes(file), {});
-    EXPECT_FALSE(guessed && check_encoding_is_sure(*guessed)) << ref;
+    EXPECT_EQ(code_of(file), "unreadable_text") << ref;
     const Sheet stated = read_sheet(as_bytes(file), {.encoding = encoding}).value();
     EXPECT_TRUE(check_encoding_is_sure(stated));
     EXPECT_EQ(stated.rows.at(1).request.ref, ref);
   }
-}
-
-TEST(Sheet, AGuessWillDoWhereNoReferenceDependsOnIt) {
-  const auto in_doubt = [](const std::string& rows) {
-    const std::string file = encoded("ref,type,amount,buyer\n" + rows, "windows-1252");
-    return read_sheet(as_bytes(file), {.mapping = {{"repay_word", "Rückzahlung"}}})
-        .value()
-        .ref_to_check;
-  };
-  EXPECT_EQ(in_doubt("A,draw,1,Müller Söhne"), std::nullopt);
-  EXPECT_EQ(in_doubt("MÜ-1,Rückzahlung,1,"), "MÜ-1");
-  EXPECT_EQ(in_doubt("MÜ-1,repay,1,"), "MÜ-1");
-  EXPECT_EQ(in_doubt("M-1,Rückzahlung,1,\nÈ-1,draw,1,"), "È-1");  // Č-1 in windows-1250.
 }
 
 TEST(Sheet, AStatedEncodingIsUsedAndChecked) {

@@ -18,9 +18,11 @@ TEST_F(Importing, AFileWithABadRowEntersNothing) {
   EXPECT_EQ(drawn(), "300.00");
 }
 
-TEST_F(Importing, AReferenceThatRestsOnAGuessedEncodingWaitsForTheClerksWord) {
+TEST_F(Importing, AFileInAnotherEncodingWaitsForTheClerksWord) {
   const std::string file = "reference,operation,amount\n\xC8-1,draw,5\n";
-  EXPECT_EQ(send(request_by("enterer", "POST /v1/imports", file)).code(), "encoding_unclear");
+  EXPECT_EQ(send(request_by("enterer", "POST /v1/imports", file)).code(), "unreadable_text");
+  const std::string in_gbk = "reference,operation,amount\n\xD6\xA7\xC6\xB1-1,draw,5\n";
+  EXPECT_EQ(send(request_by("enterer", "POST /v1/imports", in_gbk)).code(), "encoding_unclear");
   EXPECT_EQ(drawn(), "300.00");
   send(request_by("enterer", "POST /v1/imports?encoding=windows-1250", file));
   EXPECT_EQ(drawn(), "305.00");
