@@ -59,6 +59,25 @@ We first took the pace for the cause, and tried two kinds of slack. The last two
 The first slack would have hidden the fault, and made wallets hurry in three tests of attacks. The second passes those, shortens waits on small busy ledgers, and costs nothing at the targets' sizes (arithmetic).
 We left it out because no promise needs it, and its effect on privacy has had no review.
 
+## Far above the mean
+
+We were wrong that no promise needs slack. In [storm 604494](promise-check-for-0.5.md#mail-that-no-validator-serves), one of 109 exporters was sent up to 2.4 rows a second, and its requests took up to 47 s.
+The mean exporter's mail was under one row a second, so its slots never hurried. `BusyLightWallet` has that story, with three rows a second for a minute, on ledgers of 32 and 200 transactions a second.
+
+| Design | Longest wait at three rows a second | What it costs |
+| --- | --- | --- |
+| Slots for the mean exporter | 35 s, with later requests still open | |
+| [Hurry once a backlog has held a clerk up for 3 s](how-fast-slots-go-backlog.patch), in coarse steps of up to 85 slots a second | Under 20 s in its own test, even at 40 rows a second | A relay sees the moment, and roughly the backlog's size. It can match those with a bank's burst |
+| **Slots for 32 times the mean, as far as the line has room** | 2.0 s | Up to 16 slots in the whole consortium for each row, and up to 0.1 Mbit/s on a quiet ledger's lines (arithmetic) |
+
+The second design alone serves any flood. We left it out because one operator would learn who deals with whom, which light wallets must never allow. Its patch applies to a4ab5e89.
+
+The third uses only what every reader knows. If the k-th busiest exporter's share is 1/k, then 32 times the mean covers all of 180 exporters, and all but the busiest 11 of 3,000.
+The added slots take only the bytes that the hints leave of the peak's line, so there are none from 1,500 transactions a second on. With 30,000 exporters there are none at any rate.
+
+That storm depends on timing. Having failed twice, it kept every promise in one more run without the change, and in one with it. So the unit test is the evidence.
+
 ## What remains
 
-An exporter that gets far more than the mean, and over 1.3 rows a second, still falls behind. The page then names the bank. Such a member needs the full feed or a host.
+A pace that mail cannot move has a limit that mail can pass. That is five rows a second on a small and quiet ledger, if those are at most a quarter of its rows, and 1.3 at the peak.
+An exporter beyond it falls behind, and the page then names the bank. Such a member needs the full feed or a host.

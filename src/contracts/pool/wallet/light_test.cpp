@@ -1,6 +1,5 @@
 #include "contracts/pool/wallet/test_light.h"
-#include "crypto/random.h"
-#include "ledger/sample.h"
+#include "wallet/link/slots.h"
 
 namespace pledger::pool {
 namespace {
@@ -24,15 +23,7 @@ TEST_F(LightWallet, SpendsItsGrantsAndItsChangeWithoutAScanFile) {
 }
 
 TEST_F(LightWallet, DropsOtherExportersOfALargeConsortiumAndStillSpends) {
-  for (size_t number = 0; number <= wallet::kMostMembersKeptByAll;) {
-    consortium::Admit admit;
-    while (admit.members.size() < 1400) {
-      admit.members.push_back(
-          {"dormant " + std::to_string(number++),
-           {crypto::random<notes::Address>(), crypto::random<crypto::ExchangeKey>()}});
-    }
-    ledger.enact(admit);
-  }
+  while (dormant <= wallet::kMostMembersKeptByAll) admit_dormant(1400);
   for (const char* name : {"dormant 7", "dormant 3000"}) {
     ledger.enact(consortium::SetSuspended{name});
     grant(kMill, 1000);
@@ -204,13 +195,38 @@ TEST_F(LightWallet, EvenAQuickRestartSoonFetchesWhatItsStoreLacks) {
 TEST_F(LightWallet, KeepsUpWithTheMeanExportersShareOfABusyLedger) {
   for (int turn = 0; turn < 60; ++turn, loop.run_for(400ms)) {
     grant(kMill);
-    for (int other = 0; other < 4; ++other) {
-      ledger::Transaction stranger = ledger::sample::transaction(4 * turn + other, ledger.anchor());
-      stranger.statement.contract = contract();
-      ASSERT_EQ(ledger.apply(stranger)->verdict, ledger::Verdict::committed);
-    }
+    add_strangers_rows(4);
   }
   EXPECT_LT(waiting_rows(), 10U);
+}
+
+// It is sent three rows a second, on a ledger with the parameter's number in each seal.
+struct BusyLightWallet : LightWallet, ::testing::WithParamInterface<int> {};
+
+TEST_P(BusyLightWallet, AnswersSoonThoughItGetsManyTimesTheMeanMail) {
+  admit_dormant(100);
+  std::vector<SharedTold> told;
+  for (int second = 0; second < 60; ++second) {
+    for (const MemberId receiver : {kMill, kMill, kMill, kPress}) {
+      add_strangers_rows(GetParam() - 1);
+      grant(receiver);
+      loop.run_for(250ms);
+    }
+    told.push_back(mill.enter(draw(std::to_string(second), second % 2 == 0 ? 1 : 1'000'000)));
+  }
+  mill.settle();
+  for (size_t second = 0; second < told.size(); ++second)
+    EXPECT_EQ(told[second]->outcome(), second % 2 == 0 ? Outcome::committed : Outcome::no_room);
+  EXPECT_LT(std::ranges::max(told, {}, &Told::wait)->wait / 1.0s, 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(RowsInASeal, BusyLightWallet, ::testing::Values(8, 50));
+
+TEST(SlotsOwed, AreNoMoreThanTheSteadyOnesWhereTheLineOrTheRelaysAreBusy) {
+  const auto in_a_second = std::bind_front(wallet::slots_owed_for, 4);
+  for (const uint64_t rate : {0, 100, 700, 1500, 14'000})
+    EXPECT_LT(in_a_second(rate, 30'000), 4.0 / 3) << rate;
+  EXPECT_LT(in_a_second(1500, 1000), 4.0 / 3);
 }
 
 TEST_F(LightWallet, FollowsARecoveryThatLeavesOutWhatItHadNotSettled) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "contracts/pool/wallet/test_party.h"
+#include "crypto/random.h"
+#include "ledger/sample.h"
 #include "testing/seeded_random.h"
 #include "testing/seeds.h"
 
@@ -30,6 +32,24 @@ struct LightWorld : testing::SeededRandom, TestWorld {
     for (const Instant end = loop.now() + time; loop.now() < end; loop.run_for(250ms)) grant(to);
   }
 
+  // They go into the next seal.
+  void add_strangers_rows(int count) {
+    for (int row = 0; row < count; ++row) {
+      ledger::Transaction stranger = ledger::sample::transaction(strangers_++, ledger.anchor());
+      stranger.statement.contract = contract();
+      ASSERT_EQ(ledger.apply(stranger)->verdict, ledger::Verdict::committed);
+    }
+  }
+  void admit_dormant(size_t count) {
+    consortium::Admit admit;
+    while (admit.members.size() < count) {
+      admit.members.push_back(
+          {"dormant " + std::to_string(dormant++),
+           {crypto::random<notes::Address>(), crypto::random<crypto::ExchangeKey>()}});
+    }
+    ledger.enact(admit);
+  }
+
   void catch_up(TestParty& party) {
     bool is_level = false;
     party->catch_up([&] { is_level = true; });
@@ -49,6 +69,7 @@ struct LightWorld : testing::SeededRandom, TestWorld {
   }
 
   TestParty mill{*this, consortium::kMill, kLight};
+  size_t dormant = 0;
 
  private:
   // Only the store that took a request knows its clerk.
@@ -59,6 +80,8 @@ struct LightWorld : testing::SeededRandom, TestWorld {
     }
     return lines;
   }
+
+  uint32_t strangers_ = 0;
 };
 
 }  // namespace pledger::pool

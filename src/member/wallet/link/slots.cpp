@@ -20,6 +20,11 @@ constexpr uint32_t kSilencesToAvoid = 8;
 constexpr Duration kFailureCountsFor = std::chrono::minutes(2);
 constexpr double kSealsForASlot = 4;  // A busy ledger makes three between two slots.
 constexpr double kShareOfMail = 0.5;  // Of all rows, where every invoice is paid out and paid back.
+// Traffic is uneven, so slots that suit the mean exporter would leave many behind for good.
+constexpr double kTimesTheMeanMail = 32;
+constexpr double kLargestShareOfMail = 0.5;
+// The hints of so many rows weigh as much as a slot. A seal has as many at today's peak.
+constexpr double kHintsForASlot = 375;
 constexpr double kOwedBeforeHurrying = 4;
 constexpr double kOwedAtStart = 48;
 constexpr double kMostOwed = 512;
@@ -31,6 +36,16 @@ T any_of(const std::vector<T>& choices) {
 
 }  // namespace
 
+// It keeps up with the mean exporter whatever that costs. For a busy one it adds up to a slot for
+// each seal, less what the hints take, so that its line is never fuller than at the peak.
+double slots_owed_for(uint64_t seals, uint64_t rows, size_t exporters) {
+  const double steady = seals / kSealsForASlot;
+  const double mail = kShareOfMail * rows;
+  const double busy = mail * std::min(kTimesTheMeanMail / exporters, kLargestShareOfMail);
+  return std::max(
+      {steady, mail / exporters, std::min(busy, steady + seals - rows / kHintsForASlot)});
+}
+
 Slots::Slots(Loop& loop, Client& client, OnRow on_row)
     : loop_(loop),
       client_(client),
@@ -41,8 +56,8 @@ Slots::Slots(Loop& loop, Client& client, OnRow on_row)
 
 void Slots::follow(ledger::SealNumber seal, const ledger::Frontier& frontier, size_t exporters) {
   if (!trees_.empty()) {
-    const double mean_mail = kShareOfMail * (frontier.size - trees_.back().end) / exporters;
-    owed_ = std::min(owed_ + std::max((seal - seal_) / kSealsForASlot, mean_mail), kMostOwed);
+    const uint64_t rows = frontier.size - trees_.back().end;
+    owed_ = std::min(owed_ + slots_owed_for(seal - seal_, rows, exporters), kMostOwed);
   }
   seal_ = seal;
   while (!trees_.empty() && trees_.back().end >= frontier.size) trees_.pop_back();

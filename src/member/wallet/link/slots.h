@@ -1,12 +1,15 @@
 // Fetches rows for a light wallet, one in each slot: a row that it wants, or else a decoy. The
 // slots come at random times, which nothing that the wallet owns, sends or awaits can move. They
 // hurry only for reasons that a relay knows: the wallet has started, many seals have gone by
-// without them, or the ledger has more rows than they could fetch for the mean exporter.
+// without them, or the ledger has more rows than they could fetch for a busy exporter.
 #pragma once
 
 #include "wallet/link/client.h"
 
 namespace pledger::wallet {
+
+// How many slots this growth of the ledger calls for. journal/how-fast-slots-go.md has the reasons.
+double slots_owed_for(uint64_t seals, uint64_t rows, size_t exporters);
 
 // A decoy is checked and tried again as a wanted row is, so no server can tell the two apart by
 // failing. Used from one loop.
