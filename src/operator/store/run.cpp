@@ -53,7 +53,9 @@ Result<> write_gently(File& file, std::initializer_list<ByteView> portions) {
 }  // namespace
 
 Run::Run(const RunLabel& label, size_t lanes)
-    : label_(label), lanes_(lanes), filter_(filter_blocks_for(label.entries) * lanes) {
+    : label_(label),
+      lanes_(lanes),
+      filter_(filter_blocks_for(label.entries) * lanes, Placement::apart) {
   if (lanes == 0) label_.filter_checksum.reset();
 }
 

@@ -41,7 +41,7 @@ void UnsavedEntries::index(size_t number) {
 // Growing by doubling would pause the ledger, so one that gets busy takes its full size at once.
 void UnsavedEntries::grow() {
   const size_t slots = std::bit_ceil(std::max(expected_ * 4 / 3, 2 * slots_.items().size()));
-  slots_ = LargeArray<Slot>(slots);
+  slots_ = LargeArray<Slot>(slots, Placement::warm);
   entries_.reserve(slots * 3 / 4);
   for (size_t number = 1; number <= entries_.size(); ++number) index(number);
 }

@@ -34,7 +34,7 @@ class UnsavedEntries {
   size_t expected_;
   std::vector<Bytes> chunks_;  // None outgrows its capacity, so entries stay where they are.
   std::vector<PackedEntry> entries_;
-  LargeArray<Slot> slots_{1024};
+  LargeArray<Slot> slots_{1024, Placement::warm};
 };
 
 }  // namespace pledger::store

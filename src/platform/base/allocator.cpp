@@ -1,5 +1,7 @@
 #include "base/allocator.h"
 
+#include <atomic>
+
 #ifdef PLEDGER_MIMALLOC
 #include <mimalloc.h>
 #include <sys/mman.h>
@@ -11,6 +13,11 @@
 #endif
 
 namespace pledger {
+namespace {
+
+std::atomic<bool> has_warm_memory = false;
+
+}  // namespace
 
 void return_freed_memory_at_once() {
 #ifdef PLEDGER_MIMALLOC
@@ -34,6 +41,7 @@ void keep_memory_warm([[maybe_unused]] size_t bytes) {
   madvise(start, bytes, MADV_HUGEPAGE);
   mi_manage_os_memory(start, bytes, /*is_committed=*/true, /*is_large=*/true, /*is_zero=*/true,
                       /*numa_node=*/-1);
+  has_warm_memory = true;
   // In small steps, since each holds up the other threads' changes of mappings.
   std::thread([first = static_cast<char*>(start), bytes] {
     constexpr size_t kStepBytes = 2 << 20;
@@ -42,5 +50,7 @@ void keep_memory_warm([[maybe_unused]] size_t bytes) {
   }).detach();
 #endif
 }
+
+bool is_heap_warm() { return has_warm_memory; }
 
 }  // namespace pledger

@@ -13,5 +13,7 @@ void return_freed_memory_at_once();
 // many bytes, but at most an eighth of the machine's, and keeps them for good. Other memory is kept
 // for some seconds after it is freed. Call it once; it returns at once.
 void keep_memory_warm(size_t bytes);
+// Whether the heap has such memory, which lies in huge pages.
+bool is_heap_warm();
 
 }  // namespace pledger

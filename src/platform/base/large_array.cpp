@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/allocator.h"
 #include "base/check.h"
 
 namespace pledger {
@@ -19,14 +20,13 @@ struct alignas(64) CacheLine {
 
 }  // namespace
 
-std::shared_ptr<void> allocate_large(size_t bytes) {
+std::shared_ptr<void> allocate_large(size_t bytes, Placement placement) {
   // A last huge page is used only if it would be three quarters full.
   const size_t huge_bytes = (bytes + kHugePageBytes / 4) / kHugePageBytes * kHugePageBytes;
-  if (huge_bytes == 0) {
+  if (huge_bytes == 0 || (placement == Placement::warm && is_heap_warm())) {
     const auto lines = std::make_shared<std::vector<CacheLine>>(bytes / sizeof(CacheLine) + 1);
     return {lines, lines->data()};
   }
-  // Its own mapping: in the heap, long-lived filters pin the gaps that merges leave between them.
   size_t mapped = std::max(bytes, huge_bytes) + kHugePageBytes;
   void* start = ::mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   PLEDGER_CHECK(start != MAP_FAILED);

@@ -179,7 +179,7 @@ void RecentKeys::reindex(Shards& shards, size_t which) const {
   const size_t expected = std::clamp(at_present_rate, live, kMostGrowth * live);
   double slots = kSlots * std::exp2(1.0 * which / kShards);
   while (slots < kLeastSlotsForKey * expected) slots *= 2;
-  shard.index = LargeArray<Bucket>(std::ceil(slots / kSlots));
+  shard.index = LargeArray<Bucket>(std::ceil(slots / kSlots), Placement::warm);
   const std::span<Bucket> index = shard.index.items();
   for (SealNumber seal = first_kept(open_seal_ - 1); seal <= open_seal_; ++seal) {
     const std::vector<RequestKey>& keys = shard.keys[seal % kWindowSeals];
