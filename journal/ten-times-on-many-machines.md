@@ -95,3 +95,22 @@ These runs shared one set of 136 machines. Every answer was right in both that e
 
 **The target is missed.** We blamed the verifiers' priority and took that change back, but a validator held a record for 96 ms with either, so that guess was wrong. We restored the change, which fixes LOAD-3.
 Validators lost 0.37 and 0.53 of a core to other tenants, against 0.21 in the third trial. In the first run, the four drivers with most late requests each lost about half of theirs. We did not run 99085da0 on these machines, so a regression is not ruled out.
+
+## The settings of the commit
+
+This was 7f16b879 with [a patch](settings-by-the-clock.patch) that changes six settings by the clock. It played 234 s with no faults, on 138 machines and 5 million notes, at 10,700 transactions a second.
+**It gave no clerks' waits and no check of the answers,** since [one machine's banks never caught up](bugs/LOAD-4-banks-that-never-caught-up.md). The validators' own metrics cover all 36 windows, each without its first two seconds.
+
+| Setting | Tried | A record's mean time at its validator, ms | Cores |
+| --- | --- | --- | --- |
+| The gap between batches | 0.65, **1** and 1.7 times | 63.3, **52.5**, 59.4 | 2.81, 2.67, 2.57 |
+| The gap between entries | 0.6, **1** and 1.6 times | 57.6, **58.9**, 58.7 | 2.74, 2.68, 2.63 |
+| A co-signer's slack | **5**, 10 and 20 ms | **58.1**, 59.0, 58.1 | The same |
+| The pace's foot | **35%** and 55% | **57.8**, 59.0 | The same |
+| The leader gets a body | **First**, or last | **57.3**, 59.5 | The same |
+| The leader's own bodies go | **Directly**, or by courier | **56.6**, 60.2 | The same |
+
+Each mean has a standard error of about 2 ms. Today's values are in bold, and no other is better, so we changed none. The median validator published no pace at all.
+We had expected a gain from the last two, since an entry cannot commit before its slowest origin has reached a majority. But followers waited only 4 ms for bodies either way.
+
+The leader was replaced five times, with nothing killed. A window's `order` stage took from 25 to 50 ms, which is more than any setting changed it.

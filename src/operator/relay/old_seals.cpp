@@ -50,11 +50,13 @@ bool has_gap(const ledger::Summary& summary) {
 }  // namespace
 
 void OldSeals::get(const protocol::FeedRange& range, fanout::Reader reader) {
-  const bool is_new = !fetches_.contains(range) && !kept_.contains(range);
-  if (!pacer_.has_room_for(kOlder) || (is_new && fetches_.size() >= kMostFetches))
-    return reader.respond(pacer_.busy_reply());
+  if (!pacer_.has_room_for(kOlder)) return reader.respond(pacer_.busy_reply());
   if (const auto kept = kept_.find(range); kept != kept_.end())
     return pacer_.send(kOlder, kept->second, std::move(reader));
+  if (auto passed = details_.reply_to(range))
+    return pacer_.send(kOlder, std::move(*passed), std::move(reader));
+  const bool is_new = !fetches_.contains(range);
+  if (is_new && fetches_.size() >= kMostFetches) return reader.respond(pacer_.busy_reply());
   Fetch& fetch = fetches_[range];
   fetch.readers.push_back(std::move(reader));
   if (!is_new) return;
@@ -160,6 +162,8 @@ void OldSeals::give_up(Fetch& fetch) {
 
 void OldSeals::finish(Fetch& fetch) {
   const protocol::FeedRange range = fetch.range;
+  if (range.part == Part::detail) details_.keep(range.first, fetch.files);
+  if (range.part == Part::scan && !range.is_summary) details_.learn_headers(fetch.files);
   const bool is_complete = fetch.seals == range.count;
   const auto signature = net::find_header(fetch.reply.headers, protocol::kFeedSignatureHeader);
   const net::HttpReply reply = fanout::seals_reply(
@@ -182,6 +186,7 @@ void OldSeals::forget_kept() {
   kept_.clear();
   kept_summaries_.clear();
   kept_summary_bytes_ = 0;
+  details_.forget();
 }
 
 }  // namespace pledger::relay

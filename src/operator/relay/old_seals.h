@@ -2,6 +2,7 @@
 
 #include "fanout/reply_pacer.h"
 #include "relay/canvass.h"
+#include "relay/passed_details.h"
 #include "relay/signed_scans.h"
 
 namespace pledger::relay {
@@ -14,7 +15,8 @@ namespace pledger::relay {
 // seals until a later one covers them. A second validator's word keeps one from wasting its time.
 class OldSeals {
  public:
-  OldSeals(const FeedPorts& ports, fanout::ReplyPacer& pacer) : ports_(ports), pacer_(pacer) {}
+  OldSeals(const FeedPorts& ports, fanout::ReplyPacer& pacer, const fanout::RecentSeals& recent)
+      : ports_(ports), pacer_(pacer), details_(recent) {}
 
   void get(const protocol::FeedRange& range, fanout::Reader reader);
   // Call it when a validator that signed a kept reply may have been removed.
@@ -52,6 +54,7 @@ class OldSeals {
   std::map<protocol::FeedRange, net::HttpReply> kept_;
   std::deque<protocol::FeedRange> kept_summaries_;  // In the order of their coming.
   size_t kept_summary_bytes_ = 0;
+  PassedDetails details_;
 };
 
 }  // namespace pledger::relay

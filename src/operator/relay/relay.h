@@ -61,8 +61,8 @@ class Relay {
   Calls calls_;
   fanout::ReplyPacer pacer_;
   FeedPace pace_;
-  OldSeals old_seals_;
   fanout::RecentSeals recent_;
+  OldSeals old_seals_;
   Mirror mirror_;
   SetFollower set_follower_;
 };

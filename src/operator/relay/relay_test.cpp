@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/envelope.h"
 #include "relay/test_validators.h"
 #include "testing/captured_log.h"
 #include "testing/seeded_random.h"
@@ -437,6 +438,30 @@ TEST_F(RelayCoreTest, TheGenesisIsReadOnceAndOtherOldRangesOnceForAllWhoWait) {
   for (int reader = 0; reader < 9; ++reader) expect_true_files({1});
   EXPECT_EQ(asked[protocol::feed_path({2, 5})], 1);
   EXPECT_EQ(asked[protocol::feed_path({1})], 1);
+}
+
+TEST_F(RelayCoreTest, BanksThatAreBehindShareOldDetailFilesWhateverRangesTheyAskFor) {
+  for (int seal = 0; seal < 20; ++seal) feed.close_seal(2);
+  start();
+  expect_true_files({2, 6});
+  expect_true_files({2, 6, Part::detail});
+  asked.clear();
+  expect_true_files({3, 2, Part::detail});
+  EXPECT_EQ(fetch({6, 4, Part::detail}).body, fetch({6, 2, Part::detail}).body);
+  for (const auto& [path, times] : asked) EXPECT_FALSE(path.ends_with("detail")) << path;
+}
+
+TEST_F(RelayCoreTest, AFalseOldDetailFileIsNeverServedAgain) {
+  for (int seal = 0; seal < 20; ++seal) feed.close_seal(2);
+  start();
+  expect_true_files({2});  // The relay then knows this seal's header, and not the next one's.
+  for (const ledger::SealNumber seal : {2, 3}) {
+    const protocol::FeedRange range{seal, 1, Part::detail};
+    validators.fill({.alter = [](auto& files) { files[index_of(Part::detail)].back() ^= 1; }});
+    EXPECT_EQ(fetch(range).status, 200);
+    validators.fill({});
+    expect_true_files(range);
+  }
 }
 
 TEST_F(RelayCoreTest, AnOldRangeThatIsComingSlowlyIsAskedForOnce) {

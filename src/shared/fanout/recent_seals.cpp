@@ -118,6 +118,12 @@ const RecentSeals::Seal& RecentSeals::seal_at(ledger::SealNumber number) const {
   return seals_.at(seals_.size() - 1 - (last_ - number));
 }
 
+std::optional<ledger::SealHeader> RecentSeals::header_of(ledger::SealNumber number) const {
+  if (number > last_ || !is_in_memory({number})) return std::nullopt;
+  const auto files = protocol::split_feed_files(*seal_at(number).header).value();
+  return ledger::read_header(files.front()).value();
+}
+
 bool RecentSeals::is_in_memory(const protocol::FeedRange& range) const {
   return range.first + seals_.size() > last_ && range.part != Part::evidence &&
          (range.part != Part::detail || range.first >= details_from_) &&

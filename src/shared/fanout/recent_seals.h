@@ -4,6 +4,7 @@
 
 #include "fanout/reply_pacer.h"
 #include "ledger/cover.h"
+#include "ledger/seal_file.h"
 #include "protocol/routes.h"
 
 namespace pledger::fanout {
@@ -42,6 +43,7 @@ class RecentSeals {
 
   State state() const { return state_; }
   ledger::SealNumber last() const { return last_; }
+  std::optional<ledger::SealHeader> header_of(ledger::SealNumber number) const;  // If in memory.
   Instant read_at() const { return read_at_; }  // Of the last request, or else of its own start.
   size_t polls() const { return held_.size(); }
 

@@ -59,7 +59,12 @@ net::HttpReply ReplyPacer::busy_reply() const {
 
 void ReplyPacer::send(Age age, net::HttpReply reply, Reader reader) {
   const size_t bytes = net::body_size(reply);
-  if (age != Age::older) note_demand(bytes);
+  if (age == Age::older) {
+    older_bytes_per_s_ = older_bytes_per_s() + bytes / Seconds(kMemory).count();
+    older_wanted_at_ = loop_.now();
+  } else {
+    note_demand(bytes);
+  }
   queue(age).bytes += bytes;
   queue(age).replies.push_back({std::move(reply), std::move(reader), bytes, loop_.now()});
   if (waiting() == 1) alarm_.ring_by(next_);
@@ -69,6 +74,7 @@ void ReplyPacer::note_demand(size_t bytes) {
   const Duration gap = loop_.now() - std::exchange(wanted_at_, loop_.now());
   const double kept = fading(gap, kMemory);
   wanted_bytes_per_s_ = wanted_bytes_per_s_ * kept + bytes / Seconds(kMemory).count();
+  most_wanted_bytes_per_s_ = std::max(most_wanted_bytes_per_s_, wanted_bytes_per_s_);
   largest_bytes_ = std::max<double>(largest_bytes_ * kept, bytes);
   const Waiting newest = waiting_through(Age::newest_details);
   if (newest.replies == 0) crowd_ = crowd_bytes_ = 0;
@@ -76,9 +82,15 @@ void ReplyPacer::note_demand(size_t bytes) {
   crowd_bytes_ = std::max(crowd_bytes_, newest.bytes + bytes);
 }
 
+double ReplyPacer::older_bytes_per_s() const {
+  return older_bytes_per_s_ * fading(loop_.now() - older_wanted_at_, kMemory);
+}
+
 double ReplyPacer::bytes_per_s() const {
+  const double wanted =
+      std::min(wanted_bytes_per_s_ + older_bytes_per_s(), most_wanted_bytes_per_s_);
   return options_.link_bytes_per_s.value_or(
-      std::max({options_.least_bytes_per_s, options_.headroom * wanted_bytes_per_s_,
+      std::max({options_.least_bytes_per_s, options_.headroom * wanted,
                 crowd_bytes_ / Seconds(kLongestWait).count(),
                 largest_bytes_ / Seconds(kLongestReply).count()}));
 }

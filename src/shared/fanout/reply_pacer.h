@@ -16,7 +16,9 @@ class ReplyPacer {
  public:
   struct Options {
     // If the link's rate is not known, it sends `headroom` times as fast as the newest seals have
-    // lately been wanted. A large seal then takes longer, and not more of the link.
+    // lately been wanted. A large seal then takes longer, and not more of the link. Older seals
+    // count too, or readers that fell behind would get less than they need to keep up. But they
+    // never raise the rate above the most that the newest have needed.
     std::optional<double> link_bytes_per_s;
     double least_bytes_per_s = 20e6;
     double headroom = 1.1;
@@ -65,6 +67,7 @@ class ReplyPacer {
   // Those of this age, and all that go before them.
   Waiting waiting_through(Age age) const;
   void note_demand(size_t bytes);
+  double older_bytes_per_s() const;
   void send_due();
   double bytes_per_s() const;
 
@@ -77,6 +80,9 @@ class ReplyPacer {
   double wanted_bytes_per_s_ = 0;
   double largest_bytes_ = 0;  // Of one reply, lately.
   Instant wanted_at_;
+  double most_wanted_bytes_per_s_ = 0;
+  double older_bytes_per_s_ = 0;  // As of `older_wanted_at_`.
+  Instant older_wanted_at_;
   Instant next_;
   uint64_t bytes_sent_ = 0;
   Alarm alarm_;

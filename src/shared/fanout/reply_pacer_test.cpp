@@ -78,6 +78,26 @@ TEST_F(ReplyPacerTest, LeavesThePacketsOfAFastLinkUnspaced) {
   for (const Sent& one : sent) EXPECT_EQ(one.bytes_per_s, 0);
 }
 
+TEST_F(ReplyPacerTest, ACrowdThatHasFallenBehindGainsOnTheLedgerAndTakesNoMoreOfTheLink) {
+  constexpr size_t kCrowd = 200;
+  follow_for_ten_seconds(kCrowd);
+  const net::SharedBytes seal = net::share(Bytes(kSealBytes));
+  const auto seals_read_in_ten_seconds = [&] {
+    const uint64_t before = pacer_.bytes_sent();
+    for (int closed = 0; closed < 40; ++closed) {
+      for (size_t ask = 0; ask < 4 * kCrowd; ++ask)
+        pacer_.offer(Age::older, {.body = {seal}}, {[](const net::HttpReply&) {}});
+      publish(1, kSealBytes, 250ms);
+    }
+    return (pacer_.bytes_sent() - before) / kSealBytes / kCrowd;
+  };
+  for (int round = 0; round < 3; ++round) {
+    const size_t read = seals_read_in_ten_seconds();
+    EXPECT_GT(read, 40);
+    EXPECT_LE(read, 47);  // The headroom over the demand just after a seal.
+  }
+}
+
 TEST_F(ReplyPacerTest, HardlyDelaysAFew) {
   const std::vector<Sent> sent = publish(2, kSealBytes, 1s);
   EXPECT_EQ(sent.at(0).wait, 0ms);
