@@ -145,6 +145,26 @@ A reader who wrote none of the code, tests or earlier readings compared these wi
 | --- | --- | --- |
 | `tests/sim/lying/aftermath.cpp` and `stage.cpp` | The operators install a recovery act again where a validator's status asks for it | As strict for safety: served seals must survive as before, each validator gets one more installation, and the 60 s stand. It is weaker for going on unaided, as the runbook is |
 | The planted bug `date-seals-by-the-leaders-clock` | It also takes out the followers' guard, and `take-any-date` takes out that alone | As strict. The leader's rule alone is held by the `SealTime` tests |
-| `may_follow` in `tests/sim/books.cpp` | Seed 9600499, on six validators, tried a resumption again after a stop that its own transaction resumed. The check looked only between transactions, and missed that stop. It now requires the opposite request itself, committed between the two rounds | Not yet read by another. 2,000 seeds from 9600001 pass but one, which has no such request |
+| `may_follow` in `tests/sim/books.cpp` | Seed 9600499, on six validators, tried a resumption again after a stop that its own transaction resumed. The check looked only between transactions, and missed that stop. It now requires the opposite request itself, committed between the two rounds | Stricter, as [the fifth reading](#a-fifth-reading) found |
 | `tests/sim/loan_check.cpp` and `simulation.cpp`, e34587d2 | A line under correction is checked as a copy of its tables finishes it | As strict. The sums are the same, other lines are read as they stand, and the real wallet must finish within the old limit |
 | `tests/sim/lenders.cpp`, 9f0af4ba | Any refusal of a split books the wire as principal | As strict in its checks. It was a crash for a reason other than a correction, which `tests/api/loans_test.py` is left to find |
+
+## A fifth reading
+
+A reader who wrote none of the code, tests or earlier readings checked these.
+
+| Change | Verdict |
+| --- | --- |
+| `may_follow` in `tests/sim/books.cpp`, 45c90d60 | Stricter. It needs the opposite request, committed by that bank on that line between the two rounds. The one seed of 2,000 that still failed was [a fault of the wallet](#the-seed-that-still-failed) |
+| `is_short` there, and `refusals_are_deserved`, 45c90d60 | Stricter. Each only loses an excuse |
+| The relay's fuzzer, 45c90d60 | Stricter. With no liar, a missing certificate now fails it |
+| The liar's oracle remembers committed entries, a4ab5e89 | As strict. A split excuses a stall, so a false one would matter. This one needs two sound validators that each committed another entry at one index and term, after the liar has led. It is not consulted after a recovery, and it brings on the checks of rivals and evidence |
+| Lines under correction, e34587d2 | As strict, as above |
+| `Office::has_returned_all` and `lenders.cpp`, 79f10cde | Stricter. Unasked refunds and repayments must now end within the old wait, and a split may fail only with `catching_up` |
+| `ReturnedInvoice.IsNotRepaidWithALaterDraw`, 651d7e42 | It replaces a scene with the same timing and the same refusal. It no longer asserts that the later draw commits, but the model must still explain that outcome |
+| The light wallets' tests, 197bc3f8 | As strict. Two loops moved to the fixture |
+
+### The seed that still failed
+
+In `--validators 4 --seeds 9600665`, a clerk stopped a line, and a file then resumed it. Both transactions were dropped before they were sent, and only the stop lost its turn.
+So the resumption committed first, and the line ended stopped. That is fixed in 9088a8e6, and the check was left as it is.
