@@ -86,7 +86,7 @@ std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores,
     forget(id);
   }
   has_stuck_ = is_unfinished_ = false;
-  full_jobs_left_ = 0;
+  full_jobs_left_ = requests_stuck_ = 0;
   if (judge_.docket().waiting() == 0) return std::nullopt;
   judge_.prepare();
   till_.reserve(reserved_cash_);
@@ -109,6 +109,7 @@ std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores,
     most_busy_cores_ = std::max(most_busy_cores_, uint32_t(std::min(jobs_.size(), cores)));
   }
   full_jobs_left_ = may_hurry ? 0 : full_jobs_waiting();
+  requests_stuck_ = may_hurry || !has_stuck_ ? 0 : judge_.docket().waiting();
   return job;
 }
 
@@ -121,7 +122,9 @@ size_t Planner::full_jobs_waiting() const {
 
 double Planner::backlog() const {
   if (has_just_merged_) return 0;
-  if (full_jobs_waiting() == 0) return double(judge_.docket().waiting()) / double(most_requests_);
+  const size_t may_go = std::max(judge_.docket().waiting(), requests_stuck_) - requests_stuck_;
+  if (may_go < most_requests_ && (requests_stuck_ > 0 || full_jobs_waiting() == 0))
+    return double(may_go) / double(most_requests_);
   return double(std::max(full_jobs_waiting(), full_jobs_left_) - full_jobs_left_);
 }
 
@@ -247,9 +250,13 @@ std::optional<Choice> Planner::supersede(const Choice& choice, std::span<const J
                                          const Capacity& capacity, size_t cores) {
   constexpr size_t kMostWaiting = 1000;  // Each try goes through the docket.
   constexpr size_t kMostYoung = 8;
-  if (choice.stuck.empty() || judge_.docket().waiting() > kMostWaiting) return std::nullopt;
+  if (judge_.docket().waiting() > kMostWaiting) return std::nullopt;
+  // With fewer notes than cores, a rush needs every note to carry a full transaction.
+  const bool saves_a_note = choice.job && choice.job->items.size() == most_requests_ &&
+                            till_.free().size() + jobs_.size() < cores;
 
-  young = young.first(std::min(young.size(), kMostYoung));
+  young =
+      young.first(std::min(young.size(), choice.stuck.empty() ? size_t{saves_a_note} : kMostYoung));
   std::vector<std::span<const JobId>> tries;
   tries.reserve(2 * young.size());
   for (size_t index = 0; index < young.size(); ++index) tries.push_back(young.subspan(index, 1));
@@ -269,8 +276,8 @@ std::optional<Choice> Planner::supersede(const Choice& choice, std::span<const J
     const auto is_gained = [&](Rank rank) {
       return is_carried(rank) && !carries(choice.job, rank);
     };
-    if (std::ranges::none_of(choice.stuck, is_gained) || !std::ranges::all_of(ids, is_replaced))
-      continue;
+    const bool gains = saves_a_note || std::ranges::any_of(choice.stuck, is_gained);
+    if (!both.job || !gains || !std::ranges::all_of(ids, is_replaced)) continue;
     both.job->replaces.assign(ids.begin(), ids.end());
     return both;
   }

@@ -102,6 +102,7 @@ class Planner {
   JobId next_job_{1};
   uint32_t most_busy_cores_ = 0;
   size_t full_jobs_left_ = 0;       // That were waiting when `next` last found no full one.
+  size_t requests_stuck_ = 0;       // That it then left for lack of notes.
   size_t calls_until_dormant_ = 0;  // Of `tidy`. Each request puts that off.
   std::optional<uint64_t> calls_until_chosen_;  // Of `tidy`.
   bool has_stuck_ = false;                      // The last call of `next` lacked notes.

@@ -60,6 +60,34 @@ TEST(Rush, FindsItsNotesReadyIfThereHasBeenOneBefore) {
   EXPECT_LT(longest_wait_of_a_rush(), 1400ms);
 }
 
+TEST(Rush, JoinsTheRequestThatBeganItAndCutsANoteForEachCore) {
+  Party party({.cores = 32});
+  party.open_room(1'000'000'000, 8);
+  std::vector<Job> jobs;
+  party.rehearsal.on_start = [&](const Job& job) { jobs.push_back(job); };
+  for (uint64_t count = 0; count <= kMaxRequestsPerTx; ++count) {
+    party.enter(Operation::draw, 100, {.lane = {count}});
+    party.loop.run_for(500us);
+  }
+  ASSERT_EQ(jobs.size(), 2U);
+  EXPECT_EQ(jobs[1].replaces, std::vector{jobs[0].id});
+  size_t notes = 0;
+  for (const Output& output : jobs[1].outputs) notes += output.pieces;
+  EXPECT_GE(notes, 32U);
+}
+
+TEST(Rush, RequestsThatLackNotesHurryNoThinTransaction) {
+  ByHand wallet(4);
+  wallet.open({.room = {1000}});
+  for (int count = 0; count < 7; ++count) wallet.enter(Operation::draw, 1);
+  ASSERT_TRUE(wallet.next());
+  ASSERT_FALSE(wallet.next());
+  for (int count = 1; count <= 4; ++count) {
+    wallet.enter(Operation::repay, 1);
+    EXPECT_EQ(wallet.planner.backlog(), count / 4.0);
+  }
+}
+
 TEST(Rush, ACounterpartyWhoseHintsAreUsedUpWaitsForTheNextAnchorAndHoldsUpNobody) {
   ByHand wallet(1);
   for (int note = 0; note < 60; ++note) wallet.open({.room = {1000}});

@@ -45,17 +45,21 @@ Sides sides_of(const Job& job, const Sums& change) {
   return {left.room(), left.money()};
 }
 
-// A piece is at least an even share of the whole balance, and ample for a job like this one.
+// A piece is ample for a job like this one. It is also at least an even share of the whole balance,
+// once a note is coming for each busy core: the first change of a rush may be alone in its seal.
 int64_t most_pieces(const Supply& supply, const Sums& side) {
   constexpr int64_t kAmple = 4;
   Sums all = supply.free.total();
   for (const Balances& note : supply.coming) all += Sums::of(note);
   const int64_t kept = notes_to_keep(supply);
+  const auto unserved =
+      std::max<int64_t>(1, int64_t(supply.busy_cores) - std::ssize(supply.coming));
   Sums::Cents most = kept;
   for (const size_t part : kEachPart) {
     if (side[part] <= 0) continue;
-    most = std::min(most, side[part] / std::max<Sums::Cents>(
-                                           {all[part] / kept, kAmple * supply.taken[part], 1}));
+    const Sums::Cents share = std::min(all[part] / kept, side[part] / unserved);
+    most =
+        std::min(most, side[part] / std::max<Sums::Cents>({share, kAmple * supply.taken[part], 1}));
   }
   return int64_t(most);
 }
