@@ -2,7 +2,6 @@
 
 #include "contracts/pool/api/loan_requests.h"
 #include "contracts/pool/api/plugin.h"
-#include "contracts/pool/wallet/undoing.h"
 
 namespace pledger::service {
 namespace {
@@ -62,7 +61,7 @@ void add_aftermath(const pool::Engine& engine, const RequestState& state, json& 
 void add_aftermath(const pool::Engine& engine, const wallet::HistoryEntry& entry, json& view) {
   const auto* own = std::get_if<wallet::Decision>(&entry.what);
   if (own != nullptr && own->request.operation == to_wallet(Operation::release)) {
-    add_undoing(undoing_of_release(engine.book(), entry.position, own->request.ref), view);
+    add_undoing(engine.undoing_of_release(entry.position, own->request.ref), view);
   }
   const auto place = payment_named_in(entry);
   const auto payment = place ? engine.book().payments().find(*place) : std::nullopt;

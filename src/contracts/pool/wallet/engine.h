@@ -33,6 +33,9 @@ Result<Standing> standing_of(const wallet::Wallet& wallet);
 // request has a transaction to itself, which measures the ledger's rate.
 wallet::Contracts pool_alone(bool share_transactions = true);
 
+// For a payment that the member made: it was sent back, or is about to be.
+std::optional<wallet::Undoing> undoing_of(const Payment& payment);
+
 class Engine final : public wallet::Contract {
  public:
   explicit Engine(bool share_transactions = true)
@@ -59,6 +62,9 @@ class Engine final : public wallet::Contract {
   bool is_payment_to_a_bank(const wallet::RequestState& state) const;
   // Where such a payment stands. None until its seal has been read.
   std::optional<Payment> payment_of(const wallet::RequestState& state) const;
+  // For a release that the member made at `position`, if the bank gives any of it back.
+  std::optional<wallet::Undoing> undoing_of_release(ledger::Position position,
+                                                    const std::string& ref) const;
 
   const wallet::Vocabulary& vocabulary() const override { return pool::vocabulary(); }
   Result<> open(wallet::Host& host) override;

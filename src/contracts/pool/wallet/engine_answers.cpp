@@ -1,9 +1,28 @@
 // What a clerk is told of one request, beyond its outcome.
 #include "contracts/pool/wallet/engine.h"
 #include "contracts/pool/wallet/line_rules.h"
-#include "contracts/pool/wallet/undoing.h"
 
 namespace pledger::pool {
+
+std::optional<wallet::Undoing> undoing_of(const Payment& payment) {
+  const std::string why =
+      payment.objection ? ", because " + in_words(*payment.objection) + "." : ".";
+  if (payment.status == PaymentStatus::returned) {
+    return wallet::Undoing{"returned", "The bank returned this payment" + why, true};
+  }
+  if (payment.status != PaymentStatus::returning) return std::nullopt;
+  // An acceptance may still be on its way, so it is too soon to pay again.
+  return wallet::Undoing{"returning", "The bank is returning this payment" + why};
+}
+
+std::optional<wallet::Undoing> Engine::undoing_of_release(ledger::Position position,
+                                                          const std::string& ref) const {
+  const Amount amount = book().not_kept(position, ref).value_or(Amount{});
+  if (amount == Amount{}) return std::nullopt;
+  return wallet::Undoing{"not_kept", "The bank returns " + to_string(amount) +
+                                         " of this release, which was beyond the unused part of "
+                                         "its line."};
+}
 
 std::string Engine::about(const wallet::Request& request) const {
   if (!answers_a_payment(from_wallet(request.operation))) return {};
@@ -48,9 +67,8 @@ std::optional<wallet::Undoing> Engine::undoing_of(const wallet::RequestState& st
   if (const auto payment = payment_of(state)) return pool::undoing_of(*payment);
   const LedgerRequest request = from_wallet(state.request);
   if (auto corrected = lending_->undoing_of(request)) return corrected;
-  if (request.operation == Operation::release) {
-    return undoing_of_release(book(), state.position, request.ref);
-  }
+  if (request.operation == Operation::release)
+    return undoing_of_release(state.position, request.ref);
   if (!is_switch(request.operation)) return std::nullopt;
   // The book knows nothing yet of one that is in no seal.
   const wallet::RecordView unsealed = host_->find_unsealed(state.request.operation, request.ref);
@@ -59,7 +77,9 @@ std::optional<wallet::Undoing> Engine::undoing_of(const wallet::RequestState& st
       (unsealed || book().lent_to(*request.to).is_stopped == is_stop) &&
       !open_->has_under_way(is_stop ? Operation::resume : Operation::stop, *request.to,
                             unsealed ? unsealed->saved.rank : std::nullopt);
-  return holds ? std::nullopt : std::optional(undoing_of_switch(request.operation));
+  if (holds) return std::nullopt;
+  return is_stop ? wallet::Undoing{"resumed", "The line was resumed after this stop.", true}
+                 : wallet::Undoing{"stopped", "The line was stopped after this resumption.", true};
 }
 
 bool Engine::is_used_up(const wallet::RequestState& draw, const wallet::RequestState& pay) const {

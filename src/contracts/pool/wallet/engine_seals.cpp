@@ -35,13 +35,11 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
       {seal.registry(), finding.scan->format, finding.position, seal.header.unix_time_ms}, lines);
   move_notes(finding.position, *effects);
   const Amount free_cash = holdings_->total().cash - book.reserve().cash;
-  returned_cash_->apply(lines, free_cash);
-  lending_->follow_cash(lines, free_cash - returned_cash_->total());
-  for (const wallet::HistoryLine& line : lines) {
-    if (return_in(line) == nullptr) continue;
-    const wallet::RecordView repay = host_->find_unsealed(to_wallet(Operation::repay), line.about);
+  for (const std::string& ref : returned_cash_->apply(lines, free_cash)) {
+    const wallet::RecordView repay = host_->find_unsealed(to_wallet(Operation::repay), ref);
     if (repay && repay->saved.rank) judge_.on_cash_returned(*repay->saved.rank);
   }
+  lending_->follow_cash(lines, free_cash - returned_cash_->total());
   judge_.on_books_changed();
   return lines;
 }

@@ -31,7 +31,7 @@ Result<std::vector<plan::Piece>> Holdings::load() {
   auto saved = store_.list_as<Kept>(kNotesTable);
   if (!saved) return fail(saved.error());
   std::vector<plan::Piece> pieces;
-  for (Kept& kept : *saved) take_in(std::move(kept), pieces);
+  for (const Kept& kept : *saved) take_in(kept, pieces);
   return pieces;
 }
 
@@ -44,7 +44,7 @@ std::vector<plan::Piece> Holdings::add(ledger::Position position,
     if (is_clear(kept.unspent)) continue;
     if (!has_note_at(position)) follower.keep(position);
     save(kept);
-    take_in(std::move(kept), pieces);
+    take_in(kept, pieces);
   }
   return pieces;
 }
@@ -52,9 +52,9 @@ std::vector<plan::Piece> Holdings::add(ledger::Position position,
 std::optional<plan::Piece> Holdings::spend(const notes::PieceId& id, wallet::Follower& follower) {
   const auto found = notes_.find({id.position, id.slot});
   if (found == notes_.end() || !is_set(found->second.unspent, id.index)) return std::nullopt;
-  const plan::Piece spent = piece(id);
-  total_ -= spent.balances;
   Kept& kept = found->second;
+  const plan::Piece spent{id, balances_of(kept.held.note, id.index)};
+  total_ -= spent.balances;
   kept.unspent[id.index / 8] ^= bit_of(id.index);
   if (is_clear(kept.unspent)) {
     store_.erase(kNotesTable, wallet::ordered_key(id.position, id.slot));
@@ -71,15 +71,9 @@ std::vector<plan::Piece> Holdings::under_keys_before(notes::KeyNumber number) co
   std::vector<plan::Piece> pieces;
   for (const auto& [id, kept] : notes_) {
     if (kept.held.note.owner.key_number >= number) break;
-    for (uint16_t index = 0; index < kept.held.note.content.count; ++index) {
-      if (is_set(kept.unspent, index)) pieces.push_back(piece({id.first, id.second, index}));
-    }
+    list_unspent(kept, pieces);
   }
   return pieces;
-}
-
-plan::Piece Holdings::piece(const notes::PieceId& id) const {
-  return {id, balances_of(notes_.at({id.position, id.slot}).held.note, id.index)};
 }
 
 notes::Input Holdings::input(const notes::PieceId& id, const wallet::Follower& follower) const {
@@ -93,15 +87,19 @@ void Holdings::save(const Kept& kept) {
   store_.put(kNotesTable, wallet::ordered_key(kept.position, kept.held.slot), encode(kept));
 }
 
-void Holdings::take_in(Kept kept, std::vector<plan::Piece>& pieces) {
-  const notes::Note& note = kept.held.note;
-  for (uint16_t index = 0; index < note.content.count; ++index) {
+Balances Holdings::list_unspent(const Kept& kept, std::vector<plan::Piece>& pieces) {
+  Balances sum;
+  for (uint16_t index = 0; index < kept.held.note.content.count; ++index) {
     if (!is_set(kept.unspent, index)) continue;
-    pieces.push_back({{kept.position, kept.held.slot, index}, balances_of(note, index)});
-    total_ += pieces.back().balances;
+    pieces.push_back({{kept.position, kept.held.slot, index}, balances_of(kept.held.note, index)});
+    sum += pieces.back().balances;
   }
-  const NoteId id{kept.position, kept.held.slot};
-  notes_.emplace(id, std::move(kept));
+  return sum;
+}
+
+void Holdings::take_in(const Kept& kept, std::vector<plan::Piece>& pieces) {
+  total_ += list_unspent(kept, pieces);
+  notes_.emplace(NoteId{kept.position, kept.held.slot}, kept);
 }
 
 bool Holdings::has_note_at(ledger::Position position) const {

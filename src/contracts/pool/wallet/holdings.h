@@ -26,8 +26,7 @@ class Holdings {
   // The unspent pieces that were made for the member's keys before this one.
   std::vector<plan::Piece> under_keys_before(notes::KeyNumber number) const;
 
-  // Both need an unspent piece.
-  plan::Piece piece(const notes::PieceId& id) const;
+  // It needs an unspent piece.
   notes::Input input(const notes::PieceId& id, const wallet::Follower& follower) const;
 
  private:
@@ -39,7 +38,8 @@ class Holdings {
   };
 
   void save(const Kept& kept);
-  void take_in(Kept kept, std::vector<plan::Piece>& pieces);
+  static Balances list_unspent(const Kept& kept, std::vector<plan::Piece>& pieces);  // Their sum.
+  void take_in(const Kept& kept, std::vector<plan::Piece>& pieces);
   bool has_note_at(ledger::Position position) const;
 
   wallet::Store& store_;

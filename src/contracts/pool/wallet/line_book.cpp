@@ -111,32 +111,21 @@ std::vector<Posting> LineBook::apply(const Occasion& occasion,
   Place place{occasion.position};
   Place step = place;
   for (wallet::HistoryLine& line : lines) {
-    if (const auto* got = std::get_if<wallet::Transfer>(&line.what)) {
-      const Dealing dealing{occasion, place,       got->from,    self, from_wallet(got->operation),
-                            got->ref, got->amount, got->details, step};
-      describe(dealing, line);
-      apply(dealing);
-      ++place.index;
-      ++step.index;
-    } else if (const auto* own = std::get_if<wallet::Decision>(&line.what);
-               own && own->request.to) {
-      const wallet::Request& request = own->request;
-      const Dealing dealing{occasion,
-                            place,
-                            self,
-                            *request.to,
-                            from_wallet(request.operation),
-                            request.ref,
-                            request.amount,
-                            request.details,
-                            step};
-      const bool has_committed = own->outcome == wallet::Outcome::committed;
+    const auto deal = [&](MemberId from, MemberId to, const auto& what, bool has_committed) {
+      const Dealing dealing{occasion, place,       from,         to,  from_wallet(what.operation),
+                            what.ref, what.amount, what.details, step};
       if (has_committed || is_answer(dealing.operation)) describe(dealing, line);
-      if (!has_committed) continue;
+      if (!has_committed) return;
       apply(dealing);
-      if (is_addressed(from_wallet(*own))) ++place.index;
       ++step.index;
-    }
+    };
+    const auto* got = std::get_if<wallet::Transfer>(&line.what);
+    const auto* own = std::get_if<wallet::Decision>(&line.what);
+    if (got != nullptr) deal(got->from, self, *got, true);
+    if (own != nullptr && own->request.to)
+      deal(self, *own->request.to, own->request, own->outcome == wallet::Outcome::committed);
+    if (got != nullptr || (own != nullptr && own->request.to && is_addressed(from_wallet(*own))))
+      ++place.index;
   }
   return std::exchange(posted_, {});
 }

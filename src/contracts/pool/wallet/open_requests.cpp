@@ -57,8 +57,7 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
   want.rank = *saved.rank;
   want.lane = {record->is_row() ? saved.file.value : judging::number_of(saved.state.clerk),
                record->is_row()};
-  want.is_blocked =
-      awaits_approval || awaits_draw || awaits_repayment(*record) || record->awaits_confirmation();
+  want.is_blocked = awaits_approval || awaits_draw || record->awaits_confirmation();
   if (saved.ruling) want.ruling = from_wallet(*saved.ruling);
   want.admission = saved.admission;
   judge_.enter(std::move(want));
@@ -88,13 +87,6 @@ void OpenRequests::on_settled(const wallet::RequestRecord& record) {
       host_.rule(*pay, wallet::Outcome::withdrawn);
     }
     on_entered(pay);
-  }
-  if (open.mapped().operation == Operation::repay) {
-    const wallet::RecordView pay = host_.find_unsealed(to_wallet(Operation::pay), request.ref);
-    if (pay && pay->saved.repeats_second && !pay->saved.admission &&
-        !(pay->saved.rank && judge_.job_of(*pay->saved.rank))) {
-      on_entered(pay);
-    }
   }
   if (open.mapped().operation != Operation::pay) return;
   for (const Operation half : {Operation::draw, Operation::pay}) {
@@ -155,15 +147,6 @@ bool OpenRequests::has_under_way(Operation operation, MemberId to,
     return saved.rank > after && !saved.ruling &&
            (saved.file == wallet::kNoFile || saved.admission);
   });
-}
-
-// A repayment of its reference that was judged before the return was read has no stake in that
-// cash.
-bool OpenRequests::awaits_repayment(const wallet::RequestRecord& pay) const {
-  const wallet::RequestRecord::Saved& saved = pay.saved;
-  if (!saved.repeats_second || saved.ruling || saved.admission) return false;
-  const auto repay = host_.find_unsealed(to_wallet(Operation::repay), pay.request().ref);
-  return repay && repay->saved.admission;
 }
 
 bool OpenRequests::awaits_held_draw(const wallet::RequestRecord& pay) const {

@@ -44,7 +44,6 @@ class OpenRequests {
   wallet::RecordView payment_after(const wallet::RequestRecord& draw) const;
   wallet::Rank first_rank_of(const wallet::RequestRecord& record);
   bool is_awaited_by_a_row(const wallet::RequestRecord& record) const;
-  bool awaits_repayment(const wallet::RequestRecord& pay) const;
 
   wallet::Host& host_;
   judging::Judge& judge_;

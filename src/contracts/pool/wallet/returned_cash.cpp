@@ -10,6 +10,14 @@ namespace {
 constexpr std::string_view kReturnedCashTable = "returned_cash.1";       // By number.
 constexpr std::string_view kReturnsReadTable = "returned_cash_begun.1";  // It has one row.
 
+const wallet::Transfer* return_in(const wallet::HistoryLine& line) {
+  const auto* got = std::get_if<wallet::Transfer>(&line.what);
+  const bool is_return =
+      got != nullptr && (got->operation == to_wallet(Operation::return_payment) ||
+                         got->operation == to_wallet(Operation::cancel));
+  return is_return && !line.about.empty() ? got : nullptr;
+}
+
 bool is_drawn_for(const wallet::Request& draw, const wallet::Request& use) {
   if (draw.operation != to_wallet(Operation::draw)) return false;
   if (use.operation == to_wallet(Operation::refund))
@@ -38,14 +46,6 @@ Amount late_yield_of(std::span<const wallet::HistoryLine> lines) {
 
 }  // namespace
 
-const wallet::Transfer* return_in(const wallet::HistoryLine& line) {
-  const auto* got = std::get_if<wallet::Transfer>(&line.what);
-  const bool is_return =
-      got != nullptr && (got->operation == to_wallet(Operation::return_payment) ||
-                         got->operation == to_wallet(Operation::cancel));
-  return is_return && !line.about.empty() ? got : nullptr;
-}
-
 Result<> ReturnedCash::load() {
   const auto has_begun = store_.get(kReturnsReadTable, {0});
   PLEDGER_TRY(has_begun);
@@ -66,16 +66,19 @@ bool ReturnedCash::leaves_its_draw(const wallet::Decision& decision) const {
          draw->request().amount == pay.amount;
 }
 
-void ReturnedCash::apply(std::span<const wallet::HistoryLine> lines, Amount cash) {
+std::vector<std::string> ReturnedCash::apply(std::span<const wallet::HistoryLine> lines,
+                                             Amount cash) {
+  std::vector<std::string> refs;
   for (const wallet::HistoryLine& line : lines) {
-    if (const wallet::Transfer* returned = return_in(line)) keep(line.about, returned->amount);
+    if (const auto* back = return_in(line)) keep(refs.emplace_back(line.about), back->amount);
     const auto* own = std::get_if<wallet::Decision>(&line.what);
     if (own == nullptr) continue;
-    if (leaves_its_draw(*own)) keep(own->request.ref, own->request.amount);
+    if (leaves_its_draw(*own)) keep(refs.emplace_back(own->request.ref), own->request.amount);
     if (Balances::of(line.change).cash < Amount{}) spend(own->request.ref);
   }
   if (!kept_.empty()) cash -= late_yield_of(lines);
   while (!kept_.empty() && total_ > cash) spend(std::string(kept_.begin()->second.ref));
+  return refs;
 }
 
 Amount ReturnedCash::left_for(uint64_t ref) const {

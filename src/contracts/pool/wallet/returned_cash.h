@@ -9,8 +9,6 @@
 
 namespace pledger::pool {
 
-const wallet::Transfer* return_in(const wallet::HistoryLine& line);  // Null if it is none.
-
 // Only with this may a draw-and-pay be tried again without a new draw. It is gone once a payment or
 // a repayment has the same reference. Other requests are taken to spend other cash first, and then
 // the oldest. It follows from the member's history, so the seed restores it.
@@ -21,7 +19,8 @@ class ReturnedCash {
   Result<> load();
   Result<> erase_saved();
   // Takes a transaction's lines after LineBook::apply, and the cash that is then not reserved.
-  void apply(std::span<const wallet::HistoryLine> lines, Amount cash);
+  // Returns the references for which it has kept cash.
+  std::vector<std::string> apply(std::span<const wallet::HistoryLine> lines, Amount cash);
 
   // `ref` is as judging::number_of gives it.
   Amount left_for(uint64_t ref) const;

@@ -14,7 +14,6 @@ using ImportId = Digest<struct ImportIdTag>;
 
 // How a row ended. In a conflict, its reference belongs to a request with other content.
 enum class Ending : uint8_t { committed, refused, rejected, conflict };
-constexpr Ending last_value(Ending) { return Ending::conflict; }
 
 // How the row that asks for `request` ended, given the request that holds its reference. None while
 // it has no answer.

@@ -190,9 +190,9 @@ void check_each_row(Context& context, const Call::Ptr& call, const sheets::Sheet
   auto walk = [&context, call, checks, rows = checks->rows_of_concern(sheet.rows),
                done = std::move(done)]() mutable {
     imports_of(context).walk(
-        call, Imports::rows_in(std::move(rows)),
-        [checks](const sheets::Row& row, const MaybeState& state) {
-          checks->check(row, state);
+        call, Imports::rows_in(std::move(rows)), Imports::Pairs::by_halves,
+        [checks](const WholeRow& half) {
+          checks->check(half.row, half.state);
           return true;
         },
         [checks, done = std::move(done)]() mutable {

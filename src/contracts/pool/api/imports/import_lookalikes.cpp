@@ -11,9 +11,21 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
              Context::Slice done)
       : context_(context), call_(std::move(call)), rows_(std::move(rows)), done_(std::move(done)) {}
 
-  Result<> begin() {
-    open_files_ = imports_of(context_).being_entered();
-    return read_open_files(0);
+  Result<> read_some() {
+    if (!open_files_.empty()) {
+      const auto slice = imports_of(context_).tables().slice(open_files_.back(), next_row_);
+      PLEDGER_TRY(slice);
+      for (const sheets::Row& row : *slice) rows_->compare(row.request);
+      next_row_ = slice->empty() ? 0 : next_row_ + slice->size();
+      if (slice->empty()) open_files_.pop_back();
+      return read_later();
+    }
+    if (!on_desk_) on_desk_ = context_.wallet.unsealed();
+    for (size_t count = 0; count < kEntriesAtOnce && !on_desk_->empty(); ++count) {
+      compare(on_desk_->back()->request());
+      on_desk_->pop_back();
+    }
+    return on_desk_->empty() ? ask_for_page() : read_later();
   }
 
  private:
@@ -22,9 +34,8 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
   static constexpr size_t kEntriesAtOnce = 2'000;
   static constexpr pool::Operation kStop = pool::Operation::stop;
 
-  template <class Work>
-  Result<> later(Work work) {
-    context_.in_next_slice(call_, [self = shared_from_this(), work]() mutable { return work(); });
+  Result<> read_later() {
+    context_.in_next_slice(call_, std::bind_front(&Comparison::read_some, shared_from_this()));
     return {};
   }
 
@@ -32,39 +43,14 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
     if (pool::is_pools(request.operation)) rows_->compare(pool::from_wallet(request));
   }
 
-  Result<> read_open_files(size_t first) {
-    if (open_files_.empty()) return read_desk();
-    const auto slice = imports_of(context_).tables().slice(open_files_.back(), first);
-    PLEDGER_TRY(slice);
-    for (const sheets::Row& row : *slice) rows_->compare(row.request);
-    if (slice->empty()) open_files_.pop_back();
-    return later([this, next = slice->empty() ? 0 : first + slice->size()] {
-      return read_open_files(next);
-    });
-  }
-
-  Result<> read_desk() {
-    on_desk_ = context_.wallet.unsealed();
-    return read_some_of_desk();
-  }
-
-  Result<> read_some_of_desk() {
-    for (size_t count = 0; count < kEntriesAtOnce && !on_desk_.empty(); ++count) {
-      compare(on_desk_.back()->request());
-      on_desk_.pop_back();
-    }
-    if (!on_desk_.empty()) return later([this] { return read_some_of_desk(); });
-    return ask_for_page(0);
-  }
-
   // It waits for no seal, so a file is taken even while the ledger is out of reach.
-  Result<> ask_for_page(uint64_t first) {
+  Result<> ask_for_page() {
     const auto on_page = [self = shared_from_this()](const Result<Entries>& page) {
       const Result<> read = page.and_then([&](const Entries& all) { return self->read_page(all); });
       if (!read) self->call_->send_error(read.error());
     };
     context_.wallet.more_history(
-        {.from_sequence = first,
+        {.from_sequence = next_sequence_,
          .with_labels = rows_->has_only_stops() ? wallet::label_of(to_wallet(kStop)) : 0,
          .newest_first = false,
          .limit = kEntriesAtOnce},
@@ -77,15 +63,18 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
       if (const auto* own = std::get_if<wallet::Decision>(&entry.what)) compare(own->request);
     }
     if (entries.size() < kEntriesAtOnce) return done_();
-    return later([this, next = entries.back().sequence + 1] { return ask_for_page(next); });
+    next_sequence_ = entries.back().sequence + 1;
+    return read_later();
   }
 
   Context& context_;
   Call::Ptr call_;
   std::shared_ptr<sheets::Lookalikes> rows_;
   Context::Slice done_;
-  std::vector<ImportId> open_files_;
-  std::vector<wallet::SharedRecord> on_desk_;
+  std::vector<ImportId> open_files_ = imports_of(context_).being_entered();
+  size_t next_row_ = 0;
+  std::optional<std::vector<wallet::SharedRecord>> on_desk_;
+  uint64_t next_sequence_ = 0;
 };
 
 }  // namespace
@@ -95,7 +84,7 @@ void compare_with_requests(Context& context, const Call::Ptr& call,
   const Result<> begun =
       rows->is_empty()
           ? done()
-          : std::make_shared<Comparison>(context, call, std::move(rows), std::move(done))->begin();
+          : std::make_shared<Comparison>(context, call, rows, std::move(done))->read_some();
   if (!begun) call->send_error(begun.error());
 }
 

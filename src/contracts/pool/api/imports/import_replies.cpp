@@ -123,20 +123,20 @@ json row_json(const Context& context, const WholeRow& whole, std::string_view un
 
 void begin_once(Context& context, const Call::Ptr& call, const Import& import,
                 std::vector<sheets::Row> rows, Source source, Slots::Slot until_saved) {
-  const auto answer = [&context, call](json view, bool is_repeat) {
-    view["repeat"] = is_repeat;
-    context.reply_when_durable(call, std::move(view), is_repeat ? 200 : 202);
+  auto answer = [=, &context, held = std::move(until_saved)](const auto& earlier) {
+    if (!earlier) return call->send_error(earlier.error());
+    if (!*earlier) context.recent_calls.note(*call, encode(import.id));
+    const bool is_repeat = *earlier && !context.recent_calls.has_entered(*call, encode(import.id));
+    reply_with_import(context, call, earlier->value_or(import), is_repeat);
   };
-  imports_of(context).begin_once(
-      import, std::move(rows), std::move(source),
-      [=, &context, held = std::move(until_saved)](const auto& earlier) {
-        if (!earlier) return call->send_error(earlier.error());
-        if (!*earlier) context.recent_calls.note(*call, encode(import.id));
-        const bool is_repeat =
-            *earlier && !context.recent_calls.has_entered(*call, encode(import.id));
-        show_imports(context, call, {earlier->value_or(import)},
-                     [=](const json& views) { answer(views[0], is_repeat); });
-      });
+  imports_of(context).begin_once({import, std::move(rows), std::move(source), std::move(answer)});
+}
+
+void reply_with_import(Context& context, const Call::Ptr& call, Import import, bool is_repeat) {
+  show_imports(context, call, {std::move(import)}, [&context, call, is_repeat](json views) {
+    views[0]["repeat"] = is_repeat;
+    context.reply_when_durable(call, std::move(views[0]), is_repeat ? 200 : 202);
+  });
 }
 
 }  // namespace pledger::service

@@ -25,5 +25,6 @@ nlohmann::json row_json(const Context& context, const WholeRow& whole, std::stri
 // Saves and begins `import`, unless one has its id already. Either way, that is the answer.
 void begin_once(Context& context, const Call::Ptr& call, const Import& import,
                 std::vector<sheets::Row> rows, Source source, Slots::Slot until_saved = {});
+void reply_with_import(Context& context, const Call::Ptr& call, Import import, bool is_repeat);
 
 }  // namespace pledger::service

@@ -40,8 +40,8 @@ Result<> answer_from_rows(Context& context, const Call::Ptr& call, Reader reader
   PLEDGER_TRY(slot);
   const auto shared = std::make_shared<Reader>(std::move(reader));
   const auto read = [&context, call, shared, import = *import, held = *slot](const auto& counts) {
-    imports_of(context).walk_whole(
-        call, imports_of(context).rows_of(import.id),
+    imports_of(context).walk(
+        call, imports_of(context).rows_of(import.id), Imports::Pairs::whole,
         std::bind_front(&Reader::visit, shared, Reading{import, counts.switched_back}),
         [call, shared, import, held] { return shared->finish(call, import); });
   };
@@ -173,10 +173,6 @@ struct ResultRows {
   }
 };
 
-Result<Source> source_of(const Context& context, const Import& import) {
-  return imports_of(context).tables().source(import);
-}
-
 Result<> download(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   const std::optional<std::string> format = query.optional_text("format");
@@ -186,7 +182,7 @@ Result<> download(Context& context, const Call::Ptr& call) {
   }
   const auto import = named(context, *call);
   PLEDGER_TRY(import);
-  auto source = source_of(context, *import);
+  auto source = imports_of(context).tables().source(*import);
   PLEDGER_TRY(source);
   // A workbook can only be made whole, so few are under way at once.
   const bool is_workbook = format ? format == "xlsx" : source->is_workbook;
@@ -210,10 +206,7 @@ Result<> reply_with_retry_under_way(Context& context, const Call::Ptr& call,
                                     std::optional<ImportId> id) {
   if (!id) return fail("no_change", "this file has no such row to try again");
   return imports_of(context).find(*id).map([&](const std::optional<Import>& retry) {
-    show_imports(context, call, {retry.value()}, [&context, call](json views) {
-      views[0]["repeat"] = true;
-      context.reply_when_durable(call, std::move(views[0]));
-    });
+    reply_with_import(context, call, retry.value(), /*is_repeat=*/true);
   });
 }
 
@@ -243,7 +236,7 @@ struct RetriedRows {
 
   Result<> finish(const Call::Ptr& call, const Import& import) {
     if (rows.empty()) return reply_with_retry_under_way(context, call, under_way);
-    const Result<Source> source = source_of(context, import);
+    const Result<Source> source = imports_of(context).tables().source(import);
     PLEDGER_TRY(source);
     PLEDGER_TRY(check_not_removed(context, *call));
     Import retry{
@@ -257,18 +250,16 @@ struct RetriedRows {
       for (const sheets::Row& row : rows) add_to(retry.sums, row.request);
       return std::tuple(retry, std::move(rows), std::move(rounds));
     };
+    auto begin = [&context = context, call, origin = import.id,
+                  its_source = Source{source->is_workbook, {}, source->detail_names}](auto named) {
+      return check_not_removed(context, *call).map([&] {
+        auto& [whole, its_rows, its_rounds] = named;
+        imports_of(context).tables().put_retry(whole.id, origin, its_rounds);
+        begin_once(context, call, whole, std::move(its_rows), its_source);
+      });
+    };
     return context.offload(context.setup.workers, pool_of(context).upload_slots, call,
-                           std::move(name_it),
-                           [&context = context, call,
-                            its_source = Source{source->is_workbook, {}, source->detail_names},
-                            origin = import.id](auto named) {
-                             if (Result<> is_there = check_not_removed(context, *call); !is_there)
-                               return is_there;
-                             auto& [whole, its_rows, its_rounds] = named;
-                             imports_of(context).tables().put_retry(whole.id, origin, its_rounds);
-                             begin_once(context, call, whole, std::move(its_rows), its_source);
-                             return Result<>();
-                           });
+                           std::move(name_it), std::move(begin));
   }
 };
 

@@ -237,18 +237,19 @@ struct Forecast {
   size_t need_approval = 0;
   json first_rows = json::array();
 
-  void add(const WholeRow& whole) {
+  bool visit(const WholeRow& whole) {
     const auto& [row, is_pair, state] = whole;
     if (first_rows.size() < kPreviewRows) first_rows.push_back(row_json(context, whole, "new"));
     if (state) {
       ++(ending_of(row.request, *state) == Ending::conflict ? conflicts : entered_before);
-      return;
+      return true;
     }
     ++new_rows;
     if (is_pair) add_to(new_sums, {pool::Operation::draw, row.request.ref, row.request.amount});
     add_to(new_sums, row.request);
     need_approval +=
         needs_approval(engine_of(context).stake(to_wallet(row.request)), approval_above) ? 1 : 0;
+    return true;
   }
 
   json to_json() const {
@@ -269,23 +270,20 @@ Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
   json view = sheets::preview_json(upload.sheet);
   const auto forecast =
       std::make_shared<Forecast>(Forecast{context, context.approvals.threshold()});
-  imports_of(context).walk_whole(
-      call, Imports::rows_in(std::move(upload.sheet.rows)),
-      [forecast](const WholeRow& row) {
-        forecast->add(row);
-        return true;
-      },
-      [&context, call, forecast, earlier = *earlier, view = std::move(view),
-       held = *slot]() mutable {
-        view.update(forecast->to_json());
-        std::vector<Import> imports;
-        if (earlier) imports.push_back(*earlier);
-        show_imports(context, call, std::move(imports), [call, view](const json& shown) mutable {
-          view["earlier"] = shown.empty() ? json() : shown[0];
-          call->reply(view);
-        });
-        return Result<>();
-      });
+  imports_of(context).walk(call, Imports::rows_in(std::move(upload.sheet.rows)),
+                           Imports::Pairs::whole, std::bind_front(&Forecast::visit, forecast),
+                           [&context, call, forecast, earlier = *earlier, view = std::move(view),
+                            held = *slot]() mutable {
+                             view.update(forecast->to_json());
+                             std::vector<Import> imports;
+                             if (earlier) imports.push_back(*earlier);
+                             show_imports(context, call, std::move(imports),
+                                          [call, view](const json& shown) mutable {
+                                            view["earlier"] = shown.empty() ? json() : shown[0];
+                                            call->reply(view);
+                                          });
+                             return Result<>();
+                           });
   return {};
 }
 

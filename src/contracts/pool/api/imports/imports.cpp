@@ -48,13 +48,10 @@ Result<> Imports::load() {
   return {};
 }
 
-void Imports::begin_once(Import import, std::vector<sheets::Row> rows, Source source,
-                         Callback<Result<std::optional<Import>>> done) {
-  Saving saving{std::move(import), std::move(rows), std::move(source), std::move(done)};
+void Imports::begin_once(Saving saving) {
   if (saving_.contains(saving.import.id)) {
     return loop_.after(kBetweenLooks, lifetime_.guard([this, twin = std::move(saving)]() mutable {
-      begin_once(std::move(twin.import), std::move(twin.rows), std::move(twin.source),
-                 std::move(twin.done));
+      begin_once(std::move(twin));
     }));
   }
   const Result<bool> is_needed = needs_saving(saving);
@@ -188,45 +185,24 @@ Imports::Rows Imports::rows_in(std::vector<sheets::Row> rows) {
   };
 }
 
-void Imports::walk(const Call::Ptr& call, Rows rows, Visit visit, Context::Slice done) {
-  auto each = [this, visit = std::move(visit)](auto slice) mutable -> Result<bool> {
-    for (const sheets::Row& row : slice) {
-      const auto state = look_up(row);
-      PLEDGER_TRY(state);
-      if (!visit(row, *state)) return false;
-    }
-    return true;
-  };
-  walk_slices(call, std::move(rows), std::move(each), std::move(done));
-}
-
-void Imports::walk_whole(const Call::Ptr& call, Rows rows,
-                         absl::AnyInvocable<bool(const WholeRow&)> visit, Context::Slice done) {
-  auto each = [this, visit = std::move(visit)](auto slice) mutable -> Result<bool> {
-    for (size_t index = 0; index < slice.size(); ++index) {
-      const auto row = look_up(slice, index);
-      PLEDGER_TRY(row);
-      if (!visit(*row)) return false;
-      if (row->is_pair) ++index;
-    }
-    return true;
-  };
-  walk_slices(call, std::move(rows), std::move(each), std::move(done));
-}
-
-void Imports::walk_slices(const Call::Ptr& call, Rows rows, VisitSlice visit, Context::Slice done,
-                          size_t first) {
+void Imports::walk(const Call::Ptr& call, Rows rows, Pairs pairs, Visit visit, Context::Slice done,
+                   size_t first) {
   const auto slice = whole_slice(rows, first);
   if (!slice) return call->send_error(slice.error());
-  const Result<bool> goes_on = visit(*slice);
-  if (!goes_on) return call->send_error(goes_on.error());
-  if (!*goes_on || slice->size() + 1 < ImportTables::kSliceRows) {
+  bool goes_on = true;
+  for (std::span rest = *slice; goes_on && !rest.empty();) {
+    const auto row = look_up(pairs == Pairs::whole ? rest : rest.first(1), 0);
+    if (!row) return call->send_error(row.error());
+    goes_on = visit(*row);
+    rest = rest.subspan(row->is_pair ? 2 : 1);
+  }
+  if (!goes_on || slice->size() + 1 < ImportTables::kSliceRows) {
     if (const Result<> ended = done(); !ended) call->send_error(ended.error());
     return;
   }
-  context_.in_next_slice(call, [this, call, rows = std::move(rows), visit = std::move(visit),
+  context_.in_next_slice(call, [=, this, rows = std::move(rows), visit = std::move(visit),
                                 done = std::move(done), next = first + slice->size()]() mutable {
-    walk_slices(call, std::move(rows), std::move(visit), std::move(done), next);
+    walk(call, std::move(rows), pairs, std::move(visit), std::move(done), next);
     return Result<>();
   });
 }

@@ -30,16 +30,22 @@ class Imports {
 
   // Gives the rows from an index on, up to a slice of them. None means the end.
   using Rows = std::function<Result<std::vector<sheets::Row>>(size_t)>;
-  // Gets a row and whatever holds its reference now. Returning false ends the walk.
-  using Visit = absl::AnyInvocable<bool(const sheets::Row&, const std::optional<RequestState>&)>;
+  using Visit = absl::AnyInvocable<bool(const WholeRow&)>;  // Returning false ends the walk.
+  enum class Pairs : uint8_t { whole, by_halves };
 
   explicit Imports(Context& context)
       : context_(context), loop_(context.loop), wallet_(context.wallet), tables_(wallet_.store()) {}
   Result<> load();
 
+  struct Saving {
+    Import import;
+    std::vector<sheets::Row> rows;
+    Source source;
+    Callback<Result<std::optional<Import>>> done;
+    size_t saved = 0;
+  };
   // Saves and enters the rows, unless an import has its id already. `done` gets that one.
-  void begin_once(Import import, std::vector<sheets::Row> rows, Source source,
-                  Callback<Result<std::optional<Import>>> done);
+  void begin_once(Saving saving);
   // The files that are saved, and of which the desk lacks some rows.
   std::vector<ImportId> being_entered() const;
   struct Progress {
@@ -58,12 +64,8 @@ class Imports {
   static Rows rows_in(std::vector<sheets::Row> rows);
   // Looks up each row in order, in slices of work for `call`, and then runs `done`. The first slice
   // runs at once.
-  void walk(const Call::Ptr& call, Rows rows, Visit visit, Context::Slice done);
-  void walk_whole(const Call::Ptr& call, Rows rows, absl::AnyInvocable<bool(const WholeRow&)> visit,
-                  Context::Slice done);
-  // Whatever holds the row's reference now.
-  Result<std::optional<RequestState>> look_up(const sheets::Row& row) const;
-
+  void walk(const Call::Ptr& call, Rows rows, Pairs pairs, Visit visit, Context::Slice done,
+            size_t first = 0);
   // The row that begins at `index`.
   Result<WholeRow> look_up(std::span<const sheets::Row> rows, size_t index) const;
 
@@ -82,13 +84,6 @@ class Imports {
         waiting{};  // Each runs once all is entered, or the wallet can take no more now.
     std::optional<size_t> rows{};
   };
-  struct Saving {
-    Import import;
-    std::vector<sheets::Row> rows;
-    Source source;
-    Callback<Result<std::optional<Import>>> done;
-    size_t saved = 0;
-  };
 
   Result<> adopt_split(const ImportId& id, sheets::Row& row) const;
   Result<bool> needs_saving(const Saving& saving) const;
@@ -100,11 +95,8 @@ class Imports {
   Result<std::vector<sheets::Row>> open_rows_among(std::vector<sheets::Row>& rows,
                                                    const ImportId& retry, size_t& read) const;
   Result<bool> has_moved_on(const Import& retry, size_t index, const sheets::Row& row) const;
-
-  // Gets a slice, and says whether to go on.
-  using VisitSlice = absl::AnyInvocable<Result<bool>(std::span<const sheets::Row>)>;
-  void walk_slices(const Call::Ptr& call, Rows rows, VisitSlice visit, Context::Slice done,
-                   size_t first = 0);
+  // Whatever holds the row's reference now.
+  Result<std::optional<RequestState>> look_up(const sheets::Row& row) const;
 
   Context& context_;
   Loop& loop_;

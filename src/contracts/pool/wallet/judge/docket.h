@@ -62,6 +62,7 @@ struct Entry {
   bool is_early = false;    // It was admitted ahead of an earlier request of its lane.
   bool is_doomed = false;   // Its job will never be sent, but has yet to give it up.
 
+  Turn turn() const { return want.admission.value().turn; }
   bool is_from(const Lane& of, Rank first) const { return lane == &of && want.rank >= first; }
 };
 

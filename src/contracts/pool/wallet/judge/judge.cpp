@@ -24,8 +24,15 @@ void Judge::on_cash_returned(Rank repayment) {
   const Entry* entry = docket_.find(repayment);
   if (entry == nullptr) return;
   doom_unsent_from(*entry->lane, repayment.next());
-  if (entry->job && !entry->is_doomed)
-    jobs_.at(*entry->job).stakes[{Counter::cash}].let_none_pass();
+  if (!entry->job || entry->is_doomed) return;
+  Job& job = jobs_.at(*entry->job);
+  job.stakes[{Counter::cash}].let_none_pass();
+  if (outcome_in(entry->result) != Outcome::committed) return;
+  count(job, -1);
+  Stake& own = job.stakes[{Counter::returned_cash, number_of(entry->want.request.ref)}];
+  own.taken = sealed_(own.counter);
+  own.escrow = {.takes = own.taken, .is_ordered = true};
+  count(job, 1);
 }
 
 void Judge::doom_unsent_from(const Lane& lane, Rank first) {
@@ -68,15 +75,12 @@ Outlook Judge::outlook(Counter counter) const {
 Run Judge::begin(std::span<const JobId> without) {
   std::vector<Entry*> admitted;
   std::ranges::copy(std::views::values(docket_.admitted()), std::back_inserter(admitted));
-  if (without.empty()) {
-    return {docket_, admitted, [this](Counter counter) { return outlook(counter); }};
-  }
   Stakes undone;
   for (const JobId id : without) {
     std::ranges::copy(jobs_.at(id).entries, std::back_inserter(admitted));
     for (const Stake& stake : jobs_.at(id).stakes) undone[stake.counter].append(stake);
   }
-  std::ranges::sort(admitted, {}, [](const Entry* entry) { return entry->want.admission->turn; });
+  if (!without.empty()) std::ranges::sort(admitted, {}, &Entry::turn);
   return {docket_, admitted, [this, undone](Counter counter) {
             Outlook rest = outlook(counter);
             if (const Stake* stake = undone.find(counter)) rest.add(*stake, -1);
@@ -262,11 +266,10 @@ void Judge::send_back(const Entry& first) {
   std::vector<const Entry*> others;
   for (Entry* entry : unsent) {
     const std::optional<MemberId> line = line_switched_by(entry->want.request);
-    const Turn turn = entry->want.admission.value().turn;
     if (is_later(entry) && (even_if_resumed || !entry->is_resumed)) {
       own.emplace(entry->want.rank, entry);
-      if (line) switched.emplace(*line, turn);
-    } else if (line && switched.contains(*line) && switched[*line] < turn) {
+      if (line) switched.emplace(*line, entry->turn());
+    } else if (line && switched.contains(*line) && switched[*line] < entry->turn()) {
       others.push_back(entry);
     }
   }

@@ -149,8 +149,7 @@ Choice merge_for(Rank claimant, Pieces notes, const Run& run, const Scope& scope
   packing.pack_all([&](const Run::Offer& offer) {
     return offer.want->rank.value <= claimant.value + kMaxRequestsPerTx && scope.includes(offer);
   });
-  Job job = packing.purse().job();
-  cut(job, packing.purse().change());
+  Job job = merge(packing.purse().job(), packing.purse().change());
   job.is_merge = job.is_full = true;
   return {std::move(packing.run()), std::move(job)};
 }

@@ -147,7 +147,7 @@ std::optional<Choice> Planner::choose_job(const Capacity& capacity, size_t cores
   has_stuck_ = !choice.stuck.empty();
   is_unfinished_ = choice.run.is_unfinished();
   if (auto both = supersede(choice, young, capacity, cores)) return both;
-  if (!choice.job && choice.lacks_cash) choice.job = merge_reserve();
+  if (!choice.job && choice.lacks_cash) choice.job = till_.merge_of_reserve();
   if (!choice.job) return std::nullopt;
   // Where commits are slow, more jobs in a chain would only be thinner ones.
   const size_t most_held_back = choice.job->is_full ? cores : 2;
@@ -188,14 +188,6 @@ std::optional<Choice> Planner::spend_note_set_aside() {
   return choice.job ? std::optional(std::move(choice)) : std::nullopt;
 }
 
-std::optional<Job> Planner::merge_reserve() const {
-  const std::optional<Pieces> notes = till_.scattered();
-  if (!notes) return std::nullopt;
-  Job job{.inputs = *notes, .is_full = true};
-  cut(job, {});
-  return job;
-}
-
 Supply Planner::supply_of(const Stock& stock, std::span<const JobId> without) const {
   Supply supply{.free = stock,
                 .busy_cores = jobs_.size() - without.size(),
@@ -234,7 +226,8 @@ bool Planner::could_share_with_more(std::span<const JobId> ids) const {
   std::set<MemberId> receivers;
   for (const JobId id : ids) {
     const auto job = jobs_.find(id);
-    if (job == jobs_.end()) return false;
+    const auto is_aside = std::bind_front(&Planner::is_set_aside, this);
+    if (job == jobs_.end() || std::ranges::any_of(job->second.inputs, is_aside)) return false;
     requests += job->second.items.size();
     if (job->second.receiver) receivers.insert(*job->second.receiver);
   }
@@ -262,12 +255,7 @@ std::optional<Choice> Planner::supersede(const Choice& choice, std::span<const J
   for (size_t index = 0; index < young.size(); ++index) tries.push_back(young.subspan(index, 1));
   for (size_t count = 2; count <= young.size(); ++count) tries.push_back(young.first(count));
   for (const std::span<const JobId> ids : tries) {
-    const auto spends_note_set_aside = [this](JobId id) {
-      return std::ranges::any_of(jobs_.at(id).inputs,
-                                 std::bind_front(&Planner::is_set_aside, this));
-    };
-    if (!could_share_with_more(ids)) continue;
-    if (!judge_.may_replace(ids) || std::ranges::any_of(ids, spends_note_set_aside)) continue;
+    if (!could_share_with_more(ids) || !judge_.may_replace(ids)) continue;
     Choice both = compose(capacity, cores, ids);
     const auto is_carried = [&](Rank rank) { return carries(both.job, rank); };
     const auto is_replaced = [&](JobId id) {

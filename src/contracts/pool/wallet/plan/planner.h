@@ -81,7 +81,6 @@ class Planner {
                                    std::span<const JobId> young);
   std::optional<Choice> give_back(const Capacity& capacity, size_t cores);
   std::optional<Choice> spend_note_set_aside();
-  std::optional<Job> merge_reserve() const;
   Supply supply_of(const Stock& stock, std::span<const JobId> without = {}) const;
   Choice compose(const Capacity& capacity, size_t cores, std::span<const JobId> without = {});
   bool could_share_with_more(std::span<const JobId> ids) const;

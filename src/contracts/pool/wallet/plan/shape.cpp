@@ -90,12 +90,6 @@ Pieces next_largest(const Stock& free, size_t part, size_t most, const Pieces& t
   return free.largest(part, most, taken, kInputs - 1);
 }
 
-Job merge_of(Pieces inputs) {
-  Job job{.inputs = std::move(inputs)};
-  cut(job, {});
-  return job;
-}
-
 }  // namespace
 
 size_t notes_for_a_rush(size_t cores) {
@@ -157,8 +151,9 @@ void cut(Job& job, const Sums& change, size_t slots, const Supply& supply, const
   }
 }
 
-void cut(Job& job, const Sums& change) {
+Job merge(Job job, const Sums& change) {
   for (const Sums& side : sides_of(job, change)) add_outputs(job, side, 1);
+  return job;
 }
 
 std::optional<Job> merge_for_gain(const Stock& free, double least_gain) {
@@ -169,7 +164,7 @@ std::optional<Job> merge_for_gain(const Stock& free, double least_gain) {
   };
   const size_t part = std::ranges::max(kEachPart, {}, gain);
   if (gain(part) <= least_gain) return std::nullopt;
-  return merge_of(next_largest(free, part, kInputs));
+  return merge({.inputs = next_largest(free, part, kInputs)});
 }
 
 std::optional<Job> merge_surplus(const Stock& free, size_t kept) {
@@ -178,7 +173,7 @@ std::optional<Job> merge_surplus(const Stock& free, size_t kept) {
   const size_t count = free.count(part);
   if (count <= kept) return std::nullopt;
   const size_t inputs = std::min(kInputs, count + 1 - kept);
-  return merge_of(free.largest(part, inputs, {}, count - inputs));
+  return merge({.inputs = free.largest(part, inputs, {}, count - inputs)});
 }
 
 }  // namespace pledger::pool::plan

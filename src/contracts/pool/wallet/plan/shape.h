@@ -28,7 +28,7 @@ void sweep(Job& job, const Sums& change, size_t slots, const Supply& supply);
 // side that has too few notes, unless waiting requests need all of it: their sum is `awaited`.
 void cut(Job& job, const Sums& change, size_t slots, const Supply& supply, const Sums& awaited);
 // The same, with one note for each side.
-void cut(Job& job, const Sums& change);
+Job merge(Job job, const Sums& change = {});
 
 // These jobs carry no request, and each is made only if it is of use.
 //

@@ -51,13 +51,13 @@ void Till::make_whole(Job& job) const {
   }
 }
 
-std::optional<Pieces> Till::scattered() const {
+std::optional<Job> Till::merge_of_reserve() const {
   if (reserved_.size() <= kInputs * kInputs) return std::nullopt;
   Pieces oldest;
   for (const auto& [id, note] : reserved_) {
     if (note.cash == note.piece.balances.cash && free_.contains(note.piece))
       oldest.push_back(note.piece);
-    if (oldest.size() == kInputs) return oldest;
+    if (oldest.size() == kInputs) return merge({.inputs = oldest, .is_full = true});
   }
   return std::nullopt;
 }

@@ -3,7 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "contracts/pool/wallet/plan/stock.h"
+#include "contracts/pool/wallet/plan/shape.h"
 
 namespace pledger::pool::plan {
 
@@ -28,9 +28,9 @@ class Till {
   const Stock& spendable() const { return spendable_; }
   // Gives a job that was chosen from those its real inputs, and their reserved cash as change.
   void make_whole(Job& job) const;
-  // The six oldest free notes with reserved cash, if it lies in very many. A merged note is the
+  // Of the six oldest free notes with reserved cash, if it lies in very many. A merged note is the
   // newest, so it can be spent only once the reserve's smaller ones have been merged too.
-  std::optional<Pieces> scattered() const;
+  std::optional<Job> merge_of_reserve() const;
 
  private:
   struct Reserved {
