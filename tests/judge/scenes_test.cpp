@@ -338,6 +338,33 @@ TEST_F(RoomThatGoesMeanwhile, IsNotMadeGoodByARepaymentThatIsSlowToArrive) {
   expect(no_room, committed);
 }
 
+// Another copy takes room and pays the cut off, so the release cannot count as having come first.
+TEST_F(Scene, AReleaseThatLosesItsLineToAnotherCopyDoesNotLiveOffALaterRepayment) {
+  script = {.seed = 34003665, .party = kMill, .opening = 3, .cores = 8};
+  add(Verb::blind, {}, 360ms).span = 4260ms;
+  add(Verb::enter, {{draw, "ELSEWHERE", {10'000}}}).copy = 1;
+  add(Verb::enter, {{release, "FIRST", {12'000}, kBirch}});
+  add(Verb::enter, {{repay, "LATER", {1'000}}}, 406ms);
+  add(Verb::enter, {{repay, "LAST", {2'000}}}, 81ms);
+  add(Verb::receive, {{cut, "LESS", {5'000}, kBirch}}, 529ms);
+  play_it();
+  EXPECT_LE(last(release, "FIRST").position, last(repay, "LATER").position);
+}
+
+TEST_F(Scene, OneClerksPaybacksAndAcceptancesOnALineCommitInOrder) {
+  script.opening = 4;
+  script.longest_delay = 2s;
+  add(Verb::receive, {{pay, "OLD", {5'000}, kMill}});
+  add(Verb::receive, {{pay, "NEW", {5'000}, kMill}});
+  add(Verb::enter, {{accept, "OLD", {}, kMill}});
+  add(Verb::enter, {{pay, "BACK", {1'000}, kMill}}, 6s);
+  add(Verb::enter, {{accept, "NEW", {}, kMill}}, 200ms);
+  for (script.seed = 0; script.seed < 12 && !HasFailure(); ++script.seed) {
+    play_it();
+    EXPECT_EQ(record.events.back().deed.operation, accept);
+  }
+}
+
 // One copy repays a returned payment, while another offers it again.
 class ReturnedInvoice : public Scene {
  protected:

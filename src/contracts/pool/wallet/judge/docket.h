@@ -40,6 +40,10 @@ struct Want {
   std::optional<Admission> admission{};
 
   bool is_pair() const { return kind == PayKind::with_draw; }
+  // Whether no later request of its lane may pass it and add to what it takes, once it is admitted.
+  bool bars_later_gifts(Values values) const {
+    return !ruling && can_be_forestalled(request, kind, values);
+  }
   // To the member's notes, if it commits.
   Sums change() const;
 };

@@ -24,10 +24,8 @@ void Judge::on_cash_returned(Rank repayment) {
   const Entry* entry = docket_.find(repayment);
   if (entry == nullptr) return;
   doom_unsent_from(*entry->lane, repayment.next());
-  if (!entry->job || entry->is_doomed) return;
+  if (!entry->job || entry->is_doomed || outcome_in(entry->result) != Outcome::committed) return;
   Job& job = jobs_.at(*entry->job);
-  job.stakes[{Counter::cash}].let_none_pass();
-  if (outcome_in(entry->result) != Outcome::committed) return;
   count(job, -1);
   Stake& own = job.stakes[{Counter::returned_cash, number_of(entry->want.request.ref)}];
   own.taken = sealed_(own.counter);
@@ -161,10 +159,11 @@ Review Judge::review(JobId id) const {
   if (found == jobs_.end() || found->second.stage == Job::doomed) return Review::drop;
   const Job& job = found->second;
   PLEDGER_CHECK(job.stage == Job::unsent);
-  const bool knows_enough = job.is_confirmed || (!job.needs_confirming && !passes_in_a_lane(job));
+  const bool passes = passes_in_a_lane(job);
+  const bool knows_enough = job.is_confirmed || (!job.needs_confirming && !passes);
   Review worst = std::max(knows_enough ? Review::send : Review::wait, review_as_passed(job));
   for (const Stake& stake : job.stakes) worst = std::max(worst, review(id, stake));
-  return worst;
+  return worst == Review::send && passes ? review_in_lanes(id) : worst;
 }
 
 void Judge::on_failed(JobId id) {
@@ -248,25 +247,16 @@ void Judge::doom(JobId id) {
 // switches of any line that those switch, whoever entered them.
 void Judge::send_back(const Entry& first) {
   if (!first.want.admission) return;
-  const bool even_if_resumed = first.is_resumed;
-  const auto is_later = [&](const Entry* entry) {
-    return entry->is_from(*first.lane, first.want.rank);
-  };
   doom_unsent_from(*first.lane, first.want.rank);
-  std::vector<Entry*> unsent;
-  std::ranges::copy(std::views::values(docket_.admitted()), std::back_inserter(unsent));
-  for (const auto& [id, job] : jobs_) {
-    for (Entry* entry : job.entries) {
-      if (job.stage == Job::unsent) unsent.push_back(entry);
-      if (job.stage == Job::sent && is_later(entry)) docket_.mark_as_early(*entry);
-    }
-  }
   absl::btree_map<Rank, Entry*> own;
   absl::flat_hash_map<MemberId, Turn> switched;
   std::vector<const Entry*> others;
-  for (Entry* entry : unsent) {
+  for (Entry* entry : all_admitted()) {
     const std::optional<MemberId> line = line_switched_by(entry->want.request);
-    if (is_later(entry) && (even_if_resumed || !entry->is_resumed)) {
+    const bool is_later = entry->is_from(*first.lane, first.want.rank);
+    if (entry->job && jobs_.at(*entry->job).has_left()) {
+      if (is_later && jobs_.at(*entry->job).stage == Job::sent) docket_.mark_as_early(*entry);
+    } else if (is_later && (first.is_resumed || !entry->is_resumed)) {
       own.emplace(entry->want.rank, entry);
       if (line) switched.emplace(*line, entry->turn());
     } else if (line && switched.contains(*line) && switched[*line] < entry->turn()) {

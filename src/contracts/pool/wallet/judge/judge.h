@@ -54,7 +54,7 @@ class Judge {
   void on_committed(JobId id);
   // The wallet has read a row that is no job's, which the jobs that have left could not heed.
   void on_surprise();
-  // Verdict::may_lose_its_cash now holds of it. What was judged without that is judged again.
+  // The cash of its reference has come back, which it was judged without.
   void on_cash_returned(Rank repayment);
   // Call one of these just before a job, or a transaction from before a restart with these
   // requests, is applied to the books. It refuses the requests that would otherwise live off it,
@@ -99,6 +99,9 @@ class Judge {
   Rulings left_short_by(std::span<Entry* const> passing) const;
   Rulings rule(Rulings rulings);
   Review review_as_passed(const Job& job) const;
+  Review review_in_lanes(JobId id) const;
+  // Those on the docket, in turn, and then those of the jobs that may commit.
+  std::vector<Entry*> all_admitted() const;
   void doom(JobId id);
   void doom_unsent_from(const Lane& lane, Rank first);
   void send_back(const Entry& first);

@@ -29,6 +29,40 @@ bool Judge::nets_in_a_lane(const Job& job, Sums inputs) {
   return false;
 }
 
+std::vector<Entry*> Judge::all_admitted() const {
+  const auto waiting = std::views::values(docket_.admitted());
+  std::vector all(waiting.begin(), waiting.end());
+  for (const auto& [id, job] : jobs_) {
+    if (job.stage != Job::doomed) all.insert(all.end(), job.entries.begin(), job.entries.end());
+  }
+  return all;
+}
+
+// No counter shows these two orders. The job may wait only for an earlier one, since a later one
+// may need its notes.
+Review Judge::review_in_lanes(JobId id) const {
+  const Job& job = jobs_.at(id);
+  Review worst = Review::send;
+  for (const Entry* first : all_admitted()) {
+    const Want& want = first->want;
+    if (first->job == id) continue;
+    const bool bars_gifts = want.bars_later_gifts(sealed_);
+    const auto passes_it = [&](const Entry* entry) {
+      if (!entry->is_from(*first->lane, want.rank) || entry->turn() < first->turn() ||
+          outcome_in(entry->result) != Outcome::committed ||
+          !first->lane->undecided.contains(want.rank))
+        return false;
+      return (bars_gifts && entry->want.change().gains().min(want.change().losses()) != Sums{}) ||
+             (entry->want.request.to == want.request.to && !want.ruling &&
+              books_loans(want.request, sealed_) && books_loans(entry->want.request, sealed_));
+    };
+    if ((!bars_gifts && !want.request.to) || std::ranges::none_of(job.entries, passes_it)) continue;
+    if (!first->job || first->job > id || first->is_doomed) return Review::drop;
+    worst = Review::wait;
+  }
+  return worst;
+}
+
 void Judge::on_surprise() {
   for (auto& [id, job] : jobs_) job.is_surprised |= job.has_left();
 }
@@ -83,16 +117,10 @@ Judge::Rulings Judge::left_short_by(std::span<Entry* const> passing) const {
   absl::flat_hash_map<const Lane*, Rank> last;
   for (const Entry* entry : passing)
     last[entry->lane] = std::max(last[entry->lane], entry->want.rank);
-  std::vector<const Entry*> open;
-  const auto gather = [&](const auto& entries) {
-    std::ranges::copy_if(entries, std::back_inserter(open), [&](const Entry* entry) {
-      return !entry->want.ruling && entry->want.rank < last[entry->lane];
-    });
-  };
-  gather(std::views::values(docket_.admitted()));
-  for (const auto& [id, job] : jobs_) {
-    if (job.stage != Job::doomed) gather(job.entries);
-  }
+  std::vector<Entry*> open = all_admitted();
+  std::erase_if(open, [&](const Entry* entry) {
+    return entry->want.ruling || entry->want.rank >= last[entry->lane];
+  });
   const auto may_be_refused = [&](const Entry* entry) {
     const Job::Stage stage = entry->job ? jobs_.at(*entry->job).stage : Job::unsent;
     const bool may_commit = stage == Job::sent && outcome_in(entry->result) == Outcome::committed;

@@ -68,7 +68,6 @@ class Transcript {
   void keep_order_on(Counter counter) { verdict_.stakes[counter].escrow.is_ordered = true; }
   void confirm() { verdict_.needs_confirming = true; }
   void spend_cash_from_notes() { verdict_.stakes[{cash}].needs_notes = true; }
-  void risk_cash() { verdict_.may_lose_its_cash = true; }
   bool is_refused() const { return verdict_.outcome != Outcome::committed; }
 
   Verdict finish() && {
@@ -240,7 +239,6 @@ void repay(Transcript& books, Cents amount, const std::string& ref) {
   const Counter own_cash{returned_cash, number_of(ref)};
   if (books.glance({was_returned, own_cash.of}) == 0) return;
   books.spend_cash_from_notes();
-  books.risk_cash();
   books.keep_order_on(own_cash);
   books.move(own_cash, -books.glance(own_cash));
 }
@@ -300,6 +298,18 @@ Verdict verdict_on(const LedgerRequest& request, PayKind kind, Values values) {
   Transcript books(values);
   apply_rule(books, request, kind);
   return std::move(books).finish();
+}
+
+bool can_be_forestalled(const LedgerRequest& request, PayKind kind, Values values) {
+  using enum Operation;
+  if (request.operation == repay) return values({was_returned, number_of(request.ref)}) > 0;
+  return request.operation == release || (request.operation == pay && kind != PayKind::with_draw);
+}
+
+bool books_loans(const LedgerRequest& request, Values values) {
+  using enum Operation;
+  if (request.operation == pay) return values({is_bank, request.to.value()}) == 0;
+  return std::ranges::count(std::array{accept, extend, reverse, cancel}, request.operation) > 0;
 }
 
 std::optional<MemberId> line_switched_by(const LedgerRequest& request) {

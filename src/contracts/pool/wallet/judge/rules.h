@@ -24,8 +24,6 @@ struct Verdict {
   Stakes stakes;
   // Whether it must also hold of all that a quorum had committed when the request came.
   bool needs_confirming = false;
-  // Another copy's retry, however late it is entered, would count as having taken its cash first.
-  bool may_lose_its_cash = false;
 
   // What its clerk gets, as Admission::only_as keeps that.
   uint8_t result() const {
@@ -38,6 +36,13 @@ inline Outcome outcome_in(uint8_t result) { return Outcome(result & 0xFU); }
 using Values = absl::FunctionRef<Cents(Counter)>;
 
 Verdict verdict_on(const LedgerRequest& request, PayKind kind, Values values);
+
+// Whether another copy's request could count as having taken its balance first, however late that
+// is entered: by taking its line as well, or by paying again with the cash that it repays.
+bool can_be_forestalled(const LedgerRequest& request, PayKind kind, Values values);
+
+// Whether it changes the loans of its counterparty, which are booked in the ledger's order.
+bool books_loans(const LedgerRequest& request, Values values);
 
 // The borrower, if the last such request on a line decides how it stands.
 std::optional<MemberId> line_switched_by(const LedgerRequest& request);

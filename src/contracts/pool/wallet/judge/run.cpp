@@ -187,9 +187,12 @@ class Run::Pass {
            std::ranges::any_of(verdict.stakes, needs_a_seal);
   }
 
+  bool is_booking(const Entry& entry) {
+    return !entry.want.ruling &&
+           books_loans(entry.want.request, std::bind_front(&Pass::in_turn, this));
+  }
+
   Reply offer(const Entry& entry, Verdict& verdict) {
-    // Only from now on, since it held no money while it waited for an approval.
-    if (verdict.may_lose_its_cash) verdict.stakes[{Counter::cash}].let_none_pass();
     for (Stake& stake : verdict.stakes) {
       stake.bounds = bounds_for_going(entry, stake);
       const bool may_join = stake.may_join(run_.stakes_.find(stake.counter));
@@ -197,7 +200,10 @@ class Run::Pass {
       if (!entry.is_row && !run_.held_up_) run_.held_up_ = entry.want.request.to;
       return Reply::skip;
     }
-    if (entry.is_doomed) return Reply::skip;
+    const bool is_too_soon =
+        bookings_left_.contains(std::pair(entry.lane, entry.want.request.to.value_or(0))) &&
+        is_booking(entry);
+    if (entry.is_doomed || is_too_soon) return Reply::skip;
     const Reply reply =
         planner_({&entry.want, *verdict.outcome, entry.is_row, had_better_wait(entry, verdict)});
     has_stopped_ = reply == Reply::stop;
@@ -235,13 +241,15 @@ class Run::Pass {
   }
 
   void leave_amounts_to(const Entry& entry, const Verdict& verdict) {
+    const bool bars_gifts = entry.want.bars_later_gifts(std::bind_front(&Pass::in_turn, this));
+    if (is_booking(entry)) bookings_left_.emplace(entry.lane, *entry.want.request.to);
     for (const Stake& stake : verdict.stakes) {
       Passed& all = passed(stake.counter);
       all.change += stake.change();
       all.escrow += stake.escrow;
       if (stake.escrow.takes == 0) continue;
       Cents& keep = behind_[{entry.lane, stake.counter}].keep;
-      keep = std::max(keep, stake.escrow.keep);
+      keep = bars_gifts ? kFar : std::max(keep, stake.escrow.keep);
     }
   }
 
@@ -251,6 +259,8 @@ class Run::Pass {
       with_parked_.insert(entry.lane);
       behind_[{entry.lane, stake.counter}].parked += stake.escrow;
     }
+    if (!verdict.outcome && is_booking(entry))
+      bookings_left_.emplace(entry.lane, *entry.want.request.to);
     const std::optional<MemberId> line = line_switched_by(entry.want.request);
     if (line && !entry.is_row && !entry.want.ruling) in_order_of_entry_.insert(*line);
   }
@@ -285,6 +295,7 @@ class Run::Pass {
   absl::flat_hash_map<std::pair<const Lane*, Counter>, Behind> behind_;
   absl::flat_hash_set<const Lane*> with_parked_;
   absl::flat_hash_set<MemberId> in_order_of_entry_;
+  absl::flat_hash_set<std::pair<Lane*, MemberId>> bookings_left_;
   bool has_seen_all_singles_ = false;
   bool has_stopped_ = false;
 };

@@ -95,7 +95,6 @@ struct Stake {
   bool needs_notes = false;  // So that another copy cannot spend what they take as well.
 
   Cents change() const { return given - taken; }
-  void let_none_pass() { escrow.keep = kFar; }
 
   // The values for which these requests may go ahead of `earlier` ones: their outcomes are right
   // whichever of those commit, and they change none of theirs.
