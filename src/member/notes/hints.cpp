@@ -2,58 +2,40 @@
 
 #include <bitset>
 
-#include "notes/block_cipher.h"
+#include "notes/hint_parts.h"
 
 namespace pledger::notes {
 namespace {
 
 using ledger::Hint;
 
-// One block gives the parts for four counters.
-using Parts = std::array<Hint::Part, 4>;
-constexpr uint32_t kPartsInBlock = std::tuple_size_v<Parts>;
-static_assert(sizeof(Parts) == kCipherBlockBytes && sizeof(TagKey) == kCipherBlockBytes);
-
+constexpr uint32_t kPartsInBlock = std::tuple_size_v<PartsBlock>;
 constexpr uint32_t kNoRow = UINT32_MAX;
 
 uint32_t counters_of(Hint::Side side) {
   return side == Hint::Side::own ? kOwnCounters : kPeerCounters;
 }
 
-// This is the one-way function of Matyas, Meyer and Oseas: the public values key the cipher, and
-// the secret is both its input and the mask of its output. So one key schedule serves all secrets.
-void make_parts(std::span<const TagKey> keys, ledger::SealNumber anchor, uint64_t block,
-                Parts* out) {
-  const std::array<uint64_t, 2> tweak{anchor, block};
-  encrypt_blocks(tweak.data(), keys.data(), out, keys.size());
-  for (size_t key = 0; key < keys.size(); ++key) {
-    const auto mask = std::bit_cast<Parts>(keys[key].reveal());
-    for (size_t i = 0; i < kPartsInBlock; ++i) {
-      out[key][i] = (out[key][i] ^ mask[i]) & Hint::kPartMask;
-    }
-  }
-}
-
-// These stay in the first-level cache, with their parts and a filter.
-constexpr size_t kKeysAtOnce = 512;
+// Few keys then pass the first filter, and it still fits the first-level cache.
+constexpr size_t kLeastFilterBytes = 16 << 10;
 
 size_t high_bits_of(Hint::Part part) { return part >> Hint::kPartBits / 2; }
 
-// Calls `visit(key, part)` for each part that has `bit` set in both filters. The first pass has no
-// branch, since wrong guesses of one took as long as the cipher.
-void sift(std::span<const Parts> parts, std::span<const uint8_t> low, std::span<const uint8_t> high,
-          unsigned bit, auto visit) {
-  const size_t mask = low.size() - 1;
-  std::array<uint16_t, kKeysAtOnce> kept;
-  size_t count = 0;
-  for (size_t key = 0; key < parts.size(); ++key) {
-    const auto& [a, b, c, d] = parts[key];
-    kept[count] = key;
-    count += (low[a & mask] | low[b & mask] | low[c & mask] | low[d & mask]) >> bit & 1;
-  }
-  for (const size_t key : std::span(kept).first(count)) {
-    for (const Hint::Part part : parts[key]) {
-      if (((low[part & mask] & high[high_bits_of(part) & mask]) >> bit & 1) != 0) visit(key, part);
+// Calls `visit` with each key whose mark has the bit. It takes 64 at a time, since a branch that is
+// guessed wrong costs as much as several blocks.
+void for_each_marked(const SiftedParts& sifted, size_t keys, unsigned bit, auto visit) {
+  static_assert(SiftedParts::kMostKeys % 64 == 0 && std::endian::native == std::endian::little);
+  for (size_t first = 0; first < keys; first += 64) {
+    uint64_t marked = 0;
+#pragma GCC unroll 8
+    for (size_t at = 0; at < 64; at += 8) {
+      uint64_t marks = 0;
+      std::memcpy(&marks, &sifted.marks[first + at], sizeof marks);
+      // The product has the low bit of each byte in its top byte.
+      marked |= (marks >> bit & 0x0101'0101'0101'0101) * 0x0102'0408'1020'4080 >> 56 << at;
+    }
+    for (; marked != 0 && first + std::countr_zero(marked) < keys; marked &= marked - 1) {
+      visit(first + std::countr_zero(marked));
     }
   }
 }
@@ -61,9 +43,8 @@ void sift(std::span<const Parts> parts, std::span<const uint8_t> low, std::span<
 }  // namespace
 
 Hint::Part hint_part(const TagKey& key, ledger::SealNumber anchor, uint32_t counter) {
-  Parts parts;
-  make_parts({&key, 1}, anchor, counter / kPartsInBlock, &parts);
-  return parts[counter % kPartsInBlock];
+  return parts_of(key, {anchor, counter / kPartsInBlock})[counter % kPartsInBlock] &
+         Hint::kPartMask;
 }
 
 HintIndex::HintIndex(ledger::SealNumber seal, std::span<const ledger::Tag> hints)
@@ -81,12 +62,13 @@ HintIndex::HintIndex(ledger::SealNumber seal, std::span<const ledger::Tag> hints
 
 HintIndex::Table HintIndex::table_of(Hint::Side side) const {
   const size_t size = std::bit_ceil(hints_.size());
-  Table table{std::vector<uint8_t>(8 * size), std::vector<uint8_t>(8 * size),
-              std::vector(size, kNoRow), std::vector<uint32_t>(hints_.size())};
+  Table table{std::vector<uint8_t>(std::max(8 * size, kLeastFilterBytes)),
+              std::vector<uint8_t>(8 * size), std::vector(size, kNoRow),
+              std::vector<uint32_t>(hints_.size())};
   for (uint32_t row = 0; row < hints_.size(); ++row) {
     const Hint::Part part = hints_[row].part(side);
     const uint8_t bit = 1 << hints_[row].anchor_in(seal_) % 8;
-    table.low[part & (8 * size - 1)] |= bit;
+    table.low[part & (table.low.size() - 1)] |= bit;
     table.high[high_bits_of(part) & (8 * size - 1)] |= bit;
     table.next[row] = std::exchange(table.first[part & (size - 1)], row);
   }
@@ -96,11 +78,14 @@ HintIndex::Table HintIndex::table_of(Hint::Side side) const {
 std::vector<TagHit> HintIndex::find(Hint::Side side, std::span<const TagKey> keys) const {
   const Table& table = side == Hint::Side::own ? own_ : peer_;
   std::vector<TagHit> hits;
-  std::array<Parts, kKeysAtOnce> parts;
-  for (size_t start = 0; start < keys.size(); start += kKeysAtOnce) {
-    const auto some = keys.subspan(start, std::min(kKeysAtOnce, keys.size() - start));
+  SiftedParts sifted;
+  for (size_t start = 0; start < keys.size(); start += SiftedParts::kMostKeys) {
+    const auto some = keys.subspan(start, std::min(SiftedParts::kMostKeys, keys.size() - start));
     for (const ledger::SealNumber anchor : anchors_) {
       const auto look_up = [&](size_t key, Hint::Part part) {
+        const unsigned anchors = table.low[part & (table.low.size() - 1)] &
+                                 table.high[high_bits_of(part) & (table.high.size() - 1)];
+        if ((anchors >> anchor % 8 & 1) == 0) return;
         for (uint32_t row = table.first[part & (table.first.size() - 1)]; row != kNoRow;
              row = table.next[row]) {
           if (hints_[row].part(side) == part && hints_[row].anchor_in(seal_) == anchor)
@@ -108,8 +93,10 @@ std::vector<TagHit> HintIndex::find(Hint::Side side, std::span<const TagKey> key
         }
       };
       for (uint32_t block = 0; block < counters_of(side) / kPartsInBlock; ++block) {
-        make_parts(some, anchor, block, parts.data());
-        sift({parts.data(), some.size()}, table.low, table.high, anchor % 8, look_up);
+        sift_parts(some, {anchor, block}, table.low, sifted);
+        for_each_marked(sifted, some.size(), anchor % 8, [&](size_t key) {
+          for (const Hint::Part part : sifted.blocks[key]) look_up(key, part & Hint::kPartMask);
+        });
       }
     }
   }
