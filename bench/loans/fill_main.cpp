@@ -94,7 +94,7 @@ class Filler final : wallet::Replication {
   testing::VirtualLoop loop_;
   wallet::Store store_;
   wallet::Store nowhere_{loop_, loop_, std::make_shared<wallet::MemoryStorage>(), this};
-  LineBook book_{store_, Postings(nowhere_)};
+  LineBook book_{store_, nowhere_};
   wallet::HistoryEntry newest_;
   notes::Registry::Ptr registry_;
   std::mt19937_64 random_{std::random_device()()};

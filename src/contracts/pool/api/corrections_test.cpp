@@ -144,6 +144,31 @@ TEST_F(Corrections, EveryScreenShowsAllOfALongCorrectionOrNoneOfItEvenAcrossARes
   }
 }
 
+TEST_F(Corrections, LinesAtEachPastTimeAreAsTheScreenShowedThemThen) {
+  std::map<uint64_t, json> shown;
+  const auto look = [&] {
+    loop.run_for(2s);
+    const uint64_t now_ms = loop.unix_time_ms();
+    shown[now_ms] = call("viewer", "GET /v1/lines").json();
+    loop.run_for(1s);
+    ledger.set_time(loop.unix_time_ms());
+  };
+  look();
+  lend("A", 10'000);
+  look();
+  ledger.commit(kAlder, {grant, "G", {700}, consortium::kBirch});
+  look();
+  ASSERT_EQ(principal_of_wire("SLIP", "15.00"), "14.00");
+  look();
+  ASSERT_EQ(enter({{"operation", "reverse"}, {"ref", "SLIP"}}).json()["status"], "committed");
+  look();
+  for (const auto& [time_ms, then] : shown) {
+    json past = call("viewer", "GET /v1/lines?until=" + time_text(time_ms)).json();
+    EXPECT_EQ(past.erase("until") + past.erase("complete"), 2U);
+    EXPECT_EQ(past, then);
+  }
+}
+
 // The loans are chosen in memory, and read from the disk.
 TEST_F(Corrections, APageOfOpenLoansIsOfOneMomentWheneverASealArrives) {
   lend("A", 1'000);

@@ -46,6 +46,7 @@ struct LineQuery {
 };
 
 struct ListedLine {
+  pool::LineId id;
   pool::Account account;
   CreditLine line;
 };
@@ -130,29 +131,38 @@ Result<> add_line_at(const BookMoment& moment, wallet::Storage& storage, const L
       storage.range(Postings::kTable, earlier, 1).and_then(wallet::values_in<pool::Posting>);
   PLEDGER_TRY(last);
   if (!last->empty()) {
-    then.push_back({now.account, last->front().after});
+    then.push_back({now.id, now.account, last->front().after});
   } else if (moment.end > 0 && now.line.opening > notes::Amount{}) {
-    then.push_back({now.account, as_opened(now.line)});
+    then.push_back({now.id, now.account, as_opened(now.line)});
   }
   return {};
 }
 
 ReadingStep list_lines_at(const Call::Ptr& call, const LineQuery& query, const BookMoment& moment,
                           ListedLines lines) {
-  return [=, lines = std::move(lines), then = ListedLines(),
-          next = size_t{0}](wallet::Storage& storage) mutable -> Result<bool> {
-    for (const size_t end = std::min(lines.size(), next + Slicer::kRows); next < end; ++next) {
-      PLEDGER_TRY(add_line_at(moment, storage, lines[next], then));
-    }
-    if (next == lines.size()) send_lines(call, query, lines_json(then, query, moment));
-    return next < lines.size();
-  };
+  return
+      [=, lines = std::move(lines), log = pool::LineLog::Reader(moment.end), then = ListedLines(),
+       next = size_t{0}](wallet::Storage& storage) mutable -> Result<bool> {
+        if (next == 0) {
+          if (auto goes_on = log.read_some(storage); !goes_on || *goes_on) return goes_on;
+        }
+        for (size_t looks = 0; next < lines.size() && looks < Slicer::kRows; ++next) {
+          if (const CreditLine* logged = log.find(lines[next].id)) {
+            then.push_back({lines[next].id, lines[next].account, *logged});
+          } else if (!log.has_every_line()) {
+            ++looks;
+            PLEDGER_TRY(add_line_at(moment, storage, lines[next], then));
+          }
+        }
+        if (next == lines.size()) send_lines(call, query, lines_json(then, query, moment));
+        return next < lines.size();
+      };
 }
 
 ListedLines lines_in(const pool::LineBook& book) {
   ListedLines lines;
   lines.reserve(book.lines().size());
-  for (const auto& [id, line] : book.lines()) lines.push_back({book.account_of(id), line});
+  for (const auto& [id, line] : book.lines()) lines.push_back({id, book.account_of(id), line});
   return lines;
 }
 

@@ -74,6 +74,7 @@ void LineBook::change(const LineId& id, absl::FunctionRef<void(CreditLine&)> edi
   edit(after);
   if (after == before) return;
   lines_[id] = after;
+  changed_.push_back(id);
   store_.put(kLinesTable, encode(id), encode(SavedLine{id, after}));
   cut_lines_.erase(id);
   if (id.borrower == self_ && after.cut > Amount{}) cut_lines_.insert(id);
@@ -110,6 +111,7 @@ std::vector<Posting> LineBook::apply(const Occasion& occasion,
   const MemberId self = self_.value();
   Place place{occasion.position};
   Place step = place;
+  changed_.clear();
   for (wallet::HistoryLine& line : lines) {
     const auto deal = [&](MemberId from, MemberId to, const auto& what, bool has_committed) {
       const Dealing dealing{occasion, place,       from,         to,  from_wallet(what.operation),
@@ -127,6 +129,7 @@ std::vector<Posting> LineBook::apply(const Occasion& occasion,
     if (got != nullptr || (own != nullptr && own->request.to && is_addressed(from_wallet(*own))))
       ++place.index;
   }
+  log_.add(occasion.position, lines_, std::exchange(changed_, {}));
   return std::exchange(posted_, {});
 }
 
@@ -363,7 +366,8 @@ void LineBook::track(const Payment& payment, bool is_added) {
 Result<> LineBook::erase_saved() {
   PLEDGER_TRY(payments_.erase_saved());
   PLEDGER_TRY(postings_.erase_saved());
-  return store_.clear({kLinesTable, kExcessesTable, kNotKeptTable, kReversalsTable});
+  return store_.clear(
+      {kLinesTable, kExcessesTable, kNotKeptTable, kReversalsTable, LineLog::kTable});
 }
 
 }  // namespace pledger::pool

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "contracts/pool/wallet/codes.h"
+#include "contracts/pool/wallet/line_log.h"
 #include "contracts/pool/wallet/payments.h"
 #include "contracts/pool/wallet/postings.h"
 
@@ -41,9 +42,10 @@ class LineBook {
     bool is_refunded = false;
   };
 
-  explicit LineBook(wallet::Store& store) : LineBook(store, Postings(store)) {}
-  LineBook(wallet::Store& store, Postings postings)
-      : store_(store), payments_(store), postings_(postings) {}
+  explicit LineBook(wallet::Store& store) : LineBook(store, store) {}
+  // The postings and the log of lines go to `past`.
+  LineBook(wallet::Store& store, wallet::Store& past)
+      : store_(store), payments_(store), postings_(past), log_(past) {}
 
   Result<> load();
   Result<> erase_saved();
@@ -135,9 +137,11 @@ class LineBook {
   std::map<LineId, CreditLine> lines_;
   Payments payments_;
   Postings postings_;
+  LineLog log_;
   std::map<ledger::Position, Excess> excesses_;
   std::map<Place, Reversal> reversals_;
   std::vector<Posting> posted_;  // By the transaction at hand.
+  std::vector<LineId> changed_;  // Likewise.
 
   // These follow from the above.
   std::map<LineId, absl::btree_map<Place, Amount>> awaiting_;

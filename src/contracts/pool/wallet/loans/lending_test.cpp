@@ -46,8 +46,9 @@ class Loans : public ::testing::Test {
   void forget_loans(TestParty& party) {
     rest();
     wallet::WriteBatch batch;
-    for (const char* table : {"postings.1", "first_write_offs.1", "loans.1", "open_loans.1",
-                              "loan_index.1", "payback_cash.1", "loans_upgrade.1"}) {
+    for (const char* table :
+         {"postings.1", "line_log.1", "first_write_offs.1", "loans.1", "open_loans.1",
+          "loan_index.1", "payback_cash.1", "loans_upgrade.1"}) {
       for (wallet::Row& row : rows_of(party, table)) batch.tables[table][row.key] = std::nullopt;
     }
     for (const auto& [table, newer_bytes] :
@@ -248,7 +249,7 @@ TEST_F(Loans, AnOlderStoreGetsTheLoansOfOneFromTheSeedThroughWorkAndPowerCuts) {
   for (const auto& [upgraded, member] : {std::pair(&alder, kAlder), {&mill, kMill}}) {
     TestParty from_seed(world, member);
     EXPECT_GT(rows_of(from_seed, "open_loans.1").size(), 600U);
-    for (const char* table : {"postings.1", "loans.1", "open_loans.1"}) {
+    for (const char* table : {"postings.1", "line_log.1", "loans.1", "open_loans.1"}) {
       EXPECT_TRUE(rows_of(*upgraded, table) == rows_of(from_seed, table)) << table;
     }
   }

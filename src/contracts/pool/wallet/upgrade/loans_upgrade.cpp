@@ -8,7 +8,7 @@ namespace pledger::pool {
 
 // The second book's own rows are in the wallet's store already, so it gets one that keeps nothing.
 struct LoansUpgrade::Replay final : Workers, wallet::Replication {
-  explicit Replay(wallet::Host& host) : loop(host.loop()), book(sink, Postings(host.store())) {}
+  explicit Replay(wallet::Host& host) : loop(host.loop()), book(sink, host.store()) {}
 
   void run(Task work) override { loop.post(std::move(work)); }
   void commit(std::shared_ptr<const wallet::WriteBatch> /*batch*/, Task done) override {
