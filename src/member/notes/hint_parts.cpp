@@ -59,14 +59,14 @@ static_assert(SiftedParts::kMostKeys % kKeysInGroup == 0);
   expand_key(tweak, round_keys);
   const __m256i low_bits = _mm256_set1_epi32(static_cast<int>(filter.size() - 1));
   const size_t whole = keys.size() / kKeysInGroup * kKeysInGroup;
-  __m256i last_group[kVectorsInGroup]{};
-  std::memcpy(last_group, keys.data() + whole, keys.subspan(whole).size_bytes());
+  std::array<TagKey, kKeysInGroup> last_group;
+  std::ranges::copy(keys.subspan(whole), last_group.begin());
   alignas(__m256i) std::array<PartsBlock, kLag + kKeysInGroup> places;
 
   for (size_t first = 0; first < keys.size() + kLag; first += kKeysInGroup) {
     if (first < keys.size()) {
       const auto* in =
-          first < whole ? reinterpret_cast<const __m256i_u*>(&keys[first]) : last_group;
+          reinterpret_cast<const __m256i_u*>(first < whole ? &keys[first] : last_group.data());
       auto* blocks = reinterpret_cast<__m256i*>(&out.blocks[first]);
       auto* its_places = reinterpret_cast<__m256i*>(&places[first % places.size()]);
       __m256i states[kVectorsInGroup];
@@ -94,7 +94,6 @@ static_assert(SiftedParts::kMostKeys % kKeysInGroup == 0);
       out.marks[first - kLag + i] = filter[a] | filter[b] | filter[c] | filter[d];
     }
   }
-  explicit_bzero(last_group, sizeof last_group);
 }
 
 // NOLINTEND(portability-simd-intrinsics,modernize-avoid-c-arrays)

@@ -116,6 +116,7 @@ TEST_F(Corrections, EveryScreenShowsAllOfALongCorrectionOrNoneOfItEvenAcrossARes
                                          "/v1/loans/" + second, "/v1/ageing"};
   const auto look = [&] {
     std::vector<json> shown;
+    shown.reserve(screens.size());
     for (const auto& one : screens) shown.push_back(call("viewer", "GET " + one).json());
     return shown;
   };
