@@ -1,4 +1,9 @@
 if(PLEDGER_TESTS)
+  add_library(spare_pipes MODULE spare_pipes.cpp)
+  set_target_properties(spare_pipes PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+  target_compile_options(spare_pipes PRIVATE -fno-sanitize=all)
+  target_link_options(spare_pipes PRIVATE -fno-sanitize=all LINKER:--defsym=pipe=spare_pipe)
+
   pledger_python_test(host_faults_test)
   pledger_python_test(host_isolation_test)
   pledger_python_test(host_joining_test)

@@ -17,6 +17,8 @@ from described import Client, Refusal
 from host_case import BANK, LONE, PASSWORD, HostCase, statement_of
 from local_cluster import eventually, pledger
 from local_host import call, order, stranger_at
+from promises.processes import preloading
+from promises.program import PLEDGER
 
 
 class KilledTest(HostCase):
@@ -84,9 +86,9 @@ class KilledTest(HostCase):
             self.assertLessEqual({ref for who, ref in acknowledged if who is member}, set(drawn))
 
     def test_it_carries_on_by_itself_after_a_long_lack_of_descriptors(self) -> None:
+        self.host.close()
+        self.host.start(*preloading(Path(PLEDGER).absolute().with_name("libspare_pipes.so")))
         assert self.host.process
-        if "libubsan" in Path(f"/proc/{self.host.process.pid}/maps").read_text():
-            self.skipTest("UBSan needs a descriptor to check a type, and aborts without one")
         busy, asleep = self.new_member("short"), self.new_member("short-asleep")
         name = asleep("showSession")["party"]["name"]
         self.host.await_all_asleep()
