@@ -59,7 +59,7 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
   bool was_level() const override { return was_level_; }
   bool has_applied_head() const override { return edge_ && telling_ == nullptr; }
   const notes::Member* self() const override {
-    return newest() ? newest()->registry().find(keyring_.first_address()) : nullptr;
+    return newest() ? keyring_.member_in(*newest()) : nullptr;
   }
   Result<> check_key() const override { return keyring_.check(self()); }
 
@@ -167,7 +167,7 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
   }
 
   bool is_bank() const {
-    const notes::Member* member = window_.head()->registry().find(keyring_.first_address());
+    const notes::Member* member = keyring_.member_in(*window_.head());
     return member != nullptr && member->role == notes::Role::bank;
   }
 

@@ -60,7 +60,7 @@ Result<> Applier::forget_all() {
 }
 
 const notes::Member* Applier::member_in(const SealView& seal) const {
-  return seal.registry().find(keyring_.first_address());
+  return keyring_.member_in(seal);
 }
 
 bool Applier::is_applied(const SealView& seal) const {

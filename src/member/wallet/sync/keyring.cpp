@@ -20,7 +20,7 @@ Result<> Keyring::load() {
 
 bool Keyring::lacks_keys(const SealView& seal) const {
   if (keys_.size() > 1) return false;
-  const notes::Member* member = seal.registry().find(own_address_);
+  const notes::Member* member = member_in(seal);
   return member != nullptr && member->keys_at(0).address != own_address_;
 }
 
@@ -31,6 +31,14 @@ Result<> Keyring::learn(const SealView& seal) {
       notes::wrapped_keys(seal.fields, member.id, member.number_of(own_address_).value());
   store_.put(kTable, {}, encode(wrapped));
   return add_earlier(wrapped);
+}
+
+const notes::Member* Keyring::member_in(const SealView& seal) const {
+  if (searched_.owner_before(seal.members) || seal.members.owner_before(searched_)) {
+    searched_ = seal.members;
+    found_ = seal.registry().find(first_address_);
+  }
+  return found_;
 }
 
 Result<> Keyring::check(const notes::Member* member) const {
@@ -48,6 +56,7 @@ Result<> Keyring::add_earlier(std::span<const Bytes> wrapped) {
   return unwrap_keys(wrapped, keys_.back()).map([&](const notes::EarlierKeys& earlier) {
     for (const auto& [number, key] : earlier) keys_.insert(keys_.begin() + number, key);
     first_address_ = address_of(keys_.front());
+    searched_.reset();
   });
 }
 

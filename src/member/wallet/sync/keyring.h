@@ -19,6 +19,8 @@ class Keyring {
   const std::vector<notes::ViewingKey>& keys() const { return keys_; }  // By number.
   notes::KeyNumber own_number() const { return keys_.size() - 1; }
   const notes::Address& first_address() const { return first_address_; }
+  // Null for a stranger. It is good for as long as the seal.
+  const notes::Member* member_in(const SealView& seal) const;
   // As Follower::check_key. `member` is null for a stranger.
   Result<> check(const notes::Member* member) const;
 
@@ -29,6 +31,9 @@ class Keyring {
   std::vector<notes::ViewingKey> keys_;
   const notes::Address own_address_;
   notes::Address first_address_;
+  // Nearly every step of a wallet asks, and the registry seldom changes.
+  mutable std::weak_ptr<const notes::Registry> searched_;
+  mutable const notes::Member* found_ = nullptr;
 };
 
 }  // namespace pledger::wallet
