@@ -100,10 +100,7 @@ Result<std::vector<std::string>> create_folder(const fs::path& folder, const Con
   if (from_backups) {
     PLEDGER_TRY(warnings = restore_data(placed));
   } else if (!is_there(common.data / service::kSeedFile)) {
-    if (!is_there(common.passphrase_file)) {
-      PLEDGER_TRY(write_file(common.passphrase_file, as_bytes(service::random_token()),
-                             Access::owner_only));
-    }
+    PLEDGER_TRY(service::make_passphrase_if_absent(common));
     PLEDGER_TRY(service::save_seed(common, notes::random_seed()));
   }
   const auto certificates =

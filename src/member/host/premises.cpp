@@ -5,22 +5,22 @@
 #include "base/cores.h"
 #include "consortium/act_check.h"
 #include "host/folder.h"
+#include "service/runtime.h"
 #include "wallet/store/database.h"
 
 namespace pledger::host {
 namespace {
 
-unsigned cores_for(uint32_t asked, unsigned most) {
-  return std::min(asked > 0 ? asked : most, usable_cores());
-}
+constexpr unsigned kMostThreadsUnasked = 16;
 
 }  // namespace
 
 Premises::Premises(Config config, service::Materials materials)
     : config(std::move(config)),
       materials(std::move(materials)),
-      threads(cores_for(this->config.threads, 16)),
-      prover_count(cores_for(this->config.common.provers, UINT_MAX)),
+      threads(std::min(this->config.threads > 0 ? this->config.threads : kMostThreadsUnasked,
+                       usable_cores())),
+      prover_count(service::provers_for(this->config.common)),
       validators(wallet::KnownValidators::of(this->materials.charter)),
       endpoints(std::make_shared<const wallet::Endpoints>(this->materials.endpoints)),
       prover_(this->config.common.proving_time) {
@@ -49,8 +49,7 @@ Result<> Premises::open() {
       building,
       {provers, prover_, prover_count, config.member_provers, config.common.proving_time}};
   for (net::EventLoop& lane : lanes) ports.lanes.push_back({lane, transport_on(lane)});
-  spdlog::info("making up to {} proofs at once, with up to {} wallets open", prover_count,
-               config.open_wallets);
+  spdlog::info("keeping up to {} wallets open", config.open_wallets);
   host.emplace(ports, Options{config.open_wallets, config.linger});
   return {};
 }

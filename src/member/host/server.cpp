@@ -3,14 +3,13 @@
 #include <absl/strings/ascii.h>
 #include <unistd.h>
 
-#include "base/allocator.h"
 #include "host/back_office.h"
 #include "host/monitor.h"
 #include "host/reception.h"
 #include "plugins/plugins.h"
 #include "service/api/page_files.h"
-#include "service/check.h"
 #include "service/listener.h"
+#include "service/runtime.h"
 
 namespace pledger::host {
 namespace {
@@ -123,9 +122,7 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config) {
   PLEDGER_TRY(check_settings(config));
   auto materials = service::read_materials_but_store(config.common);
   PLEDGER_TRY(materials);
-  service::log_warnings(config.common, *materials);
-  service::begin_renewing(config.common, *materials);
-  return_freed_memory_at_once();
+  service::begin_process(config.common, *materials);
   auto host = std::make_unique<RunningHost>(config, std::move(*materials));
   PLEDGER_TRY(host->start());
   return host;

@@ -4,19 +4,22 @@
 
 #include "base/allocator.h"
 #include "base/cores.h"
+#include "service/check.h"
 
 namespace pledger::service {
-namespace {
 
-// More proofs at once than there are cores would only make each take longer.
+void begin_process(const Config& config, const Materials& materials) {
+  log_warnings(config, materials);
+  begin_renewing(config, materials);
+  return_freed_memory_at_once();
+}
+
 unsigned provers_for(const Config& config) {
   const unsigned cores = usable_cores();
   const unsigned provers = config.provers > 0 ? std::min<unsigned>(config.provers, cores) : cores;
   spdlog::info("making up to {} proofs at once, with {} usable cores", provers, cores);
   return provers;
 }
-
-}  // namespace
 
 Runtime::Runtime(const Config& config, std::function<void()> reopen)
     : config_(config),
@@ -25,9 +28,7 @@ Runtime::Runtime(const Config& config, std::function<void()> reopen)
       provers_("prover", cores_, net::Priority::low),
       scanning_("scan", std::min(4U, usable_cores())),
       prover_(config.proving_time),
-      local_proving_(loop_, provers_, prover_, cores_, config.proving_time) {
-  return_freed_memory_at_once();
-}
+      local_proving_(loop_, provers_, prover_, cores_, config.proving_time) {}
 
 Runtime::~Runtime() {
   stopping_.request_stop();

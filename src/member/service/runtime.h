@@ -9,6 +9,12 @@
 
 namespace pledger::service {
 
+// What a lone wallet, a member of a group and a host each do once, as they start.
+void begin_process(const Config& config, const Materials& materials);
+
+// How many proofs to make at once. More than there are cores would only make each take longer.
+unsigned provers_for(const Config& config);
+
 // A wallet on one machine seldom needs a second. A member of a group makes a new one each
 // time that it becomes the leader.
 class Runtime {

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "service/api/metrics.h"
-#include "service/check.h"
 #include "service/folder/store_file.h"
 #include "service/listener.h"
 #include "service/runtime.h"
@@ -88,8 +87,7 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config,
                                               std::function<Plugins()> make_plugins) {
   const auto materials = read_materials(config);
   PLEDGER_TRY(materials);
-  log_warnings(config, *materials);
-  begin_renewing(config, *materials);
+  begin_process(config, *materials);
   auto process = std::make_unique<Process>(config, *materials, std::move(make_plugins));
   PLEDGER_TRY(process->start());
   return process;

@@ -13,9 +13,9 @@
 #include "group/server/status.h"
 #include "group/server/tenure.h"
 #include "service/api/metrics.h"
-#include "service/check.h"
 #include "service/folder/store_file.h"
 #include "service/listener.h"
+#include "service/runtime.h"
 
 namespace pledger::group {
 namespace {
@@ -258,8 +258,7 @@ Result<std::unique_ptr<service::Server>> start_member(const service::Config& con
                                                       MakePlugins make_plugins) {
   auto materials = service::read_materials(config);
   PLEDGER_TRY(materials);
-  service::log_warnings(config, *materials);
-  service::begin_renewing(config, *materials);
+  service::begin_process(config, *materials);
   auto process = std::make_unique<Process>(config, std::move(*materials), std::move(make_plugins));
   PLEDGER_TRY(process->open());
   return process;

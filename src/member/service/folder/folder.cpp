@@ -96,6 +96,11 @@ Result<> Certificates::write(const fs::path& folder, const Config& config) const
   return net::write_identity(folder / config.certificate, server);
 }
 
+Result<> make_passphrase_if_absent(const Config& config) {
+  if (std::error_code unknown; fs::exists(config.passphrase_file, unknown) || unknown) return {};
+  return write_file(config.passphrase_file, as_bytes(random_token()), Access::owner_only);
+}
+
 Result<> create_folder(const fs::path& folder, const NewWallet& wallet) {
   Config config = wallet.config;
   config.data = folder / config.data;
@@ -103,9 +108,7 @@ Result<> create_folder(const fs::path& folder, const NewWallet& wallet) {
   if (is_there(folder / kConfigFile) || is_there(config.data / kSeedFile)) {
     return fail("exists", folder.string() + " already holds a wallet: choose another folder");
   }
-  if (!is_there(config.passphrase_file)) {
-    PLEDGER_TRY(write_file(config.passphrase_file, as_bytes(random_token()), Access::owner_only));
-  }
+  PLEDGER_TRY(make_passphrase_if_absent(config));
   const auto certificates = Certificates::make(wallet.config, wallet.hosts);
   PLEDGER_TRY(certificates);
   PLEDGER_TRY(certificates->write(folder, wallet.config));

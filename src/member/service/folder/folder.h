@@ -49,6 +49,8 @@ struct Certificates {
   Result<> write(const std::filesystem::path& folder, const Config& config) const;
 };
 
+Result<> make_passphrase_if_absent(const Config& config);
+
 // Refuses a folder that already holds a wallet.
 Result<> create_folder(const std::filesystem::path& folder, const NewWallet& wallet);
 
