@@ -132,6 +132,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [wallet-store](wallet-store.md) | One SQLCipher file, in which a task of the loop is the transaction | Yes |
 | [shared-public-state](shared-public-state.md) | The public state is a value that shares its memory | Yes |
 | [hosted-wallets](hosted-wallets.md) | A host reads the ledger once and keeps each member's rows as mail, and its stores hold no files while idle | Yes |
+| [short-of-cores](short-of-cores.md) | A slow wallet blames no server for its own delay, and a slow host holds requests back before their proofs | Yes |
 | [renewing-certificates](renewing-certificates.md) | The office signs requests, and prolongs a certificate for whoever shows it | Yes |
 | [light-wallets](light-wallets.md) | A light wallet is a queue in front of the same applier | Yes |
 | [how-fast-slots-go](how-fast-slots-go.md) | A light wallet fetches faster after an absence, and on a ledger that is busy for its size | Yes |

@@ -18,6 +18,13 @@ Only the last was built. Above the follower a hosted wallet is the code of a lon
 We meant to go further, and run a lone wallet as a host of one. But a host reads every detail file, which is about eight times the bytes, and has no light mode, group or bank.
 A lone wallet would have paid that, or the host would have gained three special cases, to remove 170 lines of `service/server.cpp` and `runtime.cpp`. So those stay.
 
+| Part | A lone wallet and a host |
+| --- | --- |
+| Routes, page, clerks, contracts, judge, outbox, link, store, the making of a backup, the listener, renewals and the start of the process | One code. The service asks whether it is hosted for its sessions, probes, log, shared workers and backups |
+| Fetching and checking seals, the key ring, the sparse tree and the bookmark | One code, which a host runs once for the feed |
+| The follower | Two. A hosted one takes mail, in 290 lines, of which about 15 on confirmations and recoveries resemble the other's |
+| Threads, reopening, the provers' queue and the timing of backups | Two, since a host's are shared and its wallets sleep |
+
 ## What the first full run showed
 
 Three hosts of 8 cores each had 6,667 members and 630 requests a second, beside 9,900 transactions a second. Their p99 was 20 s.
@@ -113,8 +120,7 @@ These are single runs of 40 s with one seed on a quiet 32-core machine: 10,000 h
 Neither change gained anything, so neither was kept. The host started in 11.5 s, and took 3.2 cores and 2.7 GB. We do not know why the earlier run was slow.
 
 The same traffic ran twice on a machine that was busy compiling. For 20 s the hosted wallets' p99 was 1.154 s, and the banks' 1.132 s. For 60 s it was **46 s**, and the banks' 1.26 s.
-In that run a transaction took 2.3 s from its start to its submission, and 24,608 proofs were made again, though every answer was right. So a host that is short of disk or cores does much worse than lone wallets.
-Its reading of the ledger may fall behind until its roots are stale, since `mail.db` shares the wallets' disk threads. That was not confirmed.
+In that run a transaction took 2.3 s from its start to its submission, and 24,608 proofs were made again, though every answer was right. [That collapse](short-of-cores.md) is fixed.
 
 ## A long lack of descriptors
 
@@ -127,6 +133,10 @@ A store waits 5 s for a descriptor, and then counts the read or the sync as fail
 | **Open it again only if a wait for a descriptor has run out since it opened** | That is what the operator's `restart` does, and a store that is really damaged fails again and stays so |
 
 A wallet that could not open was tried again only after five minutes, unless a clerk or more mail came. The pause now doubles from 10 s.
+
+UBSan opens a pipe whenever it meets a new type, and calls the object invalid if it cannot. That failed this fault's test in one run of three.
+A suppression turned the check off for the whole file, and a skip then kept the test out of CI. Now a preloaded library gives UBSan, and nothing else, pipes that were opened beforehand.
+In a small program with a limit of zero, a sound cast then passed, a wrong one was reported, and the program's own `open` and `pipe` still failed.
 
 ## A host that is lost while firms are joining
 
