@@ -59,14 +59,14 @@ static_assert(SiftedParts::kMostKeys % kKeysInGroup == 0);
   expand_key(tweak, round_keys);
   const __m256i low_bits = _mm256_set1_epi32(static_cast<int>(filter.size() - 1));
   const size_t whole = keys.size() / kKeysInGroup * kKeysInGroup;
-  std::array<TagKey, kKeysInGroup> last_group;
-  std::ranges::copy(keys.subspan(whole), last_group.begin());
+  std::array<Blob<kCipherBlockBytes, TagKeyTag>, kKeysInGroup> last_group{};
+  for (size_t key = whole; key < keys.size(); ++key) last_group[key - whole] = keys[key].reveal();
   alignas(__m256i) std::array<PartsBlock, kLag + kKeysInGroup> places;
 
   for (size_t first = 0; first < keys.size() + kLag; first += kKeysInGroup) {
     if (first < keys.size()) {
-      const auto* in =
-          reinterpret_cast<const __m256i_u*>(first < whole ? &keys[first] : last_group.data());
+      const auto* in = first < whole ? reinterpret_cast<const __m256i_u*>(&keys[first])
+                                     : reinterpret_cast<const __m256i_u*>(last_group.data());
       auto* blocks = reinterpret_cast<__m256i*>(&out.blocks[first]);
       auto* its_places = reinterpret_cast<__m256i*>(&places[first % places.size()]);
       __m256i states[kVectorsInGroup];
@@ -94,6 +94,7 @@ static_assert(SiftedParts::kMostKeys % kKeysInGroup == 0);
       out.marks[first - kLag + i] = filter[a] | filter[b] | filter[c] | filter[d];
     }
   }
+  explicit_bzero(last_group.data(), sizeof last_group);
 }
 
 // NOLINTEND(portability-simd-intrinsics,modernize-avoid-c-arrays)
