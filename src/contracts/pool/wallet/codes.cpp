@@ -20,9 +20,9 @@ wallet::Vocabulary make_vocabulary() {
   words.operations.at(size_t(Operation::pay)).follows = to_wallet(Operation::draw);
   words.operations.at(size_t(Operation::pay)).name_of_pair = kNameOfPair;
 
-  const auto refusal_of = [&](Operation operation, Outcome outcome, std::string_view message) {
-    words.refusals.push_back(
-        {to_wallet(outcome), to_string(outcome), message, to_wallet(operation)});
+  const auto refusal_of = [&](std::optional<Operation> of, Outcome outcome, const char* message) {
+    const auto operation = of ? std::optional(to_wallet(*of)) : std::nullopt;
+    words.refusals.push_back({to_wallet(outcome), to_string(outcome), message, operation});
   };
   refusal_of(Operation::accept, Outcome::no_room,
              "The payment is over the line, or the line is stopped.");
@@ -37,14 +37,11 @@ wallet::Vocabulary make_vocabulary() {
              "The amount is more than is paid out on the line and not yet written off.");
   refusal_of(Operation::cancel, Outcome::no_debt,
              "The line has less paid out than this payment, so a payback must be reversed first.");
-  const auto refusal = [&](Outcome outcome, std::string_view message) {
-    words.refusals.push_back({to_wallet(outcome), to_string(outcome), message});
-  };
-  refusal(Outcome::no_room, "The amount is more than the unused limit.");
-  refusal(Outcome::no_debt, "The amount is more than what is drawn.");
-  refusal(Outcome::no_cash, "The amount is more than the cash held in the pool.");
-  refusal(Outcome::frozen, "The pool is frozen.");
-  refusal(Outcome::suspended, "The party is suspended.");
+  refusal_of({}, Outcome::no_room, "The amount is more than the unused limit.");
+  refusal_of({}, Outcome::no_debt, "The amount is more than what is drawn.");
+  refusal_of({}, Outcome::no_cash, "The amount is more than the cash held in the pool.");
+  refusal_of({}, Outcome::frozen, "The pool is frozen.");
+  refusal_of({}, Outcome::suspended, "The party is suspended.");
   return words;
 }
 

@@ -31,10 +31,9 @@ Standing Engine::standing() const {
   const auto [change, amounts] = judge_.totals();
   const Balances& sealed = holdings_->total();
   const Balances reserve = book().reserve();
-  const auto in_flight = std::min<Sums::Cents>(amounts, notes::kMaxAmount.cents);
   return {.balances = sealed,
           .change_in_flight = change.balances(),
-          .in_flight = {int64_t(in_flight)},
+          .in_flight = in_range(amounts),
           .available = std::max(Amount{}, sealed.room + change.balances().room - reserve.room),
           .reserve = reserve};
 }

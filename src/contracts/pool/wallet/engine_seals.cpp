@@ -20,7 +20,7 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   if (!effects) return std::nullopt;
   const auto rulings =
       draft ? judge_.refuse_those_passed_by(plan::JobId{*draft})
-            : judge_.refuse_those_passed_by(sent_before_restart(seal, finding, *effects));
+            : judge_.refuse_those_passed_by({}, sent_before_restart(seal, finding, *effects));
   for (const auto& [rank, outcome] : rulings) {
     const wallet::RecordView& record = open_->at(rank);
     if (!record->state().outcome) host_->rule(*record, to_wallet(outcome));

@@ -6,25 +6,14 @@
 namespace pledger::pool {
 namespace {
 
-// All but its place.
-judging::Want want_of(const wallet::RequestRecord& record) {
-  using judging::PayKind;
-  if (record.second) {
-    return {.request = from_wallet(record.second->request()),
-            .kind = PayKind::with_draw,
-            .round_of_draw = record.request().round};
-  }
-  return {.request = from_wallet(record.request()),
-          .kind = record.saved.repeats_second ? PayKind::again : PayKind::plain};
-}
-
-judging::Want want_of(const wallet::RequestRecord& record,
-                      const wallet::RequestRecord::Seat& seat) {
-  judging::Want want = want_of(record);
-  want.rank = seat.rank;
-  want.lane = {seat.file.value, true};
-  want.is_blocked = true;
-  return want;
+// It is blocked, as a seat always is.
+judging::Want want_of(const wallet::RequestRecord& record, wallet::Rank rank,
+                      judging::LaneId lane) {
+  using enum judging::PayKind;
+  const judging::PayKind alone = record.saved.repeats_second ? again : plain;
+  if (!record.second) return {rank, from_wallet(record.request()), alone, 0, lane, true};
+  const LedgerRequest payment = from_wallet(record.second->request());
+  return {rank, payment, with_draw, record.request().round, lane, true};
 }
 
 }  // namespace
@@ -53,10 +42,8 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
   }
   ranked_[*saved.rank] = record;
 
-  judging::Want want = want_of(*record);
-  want.rank = *saved.rank;
-  want.lane = {record->is_row() ? saved.file.value : judging::number_of(saved.state.clerk),
-               record->is_row()};
+  const uint64_t lane = record->is_row() ? saved.file.value : judging::number_of(saved.state.clerk);
+  judging::Want want = want_of(*record, *saved.rank, {lane, record->is_row()});
   want.is_blocked = awaits_approval || awaits_draw || record->awaits_confirmation();
   if (saved.ruling) want.ruling = from_wallet(*saved.ruling);
   want.admission = saved.admission;
@@ -66,7 +53,8 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
 }
 
 void OpenRequests::on_seated(const wallet::RecordView& record) {
-  judge_.enter(want_of(*record, record->saved.seats.back()));
+  const auto& seat = record->saved.seats.back();
+  judge_.enter(want_of(*record, seat.rank, {seat.file.value, true}));
 }
 
 void OpenRequests::on_settled(const wallet::RequestRecord& record) {
@@ -124,7 +112,8 @@ void OpenRequests::list(const wallet::RecordView& record) {
                     record->state().is_held};
   count(listed->second, 1);
   if (!is_new) return;
-  for (const auto& seat : record->saved.seats) judge_.enter(want_of(*record, seat));
+  for (const auto& seat : record->saved.seats)
+    judge_.enter(want_of(*record, seat.rank, {seat.file.value, true}));
 }
 
 void OpenRequests::count(const Open& open, int sign) {

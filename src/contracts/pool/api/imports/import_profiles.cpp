@@ -14,22 +14,20 @@ constexpr size_t kMaxProfiles = 50;
 // One large value would slow down every read and write near it.
 constexpr size_t kMaxProfileBytes = 32 << 10;
 
+// As sheets::Profile, with lists for its maps.
 struct SavedProfile {
-  struct Part {
-    std::string option;
+  template <class Key>
+  struct Item {
+    Key key{};
     std::string value;
-  };
-  struct Answer {
-    uint64_t topic = 0;
-    std::string choice;
   };
 
   std::vector<std::string> headings;
   std::string operation;
   bool keeps_operation = false;
   bool is_inherited = false;
-  std::vector<Part> mapping;
-  std::vector<Answer> answers;
+  std::vector<Item<std::string>> mapping;
+  std::vector<Item<uint64_t>> answers;
 };
 
 SavedProfile to_saved(const sheets::Profile& profile) {

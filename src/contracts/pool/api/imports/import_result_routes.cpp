@@ -201,15 +201,6 @@ std::optional<std::string_view> kind_of_retry(const Context& context, const shee
   return status_of(state) == Status::committed ? "returned" : to_string(status_of(state));
 }
 
-// A call that is sent again finds no row to choose, since all are being tried again.
-Result<> reply_with_retry_under_way(Context& context, const Call::Ptr& call,
-                                    std::optional<ImportId> id) {
-  if (!id) return fail("no_change", "this file has no such row to try again");
-  return imports_of(context).find(*id).map([&](const std::optional<Import>& retry) {
-    reply_with_import(context, call, retry.value(), /*is_repeat=*/true);
-  });
-}
-
 // The chosen rows become an import of their own, which keeps their order across a restart. Its id
 // comes from their failures, so two clerks who ask at once make one retry.
 struct RetriedRows {
@@ -235,7 +226,12 @@ struct RetriedRows {
   }
 
   Result<> finish(const Call::Ptr& call, const Import& import) {
-    if (rows.empty()) return reply_with_retry_under_way(context, call, under_way);
+    if (rows.empty() && under_way) {  // The call has been sent again.
+      return imports_of(context).find(*under_way).map([&](const std::optional<Import>& retry) {
+        reply_with_import(context, call, retry.value(), /*is_repeat=*/true);
+      });
+    }
+    if (rows.empty()) return fail("no_change", "this file has no such row to try again");
     const Result<Source> source = imports_of(context).tables().source(import);
     PLEDGER_TRY(source);
     PLEDGER_TRY(check_not_removed(context, *call));

@@ -132,6 +132,7 @@ std::optional<Upload> without(Objections objections, Upload upload, Call& call,
 // Uploads that were checked at one moment would not see each other's rows, so they take turns.
 void in_turn(Context& context, const Call::Ptr& call, const std::shared_ptr<Upload>& upload,
              const std::function<void()>& check) {
+  if (upload->sheet.lookalikes->has_only_stops()) return check();  // It is too urgent to wait.
   if (!call->is_wanted()) return;
   if (auto turn = imports_of(context).upload_turn.take()) {
     upload->turn = std::move(*turn);
@@ -215,12 +216,7 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
                 });
           });
     };
-    // A file of stops is too urgent to wait for others.
-    if (kEnters && !upload->sheet.lookalikes->has_only_stops()) {
-      in_turn(context, call, upload, check);
-    } else {
-      check();
-    }
+    kEnters ? in_turn(context, call, upload, check) : check();
     return {};
   };
   return context.offload(context.setup.workers, pool_of(context).upload_slots, call, read, go_on);

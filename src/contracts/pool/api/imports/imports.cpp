@@ -2,9 +2,6 @@
 
 #include <ranges>
 
-#include <algorithm>
-#include <set>
-
 #include "base/check.h"
 #include "contracts/pool/api/loan_requests.h"
 #include "contracts/pool/api/upgrade/imports_upgrade.h"

@@ -48,15 +48,17 @@ sheets::Profile inherited_profile(const OldLayout& saved) {
   return profile;
 }
 
-Result<> upgrade_finished(wallet::Store& store, const ImportId& id) {
-  ImportTables tables(store);
-  auto olds = store.list_as<OldSetback>(kOldSetbacksTable, encode(id));
-  PLEDGER_TRY(olds);
-  std::ranges::sort(*olds, {}, [](const OldSetback& old) { return old.row.number; });
-  std::vector<sheets::Row> rows;
-  for (const OldSetback& old : *olds) rows.push_back(old.row);
-  tables.put_rows(id, rows);
-  return {};
+// A finished import kept only its setbacks.
+Result<std::vector<sheets::Row>> old_rows_of(const wallet::Store& store, const ImportId& id) {
+  auto rows = store.get_as<std::vector<sheets::Row>>(kOldRowsTable, encode(id));
+  PLEDGER_TRY(rows);
+  if (*rows) return std::move(**rows);
+  return store.list_as<OldSetback>(kOldSetbacksTable, encode(id)).map([](const auto& olds) {
+    std::vector<sheets::Row> kept(olds.size());
+    std::ranges::transform(olds, kept.begin(), &OldSetback::row);
+    std::ranges::sort(kept, {}, &sheets::Row::number);
+    return kept;
+  });
 }
 
 }  // namespace
@@ -74,24 +76,16 @@ Result<> upgrade_imports(wallet::Store& store) {
                          {pool::Operation::repay, old.repayments.count, old.repayments.total}},
                         old.tally};
     tables.put(import);
-    const auto rows = store.get_as<std::vector<sheets::Row>>(kOldRowsTable, encode(old.id));
-    PLEDGER_TRY(rows);
-    if (*rows) {
-      tables.put_rows(old.id, **rows);
-    } else {
-      PLEDGER_TRY(upgrade_finished(store, old.id));
-    }
-    const auto setbacks = store.list(kOldSetbacksTable, encode(old.id));
-    PLEDGER_TRY(setbacks);
-    for (const auto& [key, value] : *setbacks) store.erase(kOldSetbacksTable, key);
-    store.erase(kOldRowsTable, encode(old.id));
-    store.erase(kOldImportsTable, encode(old.id));
+    PLEDGER_TRY(old_rows_of(store, old.id).map([&](auto rows) { tables.put_rows(old.id, rows); }));
   }
-  // Releases 0.2 to 0.4 kept their counts right with this.
-  constexpr const char* kFiledSetbacksTable = "import_setbacks.2";
-  return store.list(kFiledSetbacksTable).map([&](const std::vector<wallet::Row>& rows) {
-    for (const wallet::Row& row : rows) store.erase(kFiledSetbacksTable, row.key);
-  });
+  // Releases 0.2 to 0.4 kept their counts right with the last of these.
+  for (const auto* table :
+       {kOldSetbacksTable, kOldRowsTable, kOldImportsTable, "import_setbacks.2"}) {
+    const auto rows = store.list(table);
+    PLEDGER_TRY(rows);
+    for (const wallet::Row& row : *rows) store.erase(table, row.key);
+  }
+  return {};
 }
 
 Result<std::vector<sheets::Profile>> read_old_layouts(const wallet::Store& store) {

@@ -56,12 +56,11 @@ class Judge {
   void on_surprise();
   // The cash of its reference has come back, which it was judged without.
   void on_cash_returned(Rank repayment);
-  // Call one of these just before a job, or a transaction from before a restart with these
+  // Call it just before a job, or a transaction from before a restart with these
   // requests, is applied to the books. It refuses the requests that would otherwise live off it,
   // though they came earlier in its lanes. Save each outcome as that request's ruling.
   using Rulings = std::vector<std::pair<Rank, Outcome>>;
-  Rulings refuse_those_passed_by(JobId id);
-  Rulings refuse_those_passed_by(std::span<const Rank> requests);
+  Rulings refuse_those_passed_by(std::optional<JobId> id, std::span<const Rank> ranks = {});
   void on_sealed(JobId id);  // That ends its requests too.
   // It can never commit. Its requests are judged again, as are those of the jobs that waited for
   // it.
@@ -97,7 +96,6 @@ class Judge {
   // Whether one of its requests may be covered by a later one of its lane, and not by notes.
   static bool nets_in_a_lane(const Job& job, Sums inputs);
   Rulings left_short_by(std::span<Entry* const> passing) const;
-  Rulings rule(Rulings rulings);
   Review review_as_passed(const Job& job) const;
   Review review_in_lanes(JobId id) const;
   // Those on the docket, in turn, and then those of the jobs that may commit.

@@ -67,20 +67,13 @@ void Judge::on_surprise() {
   for (auto& [id, job] : jobs_) job.is_surprised |= job.has_left();
 }
 
-Judge::Rulings Judge::refuse_those_passed_by(JobId id) {
-  const Job& job = jobs_.at(id);
-  return job.is_surprised ? rule(left_short_by(job.entries)) : Rulings();
-}
-
-Judge::Rulings Judge::refuse_those_passed_by(std::span<const Rank> requests) {
+Judge::Rulings Judge::refuse_those_passed_by(std::optional<JobId> id, std::span<const Rank> ranks) {
   std::vector<Entry*> passing;
-  for (const Rank rank : requests) {
+  if (id && jobs_.at(*id).is_surprised) passing = jobs_.at(*id).entries;
+  for (const Rank rank : ranks) {
     if (Entry* entry = docket_.find(rank)) passing.push_back(entry);
   }
-  return rule(left_short_by(passing));
-}
-
-Judge::Rulings Judge::rule(Rulings rulings) {
+  Rulings rulings = left_short_by(passing);
   for (const auto& [rank, outcome] : rulings) {
     Entry& entry = *docket_.find(rank);
     const bool is_on_docket = !entry.job || entry.is_doomed;

@@ -250,11 +250,8 @@ std::optional<Choice> Planner::supersede(const Choice& choice, std::span<const J
 
   young =
       young.first(std::min(young.size(), choice.stuck.empty() ? size_t{saves_a_note} : kMostYoung));
-  std::vector<std::span<const JobId>> tries;
-  tries.reserve(2 * young.size());
-  for (size_t index = 0; index < young.size(); ++index) tries.push_back(young.subspan(index, 1));
-  for (size_t count = 2; count <= young.size(); ++count) tries.push_back(young.first(count));
-  for (const std::span<const JobId> ids : tries) {
+  for (size_t next = 0, count = young.size(); next + 1 < 2 * count; ++next) {
+    const auto ids = next < count ? young.subspan(next, 1) : young.first(next - count + 2);
     if (!could_share_with_more(ids) || !judge_.may_replace(ids)) continue;
     Choice both = compose(capacity, cores, ids);
     const auto is_carried = [&](Rank rank) { return carries(both.job, rank); };
