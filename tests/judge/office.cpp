@@ -161,11 +161,20 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
     bool needs_approval = false;
     bool was_ignored = reply.code().empty() || reply.code() == "no_change";
     for (const Name& name : names_of(order)) {
+      const ledger::Position read = site.read();
       const json after = look_up(name, act.clerk);
       was_ignored = was_ignored && is_free(before[name], act) && !is_answer(order.operation) &&
                     after == before[name];
-      const auto attempt = new_attempt(name, before[name], after);
+      auto attempt = new_attempt(name, before[name], after);
       if (!attempt) continue;
+      // A retry may follow a refusal at another copy that this one read only during the call.
+      if (act.verb == Verb::try_again && before[name].is_null() && is_open(after)) {
+        const Event* earlier = world_.record.ending(*attempt);
+        if (earlier != nullptr && earlier->position < read && !earlier->has_committed() &&
+            earlier->sending->copy != copy_) {
+          attempt->after = earlier->position;
+        }
+      }
       needs_approval = needs_approval || is_held(after);
       latest_[name] = {entries.size(), entry.attempts.emplace_back(*attempt)};
     }

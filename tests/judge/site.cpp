@@ -62,9 +62,12 @@ void Site::start() {
 }
 
 // A wallet syncs between its last look at a transaction and sending it, so it is given a moment.
+ledger::Position Site::read() {
+  return is_ready() ? service_->wallet().follower().head()->header.end : 0;
+}
+
 void Site::watch_reading() {
-  const ledger::Position read = is_ready() ? service_->wallet().follower().head()->header.end : 0;
-  world_.loop.after(10ms + 4 * world_.script.disk_time, [this, read] {
+  world_.loop.after(10ms + 4 * world_.script.disk_time, [this, read = read()] {
     heeded_ = std::max(heeded_, read);
     watch_reading();
   });

@@ -19,6 +19,7 @@ class Site final : private wallet::Transport, private Workers {
   // The same, but only until what the call asked for is on the disk. False if it is refused.
   bool send_and_leave(const std::string& clerk, std::string_view line, const std::string& body);
 
+  ledger::Position read();  // The wallet has read all below it.
   void cut_power(Duration span);
   void jam(Duration span) { jammed_until_ = world_.loop.now() + span; }
   void blind(Duration span) { blind_until_ = world_.loop.now() + span; }
