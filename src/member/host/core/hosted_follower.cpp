@@ -1,6 +1,7 @@
 #include "host/core/hosted_follower.h"
 
 #include "wallet/sync/bookmark.h"
+#include "wallet/sync/chain.h"
 #include "wallet/sync/keyring.h"
 
 namespace pledger::host {
