@@ -41,6 +41,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [partial-disclosure](partial-disclosure.md) | An extract proves some lines of each transaction, without the viewing key | Yes |
 | [format-3](format-3.md) | The first plan for the bytes of format 3 | In part |
 | [hints-and-whole-leaves](hints-and-whole-leaves.md) | One hint with hidden counters serves banks, hosts and light wallets, and a leaf covers both rows | Yes |
+| [dormant-members](dormant-members.md) | A bank still tries every member's key, but with vector AES | Yes |
 | [privacy-of-light-wallets](privacy-of-light-wallets.md) | An independent review: the format holds, and five ways of routing calls did not | Yes |
 | [remote-provers](remote-provers.md) | Stateless workers with pinned keys, whose proofs the wallet verifies | Yes |
 | [pieces-for-a-rush](pieces-for-a-rush.md) | Change is cut into equal pieces, so one turnaround supplies every core, and a backlog starts at once | Yes |

@@ -69,7 +69,7 @@ These are single runs on a faster machine, of family 26, which other work shared
 | `dormant` with the phase, on a full machine | 3.105 | 5.0 |
 | `roomy` just after it | 2.267 | 0.1 |
 
-**The search is unchanged.** Even those five cores are an eighth of a core for each bank, so the loop should close only where dozens of banks share the validators' machine.
+**The search was [made cheaper later](dormant-members.md).** Even those five cores are an eighth of a core for each bank, so the loop should close only where dozens of banks share the validators' machine.
 
 | Option | Result |
 | --- | --- |

@@ -24,3 +24,4 @@ A screen also waited without end for a correction that a full disk had stopped. 
 
 **Sweeps.** 3,200 fresh seeds passed at 9f0af4ba. So few of them slice a correction that 250 more ran with slices of four postings, and all kept `loans_agree`.
 One of those, 9700065, broke `books_balance`, since the simulator closed the books while a wallet was entering refunds on its timer. It now waits for those, as it did for returns.
+With both fixes, seeds 9810001 to 9813000 passed.
