@@ -56,9 +56,39 @@ These are from one run on 32 cores with a load of about 5. The earlier figures h
 
 The reports took 1 to 7 s, and the whole journal 10 s. The colleague's longest wait grew by 62 ms during the present's screens, and by 196 ms during nine requests of which five were corrections. Neither was traced.
 
+## A past day's lines
+
+The totals need every line, and each line's last posting before that day is on a page of its own, which must be decrypted. So each transaction that changes lines now logs them in one row, with the next two other lines in turn.
+Any 15,000 rows then hold all 30,000 lines, on pages that follow each other. Each row also says how many lines there were, so the reader knows when it has them all. Until the log has made its first turn, postings supply the rest.
+
+| Option | Result |
+| --- | --- |
+| A look at each line's postings | 584 and 607 ms, for the last month and the middle of the history, at a load of 40 |
+| **The log** | 97 and 120 ms at a load of 135, and 115 and 107 at 100. It costs a row of about 350 bytes for each such transaction, and nothing for a draw |
+| Look only at lines that have changed since, or keep spells of lines | Not built. Both cost more the older the day is |
+| Remember the last day that was asked for | Not built. The first screen would be as slow as before |
+
+## The colleague's longest wait
+
+These runs shared 32 cores with a load of 40 to 135, so the longest wait of an idle wallet itself varied by 50 ms.
+
+| Beside | Added to her median, ms | Added to her longest wait, ms |
+| --- | --- | --- |
+| The present's screens | 4, 16, 3 | 32, 49, 80 |
+| A past day's screens | -1, 10, 3 | 22, -7, 68 |
+| Reports, which took up to 6 s, and 12 s for the whole journal | Up to 15 | Up to 9 |
+| A wire, a reversal, a write-off, a write-back or an extension, each alone | None | Up to 14 |
+| The same in a row, with two cancellations from before a large wire | 0, -1 | 282, 612 |
+| One such cancellation | 24, 0 | 157, 203 |
+
+At a load of 270 even single requests added up to 945 ms. We did not trace that; provers run at low priority. Profiles show two causes that are the wallet's own, and both remain.
+
+- **One payback is booked in one task, however many loans it pays.** Cancelling an earlier loan books the large wire again. The longest burst then took 45 ms of the loop, and about 90 ms of the store's thread, which holds up every read.
+  Slicing within a posting needs a new saved cursor, and would make a line wait after any large wire. It was not built.
+- **Ageing walks all open loans on the loop,** in about 60 ms. Two thirds of that is the walk itself, probably since each node of the tree holds only seven loans and misses the cache. Larger nodes were not tried.
+
 ## What is still slow
 
-- A past day's lines take a look in the store for each line, since the totals need them all. Spells of lines would avoid that, for a write with every grant.
 - A past day costs more as more loans have been repaid since. In this book a quarter have had a payback.
 - On a line with a write-off, a correction still reads the postings since its mistake in one task.
 - A search by due date among loans of any status has no index, and may take a second.
