@@ -20,7 +20,10 @@ struct Options {
   double rate = 8000;
   double cores = 4;
   double taken_cores = 0;  // By replay and the like, on the quickest machine.
-  double steal = 0;  // The share of a verifier thread's time for which its core is taken away.
+  // The share of a verifier's or a link's time for which the mean machine's host takes its core.
+  double steal = 0;
+  double link_mbit = 10'000;  // Each way, on the quickest machine.
+  uint32_t seed = 1;
   ValidatorId sites = 1;
   int seconds = 3;
 };
@@ -31,7 +34,7 @@ constexpr Duration kNearHop = 1500us;
 constexpr Duration kFarHop = 40ms;
 constexpr Duration kWarmUp = 2s;
 constexpr Duration kLoadWindow = 10ms;
-constexpr double kPacketMicros = 25;          // On the link's one thread, at either end.
+constexpr double kPacketMicros = 25;          // In the link's queue, at either end.
 constexpr double kMessageMicros = 50;         // More, on any core, at either end.
 constexpr double kCarriedMicrosPerKib = 15;   // At either end; with replay, for a body.
 constexpr double kLeastCoresForProofs = 0.2;  // What their low priority still gets them.
@@ -42,16 +45,12 @@ Duration micros(double count) { return Duration(std::llround(count)); }
 struct Machine {
   double slowness = 1;
   double cores_for_proofs = 0;
+  double steal = 0;
   double used_micros = 0;  // On messages, in this window.
-  Instant link_free_at;
+  Instant sends_until;
+  Instant receives_until;
   Instant verifiers_free_at;
 
-  Duration carry(Instant now, size_t bytes) {
-    used_micros +=
-        slowness * (kPacketMicros + kMessageMicros + kCarriedMicrosPerKib * bytes / 1024);
-    link_free_at = std::max(link_free_at, now) + micros(slowness * kPacketMicros);
-    return link_free_at - now;
-  }
   Duration verify(Instant now) {
     verifiers_free_at =
         std::max(verifiers_free_at, now) + micros(kProof.count() / cores_for_proofs);
@@ -76,10 +75,12 @@ class Model {
       : options_(options), story_(options.validators, options.verifiers, policy_for(options)) {
     for (ValidatorId id = 0; id < options.validators; ++id) {
       // Most are near the best, and the worst takes twice as long over all but proofs.
-      const double rank = (id * 7 % options.validators) / (options.validators - 1.0);
-      machines_.push_back({1 + rank * rank * rank, options.cores});
-      story_.cluster.set_proof_time(id,
-                                    [this, id] { return machines_[id].verify(now()) + stall(); });
+      const double rank =
+          ((id * 7 + options.seed - 1) % options.validators) / (options.validators - 1.0);
+      const double badness = rank * rank * rank;
+      machines_.push_back({1 + badness, options.cores, 4 * badness * options.steal});
+      story_.cluster.set_proof_time(
+          id, [this, id] { return machines_[id].verify(now()) + stall(machines_[id], kProof); });
     }
     story_.cluster.set_network(std::bind_front(&Model::delay, this));
     end_window();
@@ -87,6 +88,7 @@ class Model {
 
   void run() {
     story_.loop.run_for(4s);
+    messages_ = 0;
     start_ = now() + kWarmUp;
     end_ = start_ + std::chrono::seconds(options_.seconds);
     std::exponential_distribution<double> gap(options_.rate / 1e6);
@@ -102,14 +104,25 @@ class Model {
  private:
   Instant now() const { return story_.loop.now(); }
 
-  Duration stall() {
-    if (!std::bernoulli_distribution(options_.steal * kProof / kMeanStall)(random_)) return {};
+  Duration stall(const Machine& machine, Duration work) {
+    if (!std::bernoulli_distribution(std::min(machine.steal * work / kMeanStall, 1.0))(random_))
+      return {};
     return micros(std::exponential_distribution<>(1.0 / kMeanStall.count())(random_));
   }
 
+  Duration carry(Machine& machine, Instant Machine::* queue, size_t bytes) {
+    machine.used_micros +=
+        machine.slowness * (kPacketMicros + kMessageMicros + kCarriedMicrosPerKib * bytes / 1024);
+    const Duration work =
+        micros(machine.slowness * (kPacketMicros + 8.0 * bytes / options_.link_mbit));
+    machine.*queue = std::max(machine.*queue, now()) + work + stall(machine, work);
+    return machine.*queue - now();
+  }
+
   Duration delay(ValidatorId from, ValidatorId to, ByteView bytes) {
-    const Duration link = std::max(machines_[from].carry(now(), bytes.size()),
-                                   machines_[to].carry(now(), bytes.size()));
+    ++messages_;
+    const Duration link = std::max(carry(machines_[from], &Machine::sends_until, bytes.size()),
+                                   carry(machines_[to], &Machine::receives_until, bytes.size()));
     Instant& last = last_arrival_[{from, to}];  // A connection keeps its order.
     const bool is_near = from % options_.sites == to % options_.sites;
     last = std::max(last, now() + link + (is_near ? kNearHop : kFarHop));
@@ -123,20 +136,29 @@ class Model {
     story_.loop.after(kLoadWindow, [this] { end_window(); });
   }
 
+  // Wallets shun a validator that is a third slower than the quick ones, but not all know which.
+  ValidatorId choose() {
+    std::vector<Duration> waits = usual_waits_;
+    const auto quick = waits.begin() + std::ssize(waits) / 3;
+    std::ranges::nth_element(waits, quick);
+    const ValidatorId drawn = random_() % options_.validators;
+    return usual_waits_[drawn] <= *quick * 4 / 3 + 3ms ? drawn : random_() % options_.validators;
+  }
+
   // A client that is turned away tries two more validators.
   void send(const ledger::Transaction& transaction, Instant first_call, int tries = 1) {
-    story_.cluster.call(
-        random_() % options_.validators, transaction, [=, this](const protocol::Reply& reply) {
-          if (reply.answer == protocol::Answer::judged) {
-            committed_ += now() >= start_ && now() < end_ ? 1 : 0;
-            if (first_call >= start_) waits_.push_back((now() - first_call) / 1.0ms);
-          } else if (tries < 3) {
-            story_.loop.after(4 * kNearHop,
-                              [=, this] { send(transaction, first_call, tries + 1); });
-          } else {
-            ++given_up_;
-          }
-        });
+    const ValidatorId chosen = choose();
+    story_.cluster.call(chosen, transaction, [=, this](const protocol::Reply& reply) {
+      usual_waits_[chosen] = Duration(reply.usual_wait_us);
+      if (reply.answer == protocol::Answer::judged) {
+        committed_ += now() >= start_ && now() < end_ ? 1 : 0;
+        if (first_call >= start_) waits_.push_back((now() - first_call) / 1.0ms);
+      } else if (tries < 3) {
+        story_.loop.after(4 * kNearHop, [=, this] { send(transaction, first_call, tries + 1); });
+      } else {
+        ++given_up_;
+      }
+    });
   }
 
   double total(const std::string& metric) {
@@ -148,9 +170,9 @@ class Model {
   void report() {
     std::ranges::sort(waits_);
     const double taken = offered_ - given_up_;
-    fmt::print("{:.0f} tx/s, p50 {:.1f} ms, p99 {:.1f} ms, {:.1f}% given up; ",
-               committed_ / options_.seconds, percentile(waits_, 0.5), percentile(waits_, 0.99),
-               100 * given_up_ / offered_);
+    fmt::print("{:.0f} tx/s, p50 {:.1f} ms, p90 {:.1f} ms, p99 {:.1f} ms, {:.1f}% given up; ",
+               committed_ / options_.seconds, percentile(waits_, 0.5), percentile(waits_, 0.9),
+               percentile(waits_, 0.99), 100 * given_up_ / offered_);
     fmt::print("{:.1f} records a batch, {:.2f} proofs a record, {} hedges, {} busy; mean ms:",
                taken / total("batches_total"), total("proofs_verified_total") / taken,
                total("hedges_total"), total("answers_total{answer=\"busy\"}"));
@@ -159,17 +181,21 @@ class Model {
       fmt::print(" {} {:.1f}", stage,
                  1000 * total("stage_seconds_sum" + label) / total("stage_seconds_count" + label));
     }
-    fmt::print("\n");
+    const ValidatorId leader = story_.cluster.newest_leader().value_or(0);
+    fmt::print("; {:.1f} messages a record, {} bodies fetched; the leader's slowness is {:.2f}\n",
+               messages_ / taken, total("bodies_fetched_total"), machines_[leader].slowness);
   }
 
   Options options_;
   Story story_;
-  std::mt19937 random_{1};
+  std::mt19937 random_{options_.seed};
   std::vector<Machine> machines_;
+  std::vector<Duration> usual_waits_ = std::vector<Duration>(options_.validators);
   std::map<std::pair<ValidatorId, ValidatorId>, Instant> last_arrival_;
   Instant start_;
   Instant end_;
   std::vector<double> waits_;
+  double messages_ = 0;
   double offered_ = 0;
   double committed_ = 0;
   double given_up_ = 0;
@@ -187,6 +213,8 @@ int main(int count, char** arguments) {
   app.add_option("--cores", options.cores);
   app.add_option("--taken-cores", options.taken_cores);
   app.add_option("--steal", options.steal);
+  app.add_option("--link-mbit", options.link_mbit);
+  app.add_option("--seed", options.seed);
   app.add_option("--sites", options.sites, "They are 80 ms apart");
   app.add_option("--seconds", options.seconds);
   CLI11_PARSE(app, count, arguments);
