@@ -8,6 +8,7 @@
 #include "store/checked_file.h"
 #include "store/identity.h"
 #include "store/names.h"
+#include "testing/captured_log.h"
 #include "testing/seeds.h"
 #include "validator/messages.h"
 #include "validator/testing/story.h"
@@ -56,6 +57,21 @@ TEST(Recovery, ASlowLeaderHandsOverAndNoCallerGoesUnanswered) {
   }
   EXPECT_NE(story.leader(), slow);
   EXPECT_EQ(committed, sent);
+}
+
+TEST(Recovery, ALeaderLogsWhyItGivesUpTheLead) {
+  Story story(5, 2, Policy{});
+  const pledger::testing::CapturedLog log;
+  story.cluster.set_network([slow = story.leader()](ValidatorId from, ValidatorId, ByteView) {
+    return from == slow ? 130ms : 1ms;
+  });
+  story.loop.run_for(3s);
+  EXPECT_EQ(log.count("gave up the lead, since another is far quicker"), 1);
+
+  story.cluster.cut_off({story.leader()});
+  story.loop.run_for(3s);
+  EXPECT_EQ(log.count("gave up the lead, since it has heard from no quorum"), 1);
+  EXPECT_EQ(log.count("gave up the lead"), 2);
 }
 
 TEST(Recovery, APowerCutOfAllLosesNoReceiptSealedOrNot) {

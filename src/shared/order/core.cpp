@@ -167,7 +167,10 @@ struct Core::Parts {
     if (output.was_superseded) return halt(now);
     if (!local.may_lead && (leader || election.is_campaigning())) stand_down(now);
     if (!leader) run_election(now);
-    if (leader && !leader->advance(now)) stand_down(now);
+    if (leader && !leader->advance(now)) {
+      output.why_lead_ended = leader->why_it_ends(now);
+      stand_down(now);
+    }
     local.recovery.advance(local.log, local.commit);
     output.wake_at = leader ? leader->broadcast(now) : election.wake_at();
     if (follower) {

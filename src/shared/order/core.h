@@ -56,8 +56,9 @@ struct Output {
   // The leader has dropped entries that this node lacks. Fetch seals from any peer, at least up
   // to here, and call `restore`. It is repeated with each heartbeat while it holds.
   std::optional<Point> fetch_seals;
-  bool waiting_for_bodies = false;  // See `missing`.
-  bool was_superseded = false;      // Just now. See Config::halt_after_supersession.
+  bool waiting_for_bodies = false;                 // See `missing`.
+  bool was_superseded = false;                     // Just now. See Config::halt_after_supersession.
+  std::optional<std::string_view> why_lead_ended;  // If it has just given up the lead. For a log.
   Instant wake_at;
 };
 

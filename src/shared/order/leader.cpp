@@ -169,6 +169,16 @@ bool Leader::advance(Instant now) {
   return !hand_over(now) && !resign_if_stuck(now);
 }
 
+std::string_view Leader::why_it_ends(Instant now) const {
+  if (now - *local_.quorum_contact_at >= local_.config.step_down_timeout)
+    return "it has heard from no quorum";
+  if (has_left()) return "it is no longer a voter";
+  if (!successor(now)) return "its work on commits is stuck";
+  if (local_.is_suspended) return "its store is closed";
+  return succession_.successor() ? "another is far quicker; check its network, disk and CPU"
+                                 : "its certificate has expired";
+}
+
 template <class SupportOf>
 uint64_t Leader::highest_supported(SupportOf support_of) {
   return local_.quorum().highest_supported([&](NodeId id) {

@@ -30,6 +30,7 @@ class Leader {
 
   // Commits and confirms what it can. Returns false once the quorum is lost or it has handed over.
   bool advance(Instant now);
+  std::string_view why_it_ends(Instant now) const;  // Once `advance` has said so.
   // Sends what is due, and returns when more will be.
   Instant broadcast(Instant now);
 

@@ -152,6 +152,7 @@ void Ordering::drain() {
   gate_.set_waiting(output.waiting_for_bodies);
   // Only now is every body that the core counted on named, and so safe from being forgotten.
   bodies_.forget_old(now);
+  if (output.why_lead_ended) spdlog::info("gave up the lead, since {}", *output.why_lead_ended);
   notice_leader();
   if (output.was_superseded) {
     spdlog::error("halted: a later copy of this validator has started; turn one of them off");
