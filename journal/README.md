@@ -81,6 +81,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [nullifier-store](nullifier-store.md) | Keep nullifiers in our own sorted files, with a fixed budget for filters | Yes |
 | [thinned-filters](thinned-filters.md) | Thin the nullifiers' filters before dropping any, with a plan for ten billion | Yes |
 | [a-follower-at-ten-times](a-follower-at-ten-times.md) | Hash once, code only one's own shard, and keep memory warm | Yes. The target of 30 µs is missed |
+| [slow-links-in-the-commit](slow-links-in-the-commit.md) | Keep sending a body to the leader first. Other ways gained in a model, and not on real machines | Yes |
 | [the-commit-at-ten-times](the-commit-at-ten-times.md) | Publish no pace at an easy load, and take the waits for replay and for a core out of a commit | Yes |
 | [coded-history](coded-history.md) | Erasure-code old seals, so that any third of the validators can rebuild them | Yes |
 | [stuck-nodes](stuck-nodes.md) | A node whose disk makes no progress gives up the lead, and counts in no margin | Yes |
