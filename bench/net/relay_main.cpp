@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <fstream>
 #include <ranges>
 
 #include "base/files.h"
@@ -55,6 +56,16 @@ void keep_to_cores(double from, double to) {
   for (auto core = std::lround(from * kCores); core < std::lround(to * kCores); ++core)
     CPU_SET(core, &cores);
   PLEDGER_CHECK(sched_setaffinity(0, sizeof cores, &cores) == 0);
+}
+
+// By all processes, so bench/relays gives a crowd a network of its own.
+uint64_t connections_dialled() {
+  std::ifstream counts("/proc/net/snmp");
+  std::string word;
+  for (int lines = 0; lines < 2 && counts >> word;) lines += word == "Tcp:" ? 1 : 0;
+  uint64_t active_opens = 0;
+  PLEDGER_CHECK(counts >> word >> word >> word >> word >> active_opens);
+  return active_opens;
 }
 
 class Members {
@@ -228,6 +239,7 @@ Result<> run(Options options) {
       relay.process.signal(options.killed ? SIGKILL : SIGSTOP);
   });
   const double cpu_before = relays_cpu_s();
+  const uint64_t dialled_before = connections_dialled();
   const auto tally = members.play(options.seconds * 1s);
   const auto back_at = crowd.await("back");
   const double cpu_s = relays_cpu_s() - cpu_before;
@@ -235,8 +247,9 @@ Result<> run(Options options) {
   PLEDGER_TRY(tally);
   PLEDGER_TRY(back_at);
   if (options.crowd > 0) {
-    fmt::print("a crowd of {} was back in {:.1f} s; ", options.crowd,
-               (*back_at - last_write_time(options.folder / "go")) / 1.0s);
+    fmt::print("a crowd of {} was back in {:.1f} s, with {:.1f} connections each; ", options.crowd,
+               (*back_at - last_write_time(options.folder / "go")) / 1.0s,
+               1.0 * (connections_dialled() - dialled_before) / options.crowd);
   }
   report(options, *tally, cpu_s);
   return {};
