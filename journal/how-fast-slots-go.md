@@ -61,7 +61,7 @@ We left it out because no promise needs it, and its effect on privacy has had no
 
 ## Far above the mean
 
-We were wrong that no promise needs slack. In [storm 604494](promise-check-for-0.5.md#mail-that-no-validator-serves), one of 109 exporters was sent up to 2.4 rows a second, and its requests took up to 47 s.
+We were wrong that no promise needs slack. In [storm 604494](promise-check-for-0.5.md#mail-that-no-validator-serves), one of about 110 exporters was sent up to 2.4 rows a second, and its requests took up to 47 s.
 The mean exporter's mail was under one row a second, so its slots never hurried. `BusyLightWallet` has that story, with three rows a second for a minute, on ledgers of 32 and 200 transactions a second.
 
 | Design | Longest wait at three rows a second | What it costs |

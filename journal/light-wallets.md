@@ -73,7 +73,16 @@ The certificate is the cause. Packets of 1,500 bytes would add about 3% to all o
 A restore from the seed of 2 million rows read 4.15 GB in 22.3, 21.9 and 21.8 s, with 16 to 18 s of CPU on two cores. That is `PLEDGER_FEED=light bench/long-ledger-wallets FOLDER 3 6000000 restore`, on a loaded machine.
 After 5 s the wallet said that about 20 s were left, and after 15 s, about 10. On 10 Mbit/s it would take 55 minutes (arithmetic).
 
-The bytes of a start at the peak were not measured. Tests show that it asks for no scan file and no detail file.
+`bench/wallet-start` restarts a real wallet of each kind for a member that sends nothing, among 30,000 members. These are Mbit/s by the kernel's count, from one run of each on a loaded machine.
+
+| Transactions a second | Validators | Wallet | First 5 s | Next 5 | Next 5 | Next 5 | Last 15 of 40 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1,512 | 5 | Light | 0.461 | 0.250 | 0.214 | 0.157 | 0.160 |
+| | | Full | 59.3 | 24.7 | 24.3 | 18.7 | 2.92 |
+| 223 | 60 | Light | 0.337 | 0.217 | 0.144 | 0.124 | 0.123 |
+
+So a light wallet's start reads no details. Its extra 0.3 MB are the summaries since its waypoint, and 48 hurried slots.
+Among 60 validators, all but the hints take 0.109 Mbit/s. Even this idle wallet would therefore need about 0.21 at 1,500 a second (arithmetic).
 
 At 70a8de36, all 56 test programs of the API and the page passed with `PLEDGER_FEED=light`. `catching_up_page_test` checks a restore's progress and time left, on the page and in the commands.
 
