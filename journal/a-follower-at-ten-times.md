@@ -31,10 +31,26 @@ Only warm memory was timed by itself. The other gains are read from the threads 
 
 On a loaded machine, one profile had 35% of all time in the kernel's clearing of fresh pages, and that validator fell behind. The last round had concluded that page faults do not matter, since huge pages alone gained nothing. The cost is in the bytes, so only reuse helps.
 
+## Two tables had missed the warm memory
+
+At 10,000 a second, a profile showed replay stalling for 10 to 27 ms, again and again, between 7.6 and 11.7 s after a cold start. The shards of the request keys' table then pass 1.5 MiB, above which an array got a fresh mapping of its own. So did the index of unsaved nullifiers.
+Every validator reaches that point together, and the [third trial's spell](ten-times-on-many-machines.md#the-third-trial) fell in those very seconds. We have not shown that it was the cause.
+
+Both tables now lie in the warm heap. These runs of `carry --rate 10000 --records 3 --seconds 14` took turns on a heavily loaded machine, so they give only CPU time.
+
+| The replay thread | Before (a4ab5e89) | After |
+| --- | --- | --- |
+| Time on fresh pages, ms | 214, 159, 233 | No sample in any run |
+| µs for each transaction | 18.3, 15.5, 16.1 | 16.9, 15.5, 14.4 |
+
+Filters keep their own mappings, since they live long, and no commit waits for the thread that makes them.
+
 ## What is left
 
 No function is over a twentieth of the profile. Request keys take about 4 µs for 66 random cache lines, SHA-256 about 4, allocation 3, and copies 3. The kernel has most of the rest, for sockets, direct writes, reading them back and waking threads.
 The floor of 12 counts no read-back and no waking. We listed the copies that could go, in the log's record, a seal's rows and the link's buffer. They come to about 3 µs, or 0.03 of a core at the target, so we spent the time on [the wait](the-commit-at-ten-times.md).
+
+With three records in a body, as among 60 validators, the thread that votes also unpacks, and takes 28 µs for each. Of that, 23% is the kernel, 20% SHA-256, 14% decoding the sums, and 14% allocation. Halving any one would save about 0.03 of a core.
 
 ## While history is coded
 

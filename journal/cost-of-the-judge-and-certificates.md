@@ -44,3 +44,16 @@ These three cases ran side by side on the same kind of machine, in turn with 0.4
 Five validators were offered 1,350 transactions a second on a busy machine, once for each release. Apart from verifying and sampling, each took 293 µs for a transaction on 0.4, and 302 at ce9903c3.
 Voting, the log and replay fell from 239 to 194. HTTP, the feed and the cache of rows rose from 45 to 91, mostly since every wallet now fetches its transaction's path. Seals' syncs took 5.
 So the budget of a tenth seems to hold, but the later release also carried more in that time, which makes batches cheaper. Half of 0.3's time is far off.
+
+## At the release
+
+`roomy` ran in turn with 0.4 on a machine that ran nothing else, with the seeds 4511 to 4513. Every answer was right. **Both budgets are met,** though by all of the release's changes together, so this does not show that certificates are free.
+
+| | Budget | 3e96f673 | cba9d11b |
+| --- | --- | --- | --- |
+| The wait's p99, s | 0.01 more | 1.215, 1.332, 1.418 | 1.159, 1.163, 1.163 |
+| Five validators' cores, apart from the threads that sample | A tenth more | 9.07, 8.84, 8.54 | 8.60, 8.56, 8.56 |
+| Of those, apart from verifying | | 3.27, 3.16, 2.84 | 2.96, 2.98, 2.91 |
+| The threads that sample, and read seals | | 0.02 to 0.04 | 0.27 to 0.28 |
+
+The host held back 0.4's cores for 1, 14 and 70 s, so its first run is the fairest.
