@@ -92,11 +92,13 @@ groups:
           summary: "{{ $labels.instance }} turns away over a fifth of its calls."
           remedy: Look for a full disk, a flood, or a machine that is slower than its peers.
       # A forecast from less than a day would take a busy hour for the rule.
+      # A validator that has halted no longer measures its disk.
       - alert: PledgerValidatorDiskFilling
         expr: >-
-          pledger_validator_disk_free_bytes < 4 * pledger_validator_disk_reserve_bytes
-          or (predict_linear(pledger_validator_disk_free_bytes[1d], 7 * 86400) < 0
-              and pledger_validator_disk_free_bytes offset 1d)
+          (pledger_validator_disk_free_bytes < 4 * pledger_validator_disk_reserve_bytes
+           or (predict_linear(pledger_validator_disk_free_bytes[1d], 7 * 86400) < 0
+               and pledger_validator_disk_free_bytes offset 1d))
+          unless pledger_validator_diverged == 1
         for: 2m
         labels: {severity: ticket}
         annotations:

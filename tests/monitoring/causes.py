@@ -5,6 +5,7 @@ intervals are the shipped ones, so it takes about eight minutes. Name stories to
 """
 
 import itertools
+import shutil
 import sys
 import time
 from collections.abc import Callable
@@ -71,14 +72,48 @@ def overload_a_wallet(watched: Watched) -> None:
         list(clerks.map(partial(mill, "enterRequest"), (order("draw", f"{n}") for n in range(900))))
 
 
+def start_validator(watched: Watched, name: str) -> None:
+    """`cluster start` would wait for parts that are not going to be ready."""
+    config = watched.folder / name / "validator.toml"
+    validator = watched.enter_context(serve("validator", config, config.with_name("log")))
+    watched.callback(validator.terminate)
+
+
+def bring_back_too_few(watched: Watched) -> None:
+    stop(*VALIDATORS)(watched)
+    for name in VALIDATORS[:2]:
+        start_validator(watched, name)
+
+
+def fork_the_ledger(watched: Watched) -> None:
+    """Two histories grow from the same disks, each with one wallet, and then they meet."""
+    def copy(name: str, source: str, target: str) -> None:
+        shutil.rmtree(watched.folder / name / target, ignore_errors=True)
+        shutil.copytree(watched.folder / name / source, watched.folder / name / target)
+
+    watched.cluster.run("stop")
+    for name in VALIDATORS:
+        copy(name, "data", "image")
+    for party, request in ((MILL, order("draw", "a")),
+                           (BANK, order("grant", "b", counterparty=MILL))):
+        for name in VALIDATORS:
+            copy(name, "image", "data")
+        watched.cluster.run("start", "--only", *VALIDATORS, "relays/00", f"wallets/{party}")
+        watched.admin(party)("enterRequest", request, wait=60)
+        watched.admin(party)("showBalances")  # It waits for the seal's certificate.
+        if party == MILL:
+            watched.cluster.run("stop")
+            copy(VALIDATORS[0], "data", "first-history")
+    stop(VALIDATORS[0])(watched)
+    copy(VALIDATORS[0], "first-history", "data")
+    start_validator(watched, VALIDATORS[0])
+
+
 def fill_the_disks(watched: Watched) -> None:
-    """`cluster start` would wait for wallets that are not going to be ready."""
     stop(*VALIDATORS)(watched)
     for name in VALIDATORS:
-        config = watched.folder / name / "validator.toml"
-        configure(config, disk_reserve_mib=2**30)
-        validator = watched.enter_context(serve("validator", config, config.with_name("log")))
-        watched.callback(validator.terminate)
+        configure(watched.folder / name / "validator.toml", disk_reserve_mib=2**30)
+        start_validator(watched, name)
     watched.admin(MILL)("enterRequest", order("draw", "a"))
 
 
@@ -152,6 +187,9 @@ STORIES = {
                                         "prepare": set_wallets(provers=3)}),
     "dead-cluster": Story(NO_LEDGER, stop(*VALIDATORS)),
     "no-quorum": Story(NO_LEDGER | {"ValidatorNotReady"}, stop(*VALIDATORS[1:])),
+    "too-few-back": Story(NO_LEDGER | {"ValidatorNotReady", "NeedsRecovery"}, bring_back_too_few),
+    "two-histories": Story(NO_LEDGER | {"ValidatorNotReady", "ValidatorDiverged", "NeedsRecovery"},
+                           fork_the_ledger),
     "dead-validator": Story({"Down", "LittleMargin"}, stop(VALIDATORS[0])),
     "dead-relay": Story({"Down", "WalletNotReady"}, stop("relays/00")),
     "unmarked-change": Story({"Down", "WalletNotReady", "AccessUnrecorded"},

@@ -63,7 +63,8 @@ def cases() -> dict[str, Case]:
             instance: {"leading": 0, "ready": 0, "needs_recovery": 1}
             for instance in ("leader", "follower")}),
         "one that asks for a recovery": Case(set(), {"follower": {"needs_recovery": 1}}),
-        "another history": Case({"ValidatorDiverged"}, {"follower": {"diverged": 1}}),
+        "another history": Case({"ValidatorDiverged"},
+                                {"follower": {"diverged": 1, "disk_free_bytes": 0}}),
         "a dead wallet": Case({"Down"}, {"wallet": DOWN}),
         "a dead relay": Case({"Down"}, {"relay": DOWN}),
         "sixty with little margin": Case({"LittleMargin"}, {"leader": {"may_fail": 7}}),
