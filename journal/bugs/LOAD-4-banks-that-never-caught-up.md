@@ -19,7 +19,24 @@ A relay also keeps the last 256 MiB of old detail files that it has passed on, a
 | Hold more of the newest seals | It moves the cliff, and every relay pays the memory always |
 | Keep old files unchecked for a few seconds | One lying validator could stall all who are behind |
 
-A relay that starts while all of its readers are behind has seen no demand, and still sends 200 MB/s unless `feed_mbit` is set.
+**On real processes.** A second reader tried this on a busy machine, with a relay whose floor and memory of recent seals were cut to a hundredth, and three validators at 100 transactions a second.
+Twenty-five scripted readers fetched scan and detail files, four seals at a time, which needed about 5.4 MB/s. They paused for about 20 s. Each row is one run.
+
+| Relay | They first followed for | Median seals behind, 0; 20; 40 s after the pause | MB/s while behind |
+| --- | --- | --- | --- |
+| Without the fix | 20 s | 73; 89; 107 | 4.2 |
+| Only keeping old files | 20 s | 73; 87; 103 | 4.4 |
+| Only counting older seals | 20 s | 74; 28; 0 | 8.6 |
+| With both | 20 s | 73; 29; 0 | 8.5 |
+| With both | 20 s | 74; 26; 0 | 8.8 |
+| With both | 8 s, and most had already slipped | **102; 123; 157** | Not recorded |
+| With both | No time | **65; 36; 35** | 6.8 |
+| With both, and `feed_mbit = 80` | No time | 64; 1; 1 | 10 |
+
+At this scale the rule for large replies gives more than the floor. The relay's link to the validators was free, so these runs cannot show what keeping old files gains.
+Stopping the benchmark's driver showed nothing, since that stops the traffic too.
+
+**What is left.** The bound is the past demand for the newest seals. So readers may still never catch up if they fall behind while the load is rising, or before the relay starts. Setting `feed_mbit` avoids that.
 
 **Tests.** `ReplyPacerTest.ACrowdThatHasFallenBehindGainsOnTheLedgerAndTakesNoMoreOfTheLink` and `RelayCoreTest.BanksThatAreBehindShareOldDetailFilesWhateverRangesTheyAskFor` failed without the fix.
 `RelayCoreTest.AFalseOldDetailFileIsNeverServedAgain` guards the check.
