@@ -42,7 +42,7 @@ class MeteredTransport final : public wallet::Transport {
            const net::SharedControl& control, Callback<wallet::Response> done) override;
   void get_updates(uint32_t source, uint64_t first, Duration timeout,
                    Callback<wallet::Response> done) override {
-    feed_->get_updates(source % sources(), first, timeout, std::move(done));
+    feed_->get_updates(source, first, timeout, std::move(done));
   }
   void follow(const ledger::SharedSet& validators) override;
 

@@ -28,9 +28,6 @@ struct HttpClientOptions {
   // is sent. An error then fails the connection with `untrusted_certificate`.
   std::function<Result<>(const std::string&)> check_operator = nullptr;
   std::shared_ptr<Line> line = {};  // With `http2`.
-  // With `http2`. Once the server's machine has accepted it, it waits long for its handshake. In a
-  // crowd, to dial again would only put it at the back.
-  bool keeps_its_place = false;
 };
 
 // Errors: `unreachable` and `busy` mean that the request was never sent. After `timeout`,
@@ -56,10 +53,6 @@ class HttpClient {
 
   // Closes the connections, and fails the requests that they carry.
   virtual void hang_up() = 0;
-
-  // Only HTTP/2 tells. A `queued` one has been accepted, and its handshake has not ended.
-  enum class Stage : uint8_t { closed, dialling, queued, open };
-  virtual Stage stage() const { return Stage::closed; }
 };
 
 // One request on a connection of its own, for commands and tests. It blocks.

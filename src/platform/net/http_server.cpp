@@ -9,8 +9,6 @@ namespace {
 
 // Connections past the limit that are told so. Any more are just closed.
 constexpr size_t kMostRefusalsAtOnce = 128;
-// Some seconds of a thread's work. Any more are closed, so that no flood makes the wait endless.
-constexpr size_t kMostAwaitingHandshake = 8192;
 
 struct Load {
   std::shared_ptr<Occupancy> occupancy;
@@ -65,26 +63,8 @@ class Shard final : public ServerSession::Owner {
     });
   }
 
-  // Any thread may call it. The loop serves one in each of its rounds, so that it ends the
-  // handshakes that it has begun before it begins a crowd of others.
-  void serve_in_turn(Descriptor socket) {
-    if (waiting_ >= kMostAwaitingHandshake) return;
-    ++waiting_;
-    loop_->post([this, socket = std::move(socket)]() mutable {
-      queue_.push_back(std::move(socket));
-      if (queue_.size() == 1) loop_->post([this] { serve_next(); });
-    });
-  }
-
  private:
   using Session = std::shared_ptr<ServerSession>;
-
-  void serve_next() {
-    if (!has_hung_up(queue_.front())) serve(std::move(queue_.front()));
-    queue_.pop_front();
-    --waiting_;
-    if (!queue_.empty()) loop_->post([this] { serve_next(); });
-  }
 
   std::vector<Session> copy_sessions() const { return {sessions_.begin(), sessions_.end()}; }
 
@@ -123,8 +103,6 @@ class Shard final : public ServerSession::Owner {
   const std::shared_ptr<EventLoop> loop_;  // Responders may outlive the server.
   const NextOwner next_owner_;
   absl::flat_hash_set<Session> sessions_;
-  std::deque<Descriptor> queue_;
-  std::atomic<size_t> waiting_ = 0;  // Those, and the ones on their way to the loop.
 };
 
 // Shards that take connections in turn.
@@ -144,23 +122,20 @@ class ShardedServer final : public HttpServer {
     for (const auto& loop : options_.urgent_loops) add_shard(urgent_, loop);
     add_threads(usual_, options_.thread_name, std::max(options_.threads, 1U));
     add_threads(greeters_, "handshakes", options_.handshake_threads);
-    if (options_.handshake_threads > 0) door_.emplace("listener");
   }
 
   // The listener stops first, and then each shard before those to which it hands connections.
   ~ShardedServer() override {
-    if (door_) door_->stop();
     for (const auto& shard : first_crew().shards) shard->loop().stop();
   }
 
   Result<> listen() {
     Result<> outcome;
-    EventLoop& loop = door_ ? *door_ : first_crew().shards.front()->loop();
+    EventLoop& loop = first_crew().shards.front()->loop();
     loop.call([&] {
       outcome =
           Listener::open(loop, options_.listen, [this](Descriptor socket) {
-            Shard& shard = *first_crew().next();
-            door_ ? shard.serve_in_turn(std::move(socket)) : shard.serve(std::move(socket));
+            first_crew().next()->serve(std::move(socket));
           }).map([&](Listener opened) { port_ = listener_.emplace(std::move(opened)).port(); });
     });
     return outcome;
@@ -196,8 +171,6 @@ class ShardedServer final : public HttpServer {
   Crew urgent_;
   Crew usual_;
   Crew greeters_;
-  // It listens if there are greeters. On one of theirs, a crowd would overflow the kernel's queue.
-  std::optional<EventLoop> door_;
   std::optional<Listener> listener_;
   uint16_t port_ = 0;
 };

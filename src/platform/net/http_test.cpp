@@ -118,42 +118,6 @@ TEST_F(HttpTest, AnUrgentClientIsServedOnItsOwnLoop) {
   server.reset();
 }
 
-// It holds up the thread for handshakes, as a crowd does.
-struct SlowDoorman final : Doorman {
-  bool admits_network(const std::string&) override {
-    ++handshakes;
-    is_busy.wait(true);
-    return true;
-  }
-  std::shared_ptr<void> admit_client(const std::string&, const std::string&) override {
-    return std::make_shared<bool>();
-  }
-  bool admits_request(const std::string&) override { return true; }
-
-  std::atomic<int> handshakes = 0;
-  std::atomic<bool> is_busy = true;
-};
-
-TEST_F(HttpTest, InACrowdAClientKeepsItsPlaceAndOneThatHasLeftCostsNoHandshake) {
-  SlowDoorman doorman;
-  options.doorman = &doorman;
-  options.handshake_threads = 1;
-  serve();
-  const auto patient = HttpClient::open(
-      loop, {.server = address, .tls = trust, .http2 = true, .keeps_its_place = true});
-  auto answer = begin(*patient, post(1));
-  EXPECT_TRUE(eventually([&] { return doorman.handshakes == 1; }));
-  const auto hasty = HttpClient::open(loop, {.server = address, .tls = trust, .http2 = true});
-  EXPECT_FALSE(begin(*hasty, post(1)).get());
-
-  doorman.is_busy = false;
-  doorman.is_busy.notify_all();
-  EXPECT_TRUE(answer.get());
-  EXPECT_TRUE(begin(*hasty, post(1)).get());
-  EXPECT_EQ(doorman.handshakes, 2);
-  server.reset();
-}
-
 TEST_F(HttpTest, ACancelledRequestEndsAtBothEndsAndKeepsItsConnection) {
   serve();
   const auto client = HttpClient::open(loop, {.server = address, .tls = trust, .http2 = true});

@@ -204,13 +204,13 @@ void Client::send_copy(CallId id, OpenCall& open) {
   const Instant now = loop_.now();
   refused_.erase(id);
   follow_validators();
-  const uint32_t route = next_route(open);
   // Every validator that it knows may have left.
   if (now - std::max(open.began, answered_at_) > kStall) {
-    validators_->ask(transport_, route, now);
+    validators_->ask(transport_, counts_.envelopes % transport_.sources(), now);
     on_stall_();
   }
   const CallKind kind = kind_of(*open.call);
+  const uint32_t route = next_route(open);
   const bool explores = kind == CallKind::confirm && open.copies == 0;
   const uint32_t validator = explores ? picker_.explore(now) : picker_.choose(now, open.waiting_on);
   if (open.copies++ == 0) open.first_route = route;

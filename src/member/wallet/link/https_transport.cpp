@@ -8,7 +8,6 @@
 #include "crypto/random.h"
 #include "discovery/discovery.h"
 #include "fanout/known_updates.h"
-#include "wallet/link/times.h"
 
 namespace pledger::wallet {
 namespace {
@@ -19,7 +18,6 @@ constexpr size_t kMaxBodyBytes = 1 << 30;
 constexpr Duration kIdleLimit = std::chrono::minutes(4);
 // A lane that has moved on leaves no socket behind for long.
 constexpr Duration kFeedIdleLimit = std::chrono::seconds(30);
-constexpr int kQueuesAtOnce = 3;  // As many as the relays that a wallet keeps.
 
 net::HttpDone responding_to(Callback<Response> done) {
   return [done = std::move(done)](Result<net::HttpResponse> response) mutable {
@@ -49,16 +47,16 @@ class HttpsTransport final : public Transport {
 
   void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
             Callback<Response> done) override {
-    send(Use::calls, is_direct() ? validator : route,
-         with_updates({.method = "POST",
-                       .target = protocol::call_path(validator),
-                       .body = std::move(envelope)}),
-         timeout, std::move(done));
+    client(Use::calls, is_direct() ? validator : route)
+        .request(with_updates({.method = "POST",
+                               .target = protocol::call_path(validator),
+                               .body = std::move(envelope)}),
+                 timeout, responding_to(std::move(done)));
   }
 
   void ping(uint32_t route, Duration timeout, Callback<Response> done) override {
-    send(is_direct() ? Use::unproven : Use::calls, route, {.target = "/readyz"}, timeout,
-         std::move(done));
+    client(is_direct() ? Use::unproven : Use::calls, route)
+        .request({.target = "/readyz"}, timeout, responding_to(std::move(done)));
   }
 
   void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
@@ -70,11 +68,10 @@ class HttpsTransport final : public Transport {
 
   void get_updates(uint32_t source, uint64_t first, Duration timeout,
                    Callback<Response> done) override {
-    const net::HttpRequest request{.target = protocol::updates_path(first)};
-    if (is_direct()) return send(Use::unproven, any_validator(), request, timeout, std::move(done));
-    // Every wallet asks in an outage, so that must take no new connection.
-    const bool reads = source >= routes() || stage_of(Use::feed, source) == Stage::open;
-    send(reads ? Use::feed : Use::calls, source, request, timeout, std::move(done));
+    net::HttpClient& asked =
+        is_direct() ? client(Use::unproven, any_validator()) : client(Use::feed, source);
+    asked.request({.target = protocol::updates_path(first)}, timeout,
+                  responding_to(std::move(done)));
   }
 
   void follow(const ledger::SharedSet& validators) override {
@@ -94,36 +91,7 @@ class HttpsTransport final : public Transport {
   // which member of a group leads: the other members read no feed, so they know no joiner.
   enum class Use : uint8_t { calls, feed, unproven };
 
-  using Stage = net::HttpClient::Stage;
-
   bool is_direct() const { return endpoints_->relays.empty(); }
-
-  Stage stage_of(Use use, uint32_t relay) const {
-    const auto found = clients_.find({use, relay, std::nullopt});
-    return found == clients_.end() ? Stage::closed : found->second->stage();
-  }
-
-  // When several relays are slow to shake hands, a crowd is waiting at all of them. If each wallet
-  // in it turned to the rest too, the work would multiply. They may be hung, so it does, but
-  // slowly.
-  bool may_join_another() const {
-    int queues = 0;
-    for (uint32_t route = 0; route < routes(); ++route)
-      queues += stage_of(Use::calls, route) == Stage::queued ? 1 : 0;
-    return loop_.now() - joined_at_ >= (queues + 1 - kQueuesAtOnce) * kTimeout;
-  }
-
-  void send(Use use, uint32_t server, const net::HttpRequest& request, Duration timeout,
-            Callback<Response> done) {
-    if (use == Use::calls && !is_direct() && stage_of(use, server) == Stage::closed) {
-      if (!may_join_another()) {
-        const Response unsent{.failure = Error{"unreachable", "the relays are slow to connect"}};
-        return loop_.after(timeout, lifetime_.guard(std::bind_front(std::move(done), unsent)));
-      }
-      joined_at_ = loop_.now();
-    }
-    client(use, server).request(request, timeout, responding_to(std::move(done)));
-  }
 
   Result<> check_operator(uint32_t route, const std::string& name) {
     operators_[route] = name;
@@ -201,8 +169,7 @@ class HttpsTransport final : public Transport {
                                      .idle_limit = use == Use::feed ? kFeedIdleLimit : kIdleLimit,
                                      .http2 = true,
                                      .is_urgent = use == Use::calls && !is_direct(),
-                                     .line = endpoints_->line,
-                                     .keeps_its_place = !is_direct()};
+                                     .line = endpoints_->line};
       if (options.is_urgent)
         options.check_operator = std::bind_front(&HttpsTransport::check_operator, this, server);
       client = net::HttpClient::open(loop_, std::move(options));
@@ -224,8 +191,6 @@ class HttpsTransport final : public Transport {
   std::map<std::tuple<Use, uint32_t, std::optional<ledger::Epoch>>,
            std::unique_ptr<net::HttpClient>>
       clients_;
-  Instant joined_at_ = loop_.now();  // When it last dialled a relay for calls.
-  Lifetime lifetime_;
 };
 
 }  // namespace

@@ -1,16 +1,12 @@
 #include "wallet/link/https_transport.h"
 
 #include <gtest/gtest.h>
-#include <unistd.h>
 
 #include <future>
 
-#include "net/detail/socket.h"
 #include "net/http_server.h"
 #include "net/ports.h"
 #include "relay/test_validators.h"
-#include "testing/eventually.h"
-#include "wallet/link/times.h"
 
 namespace pledger::wallet {
 namespace {
@@ -82,56 +78,6 @@ TEST(HttpsTransport, WithoutRelaysItsCallsAndReadsOfSealsSayHowManyUpdatesItHasS
   EXPECT_EQ(call_status.get(), 503);
   EXPECT_EQ(seals_status.get(), 503);
   loop.stop();
-}
-
-// Relays that take each connection and its first bytes, and never answer.
-class SwampedRelays : public ::testing::Test {
- protected:
-  SwampedRelays() {
-    Endpoints endpoints{.tls = net::Tls::make({}).value()};
-    const auto take = [this](Descriptor socket) {
-      char hello = 0;
-      EXPECT_EQ(::read(sockets.emplace_back(std::move(socket)).get(), &hello, 1), 1);
-      ++connections;
-    };
-    relays_loop.call([&] {
-      while (listeners.size() < 4) {
-        listeners.push_back(net::Listener::open(relays_loop, {"127.0.0.1", 0}, take).value());
-        endpoints.relays.push_back({"127.0.0.1", listeners.back().port()});
-      }
-    });
-    transport = open_https_transport(loop, std::make_shared<Endpoints>(endpoints));
-  }
-  ~SwampedRelays() override {
-    relays_loop.stop();
-    loop.stop();
-  }
-
-  net::EventLoop relays_loop{"relays"};
-  std::vector<net::Listener> listeners;
-  std::vector<Descriptor> sockets;
-  std::atomic<int> connections = 0;
-  net::EventLoop loop{"test"};
-  std::unique_ptr<Transport> transport;
-};
-
-TEST_F(SwampedRelays, AWalletThatWaitsAtThreeIsSlowToJoinAnotherAndJoinsNoneForUpdates) {
-  const auto ask_the_first = [&](uint32_t count) {
-    loop.call([&] {
-      for (uint32_t route = 0; route < count; ++route) {
-        transport->ping(route, 10ms, [](const Response&) {});
-        transport->get_updates(route, 0, 10ms, [](const Response&) {});
-      }
-    });
-  };
-  const Instant began = loop.now();
-  ask_the_first(3);
-  ASSERT_TRUE(testing::eventually([&] { return connections >= 3; }));
-  ASSERT_TRUE(testing::eventually([&] {
-    ask_the_first(4);
-    return connections >= 4;
-  }));
-  EXPECT_GE(loop.now() - began, kTimeout);
 }
 
 // Its list has one address. Of the voters that it learns of, `live` is the only one that answers.

@@ -50,7 +50,6 @@ void Channel::connect(const Address& address, const std::string& expected_host) 
   socket_.connect(address, [self = shared_from_this(), expected_host](const Result<>& connected) {
     if (self->closed_) return;
     if (!connected) return self->abort(connected.error());
-    self->on_connected();
     self->tls_.begin_as_client(expected_host);
     self->flush();
     self->read();

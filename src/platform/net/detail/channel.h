@@ -54,7 +54,6 @@ class Channel : public std::enable_shared_from_this<Channel> {
   size_t queued_bytes() const { return queued_bytes_; }
 
  protected:
-  virtual void on_connected() {}  // A client's, before its handshake.
   // Asked once, as the handshake ends. With another loop the connection leaves this one, and that
   // loop runs `on_arrived` and then `on_established`.
   virtual EventLoop* leave_for() { return nullptr; }

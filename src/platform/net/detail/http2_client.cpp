@@ -41,10 +41,6 @@ class Http2Client final : public HttpClient, Http2Connection::Owner {
     for (const auto& connection : connections_) connection->abort({"closed", "we hung up"});
   }
 
-  Stage stage() const override {
-    return connections_.empty() ? Stage::closed : connections_.back()->stage();
-  }
-
  private:
   Headers head_of(const HttpRequest& request) const {
     Headers head;

@@ -7,7 +7,6 @@ namespace {
 
 // A server can state any length, so a longer body gets its room only as it arrives.
 constexpr size_t kMostReservedBytes = 16 << 20;
-constexpr Duration kPatienceInQueue = std::chrono::seconds(20);
 
 }  // namespace
 
@@ -21,13 +20,6 @@ void Http2Connection::dial() {
 bool Http2Connection::takes_requests() const {
   return !is_closed() && wire_.takes_requests() &&
          (!calls_.empty() || loop().now() - used_at_ < options_.idle_limit);
-}
-
-HttpClient::Stage Http2Connection::stage() const {
-  using enum HttpClient::Stage;
-  if (!takes_requests()) return closed;
-  if (is_established()) return open;
-  return is_accepted_ ? queued : dialling;
 }
 
 void Http2Connection::carry(OwnedCall call) {
@@ -62,13 +54,9 @@ void Http2Connection::drop_if_idle() {
   takes_requests() ? idleness_.ring_by(used_at_ + options_.idle_limit) : owner_.on_idle();
 }
 
-void Http2Connection::await_sign_of_life(Duration patience) {
-  patience_ = loop().start_timer(patience, [this] { abort({"silent", "no answer in time"}); });
-}
-
-void Http2Connection::on_connected() {
-  is_accepted_ = true;
-  if (options_.keeps_its_place) await_sign_of_life(kPatienceInQueue);
+void Http2Connection::await_sign_of_life() {
+  patience_ =
+      loop().start_timer(kClientPatience, [this] { abort({"silent", "no answer in time"}); });
 }
 
 void Http2Connection::on_established() {

@@ -51,7 +51,6 @@ class Http2Connection final : public Channel, Http2Wire::Observer {
 
   void dial();
   bool takes_requests() const;
-  HttpClient::Stage stage() const;
   bool has_calls() const { return !calls_.empty(); }
 
   void carry(OwnedCall call);
@@ -62,8 +61,7 @@ class Http2Connection final : public Channel, Http2Wire::Observer {
   using StreamId = Http2Wire::StreamId;
 
   void drop_if_idle();
-  void await_sign_of_life(Duration patience = kClientPatience);
-  void on_connected() override;
+  void await_sign_of_life();
   void on_established() override;
   size_t on_data(ByteView bytes) override;
   void on_written() override { wire_.pump(); }
@@ -84,7 +82,6 @@ class Http2Connection final : public Channel, Http2Wire::Observer {
   Timer patience_;
   Alarm idleness_{loop(), [this] { drop_if_idle(); }};
   Instant used_at_;
-  bool is_accepted_ = false;
   bool may_have_sent_ = false;
   bool has_answered_ = false;
 };

@@ -1,7 +1,6 @@
 #include "net/detail/socket.h"
 
 #include <fmt/format.h>
-#include <poll.h>
 
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -175,11 +174,6 @@ std::string network_of(const Descriptor& socket) {
   const auto bytes = address.to_bytes();
   constexpr size_t kPrefixBytes = 8;
   return {bytes.begin(), address.is_v4_mapped() ? bytes.end() : bytes.begin() + kPrefixBytes};
-}
-
-bool has_hung_up(const Descriptor& socket) {
-  pollfd watched{.fd = socket.get(), .events = POLLRDHUP, .revents = 0};
-  return ::poll(&watched, 1, 0) > 0;
 }
 
 struct Listener::State : std::enable_shared_from_this<State> {

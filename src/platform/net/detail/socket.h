@@ -39,8 +39,6 @@ class Socket {
 
 // What limits count as one client: an IPv4 address, or the /64 of an IPv6 address.
 std::string network_of(const Descriptor& socket);
-// Whether the other end has closed, even if some of what it sent is still unread.
-bool has_hung_up(const Descriptor& socket);
 
 // Make and destroy it on its loop.
 class Listener {
