@@ -62,6 +62,8 @@ Each was a stall or a needless election. A seed replays only at its own commit, 
 | 412817 | An origin spoiled its own signature, which only its co-signer checks. That was the leader, so followers left it for not ordering the body | It verifies a body that it has asked for itself |
 | 504981 | The follower said that it was misled, and the simulated operators did not act on that | They follow the runbook's new step |
 
+Later sweeps found [one more stall](recovery-act.md#a-rival-that-nobody-saw), and one more error of the oracle. After those fixes, **none of 11400001 to 11420000** failed at a4ab5e89, and none of 11600001 to 11620000 shortly before 343d1612.
+
 ## Wrong guesses in the oracle
 
 - The cheap stand-in for Ed25519 compared only half of a signature, so a sound validator seemed to pass on a false certificate. It now compares all.
