@@ -351,6 +351,18 @@ TEST_F(Scene, AReleaseThatLosesItsLineToAnotherCopyDoesNotLiveOffALaterRepayment
   EXPECT_LE(last(release, "FIRST").position, last(repay, "LATER").position);
 }
 
+// If the first proof were replaced, each transaction would have a draw behind the other's payment.
+TEST_F(Scene, PaymentsToTwoBanksAmongDrawsDoNotWaitForEachOther) {
+  script = {.seed = 60072397, .party = kMill, .opening = 3, .cores = 8};
+  add(Verb::enter, {{pay, "A", {1'000}, kAlder}});
+  add(Verb::enter, {{draw, "B", {1'000}}});
+  add(Verb::enter, {{pay, "C", {6'000}, kBirch}});
+  for (const int64_t cents : {5'000, 4'000, 6'000})
+    add(Verb::enter, {{draw, std::to_string(cents), {cents}}});
+  play_it();
+  EXPECT_EQ(record.books.drawn, record.opening.drawn + Amount{16'000});
+}
+
 TEST_F(Scene, OneClerksPaybacksAndAcceptancesOnALineCommitInOrder) {
   script.opening = 4;
   script.longest_delay = 2s;

@@ -188,6 +188,7 @@ void Judge::on_sealed(JobId id) {
 
 std::vector<JobId> Judge::followers_of(std::span<const JobId> jobs) const {
   absl::flat_hash_set<Counter> shaken;
+  std::vector<Entry*> lost;
   std::vector<JobId> followers;
   for (const auto& [id, job] :
        std::ranges::subrange(jobs_.find(std::ranges::min(jobs)), jobs_.end())) {
@@ -195,10 +196,13 @@ std::vector<JobId> Judge::followers_of(std::span<const JobId> jobs) const {
       return shaken.contains(stake.counter) && review(id, stake) != Review::send;
     };
     if (std::ranges::count(jobs, id) == 0) {
-      if (job.stage != Job::unsent || std::ranges::none_of(job.stakes, waits)) continue;
+      if (job.stage != Job::unsent) continue;
+      const auto follows = std::bind_front(&Judge::follows_in_a_lane, this, std::cref(job));
+      if (std::ranges::none_of(job.stakes, waits) && std::ranges::none_of(lost, follows)) continue;
       followers.push_back(id);
     }
     for (const Stake& stake : job.stakes) shaken.insert(stake.counter);
+    lost.insert(lost.end(), job.entries.begin(), job.entries.end());
   }
   return followers;
 }

@@ -97,6 +97,7 @@ class Judge {
   static bool nets_in_a_lane(const Job& job, Sums inputs);
   Rulings left_short_by(std::span<Entry* const> passing) const;
   Review review_as_passed(const Job& job) const;
+  bool follows_in_a_lane(const Job& job, const Entry* first) const;
   Review review_in_lanes(JobId id) const;
   // Those on the docket, in turn, and then those of the jobs that may commit.
   std::vector<Entry*> all_admitted() const;

@@ -38,25 +38,27 @@ std::vector<Entry*> Judge::all_admitted() const {
   return all;
 }
 
-// No counter shows these two orders. The job may wait only for an earlier one, since a later one
-// may need its notes.
+// No counter shows these two orders.
+bool Judge::follows_in_a_lane(const Job& job, const Entry* first) const {
+  const Want& want = first->want;
+  const bool bars_gifts = want.bars_later_gifts(sealed_);
+  const bool books = !want.ruling && books_loans(want.request, sealed_);
+  if ((!bars_gifts && !books) || !first->lane->undecided.contains(want.rank)) return false;
+  return std::ranges::any_of(job.entries, [&](const Entry* entry) {
+    const Want& later = entry->want;
+    return entry->is_from(*first->lane, want.rank) && entry->turn() > first->turn() &&
+           outcome_in(entry->result) == Outcome::committed &&
+           ((bars_gifts && later.change().gains().min(want.change().losses()) != Sums{}) ||
+            (books && later.request.to == want.request.to && books_loans(later.request, sealed_)));
+  });
+}
+
+// The job may wait only for an earlier one, since a later one may need its notes.
 Review Judge::review_in_lanes(JobId id) const {
   const Job& job = jobs_.at(id);
   Review worst = Review::send;
   for (const Entry* first : all_admitted()) {
-    const Want& want = first->want;
-    if (first->job == id) continue;
-    const bool bars_gifts = want.bars_later_gifts(sealed_);
-    const auto passes_it = [&](const Entry* entry) {
-      if (!entry->is_from(*first->lane, want.rank) || entry->turn() < first->turn() ||
-          outcome_in(entry->result) != Outcome::committed ||
-          !first->lane->undecided.contains(want.rank))
-        return false;
-      return (bars_gifts && entry->want.change().gains().min(want.change().losses()) != Sums{}) ||
-             (entry->want.request.to == want.request.to && !want.ruling &&
-              books_loans(want.request, sealed_) && books_loans(entry->want.request, sealed_));
-    };
-    if ((!bars_gifts && !want.request.to) || std::ranges::none_of(job.entries, passes_it)) continue;
+    if (first->job == id || !follows_in_a_lane(job, first)) continue;
     if (!first->job || first->job > id || first->is_doomed) return Review::drop;
     worst = Review::wait;
   }
