@@ -84,7 +84,7 @@ After 5 s the wallet said that about 20 s were left, and after 15 s, about 10. O
 So a light wallet's start reads no details. Its extra 0.3 MB are the summaries since its waypoint, and 48 hurried slots.
 Among 60 validators, all but the hints take 0.109 Mbit/s. Even this idle wallet would therefore need about 0.21 at 1,500 a second (arithmetic).
 
-At 70a8de36, all 56 test programs of the API and the page passed with `PLEDGER_FEED=light`. `catching_up_page_test` checks a restore's progress and time left, on the page and in the commands.
+At 70a8de36, all 56 test programs of the API and the page passed with `PLEDGER_FEED=light`, and all 57 did after [slots got their slack](how-fast-slots-go.md#far-above-the-mean). `catching_up_page_test` checks a restore's progress and time left, on the page and in the commands.
 
 ## In the simulator
 

@@ -78,4 +78,28 @@ It saves about a quarter, and makes every first handshake a quarter dearer. A wa
 ### The benchmark's ports
 
 At 70a8de36, three quiet runs of the crowd had not ended after 100 s. Its processes spent 55% of their time searching for a free port, so it now gets the whole range.
-One run on a shared machine was then back in 41.2 s, with a p99 of 1.119 s for the others. We then gave the crowd five of the relays' cores, and did not measure again.
+One run on a shared machine was then back in 41.2 s, with a p99 of 1.119 s for the others. We then gave the crowd five of the relays' cores. One quiet run at b70a8e10 then took **52.6 s**, with 1.092 s for the others.
+
+### A queue for handshakes, which was taken back
+
+Five handshakes for each wallet hold only while relays answer at once. On a loaded machine, the kernel counted 39 connections for each wallet of the crowd, and 4.8 million overflows of the relays' listen queues. The code shows why:
+
+- A wallet hangs up on a handshake after 5 s, and dials again. The relay still shakes hands with the connection that it left.
+- Until one relay has answered, the copies of its first Confirm go to all eight.
+- After a second with no answer, it asks one source after another for updates of the validators, each on a new connection.
+
+[A patch](relays-for-a-crowd-queue.patch) changes all three. A relay accepts at once, shakes hands in order, and skips those that have left.
+A wallet keeps its place for 20 s, joins a fourth queue only after 4 s, and asks for updates on the connection of its calls. We did not measure its parts alone.
+
+| Machine | Patch | Back in, s | Connections for a wallet | Others' p99, s | Relays' CPU, s |
+| --- | --- | --- | --- | --- | --- |
+| Load of about 70 | No | 70.5 | 39 | 1.25 | 282 |
+| Load of 130 to 160, which starved the others' own threads | Yes | 47.5, 55.8 | 9.5, 10.0 | 11.9, 9.6 | 240, 280 |
+| Quiet | No | 52.6 | | 1.09 | 211 |
+| Quiet | Yes | 56.6, 46.6, 48.7 | 11.1, 9.7, 9.9 | 1.72, 1.48, 1.67 | 284, 240, 248 |
+
+So on a quiet machine it gained no clear time, and lost the half of the target that had been met. **We were wrong that the extra connections set the time, and its cause is still unknown.**
+Both quiet versions used only about 10 of 32 cores, which suggests timeouts. The next step is to record when each wallet is back, and what the last ones wait for.
+
+The patch's first version asked the relay's limits about a connection as it joined the queue. Those allow an address 1,000 handshakes that have proved no member, and the benchmark's crowd has one address.
+It then made 1.7 million connections, and was not back in 120 s. That limit may also hold the benchmark's crowd up in a way that a real one would not be.
