@@ -32,6 +32,18 @@ These are single runs on a 32-core machine under a load of 50 to 130, so the one
 | Before | 47.1 s | 218 | 33.4 s | 12.9 s | 5,423 | 2.38 |
 | **After** | 6.4 s | 584 | 1.25 s | 1.26 s | 0 | 1.01 |
 
+Three changes were then turned off, one at a time. The last three runs shared a load of up to 240, which starved their validators too, so none of them recovered.
+
+| | Hosted p99 | Longest wait | Proofs again | Envelopes for a call |
+| --- | --- | --- | --- | --- |
+| With all | 6.3 s | 8.6 s | 0 | 1.01 |
+| Beside it, with the delay provers at low priority | 5.8 s | 7.7 s | 0 | 1.01 |
+| With all | 13.5 s | 19.5 s | 0 | 1.08 |
+| Beside it, without the loop's lag | 14.0 s | 18.4 s | 0 | 1.13 |
+| Beside it, without the limit | 20.8 s | 42.9 s | 50 | 1.20 |
+
+So the provers' priority gained nothing here, and the limit does the most. With the limit, the lag saves a host only some copies. The other three changes were not measured alone.
+
 The first change serves lone wallets too. A driver of 500 light wallets at 500 requests a second needs about 1.9 cores. Held to one, its p99 went from 36 s to 19 s, and its proofs made again from 2,422 to 960.
 Neither recovered in that pair, probably because the whole machine was full. In a second run the new one had a p99 of 12 s, 404 proofs again, and 1.23 s from ten seconds after its cores came back.
 Those wallets suffer more than a host's, since each must read every seal however little it sends. We did not trace their remaining proofs.

@@ -64,6 +64,19 @@ The longer wait was not traced. It is about as much as the longer time to commit
 `bench/wallet/each-transaction` ran only on the loaded machine, twice each in turn. It gave 2.15 and 1.95 ms for 3e96f673, and **2.04 and 2.33 ms** now, which shows no difference.
 Those include 308 wallets' reading of the row. The profile that remains is flat: the disk has 17%, the signatures 8%, the exchanges about 6%, building 5% and the check of the relation 3%.
 
+## A second profile, of a host
+
+A host of 3,000 members among 200 banks took 1.5 to 1.6 cores for 600 transactions a second on a loaded machine. That is about 2.6 ms for each, with its openings and idle wallets, so **the target is still missed.**
+The disk's threads had 29%, the three calls' key exchanges 8.5%, waiting and waking 7%, building 6%, sending 4%, the search 3% and timers 3%. In a driver of 270 light wallets, the seals' signatures had 11%.
+
+| Tried, each by itself | Gain | Kept |
+| --- | --- | --- |
+| A wallet looks its own member up once for each registry | From 1.9% of the profile to 0.6%, which is too little to show in the total | Yes |
+| Huge pages, and no memory given back | 1.47 cores against 1.51, for a quarter more memory | No |
+| The wallets' loops rest for 1 ms, as a relay's do | None: 1.42 cores against 1.38, and 1.21 against 1.19, on a full machine. The sleeps cost what the wakings had | No |
+
+A host's members could share their Confirms, for perhaps 8%. That was not built, since each wallet learns from its own which validator to use.
+
 ## The design that lost
 
 Commit 0010fd22 has cryptography of our own, and 99157fe6 took it out again.
