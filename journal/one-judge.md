@@ -141,11 +141,60 @@ A generator for just these races, `judge_sim --passes`, showed that and three mo
 
 A wallet whose feed stalls now sends one clerk's transactions in turn, where it sent them together.
 
-Four cases are left, and in each every answer is true where the ledger has it.
+Three cases are left. In each, every answer is true where the ledger has it, and no acceptance is involved that its line had turned away, so nobody is told to wire wrongly.
 
 - Another's act commits while both requests are under way, and leaves enough for only one. If the later one has been sent, it stands and the earlier one is refused. Nobody can call a transaction back, so only the table's first cure would help.
+  The model allows that, but it reports 60048012, with a cut, a restart and a second copy. There a later pair left after the cut had been read, and the earlier one was refused. We take it for the escrow that recalled rows give up, and have not fixed it. The line was not passed.
 - Both have been sent, and both commit. The answers and the books are those of running the two in order, ahead of that act.
-- A draw passes a repayment and commits, and only then does another copy's retry of that invoice take the returned cash (9410398 with `--races`, 1 of 20,000). The repayment commits on the draw's cash, and the model reports it. It lacked its cash at no place in the ledger, so a refusal would be false. This is the retry's race above.
 - A row that awaits approval, or depends on one that does, holds no money. If a colleague spends it after a row below has passed, the row takes the books as it finds them once it may go. Refusing it sooner would decide what no approver has seen.
 
 The same sweeps found that an acceptance between banks frees a line that may be cut, so that room is kept for the cut from then on. The judge had let a draw below it take that room (8402546 with `--races`).
+
+### A request that cannot count as having come first
+
+Passing is safe because the earlier request can be thought of as having come before whatever another copy does later. Two kinds of act spoil that, however late they are entered.
+
+| Seed | What happened |
+| --- | --- |
+| 9410398 with `--races` | A draw passed a repayment of returned cash. Another copy then paid that invoice again, which must count as first, and the repayment committed on the draw's cash |
+| 34003665 with `--passes` | A repayment passed a release. Another copy then took room and part of the line, so the release stood after that, and committed on the repayment's room |
+
+We first listed 9410398 as a race that nothing could cure, since a refusal would have been false. That was wrong: the cure is not to pass.
+
+| Option | Result |
+| --- | --- |
+| Refuse the earlier request afterwards | If the other act was entered after the later request ended, no order explains that either |
+| Let nothing pass in a wallet that knows of another copy | Not kept, and never timed. Neither copy in these histories knew of the other |
+| Mark the repayment's stake when it is judged | It did not fix the seed. The repayment had been judged just before the return was read |
+| That, and mark it again when the return is read (ae91257f) | It fixed the first seed alone, and made colleagues wait too |
+| **Ask before sending** | A request that adds to a balance waits for its own clerk's or file's earlier release, plain payment or repayment of returned cash. Proofs still overlap, and `paybacks` in `planning_bench` did not change |
+
+Netting did the same within one transaction. A repayment or a retry (9501160 with `--races`) was covered by a draw beside it, so it shared no note with the other copy's. Returned cash is now spent only in a transaction that yields no cash.
+A generator for these, `judge_sim --retries`, failed in 8 of 3,000 histories before. With the fourth option it failed in 10 without the rule on netting, and in 1 without the second marking.
+The stake that a repayment gets when its cash comes back also replaced a wait that retries had of their own.
+
+## Orders that no outcome shows
+
+The simulator and a check of the loans found two more. The model has no loans, and its histories had not met the first.
+
+| What a clerk saw | Cause | Fix |
+| --- | --- | --- |
+| A line ended stopped, though a colleague's resumption came later (9600665 of the simulator, with four validators) | The stop lost its turn with its clerk's other requests, and the resumption kept its own | The later switches of that line go back too |
+| Paybacks were booked to a loan that the same clerk accepted after them, or passed over one that it extended after them | Loans are booked in the ledger's order, and these requests change no outcome of one another | Within a clerk or a file, whatever books one borrower's loans is sent in turn. A row that awaits approval still holds up none of them |
+
+The first form of the two waits within a lane could hang (60072397, 1 of 100,000). A young proof was replaced, which left two transactions each with a draw behind the other's payment, and they dropped each other for ever.
+A job that waits in its lane now counts as a follower, so the one that it waits for cannot be replaced.
+
+## Size
+
+The count is of lines in `.h` and `.cpp` files, without tests and their helpers. It takes `pool/wallet` and the import code of `pool/api`, with their readers of old data.
+It leaves out `loans/` and its upgrade, which release 0.4 lacked, and the reader of spreadsheets, which it had elsewhere.
+
+| Code | Lines |
+| --- | --- |
+| Release 0.4 | 8,842 |
+| Before the fixes of the last two sections | 8,881 |
+| With them, and with duplicate walks, merges and waits removed (4b0b2603) | 8,833 |
+| With the log of lines, which has 113, and the fix of the hang (fd8d55f7) | **8,960** |
+
+So it misses the aim of being smaller by 118 lines, where we had hoped to lose thousands. The count does include about 550 lines for postings, that log, corrections and profiles of files, which are new features.

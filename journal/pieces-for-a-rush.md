@@ -76,6 +76,49 @@ On a machine with other heavy load, 4,000 acceptances took 14.6 s, and the colle
 One wallet over HTTPS with 1,800 requests a second, on one real core and 31 `delay` ones, had 2,129 requests over 1.3 s in its first 3.5 s, and none in the next 11.5 s. That would be 2% of a minute's, so it misses its target.
 Neither `bench/one-machine one-wallet` nor the bank's file has been timed with proofs that burn their second on every core.
 
+## The first half second
+
+A trace of seed 977 showed three wastes. Its 16 notes carried 862 requests, of a possible 1,024.
+
+- The first request had a note to itself. An idle ledger seals that transaction at once and the others 250 ms later, and its change was not cut into pieces. So the first seal brought two notes.
+- The next transactions cut 8 pieces each, where 32 cores were waiting.
+- Once the room was all in flight, the draws that were left counted as a backlog. That hurried the last seven notes into transactions of 43 to 61 requests.
+
+These are the requests over 1.3 s in the model, as a mean over eight phases of the seals. One wallet has three seeds of 8 s. The ten busiest exporters at ten times the peak have two seeds of 6 s, twelve notes each, and commits and a feed of 60 ms.
+
+| Change | One wallet | The ten busiest |
+| --- | --- | --- |
+| None | 2,046 | 1,602 |
+| Only: a full transaction replaces the lone young one before it | 1,938 | 1,586 |
+| Only: the first change is cut for every core | 2,009 | 1,581 |
+| Both | 1,728 | 1,582 |
+| Both, and requests that lack notes are no backlog | 1,515 | 1,568 |
+| Both, and any thin young one is replaced while notes are fewer than cores | 1,728 | 1,470 |
+| **All four** | 1,515, from 948 to 2,300 by phase | 1,476 |
+
+Smaller first pieces had been tried alone, and dropped. They pay only together with the replacement. `limit` went from 1.495 to 1.489 s, `bank-file` from 66.4 to 67.5 s, and `bursts` and `beside-files` did not change.
+
+The model seals on a fixed beat, and at its default phase three fresh minutes of one wallet only went from 1.41 to 1.47 s to 1.39 to 1.43 s. A real ledger that was idle gives the best phase.
+These runs alternated on real processes, with the `delay` prover on 32 cores, without HTTPS, on a machine with other heavy load. Every answer was right.
+
+| One wallet at 1,800 a second, from cold | Before | After |
+| --- | --- | --- |
+| Requests over 1.3 s in 8 s. A minute may have 1,080 | 2,408; 3,376; 2,877 | 731; 735; 1,023 |
+| p99 of a minute, on three fresh seeds | 1.492; 1.449; 1.520 | 1.293; **1.361**; **1.332** |
+
+So two of the three still miss 1.3 s, by up to 0.06 s.
+
+**At ten times the peak the gain is 8%, and little more is possible.** Twelve notes carry 768 requests, and the busiest exporter gets about 1,850 that cannot wait for its first change. Only more notes at rest cure that.
+
+| The ten busiest, in the model | Share of 6 s over 1.3 s |
+| --- | --- |
+| From 12 notes | 4.8 and 5.2% |
+| From 24; 36; 48 | 1.6 and 1.9%; 0.2% and none; none |
+| From 12 on 56 cores, ten minutes after 6 s at a tenth of their traffic | None, against 5.0 and 5.2% |
+
+So the gap is that of a wallet with no past, since an ordinary day teaches it to keep enough. We did not build a wallet that cuts notes for its cores before it has ever been busy.
+Every firm with a large machine would then need two turnarounds to draw its whole limit, to save a few exporters half a second once.
+
 ## What went wrong
 
 - Pieces were first sized by the job's net amount. A file that draws and repays most of a limit in turn nets to nothing, so its room was cut into twelve and merged again for each transaction: 117 s for 3,000 rows, against 61. A piece is now four times the job's largest request at least.

@@ -42,7 +42,12 @@ Seeds 1 to 100,000 took 8 minutes on four cores at 9b25c877. They had 311,322 pa
 | 300,001 to 400,000 | With every fix until then | None |
 | 9,000,000 to 9,099,999 | 7146d504, against the stricter rule below | None |
 | 40,000 from 9,500,000 with `--passes` | The same | None |
-| 20,000 from 9,400,000 with `--races` | The same | 1: 9410398, [a race that remains](one-judge.md#a-request-that-was-passed) |
+| 20,000 from 9,400,000 with `--races` | The same | 1: 9410398, [since fixed](one-judge.md#a-request-that-cannot-count-as-having-come-first) |
+| 60,000, and 10,000 each with `--passes` and `--retries` | 9088a8e6 | 1: 34003665 with `--passes`, since fixed |
+| 100,000 from 60,000,000 | The judge of b70a8e10 | 2: 60072397 hung, and is fixed. 60048012 is [a race that remains](one-judge.md#a-request-that-was-passed) |
+| 20,000 from 61,000,000 with `--races` | The same | 1: 61004212, a mistake of the driver |
+| 10,000 each with `--passes` and `--retries` | The same | None |
+| 5,000 from 70,000,000, and 1,000 with `--races` | db585f6c | 1: 70004279, which is open |
 
 [The judge's entry](one-judge.md#what-went-wrong) has the causes. Most of these turn up once in 100,000, so a clean run bounds how common a fault is, and no more. Three others were found only by reading the rules and writing a scene.
 Seeds change with the generator, which is how one went untraced. So a finding now becomes a named scene, and new kinds of history got a generator of their own, `--races`.
@@ -53,6 +58,10 @@ In 88451, a pair had no stake in cash, but the draw that another copy left of it
 
 A first long run, which was cut short, reported 25 histories. All but the last two above were the model's.
 It took a refused rejection for a rejection, missed a file's last row among those that wait, knew too few of the races above, and ran out of tries where dozens of refusals shared a transaction. The search now places refusals first.
+
+In 61004212 the driver tied a retry to the refusal at another copy that it followed, and so found that nobody had asked for its commit. It now ties it to the next round.
+
+70004279 may be another, and has not been traced. An approver rejects a pair just after another copy's payment has taken its reference, and the draw ends as rejected. The model says that nobody rejected it, presumably because the call reported the payment's commit as an error.
 
 ## A second reading
 
@@ -78,7 +87,7 @@ It leaves out a request that was waiting for an approval or lost a race, and one
 
 Each of the 17 in `tests/judge/planted` is caught, one of them by the wallet's own assertion. Two needed scenes of their own, since chance had not produced them in 4,000 histories.
 
-All 17 were caught again after the second reading, each within 1,600 histories. There are 20 at 7146d504, and all were caught.
+All 17 were caught again after the second reading, each within 1,600 histories. There are 22 now, and all were caught shortly before db585f6c, the slowest after 3,672 histories.
 
 One more was never caught in 16,000, and is not kept: forgetting the order of admission at a restart. Probably the new transaction always shares a request's key with the one that is on its way, so that only one commits.
 Showing it would take a colleague beside a file of several transactions, which the search has not been tried on.
