@@ -105,6 +105,8 @@ The simulator allowed that race for a lone write-off, but did not count the acce
 With the payment's amount, the seed passes at 15ca1336 with no change to the product. The books now also count the transaction's earlier write-offs and paybacks against a write-off.
 A new test in `LineOrder` shows that the judge counts, to the cent, a set-off that it has read.
 
+Once slots had their slack, seeds 5200001 to 5220000 all passed, on 89e975b1 with [a patch that was later taken back](relays-for-a-crowd-queue.patch). So did 5300001 to 5301500 at 2f039e4c.
+
 ## What was left as it is
 
 A certificate is most of a summary's overhead: 2 kB among 60 validators. Asking for one with every other seal would save 0.03 Mbit/s.
