@@ -200,7 +200,7 @@ STORIES = {
     "slow-wallet": Story({"ClerksWaiting"}, overload_a_wallet,
                          {"proving_ms": 4000, "prepare": set_wallets(provers=1)}),
     "full-disks": Story({"ValidatorDiskFilling", "ValidatorBusy", "WalletNotReady",
-                         "ClerksWaiting", "CannotCommit"}, fill_the_disks),
+                         "ClerksWaiting", "CannotCommit", "ValidatorNotReady"}, fill_the_disks),
     "wrong-clock": Story({"ValidatorClockWrong"},
                          lambda watched: restart_with_clock(watched, VALIDATORS[2], 3600)),
     "old-certificate": Story({"CertificateExpiring"}, expect_three_expiring,
