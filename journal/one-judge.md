@@ -144,7 +144,7 @@ A wallet whose feed stalls now sends one clerk's transactions in turn, where it 
 Three cases are left. In each, every answer is true where the ledger has it, and no acceptance is involved that its line had turned away, so nobody is told to wire wrongly.
 
 - Another's act commits while both requests are under way, and leaves enough for only one. If the later one has been sent, it stands and the earlier one is refused. Nobody can call a transaction back, so only the table's first cure would help.
-  The model allows that, but it reports 60048012, with a cut, a restart and a second copy. There a later pair left after the cut had been read, and the earlier one was refused. We take it for the escrow that recalled rows give up, and have not fixed it. The line was not passed.
+  The model allows that. It reported 60048012, which we first took for this race, but [that is a bug](#a-row-that-left-before-a-restart).
 - Both have been sent, and both commit. The answers and the books are those of running the two in order, ahead of that act.
 - A row that awaits approval, or depends on one that does, holds no money. If a colleague spends it after a row below has passed, the row takes the books as it finds them once it may go. Refusing it sooner would decide what no approver has seen.
 
@@ -172,6 +172,23 @@ We first listed 9410398 as a race that nothing could cure, since a refusal would
 Netting did the same within one transaction. A repayment or a retry (9501160 with `--races`) was covered by a draw beside it, so it shared no note with the other copy's. Returned cash is now spent only in a transaction that yields no cash.
 A generator for these, `judge_sim --retries`, failed in 8 of 3,000 histories before. With the fourth option it failed in 10 without the rule on netting, and in 1 without the second marking.
 The stake that a repayment gets when its cash comes back also replaced a wait that retries had of their own.
+
+### A row that left before a restart
+
+In 60048012 the wallet could have known better. It had sent 110 on a line of 200, of which 60 were rows that had passed a held one. It restarted, and read a cut to 130.
+The rows still fitted, but could no longer have passed, so they went back and gave up their escrow. A later pair of 40 was sent on the strength of that.
+The rows' old transaction then committed, and the clerk's first pair was refused. Each answer was true where the ledger had it, and the line was not passed.
+
+| Option | Result |
+| --- | --- |
+| Keep the escrow of every row that goes back | Not built. Colleagues would wait for an approval, though the row may never have left |
+| Never test a passing again after a restart | That was the cause of 7605392, whose row had passed on old books |
+| Sync a mark before a row that has passed is sent | Not built. It puts a sync between the last review and the sending |
+| **Save that mark as it is sent** | A marked row had passed on confirmed books, so it keeps its turn while its result is the same. The first pair commits, and the later one is refused |
+
+The last option is [a patch](one-judge-sent-rows.patch), with a scene that fails without it. It came after the code was frozen, so the bug is open.
+
+It leaves two gaps, which we found by reading. The power may fail between the sending and the mark's sync. And a row whose own result changes still goes back, with those below it.
 
 ## Orders that no outcome shows
 

@@ -44,10 +44,10 @@ Seeds 1 to 100,000 took 8 minutes on four cores at 9b25c877. They had 311,322 pa
 | 40,000 from 9,500,000 with `--passes` | The same | None |
 | 20,000 from 9,400,000 with `--races` | The same | 1: 9410398, [since fixed](one-judge.md#a-request-that-cannot-count-as-having-come-first) |
 | 60,000, and 10,000 each with `--passes` and `--retries` | 9088a8e6 | 1: 34003665 with `--passes`, since fixed |
-| 100,000 from 60,000,000 | The judge of b70a8e10 | 2: 60072397 hung, and is fixed. 60048012 is [a race that remains](one-judge.md#a-request-that-was-passed) |
+| 100,000 from 60,000,000 | The judge of b70a8e10 | 2: 60072397 hung, and is fixed. 60048012 is [the wallet's bug](one-judge.md#a-row-that-left-before-a-restart) |
 | 20,000 from 61,000,000 with `--races` | The same | 1: 61004212, a mistake of the driver |
 | 10,000 each with `--passes` and `--retries` | The same | None |
-| 5,000 from 70,000,000, and 1,000 with `--races` | db585f6c | 1: 70004279, which is open |
+| 5,000 from 70,000,000, and 1,000 with `--races` | db585f6c | 1: 70004279, the wallet's bug, as told below |
 
 [The judge's entry](one-judge.md#what-went-wrong) has the causes. Most of these turn up once in 100,000, so a clean run bounds how common a fault is, and no more. Three others were found only by reading the rules and writing a scene.
 Seeds change with the generator, which is how one went untraced. So a finding now becomes a named scene, and new kinds of history got a generator of their own, `--races`.
@@ -61,7 +61,9 @@ It took a refused rejection for a rejection, missed a file's last row among thos
 
 In 61004212 the driver tied a retry to the refusal at another copy that it followed, and so found that nobody had asked for its commit. It now ties it to the next round.
 
-70004279 may be another, and has not been traced. An approver rejects a pair just after another copy's payment has taken its reference, and the draw ends as rejected. The model says that nobody rejected it, presumably because the call reported the payment's commit as an error.
+We took 70004279 for another, but the model was right. An approver rejected a pair by naming its payment, just as another copy's payment took that reference.
+The wallet rejected the draw, but looked only at the named half, and answered `not_awaiting_approval`. An error says that a call changed nothing. No money was wrong.
+The cure is to wait for both halves, and to list the overtaken one under `not_rejected`. It is [a patch](one-judge-half-rejected.patch) that came after the code was frozen, so the bug is open.
 
 ## A second reading
 
