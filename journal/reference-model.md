@@ -48,6 +48,8 @@ Seeds 1 to 100,000 took 8 minutes on four cores at 9b25c877. They had 311,322 pa
 | 20,000 from 61,000,000 with `--races` | The same | 1: 61004212, a mistake of the driver |
 | 10,000 each with `--passes` and `--retries` | The same | None |
 | 5,000 from 70,000,000, and 1,000 with `--races` | db585f6c | 1: 70004279, the wallet's bug, as told below |
+| 62,000 from 81, 82 and 83 million | 33446491 | None |
+| 10,000 plain, 10,000 with `--passes`, 3,000 with `--races` and 1,000 with `--retries` | With the repairs of 60048012 and 70004279 | None |
 
 [The judge's entry](one-judge.md#what-went-wrong) has the causes. Most of these turn up once in 100,000, so a clean run bounds how common a fault is, and no more. Three others were found only by reading the rules and writing a scene.
 Seeds change with the generator, which is how one went untraced. So a finding now becomes a named scene, and new kinds of history got a generator of their own, `--races`.
