@@ -65,7 +65,7 @@ In 61004212 the driver tied a retry to the refusal at another copy that it follo
 
 We took 70004279 for another, but the model was right. An approver rejected a pair by naming its payment, just as another copy's payment took that reference.
 The wallet rejected the draw, but looked only at the named half, and answered `not_awaiting_approval`. An error says that a call changed nothing. No money was wrong.
-The cure is to wait for both halves, and to list the overtaken one under `not_rejected`. It is [a patch](one-judge-half-rejected.patch) that came after the code was frozen, so the bug is open.
+The call now waits for both halves, and lists the named one under `not_rejected`.
 
 ## A second reading
 

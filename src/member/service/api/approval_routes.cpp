@@ -57,6 +57,18 @@ void answer_rejections(Context& context, const Call::Ptr& call, const Rejections
       {{"request", rejections.overtaken.front()}});
 }
 
+// Either half of a pair stands for both, but another copy's request may overtake just one.
+std::optional<RequestState> declined_with(const Context& context, const RequestState& half) {
+  const wallet::Catalogue& catalogue = context.wallet.catalogue();
+  const wallet::Operation named = half.request.operation;
+  for (const auto& other : catalogue.contract_of(named).operations) {
+    if (other.follows != named && catalogue.followed_by(named) != other.code) continue;
+    auto state = context.wallet.find(other.code, half.request.ref).value_or(std::nullopt);
+    if (state && !state->outcome && state->declined_by == half.declined_by) return state;
+  }
+  return std::nullopt;
+}
+
 // A rejection or withdrawal is final only on the ledger, so the reply waits a while for that.
 template <auto kDecline>
 Result<> decline(Context& context, const Call::Ptr& call) {
@@ -64,20 +76,28 @@ Result<> decline(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(requests);
   PLEDGER_TRY((context.approvals.*kDecline)(*requests, call->clerk));
   const auto rejections = std::make_shared<Rejections>(Rejections{requests->size()});
-  const auto count = [&context, call, rejections](const wallet::Answer& answer) {
+  const auto count = [&context, call, rejections](bool is_named, const wallet::Answer& answer) {
     if (!answer.state.outcome) {
       rejections->is_any_pending = true;
     } else if (status_of(answer.state) == Status::rejected) {
       rejections->is_any_rejected = true;
-    } else {
+    } else if (is_named) {
       rejections->overtaken.push_back(view_for(context, *call, answer.state));
     }
     if (--rejections->left == 0) answer_rejections(context, call, *rejections);
   };
+  const auto await = [&](const RequestState& state, bool is_named) {
+    const auto done = std::bind_front(count, is_named);
+    if (!context.wallet.when_final(state.request, kPatienceForRejection, done))
+      count(is_named, {.state = state});
+  };
   for (const wallet::Request& request : *requests) {
     const RequestState state = context.approvals.find(name_of(request)).value().value();
-    if (!context.wallet.when_final(state.request, kPatienceForRejection, count))
-      count({.state = state});
+    if (const auto other_half = declined_with(context, state)) {
+      ++rejections->left;
+      await(*other_half, false);
+    }
+    await(state, true);
   }
   return {};
 }

@@ -162,6 +162,17 @@ TEST_F(Approval, ARejectionThatIsTooLateForOneAnswersForEach) {
   EXPECT_EQ(status_of_draw("b"), "rejected");
 }
 
+TEST_F(Approval, ARejectionThatIsTooLateForHalfOfAPairIsNoError) {
+  call("enterer", "POST /v1/draw-and-pay",
+       {{"ref", "a"}, {"amount", "200"}, {"counterparty", "alder"}});
+  ledger.commit(consortium::kMill, {pool::Operation::draw, "A", {20'000}});  // Another copy's.
+  const Response answer = decide("approver", "reject", draw("a", "200"));
+  loop.run_for(5s);
+  EXPECT_EQ(get("/v1/requests?operation=pay&ref=a")["status"], "rejected");
+  ASSERT_EQ(answer.status, 200) << answer.text;
+  EXPECT_EQ(answer.json()["not_rejected"].at(0)["status"], "committed");
+}
+
 TEST_F(Approval, SeveralAreApprovedAllOrNone) {
   enter(draw("a", "110"));
   enter(draw("b", "120"));
