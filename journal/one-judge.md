@@ -186,7 +186,7 @@ The rows' old transaction then committed, and the clerk's first pair was refused
 | Sync a mark before a row that has passed is sent | Not built. It puts a sync between the last review and the sending |
 | **Save that mark as it is sent** | A marked row had passed on confirmed books, so it keeps its turn while its result is the same. The first pair commits, and the later one is refused |
 
-The last option is [a patch](one-judge-sent-rows.patch), with a scene that fails without it. It came after the code was frozen, so the bug is open.
+We took the last option. It has a scene that failed without it.
 
 It leaves two gaps, which we found by reading. The power may fail between the sending and the mark's sync. And a row whose own result changes still goes back, with those below it.
 

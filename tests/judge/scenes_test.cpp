@@ -124,6 +124,21 @@ TEST_F(RowThatWentAhead, TakesItsTurnAgainRatherThanBeReturned) {
   play_with({pay, "BELOW", {3'000}, kBirch});
 }
 
+// After the cut the row could no longer pass the held one, but its transaction is on its way.
+TEST_F(Scene, ARowThatLeftBeforeARestartKeepsItsPartOfALineThatIsCut) {
+  script = {.party = kMill, .opening = 3, .approval_above = Amount{3'000}, .cores = 8};
+  add(Verb::jam).span = 6s;
+  add(Verb::upload, {pair("HELD", 10'000, kAlder), pair("BELOW", 3'000, kAlder)});
+  add(Verb::restart, {}, 1200ms).span = 200ms;
+  add(Verb::receive, {{cut, "LESS", {16'000}, kAlder}});
+  add(Verb::enter, {pair("LATER", 2'000, kAlder)}, 500ms);
+  for (script.seed = 0; script.seed < 8 && !HasFailure(); ++script.seed) {
+    play_it();
+    EXPECT_EQ(last(draw, "BELOW").outcome, committed);
+    EXPECT_EQ(last(draw, "LATER").outcome, no_room);
+  }
+}
+
 class ReturnedPair : public Scene {
  protected:
   ReturnedPair() {

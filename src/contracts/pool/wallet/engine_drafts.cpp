@@ -88,7 +88,11 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
   return draft;
 }
 
-Review Engine::review(wallet::Draft::Id draft) { return planner_.review({draft}); }
+Review Engine::review(wallet::Draft::Id draft) {
+  const Review review = planner_.review({draft});
+  if (review == Review::send && open_->save_admissions()) host_->store().when_durable([] {});
+  return review;
+}
 
 void Engine::on_dropped(wallet::Draft::Id draft) { planner_.fail({draft}); }
 

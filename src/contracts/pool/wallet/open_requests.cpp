@@ -85,12 +85,14 @@ void OpenRequests::on_settled(const wallet::RequestRecord& record) {
 
 // A transaction outlives the run that sent it, so after a restart its requests must keep their
 // turn.
-void OpenRequests::save_admissions() {
-  for (const auto& [rank, admission] : judge_.take_admissions()) {
+bool OpenRequests::save_admissions() {
+  const auto changes = judge_.take_admissions();
+  for (const auto& [rank, admission] : changes) {
     const auto found = ranked_.find(rank);
     if (found != ranked_.end() && !found->second->state().outcome)
       host_.place(*found->second, rank, admission);
   }
+  return !changes.empty();
 }
 
 wallet::RecordView OpenRequests::payment_after(const wallet::RequestRecord& draw) const {

@@ -19,7 +19,7 @@ class OpenRequests {
   void on_seated(const wallet::RecordView& record);
   void on_settled(const wallet::RequestRecord& record);
   // Call it whenever a job has started.
-  void save_admissions();
+  bool save_admissions();  // Whether any had changed.
 
   const wallet::RecordView& at(wallet::Rank rank) const { return ranked_.at(rank); }
   bool awaits_held_draw(const wallet::RequestRecord& pay) const;

@@ -47,9 +47,9 @@ void Docket::admit(Entry& entry) {
   put_on(entry);
 }
 
-void Docket::mark_as_early(Entry& entry) {
+void Docket::mark_as_early(Entry& entry, bool was_sent) {
   entry.is_early = true;
-  entry.want.admission.value().only_as = entry.result;
+  entry.want.admission.value().only_as = uint8_t(entry.result | (was_sent ? kWasSent : 0));
   if (!changes_.empty() && changes_.back().first == entry.want.rank) changes_.pop_back();
   changes_.emplace_back(entry.want.rank, entry.want.admission);
 }

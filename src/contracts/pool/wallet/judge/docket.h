@@ -101,7 +101,7 @@ class Docket {
 
   // Gives it the next turn, unless it has one.
   void admit(Entry& entry);
-  void mark_as_early(Entry& entry);
+  void mark_as_early(Entry& entry, bool was_sent = false);
   // An entry is off the docket while it is in a job that may commit.
   void take_off(Entry& entry);
   void put_on(Entry& entry);

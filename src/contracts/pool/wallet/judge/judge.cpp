@@ -166,6 +166,14 @@ Review Judge::review(JobId id) const {
   return worst == Review::send && passes ? review_in_lanes(id) : worst;
 }
 
+void Judge::on_sent(JobId id) {
+  Job& job = jobs_.at(id);
+  job.stage = Job::sent;
+  for (Entry* entry : job.entries) {
+    if (entry->is_early) docket_.mark_as_early(*entry, /*was_sent=*/true);
+  }
+}
+
 void Judge::on_failed(JobId id) {
   const auto found = jobs_.find(id);
   if (found != jobs_.end() && found->second.stage == Job::sent) found->second.stage = Job::unsent;

@@ -49,7 +49,7 @@ class Judge {
   void on_confirmed(JobId id);
   // Whether a job that has been proved may be sent.
   Review review(JobId id) const;
-  void on_sent(JobId id) { jobs_.at(id).stage = Job::sent; }
+  void on_sent(JobId id);
   void on_failed(JobId id);  // It keeps its place, and is unsent again.
   void on_committed(JobId id);
   // The wallet has read a row that is no job's, which the jobs that have left could not heed.

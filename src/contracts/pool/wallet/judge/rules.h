@@ -31,6 +31,9 @@ struct Verdict {
   }
 };
 
+// Added to Admission::only_as once a transaction has left with that result.
+inline constexpr uint8_t kWasSent = 0x80;
+
 inline Outcome outcome_in(uint8_t result) { return Outcome(result & 0xFU); }
 
 using Values = absl::FunctionRef<Cents(Counter)>;

@@ -129,8 +129,9 @@ class Run::Pass {
   }
 
   // It may have passed on old books, and the restart has lost the bounds that would have shown
-  // that.
+  // that. But one that was sent had passed on confirmed books, and may commit at any moment.
   bool may_stay_ahead(const Entry& entry, Verdict& verdict) {
+    if ((verdict.result() | kWasSent) == entry.want.admission->only_as) return true;
     if (verdict.result() != entry.want.admission->only_as) return false;
     if (entry.lane->passed_by.empty()) sum_up_the_passed(*entry.lane);
     Escrows& passed = entry.lane->passed_by[&entry];
