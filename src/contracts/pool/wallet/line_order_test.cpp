@@ -91,6 +91,24 @@ TEST_F(LineOrder, AnAcceptanceAtACopyThatHasNotReadAStopIsRefused) {
   EXPECT_EQ(payments_of(alder, true).at(0).status, PaymentStatus::returned);
 }
 
+// An acceptance is answered only by its seal, so in turn a bank would send one batch to a seal.
+TEST_F(LineOrder, OneClerksAcceptancesOnALineDoNotWaitForEachOthersSeals) {
+  const Order first = answer(accept, paid("A", 10));
+  const Order second = answer(accept, paid("B", 10));
+  rest();
+  cut_off_feed(true);
+  const ledger::Position before = world.ledger.seals().back().header.end;
+  alder.enter(first);
+  world.loop.run_for(450ms);
+  alder.enter(second);
+  world.loop.run_for(2s);
+  EXPECT_EQ(world.ledger.seals().back().header.end, before + 2);
+  EXPECT_THAT(outcomes(alder, {first, second}), Each(std::nullopt));
+  cut_off_feed(false);
+  rest();
+  EXPECT_THAT(outcomes(alder, {first, second}), Each(committed));
+}
+
 TEST_F(LineOrder, AnAcceptanceThatIsApprovedWhileAStopIsPendingIsRefused) {
   const Order acceptance = answer(accept, paid("A", 5'000));
   const SharedTold told = alder.enter(held(acceptance));

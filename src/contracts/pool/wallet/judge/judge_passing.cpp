@@ -44,12 +44,14 @@ bool Judge::follows_in_a_lane(const Job& job, const Entry* first) const {
   const bool bars_gifts = want.bars_later_gifts(sealed_);
   const bool books = !want.ruling && books_loans(want.request, sealed_);
   if ((!bars_gifts && !books) || !first->lane->undecided.contains(want.rank)) return false;
+  const bool opens = only_opens_a_loan(want.request, sealed_);
   return std::ranges::any_of(job.entries, [&](const Entry* entry) {
     const Want& later = entry->want;
     return entry->is_from(*first->lane, want.rank) && entry->turn() > first->turn() &&
            outcome_in(entry->result) == Outcome::committed &&
            ((bars_gifts && later.change().gains().min(want.change().losses()) != Sums{}) ||
-            (books && later.request.to == want.request.to && books_loans(later.request, sealed_)));
+            (books && later.request.to == want.request.to && books_loans(later.request, sealed_) &&
+             !(opens && only_opens_a_loan(later.request, sealed_))));
   });
 }
 

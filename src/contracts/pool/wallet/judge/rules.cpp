@@ -312,6 +312,10 @@ bool books_loans(const LedgerRequest& request, Values values) {
   return std::ranges::count(std::array{accept, extend, reverse, cancel}, request.operation) > 0;
 }
 
+bool only_opens_a_loan(const LedgerRequest& request, Values values) {
+  return request.operation == Operation::accept && values({is_bank, request.to.value()}) == 0;
+}
+
 std::optional<MemberId> line_switched_by(const LedgerRequest& request) {
   using enum Operation;
   constexpr std::array kSwitches{stop, resume, terms, extend};

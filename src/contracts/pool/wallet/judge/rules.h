@@ -47,6 +47,9 @@ bool can_be_forestalled(const LedgerRequest& request, PayKind kind, Values value
 // Whether it changes the loans of its counterparty, which are booked in the ledger's order.
 bool books_loans(const LedgerRequest& request, Values values);
 
+// Two of these leave the same loans in either order. Between banks an acceptance may be set off.
+bool only_opens_a_loan(const LedgerRequest& request, Values values);
+
 // The borrower, if the last such request on a line decides how it stands.
 std::optional<MemberId> line_switched_by(const LedgerRequest& request);
 

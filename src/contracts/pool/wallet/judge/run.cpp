@@ -78,6 +78,9 @@ class Run::Pass {
     Escrow parked;
     Cents keep = -kFar;  // As in Escrow, for the lane's admitted requests.
   };
+  struct Bookings {
+    bool only_open = true;
+  };
 
   size_t look_ahead() const {
     return kLookAhead - std::min(run_.docket_->admitted().size(), kLookAhead - kMaxRequestsPerTx);
@@ -192,6 +195,9 @@ class Run::Pass {
     return !entry.want.ruling &&
            books_loans(entry.want.request, std::bind_front(&Pass::in_turn, this));
   }
+  bool only_opens(const Entry& entry) {
+    return only_opens_a_loan(entry.want.request, std::bind_front(&Pass::in_turn, this));
+  }
 
   Reply offer(const Entry& entry, Verdict& verdict) {
     for (Stake& stake : verdict.stakes) {
@@ -201,9 +207,9 @@ class Run::Pass {
       if (!entry.is_row && !run_.held_up_) run_.held_up_ = entry.want.request.to;
       return Reply::skip;
     }
-    const bool is_too_soon =
-        bookings_left_.contains(std::pair(entry.lane, entry.want.request.to.value_or(0))) &&
-        is_booking(entry);
+    const auto left = bookings_left_.find(std::pair(entry.lane, entry.want.request.to.value_or(0)));
+    const bool is_too_soon = left != bookings_left_.end() && is_booking(entry) &&
+                             !(left->second.only_open && only_opens(entry));
     if (entry.is_doomed || is_too_soon) return Reply::skip;
     const Reply reply =
         planner_({&entry.want, *verdict.outcome, entry.is_row, had_better_wait(entry, verdict)});
@@ -241,9 +247,14 @@ class Run::Pass {
     return run_.replies_[&entry] = reply;
   }
 
+  void leave_booking_to(const Entry& entry) {
+    if (!is_booking(entry)) return;
+    bookings_left_[{entry.lane, *entry.want.request.to}].only_open &= only_opens(entry);
+  }
+
   void leave_amounts_to(const Entry& entry, const Verdict& verdict) {
     const bool bars_gifts = entry.want.bars_later_gifts(std::bind_front(&Pass::in_turn, this));
-    if (is_booking(entry)) bookings_left_.emplace(entry.lane, *entry.want.request.to);
+    leave_booking_to(entry);
     for (const Stake& stake : verdict.stakes) {
       Passed& all = passed(stake.counter);
       all.change += stake.change();
@@ -260,8 +271,7 @@ class Run::Pass {
       with_parked_.insert(entry.lane);
       behind_[{entry.lane, stake.counter}].parked += stake.escrow;
     }
-    if (!verdict.outcome && is_booking(entry))
-      bookings_left_.emplace(entry.lane, *entry.want.request.to);
+    if (!verdict.outcome) leave_booking_to(entry);
     const std::optional<MemberId> line = line_switched_by(entry.want.request);
     if (line && !entry.is_row && !entry.want.ruling) in_order_of_entry_.insert(*line);
   }
@@ -296,7 +306,7 @@ class Run::Pass {
   absl::flat_hash_map<std::pair<const Lane*, Counter>, Behind> behind_;
   absl::flat_hash_set<const Lane*> with_parked_;
   absl::flat_hash_set<MemberId> in_order_of_entry_;
-  absl::flat_hash_set<std::pair<Lane*, MemberId>> bookings_left_;
+  absl::flat_hash_map<std::pair<Lane*, MemberId>, Bookings> bookings_left_;
   bool has_seen_all_singles_ = false;
   bool has_stopped_ = false;
 };
