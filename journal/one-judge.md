@@ -202,6 +202,11 @@ The simulator and a check of the loans found two more. The model has no loans, a
 The first form of the two waits within a lane could hang (60072397, 1 of 100,000). A young proof was replaced, which left two transactions each with a draw behind the other's payment, and they dropped each other for ever.
 A job that waits in its lane now counts as a follower, so the one that it waits for cannot be replaced.
 
+The order of bookings first held between two acceptances as well. An acceptance counts only once its seal is certified, so a bank's program sent one transaction to a seal on each line, and fell behind a busy borrower.
+`paybacks` on the seed 4542 then did not end in 240 s, while without the order it ended in 104 s.
+A loan's turn comes from its payment, so two acceptances of an exporter's payments leave the same loans in either order. They no longer wait for each other, and the case ends with every answer right and a p99 of 1.71 s.
+Acceptances between banks still go in turn, since they may be set off. So does a clerk's payback behind its own acceptance on that line. We have not measured either under load.
+
 ## Size
 
 The count is of lines in `.h` and `.cpp` files, without tests and their helpers. It takes `pool/wallet` and the import code of `pool/api`, with their readers of old data.
