@@ -42,6 +42,7 @@ void read_repair(const std::filesystem::path& folder, ByteView bytes) {
 void read_log(ByteView bytes) {
   const std::vector<std::string> texts = absl::StrSplit(std::string(as_text(bytes)), "\f\f");
   std::vector<ByteView> records;
+  records.reserve(texts.size());
   for (const std::string& text : texts) records.push_back(as_bytes(text));
   store::MemoryFileSystem disk;
   PLEDGER_CHECK(store::init_disk(disk, {}) &&
