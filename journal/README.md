@@ -351,6 +351,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [NODE-63: a snapshot that began while a term was being saved cost a validator its standing](bugs/NODE-63-a-snapshot-began-before-a-term-was-saved.md) | Fixed |
 | [NODE-64: a validator that was cut off in the middle of a snapshot lost its standing](bugs/NODE-64-half-a-snapshot-cost-the-standing.md) | Fixed |
 | [NODE-65: a validator with no descriptor to spare aborted at its first wait for a seal](bugs/NODE-65-no-descriptor-for-the-first-timer.md) | Fixed |
+| [NODE-66: after a change of validators, one with a bad checkpoint did not take a snapshot](bugs/NODE-66-no-snapshot-after-a-change.md) | Fixed |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
 | [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
 | [OPS-3: a group that was declared restored served old tokens at first](bugs/OPS-3-restored-group-serves-old-tokens.md) | Fixed |

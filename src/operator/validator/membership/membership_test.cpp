@@ -787,6 +787,22 @@ TEST(ChangingValidators, ASegmentThatWasPlannedAmongSevenDoesNotHoldUpSix) {
   EXPECT_EQ(story.status(story.leader()).order.last, last);
 }
 
+TEST(ChangingValidators, ADamagedCheckpointIsReplacedThoughOtherVotersCertifiedTheFirstSeals) {
+  CodedStory story(8);
+  Changes changes(story);
+  ASSERT_TRUE(story.fill_seals(0, kMaxHeadersInChain) && story.settle_coding());
+  changes.order(0, {7});
+  ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4, 5, 6}));
+  ASSERT_TRUE(story.fill_seals(0, 5) && story.settle_coding());
+
+  story.cluster.kill(1);
+  ASSERT_TRUE(story.cluster.disk(1).damage(1, store::kCheckpointName));
+  story.cluster.start(1);
+  story.loop.run_for(3s);
+  EXPECT_TRUE(story.status(1).ready);
+  EXPECT_EQ(story.metric(1, "snapshots_fetched_total"), 1);
+}
+
 TEST(ChangingValidators, JoinersHoldShardsOfHistoryFromBeforeTheyJoined) {
   CodedStory story;
   Changes changes(story);

@@ -34,10 +34,11 @@ std::optional<ledger::Certificate> CertifiedHashes::certificate_of(
 }
 
 void CertifiedHashes::want_from(ledger::SealNumber first) {
+  // A snapshot waits for this, and peers' certificates of the first seals may all be outdated.
+  if (!own_.later_hashes.empty()) newest_ = std::max(newest_, own_.later_hashes.rbegin()->first);
   // The way back from them must not lead over seals that this disk has dropped.
   if (first + 1 >= own_.archive->first() && !own_.later_hashes.empty()) {
     own_through_ = own_.later_hashes.rbegin()->first;
-    newest_ = std::max(newest_, own_through_);
     known_.merge(std::exchange(own_.later_hashes, {}));
   }
   known_.erase(known_.begin(), known_.lower_bound(first));
