@@ -114,3 +114,22 @@ Each mean has a standard error of about 2 ms. Today's values are in bold, and no
 We had expected a gain from the last two, since an entry cannot commit before its slowest origin has reached a majority. But followers waited only 4 ms for bodies either way.
 
 The leader was replaced five times, with nothing killed. A window's `order` stage took from 25 to 50 ms, which is more than any setting changed it.
+
+## The three runs on one commit
+
+These were at fd8d55f7, with six hosts, and with `feed_mbit` set on the banks' relays. We had meant to keep one set of machines. After the first run we took a new set for each, since that one had lost so much of its time. There were no other runs of this commit.
+All 2.4 million answers were right each time. With the trial above, the machines were held for 609 core-hours.
+
+| Seed | First minute's p99; small firms' | Second minute's p99; small firms'; longest | Cores stolen from the mean validator, and the worst | A record's time at its validator, ms | Median pace, ms |
+| --- | --- | --- | --- | --- | --- |
+| 601 | **1.496; 1.419** | 1.474; 1.527; **5.6** | 0.63, 2.26 | 77 to 144 | 100 to 139 |
+| 602 | 1.248; 1.219 | 1.251; 1.244; 3.3 | 0.25, 1.93 | 53 to 68 | 0 to 20 |
+| 603 | 1.237; 1.213 | 1.243; 1.225; 3.6 | 0.28, 1.44 | 51 to 70 | 0 to 31 |
+
+**Two of three meet every part of the target.** The third trial had 1.365 on machines like theirs, and the earlier runs for the release had 1.65 and 1.81 on machines like the first's.
+Since then, replay's tables are in warm memory, the notes of a first rush carry full transactions, and a starved wallet slows in proportion. The benchmark changed too: it has six hosts in place of four, and its delay provers run at normal priority. We did not measure these apart on machines.
+
+In the two good runs about half of the first minute's late requests were entered in its first two seconds. The drivers took 1.62 to 1.64 MB for each wallet, and were ready in 45 to 84 s.
+
+**What to try next.** In the first run, under 3% of hosted wallets' requests were late, against about 15% of all. Quiet wallets do not feel the pace, so we suspect that a pace near 120 ms made many of the rest late, and saved only 6% of the transactions.
+Stolen time counts as use of the verifiers. The trial of the settings could not judge a higher foot for the pace, since its machines published none.
