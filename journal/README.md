@@ -197,9 +197,9 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [cost-of-the-judge-and-certificates](cost-of-the-judge-and-certificates.md) | Time 0.4 against the one judge with certificates | A record |
 | [a-liar-in-the-simulator](a-liar-in-the-simulator.md) | A simulated validator alters what its true program sends, and an oracle counts signatures for itself | Yes |
 | [reference-model](reference-model.md) | Hold the wallet to any allowed order of requests, not to a second scheduler | Yes |
-| [second-reading-for-0.5](second-reading-for-0.5.md) | Five changed fault tests had become weaker, and four planted bugs were out of use | Yes |
-| [promise-check-for-0.5](promise-check-for-0.5.md) | The same checks judge light and hosted wallets, and loans are worked out again from the manual | Yes |
-| [release-checks-for-0.5](release-checks-for-0.5.md) | What the sanitizers, sweeps, fuzzers and clean roots found, with four failing seeds that are still open | Yes |
+| [second-reading-for-0.5](second-reading-for-0.5.md) | Five readings of the changed fault tests, and what each tightened | Yes |
+| [promise-check-for-0.5](promise-check-for-0.5.md) | The same checks judge light and hosted wallets, and loans are worked out again from the manual. A late burst in two overloaded storms is open | Yes |
+| [release-checks-for-0.5](release-checks-for-0.5.md) | What the sanitizers, sweeps, fuzzers and clean roots found, and on which commits | Yes |
 | [review-of-the-speed-changes](review-of-the-speed-changes.md) | Pieces, hosted stores and cheaper hashing lose nothing, but a merge showed that a transaction had been full | Yes |
 
 ## Details behind the manual

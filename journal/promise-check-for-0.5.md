@@ -51,7 +51,7 @@ A restored store has a new id, so it saves the time of that change, and the dige
 - It left the lender out when the banks signed a change of validators, which then had no majority.
 - Its first version sent light wallets a quarter of the usual mail, to stay clear of the first fault above. They get the full share since that was fixed.
 
-## The last checks
+## Later checks
 
 Each of these ran once, on a new seed, in a trial that was independent of the work on the code and on the check. They shared 32 cores with other work. One storm ran again after its fix. Each was set to 90 s.
 
@@ -88,13 +88,52 @@ A unit test then showed that its call was answered 200, with a token that had al
 In storm 604494, two light wallets each stalled twice for over two minutes, with no fault at work. Their mail had fallen behind what the validators serve, which in that layout is only the few seals that are whole.
 A wallet then waited 120 s before it read in full, which took one second. With the default cache this needs mail that is many hours old, or disks so full that the caches have given way.
 
-The wait is 15 s since 231aeebf. **The storm still fails:** four requests of one light wallet took 34 to 47 s, against the limit of 30. It was being sent up to 2.4 rows a second, which is [more than slots fetch](how-fast-slots-go.md#what-remains).
-They ended once its backlog was too old to be served, and it read in full.
+The wait is 15 s since 231aeebf. **The storm still failed:** four requests of one light wallet took 34 to 47 s, against the limit of 30. It was being sent up to 2.4 rows a second, which is [more than slots fetch](how-fast-slots-go.md#what-remains).
+They ended once its backlog was too old to be served, and it read in full. Slots have [since been given slack](how-fast-slots-go.md#far-above-the-mean). This storm has also passed without that, so a pass of it proves little.
+
+## The last checks
+
+Each of these ran once on each commit, and none is left out. bd622e9c is the release's code. A *mixed* storm is `soak --mixed --storms 1 --rate 150`, and a *light* one is `storm` with `PLEDGER_FEED=light`.
+
+| Commit | Run | Seed | Transactions | Result |
+| --- | --- | --- | --- | --- |
+| 61d28c90 | Mixed, and light | 604494, 807303 | 19,603, 3,952 | Every promise was kept |
+| 1074bcf0 | Mixed | 911102 | 20,071 | Kept |
+| fd8d55f7 | Mixed | 912201, 912202, 604494 | 19,425, 20,546, 18,857 | Kept |
+| | Light | 912204, 807303 | 5,336, 3,824 | Kept |
+| | `storm` | 912205 | 4,391 | Kept |
+| | `tour --mixed --only host clients` | 912206 | 13,926 | Kept |
+| fd8d55f7, with two repairs of the wallet | Mixed | 913203, 604494 | 19,983, 19,882 | **Each broke `requests_end_soon` once** |
+| | Light | 913204, 807303 | 3,386, 4,398 | Kept |
+| | `storm` | 913205 | 2,524 | Kept |
+| fd8d55f7, with the fix of NODE-66 | Mixed, and light | 914204, 914205 | 20,244, 5,171 | Kept |
+| bd622e9c | Mixed | 915202, 604494 | 19,467, 18,650 | Kept |
+| | Light | 915205 | 5,263 | Kept |
+
+No run lost a commit or gave a request a wrong outcome.
+
+### Hundreds of requests after a lock
+
+**This is open.** In both failed storms, the light wallet that changes its key was given all its leftover requests at once. Its 639 took 32 s, and its 738 took 40 s, against the limit of 30.
+
+Those two ran beside each other, ThreadSanitizer and sweeps, at a load of up to 160, and every validator verified every proof. The ledger made 30 to 35 transactions a second, where 604494 had made 90 at 61d28c90.
+So we suspect a lack of cores. 604494 passed at bd622e9c with less beside it, which does not show that, or rule out the two repairs or the pace of slots. The check is unchanged.
+
+### Checks as a user
+
+| Commit | Check | Result |
+| --- | --- | --- |
+| 61d28c90 | Six random stories of a bank's wires, acceptances and corrections, entered one by one and without waiting | The splits agreed. **But an extension or an acceptance could overtake its clerk's earlier paybacks,** which then paid other loans. Fixed in b70a8e10, after which six stories agreed |
+| 61d28c90 | Six restores in a row, each issuing a token before it had caught up | Each new token held, and every older one ended |
+| 61d28c90 | Eleven plain and doubtful files | As the manual says. UTF-16 is refused even with a byte-order mark, unless it is stated |
+| 9334723a | 40 lines at 45 past moments, across an upgrade from 0.4 and a restart | Each was as it had been shown then |
+| 2f039e4c | `pledger bench` with 1,018 parties, payments, bursts and two kills | Every answer was right |
 
 ## The scripts of earlier bugs
 
 Of 175 scripts that reproduce the bugs of earlier releases, 144 passed as they stood at 70a8de36, two failed, and 29 could not set their case up.
 Twenty more pass once they are adapted, which makes 164. Thirteen of those need only a ledger of format 2, for their own readers. At 19ee7d15 the counts were 128 and 163.
+At fd8d55f7 they were again 144 and 164, for the same reasons.
 
 | Scripts | Why they did not pass | Verdict |
 | --- | --- | --- |
@@ -103,7 +142,7 @@ Twenty more pass once they are adapted, which makes 164. Thirteen of those need 
 | `two_copies_spend_the_reserve` | A payback needs a loan | Passes with loans. The later payback is then refused for want of debt, before the reserve counts |
 | `file_loses_its_order` | The same | Passes with a loan |
 | `pair_tried_again_at_once` | A pair's payment now shares its draw's refusal | Passes when it expects that |
-| `result_too_large_to_upload` | The upload of 200,000 rows outlasts its timeout of 60 s | Passes with a longer one, but see below |
+| `result_too_large_to_upload` | It needs format 2, and on a busy machine its 200,000 rows outlast its timeouts | Passes with a longer one, but see below |
 | `image_before_an_unmarked_change` | **Fails.** An image lacks a change that got 202 and never reached the ledger | A stated limit |
 | `override_ignores_a_blank_disk`, `diverged_validator_returns`, `blank_validator_copies_a_wrong_seal` | They are about `max-old-disks`, or make a second history with it | No longer apply |
 | `overpayment_lowers_total_paid_out` | Its overpayment is now refused | No longer applies |

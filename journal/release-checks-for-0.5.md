@@ -1,11 +1,11 @@
 # The release checks for 0.5
 
 CI runs only fixed seeds, on a machine that has every package, and without ThreadSanitizer. These longer runs were made on a busy 32-core machine.
-Each names its commit. None was made on the release's last commit.
+Each names its commit. [The last runs](#the-last-runs) say which were made on the release's code.
 
 ## Open
 
-Nothing.
+Two storms on an overloaded machine [ended a burst of requests late](promise-check-for-0.5.md#hundreds-of-requests-after-a-lock).
 
 ## Found and fixed
 
@@ -17,6 +17,8 @@ Nothing.
 | `--liar --validators 3 --seeds 9317514` | The liar helped one survivor to certify a rival seal after the draft. That disk ended before the act's certificate, so it kept the seal and halted, and the new epoch had no quorum. No answer was wrong | Its status says to [install the act again](recovery-act.md#a-rival-that-nobody-saw), which sets its seals aside |
 | The planted bug `date-seals-by-the-leaders-clock` | 20,000 seeds missed it, since followers refuse such a date. Three `SealTime` tests do fail with it | The patch turns off both guards, and seed 3 catches it. The new `take-any-date` turns off the followers' alone, and seed 18 catches that |
 | `pledger_sim --loans`, seeds 9500289, 9500989 and 9500308 at 95de84c0 | The check added up a line between two slices of a correction, which no call can see. Reading every way to the loans then showed two real faults | [LOAN-1](bugs/LOAN-1-loans-between-two-states.md) |
+| `--validators 4 --seeds 9600665` | A resumption [overtook a colleague's stop](second-reading-for-0.5.md#the-seed-that-still-failed) | 9088a8e6 |
+| `--validators 7 --seeds 91240038` | A validator did not take a snapshot | [NODE-66](bugs/NODE-66-no-snapshot-after-a-change.md) |
 | A clean Debian root | `invoice_test` needs `curl` and `jq`, which `scripts/test` did not install | It does |
 
 Two fuzzers' own checks were wrong, and [another reader](second-reading-for-0.5.md#a-fourth-reading-file-by-file) has checked their change. `recovery_sheet` did not allow for capitals, which the reader takes on purpose.
@@ -46,6 +48,27 @@ The roots came from `debootstrap --variant=minbase`. The first shared the machin
 In the second, the host was set up by the block in the packaged manual. No systemd ran: a stand-in started the unit's command, as its user, on a root that was read-only but for the unit's paths.
 
 The rehearsal takes the changelog's steps 1, 2 and 9 for operators, in that order. For step 10 it issues the relays' certificates directly, and it takes none of the others.
+
+## The last runs
+
+The release's code is bd622e9c. It differs from fd8d55f7 by three repairs of the wallet and the fix of NODE-66.
+
+| Check | Commit | Size | Result |
+| --- | --- | --- | --- |
+| The simulator's planted bugs | 79f10cde | 44, and a renewed one again at 9334723a | All caught |
+| The judge's planted bugs | 9334723a and 7035d53f | 7 and 15 | All caught |
+| The fuzzers, under ASan and UBSan | 79f10cde | 24, for 2 minutes each, from 6,601 inputs (`wallet_api`) to 10.9 million | Nothing found |
+| `scripts/test` in a clean root | 79f10cde | 2,601 tests | All pass |
+| `scripts/demo` and `scripts/package` there | fd8d55f7 | | Pass |
+| Both packages, in a second root | fd8d55f7 | The demo, and an invoice from its terms to a repayment, with a restart. No host and no systemd | Pass |
+| `scripts/race-check` | 89e975b1 and fd8d55f7 | The demo, a benchmark and 14 tests | Nothing reported |
+| The fixtures of 0.1 to 0.5, and `switch_test` | fd8d55f7 | | Pass |
+| `scripts/rehearse-upgrade` from 3e96f673 | fd8d55f7 and bd622e9c | | Passes |
+| The simulator | fd8d55f7 | 2,000 seeds from 91200001, 1,000 `--light`, 300 `--loans` and 3,000 `--liar` | No violation |
+| The same, on 7 to 9 validators | fd8d55f7 | 150 from 91240001 | One, above. With its fix, 1,000 pass, and 2,000 with a liar |
+| The simulator | bd622e9c | 1,000 seeds from 91500001, 300 `--light`, 200 `--loans` and 1,000 `--liar` | No violation |
+
+The first root shared the machine's ccache.
 
 ## Fuzzers for the new parsers
 

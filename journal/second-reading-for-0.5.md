@@ -113,7 +113,7 @@ A reader who wrote none of the code, tests or earlier readings compared these wi
 
 | File | What it let through | Now |
 | --- | --- | --- |
-| `tests/hosting/host_faults_test.py`, e455f02e and 41fa0713 | The first turned off UBSan's check of types for the whole file. The second skipped the test of a lack of descriptors under UBSan, so CI never ran it | Still skipped |
+| `tests/hosting/host_faults_test.py`, e455f02e and 41fa0713 | The first turned off UBSan's check of types for the whole file. The second skipped the test of a lack of descriptors under UBSan, so CI never ran it | It runs since ac761723 |
 | `tests/promises/wallet_checks.py` and `tests/sim/books.cpp` | A refusal may rest on what its own transaction takes. That counted the payment of a `draw-and-pay` and not its draw, so any pair beside a false `no_cash` excused it | A payment beside its own draw excuses nothing. The doctored record `blame_a_pair_for_no_cash` passed the old check |
 | `tests/fuzz/relay_fuzzer.cpp`, 95de84c0 | A relay may rightly give another certificate than a validator would. But one that never gave any passed too | It must give one unless a validator lies |
 
@@ -163,6 +163,12 @@ A reader who wrote none of the code, tests or earlier readings checked these.
 | `Office::has_returned_all` and `lenders.cpp`, 79f10cde | Stricter. Unasked refunds and repayments must now end within the old wait, and a split may fail only with `catching_up` |
 | `ReturnedInvoice.IsNotRepaidWithALaterDraw`, 651d7e42 | It replaces a scene with the same timing and the same refusal. It no longer asserts that the later draw commits, but the model must still explain that outcome |
 | The light wallets' tests, 197bc3f8 | As strict. Two loops moved to the fixture |
+| The host's lack of descriptors, ac761723 | Stricter, since it is no longer skipped. Only UBSan gets the spare pipes, and the limit and assertions are the same |
+| The judge's driver, 4b0b2603 | As strict. It ties a `try_again` to the next round only after another copy's refusal that this wallet had read. A retry after a commit gets no such excuse |
+| The alerts' story of full disks also expects `ValidatorNotReady` | As strict. It still needs the exact set, and the manual has said since 0.4 that readiness needs room |
+| The renewed planted bugs, 89e975b1 and 6690341f | Each was run, and is caught |
+| `ReplyPacerTest`, ef0ae13b | It is new. Its upper bound rose from 44 to 47 before it landed, and its lower bound is what shows the fix |
+| The benchmark's delay provers run at normal priority, 065d3f54 | No proof is cheaper or ends before its second. But a comparison across that commit also measures this change of the benchmark |
 
 ### The seed that still failed
 
