@@ -159,9 +159,9 @@ void Doubts::apply(std::vector<Line>& lines, Skipped& skipped) const {
       continue;
     }
     for (const DoubtId id : line.doubts) {
+      // An aside that was not asked has no answer, and changes nothing.
       const std::string& answer = doubts_[size_t(id)].answer;
-      PLEDGER_CHECK(!answer.empty());
-      if (answer != kEnter && answer != kIgnore) line.operation = answer;
+      if (!answer.empty() && answer != kEnter && answer != kIgnore) line.operation = answer;
     }
   }
   std::erase_if(lines, [&](const Line& line) { return reason_to_skip(line) != nullptr; });

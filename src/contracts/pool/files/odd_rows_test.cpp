@@ -73,6 +73,18 @@ TEST(OddRows, AnAnswerHoldsForItsRangeInAFileTooShortToShowRanges) {
   }
 }
 
+TEST(OddRows, NothingIsAskedWhereOnlySkippedRowsStandOut) {
+  const std::string top =
+      "Ref,Amount,Status,Shipped\nINV-1,5.25,Open,2027-03-02\n"
+      "INV-2,6.50,Open,2027-03-02\n";
+  const std::string first = top + "INV-3,75.00,Void,2027-03-02";
+  const ReadOptions known{
+      .profiles = {read_sheet(as_bytes(first), answering({kSkip}, first, kAllDraws))->profile}};
+  for (const char* row : {"CN-17,75.00,Void,2027-03-02", "INV-3,75.00,Void,"}) {
+    EXPECT_THAT(read(top + row, known), ElementsAre("draw INV-1 5.25", "draw INV-2 6.50"));
+  }
+}
+
 TEST(OddRows, ANewCodeAsksAgainEvenAmongAsManyOthers) {
   const ReadOptions known = having_said("2=skip", with_cells({"BS", "01", "01", "15"}));
   EXPECT_THAT(held_back(with_cells({"BS", "01", "15", "11"}), known), ElementsAre(4));
