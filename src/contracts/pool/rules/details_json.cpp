@@ -33,9 +33,19 @@ Result<DayCount> parse_day_count(const std::string& text) {
   return fail("bad_request", "the day count is act/360 or act/365f");
 }
 
+// All later code takes it for granted that a request's details unpack.
+bool can_be_packed(const Details& details) { return unpack_details(pack(details)).has_value(); }
+
 Result<Place> parse_id(const std::string& text) {
-  if (const auto place = parse_place(absl::AsciiStrToUpper(text))) return *place;
+  const std::optional<Place> place = parse_place(absl::AsciiStrToUpper(text));
+  if (place && can_be_packed({.loan = place})) return *place;
   return fail("bad_request", "write an id such as P1042-0");
+}
+
+Result<notes::Amount> parse_charge(const std::string& text) {
+  Result<notes::Amount> charge = notes::parse_amount(text);
+  if (!charge || can_be_packed({.fees = *charge})) return charge;
+  return fail("bad_request", "interest or fees can be at most " + to_string(kMaxCharge));
 }
 
 auto optional_in(document::Reader& in, const std::string& name, auto parse) {
@@ -95,8 +105,8 @@ Details details_in(document::Reader& in) {
           .value_date = date_in(in, "value_date"),
           .loan = optional_in(in, "loan", parse_id),
           .payback = optional_in(in, "payback", parse_id),
-          .interest = amount_in(in, "interest").value_or(notes::Amount{}),
-          .fees = amount_in(in, "fees").value_or(notes::Amount{}),
+          .interest = optional_in(in, "interest", parse_charge).value_or(notes::Amount{}),
+          .fees = optional_in(in, "fees", parse_charge).value_or(notes::Amount{}),
           .terms = in.has("rate") ? std::optional(line_terms_in(in)) : std::nullopt};
 }
 

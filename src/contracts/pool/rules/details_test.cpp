@@ -44,6 +44,18 @@ TEST(Details, WhatIsShownCanBeStatedAgain) {
   }
 }
 
+TEST(Details, WhatCouldNotBePackedIsRefusedWhereItIsRead) {
+  for (const char* text :
+       {R"({"loan":"P562949953421311-255"})", R"({"fees":"99999999999999.99"})"}) {
+    EXPECT_TRUE(unpack_details(pack(read(text).value()))) << text;
+  }
+  for (const char* text :
+       {R"({"loan":"P562949953421312-0"})", R"({"payback":"P2027010900004711-0"})",
+        R"({"fees":"100000000000000.00"})", R"({"interest":"100000000000000.00"})"}) {
+    EXPECT_FALSE(read(text)) << text;
+  }
+}
+
 TEST(Details, BothSidesReadEachKindOfRequestFromTheLedger) {
   const Place place{uint64_t{1} << 48U, 63};
   const std::vector<LedgerRequest> by_bank{
