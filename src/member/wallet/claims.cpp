@@ -18,7 +18,7 @@ Result<> Claims::load() {
 void Claims::add(Loss claim) {
   const auto [first, end] = claims_.equal_range(key_of(claim.state.request, false));
   const auto is_same = [&](const auto& other) {
-    return other.second.state.request == claim.state.request;
+    return catalogue_.same_request(other.second.state.request, claim.state.request);
   };
   if (claim.kind == Loss::Kind::doubt && std::any_of(first, end, is_same)) return;
   claim.number = last_number_ + 1;
@@ -37,8 +37,10 @@ std::optional<Loss> Claims::strike(const RequestState& found, bool is_transfer) 
   auto best = end;
   for (; each != end; ++each) {
     const RequestState& shown = each->second.state;
-    if (shown.request != found.request || (shown.outcome && shown.outcome != found.outcome))
-      continue;
+    const bool is_borne_out = shown.outcome
+                                  ? shown.request == found.request && shown.outcome == found.outcome
+                                  : catalogue_.same_request(shown.request, found.request);
+    if (!is_borne_out) continue;
     // Transfers may be alike in all but their positions.
     if (best == end || shown.position == found.position) best = each;
   }

@@ -8,7 +8,8 @@ namespace pledger::wallet {
 // Each claim is the loss that it becomes unless it is found. Used from the wallet's loop.
 class Claims {
  public:
-  Claims(Store& store, Losses& losses) : store_(store), losses_(losses) {}
+  Claims(Store& store, Losses& losses, const Catalogue& catalogue)
+      : store_(store), losses_(losses), catalogue_(catalogue) {}
   Result<> load();
 
   bool empty() const { return claims_.empty(); }
@@ -31,6 +32,7 @@ class Claims {
 
   Store& store_;
   Losses& losses_;
+  const Catalogue& catalogue_;
   std::multimap<Key, Loss> claims_;
   uint64_t last_number_ = 0;
 };

@@ -21,8 +21,10 @@ Result<> check_can_wait_for(const SharedRecord& record) {
 
 // Until there is an outcome, another copy of the wallet may give the ref other content. So each
 // answer compares afresh.
-Answer Desk::Entered::answer() const {
-  if (!same_content(asked, record->request())) return {Novelty::conflict, record->state()};
+Answer Desk::answer_to(const Entered& entered) const {
+  const auto& [asked, record, is_fresh] = entered;
+  if (!parts_.catalogue.same_content(asked, record->request()))
+    return {Novelty::conflict, record->state()};
   return {is_fresh && !record->was_beaten ? Novelty::fresh : Novelty::repeat, record->state()};
 }
 
@@ -31,7 +33,7 @@ Result<> Desk::enter(Order order, Wallet::Replies replies) {
   PLEDGER_TRY(checked);
   PLEDGER_TRY(check_room({&*checked, 1}, kNoFile));
   Entered entered = take(std::move(*checked), kNoFile);
-  if (replies.patience && (entered.answer().is_conflict() || entered.record->state().is_held)) {
+  if (replies.patience && (answer_to(entered).is_conflict() || entered.record->state().is_held)) {
     replies.patience = Duration{};
   }
   reply_once_saved(std::move(entered), std::move(replies));
@@ -47,7 +49,7 @@ void Desk::reply_once_saved(Entered entered, Wallet::Replies replies) {
   parts_.store.when_durable(
       [this, began = parts_.loop.now(), entered = std::move(entered),
        replies = std::move(replies)]() mutable {
-        if (replies.saved) replies.saved(entered.answer());
+        if (replies.saved) replies.saved(answer_to(entered));
         std::optional<Duration>& patience = replies.patience;
         if (patience) patience = std::max(Duration{}, *patience - (parts_.loop.now() - began));
         if (replies.final) wait(std::move(entered), patience, std::move(replies.final));
@@ -86,7 +88,7 @@ Result<> Desk::enter_file(std::vector<Order> orders, Callback<std::vector<Novelt
       [this, rows = std::move(rows), saved = std::move(saved), reply]() mutable {
         std::vector<Novelty> novelties;
         novelties.reserve(rows.size());
-        for (const Entered& row : rows) novelties.push_back(row.answer().novelty);
+        for (const Entered& row : rows) novelties.push_back(answer_to(row).novelty);
         if (saved) saved(std::move(novelties));
         for (size_t index = 0; reply && index < rows.size(); ++index) {
           wait(std::move(rows[index]), std::nullopt,
@@ -163,7 +165,8 @@ Result<Desk::Checked> Desk::check(Order order) const {
   if (*earlier) order.ref = (*earlier)->request().ref;
   // A repeat gets its answer even if the contract would not take the request today.
   const Request asked = order.request();
-  if (starts_a_round(order, *earlier) || !same_content(asked, (*earlier)->request())) {
+  if (starts_a_round(order, *earlier) ||
+      !parts_.catalogue.same_content(asked, (*earlier)->request())) {
     PLEDGER_TRY(parts_.check(asked));
   }
   if (order.clerk.size() > kMaxClerkBytes) return fail("bad_clerk", "the clerk's name is too long");
@@ -209,7 +212,7 @@ Desk::Entered Desk::take(Checked checked, FileId file) {
   if (auto newer = parts_.book.find_unsealed(order.operation, order.ref)) checked.earlier = newer;
   Entered entered{order.request(), checked.earlier, starts_a_round(order, checked.earlier)};
   if (!entered.is_fresh) {
-    const bool is_conflict = entered.answer().is_conflict();
+    const bool is_conflict = answer_to(entered).is_conflict();
     ++(is_conflict ? parts_.counters.conflicts : parts_.counters.repeats);
     if (!is_conflict) seat(entered.record, file);
     return entered;
@@ -280,12 +283,12 @@ void Desk::seat(const SharedRecord& record, FileId file) {
 
 void Desk::wait(Entered entered, std::optional<Duration> patience, Callback<const Answer&> done) {
   const SharedRecord record = entered.record;
-  if (record->state().outcome || patience == Duration{}) return done(entered.answer());
+  if (record->state().outcome || patience == Duration{}) return done(answer_to(entered));
   const uint64_t id = next_waiter_++;
   // The record owns its waiters, so they must not own it.
-  record->waiters[id] = [asked = std::move(entered.asked), weak = std::weak_ptr(record),
+  record->waiters[id] = [this, asked = std::move(entered.asked), weak = std::weak_ptr(record),
                          is_fresh = entered.is_fresh, done = std::move(done)]() mutable {
-    done(Entered{std::move(asked), weak.lock(), is_fresh}.answer());
+    done(answer_to({std::move(asked), weak.lock(), is_fresh}));
   };
   if (!patience) return;
   parts_.loop.after(*patience, lifetime_.guard([weak = std::weak_ptr(record), id] {

@@ -45,10 +45,9 @@ class Desk {
     Request asked;
     SharedRecord record;
     bool is_fresh = false;
-
-    Answer answer() const;
   };
 
+  Answer answer_to(const Entered& entered) const;
   bool starts_a_round(const Order& order, const SharedRecord& earlier) const;
   Result<Checked> check(Order order) const;
   Result<> check_room(std::span<const Checked> orders, FileId file) const;

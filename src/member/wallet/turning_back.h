@@ -29,7 +29,8 @@ class TurningBack {
     Losses& losses;
   };
 
-  explicit TurningBack(const Parts& parts) : parts_(parts), claims_(parts.store, parts.losses) {}
+  explicit TurningBack(const Parts& parts)
+      : parts_(parts), claims_(parts.store, parts.losses, parts.catalogue) {}
   Result<> load();
 
   ledger::Epoch epoch() const { return saved_.epoch; }  // The newest that it has heeded.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "contracts/pool/rules/request.h"
+#include "contracts/pool/rules/serial.h"
 #include "contracts/pool/rules/state.h"
 #include "ledger/seal.h"
 
@@ -33,6 +34,7 @@ struct Effects {
   std::vector<Transfer> received;
   Balances opened;  // What a genesis, or a raise of the capacity, gave the member.
   std::vector<OpeningLine> opened_lines{};
+  std::optional<Serial> serial{};
   bool operator==(const Effects&) const = default;
 };
 

@@ -72,6 +72,10 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
       const auto due = book().borrowed_from(MemberId(counter.of)).latest_due(lending_->now_ms());
       return due ? judging::open_through(*due) : 0;
     }
+    case Counter::steady:
+      return lending_->loans_of({true, MemberId(counter.of)}) ? 1 : 0;
+    case Counter::serial:
+      return lending_->next_serial(MemberId(counter.of));
     case Counter::other_cash:
       return in_range(sealed({Counter::cash}) - returned_cash_->total().cents).cents;
     case Counter::returned_cash:

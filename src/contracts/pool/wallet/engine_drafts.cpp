@@ -66,6 +66,7 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
     plan.decisions.push_back({from_wallet(record->second->request()), outcome_of_payment(outcome)});
     draft.items.push_back({record->second, to_wallet(outcome)});
   }
+  if (job.serial) plan.decisions.push_back(decision_for(*job.serial));
   const auto addressed =
       std::ranges::find_if(plan.decisions, [](const Decision& one) { return is_addressed(one); });
   draft.turn =

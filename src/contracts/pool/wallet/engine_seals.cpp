@@ -27,6 +27,7 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   }
   draft ? planner_.finish({*draft}) : judge_.on_surprise();
   remember_pairs(effects->decisions);
+  if (effects->serial) lending_->on_taken(*effects->serial);
 
   std::vector<wallet::HistoryLine> lines = lines_of(*effects);
   LineBook& book = current_book();

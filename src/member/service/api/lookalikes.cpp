@@ -11,7 +11,7 @@ Result<> check_unlike_others(const Context& context, const wallet::Request& requ
   for (const std::string& ref : *refs) {
     const auto other = wallet.find(request.operation, ref);
     PLEDGER_TRY(other);
-    if (!*other || !same_content((*other)->request, request)) continue;
+    if (!*other || !wallet.catalogue().same_content((*other)->request, request)) continue;
     const auto own = wallet.find(request.operation, request.ref);
     PLEDGER_TRY(own);
     if (*own) break;

@@ -155,6 +155,8 @@ void Book::decide(const Decision& decision, ledger::Position position) {
   RequestState& state = record->saved.state;
   unlist(record->ticket());
   if (record->saved.ruling != decision.outcome) state.declined_by.clear();
+  state.request.amount = decision.request.amount;
+  state.request.details = decision.request.details;
   state.is_held = false;
   state.outcome = decision.outcome;
   state.position = position;
@@ -300,7 +302,8 @@ SharedRecord Book::remember(RequestRecord::Saved saved) {
 void Book::correct_clerk(RequestRecord& record, const Decision& decision,
                          const Source& source) const {
   RequestState& state = record.saved.state;
-  const bool may_be_own = record.is_from_earlier_run && state.request == decision.request;
+  const bool may_be_own =
+      record.is_from_earlier_run && catalogue_.same_request(state.request, decision.request);
   if (!may_be_own || source.origin.authorship == Authorship::anothers ||
       source.origin.authorship == Authorship::unclear) {
     record.was_beaten = true;

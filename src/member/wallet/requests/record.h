@@ -58,7 +58,8 @@ struct RequestRecord {
   bool is_row() const { return saved.file != kNoFile; }
   bool awaits_confirmation() const { return is_unconfirmed && !saved.ruling; }
   const RequestState& state() const { return saved.state; }
-  // If another copy of the wallet wins the reference, this becomes that copy's request.
+  // What the clerk said, until it has an outcome. From then on it is what the ledger has, which may
+  // be another copy's request.
   const Request& request() const { return saved.state.request; }
 };
 

@@ -28,7 +28,8 @@ struct Request {
   bool operator==(const Request&) const = default;
 };
 
-// Whether two requests under one reference ask for the same thing.
+// Whether two requests under one reference say just the same. Where one may be the ledger's form of
+// the other, use Catalogue::same_content.
 inline bool same_content(const Request& one, const Request& other) {
   return one.operation == other.operation && one.amount == other.amount && one.to == other.to &&
          one.details == other.details;

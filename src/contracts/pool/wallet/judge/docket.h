@@ -40,6 +40,8 @@ struct Want {
   std::optional<Admission> admission{};
 
   bool is_pair() const { return kind == PayKind::with_draw; }
+  // Its amount and details are then provisional until it is in a job.
+  bool is_completed_in_turn() const { return kind >= PayKind::in_turn; }
   // Whether no later request of its lane may pass it and add to what it takes, once it is admitted.
   bool bars_later_gifts(Values values) const {
     return !ruling && can_be_forestalled(request, kind, values);

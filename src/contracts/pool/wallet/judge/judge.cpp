@@ -54,6 +54,15 @@ std::optional<JobId> Judge::job_of(Rank rank) {
   return entry != nullptr ? entry->job : std::nullopt;
 }
 
+void Judge::amend(Rank rank, LedgerRequest request, PayKind kind) {
+  Entry& entry = *docket_.find(rank);
+  PLEDGER_CHECK(!entry.job);
+  docket_.take_off(entry);
+  entry.want.request = std::move(request);
+  entry.want.kind = kind;
+  docket_.put_on(entry);
+}
+
 bool Judge::may_replace(std::span<const JobId> jobs) const {
   const auto is_loose = [this](JobId id) {
     const auto found = jobs_.find(id);

@@ -30,6 +30,9 @@ class Judge {
   void enter(Want want);
   void erase(Rank rank);
   std::optional<JobId> job_of(Rank rank);
+  const Entry& entry_of(Rank rank) { return *docket_.find(rank); }
+  // Gives a request that is in no job the form in which it is judged from now on.
+  void amend(Rank rank, LedgerRequest request, PayKind kind);
 
   // Whether these unsent jobs could be forgotten without a change to any other.
   bool may_replace(std::span<const JobId> jobs) const;

@@ -122,7 +122,7 @@ Judge::Rulings Judge::left_short_by(std::span<Entry* const> passing) const {
     const Job::Stage stage = entry->job ? jobs_.at(*entry->job).stage : Job::unsent;
     const bool may_commit = stage == Job::sent && outcome_in(entry->result) == Outcome::committed;
     return stage != Job::committed && !may_commit && !entry->want.is_blocked &&
-           std::ranges::count(passing, entry) == 0;
+           !entry->want.is_completed_in_turn() && std::ranges::count(passing, entry) == 0;
   };
   if (std::ranges::none_of(open, may_be_refused)) return {};
   std::ranges::sort(open, {}, [](const Entry* entry) { return entry->want.rank; });

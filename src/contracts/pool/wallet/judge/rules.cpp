@@ -65,6 +65,9 @@ class Transcript {
     if (part > 0 && !is_refused()) verdict_.comes_back = part < amount ? Share::part : Share::all;
   }
 
+  void refuse(Outcome outcome) {
+    if (!is_refused()) verdict_.outcome = outcome;
+  }
   void keep_order_on(Counter counter) { verdict_.stakes[counter].escrow.is_ordered = true; }
   void confirm() { verdict_.needs_confirming = true; }
   void spend_cash_from_notes() { verdict_.stakes[{cash}].needs_notes = true; }
@@ -110,8 +113,10 @@ void pay_bank(Transcript& books, Cents amount, MemberId bank, Date due) {
 }
 
 // What is beyond the exposure recovers a write-off.
-void pay_back(Transcript& books, Cents amount, MemberId exporter) {
+void pay_back(Transcript& books, Cents amount, MemberId exporter, PayKind kind) {
   books.confirm();
+  if (kind >= PayKind::in_turn) books.need({steady, exporter}, 1, std::nullopt);
+  if (kind == PayKind::unfit) books.refuse(Outcome::no_debt);
   books.take({paid_out, exporter}, amount, Outcome::no_debt);
   books.take({cash}, amount, Outcome::no_cash);
   books.drain({exposure, exporter}, amount);
@@ -196,6 +201,7 @@ void mend_exposure(Transcript& books, Cents at_most, MemberId borrower) {
 
 void reverse_payback(Transcript& books, Cents amount, MemberId borrower) {
   books.move({paid_out, borrower}, amount);
+  books.move({steady, borrower}, -1);
   mend_exposure(books, amount, borrower);
   narrow_line(books, amount, borrower);
 }
@@ -211,6 +217,7 @@ void cancel_acceptance(Transcript& books, Cents amount, MemberId borrower) {
   books.move({paid_out, borrower}, -amount);
   books.move({unused, borrower}, amount);
   books.move({available, borrower}, -amount);
+  books.move({steady, borrower}, -1);
   mend_exposure(books, -amount, borrower);
 }
 
@@ -219,7 +226,7 @@ void pay(Transcript& books, const LedgerRequest& request, PayKind kind) {
   const MemberId to = request.to.value();
   const Date due = unpack_details(request.details).value().due.value_or(Date{});
   if (kind == PayKind::with_draw) return draw_and_pay(books, amount, to, due);
-  if (books.glance({is_bank, to}) == 0) return pay_back(books, amount, to);
+  if (books.glance({is_bank, to}) == 0) return pay_back(books, amount, to, kind);
   if (kind == PayKind::again) {
     books.confirm();
     books.spend_cash_from_notes();
@@ -272,7 +279,9 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
       [[fallthrough]];
     case Operation::resume:
     case Operation::terms:
+      return books.keep_order_on({unstopped, other});
     case Operation::extend:
+      books.move({steady, other}, -1);
       return books.keep_order_on({unstopped, other});
     case Operation::cut:
       return cut(books, amount, other);

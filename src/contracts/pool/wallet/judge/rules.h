@@ -14,6 +14,9 @@ enum class PayKind : uint8_t {
   plain,
   with_draw,  // A draw-and-pay.
   again,      // The payment of a draw-and-pay once more, with the cash that its bank returned.
+  // Paybacks that are completed in their turn, from the loans as they then stand.
+  in_turn,
+  unfit,  // Those loans do not take it.
 };
 
 enum class Share : uint8_t { none, part, all };
@@ -49,6 +52,12 @@ bool books_loans(const LedgerRequest& request, Values values);
 
 // Two of these leave the same loans in either order. Between banks an acceptance may be set off.
 bool only_opens_a_loan(const LedgerRequest& request, Values values);
+
+// Whether its transaction takes the line's next Serial.
+inline bool needs_serial(const LedgerRequest& request, Values values) {
+  return request.operation != Operation::accept && books_loans(request, values) &&
+         values({Counter::is_bank, request.to.value()}) == 0;
+}
 
 // The borrower, if the last such request on a line decides how it stands.
 std::optional<MemberId> line_switched_by(const LedgerRequest& request);

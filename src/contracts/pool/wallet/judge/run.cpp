@@ -199,6 +199,17 @@ class Run::Pass {
     return only_opens_a_loan(entry.want.request, std::bind_front(&Pass::in_turn, this));
   }
 
+  // Only the run has this stake, so it orders transactions and holds up nothing on the docket.
+  void take_serial(MemberId borrower) {
+    const Counter counter{Counter::serial, borrower};
+    const Cents number = now(counter).expected;
+    run_.serial_ = {borrower, uint64_t(number)};
+    run_.stakes_[counter] = {.counter = counter,
+                             .bounds = {number, number + 1},
+                             .given = 1,
+                             .escrow = {.gives = 1, .is_ordered = true}};
+  }
+
   Reply offer(const Entry& entry, Verdict& verdict) {
     for (Stake& stake : verdict.stakes) {
       stake.bounds = bounds_for_going(entry, stake);
@@ -211,8 +222,10 @@ class Run::Pass {
     const bool is_too_soon = left != bookings_left_.end() && is_booking(entry) &&
                              !(left->second.only_open && only_opens(entry));
     if (entry.is_doomed || is_too_soon) return Reply::skip;
-    const Reply reply =
-        planner_({&entry.want, *verdict.outcome, entry.is_row, had_better_wait(entry, verdict)});
+    const bool is_serial = !entry.want.ruling &&
+                           needs_serial(entry.want.request, std::bind_front(&Pass::in_turn, this));
+    const Reply reply = planner_(
+        {&entry.want, *verdict.outcome, entry.is_row, had_better_wait(entry, verdict), is_serial});
     has_stopped_ = reply == Reply::stop;
     if (reply != Reply::take) return reply;
     for (Stake& stake : verdict.stakes) {
@@ -222,6 +235,7 @@ class Run::Pass {
       run_.stakes_[stake.counter].append(stake);
     }
     if (verdict.outcome == Outcome::committed) run_.amounts_ += entry.want.request.amount.cents;
+    if (is_serial && !run_.serial_) take_serial(*entry.want.request.to);
     run_.needs_confirming_ |= verdict.needs_confirming;
     return reply;
   }

@@ -6,6 +6,7 @@
 #include <functional>
 #include <span>
 
+#include "contracts/pool/rules/serial.h"
 #include "contracts/pool/wallet/judge/docket.h"
 
 namespace pledger::pool::judging {
@@ -42,6 +43,7 @@ class Run {
     bool is_row = false;
     // A refusal that may keep its transaction waiting for a seal, and that nothing is waiting for.
     bool had_better_wait = false;
+    bool needs_serial = false;
   };
   enum class Reply : uint8_t {
     take,
@@ -61,6 +63,7 @@ class Run {
   // Whether another run would get further, as through a long file's blocked rows.
   bool is_unfinished() const { return is_unfinished_; }
   const Stakes& stakes() const { return stakes_; }
+  std::optional<Serial> serial() const { return serial_; }
 
  private:
   friend class Judge;
@@ -78,6 +81,7 @@ class Run {
   std::vector<Admitted> admitted_;  // In turn. Those of this run follow those of the docket.
   absl::flat_hash_map<const Entry*, Reply> replies_;  // The last for each of those.
   Stakes stakes_;
+  std::optional<Serial> serial_;
   Cents amounts_ = 0;  // Of the requests that commit.
   bool needs_confirming_ = false;
   bool is_unfinished_ = false;

@@ -36,6 +36,8 @@ struct Counter {
     unstopped,
     uncut,
     unmended,
+    steady,  // Likewise for each correction of loans, and 0 while the loans are being booked again.
+    serial,  // The number of the line's next Serial. No rule reads it.
 
     acceptable,     // The amount of the payment `of`, or 0 unless it awaits an answer.
     returned_cash,  // What is left of a returned payment, for the reference `of`.

@@ -6,6 +6,7 @@ namespace pledger::pool {
 namespace {
 
 constexpr std::string_view kRepaysFromTable = "repays_unasked.1";  // A position, with no key.
+constexpr std::string_view kSerialsTable = "line_serials.1";       // The last, by borrower.
 
 bool holds_correction(const wallet::HistoryLine& line) {
   if (const auto* own = std::get_if<wallet::Decision>(&line.what)) {
@@ -27,6 +28,9 @@ Result<> Lending::load() {
   PLEDGER_TRY(loans_.load());
   PLEDGER_TRY(payback_cash_.load());
   PLEDGER_TRY(upgrade_.load(lines_));
+  const auto serials = host_.store().list_as<Serial>(kSerialsTable);
+  PLEDGER_TRY(serials);
+  for (const auto& [borrower, number] : *serials) last_serials_[borrower] = number;
   return host_.store().get_as<ledger::Position>(kRepaysFromTable, {}).map([this](auto position) {
     repays_from_ = position;
   });
@@ -35,6 +39,7 @@ Result<> Lending::load() {
 Result<> Lending::erase_saved() {
   upgrade_.call_off();
   PLEDGER_TRY(payback_cash_.erase_saved());
+  PLEDGER_TRY(host_.store().clear({kSerialsTable}));
   return loans_.erase_saved();
 }
 
@@ -48,6 +53,16 @@ void Lending::apply(const LineBook::Occasion& occasion, std::span<wallet::Histor
     }
     if (upgrade_.has_reached(posting)) loans_.apply(std::move(posting));
   }
+}
+
+void Lending::on_taken(const Serial& serial) {
+  last_serials_[serial.borrower] = serial.number;
+  host_.store().put(kSerialsTable, encode(serial.borrower), encode(serial));
+}
+
+uint64_t Lending::next_serial(MemberId borrower) const {
+  const auto last = last_serials_.find(borrower);
+  return last != last_serials_.end() ? last->second + 1 : 0;
 }
 
 void Lending::on_entered(const wallet::RecordView& record) {

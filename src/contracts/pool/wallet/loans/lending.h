@@ -22,6 +22,8 @@ class Lending {
   void follow_cash(std::span<const wallet::HistoryLine> lines, Amount cash) {
     payback_cash_.apply(lines, cash);
   }
+  void on_taken(const Serial& serial);
+  uint64_t next_serial(MemberId borrower) const;
   // These two are as in wallet::Contract.
   void on_entered(const wallet::RecordView& record);
   void on_settled(const wallet::RequestRecord& record);
@@ -88,6 +90,7 @@ class Lending {
   PaybackCash payback_cash_{host_.store()};
   LoansUpgrade upgrade_{host_, loans_};
   std::optional<ledger::Position> repays_from_;
+  absl::btree_map<MemberId, uint64_t> last_serials_;
   absl::btree_map<std::pair<MemberId, wallet::Ticket>, wallet::RecordView> under_way_;
 };
 

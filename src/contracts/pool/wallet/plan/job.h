@@ -3,6 +3,7 @@
 
 #include "contracts/pool/rules/batch.h"
 #include "contracts/pool/rules/builder.h"
+#include "contracts/pool/rules/serial.h"
 #include "contracts/pool/wallet/judge/docket.h"
 
 namespace pledger::pool::plan {
@@ -54,6 +55,7 @@ struct Job {
   std::vector<JobId> replaces;         // Their proofs are abandoned, and must never be sent.
   std::optional<MemberId> receiver{};  // Of its note for another member.
   ledger::SealNumber anchor = 0;
+  std::optional<Serial> serial{};
 };
 
 }  // namespace pledger::pool::plan

@@ -312,6 +312,7 @@ Job Planner::start(Choice choice) {
   for (const JobId id : job.replaces) forget(id);
   job.id = next_job_.take();
   job.anchor = anchor_.seal;
+  job.serial = choice.run.serial();
   if (!has_just_given_back_ || job.is_merge) has_just_merged_ = job.is_merge;
   if (!job.items.empty()) calls_until_dormant_ = kCallsUntilDormant;
   for (const Piece& input : job.inputs) {

@@ -6,7 +6,11 @@
 namespace pledger::pool::plan {
 namespace {
 
-bool add_to(Batch& space, const Run::Offer& offer) {
+bool add_to(Batch& space, const Run::Offer& offer, bool has_serial) {
+  if (offer.needs_serial && !has_serial &&
+      !space.add(decision_for({offer.want->request.to.value(), Serial::kLastNumber}))) {
+    return false;
+  }
   if (!offer.want->is_pair()) return space.add({offer.want->request, offer.outcome});
   const auto [draw, pay] =
       halves_of({offer.want->request, offer.outcome}, offer.want->round_of_draw);
@@ -18,6 +22,22 @@ bool look_like_halves(const Want& one, const Want& other) {
   return !one.is_pair() && !other.is_pair() &&
          (could_be_halves(one.request, other.request) ||
           could_be_halves(other.request, one.request));
+}
+
+// Only a seal confirms an acceptance, and the line's next serial would have to wait that long.
+// Within a lane it must do so anyway.
+bool would_slow_serials(std::span<const Run::Offer> taken, const Run::Offer& offer) {
+  const auto accepts = [](const Run::Offer& one) {
+    return one.want->request.operation == Operation::accept;
+  };
+  if (!offer.needs_serial && !accepts(offer)) return false;
+  bool is_mixed = false;
+  for (const Run::Offer& other : taken) {
+    if (offer.needs_serial ? !accepts(other) : !other.needs_serial) continue;
+    if (other.want->lane == offer.want->lane) return false;
+    is_mixed = true;
+  }
+  return is_mixed;
 }
 
 }  // namespace
@@ -39,7 +59,7 @@ Purse::Purse(const Capacity& capacity, Pieces inputs)
 
 bool Purse::has_space_for(const Run::Offer& offer) const {
   Batch space = space_;
-  return !is_full() && add_to(space, offer) &&
+  return !is_full() && add_to(space, offer, has_serial_) && !would_slow_serials(offers_, offer) &&
          std::ranges::none_of(offers_, [&](const Run::Offer& other) {
            return look_like_halves(*other.want, *offer.want);
          });
@@ -53,7 +73,8 @@ void Purse::Need::add(const Run::Offer& offer) {
 }
 
 void Purse::add(const Run::Offer& offer) {
-  PLEDGER_CHECK(add_to(space_, offer));
+  PLEDGER_CHECK(add_to(space_, offer, has_serial_));
+  has_serial_ |= offer.needs_serial;
   offers_.push_back(offer);
   for (Need& need : needs_) need.add(offer);
   if (offer.outcome != Outcome::committed) return;

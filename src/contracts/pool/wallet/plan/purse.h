@@ -65,6 +65,7 @@ class Purse {
   size_t most_requests_;
   const Stock* free_ = nullptr;
   bool is_thrifty_ = false;
+  bool has_serial_ = false;
   std::vector<Run::Offer> offers_;
   Sums change_;
   Sums largest_;

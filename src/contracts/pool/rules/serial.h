@@ -1,0 +1,23 @@
+// Two copies of a bank's wallet must not both change one line's loans from the same books. So each
+// transaction that does so takes the line's next serial. That is a request key, and of two
+// transactions with one key only the first commits. The other copy then reads it, and judges again.
+#pragma once
+
+#include "contracts/pool/rules/request.h"
+
+namespace pledger::pool {
+
+struct Serial {
+  static constexpr uint64_t kLastNumber = UINT64_MAX / notes::kMaxMembers;
+
+  MemberId borrower = 0;
+  uint64_t number = 0;
+  bool operator==(const Serial&) const = default;
+};
+
+// The relation knows only requests, so a serial is written as one that does nothing: the withdrawn
+// return of a release that cannot exist. It is the last of its transaction, and in no history.
+Decision decision_for(const Serial& serial);
+std::optional<Serial> serial_in(const Decision& decision);
+
+}  // namespace pledger::pool
