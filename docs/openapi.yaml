@@ -2578,7 +2578,7 @@ components:
       required: [operation, ref]
       properties:
         operation:
-          description: Lists of open requests and of rows show a `draw-and-pay` as one, and decisions may name it so.
+          description: Lists of open requests and of rows show a `draw-and-pay` as one. An approval must name it so, or name both its halves.
           anyOf: [{$ref: "#/components/schemas/Operation"}, {const: draw-and-pay}]
         ref: {type: string, description: At most 64 bytes of UTF-8.}
         amount: {$ref: "#/components/schemas/Amount"}

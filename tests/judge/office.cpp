@@ -256,12 +256,14 @@ void Office::decide(const Act& act) {
   decide(named == waiting.end() ? waiting.front() : *named, act.verb == Verb::approve);
 }
 
-// Either half of a pair stands for both.
+// In a rejection, either half of a pair stands for both.
 void Office::decide(size_t index, bool approves) {
   Entry& entry = world_.record.entries[index];
   const Operation named =
       entry.order.is_pair ? world_.dice.pick(entry.attempts).name.first : entry.order.operation;
-  json body{{"requests", json::array({body_of(named, entry.order)})}};
+  json restated = body_of(approves ? entry.order.operation : named, entry.order);
+  if (approves) restated["operation"] = entry.order.verb();
+  const json body{{"requests", json::array({restated})}};
   const std::string line = approves ? "POST /v1/approvals/approve" : "POST /v1/approvals/reject";
   const Instant called = world_.loop.now();
   world_.note(to_string(Act{approves ? Verb::approve : Verb::reject, {entry.order}, copy_, kBoss}));

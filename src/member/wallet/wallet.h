@@ -156,6 +156,8 @@ class Wallet {
   virtual const RecordsByTicket& pending() const = 0;
   // Every request that the history does not have yet, with or without an outcome.
   virtual std::vector<SharedRecord> unsealed() const = 0;
+  // The newest of those under a reference as the wallet spells it, or null.
+  virtual RecordView find_unsealed(Operation operation, const std::string& ref) const = 0;
 
   // An outcome comes on its receipt, up to a seal before the contracts have read it. This waits
   // until they have read every outcome given before the call, or fails with `catching_up` after

@@ -72,6 +72,39 @@ TEST_F(Paired, ItCanBeTriedAgainAsSoonAsOneHalfHasFailed) {
   EXPECT_EQ(drawn(), "310.00");
 }
 
+// The clerk withdraws what the approver saw, and tries its reference again as something else.
+TEST_F(Paired, AnApprovalCoversNoMoreAndNoLessThanWasShown) {
+  require_approval_above("10");
+  const auto enter_as = [&](const std::string& operation, json whole) {
+    whole["try_again"] = true;
+    return operation == "draw-and-pay" ? draw_and_pay(whole) : enter(half(operation, whole));
+  };
+  for (const auto& [seen, swapped] :
+       {std::pair("draw", "draw-and-pay"), {"pay", "draw-and-pay"}, {"draw-and-pay", "pay"}}) {
+    SCOPED_TRACE(seen);
+    const json whole = pair(seen, "20");
+    ASSERT_EQ(enter_as(seen, whole).status, 202);
+    ASSERT_EQ(decide("enterer", "withdraw", half(seen, whole)).status, 200);
+    ASSERT_EQ(enter_as(swapped, whole).status, 202);
+    EXPECT_EQ(decide("approver", "approve", half(seen, whole)).code(), "not_awaiting_approval");
+  }
+  EXPECT_EQ(drawn(), "300.00");
+
+  const json both{half("draw", pair("draw", "20")), half("pay", pair("draw", "20"))};
+  EXPECT_EQ(call("approver", "POST /v1/approvals/approve", {{"requests", both}}).status, 200);
+  EXPECT_EQ(drawn(), "320.00");
+}
+
+TEST_F(Paired, AFileOffersNoRowForApprovalThatIsHalfOfAPair) {
+  require_approval_above("10");
+  draw_and_pay(pair("A", "20"));
+  const std::string file = import("ref,type,amount\nA,draw,20\nB,draw,30\n");
+  const json rows = get(file + "/approvals").at("rows");
+  ASSERT_EQ(rows.size(), 1);
+  EXPECT_EQ(rows[0]["ref"], "B");
+  EXPECT_EQ(get(file)["awaiting_from_others"], 1);
+}
+
 // Another copy of the party's wallet runs beside the service.
 class PairedAtTwoCopies : public Paired {
  protected:
@@ -511,11 +544,12 @@ TEST_F(Paired, NoPaymentCommitsWithoutItsDrawWhateverIsDecidedOrTriedAgain) {
           wait_until_ready();
           break;
         default:
-          decide("approver", "approve", either);
+          if (decide("approver", "approve", either).status != 200)
+            decide("approver", "approve", half("draw-and-pay", whole));
       }
       loop.run_for(std::array{0ms, 600ms, 1100ms, 4000ms}.at(random() % 4));
     }
-    decide("approver", "approve", half("pay", whole));
+    decide("approver", "approve", half("draw-and-pay", whole));
     loop.run_for(10s);
     const bool is_paid = state_of("pay", ref)["status"] == "committed";
     ++paid[is_paid];

@@ -15,15 +15,17 @@ Result<> list_awaiting(Context& context, const Call::Ptr& call) {
   return list_open(context, call, context.wallet.held());
 }
 
-Result<std::vector<wallet::Request>> read_restated(Context& context, const Call::Ptr& call) {
+Result<std::vector<Restated>> read_restated(Context& context, const Call::Ptr& call) {
   Input body = body_of(*call);
   std::vector<Input> restated = body.objects("requests", kMaxAtOnce);
   PLEDGER_TRY(body.check());
-  std::vector<wallet::Request> requests;
+  std::vector<Restated> requests;
   for (Input& input : restated) {
+    const bool is_pair =
+        context.wallet.catalogue().find_second_of(Input(input).text("operation")).has_value();
     auto request = read_request(context, input, /*may_be_pair=*/true);
     PLEDGER_TRY(request);
-    requests.push_back(std::move(*request));
+    requests.push_back({std::move(*request), is_pair});
   }
   return requests;
 }
@@ -91,7 +93,7 @@ Result<> decline(Context& context, const Call::Ptr& call) {
     if (!context.wallet.when_final(state.request, kPatienceForRejection, done))
       count(is_named, {.state = state});
   };
-  for (const wallet::Request& request : *requests) {
+  for (const auto& [request, is_pair] : *requests) {
     const RequestState state = context.approvals.find(name_of(request)).value().value();
     if (const auto other_half = declined_with(context, state)) {
       ++rejections->left;

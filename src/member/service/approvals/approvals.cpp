@@ -1,5 +1,9 @@
 #include "service/approvals/approvals.h"
 
+#include <fmt/format.h>
+
+#include <set>
+
 #include "wallet/upgrade/old_approvals.h"
 
 namespace pledger::service {
@@ -76,16 +80,46 @@ Result<> Approvals::enter_many(std::vector<wallet::Order> orders, wallet::FileId
   return wallet_.enter_file(std::move(orders), {}, {}, file);
 }
 
-Result<> Approvals::approve(std::span<const wallet::Request> requests, const Clerk& approver) {
+Result<> Approvals::approve(std::span<const Restated> requests, const Clerk& approver) {
   const auto held = find_held(requests, approver);
   PLEDGER_TRY(held);
   if (!held->own.empty()) {
     return fail("own_request", "you entered this request, so another clerk must approve it");
   }
+  PLEDGER_TRY(check_covers_exactly(requests, held->others));
   return wallet_.approve(held->others, approver.name);
 }
 
-Result<> Approvals::reject(std::span<const wallet::Request> requests, const Clerk& clerk) {
+Result<> Approvals::check_covers_exactly(std::span<const Restated> restated,
+                                         std::span<const wallet::Request> held) const {
+  const auto is_instead = [](const wallet::Request& request, std::string_view operation) {
+    return fail("not_awaiting_approval",
+                fmt::format("what awaits approval under {} is a `{}`; see the list of approvals",
+                            request.ref, operation));
+  };
+  const wallet::Catalogue& catalogue = wallet_.catalogue();
+  std::set<wallet::RecordView> named;
+  for (size_t index = 0; index < held.size(); ++index) {
+    const wallet::Request& request = held[index];
+    const wallet::RecordView record = wallet_.find_unsealed(request.operation, request.ref);
+    named.insert(record);
+    if (!restated[index].is_pair) continue;
+    if (const wallet::RecordView first = record->first.lock()) {
+      named.insert(first);
+    } else if (!record->saved.round_of_first) {
+      return is_instead(request, catalogue.name_of(request.operation));
+    }
+  }
+  for (const wallet::RecordView& half : named) {
+    const wallet::RecordView other = half->second ? half->second : half->first.lock();
+    if (!other || named.contains(other)) continue;
+    const wallet::Request& second = (half->second ? other : half)->request();
+    return is_instead(second, catalogue.name_of_pair(second.operation));
+  }
+  return {};
+}
+
+Result<> Approvals::reject(std::span<const Restated> requests, const Clerk& clerk) {
   const auto held = find_held(requests, clerk);
   PLEDGER_TRY(held);
   if (!held->others.empty() && !clerk.may(Role::approve)) {
@@ -96,7 +130,7 @@ Result<> Approvals::reject(std::span<const wallet::Request> requests, const Cler
   return wallet_.decline(held->others, wallet::Outcome::rejected, clerk.name);
 }
 
-Result<> Approvals::withdraw(std::span<const wallet::Request> requests, const Clerk& clerk) {
+Result<> Approvals::withdraw(std::span<const Restated> requests, const Clerk& clerk) {
   const auto held = find_held(requests, clerk);
   PLEDGER_TRY(held);
   if (!held->others.empty()) {
@@ -106,10 +140,10 @@ Result<> Approvals::withdraw(std::span<const wallet::Request> requests, const Cl
   return wallet_.decline(held->own, wallet::Outcome::withdrawn, clerk.name);
 }
 
-Result<Approvals::Held> Approvals::find_held(std::span<const wallet::Request> restated,
+Result<Approvals::Held> Approvals::find_held(std::span<const Restated> restated,
                                              const Clerk& clerk) const {
   Held held;
-  for (const wallet::Request& request : restated) {
+  for (const auto& [request, is_pair] : restated) {
     const auto found = find(name_of(request));
     PLEDGER_TRY(found);
     if (!*found || !(*found)->is_held) {

@@ -7,6 +7,12 @@
 
 namespace pledger::service {
 
+// A request as a clerk who decides on it names it. A pair is given as its second half.
+struct Restated {
+  wallet::Request request;
+  bool is_pair = false;
+};
+
 // The only way from a clerk to the wallet, so that no request passes the rule on approvals.
 // Requests come with their `ref` normalised. An error means that nothing changed.
 class Approvals {
@@ -38,12 +44,14 @@ class Approvals {
   // Rows of a file, in order. `find` tells what each became.
   Result<> enter_many(std::vector<wallet::Order> orders, wallet::FileId file);
 
-  // The approver restates each request, so an approval holds for that content and no other.
-  Result<> approve(std::span<const wallet::Request> requests, const Clerk& approver);
-  // A clerk's own requests are withdrawn. Only an approver may reject the others.
-  Result<> reject(std::span<const wallet::Request> requests, const Clerk& clerk);
+  // The approver restates each request, so an approval holds for that content and no other. A pair
+  // must be named as one, or else by both its halves.
+  Result<> approve(std::span<const Restated> requests, const Clerk& approver);
+  // A clerk's own requests are withdrawn. Only an approver may reject the others. Either half of
+  // a pair ends both.
+  Result<> reject(std::span<const Restated> requests, const Clerk& clerk);
   // Takes only the clerk's own, so that an approver who means to withdraw never rejects.
-  Result<> withdraw(std::span<const wallet::Request> requests, const Clerk& clerk);
+  Result<> withdraw(std::span<const Restated> requests, const Clerk& clerk);
 
   Result<std::optional<RequestState>> find(const RequestName& name) const {
     return wallet_.find(name.first, name.second);
@@ -60,7 +68,10 @@ class Approvals {
                           bool try_again) const;
   void apply_rules(wallet::Order& order) const;
   // Fails unless all await approval.
-  Result<Held> find_held(std::span<const wallet::Request> restated, const Clerk& clerk) const;
+  Result<Held> find_held(std::span<const Restated> restated, const Clerk& clerk) const;
+  // `held` has the request that each of `restated` names.
+  Result<> check_covers_exactly(std::span<const Restated> restated,
+                                std::span<const wallet::Request> held) const;
 
   Loop& loop_;
   wallet::Wallet& wallet_;

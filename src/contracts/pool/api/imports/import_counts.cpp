@@ -177,7 +177,7 @@ ImportCounts::Followed ImportCounts::standing_of(const File& file, const WholeRo
   const std::optional<Ending> ending = row.ending();
   if (!ending) {
     if (!row.state || !row.state->is_held) return {pending};
-    return {row.state->clerk == file.import.clerk ? held : held_for_another};
+    return {imports_.is_held_as_its_own(file.import, row) ? held : held_for_another};
   }
   if (ending == Ending::conflict) return {conflict};
   if (ending != Ending::committed) return {ending == Ending::refused ? refused : rejected};

@@ -17,7 +17,7 @@ class ImportCounts {
   enum Kind : uint8_t {
     pending,
     held,
-    held_for_another,  // It awaits approval, and not as a request of the uploader's.
+    held_for_another,  // It awaits approval, and not as the file's own request.
     refused,
     rejected,
     conflict,

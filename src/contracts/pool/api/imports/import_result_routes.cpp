@@ -100,10 +100,9 @@ bool is_setback(const Context& context, const Call& call, const Reading& file,
   return is_anothers_acceptance(context, call, row) || engine_of(context).undoing_of(*row.state);
 }
 
-// A decision on one clerk's file must not reach a request that a colleague had entered first.
-bool awaits_approval(const Context& /*context*/, const Call& /*call*/, const Reading& file,
+bool awaits_approval(const Context& context, const Call& /*call*/, const Reading& file,
                      const WholeRow& row) {
-  return row.state->is_held && row.state->clerk == file.import.clerk && !row.ending();
+  return !row.ending() && imports_of(context).is_held_as_its_own(file.import, row);
 }
 
 struct RowList {

@@ -236,6 +236,14 @@ Result<WholeRow> Imports::look_up(std::span<const sheets::Row> rows, size_t inde
   });
 }
 
+bool Imports::is_held_as_its_own(const Import& import, const WholeRow& row) const {
+  if (!row.state || !row.state->is_held || row.state->clerk != import.clerk) return false;
+  const wallet::Request& request = row.state->request;
+  const wallet::RecordView record = wallet_.find_unsealed(request.operation, request.ref);
+  const bool is_half = record->second || !record->first.expired();
+  return row.is_pair ? is_half || record->saved.round_of_first : !is_half;
+}
+
 void Imports::enter_later(const ImportId& id, Duration delay) {
   auto enter = lifetime_.guard([this, id] {
     Entering& file = entering_.at(id);

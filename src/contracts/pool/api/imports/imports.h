@@ -68,6 +68,10 @@ class Imports {
             size_t first = 0);
   // The row that begins at `index`.
   Result<WholeRow> look_up(std::span<const sheets::Row> rows, size_t index) const;
+  // Whether the row awaits approval, and a decision on its file may take it. That must not reach a
+  // colleague's request, a pair of which the row is one half, or a plain payment in place of a
+  // pair.
+  bool is_held_as_its_own(const Import& import, const WholeRow& row) const;
 
   ImportTables& tables() { return tables_; }
 
