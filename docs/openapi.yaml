@@ -906,6 +906,12 @@ paths:
           in: query
           description: With `new`, what is saved for the file's headings is not used, and an upload replaces it.
           schema: {enum: [saved, new], default: saved}
+        - name: reading
+          in: query
+          description: >-
+            The `reading` of a preview. If the file would now give other requests, or leave out other rows,
+            the call fails with `reading_changed`.
+          schema: {type: string}
         - name: expect_rows
           in: query
           description: The number of rows to be entered, of which a draw-and-pay is one.
@@ -930,7 +936,7 @@ paths:
                 allOf: [{$ref: "#/components/schemas/Totals"}]
                 required: [rows, encoding, sheet, ref_to_check, decimal, ignored_columns, remembered,
                            first_rows, new, new_totals, entered_before, conflicts, need_approval,
-                           skipped_rows, not_requests, unit, was_confirmed, left_out, earlier]
+                           skipped_rows, not_requests, unit, was_confirmed, left_out, earlier, reading]
                 properties:
                   rows: *count
                   encoding: {type: string, description: "`xlsx` for a workbook."}
@@ -942,6 +948,7 @@ paths:
                     type: array
                     items: {required: [count, rows, reason]}
                   unit: {enum: [dollars, thousands, millions, cents]}
+                  reading: {type: string, description: Send it with the upload to enter exactly these requests.}
                   was_confirmed: {type: boolean, description: Answers are saved for its headings.}
                   remembered:
                     description: >-
@@ -2974,6 +2981,7 @@ components:
         - old_format # 409
         - out_of_turn # 409
         - over_line # 409
+        - reading_changed # 409
         - rejected # 409
         - recovered # 409
         - restored # 409

@@ -1,6 +1,6 @@
 // Choosing a spreadsheet, saying how to read it, and previewing it.
 import { call, withQuery } from "./api.js";
-import { card, h, hint, problemBox, reveal, show } from "./dom.js";
+import { button, card, h, hint, problemBox, reveal, show } from "./dom.js";
 import { expectedFigures } from "./expected.js";
 import { importsCard } from "./imports.js";
 import { drawPreview, drawReadError } from "./preview.js";
@@ -10,20 +10,26 @@ import { readingSettings } from "./reading.js";
 const maxBytes = 16 * 1024 * 1024;
 const maxResultBytes = 96 * 1024 * 1024; // The wallet judges whether a longer file is a result.
 
+const isOutdated = (details) => /^(reading_changed|needs_confirmation)$/.test(details?.code);
+
 export function uploadScreen(session, signal) {
   const imports = importsCard(signal);
   const result = h("div", { id: "preview", "aria-live": "polite" });
   const problem = problemBox();
   const settings = readingSettings(() => preview());
-  const figures = expectedFigures(() => preview(file?.agreed));
+  // The figures are checked only once the questions are answered.
+  const figures = expectedFigures(() => result.querySelector("#questions") || preview(file?.agreed));
   const sending = new Set();
   let file;
   let previews = 0;
 
-  // Only the bytes and options that were previewed are entered.
+  // The wallet enters the requests that were previewed, or nothing.
   const send = (query, content) =>
     problem.attempt(async () => {
-      const upload = await call("POST", withQuery("/v1/imports", query), content);
+      const upload = await call("POST", withQuery("/v1/imports", query), content).catch((error) => {
+        if (isOutdated(error.details) && file?.content === content) show(result, previewAgain());
+        throw error;
+      });
       file = undefined;
       figures.element.reset();
       const wiring = upload.acceptances ? " Your own result says which rows you wire." : "";
@@ -60,15 +66,20 @@ export function uploadScreen(session, signal) {
   };
   const askAgain = () => {
     settings.clear();
-    file.answers = { profile: "new" };
+    Object.assign(file, { answers: { profile: "new" }, chosen: new Map() });
     preview();
   };
+  const previewAgain = () =>
+    button("Preview again", () => {
+      file.answers = {};
+      return problem.attempt(preview);
+    });
   const drawFound = (found, query, agreed) => {
     const { content } = file;
     settings.set(query.confirm ? {} : (found.remembered ?? {}));
     settings.element.open ||= found.ref_to_check !== null;
     return drawPreview(found, {
-      enter: () => enter({ ...query, ...(!query.confirm && found.remembered) }, content),
+      enter: () => enter({ ...query, reading: found.reading }, content),
       confirmEncoding: () => preview({ ...agreed, encoding: found.encoding }),
       askAgain,
     });
@@ -76,9 +87,11 @@ export function uploadScreen(session, signal) {
   const drawRefusal = (details, agreed) => {
     settings.suggest(details.headings);
     settings.element.open ||= /unclear|unreadable_text/.test(details.code) || !!details.lookalikes;
-    return details.questions
-      ? drawQuestions(details, answer, settings.open)
-      : drawReadError(details, () => preview({ ...agreed, bad_rows: "leave_out" }));
+    if (details.questions) return drawQuestions(details, file.chosen, answer, settings.open);
+    return [
+      drawReadError(details, () => preview({ ...agreed, bad_rows: "leave_out" })),
+      isOutdated(details) && previewAgain(),
+    ];
   };
   const preview = async (agreed = {}) => {
     if (!file) return;
@@ -99,7 +112,8 @@ export function uploadScreen(session, signal) {
       ++previews;
       show(result);
       if (chosen.size > maxResultBytes) throw new Error("The file is over 16 MiB: split it.");
-      file = { name: chosen.name, content: new Blob([await chosen.arrayBuffer()]), answers: {} };
+      const content = new Blob([await chosen.arrayBuffer()]);
+      file = { name: chosen.name, content, answers: {}, chosen: new Map() };
       picker.value = ""; // So that the same file, once corrected, can be chosen again.
       settings.startFile(chosen.name);
       await preview();

@@ -14,7 +14,7 @@ EXPORTS = sorted((Path(__file__).parents[2] / "examples/exports").iterdir())
 
 
 class ExportsTest(ClerkCase):
-    exporters = 5
+    exporters = 8
 
     def write(self, name: str, text: str) -> Path:
         (self.folder / name).write_text(text)
@@ -95,6 +95,64 @@ class ExportsTest(ClerkCase):
         self.assertIn("Skipped row 3", self.command("import", self.write("july.csv", july)))
         self.assertIn('"Refund"', self.refusal("import", self.write("x.csv", july + "9,Refund,1")))
         self.assertEqual(self.balances()["drawn"], "137.00")
+
+    def choose_as_repayments(self, file: Path) -> None:
+        self.page.go("Upload")
+        self.page.choose_file(file)
+        self.page.expect("Which operation", "#questions")
+        self.page.find("#questions [value=repay]").click()
+
+    def confirmation(self, *words: str | Path) -> list[str]:
+        return self.refusal("import", *words).split("again with ")[1].split()[:2]
+
+    def test_a_colleagues_answers_never_take_the_place_of_those_previewed(self) -> None:
+        page = self.page
+        self.start_as("exporter-0006")
+        top = "Num,Transaction Type,Total\n"
+        hers = self.write("hers.csv", top + "101,Invoice,50.25\n")
+        his = self.write("his.csv", top + "102,Invoice,700.50\n")
+        self.choose_as_repayments(hers)
+        page.click("Confirm and preview")
+        page.expect("1 repayment", "#preview")
+        confirmation = self.confirmation(his)
+        self.command("import", his, *confirmation)
+        page.click("Enter 1 request")
+        page.expect("nothing is entered")
+        self.assertIn("meanwhile", self.refusal("import", hers, *confirmation, "--answers=2=repay"))
+        self.assertIn("imported before", self.command("import", his, *confirmation))
+        page.click("Preview again")
+        page.expect("(?s)1 draw.*Change the saved answers", "#preview")
+        self.assertEqual(self.balances()["drawn"], "700.50")
+
+    def test_a_row_that_the_preview_skipped_is_not_entered(self) -> None:
+        page = self.page
+        self.start_as("exporter-0007")
+
+        def enter(name: str, rows: str, answers: str) -> None:
+            words: list[str | Path] = [self.write(name, top + rows), "--ask-again"]
+            self.command("import", *words, *self.confirmation(*words), "--answers", answers)
+
+        top = "Ref,Type,Amount,Status\n"
+        enter("may.csv", "A,draw,1,Open\nB,draw,2,Held\n", "1=enter,2=skip")
+        page.go("Upload")
+        page.choose_file(self.write("hers.csv", top + "C,draw,800,Open\nD,draw,50700,Held\n"))
+        page.expect("Skipped row 3", "#preview")
+        enter("his.csv", "E,draw,4,Open\nF,draw,8,Held\n", "1=enter,2=enter")
+        page.click("Enter 1 request")
+        page.expect("no longer gives the requests")
+        page.click("Preview again")
+        page.expect("Enter 2 requests", "#preview")
+        self.assertEqual(self.balances()["drawn"], "13.00")
+
+    def test_answers_outlast_a_figure_or_a_setting_that_is_typed_after_them(self) -> None:
+        page = self.page
+        self.start_as("exporter-0008")
+        self.choose_as_repayments(self.write("may.csv", "Num,Type,Total\n101,Invoice,50.25\n"))
+        page.fill("#expected", expect_rows="1\t")
+        page.click("How to read the file")
+        page.find("[name=decimal] [value=point]").click()
+        page.click("Confirm and preview")
+        page.expect("1 repayment", "#preview")
 
     def test_a_file_is_held_to_its_sources_figures_which_a_policy_may_require(self) -> None:
         page = self.page

@@ -25,6 +25,20 @@ auto too_many(const Doubt& one) {
                           kMaxQuestions, one.fact));
 }
 
+Topic topic_of_reply(const Confirmation& confirmation) {
+  return topic_of("reply", confirmation.code, fmt::format("{}", confirmation.answers));
+}
+
+// A reply may come again with the call that saved it. Any other must not lose to saved answers.
+Result<> check_is_heeded(const Confirmation& confirmation, const Answers& saved) {
+  if (confirmation.code.empty() || saved.empty() || saved.contains(topic_of_reply(confirmation))) {
+    return {};
+  }
+  return fail("reading_changed",
+              "another upload has answered these questions meanwhile, perhaps not as you do, so "
+              "nothing is entered: preview the file again without your confirmation");
+}
+
 }  // namespace
 
 Topic topic_of(std::string_view kind, std::string_view column, std::string_view text) {
@@ -127,7 +141,7 @@ Result<> Doubts::settle(const std::vector<Line>& lines, const Confirmation& conf
     questions.list.push_back(
         {doubt.fact + ". " + doubt.question, std::move(rows), doubt.choices, doubt.proposal});
   }
-  if (asked.empty()) return {};
+  if (asked.empty()) return check_is_heeded(confirmation, profile.answers);
   questions.code = fmt::format("{:08x}", uint32_t(short_hash("pledger.sheets.questions", shown)));
   open = std::move(questions);
   if (confirmation.code != open.code) {
@@ -147,6 +161,7 @@ Result<> Doubts::settle(const std::vector<Line>& lines, const Confirmation& conf
   if (!numbers.empty()) {
     return fail("needs_confirmation", "these questions still need answers: " + list_rows(numbers));
   }
+  remember(topic_of_reply(confirmation));
   profile.answers.merge(remembered_);
   open = {};
   return {};

@@ -60,7 +60,8 @@ class Doubts {
   Doubt& operator[](DoubtId id) { return doubts_.at(size_t(id)).doubt; }
 
   // Answers them from the profile and the confirmation, and adds the latter's answers to the
-  // profile. If any stays open, it sets `open` and fails with `needs_confirmation`.
+  // profile. If any stays open, it sets `open` and fails with `needs_confirmation`. It fails with
+  // `reading_changed` if the profile has answered in the confirmation's place.
   Result<> settle(const std::vector<Line>& lines, const Confirmation& confirmation,
                   Profile& profile, Questions& open);
 

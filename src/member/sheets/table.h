@@ -31,7 +31,7 @@ struct Table {
   Reading reading;
   std::vector<Line> lines;  // Each has a meaning or a flaw, unless there is an error.
   // The codes are too_large, unreadable_text, unreadable_workbook, sheet_unclear, columns_unclear,
-  // no_rows, needs_confirmation and number_format_unclear.
+  // no_rows, needs_confirmation, reading_changed and number_format_unclear.
   std::optional<Error> error;
   Questions questions;
 };

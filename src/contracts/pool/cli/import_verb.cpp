@@ -35,6 +35,7 @@ struct ImportOptions {
   bool asks_again = false;
   std::optional<uint64_t> expect_rows;
   std::string expect_total;
+  std::string reading;  // Of the preview that was printed.
   sheets::ReadOptions read;
   CallerOptions caller;
 };
@@ -75,6 +76,7 @@ net::HttpRequest request_with_file(std::string path, const ImportOptions& option
       {"profile", options.asks_again ? "new" : ""},
       {"expect_rows", options.expect_rows ? std::to_string(*options.expect_rows) : ""},
       {"expect_total", options.expect_total},
+      {"reading", options.reading},
       {"size", content.size() > sheets::kMaxFileBytes ? "long" : ""},
       {"sheet", options.read.sheet}};
   query.insert(query.end(), options.read.mapping.begin(), options.read.mapping.end());
@@ -246,6 +248,7 @@ Result<> run_import(ImportOptions options) {
     fmt::print("{}\n", totals_in(*found).dump());
   }
   if (options.only_preview) return {};
+  options.reading = text_of(*found, "reading");
   const bool is_new = found->value("earlier", json()).is_null();
   auto import =
       upload(*caller, options, *content, is_new).and_then(std::bind_front(watch, *caller));

@@ -40,6 +40,7 @@ const std::map<std::string, unsigned, std::less<>>& error_statuses() {
       {"old_format", 409},
       {"out_of_turn", 409},
       {"over_line", 409},
+      {"reading_changed", 409},
       {"rejected", 409},
       {"recovered", 409},
       {"restored", 409},

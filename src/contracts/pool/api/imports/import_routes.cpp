@@ -22,6 +22,8 @@ struct Upload {
   ImportId id;
   bool is_sound = false;  // As far as can be told without the wallet's requests.
   bool forgets_profiles = false;
+  std::string previewed;  // The reading that the caller was shown, if it says.
+  std::string reading;    // That of this call: its requests, and the rows that it leaves out.
   Slots::Slot turn;
 };
 
@@ -173,18 +175,31 @@ Result<> identify(Context& context, const Call::Ptr& call, Upload upload, Slots:
   return kThen(context, call, std::move(upload));
 }
 
+// A colleague's upload may have changed the saved answers, or made a row a lookalike.
+template <auto kThen>
+Result<> if_as_previewed(Context& context, const Call::Ptr& call, Upload upload, Slots::Slot held) {
+  upload.reading = to_hex(upload.id);
+  if (!upload.previewed.empty() && upload.previewed != upload.reading) {
+    return fail("reading_changed",
+                "the file no longer gives the requests that its preview showed, as after a "
+                "colleague's upload, so nothing is entered: preview it again");
+  }
+  return identify<kThen>(context, call, std::move(upload), std::move(held));
+}
+
 // Reads the body off the loop, then calls `kThen(context, call, upload)` if every row is sound.
 template <auto kThen, bool kEnters>
 Result<> with_upload(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   const std::string name = query.optional_text("name").value_or("");
   const std::string size = query.optional_text("size").value_or("long");  // The router heeds it.
+  const std::string previewed = query.optional_text("reading").value_or("");
   auto terms = read_terms(context, query);
   PLEDGER_TRY(terms);
   if (size != "long") return fail("bad_request", "`size` can only be long");
   terms->read.is_abandoned = [call] { return !call->is_wanted(); };
   if (name.size() > kMaxNameBytes) return fail("bad_request", "`name` is over 255 bytes");
-  const auto read = [call, name, terms = *terms]() -> std::optional<Upload> {
+  const auto read = [call, name, previewed, terms = *terms]() -> std::optional<Upload> {
     if (!call->is_wanted()) return std::nullopt;
     auto sheet = sheets::read_unsettled(call->request.body, terms.read, terms.members);
     if (!sheet) {
@@ -194,7 +209,7 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
     const ImportId id = id_of(sheet->rows);
     const bool is_sound = sheet->left_out.empty() &&
                           check_figures(sheet->rows, terms.figures, terms.requires_figures);
-    return Upload{name, std::move(*sheet), id, is_sound, terms.asks_again};
+    return Upload{name, std::move(*sheet), id, is_sound, terms.asks_again, previewed};
   };
   const auto go_on = [&context, call, terms = *terms](std::optional<Upload> read) -> Result<> {
     if (!read) return {};
@@ -205,14 +220,15 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
       check_against_wallet(
           context, call, upload->sheet, [=, &context, still_held = held](Objections found) {
             if (upload->is_sound && found.bad_rows.empty() && found.completed.empty()) {
-              return identify<kThen>(context, call, std::move(*upload), still_held);
+              return if_as_previewed<kThen>(context, call, std::move(*upload), still_held);
             }
             return context.offload(
                 context.setup.workers, pool_of(context).upload_slots, call,
                 [=] { return without(found, std::move(*upload), *call, terms); },
                 [&context, call, still_held](std::optional<Upload> sound) {
-                  return sound ? identify<kThen>(context, call, std::move(*sound), still_held)
-                               : Result<>();
+                  return sound
+                             ? if_as_previewed<kThen>(context, call, std::move(*sound), still_held)
+                             : Result<>();
                 });
           });
     };
@@ -264,6 +280,7 @@ Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
   PLEDGER_TRY(earlier);
   PLEDGER_TRY(slot);
   json view = sheets::preview_json(upload.sheet);
+  view["reading"] = upload.reading;
   const auto forecast =
       std::make_shared<Forecast>(Forecast{context, context.approvals.threshold()});
   imports_of(context).walk(call, Imports::rows_in(std::move(upload.sheet.rows)),
