@@ -1,5 +1,6 @@
 """A host whose wallets close, and that is killed."""
 
+import hashlib
 import itertools
 import json
 import random
@@ -129,6 +130,56 @@ class KilledTest(HostCase):
             self.commit(self.bank, f"BACK-{name}", "9", operation="pay", counterparty=name)
         eventually(lambda: {each["requests"] for each in self.host.members().values()
                             if each["name"] in names} == {3}, "a repayment by each")
+
+    def test_an_outage_costs_it_none_of_its_provers(self) -> None:
+        proposal = self.bank("propose", {"action": "deploy", "contract": "auction/1"})["proposal"]
+        signature = self.bank("sign", {"proposal": proposal})["signature"]
+        self.bank("enact", {"proposal": proposal, "signatures": [signature]})
+        firm, neighbour = self.new_member("seller"), self.new_member("sellers-neighbour")
+        call(firm, "POST", "/v1/requests/many?wait=60", {"requests": [
+            order(f"LOT-{number}", "10", "list") | {"details": {"max_bids": 3}}
+            for number in range(16)]})
+        lots = [lot["id"] for lot in firm("listAuctions")["auctions"]]
+        for lot in lots:
+            self.assertEqual(call(self.bank, "POST", f"/v1/auctions/{lot}/bids", {"rate": "4"})[0],
+                             200)
+        firm("listAuctions")
+        # Only eight awards to one bank can name the same seal, so the rest wait for the next.
+        self.cluster.run("stop", "--only", "relays/00", "relays/01")
+        with ExitStack() as outage:
+            outage.callback(self.cluster.run, "start", "--only", "relays/00", "relays/01")
+            awards = [order(lot, "10", "close", counterparty=BANK) for lot in lots]
+            call(firm, "POST", "/v1/requests/many", {"requests": awards})
+            eventually(lambda: self.host.members()["seller"]["proofs"] >= 16 + 8, "eight proofs")
+        self.commit(neighbour, "AFTER")
+        for award in awards:
+            self.assertEqual(firm("enterRequest", award, wait=60)["status"], "committed")
+        eventually(lambda: self.host.metric("provers_busy") == 0, "every prover to be free")
+
+    def test_a_call_id_that_a_clerk_uses_twice_changes_no_answer(self) -> None:
+        member = self.new_member("reuser")
+        member.headers["Pledger-Call"] = "INV-7"
+        pair = {"ref": "INV-7", "amount": "100", "counterparty": BANK}
+        refused = member("enterRequest", pair | {"operation": "pay"}, wait=60)
+        again = member("drawAndPay", pair | {"try_again": True}, wait=60)
+        self.assertEqual([each["status"] for each in (refused, again["draw"], again["pay"])],
+                         ["refused", "committed", "committed"])
+
+    def test_firms_may_be_revoked_while_their_list_is_uploaded_again(self) -> None:
+        operator = Client(self.host.folder / "operator.toml")
+        labels = [hashlib.sha256(bytes(number)).hexdigest()[:20] for number in range(1000)]
+        firms = "\n".join(["Name,Label", *(f"Firm {label},{label}" for label in labels)]).encode()
+        upload = partial(call, operator, "POST", "/v1/host/invitations", firms,
+                         **{"Content-Type": "text/csv"})
+
+        def revoke(label: str) -> int:
+            return call(operator, "POST", f"/v1/host/members/{label}/revoke")[0]
+        with ThreadPoolExecutor(4) as threads:
+            for _ in range(6):
+                self.assertEqual(upload()[0], 200)
+                uploaded = threads.submit(upload)
+                revoked = threads.map(revoke, labels[-12:])
+                self.assertEqual({uploaded.result()[0], *revoked}, {200})
 
     def test_a_session_outlasts_the_closing_of_its_wallet(self) -> None:
         self.new_member("dozy")("addClerk", {"name": "ana", "password": PASSWORD, "roles": []})

@@ -1,5 +1,6 @@
 #include "disclosure/ledger_reader.h"
 
+#include "base/attempt.h"
 #include "consortium/act_check.h"
 #include "wallet/store/memory_storage.h"
 
@@ -43,6 +44,7 @@ Result<wallet::SharedSeal> LedgerReader::read(const notes::ViewingKey& key, OnSe
   PLEDGER_TRY(going);
   going = wait_until([&] { return !on_seal_; });
   loop_.call([&] { on_seal_ = nullptr; });
+  PLEDGER_TRY(taken_);
   return going.map([&] { return last_; });
 }
 
@@ -58,7 +60,8 @@ Result<wallet::FetchedSeal> LedgerReader::fetch(ledger::SealNumber number) {
 void LedgerReader::on_seal(const wallet::SealView&, std::span<const wallet::Finding> findings) {
   if (!on_seal_) return;
   last_ = follower_->head();
-  on_seal_(last_, findings);
+  taken_ = attempt([&] { on_seal_(last_, findings); });
+  if (!taken_) on_seal_ = nullptr;
   end_if_read();
 }
 

@@ -54,6 +54,7 @@ class LedgerReader final : private wallet::Listener {
   OnSeal on_seal_;                         // Empty once the reading is over.
   std::optional<ledger::SealNumber> end_;  // Known once it has caught up.
   wallet::SharedSeal last_;
+  Result<> taken_;  // Whether `on_seal_` has made a mistake.
   std::unique_ptr<wallet::Follower> follower_;
   std::optional<wallet::SealFetch> fetch_;
 };

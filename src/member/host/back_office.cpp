@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/attempt.h"
 #include "host/firm_list.h"
 #include "service/api/error_statuses.h"
 #include "service/api/watched_channel.h"
@@ -116,8 +117,9 @@ void BackOffice::handle(std::string label, net::HttpRequest request, Channel cha
   Ration& queue = queues_[std::hash<std::string>()(about) % queues_.size()];
   queue.run([this, refuse, slot, is_operator = label.empty(), about = std::move(about),
              request = std::move(request), channel = std::move(channel)]() mutable {
-    const auto answer =
-        is_operator ? answer_operator(about, request, channel) : answer_firm(about, request);
+    const auto answer = attempt_to_answer([&] {
+      return is_operator ? answer_operator(about, request, channel) : answer_firm(about, request);
+    });
     if (!channel) return;
     answer ? service::Call({}, std::move(channel)).reply(*answer)
            : refuse(std::move(channel), answer.error());

@@ -69,6 +69,7 @@ Result<json> Joining::invite(ByteView list, std::chrono::seconds validity) {
   const auto has_wallet = [this](const std::string& label) {
     return MemberFolder(premises_.config, premises_.materials.seed, label).exists();
   };
+  Invitations::ByLabel made;  // Another call may revoke one of them at any moment.
   PLEDGER_TRY(invitations_.change([&](Invitations::ByLabel& all) -> Result<> {
     std::vector<std::string> taken;
     for (const auto& [label, invitation] : all) taken.push_back(invitation.name);
@@ -85,6 +86,7 @@ Result<json> Joining::invite(ByteView list, std::chrono::seconds validity) {
       all[firm.label] = {firm.name, service::random_token(), now_ms() + 1000 * validity.count()};
     }
     std::ranges::move(names_like(names, (*head)->registry().members()), std::back_inserter(taken));
+    made = all;
     return notes::check_new_names(names, taken);
   }));
   json links = json::array();
@@ -92,7 +94,7 @@ Result<json> Joining::invite(ByteView list, std::chrono::seconds validity) {
     json& shown = links.emplace_back(json{{"name", name}, {"label", label}, {"email", email}});
     if (has_wallet(label)) continue;
     // A browser sends nobody what follows the #.
-    const Invitation invitation = invitations_.find(label).value();
+    const Invitation& invitation = made.at(label);
     shown["link"] =
         fmt::format("https://{}/#join={}", to_string(address_of(premises_.config, label)),
                     invitation.link_secret);

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <unistd.h>
 
+#include "base/attempt.h"
 #include "host/back_office.h"
 #include "host/monitor.h"
 #include "host/reception.h"
@@ -35,9 +36,13 @@ class RunningHost final : public Server {
     PLEDGER_TRY(roster_.load());
     PLEDGER_TRY(premises_.start());
     backups_.start();
-    net::HttpServerOptions options =
-        service::options_for_clerks(premises_.config.common.listen, premises_.materials.server_tls,
-                                    router_, std::bind_front(&RunningHost::screen, this));
+    net::HttpServerOptions options = service::options_for_clerks(
+        premises_.config.common.listen, premises_.materials.server_tls, router_,
+        [this](const net::HttpRequest& head) {
+          auto refusal = attempt_to_get([&] { return screen(head); });
+          return refusal ? std::move(*refusal)
+                         : service::guarded(service::error_reply(refusal.error()));
+        });
     options.threads = 1 + premises_.threads / 2;
     options.max_connections = ::sysconf(_SC_OPEN_MAX) * 3 / 4;
     options.max_incoming_bytes *= 4;
@@ -45,7 +50,10 @@ class RunningHost final : public Server {
       return label_in(head) == "" ? back_office_->body_limit_of("", head)
                                   : router_.body_limit_of(head);
     };
-    auto clerks = service::listen(std::move(options), std::bind_front(&RunningHost::handle, this));
+    auto clerks = service::listen(std::move(options), [this](auto request, auto channel) {
+      // A call that is dropped gets `no_answer`.
+      (void)attempt([&] { handle(std::move(request), std::move(channel)); });
+    });
     PLEDGER_TRY(clerks);
     clerks_ = std::move(*clerks);
     return net::HttpServer::open(

@@ -22,11 +22,15 @@ Member Tenant::member_for(Premises& premises, const Account::Ptr& account,
   };
   return {account->key, [=] { return account->folder.open_store(account->seed).map_error(hide); },
           [=, &premises](wallet::Ports ports) -> Result<std::unique_ptr<Guest>> {
-            auto tenant = std::make_unique<Tenant>(premises, account);
+            auto tenant = std::make_unique<Tenant>(premises, account, ports.loop);
             PLEDGER_TRY(tenant->open(make_plugins(account), std::move(ports)).map_error(hide));
             return tenant;
           },
-          [account] { account->folder.clear(MemberFolder::Flag::awake); }};
+          [account] { account->folder.clear(MemberFolder::Flag::awake); },
+          [account] {
+            note_problem(*account, Error{"internal", "its wallet made a mistake, and starts again"},
+                         true);
+          }};
 }
 
 void Tenant::visit(Premises& premises, const Account& account, Callback<Result<Tenant*>> visit) {
@@ -35,14 +39,14 @@ void Tenant::visit(Premises& premises, const Account& account, Callback<Result<T
   });
 }
 
-Tenant::Tenant(Premises& premises, Account::Ptr account)
-    : premises_(premises), account_(std::move(account)) {}
+Tenant::Tenant(Premises& premises, Account::Ptr account, Loop& loop)
+    : premises_(premises), account_(std::move(account)), loop_(loop) {}
 
 // Work on other threads may refer to the service.
 Tenant::~Tenant() {
   hashing_.stop();
   sheets_.stop();
-  if (service_) report();
+  if (service_) loop_.contain([this] { report(); });
   const std::scoped_lock lock(account_->mutex);
   account_->authenticator = nullptr;
 }
@@ -58,8 +62,8 @@ Result<> Tenant::open(service::Plugins plugins, wallet::Ports ports) {
                                          .charter = premises_.materials.charter,
                                          .validators = premises_.validators,
                                          .data = account_->folder.data(),
-                                         .hashing = hashing_,
-                                         .workers = sheets_,
+                                         .hashing = contained_hashing_,
+                                         .workers = contained_sheets_,
                                          .endpoints = premises_.endpoints,
                                          .backups = std::move(backups),
                                          .max_pending = premises_.config.member_pending,

@@ -21,7 +21,7 @@ class Tenant final : public Guest {
   // As Host::visit. An error is fit for the member's clerks to see.
   static void visit(Premises& premises, const Account& account, Callback<Result<Tenant*>> visit);
 
-  Tenant(Premises& premises, Account::Ptr account);
+  Tenant(Premises& premises, Account::Ptr account, Loop& loop);
   ~Tenant() override;
 
   service::Service& service() { return *service_; }
@@ -40,8 +40,11 @@ class Tenant final : public Guest {
 
   Premises& premises_;
   const Account::Ptr account_;
+  Loop& loop_;
   Ration hashing_{premises_.hashing, 1};
   Ration sheets_{premises_.sheets, 1};
+  ContainedWorkers contained_hashing_{loop_, hashing_};
+  ContainedWorkers contained_sheets_{loop_, sheets_};
   const std::shared_ptr<void> holders_ = std::make_shared<bool>();
   std::unique_ptr<service::Service> service_;
   Account::Meter reported_;

@@ -1,6 +1,9 @@
 #include "service/listener.h"
 
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
+
+#include "service/api/recent_calls.h"
 
 namespace pledger::service {
 namespace {
@@ -58,6 +61,10 @@ Result<std::unique_ptr<net::HttpServer>> listen(net::HttpServerOptions options, 
   auto http = net::HttpServer::open(
       std::move(options),
       [handler = std::move(handler)](net::HttpRequest request, net::Responder responder) {
+        // Only a group's member may say that a call is a second try, since it sends the same bytes.
+        std::erase_if(request.headers, [](const auto& header) {
+          return absl::EqualsIgnoreCase(header.first, kCallHeader);
+        });
         handler(std::move(request), std::make_unique<SocketChannel>(std::move(responder)));
       });
   PLEDGER_TRY(http);

@@ -5,13 +5,11 @@
 
 namespace pledger {
 
-[[noreturn]] inline void halt(const char* what, const char* file, int line) {
-  std::fprintf(stderr, "broken invariant at %s:%d: %s\n", file, line, what);
-  std::abort();
-}
+[[noreturn]] void halt(const char* what, const char* file, int line);
 
 }  // namespace pledger
 
-// Stops the process on a broken invariant, in release builds too. Never for bad input.
+// Stops the process on a broken invariant, in release builds too. Never for bad input. Within
+// `attempt` it stops only that work.
 #define PLEDGER_CHECK(...) \
   ((__VA_ARGS__) ? static_cast<void>(0) : ::pledger::halt(#__VA_ARGS__, __FILE__, __LINE__))

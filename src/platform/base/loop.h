@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/functional/any_invocable.h>
+#include <absl/functional/function_ref.h>
 
 #include <chrono>
 #include <cstdint>
@@ -40,6 +41,9 @@ class Loop {
   // How long tasks have lately had to wait for their turn, since the loop is busy or its machine is
   // short of cores.
   virtual Duration lag() const { return {}; }
+  // Runs `work` at once, on any thread, as a part of whatever runs on this loop. So a hosted
+  // wallet's loop also catches the mistakes that it makes when something shared calls it back.
+  virtual void contain(absl::FunctionRef<void()> work) { work(); }
 };
 
 // Runs slow or blocking work off a loop. Thread-safe. With one thread, work runs in order.

@@ -1,6 +1,7 @@
 #include "host/core/fair_cores.h"
 
 #include "base/check.h"
+#include "host/core/bulkhead.h"
 #include "host/core/start_limit.h"
 
 namespace pledger::host {
@@ -91,23 +92,17 @@ class FairCores::Share final : public wallet::Proving {
                            });
   }
 
-  bool take_core(Task try_again) override {
-    if (std::exchange(has_turn_, false)) return true;
+  Core take_core(Task try_again) override {
+    if (turn_) return std::exchange(turn_, nullptr);
     try_again_ = std::move(try_again);
-    if (place_) return false;
-    place_ = holding_->queue->take_or_wait(
+    if (holding_->place) return nullptr;
+    holding_->place = holding_->queue->take_or_wait(
         holding_->cores, [&loop = loop_, self = std::weak_ptr(self_), queue = holding_->queue] {
-          loop.post([=] { self.expired() ? queue->give_back() : (*self.lock())->use_turn(); });
+          loop.post([self, core = taken_from(queue)]() mutable {
+            if (!self.expired()) (*self.lock())->use_turn(std::move(core));
+          });
         });
-    if (!place_) ++holding_->cores;
-    return !place_;
-  }
-
-  void free_core() override {
-    PLEDGER_CHECK(holding_->cores > 0);
-    --holding_->cores;
-    if (place_) holding_->queue->move_up(*place_, holding_->cores);
-    holding_->queue->give_back();
+    return holding_->place ? nullptr : counted(taken_from(holding_->queue));
   }
 
   void on_made(Duration took) override {
@@ -117,32 +112,42 @@ class FairCores::Share final : public wallet::Proving {
  private:
   struct Holding {
     Holding(Loop& loop, const Options& options, std::shared_ptr<Queue> queue)
-        : pooled(loop, options.workers, options.prover,
-                 std::min(options.cores, options.most_for_one), options.proof_time),
+        : workers(loop, options.workers),
+          pooled(loop, workers, options.prover, std::min(options.cores, options.most_for_one),
+                 options.proof_time),
           queue(std::move(queue)) {}
-    ~Holding() {
-      for (; cores > 0; --cores) queue->give_back();
-    }
 
+    ContainedWorkers workers;
     wallet::PooledProving pooled;
     const std::shared_ptr<Queue> queue;
     size_t cores = 0;
+    std::optional<Queue::Place> place;
   };
 
-  void use_turn() {
-    place_.reset();
+  static Core taken_from(const std::shared_ptr<Queue>& queue) {
+    return {queue.get(), [queue](void*) { queue->give_back(); }};
+  }
+
+  Core counted(Core core) {
     ++holding_->cores;
-    has_turn_ = true;
+    return {holding_.get(), [holding = holding_, core = std::move(core)](void*) {
+              --holding->cores;
+              if (holding->place) holding->queue->move_up(*holding->place, holding->cores);
+            }};
+  }
+
+  void use_turn(Core core) {
+    holding_->place.reset();
+    turn_ = counted(std::move(core));
     std::exchange(try_again_, nullptr)();
-    if (std::exchange(has_turn_, false)) free_core();
+    turn_.reset();
   }
 
   Loop& loop_;
   const std::shared_ptr<Holding> holding_;
   const std::shared_ptr<Share*> self_ = std::make_shared<Share*>(this);
-  std::optional<Queue::Place> place_;
   Task try_again_;
-  bool has_turn_ = false;
+  Core turn_;  // While `try_again_` runs.
 };
 
 FairCores::FairCores(const Options& options)

@@ -16,15 +16,16 @@ TEST_F(FairCoresTest, AFreeCoreGoesToTheMemberWithTheFewestThoughItAskedLast) {
   const auto busy = cores.share_on(loop);
   const auto ending = cores.share_on(loop);
   const auto quiet = cores.share_on(loop);
-  ASSERT_TRUE(busy->take_core([] {}) && ending->take_core([] {}) && ending->take_core([] {}));
+  std::vector held{ending->take_core([] {}), ending->take_core([] {}), busy->take_core([] {})};
+  ASSERT_EQ(cores.load().busy, 3U);
   std::vector<wallet::Proving*> served;
   for (wallet::Proving* member : {busy.get(), quiet.get()}) {
     ASSERT_FALSE(member->take_core([&, member] {
-      if (member->take_core([] {})) served.push_back(member);
+      if (held.emplace_back(member->take_core([] {}))) served.push_back(member);
     }));
   }
   for (int freed = 0; freed < 2; ++freed) {
-    ending->free_core();
+    held[freed].reset();
     loop.run_for(std::chrono::milliseconds(1));
   }
   EXPECT_EQ(served, (std::vector{quiet.get(), busy.get()}));
@@ -45,13 +46,14 @@ class OverloadedHost : public FairCoresTest {
   }
 
   void start(wallet::Proving& wallet, Instant entered) {
-    if (!wallet.take_core([=, this, &wallet] { start(wallet, entered); })) return;
+    auto core = wallet.take_core([=, this, &wallet] { start(wallet, entered); });
+    if (!core) return;
     longest_wait = std::max(longest_wait, loop.now() - entered);
     disk_free_at = std::max(disk_free_at, loop.now()) + time_at_disk;
     const Duration making = disk_free_at - loop.now() + wallet.proof_time();
-    loop.after(making, [=, this, &wallet] {
+    loop.after(making, [=, this, &wallet]() mutable {
       wallet.on_made(making);
-      wallet.free_core();
+      core.reset();
       longest_making = std::max(longest_making, making);
       ++made;
     });

@@ -23,6 +23,8 @@ struct Member {
   // Runs on a disk worker, once a wallet that was at rest has closed. If the host stops between
   // `open_storage` and this, the next must `wake` the member.
   std::function<void()> on_rest = [] {};
+  // Runs on the lane, once a wallet that made a mistake has been destroyed. See Bulkhead.
+  std::function<void()> on_mistake = [] {};
 };
 
 }  // namespace pledger::host

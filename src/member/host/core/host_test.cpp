@@ -19,6 +19,21 @@ struct PoolGuest final : host::Guest {
   std::unique_ptr<Wallet> opened;
 };
 
+// Stands for a bug. It is called at each step of the mill's wallet, wherever that runs.
+using Bug = std::function<void()>;
+
+struct BuggyDisk final : Workers {
+  BuggyDisk(Workers& disk, const Bug& bug) : disk(disk), bug(bug) {}
+  void run(Task work) override {
+    disk.run([&bug = bug, work = std::move(work)]() mutable {
+      bug();
+      work();
+    });
+  }
+  Workers& disk;
+  const Bug& bug;
+};
+
 // A member is named by the index of its seed in the test ledger.
 class TestHost {
  public:
@@ -58,9 +73,26 @@ class TestHost {
       return std::shared_ptr<wallet::Storage>(stores.at(member).get(),
                                               [kept = stores.at(member)](auto*) {});
     };
-    const auto open = [=, this](wallet::Ports ports) {
+    const auto open = [=, this](wallet::Ports given) {
+      wallet::Observers observers;
+      if (member == kMill) {
+        bug();
+        observers = {.on_outcome = [this](const auto&) { bug(); },
+                     .on_history = [this](const auto&) { bug(); },
+                     .on_commit = [this](auto...) { bug(); }};
+      }
+      wallet::Ports ports{
+          .loop = given.loop,
+          .disk = member == kMill ? disks_.emplace_back(given.disk, bug) : given.disk,
+          .scanning = given.scanning,
+          .proving = given.proving,
+          .transport = given.transport,
+          .storage = std::move(given.storage),
+          .check_acts = given.check_acts,
+          .reopen = given.reopen,
+          .open_follower = given.open_follower};
       return Wallet::open(world_.ledger.genesis().seeds.at(member), world_.network.directory(),
-                          pool_alone(), std::move(ports))
+                          pool_alone(), std::move(ports), {}, observers)
           .map([](auto wallet) -> std::unique_ptr<host::Guest> {
             return std::make_unique<PoolGuest>(std::move(wallet));
           });
@@ -124,6 +156,9 @@ class TestHost {
     EXPECT_EQ(wallet_of(member).counters().faults, 0U);
   }
 
+  host::Seat seat_of(MemberId member) const { return seats_.at(member); }
+
+  Bug bug = [] {};
   size_t provers = 2;
   Duration proof_time = 1s;
   std::shared_ptr<MemoryStorage> mail = std::make_shared<MemoryStorage>();
@@ -133,6 +168,7 @@ class TestHost {
   TestWorld& world_;
   std::map<MemberId, host::Seat> seats_;
   std::set<MemberId> awake_;
+  std::deque<BuggyDisk> disks_;
   std::optional<host::Host> host_;
 };
 
@@ -366,6 +402,63 @@ TEST_F(Hosting, OneMembersFileDelaysAnothersDrawByLessThanAProof) {
   host.wait_until_all_sleep();
   EXPECT_EQ(host->provers().most_busy, 2U);
   EXPECT_EQ(host->provers().busy, 0U);
+}
+
+TEST_F(Hosting, AMistakeHalfwayThroughAChangeSavesNoneOfItAndClosesOnlyThatWallet) {
+  TestHost host(*this);
+  const Wallet* neighbour = &host.wallet_of(kPress);
+  host.wallet_of(kMill);
+  const uint64_t openings = host->tally().openings;
+  host->visit(host.seat_of(kMill), [](const Result<host::Guest*>& guest) {
+    wallet::Store& store = guest.value()->wallet().store();
+    store.put("half", {}, encode(true));
+    store.when_durable([] {});
+    PLEDGER_CHECK(store.is_all_saved());
+  });
+  EXPECT_EQ(host.visit(kMill).error().code, "catching_up");
+  EXPECT_EQ(host->tally().failing, 1U);
+  EXPECT_EQ(host.wallet_of(kMill).store().get("half", {}).value(), std::nullopt);
+  EXPECT_EQ(&host.wallet_of(kPress), neighbour);
+  EXPECT_EQ(host->tally().openings, openings + 1);
+  host.expect_as_if_alone(kMill);
+  EXPECT_EQ(host->tally().failing, 0U);
+}
+
+TEST(HostingProperty, AWalletThatThrowsAtRandomLosesNothingSavedAndStopsNoNeighbour) {
+  for (int seed = 0; seed < 4 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    HostedWorld world;
+    TestHost host(world);
+    int mistakes = 0;
+    host.bug = [&] {
+      if (random() % 12 != 0) return;
+      if (++mistakes % 2 == 0) throw std::bad_optional_access();
+      PLEDGER_CHECK(mistakes == 0);
+    };
+    std::vector<std::string> saved;
+    for (int step = 0; step < 40; ++step) {
+      const std::string ref = std::to_string(step);
+      if (step % 3 == 0) world.from_alder(Operation::grant, kMill, 1);
+      host->visit(host.seat_of(kMill), [&, ref](const Result<host::Guest*>& guest) {
+        const auto note = [&saved, ref](const Answer&) { saved.push_back(ref); };
+        if (guest && (*guest)->wallet().enter(draw(ref, 5), {.saved = note})) host.bug();
+      });
+      EXPECT_EQ(host.ask(kPress, draw(ref, 7)), Outcome::committed);
+    }
+    host.bug = [] {};
+    world.loop.run_for(5min);  // No clerk comes back.
+    EXPECT_GE(mistakes, 5);
+    EXPECT_GE(saved.size(), 10U);
+    EXPECT_EQ(host->provers().busy, 0U);
+    const std::vector<HistoryEntry> history = TestParty(world, kMill).history();
+    for (const std::string& ref : saved) {
+      const wallet::Event drawn =
+          wallet::Decision{{to_wallet(Operation::draw), ref, {5}}, wallet::Outcome::committed};
+      EXPECT_EQ(std::ranges::count(history, drawn, &HistoryEntry::what), 1) << ref;
+    }
+    for (const MemberId member : {kMill, kPress}) host.expect_as_if_alone(member);
+  }
 }
 
 TEST(HostingProperty, AnyHistoryOfCrashesAndLostStoresGivesALoneWalletsStatement) {

@@ -149,12 +149,18 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
   }
 
   void fall_behind() override {
-    leave_head();
-    ports_.client.follow_validators();
-    collect();
+    ports_.loop.contain([this] {
+      leave_head();
+      ports_.client.follow_validators();
+      collect();
+    });
   }
 
   void on_head(const Parcel* parcel) override {
+    ports_.loop.contain([&] { follow_head(parcel); });
+  }
+
+  void follow_head(const Parcel* parcel) {
     is_watching_ = false;
     if (!edge_) return;
     if (keyring_.lacks_keys(*window_.head()) || is_bank() || (parcel != nullptr && needs_disk())) {
@@ -178,13 +184,17 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
     if (is_stopped_ || failure_ || collecting_) return;
     collecting_.emplace();
     window_.collect(seat_, cursor_, collecting_->guard([this](const Result<Bundle>& bundle) {
-      collecting_.reset();
-      const Result<> taken = bundle ? take(*bundle) : fail(bundle.error());
-      if (taken) return;
-      failure_ = taken.error();
-      // The recovery may have kept another history than the one that it had read.
-      if (own_head_ && ledger::epoch_start_of(own_head_->fields).epoch < epoch_) on_recovery();
+      ports_.loop.contain([&] { on_collected(bundle); });
     }));
+  }
+
+  void on_collected(const Result<Bundle>& bundle) {
+    collecting_.reset();
+    const Result<> taken = bundle ? take(*bundle) : fail(bundle.error());
+    if (taken) return;
+    failure_ = taken.error();
+    // The recovery may have kept another history than the one that it had read.
+    if (own_head_ && ledger::epoch_start_of(own_head_->fields).epoch < epoch_) on_recovery();
   }
 
   Result<> take(const Bundle& bundle) {

@@ -12,6 +12,7 @@ constexpr Duration kBetweenSweeps = 500ms;
 // A wallet that is not ready by then says so itself.
 constexpr Duration kPatienceForReady = 1s;
 constexpr Duration kPauseAfterFailure = 10s;
+constexpr Duration kPauseAfterMistake = 1s;
 constexpr Duration kMostBetweenTriesUnasked = 5min;
 // Clerks then find the disk's workers free, however many wallets have mail.
 constexpr size_t kMostOpeningUnasked = 2;
@@ -21,7 +22,9 @@ constexpr size_t kMostClosedAtLeisure = 16;
 }  // namespace
 
 void Lane::add(Seat seat, Member member) {
-  PLEDGER_CHECK(rooms_.emplace(seat, Room{.member = std::move(member)}).second);
+  PLEDGER_CHECK(
+      rooms_.try_emplace(seat, std::move(member), parts_, [this, seat] { on_breach(seat); })
+          .second);
 }
 
 void Lane::take(Post post) {
@@ -37,7 +40,8 @@ void Lane::visit(Seat seat, Visit visit) {
   Room& room = rooms_.at(seat);
   if (refuses(room)) return visit(fail(*room.refusal));
   room.stays_until = parts_.loop.now() + parts_.linger;
-  if (room.receives) return visit(room.guest.get());
+  if (room.receives && !room.loop.is_breached())
+    return room.loop.contain([&] { visit(room.guest.get()); });
   if (!window_.head()) {
     return visit(fail(window_.failure().value_or(
         Error{"catching_up", "the host is catching up with the ledger; try again in a moment"})));
@@ -116,17 +120,26 @@ void Lane::on_storage(Seat seat, Result<std::shared_ptr<wallet::Storage>> storag
   Room& room = rooms_.at(seat);
   --opening_;
   open_wanted();
-  if (!storage) return on_failure(seat, storage.error());
+  if (!storage) return on_failure(seat, storage.error(), kPauseAfterFailure);
   room.storage = std::move(*storage);
   if (refuses(room) || !window_.head()) return close(seat, false);
-  room.proving = parts_.cores.share_on(parts_.loop);
+  room.stage = Stage::open;
+  room.loop.mend();
+  Result<> opened;
+  room.loop.contain([&] { opened = open_guest(seat); });
+  if (!opened) on_failure(seat, opened.error(), kPauseAfterFailure);
+}
+
+Result<> Lane::open_guest(Seat seat) {
+  Room& room = rooms_.at(seat);
+  room.proving = parts_.cores.share_on(room.loop);
   const auto reopen_soon = [this, seat] {
     parts_.loop.post(lifetime_.guard([this, seat] { reopen(seat); }));
   };
   auto guest =
-      room.member.open({.loop = parts_.loop,
-                        .disk = parts_.disk,
-                        .scanning = parts_.building,
+      room.member.open({.loop = room.loop,
+                        .disk = room.disk,
+                        .scanning = room.building,
                         .proving = *room.proving,
                         .transport = parts_.transport,
                         .storage = room.storage,
@@ -134,13 +147,13 @@ void Lane::on_storage(Seat seat, Result<std::shared_ptr<wallet::Storage>> storag
                         .reopen = reopen_soon,
                         .open_follower = std::bind_front(
                             open_hosted_follower, Lodging{window_, seat, room.was_at_rest})});
-  if (!guest) return on_failure(seat, guest.error());
+  PLEDGER_TRY(guest);
   room.guest = std::move(*guest);
-  room.stage = Stage::open;
   room.is_wanted = false;
   room.until_next_try = {};
   room.guest->wallet().when_ready([this, &room] { receive(room); });
-  room.patience = parts_.loop.start_timer(kPatienceForReady, [this, &room] { receive(room); });
+  room.patience = room.loop.start_timer(kPatienceForReady, [this, &room] { receive(room); });
+  return {};
 }
 
 void Lane::reopen(Seat seat) {
@@ -155,13 +168,22 @@ void Lane::receive(Room& room) {
   for (Visit& visit : std::exchange(room.visits, {})) visit(room.guest.get());
 }
 
-void Lane::on_failure(Seat seat, Error error) {
+void Lane::on_breach(Seat seat) {
+  Room& room = rooms_.at(seat);
+  if (room.stage == Stage::open && room.loop.is_breached()) {
+    on_failure(seat, {"catching_up", "the wallet is starting again; try again in a moment"},
+               kPauseAfterMistake);
+  }
+  room.member.on_mistake();
+}
+
+void Lane::on_failure(Seat seat, Error error, Duration pause) {
   Room& room = rooms_.at(seat);
   turn_away(room, error);
   if (!refuses(room)) {
     set_failing(room, true);
     room.refusal = std::move(error);
-    room.refuses_until = parts_.loop.now() + kPauseAfterFailure;
+    room.refuses_until = parts_.loop.now() + pause;
   }
   close(seat, false);
   room.until_next_try =
@@ -184,7 +206,8 @@ void Lane::sweep() {
   for (const Seat seat : occupied_) {
     Room& room = rooms_.at(seat);
     if (room.stage != Stage::open) continue;
-    const std::optional<Error> fault = room.guest->wallet().fault();
+    std::optional<Error> fault;
+    room.loop.contain([&] { fault = room.guest->wallet().fault(); });
     set_failing(room, fault && fault->code != "locked");
     if (fault && fault->code == "storage" &&
         room.lacks_before_opening != wallet::long_lacks_of_descriptors) {
@@ -200,20 +223,26 @@ void Lane::sweep() {
         stays_until <= parts_.loop.now() && open.size() - left < kMostClosedAtLeisure;
     if (!is_due && left * 5 <= parts_.most_open * 4) break;
     Room& room = rooms_.at(seat);
-    if (!room.receives || room.guest->is_in_use()) continue;
-    if (wallet::Store& store = room.guest->wallet().store(); !store.is_all_saved()) {
-      if (store.failure()) continue;
-      store.when_durable([] {});
-      --left;  // At the next sweep.
-      continue;
-    }
-    if (!room.guest->wallet().is_at_rest()) continue;
+    Rest rest = Rest::none;
+    room.loop.contain([&] { rest = rest_of(room); });
+    if (rest == Rest::none) continue;
+    --left;
+    if (rest == Rest::once_saved) continue;  // It closes at the next sweep.
     if (!room.is_failing) parts_.on_rest(seat, room.guest->wallet().follower().progress().seal);
     close(seat, !room.is_failing);
-    --left;
   }
   will_sweep_ = !occupied_.empty();
   if (will_sweep_) parts_.loop.after(kBetweenSweeps, lifetime_.guard([this] { sweep(); }));
+}
+
+Lane::Rest Lane::rest_of(Room& room) {
+  if (!room.receives || room.guest->is_in_use()) return Rest::none;
+  if (wallet::Store& store = room.guest->wallet().store(); !store.is_all_saved()) {
+    if (store.failure()) return Rest::none;
+    store.when_durable([] {});
+    return Rest::once_saved;
+  }
+  return room.guest->wallet().is_at_rest() ? Rest::now : Rest::none;
 }
 
 void Lane::close(Seat seat, bool is_at_rest) {

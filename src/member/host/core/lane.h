@@ -5,6 +5,7 @@
 #include <atomic>
 #include <deque>
 
+#include "host/core/bulkhead.h"
 #include "host/core/fair_cores.h"
 #include "host/core/guest.h"
 #include "host/core/window.h"
@@ -42,6 +43,7 @@ class Lane {
 
   explicit Lane(Parts parts) : parts_(std::move(parts)), window_(parts_.collect) {
     parts_.transport.share_routes();
+    routes_ = wallet::Routes::of(parts_.loop, parts_.transport);
   }
 
   void add(Seat seat, Member member);
@@ -55,9 +57,20 @@ class Lane {
 
  private:
   enum class Stage : uint8_t { closed, opening, open, closing };
+  enum class Rest : uint8_t { none, once_saved, now };
 
   struct Room {
+    Room(Member member, const Parts& parts, std::function<void()> on_breach)
+        : member(std::move(member)),
+          loop(parts.loop, std::move(on_breach)),
+          disk(loop, parts.disk),
+          building(loop, parts.building) {}
+
     Member member;
+    // These outlast each wallet, since its workers may.
+    Bulkhead loop;
+    ContainedWorkers disk;
+    ContainedWorkers building;
     Stage stage = Stage::closed;
     bool is_wanted = false;  // It must open, or open again, with no visit.
     bool is_queued = false;
@@ -81,17 +94,21 @@ class Lane {
   void open_wanted();
   void open(Seat seat);
   void on_storage(Seat seat, Result<std::shared_ptr<wallet::Storage>> storage);
+  Result<> open_guest(Seat seat);
   void reopen(Seat seat);
   void receive(Room& room);
-  void on_failure(Seat seat, Error error);
+  void on_failure(Seat seat, Error error, Duration pause);
+  void on_breach(Seat seat);
   void turn_away(Room& room, const Error& error);
   void set_failing(Room& room, bool is_failing);
   void sweep();
+  static Rest rest_of(Room& room);
   void close(Seat seat, bool is_at_rest);
   void let_go_of_storage(Seat seat);
   void on_closed(Seat seat);
 
   const Parts parts_;
+  std::shared_ptr<wallet::Routes> routes_;  // Made here, so that they are on no wallet's loop.
   Window window_;
   std::map<Seat, Room> rooms_;
   std::set<Seat> occupied_;  // All that are not closed.

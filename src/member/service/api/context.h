@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/attempt.h"
 #include "service/api/backups.h"
 #include "service/api/disk_watch.h"
 #include "service/api/events.h"
@@ -70,17 +71,19 @@ struct Context {
                        absl::AnyInvocable<nlohmann::json(size_t)> view, nlohmann::json rest);
 
   // Runs `work()` on `workers`, then `done(its result)` here. An error from `done` becomes the
-  // reply.
+  // reply. `work` changes nothing of the wallet's, so a mistake in it fails only this call.
   template <class Work, class Done>
   Result<> offload(Workers& workers, const Slots& slots, Call::Ptr call, Work work, Done done) {
     auto slot = slots.take();
     PLEDGER_TRY(slot);
-    pledger::offload(workers, loop, std::move(work),
-                     lifetime.guard([slot = std::move(*slot), call = std::move(call),
-                                     done = std::move(done)](auto result) mutable {
-                       const Result<> handled = done(std::move(result));
-                       if (!handled) call->send_error(handled.error());
-                     }));
+    pledger::offload(
+        workers, loop, [work = std::move(work)]() mutable { return attempt_to_get(work); },
+        lifetime.guard([slot = std::move(*slot), call = std::move(call),
+                        done = std::move(done)](auto result) mutable {
+          const Result<> handled =
+              result ? Result<>(done(std::move(*result))) : fail(result.error());
+          if (!handled) call->send_error(handled.error());
+        }));
     return {};
   }
 

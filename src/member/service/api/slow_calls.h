@@ -4,6 +4,7 @@
 #include <stop_token>
 
 #include "base/alarm.h"
+#include "base/attempt.h"
 #include "net/worker_pool.h"
 #include "service/api/call.h"
 #include "service/api/slots.h"
@@ -33,7 +34,7 @@ class SlowCalls {
     call_ = call;
     thread_->run([this, call, slot = std::move(*slot), work = std::move(work),
                   stop = stop_.get_token()]() mutable {
-      Result<net::HttpReply> answer = work(stop);
+      Result<net::HttpReply> answer = attempt_to_answer([&] { return work(stop); });
       slot.reset();
       running_ = false;
       answer ? call->send(std::move(*answer)) : call->send_error(answer.error());

@@ -41,6 +41,7 @@ class TestService {
                                      std::string_view body = "");
 
   const Routes& routes() const { return service_->router().routes(); }
+  Context& context() { return service_->context(); }
   void set_validators(wallet::FakeNetwork::Health health);
   // It is not ready yet when this returns.
   void cut_power_and_restart();

@@ -30,7 +30,8 @@ Client::Client(Loop& loop, Transport& transport, std::shared_ptr<const Validator
       validators_(std::move(validators)),
       picker_(validators_->set()->ever().size()),
       routes_(Routes::of(loop, transport)),
-      among_observers_(routes_->observe([this](uint32_t route) { leave_route(route); })),
+      among_observers_(
+          routes_->observe([this](uint32_t route) { loop_.contain([&] { leave_route(route); }); })),
       copies_by_route_(transport.routes()),
       feed_sources_(loop, transport, routes_.get()),
       budget_(loop.now()) {
@@ -271,8 +272,12 @@ void Client::encrypt_and_post(uint32_t route, uint32_t validator,
                   call = std::move(call)] { return protocol::encrypt_call(ledger, key, *call); };
   auto post = [this, route, validator,
                done = std::move(done)](protocol::EncryptedCall encrypted) mutable {
+    auto on_response = [this, done = std::move(done),
+                        key = encrypted.reply_key](const Response& response) mutable {
+      loop_.contain([&] { done(key, response); });
+    };
     transport_.post(route, validator, std::move(encrypted.envelope), kTimeout + own_delay(loop_),
-                    lifetime_.guard(std::bind_front(std::move(done), encrypted.reply_key)));
+                    lifetime_.guard(std::move(on_response)));
   };
   if (workers_ == nullptr || open_records_ <= kMostEncryptedOnLoop) return post(encrypt());
   offload(*workers_, loop_, std::move(encrypt), lifetime_.guard(std::move(post)));

@@ -116,17 +116,18 @@ bool Outbox::start_next() {
     return false;
   }
   if (!parts_.follower.has_applied_head() || !parts_.follower.may_name_tip()) return false;
-  if (!parts_.ports.proving.take_core(lifetime_.guard([this] { dispatch(); }))) return false;
+  const Proving::Core core =
+      parts_.ports.proving.take_core(lifetime_.guard([this] { dispatch(); }));
+  if (!core) return false;
   std::optional<Draft> draft;
   is_drafting_ = true;
   for (size_t asked = 0; asked < parts_.contracts.size() && !draft; ++asked) {
     Contract& contract = *parts_.contracts[next_contract_++ % parts_.contracts.size()];
     if (!is_settled() && !contract.drafts_ahead_of_mail()) continue;
     draft = contract.next_or_replace(head, young_drafts(contract));
-    if (draft) begin(contract, *draft, head);
+    if (draft) begin(contract, *draft, head, core);
   }
   is_drafting_ = false;
-  if (!draft) parts_.ports.proving.free_core();
   if (std::exchange(has_joined_, false) && !draft) confirmer_.ask_for(confirmer_.next_call());
   if (!parts_.book.pending().empty() && (!draft || !draft->is_full)) {
     meter_.on_spare_start(parts_.ports.loop.now());
@@ -178,7 +179,7 @@ void Outbox::abandon(const Contract& contract, Draft::Id draft) {
 // Exactly once rests on this step. Every transaction of the member's under the root has been
 // applied or is an attempt, and none of them answered these requests. Any that does is newer than
 // the root, so the ledger still has its request keys for as long as the root is valid.
-void Outbox::begin(Contract& contract, Draft& draft, const SealView& head) {
+void Outbox::begin(Contract& contract, Draft& draft, const SealView& head, Proving::Core core) {
   PLEDGER_CHECK(parts_.follower.has_applied_head());
   for (const Draft::Id replaced : draft.replaces) abandon(contract, replaced);
   const Id id = next_id_++;
@@ -205,22 +206,25 @@ void Outbox::begin(Contract& contract, Draft& draft, const SealView& head) {
       counters.most_proofs_at_once, pacer_.on_start(parts_.ports.loop.now(), draft.is_full));
   confirm_later(id);
 
-  auto on_built = [this, id, anchor = head.anchor()](Result<Built> built) {
+  auto on_built = [this, id, anchor = head.anchor(),
+                   core = std::move(core)](Result<Built> built) mutable {
     const auto found = attempts_.find(id);
-    if (found == attempts_.end()) return free_prover();
+    if (found == attempts_.end()) return free_prover(std::move(core));
     if (!built) {
       on_fault(found->second, built.error());
-      return free_prover();
+      return free_prover(std::move(core));
     }
     PLEDGER_CHECK(built->statement.anchor == anchor);
-    prove(found->second, std::move(*built));
+    prove(found->second, std::move(*built), std::move(core));
   };
   // Waking a worker would cost as much as the building, which could also wait there behind a seal.
   parts_.ports.loop.post(
-      lifetime_.guard([build = std::move(draft.build), on_built]() mutable { on_built(build()); }));
+      lifetime_.guard([build = std::move(draft.build), on_built = std::move(on_built)]() mutable {
+        on_built(build());
+      }));
 }
 
-void Outbox::prove(Attempt& attempt, Built built) {
+void Outbox::prove(Attempt& attempt, Built built, Proving::Core core) {
   attempt.stage = Stage::proving;
   attempt.transaction.statement = built.statement;
   attempt.leaf = ledger::leaf_of(built.statement);
@@ -242,16 +246,17 @@ void Outbox::prove(Attempt& attempt, Built built) {
         proved.transaction = std::move(*made);
         on_part(proved);
       });
-  parts_.ports.proving.prove(parts_.client.validators().ledger, std::move(built),
-                             lifetime_.guard([this, on_proof](auto made) mutable {
-                               on_proof(std::move(made));
-                               free_prover();
-                             }));
+  parts_.ports.proving.prove(
+      parts_.client.validators().ledger, std::move(built),
+      lifetime_.guard([this, on_proof, core = std::move(core)](auto made) mutable {
+        on_proof(std::move(made));
+        free_prover(std::move(core));
+      }));
 }
 
-void Outbox::free_prover() {
+void Outbox::free_prover(Proving::Core core) {
   pacer_.on_end();
-  parts_.ports.proving.free_core();
+  core.reset();
   wake();
 }
 

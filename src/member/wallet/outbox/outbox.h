@@ -100,9 +100,9 @@ class Outbox {
   std::vector<Draft::Id> young_drafts(const Contract& contract) const;
   void abandon(const Contract& contract, Draft::Id draft);
   void confirm_later(Id id);
-  void begin(Contract& contract, Draft& draft, const SealView& head);
-  void prove(Attempt& attempt, Built built);
-  void free_prover();
+  void begin(Contract& contract, Draft& draft, const SealView& head, Proving::Core core);
+  void prove(Attempt& attempt, Built built, Proving::Core core);
+  void free_prover(Proving::Core core);
   void review(Attempt& attempt);
   void send(Attempt& attempt);
   void on_reply(Attempt& attempt, const protocol::Reply& reply);

@@ -16,6 +16,7 @@ struct Built {
 class Proving {
  public:
   static constexpr size_t kUnlimited = 4096;  // More than any test keeps busy.
+  using Core = std::shared_ptr<void>;         // It is free again once its last copy has gone.
 
   virtual ~Proving() = default;
   // How many proofs should run at once now.
@@ -26,9 +27,9 @@ class Proving {
                      Callback<Result<ledger::Transaction>> done) = 0;
 
   // Where wallets share the cores, each takes one before it drafts, so that no proof waits while
-  // its root grows old. If none is free, `try_again` runs when it is this wallet's turn.
-  virtual bool take_core(Task /*try_again*/) { return true; }
-  virtual void free_core() {}
+  // its root grows old. If none is free it gives null, and `try_again` runs when it is this
+  // wallet's turn.
+  [[nodiscard]] virtual Core take_core(Task /*try_again*/) { return std::make_shared<bool>(); }
   // A transaction is proved and its entries are on disk, this long after it began.
   virtual void on_made(Duration /*took*/) {}
 };
