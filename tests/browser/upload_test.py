@@ -48,7 +48,7 @@ class UploadTest(ClerkCase):
         page = self.page
         self.start_as("exporter-0003")
         headings = "Beleg;Soll;Haben;Kunde\n"
-        self.command("import", self.write("may.csv", headings + "A-1;700,00;;Mill\n"),
+        self.command("import", self.write("may.csv", headings + "A-1;700,00;;\n"),
                      "--reference-column=Beleg", "--draw-column=Soll", "--repay-column=Haben")
         self.assertIn('--draw-column "Soll"',
                       self.command("import", self.write("june.csv", headings + "A-2;;50,00;\n")))

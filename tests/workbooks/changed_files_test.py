@@ -21,7 +21,7 @@ from pathlib import Path
 
 from described import Client
 from libreoffice import convert
-from local_cluster import eventually, pledger, running_cluster
+from local_cluster import eventually, running_cluster
 from promises.program import PATIENCE_S, PLEDGER
 
 SEEDS = range(*map(int, os.environ.get("SEEDS", "0:42").split(":")))
@@ -166,6 +166,15 @@ CHANGES: list[tuple[Callable[[Export], None], str | None]] = [
     (Export.state_another_unit, "What do the amounts count")]
 
 
+def upload(file: Path, login: Path, *options: str) -> subprocess.CompletedProcess[str]:
+    """The clerk confirms that the unused columns may be ignored, and nothing else."""
+    done = subprocess.run([PLEDGER, "import", file, *options, "--login", login],
+                          capture_output=True, text=True, timeout=PATIENCE_S)
+    if "--confirm" in options or not done.stderr.startswith("1. The wallet does not read column"):
+        return done
+    return upload(file, login, *options, *done.stderr.split("again with ")[1].split())
+
+
 class ChangedFilesTest(unittest.TestCase):
     def test_each_row_is_entered_once_or_the_cause_is_named(self) -> None:
         cluster = self.enterContext(running_cluster(exporters=1, proving_ms=0))
@@ -180,15 +189,14 @@ class ChangedFilesTest(unittest.TestCase):
             change, causes = CHANGES[seed % len(CHANGES)]
             is_garbled = change is Export.open_in_the_wrong_encoding
             export = Export(seed, GARBLED if is_garbled else REFERENCES)
-            pledger("import", export.write(folder / "first.csv"), "--login", login)
+            upload(export.write(folder / "first.csv"), login).check_returncode()
             export.grow()
             change(export)
             file = export.write(folder / "second.csv")
             if export.saved_as:
                 file, = convert([file], export.saved_as, folder / "saved")
             # A clerk takes the offer to leave rows out, so the rest must be right too.
-            done = subprocess.run([PLEDGER, "import", file, "--leave-out-bad-rows", "--login",
-                                   login], capture_output=True, text=True, timeout=PATIENCE_S)
+            done = upload(file, login, "--leave-out-bad-rows")
             said = f"seed {seed}, {change.__name__}: {done.stdout}{done.stderr}"
             if change is Export.state_another_unit:
                 self.assertEqual(done.returncode, 1, said)

@@ -10,6 +10,9 @@
 namespace pledger::sheets {
 namespace {
 
+// No request is about an earlier year, so a smaller number that comes first is a day or a month.
+constexpr int kLeastShortYear = 20;
+
 std::string written(std::chrono::year_month_day day) {
   if (!day.ok()) return "";
   return fmt::format("{:04}-{:02}-{:02}", int(day.year()), unsigned(day.month()),
@@ -32,7 +35,7 @@ int month_named(const std::string& word) {
 
 }  // namespace
 
-std::array<std::string, 2> readings_of_date(std::string_view cell, bool is_serial) {
+DateReadings readings_of_date(std::string_view cell, bool is_serial) {
   static const RE2 kTimeOfDay(R"([ t]\d\d?:\d\d[\d:.]*(?: ?[ap]m)?$)");
   static const RE2 kSerial(R"((\d{5})(?:\.\d+)?)");
   static const RE2 kYearFirst(R"((\d{4})[-/.](\d\d?)[-/.](\d\d?))");
@@ -45,14 +48,19 @@ std::array<std::string, 2> readings_of_date(std::string_view cell, bool is_seria
   int year = 0;
   int month = 0;
   int day = 0;
+  const auto year_first = [&] {
+    const auto [other_year, other_day] = std::pair(day, year);
+    return other_year >= kLeastShortYear && other_day < 100 ? written(other_year, month, other_day)
+                                                            : "";
+  };
   if (is_serial && RE2::FullMatch(text, kSerial, &day)) {
     constexpr std::chrono::sys_days kDayZero = std::chrono::year(1899) / 12 / 30;
     const std::string date = written(kDayZero + std::chrono::days(day));
-    return {date, date};
+    return {date, date, date};
   }
   if (RE2::FullMatch(text, kYearLast, &day, &month, &year)) {
     const auto [other_month, other_day] = std::pair(day, month);
-    return {written(year, month, day), written(year, other_month, other_day)};
+    return {written(year, month, day), written(year, other_month, other_day), year_first()};
   }
   if (std::string name; RE2::FullMatch(text, kDayAndName, &day, &name, &year) ||
                         RE2::FullMatch(text, kNameAndDay, &name, &day, &year)) {
@@ -61,7 +69,10 @@ std::array<std::string, 2> readings_of_date(std::string_view cell, bool is_seria
              !RE2::FullMatch(text, kCompact, &year, &month, &day)) {
     return {};
   }
-  return {written(year, month, day), written(year, month, day)};
+  const std::string date = written(year, month, day);
+  // Spreadsheets write 28-Apr-27 everywhere, so only 28-Apr-08 may have its year first.
+  const bool may_have_year_first = year < kLeastShortYear && !year_first().empty();
+  return {date, date, may_have_year_first ? year_first() : date};
 }
 
 }  // namespace pledger::sheets

@@ -6,10 +6,11 @@
 
 namespace pledger::sheets {
 
-inline constexpr std::array<const char*, 2> kDateOrders{"day-first", "month-first"};
+inline constexpr std::array<const char*, 3> kDateOrders{"day-first", "month-first", "year-first"};
+using DateReadings = std::array<std::string, kDateOrders.size()>;
 
 // The day as "2027-04-08" under each of kDateOrders, or empty where it is none. `is_serial` is for
 // a workbook's cell that is formatted as a date.
-std::array<std::string, 2> readings_of_date(std::string_view cell, bool is_serial);
+DateReadings readings_of_date(std::string_view cell, bool is_serial);
 
 }  // namespace pledger::sheets

@@ -73,6 +73,8 @@ void Doubts::answer_from(const Answers& answers) {
       entry.answer = saved->second;
     } else if (entry.doubt.column && answers.contains(*entry.doubt.column)) {
       entry.answer = kIgnore;
+    } else if (entry.doubt.is_presumed) {
+      entry.answer = entry.doubt.choices.at(0);
     }
   }
 }
@@ -111,7 +113,7 @@ Result<> Doubts::take(const Confirmation& confirmation, std::span<const size_t> 
       return fail("needs_confirmation", fmt::format("the answer to question {} is {}", number,
                                                     fmt::join(entry.doubt.choices, " or ")));
     }
-    answers[answer == kIgnore ? entry.doubt.column.value() : entry.topic] = answer;
+    answers[answer == kIgnore ? entry.doubt.column.value_or(entry.topic) : entry.topic] = answer;
   }
   for (size_t number = 1; number <= asked.size(); ++number) {
     const Entry& entry = doubts_[asked[number - 1]];
@@ -121,25 +123,33 @@ Result<> Doubts::take(const Confirmation& confirmation, std::span<const size_t> 
   return {};
 }
 
+void Doubts::save_what_follows(Answers& answers) {
+  for (const Entry& entry : doubts_) {
+    if (entry.answer.empty()) continue;
+    if (entry.doubt.is_presumed) answers[entry.topic] = entry.answer;
+    for (const Topic topic : entry.other_topics) answers[topic] = entry.answer;
+  }
+  answers.merge(remembered_);
+}
+
 Result<> Doubts::settle(const std::vector<Line>& lines, const Confirmation& confirmation,
                         Profile& profile, Questions& open) {
-  if (std::exchange(profile.is_inherited, false)) {
-    for (const Entry& entry : doubts_) {
-      if (!entry.doubt.is_usual) continue;
-      profile.answers.try_emplace(entry.topic, entry.doubt.choices.at(0));
-    }
-  }
+  profile.is_inherited = false;
+  for (const Topic topic : forgotten_) profile.answers.erase(topic);
   answer_from(profile.answers);
   Questions questions;
   std::vector<size_t> asked;
   std::vector<uint64_t> shown;
-  for (auto& [index, rows] : still_open(lines)) {
+  std::map<size_t, std::vector<uint32_t>> rows_of = still_open(lines);
+  asked.reserve(rows_of.size());
+  for (const auto& [index, rows] : rows_of) asked.push_back(index);
+  if (asked.size() > kMaxQuestions) return too_many(doubts_[asked[kMaxQuestions]].doubt);
+  std::ranges::stable_partition(asked, [&](size_t index) { return !doubts_[index].doubt.is_last; });
+  for (const size_t index : asked) {
     const Doubt& doubt = doubts_[index].doubt;
-    if (asked.size() == kMaxQuestions) return too_many(doubt);
-    asked.push_back(index);
     shown.push_back(short_hash("pledger.sheets.question", doubts_[index].topic, doubt.proposal));
-    questions.list.push_back(
-        {doubt.fact + ". " + doubt.question, std::move(rows), doubt.choices, doubt.proposal});
+    questions.list.push_back({doubt.fact + ". " + doubt.question, std::move(rows_of[index]),
+                              doubt.choices, doubt.proposal});
   }
   if (asked.empty()) return check_is_heeded(confirmation, profile.answers);
   questions.code = fmt::format("{:08x}", uint32_t(short_hash("pledger.sheets.questions", shown)));
@@ -162,7 +172,7 @@ Result<> Doubts::settle(const std::vector<Line>& lines, const Confirmation& conf
     return fail("needs_confirmation", "these questions still need answers: " + list_rows(numbers));
   }
   remember(topic_of_reply(confirmation));
-  profile.answers.merge(remembered_);
+  save_what_follows(profile.answers);
   open = {};
   return {};
 }

@@ -2,6 +2,8 @@
 // profile, or else becomes a question, and no file is read while one is open.
 #pragma once
 
+#include <set>
+
 #include "sheets/layout.h"
 #include "sheets/line.h"
 
@@ -13,6 +15,7 @@ inline constexpr const char* kEnter = "enter";
 inline constexpr const char* kSkip = "skip";
 inline constexpr const char* kIgnore = "ignore-column";
 
+// A topic names the evidence that an answer rests on, so a file with other evidence asks again.
 Topic topic_of(std::string_view kind, std::string_view column, std::string_view text = "");
 
 struct Doubt {
@@ -23,8 +26,9 @@ struct Doubt {
   bool is_of_file = false;  // As opposed to the lines that have it.
   // The topic under which kIgnore is kept, which settles every doubt that has it here.
   std::optional<Topic> column;
-  bool is_aside = false;  // It is asked only along with others.
-  bool is_usual = false;  // An inherited profile takes its first choice unasked.
+  bool is_aside = false;     // It is asked only along with others.
+  bool is_last = false;      // It is asked after those about single rows and values.
+  bool is_presumed = false;  // With no saved answer, it takes its first choice unasked.
 };
 
 // About the rows that have something in a column that says what kind they are.
@@ -57,6 +61,12 @@ class Doubts {
   Result<> check_room() const;
   // The profile gains the answer unasked, if a clerk confirms this file.
   void remember(Topic topic, const char* answer = kYes) { remembered_[topic] = answer; }
+  // The file contradicts the saved answer, so the profile loses it.
+  void forget(Topic topic) { forgotten_.push_back(topic); }
+  // Once a clerk confirms this file, the doubt's answer is that to the topic as well.
+  void save_also_as(DoubtId id, Topic topic) { doubts_.at(size_t(id)).other_topics.insert(topic); }
+  // For a doubt whose saved answer holds only with evidence that was unknown when it was raised.
+  void narrow(DoubtId id, Topic topic) { doubts_.at(size_t(id)).topic = topic; }
   Doubt& operator[](DoubtId id) { return doubts_.at(size_t(id)).doubt; }
 
   // Answers them from the profile and the confirmation, and adds the latter's answers to the
@@ -75,6 +85,7 @@ class Doubts {
     Topic topic{};
     Doubt doubt;
     std::string answer;
+    std::set<Topic> other_topics;
   };
 
   void answer_from(const Answers& answers);
@@ -83,9 +94,11 @@ class Doubts {
   std::map<size_t, std::vector<uint32_t>> still_open(const std::vector<Line>& lines) const;
   Result<> take(const Confirmation& confirmation, std::span<const size_t> asked,
                 Answers& answers) const;
+  void save_what_follows(Answers& answers);
 
   std::vector<Entry> doubts_;
   Answers remembered_;
+  std::vector<Topic> forgotten_;
   absl::flat_hash_map<Topic, DoubtId> ids_;
 };
 

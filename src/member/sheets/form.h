@@ -42,6 +42,20 @@ struct Verb {
   std::string option() const { return name + "_word"; }
 };
 
+// A column that counts only in the rows whose operation takes it, such as a due date.
+struct Detail {
+  enum Kind : uint8_t { date, money, percent, days, text };
+
+  std::string name;  // A clerk may state its heading, if the form has the option NAME_column.
+  Kind kind{};
+  unsigned uses = 0;                  // For the contract's Rules to say which rows take it.
+  std::vector<std::string> headings;  // As `heading_key` gives them, and the best first.
+  unsigned doubtful_uses = 0;     // In these a clerk confirms that the column means this detail.
+  double most_usual_percent = 0;  // A bare number above this may be a sum of money.
+  std::string heading_of_sums{};  // One of its headings that may as well be over amounts.
+  bool is_in_any_list = false;    // So it is no surprise in a row that does not take it.
+};
+
 // Headings and words, by the names of the options that state them. None is empty.
 using Mapping = std::map<std::string, std::string>;
 
@@ -50,8 +64,9 @@ using Mapping = std::map<std::string, std::string>;
 struct Form {
   std::vector<Column> columns;
   std::vector<Verb> verbs;
-  // Parts of a mapping that only the contract's Rules read, each with its help.
+  // The parts of a mapping that state the headings of details, each with its help.
   std::vector<std::pair<std::string, std::string>> own_options{};
+  std::vector<Detail> details{};
 
   // The help for each part of a mapping, by its name.
   std::vector<std::pair<std::string, std::string>> options() const;

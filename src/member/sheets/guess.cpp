@@ -116,10 +116,31 @@ Result<bool> any_differs(const Records& records, const Layout& layout, size_t re
   return differs;
 }
 
+// Its place among the column's hints, counted from the worst. It is 0 if the heading fits none.
+ptrdiff_t rank_of_heading(const Column& column, const std::string& key) {
+  return column.hints.end() - std::ranges::find_if(column.hints, [&](const std::string& pattern) {
+           return RE2::FullMatch(key, pattern);
+         });
+}
+
 bool could_hold(const Column& column, const Layout& layout, const Samples& samples, size_t at) {
   const Sample& cells = samples.columns[at];
-  const size_t fitting = column.holds == Holds::amount ? cells.numbers : cells.codes;
-  return !layout.keys[at].empty() && 4 * fitting > 3 * samples.rows;
+  if (layout.keys[at].empty()) return false;
+  if (column.holds != Holds::amount) return 4 * cells.codes > 3 * samples.rows;
+  // A missing amount makes a bad row, and is no reason to read another column.
+  if (rank_of_heading(column, layout.keys[at]) > 0) {
+    return cells.numbers > 0 && 4 * (cells.numbers + 1) > 3 * samples.rows;
+  }
+  // Long whole numbers of one length are those of documents.
+  constexpr size_t kLeastDigitsOfADocument = 6;
+  const bool are_documents = std::ranges::all_of(cells.distinct, [&](const std::string& cell) {
+    return cell.size() >= kLeastDigitsOfADocument && cell.size() == cells.first.size() &&
+           cell.find_first_not_of("0123456789") == cell.npos && !cell.ends_with("000");
+  });
+  const bool has_better = std::ranges::any_of(samples.columns, [&](const Sample& other) {
+    return cells.with_decimals == 0 && other.with_decimals > 0 && 2 * other.numbers >= samples.rows;
+  });
+  return !are_documents && !has_better && 4 * cells.numbers > 3 * samples.rows;
 }
 
 // The other columns of money, such as the net beside the gross, of which a clerk should be told.
@@ -148,10 +169,7 @@ std::optional<size_t> likeliest(const Column& column, const Layout& layout, cons
     // A column that counts the rows would give the same references next month.
     const bool counts_rows =
         cells.first == "1" && cells.distinct.contains(std::to_string(cells.codes));
-    const auto hint = std::ranges::find_if(column.hints, [&](const std::string& pattern) {
-      return RE2::FullMatch(layout.keys[at], pattern);
-    });
-    const std::tuple score(!counts_rows, column.hints.end() - hint, at == by_heading,
+    const std::tuple score(!counts_rows, rank_of_heading(column, layout.keys[at]), at == by_heading,
                            is_amount ? cells.with_decimals : cells.distinct.size());
     if (!best || score > best_score) std::tie(best, best_score) = std::pair(at, score);
   }

@@ -26,9 +26,6 @@ constexpr std::string_view kMisfit =
     "its cells do not seem to be under their headings: give it one cell for each heading, and put "
     "a cell that holds the separator in quotes, or if they are in place, delete the unused columns "
     "before the amount";
-constexpr std::string_view kSplit =
-    "the amount seems to be split at a comma: put all of it in one pair of quotes, or if the next "
-    "cell is no part of it, give it two decimals";
 constexpr std::string_view kHidden = "the row is hidden: show it, or delete it";
 constexpr std::string_view kIsAbove =
     "it looks like a request, but stands above the headings: move it under them";
@@ -43,12 +40,6 @@ std::string_view trimmed(std::string_view cell) {
   return cell.substr(first, cell.find_last_not_of(' ') + 1 - first);
 }
 
-// Reports fill the column that a row does not use with a zero or a dash.
-bool is_nil(std::string_view amount) {
-  const std::string text = absl::StrReplaceAll(fold(amount), {{"usd", ""}, {"us$", ""}});
-  return text.find_first_not_of("0.,-$ ") == text.npos || text == "–" || text == "—";
-}
-
 // As under the headings of a report that was made for a printer.
 bool is_a_rule(const Record& record) {
   return std::ranges::all_of(
@@ -59,11 +50,12 @@ bool is_a_rule(const Record& record) {
 
 class LineReader {
  public:
-  LineReader(const Grid& grid, Rules& rules, Doubts& doubts, Traits& traits)
+  LineReader(const Grid& grid, Rules& rules, Doubts& doubts, Traits& traits, DetailColumns& details)
       : layout_(grid.layout),
         separator_(grid.separator),
         rules_(rules),
         traits_(traits),
+        details_(details),
         words_(*layout_.form, layout_.mapping),
         notes_(layout_, doubts, rules.own_name()),
         values_(layout_, doubts, traits),
@@ -76,11 +68,7 @@ class LineReader {
       if (separator_ != ',' || layout_.holds_amounts(column + 1)) continue;
       splits_.emplace_back(layout_, column);
     }
-    // Spreadsheets name a new sheet with one word of their own language.
-    if (words_in(grid.name).size() > 1 || may_give_a_unit(grid.name) ||
-        may_unmake_a_row(fold(grid.name))) {
-      notes_.look_at_title("The sheet's name", grid.name);
-    }
+    notes_.look_at_sheet(grid.name);
   }
 
   void read(const Record& record) {
@@ -112,10 +100,8 @@ class LineReader {
     if (line.flaw.empty()) rules_.look_at(layout_, record, line);
     if (line.flaw.empty()) read_other_cells(record, line);
     for (SplitFinder& splits : splits_) splits.look_at(record);
-    if (separator_ != 0 && has_digit(line.amount)) {
-      shifts_.look_at(record);
-      misfits_.look_at(record);
-    }
+    if (separator_ != 0) shifts_.look_at(record, line);
+    if (separator_ != 0 && has_digit(line.amount)) misfits_.look_at(record);
     found_.lines.push_back(std::move(line));
   }
 
@@ -128,16 +114,18 @@ class LineReader {
       Line& line = *std::ranges::lower_bound(lines, row, {}, &Line::number);
       if (line.flaw.empty() || (is_surest && !line.flaw_spoils_others)) line.flaw = flaw;
       line.doubts.clear();
+      line.details.clear();
     };
     for (const size_t row : shifts_.shifted_rows()) has_moved(row, kTooWide, false);
     for (const size_t row : misfits_.misfit_rows()) has_moved(row, kMisfit, false);
     for (const SplitFinder& splits : splits_) {
-      for (const size_t row : splits.split_rows()) has_moved(row, kSplit, true);
+      for (const size_t row : splits.split_rows()) has_moved(row, flaw_of_split("amount"), true);
     }
     notes_.finish();
     values_.finish(lines);
     // A file that was cut short must stay too long.
     if (lines.size() <= kMaxRows) rules_.join(lines);
+    for (Line& line : lines) line.is_half_read |= !line.flaw.empty();  // No answer will reach it.
     return std::move(found_);
   }
 
@@ -208,6 +196,7 @@ class LineReader {
   }
 
   void read_headings(const Record& record) {
+    details_.look_at_headings(record);
     for (size_t column = 0; column < record.cells.size(); ++column) {
       if (layout_.holds_amounts(column)) notes_.look_at_heading(column);
       std::string flaw = flaw_of_cell(column, record.row, record.look(column), Use::heading);
@@ -219,15 +208,18 @@ class LineReader {
 
   void read_other_cells(const Record& record, Line& line) {
     constexpr size_t kMostGaps = 64;
+    details_.look_at(record, line);
     const size_t width = std::max(record.cells.size(), std::min(layout_.keys.size(), kMostGaps));
     for (size_t column = 0; column < width; ++column) {
       if (separator_ == 0 && layout_.holds_amounts(column) && !is_nil(record.cell(column))) {
         traits_.note_colours(column, record.look(column), line);
       }
       if (!layout_.ignores(column) || rules_.knows(record, column, line)) continue;
-      values_.look_at(record, column, line);
-      line.hash_of_rest =
-          absl::HashOf(line.hash_of_rest, record.cell(column).substr(0, kMaxReadCellBytes));
+      values_.look_at(record, column, !details_.knows(line, column), line);
+      if (record.cell(column).empty()) continue;
+      line.hashes_of_rest.resize(std::min(column + 1, kMostCellsHashed));
+      uint32_t& hash = line.hashes_of_rest.back();
+      hash = uint32_t(absl::HashOf(hash, record.cell(column).substr(0, kMaxReadCellBytes)));
     }
   }
 
@@ -272,7 +264,7 @@ class LineReader {
       // The rest of 12,000.00 would pass for the zero that fills the other column of amounts.
       if (separator_ == ',' && used && *used + 1 == column && line.flaw.empty() &&
           is_split_at_thousands(record.cell(used), record.cell(column))) {
-        line.flaw = kSplit;
+        line.flaw = flaw_of_split("amount");
       }
       if (is_used) used = column;
     }
@@ -310,9 +302,13 @@ class LineReader {
 
   // Merged cells let one request, or the headings, take up several rows.
   bool continues_row_above(const Record& record) const {
+    const bool is_merged =
+        !found_.lines.empty() && record.look(layout_.reference).flaws.has(Flaw::merged_down);
     for (size_t column = 0; column < record.looks.size(); ++column) {
       const bool is_own = !record.looks[column].flaws.has(Flaw::merged_down);
-      if (is_own && !layout_.ignores(column) && !is_blank(record.cell(column))) return false;
+      const bool is_read =
+          !layout_.ignores(column) || (is_merged && details_.takes(found_.lines.back(), column));
+      if (is_own && is_read && !is_blank(record.cell(column))) return false;
     }
     return !record.looks.empty();
   }
@@ -321,6 +317,7 @@ class LineReader {
   char separator_;
   Rules& rules_;
   Traits& traits_;
+  DetailColumns& details_;
   Words words_;
   Notes notes_;
   Values values_;
@@ -335,8 +332,8 @@ class LineReader {
 }  // namespace
 
 Result<Lines> read_lines(const Grid& grid, const ReadOptions& options, Rules& rules, Doubts& doubts,
-                         Traits& traits) {
-  LineReader reader(grid, rules, doubts, traits);
+                         Traits& traits, DetailColumns& details) {
+  LineReader reader(grid, rules, doubts, traits, details);
   bool is_abandoned = false;
   PLEDGER_TRY(grid.records([&](const Record& record) {
     reader.read(record);

@@ -44,19 +44,25 @@ constexpr auto kExplanations = std::to_array<std::pair<Flaw, std::string_view>>(
     {Flaw::adds_digits, "has a format that adds digits or points to it: clear the format"},
 });
 
-bool matters(Flaw flaw, Use use) {
+bool matters(Flaw flaw, Flaws all, Use use) {
   // A table's style gives its headings colours that their own styles do not have.
   if (use == Use::heading) return flaw == Flaw::hidden_column || flaw == Flaw::struck_out;
   // Whether seen or not, a qualifier can only refuse its row. But its text must be known.
   if (use == Use::qualifier) {
     return flaw == Flaw::no_result || flaw == Flaw::stale_result || flaw == Flaw::unknown_markup;
   }
-  if (flaw == Flaw::merged_down) return use != Use::word;
+  // Several rows can share a word, a day or a rate, but not a sum.
+  if (flaw == Flaw::merged_down) return use == Use::reference || use == Use::amount;
+  if (use == Use::date && all.has(Flaw::date) &&
+      (flaw == Flaw::date || flaw == Flaw::unknown_format)) {
+    return false;
+  }
+  if (flaw == Flaw::unknown_format) return use != Use::percent || !all.has(Flaw::percentage);
   if (flaw == Flaw::adds_separators || flaw == Flaw::fine_decimals ||
       flaw == Flaw::inherited_format) {
     return use == Use::reference;
   }
-  if (flaw == Flaw::adds_digits) return use == Use::amount;
+  if (flaw == Flaw::adds_digits) return use == Use::amount || use == Use::percent;
   return true;
 }
 
@@ -64,7 +70,7 @@ bool matters(Flaw flaw, Use use) {
 
 std::string flaw_of_cell(size_t column, size_t row, Look look, Use use) {
   for (const auto& [flaw, explanation] : kExplanations) {
-    if (look.flaws.has(flaw) && matters(flaw, use)) {
+    if (look.flaws.has(flaw) && matters(flaw, look.flaws, use)) {
       return fmt::format("the cell {} {}", name_of_cell(column, row), explanation);
     }
   }

@@ -59,7 +59,7 @@ struct Look {
 };
 
 // What a cell is read as, which decides the flaws that matter.
-enum class Use : uint8_t { heading, reference, amount, word, qualifier };
+enum class Use : uint8_t { heading, reference, amount, word, qualifier, date, percent };
 
 // Such as "the cell C7 is in a hidden column: …", or nothing if no flaw matters to this use.
 std::string flaw_of_cell(size_t column, size_t row, Look look, Use use);

@@ -1,5 +1,7 @@
 #include "sheets/moved_cells.h"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <re2/re2.h>
 
 #include <algorithm>
@@ -9,12 +11,22 @@
 #include "sheets/vocabulary.h"
 
 namespace pledger::sheets {
+namespace {
+
+bool holds_days(const Layout& layout, size_t column) {
+  const std::string& key = layout.key_of(column);
+  return key.ends_with("days") || key.ends_with("terms") ||
+         std::ranges::any_of(layout.form->details, [&](const Detail& detail) {
+           return detail.kind == Detail::days && std::ranges::count(detail.headings, key) > 0;
+         });
+}
+
+}  // namespace
 
 SplitFinder::SplitFinder(const Layout& layout, size_t amount)
     : layout_(layout),
       amount_(amount),
-      next_is_days_(layout.key_of(amount + 1).ends_with("days") ||
-                    layout.key_of(amount + 1).ends_with("terms")),
+      next_is_days_(holds_days(layout, amount + 1)),
       next_is_text_(what_heading_says(layout.key_of(amount + 1)) == Headed::remarks) {}
 
 void SplitFinder::look_at(const Record& record) {
@@ -71,6 +83,44 @@ std::vector<size_t> SplitFinder::split_rows() const {
   return rows;
 }
 
+std::string flaw_of_split(std::string_view noun) {
+  return fmt::format(
+      "the {} seems to be split at a comma: put all of it in one pair of quotes, or "
+      "if the next cell is no part of it, give it two decimals",
+      noun);
+}
+
+void DecimalCommaFinder::look_at(const Record& record) {
+  static const RE2 kWhole(R"(\d{1,9})");
+  static const RE2 kDecimals(R"(\d(?:\d5?)? ?%?)");
+  static const RE2 kUsualDays("[369]0");
+  const size_t named = layout_.headings.size();
+  is_ragged_ |= record.cells.size() != named;
+  // A writer that gives an empty last cell leaves no room for a cell too many to hide in.
+  if (record.cells.size() == named && record.cells.back().empty()) return;
+  const std::string_view next = record.cell(column_ + 1);
+  if (RE2::FullMatch(record.cell(column_), kWhole) && RE2::FullMatch(next, kDecimals) &&
+      next.find_first_of("123456789") != next.npos &&
+      !(holds_days(layout_, column_ + 1) && RE2::FullMatch(next, kUsualDays))) {
+    suspects_.insert(fmt::format("{},{}", record.cell(column_), next));
+  }
+}
+
+void DecimalCommaFinder::doubt(Doubts& doubts) const {
+  if (suspects_.empty()) return;
+  const std::string evidence = fmt::format("{} {}", layout_.key_of(column_ + 1),
+                                           is_ragged_ ? suspects_ : std::set<std::string>());
+  doubts.raise(topic_of("two numbers", layout_.key_of(column_), evidence), [&] {
+    return Doubt{.fact = fmt::format("Columns {} and {} have {}", layout_.name_of(column_),
+                                     layout_.name_of(column_ + 1), in_quotes(*suspects_.begin())),
+                 .question =
+                     "Are those two numbers? If it is one with a decimal comma, write it "
+                     "with a point.",
+                 .choices = {"two-numbers"},
+                 .is_of_file = true};
+  });
+}
+
 bool is_split_at_thousands(std::string_view head, std::string_view tail) {
   static const RE2 kNumber(
       R"( *(?:USD ?|US\$|\$)?[1-9]\d{0,2},\d{3}(?:\.\d+)?(?: ?(?:USD|\$))? *)");
@@ -79,11 +129,30 @@ bool is_split_at_thousands(std::string_view head, std::string_view tail) {
          RE2::FullMatch(std::string(head).append(",").append(tail), kNumber);
 }
 
-void ShiftFinder::look_at(const Record& record) {
+void ShiftFinder::look_at(const Record& record, const Line& line) {
+  if (!has_digit(line.amount) && line.details.empty()) return;
   const size_t width = record.cells.size();
   const size_t named = layout_.headings.size();
   if (width >= named) least_full_width_ = std::min(least_full_width_, width);
   has_short_row_ |= width < named;
+  if (has_digit(line.amount)) look_at_amount(record);
+  if (!line.details.empty()) look_at_details(record, line);
+}
+
+void ShiftFinder::look_at_details(const Record& record, const Line& line) {
+  const size_t last = std::ranges::max(line.details, {}, &DetailCell::column).column;
+  bool has_split_number = false;
+  for (size_t column = 0; column < last && separator_ == ','; ++column) {
+    has_split_number |= layout_.ignores(column) &&
+                        std::ranges::count(line.details, column, &DetailCell::column) == 0 &&
+                        is_split_at_thousands(record.cell(column), record.cell(column + 1));
+  }
+  with_details_.push_back({record.row, record.cells.size(), has_split_number});
+}
+
+void ShiftFinder::look_at_amount(const Record& record) {
+  const size_t width = record.cells.size();
+  const size_t named = layout_.headings.size();
   const size_t shift = std::max(width, named + 1) - named;
   const size_t last_amount = layout_.amounts.rbegin()->first;
   bool has_number = false;
@@ -108,13 +177,15 @@ std::vector<size_t> ShiftFinder::shifted_rows() const {
   // Where rows omit their empty last cells, one with a cell too many is no wider than the headings.
   const bool hides_surplus = has_short_row_ && !has_number_after_amount_ && !layout_.is_split();
   std::vector<size_t> rows;
-  for (const Suspect& suspect : suspects_) {
+  const auto judge = [&](const Suspect& suspect, bool may_hide) {
     const bool is_wide = suspect.width > layout_.headings.size();
-    if (suspect.width > least_full_width_ ||
-        (suspect.has_split_number && (is_wide || hides_surplus)) || (is_wide && has_short_row_)) {
+    if (suspect.width > least_full_width_ || (suspect.has_split_number && (is_wide || may_hide)) ||
+        (is_wide && has_short_row_)) {
       rows.push_back(suspect.row);
     }
-  }
+  };
+  for (const Suspect& suspect : suspects_) judge(suspect, hides_surplus);
+  for (const Suspect& suspect : with_details_) judge(suspect, has_short_row_);
   return rows;
 }
 

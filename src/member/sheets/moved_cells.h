@@ -4,7 +4,7 @@
 #include <array>
 #include <set>
 
-#include "sheets/layout.h"
+#include "sheets/doubts.h"
 
 namespace pledger::sheets {
 
@@ -41,13 +41,32 @@ class SplitFinder {
   bool has_short_row_ = false;
 };
 
+// `noun` is such as "amount".
+std::string flaw_of_split(std::string_view noun);
+
+// 6,5 under "Rate" and "Late Margin" is one number or two, and nothing in its row tells which.
+class DecimalCommaFinder {
+ public:
+  DecimalCommaFinder(const Layout& layout, size_t column) : layout_(layout), column_(column) {}
+
+  void look_at(const Record& record);
+  // An answer holds for other numbers too, while all rows have one cell for each heading.
+  void doubt(Doubts& doubts) const;
+
+ private:
+  const Layout& layout_;
+  size_t column_;
+  std::set<std::string> suspects_;
+  bool is_ragged_ = false;
+};
+
 // An unquoted separator in any cell moves the later ones to the right. If the row's last cell is
 // empty, only the count of its cells shows that.
 class ShiftFinder {
  public:
   ShiftFinder(const Layout& layout, char separator) : layout_(layout), separator_(separator) {}
 
-  void look_at(const Record& record);
+  void look_at(const Record& record, const Line& line);
   // The rows with a cell too many, if other values might then have been meant.
   std::vector<size_t> shifted_rows() const;
 
@@ -58,9 +77,13 @@ class ShiftFinder {
     bool has_split_number = false;  // Two cells up to its amount read as one number.
   };
 
+  void look_at_amount(const Record& record);
+  void look_at_details(const Record& record, const Line& line);
+
   const Layout& layout_;
   char separator_;
   std::vector<Suspect> suspects_;
+  std::vector<Suspect> with_details_;     // Their split numbers are those before their last detail.
   size_t least_full_width_ = SIZE_MAX;    // Of the rows that have a cell for every heading.
   bool has_number_after_amount_ = false;  // In a row with no split number.
   bool has_short_row_ = false;

@@ -57,20 +57,35 @@ Notes::Notes(const Layout& layout, Doubts& doubts, std::string_view own_name)
   for (size_t column = 0; column < layout.keys.size(); ++column) {
     if (what_heading_says(layout.keys[column]) == Headed::remarks) remarks_.push_back(column);
   }
+  if (layout.known.keeps_operation) saved_operations_.insert(layout.known.operation);
+  for (const auto& [topic, answer] : layout.known.answers) {
+    if (words_.find(answer) != nullptr) saved_operations_.insert(answer);
+  }
 }
 
-void Notes::doubt_unit(Topic topic, std::string fact, bool seems_harmless) {
-  units_.insert(topic);
-  doubts_.raise(topic, [&] {
+DoubtId Notes::doubt_unit(Topic topic, std::string fact, bool seems_harmless) {
+  return units_[topic] = doubts_.raise(topic, [&] {
     return Doubt{.fact = std::move(fact),
                  .question =
                      "What do the amounts count? Do not confirm if this gives another "
                      "currency than US dollars, says that rows are no requests, or is one itself.",
                  .choices = {kUnitNames.begin(), kUnitNames.end()},
                  .proposal = seems_harmless && layout_.known.answers.empty() ? kUnitNames[0] : "",
-                 .is_of_file = true,
-                 .is_usual = seems_harmless};
+                 .is_of_file = true};
   });
+}
+
+void Notes::note_plain_title(const std::string& where, std::string_view text,
+                             const std::vector<std::string>& words) {
+  note_operations(where, text);
+  if (words.empty()) return;
+  const DoubtId id = doubt_unit(topic_of("title", "", fmt::format("{}", fmt::join(words, " "))),
+                                fmt::format("{} says {}", where, in_quotes(text)), true);
+  doubts_[id].is_presumed = true;
+  const auto agrees = [&](const std::string& word) {
+    return saved_operations_.size() == 1 && word.starts_with(*saved_operations_.begin());
+  };
+  if (std::ranges::all_of(words, agrees)) agreeing_.insert(id);
 }
 
 void Notes::note_operations(const std::string& where, std::string_view title) {
@@ -112,18 +127,36 @@ void Notes::look_at_title(const std::string& where, std::string_view text, bool 
     unknown.push_back(fmt::format("{} {}", figures.size(), words_in(pattern_of(text))));
   }
   if (text.size() >= kLongestNoteBytes) unknown.emplace_back("…");
-  if (unknown.empty()) return note_operations(where, text);
+  const std::vector<std::string> telling = telling_words_in(text);
+  if (unknown.empty()) return note_plain_title(where, text, telling);
   const bool counts_the_rows = !heads_rows && lines_ > 2 && unknown.size() == 1 &&
                                figures == std::vector{std::to_string(lines_)};
   if (counts_the_rows && !is_alarming(text)) return;
-  doubt_unit(topic_of("note", "", fmt::format("{}", fmt::join(unknown, " "))),
+  doubt_unit(topic_of("note", fmt::format("{}", fmt::join(telling, " ")),
+                      fmt::format("{}", fmt::join(unknown, " "))),
              fmt::format("{} says {}", where, in_quotes(text)),
              !is_alarming(text) && figures.size() < 2);
+}
+
+// Spreadsheets name a new sheet with one word of their own language and a 1, so one word alone is
+// taken to be a known one.
+void Notes::look_at_sheet(const std::string& name) {
+  static const RE2 kDefault(R"([\pL\pM]+ ?1)");
+  const std::string where = "The sheet's name";
+  std::vector<std::string> words = words_in(fold(name));
+  if (words.size() > 1 || may_give_a_unit(name) || may_unmake_a_row(fold(name))) {
+    return look_at_title(where, name);
+  }
+  std::erase_if(words, [&](const std::string& word) {
+    return RE2::FullMatch(name, kDefault) || is_a_month_or_day(word) || is_a_month_anywhere(word);
+  });
+  note_plain_title(where, name, words);
 }
 
 // A clerk who states or confirms a column knows the word that heads it. More words may be a unit.
 void Notes::look_at_heading(size_t column) {
   const std::string heading = layout_.headings[column].substr(0, kLongestNoteBytes);
+  headings_.insert(fold(heading));
   if (unknown_words_in(heading).empty()) return;
   if (words_in(heading).size() == 1 && !may_give_a_unit(heading)) return;
   doubt_unit(topic_of("heading", "", fold(heading)), "The amounts are headed " + in_quotes(heading),
@@ -203,26 +236,52 @@ void Notes::doubt_groups(const std::vector<Label>& labels) {
                  .question = "Are those only names, which change nothing in the rows under them?",
                  .choices = {kYes},
                  .proposal = kYes,
-                 .is_of_file = true,
-                 .is_usual = true};
+                 .is_of_file = true};
   });
 }
 
-// A unit is never assumed to hold without the words that gave it, nor to have gone with them.
+// "Open Bills" has the headings of "Open Invoices", and no word of it is unknown.
+void Notes::doubt_new_plain_titles() {
+  const Profile& known = layout_.known;
+  if (saved_operations_.empty()) return;
+  for (const auto& [topic, id] : units_) {
+    Doubt& doubt = doubts_[id];
+    if (!doubt.is_presumed || known.answers.contains(topic) || agreeing_.contains(id)) continue;
+    doubt.is_presumed = false;
+    doubt.fact += ", which is new, and yet its rows would get the operations of earlier files";
+  }
+}
+
+// Nobody knows which words gave a clerk the unit. So once a layout has had another than dollars,
+// an answer holds only beside all the titles that it was given with, and no others.
+void Notes::tie_unit_to_wording() {
+  const Answers& saved = layout_.known.answers;
+  const auto other = std::ranges::find_if(saved, [](const auto& each) {
+    return unit_named(each.second).value_or(Unit::dollars) != Unit::dollars;
+  });
+  std::string titles;
+  for (const auto& [topic, id] : units_) titles += fmt::format("{} ", uint64_t(topic));
+  const Topic wording = topic_of("wording", fmt::format("{}", fmt::join(headings_, "\n")), titles);
+  bool is_accounted_for = false;
+  for (const auto& [topic, id] : units_) {
+    const Topic tied =
+        topic_of("unit", std::to_string(uint64_t(wording)), std::to_string(uint64_t(topic)));
+    other != saved.end() ? doubts_.narrow(id, tied) : doubts_.save_also_as(id, tied);
+    is_accounted_for |= !doubts_[id].is_presumed || saved.contains(tied);
+  }
+  if (other == saved.end() || (is_accounted_for && !saved.contains(wording))) return;
+  doubt_unit(
+      wording,
+      fmt::format("Earlier files said that they were in {}, and this one does not", other->second),
+      false);
+}
+
 void Notes::finish() {
   close_label();
   for (const auto& [place, labels] : groups_) doubt_groups(labels);
   doubt_other_operations();
-  std::string lost;
-  for (const auto& [topic, answer] : layout_.known.answers) {
-    if (unit_named(answer).value_or(Unit::dollars) == Unit::dollars) continue;
-    if (units_.contains(topic)) return;
-    lost = answer;
-  }
-  if (lost.empty()) return;
-  doubt_unit(topic_of("no unit", ""),
-             fmt::format("Earlier files said that they were in {}, and this one does not", lost),
-             false);
+  doubt_new_plain_titles();
+  tie_unit_to_wording();
 }
 
 }  // namespace pledger::sheets

@@ -1,6 +1,7 @@
 // Accounting for the text around the requests: titles, footnotes, the labels of groups, a sheet's
 // name and the heading of the amounts. Any word that is not known may give the amounts another
-// unit, or say that rows do not stand, and so is a doubt.
+// unit, or say that rows do not stand, and so is a doubt. Where a profile would decide the unit or
+// the operation, so is any wording that no clerk has seen.
 #pragma once
 
 #include <set>
@@ -16,6 +17,7 @@ class Notes {
 
   // `where` is such as "Row 2". Over only some of the rows, a name may be that of their kind.
   void look_at_title(const std::string& where, std::string_view text, bool heads_rows = false);
+  void look_at_sheet(const std::string& name);
   void look_at_heading(size_t column);
   // These two take the records in order: those that are no requests, and those that may be.
   void look_at_note(const Record& record);
@@ -35,7 +37,11 @@ class Notes {
     bool has_total = false;  // A later row names it again, as "Total for Birch Ltd" does.
   };
 
-  void doubt_unit(Topic topic, std::string fact, bool seems_harmless);
+  DoubtId doubt_unit(Topic topic, std::string fact, bool seems_harmless);
+  void note_plain_title(const std::string& where, std::string_view text,
+                        const std::vector<std::string>& words);
+  void doubt_new_plain_titles();
+  void tie_unit_to_wording();
   void note_operations(const std::string& where, std::string_view title);
   void doubt_other_operations();
   void close_label();
@@ -47,7 +53,10 @@ class Notes {
   std::optional<Label> label_;
   std::vector<size_t> remarks_;                                   // The columns that are headed so.
   std::map<std::pair<size_t, bool>, std::vector<Label>> groups_;  // By column and `has_total`.
-  std::set<Topic> units_;
+  std::map<Topic, DoubtId> units_;
+  std::set<DoubtId> agreeing_;              // The titles that only name the saved operation.
+  std::set<std::string> headings_;          // Of the amounts, with their signs.
+  std::set<std::string> saved_operations_;  // Those that the profile gives to rows.
   Words words_;
   std::set<const Verb*> verbs_of_lines_;
   std::map<const Verb*, std::string> verbs_of_titles_;  // With what the title says.

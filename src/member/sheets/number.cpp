@@ -51,6 +51,11 @@ bool is_a_number(std::string_view cell) {
   return has_digit(cell) && (RE2::FullMatch(cell, kNumber) || bare_number(cell).has_value());
 }
 
+bool is_nil(std::string_view amount) {
+  const std::string text = absl::StrReplaceAll(fold(amount), {{"usd", ""}, {"us$", ""}});
+  return text.find_first_not_of("0.,-$ ") == text.npos || text == "–" || text == "—";
+}
+
 Result<std::string> bare_number(std::string_view cell) {
   static const RE2 kDollars(R"((?:usd|us\$|\$)? *([\d.,' ]*\d) *(?:usd|us\$|\$)?)");
   static const RE2 kSigned(R"([^\d]*[-+−–(▲△].*\d.*|.*\d *-)");

@@ -24,6 +24,9 @@ std::optional<Unit> unit_named(std::string_view name);
 // Whether it is a number, with any sign or currency's symbol.
 bool is_a_number(std::string_view cell);
 
+// Reports fill the column that a row does not use with a zero or a dash.
+bool is_nil(std::string_view amount);
+
 // An amount's digits and separators, without its currency. Fails if it is no positive dollar amount
 // in any format.
 Result<std::string> bare_number(std::string_view cell);

@@ -18,7 +18,7 @@ struct Profile {
   std::string operation;              // That of every row, if the file did not give it.
   // A clerk confirmed that the operation holds for later files too.
   bool keeps_operation = false;
-  // Its files were taken before profiles held answers, so the next one shows what is usual in them.
+  // It was saved before profiles had operations, so one with any operation replaces it.
   bool is_inherited = false;
   Mapping mapping;
   Answers answers;

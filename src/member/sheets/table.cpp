@@ -4,6 +4,7 @@
 
 #include "sheets/csv.h"
 #include "sheets/guess.h"
+#include "sheets/repeats.h"
 #include "sheets/strays.h"
 #include "sheets/text.h"
 #include "sheets/totals.h"
@@ -106,12 +107,23 @@ Result<Grids> find_grids(ByteView file, const Form& form, const ReadOptions& opt
                                                  : find_in_text(file, form, options);
 }
 
-std::vector<std::string> list_headings(const Layout& layout, bool only_ignored) {
+std::set<size_t> columns_read(const Layout& layout, const std::vector<Line>& lines) {
+  std::set<size_t> columns;
+  for (const std::optional<size_t> place : layout.places) {
+    if (place) columns.insert(*place);
+  }
+  for (const Line& line : lines) {
+    for (const DetailCell& cell : line.details) columns.insert(cell.column);
+  }
+  return columns;
+}
+
+std::vector<std::string> list_headings(const Layout& layout, const std::set<size_t>& but = {}) {
   std::vector<std::string> listed;
   for (size_t column = 0; column < layout.keys.size(); ++column) {
     const std::string& heading = layout.headings[column];
     if (listed.size() == kMaxListedHeadings) break;
-    if (is_blank(heading) || (only_ignored && !layout.ignores(column))) continue;
+    if (is_blank(heading) || but.contains(column)) continue;
     listed.push_back(heading.size() <= kMaxListedHeadingBytes ? heading : in_quotes(heading));
   }
   return listed;
@@ -132,14 +144,14 @@ std::optional<DoubtId> ask_to_keep_operation(const Layout& layout, Doubts& doubt
 
 // Settles every doubt, and leaves only the lines that are meant as requests.
 Result<> account_for(const Grid& grid, bool is_guessed, const ReadOptions& options, Doubts& doubts,
-                     Traits& traits, Rules& rules, Table& table) {
+                     Traits& traits, DetailColumns& details, Table& table) {
   const Layout& layout = grid.layout;
   Reading& reading = table.reading;
   find_totals(table.lines, layout, options, doubts, reading.skipped);
   doubt_operations(table.lines, layout, is_guessed && layout.known.answers.empty(), doubts);
-  doubt_repeats(table.lines, doubts);
+  doubt_repeats(table.lines, layout, doubts);
   traits.doubt_odd_lines(table.lines);
-  rules.doubt(layout, table.lines, doubts);
+  details.doubt(table.lines);
   const std::optional<DoubtId> lasting = ask_to_keep_operation(layout, doubts);
   Profile& profile = reading.profile = reading.known = layout.known;
   PLEDGER_TRY(doubts.settle(table.lines, options.confirmation, profile, table.questions));
@@ -147,10 +159,12 @@ Result<> account_for(const Grid& grid, bool is_guessed, const ReadOptions& optio
   profile.mapping = layout.mapping;
   profile.operation = layout.stated_operation;
   if (lasting) profile.keeps_operation = doubts.answer_to(*lasting) == kYes;
-  rules.take_answers(doubts);
   doubts.apply(table.lines, reading.skipped);
   if (table.lines.empty()) return fail("no_rows", "none of the file's rows is a request");
-  return doubts.unit().map([&](Unit unit) { reading.unit = unit; });
+  return doubts.unit().map([&](Unit unit) {
+    reading.unit = unit;
+    details.read(table.lines, unit);
+  });
 }
 
 Result<> read_into(Table& table, ByteView file, const Form& form, const ReadOptions& options,
@@ -160,8 +174,7 @@ Result<> read_into(Table& table, ByteView file, const Form& form, const ReadOpti
   PLEDGER_TRY(grids);
   Grid& grid = grids->front();
   Reading& reading = table.reading;
-  reading = {
-      .encoding = grid.encoding, .name = grid.name, .headings = list_headings(grid.layout, false)};
+  reading = {.encoding = grid.encoding, .name = grid.name, .headings = list_headings(grid.layout)};
   Doubts doubts;
   const Result<bool> is_guessed =
       guess_columns(grid.records, options.profiles, grid.layout, doubts);
@@ -170,10 +183,11 @@ Result<> read_into(Table& table, ByteView file, const Form& form, const ReadOpti
   for (const Grid& other : std::span(*grids).subspan(1)) {
     PLEDGER_TRY(doubt_other_sheet(other, grid, doubts));
   }
-  PLEDGER_TRY(rules.begin(grid.layout));
-  reading.ignored_columns = list_headings(grid.layout, true);
+  rules.begin(grid.layout);
+  DetailColumns details(grid.layout, grid.separator, rules, doubts);
+  PLEDGER_TRY(details.check());
   Traits traits(grid.layout, doubts);
-  Result<Lines> found = read_lines(grid, options, rules, doubts, traits);
+  Result<Lines> found = read_lines(grid, options, rules, doubts, traits, details);
   PLEDGER_TRY(found);
   if (found->lines.empty()) return fail("no_rows", "there are no rows under the headings");
   if (found->lines.size() > kMaxRows) {
@@ -184,8 +198,11 @@ Result<> read_into(Table& table, ByteView file, const Form& form, const ReadOpti
   reading.skipped = std::move(found->skipped);
   // No answer would make such a file sound, so the clerk is spared the questions.
   if (std::ranges::none_of(table.lines, &Line::flaw_spoils_others)) {
-    PLEDGER_TRY(account_for(grid, *is_guessed, options, doubts, traits, rules, table));
+    PLEDGER_TRY(account_for(grid, *is_guessed, options, doubts, traits, details, table));
+  } else {
+    for (Line& line : table.lines) line.details.clear();
   }
+  reading.ignored_columns = list_headings(grid.layout, columns_read(grid.layout, table.lines));
   std::tie(reading.number_format, table.error) =
       read_rows(table.lines, grid.layout, reading.unit, options);
   if (options.encoding.empty() && !grid.encoding.empty() && !as_text(file).starts_with("\uFEFF")) {

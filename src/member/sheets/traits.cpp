@@ -43,7 +43,15 @@ bool has_wide_gap(std::vector<uint64_t> numbers) {
 
 std::string range_of(uint64_t number) {
   const std::string digits = std::to_string(number);
-  return fmt::format("{} {}", digits.size(), digits.substr(0, digits.size() < 6 ? 0 : 2));
+  const size_t leading = std::clamp<size_t>(digits.size() / 2, 1, 3) - 1;
+  return fmt::format("{} {}", digits.size(), digits.substr(0, leading));
+}
+
+// A narrower range. Those who skip 70001 say nothing of 10000.
+std::string neighbourhood_of(uint64_t number) {
+  const std::string digits = std::to_string(number);
+  return fmt::format("{} {}", digits.size(),
+                     digits.substr(0, std::clamp<size_t>(digits.size(), 4, 6) - 3));
 }
 
 }  // namespace
@@ -133,6 +141,11 @@ bool Traits::tells_apart(const Peers& peers, Facet facet, const Holders& holders
   // Stripes give two rows in three one fill.
   if (facet.second == Aspect::fill) return has_exceptions && rows > 3;
   if (facet.second == Aspect::range) {
+    // Release 0.5 saved answers for all numbers of four digits, or of five.
+    for (const char* length : {"4 ", "5 "}) {
+      const auto old = saved.find(topic("trait", peers, facet, length));
+      if (old != saved.end() && old->second == kSkip) return true;
+    }
     return peers.has_far_numbers && holders.size() > 1 &&
            (has_exceptions || !peers.name_their_operation);
   }
@@ -209,6 +222,25 @@ Doubt Traits::describe(const Trait& trait, bool is_usual, bool is_one_of_many) c
   return doubt;
 }
 
+// Numbers grow into other ranges, so a saved skip holds only near those that it was given for.
+void Traits::add_doubt(const Peers& peers, const Trait& trait, DoubtId id, Line& line) {
+  uint64_t number = 0;
+  if (trait.facet.first != layout_.reference || !absl::SimpleAtoi(line.reference, &number)) {
+    return line.doubts.push_back(id);
+  }
+  const Topic near = topic("near", peers, trait.facet, neighbourhood_of(number));
+  const auto saved = layout_.known.answers.find(topic("trait", peers, trait.facet, trait.value));
+  if (saved == layout_.known.answers.end()) {
+    doubts_.save_also_as(id, near);
+  } else if (saved->second == kSkip) {
+    id = doubts_.raise(near, [&] {
+      return doubt_of_value(layout_, *layout_.reference,
+                            "values like " + in_quotes(line.reference));
+    });
+  }
+  line.doubts.push_back(id);
+}
+
 // A saved answer holds even in a file where nothing stands out.
 void Traits::doubt(const Peers& peers, Facet facet, const Holders& holders) {
   const bool is_telling = known_.contains(facet) && tells_apart(peers, facet, holders);
@@ -230,7 +262,7 @@ void Traits::doubt(const Peers& peers, Facet facet, const Holders& holders) {
     if (!is_one_of_many) {
       doubts_.remember(topic("asked", {}, facet, traits_[size_t(holder.first)].value));
     }
-    for (Line* line : holder.second) line->doubts.push_back(id);
+    for (Line* line : holder.second) add_doubt(peers, traits_[size_t(holder.first)], id, *line);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <re2/re2.h>
 
 #include <set>
@@ -17,6 +18,8 @@ constexpr size_t kMostKinds = 12;
 constexpr size_t kMostKindsAskedAbout = 40;
 // Only so much of a remark is looked at, since a workbook may repeat one long text in every row.
 constexpr size_t kLongestValueBytes = 1'024;
+constexpr size_t kMostRemarksShown = 8;
+constexpr size_t kMostUnusedColumnsShown = 40;
 
 bool is_free_text(Headed headed) { return headed == Headed::names || headed == Headed::remarks; }
 
@@ -92,7 +95,7 @@ void Values::look_at_gap(size_t column, Line& line) {
   }));
 }
 
-void Values::look_at(const Record& record, size_t column, Line& line) {
+void Values::look_at(const Record& record, size_t column, bool is_unused, Line& line) {
   if (column >= columns_.size()) columns_.resize(column + 1);
   Seen& seen = columns_[column];
   const std::string_view cell = record.cell(column).substr(0, kLongestValueBytes);
@@ -119,7 +122,16 @@ void Values::look_at(const Record& record, size_t column, Line& line) {
   if (is_figure && seen.headed == Headed::unknown)
     traits_.note_figure(column, cell, record.look(column), line);
   if (is_remark) traits_.note_remark(column, cell, line);
-  if (seen.has_too_many || is_figure) return;
+  const auto note_unused = [&](bool passes) {
+    if (!is_unused) return;
+    seen.has_passed |= passes;
+    seen.is_beside_names |= !std::ranges::all_of(line.texts, &std::string::empty);
+    if (seen.examples.size() < (is_remark ? kMostRemarksShown : 1) &&
+        std::ranges::count(seen.examples, in_quotes(cell)) == 0) {
+      seen.examples.push_back(in_quotes(cell));
+    }
+  };
+  if (seen.has_too_many || is_figure) return note_unused(is_figure);
   const bool is_firm = (seen.headed != Headed::kinds && is_a_firm(cell)) ||
                        (seen.headed == Headed::unknown && is_an_address(text));
   seen.firms_less_others += is_firm ? 1 : -1;
@@ -128,10 +140,12 @@ void Values::look_at(const Record& record, size_t column, Line& line) {
       (seen.headed == Headed::marks && says_no(text)) ||
       (verb != nullptr && verb == words_.find(line.operation))) {
     seen.has_plain_value = true;
+    if (is_firm) note_unused(true);
     return;
   }
   if (seen.headed != Headed::kinds && seen.headed != Headed::units) text = pattern_of(text);
-  if (seen.headed == Headed::unknown && text == "M") return;
+  if (seen.headed == Headed::unknown && text == "M") return note_unused(true);
+  note_unused(false);
   auto found = seen.values.find(text);
   if (found == seen.values.end()) {
     seen.has_too_many |= seen.values.size() == (is_free ? kMostKinds + 1 : kMostKindsAskedAbout);
@@ -150,7 +164,7 @@ void Values::look_at(const Record& record, size_t column, Line& line) {
 }
 
 void Values::finish(size_t column, std::vector<DoubtId>& dropped) {
-  const Seen& seen = columns_[column];
+  Seen& seen = columns_[column];
   const std::string& key = layout_.key_of(column);
   const bool was_asked = std::ranges::any_of(seen.values, [&](const auto& value) {
     return layout_.known.answers.contains(topic_of("value", key, value.first));
@@ -165,6 +179,7 @@ void Values::finish(size_t column, std::vector<DoubtId>& dropped) {
   const bool has_kinds =
       !has_many && (was_asked || (seen.kinds > (seen.rows > 2 ? 1 : 0) && seen.values.size() > 1));
   const bool is_of_names = seems_free || (is_free_text(seen.headed) && !has_kinds);
+  seen.has_passed |= is_of_names && !seen.examples.empty();
   if (!is_of_names || (seems_free && has_firms)) traits_.forget_remarks(column);
   if (seen.has_too_many && !is_of_names) {
     doubts_.raise(topic_of("column", key), [&] {
@@ -180,13 +195,44 @@ void Values::finish(size_t column, std::vector<DoubtId>& dropped) {
     if (is_of_names || seen.has_too_many) dropped.push_back(id);
     if (is_of_names || !is_uniform || !*seen.is_first_filled || may_give_a_unit(value)) continue;
     doubts_[id].proposal = kEnter;
-    doubts_[id].is_usual = true;
   }
+}
+
+// No list of words could tell "already paid" from "Cloth", so a clerk vouches for the column.
+void Values::doubt_unused_columns() {
+  const Answers& saved = layout_.known.answers;
+  std::string topics;
+  std::vector<std::string> shown;
+  for (size_t column = 0; column < columns_.size(); ++column) {
+    const Seen& seen = columns_[column];
+    if (!seen.has_passed) continue;
+    const std::string& key = layout_.key_of(column);
+    const Topic topic = topic_of("unused", key, seen.is_beside_names ? "beside names" : "");
+    if (saved.contains(topic) || saved.contains(topic_of("column", key))) continue;
+    doubts_.remember(topic);
+    topics += fmt::format("{} ", uint64_t(topic));
+    if (shown.size() == kMostUnusedColumnsShown) shown.emplace_back("and more");
+    if (shown.size() > kMostUnusedColumnsShown) continue;
+    shown.push_back(
+        fmt::format("{} (as in {})", layout_.name_of(column), fmt::join(seen.examples, ", ")));
+  }
+  if (shown.empty()) return;
+  doubts_.raise(topic_of("unused columns", "", topics), [&] {
+    return Doubt{.fact = fmt::format("The wallet does not read column {}", fmt::join(shown, ", ")),
+                 .question =
+                     "May all of that be ignored, in later files too? If it says that a "
+                     "row is no request, delete that row first.",
+                 .choices = {kYes},
+                 .proposal = kYes,
+                 .is_of_file = true,
+                 .is_last = true};
+  });
 }
 
 void Values::finish(std::vector<Line>& lines) {
   std::vector<DoubtId> dropped;
   for (size_t column = 0; column < columns_.size(); ++column) finish(column, dropped);
+  doubt_unused_columns();
   std::ranges::sort(dropped);
   for (Line& line : lines) {
     std::erase_if(line.doubts, [&](DoubtId id) { return std::ranges::binary_search(dropped, id); });
@@ -224,33 +270,6 @@ void doubt_operations(std::vector<Line>& lines, const Layout& layout, bool may_p
     raised.insert(line.doubts.back());
   }
   if (may_propose && raised.size() == 1) doubts[*raised.begin()].proposal = choices[0];
-}
-
-void doubt_repeats(std::vector<Line>& lines, Doubts& doubts) {
-  std::vector<Line*> repeats;
-  for (size_t index = 1; index < lines.size(); ++index) {
-    Line& line = lines[index];
-    const Line& above = lines[index - 1];
-    if (line.reference != above.reference || line.operation != above.operation ||
-        line.reference.empty() || !line.flaw.empty() || !above.flaw.empty()) {
-      continue;
-    }
-    // Each row has its own part of the amount, so two equal parts are no repeat either.
-    if (line.amount != above.amount) return;
-    if (line.texts == above.texts && line.hash_of_rest != above.hash_of_rest) {
-      repeats.push_back(&line);
-    }
-  }
-  for (Line* line : repeats) {
-    line->doubts.push_back(doubts.raise(topic_of("repeat", ""), [] {
-      return Doubt{.fact = "A row repeats the reference and the amount of the one above it",
-                   .question =
-                       "Is it only another line of the same invoice, to be skipped? If "
-                       "the two amounts are to be added up, make one row of them.",
-                   .choices = {kSkip},
-                   .proposal = kSkip};
-    }));
-  }
 }
 
 }  // namespace pledger::sheets

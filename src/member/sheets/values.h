@@ -1,6 +1,6 @@
 // Accounting for the cells that a request is not read from. Figures and remarks are only compared
 // with their neighbours, and names pass. Any other word may be a type, a status or a unit, and so
-// is a doubt.
+// is a doubt. A clerk confirms once that the columns whose cells pass may be ignored.
 #pragma once
 
 #include "sheets/traits.h"
@@ -13,8 +13,9 @@ class Values {
   // All must outlive it.
   Values(const Layout& layout, Doubts& doubts, Traits& traits);
 
-  // Takes the cells of the rows that may be requests, in order.
-  void look_at(const Record& record, size_t column, Line& line);
+  // Takes the cells of the rows that may be requests, in order. `is_unused` is false for a cell
+  // that is known as a detail.
+  void look_at(const Record& record, size_t column, bool is_unused, Line& line);
   // Drops the doubts of the columns that proved to be free text, and makes the proposals.
   void finish(std::vector<Line>& lines);
 
@@ -28,6 +29,9 @@ class Values {
     std::vector<DoubtId> of_kinds;
     bool has_too_many = false;
     bool has_plain_value = false;
+    bool has_passed = false;            // An unused cell gets no question of its own.
+    bool is_beside_names = false;       // Such rows take details, so the column may matter anew.
+    std::vector<std::string> examples;  // Of the unused cells that say something.
     size_t rows = 0;
     size_t kinds = 0;  // Cells such as "Invoice", so that its other values may be kinds too.
     int firms_less_others = 0;
@@ -38,6 +42,7 @@ class Values {
   DoubtId alarm_of(size_t column, std::string_view cell);
   void look_at_gap(size_t column, Line& line);
   void finish(size_t column, std::vector<DoubtId>& dropped);
+  void doubt_unused_columns();
 
   const Layout& layout_;
   Doubts& doubts_;
@@ -51,8 +56,5 @@ class Values {
 // export.
 void doubt_operations(std::vector<Line>& lines, const Layout& layout, bool may_propose,
                       Doubts& doubts);
-
-// Some exports give each line of an invoice a row, with the whole invoice's amount.
-void doubt_repeats(std::vector<Line>& lines, Doubts& doubts);
 
 }  // namespace pledger::sheets

@@ -58,16 +58,33 @@ std::vector<std::string> all_of(const RE2& pattern, const std::string& text) {
   return found;
 }
 
+// Capitals alone make no name, since "Purchase Orders" has them too.
+std::string without_names(std::string_view title) {
+  static const RE2 kWholeFirm("(^|[,:] | [-–] )" + kFirm + "($|,| [-–(])");
+  static const RE2 kAuthor("(?i:(?:" + kMade + R"()ed by):?,? \pL+(?:\.? \p{Lu}\pL*)?|)" +
+                           R"((?:^[\pL-]+[.:]+,? )?)" + kAddress);
+  std::string rest(title);
+  RE2::GlobalReplace(&rest, kWholeFirm, R"(\1\2)");
+  RE2::GlobalReplace(&rest, kAuthor, "");
+  return rest;
+}
+
+// As "OpenBills" has two words.
+std::string with_words_apart(std::string_view text) {
+  static const RE2 kHump(R"((\p{Ll}{2})(\p{Lu}))");
+  std::string spaced(text);
+  RE2::GlobalReplace(&spaced, kHump, R"(\1 \2)");
+  return spaced;
+}
+
 }  // namespace
 
 std::vector<std::string> unknown_words_in(std::string_view text) {
-  static const RE2 kHump(R"((\p{Ll}{2})(\p{Lu}))");
   static const RE2 kUs(R"(\bU\.S\. |\bUnited States )");
   static const RE2 kToken(R"(([\pL\pM]+|\d+(?:[,.'’ ]000\b)*(?:\.0{4,})?|[^\P{Sc}$]|[%‰^]))");
   static const RE2 kPowerOfTen(R"(10{2,}|0{3,}|(?:10*|000)(?:\D000)+)");
-  std::string spaced(text);
+  std::string spaced = with_words_apart(text);
   RE2::GlobalReplace(&spaced, kUs, "US ");
-  RE2::GlobalReplace(&spaced, kHump, R"(\1 \2)");
   std::vector<std::string> words = all_of(kToken, without_dates(spaced));
   std::erase_if(words, [](const std::string& word) {
     return has_digit(word) ? !RE2::FullMatch(word, kPowerOfTen) : is_plain(word);
@@ -76,17 +93,20 @@ std::vector<std::string> unknown_words_in(std::string_view text) {
   return words;
 }
 
-// Capitals alone make no name, since "Purchase Orders" has them too.
 std::vector<std::string> unknown_words_in_title(std::string_view title) {
-  static const RE2 kWholeFirm("(^|[,:] | [-–] )" + kFirm + "($|,| [-–(])");
-  static const RE2 kAuthor("(?i:(?:" + kMade + R"()ed by):?,? \pL+(?:\.? \p{Lu}\pL*)?|)" +
-                           R"((?:^[\pL-]+[.:]+,? )?)" + kAddress);
-  std::string rest(title);
-  if (may_be_a_total(fold(rest))) return unknown_words_in(rest);
-  if (may_unmake_a_row(fold(rest))) return words_in(pattern_of(rest));
-  RE2::GlobalReplace(&rest, kWholeFirm, R"(\1\2)");
-  RE2::GlobalReplace(&rest, kAuthor, "");
-  return unknown_words_in(rest);
+  if (may_be_a_total(fold(title))) return unknown_words_in(title);
+  if (may_unmake_a_row(fold(title))) return words_in(pattern_of(title));
+  return unknown_words_in(without_names(title));
+}
+
+// Short words come and go with the date, as in "Wed 31st".
+std::vector<std::string> telling_words_in(std::string_view title) {
+  static const RE2 kTelling(R"((\pL{4,}|usd|\$))");
+  std::vector<std::string> words =
+      all_of(kTelling, pattern_of(with_words_apart(without_names(title))));
+  std::erase_if(words, [](const std::string& word) { return !unknown_words_in(word).empty(); });
+  std::ranges::sort(words);
+  return words;
 }
 
 std::vector<std::string> figures_in(std::string_view text) {

@@ -13,6 +13,8 @@ namespace pledger::sheets {
 std::vector<std::string> unknown_words_in(std::string_view text);
 // The same without the names in a title such as "Alder Ltd" or "Prepared by Ann".
 std::vector<std::string> unknown_words_in_title(std::string_view title);
+// The known words that tell one title from another, as those of "Open Bills" and "In USD" do.
+std::vector<std::string> telling_words_in(std::string_view title);
 
 // Its numbers, but for dates, times and years.
 std::vector<std::string> figures_in(std::string_view text);

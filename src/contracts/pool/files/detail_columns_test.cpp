@@ -33,7 +33,7 @@ TEST(DueDates, TheWaysOfWritingOneDay) {
     EXPECT_THAT(readings_of_date(text, false), ::testing::Each("2027-04-08")) << text;
   }
   EXPECT_THAT(readings_of_date("46485.75", true), ::testing::Each("2027-04-08"));
-  EXPECT_THAT(readings_of_date("8.4.27", false), ElementsAre("2027-04-08", "2027-08-04"));
+  EXPECT_THAT(readings_of_date("8.4.27", false), ElementsAre("2027-04-08", "2027-08-04", ""));
   for (const char* text : {"46485", "Net 30", "2027-02-29", "13/13/2027", "8 Abr 2027", "4/8",
                            "2027-04-07T22:00:00Z"}) {
     EXPECT_THAT(readings_of_date(text, false), ::testing::Each("")) << text;
@@ -115,8 +115,122 @@ TEST(Rates, ThoseThatMayBeFractionsAsk) {
   EXPECT_THAT(insisted_on(file), HasSubstr("0.065% (percent) or 6.5% (fraction)"));
   EXPECT_THAT(details_in(file, answering({"fraction"}, file)), ElementsAre(HasSubstr("\"6.5\"")));
   EXPECT_THAT(details_in(file, answering({"percent"}, file)), ElementsAre(HasSubstr("\"0.065\"")));
-  EXPECT_THAT(details_in(file + "U,set-terms,loom,,7\n"),
-              ElementsAre(HasSubstr("\"0.065\""), HasSubstr("\"7\"")));
+  const std::string mixed = file + "U,set-terms,loom,,7\n";
+  EXPECT_THAT(details_in(mixed, answering({"fraction"}, mixed)),
+              ElementsAre(HasSubstr("\"6.5\""), HasSubstr("\"7\"")));
+}
+
+const Members kBank{true, [](std::string_view) { return Named::another; },
+                    [](pool::LedgerRequest&, std::string_view) { return Result<>(); }};
+const std::string kTop = "ref,type,to,amount,";
+
+// What a bank gets whose clerk says that each column is to be booked.
+std::vector<std::string> booked(const std::string& file) {
+  const ReadOptions options = answering({kYes, kEnter, "cents"}, file, {}, kBank);
+  const ReadError error = failure(file, options, kBank);
+  if (error.error.code != "accepted" && error.bad_rows.empty()) return {error.error.code};
+  return details_in(file, options, kBank);
+}
+
+ReadOptions having_entered(const std::string& file, const char* answer, ReadOptions known = {}) {
+  return {
+      .profiles = {sheet_of(file, answering({answer}, file, std::move(known))).value().profile}};
+}
+
+TEST(Rates, AnAnswerHoldsOnlyForLikeNumbersUnderLikeHeadings) {
+  const ReadOptions known =
+      having_entered(kTop + "rate,fee\nT,set-terms,mill,,0.0625,0.005", "fraction");
+  EXPECT_THAT(details_in(kTop + "rate,fee\nT,set-terms,mill,,0.11,0.01", known),
+              ElementsAre(HasSubstr(R"("fee":"1")")));
+  EXPECT_THAT(details_in(kTop + "rate (%),fee (%)\nT,set-terms,mill,,6.5,0.5", known),
+              ElementsAre(HasSubstr(R"("fee":"0.5")")));
+  for (const char* cells : {"6.5,0.5", "0.9,0.5", "6.5,0.02"}) {
+    EXPECT_THAT(insisted_on(kTop + "rate,fee\nT,set-terms,mill,," + cells, known),
+                HasSubstr("fraction"));
+  }
+}
+
+TEST(Rates, ASumOfMoneyIsNoneAndTheReverse) {
+  EXPECT_THAT(booked(kTop + "rate,Fee ($)\nT,set-terms,mill,,6.5,3"),
+              ElementsAre(HasSubstr("must be a percentage")));
+  EXPECT_THAT(booked(kTop + "rate,Fee\nT,set-terms,mill,,6.5,50"), ElementsAre(kAsks));
+  EXPECT_THAT(booked(kTop + "Interest %\nW,pay,mill,5.00,6.5"),
+              ElementsAre(HasSubstr("must be a sum")));
+}
+
+TEST(Paybacks, InterestIsReadAsAnAmountIs) {
+  const std::string top = "ref;type;to;amount;interest\nW;pay;mill;5000;";
+  EXPECT_THAT(booked(top + "40,625"), ElementsAre("number_format_unclear"));
+  EXPECT_THAT(booked(top + "54,17"), ElementsAre(HasSubstr(R"("54.17")")));
+  EXPECT_THAT(booked("ref,type,to,Amount in cents,interest\nW-1,pay,mill,500000,54"),
+              ElementsAre(HasSubstr("write all in dollars")));
+}
+
+TEST(Details, AnUnquotedCommaMovesNone) {
+  for (const auto& [rest, outcome] :
+       {std::pair{"interest,fees\nW,pay,mill,4.00,1,625.00\nX,pay,mill,5.00,12.00,10.00",
+                  "split at a comma"},
+        {"interest,note\nW,pay,mill,4.00,1,625.00\nX,pay,mill,5.00,12.00", "split at a comma"},
+        {"balance,interest,fees\nW,pay,mill,4.00,1,625.00,12.00,", "more cells"},
+        {"interest,fees\nW,pay,mill,4.00,54,17", "needs_confirmation"},
+        {"rate,late margin\nT,set-terms,mill,,6,5", "needs_confirmation"}}) {
+    EXPECT_THAT(booked(kTop + rest), ElementsAre(HasSubstr(outcome))) << rest;
+  }
+}
+
+TEST(Details, NoneIsDroppedOrChosenByAProposal) {
+  for (const char* rest : {"Invoice Due Date\nA,draw-and-pay,bank,5,2027-04-08",
+                           "Interest (USD)\nW,pay,mill,4.00,162.50",
+                           "rate,Expiration Date\nT,set-terms,mill,,6.5,2027-04-08",
+                           "Due\nA,draw-and-pay,bank,5.00,46485",
+                           "Due Date,Maturity\nA,draw-and-pay,bank,5,2027-04-08,2027-05-08"}) {
+    EXPECT_EQ(failure(kTop + rest, answering({}, kTop + rest, {}, kBank), kBank).error.code, kAsks)
+        << rest;
+  }
+  for (const auto& [rest, outcome] :
+       {std::pair{"Due\nA,draw-and-pay,bank,5,2027-04-08T00:00:00Z", "is not a day"},
+        {"Due Date,Due Date\nA,draw-and-pay,bank,5,2027-04-08,2027-05-08", "two columns"},
+        {"Due Date,New Due Date\nA,draw-and-pay,bank,5,2027-04-08,", "2027-04-08"}}) {
+    EXPECT_THAT(booked(kTop + rest), ElementsAre(HasSubstr(outcome))) << rest;
+  }
+}
+
+TEST(Paybacks, AnInvoicesNumberIsTheReferenceOnlyIfAClerkSaysSoAndNamesItsLoan) {
+  const std::string file = "Wire Ref,type,to,amount,Invoice No\nW-88,pay,mill,5.00,INV-8\n";
+  EXPECT_THAT(booked(file), ElementsAre(kAsks));
+  EXPECT_THAT(details_in(file, answering({kYes, "only-one"}, file, {}, kBank), kBank),
+              ElementsAre(HasSubstr("loan")));
+}
+
+TEST(DueDates, ABankMayBorrowFromAnother) {
+  Members bank = kBank;
+  bank.is_a_bank = [](std::string_view) { return true; };
+  EXPECT_THAT(details_in(kTop + "due\nA,pay,bank,5,2027-04-08", {}, bank),
+              ElementsAre(HasSubstr("2027-04-08")));
+}
+
+TEST(DueDates, AShortYearMayComeFirst) {
+  for (const char* date : {"28-04-08", "28/04/08", "28-Apr-08"}) {
+    const std::string file = asking_for({date});
+    EXPECT_THAT(insisted_on(file), HasSubstr("2028-04-08 (year-first)"));
+    EXPECT_THAT(details_in(file, answering({"year-first"}, file)),
+                ElementsAre(HasSubstr("2028-04-08")));
+  }
+}
+
+TEST(DueDates, ASavedOrderEndsOnceAFileContradictsIt) {
+  const auto file = [](const char* dated, const char* due) {
+    return fmt::format("{}Date,Due Date\nA,draw-and-pay,bank,5,{}/2028,{}/2028", kTop, dated, due);
+  };
+  const ReadOptions known = having_entered(file("01/05", "02/04"), "month-first");
+  EXPECT_EQ(asked(file("03/25", "06/03"), known), "");
+  EXPECT_THAT(insisted_on(file("25/03", "03/06"), known), HasSubstr("day-first"));
+  EXPECT_THAT(
+      insisted_on(file("01/03", "03/06"), having_entered(file("21/02", "23/03"), "", known)),
+      HasSubstr("day-first"));
+  EXPECT_THAT(details_in(file("01/03", "03/06"),
+                         having_entered(file("25/03", "03/06"), "day-first", known)),
+              ElementsAre(HasSubstr("2028-06-03")));
 }
 
 }  // namespace

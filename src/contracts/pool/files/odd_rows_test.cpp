@@ -85,6 +85,17 @@ TEST(OddRows, NothingIsAskedWhereOnlySkippedRowsStandOut) {
   }
 }
 
+TEST(OddRows, ASavedSkipHoldsOnlyNearItsNumbers) {
+  for (const auto& [first, next] : std::vector<std::pair<Strings, Strings>>{
+           {{"9995", "9996", "70001"}, {"9999", "10000", "70002"}},
+           {{"99995", "99996", "109001"}, {"99999", "100000", "109002"}},
+           {{"INV-1", "INV-2", "70001"}, {"INV-3", "4", "70002"}}}) {
+    const ReadOptions known = having_said("2=skip", with_references(first));
+    EXPECT_THAT(read_if_vouched(with_references(next), known),
+                ElementsAre(HasSubstr(next[0]), HasSubstr(next[1])));
+  }
+}
+
 TEST(OddRows, ANewCodeAsksAgainEvenAmongAsManyOthers) {
   const ReadOptions known = having_said("2=skip", with_cells({"BS", "01", "01", "15"}));
   EXPECT_THAT(held_back(with_cells({"BS", "01", "15", "11"}), known), ElementsAre(4));

@@ -106,7 +106,7 @@ TEST(Ordinary, ATitleIsNotAskedAboutAgainForItsMonthOrItsFigures) {
   }
 }
 
-TEST(Ordinary, ColumnsOfNamesDatesAndRemarksAskNothing) {
+TEST(Ordinary, NoSingleNameDateOrRemarkIsAskedAbout) {
   for (const Extra& cells : std::vector<Extra>{
            {"Sales Rep", "Ann Lee", "Bob Ray", "Ann Lee"},
            {"Klant", "Birch BV", "Cedar", "Elm AG"},

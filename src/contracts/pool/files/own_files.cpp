@@ -20,11 +20,19 @@ std::optional<size_t> column_headed(const Layout& layout, std::string_view key) 
 OwnFile::OwnFile(const Layout& layout)
     : status_(column_headed(layout, "status")),
       receipt_(column_headed(layout, "receipt")),
-      payment_(column_headed(layout, "payment")),
+      operation_(column_headed(layout, "operation")),
       upload_(column_headed(layout, "upload")),
       row_(column_headed(layout, "row")),
       is_result_(status_ && receipt_ && column_headed(layout, "reason")),
-      is_statement_(column_headed(layout, "drawnchange")) {}
+      is_statement_(column_headed(layout, "drawnchange")),
+      outcomes_{row_, upload_} {
+  for (const char* key : {"payment", "paymentid"}) outcomes_.push_back(column_headed(layout, key));
+  if (!column_headed(layout, "principal")) return;
+  // These are the parts of a wire.
+  for (const char* key : {"principal", "interest", "fees"}) {
+    outcomes_.push_back(column_headed(layout, key));
+  }
+}
 
 bool OwnFile::has_own_status(const Record& record) const {
   static const RE2 kStatuses("pending|awaiting_approval|refused|rejected|conflict");
@@ -42,11 +50,16 @@ void OwnFile::read(const Record& record, Line& line) const {
 
 bool OwnFile::is_wallets_word(const Record& record, size_t column, const Line& line) const {
   if (column == status_) return has_own_status(record);
-  return (is_result_ || is_statement_) && (line.is_marked_as_entered || column == payment_);
+  return (is_result_ || is_statement_) &&
+         (line.is_marked_as_entered || std::ranges::count(outcomes_, column) > 0);
 }
 
 bool OwnFile::is_left_out(const Record& record) const {
   return is_result_ && record.cell(status_) == "left_out";
+}
+
+bool OwnFile::is_half_read(const Record& record) const {
+  return record.cell(operation_) == kSeeSource;
 }
 
 bool starts_as_a_result(ByteView file) {

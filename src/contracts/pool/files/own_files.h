@@ -7,6 +7,12 @@
 
 namespace pledger::sheets {
 
+// What a result has for the operation of a row that was left out before all of it was read.
+inline constexpr const char* kSeeSource = "see-source";
+inline constexpr const char* kCorrectTheSource =
+    "a result cannot hold all that the uploaded file says of this row, so put it right in that "
+    "file and upload that again";
+
 class OwnFile {
  public:
   explicit OwnFile(const Layout& layout);
@@ -15,6 +21,7 @@ class OwnFile {
   void read(const Record& record, Line& line) const;
   // Whether it is how a result lists a row that was left out.
   bool is_left_out(const Record& record) const;
+  bool is_half_read(const Record& record) const;
   // Whether the cell only says what became of the line. A clerk may have changed its status.
   bool is_wallets_word(const Record& record, size_t column, const Line& line) const;
 
@@ -23,11 +30,12 @@ class OwnFile {
 
   std::optional<size_t> status_;
   std::optional<size_t> receipt_;
-  std::optional<size_t> payment_;
+  std::optional<size_t> operation_;
   std::optional<size_t> upload_;
   std::optional<size_t> row_;
   bool is_result_;
   bool is_statement_;
+  std::vector<std::optional<size_t>> outcomes_;  // The columns that no clerk's word comes from.
 };
 
 // A spreadsheet that saves a result again may change its quotes and separators.

@@ -1,5 +1,7 @@
 #include "contracts/pool/files/pool_form.h"
 
+#include "contracts/pool/files/loan_details.h"
+
 namespace pledger::sheets {
 namespace {
 
@@ -84,8 +86,10 @@ std::vector<Verb> pool_verbs() {
 }  // namespace
 
 const Form& pool_form() {
-  static const Form kForm{
-      pool_columns(), pool_verbs(), {{"due_column", "The heading of the column of due dates"}}};
+  static const Form kForm{pool_columns(),
+                          pool_verbs(),
+                          {{"due_column", "The heading of the column of due dates"}},
+                          loan_details()};
   return kForm;
 }
 

@@ -36,6 +36,7 @@ struct Members {
   std::function<Result<>(pool::LedgerRequest&, std::string_view name)> address;
   bool has_loans = true;  // Whether the ledger's format takes details. If not, they are ignored.
   std::string own_name{};
+  std::function<bool(std::string_view name)> is_a_bank = [](std::string_view) { return false; };
 };
 
 }  // namespace pledger::sheets

@@ -30,7 +30,7 @@ TEST(Profiles, NoTypeOrStatusIsDrawnUnaskedInAnyLanguage) {
   }
 }
 
-TEST(Profiles, OrdinaryFilesAskNothing) {
+TEST(Profiles, OrdinaryFilesAskOnlyAboutUnusedColumns) {
   const std::string table =
       "\nInvoice date,Ref,Type,Amount,Customer,Salesperson,PO,Currency,Due,Remarks\n"
       "2027-03-02,A-1,draw,5.00,Total Oil,Ann,PO-7,USD,3 May 2027,Balance payment\n,,,\n"
@@ -115,12 +115,13 @@ TEST(Profiles, AColumnThatIsIgnoredTakesAnyNameButNoCurrency) {
   EXPECT_EQ(code_of(top + "C,draw,7,EUR", known), kAsks);
 }
 
-TEST(Profiles, AnInheritedOneLearnsWhatIsUsualFromItsNextFile) {
+TEST(Profiles, AnInheritedOneAnswersNothingThatNoClerkSaw) {
   const ReadOptions inherited{.profiles = {{.headings = {"amount", "beleg", "status", "type"},
                                             .is_inherited = true,
                                             .mapping = {{"reference_column", "Beleg"}}}}};
   const std::string file = "Offene Posten\nBeleg,Type,Amount,Status\nA,draw,5,Frei\n";
-  EXPECT_THAT(read(file, inherited), ElementsAre("draw A 5.00"));
+  EXPECT_THAT(asked(file, inherited), AllOf(HasSubstr("Offene Posten"), HasSubstr("Frei")));
+  EXPECT_THAT(read_if_vouched(file, inherited), ElementsAre("draw A 5.00"));
   EXPECT_EQ(code_of(file + "B,draw,6,Bezahlt", inherited), kAsks);
   EXPECT_EQ(code_of("Amounts in thousands\n" + file, inherited), kAsks);
   const ReadOptions learnt = after({}, file, inherited);
@@ -133,6 +134,67 @@ TEST(Profiles, LinesOfOneInvoiceCountOnceOnlyIfEachHasTheWholeAmount) {
   const ReadOptions known = after({}, top + "A-1,draw,5,Freight");
   EXPECT_THAT(read(top + "A-1,draw,5,Tea", known), ElementsAre("draw A-1 5.00"));
   EXPECT_THAT(failure(top + "A-1,draw,6,Tea", known).bad_rows, ElementsAre(is_bad(3, "repeats")));
+}
+
+TEST(Profiles, AnEqualInstalmentIsNoLineOfAnInvoice) {
+  const std::string top = "Ref,Type,Amount,Description,Due Date\nA-1,draw,5,Cloth,2027-05-01\n";
+  const ReadOptions known = after({}, top + "A-1,draw,5,Freight,2027-05-01");
+  EXPECT_THAT(insisted_on(top + "A-1,draw,5,Cloth,2027-06-01", known),
+              HasSubstr(R"(differ in column "Due Date")"));
+}
+
+TEST(Profiles, AUnitDoesNotOutliveAnyTitleThatItWasGivenWith) {
+  const auto file = [](const char* title, const char* heading = "Amount") {
+    return fmt::format("Alder Exports\n{}\nRef,Type,{}\nA,draw,150", title, heading);
+  };
+  const ReadOptions options{.confirmation = {failure(file("In thousands")).questions.code,
+                                             {{1, "thousands"}, {2, "thousands"}}}};
+  const ReadOptions known{.profiles = {sheet_of(file("In thousands"), options).value().profile}};
+  for (const std::string& other : {file("In USD"), file(""), file("In thousands", "Amount ($)")}) {
+    EXPECT_THAT(insisted_on(other, known), HasSubstr("What do the amounts count")) << other;
+    const ReadOptions both = after({"dollars"}, other, known);
+    EXPECT_THAT(read(other, both), ElementsAre("draw A 150.00"));
+    EXPECT_THAT(read(file("In thousands"), both), ElementsAre("draw A 150000.00"));
+  }
+}
+
+TEST(Profiles, ANewTitleOfKnownWordsAsksWhereTheOperationIsSaved) {
+  for (const std::string table : {"\nNum,Total\nA-1,5.00", "\nRef,Type,Amount\nA-1,Item,5.00"}) {
+    for (const auto& [first, next] : {std::pair{"Open Invoices", "Open Bills"},
+                                      {"Unpaid Invoices", "Unpaid Bills"},
+                                      {"", "Credit Report"}}) {
+      EXPECT_THAT(insisted_on(next + table, after({"draw"}, first + table)), HasSubstr(next));
+    }
+  }
+}
+
+TEST(Profiles, EveryFilledColumnThatIsNotUsedIsAskedAboutOnce) {
+  const std::string top = "Ref,Type,Amount,Remarks,Shipped\n";
+  const auto questions = [&](const std::string& rows, const ReadOptions& options = {}) {
+    const auto sheet = read_sheet(as_bytes(top + rows), options);
+    return sheet ? std::vector<Question>() : sheet.error().questions.list;
+  };
+  const auto is_about = [](const char* text) {
+    return ElementsAre(::testing::Field(&Question::text, HasSubstr(text)));
+  };
+  const std::string rows = "A-1,draw,5,Cloth,\nA-2,draw,6,already paid,\nA-3,draw,8,Tea,\n";
+  EXPECT_THAT(questions("A-1,draw,5,-,\n"), ElementsAre());
+  EXPECT_THAT(questions(rows), is_about("already paid"));
+  const ReadOptions known = after({}, top + rows);
+  EXPECT_THAT(questions("A-4,draw,5,Jute,\n", known), ElementsAre());
+  EXPECT_THAT(questions("A-4,draw,5,Jute,2027-03-02\n", known), is_about("Shipped"));
+}
+
+TEST(Profiles, AnEmptyAmountNeverMakesDocumentNumbersTheAmounts) {
+  const auto file = [](const std::string& heading) {
+    return "Assignment,Document Number,Date," + heading +
+           "\n90001041,1800001041,02.03.2027,12500.50\n"
+           "90001042,1800001042,02.03.2027,\n90001043,1800001043,02.03.2027,900\n";
+  };
+  const std::string known = file("Amount in local currency");
+  EXPECT_THAT(failure(known, answering({}, known)).bad_rows,
+              ElementsAre(is_bad(3, "amount is empty")));
+  EXPECT_EQ(code_of(file("Betrag")), "columns_unclear");
 }
 
 TEST(Profiles, AHeadingMaySayMoreThanThatItHoldsAStatus) {

@@ -24,10 +24,27 @@ inline std::string encoded(const std::string& utf8, const char* encoding) {
   return bytes;
 }
 
+// As a clerk gets it who confirms that its unused columns may be ignored, if no more is in doubt.
+// So the tests of other doubts show that those are raised by themselves.
+inline tl::expected<Sheet, ReadError> sheet_of(const std::string& file, ReadOptions options = {},
+                                               const std::optional<Members>& members = {}) {
+  auto sheet = read_sheet(as_bytes(file), options, members);
+  const auto is_routine = [](const Question& question) {
+    return question.text.starts_with("The wallet does not read column") ||
+           question.text.starts_with("Every request is taken to be");
+  };
+  if (sheet || sheet.error().questions.list.empty() ||
+      !std::ranges::all_of(sheet.error().questions.list, is_routine)) {
+    return sheet;
+  }
+  options.confirmation.code = sheet.error().questions.code;
+  return read_sheet(as_bytes(file), options, members);
+}
+
 // Each row as "draw REF 1.00", or the failure's message.
 inline std::vector<std::string> read(const std::string& file, const ReadOptions& options = {},
                                      const std::optional<Members>& members = {}) {
-  const auto sheet = read_sheet(as_bytes(file), options, members);
+  const auto sheet = sheet_of(file, options, members);
   if (!sheet) return {sheet.error().error.message};
   std::vector<std::string> rows;
   for (const auto& [number, request] : sheet->rows) {
@@ -39,7 +56,7 @@ inline std::vector<std::string> read(const std::string& file, const ReadOptions&
 
 inline ReadError failure(const std::string& file, const ReadOptions& options = {},
                          const std::optional<Members>& members = {}) {
-  const auto sheet = read_sheet(as_bytes(file), options, members);
+  const auto sheet = sheet_of(file, options, members);
   return sheet ? ReadError{{"accepted", ""}} : sheet.error();
 }
 
@@ -58,8 +75,9 @@ inline std::string asked(const std::string& file, const ReadOptions& options = {
 // The options of a clerk who takes each proposal, and gives the other questions the first of these
 // answers that they allow.
 inline ReadOptions answering(const std::vector<std::string>& answers, const std::string& file,
-                             ReadOptions options = {}) {
-  const Questions questions = failure(file, options).questions;
+                             ReadOptions options = {}, const std::optional<Members>& members = {}) {
+  const auto sheet = read_sheet(as_bytes(file), options, members);
+  const Questions questions = sheet ? Questions() : sheet.error().questions;
   options.confirmation.code = questions.code;
   for (size_t number = 1; number <= questions.list.size(); ++number) {
     const Question& question = questions.list[number - 1];
@@ -92,7 +110,7 @@ inline std::vector<std::string> read_skipping(const std::string& file,
 // The rows that are not taken for requests unasked: bad ones, doubtful ones and totals.
 inline std::set<uint32_t> held_back(const std::string& file, const ReadOptions& options = {}) {
   std::set<uint32_t> rows;
-  const auto sheet = read_sheet(as_bytes(file), options);
+  const auto sheet = sheet_of(file, options);
   if (sheet) {
     for (const auto& [reason, skipped] : sheet->skipped)
       rows.insert(skipped.begin(), skipped.end());

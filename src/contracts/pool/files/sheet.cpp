@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "contracts/pool/files/contradictions.h"
-#include "contracts/pool/files/detail_columns.h"
+#include "contracts/pool/files/loan_details.h"
 #include "contracts/pool/files/lookalikes.h"
 #include "contracts/pool/files/old_pairs.h"
 #include "contracts/pool/files/own_files.h"
@@ -15,8 +15,7 @@ namespace {
 
 class PoolRules : public Rules {
  public:
-  PoolRules(const std::optional<Members>& members, DetailColumns& details)
-      : members_(members), details_(details) {}
+  explicit PoolRules(const std::optional<Members>& members) : members_(members) {}
 
   // A list of limits must not be steered towards the column of draws.
   std::string advice_on(const Layout& layout) const override {
@@ -45,23 +44,28 @@ class PoolRules : public Rules {
 
   void look_at(const Layout& layout, const Record& record, Line& line) override {
     own_file_->read(record, line);
-    details_.look_at(record);
     if (!contradictions_) contradictions_.emplace(layout, members_);
-    line.flaw = contradictions_->objection_to(record, line);
+    line.flaw = own_file_->is_half_read(record) ? kCorrectTheSource
+                                                : contradictions_->objection_to(record, line);
     // Only a wallet has requests to compare them with.
     if (members_) line.traces = other_references(layout, record, line);
   }
 
   void join(std::vector<Line>& lines) const override { join_old_pairs(lines); }
 
-  Result<> begin(const Layout& layout) override {
+  void begin(const Layout& layout) override {
     own_file_.emplace(layout);
-    return details_.begin(layout);
+    words_.emplace(*layout.form, layout.mapping);
   }
-  void doubt(const Layout& layout, const std::vector<Line>& lines, Doubts& doubts) override {
-    details_.doubt(layout, lines, doubts);
+
+  // Of what an export's own word can be confirmed to mean, only a draw-and-pay has details.
+  unsigned uses_of(const Line& line) const override {
+    const Verb* verb = words_->find(line.operation);
+    const std::string& name = line.texts.at(kCounterparty);
+    if (verb == nullptr && name.empty()) return 0;
+    return uses_of_details(verb != nullptr ? order_of(*verb) : Order{pool::Operation::pay, true},
+                           name, members_);
   }
-  void take_answers(const Doubts& doubts) override { details_.take_answers(doubts); }
 
  private:
   // Any of these may have been the reference in another file.
@@ -80,7 +84,7 @@ class PoolRules : public Rules {
   }
 
   const std::optional<Members>& members_;
-  DetailColumns& details_;
+  std::optional<Words> words_;
   std::optional<OwnFile> own_file_;
   std::optional<Contradictions> contradictions_;
 };
@@ -97,34 +101,36 @@ class RequestMaker {
   RequestMaker(Sheet& sheet, const ReadOptions& options, const std::optional<Members>& members)
       : sheet_(sheet), options_(options), members_(members) {}
 
-  void take(const Line& line, DetailColumns& columns) {
-    DetailColumns::Read details;
+  void take(const Line& line) {
+    if (line.awaits_format && line.flaw.empty() && !line.details.empty()) return;
+    std::vector<StatedDetail> details;
+    details.reserve(line.details.size());
+    for (const DetailCell& cell : line.details) details.push_back({cell.detail->name, cell.text});
+    note(line.number, details);
+    Result<Bytes> packed;
     std::vector<pool::LedgerRequest> requests;
     if (line.ref && line.verb != nullptr) {
       const Order order = order_of(*line.verb);
       if (order.draws_first) requests.push_back({pool::Operation::draw, *line.ref, line.value});
-      details = columns.read(line.number, order, sheet_);
-      requests.push_back(
-          {order.operation, *line.ref, line.value, {}, 0, std::move(details.packed)});
-      note(line.number, details.stated);
+      packed = pack_stated(details, order.operation);
+      requests.push_back({order.operation, *line.ref, line.value, {}, 0, packed.value_or(Bytes())});
       if (order.is_wire) note_wire(line.number);
     }
     const std::string name = line.texts.empty() ? "" : line.texts[kCounterparty];
     std::string problem = claim_reference(line, requests);
     if (!line.flaw.empty()) problem = line.flaw + (problem.empty() ? "" : "; ") + problem;
     PLEDGER_CHECK(!problem.empty() || !requests.empty());
-    if (problem.empty()) problem = details.problem;
+    if (problem.empty() && !packed) problem = packed.error().message;
     if (problem.empty() && pays_nothing(requests.back()))
       problem = fmt::format("the amount {} is zero", in_quotes(line.amount));
     if (problem.empty()) problem = address(requests.back(), name);
     if (problem.empty()) problem = check_totals(requests);
     if (problem.empty()) return add(line, std::move(requests));
+    Cells cells{line.operation, line.reference, name,
+                line.value.cents > 0 ? to_string(line.value) : line.amount, std::move(details)};
+    if (line.is_half_read) cells = {kSeeSource, line.reference, name};
     sheet_.left_out.push_back(
-        {line.number,
-         std::move(problem),
-         line.flaw_spoils_others,
-         {line.operation, line.reference, name,
-          line.value.cents > 0 ? to_string(line.value) : line.amount, std::move(details.stated)}});
+        {line.number, std::move(problem), line.flaw_spoils_others, std::move(cells)});
   }
 
  private:
@@ -229,15 +235,12 @@ void complete(Sheet& sheet, const std::map<uint32_t, pool::LedgerRequest>& reque
 
 tl::expected<Sheet, ReadError> read_unsettled(ByteView file, const ReadOptions& options,
                                               const std::optional<Members>& members) {
-  DetailColumns details(members);
-  PoolRules rules(members, details);
+  PoolRules rules(members);
   Table table = read_table(file, pool_form(), options, rules);
   Sheet sheet{std::move(table.reading)};
   sheet.lookalikes = std::make_shared<Lookalikes>();
   RequestMaker maker(sheet, options, members);
-  for (const Line& line : table.lines) maker.take(line, details);
-  std::erase_if(sheet.ignored_columns,
-                [&](const auto& heading) { return details.has_read(heading); });
+  for (const Line& line : table.lines) maker.take(line);
   if (sheet.rows.size() > kMaxRows) {
     table.error = Error{
         "too_large",

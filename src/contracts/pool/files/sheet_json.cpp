@@ -1,6 +1,7 @@
 // A sheet, and why one is refused, as the API shows them.
 #include <nlohmann/json.hpp>
 
+#include "contracts/pool/files/own_files.h"
 #include "contracts/pool/files/sheet.h"
 #include "sheets/damage.h"
 
@@ -45,6 +46,7 @@ nlohmann::json left_out_json(const BadRow& row) {
   const auto& [operation, reference, counterparty, amount, stated] = row.cells;
   nlohmann::json details;
   for (const auto& [name, value] : stated) details[name] = value;
+  const std::string advice = operation == kSeeSource ? std::string("; ") + kCorrectTheSource : "";
   return {{"row", row.number},
           {"operation", as_text_cell(operation)},
           {"ref", reference},
@@ -52,7 +54,7 @@ nlohmann::json left_out_json(const BadRow& row) {
           {"amount", notes::parse_amount(amount) ? amount : as_text_cell(amount)},
           {"details", details},
           {"status", "left_out"},
-          {"reason", {{"message", row.problem}}}};
+          {"reason", {{"message", row.problem + advice}}}};
 }
 
 nlohmann::json preview_json(const Sheet& sheet) {

@@ -429,5 +429,33 @@ TEST(Workbook, ADamagedOneIsNeverReadAsOtherRows) {
   }
 }
 
+TEST(Workbook, ALoansCellIsReadOnlyAsTheSheetShowsIt) {
+  const auto problems = [](const char* heading, const char* operation, const std::string& cell,
+                           const Extras& extras) {
+    const auto row = [&](const char* ref) {
+      return "<row>" + text(ref) + text(operation) + number(*operation == 'p' ? "5" : "0") +
+             text("mill");
+    };
+    const std::string file = workbook("<row>" + text("Ref") + text("Type") + text("Amount") +
+                                          text("To") + text(heading) + "</row>" + row("A") + cell +
+                                          "</row>" + row("B") + cell + "</row>",
+                                      extras);
+    const Members bank{true, [](std::string_view) { return Named::another; },
+                       [](pool::LedgerRequest&, std::string_view) { return Result<>(); }};
+    return failure(file, answering({kYes}, file, {}, bank), bank).bad_rows;
+  };
+  const std::string rate = number("0.0749", kUnderTest);
+  EXPECT_THAT(problems("Rate", "set-terms", rate, {.format = "0.00%"}), ElementsAre());
+  EXPECT_THAT(problems("Rate", "set-terms", rate, {.format = "0%"}),
+              Contains(is_bad(2, "rounded")));
+  EXPECT_THAT(problems("Rate", "set-terms", R"(<c t="inlineStr"><is><r><t>6.5</t></r><r><rPr>
+      <vertAlign val="superscript"/></rPr><t>2</t></r></is></c>)",
+                       {}),
+              Contains(is_bad(2, "raised")));
+  EXPECT_THAT(problems("Interest", "pay", number("162.5"),
+                       {.after_rows = R"(<mergeCells><mergeCell ref="E2:E3"/></mergeCells>)"}),
+              ElementsAre(is_bad(3, "merged")));
+}
+
 }  // namespace
 }  // namespace pledger::sheets

@@ -113,7 +113,10 @@ Shown ShownAs::show(double value) const {
   const Section* section = section_for(value);
   if (section == nullptr) return {plain(value), {Flaw::unknown_format}};
   if (section->flaws.has(Flaw::date) || section->flaws.has(Flaw::unknown_format)) {
-    return {plain(value), section->flaws};
+    Shown shown{plain(value), section->flaws};
+    shown.flaws.add(Flaw::rounded, section->flaws.has(Flaw::percentage) &&
+                                       !Digits(100 * value, section->decimals.size()).is_exact);
+    return shown;
   }
   if (section->is_general) return show_general(*section, value);
   if (!section->places.empty()) return show_in_places(*section, value);

@@ -7,16 +7,17 @@ namespace {
 
 class Lookalike : public Story {
  protected:
-  // These files mix series of references, which the clerk says are all requests.
+  // These files mix series of references and have unused columns. The clerk says that all is well.
   Response vouch_for(const std::string& line, const std::string& file) {
     Response reply = send(request_by("enterer", line, file));
-    if (reply.text.find("has values like") == std::string::npos) return reply;
+    if (reply.code() != "needs_confirmation") return reply;
     const json error = reply.json()["error"];
     std::string query =
-        fmt::format("{}confirm={}&answers=1=enter", line.find('?') == std::string::npos ? '?' : '&',
+        fmt::format("{}confirm={}&answers=", line.find('?') == std::string::npos ? '?' : '&',
                     error["confirm"].get<std::string>());
-    for (size_t number = 2; number <= error["questions"].size(); ++number) {
-      query += fmt::format(",{}=enter", number);
+    for (size_t number = 1; number <= error["questions"].size(); ++number) {
+      if (error["questions"][number - 1]["choices"][0] == "enter")
+        query += fmt::format("{}=enter,", number);
     }
     reply = send(request_by("enterer", line + query, file));
     EXPECT_NE(reply.code(), "needs_confirmation") << reply.text;

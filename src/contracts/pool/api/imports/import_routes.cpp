@@ -57,8 +57,16 @@ sheets::Members members_in(const pool::State::Ptr& state, const notes::Member* s
       return pool::check_request(state->registry(), own, pool::from_wallet(to_wallet(request)));
     });
   };
-  return {self != nullptr && self->role == notes::Role::bank, look_up, address,
-          pool::check_has_loans(state->format()).has_value(), self != nullptr ? self->name : ""};
+  const auto is_a_bank = [=](std::string_view name) {
+    const Result<notes::MemberId> found = find(name);
+    return found && state->registry().find(*found)->role == notes::Role::bank;
+  };
+  return {self != nullptr && self->role == notes::Role::bank,
+          look_up,
+          address,
+          pool::check_has_loans(state->format()).has_value(),
+          self != nullptr ? self->name : "",
+          is_a_bank};
 }
 
 Result<Terms> read_terms(Context& context, Input& query) {

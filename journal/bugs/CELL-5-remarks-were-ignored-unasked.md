@@ -1,0 +1,17 @@
+# CELL-5: rows whose remark said "already paid" were financed with no question
+
+**Found by** the tester of the known issues.
+
+**How it showed.** Among remarks such as Cloth and Rice, one said "already paid" or "disputed". All rows were drawn.
+
+**Cause.** A column of remarks, names or figures was ignored unless a cell had one of a list of words, or stood out.
+
+**Fix.** One question names every filled column that is neither read nor asked about by its values, with a few of its cells. The answer is saved for each column, so one that is first filled later asks then. No list of words has grown.
+
+**Not chosen.** A question for each remark would let the clerk skip that row. But an unchanged layout would then ask every month.
+
+**Cost.** A file with any such column asks once, so a program that uploads one must confirm it once.
+
+**What is left.** Once a clerk has said that the column may be ignored, a later remark in it is caught only if it stands out or has a known word.
+
+**Test.** `Profiles.EveryFilledColumnThatIsNotUsedIsAskedAboutOnce` failed with the reader of 0.5. The reader's older tests now confirm this one question, and no other.

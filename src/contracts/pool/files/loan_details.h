@@ -1,0 +1,17 @@
+// The details that the pool's rows may have, and which rows take each.
+#pragma once
+
+#include "contracts/pool/files/sheet.h"
+
+namespace pledger::sheets {
+
+std::vector<Detail> loan_details();
+
+// As Rules::uses_of gives them, for a row with this order and counterparty.
+unsigned uses_of_details(const Order& order, std::string_view counterparty,
+                         const std::optional<Members>& members);
+
+// Only a wallet knows the loan of an invoice, or a payback's id. Until then they are Place{}.
+Result<Bytes> pack_stated(std::span<const StatedDetail> stated, pool::Operation operation);
+
+}  // namespace pledger::sheets
