@@ -21,9 +21,9 @@ PARTY = "exporter-0001"
 
 
 def sheet(first: int) -> bytes:
-    rows = (f'INV-{row * 6_180_339 % 10_000_000:07},draw,"$0.{row % 90 + 10} ",Müller & Söhne\r\n'
+    rows = (f'INV-{row * 6_180_339 % 10_000_000:07},draw,"$0.{row % 90 + 10} ",USD\r\n'
             for row in range(first, first + FILE_ROWS))
-    return ("Reference,Operation,Amount,Buyer\r\n" + "".join(rows)).encode()
+    return ("Reference,Operation,Amount,Currency\r\n" + "".join(rows)).encode()
 
 
 def timed_ms(action: Callable[[], object]) -> float:
